@@ -25,6 +25,11 @@ type FS interface {
 	Open(name string) (File, error)
 	// OpenDirect opens an existing file for writes that pass the cache by.
 	OpenDirect(name string) (Direct, error)
+	// OpenLog is OpenDirect for a file that takes many small writes, one at a
+	// time. It waits until the file's last such user has finished writing and is gone.
+	OpenLog(name string) (Direct, error)
+	// WriteEach makes many writes to the folder's files, in order, as WriteAt would.
+	WriteEach(writes []Write) error
 	// Create makes an empty file, or empties an existing one.
 	Create(name string) (File, error)
 	// Rename atomically replaces to.
@@ -58,6 +63,18 @@ type File interface {
 	Allocate(off, length int64) error
 	// Punch gives a range's room back. The range then reads as zeros.
 	Punch(off, length int64) error
+}
+
+// Write is the arguments of one WriteAt. Data is not empty.
+type Write struct {
+	File File
+	Data []byte
+	Off  int64
+}
+
+func (w Write) do() error {
+	_, err := w.File.WriteAt(w.Data, w.Off)
+	return err
 }
 
 // Alignment divides the offset and length of every direct write.

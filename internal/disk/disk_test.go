@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 	"testing"
+
+	"causeway/internal/buf"
 )
 
 func must(t *testing.T, err error) {
@@ -104,4 +106,38 @@ func TestWriteFileIsAtomic(t *testing.T) {
 		t.Errorf("a full disk gave %v", err)
 	}
 	crashes(after)
+}
+
+// TestLogWritesReachTheFile makes writes that can be asynchronous, and others that must wait: to new room, and over cached pages.
+func TestLogWritesReachTheFile(t *testing.T) {
+	folder := OS(t.TempDir())
+	f, err := folder.Create("a")
+	must(t, err)
+	log, err := folder.OpenLog("a")
+	must(t, err)
+	want := buf.Get(8 * Alignment).B
+	for round := range byte(6) {
+		for i := range 8 {
+			block := want[i*Alignment:][:Alignment]
+			copy(block, bytes.Repeat([]byte{round, byte(i)}, Alignment/2))
+			must(t, log.WriteSync(block, int64(i*Alignment)))
+		}
+		if round%2 == 1 {
+			if got, err := ReadFile(folder, "a"); err != nil || !bytes.Equal(got, want) {
+				t.Fatalf("the file has other content after round %d (%v)", round, err)
+			}
+		}
+	}
+	must(t, errors.Join(log.Close(), f.Close()))
+}
+
+func TestWriteEachNamesItsFailure(t *testing.T) {
+	folder := OS(t.TempDir())
+	f, err := folder.Create("a")
+	must(t, err)
+	err = folder.WriteEach([]Write{{f, []byte("ab"), 0}, {f, []byte("c"), 1}, {f, []byte("d"), -1}, {f, []byte("e"), 0}})
+	if got, _ := ReadFile(folder, "a"); err == nil || string(got) != "ac" {
+		t.Errorf("the file holds %q, and the error is %v", got, err)
+	}
+	must(t, f.Close())
 }

@@ -124,6 +124,19 @@ func (m *Mem) OpenDirect(name string) (Direct, error) {
 	return f.(*memFile), nil
 }
 
+// OpenLog implements FS.
+func (m *Mem) OpenLog(name string) (Direct, error) { return m.OpenDirect(name) }
+
+// WriteEach implements FS.
+func (m *Mem) WriteEach(writes []Write) error {
+	for _, w := range writes {
+		if err := w.do(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Create implements FS.
 func (m *Mem) Create(name string) (File, error) {
 	m.change()

@@ -40,15 +40,29 @@ func (d osFS) open(name string, flags int) (File, error) {
 	return &osFile{File: f, fd: fd}, nil
 }
 
-func (d osFS) OpenDirect(name string) (Direct, error) {
+func (d osFS) WriteEach(writes []Write) error {
+	pieces := make([]rawio.Piece, len(writes))
+	for i, w := range writes {
+		pieces[i] = rawio.Piece{FD: uintptr(w.File.(*osFile).fd), Data: w.Data, Off: w.Off}
+	}
+	for i := 0; ; i++ {
+		if i += rawio.WriteEach(pieces[i:]); i == len(writes) {
+			return nil
+		}
+		if err := writes[i].do(); err != nil { // finishes a short write, or names the error
+			return err
+		}
+	}
+}
+
+func (d osFS) OpenDirect(name string) (Direct, error) { return d.openDirect(name) }
+
+func (d osFS) openDirect(name string) (osDirect, error) {
 	f, err := os.OpenFile(d.path(name), os.O_WRONLY|unix.O_DSYNC|unix.O_DIRECT, 0)
 	if errors.Is(err, unix.EINVAL) { // the file system has no O_DIRECT, which is only for speed
 		f, err = os.OpenFile(d.path(name), os.O_WRONLY|unix.O_DSYNC, 0)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return osDirect{f}, nil
+	return osDirect{f}, err
 }
 
 type osDirect struct{ *os.File }
@@ -184,19 +198,19 @@ func (f *osFile) Size() (int64, error) {
 }
 
 func (f *osFile) Allocate(off, length int64) error {
-	return f.call("fallocate", func() error { return unix.Fallocate(f.fd, 0, off, length) })
+	return call(f.File, "fallocate", func() error { return unix.Fallocate(f.fd, 0, off, length) })
 }
 
 func (f *osFile) Punch(off, length int64) error {
-	return f.call("punch", func() error {
+	return call(f.File, "punch", func() error {
 		return unix.Fallocate(f.fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
 	})
 }
 
 // call repeats a system call that a signal interrupted, and names the file in its error.
-func (f *osFile) call(op string, call func() error) error {
+func call(f *os.File, op string, do func() error) error {
 	for {
-		switch err := call(); {
+		switch err := do(); {
 		case err == nil:
 			return nil
 		case !errors.Is(err, unix.EINTR):

@@ -54,3 +54,28 @@ func WriteBack(fd uintptr, off, length int64) syscall.Errno {
 	_, errno := block(unix.SYS_SYNC_FILE_RANGE, fd, uintptr(off), uintptr(length), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	return errno
 }
+
+// Piece is one write to a file.
+type Piece struct {
+	FD   uintptr
+	Data []byte // not empty
+	Off  int64
+}
+
+// WriteEach is pwrite for each piece in turn, all for one loan of its processor.
+// It stops at the first that is not written whole, and returns how many were.
+//
+//go:nosplit
+//go:norace
+func WriteEach(pieces []Piece) (done int) {
+	entersyscallblock()
+	for ; done < len(pieces); done++ {
+		p := &pieces[done]
+		n, _, _ := syscall.RawSyscall6(unix.SYS_PWRITE64, p.FD, uintptr(unsafe.Pointer(unsafe.SliceData(p.Data))), uintptr(len(p.Data)), uintptr(p.Off), 0, 0)
+		if int(n) != len(p.Data) {
+			break
+		}
+	}
+	exitsyscall()
+	return done
+}

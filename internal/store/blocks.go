@@ -31,6 +31,7 @@ type blockFiles struct {
 	data   [stripes]disk.File
 	direct [stripes]disk.Direct
 	sums   sumFile
+	held   held
 
 	// These belong to the goroutine that calls apply.
 	dirty   dirtySlots
@@ -89,6 +90,15 @@ func (b *blockFiles) apply(r *record, e effect) error {
 
 // read fills p with a chunk's blocks from first on, and returns those that it could not.
 func (b *blockFiles) read(c chunk, key sumKey, first int, p []byte, wait bool) (bad Mask) {
+	asked := span(first, len(p)/blockSize)
+	// A block that is not held now is in the files, since no op on it is unfinished.
+	for block, n := range asked.Without(b.held.read(c.slot, asked.and(c.blocks), first, p)).runs() {
+		bad = bad.or(b.readFiles(c, key, block, p[(block-first)*blockSize:][:n*blockSize], wait))
+	}
+	return bad
+}
+
+func (b *blockFiles) readFiles(c chunk, key sumKey, first int, p []byte, wait bool) (bad Mask) {
 	count := len(p) / blockSize
 	asked := span(first, count)
 	part := func(block, n int) []byte { return p[(block-first)*blockSize:][:n*blockSize] }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -19,10 +20,14 @@ func (c *committer) startCheckpoint() {
 	whole := c.manifest.indexSize > 2*size+indexSlack && c.space.available() > size
 	s, dirty, old, at := c.index.snapshot(whole), c.blocks.dirty, c.manifest, c.journal.next
 	c.blocks.dirty = dirtySlots{}
+	held, err := c.writeHeld()
 	done := make(chan manifest, 1)
 	c.checkpointed = done
 	go func() {
-		m, err := c.checkpoint(old, s, dirty, at)
+		var m manifest
+		if err = cmp.Or(err, held.wait()); err == nil {
+			m, err = c.checkpoint(old, s, dirty, at)
+		}
 		if err != nil {
 			c.fail(err)
 			m = old

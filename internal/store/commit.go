@@ -45,6 +45,9 @@ func (c *committer) run() {
 		select {
 		case <-c.work:
 			tempo.Yield()
+		case <-c.blocks.held.due:
+			_, err := c.writeHeld()
+			c.fail(err)
 		case c.manifest = <-c.checkpointed:
 			c.checkpointed = nil
 		}
@@ -105,7 +108,7 @@ func (c *committer) commit(batch []*task) error {
 	c.clean, c.stale = c.clean[:0], nil
 	for _, t := range batch {
 		e := c.index.apply(&t.record, func(s slot) { c.stale = append(c.stale, s) })
-		if err := c.withRoom(func() error { return c.blocks.apply(&t.record, e) }); err != nil {
+		if err := c.apply(&t.record, e); err != nil {
 			return err
 		}
 		if t.creates() && !e.placed && !t.staged() {
@@ -115,10 +118,29 @@ func (c *committer) commit(batch []*task) error {
 			c.space.expire()
 		}
 	}
+	for _, s := range c.stale {
+		if err := c.blocks.held.forget(s, fullMask); err != nil {
+			return err
+		}
+	}
 	if c.slots.release(c.clean, c.stale); len(c.stale) > 0 {
 		wait.Signal(c.freed)
 	}
 	return nil
+}
+
+// apply carries out a durable record that the index has taken.
+func (c *committer) apply(r *record, e effect) error {
+	switch {
+	case !e.present:
+		return nil
+	case r.worthHolding(e):
+		return c.hold(r, e)
+	}
+	if err := c.blocks.held.forget(e.slot, r.Changed); err != nil {
+		return err
+	}
+	return c.withRoom(func() error { return c.blocks.apply(r, e) })
 }
 
 func (c *committer) turnSize() int64 { return min(max(c.index.used()/16, minTurn), maxTurn) }

@@ -56,7 +56,9 @@ type effect struct {
 	place
 	present bool // false: nothing
 	placed  bool // the chunk went to the record's place
-	holes   Mask // blocks that had data until now
+	// overwrites means that all the record's blocks had data until now, in this place.
+	overwrites bool
+	holes      Mask // blocks that had data until now
 }
 
 // apply takes a durable record, and calls free with each slot that falls out
@@ -101,7 +103,7 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	had := c.blocks
 	c.blocks = had.Without(r.Changed).or(r.Blocks).or(r.Bad)
 	x.set(x.touch(r.Unit), r.chunk(), c)
-	return effect{place: c.place, present: true, placed: placed, holes: had.Without(c.blocks)}
+	return effect{place: c.place, present: true, placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
 }
 
 // touch returns a unit that is about to change, making it if need be.

@@ -138,18 +138,18 @@ func (c *committer) openFiles() (err error) {
 		}
 		return f, size
 	}
-	openDirect := func(name string) (f disk.Direct) {
+	openDirect := func(how func(string) (disk.Direct, error), name string) (f disk.Direct) {
 		if err != nil {
 			return nil
 		}
-		if f, err = c.fs.OpenDirect(name); err == nil {
+		if f, err = how(name); err == nil {
 			c.closers = append(c.closers, f)
 		}
 		return f
 	}
 	for stripe := range stripes {
 		c.blocks.data[stripe], _ = open(dataName(stripe))
-		c.blocks.direct[stripe] = openDirect(dataName(stripe))
+		c.blocks.direct[stripe] = openDirect(c.fs.OpenDirect, dataName(stripe))
 	}
 	c.blocks.sums.File, _ = open(sumsName)
 	ballast, size := open(ballastName)
@@ -157,8 +157,8 @@ func (c *committer) openFiles() (err error) {
 	c.space.ballastSize.Store(size)
 	for i := range c.journal.files {
 		f := &c.journal.files[i]
+		f.direct = openDirect(c.fs.OpenLog, journalName(i))
 		f.File, f.size = open(journalName(i))
-		f.direct = openDirect(journalName(i))
 		if f.size = f.size / disk.Alignment * disk.Alignment; f.size > journalFloor {
 			f.filled = f.size
 		}

@@ -6,11 +6,13 @@
 // A whole chunk is first written to a free slot, and the journal takes only
 // its place. A large write onto holes goes straight into its slot in the same
 // way. Other writes go into the journal and then, unsynced, into their
-// slot. A checkpoint syncs the slots and saves what changed in the index, in
-// the background, after which the journal's room is reused.
+// slot, small ones after a while in RAM. A checkpoint syncs the slots and saves
+// what changed in the index, in the background, after which the journal's room
+// is reused.
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -204,6 +206,9 @@ func (s *Store) Versions(id cluster.UnitID, region int64) []Version {
 func (s *Store) Matches(u cluster.UnitID, off int64, data []byte) bool {
 	number, block := off/chunkSize, int(off%chunkSize/blockSize)
 	c := s.index.lookup(u, number)
+	if held := make([]byte, blockSize); !s.blocks.held.read(c.slot, span(block, 1).and(c.blocks), block, held).Empty() {
+		return bytes.Equal(held, data[:blockSize])
+	}
 	var sum [sumSize]byte
 	return c.blocks.Has(block) && s.blocks.sums.read(c.slot, block, sum[:], true) &&
 		keyOf(u, number, c.place).sum(block, data) == le.Uint32(sum[:])

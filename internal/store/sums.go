@@ -54,10 +54,18 @@ type cacheLine struct {
 	sums *[sumsSize]byte
 }
 
+func (s slot) sumOffset(block int) int64 { return int64(s)*sumsSize + int64(block)*sumSize }
+
 func (f *sumFile) write(s slot, first int, sums []byte) error {
-	if _, err := f.WriteAt(sums, int64(s)*sumsSize+int64(first*sumSize)); err != nil {
+	if _, err := f.WriteAt(sums, s.sumOffset(first)); err != nil {
 		return err
 	}
+	f.wrote(s, first, sums)
+	return nil
+}
+
+// wrote brings the cache up to date with a write to the file.
+func (f *sumFile) wrote(s slot, first int, sums []byte) {
 	shard := &f.shards[s%cacheShards]
 	shard.Lock()
 	defer shard.Unlock()
@@ -65,7 +73,6 @@ func (f *sumFile) write(s slot, first int, sums []byte) error {
 	if line := shard.lines[s%cacheLines]; line != nil && line.slot == s {
 		copy(line.sums[first*sumSize:], sums)
 	}
-	return nil
 }
 
 // read fills sums from a block on, and reports whether it could.
@@ -81,7 +88,7 @@ func (f *sumFile) read(s slot, first int, sums []byte, wait bool) bool {
 	shard.Unlock()
 
 	line := &cacheLine{s, new([sumsSize]byte)}
-	if !readAt(f, line.sums[:], int64(s)*sumsSize, wait) {
+	if !readAt(f, line.sums[:], s.sumOffset(0), wait) {
 		return false
 	}
 	copy(sums, line.sums[first*sumSize:])
