@@ -49,6 +49,9 @@ type Settings struct {
 	MovesServer, MovesRack, MovesCluster int
 }
 
+// StallsAtMost, times StallAfter, is how long a disk that has been slow may finish nothing before it counts as stopped.
+const StallsAtMost = 3
+
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() Settings {
 	return Settings{

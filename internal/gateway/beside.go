@@ -92,6 +92,7 @@ func (d *dispatcher) half(p *piece, attempt int, note func()) {
 	defer data.Release()
 	agreed := b.primary == b.secondary
 	if p.to = (hop{}); agreed {
+		p.turn.lane.answered = true
 		d.remove(p)
 	} else {
 		b.unaided = true

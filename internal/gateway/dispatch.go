@@ -40,6 +40,7 @@ type piece struct {
 	refusals int
 	retryAt  time.Time
 	beside   beside
+	turn     turn
 
 	// When the piece took its epoch, and when and in which epoch a primary last said Busy.
 	stampedAt, busyAt time.Time
@@ -62,6 +63,9 @@ type router interface {
 	// answered learns from a reply. It reports whether the piece, if it was
 	// refused, now has a better place to go and need not pause first.
 	answered(p *piece, code wire.Code, header []byte) (again bool)
+	// working returns until when to trust that a slow piece is only waiting its
+	// turn. Its peer has been heard from, and has not refused it, for the time held.
+	working(p *piece, held time.Duration, now time.Time) time.Time
 	// waiting is told, now and then, of all the pieces that are slow.
 	waiting(slow []*piece, now time.Time)
 }
@@ -72,14 +76,15 @@ type dispatcher struct {
 	wake   chan struct{}
 
 	mu                      sync.Mutex
-	pieces                  []*piece
+	pieces                  []*piece // under way
+	lanes                   lanes
 	asleep                  bool
 	stopped                 bool
 	reviewedAt, sparedUntil time.Time
 }
 
 func newDispatcher(r router) *dispatcher {
-	return &dispatcher{router: r, wake: make(chan struct{}, 1)}
+	return &dispatcher{router: r, wake: make(chan struct{}, 1), lanes: lanes{units: map[cluster.UnitID]*[2]lane{}}}
 }
 
 // retriable sorts the codes by the gateway's next move.
@@ -89,6 +94,10 @@ func retriable(code wire.Code) bool {
 
 func (d *dispatcher) submit(p *piece) {
 	d.mu.Lock()
+	if !d.lanes.enter(p) {
+		d.mu.Unlock()
+		return
+	}
 	p.at = len(d.pieces)
 	if d.pieces = append(d.pieces, p); p.at == 0 && p.began.After(d.reviewedAt) {
 		d.reviewedAt = p.began
@@ -115,23 +124,27 @@ func (d *dispatcher) place(p *piece) wire.Code {
 		d.remove(p)
 		return code
 	}
+	d.send(p, to)
+	return wire.OK
+}
+
+func (d *dispatcher) send(p *piece, to hop) {
 	if to == p.to {
-		return wire.OK
+		return
 	}
 	d.recall(p)
 	if to.peer == nil {
-		return wire.OK
+		return
 	}
 	if p.to = to; to.confirmer != nil {
 		d.sendBeside(p)
-		return wire.OK
+		return
 	}
 	attempt := p.attempt
 	var header [wire.IOSize]byte
 	p.call = to.peer.Call(to.kind, p.io.Append(header[:0]), p.body, func(code wire.Code, header []byte, body buf.Buf) {
 		d.answer(p, attempt, code, header, body)
 	})
-	return wire.OK
 }
 
 func (d *dispatcher) answer(p *piece, attempt int, code wire.Code, header []byte, body buf.Buf) {
@@ -149,6 +162,7 @@ func (d *dispatcher) replied(p *piece, attempt int, code wire.Code, header []byt
 	again := d.router.answered(p, code, header)
 	p.to.peer = nil // it has answered
 	if !retriable(code) {
+		p.turn.lane.answered = p.turn.lane.answered || p.io.Op != wire.Check
 		d.remove(p)
 		return code, true
 	}
@@ -186,6 +200,7 @@ func (d *dispatcher) remove(p *piece) {
 	d.pieces[p.at].at = p.at
 	d.pieces[last] = nil
 	d.pieces = d.pieces[:last]
+	d.leave(p)
 }
 
 // run reviews the pieces until ctx ends, then fails those that are left.
@@ -224,11 +239,15 @@ func (d *dispatcher) review(news bool) {
 		d.sparedUntil = now.Add(reprieve)
 	}
 	d.reviewedAt = now
+	d.lanes.sweep(now)
 	for i := len(d.pieces) - 1; i >= 0; i-- { // backwards, since remove moves the last
 		p, code := d.pieces[i], wire.OK
 		isSlow := now.Sub(p.began) >= reviewEvery
 		switch {
-		case now.After(p.deadline) && now.After(d.sparedUntil):
+		case d.stopped, isSlow && d.overdue(p, now) && now.After(d.sparedUntil):
+			for _, queued := range p.turn.lane.expire(now, d.stopped) {
+				ended = append(ended, ending{queued, wire.TimedOut})
+			}
 			d.remove(p)
 			code = wire.TimedOut
 		case news, p.to.peer == nil && !now.Before(p.retryAt), p.to.peer != nil && isSlow:

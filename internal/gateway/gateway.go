@@ -48,6 +48,7 @@ func Start(ctx context.Context, cfg Config) (*Gateway, error) {
 		routes: routes{
 			link:  cfg.Link,
 			units: map[cluster.UnitID]*route{}, nudges: map[cluster.NodeID]*nudging{},
+			behind: map[cluster.NodeID]time.Time{},
 		},
 		volumes: map[cluster.VolumeID]*cluster.Volume{},
 		named:   map[string]*cluster.Volume{},

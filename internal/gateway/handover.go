@@ -67,6 +67,8 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) bool {
 	return p.to.peer != h.current
 }
 
+func (h *handover) working(*piece, time.Duration, time.Time) time.Time { return time.Time{} }
+
 func (h *handover) waiting([]*piece, time.Time) {}
 
 // handovers shares a gateway's volumes out among several others. One alone would

@@ -43,6 +43,8 @@ type routes struct {
 	fencedUntil time.Time
 	handovers   handovers
 	nudges      map[cluster.NodeID]*nudging
+	// behind has when each server last finished a piece that had been under way for StallAfter.
+	behind map[cluster.NodeID]time.Time
 }
 
 // nudging is the last nudge to one secondary.
@@ -147,6 +149,8 @@ func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 	switch {
 	case p.to.kind == wire.KindForward:
 		return r.handovers.of(p).answered(p, code, header)
+	case code == wire.OK && unit != nil && !p.turn.since.IsZero() && time.Since(p.turn.since) >= r.view.Settings.StallAfter:
+		r.behind[unit.primary] = time.Now()
 	case code == wire.Busy:
 		p.busyIn, p.busyAt = p.io.Epoch, time.Now()
 	case code == wire.Fenced:
@@ -160,6 +164,20 @@ func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 		return true
 	}
 	return false
+}
+
+// working relies on the primary's watchdog, which refuses all of a unit's requests
+// soon after either copy's disk has stopped. A disk that is far behind can look
+// stopped again and again, so old requests that still get answered count too.
+func (r *routes) working(p *piece, held time.Duration, now time.Time) time.Time {
+	unit := r.units[p.io.Unit]
+	switch {
+	case unit == nil:
+		return time.Time{}
+	case p.to.kind == wire.KindIO && held >= cluster.StallsAtMost*r.view.Settings.StallAfter+time.Second:
+		return now.Add(p.patience())
+	}
+	return r.behind[unit.primary].Add(p.patience() / 3)
 }
 
 // waiting nudges the secondaries of units whose primaries are silent or stuck.

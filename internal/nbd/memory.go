@@ -26,7 +26,7 @@ const (
 	reserveShare = 4 << 20
 
 	connBytes    = 2 * MaxPayload
-	connRequests = 1024
+	connRequests = 16 << 10
 	// minCost stands for a request's bookkeeping, here and in the backend.
 	minCost = 1 << 10
 

@@ -51,7 +51,7 @@ func (r *rig) timeReads(count, length int) time.Duration {
 }
 
 func TestOneConnectionIsBounded(t *testing.T) {
-	for length, want := range map[uint32]int64{1: 1024, 1 << 20: 64 << 20, nbd.MaxPayload: 64 << 20} {
+	for length, want := range map[uint32]int64{1: 16384, 1 << 20: 64 << 20, nbd.MaxPayload: 64 << 20} {
 		withRig(t, func(t *testing.T, r *rig) {
 			asked := r.countReads()
 			r.stuck(1, length)
@@ -122,12 +122,12 @@ func TestRequestsLeftBehindByADeadClientAreDropped(t *testing.T) {
 			time.AfterFunc(time.Second, func() { q.Done(nbd.OK) })
 		}
 		c := r.opened()
-		c.write(bytes.Repeat(proto.Header{Command: proto.CmdTrim, Length: 1}.Append(nil), 1030))
+		c.write(bytes.Repeat(proto.Header{Command: proto.CmdTrim, Length: 1}.Append(nil), 16390))
 		synctest.Wait()
 		must(t, c.Close())
 		time.Sleep(time.Minute)
-		if submitted.Load() != 1024 {
-			t.Errorf("%d requests were submitted, though only 1024 fitted while the client lived", submitted.Load())
+		if submitted.Load() != 16384 {
+			t.Errorf("%d requests were submitted, though only 16,384 fitted while the client lived", submitted.Load())
 		}
 	})
 }

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"maps"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/wire"
+)
+
+const (
+	// A lane has at most this much under way. The rest waits in the gateway, where
+	// it is in nobody's way: links are in order of arrival, and a primary compares
+	// each request with all of the unit's others.
+	lanePieces, laneBytes = 256, 8 << 20
+	// longestWait, times its deadline, ends a piece that is under way however
+	// well its lane moves. One read can hang on a disk that serves all others.
+	longestWait = 8
+	sweepEvery  = time.Minute
+)
+
+// lane is one unit's reads, or its writes. The dispatcher's lock guards it.
+//
+// A deadline is for requests that have no route, and not for those that wait
+// their turn. So it runs only while the lane stands still. A lane moves when one
+// of its pieces is answered, and while a primary is at work on one.
+type lane struct {
+	pieces int
+	bytes  int64
+	queue  []*piece // in order of arrival; empty unless pieces > 0
+	// answered is set by an answer. A review, which has the time, turns it into until.
+	answered bool
+	// until is when the deadlines of the lane's pieces may pass, at the earliest.
+	until time.Time
+}
+
+// turn is a piece's part in its lane.
+type turn struct {
+	lane *lane
+	// When a review first saw the piece under way, and first saw this attempt.
+	since, attemptSince time.Time
+	attempt             int
+}
+
+// lanes holds those that have been used lately.
+type lanes struct {
+	units   map[cluster.UnitID]*[2]lane
+	sweptAt time.Time
+}
+
+func (p *piece) size() int64 {
+	if p.io.Op == wire.Read {
+		return p.io.Length
+	}
+	return int64(len(p.body.B))
+}
+
+func (p *piece) patience() time.Duration { return p.deadline.Sub(p.began) }
+
+func (l *lane) full() bool { return l.pieces >= lanePieces || l.bytes >= laneBytes }
+
+func (l *lane) count(p *piece, n int) {
+	l.pieces += n
+	l.bytes += int64(n) * p.size()
+}
+
+// enter reports whether the piece may go now. If not, it has been queued.
+// A forwarded piece has had its turn in its sender's lane.
+func (ls *lanes) enter(p *piece) bool {
+	pair := ls.units[p.io.Unit]
+	if pair == nil {
+		pair = new([2]lane)
+		ls.units[p.io.Unit] = pair
+	}
+	l := &pair[0]
+	if p.io.Op.Writes() {
+		l = &pair[1]
+	}
+	p.turn.lane = l
+	if !l.full() || p.forwarded || p.io.Op == wire.Check {
+		l.count(p, 1)
+		return true
+	}
+	l.queue = append(l.queue, p)
+	return false
+}
+
+func (l *lane) pop() *piece {
+	p := l.queue[0]
+	l.queue[0], l.queue = nil, l.queue[1:]
+	return p
+}
+
+// overdue reviews a slow piece that is under way.
+func (d *dispatcher) overdue(p *piece, now time.Time) bool {
+	w, l, patience := &p.turn, p.turn.lane, p.patience()
+	if p.io.Op == wire.Check { // a handshake waits for it, and can do without
+		return now.After(p.deadline)
+	}
+	if w.since.IsZero() {
+		w.since, w.attemptSince = now, now
+	}
+	if w.attempt != p.attempt || p.to.peer == nil || p.to.peer.Silent() >= twoHopsAfter {
+		w.attemptSince, w.attempt = now, p.attempt
+	}
+	held := now.Sub(w.attemptSince)
+	if l.answered {
+		l.answered, l.until = false, now.Add(patience)
+	}
+	if until := d.router.working(p, held, now); until.After(l.until) {
+		l.until = until
+	}
+	switch {
+	case now.Sub(w.since) > longestWait*patience:
+		return true
+	case p.to.kind == wire.KindForward && held >= patience*9/10:
+		return false // that gateway knows better, and gives the piece back if its own deadline passes
+	}
+	return now.After(p.deadline) && now.After(l.until)
+}
+
+// expire takes the overdue pieces out of the queue, or all of them.
+func (l *lane) expire(now time.Time, all bool) (ended []*piece) {
+	for len(l.queue) > 0 && (all || now.After(l.until) && now.After(l.queue[0].deadline)) {
+		ended = append(ended, l.pop())
+	}
+	return ended
+}
+
+// leave gives a piece's room to those that wait. One that cannot be routed is left for the next review to end.
+func (d *dispatcher) leave(p *piece) {
+	l := p.turn.lane
+	for l.count(p, -1); len(l.queue) > 0 && !l.full(); {
+		next := l.pop()
+		l.count(next, 1)
+		next.at, d.pieces = len(d.pieces), append(d.pieces, next)
+		if to, code := d.router.route(next); code == wire.OK {
+			d.send(next, to)
+		}
+	}
+}
+
+// sweep now and then forgets the lanes that are idle. One that has just been
+// answered stays, since its writer may be about to release writes that it held.
+func (ls *lanes) sweep(now time.Time) {
+	if now.Sub(ls.sweptAt) < sweepEvery {
+		return
+	}
+	ls.sweptAt = now
+	maps.DeleteFunc(ls.units, func(_ cluster.UnitID, pair *[2]lane) bool {
+		idle := true
+		for i := range pair {
+			if l := &pair[i]; l.pieces > 0 || now.Before(l.until) {
+				idle = false
+			} else if l.answered {
+				idle, l.answered, l.until = false, false, now.Add(time.Second)
+			}
+		}
+		return idle
+	})
+}
