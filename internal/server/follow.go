@@ -220,7 +220,7 @@ func (s *Server) flags() byte {
 
 func (s *Server) handleConfirm(call *link.Request) {
 	var space [64]byte
-	reply := append(space[:0], s.flags())
+	reply := append(space[:0], s.flags()|s.watchdog.work())
 	for rest := call.Header; len(rest) >= wire.SessionSize; rest = rest[wire.SessionSize:] {
 		var open byte
 		if s.following(call.From, wire.ParseSession(rest)) {

@@ -52,6 +52,8 @@ type follower struct {
 	confirmAt int // its place in peer.waiting, if it is there; guarded by peer.mu
 
 	stuck         time.Duration // how long it has owed answers and its server has given none
+	waited        time.Duration // the same, while its server was heard from, and with no allowances
+	lastWork      uint32
 	lastAcks      uint64
 	lastConfirmed ticket
 }

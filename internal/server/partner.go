@@ -22,6 +22,9 @@ type partner struct {
 	window     *window // of copies, on bulk
 	// acks counts the changes that it has made durable: evidence that its disk works.
 	acks atomic.Uint64
+	// work is its last wire.FlagsWork, which shows the same while it is busy with others' changes.
+	work atomic.Uint32
+	gaps gaps // between acks; only the watchdog uses it
 	// fullAt is when it last said that its disk is full, or nil if it has since said otherwise.
 	fullAt atomic.Pointer[time.Time]
 	spent  atomic.Bool // what it said with that
@@ -90,6 +93,7 @@ func (p *partner) ask() {
 		answered := code == wire.OK && len(reply) == 1+len(batch)
 		if answered {
 			p.heard(reply)
+			p.work.Store(uint32(reply[0] & wire.FlagsWork))
 		}
 		for i, c := range batch {
 			c.settle(answered && reply[1+i] == 1)

@@ -26,6 +26,9 @@ const (
 	FlagFull = 1
 	// FlagSpent says that it has none for overwrites either.
 	FlagSpent = 2
+	// FlagsWork are the bits of a count that changes as the follower's disk finishes
+	// anyone's writes. They are optional: a follower that leaves them zero only says less.
+	FlagsWork = 31 << 3
 )
 
 // Compare orders the sessions of one primary.
