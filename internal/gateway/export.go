@@ -17,7 +17,7 @@ type export struct {
 	key    clientKey
 	writer *writer      // nil if read-only
 	writes atomic.Int64 // unfinished
-	ghosts ghostWatch
+	seat   seat
 	// generation is what the first write raises writer to, or zero.
 	generation cluster.Generation
 }
@@ -34,6 +34,7 @@ func (e *export) Close() {
 	if e.writes.Load() > 0 {
 		e.writer.setBarrier()
 	}
+	e.writer.ghosts.leave(&e.seat)
 	e.pool.leave(e)
 }
 
@@ -54,6 +55,17 @@ func (e *export) Submit(req *nbd.Request) {
 	j := &job{e: e, req: req, began: time.Now()}
 	j.left.Store(1)
 	patience := e.pool.deadline()
+	if req.Op != nbd.OpWrite && req.Op != nbd.OpZero {
+		e.start(j, patience)
+	} else if !e.writer.ghosts.admit(&e.seat, req, patience, func() { e.start(j, patience) }) {
+		req.Done(nbd.EIO)
+		return
+	}
+	j.release()
+}
+
+func (e *export) start(j *job, patience time.Duration) {
+	req := j.req
 	switch req.Op {
 	case nbd.OpRead:
 		j.parts = j.part[:]
@@ -61,10 +73,6 @@ func (e *export) Submit(req *nbd.Request) {
 			j.parts = make([]buf.Buf, n)
 		}
 	case nbd.OpWrite, nbd.OpZero:
-		if e.ghosts.suspect(e.writer, req, j.began) {
-			req.Done(nbd.EIO)
-			return
-		}
 		if e.generation != 0 {
 			e.writer.raise(e.generation)
 			e.generation = 0
@@ -82,7 +90,7 @@ func (e *export) Submit(req *nbd.Request) {
 		j.left.Add(1)
 		at += p.io.Length
 		if p.io.Op.Writes() {
-			e.writer.submit(p)
+			e.writer.submit(write{p, &e.seat})
 		} else {
 			e.pool.dispatcher.submit(p)
 		}
@@ -90,7 +98,6 @@ func (e *export) Submit(req *nbd.Request) {
 			break
 		}
 	}
-	j.release()
 }
 
 // locate returns the request from at to the end of its unit or of its chunk, whichever limits it.

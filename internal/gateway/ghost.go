@@ -1,42 +1,210 @@
 package gateway
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"causeway/internal/nbd"
 )
 
 const (
-	// ghostSilence is less than any client waits before it gives a connection up.
-	ghostSilence = 100 * time.Millisecond
-	// ghostWait is how long the close of a connection may trail its last bytes.
-	ghostWait = 5 * time.Millisecond
+	// rememberedWrites is how far back a connection's write is compared with the others'.
+	rememberedWrites = 1024
+	// markEvery is how many writes a connection makes between looks at its acknowledgements.
+	markEvery = 64
+	// closeLag is how far a proxy may let a connection's close trail its last bytes.
+	closeLag = 5 * time.Millisecond
+	// giveWayFor is the longest that a write waits behind another connection's.
+	giveWayFor = time.Second
 )
 
-// ghostWatch catches writes that the network held while their client gave the
-// connection up and carried on through another to this same gateway.
+// ghosts catches writes that the network held while their client gave the
+// connection up, and wrote the same bytes again through another to this gateway.
 //
 // The two connections are one writer, as multi-conn needs, so the numbers on
-// such a write make it look new. What gives it away is the close that the client
-// sent behind it. So when a connection writes after a silence in which another
-// has written, it first looks for that close, and if it finds one, writes no more.
-type ghostWatch struct {
-	wroteAt time.Time
-	joins   int64 // the writer's, as of the last look
-	gone    bool
+// such a write would make it look new. The rule is therefore: a write goes on
+// top of another connection's only if its own connection was still open, at the
+// client's end, after that other write had arrived here. The client then made
+// the other write before it gave this one up, if it ever did, and NBD lets
+// writes that are in flight together land in either order.
+//
+// The proof is that the client's TCP acknowledged a byte that was sent after
+// that arrival. Ordinary replies supply it as they go. Failing that, the write
+// waits for a round trip, and is refused if a reset or nothing comes back.
+// The constants bear only on how often and how long writes wait.
+type ghosts struct {
+	mu          sync.Mutex
+	open, joins int // connections now, and ever
+	// count numbers the writes that arrived while several connections were open.
+	count  uint64
+	recent []arrival // write n is at n % rememberedWrites
+	// line holds, oldest first, the connections that are in the middle of a request.
+	line []*place
 }
 
-// suspect reports whether the write must be refused. It is called from Submit.
-func (g *ghostWatch) suspect(w *writer, req *nbd.Request, now time.Time) bool {
-	if last := w.last.Load(); last != nil && last != g && !g.gone {
-		if joins := w.joins.Load(); joins != g.joins {
-			g.joins, g.gone = joins, req.Abandoned(ghostWait)
-		} else if now.Sub(g.wroteAt) >= ghostSilence {
-			g.gone = req.Abandoned(0)
+// span is a range of bytes.
+type span struct{ from, to int64 }
+
+func (s span) overlaps(o span) bool { return s.from < o.to && o.from < s.to }
+
+type arrival struct {
+	span
+	by *seat
+}
+
+// seat is one connection. Only its own Submit uses it.
+type seat struct {
+	// The client had the connection open after the first outlived writes had arrived.
+	outlived uint64
+	// It will be known to have outlived marked, once more than markedAt bytes are acknowledged.
+	marked, markedAt uint64
+	writes           int // since the mark
+	joins            int // as of the last round trip
+	place            *place
+}
+
+// place is in the line, for a request that waits or that comes in several pieces. Later writes to
+// the same bytes wait for it, or they could keep it asking for ever.
+type place struct {
+	span
+	doubted bool // another connection has written here since the last proof
+	over    chan struct{}
+}
+
+func (g *ghosts) join(s *seat) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open++; g.open > 1 && g.recent == nil {
+		g.recent = make([]arrival, rememberedWrites)
+	}
+	g.joins++
+	// The handshake is not over, so the client has yet to send anything.
+	*s = seat{outlived: g.count, joins: g.joins}
+}
+
+func (g *ghosts) leave(s *seat) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.open--
+	g.leaveLine(s)
+}
+
+// admit calls submit, in one step with its checks, unless the write may be a
+// ghost. It is called from Submit, and blocks for at most about patience.
+func (g *ghosts) admit(s *seat, req *nbd.Request, patience time.Duration, submit func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var whole span
+	whole.from, whole.to = req.Whole()
+	piece := span{req.Offset, req.Offset + req.Length}
+	if s.place == nil || piece.from == whole.from {
+		g.leaveLine(s) // if the last request's final piece was turned away before it came here
+		doubted := g.overwrites(s, whole)
+		if doubted || piece != whole || g.ahead(nil, whole) != nil {
+			s.place = &place{span: whole, doubted: doubted, over: make(chan struct{})}
+			g.line = append(g.line, s.place)
+			g.giveWay(s.place)
 		}
 	}
-	if g.wroteAt = now; !g.gone {
-		w.last.Store(g)
+	if s.place != nil && !g.prove(s, req, time.Now().Add(patience)) {
+		g.leaveLine(s)
+		return false
 	}
-	return g.gone
+	g.record(s, piece)
+	if piece.to == whole.to {
+		g.leaveLine(s)
+	}
+	submit()
+	g.mark(s, req)
+	return true
+}
+
+// overwrites reports whether another connection may have written here since the last proof.
+func (g *ghosts) overwrites(s *seat, here span) bool {
+	if g.count-s.outlived > rememberedWrites {
+		return true
+	}
+	for n := s.outlived; n < g.count; n++ {
+		if a := &g.recent[n%rememberedWrites]; a.overlaps(here) && a.by != s {
+			return true
+		}
+	}
+	return false
+}
+
+// ahead returns a place that overlaps here and comes before t, or before the line's end.
+func (g *ghosts) ahead(t *place, here span) *place {
+	for _, other := range g.line {
+		if other == t {
+			break
+		} else if other.overlaps(here) {
+			return other
+		}
+	}
+	return nil
+}
+
+// giveWay unlocks g while it waits.
+func (g *ghosts) giveWay(t *place) {
+	limit := time.Now().Add(giveWayFor)
+	for other := g.ahead(t, t.span); other != nil && time.Now().Before(limit); other = g.ahead(t, t.span) {
+		g.mu.Unlock()
+		select {
+		case <-other.over:
+		case <-time.After(time.Until(limit)):
+		}
+		g.mu.Lock()
+	}
+}
+
+// prove removes the doubt about a place, if it can. It unlocks g while it waits.
+func (g *ghosts) prove(s *seat, req *nbd.Request, deadline time.Time) bool {
+	for s.place.doubted {
+		count, joins := g.count, g.joins
+		s.place.doubted = false
+		g.mu.Unlock()
+		// A proxy acknowledges for a client that has left, but passes its close on.
+		attended := req.Attended(deadline) && (joins == s.joins || !req.Abandoned(closeLag))
+		g.mu.Lock()
+		if !attended {
+			return false
+		}
+		s.outlived, s.joins = count, joins
+	}
+	return true
+}
+
+func (g *ghosts) record(s *seat, written span) {
+	if g.open == 1 {
+		return
+	}
+	if s.outlived == g.count { // its own writes need no proof
+		s.outlived++
+	}
+	g.recent[g.count%rememberedWrites] = arrival{written, s}
+	g.count++
+	for _, t := range g.line {
+		t.doubted = t.doubted || t != s.place && t.overlaps(written)
+	}
+}
+
+func (g *ghosts) leaveLine(s *seat) {
+	if s.place != nil {
+		g.line = slices.DeleteFunc(g.line, func(t *place) bool { return t == s.place })
+		close(s.place.over)
+		s.place = nil
+	}
+}
+
+// mark takes the proof that replies have supplied, and notes where the next begins.
+func (g *ghosts) mark(s *seat, req *nbd.Request) {
+	if s.writes++; s.writes < markEvery || s.outlived == g.count || s.joins != g.joins {
+		return
+	}
+	s.writes = 0
+	if d := req.Delivered(); d.Open && d.Acknowledged > s.markedAt {
+		s.outlived = max(s.outlived, s.marked)
+		s.marked, s.markedAt = g.count, d.Sent
+	}
 }

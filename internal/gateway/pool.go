@@ -13,7 +13,7 @@ import (
 	"causeway/internal/writers"
 )
 
-// checkWait bounds each wait of a handshake that joins a writer.
+// checkWait bounds a handshake's wait to learn whether a writer has been displaced.
 const checkWait = time.Second
 
 // pool gives connections their writers. Those from one address to one volume
@@ -73,7 +73,7 @@ func (p *pool) open(ctx context.Context, v cluster.Volume, who caller, readOnly 
 		p.leave(e)
 		return nil, fmt.Errorf("no manager could register a writer for this volume; try again once they have a leader: %w", err)
 	}
-	e.ghosts.joins = e.writer.joins.Add(1)
+	e.writer.ghosts.join(&e.seat)
 	return e, nil
 }
 
@@ -88,12 +88,11 @@ func (p *pool) writerFor(ctx context.Context, c *client, e *export) (*writer, er
 	if c.writer != nil && !p.displaced(c.writer, v) {
 		// This connection may be replacing one that has died unnoticed.
 		c.writer.setBarrier()
+		var err error
 		if !v.Shared {
-			ctx, cancel := context.WithTimeout(ctx, checkWait)
-			defer cancel()
-			e.generation, _ = p.issue(ctx, v) // with no leader, the writer goes on as it is
+			e.generation, err = p.issue(ctx, v)
 		}
-		return c.writer, nil
+		return c.writer, err
 	}
 	generation, err := p.issue(ctx, v)
 	if err != nil {

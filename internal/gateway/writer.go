@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,14 +27,15 @@ const (
 // top of a later write. So at each such event the writer sets a barrier: later
 // writes wait until all earlier ones have been answered or given up. They then
 // carry a floor above the earlier ones, which the unit refuses from then on.
+//
+// A connection can also die unnoticed. So a write always waits for any earlier
+// one to the same bytes that came on another connection.
 type writer struct {
 	dispatcher *dispatcher
 	shared     bool
 	displaced  atomic.Bool
 	claimed    atomic.Bool
-	// joins counts the connections, and last is the one that wrote last.
-	joins atomic.Int64
-	last  atomic.Pointer[ghostWatch]
+	ghosts     ghosts
 
 	mu     sync.Mutex
 	newest cluster.Generation
@@ -45,21 +47,43 @@ type sequence struct {
 	// generation changes only while no write is open, since it displaces the one before.
 	generation cluster.Generation
 	last       uint64
-	open       []uint64 // numbered and unfinished, in order
+	open       []opened // in order
+	only       *seat    // if set, every open write came on this connection
 	// No write is numbered while one up to barrier is open.
 	barrier uint64
-	held    []*piece // in order; nil stands for a further barrier
+	held    []write // in order; the zero write stands for a further barrier
 }
 
-func (s *sequence) blocked() bool {
-	return len(s.open) > 0 && (s.open[0] <= s.barrier || s.last+1-s.open[0] >= writers.Window)
+// write is a piece, and the connection that it came on, if any.
+type write struct {
+	*piece
+	by *seat
+}
+
+func (p write) arrival() arrival { return arrival{span{p.io.Offset, p.io.Offset + p.io.Length}, p.by} }
+
+// opened is a write that is numbered and unfinished.
+type opened struct {
+	seq uint64
+	arrival
+}
+
+// blocks reports whether a write, or a barrier, must wait for open ones.
+func (s *sequence) blocks(p write) bool {
+	if len(s.open) > 0 && (s.open[0].seq <= s.barrier || s.last+1-s.open[0].seq >= writers.Window) {
+		return true
+	} else if p.piece == nil || s.only == p.by {
+		return false
+	}
+	here := p.arrival().span
+	return slices.ContainsFunc(s.open, func(o opened) bool { return o.overlaps(here) && o.by != p.by })
 }
 
 func (s *sequence) setBarrier() {
 	if len(s.held) == 0 {
 		s.barrier = s.last
-	} else if s.held[len(s.held)-1] != nil {
-		s.held = append(s.held, nil)
+	} else if s.held[len(s.held)-1].piece != nil {
+		s.held = append(s.held, write{})
 	}
 }
 
@@ -87,33 +111,35 @@ func (w *writer) raise(g cluster.Generation) {
 	w.setBarrier()
 }
 
-func (w *writer) submit(p *piece) {
+func (w *writer) submit(p write) {
 	w.mu.Lock()
 	s := w.units[p.io.Unit]
 	if s == nil {
 		s = &sequence{}
 		w.units[p.io.Unit] = s
 	}
-	if s.blocked() || len(s.held) > 0 {
+	if len(s.held) > 0 || s.blocks(p) {
 		s.held = append(s.held, p)
 		w.mu.Unlock()
 		return
 	}
 	w.number(s, p)
 	w.mu.Unlock()
-	w.dispatcher.submit(p)
+	w.dispatcher.submit(p.piece)
 }
 
-func (w *writer) number(s *sequence, p *piece) {
+func (w *writer) number(s *sequence, p write) {
 	if len(s.open) == 0 {
-		s.generation = w.newest
+		s.generation, s.only = w.newest, p.by
+	} else if s.only != p.by {
+		s.only = nil
 	}
 	s.last++
-	s.open = append(s.open, s.last)
-	p.io.Writer = writers.Stamp{Generation: s.generation, Seq: s.last, Floor: s.open[0], Shared: w.shared}
+	s.open = append(s.open, opened{s.last, p.arrival()})
+	p.io.Writer = writers.Stamp{Generation: s.generation, Seq: s.last, Floor: s.open[0].seq, Shared: w.shared}
 	done := p.done
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
-		released := w.finish(s, p, code)
+		released := w.finish(s, p.piece, code)
 		done(code, header, body)
 		for _, next := range released {
 			w.dispatcher.submit(next)
@@ -131,16 +157,16 @@ func (w *writer) finish(s *sequence, p *piece, code wire.Code) (released []*piec
 	if code != wire.OK {
 		s.barrier = s.last
 	}
-	at, _ := slices.BinarySearch(s.open, p.io.Writer.Seq)
+	at, _ := slices.BinarySearchFunc(s.open, p.io.Writer.Seq, func(o opened, seq uint64) int { return cmp.Compare(o.seq, seq) })
 	s.open = slices.Delete(s.open, at, at+1)
-	for len(s.held) > 0 && !s.blocked() {
+	for len(s.held) > 0 && !s.blocks(s.held[0]) {
 		next := s.held[0]
-		if s.held = s.held[1:]; next == nil {
+		if s.held = s.held[1:]; next.piece == nil {
 			s.barrier = s.last
 			continue
 		}
 		w.number(s, next)
-		released = append(released, next)
+		released = append(released, next.piece)
 	}
 	return released
 }
@@ -161,7 +187,7 @@ func (w *writer) claim(v *cluster.Volume, patience time.Duration, done func()) {
 			return
 		}
 		now := time.Now()
-		w.submit(&piece{
+		w.submit(write{piece: &piece{
 			io:    wire.IO{Op: wire.Write, Unit: cluster.UnitOf(v.ID, int(index))},
 			began: now, deadline: now.Add(patience),
 			done: func(wire.Code, []byte, buf.Buf) {
@@ -171,7 +197,7 @@ func (w *writer) claim(v *cluster.Volume, patience time.Duration, done func()) {
 				}
 				next()
 			},
-		})
+		}})
 	}
 	for range claimWindow {
 		next()

@@ -45,6 +45,8 @@ type conn struct {
 	held     charge       // all requests whose replies are not yet sent
 	out      *proto.Batch // replies to send; nil once nothing more will be sent
 	finished charge       // the part of held that sending out frees
+	probing  bool         // Attended wants bytes sent
+	early    int          // bytes of the next reply that have been sent for it
 }
 
 func newConn(socket net.Conn, h *handshake, m *memory, hangUp func()) *conn {
@@ -121,11 +123,13 @@ func (c *conn) send() {
 		}
 		finished := c.finished
 		batch, c.out, c.finished = c.out, batch, charge{}
+		probe := c.takeProbe()
 		c.mu.Unlock()
 
 		if err := batch.Send(to, step); err != nil {
 			c.hangUp()
 		}
+		c.sendProbe(probe)
 		c.sendingSince.Store(0)
 		batch.Reset()
 		c.memory.give(finished)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
-	"time"
 
 	"causeway/internal/buf"
 	"causeway/internal/nbd/proto"
@@ -37,9 +36,11 @@ type series struct {
 
 var requests = sync.Pool{New: func() any { return new(Request) }}
 
-// Abandoned reports whether the client has closed the request's connection, or
-// does so within wait. It may be called only from Submit.
-func (r *Request) Abandoned(wait time.Duration) bool { return proto.Ended(r.conn.socket, wait) }
+// Whole returns the range of the client's request, of which this may be one
+// piece. The pieces are submitted in order, with nothing between them.
+func (r *Request) Whole() (from, to int64) {
+	return int64(r.header.Offset), int64(r.header.Offset) + int64(r.header.Length)
+}
 
 // Done fails any request, or finishes a write or a zeroing.
 func (r *Request) Done(errno Errno) {
@@ -60,12 +61,18 @@ func (r *Request) Done(errno Errno) {
 		}
 	case !r.conn.structured, errno == OK && r.header.Command != proto.CmdRead:
 		r.finish(r.appendSimple(scratch[:0], errno), nil)
-	case errno == OK:
-		r.finish(r.appendChunk(scratch[:0], proto.ChunkNone, 0), nil)
 	default:
-		b := order.AppendUint32(r.appendChunk(scratch[:0], proto.ChunkError, 6), uint32(errno))
-		r.finish(order.AppendUint16(b, 0), nil) // no message
+		r.finish(r.appendOutcome(scratch[:0], errno), nil)
 	}
+}
+
+// appendOutcome makes a structured reply with no data.
+func (r *Request) appendOutcome(b []byte, errno Errno) []byte {
+	if errno == OK {
+		return r.appendChunk(b, proto.ChunkNone, 0)
+	}
+	b = order.AppendUint32(r.appendChunk(b, proto.ChunkError, 6), uint32(errno))
+	return order.AppendUint16(b, 0) // no message
 }
 
 // DoneRead finishes a read with parts that add up to its Length. It copies or
@@ -149,6 +156,9 @@ func (r *Request) finish(head []byte, body []buf.Buf) {
 	if c.out == nil {
 		c.memory.give(r.charge)
 	} else {
+		if c.early > 0 && len(head) > 0 {
+			head = r.resume(head)
+		}
 		c.out.Copy(head)
 		for _, part := range body {
 			c.out.Add(part)

@@ -26,11 +26,13 @@ type pipe struct {
 	reader             *conn
 	readable, writable sync.Cond
 	segments           []segment
-	unread             int  // bytes in segments
-	ended              bool // the last segment is an end
+	unread             int    // bytes in segments
+	ended              bool   // the last segment is an end
+	sent, acknowledged uint64 // bytes; acknowledged is as of the last Delivered
 }
 
 func (p *pipe) send(s segment) {
+	p.sent += uint64(len(s.data))
 	if p.reader.closed {
 		return
 	}
@@ -182,6 +184,27 @@ func (c *conn) Ended(wait time.Duration) bool {
 			return ended
 		}
 	}
+}
+
+// Delivered counts the bytes written, and those that the peer's TCP has acknowledged.
+func (c *conn) Delivered() (sent, acknowledged uint64) {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	p, now := c.out, time.Now()
+	switch {
+	case !p.net.reaches(p.route.from, p.route.to):
+	case p.reader.closed && p.sent > p.acknowledged:
+		c.in.end(syscall.ECONNRESET)
+	case !p.reader.closed:
+		arrived := p.sent
+		if i := slices.IndexFunc(p.segments, func(s segment) bool { return s.due.IsZero() || s.due.After(now) }); i >= 0 {
+			for _, s := range p.segments[i:] {
+				arrived -= uint64(len(s.data))
+			}
+		}
+		p.acknowledged = arrived
+	}
+	return p.sent, p.acknowledged
 }
 
 func (c *conn) Write(b []byte) (written int, err error) {

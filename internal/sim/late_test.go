@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/admin"
+	"causeway/internal/nbd/nbdclient"
+	"causeway/internal/nbd/proto"
+	"causeway/internal/simnet"
+)
+
+// The simulated hosts share one address, so here w1 and w2 are two connections of one workstation.
+
+// slowly makes whatever send sends take that long to arrive.
+func (s *story) slowly(latency time.Duration, send func()) {
+	conditions := simnet.DefaultConditions()
+	conditions.Latency = latency
+	s.Net.SetConditions(conditions)
+	send()
+	s.Net.SetConditions(simnet.DefaultConditions())
+}
+
+// slowConn delays what one connection sends, and no other's.
+type slowConn struct {
+	net.Conn
+	s       *story
+	latency time.Duration
+}
+
+func (c *slowConn) Write(p []byte) (n int, err error) {
+	if c.latency == 0 {
+		return c.Conn.Write(p)
+	}
+	c.s.slowly(c.latency, func() { n, err = c.Conn.Write(p) })
+	return n, err
+}
+
+// A write arrives from a connection whose end the gateway has not seen, and never may.
+func TestWriteInAHalfOpenConnectionNeverLandsLate(t *testing.T) {
+	for name, giveUp := range map[string]func(*story, *nbdclient.Client){
+		"the close is slower still": func(s *story, c *nbdclient.Client) { s.slowly(time.Minute, c.Close) },
+		"the host restarts":         func(s *story, _ *nbdclient.Client) { s.Net.Host("w1").Crash(); s.Net.Host("w1") },
+		"the path goes dark":        func(s *story, _ *nbdclient.Client) { s.Net.Cut("g1", "w1") },
+	} {
+		for how, early := range map[string]bool{"a new connection": false, "one already open": true} {
+			t.Run(name+", "+how, func(t *testing.T) {
+				tell(t, admin.NewVolume{Shared: early}, func(s *story) {
+					conn := &slowConn{s: s}
+					old := s.open(func(ctx context.Context) (_ net.Conn, err error) {
+						conn.Conn, err = s.Dial("w1", "g1")(ctx)
+						return conn, err
+					})
+					next := sync.OnceValue(func() *nbdclient.Client { return s.connect("w2", "g1") })
+					if early {
+						s.write(next(), '0')
+					}
+					s.write(old, '1')
+					conn.latency = 2 * time.Second
+					startWrite(s, old, 'x')
+					giveUp(s, old)
+					s.write(next(), '2')
+					time.Sleep(5 * time.Second)
+					s.expect(next(), '2')
+					s.write(next(), '3')
+					time.Sleep(2 * time.Minute)
+					s.expect(next(), '3')
+				})
+			})
+		}
+	}
+}
+
+// The gateway has the write, and no route for it, when its client turns to another open connection.
+func TestWriteOfASilentConnectionLandsFirst(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		for round := range byte(20) {
+			old, c := s.connect("w1", "g1"), s.connect("w2", "g1")
+			s.write(old, 0)
+			s.must(s.Stop(s.a, false))
+			s.must(s.Stop(s.b, false))
+			startWrite(s, old, 'x')
+			time.Sleep(time.Duration(round) * 7 * time.Millisecond)
+			startWrite(s, c, round+1)
+			s.must(s.Start(s.a))
+			s.must(s.Start(s.b))
+			time.Sleep(5 * time.Second)
+			s.expect(c, round+1)
+		}
+	})
+}
+
+// Live connections that fight over one block, with requests of one piece and of several, are all served.
+func TestConnectionsOverwriteEachOtherFreely(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		var writing sync.WaitGroup
+		for i := range 6 {
+			c := s.connect("w1", "g1")
+			writing.Go(func() {
+				for round := range 40 {
+					r := &nbdclient.Request{Command: proto.CmdWrite, Offset: 1 << 20, Data: blockOf('1')}
+					if (round+i)%20 == 0 {
+						r = &nbdclient.Request{Command: proto.CmdWriteZeroes, Flags: proto.FlagNoHole, Length: 3 << 20}
+					}
+					if err := c.Do(r); err != nil {
+						s.Errorf("connection %d, request %d: %v", i, round, err)
+					}
+				}
+			})
+		}
+		writing.Wait()
+	})
+}
+
+// With no leader there is no new generation, and so nothing to shut out the write that g2 holds.
+func TestReturnWithoutALeaderWaitsForOne(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.write(s.connect("w1", "g1"), '1')
+		elsewhere := s.connect("w1", "g2")
+		s.must(s.Pause("g2", true))
+		startWrite(s, elsewhere, '2')
+		s.eachManager(func(name string) error { return s.Pause(name, true) })
+		time.AfterFunc(5*time.Second, func() { s.eachManager(func(name string) error { return s.Pause(name, false) }) })
+		c := s.connect("w1", "g1")
+		s.write(c, '3')
+		s.must(s.Pause("g2", false))
+		time.Sleep(20 * time.Second)
+		s.expect(c, '3')
+	})
+}
