@@ -1,9 +1,8 @@
 package server
 
 import (
-	"maps"
+	"iter"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"causeway/internal/buf"
@@ -21,50 +20,50 @@ const scrubNap = 5 * time.Second
 func (s *Server) scrub() {
 	var owed float64 // chunks
 	for wait.Sleep(s.ctx, scrubNap) {
-		chunks := s.chunksToScrub()
-		for _, c := range chunks {
+		units := s.allUnits()
+		rand.Shuffle(len(units), func(i, j int) { units[i], units[j] = units[j], units[i] })
+		var chunks float64
+		for range s.chunksToScrub(units) {
+			chunks++
+		}
+		for u, chunk := range s.chunksToScrub(units) {
 			for owed < 1 {
 				if !wait.Sleep(s.ctx, scrubNap) {
 					return
 				}
-				pass := max(float64(len(chunks)), float64(s.store.Usage().Used/cluster.ChunkSize))
+				pass := max(chunks, 1, float64(s.store.Usage().Used/cluster.ChunkSize))
 				owed += pass * float64(scrubNap) / float64(s.settings().ScrubEvery)
 			}
-			owed = min(owed, float64(len(chunks))) - 1
-			if u := s.unit(c.unit); u != nil {
-				if err := u.scrubChunk(c.index); err != nil {
-					s.log.Debug("chunk not scrubbed in this pass", "unit", c.unit, "chunk", c.index, "error", err)
-				}
+			owed = min(owed, max(chunks, 1)) - 1
+			if s.unit(u.id) != u {
+				continue
+			}
+			if err := u.scrubChunk(chunk); err != nil {
+				s.log.Debug("chunk not scrubbed in this pass", "unit", u.id, "chunk", chunk, "error", err)
 			}
 		}
 	}
 }
 
-type chunkID struct {
-	unit  cluster.UnitID
-	index int64
-}
-
-func (s *Server) chunksToScrub() []chunkID {
-	var chunks []chunkID
-	units := s.allUnits()
-	rand.Shuffle(len(units), func(i, j int) { units[i], units[j] = units[j], units[i] })
-	for _, u := range units {
-		u.mu.Lock()
-		primary := u.rec.Primary == s.id
-		u.unlock()
-		if !primary {
-			continue
-		}
-		for _, region := range slices.Collect(maps.Keys(s.store.Regions(u.id))) {
-			for i, version := range s.store.Versions(u.id, region) {
-				if version != 0 {
-					chunks = append(chunks, chunkID{u.id, region*store.RegionChunks + int64(i)})
+// chunksToScrub lists the stored chunks of the units that this server leads. It holds one region's list at a time.
+func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
+	return func(yield func(*unit, int64) bool) {
+		for _, u := range units {
+			u.mu.Lock()
+			primary := u.rec.Primary == s.id && !u.dropped
+			u.unlock()
+			if !primary {
+				continue
+			}
+			for region := range s.store.Regions(u.id) {
+				for i, version := range s.store.Versions(u.id, region) {
+					if version != 0 && !yield(u, region*store.RegionChunks+int64(i)) {
+						return
+					}
 				}
 			}
 		}
 	}
-	return chunks
 }
 
 func (u *unit) scrubChunk(chunk int64) error {
