@@ -244,6 +244,7 @@ func (w *wide) trim(ctx context.Context) (err error) {
 }
 
 // nbdcopy copies an image whose data is in extents of 4 MiB. The rates count only that data.
+// It first copies the image to nowhere, which shows the cost of reading it.
 func (w *wide) nbdcopy(ctx context.Context) error {
 	const volume, extent = 1 << 40, 4 * mib
 	if _, err := exec.LookPath("nbdcopy"); err != nil {
@@ -267,7 +268,7 @@ func (w *wide) nbdcopy(ctx context.Context) error {
 		return err
 	}
 	uri, outName := "nbd://"+w.Gateway(0).NBD+"/image", filepath.Join(w.Lab.Dir(), "out.img")
-	for _, step := range [][3]string{{"in", in.Name(), uri}, {"out", uri, outName}} {
+	for _, step := range [][3]string{{"alone", in.Name(), "null:"}, {"in", in.Name(), uri}, {"out", uri, outName}} {
 		err := w.timed(ctx, "nbdcopy-"+step[0], func() (load.Stats, error) {
 			if text, err := child(ctx, "nbdcopy", "--", step[1], step[2]).CombinedOutput(); err != nil {
 				return load.Stats{}, fmt.Errorf("%w: %s", err, text)
