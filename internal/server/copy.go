@@ -44,9 +44,9 @@ func (f *follower) bringUp(ctx context.Context, job *copyJob, open wire.Open) er
 	var inFlight sync.WaitGroup
 	defer inFlight.Wait()
 	for next, settled := uint32(0), false; ; {
-		var found, sealed bool
+		var found, sealed, restores bool
 		if err := f.during(ctx, func() wire.Code {
-			job.compared = true
+			job.compared, restores = true, u.rec.Degraded
 			if found = !job.need.IsEmpty(); found {
 				needed := job.need.Iterator()
 				needed.AdvanceIfNeeded(next)
@@ -62,7 +62,7 @@ func (f *follower) bringUp(ctx context.Context, job *copyJob, open wire.Open) er
 		}
 		if settled = !found; settled {
 			inFlight.Wait() // clients will wait for whatever is ahead of the seal
-		} else if err := f.copyChunk(ctx, job, open.Session, next, &inFlight); err != nil {
+		} else if err := u.s.pacer.inTurn(ctx, restores, func() error { return f.copyChunk(ctx, job, open.Session, next, &inFlight) }); err != nil {
 			return err
 		}
 	}

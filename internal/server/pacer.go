@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -11,8 +12,12 @@ import (
 	"causeway/internal/wait"
 )
 
-// copySlots bounds the chunks that a server has in flight to learners.
-const copySlots = 8
+const (
+	// copySlots bounds the chunks that a server has in flight to learners.
+	copySlots = 8
+	// A copy that gives way rests for restShare times as long as its chunk took, up to maxRest.
+	restShare, maxRest = 3, time.Second
+)
 
 // pacer keeps moves, resyncs and scrubs within the server's budget.
 type pacer struct {
@@ -20,10 +25,40 @@ type pacer struct {
 	limiter *rate.Limiter
 	slots   chan struct{}
 	born    time.Time // the zero of the clock that times pieces
+
+	// restoring counts the copies that are sending a chunk of a unit which has only one.
+	restoring atomic.Int32
+	spare     chan struct{} // holds a token while another copy uses what they leave
 }
 
 func newPacer(budget func() int64) *pacer {
-	return &pacer{budget: budget, limiter: rate.NewLimiter(cluster.ChunkSize, cluster.ChunkSize), slots: make(chan struct{}, copySlots), born: time.Now()}
+	return &pacer{budget: budget, limiter: rate.NewLimiter(cluster.ChunkSize, cluster.ChunkSize), slots: make(chan struct{}, copySlots), born: time.Now(), spare: make(chan struct{}, 1)}
+}
+
+// inTurn runs the sending of one chunk. Redundancy comes first: while any copy
+// restores it, all the others together work for a quarter of the time, one at a
+// time. That holds whether the budget, the network or a disk sets the pace.
+func (p *pacer) inTurn(ctx context.Context, restores bool, send func() error) error {
+	if restores {
+		p.restoring.Add(1)
+		defer p.restoring.Add(-1)
+		return send()
+	}
+	if p.restoring.Load() == 0 {
+		return send()
+	}
+	select {
+	case p.spare <- struct{}{}:
+		defer func() { <-p.spare }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	began := time.Now()
+	err := send()
+	if err == nil && p.restoring.Load() > 0 {
+		wait.Sleep(ctx, min(restShare*time.Since(began), maxRest))
+	}
+	return err
 }
 
 // admit waits until another chunk may be in flight. The caller calls free when it has landed.

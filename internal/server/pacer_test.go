@@ -2,7 +2,11 @@ package server
 
 import (
 	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"causeway/internal/buf"
@@ -65,4 +69,30 @@ func TestLatePieceCannotChangeAnotherChunk(t *testing.T) {
 	if _, ok := a.complete(&wire.Chunk{Blocks: both, Ahead: both, Round: 3}, buf.Buf{}); ok {
 		t.Fatal("a chunk was accepted without one of its pieces")
 	}
+}
+
+func TestResyncGoesBeforeMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budget, span = 200 << 20, 10 * time.Second
+		p := newPacer(func() int64 { return budget })
+		ctx, stop := context.WithTimeout(t.Context(), span)
+		defer stop()
+		var resynced, moved atomic.Int64
+		var copies sync.WaitGroup
+		start := func(restores bool, size int, sent *atomic.Int64) {
+			copies.Go(func() {
+				for p.inTurn(ctx, restores, func() error { return p.spend(ctx, size) }) == nil {
+					sent.Add(int64(size))
+				}
+			})
+		}
+		for range copySlots {
+			start(false, cluster.ChunkSize, &moved)
+		}
+		start(true, 64<<10, &resynced) // it sends only the blocks that changed
+		copies.Wait()
+		if all := int64(budget * span.Seconds()); resynced.Load() < all*2/3 || moved.Load() < all/10 {
+			t.Errorf("the resync had %d%% of the budget, and the moves %d%%", 100*resynced.Load()/all, 100*moved.Load()/all)
+		}
+	})
 }
