@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"causeway/internal/disk"
 	"causeway/internal/tempo"
@@ -25,6 +26,8 @@ type committer struct {
 	checkpointed chan manifest
 
 	encoded      []byte
+	waiting      int
+	timer        *time.Timer
 	clean, stale []slot
 }
 
@@ -39,7 +42,9 @@ func (c *committer) run() {
 			break
 		}
 		if len(batch) > 0 {
+			began := time.Now()
 			c.finish(batch)
+			c.gather(began, len(batch)+c.waiting)
 			continue
 		}
 		select {
@@ -69,7 +74,7 @@ func (c *committer) finish(batch []*task) {
 			err = c.failure()
 		}
 	}
-	c.queue.committed()
+	c.waiting = c.queue.committed()
 	var promised int64
 	for _, t := range batch {
 		promised += t.promised

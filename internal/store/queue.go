@@ -35,6 +35,7 @@ type queue struct {
 	toStage []*task // by due
 	stagers int
 	closed  bool
+	wanted  int
 }
 
 // Submit queues an op. It never blocks and never calls Done. An error means
@@ -81,7 +82,9 @@ func (s *Store) enqueue(t *task) error {
 	t.due = q.fair.next(t)
 	q.tasks = inRank(q.tasks, t)
 	if !t.staging {
-		wait.Signal(s.work)
+		if len(q.tasks) >= q.wanted {
+			wait.Signal(s.work)
+		}
 		return nil
 	}
 	if q.toStage = inRank(q.toStage, t); q.stagers < maxStagers {
@@ -170,8 +173,9 @@ func (q *queue) take(batch []*task) (_ []*task, drained bool) {
 }
 
 // committed ends the batch that take returned. Its tasks have done all that they do to the block files.
-func (q *queue) committed() {
+func (q *queue) committed() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.taken = nil
+	return len(q.tasks)
 }
