@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"time"
 
 	"causeway/internal/disk"
 	"causeway/internal/tempo"
@@ -26,8 +25,6 @@ type committer struct {
 	checkpointed chan manifest
 
 	encoded      []byte
-	waiting      int
-	timer        *time.Timer
 	clean, stale []slot
 }
 
@@ -42,9 +39,7 @@ func (c *committer) run() {
 			break
 		}
 		if len(batch) > 0 {
-			began := time.Now()
 			c.finish(batch)
-			c.gather(began, len(batch)+c.waiting)
 			continue
 		}
 		select {
@@ -74,7 +69,7 @@ func (c *committer) finish(batch []*task) {
 			err = c.failure()
 		}
 	}
-	c.waiting = c.queue.committed()
+	c.queue.committed()
 	var promised int64
 	for _, t := range batch {
 		promised += t.promised

@@ -35,7 +35,6 @@ type queue struct {
 	toStage []*task // by due
 	stagers int
 	closed  bool
-	wanted  int
 }
 
 // Submit queues an op. It never blocks and never calls Done. An error means
@@ -82,9 +81,7 @@ func (s *Store) enqueue(t *task) error {
 	t.due = q.fair.next(t)
 	q.tasks = inRank(q.tasks, t)
 	if !t.staging {
-		if len(q.tasks) >= q.wanted {
-			wait.Signal(s.work)
-		}
+		wait.Signal(s.work)
 		return nil
 	}
 	if q.toStage = inRank(q.toStage, t); q.stagers < maxStagers {
@@ -173,9 +170,8 @@ func (q *queue) take(batch []*task) (_ []*task, drained bool) {
 }
 
 // committed ends the batch that take returned. Its tasks have done all that they do to the block files.
-func (q *queue) committed() int {
+func (q *queue) committed() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.taken = nil
-	return len(q.tasks)
 }
