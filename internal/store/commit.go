@@ -24,7 +24,7 @@ type committer struct {
 	// checkpointed is non-nil while a checkpoint runs, and gives the manifest that stands after it.
 	checkpointed chan manifest
 
-	encoded      []byte
+	encoded      encoding
 	clean, stale []slot
 }
 
@@ -90,19 +90,19 @@ func (c *committer) finish(batch []*task) {
 // commit makes a batch durable with one write, and only then visible. So the
 // block files never hold, in a slot that is in use, what the journal could not redo.
 func (c *committer) commit(batch []*task) error {
-	c.encoded = c.encoded[:0]
+	defer c.encoded.reset()
 	for _, t := range batch {
 		if t.Kind != Barrier {
-			c.encoded = t.appendTo(c.encoded)
+			c.encoded.add(&t.record)
 		}
 	}
-	if len(c.encoded) == 0 {
+	if c.encoded.size == 0 {
 		return nil
 	}
-	if err := c.makeRoom(int64(framedSize(len(c.encoded)))); err != nil {
+	if err := c.makeRoom(int64(framedSize(c.encoded.size))); err != nil {
 		return err
 	}
-	if err := c.withRoom(func() error { return c.journal.append(c.encoded) }); err != nil {
+	if err := c.withRoom(func() error { return c.journal.append(&c.encoded) }); err != nil {
 		return err
 	}
 	c.clean, c.stale = c.clean[:0], nil

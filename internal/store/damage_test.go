@@ -153,9 +153,11 @@ func FuzzJournal(f *testing.F) {
 	for range 60 {
 		r := record{Op: g.next(cluster.UnitID(1))}
 		if must(f, r.prepare()); r.Blocks.Count() < 2 {
-			batch := r.appendTo(nil)
+			var e encoding
+			e.add(&r)
+			batch := bytes.Join(e.pieces, nil)
 			framed := make([]byte, framedSize(len(batch)))
-			frame(framed, batch, at)
+			frame(framed, at, e.pieces...)
 			f.Add(batch)
 			f.Add(framed)
 			x.apply(&r, func(slot) {})
@@ -175,7 +177,7 @@ func FuzzJournal(f *testing.F) {
 		clearly(err)
 
 		framed := make([]byte, framedSize(len(data)))
-		frame(framed, data, at)
+		frame(framed, at, data[:len(data)/3], data[len(data)/3:])
 		if got, err := unframe(nil, at, read(framed)); err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("a batch did not survive framing: %v", err)
 		}

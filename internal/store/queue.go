@@ -49,6 +49,7 @@ func (s *Store) Submit(op Op) error {
 		t.recycle()
 		return err
 	}
+	t.sumData()
 	if err := s.enqueue(t); err != nil {
 		t.recycle()
 		return err
@@ -57,7 +58,7 @@ func (s *Store) Submit(op Op) error {
 }
 
 func (t *task) recycle() {
-	*t = task{}
+	*t = task{record: record{plain: t.plain[:0]}}
 	tasks.Put(t)
 }
 
