@@ -25,7 +25,6 @@ type FS interface {
 	Open(name string) (File, error)
 	// OpenDirect opens an existing file for writes that pass the cache by.
 	OpenDirect(name string) (Direct, error)
-	OpenUncached(name string) (File, error)
 	// OpenLog is OpenDirect for a file that takes many small writes, one at a
 	// time. It waits until the file's last such user has finished writing and is gone.
 	OpenLog(name string) (Direct, error)

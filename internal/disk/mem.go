@@ -124,8 +124,6 @@ func (m *Mem) OpenDirect(name string) (Direct, error) {
 	return f.(*memFile), nil
 }
 
-func (m *Mem) OpenUncached(name string) (File, error) { return m.Open(name) }
-
 // OpenLog implements FS.
 func (m *Mem) OpenLog(name string) (Direct, error) { return m.OpenDirect(name) }
 

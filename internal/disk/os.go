@@ -24,8 +24,6 @@ func (d osFS) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d osFS) Open(name string) (File, error) { return d.open(name, 0) }
 
-func (d osFS) OpenUncached(name string) (File, error) { return d.open(name, unix.O_DIRECT) }
-
 func (d osFS) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
 
 func (d osFS) open(name string, flags int) (File, error) {

@@ -198,12 +198,12 @@ func BenchmarkReplay(b *testing.B) {
 	must(b, err)
 	j := journal{files: [2]journalFile{{direct: direct}}, next: m.replay}
 	for j.next.off < maxTurn {
-		batch := &encoding{}
+		var batch []byte
 		for range 64 {
 			number := rand.Int64N(*benchSize)
 			r := record{Op: write(0, number*chunkSize+rand.Int64N(ChunkBlocks)*blockSize, 1, 2), place: place{slot: slot(number)}}
 			must(b, r.prepare())
-			batch.add(&r)
+			batch = r.appendTo(batch)
 		}
 		must(b, j.append(batch))
 	}

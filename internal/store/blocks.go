@@ -28,11 +28,10 @@ func (s slot) offset(block int) int64 { return int64(s/stripes)*chunkSize + int6
 // blockFiles holds the chunks' blocks and checksums. They mean nothing without
 // the index: what a hole or a free slot contains is never read.
 type blockFiles struct {
-	data     [stripes]disk.File
-	direct   [stripes]disk.Direct
-	uncached [stripes]disk.File
-	sums     sumFile
-	held     held
+	data   [stripes]disk.File
+	direct [stripes]disk.Direct
+	sums   sumFile
+	held   held
 
 	// These belong to the goroutine that calls apply.
 	dirty   dirtySlots
@@ -45,7 +44,7 @@ type dirtySlots map[slot]int
 // stage makes a record's data, one run of blocks, durable in its place. Nothing refers to those blocks yet.
 func (b *blockFiles) stage(r *record) error {
 	first := r.Blocks.next(0)
-	r.sums = r.appendSums(make([]byte, 0, sumsSize), r.place, first, r.Blocks.Count())
+	r.sums = keyOf(r.Unit, r.chunk(), r.place).appendSums(make([]byte, 0, sumsSize), first, r.Data.B)
 	return b.direct[r.place.slot%stripes].WriteSync(r.Data.B, r.place.slot.offset(first))
 }
 
@@ -65,7 +64,7 @@ func (b *blockFiles) apply(r *record, e effect) error {
 	if r.staged() {
 		return b.sums.write(e.slot, r.Blocks.next(0), r.sums)
 	}
-	file := b.data[e.slot%stripes]
+	file, key := b.data[e.slot%stripes], keyOf(r.Unit, r.chunk(), e.place)
 	b.dirty[e.slot] += r.Blocks.Count()
 	for first, n := range e.holes.runs() {
 		if err := file.Punch(e.slot.offset(first), int64(n)*blockSize); err != nil {
@@ -81,7 +80,7 @@ func (b *blockFiles) apply(r *record, e effect) error {
 		if _, err := file.WriteAt(run, e.slot.offset(first)); err != nil {
 			return err
 		}
-		b.scratch = r.appendSums(b.scratch[:0], e.place, first, len(run)/blockSize)
+		b.scratch = key.appendSums(b.scratch[:0], first, run)
 		if err := b.sums.write(e.slot, first, b.scratch); err != nil {
 			return err
 		}

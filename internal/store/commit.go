@@ -24,7 +24,7 @@ type committer struct {
 	// checkpointed is non-nil while a checkpoint runs, and gives the manifest that stands after it.
 	checkpointed chan manifest
 
-	encoded      encoding
+	encoded      []byte
 	clean, stale []slot
 }
 
@@ -90,19 +90,19 @@ func (c *committer) finish(batch []*task) {
 // commit makes a batch durable with one write, and only then visible. So the
 // block files never hold, in a slot that is in use, what the journal could not redo.
 func (c *committer) commit(batch []*task) error {
-	defer c.encoded.reset()
+	c.encoded = c.encoded[:0]
 	for _, t := range batch {
 		if t.Kind != Barrier {
-			c.encoded.add(&t.record)
+			c.encoded = t.appendTo(c.encoded)
 		}
 	}
-	if c.encoded.size == 0 {
+	if len(c.encoded) == 0 {
 		return nil
 	}
-	if err := c.makeRoom(int64(framedSize(c.encoded.size))); err != nil {
+	if err := c.makeRoom(int64(framedSize(len(c.encoded)))); err != nil {
 		return err
 	}
-	if err := c.withRoom(func() error { return c.journal.append(&c.encoded) }); err != nil {
+	if err := c.withRoom(func() error { return c.journal.append(c.encoded) }); err != nil {
 		return err
 	}
 	c.clean, c.stale = c.clean[:0], nil

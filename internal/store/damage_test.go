@@ -153,11 +153,9 @@ func FuzzJournal(f *testing.F) {
 	for range 60 {
 		r := record{Op: g.next(cluster.UnitID(1))}
 		if must(f, r.prepare()); r.Blocks.Count() < 2 {
-			var e encoding
-			e.add(&r)
-			batch := bytes.Join(e.pieces, nil)
+			batch := r.appendTo(nil)
 			framed := make([]byte, framedSize(len(batch)))
-			frame(framed, at, e.pieces...)
+			frame(framed, batch, at)
 			f.Add(batch)
 			f.Add(framed)
 			x.apply(&r, func(slot) {})
@@ -177,7 +175,7 @@ func FuzzJournal(f *testing.F) {
 		clearly(err)
 
 		framed := make([]byte, framedSize(len(data)))
-		frame(framed, at, data[:len(data)/3], data[len(data)/3:])
+		frame(framed, data, at)
 		if got, err := unframe(nil, at, read(framed)); err != nil || !bytes.Equal(got, data) {
 			t.Fatalf("a batch did not survive framing: %v", err)
 		}

@@ -3,21 +3,17 @@ package store
 import (
 	"cmp"
 	"maps"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"causeway/internal/buf"
 	"causeway/internal/disk"
 )
 
-// Overwrites are held in RAM once they are in the journal, and go to their
-// slots later, many at a time and on another thread. A commit then makes no
-// call that can block, and a block that is rewritten meanwhile goes once.
+// Small overwrites are held in RAM once they are in the journal, and go to
+// their slots later, many at a time and on another thread. A commit then makes
+// no call that can block, and a block that is rewritten meanwhile goes once.
 //
 // To a crash, a held block is an unsynced write that was lost, which a replay
 // mends. Two rules keep that so:
@@ -25,62 +21,39 @@ import (
 //   - Nothing else changes a held block, or frees its slot, before forget. So a
 //     held block never lands on top of something newer.
 const (
+	// maxHeldWrite is the largest write that is held, in blocks.
+	maxHeldWrite = 8
 	// A store has at most two sets of heldBlocks. A set is written when it is full, or after heldTime.
 	heldBlocks = 1024
 	heldTime   = time.Second
 )
 
-var minUncached, _ = strconv.Atoi(os.Getenv("X_U"))
-
-// heldWrite is a write's data and checksums, from block first on.
-type heldWrite struct {
-	first int
-	data  buf.Buf
-	sums  []byte
-	live  Mask // the blocks that nothing has replaced: never empty
-}
-
-func (w *heldWrite) blocks(first, n int) []byte {
-	return w.data.B[(first-w.first)*blockSize:][:n*blockSize]
-}
-
-// heldSlot is the writes to one slot. live is the union of theirs, which are disjoint.
-type heldSlot struct {
-	live   Mask
-	writes []heldWrite
-}
-
-// heldSet is the writes that were held over one stretch of time.
+// heldSet is the blocks that were held over one stretch of time.
 type heldSet struct {
-	slots map[slot]heldSlot
-	bytes int // of its writes' data, live or not
+	slots  map[slot]Mask // none is empty
+	places map[blockID]int
+	// A place numbers a block of data and its checksum. Those below used are taken.
+	data buf.Buf
+	sums [heldBlocks * sumSize]byte
+	used int
 
 	// written is closed once the blocks are in the files, or with err set.
 	written chan struct{}
 	err     error
 }
 
-func (h *heldSet) at(s slot) heldSlot {
+// blockID sorts by file, and then by offset.
+type blockID uint64
+
+func (s slot) block(i int) blockID { return blockID(s%stripes)<<40 | blockID(s)<<8 | blockID(i) }
+
+func (id blockID) split() (s slot, block int) { return slot(id >> 8), int(uint8(id)) }
+
+func (h *heldSet) has(s slot) Mask {
 	if h == nil {
-		return heldSlot{}
+		return Mask{}
 	}
 	return h.slots[s]
-}
-
-// drop takes blocks out of the set.
-func (h *heldSet) drop(s slot, blocks Mask) {
-	in := h.at(s)
-	if in.live.and(blocks).Empty() {
-		return
-	}
-	for i := range in.writes {
-		w := &in.writes[i]
-		if w.live = w.live.Without(blocks); w.live.Empty() {
-			h.bytes -= len(w.data.B)
-			w.data.Release()
-		}
-	}
-	h.slots[s] = heldSlot{in.live.Without(blocks), slices.DeleteFunc(in.writes, func(w heldWrite) bool { return w.live.Empty() })}
 }
 
 // wait returns once the set, if any, is in the files.
@@ -106,44 +79,47 @@ func (h *held) read(s slot, asked Mask, first int, p []byte) (found Mask) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	for _, set := range [...]*heldSet{h.open, h.closed} {
-		in := set.at(s)
-		here := in.live.and(asked).Without(found)
-		if here.Empty() {
-			continue
-		}
-		for i := range in.writes {
-			for block, n := range in.writes[i].live.and(here).runs() {
-				copy(p[(block-first)*blockSize:], in.writes[i].blocks(block, n))
-			}
+		here := set.has(s).and(asked).Without(found)
+		for i := here.next(0); i < ChunkBlocks; i = here.next(i + 1) {
+			copy(p[(i-first)*blockSize:], set.data.B[set.places[s.block(i)]*blockSize:][:blockSize])
 		}
 		found = found.or(here)
 	}
 	return found
 }
 
-// worthHolding reports whether a record is a journalled overwrite. Such a write needs no room in the files.
-func (r *record) worthHolding(e effect) bool { return r.Kind == Write && e.overwrites && !r.staged() }
+// worthHolding reports whether a record is a small overwrite. Such a write needs no room in the files.
+func (r *record) worthHolding(e effect) bool {
+	return r.Kind == Write && e.overwrites && !r.staged() && r.Blocks.Count() <= maxHeldWrite
+}
 
 // hold takes the place of blockFiles.apply for a record that is worthHolding.
 func (c *committer) hold(r *record, e effect) error {
-	h := &c.blocks.held
-	if h.open != nil && h.open.bytes+len(r.Data.B) > heldBlocks*blockSize {
+	h, first, n := &c.blocks.held, r.Blocks.next(0), r.Blocks.Count()
+	if h.open != nil && h.open.used+n > heldBlocks {
 		if _, err := c.writeHeld(); err != nil {
 			return err
 		}
 	}
-	w, n := heldWrite{first: r.Blocks.next(0), data: r.Data.Retain(), live: r.Blocks}, r.Blocks.Count()
-	w.sums = r.appendSums(make([]byte, 0, n*sumSize), e.place, w.first, n)
 	c.blocks.dirty[e.slot] += n
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open == nil {
-		h.open, h.due = &heldSet{slots: map[slot]heldSlot{}, written: make(chan struct{})}, time.After(heldTime)
+		h.open = &heldSet{slots: map[slot]Mask{}, places: map[blockID]int{}, data: buf.Get(heldBlocks * blockSize), written: make(chan struct{})}
+		h.due = time.After(heldTime)
 	}
-	h.open.drop(e.slot, w.live)
-	in := h.open.slots[e.slot]
-	h.open.slots[e.slot] = heldSlot{in.live.or(w.live), append(in.writes, w)}
-	h.open.bytes += len(w.data.B)
+	set, key := h.open, keyOf(r.Unit, r.chunk(), e.place)
+	set.slots[e.slot] = set.slots[e.slot].or(r.Blocks)
+	for i := range n {
+		id, data := e.slot.block(first+i), r.Data.B[i*blockSize:][:blockSize]
+		at, again := set.places[id]
+		if !again {
+			at, set.places[id] = set.used, set.used
+			set.used++
+		}
+		copy(set.data.B[at*blockSize:], data)
+		le.PutUint32(set.sums[at*sumSize:], key.sum(first+i, data))
+	}
 	return nil
 }
 
@@ -151,10 +127,17 @@ func (c *committer) hold(r *record, e effect) error {
 // after it returns. A durable record has replaced them.
 func (h *held) forget(s slot, blocks Mask) error {
 	h.mu.Lock()
-	h.open.drop(s, blocks)
+	if gone := h.open.has(s).and(blocks); !gone.Empty() {
+		for i := gone.next(0); i < ChunkBlocks; i = gone.next(i + 1) {
+			delete(h.open.places, s.block(i))
+		}
+		if h.open.slots[s] = h.open.slots[s].Without(gone); h.open.slots[s].Empty() {
+			delete(h.open.slots, s)
+		}
+	}
 	closed := h.closed
 	h.mu.Unlock()
-	if closed.at(s).live.and(blocks).Empty() {
+	if closed.has(s).and(blocks).Empty() {
 		return nil
 	}
 	return closed.wait()
@@ -183,44 +166,28 @@ func (c *committer) writeHeld() (*heldSet, error) {
 			return
 		}
 		h.mu.Lock()
+		defer h.mu.Unlock()
 		h.closed = nil
-		h.mu.Unlock()
-		for _, in := range set.slots {
-			for _, w := range in.writes {
-				w.data.Release()
-			}
-		}
+		set.data.Release()
 	})
 	return set, nil
 }
 
 func (s *Store) writeSet(set *heldSet) error {
-	slots := slices.SortedFunc(maps.Keys(set.slots), func(a, b slot) int { return cmp.Or(cmp.Compare(a%stripes, b%stripes), cmp.Compare(a, b)) })
-	var cached, sums []disk.Write
-	var uncached [stripes][]disk.Write
-	for _, slot := range slots {
-		for _, w := range set.slots[slot].writes {
-			for first, n := range w.live.runs() {
-				if minUncached > 0 && n >= minUncached {
-					uncached[slot%stripes] = append(uncached[slot%stripes], disk.Write{File: s.blocks.uncached[slot%stripes], Data: w.blocks(first, n), Off: slot.offset(first)})
-				} else {
-					cached = append(cached, disk.Write{File: s.blocks.data[slot%stripes], Data: w.blocks(first, n), Off: slot.offset(first)})
-				}
-				sums = append(sums, disk.Write{File: s.blocks.sums.File, Data: w.sums[(first-w.first)*sumSize:][:n*sumSize], Off: slot.sumOffset(first)})
-			}
-		}
+	ids := slices.SortedFunc(maps.Keys(set.places), cmp.Compare)
+	writes := make([]disk.Write, 2*len(ids))
+	for i, id := range ids {
+		at := set.places[id]
+		slot, block := id.split()
+		writes[i] = disk.Write{File: s.blocks.data[slot%stripes], Data: set.data.B[at*blockSize:][:blockSize], Off: slot.offset(block)}
+		writes[len(ids)+i] = disk.Write{File: s.blocks.sums.File, Data: set.sums[at*sumSize:][:sumSize], Off: slot.sumOffset(block)}
 	}
-	var g errgroup.Group
-	for _, writes := range uncached {
-		if len(writes) > 0 {
-			g.Go(func() error { return s.fs.WriteEach(writes) })
-		}
-	}
-	if err := cmp.Or(s.fs.WriteEach(append(cached, sums...)), g.Wait()); err != nil {
+	if err := s.fs.WriteEach(writes); err != nil {
 		return err
 	}
-	for _, w := range sums {
-		s.blocks.sums.wrote(slot(w.Off/sumsSize), int(w.Off%sumsSize/sumSize), w.Data)
+	for i, id := range ids {
+		slot, block := id.split()
+		s.blocks.sums.wrote(slot, block, writes[len(ids)+i].Data)
 	}
 	return nil
 }

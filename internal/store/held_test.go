@@ -20,12 +20,11 @@ func (d slowSets) WriteEach(writes []disk.Write) error {
 func TestAHeldBlockNeverLandsOnSomethingNewer(t *testing.T) {
 	// Each ends with a write to the held block's place in its slot.
 	for name, ops := range map[string][]Op{
-		"a larger write":        {write(1, 0, ChunkBlocks/2, 3<<16)},
-		"a write beside a hole": {{Kind: Zero, Unit: 1, Offset: blockSize, Length: blockSize, Version: 9}, write(1, 0, 2, 3<<16)},
-		"a repair":              {{Kind: Repair, Unit: 1, Data: tagged(1, 3<<16)}},
-		"a write onto holes":    {{Kind: Zero, Unit: 1, Length: minStaged, Version: 9}, write(1, 0, stagedBlocks, 3<<16)},
-		"the slot's next user":  {{Kind: Drop, Unit: 1}, write(2, 0, ChunkBlocks, 3<<16)},
-		"two whole chunks":      {write(1, 0, ChunkBlocks, 4<<16), write(1, 0, ChunkBlocks, 3<<16)},
+		"a larger write":       {write(1, 0, maxHeldWrite+1, 3<<16)},
+		"a repair":             {{Kind: Repair, Unit: 1, Data: tagged(1, 3<<16)}},
+		"a write onto holes":   {{Kind: Zero, Unit: 1, Length: minStaged, Version: 9}, write(1, 0, stagedBlocks, 3<<16)},
+		"the slot's next user": {{Kind: Drop, Unit: 1}, write(2, 0, ChunkBlocks, 3<<16)},
+		"two whole chunks":     {write(1, 0, ChunkBlocks, 4<<16), write(1, 0, ChunkBlocks, 3<<16)},
 	} {
 		for _, pause := range []time.Duration{0, 2 * heldTime} { // before and while it is written
 			t.Run(name+" after "+pause.String(), func(t *testing.T) {

@@ -63,10 +63,10 @@ func (j *journal) fill(end int64) error {
 }
 
 // append makes a batch durable in room that fill has readied.
-func (j *journal) append(batch *encoding) error {
-	out := buf.Get(framedSize(batch.size))
+func (j *journal) append(batch []byte) error {
+	out := buf.Get(framedSize(len(batch)))
 	defer out.Release()
-	frame(out.B, j.next, batch.pieces...)
+	frame(out.B, batch, j.next)
 	if err := j.current().direct.WriteSync(out.B, j.next.off); err != nil {
 		return err
 	}

@@ -149,9 +149,6 @@ func (c *committer) openFiles() (err error) {
 	}
 	for stripe := range stripes {
 		c.blocks.data[stripe], _ = open(dataName(stripe))
-		if err == nil {
-			c.blocks.uncached[stripe], err = c.fs.OpenUncached(dataName(stripe))
-		}
 		c.blocks.direct[stripe] = openDirect(c.fs.OpenDirect, dataName(stripe))
 	}
 	c.blocks.sums.File, _ = open(sumsName)
@@ -216,9 +213,6 @@ func (c *committer) replay() error {
 			return nil
 		}
 		staged.spare(n, r, &effects[n])
-		if !r.staged() {
-			r.sumData()
-		}
 		return c.withRoom(func() error { return c.blocks.apply(r, effects[n]) })
 	})
 }

@@ -49,7 +49,6 @@ func (s *Store) Submit(op Op) error {
 		t.recycle()
 		return err
 	}
-	t.sumData()
 	if err := s.enqueue(t); err != nil {
 		t.recycle()
 		return err
@@ -58,7 +57,7 @@ func (s *Store) Submit(op Op) error {
 }
 
 func (t *task) recycle() {
-	*t = task{record: record{plain: t.plain[:0]}}
+	*t = task{}
 	tasks.Put(t)
 }
 

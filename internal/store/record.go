@@ -18,8 +18,6 @@ type record struct {
 	// sums is non-nil if the record is staged: its data is
 	// durable in place already, and the journal holds only these checksums.
 	sums []byte
-	// plain holds the unseeded checksum of each of Blocks, in order, after sumData.
-	plain []uint32
 	// packed means that Data holds just Blocks, with no gaps between runs.
 	packed bool
 }
@@ -127,32 +125,7 @@ func (r *record) size() int {
 	return fields + r.Blocks.Count()*blockSize
 }
 
-// encoding is records as the journal holds them, in pieces that borrow their data.
-type encoding struct {
-	pieces [][]byte
-	size   int
-	fields []byte // backs the other pieces
-}
-
-func (e *encoding) reset() {
-	clear(e.pieces)
-	*e = encoding{pieces: e.pieces[:0], fields: e.fields[:0]}
-}
-
-func (e *encoding) add(r *record) {
-	piece := func(p []byte) { e.pieces, e.size = append(e.pieces, p), e.size+len(p) }
-	from := len(e.fields)
-	e.fields = r.appendFields(e.fields)
-	if piece(e.fields[from:]); r.staged() {
-		piece(r.sums)
-		return
-	}
-	for _, run := range r.data() {
-		piece(run)
-	}
-}
-
-func (r *record) appendFields(b []byte) []byte {
+func (r *record) appendTo(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.Floor, bit(r.Writer.Shared),
@@ -164,6 +137,12 @@ func (r *record) appendFields(b []byte) []byte {
 		if b = appendNumbers(b, bit(r.Writers != nil)); r.Writers != nil {
 			b = appendTable(b, r.Writers)
 		}
+	}
+	if r.staged() {
+		return append(b, r.sums...)
+	}
+	for _, run := range r.data() {
+		b = append(b, run...)
 	}
 	return b
 }

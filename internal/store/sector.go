@@ -41,29 +41,18 @@ func sectorSum(sector []byte, file int, off int64) uint32 {
 	return checksum(uint32(off/sectorSize)<<1|uint32(file), sector[4:sectorSize])
 }
 
-// frame fills out, of the framedSize of a batch's pieces, for writing at a position.
-func frame(out []byte, at position, pieces ...[]byte) {
-	var length int
-	var sum uint32
-	// room returns what is left of the sector that holds the batch's n-th byte.
-	room := func(n int) []byte { return out[n/sectorPayload*sectorSize:][sectorHeader+n%sectorPayload : sectorSize] }
-	for _, p := range pieces {
-		for sum = checksum(sum, p); len(p) > 0; {
-			n := copy(room(length), p)
-			p, length = p[n:], length+n
-		}
-	}
-	for n := length; n < len(out)/sectorSize*sectorPayload; n += len(room(n)) {
-		clear(room(n))
-	}
+// frame fills out, of framedSize(len(batch)) bytes, for writing at a position.
+func frame(out, batch []byte, at position) {
+	length, sum := uint32(len(batch)), checksum(0, batch)
 	for i := 0; i < len(out); i += sectorSize {
 		sector := out[i : i+sectorSize]
 		le.PutUint64(sector[4:], at.seq)
-		le.PutUint32(sector[12:], uint32(length))
+		le.PutUint32(sector[12:], length)
 		le.PutUint32(sector[16:], sum)
-	}
-	for i := 0; i < len(out); i += sectorSize {
-		le.PutUint32(out[i:], sectorSum(out[i:], at.file, at.off+int64(i)))
+		n := copy(sector[sectorHeader:], batch)
+		clear(sector[sectorHeader+n:])
+		batch = batch[n:]
+		le.PutUint32(sector, sectorSum(sector, at.file, at.off+int64(i)))
 	}
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sync"
 
 	"causeway/internal/cluster"
@@ -26,50 +25,17 @@ func keyOf(id cluster.UnitID, number int64, p place) sumKey {
 	return sumKey(mix(mix(uint64(id)) ^ uint64(number)<<16 ^ uint64(p.salt)))
 }
 
-// sum is a block's checksum.
+// sum is never zero, which marks a block that is known to be bad.
 func (k sumKey) sum(block int, data []byte) uint32 {
-	return k.seed(block, checksum(0, data[:blockSize]))
+	return max(1, checksum(uint32(mix(uint64(k)+uint64(block))), data[:blockSize]))
 }
 
-// seed turns a block's plain checksum into the one that starts from its own
-// seed, without the data. The result is never zero, which marks a block that is known to be bad.
-func (k sumKey) seed(block int, plain uint32) uint32 {
-	s, t := mix(uint64(k)+uint64(block)), &seedEffects
-	return max(1, plain^t[0][uint8(s)]^t[1][uint8(s>>8)]^t[2][uint8(s>>16)]^t[3][uint8(s>>24)])
-}
-
-// seedEffects says how each byte of a seed changes a block's checksum. A CRC is
-// linear, so that does not depend on the data or on the other bytes.
-var seedEffects = func() (t [4][256]uint32) {
-	var zeros [blockSize]byte
-	for i := range t {
-		for b := 1; b < 256; b++ {
-			if low := b & -b; low != b {
-				t[i][b] = t[i][low] ^ t[i][b-low]
-			} else {
-				t[i][b] = checksum(uint32(b)<<(8*i), zeros[:]) ^ checksum(0, zeros[:])
-			}
-		}
-	}
-	return t
-}()
-
-// appendSums adds the checksums of the n blocks of a record from first on.
-func (r *record) appendSums(b []byte, p place, first, n int) []byte {
-	key, before := keyOf(r.Unit, r.chunk(), p), r.Blocks.and(span(0, first)).Count()
-	for i, plain := range r.plain[before:][:n] {
-		b = le.AppendUint32(b, key.seed(first+i, plain))
+// appendSums adds the checksums of data, whose first block is given.
+func (k sumKey) appendSums(b []byte, first int, data []byte) []byte {
+	for i := range len(data) / blockSize {
+		b = le.AppendUint32(b, k.sum(first+i, data[i*blockSize:]))
 	}
 	return b
-}
-
-// sumData fills in plain. Submit does it, while the data is still in the processor's cache.
-func (r *record) sumData() {
-	for _, run := range r.data() {
-		for block := range slices.Chunk(run, blockSize) {
-			r.plain = append(r.plain, checksum(0, block))
-		}
-	}
 }
 
 // sumFile holds every slot's checksums, behind a direct-mapped write-through cache.
