@@ -10,6 +10,7 @@ import (
 	"causeway/internal/admin"
 	"causeway/internal/cluster"
 	"causeway/internal/lab"
+	"causeway/internal/load"
 	"causeway/internal/nbd"
 )
 
@@ -158,4 +159,30 @@ func TestP5NoUnitMovesTwiceForAFlappingLink(t *testing.T) {
 	r.calm()
 	tr.faultless()
 	tr.check()
+}
+
+// Large requests make the throttled server's queue come and go, at times for over a second.
+func TestACongestedServerGetsNoVerdict(t *testing.T) {
+	r := newRig(t)
+	r.needCuts()
+	v := r.create(admin.NewVolume{Name: "v", Size: 24 << 20, UnitSize: 2 << 20, Shared: true})
+	var clients []load.Client
+	for i := range r.Gateways {
+		clients = append(clients, r.Client(i, v, load.Workload{Mix: load.Editing(), Depth: 2, Rate: 100}))
+	}
+	r.must(load.Fill(r.Context(), clients[:1]))
+	r.calm()
+	// A port that falls silent without any warning cannot be told from a dead one, so the rate falls in steps.
+	r.causeway("lab", "throttle", "s1", "8MiB/s")
+	run, err := load.Start(r.Context(), load.Config{Clients: clients, Seed: 1})
+	r.must(err)
+	time.Sleep(3 * time.Second)
+	r.causeway("lab", "throttle", "s1", "2MiB/s")
+	time.Sleep(20 * time.Second)
+	run.Stop()
+	for _, d := range r.decisions() {
+		if d.Verdict != "" {
+			t.Errorf("%s: %s", d.Verdict, d.Reason)
+		}
+	}
 }

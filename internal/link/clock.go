@@ -150,14 +150,17 @@ func (n *Node) runTicker() {
 
 // pulse is what a Peer knows of one connection's liveness, on the Peer's clock.
 type pulse struct {
-	seenReads      uint64
-	heardAt        time.Duration
-	pinged         bool // a ping is unanswered
-	pingedAt       time.Duration
-	provenAt       time.Duration // of the last pong, or the handshake
-	lastTrip       time.Duration // of the last ping
-	lostAtLastTrip int32
-	queueing       peak // the shorter of the last two trips, so that one outage does not count
+	seenReads       uint64
+	heardAt         time.Duration
+	pinged          bool // a ping is unanswered
+	pingedAt        time.Duration
+	provenAt        time.Duration // of the last pong, or the handshake
+	lastTrip        time.Duration // of the last ping
+	longestGap      time.Duration // between bytes, since that ping
+	lostAtLastTrip  int32
+	lostBeforeQueue int32
+	rechecked       bool // the last pong was late, and another has been asked for
+	queueing        peak // the shorter of the last two trips, so that one outage does not count
 
 	flushesAtVisit uint64
 	atLastProbe    sendCount
@@ -176,7 +179,7 @@ func (p *Peer) listen(c *conn) bool {
 		return false
 	}
 	if c.pinged && c == p.carrier && p.wanted {
-		p.noteDelay(p.quiet(c))
+		p.noteDelay(c)
 	}
 	c.seenReads, c.heardAt = reads, p.clock
 	return true

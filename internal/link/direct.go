@@ -136,7 +136,7 @@ func (p *Peer) watchDirect() time.Duration {
 }
 
 func (p *Peer) probeSize() uint32 {
-	if p.strikes > 0 && p.clock < p.usedUntil && p.slack(p.witness()) == 0 {
+	if p.strikes > 0 && p.clock < p.usedUntil && p.slack(p.witness()) == 0 && !p.queued() {
 		return largeProbe
 	}
 	return smallProbe
@@ -207,7 +207,7 @@ func (p *Peer) isCut() bool {
 	o, w := p.outage, p.witness()
 	lasted, late := p.clock-o.began, p.node.lateness()+(p.slack(w)+p.slack(p.carrier))/4
 	switch {
-	case lasted < CutAfter+p.lag.read(p.clock)+2*late:
+	case lasted < CutAfter+p.lag.read(p.clock)+2*late || p.mayBeQueued():
 		return false
 	case lasted >= deadAfter+32*late:
 		return true
@@ -252,7 +252,7 @@ func (p *Peer) strike() {
 // blame records that the outage is the link's fault.
 func (p *Peer) blame() {
 	p.strike()
-	busy := p.node.lateness()+p.slack(p.carrier) >= stallAfter
+	busy := p.node.lateness()+p.slack(p.carrier) >= stallAfter || p.queued()
 	if !p.outage.blamed && p.Cell() != cluster.Unknown && !busy {
 		p.outage.blamed = true
 		p.impaired = p.impaired || p.clock < p.relapseBy && !p.outage.echo

@@ -44,7 +44,7 @@ func (p *Peer) countLosses(w *conn) {
 		return
 	}
 	p.segments += now.segments - was.segments
-	if now.lost <= was.lost || !was.quiet || p.node.starved() {
+	if now.lost <= was.lost || !was.quiet || p.node.starved() || p.queued() {
 		return
 	}
 	if p.losses == 0 || p.segments > lossRarity*uint32(p.losses+1) {

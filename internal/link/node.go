@@ -66,6 +66,7 @@ type Node struct {
 	monitor  monitor
 	changed  chan struct{}
 	counts   counts
+	port     portRecord
 	warnings *rate.Limiter
 
 	guesses, seeks, detours, idleHandshakes budget

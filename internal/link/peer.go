@@ -33,6 +33,7 @@ type Peer struct {
 	route
 	directLink
 	lossRecord
+	queueRecord
 	seeking
 
 	probing    bool // there is work until the peer is heard from, or until probeUntil
@@ -40,8 +41,13 @@ type Peer struct {
 	reached    chan struct{} // non-nil while Reach waits
 }
 
+// newPeer needs n.mu.
 func newPeer(n *Node, key peerKey) *Peer {
 	p := &Peer{node: n, peerKey: key}
+	p.queue = new(atomic.Pointer[sighting])
+	if sibling := n.peers[peerKey{key.name, Main + Bulk - key.lane}]; sibling != nil {
+		p.queue = sibling.queue
+	}
 	p.calls.byID = map[CallID]*call{}
 	p.planned = never
 	return p
@@ -126,6 +132,12 @@ func (p *Peer) answered() {
 func (p *Peer) ponged(c *conn) {
 	p.update(func() {
 		p.noteTrip(c)
+		if !c.relayed {
+			p.noteQueue(c)
+		}
+		// Only a pong shows that the gaps were delays. A deaf peer's last bytes also come far apart.
+		p.gap.note(p.clock, min(c.longestGap, maxTrickle))
+		c.longestGap = 0
 		c.pinged, c.provenAt = false, p.clock
 		if c == p.carrier {
 			p.answered()
@@ -188,15 +200,4 @@ func (p *Peer) disconnect() {
 	p.drop(p.successor)
 	p.drop(p.carrier)
 	p.drop(p.direct)
-}
-
-// Trickling reports whether the peer's bytes have lately come far apart, and the
-// present silence is no more than that explains. Such a peer is behind a long
-// queue: a fresh probe would time out, although it is alive.
-func (p *Peer) Trickling() (yes bool) {
-	p.update(func() {
-		gap := max(p.gap.read(p.clock), p.slack(p.carrier))
-		yes = gap >= minGap && p.clock-p.bytesAt < min(5*gap, maxTrickle)
-	})
-	return yes
 }

@@ -129,11 +129,11 @@ func (p *Peer) favourWinner(r *race) {
 	}
 }
 
-// seemsSlow reports whether the peer's kernel has our ping. Then either the
-// process is slow, and handshakes would slow it more, or its answers are being
-// lost, and most likely the first relays will do.
+// seemsSlow reports whether the link has had a queue, or the peer's kernel has our
+// ping. Then either the peer is slow, and handshakes would slow it more, or its
+// answers are being lost, and most likely the first relays will do.
 func (p *Peer) seemsSlow() bool {
-	return p.carrier != nil && !p.carrier.relayed && p.carrier.sock.delivered()
+	return p.carrier != nil && !p.carrier.relayed && (p.queued() || p.carrier.sock.delivered())
 }
 
 func (r *race) sprinting(age time.Duration) bool {
@@ -181,7 +181,7 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 	r.running[relay.Name] = true
 	timeout := min(relayTimeout+max(p.clock-r.began, 0), handshakeTimeout)
 	pad := uint32(largeProbe)
-	if r.firstDial || p.slack(p.carrier) > 0 {
+	if r.firstDial || p.slack(p.carrier) > 0 || p.queued() {
 		pad = smallProbe
 	}
 	began := n.now()

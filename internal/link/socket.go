@@ -209,6 +209,19 @@ func (s *socket) segments() (sent uint32, lost int32) {
 	return info.Data_segs_out, int32(info.Total_retrans - info.Dsack_dups)
 }
 
+// roundTrip returns the upper range of the round trips that TCP has lately
+// measured, or zero unless an acknowledgement has come within the time given.
+func (s *socket) roundTrip(within time.Duration) time.Duration {
+	if simulated, ok := s.Conn.(interface{ RoundTrip() time.Duration }); ok {
+		return simulated.RoundTrip()
+	}
+	info := s.tcpInfo()
+	if time.Duration(info.Last_ack_recv)*time.Millisecond > within {
+		return 0
+	}
+	return time.Duration(info.Rtt+info.Rttvar) * time.Microsecond
+}
+
 func (s *socket) tcpInfo() (info unix.TCPInfo) {
 	s.inspect(func(fd int) {
 		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {

@@ -154,8 +154,9 @@ func (p *Peer) noteSilence() {
 	}
 }
 
-func (p *Peer) noteDelay(d time.Duration) {
-	p.gap.note(p.clock, min(d, maxTrickle))
+func (p *Peer) noteDelay(c *conn) {
+	d := p.quiet(c)
+	c.longestGap = max(c.longestGap, d)
 	// Anything longer was an outage, which says nothing of how fast the peer is.
 	if d < suspectAfter {
 		p.lag.note(p.clock, d)

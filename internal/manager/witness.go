@@ -16,7 +16,7 @@ import (
 
 const (
 	serverWitnesses  = 3
-	gatewayWitnesses = 2
+	gatewayWitnesses = 3
 	// stragglerWait is how long a round goes on after its first "not reached".
 	stragglerWait = 15 * time.Millisecond
 	// roundLimit ends a round in which no witness could tell.

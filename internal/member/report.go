@@ -140,7 +140,7 @@ func (m *Member) witness(ctx context.Context, _ cluster.Identity, q wire.Witness
 	start, wait := time.Now(), m.cfg.Link.Patience(wire.WitnessWait)
 	probe, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	if m.peer(n.Name).Reach(probe) {
+	if m.peer(n.Name).Reach(probe) || m.peer(n.Name).Trickling() {
 		return wire.Witnessed{Reached: true}, wire.OK
 	}
 	// A witness that overslept was itself paused or starved, and saw nothing.

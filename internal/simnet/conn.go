@@ -13,9 +13,10 @@ import (
 
 // segment is the bytes of one Write, or the end of the stream.
 type segment struct {
-	data []byte
-	end  error
-	due  time.Time // zero while a cut holds it
+	data  []byte
+	end   error
+	due   time.Time     // zero while a cut holds it
+	delay time.Duration // without any time for which it was held
 }
 
 // pipe is one direction of a connection. Segments are read in order, so a
@@ -26,9 +27,10 @@ type pipe struct {
 	reader             *conn
 	readable, writable sync.Cond
 	segments           []segment
-	unread             int    // bytes in segments
-	ended              bool   // the last segment is an end
-	sent, acknowledged uint64 // bytes; acknowledged is as of the last Delivered
+	unread             int           // bytes in segments
+	ended              bool          // the last segment is an end
+	sent, acknowledged uint64        // bytes; acknowledged is as of the last Delivered
+	lastDelay          time.Duration // of the last segment that was read
 }
 
 func (p *pipe) send(s segment) {
@@ -37,7 +39,8 @@ func (p *pipe) send(s segment) {
 		return
 	}
 	if !p.net.cut[p.route] {
-		s.due = time.Now().Add(p.net.delay())
+		s.delay = p.net.delay()
+		s.due = time.Now().Add(s.delay)
 	}
 	p.segments = append(p.segments, s)
 	p.unread += len(s.data)
@@ -96,7 +99,7 @@ func (p *pipe) take(b []byte, now time.Time) (n int, err error) {
 			break
 		}
 		k := copy(b[n:], s.data)
-		n += k
+		n, p.lastDelay = n+k, s.delay
 		if s.data = s.data[k:]; len(s.data) == 0 {
 			*s = segment{}
 			p.segments = p.segments[1:]
@@ -205,6 +208,13 @@ func (c *conn) Delivered() (sent, acknowledged uint64) {
 		p.acknowledged = arrived
 	}
 	return p.sent, p.acknowledged
+}
+
+// RoundTrip is what TCP would have measured of the last bytes each way. Pauses and cuts add nothing to it.
+func (c *conn) RoundTrip() time.Duration {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	return c.in.lastDelay + c.out.lastDelay
 }
 
 func (c *conn) Write(b []byte) (written int, err error) {

@@ -1,0 +1,113 @@
+package link
+
+import (
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+const (
+	// minQueue is the least round trip that shows a queue. Acknowledgements that TCP delays by 40 ms stay below it.
+	minQueue = 70 * time.Millisecond
+	// queueMemory is how long a queue is expected back. It comes and goes with every large request.
+	queueMemory = 20 * time.Second
+)
+
+// queueRecord remembers that the direct link has delivered packets late rather than not at all.
+//
+// While a packet waits in a queue, nothing tells it from a lost one: TCP times
+// out and dials go unanswered, just as in a cut. Only its arrival does, and one
+// large request can lengthen a queue from nothing to seconds. So on a link that
+// has lately had a queue, silence and retransmissions prove nothing. What does
+// is being overtaken by a detour, which has to cross the same two ports.
+type queueRecord struct {
+	// The lanes to one node share a path, and so a sighting.
+	queue *atomic.Pointer[sighting]
+	// While doubted is non-nil, the sightings since earlier may yet prove to be loss on that connection.
+	doubted *conn
+	earlier *sighting
+}
+
+// sighting is immutable. Its until is on the node's clock.
+type sighting struct{ longest, until time.Duration }
+
+// portRecord is what a node knows of a queue at its own port, on its own clock.
+type portRecord struct {
+	queuedUntil atomic.Int64 // the latest of all sightings
+	clearAt     atomic.Int64 // when a ping that came straight back was sent
+}
+
+// sight looks for a queue on a direct connection that owes a pong. It takes
+// the kernel's word for the delay, since a slow process does not lengthen that.
+func (p *Peer) sight(c *conn) {
+	if c == nil || !c.pinged {
+		return
+	}
+	waited := p.clock - c.pingedAt
+	if waited < minQueue || c.sock.roundTrip(waited-minQueue/2) < minQueue {
+		return
+	}
+	last := p.queue.Load()
+	if p.doubted == nil {
+		p.earlier = last
+	}
+	if p.queued() {
+		waited = max(waited, last.longest*7/8)
+	}
+	until := p.readAt + queueMemory
+	p.queue.Store(&sighting{min(waited, maxSlack), until})
+	p.node.port.queuedUntil.Store(int64(until))
+	p.doubted = c
+}
+
+// noteQueue learns from a pong on the direct link. Lost acknowledgements also
+// lengthen the kernel's round trips. They show at the next brisk pong, which
+// follows the reports of every segment that was only late and so arrived twice.
+func (p *Peer) noteQueue(c *conn) {
+	trip := p.clock - c.pingedAt
+	if trip >= minQueue {
+		p.sight(c)
+		p.check = p.check || p.doubted == c && !c.rechecked
+		c.rechecked = true
+		return
+	}
+	p.node.port.clearAt.Store(int64(p.readAt - trip))
+	if c.rechecked {
+		_, lost := c.sock.segments()
+		if p.doubted == c && lost > c.lostBeforeQueue {
+			p.queue.Store(p.earlier)
+		}
+		p.doubted, c.rechecked, c.lostBeforeQueue = nil, false, lost
+	}
+}
+
+func (p *Peer) queued() bool {
+	s := p.queue.Load()
+	return s != nil && p.readAt < s.until
+}
+
+// mayBeQueued reports whether a queue could explain the outage so far.
+func (p *Peer) mayBeQueued() bool {
+	p.sight(p.witness())
+	lasted, port := p.clock-p.outage.began, &p.node.port
+	if c := p.carrier; c != nil && c.relayed && c.heardAt-p.outage.began >= CutAfter+slackTrips*c.lastTrip+p.slack(c) {
+		return false
+	}
+	if p.queued() {
+		return lasted < 2*deadAfter+slackTrips*p.queue.Load().longest
+	}
+	// A queue on another link may be at our own port, until a later ping gets through that.
+	return int64(p.readAt) < port.queuedUntil.Load() && port.clearAt.Load() < int64(p.readAt-lasted+minQueue) && lasted < 2*deadAfter
+}
+
+// Trickling reports whether the peer's present silence is no more than its recent
+// delays explain, in a queue or in its process. A fresh probe would time out, although it is alive.
+func (p *Peer) Trickling() (yes bool) {
+	p.update(func() {
+		p.sight(p.witness())
+		gap := max(p.gap.read(p.clock), p.slack(p.carrier))
+		yes = p.queued() && p.Cell() != cluster.Cut || gap >= minGap && p.clock-p.bytesAt < min(5*gap, maxTrickle)
+	})
+	return yes
+}
