@@ -139,8 +139,8 @@ type Unit struct {
 	Secondary NodeID
 	// Degraded is the approval for Primary to acknowledge writes alone.
 	Degraded bool
-	// Floor is a head that Primary is known to have reached. A restarted only
-	// copy that is below it is on an old disk.
+	// Floor is a head that each current copy is known to have reached, so a
+	// restarted one that is below it is on an old disk. It alone can rise within an Epoch.
 	Floor Head
 	// Lost is set when the only current copy came back on an old or empty
 	// disk. Nobody serves, copies or deletes the unit until that is resolved.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"causeway/internal/cluster"
 	"causeway/internal/disk"
@@ -173,6 +174,29 @@ func (n *Node) load() error {
 
 // Status returns the current status. Callers must not change it.
 func (n *Node) Status() *Status { return n.status.Load() }
+
+// Following returns the voters' processes that have stored an entry of this
+// leader's term, its own among them, and how many voters there are.
+func (n *Node) Following(ctx context.Context) (processes []cluster.Nonce, voters int, err error) {
+	type count struct {
+		processes []cluster.Nonce
+		voters    int
+	}
+	c, err := inLoop(ctx, n, func() (c count) {
+		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+			if pr.IsLearner {
+				return
+			}
+			if c.voters++; id == idOf(n.cfg.Self.Name) {
+				c.processes = append(c.processes, n.boot)
+			} else if p := n.peers[id]; p != nil && pr.Match > 0 {
+				c.processes = append(c.processes, p.boot)
+			}
+		})
+		return c
+	})
+	return c.processes, c.voters, err
+}
 
 // Done is closed when the node has been closed or has failed.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }

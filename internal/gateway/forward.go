@@ -52,6 +52,9 @@ func (g *Gateway) admitForward(from cluster.Identity, io *wire.IO, now time.Time
 	if read, write := g.may(caller{name: from.Name}, v); !read || io.Op.Writes() && !write {
 		return wire.Denied
 	}
+	if !g.member.Plausible(io.Writer.Generation) {
+		return wire.NoRoute // made up, or this gateway is behind
+	}
 	g.attached.note(from.Name, now) // even if refused: a drain is not over while it keeps asking
 	if g.self().Draining && g.anotherServes() {
 		return wire.NoRoute

@@ -149,7 +149,7 @@ func (w *writer) number(s *sequence, p write) {
 
 // finish closes a write's number, and returns the held writes that may now go.
 func (w *writer) finish(s *sequence, p *piece, code wire.Code) (released []*piece) {
-	if code == wire.Displaced {
+	if code == wire.Displaced || code == wire.Superseded { // this write is open, so somebody else has used its generation
 		w.displaced.Store(true)
 	}
 	w.mu.Lock()

@@ -38,15 +38,16 @@ type Config struct {
 
 // Manager is a running manager.
 type Manager struct {
-	cfg     Config
-	log     *consensus.Node
-	started time.Time     // the origin of the matrix's clock
-	running chan struct{} // closed once log is set
-	tasks   sync.WaitGroup
-	office  atomic.Pointer[office] // nil unless this manager leads
-	seen    atomic.Uint64          // see noteSeen
-	counts  counts
-	full    fullDelta
+	cfg      Config
+	log      *consensus.Node
+	started  time.Time     // the origin of the matrix's clock
+	running  chan struct{} // closed once log is set
+	tasks    sync.WaitGroup
+	office   atomic.Pointer[office] // nil unless this manager leads
+	seen     atomic.Uint64          // see noteSeen
+	unissued atomic.Uint64          // see checkGeneration
+	counts   counts
+	full     fullDelta
 
 	// stateMu guards state. Take it before evidenceMu.
 	stateMu sync.RWMutex

@@ -89,8 +89,12 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, encoded [
 			return
 		}
 		m.matrix.Report(now, n.ID, report)
+		if g := report.Status.Generation; n.Role == cluster.Server && s.Unissued(g) && uint64(g) > m.unissued.Load() {
+			m.unissued.Store(uint64(g)) // judge lets one report in at a time
+		}
 		if n.Role == cluster.Gateway {
 			m.applied.record(n.ID, report.Applied)
+			reply.Ceiling = s.Ceiling()
 		} else {
 			reply.CopyRate = m.copiers.share(now, &n.Node, len(report.Status.Copies) > 0, s.Settings())
 		}

@@ -35,7 +35,7 @@ func (m *Manager) lead(ctx context.Context, term consensus.Term) {
 	<-m.running
 	o := &office{Manager: m, ctx: ctx, term: term, rounds: map[cluster.NodeID]*round{}, inventories: map[string]placement.Inventory{}}
 	m.judge(func(s *placement.State) { o.brain = policy.New(s, m.matrix, uint64(term), m.now()) })
-	for errors.Join(o.checkSeen(), o.syncManagers()) != nil {
+	for o.begin() != nil {
 		if !wait.Sleep(ctx, policy.Tick) {
 			return
 		}
@@ -48,10 +48,18 @@ func (m *Manager) lead(ctx context.Context, term consensus.Term) {
 	m.cfg.Log.Info("leading", "term", term)
 	o.askForReports()
 	for wait.Sleep(ctx, policy.Tick) {
-		if err := errors.Join(o.checkSeen(), o.syncManagers(), o.think()); err != nil {
+		if err := errors.Join(o.checkSeen(), o.checkGeneration(), o.syncManagers(), o.noteProcesses(false), o.think()); err != nil {
 			m.cfg.Log.Debug("a decision was not committed", "error", err)
 		}
 	}
+}
+
+// begin commits what must come before anything else in the term.
+func (o *office) begin() error {
+	if err := o.noteProcesses(true); err != nil {
+		return err
+	}
+	return errors.Join(o.checkSeen(), o.syncManagers())
 }
 
 // syncManagers begins the state if need be, and keeps the list that nodes are

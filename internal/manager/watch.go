@@ -51,7 +51,7 @@ func (m *Manager) watcher(from cluster.Identity, q *wire.Watch) (*cluster.Node, 
 		return nil, wire.Denied
 	}
 	m.noteSeen(s, from, q.Cluster, q.After)
-	if s.Epoch() < max(q.AtLeast, 1) || s.Restoring() {
+	if s.Epoch() < max(q.AtLeast, 1) || s.Restoring() || from.Role == cluster.Server && !s.Knows(q.After) {
 		return nil, wire.OK
 	}
 	n, code := caller(s, from)

@@ -120,6 +120,7 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 			call, cancel := context.WithTimeout(ctx, wire.ReportEvery)
 			a, err := link.Ask[*wire.Report, wire.Reported](call, m.peer(name), wire.KindReport, r)
 			cancel()
+			m.raiseCeiling(a.Ceiling)
 			if err == nil && a.Leader == name {
 				m.leader.Store(&name)
 				m.granted.Store(a.CopyRate)

@@ -71,6 +71,8 @@ func (t *txn) run() error {
 	switch {
 	case c.Init != nil:
 		return t.init(c.Init)
+	case c.Resume != nil:
+		return t.resume(c.Resume)
 	case t.p.Cluster == 0:
 		return ErrNotBegun
 	case c.Rebuild != nil:
@@ -79,6 +81,8 @@ func (t *txn) run() error {
 		return ErrRestoring
 	case c.Seen != 0:
 		return t.seen(c.Seen, c.SeenOn)
+	case c.Overtake != 0:
+		return t.overtake(c.Overtake)
 	case c.Join != nil:
 		return t.join(c.Join)
 	case c.Generation != 0:
@@ -149,8 +153,8 @@ func (t *txn) generation(v cluster.VolumeID) error {
 // epoch opens an epoch if none is open, and returns its list of changes.
 func (t *txn) epoch() *changed {
 	if t.open == nil {
-		t.p.Epoch++
-		t.open = &changed{}
+		t.nextEpoch()
+		t.open = &changed{epoch: t.p.Epoch}
 	}
 	return t.open
 }

@@ -148,6 +148,8 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		}).Finished = cause
 		t.p.Totals.BytesMoved += max(0, claim.Bytes)
 		t.p.Totals.Moves++
+	case c.Kind == wire.Advance && primary && !u.Lacking:
+		raiseFloor()
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {
 			// A current secondary may not have reached the primary's head, and

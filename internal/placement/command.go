@@ -8,8 +8,17 @@ import (
 	"causeway/internal/wire"
 )
 
-// Format is the version of encoded commands and snapshots.
-const Format = 1
+// Format is the newest version of encoded commands and snapshots. Version 2 added
+// leaps and Overtake. What has neither is written as version 1, so that managers
+// can be upgraded one at a time.
+const Format = 2
+
+func encode(v any, needsFormat bool) []byte {
+	if needsFormat {
+		return append([]byte{Format}, wire.Marshal(v)...)
+	}
+	return append([]byte{1}, wire.Marshal(v)...)
+}
 
 // Command is one entry of the log. Reactions and Changes may go together, and
 // apply in that order. Otherwise at most one of the fields after Hints is set;
@@ -29,6 +38,9 @@ type Command struct {
 	// With SeenOn, that unit took a write in it.
 	Seen   cluster.Epoch  `cbor:",omitempty"`
 	SeenOn cluster.UnitID `cbor:",omitempty"`
+	Resume *Resume        `cbor:",omitempty"`
+	// Overtake is a generation that a server holds, and that the leader has not issued.
+	Overtake cluster.Generation `cbor:",omitempty"`
 
 	// Operator names who asked for one of the commands below.
 	Operator string `cbor:",omitempty"`
@@ -207,7 +219,9 @@ type Result struct {
 }
 
 // Encode returns the command as a log entry.
-func (c *Command) Encode() []byte { return append([]byte{Format}, wire.Marshal(c)...) }
+func (c *Command) Encode() []byte {
+	return encode(c, c.Overtake != 0 || c.Resume != nil && c.Resume.Leap != 0)
+}
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Command, error) {
@@ -219,8 +233,8 @@ func decode(what string, b []byte, v any) error {
 	if len(b) == 0 {
 		return fmt.Errorf("empty %s", what)
 	}
-	if b[0] != Format {
-		return fmt.Errorf("%s has format %d and this build reads format %d: run the release that wrote it", what, b[0], Format)
+	if b[0] < 1 || b[0] > Format {
+		return fmt.Errorf("%s has format %d and this build reads formats up to %d: run the release that wrote it", what, b[0], Format)
 	}
 	if err := wire.Unmarshal(b[1:], v); err != nil {
 		return fmt.Errorf("damaged %s: %w", what, err)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"sort"
 
 	"causeway/internal/cluster"
 )
@@ -12,13 +13,14 @@ const keptHistory = 1 << 18
 
 // history remembers which records each recent epoch changed.
 type history struct {
-	// epochs[i] is epoch after+1+i, up to the state's epoch.
+	// epochs has every epoch above after, in order.
 	after  cluster.Epoch
 	epochs []*changed
 	weight int
 }
 
 type changed struct {
+	epoch                       cluster.Epoch
 	settings, managers, revoked bool
 	nodes                       []cluster.NodeID
 	volumes                     []cluster.VolumeID
@@ -34,9 +36,8 @@ func (h *history) add(c *changed) {
 	h.weight += c.weight()
 	for h.weight > keptHistory && len(h.epochs) > 1 {
 		h.weight -= h.epochs[0].weight()
-		h.epochs[0] = nil
+		h.after, h.epochs[0] = h.epochs[0].epoch, nil
 		h.epochs = h.epochs[1:]
-		h.after++
 	}
 }
 
@@ -52,7 +53,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	n := s.Node(id)
 	server := n != nil && n.Role == cluster.Server
 	var c changed
-	if since == 0 || since < s.history.after {
+	if since == 0 || since < s.history.after || !s.Knows(since) {
 		d.Full = true
 		c = s.everything(id, server)
 	} else {
@@ -90,7 +91,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 
 func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed {
 	var all changed
-	for _, c := range h.epochs[e-h.after:] {
+	for _, c := range h.epochs[sort.Search(len(h.epochs), func(i int) bool { return h.epochs[i].epoch > e }):] {
 		all.settings = all.settings || c.settings
 		all.managers = all.managers || c.managers
 		all.revoked = all.revoked || c.revoked

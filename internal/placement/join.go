@@ -39,7 +39,7 @@ func (t *txn) join(j *Join) error {
 	if n.Boot != j.Boot {
 		t.boot(n, j)
 	}
-	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined}
+	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined, Ceiling: t.Ceiling()}
 	return nil
 }
 

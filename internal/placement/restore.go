@@ -59,9 +59,10 @@ func (s *State) BeginRestore() {
 // not reached it, every manager that had it has lost it. The log is then no
 // better than a backup, and to go on would give the same epochs out twice.
 func (t *txn) seen(e cluster.Epoch, on cluster.UnitID) error {
-	if e > t.p.Epoch || on != 0 && t.Lacks(on, e) {
+	if !t.Knows(e) || on != 0 && t.Lacks(on, e) {
 		t.p.Restoring = true
 		t.epoch()
+		t.p.Forked = t.fork(e)
 		t.decide(Decision{Action: ActionRestore,
 			Reason: fmt.Sprintf("A server has seen epoch %d, which the managers' log has lost, so their disks are old and they decide nothing until the placement is rebuilt from the servers.", e)})
 	}
@@ -74,6 +75,8 @@ func (s *State) Lacks(id cluster.UnitID, e cluster.Epoch) bool {
 	switch u := s.Unit(id); {
 	case e <= s.p.Restored:
 		return false
+	case !s.Knows(e):
+		return true
 	case u != nil:
 		return u.Epoch < e
 	}
@@ -119,7 +122,7 @@ func (t *txn) rebuild(r *Rebuild) error {
 		return err
 	}
 	gone := t.Unheard(servers)
-	lastVolume := t.p.LastVolume
+	lastVolume, before := t.p.LastVolume, State{p: t.p}
 	for _, in := range servers {
 		for _, h := range in.Holdings {
 			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)
@@ -131,6 +134,7 @@ func (t *txn) rebuild(r *Rebuild) error {
 	}
 	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+leap, t.p.Generation+leap, t.p.LastVolume+volumeLeap
 	t.p.Restoring, t.p.Restored, t.p.Verdicts = false, t.p.Epoch, nil
+	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 
 	copies := t.enrol(servers, gone)
 	notes := t.adoptUnknown(copies, lastVolume)
@@ -140,11 +144,18 @@ func (t *txn) rebuild(r *Rebuild) error {
 			present = append(present, n)
 		}
 	}
-	lost := 0
+	lost, diverged := 0, 0
 	for u := range t.Units() {
-		if t.replace(u, copies[u.ID], present); u.Lost {
+		if rivals := before.rivals(copies[u.ID]); rivals != nil {
+			t.replace(u, rivals, present)
+			u.Lost = true
+			diverged++
+		} else if t.replace(u, copies[u.ID], present); u.Lost {
 			lost++
 		}
+	}
+	if diverged > 0 {
+		notes = append(notes, fmt.Sprintf("The copies of %s went separate ways when the log lost its end, and wait for an operator to choose. The first copy has the writes from before that, and the second any from after.", words.Count(diverged, "unit")))
 	}
 	if lost > 0 {
 		notes = append(notes, fmt.Sprintf("No server has a whole copy of %s, which wait for an operator.", words.Count(lost, "unit")))

@@ -2,11 +2,10 @@ package placement
 
 import (
 	"causeway/internal/cluster"
-	"causeway/internal/wire"
 )
 
 // Snapshot encodes the whole state. Equal states give equal bytes.
-func (s *State) Snapshot() []byte { return append([]byte{Format}, wire.Marshal(&s.p)...) }
+func (s *State) Snapshot() []byte { return encode(&s.p, s.p.Skip != 0 || len(s.p.Gaps) > 0) }
 
 // Restore replaces the state with a snapshot's. On an error it changes nothing.
 func (s *State) Restore(snapshot []byte) error {

@@ -130,7 +130,12 @@ type persistent struct {
 	// Restoring is set from BeginRestore until Rebuild, whose epoch Restored then holds.
 	Restoring bool          `cbor:",omitempty"`
 	Restored  cluster.Epoch `cbor:",omitempty"`
-	Answers   []answer      // oldest first
+	// Processes, Skip, Gaps and Forked are explained in leap.go.
+	Processes []cluster.Nonce `cbor:",omitempty"`
+	Skip      cluster.Epoch   `cbor:",omitempty"`
+	Gaps      []gap           `cbor:",omitempty"`
+	Forked    cluster.Epoch   `cbor:",omitempty"`
+	Answers   []answer        // oldest first
 }
 
 // State is the log's state.

@@ -10,11 +10,7 @@ func (s *Server) holdings() []wire.Holding {
 	var all []wire.Holding
 	for _, id := range s.store.Units() {
 		head, table := s.store.State(id)
-		h := wire.Holding{Unit: id, Head: head, Empty: len(s.store.Regions(id)) == 0, Generation: table.Horizon}
-		for generation := range table.Writers {
-			h.Generation = max(h.Generation, generation)
-		}
-		all = append(all, h)
+		all = append(all, wire.Holding{Unit: id, Head: head, Empty: len(s.store.Regions(id)) == 0, Generation: table.Highest()})
 	}
 	return all
 }

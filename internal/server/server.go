@@ -17,6 +17,7 @@ import (
 	"causeway/internal/member"
 	"causeway/internal/store"
 	"causeway/internal/wire"
+	"causeway/internal/writers"
 )
 
 // Config is what a server needs.
@@ -52,6 +53,7 @@ type Server struct {
 	asker    asker
 	pacer    *pacer
 	doubts   chan struct{} // wakes consultWitnesses
+	unlogged chan struct{} // wakes raiseFloors
 	counts   counters
 	replaced atomic.Bool
 
@@ -73,6 +75,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	}
 	s := &Server{
 		link: cfg.Link, store: st, log: cfg.Log,
+		unlogged:  make(chan struct{}, 1),
 		doubts:    make(chan struct{}, 1),
 		units:     map[cluster.UnitID]*unit{},
 		droppedIn: map[cluster.UnitID]cluster.Epoch{},
@@ -95,7 +98,9 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	link.Answer(s.link, wire.KindClose, s.answerClose)
 	link.Answer(s.link, wire.KindInspect, s.answerInspect)
 	link.Answer(s.link, wire.KindNudge, s.answerNudge)
+	link.Answer(s.link, wire.KindServes, s.answerServes)
 	s.spawn(s.watch)
+	s.spawn(s.raiseFloors)
 	s.spawn(s.consultWitnesses)
 	s.spawn(s.scrub)
 	s.spawn(func() { s.clearDamaged(cfg) })
@@ -190,6 +195,9 @@ func (s *Server) status() wire.Status {
 	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Full: usage.Full, DiskFailed: usage.Failed}
 	for _, u := range s.allUnits() {
 		u.mu.Lock()
+		if g := u.writers.Highest(); g < writers.MaxGeneration/2 { // or it would hide those that the log can overtake
+			status.Generation = max(status.Generation, g)
+		}
 		if wait, ok := u.waitsFor(); ok {
 			status.Waits = append(status.Waits, wait)
 		}

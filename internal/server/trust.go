@@ -21,7 +21,8 @@ const witnessWait = 2 * time.Second
 // from before the server's last start (boots.go). One from later is caught here:
 //
 //   - With two current copies, by comparing heads. The higher has all that the
-//     lower has, so it is whole unless both disks are old.
+//     lower has, so it is whole unless both disks are old. The log's Floor
+//     (floors.go) guards against that.
 //   - With one, by the log's Floor, and by the highest head that any gateway has
 //     had acknowledged.
 //

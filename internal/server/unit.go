@@ -29,6 +29,7 @@ type unit struct {
 	submitted, durable opNumber
 
 	trust
+	floor
 
 	// As primary.
 	leading     bool
@@ -57,6 +58,7 @@ type unit struct {
 	differs bool
 	// A gateway's hints that the primary is silent or stalled hold until these times.
 	nudgedUntil, stalledUntil time.Time
+	checkingStall             bool
 
 	asking                             [wire.Renew + 1]bool
 	askAt, learnAt, handoverBy, dropAt time.Time

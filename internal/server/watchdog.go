@@ -1,20 +1,16 @@
 package server
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/wait"
-	"causeway/internal/wire"
 )
 
 const (
-	tick = 20 * time.Millisecond
-	// nudgeLasts outlives the gap between a gateway's nudges.
-	nudgeLasts   = 300 * time.Millisecond
+	tick         = 20 * time.Millisecond
 	gapsLast     = 10 * time.Second
 	askWorkEvery = 5 * tick
 )
@@ -168,26 +164,4 @@ func (w *watchdog) work() byte { return byte(w.syncs.finished.Load()%31) << 3 }
 // owes reports whether the primary is waiting for the follower.
 func (f *follower) owes() bool {
 	return f.calls.len() > 0 || f.required && (f.state != streaming || f.confirmed < f.u.tickets)
-}
-
-// answerNudge makes a secondary look for its primary, which it otherwise has no cause to.
-func (s *Server) answerNudge(_ context.Context, _ cluster.Identity, nudge wire.Nudge) (struct{}, wire.Code) {
-	until := time.Now().Add(nudgeLasts)
-	for i, id := range append(nudge.Silent, nudge.Stalled...) {
-		u := s.unit(id)
-		if u == nil {
-			continue
-		}
-		u.mu.Lock()
-		if primary := s.partner(u.rec.Primary); primary != nil && u.rec.Secondary == s.id {
-			primary.main.Probe()
-			u.nudgedUntil = until
-			if i >= len(nudge.Silent) {
-				u.stalledUntil = until
-			}
-			u.step()
-		}
-		u.unlock()
-	}
-	return struct{}{}, wire.OK
 }

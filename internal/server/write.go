@@ -149,6 +149,7 @@ func (u *unit) acknowledge(r *request) {
 			u.s.counts.degradedWrites.Add(1)
 		}
 	}
+	u.noteAcknowledged(r.head)
 	var header [wire.HeadSize]byte
 	r.answer(wire.OK, wire.AppendHead(header[:0], r.head), buf.Buf{})
 	u.ranges.release(&r.hold)

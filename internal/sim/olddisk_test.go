@@ -102,11 +102,7 @@ func TestOnlyCopyOnOldDiskRefuses(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				c = s.connect("w1", "g1")
 				s.expectUnavailable(c)
-
-				risks, err := s.Admin().Stuck(s.Context(), s.a)
-				s.must(err)
-				_, err = s.Admin().AcceptLoss(s.Context(), s.a, risks)
-				s.must(err)
+				s.acceptLoss(s.a)
 				s.expect(c, '1')
 				s.must(s.Start(s.b))
 				s.whole()

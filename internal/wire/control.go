@@ -37,6 +37,8 @@ type Joined struct {
 	Replace cluster.Epoch `cbor:",omitempty"`
 	// Refusal says why the node may not join, if so.
 	Refusal string
+	// Ceiling is as in Reported.
+	Ceiling cluster.Generation `cbor:",omitempty"`
 }
 
 // Report is a node's whole row or column of the matrix. A manager keeps only the newest.
@@ -62,6 +64,8 @@ type Status struct {
 	Copies         []CopyProgress
 	Waits          []Wait
 	Clients        int
+	// Generation is the highest that a server's units have known.
+	Generation cluster.Generation `cbor:",omitempty"`
 }
 
 // CopyProgress describes a running move or resync.
@@ -96,6 +100,9 @@ const (
 	// still on its way can no longer commit. It raises Floor to the claim's Head.
 	// With the cause Differs it sets Lacking, and otherwise clears it.
 	Renew
+	// Advance, from the primary, raises Floor to the claim's Head, which has been
+	// acknowledged. It takes no epoch: only a server's next process needs to know.
+	Advance
 )
 
 // Cause is why a server asks to Degrade.

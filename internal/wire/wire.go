@@ -50,6 +50,7 @@ const (
 	KindConfirm Kind = 42
 	KindClose   Kind = 43
 	KindInspect Kind = 44
+	KindServes  Kind = 45 // secondary to primary: which of these units do you serve?
 )
 
 var (
@@ -64,7 +65,7 @@ var (
 		KindWitness: managers, KindSweep: managers,
 		KindJoin: members, KindReport: members, KindWatch: members,
 		KindChange: servers, KindInventory: servers, KindSeen: servers,
-		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers,
+		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
 		KindGeneration: gateways, KindIO: gateways, KindVouch: gateways, KindNudge: gateways,
 		KindForward: senders, KindAttach: senders,
 	}

@@ -128,6 +128,15 @@ func (t *Table) admit(s Stamp) *Writer {
 	return w
 }
 
+// Highest returns the highest generation that the table has known.
+func (t *Table) Highest() cluster.Generation {
+	highest := t.Horizon
+	for g := range t.Writers {
+		highest = max(highest, g)
+	}
+	return highest
+}
+
 // Clone returns a copy that shares nothing with t.
 func (t *Table) Clone() Table {
 	c := Table{Horizon: t.Horizon, Clock: t.Clock, Writers: maps.Clone(t.Writers)}

@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/writers"
+)
+
+// A log that has lost its end would give the same epochs and generations out
+// again. A server's epoch would then no longer show the loss, and a new writer's
+// writes would be taken for repeats of an old writer's.
+//
+// The end can be lost only if no majority of the managers' processes has run
+// throughout. So the state records those processes, and a leader that is not
+// followed by a majority of them leaps before anything else: both counters skip
+// a random number of values. The skipped epochs are remembered, so whoever
+// shows one of them, however much later, has it from a history that is lost.
+// The lost history may have leapt from the same place, but not as far.
+const (
+	// MinLeap and MaxLeap bound a leap.
+	MinLeap, MaxLeap = 1 << 20, 1 << 25
+	keptGaps         = 1024
+	// headroom is how far above the counter, as a gateway last heard it, a workstation's generation may be.
+	headroom = 2 * MaxLeap
+)
+
+// Resume records the managers' running processes.
+type Resume struct {
+	Processes []cluster.Nonce
+	Leap      uint64 `cbor:",omitempty"`
+}
+
+// gap is the epochs between two that followed each other.
+type gap struct{ After, Before cluster.Epoch }
+
+func (t *txn) resume(r *Resume) error {
+	t.p.Processes = r.Processes
+	if r.Leap != 0 {
+		t.p.Skip = cluster.Epoch(r.Leap)
+		t.p.Generation += cluster.Generation(r.Leap)
+	}
+	return nil
+}
+
+func (s *State) nextEpoch() {
+	last := s.p.Epoch
+	if s.p.Epoch += 1 + s.p.Skip; s.p.Skip != 0 {
+		s.p.Skip, s.p.Gaps = 0, append(s.p.Gaps[max(0, len(s.p.Gaps)+1-keptGaps):], gap{last, s.p.Epoch})
+	}
+}
+
+// Processes returns the managers' processes as they were last recorded.
+func (s *State) Processes() []cluster.Nonce { return s.p.Processes }
+
+// Knows reports whether an epoch is of this state's history, or from before its last restore.
+func (s *State) Knows(e cluster.Epoch) bool {
+	return e <= s.p.Restored || e <= s.p.Epoch && !slices.ContainsFunc(s.p.Gaps, func(g gap) bool { return g.After < e && e < g.Before })
+}
+
+// fork returns the last epoch that this history shares with the lost one that had e, or zero.
+func (s *State) fork(e cluster.Epoch) (last cluster.Epoch) {
+	for _, g := range s.p.Gaps {
+		if last = g.After; g.After < e && e < g.Before {
+			break
+		}
+	}
+	return last
+}
+
+// rivals returns a unit's best copy from the lost history and its best from since
+// the fork, if it has both. Neither then has all of the other's writes, whichever
+// head is higher. The copies are given newest first.
+func (s *State) rivals(copies []found) []found {
+	lost := slices.IndexFunc(copies, func(c found) bool { return !s.Knows(c.Head.Epoch) })
+	since := slices.IndexFunc(copies, func(c found) bool { return s.Knows(c.Head.Epoch) && c.Head.Epoch > s.p.Forked })
+	if s.p.Forked == 0 || lost < 0 || since < 0 {
+		return nil
+	}
+	return []found{copies[lost], copies[since]}
+}
+
+// A workstation that runs `causeway attach` stamps its own writes, so it can
+// make a generation up, and a unit would then refuse every writer below that one.
+// To check each with the log would make changing gateways need the managers.
+// Instead the servers report the highest that they hold, and the counter overtakes
+// it. Gateways refuse one above the Ceiling, so the counter cannot be run out.
+
+// Ceiling returns the highest generation that a workstation may use.
+func (s *State) Ceiling() cluster.Generation { return s.p.Generation + headroom }
+
+// Unissued reports whether a generation on a server's disk is one that the counter must overtake.
+func (s *State) Unissued(g cluster.Generation) bool {
+	return s.p.Generation < g && g < writers.MaxGeneration/2
+}
+
+func (t *txn) overtake(g cluster.Generation) error {
+	if t.Unissued(g) {
+		t.p.Generation = g + MinLeap // past any that a lost history gave to writers which have yet to write
+	}
+	return nil
+}
