@@ -43,7 +43,7 @@ func Get(n int) Buf {
 	}
 	a, _ := pools[shift].Get().(*allocation)
 	if a == nil {
-		a = &allocation{pool: &pools[shift], mem: make([]byte, 1<<shift)}
+		a = &allocation{pool: &pools[shift], mem: allocate(1 << shift)}
 	}
 	a.refs.Store(1)
 	return Buf{B: a.mem[:n], owner: a}
