@@ -186,7 +186,7 @@ func (s *Server) unit(id cluster.UnitID) *unit {
 func (s *Server) allUnits() []*unit {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.Collect(maps.Values(s.units))
+	return slices.AppendSeq(make([]*unit, 0, len(s.units)), maps.Values(s.units))
 }
 
 // status is this server's part of its reports.

@@ -39,7 +39,9 @@ func Yield() {
 }
 
 // Govern adjusts the number of processors, up to the present GOMAXPROCS, until ctx ends.
+// It also gives unused memory back at rest.
 func Govern(ctx context.Context) {
+	go release(ctx)
 	g := governor{most: runtime.GOMAXPROCS(0)}
 	g.processors = g.most
 	single.Store(g.most == 1)

@@ -1,0 +1,52 @@
+package tempo
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"causeway/internal/wait"
+)
+
+const (
+	// A process is at rest if it uses less than restCores between two looks.
+	// The looks are restLook to twice that apart, so that a host's nodes differ.
+	restCores = 0.05
+	restLook  = 3 * time.Second
+	// Memory is given back once it has grown by releaseAbove, and at most every releaseEvery.
+	releaseAbove = 6 << 20
+	releaseEvery = 10 * time.Second
+)
+
+// release gives a burst's memory back when the process comes to rest. Go would
+// keep it for minutes: with nothing allocated there is no collection, and pooled
+// buffers last for two.
+func release(ctx context.Context) {
+	for kept := retained(); ; {
+		at, used := time.Now(), cpuTime()
+		if !wait.Sleep(ctx, restLook+rand.N(restLook)) {
+			return
+		}
+		if float64(cpuTime()-used) > restCores*float64(time.Since(at)) {
+			continue
+		}
+		if now := retained(); now < kept+releaseAbove {
+			kept = min(kept, now)
+			continue
+		}
+		runtime.GC()
+		debug.FreeOSMemory()
+		kept = retained()
+		wait.Sleep(ctx, releaseEvery)
+	}
+}
+
+// retained returns the bytes that Go has from the system.
+func retained() uint64 {
+	s := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(s)
+	return s[0].Value.Uint64() - s[1].Value.Uint64()
+}
