@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -30,16 +29,17 @@ const (
 
 // heldSet is the blocks that were held over one stretch of time.
 type heldSet struct {
-	slots  map[slot]Mask // none is empty
-	places map[blockID]int
-	// A place numbers a block of data and its checksum. Those below used are taken.
-	data buf.Buf
-	sums [heldBlocks * sumSize]byte
-	used int
+	slots  map[slot]Mask         // none is empty
+	blocks map[blockID]heldBlock // those that slots lists
 
 	// written is closed once the blocks are in the files, or with err set.
 	written chan struct{}
 	err     error
+}
+
+type heldBlock struct {
+	data buf.Buf
+	sum  uint32
 }
 
 // blockID sorts by file, and then by offset.
@@ -81,7 +81,7 @@ func (h *held) read(s slot, asked Mask, first int, p []byte) (found Mask) {
 	for _, set := range [...]*heldSet{h.open, h.closed} {
 		here := set.has(s).and(asked).Without(found)
 		for i := here.next(0); i < ChunkBlocks; i = here.next(i + 1) {
-			copy(p[(i-first)*blockSize:], set.data.B[set.places[s.block(i)]*blockSize:][:blockSize])
+			copy(p[(i-first)*blockSize:], set.blocks[s.block(i)].data.B)
 		}
 		found = found.or(here)
 	}
@@ -96,7 +96,7 @@ func (r *record) worthHolding(e effect) bool {
 // hold takes the place of blockFiles.apply for a record that is worthHolding.
 func (c *committer) hold(r *record, e effect) error {
 	h, first, n := &c.blocks.held, r.Blocks.next(0), r.Blocks.Count()
-	if h.open != nil && h.open.used+n > heldBlocks {
+	if h.open != nil && len(h.open.blocks)+n > heldBlocks {
 		if _, err := c.writeHeld(); err != nil {
 			return err
 		}
@@ -105,20 +105,19 @@ func (c *committer) hold(r *record, e effect) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open == nil {
-		h.open = &heldSet{slots: map[slot]Mask{}, places: map[blockID]int{}, data: buf.Get(heldBlocks * blockSize), written: make(chan struct{})}
+		h.open = &heldSet{slots: map[slot]Mask{}, blocks: map[blockID]heldBlock{}, written: make(chan struct{})}
 		h.due = time.After(heldTime)
 	}
 	set, key := h.open, keyOf(r.Unit, r.chunk(), e.place)
 	set.slots[e.slot] = set.slots[e.slot].or(r.Blocks)
 	for i := range n {
 		id, data := e.slot.block(first+i), r.Data.B[i*blockSize:][:blockSize]
-		at, again := set.places[id]
+		b, again := set.blocks[id]
 		if !again {
-			at, set.places[id] = set.used, set.used
-			set.used++
+			b.data = buf.Get(blockSize)
 		}
-		copy(set.data.B[at*blockSize:], data)
-		le.PutUint32(set.sums[at*sumSize:], key.sum(first+i, data))
+		copy(b.data.B, data)
+		set.blocks[id] = heldBlock{b.data, key.sum(first+i, data)}
 	}
 	return nil
 }
@@ -129,7 +128,8 @@ func (h *held) forget(s slot, blocks Mask) error {
 	h.mu.Lock()
 	if gone := h.open.has(s).and(blocks); !gone.Empty() {
 		for i := gone.next(0); i < ChunkBlocks; i = gone.next(i + 1) {
-			delete(h.open.places, s.block(i))
+			h.open.blocks[s.block(i)].data.Release()
+			delete(h.open.blocks, s.block(i))
 		}
 		if h.open.slots[s] = h.open.slots[s].Without(gone); h.open.slots[s].Empty() {
 			delete(h.open.slots, s)
@@ -166,21 +166,25 @@ func (c *committer) writeHeld() (*heldSet, error) {
 			return
 		}
 		h.mu.Lock()
-		defer h.mu.Unlock()
 		h.closed = nil
-		set.data.Release()
+		h.mu.Unlock()
+		for _, b := range set.blocks {
+			b.data.Release()
+		}
 	})
 	return set, nil
 }
 
+// writeSet may be repeated.
 func (s *Store) writeSet(set *heldSet) error {
-	ids := slices.SortedFunc(maps.Keys(set.places), cmp.Compare)
-	writes := make([]disk.Write, 2*len(ids))
+	ids := slices.Sorted(maps.Keys(set.blocks))
+	writes, sums := make([]disk.Write, 2*len(ids)), make([]byte, len(ids)*sumSize)
 	for i, id := range ids {
-		at := set.places[id]
+		b, sum := set.blocks[id], sums[i*sumSize:][:sumSize]
+		le.PutUint32(sum, b.sum)
 		slot, block := id.split()
-		writes[i] = disk.Write{File: s.blocks.data[slot%stripes], Data: set.data.B[at*blockSize:][:blockSize], Off: slot.offset(block)}
-		writes[len(ids)+i] = disk.Write{File: s.blocks.sums.File, Data: set.sums[at*sumSize:][:sumSize], Off: slot.sumOffset(block)}
+		writes[i] = disk.Write{File: s.blocks.data[slot%stripes], Data: b.data.B, Off: slot.offset(block)}
+		writes[len(ids)+i] = disk.Write{File: s.blocks.sums.File, Data: sum, Off: slot.sumOffset(block)}
 	}
 	if err := s.fs.WriteEach(writes); err != nil {
 		return err
