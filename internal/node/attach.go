@@ -50,7 +50,9 @@ func Attach(parent context.Context, o AttachOptions) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	go followRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log)
-	go tempo.Govern(ctx)
+	if err := tempo.Govern(ctx); err != nil {
+		return err
+	}
 	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{Link: l, Volume: o.Volume, Gateways: gateways})
 	if err != nil {
 		return err

@@ -12,25 +12,25 @@ import (
 )
 
 const (
-	// A process is at rest if it uses less than restCores between two looks.
-	// The looks are restLook to twice that apart, so that a host's nodes differ.
-	restCores = 0.05
-	restLook  = 3 * time.Second
+	// A process is idle if it uses less than idleCores between two looks.
+	// The looks are releaseLook to twice that apart, so that a host's nodes differ.
+	idleCores   = 0.05
+	releaseLook = 3 * time.Second
 	// Memory is given back once it has grown by releaseAbove, and at most every releaseEvery.
 	releaseAbove = 6 << 20
 	releaseEvery = 10 * time.Second
 )
 
-// release gives a burst's memory back when the process comes to rest. Go would
+// release gives a burst's memory back when the process falls idle. Go would
 // keep it for minutes: with nothing allocated there is no collection, and pooled
 // buffers last for two.
 func release(ctx context.Context) {
 	for kept := retained(); ; {
 		at, used := time.Now(), cpuTime()
-		if !wait.Sleep(ctx, restLook+rand.N(restLook)) {
+		if !wait.Sleep(ctx, releaseLook+rand.N(releaseLook)) {
 			return
 		}
-		if float64(cpuTime()-used) > restCores*float64(time.Since(at)) {
+		if float64(cpuTime()-used) > idleCores*float64(time.Since(at)) {
 			continue
 		}
 		if now := retained(); now < kept+releaseAbove {

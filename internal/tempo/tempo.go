@@ -4,28 +4,30 @@
 // spin before it sleeps again. For requests that take microseconds, that costs
 // more than the work. On one processor nothing is woken, and the work falls into
 // rounds: every ready socket is read, and only then is every reply written.
+//
+// Until Govern runs, the package does nothing.
 package tempo
 
 import (
-	"context"
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
+// A rest is restEach for each message just sent, which is about what one costs,
+// so their answers are not all in much before it ends.
 const (
-	busyLook = 20 * time.Millisecond
-	idleLook = 200 * time.Millisecond
-	// The processors double when they are busier than growAt, and one is given up
-	// when the rest would have been under shrinkAt for shrinkAfter.
-	growAt      = 0.85
-	shrinkAt    = 0.65
-	shrinkAfter = 500 * time.Millisecond
+	restEach    = 12 * time.Microsecond
+	longestRest = 500 * time.Microsecond
+	// leastBatch spares a client that has few requests in flight, and so waits for each.
+	leastBatch = 8
 )
 
-var single atomic.Bool
+var (
+	single atomic.Bool
+	// rests is set while the process is busy on one processor.
+	rests atomic.Pointer[alarm]
+)
 
 // Single reports whether the process is being kept to one processor.
 func Single() bool { return single.Load() }
@@ -38,56 +40,11 @@ func Yield() {
 	}
 }
 
-// Govern adjusts the number of processors, up to the present GOMAXPROCS, until ctx ends.
-// It also gives unused memory back at rest.
-func Govern(ctx context.Context) {
-	go release(ctx)
-	g := governor{most: runtime.GOMAXPROCS(0)}
-	g.processors = g.most
-	single.Store(g.most == 1)
-	at, used, wait := time.Now(), cpuTime(), idleLook
-	for {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return
-		}
-		now, total, before := time.Now(), cpuTime(), g.processors
-		cores := float64(total-used) / float64(now.Sub(at))
-		if g.observe(cores, now.Sub(at)); g.processors != before {
-			runtime.GOMAXPROCS(g.processors)
-			single.Store(g.processors == 1)
-		}
-		if at, used, wait = now, total, idleLook; cores > 0.1 {
-			wait = busyLook
-		}
+// Rest lets several rounds pass after a batch of messages, if the one processor
+// is busy. A write to a socket costs as much as a small request, so writing less
+// often gets more done. Only one goroutine may call it.
+func Rest(messages int) {
+	if a := rests.Load(); a != nil && messages >= leastBatch {
+		_ = a.sleep(min(time.Duration(messages)*restEach, longestRest)) // fails only when Govern has ended
 	}
-}
-
-type governor struct {
-	most, processors int
-	// The time and the CPU seconds since the last decision.
-	span time.Duration
-	used float64
-	hot  bool // at the last look
-}
-
-func (g *governor) observe(cores float64, over time.Duration) {
-	g.span, g.used = g.span+over, g.used+cores*over.Seconds()
-	wasHot := g.hot
-	switch g.hot = cores > growAt*float64(g.processors); {
-	case g.hot && wasHot:
-		g.processors, g.hot = min(2*g.processors, g.most), false
-	case g.span >= shrinkAfter:
-		g.processors = min(g.processors, int(g.used/g.span.Seconds()/shrinkAt)+1)
-	default:
-		return
-	}
-	g.span, g.used = 0, 0
-}
-
-func cpuTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // fails only for an unknown clock
-	return time.Duration(t.Nano())
 }

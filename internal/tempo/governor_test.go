@@ -1,0 +1,42 @@
+package tempo
+
+import (
+	"testing"
+	"time"
+)
+
+func TestProcessorsFollowTheLoad(t *testing.T) {
+	g := governor{most: 12, processors: 12}
+	for _, step := range []struct {
+		demand  float64 // cores
+		batches bool    // the load keeps any number of processors busy, and never waits long
+		within  time.Duration
+		want    int
+	}{
+		{0.01, false, time.Second, 1},
+		{0.8, false, 10 * time.Second, 1},
+		{50, true, 10 * time.Second, 1},
+		{3.5, false, 100 * time.Millisecond, 4},
+		{3.5, false, 10 * time.Second, 4},
+		{50, false, 100 * time.Millisecond, 12},
+		{50, false, 10 * time.Second, 12},
+		{50, true, 7 * time.Second, 1},
+		{1.2, false, 10 * time.Second, 2},
+		{0.3, false, time.Second, 1},
+	} {
+		var looks, kept int
+		for range step.within / busyLook {
+			var late time.Duration
+			if !step.batches && step.demand > float64(g.processors) {
+				late = 5 * time.Millisecond
+			}
+			g.observe(min(step.demand, float64(g.processors)), busyLook, late)
+			if looks++; g.processors >= step.want {
+				kept++
+			}
+		}
+		if g.processors > 2*step.want || step.want == 1 && g.processors != 1 || looks-kept > max(looks/10, 3) {
+			t.Fatalf("%+v: %d processors at the end, and too few at %d of %d looks", step, g.processors, looks-kept, looks)
+		}
+	}
+}
