@@ -79,8 +79,9 @@ func (o *outbox) run(stop <-chan struct{}) {
 	for {
 		select {
 		case <-o.kick:
-			tempo.Yield()
+			tempo.Lull()
 			o.flush()
+			tempo.Flushed()
 		case <-stop:
 			return
 		}

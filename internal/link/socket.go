@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/rawio"
+	"causeway/internal/tempo"
 )
 
 const (
@@ -80,6 +81,7 @@ func (s *socket) readOnce(fd uintptr) bool {
 		s.readErr = io.EOF
 	default:
 		s.unread = s.in[:n]
+		tempo.Arrived()
 		return true
 	}
 	slabs.Put(s.in)

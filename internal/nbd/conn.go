@@ -113,7 +113,11 @@ func (c *conn) send() {
 	batch, to := new(proto.Batch), proto.NewWriter(c.conn)
 	step := func() { c.sendingSince.Store(c.memory.now()) }
 	for range c.replied {
-		tempo.Yield()
+		if tempo.NBD {
+			tempo.Lull()
+		} else {
+			tempo.Yield()
+		}
 		c.mu.Lock()
 		if c.out == nil {
 			c.mu.Unlock()

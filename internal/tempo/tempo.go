@@ -52,6 +52,7 @@ func Govern(ctx context.Context) {
 		}
 		now, total, before := time.Now(), cpuTime(), g.processors
 		cores := float64(total-used) / float64(now.Sub(at))
+		busy.Store(cores > busyAt)
 		if g.observe(cores, now.Sub(at)); g.processors != before {
 			runtime.GOMAXPROCS(g.processors)
 			single.Store(g.processors == 1)

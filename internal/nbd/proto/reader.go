@@ -11,6 +11,7 @@ import (
 
 	"causeway/internal/buf"
 	"causeway/internal/rawio"
+	"causeway/internal/tempo"
 )
 
 const (
@@ -80,6 +81,7 @@ func (r *Reader) trySocket(fd uintptr) (done bool) {
 		r.err = io.EOF
 	default:
 		r.unread = r.mem.B[:n]
+		tempo.Arrived()
 	}
 	return true
 }

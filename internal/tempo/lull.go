@@ -1,0 +1,115 @@
+package tempo
+
+import (
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"causeway/internal/rawio"
+)
+
+func knob(n string) int { v, _ := strconv.Atoi(os.Getenv(n)); return v }
+
+var (
+	lullMax  = time.Duration(knob("LULL")) * time.Microsecond
+	quietFor = time.Duration(knob("QUIET")) * time.Microsecond
+	NBD      = knob("NBDLULL") > 0
+	busyAt   = float64(knob("BUSY")) / 100
+	busy     atomic.Bool
+	arrivals atomic.Uint64
+	mu       sync.Mutex
+	cond     = sync.NewCond(&mu)
+	polling  bool
+	poll     = newPoll()
+)
+
+func Arrived() { arrivals.Add(1) }
+
+func newPoll() func() {
+	fd, _ := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	raw, _ := os.NewFile(uintptr(fd), "poll").SyscallConn()
+	one := []byte{1, 0, 0, 0, 0, 0, 0, 0}
+	rung := false
+	ring := func(fd uintptr) bool {
+		if rung = !rung; rung {
+			rawio.Write(fd, one)
+		}
+		return !rung
+	}
+	return func() { raw.Read(ring); runtime.Gosched() }
+}
+
+func Lull() {
+	if !Single() || !busy.Load() || lullMax == 0 {
+		Yield()
+		return
+	}
+	mu.Lock()
+	if polling {
+		cond.Wait()
+		mu.Unlock()
+		return
+	}
+	polling = true
+	mu.Unlock()
+	runtime.Gosched()
+	began := time.Now()
+	last := time.Duration(0)
+	for {
+		seen := arrivals.Load()
+		poll()
+		now := time.Since(began)
+		if now > lullMax {
+			break
+		}
+		if arrivals.Load() != seen {
+			last = now
+		} else if now-last >= quietFor {
+			break
+		}
+	}
+	mu.Lock()
+	polling = false
+	cond.Broadcast()
+	mu.Unlock()
+}
+
+var (
+	nap     = knob("NAP_" + os.Args[min(1, len(os.Args)-1)])
+	hold    = knob("HOLD_" + os.Args[min(1, len(os.Args)-1)])
+	sleeper = newSleeper()
+)
+
+func newSleeper() func(us int) {
+	fd, _ := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
+	raw, _ := os.NewFile(uintptr(fd), "timer").SyscallConn()
+	var spec unix.ItimerSpec
+	rung := false
+	ring := func(fd uintptr) bool {
+		if rung = !rung; rung {
+			unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+		}
+		return !rung
+	}
+	return func(us int) { spec.Value.Nsec = int64(us) * 1000; raw.Read(ring); runtime.Gosched() }
+}
+
+func Flushed() {
+	if !Single() || !busy.Load() {
+		return
+	}
+	if nap > 0 {
+		runtime.Gosched()
+		t := unix.Timespec{Nsec: int64(nap) * 1000}
+		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
+	}
+	if hold > 0 {
+		sleeper(hold)
+	}
+}
