@@ -8,8 +8,11 @@ package buf
 
 import (
 	"math/bits"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"unsafe"
 )
 
 const (
@@ -30,6 +33,8 @@ type allocation struct {
 	mem  []byte
 }
 
+var huge = os.Getenv("HUGE") != ""
+
 var pools [maxShift + 1]sync.Pool
 
 // Get returns n bytes of arbitrary content, with one reference.
@@ -44,6 +49,14 @@ func Get(n int) Buf {
 	a, _ := pools[shift].Get().(*allocation)
 	if a == nil {
 		a = &allocation{pool: &pools[shift], mem: make([]byte, 1<<shift)}
+		if huge && shift >= 20 {
+			m := make([]byte, 4<<20+1<<shift)
+			skip := -uintptr(unsafe.Pointer(&m[0])) & (2<<20 - 1)
+			m = m[skip:][:max(2<<20, 1<<shift)]
+			_ = syscall.Madvise(m, 4)
+			_ = syscall.Madvise(m, 14)
+			a.mem = m[:1<<shift]
+		}
 	}
 	a.refs.Store(1)
 	return Buf{B: a.mem[:n], owner: a}

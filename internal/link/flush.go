@@ -25,8 +25,9 @@ const (
 // made by a handler is written with no goroutine woken, together with the
 // others that the same read caused. With no cork in, one goroutine is woken for all.
 type outbox struct {
-	corks atomic.Int32
-	kick  chan struct{}
+	corks  atomic.Int32
+	kick   chan struct{}
+	frames atomic.Int32
 
 	mu    sync.Mutex
 	dirty []*conn
@@ -81,7 +82,9 @@ func (o *outbox) run(stop <-chan struct{}) {
 		case <-o.kick:
 			tempo.Lull()
 			o.flush()
-			tempo.Flushed()
+			if o.frames.Swap(0) >= int32(tempo.RestFrames) {
+				tempo.Rest()
+			}
 		case <-stop:
 			return
 		}
@@ -134,6 +137,7 @@ func (c *conn) flush() {
 		c.node.spawn(func() { c.keepFlushing(c.write(b, queued)) })
 		return
 	}
+	c.node.outbox.frames.Add(b.frames)
 	err := b.each(c.encrypt)
 	c.wrote(b, queued)
 	switch {

@@ -64,6 +64,9 @@ func newSocket(c net.Conn) *socket {
 		// Where the system's default is BBR, its pacing timers cost a sixth of a
 		// large read's CPU. Reno is the one that every kernel lets every process choose.
 		s.inspect(func(fd int) { _ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
+		if n := tempo.Knob("LOWAT"); n > 0 {
+			s.inspect(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, n<<10) })
+		}
 	}
 	return s
 }

@@ -6,6 +6,7 @@ import (
 	"causeway/internal/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/store"
+	"causeway/internal/tempo"
 	"causeway/internal/wire"
 )
 
@@ -15,6 +16,8 @@ const (
 	// mapChunks bounds the stored chunks that one Map looks into.
 	mapChunks = 64
 )
+
+var big = tempo.Knob("INLINE") > 0
 
 // startRead reads the disk and asks for confirmation side by side. The gateway
 // may take over the asking only if the secondary is the one follower that could
@@ -58,7 +61,7 @@ func (u *unit) required() (n int) {
 
 func (u *unit) readCached(r *request) bool {
 	size := int(r.hold.to - r.hold.from)
-	if r.io.Op == wire.Map || size > inlineRead {
+	if r.io.Op == wire.Map || size > inlineRead && !(big && tempo.Single()) {
 		return false
 	}
 	blocks := buf.Get(size)

@@ -7,12 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/rawio"
 )
+
+func Knob(n string) int { return knob(n) }
 
 func knob(n string) int { v, _ := strconv.Atoi(os.Getenv(n)); return v }
 
@@ -78,38 +79,4 @@ func Lull() {
 	polling = false
 	cond.Broadcast()
 	mu.Unlock()
-}
-
-var (
-	nap     = knob("NAP_" + os.Args[min(1, len(os.Args)-1)])
-	hold    = knob("HOLD_" + os.Args[min(1, len(os.Args)-1)])
-	sleeper = newSleeper()
-)
-
-func newSleeper() func(us int) {
-	fd, _ := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
-	raw, _ := os.NewFile(uintptr(fd), "timer").SyscallConn()
-	var spec unix.ItimerSpec
-	rung := false
-	ring := func(fd uintptr) bool {
-		if rung = !rung; rung {
-			unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
-		}
-		return !rung
-	}
-	return func(us int) { spec.Value.Nsec = int64(us) * 1000; raw.Read(ring); runtime.Gosched() }
-}
-
-func Flushed() {
-	if !Single() || !busy.Load() {
-		return
-	}
-	if nap > 0 {
-		runtime.Gosched()
-		t := unix.Timespec{Nsec: int64(nap) * 1000}
-		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t)), 0, 0)
-	}
-	if hold > 0 {
-		sleeper(hold)
-	}
 }
