@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/buf"
+	"causeway/internal/tempo"
 	"causeway/internal/wire"
 )
 
@@ -35,6 +36,7 @@ type callQueue struct {
 
 func (q *callQueue) push(c *call) {
 	q.lastID++
+	tempo.Calls.Add(1)
 	c.id, c.prev = q.lastID, q.last
 	if q.last != nil {
 		q.last.next = c
@@ -55,6 +57,7 @@ func (q *callQueue) remove(id CallID) func(wire.Code, []byte, buf.Buf) {
 		return nil
 	}
 	delete(q.byID, id)
+	tempo.Calls.Add(-1)
 	if q.unsent == c {
 		q.unsent = c.next
 	}

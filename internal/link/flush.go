@@ -54,10 +54,12 @@ func (o *outbox) uncork() {
 	}
 }
 
-func (o *outbox) flush() {
+// flush returns how many frames it wrote itself.
+func (o *outbox) flush() (frames int) {
 	for c := o.take(); c != nil; c = o.take() {
-		c.flush()
+		frames += c.flush()
 	}
+	return frames
 }
 
 func (o *outbox) take() *conn {
@@ -80,7 +82,7 @@ func (o *outbox) run(stop <-chan struct{}) {
 		select {
 		case <-o.kick:
 			tempo.Yield()
-			o.flush()
+			tempo.After(o.flush())
 		case <-stop:
 			return
 		}
@@ -127,24 +129,25 @@ func (c *conn) take() (b *batch, queued int) {
 
 // flush writes one batch without waiting. What is too large for that, or does
 // not fit the socket, goes to a goroutine that lives as long as there is more.
-func (c *conn) flush() {
+func (c *conn) flush() (frames int) {
 	b, queued := c.take()
 	if b.size > inlineLimit {
 		c.node.spawn(func() { c.keepFlushing(c.write(b, queued)) })
-		return
+		return 0
 	}
-	err := b.each(c.encrypt)
+	frames, err := b.frames, b.each(c.encrypt)
 	c.wrote(b, queued)
 	switch {
 	case err != nil:
 		c.close()
 	case !c.sock.trySend():
 		c.node.spawn(func() { c.keepFlushing(c.sock.finish()) })
-		return
+		return 0
 	}
 	if !c.state.CompareAndSwap(flushRunning, flushIdle) {
 		c.node.outbox.add(c)
 	}
+	return frames
 }
 
 func (c *conn) keepFlushing(err error) {

@@ -127,6 +127,7 @@ type batch struct {
 	plain  []byte
 	bodies []insert
 	size   int
+	frames int
 }
 
 // insert is a retained body that belongs at an offset of plain.
@@ -148,6 +149,7 @@ func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf
 	}
 	size := prefixSize + len(header) + len(body.B)
 	b.size += size
+	b.frames++
 	return size
 }
 

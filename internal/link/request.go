@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/buf"
 	"causeway/internal/cluster"
+	"causeway/internal/tempo"
 	"causeway/internal/wire"
 )
 
@@ -46,6 +47,7 @@ func (r *Request) Reply(code wire.Code, header []byte, body buf.Buf) {
 	c.mu.Lock()
 	c.queue(frameReply, uint8(code), r.id, header, body)
 	c.load.requests--
+	tempo.Reqs.Add(-1)
 	c.load.requestBytes -= len(r.header) + len(r.body.B) + r.expected
 	c.eased()
 	c.mu.Unlock()
@@ -79,6 +81,7 @@ func (c *conn) readCall(f prefix) error {
 	r.From, r.Header, r.Body, r.conn, r.id = c.remote.Identity, r.header, r.body, c, f.id
 	c.mu.Lock()
 	c.load.requests++
+	tempo.Reqs.Add(1)
 	c.load.requestBytes += len(r.header) + len(r.body.B)
 	c.mu.Unlock()
 	if refusal == wire.OK {

@@ -50,7 +50,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	go followRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log)
-	go tempo.Govern(ctx)
+	_ = tempo.Govern(ctx)
 	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{Link: l, Volume: o.Volume, Gateways: gateways})
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func Run(ctx context.Context, settings *config.Node, version string, out io.Writ
 	var running context.Context
 	p.tasks, running = errgroup.WithContext(ctx)
 	if settings.Self.Role != cluster.Manager { // a manager's long steps must not hold up its heartbeats
-		go tempo.Govern(running)
+		_ = tempo.Govern(running)
 	}
 	p.tasks.Go(func() error { return p.run(running, version) })
 	if err := p.tasks.Wait(); ctx.Err() == nil {

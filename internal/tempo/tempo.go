@@ -4,28 +4,30 @@
 // spin before it sleeps again. For requests that take microseconds, that costs
 // more than the work. On one processor nothing is woken, and the work falls into
 // rounds: every ready socket is read, and only then is every reply written.
+//
+// Until Govern runs, the package does nothing.
 package tempo
 
 import (
-	"context"
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
-	busyLook = 20 * time.Millisecond
-	idleLook = 200 * time.Millisecond
-	// The processors double when they are busier than growAt, and one is given up
-	// when the rest would have been under shrinkAt for shrinkAfter.
-	growAt      = 0.85
-	shrinkAt    = 0.65
-	shrinkAfter = 500 * time.Millisecond
+	// A rest is shorter than its messages' round trip, so a client that waits for them loses nothing.
+	longestRest = 500 * time.Microsecond
+	leastBatch  = 8
 )
 
-var single atomic.Bool
+var restEach, _ = time.ParseDuration(os.Getenv("PER") + "us")
+
+var (
+	single atomic.Bool
+	// rests is set while the process is busy on one processor.
+	rests atomic.Pointer[alarm]
+)
 
 // Single reports whether the process is being kept to one processor.
 func Single() bool { return single.Load() }
@@ -38,54 +40,11 @@ func Yield() {
 	}
 }
 
-// Govern adjusts the number of processors, up to the present GOMAXPROCS, until ctx ends.
-func Govern(ctx context.Context) {
-	g := governor{most: runtime.GOMAXPROCS(0)}
-	g.processors = g.most
-	single.Store(g.most == 1)
-	at, used, wait := time.Now(), cpuTime(), idleLook
-	for {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			return
-		}
-		now, total, before := time.Now(), cpuTime(), g.processors
-		cores := float64(total-used) / float64(now.Sub(at))
-		if g.observe(cores, now.Sub(at)); g.processors != before {
-			runtime.GOMAXPROCS(g.processors)
-			single.Store(g.processors == 1)
-		}
-		if at, used, wait = now, total, idleLook; cores > 0.1 {
-			wait = busyLook
-		}
+// Rest lets several rounds pass if the one processor is busy. A write to a socket
+// costs as much as a small request, so a sender that has many in hand gets
+// more done by writing less often. It returns at once if there is time to spare.
+func Rest(messages int) {
+	if a := rests.Load(); a != nil && restEach > 0 && messages >= leastBatch {
+		_ = a.sleep(min(time.Duration(messages)*restEach, longestRest)) // fails only when Govern has ended
 	}
-}
-
-type governor struct {
-	most, processors int
-	// The time and the CPU seconds since the last decision.
-	span time.Duration
-	used float64
-	hot  bool // at the last look
-}
-
-func (g *governor) observe(cores float64, over time.Duration) {
-	g.span, g.used = g.span+over, g.used+cores*over.Seconds()
-	wasHot := g.hot
-	switch g.hot = cores > growAt*float64(g.processors); {
-	case g.hot && wasHot:
-		g.processors, g.hot = min(2*g.processors, g.most), false
-	case g.span >= shrinkAfter:
-		g.processors = min(g.processors, int(g.used/g.span.Seconds()/shrinkAt)+1)
-	default:
-		return
-	}
-	g.span, g.used = 0, 0
-}
-
-func cpuTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // fails only for an unknown clock
-	return time.Duration(t.Nano())
 }

@@ -1,0 +1,43 @@
+package tempo
+
+import (
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// alarm is a timer that reaches its goroutine as a packet would, through the
+// network poller. Go's own timers jump that queue, and round up to a millisecond.
+type alarm struct {
+	file *os.File
+	raw  syscall.RawConn
+}
+
+func newAlarm() (*alarm, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	a := &alarm{file: os.NewFile(uintptr(fd), "alarm")}
+	a.raw, err = a.file.SyscallConn()
+	return a, err
+}
+
+// sleep never reads the timer: setting it clears it. The call is raw for the reason that rawio gives.
+func (a *alarm) sleep(d time.Duration) error {
+	set := false
+	return a.raw.Read(func(fd uintptr) (done bool) {
+		if set {
+			return true
+		}
+		when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
+		set = true
+		return errno != 0
+	})
+}
+
+func (a *alarm) close() { _ = a.file.Close() }
