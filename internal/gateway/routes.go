@@ -18,8 +18,8 @@ const (
 	// reaches neither of its copies. Its sender has other gateways to try.
 	giveBackAfter = 80 * time.Millisecond
 	// twoHopsAfter is how long a primary may be out of this gateway's reach before
-	// other gateways are tried. A dead one has been replaced by then.
-	twoHopsAfter = time.Second
+	// other gateways are tried. A dead one has mostly been replaced by then.
+	twoHopsAfter = 400 * time.Millisecond
 	// fenceRumour is how long a server's word that this gateway is fenced holds without the log's.
 	fenceRumour = 500 * time.Millisecond
 )
@@ -129,7 +129,7 @@ func (r *routes) route(p *piece) (hop, wire.Code) {
 // that has lost many links at once cannot afford a detour for each, so it waits less.
 func (r *routes) outOfReach(primary cluster.NodeID) bool {
 	silent := r.silent(primary)
-	return silent >= twoHopsAfter && !r.peer(primary).Trickling() || r.link.Beset() && silent >= r.link.Patience(leaveAfter)
+	return silent >= twoHopsAfter && silent >= r.link.Patience(twoHopsAfter) && !r.peer(primary).Trickling() || r.link.Beset() && silent >= r.link.Patience(leaveAfter)
 }
 
 func (r *routes) silent(id cluster.NodeID) time.Duration {

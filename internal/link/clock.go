@@ -162,6 +162,8 @@ type pulse struct {
 	rechecked       bool // the last pong was late, and another has been asked for
 	queueing        peak // the shorter of the last two trips, so that one outage does not count
 
+	gait
+
 	flushesAtVisit uint64
 	atLastProbe    sendCount
 }
@@ -226,6 +228,7 @@ func (p *Peer) slack(c *conn) time.Duration {
 func (p *Peer) ping(c *conn, pad buf.Buf) {
 	if !c.pinged {
 		c.pinged, c.pingedAt = true, p.clock
+		p.watchGait(c)
 		c.send(framePing, nil, pad)
 	}
 }

@@ -309,3 +309,28 @@ func TestTricklingExcusesABoundedSilence(t *testing.T) {
 		})
 	}
 }
+
+func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		p := f.peer("g1", "s1")
+		tr := drive(t, p, ms, 512)
+		p.Avoid(true)
+		for _, step := range []struct {
+			resets   int
+			wait     time.Duration
+			detoured int
+		}{{1, 2 * time.Second, 1}, {3, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
+			for range step.resets {
+				time.Sleep(200 * ms)
+				for _, relay := range append(f.servers[1:], f.gateways[1:]...) {
+					f.Reset("g1", relay)
+				}
+			}
+			time.Sleep(step.wait)
+			if got := f.nodes["g1"].Stats().Detoured; got != step.detoured {
+				t.Fatalf("%d peers on a detour after %d failed, want %d", got, step.resets, step.detoured)
+			}
+		}
+		tr.finish(70 * ms)
+	})
+}

@@ -35,6 +35,7 @@ var errRevoked = errors.New("its certificate is revoked")
 
 // Serve accepts links from l until Close, which closes l. It returns at once.
 func (n *Node) Serve(l net.Listener) {
+	n.haste.govern(l)
 	context.AfterFunc(n.ctx, func() { _ = l.Close() })
 	n.spawn(func() {
 		defer func() { _ = l.Close() }()
@@ -163,9 +164,7 @@ func (n *Node) introduce(sock *socket, want cluster.Identity, why purpose, name 
 
 // dial connects to addr and runs shake on the connection, unless ctx ends first.
 func (n *Node) dial(ctx context.Context, addr string, shake func(*socket) (*conn, error)) (*conn, error) {
-	connecting, cancel := context.WithTimeout(ctx, connectTimeout)
-	raw, err := n.network.Dial(connecting, addr)
-	cancel()
+	raw, err := n.connect(ctx, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,8 @@
 // them falls silent, the Peer races new ones through other nodes (steer.go,
 // race.go, relay.go), moves to the winner and sends the unanswered calls again.
 // Apart from that it keeps testing the direct link (direct.go, monitor.go), to
-// say what state that is in and to go back when it has been calm.
+// say what state that is in and to go back when it has been calm. The kernel's
+// counters tell a queue (queue.go) from loss (limp.go, loss.go).
 //
 // Locks are taken in this order: Peer.delivering, Peer.mu, Node.mu, then any other.
 package link
@@ -67,6 +68,7 @@ type Node struct {
 	changed  chan struct{}
 	counts   counts
 	port     portRecord
+	haste    haste
 	warnings *rate.Limiter
 
 	guesses, seeks, detours, idleHandshakes budget
@@ -115,6 +117,7 @@ func (n *Node) Close() {
 		p.update(p.disconnect)
 	}
 	n.running.Wait()
+	n.haste.end()
 }
 
 // spawn runs f on a goroutine that Close waits for, unless Close has begun.

@@ -139,6 +139,7 @@ func (p *Peer) ponged(c *conn) {
 		p.gap.note(p.clock, min(c.longestGap, maxTrickle))
 		c.longestGap = 0
 		c.pinged, c.provenAt = false, p.clock
+		p.watchGait(c)
 		if c == p.carrier {
 			p.answered()
 		}

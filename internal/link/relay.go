@@ -1,7 +1,6 @@
 package link
 
 import (
-	"context"
 	"io"
 	"net"
 	"time"
@@ -74,12 +73,11 @@ func (n *Node) dialOnward(asker Proof, target string, relaying int64) (net.Conn,
 	case relaying > maxRelayed:
 		return nil, wire.Busy
 	case p.poorRelay():
+		n.haste.begin()
 		wait.Sleep(n.ctx, reluctance)
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, connectTimeout)
-	defer cancel()
 	to, _ := n.lookUp(target)
-	onward, err := n.network.Dial(ctx, to.Addr)
+	onward, err := n.connect(n.ctx, to.Addr)
 	if err != nil {
 		return nil, wire.NoRoute
 	}

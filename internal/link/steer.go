@@ -50,6 +50,9 @@ type route struct {
 	gap     peak
 	bytesAt time.Duration
 
+	failures                int // of detours in quick succession, the last at failedAt
+	failedAt, corneredUntil time.Duration
+
 	race      *race
 	lastRelay string
 	shunned   []string // relays that stalled, newest last
@@ -77,7 +80,7 @@ func (p *Peer) steer() time.Duration {
 	wait := p.pingCarrier()
 	p.noteSilence()
 
-	shy := wanted && p.carrier != nil && !p.carrier.relayed && p.successor == nil && (p.avoid || p.impaired)
+	shy := wanted && p.carrier != nil && p.successor == nil && !p.cornered() && (p.carrier.limping || !p.carrier.relayed && (p.avoid || p.impaired))
 	if p.stalled || shy {
 		wait = min(wait, p.runRace())
 	} else {
@@ -103,8 +106,9 @@ func (p *Peer) chooseDirect() {
 		p.ping(d, padding(largeProbe))
 	case p.clock-p.stalledAt >= headStart && (p.carrier == nil || p.clock-d.provenAt >= tick):
 		// The tick lets a peer that was merely slow answer on the carrier too.
-		p.carrierFailed()
-		p.switchTo(d)
+		if p.carrierFailed(); p.direct == d {
+			p.switchTo(d)
+		}
 	}
 }
 
@@ -135,13 +139,16 @@ func (p *Peer) pingCarrier() time.Duration {
 }
 
 func (p *Peer) noteSilence() {
+	if p.wanted && p.carrier != nil {
+		p.diagnose(p.carrier)
+	}
 	stalled := p.wanted && (p.carrier == nil || p.quiet(p.carrier) >= p.patience())
 	if stalled && !p.stalled {
 		p.stalledAt, p.silentSince = p.clock, max(p.clock-p.quiet(p.carrier), p.wantedAt)
 	}
 	p.stalled = stalled
 	p.late.Store(stalled)
-	p.shaky.Store(stalled || p.carrier != nil && (p.carrier.relayed || p.quiet(p.carrier) >= pingAfter))
+	p.shaky.Store(stalled || p.carrier != nil && (p.carrier.relayed || p.carrier.limping || p.quiet(p.carrier) >= pingAfter))
 	var silent time.Duration
 	if stalled {
 		silent = p.clock - p.silentSince - p.slack(p.carrier) - 2*p.node.lateness()
@@ -165,7 +172,13 @@ func (p *Peer) noteDelay(c *conn) {
 
 // patience is the silence of the carrier that counts as a stall. A busy or distant peer gets more.
 func (p *Peer) patience() time.Duration {
-	patience := stallAfter + min(p.lag.read(p.clock), maxLeeway) + p.slack(p.carrier)
+	patience := stallAfter
+	if !p.carrier.losing {
+		patience += min(p.lag.read(p.clock), maxLeeway) + p.slack(p.carrier)
+	}
+	if p.cornered() {
+		patience += corneredLeeway
+	}
 	if p.carrier.remote.Role == cluster.Manager && p.node.self.Role != cluster.Manager {
 		patience += managerLeeway
 	}
@@ -214,6 +227,7 @@ func (p *Peer) setCarrier(c *conn) {
 	if !c.pinged {
 		c.heardAt = p.clock
 	}
+	c.gait = newGait(c.sock.repairs(), p.clock)
 	c.wake()
 }
 
@@ -222,7 +236,9 @@ func (p *Peer) carrierFailed() {
 	switch c := p.carrier; {
 	case c == nil:
 	case c.relayed:
-		p.shun(c.relay)
+		if !c.limping {
+			p.detourFailed(c)
+		}
 		p.drop(c)
 	default:
 		p.beginOutage()

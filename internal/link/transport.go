@@ -27,14 +27,17 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	var d net.Dialer
 	if t.Source.IsValid() {
 		d.LocalAddr = &net.TCPAddr{IP: t.Source.AsSlice()}
-		// Left to bind, the port must be unique to the address; connect can reuse one, and finds it faster.
-		d.Control = func(_, _ string, c syscall.RawConn) error {
-			var set error
-			err := c.Control(func(fd uintptr) {
-				set = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-			})
-			return errors.Join(err, set)
+	}
+	d.Control = func(_, _ string, c syscall.RawConn) error {
+		if ctx.Value(hastyKey{}) != nil {
+			hasten(c)
 		}
+		// Left to bind, the port must be unique to the address; connect can reuse one, and finds it faster.
+		var set error
+		err := c.Control(func(fd uintptr) {
+			set = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+		})
+		return errors.Join(err, set)
 	}
 	return d.DialContext(ctx, "tcp", addr)
 }

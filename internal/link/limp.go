@@ -1,0 +1,97 @@
+package link
+
+import "time"
+
+const (
+	// A carrier limps when it has lost limpLosses packets within limpWithin, and at least one in limpRarity.
+	limpLosses = 3
+	limpWithin = time.Second
+	limpRarity = 50
+	// A peer is cornered once corneredBy detours to it have failed, each within limpWithin of the last.
+	corneredBy  = 3
+	corneredFor = 10 * time.Second
+	// corneredLeeway is the extra patience then. A change of route starts large requests again, and buys little.
+	corneredLeeway = 100 * time.Millisecond
+)
+
+// gait is how a carrier has been getting on. TCP repairs most losses in less
+// time than makes a stall, but a large request meets many of them. So a
+// carrier that keeps losing packets is left before it stalls.
+type gait struct {
+	reading repairs
+	clean   repairs // the last reading before the losses
+	cleanAt time.Duration
+	holes   int32 // readings since then that found bytes arriving out of order
+	limping bool  // until a limpWithin passes without enough losses
+	losing  bool  // the present silence is not for a slow peer to explain
+}
+
+func newGait(now repairs, at time.Duration) gait { return gait{reading: now, clean: now, cleanAt: at} }
+
+// note takes a reading, and reports whether the losses since the clean one make a limp.
+func (g *gait) note(now repairs, at time.Duration) bool {
+	if now.disordered != g.reading.disordered {
+		g.holes++
+	}
+	g.reading = now
+	losses := now.lost - g.clean.lost + g.holes
+	if losses >= limpLosses && now.segments-g.clean.segments <= limpRarity*uint32(losses) {
+		g.clean, g.cleanAt, g.holes = now, at, 0
+		return true
+	}
+	if at-g.cleanAt > limpWithin || losses <= 0 && !g.limping {
+		*g = newGait(now, at)
+	}
+	return false
+}
+
+// watchGait is called at pings and pongs, so it costs nothing while bytes flow freely.
+func (p *Peer) watchGait(c *conn) {
+	if c == p.carrier && p.wanted && c.note(c.sock.repairs(), p.clock) && !c.limping && !p.queued() {
+		c.limping = true
+		p.limped(c)
+	}
+}
+
+// limped keeps calls off the route for a while. It blames nobody: the loss may be the calls' own
+// congestion, and the probes that follow on the idle link will tell.
+func (p *Peer) limped(c *conn) {
+	p.node.haste.begin()
+	if c.relayed {
+		p.detourFailed(c)
+		return
+	}
+	p.strikes++
+	p.calm, p.calmSince, p.struckAt = 0, p.clock, p.clock
+}
+
+// detourFailed shuns the relay. When one after another fails, the loss is at
+// one of the two ends, and calls do best on a direct connection that is in haste.
+func (p *Peer) detourFailed(c *conn) {
+	p.shun(c.relay)
+	if p.clock-max(p.failedAt, p.corneredUntil) > limpWithin {
+		p.failures = 0
+	}
+	if p.failures, p.failedAt = p.failures+1, p.clock; p.failures < corneredBy || p.queued() || p.cornered() {
+		return
+	}
+	p.corneredUntil = p.clock + corneredFor
+	if p.node.haste.begin(); p.direct != nil && !p.direct.sock.hasty() {
+		p.drop(p.direct)
+	}
+	p.redialSoon()
+}
+
+func (p *Peer) cornered() bool { return p.clock < p.corneredUntil }
+
+// diagnose asks the kernel whether the carrier's silence is the network's doing.
+// A slow process neither leaves bytes unacknowledged nor sends them out of order.
+func (p *Peer) diagnose(c *conn) {
+	if p.quiet(c) < stallAfter || p.queued() {
+		c.losing = false
+	} else if !c.losing && !p.stalled {
+		if c.losing = c.sock.overdue(stallAfter) || c.sock.repairs().disordered != c.reading.disordered; c.losing {
+			p.node.haste.begin()
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package link
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+func TestOnlyFrequentLossesMakeALimp(t *testing.T) {
+	for name, c := range map[string]struct {
+		step  repairs
+		every time.Duration
+		want  bool
+	}{
+		"no loss":                 {repairs{segments: 10}, 20 * time.Millisecond, false},
+		"a tenth of ours":         {repairs{segments: 10, lost: 1}, 20 * time.Millisecond, true},
+		"a tenth of theirs":       {repairs{segments: 10, disordered: 1}, 20 * time.Millisecond, true},
+		"one in a thousand":       {repairs{segments: 1000, lost: 1}, 20 * time.Millisecond, false},
+		"one hole, many after it": {repairs{segments: 1000, disordered: 500}, 20 * time.Millisecond, false},
+		"far apart":               {repairs{segments: 10, lost: 1}, 2 * time.Second, false},
+	} {
+		var g gait
+		var now repairs
+		limps := false
+		for i := range time.Duration(20) {
+			now = repairs{now.segments + c.step.segments, now.lost + c.step.lost, now.disordered + c.step.disordered}
+			limps = g.note(now, (i+1)*c.every) || limps
+		}
+		if limps != c.want {
+			t.Errorf("%s: limps is %v", name, limps)
+		}
+	}
+}
+
+func TestHasteMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = l.Close() }()
+	n := New(Config{Self: cluster.Identity{Name: "s1", Role: cluster.Server}, Network: TCP{}})
+	defer n.Close()
+	n.haste.govern(l)
+	for i, step := range []func(){func() {}, n.haste.begin, n.haste.end} {
+		step()
+		dialled, err := n.connect(t.Context(), l.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		accepted, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range []net.Conn{dialled, accepted} {
+			if got := newSocket(c).hasty(); got != (i == 1) {
+				t.Errorf("step %d: hasty is %v", i, got)
+			}
+			abort(c)
+		}
+	}
+}
