@@ -30,6 +30,9 @@ func (u *unit) startRead(r *request) {
 	}
 	if !u.ranges.free(&r.hold) || !u.readCached(r) {
 		u.ranges.acquire(&r.hold)
+	} else if r.parts == 0 { // answered, with no hold and no ticket
+		spareRequests.Put(r)
+		return
 	}
 	if r.call != nil {
 		u.watch()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"math"
+	"sync"
 
 	"causeway/internal/buf"
 	"causeway/internal/cluster"
@@ -29,8 +30,12 @@ type request struct {
 	data    buf.Buf
 }
 
+// spareRequests holds reads that were answered without joining any queue.
+var spareRequests = sync.Pool{New: func() any { return new(request) }}
+
 func (s *Server) handleIO(call *link.Request) {
-	r := &request{call: call}
+	r := spareRequests.Get().(*request)
+	*r = request{call: call}
 	if code := r.io.Parse(call.Header); code != wire.OK {
 		r.answer(code, nil, buf.Buf{})
 		return
