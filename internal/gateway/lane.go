@@ -28,6 +28,8 @@ type lane struct {
 	pieces int
 	bytes  int64
 	queue  []*piece // in order of arrival; empty unless pieces > 0
+	// forwarded pieces are not among those. They never queue, so they could keep the lane full for ever.
+	forwarded int
 	// answered is set by an answer. A review, which has the time, turns it into until.
 	answered bool
 	// until is when the deadlines of the lane's pieces may pass, at the earliest.
@@ -60,6 +62,10 @@ func (p *piece) patience() time.Duration { return p.deadline.Sub(p.began) }
 func (l *lane) full() bool { return l.pieces >= lanePieces || l.bytes >= laneBytes }
 
 func (l *lane) count(p *piece, n int) {
+	if p.forwarded {
+		l.forwarded += n
+		return
+	}
 	l.pieces += n
 	l.bytes += int64(n) * p.size()
 }
@@ -150,7 +156,7 @@ func (ls *lanes) sweep(now time.Time) {
 	maps.DeleteFunc(ls.units, func(_ cluster.UnitID, pair *[2]lane) bool {
 		idle := true
 		for i := range pair {
-			if l := &pair[i]; l.pieces > 0 || now.Before(l.until) {
+			if l := &pair[i]; l.pieces+l.forwarded > 0 || now.Before(l.until) {
 				idle = false
 			} else if l.answered {
 				idle, l.answered, l.until = false, false, now.Add(time.Second)

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/wire"
+)
+
+// Workstations that attach can keep a unit busy for ever.
+func TestForwardedPiecesTakeNoRoomFromTheGatewaysOwn(t *testing.T) {
+	d := newDispatcher(nowhere{})
+	read := func(forwarded bool) *piece {
+		p := &piece{io: wire.IO{Op: wire.Read, Length: cluster.ChunkSize}, forwarded: forwarded}
+		d.submit(p)
+		return p
+	}
+	const window = laneBytes / cluster.ChunkSize
+	for range 2 * window {
+		read(true)
+	}
+	first := read(false)
+	for range window {
+		read(false)
+	}
+	if len(d.pieces) != 3*window {
+		t.Fatalf("%d pieces are under way, want %d", len(d.pieces), 3*window)
+	}
+	if d.remove(first); len(first.turn.lane.queue) > 0 {
+		t.Error("the room that a piece left went to nobody")
+	}
+}
