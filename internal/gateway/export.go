@@ -56,16 +56,20 @@ func (e *export) Submit(req *nbd.Request) {
 	j.left.Store(1)
 	patience := e.pool.deadline()
 	if req.Op != nbd.OpWrite && req.Op != nbd.OpZero {
-		e.start(j, patience)
-	} else if !e.writer.ghosts.admit(&e.seat, req, patience, func() { e.start(j, patience) }) {
+		e.start(j, patience, false)
+	} else if !e.writer.ghosts.admit(&e.seat, req, patience, func(waited bool) { e.start(j, patience, waited) }) {
 		req.Done(nbd.EIO)
 		return
 	}
 	j.release()
 }
 
-func (e *export) start(j *job, patience time.Duration) {
-	req := j.req
+// start submits the pieces. Time spent waiting for a client does not count towards their deadline.
+func (e *export) start(j *job, patience time.Duration, waited bool) {
+	req, began := j.req, j.began
+	if waited {
+		began = time.Now()
+	}
 	switch req.Op {
 	case nbd.OpRead:
 		j.parts = j.part[:]
@@ -85,7 +89,7 @@ func (e *export) start(j *job, patience time.Duration) {
 	}
 	for at, i := int64(0), 0; at < req.Length; i++ {
 		p := j.cut(at)
-		p.began, p.deadline = j.began, j.began.Add(patience)
+		p.began, p.deadline = began, began.Add(patience)
 		p.done = func(code wire.Code, header []byte, body buf.Buf) { j.finished(i, p, code, header, body) }
 		j.left.Add(1)
 		at += p.io.Length

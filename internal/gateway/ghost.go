@@ -15,7 +15,7 @@ const (
 	markEvery = 64
 	// closeLag is how far a proxy may let a connection's close trail its last bytes.
 	closeLag = 5 * time.Millisecond
-	// giveWayFor is the longest that a write waits behind another connection's.
+	// giveWayFor is how long others wait behind a connection that shows no sign of life.
 	giveWayFor = time.Second
 )
 
@@ -31,7 +31,7 @@ const (
 //
 // The proof is that the client's TCP acknowledged a byte that was sent after
 // that arrival. Ordinary replies supply it as they go. Failing that, the write
-// waits for a round trip, and is refused if a reset or nothing comes back.
+// waits for a round trip, and is refused if the connection ends instead.
 // The constants bear only on how often and how long writes wait.
 type ghosts struct {
 	mu          sync.Mutex
@@ -65,12 +65,17 @@ type seat struct {
 }
 
 // place is in the line, for a request that waits or that comes in several pieces. Later writes to
-// the same bytes wait for it, or they could keep it asking for ever.
+// the same bytes wait for it, or they would keep it asking, and one reply has bytes for three questions.
 type place struct {
 	span
 	doubted bool // another connection has written here since the last proof
-	over    chan struct{}
+	// Nobody waits for it after lapses, which is hold after its last step. That is zero while it waits for others.
+	lapses time.Time
+	hold   time.Duration
+	over   chan struct{}
 }
+
+func (t *place) lapsed() bool { return !t.lapses.IsZero() && time.Until(t.lapses) <= 0 }
 
 func (g *ghosts) join(s *seat) {
 	g.mu.Lock()
@@ -91,10 +96,14 @@ func (g *ghosts) leave(s *seat) {
 }
 
 // admit calls submit, in one step with its checks, unless the write may be a
-// ghost. It is called from Submit, and blocks for at most about patience.
-func (g *ghosts) admit(s *seat, req *nbd.Request, patience time.Duration, submit func()) bool {
+// ghost or its request has failed already. It is called from Submit, and can block.
+func (g *ghosts) admit(s *seat, req *nbd.Request, patience time.Duration, submit func(waited bool)) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if req.Failed() {
+		g.leaveLine(s)
+		return false
+	}
 	var whole span
 	whole.from, whole.to = req.Whole()
 	piece := span{req.Offset, req.Offset + req.Length}
@@ -102,12 +111,11 @@ func (g *ghosts) admit(s *seat, req *nbd.Request, patience time.Duration, submit
 		g.leaveLine(s) // if the last request's final piece was turned away before it came here
 		doubted := g.overwrites(s, whole)
 		if doubted || piece != whole || g.ahead(nil, whole) != nil {
-			s.place = &place{span: whole, doubted: doubted, over: make(chan struct{})}
-			g.line = append(g.line, s.place)
-			g.giveWay(s.place)
+			g.lineUp(s, &place{span: whole, doubted: doubted, hold: giveWayFor})
 		}
 	}
-	if s.place != nil && !g.prove(s, req, time.Now().Add(patience)) {
+	waited := s.place != nil
+	if waited && !g.prove(s, req, patience) {
 		g.leaveLine(s)
 		return false
 	}
@@ -115,7 +123,7 @@ func (g *ghosts) admit(s *seat, req *nbd.Request, patience time.Duration, submit
 	if piece.to == whole.to {
 		g.leaveLine(s)
 	}
-	submit()
+	submit(waited)
 	g.mark(s, req)
 	return true
 }
@@ -133,46 +141,57 @@ func (g *ghosts) overwrites(s *seat, here span) bool {
 	return false
 }
 
-// ahead returns a place that overlaps here and comes before t, or before the line's end.
+// ahead returns a place to wait for: one that overlaps here and comes before t, or before the line's end.
 func (g *ghosts) ahead(t *place, here span) *place {
 	for _, other := range g.line {
 		if other == t {
 			break
-		} else if other.overlaps(here) {
+		} else if other.overlaps(here) && !other.lapsed() {
 			return other
 		}
 	}
 	return nil
 }
 
-// giveWay unlocks g while it waits.
-func (g *ghosts) giveWay(t *place) {
-	limit := time.Now().Add(giveWayFor)
-	for other := g.ahead(t, t.span); other != nil && time.Now().Before(limit); other = g.ahead(t, t.span) {
+// lineUp puts a place at the line's end, and unlocks g while it waits for those ahead.
+func (g *ghosts) lineUp(s *seat, t *place) {
+	s.place, t.over = t, make(chan struct{})
+	g.line = append(g.line, t)
+	for other := g.ahead(t, t.span); other != nil; other = g.ahead(t, t.span) {
+		pause := giveWayFor
+		if !other.lapses.IsZero() {
+			pause = time.Until(other.lapses)
+		}
 		g.mu.Unlock()
 		select {
 		case <-other.over:
-		case <-time.After(time.Until(limit)):
+		case <-time.After(pause):
 		}
 		g.mu.Lock()
 	}
 }
 
 // prove removes the doubt about a place, if it can. It unlocks g while it waits.
-func (g *ghosts) prove(s *seat, req *nbd.Request, deadline time.Time) bool {
-	for s.place.doubted {
+func (g *ghosts) prove(s *seat, req *nbd.Request, patience time.Duration) bool {
+	for {
+		if t := s.place; t.lapsed() { // it was only slow, so it is given longer this time
+			g.leaveLine(s)
+			g.lineUp(s, &place{span: t.span, doubted: t.doubted, hold: patience})
+		}
+		if s.place.lapses = time.Now().Add(s.place.hold); !s.place.doubted {
+			return true
+		}
 		count, joins := g.count, g.joins
 		s.place.doubted = false
 		g.mu.Unlock()
 		// A proxy acknowledges for a client that has left, but passes its close on.
-		attended := req.Attended(deadline) && (joins == s.joins || !req.Abandoned(closeLag))
+		attended := req.Attended(patience) && (joins == s.joins || !req.Abandoned(closeLag))
 		g.mu.Lock()
 		if !attended {
 			return false
 		}
 		s.outlived, s.joins = count, joins
 	}
-	return true
 }
 
 func (g *ghosts) record(s *seat, written span) {

@@ -16,7 +16,7 @@ import (
 // sit on the acknowledgement of one for 40 ms or more.
 const (
 	probeBytes         = 2
-	firstLook, slowest = 50 * time.Microsecond, 10 * time.Millisecond
+	firstLook, slowest = 50 * time.Microsecond, 200 * time.Millisecond
 )
 
 // replyStart returns the bytes with which every reply can begin.
@@ -35,16 +35,21 @@ func (r *Request) Delivered() proto.Delivery { return proto.Delivered(r.conn.soc
 func (r *Request) Abandoned(wait time.Duration) bool { return proto.Ended(r.conn.socket, wait) }
 
 // Attended reports whether the client still had the connection open at some
-// moment during this call. That takes a round trip. It gives up at the deadline.
-// It may be called only from Submit.
-func (r *Request) Attended(deadline time.Time) bool {
-	d := r.Delivered()
+// moment during this call. It may be called only from Submit.
+//
+// It takes a round trip, however long that is: a refusal would queue behind the
+// same bytes, and could not reach the client sooner. It gives up when the
+// connection ends, or after having had no byte to send for patience.
+func (r *Request) Attended(patience time.Duration) bool {
+	d, began := r.Delivered(), time.Now()
 	sent := d.Sent
 	r.conn.wantProbe(d.Open && d.Acknowledged <= sent)
 	defer r.conn.wantProbe(false)
-	for pause := firstLook; d.Open && d.Acknowledged <= sent && time.Now().Before(deadline); pause = min(2*pause, slowest) {
-		time.Sleep(pause)
-		d = r.Delivered()
+	for asking := began; d.Open && d.Acknowledged <= sent && time.Since(asking) < patience; {
+		time.Sleep(min(firstLook+time.Since(began)/4, slowest))
+		if d = r.Delivered(); d.Acknowledged < d.Sent {
+			asking = time.Now()
+		}
 	}
 	return d.Open && d.Acknowledged > sent
 }

@@ -36,7 +36,7 @@ func TestRepliesSurviveRoundTrips(t *testing.T) {
 		disk := &nbdtest.Disk{Size: 1 << 20}
 		disk.Intercept = func(r *nbd.Request) {
 			for range r.Offset / 4096 % 4 { // up to the three that one reply has bytes for
-				if !r.Attended(time.Now().Add(time.Minute)) {
+				if !r.Attended(time.Minute) {
 					t.Error("a live client seems to have left")
 				}
 			}
@@ -74,7 +74,7 @@ func TestRoundTripFindsACloseThatHasNotArrived(t *testing.T) {
 		if r.Abandoned(0) {
 			t.Error("the close has arrived, so this test shows nothing")
 		}
-		if r.Attended(time.Now().Add(time.Minute)) {
+		if r.Attended(time.Minute) {
 			t.Error("a closed connection seems to be attended")
 		}
 	}}, nbdclient.Options{})
@@ -89,7 +89,7 @@ func TestRoundTripFindsACloseThatHasNotArrived(t *testing.T) {
 
 func BenchmarkRoundTrip(b *testing.B) {
 	c := overTCP(b, &nbdtest.Disk{Size: 4096, Intercept: func(r *nbd.Request) {
-		r.Attended(time.Now().Add(time.Minute))
+		r.Attended(time.Minute)
 		r.Done(nbd.OK)
 	}}, nbdclient.Options{})
 	for data := make([]byte, 4096); b.Loop(); {

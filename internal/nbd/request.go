@@ -42,6 +42,16 @@ func (r *Request) Whole() (from, to int64) {
 	return int64(r.header.Offset), int64(r.header.Offset) + int64(r.header.Length)
 }
 
+// Failed reports whether an earlier piece of the client's request has failed, so that this one need not be done.
+func (r *Request) Failed() bool {
+	if r.series == nil {
+		return false
+	}
+	r.conn.mu.Lock()
+	defer r.conn.mu.Unlock()
+	return r.series.errno != OK
+}
+
 // Done fails any request, or finishes a write or a zeroing.
 func (r *Request) Done(errno Errno) {
 	var scratch [26]byte

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/admin"
+	"causeway/internal/nbd"
 	"causeway/internal/nbd/nbdclient"
 	"causeway/internal/nbd/proto"
 	"causeway/internal/simnet"
@@ -129,5 +130,76 @@ func TestReturnWithoutALeaderWaitsForOne(t *testing.T) {
 		s.must(s.Pause("g2", false))
 		time.Sleep(20 * time.Second)
 		s.expect(c, '3')
+	})
+}
+
+// An error could not have reached the client any sooner than the proof reaches the gateway.
+func TestCutDuringARoundTripFailsNoWrite(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, other := s.connect("w1", "g1"), s.connect("w2", "g1")
+		s.write(c, '0')
+		s.write(other, '1')
+		s.Net.Cut("g1", "w1")
+		time.AfterFunc(25*time.Second, s.Net.HealAll)
+		s.write(c, '2')
+		s.expect(other, '2')
+	})
+}
+
+func TestDeadConnectionDelaysOthersOnce(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		dead, c := s.connect("w1", "g1"), s.connect("w2", "g1")
+		s.write(c, '1')
+		s.Net.Cut("g1", "w1")
+		startWrite(s, dead, 'x')
+		time.Sleep(10 * time.Millisecond)
+		began := time.Now()
+		for range 10 {
+			s.write(c, '2')
+		}
+		if took := time.Since(began); took > 1500*time.Millisecond {
+			s.Errorf("10 writes took %v", took)
+		}
+	})
+}
+
+// The zeroing lasts for many seconds, and has only one reply whose bytes can ask its client.
+func TestLongZeroingIsNotFailedByAnotherConnection(t *testing.T) {
+	const size = 192 << 20
+	tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *story) {
+		zeroer, other := s.connect("w1", "g1"), s.connect("w2", "g1")
+		for _, name := range s.Fleet().Servers {
+			s.Disk(name).SetLatency(200 * time.Millisecond)
+		}
+		zeroed := make(chan error, 1)
+		go func() {
+			zeroed <- zeroer.Do(&nbdclient.Request{Command: proto.CmdWriteZeroes, Flags: proto.FlagNoHole, Length: size})
+		}()
+		var writing sync.WaitGroup
+		for len(zeroed) == 0 {
+			writing.Go(func() {
+				if err := other.Write(blockOf('1'), size-4096); err != nil {
+					s.Errorf("a write beside the zeroing: %v", err)
+				}
+			})
+			time.Sleep(500 * time.Millisecond)
+		}
+		writing.Wait()
+		s.must(<-zeroed)
+	})
+}
+
+// The request is many times what a connection may have in flight.
+func TestLongZeroingWithNoRouteFailsAtTheDeadline(t *testing.T) {
+	const size = 256 << 20
+	tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.must(s.Stop(s.a, false))
+		s.must(s.Stop(s.b, false))
+		began := time.Now()
+		err := c.Do(&nbdclient.Request{Command: proto.CmdWriteZeroes, Flags: proto.FlagNoHole, Length: size})
+		if took := time.Since(began); err != nbd.EIO || took > deadline+time.Second {
+			s.Errorf("it gave %v after %v", err, took)
+		}
 	})
 }
