@@ -27,7 +27,7 @@ Two changes (`c32f3e1`), which need each other, since one blocking call is enoug
 | Depth 1, with held blocks | 497 | 34 | 18 | 1,800 | 528, 840 |
 | **and `io_submit`** | 316 | 89 | 7 | 1,990 | 461, 807 |
 
-The two "before" rows had a busier disk than the rest, and flatter the change. With a load average of 20 to 90, five runs of each in turn gave less:
+The two "before" rows were taken some minutes earlier, with signs of a busier disk, and probably flatter the change. With a load average of 20 to 90, five runs of each in turn (seven at depth 1) gave less:
 
 | servers µs | before | after |
 | --- | --- | --- |
@@ -60,7 +60,7 @@ CRC-32C takes 45 µs a MiB hot and 213 cold. Asking for huge pages under buffers
 
 - **Holding a commit back to gather a larger batch** (`0d2ce48`, removed in `c1e970b`). Waiting up to 1 ms for as many ops as the last commit saw halved the disk's flushes.
   The servers' CPU stayed the same (76 µs a write, 36 and 37 in the mix), and depth 4 fell from 7,000 to 5,300 IOPS. Always waiting 2 ms cost 90 µs, and halved depths 4 and 16.
-- **`io_submit` for whole chunks** (not committed). Context switches fell from 18 to 12 a write. The servers saved about 3%, and kernel threads took about as much more.
+- **`io_submit` for whole chunks** (not committed). Context switches fell from 18 to 12 a write. The servers saved about 3%, and kernel threads took about half of that.
 - **Checksumming in `Submit`**, in the hope that the data was still in the cache (`df0fde0`, removed in `2a3cae1`). For 1 MiB it was not: 9% of the profile either way.
 - **Holding first writes too** (not committed). `bench wide --sets thin` gave 24 to 26 MiB/s a core with it and without.
 
