@@ -40,7 +40,11 @@ func listenTCP(address string) (net.Listener, error) {
 		defer func() { _ = file.Close() }()
 		return net.FileListener(file)
 	}
-	l, err := net.Listen("tcp", address)
+	// Go's default is Multipath TCP, whose listener refuses the options that links
+	// set, and whose counts of acknowledged bytes are those of one path only.
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false)
+	l, err := plain.Listen(context.Background(), "tcp", address)
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
 		return nil, fmt.Errorf("%s is already in use: stop what listens there, or choose another port", address)
