@@ -32,7 +32,10 @@ func (r *Request) Delivered() proto.Delivery { return proto.Delivered(r.conn.soc
 
 // Abandoned reports whether the client has closed the request's connection, or
 // does so within wait. It may be called only from Submit.
-func (r *Request) Abandoned(wait time.Duration) bool { return proto.Ended(r.conn.socket, wait) }
+func (r *Request) Abandoned(wait time.Duration) bool {
+	time.Sleep(wait) // a wait inside poll would keep the node's processor
+	return proto.Ended(r.conn.socket)
+}
 
 // Attended reports whether the client still had the connection open at some
 // moment during this call. It may be called only from Submit.

@@ -2,14 +2,19 @@ package nbd_test
 
 import (
 	"bytes"
+	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/nbd"
 	"causeway/internal/nbd/nbdclient"
 	"causeway/internal/nbd/nbdtest"
 	"causeway/internal/nbd/proto"
+	"causeway/internal/pki"
 )
 
 // overTCP connects to a disk through the kernel, whose answers are what these tests are about.
@@ -57,6 +62,39 @@ func TestRepliesSurviveRoundTrips(t *testing.T) {
 				t.Errorf("block %d reads wrong", i)
 			}
 		}
+	}
+}
+
+// Other people's clients must bear a reply that stops after a few bytes.
+func TestToolsBearRoundTrips(t *testing.T) {
+	ca, err := pki.NewCA()
+	must(t, err)
+	gateway, err := ca.Issue(cluster.Identity{Name: "g1", Role: cluster.Gateway}, "127.0.0.1")
+	must(t, err)
+	editor, err := ca.Issue(cluster.Identity{Name: "editor", Role: cluster.Client})
+	must(t, err)
+	certs, image := t.TempDir(), filepath.Join(t.TempDir(), "image")
+	must(t, editor.SaveForNBD(certs))
+	must(t, os.WriteFile(image, randomBytes(1, 2<<20), 0o600))
+	for _, secured := range []bool{false, true} {
+		disk := &nbdtest.Disk{Size: 2 << 20}
+		disk.Intercept = func(r *nbd.Request) {
+			if !r.Attended(time.Minute) {
+				t.Error("a live client seems to have left")
+			}
+			disk.Serve(r)
+		}
+		server := &nbd.Server{Backend: nbdtest.Backend{"a": disk}}
+		uri, options := "nbd://%s/a", "driver=nbd,export=a,host=%s,port=%s"
+		if secured {
+			server.TLS, uri, options = gateway.ServerTLS(), "nbds://%s/a?tls-certificates="+certs, options+",tls-creds=tls"
+		}
+		addr := serveTCP(t, server)
+		host, port, err := net.SplitHostPort(addr)
+		must(t, err)
+		tool(t, "nbdcopy", "--request-size=65536", image, fmt.Sprintf(uri, addr))
+		contains(t, tool(t, "qemu-img", "compare", "--object", "tls-creds-x509,id=tls,endpoint=client,dir="+certs,
+			"--image-opts", fmt.Sprintf(options, host, port), "driver=file,filename="+image), "identical")
 	}
 }
 

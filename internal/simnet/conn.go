@@ -176,17 +176,13 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 // Ended is a socket's poll for POLLRDHUP: it reports whether the peer's close
-// has arrived, or does within wait, even behind bytes that are still unread.
-func (c *conn) Ended(wait time.Duration) bool {
+// has arrived, even behind bytes that are still unread.
+func (c *conn) Ended() bool {
 	c.host.net.mu.Lock()
 	defer c.host.net.mu.Unlock()
-	for limit := time.Now().Add(wait); ; waitUntil(&c.in.readable, limit) {
-		now := time.Now()
-		onItsWay := slices.ContainsFunc(c.in.segments, func(s segment) bool { return s.due.IsZero() || s.due.After(now) })
-		if ended := c.closed || c.wasReset || c.in.ended && !onItsWay; ended || !now.Before(limit) {
-			return ended
-		}
-	}
+	now := time.Now()
+	onItsWay := slices.ContainsFunc(c.in.segments, func(s segment) bool { return s.due.IsZero() || s.due.After(now) })
+	return c.closed || c.wasReset || c.in.ended && !onItsWay
 }
 
 // Delivered counts the bytes written, and those that the peer's TCP has acknowledged.

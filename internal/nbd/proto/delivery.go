@@ -30,7 +30,7 @@ func Delivered(conn net.Conn) (d Delivery) {
 	default:
 		d.Acknowledged = 1
 	}
-	d.Open = !Ended(conn, 0)
+	d.Open = !Ended(conn)
 	return d
 }
 

@@ -5,7 +5,6 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -94,19 +93,19 @@ func (r *Reader) Release() {
 // peer, even if bytes that came before that are still unread. A peer that has
 // only shut down its sending side does not count.
 func Broken(conn net.Conn) bool {
-	return poll(conn, 0, 0) // asking for no events still reports errors and hang-ups
+	return poll(conn, 0) // asking for no events still reports errors and hang-ups
 }
 
-// Ended reports whether the peer has finished sending on a socket, or does so
-// within wait, even if bytes that came before that are still unread.
-func Ended(conn net.Conn, wait time.Duration) bool {
-	if simulated, ok := conn.(interface{ Ended(time.Duration) bool }); ok {
-		return simulated.Ended(wait)
+// Ended reports whether the peer has finished sending on a socket,
+// even if bytes that came before that are still unread.
+func Ended(conn net.Conn) bool {
+	if simulated, ok := conn.(interface{ Ended() bool }); ok {
+		return simulated.Ended()
 	}
-	return poll(conn, unix.POLLRDHUP, wait)
+	return poll(conn, unix.POLLRDHUP)
 }
 
-func poll(conn net.Conn, events int16, wait time.Duration) bool {
+func poll(conn net.Conn, events int16) bool {
 	s, ok := conn.(syscall.Conn)
 	if !ok {
 		return false
@@ -117,7 +116,7 @@ func poll(conn net.Conn, events int16, wait time.Duration) bool {
 		err = socket.Control(func(fd uintptr) {
 			polled[0] = unix.PollFd{Fd: int32(fd), Events: events}
 			for {
-				if _, err := unix.Poll(polled[:], int(wait.Milliseconds())); err != unix.EINTR {
+				if _, err := unix.Poll(polled[:], 0); err != unix.EINTR {
 					return
 				}
 			}
