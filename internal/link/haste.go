@@ -19,7 +19,7 @@ const (
 
 // haste makes a node's new connections repair losses after hastyRTO, not TCP's
 // usual 200 ms. That is the only help for a peer to which every route loses
-// packets. A node is in haste only while it sees losses, so a healthy cluster runs on stock TCP.
+// packets. A node is in haste only while it sees signs of loss, so a healthy cluster runs on stock TCP.
 //
 // A connection's first round trip fixes its time-out for life. So the option is
 // set before that, on the dialling socket and on the listener.

@@ -67,12 +67,13 @@ func (p *Peer) limped(c *conn) {
 
 // detourFailed shuns the relay. When one after another fails, the loss is at
 // one of the two ends, and calls do best on a direct connection that is in haste.
+// In a wide fault it is rather the relays' links that fail.
 func (p *Peer) detourFailed(c *conn) {
 	p.shun(c.relay)
 	if p.clock-max(p.failedAt, p.corneredUntil) > limpWithin {
 		p.failures = 0
 	}
-	if p.failures, p.failedAt = p.failures+1, p.clock; p.failures < corneredBy || p.queued() || p.cornered() {
+	if p.failures, p.failedAt = p.failures+1, p.clock; p.failures < corneredBy || p.queued() || p.cornered() || p.node.Beset() {
 		return
 	}
 	p.corneredUntil = p.clock + corneredFor

@@ -72,7 +72,8 @@ type Node struct {
 	warnings *rate.Limiter
 
 	guesses, seeks, detours, idleHandshakes budget
-	detourTimes                             peak // guarded by mu
+	steppedAt                               atomic.Int64 // when an attempt at a detour last got a step further
+	detourTimes                             peak         // guarded by mu
 
 	mu        sync.RWMutex
 	directory map[string]cluster.Address

@@ -17,6 +17,8 @@ const (
 	// peer, has this long to itself. Rivals' handshakes would only slow it down.
 	answeredLead = 10 * time.Millisecond
 	reachedLead  = 15 * time.Millisecond
+	// A node's attempts share its CPU. So a lead lasts up to sharedLead longer, while they are getting on.
+	sharedLead = 30 * time.Millisecond
 	// An attempt has relayTimeout, plus the race's age in case everybody is slow.
 	relayTimeout = time.Second
 	// seekAfter is when a race first asks the neighbours.
@@ -90,8 +92,9 @@ func (p *Peer) tryNextRelay(r *race) time.Duration {
 		r.roomy = r.roomy || len(r.queue) > sprint
 		r.rounds++
 	}
+	gettingOn := p.readAt-time.Duration(p.node.steppedAt.Load()) < answeredLead
 	for _, until := range r.leads {
-		if p.clock < until {
+		if p.clock < until || gettingOn && p.clock < until+sharedLead {
 			return tick
 		}
 	}
@@ -185,7 +188,11 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 		pad = smallProbe
 	}
 	began := n.now()
-	lead := func(d time.Duration) { p.update(func() { r.leads[relay.Name] = p.clock + d }) }
+	lead := func(d time.Duration) {
+		now := n.now()
+		n.steppedAt.Store(int64(now))
+		p.update(func() { r.leads[relay.Name] = p.clock + min(max(d, now-began), sharedLead) })
+	}
 	n.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, timeout)
 		defer cancel()
@@ -198,6 +205,7 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 			return n.introduce(sock, target.Identity, forRelayed, n.nonce, pad)
 		})
 		if err == nil {
+			n.steppedAt.Store(int64(n.now()))
 			n.noteDetour(n.now() - began)
 		}
 		p.update(func() {
