@@ -16,13 +16,16 @@ const (
 	// than lateAfter for them. Being busy is not enough: one processor that
 	// batches small requests is always busy, and has room for several times as many.
 	growAt    = 0.85
-	lateAfter = 2 * time.Millisecond
+	lateAfter = time.Millisecond
 	// restAt is the load from which one processor counts as busy, for Rest.
 	restAt = 0.6
 	// After shrinkAfter, the processors are cut to what would have been under
-	// shrinkAt, and by at least one if no work has waited.
+	// shrinkAt.
 	shrinkAt    = 0.65
 	shrinkAfter = 500 * time.Millisecond
+	// Small requests keep any number of processors busy, so only trying shows that
+	// fewer would do. Each time that more were needed, the next try comes later.
+	mostPatience = 10 * time.Second
 )
 
 // Govern adjusts the number of processors, up to the present GOMAXPROCS, and gives
@@ -66,30 +69,36 @@ func govern(look, rest *alarm) {
 
 type governor struct {
 	most, processors int
-	// The time and the CPU seconds since the last decision, and whether work has waited.
-	span   time.Duration
-	used   float64
-	waited bool
-	short  bool // of processors, at the last look
+	// The time and the CPU seconds since the last decision.
+	span  time.Duration
+	used  float64
+	short bool // of processors, at the last look
+	// No work has waited for calm. At patience, one processor fewer is tried.
+	calm, patience time.Duration
 }
 
 // observe takes the cores used over some time, and how long the look itself had to wait.
 func (g *governor) observe(cores float64, over, late time.Duration) {
-	g.span, g.used = g.span+over, g.used+cores*over.Seconds()
+	g.span, g.used, g.calm = g.span+over, g.used+cores*over.Seconds(), g.calm+over
 	wasShort := g.short
-	g.short = cores > growAt*float64(g.processors) && late > lateAfter
-	switch g.waited = g.waited || g.short; {
+	if g.short = cores > growAt*float64(g.processors) && late > lateAfter; g.short {
+		g.calm = 0
+	}
+	switch {
 	case g.short && wasShort:
 		g.processors, g.short = min(2*g.processors, g.most), false
-	case g.span >= shrinkAfter:
-		if !g.waited {
-			g.processors = max(g.processors-1, 1)
+		g.patience = min(4*g.patience+shrinkAfter, mostPatience)
+	case g.span < shrinkAfter:
+		return
+	case g.processors == 1:
+		g.patience = 0
+	default:
+		if g.calm >= g.patience {
+			g.processors--
 		}
 		g.processors = min(g.processors, int(g.used/g.span.Seconds()/shrinkAt)+1)
-	default:
-		return
 	}
-	g.span, g.used, g.waited = 0, 0, false
+	g.span, g.used = 0, 0
 }
 
 func cpuTime() time.Duration {

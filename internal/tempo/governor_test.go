@@ -20,7 +20,7 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		{3.5, false, 10 * time.Second, 4},
 		{50, false, 100 * time.Millisecond, 12},
 		{50, false, 10 * time.Second, 12},
-		{50, true, 7 * time.Second, 1},
+		{50, true, 17 * time.Second, 1},
 		{1.2, false, 10 * time.Second, 2},
 		{0.3, false, time.Second, 1},
 	} {
