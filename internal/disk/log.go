@@ -62,7 +62,7 @@ func (f *osLog) write(p []byte, off int64, async bool) error {
 			if n == len(p) {
 				return nil
 			}
-		case unix.EAGAIN, unix.EOPNOTSUPP, unix.EINVAL: // it cannot be done without waiting
+		case unix.EAGAIN, unix.EOPNOTSUPP, unix.EINVAL, unix.EINTR: // it cannot be done without waiting, or met a signal
 		default: // never repeated: Linux reports a failed sync only once
 			return orFull(failure(f.File, "write", errno))
 		}
