@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"causeway/internal/admin"
 	"causeway/internal/load"
@@ -65,5 +67,62 @@ func TestWriteHeldInTheNetworkNeverLandsOnANewerOne(t *testing.T) {
 		}
 		old.Close()
 		c.Close()
+	}
+}
+
+// deafConn reads nothing while deaf is locked, and counts what it has sent.
+type deafConn struct {
+	net.Conn
+	deaf sync.RWMutex
+	sent atomic.Int64
+}
+
+func (c *deafConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.deaf.RLock()
+	defer c.deaf.RUnlock()
+	return n, err
+}
+
+func (c *deafConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.sent.Add(int64(n))
+	return n, err
+}
+
+// With its window full, the client's TCP acknowledges nothing until it has sent all its writes.
+func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
+	const size = 16 << 20
+	r := newRig(t)
+	r.create(admin.NewVolume{Name: "v", Size: size})
+	socket, err := net.Dial("tcp", r.node("g1").NBD)
+	r.must(err)
+	conn := &deafConn{Conn: socket}
+	c, err := nbdclient.Connect(t.Context(), conn, "v", nbdclient.Options{})
+	r.must(err)
+	defer c.Close()
+	other := r.connect(0, "v")
+	defer other.Close()
+	results := make(chan error, 3)
+	start := func(request nbdclient.Request) {
+		request.Done = func(err error) { results <- err }
+		r.must(c.Start(&request))
+	}
+
+	conn.deaf.Lock()
+	start(nbdclient.Request{Command: load.Read, Data: make([]byte, size)})
+	time.Sleep(time.Second) // for the window to fill
+	r.must(other.Write(make([]byte, 4096), 0))
+	start(nbdclient.Request{Command: load.Write, Data: make([]byte, 4096)})
+	start(nbdclient.Request{Command: load.Write, Data: make([]byte, size)})
+	for limit := time.Now().Add(time.Minute); conn.sent.Load() < size; time.Sleep(10 * time.Millisecond) {
+		if time.Until(limit) < 0 {
+			t.Error("the gateway stopped reading")
+			break
+		}
+	}
+	conn.deaf.Unlock()
+	for range cap(results) {
+		r.must(<-results)
 	}
 }

@@ -31,45 +31,41 @@ func (e *export) Close() {
 	if e.writer == nil {
 		return
 	}
+	e.writer.ghosts.leave(&e.seat)
 	if e.writes.Load() > 0 {
 		e.writer.setBarrier()
 	}
-	e.writer.ghosts.leave(&e.seat)
 	e.pool.leave(e)
 }
 
 // job is an NBD request whose pieces are under way.
 type job struct {
-	e       *export
-	req     *nbd.Request
-	began   time.Time
-	left    atomic.Int32
-	failure atomic.Uint32 // a wire.Code
-	parts   []buf.Buf
-	part    [1]buf.Buf // backs parts, if that is enough
-	extents []nbd.Extent
+	e        *export
+	req      *nbd.Request
+	began    time.Time
+	patience time.Duration
+	left     atomic.Int32
+	failure  atomic.Uint32 // a wire.Code
+	parts    []buf.Buf
+	part     [1]buf.Buf // backs parts, if that is enough
+	extents  []nbd.Extent
 }
 
 // Submit implements nbd.Export.
 func (e *export) Submit(req *nbd.Request) {
-	j := &job{e: e, req: req, began: time.Now()}
+	j := &job{e: e, req: req, began: time.Now(), patience: e.pool.deadline()}
 	j.left.Store(1)
-	patience := e.pool.deadline()
-	if req.Op != nbd.OpWrite && req.Op != nbd.OpZero {
-		e.start(j, patience, false)
-	} else if !e.writer.ghosts.admit(&e.seat, req, patience, func(waited bool) { e.start(j, patience, waited) }) {
-		req.Done(nbd.EIO)
+	if req.Op == nbd.OpWrite || req.Op == nbd.OpZero {
+		e.writer.ghosts.submit(&e.seat, j)
 		return
 	}
+	j.start(j.began)
 	j.release()
 }
 
-// start submits the pieces. Time spent waiting for a client does not count towards their deadline.
-func (e *export) start(j *job, patience time.Duration, waited bool) {
-	req, began := j.req, j.began
-	if waited {
-		began = time.Now()
-	}
+// start submits the pieces, whose deadline runs from began.
+func (j *job) start(began time.Time) {
+	e, req, patience := j.e, j.req, j.patience
 	switch req.Op {
 	case nbd.OpRead:
 		j.parts = j.part[:]

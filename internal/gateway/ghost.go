@@ -53,7 +53,7 @@ type arrival struct {
 	by *seat
 }
 
-// seat is one connection. Only its own Submit uses it.
+// seat is one connection. The lock of its ghosts guards it.
 type seat struct {
 	// The client had the connection open after the first outlived writes had arrived.
 	outlived uint64
@@ -62,6 +62,9 @@ type seat struct {
 	writes           int // since the mark
 	joins            int // as of the last round trip
 	place            *place
+	// backlog is its writes that have not started, in order. The connection's limits bound it.
+	backlog  []*job
+	draining sync.WaitGroup
 }
 
 // place is in the line, for a request that waits or that comes in several pieces. Later writes to
@@ -85,47 +88,82 @@ func (g *ghosts) join(s *seat) {
 	}
 	g.joins++
 	// The handshake is not over, so the client has yet to send anything.
-	*s = seat{outlived: g.count, joins: g.joins}
+	s.outlived, s.joins = g.count, g.joins
 }
 
+// leave returns once each of the connection's writes has started or been refused.
 func (g *ghosts) leave(s *seat) {
+	s.draining.Wait()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.open--
 	g.leaveLine(s)
 }
 
-// admit calls submit, in one step with its checks, unless the write may be a
-// ghost or its request has failed already. It is called from Submit, and can block.
-func (g *ghosts) admit(s *seat, req *nbd.Request, patience time.Duration, submit func(waited bool)) bool {
+// submit starts a write, unless it has to wait. It then joins its connection's backlog. Submit must
+// not wait for the client, who may have more to send before it reads, and acknowledges, anything.
+func (g *ghosts) submit(s *seat, j *job) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if req.Failed() {
-		g.leaveLine(s)
-		return false
+	piece, whole := spans(j.req)
+	if len(s.backlog) == 0 && piece == whole && !g.overwrites(s, whole) && g.ahead(nil, whole) == nil {
+		g.start(s, j, j.began)
+		g.mu.Unlock()
+		j.release()
+		return
 	}
-	var whole span
-	whole.from, whole.to = req.Whole()
-	piece := span{req.Offset, req.Offset + req.Length}
-	if s.place == nil || piece.from == whole.from {
-		g.leaveLine(s) // if the last request's final piece was turned away before it came here
-		doubted := g.overwrites(s, whole)
-		if doubted || piece != whole || g.ahead(nil, whole) != nil {
-			g.lineUp(s, &place{span: whole, doubted: doubted, hold: giveWayFor})
+	if s.backlog = append(s.backlog, j); len(s.backlog) == 1 {
+		s.draining.Go(func() { g.drain(s) })
+	}
+	g.mu.Unlock()
+}
+
+// drain starts or refuses each write of a backlog in turn.
+func (g *ghosts) drain(s *seat) {
+	for more := true; more; {
+		g.mu.Lock()
+		j := s.backlog[0]
+		admitted := g.admit(s, j)
+		if admitted {
+			g.start(s, j, time.Now()) // waiting for the client does not count towards the deadline
+		}
+		if piece, whole := spans(j.req); !admitted || piece.to == whole.to {
+			g.leaveLine(s)
+		}
+		s.backlog[0], s.backlog = nil, s.backlog[1:]
+		more = len(s.backlog) > 0
+		g.mu.Unlock()
+		if admitted {
+			j.release()
+		} else {
+			j.req.Done(nbd.EIO)
 		}
 	}
-	waited := s.place != nil
-	if waited && !g.prove(s, req, patience) {
-		g.leaveLine(s)
+}
+
+func spans(req *nbd.Request) (piece, whole span) {
+	whole.from, whole.to = req.Whole()
+	return span{req.Offset, req.Offset + req.Length}, whole
+}
+
+// admit reports whether a write may start: it is no ghost, and its request has
+// not failed already. It unlocks g while it waits.
+func (g *ghosts) admit(s *seat, j *job) bool {
+	if j.req.Failed() {
 		return false
 	}
-	g.record(s, piece)
-	if piece.to == whole.to {
-		g.leaveLine(s)
+	if piece, whole := spans(j.req); s.place == nil || piece.from == whole.from {
+		g.leaveLine(s) // if the last request's final piece was turned away before it came here
+		g.lineUp(s, &place{span: whole, doubted: g.overwrites(s, whole), hold: giveWayFor})
 	}
-	submit(waited)
-	g.mark(s, req)
-	return true
+	return g.prove(s, j.req, j.patience)
+}
+
+// start is one step with the checks before it.
+func (g *ghosts) start(s *seat, j *job, began time.Time) {
+	piece, _ := spans(j.req)
+	g.record(s, piece)
+	j.start(began)
+	g.mark(s, j.req)
 }
 
 // overwrites reports whether another connection may have written here since the last proof.

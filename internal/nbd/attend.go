@@ -27,18 +27,18 @@ func (c *conn) replyStart() []byte {
 	return order.AppendUint16(order.AppendUint32(nil, proto.MagicSimple), 0) // no Errno reaches 65536
 }
 
-// Delivered says how far the client's end has acknowledged the replies. It may be called only from Submit.
+// Delivered says how far the client's end has acknowledged the replies.
 func (r *Request) Delivered() proto.Delivery { return proto.Delivered(r.conn.socket) }
 
 // Abandoned reports whether the client has closed the request's connection, or
-// does so within wait. It may be called only from Submit.
+// does so within wait.
 func (r *Request) Abandoned(wait time.Duration) bool {
 	time.Sleep(wait) // a wait inside poll would keep the node's processor
 	return proto.Ended(r.conn.socket)
 }
 
 // Attended reports whether the client still had the connection open at some
-// moment during this call. It may be called only from Submit.
+// moment during this call. A connection may have only one such call at a time.
 //
 // It takes a round trip, however long that is: a refusal would queue behind the
 // same bytes, and could not reach the client sooner. It gives up when the
@@ -48,6 +48,8 @@ func (r *Request) Attended(patience time.Duration) bool {
 	sent := d.Sent
 	r.conn.wantProbe(d.Open && d.Acknowledged <= sent)
 	defer r.conn.wantProbe(false)
+	r.conn.askingSince.Store(r.conn.memory.now())
+	defer r.conn.askingSince.Store(0)
 	for asking := began; d.Open && d.Acknowledged <= sent && time.Since(asking) < patience; {
 		time.Sleep(min(firstLook+time.Since(began)/4, slowest))
 		if d = r.Delivered(); d.Acknowledged < d.Sent {

@@ -36,7 +36,7 @@ type conn struct {
 
 	// When the current wait for the client began, or zero. Waiting for the
 	// next request holds no memory and does not count.
-	receivingSince, sendingSince atomic.Int64
+	receivingSince, sendingSince, askingSince atomic.Int64
 
 	replied chan struct{} // out is no longer empty
 	freed   chan struct{} // held has shrunk

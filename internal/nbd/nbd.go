@@ -51,7 +51,7 @@ type Export interface {
 	// even after Close: until then its memory counts against the server.
 	Submit(*Request)
 	// Close is called once, as soon as the client is known to have left, and
-	// after the last Submit. Requests may still be unfinished.
+	// after the last Submit. Requests may still be unfinished, and replies are sent while it blocks.
 	Close()
 }
 
