@@ -35,7 +35,7 @@ type asker struct {
 // It is safe for a trusted, current copy to ask at any time, and for the request
 // to commit at any time within the epoch: until then, every acknowledged write needs this copy.
 func (u *unit) askToDegrade() {
-	if !u.trusted || u.rec.Degraded || !u.rec.Current(u.s.id) || u.s.store.Usage().Failed {
+	if !u.trusted && !u.differs || u.rec.Degraded || !u.rec.Current(u.s.id) || u.s.store.Usage().Failed {
 		return
 	}
 	if cause := u.causeToDegrade(); cause != 0 {

@@ -26,7 +26,9 @@ const witnessWait = 2 * time.Second
 //   - With one, by the log's Floor, and by the highest head that any gateway has
 //     had acknowledged.
 //
-// An untrusted copy neither serves nor asks to be the only one.
+// An untrusted copy does not serve. It asks to be the only one only if both are
+// below the Floor. It then fails judgeAlone too, and so the log learns that this
+// start served nothing.
 type trust struct {
 	trusted bool
 	// consulted is set once the gateways have been asked, and witnessed is their highest head.
@@ -40,7 +42,7 @@ func (u *unit) compare(other cluster.Head) bool {
 	if order >= 0 && u.head.Compare(u.rec.Floor) >= 0 {
 		u.trusted = true
 	}
-	u.differs = order > 0
+	u.differs = order > 0 || order == 0 && !u.trusted && u.rec.Primary == u.s.id
 	return order == 0
 }
 

@@ -54,7 +54,7 @@ type unit struct {
 	openedIn cluster.Epoch
 	openedAs wire.Session
 
-	// differs: the copies are unequal, and this is the one to keep.
+	// differs: the copies are unequal or both old, and this is the one to keep.
 	differs bool
 	// A gateway's hints that the primary is silent or stalled hold until these times.
 	nudgedUntil, stalledUntil time.Time

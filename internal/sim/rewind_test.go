@@ -158,6 +158,23 @@ func TestRolledBackCopiesRefuseWithNoGatewayAsWitness(t *testing.T) {
 	}
 }
 
+func TestRightDisksAreWelcomeAfterBothWerePutBack(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		wrong := s.copyDisks(s.a, s.b)
+		s.write(c, '2')
+		time.Sleep(11 * time.Second)
+		right := s.copyDisks(s.a, s.b)
+		for range 2 {
+			wrong()
+			s.expectUnavailable(c)
+		}
+		right()
+		s.expect(c, '2')
+	})
+}
+
 func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 	for name, shared := range map[string]bool{"one writer": false, "shared": true} {
 		t.Run(name, func(t *testing.T) {
