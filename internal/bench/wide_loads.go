@@ -182,6 +182,7 @@ func (w *wide) neighbours(ctx context.Context) error {
 			{"beside-mix-4k", load.Small(0.7, 0.99), 1, 4, 64},
 			{"beside-read-video", video(load.Read).mix, 1, 1, 32},
 			{"beside-write-video", video(load.Write).mix, 1, 1, 32},
+			{"beside-overload", video(load.Write).mix, 1, 8, 48},
 		} {
 			r, run, err := w.measureClients(ctx, hot.name, append(hot.clients(owners), quiet...), w.config.Duration, "quiet")
 			if err != nil {
