@@ -92,6 +92,9 @@ const (
 	// roundPieces is how many round trips are looked at together. Only the
 	// quickest counts: a queue delays them all, and a busy CPU only some.
 	roundPieces = 4
+	// Where clients make no queues, even the smallest windows of several senders do.
+	// So after one a sender rests for drainFor, and for waryFor grows only every growEvery.
+	drainFor, waryFor, growEvery = 10 * time.Millisecond, time.Second, 50 * time.Millisecond
 	// newPathAfter is how long the smallest window must go on seeing a delay
 	// before that is taken for the path's own, as after a detour.
 	newPathAfter = 5 * time.Second
@@ -112,6 +115,8 @@ type window struct {
 	least          delays // of the round's pieces so far
 	pieces         int
 	usual          time.Duration // the mean delay, weighted by how long each lasted
+	queuedAt       time.Time     // when there last was a queue, though clients make none
+	grewAt         time.Time
 	heardAt        time.Time
 	clearAt        time.Time // when the path last had no queue, or the window could shrink
 }
@@ -143,6 +148,9 @@ func (w *window) enter(ctx context.Context, size int) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if rest := w.rest(); rest > 0 && !wait.Sleep(ctx, rest) {
+		return ctx.Err()
+	}
 	for !w.take(size) {
 		select {
 		case <-w.eased:
@@ -151,6 +159,12 @@ func (w *window) enter(ctx context.Context, size int) error {
 		}
 	}
 	return nil
+}
+
+func (w *window) rest() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Until(w.queuedAt.Add(drainFor))
 }
 
 func (w *window) take(size int) bool {
@@ -202,9 +216,12 @@ func (w *window) observe(now time.Time, d delays) {
 	if !queued || w.size > minPiece {
 		w.clearAt = now
 	}
-	if queued {
-		w.size = max(w.size*3/4, minPiece)
-	} else {
-		w.size = min(w.size*9/8, maxWindow)
+	switch strict := limit == tolerated; {
+	case queued:
+		if w.size = max(w.size*3/4, minPiece); strict {
+			w.queuedAt = now
+		}
+	case !strict || now.Sub(w.queuedAt) > waryFor || now.Sub(w.grewAt) >= growEvery:
+		w.size, w.grewAt = min(w.size*9/8, maxWindow), now
 	}
 }
