@@ -41,6 +41,32 @@ every unit is served without them.
 NBD demands TLS 1.2, and that a write to an extent reported as allocated never gives `ENOSPC`. The second matters: a file
 system on a full volume could not have written its own journal in order to delete a file.
 
+## A second reading, of the changes after `541eb71`
+
+No lost or wrong data was found. The faults were hangs, stalls and needless errors.
+
+| fault | shown by | fix |
+| --- | --- | --- |
+| Forwarded pieces skipped a lane's queue but counted towards its window. Two busy workstations that attach could keep a plain client of the same unit waiting for ever, with no error. | A unit test | They are counted apart. |
+| A cut of over 15 s while the gateway [asked a client's TCP](late-writes.md) gave `EIO`. That reply queues behind the question, so it could never arrive before the proof. | A story | The question lasts as long as the connection. |
+| That fix turned another needless error into a deadlock: a client that sends everything before it reads cannot acknowledge, and the gateway had stopped reading. | The independent check had seen the error | Writes wait in a backlog, and the connection is read on. |
+| Each write waited 1 s behind a dead connection's question: 10 writes took 10 s. | A story | The second belongs to the one that is waited for, and is spent once. |
+| Writes overtook a long zeroing every second, until it had used up its three questions and failed. | A story | Nobody overtakes a request that is getting on. |
+| With no route, a zeroing without holes spent a deadline on each 64 MiB. | Reading | The first failure ends it. |
+| After both copies were put back, their right disks were taken for old ones. | The independent check, then a story | One copy becomes the only one, and tells the log that its start served nothing. |
+| Go listens with Multipath TCP where the kernel has it on. Such a listener refuses the options that shorten TCP's time-out. | Linux's source. The test machine has it off. | Plain TCP. |
+| A 5 ms wait inside `poll` kept a gateway's one processor. | Reading | It sleeps, then looks. |
+| An asynchronous write that meets a signal ends with `EINTR`, which stopped the store. | Linux's source | It is repeated. |
+
+| checked, and found sound | against |
+| --- | --- |
+| Held overwrites | Checkpoints, replay, trims, staged writes, freed slots, repairs, the checksum cache, a full disk and a failed write |
+| The asynchronous journal | The request's layout, completion only after the sync, pinning, an eventfd that is never read, the systemd units |
+| Reply bytes sent early | NBD frames a byte stream, and allows a structured reply to any command. QEMU and libnbd bear it, with and without TLS. The kernel's client waits for a whole header, going by its source; it was not run. |
+| Lanes | First in, first out; every piece ends at a stop |
+| Leaps and floors | Raft's progress records, and heads across swaps and rejoins |
+| The timerfd alarm | Edge-triggered polling loses no expiry |
+
 ## The race detector
 
 Under `-race` on many cores, Go 1.26's runtime crashed in its own timer code inside a `synctest` bubble
