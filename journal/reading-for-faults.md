@@ -52,6 +52,7 @@ No lost or wrong data was found. The faults were hangs, stalls and needless erro
 | That fix turned another needless error into a deadlock: a client that sends everything before it reads cannot acknowledge, and the gateway had stopped reading. | The independent check had seen the error | Writes wait in a backlog, and the connection is read on. |
 | Each write waited 1 s behind a dead connection's question: 10 writes took 10 s. | A story | The second belongs to the one that is waited for, and is spent once. |
 | Writes overtook a long zeroing every second, until it had used up its three questions and failed. | A story | Nobody overtakes a request that is getting on. |
+| Three unanswered writes use up a connection's early bytes. Behind a long queue the fourth got `EIO`. | A story | It waits for their replies. |
 | With no route, a zeroing without holes spent a deadline on each 64 MiB. | Reading | The first failure ends it. |
 | After both copies were put back, their right disks were taken for old ones. | The independent check, then a story | One copy becomes the only one, and tells the log that its start served nothing. |
 | Go listens with Multipath TCP where the kernel has it on. Such a listener refuses the options that shorten TCP's time-out. | Linux's source. The test machine has it off. | Plain TCP. |

@@ -124,7 +124,11 @@ func (g *ghosts) drain(s *seat) {
 		j := s.backlog[0]
 		admitted := g.admit(s, j)
 		if admitted {
-			g.start(s, j, time.Now()) // waiting for the client does not count towards the deadline
+			began := j.began
+			if spared := time.Now().Add(min(reprieve-j.patience, 0)); spared.After(began) { // it has tried no route yet
+				began = spared
+			}
+			g.start(s, j, began)
 		}
 		if piece, whole := spans(j.req); !admitted || piece.to == whole.to {
 			g.leaveLine(s)
@@ -155,7 +159,7 @@ func (g *ghosts) admit(s *seat, j *job) bool {
 		g.leaveLine(s) // if the last request's final piece was turned away before it came here
 		g.lineUp(s, &place{span: whole, doubted: g.overwrites(s, whole), hold: giveWayFor})
 	}
-	return g.prove(s, j.req, j.patience)
+	return g.prove(s, j)
 }
 
 // start is one step with the checks before it.
@@ -210,11 +214,11 @@ func (g *ghosts) lineUp(s *seat, t *place) {
 }
 
 // prove removes the doubt about a place, if it can. It unlocks g while it waits.
-func (g *ghosts) prove(s *seat, req *nbd.Request, patience time.Duration) bool {
+func (g *ghosts) prove(s *seat, j *job) bool {
 	for {
 		if t := s.place; t.lapsed() { // it was only slow, so it is given longer this time
 			g.leaveLine(s)
-			g.lineUp(s, &place{span: t.span, doubted: t.doubted, hold: patience})
+			g.lineUp(s, &place{span: t.span, doubted: t.doubted, hold: j.patience})
 		}
 		if s.place.lapses = time.Now().Add(s.place.hold); !s.place.doubted {
 			return true
@@ -223,12 +227,24 @@ func (g *ghosts) prove(s *seat, req *nbd.Request, patience time.Duration) bool {
 		s.place.doubted = false
 		g.mu.Unlock()
 		// A proxy acknowledges for a client that has left, but passes its close on.
-		attended := req.Attended(patience) && (joins == s.joins || !req.Abandoned(closeLag))
+		attended := j.attended() && (joins == s.joins || !j.req.Abandoned(closeLag))
 		g.mu.Lock()
 		if !attended {
 			return false
 		}
 		s.outlived, s.joins = count, joins
+	}
+}
+
+// attended asks the client's TCP. If earlier writes have used up the bytes to ask with, their replies bring more.
+func (j *job) attended() bool {
+	for {
+		replyDue := j.e.writes.Load() > 0
+		if j.req.Attended(j.patience) {
+			return true
+		} else if !replyDue || !j.req.Delivered().Open {
+			return false
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -200,6 +201,43 @@ func TestLongZeroingWithNoRouteFailsAtTheDeadline(t *testing.T) {
 		err := c.Do(&nbdclient.Request{Command: proto.CmdWriteZeroes, Flags: proto.FlagNoHole, Length: size})
 		if took := time.Since(began); err != nbd.EIO || took > deadline+time.Second {
 			s.Errorf("it gave %v after %v", err, took)
+		}
+	})
+}
+
+// rivalWrites sends many writes to one block on each of two connections. Each has to ask its client,
+// and after three have, a connection has no bytes to ask with until it has a reply.
+func (s *story) rivalWrites(trouble func()) ([]time.Duration, []error) {
+	clients := []*nbdclient.Client{s.connect("w1", "g1"), s.connect("w2", "g1")}
+	trouble()
+	return flood(24, func(i int) error {
+		time.Sleep(time.Duration(i) * 10 * time.Millisecond)
+		return clients[i%2].Write(blockOf('1'), 0)
+	})
+}
+
+func TestRivalWritesBehindALongQueueDoNotFail(t *testing.T) {
+	const size, piece = 64 << 20, 128 << 10
+	tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *story) {
+		var queued sync.WaitGroup
+		defer queued.Wait()
+		s.allServed(s.rivalWrites(func() {
+			c, data := s.connect("w3", "g1"), make([]byte, piece)
+			go s.slowDisks(600 * time.Millisecond)
+			queued.Go(func() { flood(size/piece, func(i int) error { return c.Write(data, int64(i)*piece) }) })
+			time.Sleep(time.Second)
+		}))
+	})
+}
+
+func TestRivalWritesWithNoRouteFailSoonAfterTheDeadline(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		took, errs := s.rivalWrites(func() {
+			s.must(s.Stop(s.a, false))
+			s.must(s.Stop(s.b, false))
+		})
+		if slices.Contains(errs, nil) || slices.Min(took) < deadline || slices.Max(took) > deadline+10*time.Second {
+			s.Errorf("after %v to %v the results were %v", slices.Min(took), slices.Max(took), errs)
 		}
 	})
 }
