@@ -113,7 +113,24 @@ trip. The second condition is what makes clock drift harmless.
 queue beside small requests, and too little to carry a sender through the times when its answers wait behind an
 editor's read. So the second wrong guess came back, and now worked: the tolerance is a quarter of the mean delay
 on the path, from 0.25 to 20 ms. The 4 KiB ratio is still a miss: on a quieter machine the same 2.5 ms of added delay gave 2.45.
-The next thing to try is resting between pieces, since that load has 20 points of bandwidth to spare.
+
+**Resting closed it**, since that load had 20 points of bandwidth to spare. Neither half works alone. These are single runs in a tmpfs, some beside other work:
+
+| after a queue, where clients make none | bandwidth used | p99 without and with moves, ms | ratio |
+| --- | --- | --- | --- |
+| only shrink the window | 91, 86% | 1.8 to 7.3, 2.9 to 6.8 | 4.2, 2.3 |
+| also grow only every 50 ms | 88% | 3.4 to 7.6 | 2.2 |
+| or rest for 10 ms | 91% | 1.9 to 6.3 | 3.3 |
+| both, resting 2 or 6 ms | 89, 89% | 2.3 to 4.4, 2.0 to 3.9 | 1.9, 1.9 |
+| **both, resting 10 ms** | 81, 80, 82, 81% | 2.0–2.4 to 3.4–3.6 | 1.75, 1.8, 1.5, 1.5 |
+| both, resting 20 or 60 ms | 69, 45% | 3.4 to 6.1, 2.4 to 3.1 | 1.8, 1.3 |
+
+It costs a move on an idle, fast path, where a late goroutine looks like a queue: 175 MiB/s instead of 185 at the default cap, and 270 instead of 347 with none.
+Resting only when the window is small did not win that back (280), and gave ratios of 2.0 and 1.7.
+
+**Resyncs waited behind moves.** Copies took turns at the budget by the chunk, and a resync sends only a chunk's changed blocks. With 64 KiB of those, beside eight moves,
+it had 0.8% of the budget (`TestResyncGoesBeforeMoves`). A second rate limit for moves would not help where the network sets the pace. So while a unit with one copy is being
+sent, the others share one turn and rest three times as long as they work. The resync now has 76%.
 
 With a cap of 1 GiB/s, where the 200 MiB/s budget is the limit, one run on an overloaded machine used 64% at a
 ratio of 2.3. At 119 MiB/s it used 84% at 1.3.

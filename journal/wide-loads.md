@@ -53,7 +53,7 @@ It matters at ordinary depths too. In two runs each of 9 s of 4 KiB writes at de
 The price is p99, which rose from 9 and 13 ms to 19 and 20. Throughput was 20,300 and 25,700 a second before, and 21,200 and 22,800 after.
 
 The brake buys about 11 s on a turn of 64 MiB and 21 s on the largest, so a slower checkpoint still stops writes. Nor does it make the disk faster: one later overload ended with 832 requests
-past their deadline. Gateways would have to admit requests by how long they wait, and not only by their bytes.
+past their deadline. [That has its own page](overload.md).
 
 ## A writer displaced itself
 
@@ -86,11 +86,18 @@ the disk took quiet volumes' p99 beside video writes from 118–155 ms to 33–3
 A synchronous write that allocates costs about 200 µs whatever its size, so the threshold is 256 KiB. The price is that of whole chunks: the data is not in the page
 cache, so its first read comes from the disk.
 
+## Memory after a burst
+
+100,000 units took the 523-process lab from 13 to 27 GiB, and we expected to find fat records. Heap profiles showed 6 MB of routes in a gateway, and 2.5 MB of units in a server with 5,000 copies.
+Much of the rest was garbage from creating and filling them, which an idle Go process keeps for minutes. A node that has grown by 6 MiB now collects it when it comes to rest. With 40 servers and
+12 gateways, a gateway's own memory fell from 27 to 17 MiB and a server's from 36 to 24. We left the records alone.
+
 ## What is left
 
 - **Overwrites of part of a chunk are still written twice.** Merging with the old chunk into a free slot moves fewer bytes only when the write covers more than two thirds of it.
   Two slots a chunk, with a mask to choose between them, would write any size once, but changes the index and every read. Neither was built.
-- **Links are in order of arrival.** A quiet volume's request still waits behind a busy one's large frames between the same gateway and server.
+- **Links are in order of arrival.** A quiet volume's request still waits behind a busy one's large frames between the same gateway and server. [Narrower windows](overload.md#quiet-neighbours) did not cure it.
 - **One unit's copy takes a chunk at a time**, reading it and then sending it. That reaches the default cap of 200 MiB/s, and a server runs eight moves at once, so we left it.
-- **`nbdcopy` into a 1 TiB volume** took 15 s for 1 GiB of data on the EPYC, and 1 s for 256 MiB on the Xeon. We did not find out why.
+- **`nbdcopy` into a 1 TiB volume** took 15 s for 1 GiB of data on the EPYC. The same commit takes 1.8 s on the Xeon, so we could not find out why. We guessed that its 8,432 write-zeroes, each a durable
+  record, went one at a time. They do not: against nbdkit with 5 ms added to every request the copy takes 1.2 s. The set now also times `nbdcopy` reading the image alone, to tell its cost from ours.
 - **Large reads are slower in all than at the baseline**, by a tenth on the EPYC. Adding processors at 40% instead of 85% gave 3,790 MiB/s against 3,500 in one run, for 9% more CPU a byte. We left it.

@@ -1,0 +1,58 @@
+# Waiting is not failing
+
+## The problem
+
+A gateway admitted 1 GiB of requests however slow the disks were, and gave each 15 s. In one of four overload runs, 832 healthy requests got EIO.
+To have it every time, we slowed the simulated disks to 0.4 s a sync and sent 1,024 writes of 128 KiB: between 368 and 841 failed. On real processes, with servers
+throttled to 4 MiB/s, `nbdcopy` of 192 MiB failed after 15 s.
+
+The opposite was wrong too. A connection held 1,024 requests, so of 5,000 with no route, some got their EIO after 45 and 60 s.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Admit less, by how long requests wait | Not built. The wait moves into the socket, where the gateway cannot time it, and those with no route fail a batch at a time. |
+| Stop the clock while the server answers anything | Rejected on paper. A unit with no route on a busy server would never fail. |
+| Have a refusal say how long the disk has stood still | Not built. It is exact, but changes the wire for what the gateway can mostly infer. |
+| **Queue each unit's reads and writes in the gateway, and stop the clock while that queue moves** | No errors in those tests, with waits of up to 77 s. The 5,000 all fail between 15 and 16 s. |
+
+An answer only sets a flag. The review that already looks at slow requests every 10 ms turns it into a time, so the ordinary path reads no clock and gains one map look-up.
+The window of 256 requests or 8 MiB also keeps the backlog out of the servers, whose peak in the `overload` set fell from 643 to 220 MiB.
+
+A queue that moves is not enough where there are many units, since each may get no answer until its turn at the disk. A primary refuses everything soon after a disk stops, so one that
+holds a request for seconds is at work. We thought that covered it, but at 0.8 s a sync 80 writes still failed: such a disk looks stopped again and again, and each time its requests are
+refused and sent anew. So a primary that is finishing old requests also earns its others some time.
+
+## Overload still took units to one copy
+
+The same test, with syncs slowing to 0.6 s:
+
+| a follower has stopped if | degraded-write approvals in a run with 128 units |
+| --- | --- |
+| It answers this primary nothing for 1 s | 38 and 46 |
+| ... or for up to 3 s, if its gaps have lately been long | 1 to 3, in 8 of 28 runs |
+| **... and its disk finishes nothing for anyone else either** | none in 24 runs |
+
+We put the leftovers down to checkpoints. A trace showed gaps of up to 4.7 s in one follower's answers, with the primary's own disk, under a like load, mostly pausing for under 0.8 s: the follower was
+going round its other units. We had once rejected asking it, because the question would wait behind the writes on the link. The window keeps that queue short. The answer is five spare bits of a count,
+so the follower keeps no state, and older servers, which send zeros, are judged as before.
+
+A disk that goes from 2 ms to over a second of silence in one step still counts as hung. Nothing tells the two apart, so the test slows its disks over a few seconds.
+
+## Quiet neighbours
+
+We hoped that the window would also keep a hot volume's frames out of a quiet one's way. At 8 MiB it makes no difference that we could measure. Quiet volumes' p99 beside video writes, in 2 s runs
+with everything on 6 cores:
+
+| window | p99 ms | hot volume, MiB/s |
+| --- | --- | --- |
+| In a tmpfs: none | 53, 91, 88 | 1,090, 764, 808 |
+| 8 MiB | 64, 86 | 967, 812 |
+| 2 MiB | 36, 35 | 1,022, 974 |
+| 1 MiB | 27 | 910 |
+| On the disk: 8 MiB | 29, 32 | 674, 661 |
+| 2 MiB for writes, for a second after a small request was slow | 31, 35 | 511, 535 |
+
+Narrowing helped only where the processors were the limit. On the disk it cost a fifth of the throughput and gained nothing, so it went. What is left to try is a connection of their own for
+small requests, which would double a fleet's 48,000.
