@@ -92,6 +92,8 @@ cache, so its first read comes from the disk.
 Much of the rest was garbage from creating and filling them, which an idle Go process keeps for minutes. A node that has grown by 6 MiB now collects it when it comes to rest. With 40 servers and
 12 gateways, a gateway's own memory fell from 27 to 17 MiB and a server's from 36 to 24. We left the records alone.
 
+Forcing that memory back holds a processor for 84 ms a GiB, long enough to start detours. Leaving it all to Go's own scavenger gave 31 MiB a server. So only up to 64 MiB is forced.
+
 ## What is left
 
 - **Overwrites of part of a chunk are still written twice.** Merging with the old chunk into a free slot moves fewer bytes only when the write covers more than two thirds of it.

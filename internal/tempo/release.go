@@ -19,6 +19,8 @@ const (
 	// Memory is given back once it has grown by releaseAbove, and at most every releaseEvery.
 	releaseAbove = 6 << 20
 	releaseEvery = 10 * time.Second
+	// releaseAtOnce bounds what is given back in one go. That holds a processor for 80 ms a GiB.
+	releaseAtOnce = 64 << 20
 )
 
 // release gives a burst's memory back when the process falls idle. Go would
@@ -38,7 +40,12 @@ func release(ctx context.Context) {
 			continue
 		}
 		runtime.GC()
-		debug.FreeOSMemory()
+		runtime.GC() // the pools are now empty
+		if retained()-read("/gc/heap/live:bytes") <= releaseAtOnce {
+			debug.FreeOSMemory()
+		} else {
+			runtime.GC() // lowers the goal of Go's own scavenger, which is slower and leaves more
+		}
 		kept = retained()
 		wait.Sleep(ctx, releaseEvery)
 	}
@@ -46,7 +53,12 @@ func release(ctx context.Context) {
 
 // retained returns the bytes that Go has from the system.
 func retained() uint64 {
-	s := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	released := read("/memory/classes/heap/released:bytes")
+	return read("/memory/classes/total:bytes") - released
+}
+
+func read(metric string) uint64 {
+	s := []metrics.Sample{{Name: metric}}
 	metrics.Read(s)
-	return s[0].Value.Uint64() - s[1].Value.Uint64()
+	return s[0].Value.Uint64()
 }
