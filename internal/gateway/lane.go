@@ -13,9 +13,9 @@ const (
 	// it is in nobody's way: links are in order of arrival, and a primary compares
 	// each request with all of the unit's others.
 	lanePieces, laneBytes = 256, 8 << 20
-	// longestWait, times its deadline, ends a piece that is under way however
+	// longestWait, after its deadline, ends a piece that is under way however
 	// well its lane moves. One read can hang on a disk that serves all others.
-	longestWait = 8
+	longestWait = 105 * time.Second
 	sweepEvery  = time.Minute
 )
 
@@ -117,7 +117,7 @@ func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 		l.until = until
 	}
 	switch {
-	case now.Sub(w.since) > longestWait*patience:
+	case now.Sub(w.since) > patience+longestWait:
 		return true
 	case p.to.kind == wire.KindForward && held >= patience*9/10:
 		return false // that gateway knows better, and gives the piece back if its own deadline passes

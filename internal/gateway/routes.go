@@ -176,6 +176,8 @@ func (r *routes) working(p *piece, held time.Duration, now time.Time) time.Time 
 		return time.Time{}
 	case p.to.kind == wire.KindIO && held >= cluster.StallsAtMost*r.view.Settings.StallAfter+time.Second:
 		return now.Add(p.patience())
+	case p.to.kind == wire.KindIO && held >= p.patience()*3/4: // a short deadline waits for the watchdog's word
+		return now.Add(p.patience() / 10)
 	}
 	return r.behind[unit.primary].Add(p.patience() / 3)
 }

@@ -153,6 +153,10 @@ func (f *follower) tick(ownDiskWaits bool, limit time.Duration) {
 			return
 		}
 	}
+	if f.stuck+tick >= limit && f.waited < (cluster.StallsAtMost-1)*limit && f.peer.main.Trickling() {
+		f.waited += tick // the answers may be in the network's queue
+		return
+	}
 	if !ownDiskWaits { // two disks that stop together are no reason to choose one
 		f.stuck += tick
 	}

@@ -71,6 +71,18 @@ func TestRequestsQueuedForASlowDiskDoNotFail(t *testing.T) {
 	}
 }
 
+// The deadline is for requests with no route, so shortening it must not shorten the queues that are allowed.
+func TestAShortDeadlineFailsNoQueuedRequest(t *testing.T) {
+	const size, piece = 128 << 20, 128 << 10
+	eitherWay(t, admin.NewVolume{Size: size, UnitSize: 1 << 20}, func(s *story, dial load.Dialer) {
+		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": "2s"})
+		s.must(err)
+		clients, data := []*nbdclient.Client{s.open(dial), s.open(dial)}, make([]byte, piece)
+		go s.slowDisks(600 * time.Millisecond)
+		s.allServed(flood(size/piece, func(i int) error { return clients[i%2].Write(data, int64(i)*piece) }))
+	})
+}
+
 func (s *story) allServed(took []time.Duration, errs []error) {
 	s.Helper()
 	var failed int
