@@ -45,7 +45,7 @@ type Manager struct {
 	tasks    sync.WaitGroup
 	office   atomic.Pointer[office] // nil unless this manager leads
 	seen     atomic.Uint64          // see noteSeen
-	unissued atomic.Uint64          // see checkGeneration
+	unissued atomic.Uint64          // see noteGeneration
 	counts   counts
 	full     fullDelta
 

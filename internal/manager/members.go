@@ -49,27 +49,6 @@ func (o *office) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	return result.Joined, err
 }
 
-// generation issues a new generation for every call, so one that is sent twice only wastes a number.
-func (o *office) generation(ctx context.Context, from cluster.Identity, q wire.NewGeneration) (wire.Generated, error) {
-	var code wire.Code
-	o.View(func(s *placement.State) { _, code = caller(s, from) })
-	if o.restoring() { // or each retry would add an entry
-		return wire.Generated{}, wire.Busy
-	} else if code != wire.OK {
-		return wire.Generated{}, wire.Denied
-	}
-	if q.Volume == 0 {
-		return wire.Generated{}, wire.NotFound
-	}
-	result, err := o.propose(ctx, &placement.Command{Generation: q.Volume})
-	if errors.Is(result.Err, placement.ErrRestoring) {
-		err = wire.Busy
-	} else if result.Err != nil {
-		err = wire.NotFound
-	}
-	return wire.Generated{Generation: result.Generation}, err
-}
-
 // report runs on the link's reader: the locks that it takes are held only for computation.
 func (m *Manager) report(r *link.Request) {
 	m.counts.reports.Add(1)
@@ -89,8 +68,8 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, encoded [
 			return
 		}
 		m.matrix.Report(now, n.ID, report)
-		if g := report.Status.Generation; n.Role == cluster.Server && s.Unissued(g) && uint64(g) > m.unissued.Load() {
-			m.unissued.Store(uint64(g)) // judge lets one report in at a time
+		if n.Role == cluster.Server {
+			m.noteGeneration(s, report.Status.Generation)
 		}
 		if n.Role == cluster.Gateway {
 			m.applied.record(n.ID, report.Applied)

@@ -67,18 +67,6 @@ func (o *office) checkSeen() error {
 	return err
 }
 
-// checkGeneration has the log overtake a generation that a server holds and it never issued.
-func (o *office) checkGeneration() error {
-	g, unissued := cluster.Generation(o.unissued.Load()), false
-	o.View(func(s *placement.State) { unissued = s.Unissued(g) && !s.Restoring() })
-	if !unissued {
-		return nil
-	}
-	o.cfg.Log.Warn("a server holds a writer's generation that the log never issued; new writers get higher ones", "generation", g)
-	_, err := o.propose(o.ctx, &placement.Command{Overtake: g})
-	return err
-}
-
 // checkWritten is checkSeen for a joining server's units.
 func (o *office) checkWritten(from cluster.Identity, q wire.Join) (err error) {
 	var c *placement.Command

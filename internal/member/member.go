@@ -50,6 +50,7 @@ type Member struct {
 	leader  atomic.Pointer[string] // a guess
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
+	// ceiling is the highest wire.Reported.Ceiling so far. It is zero while the managers have named none.
 	ceiling atomic.Uint64
 	deltas  chan offer
 	wake    chan struct{} // asks for a report
@@ -117,27 +118,6 @@ func (m *Member) View() *View { return m.view.Load() }
 func (m *Member) Change(ctx context.Context, c wire.Change) (wire.Changed, error) {
 	c.Joined = m.joined.Epoch
 	return askLeader[wire.Changed](ctx, m, wire.KindChange, c, urgentRetry)
-}
-
-// Generation asks the leader for a new writer's generation. It retries until ctx ends.
-func (m *Member) Generation(ctx context.Context, v cluster.VolumeID) (cluster.Generation, error) {
-	a, err := askLeader[wire.Generated](ctx, m, wire.KindGeneration, wire.NewGeneration{Volume: v}, patientRetry)
-	if m.ceiling.Load() != 0 {
-		m.raiseCeiling(a.Generation)
-	}
-	return a.Generation, err
-}
-
-// Plausible reports whether the log may have issued a generation, for all that this node has heard.
-func (m *Member) Plausible(g cluster.Generation) bool {
-	ceiling := m.ceiling.Load()
-	return uint64(g) <= ceiling || ceiling == 0
-}
-
-func (m *Member) raiseCeiling(g cluster.Generation) {
-	for old := m.ceiling.Load(); old < uint64(g) && !m.ceiling.CompareAndSwap(old, uint64(g)); {
-		old = m.ceiling.Load()
-	}
 }
 
 // CopyRate returns the bytes a second that this server may copy.

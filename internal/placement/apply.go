@@ -141,15 +141,6 @@ func (t *txn) init(c *Init) error {
 	return nil
 }
 
-func (t *txn) generation(v cluster.VolumeID) error {
-	if t.volumes[v] == nil {
-		return fmt.Errorf("volume %d does not exist", v)
-	}
-	t.p.Generation++
-	t.result.Generation = t.p.Generation
-	return nil
-}
-
 // epoch opens an epoch if none is open, and returns its list of changes.
 func (t *txn) epoch() *changed {
 	if t.open == nil {

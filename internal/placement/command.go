@@ -1,24 +1,11 @@
 package placement
 
 import (
-	"fmt"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/wire"
 )
-
-// Format is the newest version of encoded commands and snapshots. Version 2 added
-// leaps and Overtake. What has neither is written as version 1, so that managers
-// can be upgraded one at a time.
-const Format = 2
-
-func encode(v any, needsFormat bool) []byte {
-	if needsFormat {
-		return append([]byte{Format}, wire.Marshal(v)...)
-	}
-	return append([]byte{1}, wire.Marshal(v)...)
-}
 
 // Command is one entry of the log. Reactions and Changes may go together, and
 // apply in that order. Otherwise at most one of the fields after Hints is set;
@@ -219,25 +206,10 @@ type Result struct {
 }
 
 // Encode returns the command as a log entry.
-func (c *Command) Encode() []byte {
-	return encode(c, c.Overtake != 0 || c.Resume != nil && c.Resume.Leap != 0)
-}
+func (c *Command) Encode() []byte { return encode(c.format(), c) }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Command, error) {
 	c := new(Command)
 	return c, decode("log entry", b, c)
-}
-
-func decode(what string, b []byte, v any) error {
-	if len(b) == 0 {
-		return fmt.Errorf("empty %s", what)
-	}
-	if b[0] < 1 || b[0] > Format {
-		return fmt.Errorf("%s has format %d and this build reads formats up to %d: run the release that wrote it", what, b[0], Format)
-	}
-	if err := wire.Unmarshal(b[1:], v); err != nil {
-		return fmt.Errorf("damaged %s: %w", what, err)
-	}
-	return nil
 }

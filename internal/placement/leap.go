@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
-	"causeway/internal/writers"
 )
 
 // A log that has lost its end would give the same epochs and generations out
@@ -21,8 +20,6 @@ const (
 	// MinLeap and MaxLeap bound a leap.
 	MinLeap, MaxLeap = 1 << 20, 1 << 25
 	keptGaps         = 1024
-	// headroom is how far above the counter, as a gateway last heard it, a workstation's generation may be.
-	headroom = 2 * MaxLeap
 )
 
 // Resume records the managers' running processes.
@@ -78,25 +75,4 @@ func (s *State) rivals(copies []found) []found {
 		return nil
 	}
 	return []found{copies[lost], copies[since]}
-}
-
-// A workstation that runs `causeway attach` stamps its own writes, so it can
-// make a generation up, and a unit would then refuse every writer below that one.
-// To check each with the log would make changing gateways need the managers.
-// Instead the servers report the highest that they hold, and the counter overtakes
-// it. Gateways refuse one above the Ceiling, so the counter cannot be run out.
-
-// Ceiling returns the highest generation that a workstation may use.
-func (s *State) Ceiling() cluster.Generation { return s.p.Generation + headroom }
-
-// Unissued reports whether a generation on a server's disk is one that the counter must overtake.
-func (s *State) Unissued(g cluster.Generation) bool {
-	return s.p.Generation < g && g < writers.MaxGeneration/2
-}
-
-func (t *txn) overtake(g cluster.Generation) error {
-	if t.Unissued(g) {
-		t.p.Generation = g + MinLeap // past any that a lost history gave to writers which have yet to write
-	}
-	return nil
 }

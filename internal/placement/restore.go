@@ -27,8 +27,8 @@ import (
 //   - A server that sent no inventory may have newer data than the rest, so its
 //     disk is turned away afterwards rather than cleared.
 const (
-	leap       = 1 << 32
-	volumeLeap = 1 << 20
+	restoreLeap = 1 << 32
+	volumeLeap  = 1 << 20
 	// recoveredReader keeps a recovered volume closed: its access lists are not known.
 	recoveredReader = "nobody-until-set"
 )
@@ -126,13 +126,13 @@ func (t *txn) rebuild(r *Rebuild) error {
 	for _, in := range servers {
 		for _, h := range in.Holdings {
 			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)
-			if h.Generation < writers.MaxGeneration/2 { // or a workstation made it up
+			if writers.Overtakable(h.Generation) {
 				t.p.Generation = max(t.p.Generation, h.Generation)
 			}
 			t.p.LastVolume = max(t.p.LastVolume, h.Unit.Volume())
 		}
 	}
-	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+leap, t.p.Generation+leap, t.p.LastVolume+volumeLeap
+	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreLeap, t.p.Generation+restoreLeap, t.p.LastVolume+volumeLeap
 	t.p.Restoring, t.p.Restored, t.p.Verdicts = false, t.p.Epoch, nil
 	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 

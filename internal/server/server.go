@@ -195,7 +195,7 @@ func (s *Server) status() wire.Status {
 	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Full: usage.Full, DiskFailed: usage.Failed}
 	for _, u := range s.allUnits() {
 		u.mu.Lock()
-		if g := u.writers.Highest(); g < writers.MaxGeneration/2 { // or it would hide those that the log can overtake
+		if g := u.writers.Highest(); writers.Overtakable(g) { // another would hide these
 			status.Generation = max(status.Generation, g)
 		}
 		if wait, ok := u.waitsFor(); ok {

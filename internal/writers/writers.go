@@ -31,6 +31,10 @@ const Window = 1 << 14
 // MaxGeneration is far above any that a log issues, and far below an overflow.
 const MaxGeneration = 1 << 62
 
+// Overtakable reports whether a log's counter may go past a generation that is
+// found on a disk. A higher one was made up, and would leave too few to issue.
+func Overtakable(g cluster.Generation) bool { return g < MaxGeneration/2 }
+
 // Stamp identifies a write. The zero Stamp belongs to no writer.
 type Stamp struct {
 	Generation cluster.Generation
