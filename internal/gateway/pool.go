@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"causeway/internal/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/wire"
@@ -41,9 +43,9 @@ type clientKey struct {
 }
 
 type client struct {
-	connections int           // guarded by pool.mu
-	turn        chan struct{} // holds a token while a handshake chooses the writer
-	writer      *writer       // guarded by turn
+	connections int                 // guarded by pool.mu
+	turn        *semaphore.Weighted // held while a handshake chooses the writer
+	writer      *writer             // guarded by turn
 }
 
 func (p *pool) init(d *dispatcher, issue func(context.Context, *cluster.Volume) (cluster.Generation, error), deadline func() time.Duration) {
@@ -62,7 +64,7 @@ func (p *pool) open(ctx context.Context, v cluster.Volume, who caller, readOnly 
 	p.mu.Lock()
 	c := p.clients[e.key]
 	if c == nil {
-		c = &client{turn: make(chan struct{}, 1)}
+		c = &client{turn: semaphore.NewWeighted(1)}
 		p.clients[e.key] = c
 	}
 	c.connections++
@@ -79,12 +81,10 @@ func (p *pool) open(ctx context.Context, v cluster.Volume, who caller, readOnly 
 
 func (p *pool) writerFor(ctx context.Context, c *client, e *export) (*writer, error) {
 	v := &e.volume
-	select {
-	case c.turn <- struct{}{}:
-		defer func() { <-c.turn }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := c.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
+	defer c.turn.Release(1)
 	if c.writer != nil && !p.displaced(c.writer, v) {
 		// This connection may be replacing one that has died unnoticed.
 		c.writer.setBarrier()

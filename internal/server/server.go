@@ -17,7 +17,6 @@ import (
 	"causeway/internal/member"
 	"causeway/internal/store"
 	"causeway/internal/wire"
-	"causeway/internal/writers"
 )
 
 // Config is what a server needs.
@@ -187,39 +186,4 @@ func (s *Server) allUnits() []*unit {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.AppendSeq(make([]*unit, 0, len(s.units)), maps.Values(s.units))
-}
-
-// status is this server's part of its reports.
-func (s *Server) status() wire.Status {
-	usage := s.store.Usage()
-	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Full: usage.Full, DiskFailed: usage.Failed}
-	for _, u := range s.allUnits() {
-		u.mu.Lock()
-		if g := u.writers.Highest(); writers.Overtakable(g) { // another would hide these
-			status.Generation = max(status.Generation, g)
-		}
-		if wait, ok := u.waitsFor(); ok {
-			status.Waits = append(status.Waits, wait)
-		}
-		for _, f := range u.followers {
-			if f.copy != nil && !f.required {
-				status.Copies = append(status.Copies, f.progress())
-			}
-		}
-		u.unlock()
-	}
-	return status
-}
-
-// partnerIDs lists the servers that share a unit with this one.
-func (s *Server) partnerIDs() []cluster.NodeID {
-	ids := map[cluster.NodeID]bool{}
-	for _, u := range s.allUnits() {
-		u.mu.Lock()
-		if u.rec.Primary == s.id || u.rec.Secondary == s.id {
-			ids[u.other()] = true
-		}
-		u.unlock()
-	}
-	return slices.Sorted(maps.Keys(ids))
 }
