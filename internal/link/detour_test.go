@@ -311,7 +311,7 @@ func TestTricklingExcusesABoundedSilence(t *testing.T) {
 }
 
 func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
-	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+	simulate(t, 3, 9, func(t *testing.T, f *fleet) {
 		p := f.peer("g1", "s1")
 		tr := drive(t, p, ms, 512)
 		p.Avoid(true)

@@ -1,13 +1,16 @@
 package link
 
-import "time"
+import (
+	"math/bits"
+	"time"
+)
 
 const (
 	// A carrier limps when it has lost limpLosses packets within limpWithin, and at least one in limpRarity.
 	limpLosses = 3
 	limpWithin = time.Second
 	limpRarity = 50
-	// A peer is cornered once corneredBy detours to it have failed, each within limpWithin of the last.
+	// A peer is cornered once detours through corneredBy classes of relay have failed, each within limpWithin of the last.
 	corneredBy  = 3
 	corneredFor = 10 * time.Second
 	// corneredLeeway is the extra patience then. A change of route starts large requests again, and buys little.
@@ -71,9 +74,13 @@ func (p *Peer) limped(c *conn) {
 func (p *Peer) detourFailed(c *conn) {
 	p.shun(c.relay)
 	if p.clock-max(p.failedAt, p.corneredUntil) > limpWithin {
-		p.failures = 0
+		p.failedClasses = 0
 	}
-	if p.failures, p.failedAt = p.failures+1, p.clock; p.failures < corneredBy || p.queued() || p.cornered() || p.node.Beset() {
+	relay, _ := p.node.lookUp(c.relay)
+	self, _ := p.node.lookUp(p.node.self.Name)
+	target, _ := p.node.lookUp(p.name)
+	p.failedClasses, p.failedAt = p.failedClasses|1<<relayClass(relay, self, target), p.clock
+	if bits.OnesCount8(p.failedClasses) < corneredBy || p.queued() || p.cornered() || p.node.Beset() {
 		return
 	}
 	p.corneredUntil = p.clock + corneredFor

@@ -50,7 +50,7 @@ type route struct {
 	gap     peak
 	bytesAt time.Duration
 
-	failures                int // of detours in quick succession, the last at failedAt
+	failedClasses           uint8 // a bit for each relayClass that has failed in quick succession, the last at failedAt
 	failedAt, corneredUntil time.Duration
 
 	race      *race
