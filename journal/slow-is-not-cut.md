@@ -64,3 +64,42 @@ silence of five such gaps, up to 0.9 s, is excused.
 
 On real processes, with the witnesses' half alone, the same check then gave no `down` in 12 labs. One of them still gave a `link`
 verdict at 2 MiB/s, which moves nothing. That simulation is not among the tests, since it does not pass every time; the rule itself is tested in `link`.
+
+## Late is not lost
+
+The `link` verdicts at 2 MiB/s were real and common: 2 labs of 4, and 3 of 4 at 512 KiB/s, one of them a fenced gateway. We logged
+every change of a cell. One write of a few MiB took the queue from nothing to over 300 ms, and three rules then failed together:
+
+- A link was cut after 300 ms "if there is proof that packets are lost". The proof was a TCP time-out or an unanswered dial. A queue causes both.
+- A slow ping earned no slack if TCP had lost a segment meanwhile. TCP had only sent one again for nothing, and the report of that came after the pong.
+  So nearly every line of the log said `slack=0s`: the longer the queue, the less was learnt from it.
+- One brisk ping ended all slack, and the queue emptied between large requests.
+
+Two such cuts, two seconds apart, are a flapping link. Each also switched the probes to 64 KiB, into the same queue.
+
+| option | why not, or what came of it |
+| --- | --- |
+| Longer time-outs | Any figure fails at some lower rate, and delays real verdicts. |
+| Limit the bytes in flight | The first burst is sent before anything is known, and one lab packet of 64 KiB takes 125 ms at 512 KiB/s. Not built. |
+| The congested node tells the leader | Its report waits in the same queue, and it needs a new field. Not built. |
+| Remember the kernel's round trips, and then accept only being overtaken as proof | Chosen. With it alone, no `link`, `server` or `gateway` verdict in 12 labs, from 2 MiB/s down to 256 KiB/s. |
+
+The memory is separate from the slack on purpose. It changes what is reported, not when a race starts, so a real cut after congestion
+is still gone round in 30 ms. It uses the kernel's round trips because a paused process does not lengthen them. We first set the
+threshold at 50 ms, and raised it to 70 on working out that a run of delayed acknowledgements alone could reach about 50.
+
+The first version learnt only from pongs, for each lane apart. The logs showed resyncs' connections starting from nothing, and the congested server calling its
+link to a manager cut four times before a pong came. Now lanes share the memory, the kernel is also asked while a pong is overdue, and a node
+suspects its own port first.
+
+With the lab's queue shortened to 256 KiB, so that it dropped about 200 packets in 25 s, 4 labs gave no verdict, against 1 in 4 before.
+
+**Still missed.** Over the versions of this change, a throttled server was marked `down` in none of 27 labs at 2 MiB/s, 1 of 18 at 1 MiB/s, 5 of 21 at 512 KiB/s
+and 1 of 9 at 256 KiB/s. All that we looked at came in the throttle's first
+second, before any late packet had arrived. Then the only node that knows is the one whose bytes fill the queue. A third gateway among the witnesses
+makes it likelier to be asked in a small cluster, but did not end these. Nothing else can tell such a server from a dead one within 0.35 s.
+
+## A deaf server is not trickling
+
+A server that hears nothing still sends a few pings, far apart. That looked like trickling, and cost its clients 1.0 to 1.3 s. A gap now counts only
+once a pong has followed it, which proves both directions: 0.35 to 0.49 s in 8 labs (6d89d89).

@@ -68,6 +68,57 @@ These are the worst trials that missed a goal at 9d90cfd. Only `flap-2m` also mi
 | `leader`, `all-managers` | 129 and 182 ms, against the control's 30 | No request waits for a manager, but nodes spend CPU looking for them. These trials also ran beside other labs' start-ups, which the control's did not: their slowest syncs were 67 and 43 ms, against its 17. In a tmpfs they took 78 and 120 ms, against 38, so the disk is only part of it. |
 | `full-load`, `starved` | 245 and 104 degraded writes | With no verdict, so a copy had made no progress for `stall-after`. The host was holding the processors back for 18% of their busy time, and that commit's checkpoints could stop writes (mended in 919c7a6). On later code and a quiet host there were none in 20 trials. We changed both at once, and cannot say which mattered. |
 
+## What the tail was made of
+
+These runs are in a tmpfs on a shared Xeon, with each fault cut short after 0.6 to 2 s. They compare changes, and are not the table.
+
+**Handshakes that slowed each other, again.** On four cores at 2,000 IOPS, `many-to-many` took at most 75 ms. On two cores at 1,200 the tail appeared. Every
+link noticed the cut within 35 ms, but the slow ones had started 8 to 10 attempts. Short of CPU, a good attempt outlasted its lead of 10 or 15 ms,
+and its rivals doubled. A lead now lasts longer while any of the node's attempts is getting on.
+
+| `many-to-many` on two cores, 30 trials | median | over 100 ms | worst |
+| --- | --- | --- | --- |
+| fixed leads | 92 ms | 13 | 293 ms |
+| leads that stretch, two runs | 70, 75 ms | 5, 4 | 130, 131 ms |
+| and first a relay that is still answering us | 76 ms | 7 | 167 ms |
+
+We expected the last to save the 5 to 10 ms of a wrong first choice. It did nothing that we could measure, and went.
+
+**Limping.** Under 10% loss the worst requests had met no long silence. Their links were left one after another, each after a silence
+of up to 55 ms. We take it that TCP's quick repairs slowed them meanwhile, and raised the allowance for a slow peer. Some detours led over another lossy link. Now the kernel's counters are read at each ping: three losses
+within a second send the calls round, and missing acknowledgements or bytes out of order cancel the allowance.
+
+| `loss-10` on four cores | worst | over 100 ms |
+| --- | --- | --- |
+| before | 176 ms | 5 of 10 |
+| TCP's least time-out at 12 ms instead | 134 ms | 4 of 10 |
+| leaving a link that limps | 76 ms | 0 of 10 |
+| and going back to it after three failed detours, as below | 171 ms | 5 of 30 |
+| the same, if they were through three classes of relay (kept) | 139 ms | 3 of 20 |
+| and relays with a single recent loss go last | 120 ms | 3 of 30 |
+
+The shorter time-out was our first guess. It keeps requests on the bad link for longer. The 171 ms was a lossy block taken for a server
+with no clean route. The last row is within the noise, and went. What remains is mostly lossy relays that win: on loopback the probe is only two packets each way.
+
+**No clean route.** When a server loses 30% of its packets to and from everybody, each detour is as bad as the last, and each change starts large
+requests again. Here only TCP's time-out helps. The figures are the longest stall in each of 8 or 16 labs.
+
+| | median | range |
+| --- | --- | --- |
+| before | 2.2 s | 1.6 to 4.4 s |
+| least time-out 50 ms, always | 1.7 s | 0.7 to 2.2 s |
+| 12 ms, always | 0.7 s | 0.4 to 1.1 s |
+| 8 ms always, and back to the direct link after three failed detours | 0.5 s | 0.3 to 0.7 s |
+| the same, but 8 ms only after those failures | 1.8 s | 1.0 to 3.5 s |
+| the same, but 8 ms from a node's first sign of loss (kept) | 0.7 s | 0.4 to 1.5 s |
+
+A connection's first round trip fixes its time-out, so both ends must have chosen before it is made. In the fifth row the lossy server chose seconds after its peers.
+Always is the fastest and simplest. We did not take it, because it would change every healthy connection on networks that we could not test, and a peer
+on an older kernel delays its acknowledgements for longer than that. The option needs Linux 6.15.
+
+**Two hops.** A gateway waited a full second before it tried a silent primary through other gateways, so as not to disturb a failover. Most
+failovers are over by 0.4 s, and it now waits that long: with no managers, 1.03 s became 0.43.
+
 ## A worse run
 
 A run at a387275 on a Xeon with a slower disk was stopped after 97 of its 340 trials. Its control alone stalled for
