@@ -24,10 +24,10 @@ const (
 // A connection's first round trip fixes its time-out for life. So the option is
 // set before that, on the dialling socket and on the listener.
 type haste struct {
-	mu       sync.Mutex
-	timer    *time.Timer // non-nil while in haste
-	listener syscall.RawConn
-	usualRTO int // the listener's, in microseconds
+	mu        sync.Mutex
+	timer     *time.Timer // non-nil while in haste
+	listeners []syscall.RawConn
+	usualRTO  int // the system's, in microseconds
 }
 
 type hastyKey struct{}
@@ -57,8 +57,9 @@ func (h *haste) govern(l net.Listener) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.listener, _ = tcp.SyscallConn() // fails only for a nil listener
-	_ = h.listener.Control(func(fd uintptr) { h.usualRTO, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMin) })
+	raw, _ := tcp.SyscallConn() // fails only for a nil listener
+	h.listeners = append(h.listeners, raw)
+	_ = raw.Control(func(fd uintptr) { h.usualRTO, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMin) })
 }
 
 // begin starts a spell of haste, or prolongs it.
@@ -66,11 +67,13 @@ func (h *haste) begin() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
-	case h.listener == nil:
+	case len(h.listeners) == 0:
 	case h.timer != nil:
 		h.timer.Reset(hasteFor)
 	default:
-		hasten(h.listener)
+		for _, l := range h.listeners {
+			hasten(l)
+		}
 		h.timer = time.AfterFunc(hasteFor, h.end)
 	}
 }
@@ -81,7 +84,9 @@ func (h *haste) end() {
 	if h.timer != nil {
 		h.timer.Stop()
 		h.timer = nil
-		setHaste(h.listener, h.usualRTO, 0)
+		for _, l := range h.listeners {
+			setHaste(l, h.usualRTO, 0)
+		}
 	}
 }
 

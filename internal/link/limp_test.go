@@ -35,14 +35,21 @@ func TestOnlyFrequentLossesMakeALimp(t *testing.T) {
 }
 
 func TestHasteMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = l.Close() }()
 	n := New(Config{Self: cluster.Identity{Name: "s1", Role: cluster.Server}, Network: TCP{}})
 	defer n.Close()
-	n.haste.govern(l)
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false) // a multipath listener refuses the options
+	var listeners [2]net.Listener
+	for i := range listeners {
+		l, err := plain.Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = l.Close() }()
+		n.haste.govern(l)
+		listeners[i] = l
+	}
+	l := listeners[0]
 	for i, step := range []func(){func() {}, n.haste.begin, n.haste.end} {
 		step()
 		dialled, err := n.connect(t.Context(), l.Addr().String())
