@@ -56,6 +56,8 @@ No lost or wrong data was found. The faults were hangs, stalls and needless erro
 | With no route, a zeroing without holes spent a deadline on each 64 MiB. | Reading | The first failure ends it. |
 | After both copies were put back, their right disks were taken for old ones. | The independent check, then a story | One copy becomes the only one, and tells the log that its start served nothing. |
 | Go listens with Multipath TCP where the kernel has it on. Such a listener refuses the options that shorten TCP's time-out. | Linux's source. The test machine has it off. | Plain TCP. |
+| Those options went only to the last of a node's listeners. | A unit test | To all. |
+| `debug.FreeOSMemory` cannot be preempted, and froze a process on one processor for 84 ms a GiB. | A measurement | Above 64 MiB, Go's own scavenger does it, with gaps of 2 ms. |
 | A 5 ms wait inside `poll` kept a gateway's one processor. | Reading | It sleeps, then looks. |
 | An asynchronous write that meets a signal ends with `EINTR`, which stopped the store. | Linux's source | It is repeated. |
 
