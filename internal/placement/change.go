@@ -20,6 +20,9 @@ import (
 // A primary that restarts cannot know what it had asked, so the log takes
 // requests only from a server's latest process. And a copy that loses its disk
 // after it caught up bumps the epoch of all its units when it next joins.
+//
+// Advance takes no epoch. Its head was acknowledged, so every current copy has
+// reached it, and the higher Floor can stop only a copy on an old disk.
 
 // changes applies Changes, with one decision for each kind and partner.
 func (t *txn) changes(changes []Change) {
