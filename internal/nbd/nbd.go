@@ -47,7 +47,7 @@ type Info struct {
 type Export interface {
 	Info() Info
 	// Submit starts a request. It is called from one goroutine, in arrival
-	// order. The connection is not read while it blocks. Every request must be finished in the end,
+	// order, and must not block. Every request must be finished in the end,
 	// even after Close: until then its memory counts against the server.
 	Submit(*Request)
 	// Close is called once, as soon as the client is known to have left, and

@@ -32,6 +32,20 @@ func ReadCached(fd uintptr, p []byte, off int64) (int, syscall.Errno) {
 	return call(unix.SYS_PREADV2, fd, unsafe.Pointer(&vector), 1, off, unix.RWF_NOWAIT)
 }
 
+// TCPInfo reads a socket's TCP_INFO.
+func TCPInfo(fd uintptr, info *unix.TCPInfo) syscall.Errno {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&size)), 0)
+	return errno
+}
+
+// Unacknowledged returns how many bytes a TCP socket has taken that its peer has yet to acknowledge.
+func Unacknowledged(fd uintptr) (int, syscall.Errno) {
+	var n int32
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&n)))
+	return int(n), errno
+}
+
 // Vector describes p for Writev.
 func Vector(p []byte) unix.Iovec {
 	v := unix.Iovec{Base: unsafe.SliceData(p)}

@@ -6,8 +6,6 @@ import (
 	"os"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"causeway/internal/buf"
 	"causeway/internal/rawio"
 )
@@ -87,40 +85,4 @@ func (r *Reader) trySocket(fd uintptr) (done bool) {
 func (r *Reader) Release() {
 	r.mem.Release()
 	r.mem, r.unread = buf.Buf{}, nil
-}
-
-// Broken reports whether a socket is known to have been reset or closed by its
-// peer, even if bytes that came before that are still unread. A peer that has
-// only shut down its sending side does not count.
-func Broken(conn net.Conn) bool {
-	return poll(conn, 0) // asking for no events still reports errors and hang-ups
-}
-
-// Ended reports whether the peer has finished sending on a socket,
-// even if bytes that came before that are still unread.
-func Ended(conn net.Conn) bool {
-	if simulated, ok := conn.(interface{ Ended() bool }); ok {
-		return simulated.Ended()
-	}
-	return poll(conn, unix.POLLRDHUP)
-}
-
-func poll(conn net.Conn, events int16) bool {
-	s, ok := conn.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	var polled [1]unix.PollFd
-	socket, err := s.SyscallConn()
-	if err == nil {
-		err = socket.Control(func(fd uintptr) {
-			polled[0] = unix.PollFd{Fd: int32(fd), Events: events}
-			for {
-				if _, err := unix.Poll(polled[:], 0); err != unix.EINTR {
-					return
-				}
-			}
-		})
-	}
-	return err != nil || polled[0].Revents != 0
 }

@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/nbd"
+	"causeway/internal/wire"
+)
+
+// job is an NBD request whose pieces are under way.
+type job struct {
+	e        *export
+	req      *nbd.Request
+	began    time.Time
+	patience time.Duration
+	left     atomic.Int32
+	failure  atomic.Uint32 // a wire.Code
+	parts    []buf.Buf
+	part     [1]buf.Buf // backs parts, if that is enough
+	extents  []nbd.Extent
+}
+
+// start submits the pieces, whose deadline runs from began.
+func (j *job) start(began time.Time) {
+	e, req, patience := j.e, j.req, j.patience
+	switch req.Op {
+	case nbd.OpRead:
+		j.parts = j.part[:]
+		if n := j.count(); n > 1 {
+			j.parts = make([]buf.Buf, n)
+		}
+	case nbd.OpWrite, nbd.OpZero:
+		if e.generation != 0 {
+			e.writer.raise(e.generation)
+			e.generation = 0
+		}
+		e.writes.Add(1)
+		if w := e.writer; !w.shared && e.volume.Units() > 1 && !w.claimed.Swap(true) {
+			j.left.Add(1)
+			defer w.claim(&e.volume, patience, j.release)
+		}
+	}
+	for at, i := int64(0), 0; at < req.Length; i++ {
+		p := j.cut(at)
+		p.began, p.deadline = began, began.Add(patience)
+		p.done = func(code wire.Code, header []byte, body buf.Buf) { j.finished(i, p, code, header, body) }
+		j.left.Add(1)
+		at += p.io.Length
+		if p.io.Op.Writes() {
+			e.writer.submit(write{p, &e.seat})
+		} else {
+			e.pool.dispatcher.submit(p)
+		}
+		if req.Op == nbd.OpStatus { // a prefix is a whole answer
+			break
+		}
+	}
+}
+
+// locate returns the request from at to the end of its unit or of its chunk, whichever limits it.
+func (j *job) locate(at int64) (io wire.IO, inUnit int64) {
+	v, offset := &j.e.volume, j.req.Offset+at
+	io = wire.IO{Unit: cluster.UnitOf(v.ID, int(offset/v.UnitSize)), Offset: offset % v.UnitSize}
+	inUnit = min(j.req.Length-at, v.UnitSize-io.Offset)
+	io.Length = min(inUnit, cluster.ChunkSize-io.Offset%cluster.ChunkSize)
+	return io, inUnit
+}
+
+// count returns how many pieces a read has.
+func (j *job) count() (n int) {
+	for at := int64(0); at < j.req.Length; n++ {
+		io, _ := j.locate(at)
+		at += io.Length
+	}
+	return n
+}
+
+// cut returns the longest piece that can start at this place in the request.
+func (j *job) cut(at int64) *piece {
+	io, inUnit := j.locate(at)
+	p := &piece{io: io}
+	switch j.req.Op {
+	case nbd.OpRead:
+		p.io.Op = wire.Read
+	case nbd.OpStatus:
+		p.io.Op, p.io.Length = wire.Map, inUnit
+	case nbd.OpWrite:
+		p.io.Op, p.body = wire.Write, j.req.Data.Slice(int(at), int(at+io.Length))
+	case nbd.OpZero:
+		p.io.Op = wire.Zero
+		switch within := io.Offset % cluster.BlockSize; {
+		case within != 0 || io.Length < cluster.BlockSize: // part of a block is a write like any other
+			p.io.Op, p.io.Length = wire.Write, min(io.Length, cluster.BlockSize-within)
+			p.body = buf.Buf{B: make([]byte, p.io.Length)}
+		case io.Length == cluster.ChunkSize:
+			p.io.Length = inUnit - inUnit%cluster.ChunkSize
+		default:
+			p.io.Length -= io.Length % cluster.BlockSize
+		}
+	}
+	return p
+}
+
+func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.Buf) {
+	switch {
+	case code != wire.OK:
+	case p.io.Op == wire.Read && int64(len(body.B)) != p.io.Length:
+		code = wire.Invalid
+	case p.io.Op == wire.Read:
+		j.parts[i] = body.Retain()
+	case p.io.Op == wire.Map:
+		var extents []wire.Extent
+		if wire.Unmarshal(header, &extents) != nil || len(extents) == 0 {
+			code = wire.Invalid
+		}
+		for _, extent := range extents {
+			j.extents = append(j.extents, nbd.Extent(extent))
+		}
+	}
+	if code != wire.OK {
+		j.failure.CompareAndSwap(0, uint32(code))
+	}
+	j.release()
+}
+
+// release answers the client once every piece is finished.
+func (j *job) release() {
+	if j.left.Add(-1) > 0 {
+		return
+	}
+	op, code := j.req.Op, wire.Code(j.failure.Load())
+	j.e.pool.counts.finished(j.req, code, time.Since(j.began))
+	if op == nbd.OpWrite || op == nbd.OpZero {
+		j.e.writes.Add(-1)
+	}
+	switch {
+	case code == wire.OK && op == nbd.OpRead:
+		j.req.DoneRead(j.parts...)
+	case code == wire.OK && op == nbd.OpStatus:
+		j.req.DoneStatus(j.extents)
+	default:
+		j.req.Done(errno(code))
+	}
+	for _, part := range j.parts {
+		part.Release()
+	}
+}
+
+func errno(code wire.Code) nbd.Errno {
+	switch code {
+	case wire.OK:
+		return nbd.OK
+	case wire.NoSpace:
+		return nbd.ENOSPC
+	case wire.Displaced, wire.Denied:
+		return nbd.EPERM
+	default:
+		return nbd.EIO
+	}
+}
