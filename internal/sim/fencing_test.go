@@ -10,9 +10,7 @@ import (
 	"causeway/internal/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/link"
-	"causeway/internal/load"
 	"causeway/internal/nbd"
-	"causeway/internal/nbd/nbdclient"
 	"causeway/internal/placement"
 	"causeway/internal/wire"
 	"causeway/internal/writers"
@@ -30,11 +28,6 @@ func TestDeposedPrimaryAndItsGatewayGiveNoAnswers(t *testing.T) {
 		s.whole()
 		s.expect(inside, '2')
 	})
-}
-
-func startWrite(s *story, c *nbdclient.Client, b byte) {
-	s.must(c.Start(&nbdclient.Request{Command: load.Write, Data: blockOf(b), Done: func(error) {}}))
-	time.Sleep(10 * time.Millisecond)
 }
 
 func TestWriteHeldInAPausedGatewayNeverLands(t *testing.T) {

@@ -18,15 +18,6 @@ func (s *story) fill(c *nbdclient.Client, chunks int64, b byte) {
 	}
 }
 
-func (s *story) await(what string, done func() bool) {
-	s.Helper()
-	for began := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > 5*time.Minute {
-			s.Fatalf("waited in vain for %s", what)
-		}
-	}
-}
-
 // moveSlowly drains a server at about a chunk a second, and returns the first unit's target.
 func (s *story) moveSlowly(leaving string) (target string) {
 	s.Helper()
@@ -47,15 +38,6 @@ func (s *story) pauseMoves(on bool) {
 	s.must(err)
 	time.Sleep(time.Second)
 }
-
-func (s *story) eachManager(do func(name string) error) {
-	s.Helper()
-	for _, m := range s.managers {
-		s.must(do(m.Name))
-	}
-}
-
-func (s *story) kill(name string) error { return s.Stop(name, false) }
 
 // A target catches up while no manager runs, and then loses its disk. The
 // primary, which has the only current copy, must not go on vouching for it.

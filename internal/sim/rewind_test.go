@@ -3,7 +3,6 @@ package sim
 import (
 	"log/slog"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -33,20 +32,6 @@ func (s *story) copyDisks(names ...string) (rewind func()) {
 		}
 		time.Sleep(5 * time.Second)
 	}
-}
-
-func (s *story) named(prefix string) []string {
-	return slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
-}
-
-func (s *story) restart(names ...string) {
-	for _, name := range names {
-		s.must(s.Stop(name, true))
-	}
-	for _, name := range names {
-		s.must(s.Start(name))
-	}
-	time.Sleep(5 * time.Second)
 }
 
 func (s *story) acceptLoss(server string) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -142,4 +143,41 @@ func (s *story) whole() {
 	time.Sleep(time.Second)
 	s.must(chaos.AwaitWhole(s.Context(), s.Cluster))
 	s.must(s.CompareCopies())
+}
+
+func (s *story) await(what string, done func() bool) {
+	s.Helper()
+	for began := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 5*time.Minute {
+			s.Fatalf("waited in vain for %s", what)
+		}
+	}
+}
+
+func (s *story) eachManager(do func(name string) error) {
+	s.Helper()
+	for _, m := range s.managers {
+		s.must(do(m.Name))
+	}
+}
+
+func (s *story) kill(name string) error { return s.Stop(name, false) }
+
+func (s *story) named(prefix string) []string {
+	return slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+}
+
+func (s *story) restart(names ...string) {
+	for _, name := range names {
+		s.must(s.Stop(name, true))
+	}
+	for _, name := range names {
+		s.must(s.Start(name))
+	}
+	time.Sleep(5 * time.Second)
+}
+
+func startWrite(s *story, c *nbdclient.Client, b byte) {
+	s.must(c.Start(&nbdclient.Request{Command: load.Write, Data: blockOf(b), Done: func(error) {}}))
+	time.Sleep(10 * time.Millisecond)
 }
