@@ -68,7 +68,7 @@ func (u *unit) causeToDegrade() wire.Cause {
 		needed = !u.due(u.nudgedUntil)
 		// Witnesses refuse Unreachable while anybody reaches the primary, and an idle
 		// primary never asks. So a long silence is a stall, as it is to a primary.
-		beyondReach := needed && peer.Silent() >= view.Settings.StallAfter && !peer.Trickling()
+		beyondReach := needed && peer.Silent() >= view.Settings.StallAfter
 		stalled = (beyondReach || !u.due(u.stalledUntil)) && u.durable == u.submitted
 	}
 	switch {
