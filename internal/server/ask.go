@@ -34,6 +34,7 @@ type asker struct {
 // askToDegrade asks for this copy to be the only current one, if there is cause.
 // It is safe for a trusted, current copy to ask at any time, and for the request
 // to commit at any time within the epoch: until then, every acknowledged write needs this copy.
+// An untrusted copy asks only if the other has no more than it, and then serves nothing: see trust.
 func (u *unit) askToDegrade() {
 	if !u.trusted && !u.differs || u.rec.Degraded || !u.rec.Current(u.s.id) || u.s.store.Usage().Failed {
 		return

@@ -208,54 +208,6 @@ func (u *unit) storeOp(msg *wire.Apply, body buf.Buf) (store.Op, wire.Code) {
 	return op, wire.OK
 }
 
-func (s *Server) flags() byte {
-	switch usage := s.store.Usage(); {
-	case usage.Spent:
-		return wire.FlagFull | wire.FlagSpent
-	case usage.Full:
-		return wire.FlagFull
-	}
-	return 0
-}
-
-func (s *Server) handleConfirm(call *link.Request) {
-	var space [64]byte
-	reply := append(space[:0], s.flags()|s.watchdog.work())
-	for rest := call.Header; len(rest) >= wire.SessionSize; rest = rest[wire.SessionSize:] {
-		var open byte
-		if s.following(call.From, wire.ParseSession(rest)) {
-			open = 1
-		}
-		reply = append(reply, open)
-	}
-	call.Reply(wire.OK, reply, buf.Buf{})
-}
-
-// handleVouch tells a gateway which session this copy follows at this moment.
-func (s *Server) handleVouch(call *link.Request) {
-	var space [wire.SessionSize]byte
-	reply := space[:0]
-	if u := s.unit(wire.ParseUnit(call.Header)); u != nil {
-		u.mu.Lock()
-		if u.following != nil {
-			reply = u.following.session.Append(reply)
-		}
-		u.unlock()
-	}
-	call.Reply(wire.OK, reply, buf.Buf{})
-}
-
-// following reports whether the caller's session is open at this moment.
-func (s *Server) following(from cluster.Identity, session wire.Session) bool {
-	u := s.unit(session.Unit)
-	if u == nil {
-		return false
-	}
-	u.mu.Lock()
-	defer u.unlock()
-	return u.follows(from, session)
-}
-
 func (s *Server) answerClose(_ context.Context, from cluster.Identity, msg wire.Close) (struct{}, wire.Code) {
 	if u := s.unit(msg.Session.Unit); u != nil && msg.Unit.ID == u.id {
 		u.mu.Lock()

@@ -5,14 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/link"
 	"causeway/internal/wire"
 )
-
-// ticket numbers a unit's reads in order of arrival.
-type ticket uint64
 
 // partner is another server. It confirms reads for all the units that follow
 // this one there, in batches: one is in flight while the next gathers.
@@ -32,14 +28,6 @@ type partner struct {
 	mu      sync.Mutex
 	asking  bool
 	waiting []confirmation
-}
-
-// confirmation asks whether a session is still open. A yes vouches for the
-// reads up to upTo, since they all arrived before the question was sent.
-type confirmation struct {
-	f       *follower
-	session wire.Session
-	upTo    ticket
 }
 
 // partner returns nil for a server that the managers have not yet told of.
@@ -63,60 +51,13 @@ func (p *partner) heard(reply []byte) {
 	}
 }
 
-// confirm asks the follower to vouch for every read that has arrived so far.
-func (f *follower) confirm() {
-	if f.state != streaming {
-		return
+// flags is what this server says of its disk, for a partner to have heard.
+func (s *Server) flags() byte {
+	switch usage := s.store.Usage(); {
+	case usage.Spent:
+		return wire.FlagFull | wire.FlagSpent
+	case usage.Full:
+		return wire.FlagFull
 	}
-	p, c := f.peer, confirmation{f: f, session: f.session, upTo: f.u.tickets}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if at := f.confirmAt; at < len(p.waiting) && p.waiting[at].f == f {
-		p.waiting[at] = c
-		return
-	}
-	f.confirmAt = len(p.waiting)
-	p.waiting = append(p.waiting, c)
-	if !p.asking {
-		p.ask()
-	}
-}
-
-func (p *partner) ask() {
-	batch := p.waiting
-	p.waiting, p.asking = nil, true
-	header := make([]byte, 0, len(batch)*wire.SessionSize)
-	for _, c := range batch {
-		header = c.session.Append(header)
-	}
-	p.main.Call(wire.KindConfirm, header, buf.Buf{}, func(code wire.Code, reply []byte, _ buf.Buf) {
-		answered := code == wire.OK && len(reply) == 1+len(batch)
-		if answered {
-			p.heard(reply)
-			p.work.Store(uint32(reply[0] & wire.FlagsWork))
-		}
-		for i, c := range batch {
-			c.settle(answered && reply[1+i] == 1)
-		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.asking = false; len(p.waiting) > 0 {
-			p.ask()
-		}
-	})
-}
-
-func (c confirmation) settle(open bool) {
-	f, u := c.f, c.f.u
-	u.mu.Lock()
-	defer u.unlock()
-	switch {
-	case !f.in(c.session):
-	case open:
-		f.confirmed = max(f.confirmed, c.upTo)
-		u.advance()
-	default:
-		f.close()
-		u.step()
-	}
+	return 0
 }

@@ -39,17 +39,6 @@ func (u *unit) startRead(r *request) {
 	}
 }
 
-// askToConfirm asks every required follower to confirm a new ticket.
-func (u *unit) askToConfirm() ticket {
-	u.tickets++
-	for _, f := range u.followers {
-		if f.required {
-			f.confirm()
-		}
-	}
-	return u.tickets
-}
-
 func (u *unit) required() (n int) {
 	for _, f := range u.followers {
 		if f.required {

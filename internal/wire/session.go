@@ -31,6 +31,9 @@ const (
 	FlagsWork = 31 << 3
 )
 
+// Work returns a count as FlagsWork. Batches of a steady size would hide behind a power of two.
+func Work(finished uint64) byte { return byte(finished%31) << 3 }
+
 // Compare orders the sessions of one primary.
 func (s Session) Compare(o Session) int {
 	return cmp.Or(cmp.Compare(s.Joined, o.Joined), cmp.Compare(s.Count, o.Count))

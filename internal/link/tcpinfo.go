@@ -1,0 +1,86 @@
+package link
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// waiting reports whether the kernel has bytes that the reader has yet to fetch.
+func (s *socket) waiting() (yes bool) {
+	s.inspect(func(fd int) {
+		n, err := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		yes = err == nil && n > 0
+	})
+	return yes
+}
+
+// abandoned reports whether the other end has reset the connection. What it sent before can still be read.
+func (s *socket) abandoned() bool { return s.tcpInfo().State == unix.BPF_TCP_CLOSE }
+
+// retransmitting reports whether TCP has timed out on bytes that are still
+// unacknowledged. A peer that is only slow does not cause that: its kernel answers for it.
+func (s *socket) retransmitting() bool { return s.tcpInfo().Retransmits > 0 }
+
+// delivered reports whether the other kernel has acknowledged all that we wrote.
+func (s *socket) delivered() bool {
+	info := s.tcpInfo()
+	return info.State != 0 && info.Unacked == 0 && info.Notsent_bytes == 0
+}
+
+// lostBy returns how many segments TCP had to send again, less those that turned out to have arrived twice.
+func lostBy(info *unix.TCPInfo) int32 { return int32(info.Total_retrans - info.Dsack_dups) }
+
+// segments returns how many data segments TCP has sent, and how many of them were lost.
+func (s *socket) segments() (sent uint32, lost int32) {
+	info := s.tcpInfo()
+	return info.Data_segs_out, lostBy(&info)
+}
+
+// repairs is a reading of TCP's counts for both directions.
+type repairs struct {
+	segments   uint32
+	lost       int32  // as in segments
+	disordered uint32 // arrived ahead of a gap
+}
+
+func (s *socket) repairs() repairs {
+	info := s.tcpInfo()
+	return repairs{info.Data_segs_out + info.Data_segs_in, lostBy(&info), info.Rcv_ooopack}
+}
+
+// overdue reports whether acknowledgements are later than least, and than the path's round trips
+// explain. A lone segment proves nothing, since its acknowledgement may be delayed on purpose.
+func (s *socket) overdue(least time.Duration) bool {
+	info := s.tcpInfo()
+	waited := time.Duration(info.Last_ack_recv) * time.Millisecond
+	return info.Unacked >= 2 && waited >= max(least, time.Duration(info.Rtt+4*info.Rttvar)*time.Microsecond)
+}
+
+// roundTrip returns the upper range of the round trips that TCP has lately
+// measured, or zero unless an acknowledgement has come within the time given.
+func (s *socket) roundTrip(within time.Duration) time.Duration {
+	if simulated, ok := s.Conn.(interface{ RoundTrip() time.Duration }); ok {
+		return simulated.RoundTrip()
+	}
+	info := s.tcpInfo()
+	if time.Duration(info.Last_ack_recv)*time.Millisecond > within {
+		return 0
+	}
+	return time.Duration(info.Rtt+info.Rttvar) * time.Microsecond
+}
+
+func (s *socket) tcpInfo() (info unix.TCPInfo) {
+	s.inspect(func(fd int) {
+		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	})
+	return info
+}
+
+func (s *socket) inspect(f func(fd int)) {
+	if s.raw != nil {
+		_ = s.raw.Control(func(fd uintptr) { f(int(fd)) }) // a closed socket has nothing to tell
+	}
+}
