@@ -1,4 +1,4 @@
-// Package rawio makes the system calls on the I/O path, and tells the scheduler
+// Package rawio makes the system calls of a busy node, and tells the scheduler
 // the truth about each. One that cannot block is made without telling Go's
 // scheduler. Telling it would wake the runtime's monitor thread, which then
 // polls every 20 µs: more CPU than the calls themselves.

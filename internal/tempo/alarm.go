@@ -4,7 +4,8 @@ import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
+
+	"causeway/internal/rawio"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,17 +27,15 @@ func newAlarm() (*alarm, error) {
 	return a, err
 }
 
-// sleep never reads the timer: setting it clears it. The call is raw for the reason that rawio gives.
+// sleep never reads the timer: setting it clears it.
 func (a *alarm) sleep(d time.Duration) error {
 	set := false
 	return a.raw.Read(func(fd uintptr) (done bool) {
 		if set {
 			return true
 		}
-		when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
-		_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
 		set = true
-		return errno != 0
+		return rawio.SetTimer(fd, d) != 0
 	})
 }
 

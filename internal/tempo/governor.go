@@ -4,9 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
-	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"causeway/internal/rawio"
 )
 
 const (
@@ -50,9 +49,9 @@ func govern(look, rest *alarm) {
 	g := governor{most: runtime.GOMAXPROCS(0)}
 	g.processors = g.most
 	single.Store(g.most == 1)
-	at, used, wait := time.Now(), cpuTime(), idleLook
+	at, used, wait := time.Now(), rawio.CPUTime(), idleLook
 	for look.sleep(wait) == nil {
-		over, total, before := time.Since(at), cpuTime(), g.processors
+		over, total, before := time.Since(at), rawio.CPUTime(), g.processors
 		cores := float64(total-used) / float64(over)
 		if g.observe(cores, over, over-wait); g.processors != before {
 			runtime.GOMAXPROCS(g.processors)
@@ -99,10 +98,4 @@ func (g *governor) observe(cores float64, over, late time.Duration) {
 		g.processors = min(g.processors, int(g.used/g.span.Seconds()/shrinkAt)+1)
 	}
 	g.span, g.used = 0, 0
-}
-
-func cpuTime() time.Duration {
-	var t unix.Timespec
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&t)), 0) // fails only for an unknown clock
-	return time.Duration(t.Nano())
 }

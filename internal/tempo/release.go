@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"causeway/internal/rawio"
 	"causeway/internal/wait"
 )
 
@@ -28,11 +29,11 @@ const (
 // buffers last for two.
 func release(ctx context.Context) {
 	for kept := retained(); ; {
-		at, used := time.Now(), cpuTime()
+		at, used := time.Now(), rawio.CPUTime()
 		if !wait.Sleep(ctx, releaseLook+rand.N(releaseLook)) {
 			return
 		}
-		if float64(cpuTime()-used) > idleCores*float64(time.Since(at)) {
+		if float64(rawio.CPUTime()-used) > idleCores*float64(time.Since(at)) {
 			continue
 		}
 		if now := retained(); now < kept+releaseAbove {
