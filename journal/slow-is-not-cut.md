@@ -94,12 +94,29 @@ suspects its own port first.
 
 With the lab's queue shortened to 256 KiB, so that it dropped about 200 packets in 25 s, 4 labs gave no verdict, against 1 in 4 before.
 
-**Still missed.** Over the versions of this change, a throttled server was marked `down` in none of 27 labs at 2 MiB/s, 1 of 18 at 1 MiB/s, 5 of 21 at 512 KiB/s
+**The first second.** Over the versions of this change, a throttled server was marked `down` in none of 27 labs at 2 MiB/s, 1 of 18 at 1 MiB/s, 5 of 21 at 512 KiB/s
 and 1 of 9 at 256 KiB/s. All that we looked at came in the throttle's first
 second, before any late packet had arrived. Then the only node that knows is the one whose bytes fill the queue. A third gateway among the witnesses
-makes it likelier to be asked in a small cluster, but did not end these. Nothing else can tell such a server from a dead one within 0.35 s.
+makes it likelier to be asked in a small cluster, but did not end these.
+
+We had concluded that nothing can tell such a server from a dead one. The witnesses' TCP counters showed otherwise: in most false `down`s a packet had come from the
+server within the last 20 ms, about 210 ms after its last data. These labs throttled three servers to 512 KiB/s and sent 4,000 reads and 4,000 writes at once.
+
+| a witness also acquits if | labs with a false `down` |
+| --- | --- |
+| Nothing more | 15 of 32 |
+| Data came in the last 150 ms, or bare acknowledgements came while several segments stayed unacknowledged | 13 of 32 |
+| The same, judged by whether the probe itself was acknowledged | 9 of 32, and 4 of 48 at 1 MiB/s |
+| **Data came in the last 150 ms, or any packet since the last data while the probe is unacknowledged, for up to 0.6 s** | 0 of 32, and 0 of 64 at 1 MiB/s |
+
+The middle rows took those packets for late acknowledgements. They were the server's own retransmissions: our acknowledgements were in its queue. That is exactly what a deaf server
+sends, so a deaf one now stalls its clients for longer: 0.89 s in one run. We chose the promise over that goal.
+
+**Congestion is no excuse for silence.** To end the needless degraded writes on throttled servers, a copy stopped counting a stall while its link was trickling. A link
+stays so for 20 s after a queue, dead or not, so a primary that died then was never replaced before the deadline (2edc664, found by reading). The same mistake in the gateway
+held back `EIO` for 32 s. Each such allowance now also needs bytes within the last second. A few needless approvals remain at 1 MiB/s.
 
 ## A deaf server is not trickling
 
 A server that hears nothing still sends a few pings, far apart. That looked like trickling, and cost its clients 1.0 to 1.3 s. A gap now counts only
-once a pong has followed it, which proves both directions: 0.35 to 0.49 s in 8 labs (6d89d89).
+once a pong has followed it, which proves both directions: 0.35 to 0.49 s in 8 labs (6d89d89), before witnesses made the allowance above.

@@ -176,6 +176,8 @@ func (r *routes) working(p *piece, held time.Duration, now time.Time) time.Time 
 		return time.Time{}
 	case p.to.kind == wire.KindIO && held >= cluster.StallsAtMost*r.view.Settings.StallAfter+time.Second:
 		return now.Add(p.patience())
+	case p.to.peer != nil && p.to.kind == wire.KindIO && p.to.peer.Congested() && p.to.peer.Silent() < r.view.Settings.StallAfter:
+		return now.Add(p.patience() / 3) // its turn on the link may be a long way off
 	case p.to.kind == wire.KindIO && held >= p.patience()*3/4: // a short deadline waits for the watchdog's word
 		return now.Add(p.patience() / 10)
 	}

@@ -80,7 +80,7 @@ func (f *follower) tick(ownDiskWaits bool, limit time.Duration) {
 			return
 		}
 	}
-	if f.stuck+tick >= limit && f.waited < (cluster.StallsAtMost-1)*limit && f.peer.main.Trickling() {
+	if f.stuck+tick >= limit && f.waited < (cluster.StallsAtMost-1)*limit && f.peer.main.Silent() < limit*3/4 && f.peer.main.Trickling() {
 		f.waited += tick // the answers may be in the network's queue
 		return
 	}
