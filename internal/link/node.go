@@ -6,7 +6,7 @@
 // race.go, rank.go, relay.go), moves to the winner and sends the unanswered calls
 // again. Apart from that it keeps testing the direct link (direct.go, monitor.go),
 // to say what state that is in and to go back when it has been calm. The kernel's
-// counters tell a queue (queue.go) from loss (limp.go, loss.go, haste.go).
+// counters tell a queue (queue.go, jam.go) from loss (limp.go, loss.go, haste.go).
 //
 // Locks are taken in this order: Peer.delivering, Peer.mu, Node.mu, then any other.
 package link

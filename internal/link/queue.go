@@ -12,8 +12,6 @@ const (
 	minQueue = 70 * time.Millisecond
 	// queueMemory is how long a queue is expected back. It comes and goes with every large request.
 	queueMemory = 20 * time.Second
-	// jamFor is how long a new queue may hold our packets before a round trip shows it.
-	jamFor = 600 * time.Millisecond
 )
 
 // queueRecord remembers that the direct link has delivered packets late rather than not at all.
@@ -118,26 +116,4 @@ func (p *Peer) Trickling() (yes bool) {
 func (p *Peer) Congested() bool {
 	s := p.queue.Load()
 	return s != nil && p.node.now() < s.until
-}
-
-// WatchForJam is for a queue that has only just formed, which no round trip has
-// measured yet. Call it just before a probe. The function that it returns reports
-// whether the probe may be in such a queue: either the peer's data came within
-// lately, or its kernel has been heard since its last data and has yet to get the probe.
-//
-// A dead peer is not heard, and a paused one's kernel acknowledges the probe within
-// 40 ms. A deaf one looks like a jam, so that is believed only for jamFor.
-func (p *Peer) WatchForJam(lately time.Duration) (jammed func() bool) {
-	var c *conn
-	if p.update(func() { c = p.witness() }); c == nil {
-		return func() bool { return false }
-	}
-	var probeEnd atomic.Uint64
-	time.AfterFunc(stallAfter, func() { probeEnd.Store(c.sock.flow().sent) })
-	return func() bool { return c.sock.flow().jammed(lately, probeEnd.Load()) }
-}
-
-func (f flow) jammed(lately time.Duration, probeEnd uint64) bool {
-	alive := f.sincePacket+stallAfter < f.sinceData && f.sinceData < jamFor
-	return f.open && (f.sinceData < lately || alive && f.acked < probeEnd)
 }

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"time"
+
+	"causeway/internal/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/link"
+	"causeway/internal/wire"
+)
+
+const (
+	// nudgeAfter is how long a primary may be silent before its secondary is told.
+	nudgeAfter = 40 * time.Millisecond
+	nudgeEvery = 100 * time.Millisecond
+)
+
+// nudging is the last nudge to one secondary.
+type nudging struct {
+	at    time.Time
+	units int
+	call  link.CallID
+}
+
+// waiting nudges the secondaries of units whose primaries are silent or stuck.
+// A secondary has no other way to learn that it is needed.
+func (r *routes) waiting(slow []*piece, now time.Time) {
+	nudges := map[cluster.NodeID]*wire.Nudge{}
+	named := map[cluster.UnitID]bool{}
+	for _, p := range slow {
+		unit := r.units[p.io.Unit]
+		if unit == nil || unit.secondary == 0 || named[p.io.Unit] || r.handingOver() {
+			continue
+		}
+		if peer := r.peer(unit.secondary); p.forwarded && peer != nil && p.to.peer != nil && p.to.peer.Stalled() && !peer.Stalled() {
+			peer.Probe() // so that, if this gateway is the one cut off, both copies fall silent together
+		}
+		stalled := p.busyIn == unit.epoch && p.busyAt.Sub(p.stampedAt) >= r.view.Settings.StallAfter
+		if !stalled && r.silent(unit.primary) < nudgeAfter {
+			continue
+		}
+		n := nudges[unit.secondary]
+		if n == nil {
+			n = &wire.Nudge{}
+			nudges[unit.secondary] = n
+		}
+		if named[p.io.Unit] = true; stalled {
+			n.Stalled = append(n.Stalled, p.io.Unit)
+		} else {
+			n.Silent = append(n.Silent, p.io.Unit)
+		}
+	}
+	for id, n := range nudges {
+		peer, last := r.peer(id), r.nudges[id]
+		units := len(n.Silent) + 2*len(n.Stalled)
+		if peer == nil || last != nil && now.Sub(last.at) < nudgeEvery && units <= last.units {
+			continue
+		}
+		call := peer.Call(wire.KindNudge, wire.Marshal(n), buf.Buf{}, nil)
+		if last != nil {
+			peer.Cancel(last.call)
+		}
+		r.nudges[id] = &nudging{at: now, units: units, call: call}
+	}
+}
