@@ -17,6 +17,10 @@ const (
 	// well its lane moves. One read can hang on a disk that serves all others.
 	longestWait = 105 * time.Second
 	sweepEvery  = time.Minute
+	// After this many attempts a piece is looking for a route, and not waiting its turn.
+	manyAttempts = 8
+	// An answer shows that its lane has been moving for at most this long.
+	answerSpans = 500 * time.Millisecond
 )
 
 // lane is one unit's reads, or its writes. The dispatcher's lock guards it.
@@ -34,6 +38,9 @@ type lane struct {
 	answered bool
 	// until is when the deadlines of the lane's pieces may pass, at the earliest.
 	until time.Time
+	// earned takes its place for pieces that have had manyAttempts, and is never later. It gains
+	// twice the time that the lane moves, so a route that returns for an instant starts no deadline afresh.
+	earned, movedAt time.Time
 }
 
 // turn is a piece's part in its lane.
@@ -42,6 +49,9 @@ type turn struct {
 	// When a review first saw the piece under way, and first saw this attempt.
 	since, attemptSince time.Time
 	attempt             int
+	// taken is how long in all a primary that was heard from has held the piece, as of the review at seenAt.
+	taken  time.Duration
+	seenAt time.Time
 }
 
 // lanes holds those that have been used lately.
@@ -110,24 +120,42 @@ func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 		w.attemptSince, w.attempt = now, p.attempt
 	}
 	held := now.Sub(w.attemptSince)
-	if l.answered {
-		l.answered, l.until = false, now.Add(patience)
+	if p.to.kind == wire.KindIO {
+		w.taken += min(held, now.Sub(w.seenAt))
 	}
-	if until := d.router.working(p, held, now); until.After(l.until) {
-		l.until = until
+	if w.seenAt = now; l.answered {
+		l.moved(now, patience)
 	}
+	working := d.router.working(p, held, now)
+	l.until, l.earned = later(l.until, working), later(l.earned, working)
 	switch {
 	case now.Sub(w.since) > patience+longestWait:
 		return true
 	case p.to.kind == wire.KindForward && held >= patience*9/10:
 		return false // that gateway knows better, and gives the piece back if its own deadline passes
+	case p.attempt >= manyAttempts:
+		return now.After(p.deadline) && now.After(l.earned)
 	}
 	return now.After(p.deadline) && now.After(l.until)
 }
 
+// moved takes note of the answers since the last review.
+func (l *lane) moved(now time.Time, patience time.Duration) {
+	inHand := max(l.earned.Sub(now), 0) + 2*min(now.Sub(l.movedAt), answerSpans)
+	l.answered, l.movedAt, l.until = false, now, now.Add(patience)
+	l.earned = now.Add(min(inHand, patience))
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
 // expire takes the overdue pieces out of the queue, or all of them.
 func (l *lane) expire(now time.Time, all bool) (ended []*piece) {
-	for len(l.queue) > 0 && (all || now.After(l.until) && now.After(l.queue[0].deadline)) {
+	for len(l.queue) > 0 && (all || now.After(l.earned) && now.After(l.queue[0].deadline)) {
 		ended = append(ended, l.pop())
 	}
 	return ended

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/wire"
@@ -28,5 +29,25 @@ func TestForwardedPiecesTakeNoRoomFromTheGatewaysOwn(t *testing.T) {
 	}
 	if d.remove(first); len(first.turn.lane.queue) > 0 {
 		t.Error("the room that a piece left went to nobody")
+	}
+}
+
+// The piece is turned away all along, while others of its lane are answered for a time.
+func TestAnInstantOfServiceStartsNoDeadlineAfresh(t *testing.T) {
+	const deadline = 15 * time.Second
+	for _, c := range []struct{ answersFrom, answersUntil, fails time.Duration }{
+		{12 * time.Second, 12100 * time.Millisecond, deadline},
+		{0, time.Minute, time.Minute + deadline},
+	} {
+		d, began := newDispatcher(nowhere{}), time.Now()
+		p := &piece{began: began, deadline: began.Add(deadline), attempt: manyAttempts}
+		d.submit(p)
+		var age time.Duration
+		for ; !d.overdue(p, began.Add(age)); age += reviewEvery {
+			p.turn.lane.answered = c.answersFrom <= age && age < c.answersUntil
+		}
+		if age < c.fails || age > c.fails+2*reviewEvery {
+			t.Errorf("%+v: the piece failed at %v", c, age)
+		}
 	}
 }

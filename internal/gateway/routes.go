@@ -158,6 +158,7 @@ func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 // working relies on the primary's watchdog, which refuses all of a unit's requests
 // soon after either copy's disk has stopped. A disk that is far behind can look
 // stopped again and again, so old requests that still get answered count too.
+// Such a disk still has a piece for much of the time. One that has mostly been refused or adrift has another trouble.
 func (r *routes) working(p *piece, held time.Duration, now time.Time) time.Time {
 	unit := r.units[p.io.Unit]
 	switch {
@@ -169,6 +170,8 @@ func (r *routes) working(p *piece, held time.Duration, now time.Time) time.Time 
 		return now.Add(p.patience() / 3) // its turn on the link may be a long way off
 	case p.to.kind == wire.KindIO && held >= p.patience()*3/4: // a short deadline waits for the watchdog's word
 		return now.Add(p.patience() / 10)
+	case now.Before(p.deadline) || p.turn.taken < now.Sub(p.turn.since)/3:
+		return time.Time{}
 	}
 	return r.behind[unit.primary].Add(p.patience() / 3)
 }
