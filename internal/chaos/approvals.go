@@ -30,6 +30,9 @@ func overruleLateApprovals(ctx context.Context, target Target, replaced []replac
 		client := target.Admin()
 		for _, r := range replaced {
 			// Without a leader these calls fail, and are made again.
+			if !r.refused(ctx, client) {
+				continue
+			}
 			decisions, _ := client.Decisions(ctx, admin.DecisionFilter{Since: r.epoch, Changes: true})
 			for _, late := range r.lateApprovals(decisions) {
 				risks, _ := client.Stuck(ctx, late.Copies[1])
@@ -39,6 +42,15 @@ func overruleLateApprovals(ctx context.Context, target Target, replaced []replac
 			}
 		}
 	}
+}
+
+// refused reports whether units wait because of the server's disk. One that is merely
+// out of reach is offered for acceptance too, but may have used its approvals since.
+func (r replacement) refused(ctx context.Context, client *admin.Client) bool {
+	status, err := client.Status(ctx)
+	return err == nil &&
+		slices.ContainsFunc(status.Waits, func(w admin.Wait) bool { return w.Node == r.server && w.For == "" }) &&
+		!slices.ContainsFunc(status.Waits, func(w admin.Wait) bool { return w.For == r.server })
 }
 
 // lateApprovals returns the units that the server won while it was dead, and has had alone ever since.

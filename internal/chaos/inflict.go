@@ -160,8 +160,31 @@ func (s *stage) expendable(ctx context.Context, node string) (cluster.Epoch, boo
 	if err != nil || status.Stale {
 		return 0, false
 	}
+	// In this order, a move that finishes meanwhile shows in one answer or the other.
+	if due, err := dueOnlyCopy(ctx, client, node); err != nil || due {
+		return 0, false
+	}
 	only, err := client.OnlyCopies(ctx, node)
 	return status.Epoch, err == nil && len(only) == 0
+}
+
+// dueOnlyCopy reports whether a unit with one current copy is moving to the server.
+// That move may yet finish, though the server is dead, and leave it the only one.
+func dueOnlyCopy(ctx context.Context, client *admin.Client, server string) (bool, error) {
+	volumes, err := client.Volumes(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, v := range volumes {
+		units, err := client.Placement(ctx, v.Name)
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded && u.MovingTo == server }) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // drain is an operator's attempt, which may well find no leader.
