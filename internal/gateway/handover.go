@@ -13,6 +13,8 @@ const (
 	leaveAfter = 60 * time.Millisecond
 	// stayAtLeast keeps a burst of refusals from skipping over good gateways.
 	stayAtLeast = 20 * time.Millisecond
+	// leftBehindAfter is how long a piece stays with a former gateway while others of its lane are answered.
+	leftBehindAfter = time.Second
 )
 
 // handover routes pieces through other gateways. It is the whole router of an
@@ -49,9 +51,11 @@ func (h *handover) pick() *link.Peer {
 	return h.current
 }
 
-// route leaves a piece with the gateway that has it for as long as that answers.
+// route leaves a piece with the gateway that has it for as long as that answers. But one that is cut
+// off with a deposed primary answers too, and keeps the piece for a deadline. So the piece follows its lane.
 func (h *handover) route(p *piece) (hop, wire.Code) {
-	if p.to.kind == wire.KindForward && p.to.peer.Silent() < leaveAfter {
+	leftBehind := p.to.peer != h.current && p.overtakenFor() >= leftBehindAfter
+	if p.to.kind == wire.KindForward && p.to.peer.Silent() < leaveAfter && !leftBehind {
 		return p.to, wire.OK
 	}
 	if p.to.peer != nil && p.to.peer == h.current {

@@ -69,6 +69,14 @@ func (p *piece) size() int64 {
 
 func (p *piece) patience() time.Duration { return p.deadline.Sub(p.began) }
 
+// overtakenFor returns how long after this attempt began the lane was last answered.
+func (p *piece) overtakenFor() time.Duration {
+	if w := &p.turn; !w.since.IsZero() && w.attempt == p.attempt {
+		return w.lane.movedAt.Sub(w.attemptSince)
+	}
+	return 0
+}
+
 func (l *lane) full() bool { return l.pieces >= lanePieces || l.bytes >= laneBytes }
 
 func (l *lane) count(p *piece, n int) {
