@@ -51,6 +51,9 @@ message, that it may or may not have taken effect, was right.
   the *empty* disk, the worst copy to accept. Reading the policy's sentences beside the command showed it. A wait
   now carries the best copy to offer, or none.
 - `accept-loss` released every volume that waited on the server, when only one was wanted. It has `--volume`.
+- `accept-loss` checked only the units' epochs, and a server's return changes none. In simulation seed 202993 the harness's
+  operator discarded an only copy 1 s after its server had rejoined, while `status` still called it out of reach. That was
+  first put down to the harness alone. The leader now checks that each unit still waits, and offers no stale copy while it hears the current one.
 - After adding a manager and removing another, no server could join if the new manager led: their settings files
   did not list it, and a redirect carried only its name.
 - In the starved fleet, `status` printed three lines for each settling fault, and said "40 more" copies when its

@@ -60,6 +60,9 @@ func (b *Brain) waits() []Wait {
 		for _, u := range b.state.Held(n.ID) {
 			switch w := (Wait{Server: u.Secondary, For: n.ID}); {
 			case u.Primary != n.ID || u.Lost:
+			case u.Degraded && n.Down && b.matrix.Fresh(n.ID):
+				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
+				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
 			case u.Degraded && staleCopyServes(u):
 				w.Offer = u.Secondary
 				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy and lose the writes since.", n.Name, name(u.Secondary))
