@@ -127,7 +127,7 @@ func listUnits(state *placement.State, n named) ([]Unit, error) {
 func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 	copies := []string{state.Name(u.Primary), state.Name(u.Secondary)}
 	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies,
-		Degraded: u.Degraded, Lost: u.Lost, MovingTo: state.Name(u.Target), Paused: u.Paused}
+		Degraded: u.Degraded, Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused}
 }
 
 func listDecisions(state *placement.State, f DecisionFilter) ([]Decision, error) {

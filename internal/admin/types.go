@@ -188,7 +188,9 @@ type Unit struct {
 	Degraded bool     `json:"degraded"`
 	Lost     bool     `json:"lost,omitempty"`
 	MovingTo string   `json:"moving_to,omitempty"`
-	Paused   bool     `json:"paused,omitempty"`
+	// Leaving is the one of Copies that MovingTo will replace.
+	Leaving string `json:"leaving,omitempty"`
+	Paused  bool   `json:"paused,omitempty"`
 }
 
 // Decision is one epoch of the log.

@@ -168,8 +168,9 @@ func (s *stage) expendable(ctx context.Context, node string) (cluster.Epoch, boo
 	return status.Epoch, err == nil && len(only) == 0
 }
 
-// dueOnlyCopy reports whether a unit with one current copy is moving to the server.
+// dueOnlyCopy reports whether a unit's only current copy is moving to the server.
 // That move may yet finish, though the server is dead, and leave it the only one.
+// The target of a rebuild replaces the stale copy, so its disk can go.
 func dueOnlyCopy(ctx context.Context, client *admin.Client, server string) (bool, error) {
 	volumes, err := client.Volumes(ctx)
 	if err != nil {
@@ -180,7 +181,7 @@ func dueOnlyCopy(ctx context.Context, client *admin.Client, server string) (bool
 		if err != nil {
 			return false, err
 		}
-		if slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded && u.MovingTo == server }) {
+		if slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded && u.MovingTo == server && u.Leaving == u.Copies[0] }) {
 			return true, nil
 		}
 	}
