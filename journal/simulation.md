@@ -31,6 +31,27 @@ relays. Hours of flapping take seconds only for the policy, against modelled nod
 | | 1 | A server starting on a full disk waited for room and could not be stopped. |
 | 10,000, at `0018a8a` | 0 | |
 | 10,000 others, at `a387275` | 0 | |
+| 5,000, at `056bd8d` | 11 | A request with no route waited over 20 s. See below. |
+| | 1 | Stale reads, by the harness's own hand: its operator accepted a stale copy while the current one was back but still marked down. |
+| | 1 | The harness put back the disk of a move's target in the milliseconds in which that took over an only copy. The unit waited, as it must. |
+| The same, at `d9ed686` | 1 | `attach` left a write with a gateway that was heard from but cut off, while later ones were served through another. It now follows them. |
+| 5,000 others, at `af123f5` | 0 | |
+
+### An instant of service
+
+Since [overload](overload.md), any answer to a unit started its waiting requests' deadlines afresh. Under flapping faults a route returns for an instant,
+serves some requests and misses one that is pausing between tries. The 24 seeds of the ordinary tests never showed it. Now a request that is turned away
+again and again gains only twice the time for which answers came.
+
+One seed still failed, through the rule that a primary which is finishing old requests earns its others some time: there they were old because of a cut.
+
+| that rule counts only | the seed |
+| --- | --- |
+| Answers to requests that never met a silent peer | failed 3 runs of 4 |
+| For a request that the primary has held in the last 5 s | still failed: a change of epoch parks any request for a second |
+| **For one that it has held for a third of its wait** | passed 5 of 5 |
+
+With syncs of 0.8 s, no request fails under the default deadline, before or after. With a deadline of 2 s as well, up to 50 of 1,024 failed before, and up to 155 after.
 
 ## Wrong guesses
 
