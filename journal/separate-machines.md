@@ -70,3 +70,21 @@ stalled 370 ms, which is what those machines did with no fault.
 - The first 293-machine run's figures for 6 of its 30 load machines were lost with the machines, so it is not in the table.
 - With 1-core servers and large requests, one client at a time stalled for 0.9 s, five times in 150 s, at no
   particular event. A retransmission on its NBD connection, which has no detour, would fit. We did not prove it.
+
+## Again, on later code
+
+The journal had become asynchronous, and small overwrites waited in memory. So we cut the power again, at `eda53fc` and `56209a6`: 18 losses of
+all servers at once, in 6.6 million checked requests, and nothing was lost. Two checks showed that the test could have failed. The counter of the
+journal's eventfd rose by some 700 a second on the servers that we looked at, up to the moment of a loss. And a build without `fdatasync` lost every unit at its first.
+These machines keep direct writes through a loss, so only the simulated disk tests that a record is flushed before it is acknowledged.
+
+This time every machine ran a probe of its own pauses, its neighbours' datagrams, its node's health port and its NBD sockets.
+
+- **The stalls of 0.9 s were TCP timeouts on the client's connection.** In the two that we examined, three connections between one load machine and
+  one gateway were backing off at both ends, while other traffic between them passed. A plain NBD connection has no detour.
+- **The stalls of 2 to 6 s did not come back** in two runs on 119 machines, so their cause is still unknown. Nor was a running server marked down.
+  The first run, at `a596bef`, lost the figures of 2 of its 12 load machines; the other ten had a p99.9 of 105 ms and a worst stall of 410 ms.
+- *Wrong guess: stalls of 100 to 200 ms with no fault are a server's disk.* They hit most load machines at once, with no detour and no pause. For the
+  second run each server's probe also synced a block every 30 ms. None took 60 ms, though 36 seconds of 115 still had a stall over 100 ms.
+- **After everything restarted, one gateway had most of the clients.** `bench load` takes the first gateway that accepts, and stays. That one sent
+  twice its former packets and another a tenth, and some clients fell 23 s behind. Nothing moves a plain NBD client to an idler gateway.

@@ -36,6 +36,7 @@ relays. Hours of flapping take seconds only for the policy, against modelled nod
 | | 1 | The harness put back the disk of a move's target in the milliseconds in which that took over an only copy. The unit waited, as it must. |
 | The same, at `d9ed686` | 1 | `attach` left a write with a gateway that was heard from but cut off, while later ones were served through another. It now follows them. |
 | 5,000 others, at `af123f5` | 0 | |
+| 5,000 others, at `56209a6` | 0 | |
 
 ### An instant of service
 
