@@ -1,9 +1,9 @@
 # The check from outside
 
 A separate program, by an author that had not read the code, listed what the documents promise and drove the binary with its own NBD client, packet
-rules, signals, disk swaps and checker. It has 57 scenarios and checks about 1.7 million requests in a run. It is not in this repository.
+rules, signals, disk swaps and checker. It is not in this repository.
 
-It never read wrong data, except through a half-open connection, which the [guarantees](../docs/guarantees.md#late-writes) state. It broke these other promises:
+Its first 57 scenarios read wrong data only through a half-open connection, which is [now guarded](late-writes.md). They broke these other promises:
 
 | what it did | what happened | what was done |
 | --- | --- | --- |
@@ -14,16 +14,24 @@ It never read wrong data, except through a half-open connection, which the [guar
 | Killed the managers and left only a two-hop route | `EIO` | After a second the gateway goes through another. |
 | Failed a primary's disk | Block status gave `EIO` at once. | It is retried like a read. |
 | Paused everything for 17 s | Requests in flight got `EIO` on resuming. | They get 3 s more. |
-| Throttled a server to 2 or 4 MiB/s | It was marked `down`. | [Partly mended](slow-is-not-cut.md#queues-longer-than-a-witness-waits). At 2 MiB/s it can still get a `link` or `server` verdict. |
-| Dropped 30% of a server's packets to and from every node | Stalls of 2 to 4 s | Not mended. There is no clean route, and the server still answers witnesses. |
+| Throttled a server to 2 or 4 MiB/s | It was marked `down`. | [Links remember queues](slow-is-not-cut.md). |
+| Dropped 30% of a server's packets to and from every node | Stalls of 2 to 4 s | [TCP repairs sooner](stalls.md#what-the-tail-was-made-of), which brings most under 1 s. |
 
 Most of these lie where two features meet, each with tests of its own: rot and resync, a full disk and a restart, a deadline and a pause.
 The simulation has no rot among its random faults, and never gives a disk back.
 
 It does not try real power loss, hung syncs, clock jumps, credentials, scale or throughput.
 
-## The last run
+## The second round
 
-At `540469a` it checked 1,717,876 requests, and found no wrong data and no early `EIO`. One promise was still broken: a server throttled to 2 MiB/s got a
-`link` or `server` verdict in three labs. Three stalls passed 1 s: 1.8 s at 30% loss, 1.03 s on a two-hop route with no managers, and 1.15 s for a server that could send but
-not receive. That last one is new. It may be the price of excusing a trickling link, which was not confirmed.
+Another author listed 36 promises and added 39 scenarios. Three of them fail on `541eb71`: a half-open connection, rolled-back copies, and managers all on old disks. On the new code they found:
+
+| what it did | what happened | what was done |
+| --- | --- | --- |
+| Wrote over another connection's block while its own receive window was full | `EIO`, and after the first fix a deadlock | The gateway goes on reading while such a write waits. |
+| Put both copies back, and then the right disks | Refused for good | A start that served nothing is not the last good one. |
+| Queued 15,000 writes over 60 units on throttled or starved servers | `EIO` at the deadline, in one run of three | A congested link that delivers bytes holds the deadline off. |
+| The same | A healthy server was marked `down`, in one run of nine | [Witnesses look for a jam](slow-is-not-cut.md). |
+
+At `56209a6` all 95 scenarios pass, with 2,946,352 requests. Two things are slower than they should be: a congested server that is then paused or cut off stalls writes for up to 2.6 s,
+and servers throttled to 1 MiB/s under overload get needless degraded-write approvals.

@@ -119,6 +119,16 @@ on an older kernel delays its acknowledgements for longer than that. The option 
 **Two hops.** A gateway waited a full second before it tried a silent primary through other gateways, so as not to disturb a failover. Most
 failovers are over by 0.4 s, and it now waits that long: with no managers, 1.03 s became 0.43.
 
+## The table again
+
+At d9ed686 no partial cut passed its limit: the worst was 194 ms, against 620 before. But only 10 rows met their goal, against 17, and most medians of partial cuts rose, `server` from 89 to 114 ms.
+The two runs cannot be compared closely. The load is half of a measured peak, so most rows ran at 1,360 requests a second instead of 918, and the host held the processors back
+for 2% of their busy time in the rest. We did not run old and new in turn, so some of the rise may be ours.
+
+`server-killed`, `server-paused` and `server-isolated` each had a worst trial of 1.7 to 2.2 s, with medians of 370 to 450 ms. Those three trials also had the rows' slowest syncs,
+74 to 98 ms. Our guess is that one hiccup of the host lengthened TCP's round trips, so that the links [remembered a queue](slow-is-not-cut.md) and waited longer. A server that dies after real congestion
+stalls for just that long. We kept no logs, and 72 more trials with logs on two machines took 472 ms at most. The miss stands. If the guess is right, the wait should be in proportion to the queue that was seen.
+
 ## A worse run
 
 A run at a387275 on a Xeon with a slower disk was stopped after 97 of its 340 trials. Its control alone stalled for
