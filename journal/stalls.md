@@ -123,7 +123,14 @@ failovers are over by 0.4 s, and it now waits that long: with no managers, 1.03 
 
 At d9ed686 no partial cut passed its limit: the worst was 194 ms, against 620 before. But only 10 rows met their goal, against 17, and most medians of partial cuts rose, `server` from 89 to 114 ms.
 The two runs cannot be compared closely. The load is half of a measured peak, so most rows ran at 1,360 requests a second instead of 918, and the host held the processors back
-for 2% of their busy time in the rest. We did not run old and new in turn, so some of the rise may be ours.
+for 2% of their busy time in the rest. So we ran four rows in turn at 1,000 requests a second. Each figure is the worst of four trials, in ms.
+
+| | `gateway` | `many-to-many` | `large-packets` | `server-paused` |
+| --- | --- | --- | --- | --- |
+| 541eb71 | 3,414, 67, 111 | 3,692, 124, 92 | 3,639, 104, 132 | 2,291, 495, 461 |
+| 56209a6 | 91, 82, 98 | 116, 108, 122 | 139, 94, 134 | 466, 472, 463 |
+
+They are level, but for the old code's first run, whose slowest syncs took 130 to 190 ms. So this machine gives stalls of seconds to either.
 
 `server-killed`, `server-paused` and `server-isolated` each had a worst trial of 1.7 to 2.2 s, with medians of 370 to 450 ms. Those three trials also had the rows' slowest syncs,
 74 to 98 ms. Our guess is that one hiccup of the host lengthened TCP's round trips, so that the links [remembered a queue](slow-is-not-cut.md) and waited longer. A server that dies after real congestion
