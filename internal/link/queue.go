@@ -82,9 +82,12 @@ func (p *Peer) noteQueue(c *conn) {
 	}
 }
 
-func (p *Peer) queued() bool {
+func (p *Peer) queued() bool { return p.queuedAt(p.readAt) }
+
+// queuedAt takes a time on the node's clock, and needs no lock.
+func (p *Peer) queuedAt(now time.Duration) bool {
 	s := p.queue.Load()
-	return s != nil && p.readAt < s.until
+	return s != nil && now < s.until
 }
 
 // mayBeQueued reports whether a queue could explain the outage so far.
@@ -113,7 +116,4 @@ func (p *Peer) Trickling() (yes bool) {
 }
 
 // Congested reports whether the direct link has lately had a queue.
-func (p *Peer) Congested() bool {
-	s := p.queue.Load()
-	return s != nil && p.node.now() < s.until
-}
+func (p *Peer) Congested() bool { return p.queuedAt(p.node.now()) }

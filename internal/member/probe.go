@@ -21,8 +21,9 @@ func (m *Member) witness(ctx context.Context, _ cluster.Identity, q wire.Witness
 	probe, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	// Whoever is asking has heard nothing for SuspectAfter, so bytes since then are news.
-	jammed := m.peer(n.Name).WatchForJam(m.View().Settings.SuspectAfter)
-	if m.peer(n.Name).Reach(probe) || m.peer(n.Name).Trickling() || jammed() {
+	peer := m.peer(n.Name)
+	jammed := peer.WatchForJam(m.View().Settings.SuspectAfter)
+	if peer.Reach(probe) || peer.Trickling() || jammed() {
 		return wire.Witnessed{Reached: true}, wire.OK
 	}
 	// A witness that overslept was itself paused or starved, and saw nothing.

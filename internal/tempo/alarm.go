@@ -5,9 +5,9 @@ import (
 	"syscall"
 	"time"
 
-	"causeway/internal/rawio"
-
 	"golang.org/x/sys/unix"
+
+	"causeway/internal/rawio"
 )
 
 // alarm is a timer that reaches its goroutine as a packet would, through the
