@@ -9,6 +9,7 @@ usage: fio-loads.sh lab BINARY
          measure a throwaway lab of that causeway program, in $TMPDIR or /tmp
        fio-loads.sh nbd 'URI URI URI' 'SERVER_PID ...' ['OTHER_PID ...']
          measure any three filled NBD exports, OVERWRITING them; count those processes' CPU time
+         (each must let two connections write: for causeway, a --shared volume)
 
 Environment (default): SECONDS_EACH (10), and for a lab VOLUME_MIB (1024).
 END
@@ -72,7 +73,8 @@ start_lab() {
 	for address in $(jq -r '.[].nbd // empty' <<<"$nodes"); do
 		volume=fio${#URIS[@]}
 		# Sixteen units, so that a small volume spreads over the servers as a large one does.
-		"$BINARY" volume create "$volume" --size "${mib}MiB" --unit-size "$((mib / 16))MiB" >/dev/null
+		# Shared, since some loads write through two connections.
+		"$BINARY" volume create "$volume" --shared --size "${mib}MiB" --unit-size "$((mib / 16))MiB" >/dev/null
 		URIS+=("nbd://$address/$volume")
 	done
 	mapfile -t SERVERS < <(jq '.[] | select(.role == "server").pid' <<<"$nodes")

@@ -67,9 +67,9 @@ func (c *Cluster) CreateVolume(ctx context.Context, v admin.NewVolume) (*history
 	return c.History.Volume(v.Name, v.Shared), nil
 }
 
-// createSpread makes a volume of at least so many units.
-func (c *Cluster) createSpread(ctx context.Context, name string, size, units int64) (*history.Volume, error) {
-	return c.CreateVolume(ctx, admin.NewVolume{Name: name, Size: size, UnitSize: size / units / cluster.ChunkSize * cluster.ChunkSize})
+// spread describes a volume of at least so many units.
+func spread(name string, size, units int64) admin.NewVolume {
+	return admin.NewVolume{Name: name, Size: size, UnitSize: size / units / cluster.ChunkSize * cluster.ChunkSize}
 }
 
 // Gateway returns the i-th gateway, counting from 0 and wrapping round.

@@ -134,7 +134,7 @@ func (t *trial) prepare(ctx context.Context) error {
 		w.Depth, w.Rate = peakDepth, 0
 	}
 	for i := range t.Gateways {
-		v, err := t.createSpread(ctx, fmt.Sprint("edit", i+1), t.spec.VolumeSize, cutUnits)
+		v, err := t.CreateVolume(ctx, spread(fmt.Sprint("edit", i+1), t.spec.VolumeSize, cutUnits))
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"causeway/internal/admin"
 	"causeway/internal/cluster"
 	"causeway/internal/history"
 	"causeway/internal/lab"
@@ -22,6 +23,7 @@ const (
 )
 
 // ioLoad is what each of some gateways is sent, on a volume of its own.
+// Several connections can write only if that is shared.
 type ioLoad struct {
 	name                         string
 	mix                          []load.Class
@@ -33,9 +35,9 @@ func ioLoads() []ioLoad {
 		return []load.Class{{Op: op, Weight: 1, Size: 1 << 20, Sequential: true}}
 	}
 	return []ioLoad{
-		{"read-4k", load.Small(1, 0), ioVolumes, 2, 16},
-		{"write-4k", load.Small(0, 0), ioVolumes, 2, 16},
-		{"mix-4k", load.Small(0.7, 0.99), ioVolumes, 2, 16},
+		{"read-4k", load.Small(1, 0), ioVolumes, 1, 32},
+		{"write-4k", load.Small(0, 0), ioVolumes, 1, 32},
+		{"mix-4k", load.Small(0.7, 0.99), ioVolumes, 1, 32},
 		{"read-1m", sequential(load.Read), ioVolumes, 1, 8},
 		{"write-1m", sequential(load.Write), ioVolumes, 1, 8},
 		{"read-depth1", load.Small(1, 0), 1, 1, 1},
@@ -106,7 +108,7 @@ func IO(ctx context.Context, config IOConfig) (results []IOResult, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
-	owners, err := c.filledVolumes(ctx, "bench", ioVolumes, config.VolumeSize, ioUnits)
+	owners, err := c.filledVolumes(ctx, ioVolumes, spread("bench", config.VolumeSize, ioUnits))
 	if err != nil {
 		return nil, err
 	}
@@ -123,10 +125,12 @@ func IO(ctx context.Context, config IOConfig) (results []IOResult, err error) {
 	return results, c.Verify(ctx, owners)
 }
 
-// filledVolumes makes volumes, and returns a client of each, dealt to the gateways in turn.
-func (c *Cluster) filledVolumes(ctx context.Context, prefix string, count int, size, units int64) (owners []load.Client, err error) {
+// filledVolumes makes numbered volumes like one, and returns a client of each, dealt to the gateways in turn.
+func (c *Cluster) filledVolumes(ctx context.Context, count int, like admin.NewVolume) (owners []load.Client, err error) {
 	for i := range count {
-		v, err := c.createSpread(ctx, fmt.Sprint(prefix, i+1), size, units)
+		spec := like
+		spec.Name += fmt.Sprint(i + 1)
+		v, err := c.CreateVolume(ctx, spec)
 		if err != nil {
 			return nil, err
 		}

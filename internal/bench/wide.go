@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"causeway/internal/admin"
 	"causeway/internal/history"
 	"causeway/internal/lab"
 	"causeway/internal/load"
@@ -133,7 +134,18 @@ func (w *wide) play(ctx context.Context, set WideSet) (err error) {
 
 // onVolumes gives f a filled volume for each gateway, and reads them back after it.
 func (w *wide) onVolumes(ctx context.Context, f func(owners []load.Client) error) error {
-	owners, err := w.filledVolumes(ctx, "wide", ioVolumes, w.config.VolumeSize, ioUnits)
+	return w.onVolumesLike(ctx, spread("wide", w.config.VolumeSize, ioUnits), f)
+}
+
+// onSharedVolumes is onVolumes for loads that write through several connections to each.
+func (w *wide) onSharedVolumes(ctx context.Context, f func(owners []load.Client) error) error {
+	like := spread("wide", w.config.VolumeSize, ioUnits)
+	like.Shared = true
+	return w.onVolumesLike(ctx, like, f)
+}
+
+func (w *wide) onVolumesLike(ctx context.Context, like admin.NewVolume, f func(owners []load.Client) error) error {
+	owners, err := w.filledVolumes(ctx, ioVolumes, like)
 	if err != nil {
 		return err
 	}

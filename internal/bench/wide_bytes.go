@@ -59,7 +59,7 @@ func (w *wide) dial(ctx context.Context, i int, volume string) (*nbdclient.Clien
 // blankVolumes makes volumes, and connects to each through a gateway of its own.
 func (w *wide) blankVolumes(ctx context.Context, prefix string, count int, size int64) (clients []*nbdclient.Client, err error) {
 	for i := range count {
-		v, err := w.createSpread(ctx, fmt.Sprint(prefix, "-", i+1), size, ioUnits)
+		v, err := w.CreateVolume(ctx, spread(fmt.Sprint(prefix, "-", i+1), size, ioUnits))
 		if err != nil {
 			return nil, err
 		}

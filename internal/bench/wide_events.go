@@ -14,7 +14,7 @@ import (
 
 // oneUnit fills a volume that is a single unit, and returns its client and its servers, the primary first.
 func (w *wide) oneUnit(ctx context.Context) (owners []load.Client, copies []string, err error) {
-	if owners, err = w.filledVolumes(ctx, "unit", 1, w.config.VolumeSize, 1); err != nil {
+	if owners, err = w.filledVolumes(ctx, 1, spread("unit", w.config.VolumeSize, 1)); err != nil {
 		return nil, nil, err
 	}
 	copies, err = w.copiesOf(ctx, owners[0])
@@ -49,7 +49,8 @@ func (w *wide) paths(ctx context.Context) error {
 		return err
 	}
 	gateway, attached := owners[0].Group, owners[0]
-	if attached.Dial, err = w.startAttach(ctx, cmp.Or(w.config.Lab.Binary, self), attached.Volume.Name(), gateway); err != nil {
+	attach := func() (err error) { // only when its turn comes: it never writes after another owner
+		attached.Dial, err = w.startAttach(ctx, cmp.Or(w.config.Lab.Binary, self), attached.Volume.Name(), gateway)
 		return err
 	}
 	loads := []ioLoad{named("read-depth1"), named("read-1m"), named("mix-4k"), named("write-1m")}
@@ -58,19 +59,19 @@ func (w *wide) paths(ctx context.Context) error {
 	}
 	for _, path := range []struct {
 		name  string
-		owner load.Client
+		owner *load.Client
 		enter func() error
 	}{
-		{"direct", owners[0], func() error { return nil }},
-		{"attach", attached, func() error { return nil }},
-		{"detour", owners[0], func() error { return w.Lab.Cut(copies[0], gateway, lab.Fault{}) }},
-		{"degraded", owners[0], func() error { return errors.Join(w.Lab.HealAll(), w.awaitCalm(ctx), w.degrade(ctx, copies[1])) }},
+		{"direct", &owners[0], func() error { return nil }},
+		{"attach", &attached, attach},
+		{"detour", &owners[0], func() error { return w.Lab.Cut(copies[0], gateway, lab.Fault{}) }},
+		{"degraded", &owners[0], func() error { return errors.Join(w.Lab.HealAll(), w.awaitCalm(ctx), w.degrade(ctx, copies[1])) }},
 	} {
 		// Reading back warms the cache again after the last path's writes.
 		if err := errors.Join(path.enter(), w.Verify(ctx, owners)); err != nil {
 			return err
 		}
-		if err := w.each(ctx, path.name+"-", []load.Client{path.owner}, loads...); err != nil {
+		if err := w.each(ctx, path.name+"-", []load.Client{*path.owner}, loads...); err != nil {
 			return err
 		}
 	}

@@ -171,7 +171,7 @@ func (w *wide) sustained(ctx context.Context) error {
 
 // neighbours reports the quiet volumes' figures. The cores are those of all the load.
 func (w *wide) neighbours(ctx context.Context) error {
-	return w.onVolumes(ctx, func(owners []load.Client) error {
+	return w.onSharedVolumes(ctx, func(owners []load.Client) error {
 		quiet := slices.Clone(owners[1:])
 		for i := range quiet {
 			quiet[i].Dial, quiet[i].Group = owners[0].Dial, "quiet"
@@ -195,7 +195,7 @@ func (w *wide) neighbours(ctx context.Context) error {
 }
 
 func (w *wide) workstations(ctx context.Context) error {
-	clients, err := w.filledVolumes(ctx, "desk", 75, max(w.config.VolumeSize/32/mib, 4)*mib, 1)
+	clients, err := w.filledVolumes(ctx, 75, spread("desk", max(w.config.VolumeSize/32/mib, 4)*mib, 1))
 	if err != nil {
 		return err
 	}
@@ -215,7 +215,7 @@ func (w *wide) workstations(ctx context.Context) error {
 // overload offers each gateway 16,000 small requests at once, and then over a GiB of large ones.
 func (w *wide) overload(ctx context.Context) error {
 	large := func(op load.Op) []load.Class { return []load.Class{{Op: op, Weight: 1, Size: mib}} }
-	return w.onVolumes(ctx, func(owners []load.Client) error {
+	return w.onSharedVolumes(ctx, func(owners []load.Client) error {
 		for _, l := range []ioLoad{
 			{"mix-4k", load.Small(0.7, 0), ioVolumes, 8, 2000},
 			{"read-1m", large(load.Read), ioVolumes, 12, 96},

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
@@ -130,11 +131,16 @@ func (d *driver) stopClock() {
 func (d *driver) dial(sending context.Context) *nbdclient.Client {
 	ctx, cancel := context.WithTimeout(sending, d.run.config.Timeout)
 	defer cancel()
-	client, err := d.connect(ctx)
+	client, err := d.connect(ctx, d.writes())
 	now := d.run.now()
 	switch {
 	case err != nil && sending.Err() == nil:
-		d.timeline.waited(now, now, func(b *bucket) { b.failedDials, b.lastError = b.failedDials+1, err })
+		d.timeline.waited(now, now, func(b *bucket) {
+			b.failedDials, b.lastError = b.failedDials+1, err
+			if errors.Is(err, ErrReadOnly) {
+				b.readOnly++
+			}
+		})
 	case err == nil && d.generator == nil:
 		// The workload's clock starts here: the first connection is no stall.
 		d.generator = newGenerator(d.Mix, d.span(client.Info().Size), d.rand)
@@ -178,6 +184,9 @@ func (d *driver) use(ctx, sending context.Context, client *nbdclient.Client) {
 			return
 		}
 	}
+	leaving, cancel := context.WithTimeout(ctx, d.run.config.Timeout)
+	defer cancel()
+	client.Disconnect(leaving)
 }
 
 // session is a driver with a connection.

@@ -13,6 +13,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -31,9 +32,12 @@ func Addr(network, addr string) Dialer {
 	return func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, network, addr) }
 }
 
+// ErrReadOnly is why a client that writes gives a new connection up.
+var ErrReadOnly = errors.New("the export is read-only: see `causeway volume show` for its owner and who may write")
+
 // Client is a workstation with one connection at a time. When that is lost,
-// its requests fail, and the client dials again as a new writer. A volume that
-// is not shared should have one client that writes.
+// its requests fail, and the client dials again. It disconnects in order at the
+// end. A volume that is not shared can have only one client that writes.
 type Client struct {
 	Volume  *history.Volume // its name is the export's
 	Dial    Dialer
@@ -43,17 +47,24 @@ type Client struct {
 	Workload
 }
 
-func (c *Client) connect(ctx context.Context) (*nbdclient.Client, error) {
+func (c *Client) connect(ctx context.Context, toWrite bool) (*nbdclient.Client, error) {
 	conn, err := c.Dial(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("connect to volume %s: %w", c.Volume.Name(), err)
 	}
 	client, err := nbdclient.Connect(ctx, conn, c.Volume.Name(), c.Options)
-	if err == nil && c.span(client.Info().Size) == 0 {
-		client.Close()
-		return nil, fmt.Errorf("volume %s has no whole block to use", c.Volume.Name())
+	switch {
+	case err != nil:
+		return nil, err
+	case c.span(client.Info().Size) == 0:
+		err = fmt.Errorf("volume %s has no whole block to use", c.Volume.Name())
+	case toWrite && client.Info().ReadOnly:
+		err = fmt.Errorf("volume %s: %w", c.Volume.Name(), ErrReadOnly)
+	default:
+		return client, nil
 	}
-	return client, err
+	client.Close()
+	return nil, err
 }
 
 // Config describes a run.
@@ -117,7 +128,7 @@ func (r *Run) Connected(ctx context.Context) error {
 	return nil
 }
 
-// Stop sends no more, waits for the requests in flight, and disconnects.
+// Stop sends no more, waits for the requests in flight, and disconnects in order.
 func (r *Run) Stop() {
 	r.cancel()
 	r.running.Wait()

@@ -26,7 +26,9 @@ type Stats struct {
 	Hangs int64
 	// FailedDials counts attempts to connect that failed. They delay requests, and fail none.
 	FailedDials int64
-	LastError   error
+	// ReadOnly counts those of them that gave a client that writes a read-only export.
+	ReadOnly  int64
+	LastError error
 	// LongestStall is the longest latency of any request, failed or not, that
 	// was due or in flight during the window. One that is still waiting counts
 	// with its age so far.
@@ -66,7 +68,7 @@ func binOf(d time.Duration) bin { return bin(math.Float32bits(float32(d)) >> bin
 func (b bin) top() time.Duration { return time.Duration(math.Float32frombits(uint32(b+1) << binShift)) }
 
 type bucket struct {
-	due, reads, writes, bytes, errors, dropped, hangs, failedDials int64
+	due, reads, writes, bytes, errors, dropped, hangs, failedDials, readOnly int64
 
 	stall     time.Duration
 	lastError error
@@ -89,6 +91,7 @@ func (b *bucket) add(o *bucket) {
 	b.dropped += o.dropped
 	b.hangs += o.hangs
 	b.failedDials += o.failedDials
+	b.readOnly += o.readOnly
 	b.stall = max(b.stall, o.stall)
 	if o.lastError != nil {
 		b.lastError = o.lastError
@@ -115,7 +118,7 @@ func (b *bucket) stats(duration time.Duration) Stats {
 	}
 	return Stats{
 		Duration: duration, Due: b.due, Reads: b.reads, Writes: b.writes, Bytes: b.bytes,
-		Errors: b.errors, Dropped: b.dropped, Hangs: b.hangs, FailedDials: b.failedDials, LastError: b.lastError,
+		Errors: b.errors, Dropped: b.dropped, Hangs: b.hangs, FailedDials: b.failedDials, ReadOnly: b.readOnly, LastError: b.lastError,
 		LongestStall: b.stall, P50: percentile(0.5), P99: percentile(0.99), P999: percentile(0.999), Latencies: latencies,
 	}
 }

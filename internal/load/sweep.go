@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -17,7 +16,7 @@ const (
 )
 
 // Fill writes every block that the clients' workloads can reach. Call it
-// before they start: on a volume that is not shared it displaces their writer.
+// before they start: on a volume that is not shared only one may write.
 func Fill(ctx context.Context, clients []Client) error { return sweepAll(ctx, clients, Write) }
 
 // ReadBack reads every block that the clients' workloads can reach into their
@@ -43,13 +42,15 @@ func sweepAll(ctx context.Context, clients []Client, op Op) error {
 }
 
 func (c *Client) sweep(ctx context.Context, op Op) error {
-	client, err := c.connect(ctx)
+	client, err := c.connect(ctx, op == Write)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	lanes, laneCtx := errgroup.WithContext(ctx)
-	defer context.AfterFunc(laneCtx, client.Close)()
+	sweeping, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	defer context.AfterFunc(sweeping, client.Close)()
+	var lanes errgroup.Group
 	span, writer := c.span(client.Info().Size), c.Volume.NewWriter()
 	for lane := range int64(sweepDepth) {
 		lanes.Go(func() error {
@@ -59,11 +60,16 @@ func (c *Client) sweep(ctx context.Context, op Op) error {
 				err := client.Do(&call.request)
 				call.end(err)
 				if err != nil {
-					return fmt.Errorf("volume %s at offset %d: %w", c.Volume.Name(), offset, cmp.Or(ctx.Err(), err))
+					fail(err)
+					return fmt.Errorf("volume %s at offset %d: %w", c.Volume.Name(), offset, context.Cause(sweeping))
 				}
 			}
 			return nil
 		})
 	}
-	return lanes.Wait()
+	if err := lanes.Wait(); err != nil {
+		return err
+	}
+	client.Disconnect(ctx)
+	return nil
 }

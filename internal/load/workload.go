@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/nbd"
@@ -104,6 +105,10 @@ func (w Workload) Validate() error {
 		return errors.New("a workload needs a class with some weight")
 	}
 	return nil
+}
+
+func (w Workload) writes() bool {
+	return slices.ContainsFunc(w.Mix, func(c Class) bool { return c.Op != Read && c.Weight > 0 })
 }
 
 // span returns how many bytes of an export the workload uses.

@@ -4,6 +4,7 @@
 package nbdclient
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -76,6 +77,14 @@ func (c *Client) Closed() <-chan struct{} { return c.closed }
 // flight. It waits for those callbacks, so none of them may call it.
 func (c *Client) Close() {
 	c.fail(ErrClosed)
+	<-c.closed
+}
+
+// Disconnect says goodbye, which frees a volume that this connection owns, and
+// waits for the server to hang up. If ctx ends first, it closes the connection.
+func (c *Client) Disconnect(ctx context.Context) {
+	defer context.AfterFunc(ctx, c.Close)()
+	_ = c.Do(&Request{Command: proto.CmdDisconnect}) // it has no reply, so it fails when the connection ends
 	<-c.closed
 }
 
