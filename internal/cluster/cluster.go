@@ -185,4 +185,6 @@ type Delta struct {
 	Volumes        []Volume
 	Units          []Unit
 	DeletedVolumes []VolumeID
+	// Fences goes only to servers. One never takes the place of a higher one.
+	Fences map[VolumeID]Fence `cbor:",omitempty"`
 }

@@ -160,4 +160,7 @@ func (m *Manager) serve() {
 	answerAsLeader(m, wire.KindInventory, (*office).inventory)
 	answerAsLeader(m, wire.KindChange, (*office).change)
 	answerAsLeader(m, wire.KindGeneration, (*office).generation)
+	answerAsLeader(m, wire.KindRegister, (*office).register)
+	answerAsLeader(m, wire.KindOwn, (*office).own)
+	answerAsLeader(m, wire.KindLeave, (*office).leave)
 }

@@ -87,6 +87,16 @@ func (t *txn) run() error {
 		return t.join(c.Join)
 	case c.Generation != 0:
 		return t.generation(c.Generation)
+	case c.Register != nil:
+		return t.register(c.Register)
+	case c.Own != nil:
+		return t.own(c.Own)
+	case c.Leave != nil:
+		return t.leave(c.Leave)
+	case c.Release != nil:
+		return t.release(c.Release)
+	case c.Readmit != nil:
+		return t.readmit(c.Readmit)
 	case c.CreateVolume != nil:
 		return t.createVolume(c.CreateVolume)
 	case c.ResizeVolume != nil:

@@ -21,6 +21,10 @@ type Command struct {
 	// Generation asks for a new writer's generation on the volume. It takes no epoch.
 	Generation cluster.VolumeID `cbor:",omitempty"`
 
+	// Register, Own and Leave are a gateway's calls for its writers.
+	Register *wire.Register `cbor:",omitempty"`
+	Own      *wire.Own      `cbor:",omitempty"`
+	Leave    *wire.Leave    `cbor:",omitempty"`
 	// Seen is an epoch that a server has seen, and that the leader has not.
 	// With SeenOn, that unit took a write in it.
 	Seen   cluster.Epoch  `cbor:",omitempty"`
@@ -41,6 +45,8 @@ type Command struct {
 	ResizeVolume *ResizeVolume `cbor:",omitempty"`
 	SetAccess    *SetAccess    `cbor:",omitempty"`
 	DeleteVolume string        `cbor:",omitempty"`
+	Release      *Release      `cbor:",omitempty"`
+	Readmit      *Readmit      `cbor:",omitempty"`
 	Drain        *Switch       `cbor:",omitempty"` // a server or gateway
 	Maintenance  *Switch       `cbor:",omitempty"` // a server, or with no name the cluster
 	Rebalance    *Switch       `cbor:",omitempty"` // no name; goes off by itself when done
@@ -201,12 +207,14 @@ type Result struct {
 	// Changed answers Changes, one for one.
 	Changed    []wire.Changed
 	Generation cluster.Generation
+	Registered wire.Registered
+	Owning     wire.Owning
 	// Volume is the volume that was created or changed.
 	Volume cluster.Volume
 }
 
 // Encode returns the command as a log entry.
-func (c *Command) Encode() []byte { return encode(c.format(), c) }
+func (c *Command) Encode() []byte { return encode(c) }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Command, error) {

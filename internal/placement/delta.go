@@ -23,13 +23,15 @@ type changed struct {
 	epoch                       cluster.Epoch
 	settings, managers, revoked bool
 	nodes                       []cluster.NodeID
-	volumes                     []cluster.VolumeID
+	volumes, fences             []cluster.VolumeID
 	units                       []cluster.UnitID
 	// byServer has the units that each server held before or after.
 	byServer map[cluster.NodeID][]cluster.UnitID
 }
 
-func (c *changed) weight() int { return 8 + len(c.nodes) + len(c.volumes) + len(c.units) }
+func (c *changed) weight() int {
+	return 8 + len(c.nodes) + len(c.volumes) + len(c.fences) + len(c.units)
+}
 
 func (h *history) add(c *changed) {
 	h.epochs = append(h.epochs, c)
@@ -80,13 +82,21 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 			d.Volumes = append(d.Volumes, *v)
 		}
 	}
+	for _, id := range c.fences {
+		if fence := s.Ownership(id).Fence; fence.Horizon != 0 {
+			if d.Fences == nil {
+				d.Fences = map[cluster.VolumeID]cluster.Fence{}
+			}
+			d.Fences[id] = fence
+		}
+	}
 	d.Units = slices.Grow(d.Units, len(c.units))
 	for _, id := range distinct(c.units) {
 		if u := s.Unit(id); u != nil {
 			d.Units = append(d.Units, u.Unit)
 		}
 	}
-	return d, c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.DeletedVolumes)+len(d.Units) > 0
+	return d, c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
 }
 
 func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed {
@@ -98,6 +108,7 @@ func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed
 		all.nodes = append(all.nodes, c.nodes...)
 		all.volumes = append(all.volumes, c.volumes...)
 		if server {
+			all.fences = append(all.fences, c.fences...)
 			all.units = append(all.units, c.byServer[id]...)
 		} else {
 			all.units = append(all.units, c.units...)
@@ -114,6 +125,9 @@ func (s *State) everything(id cluster.NodeID, server bool) changed {
 	if server {
 		for unit := range s.index.server(id).held {
 			c.units = append(c.units, unit)
+		}
+		for _, v := range s.p.Volumes { // any of them may move here
+			c.fences = append(c.fences, v.ID)
 		}
 		return c
 	}

@@ -6,26 +6,11 @@ import (
 	"causeway/internal/wire"
 )
 
-// Format is the newest version of encoded commands and snapshots. Version 2 added
-// leaps and Overtake. What has neither is written as version 1, so that managers
-// can be upgraded one at a time.
-const Format = 2
+// Format is the version of the commands and snapshots that are written. Earlier
+// ones are read as they are: 2 added leaps and Overtake, and 3 owners and the trash.
+const Format = 3
 
-func (c *Command) format() byte {
-	if c.Overtake != 0 || c.Resume != nil && c.Resume.Leap != 0 {
-		return 2
-	}
-	return 1
-}
-
-func (p *persistent) format() byte {
-	if p.Skip != 0 || len(p.Gaps) > 0 {
-		return 2
-	}
-	return 1
-}
-
-func encode(format byte, v any) []byte { return append([]byte{format}, wire.Marshal(v)...) }
+func encode(v any) []byte { return append([]byte{Format}, wire.Marshal(v)...) }
 
 func decode(what string, b []byte, v any) error {
 	if len(b) == 0 {

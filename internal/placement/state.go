@@ -108,7 +108,8 @@ func (l Load) Surplus() int { return 2*l.Primaries - l.Copies }
 
 type volume struct {
 	cluster.Volume
-	Records []*Unit
+	Records   []*Unit
+	Ownership Ownership
 }
 
 // persistent is what a snapshot holds. The rest of State is derived from it.

@@ -38,7 +38,7 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 33 + stampSize
+const IOSize = 41 + stampSize
 
 // IO is the header of KindIO and KindForward. A Stale reply's header is the newer cluster.Unit.
 type IO struct {
@@ -46,7 +46,10 @@ type IO struct {
 	Unit           cluster.UnitID
 	Epoch          cluster.Epoch
 	Offset, Length int64 // within the unit
-	Writer         writers.Stamp
+	// Fence is Registered.Fence, or zero for a client that may only read. Once
+	// the unit has answered, no write that this fence shuts out lands there.
+	Fence  cluster.Generation
+	Writer writers.Stamp
 }
 
 // Append encodes the message.
@@ -56,6 +59,7 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Epoch))
 	b = le.AppendUint64(b, uint64(m.Offset))
 	b = le.AppendUint64(b, uint64(m.Length))
+	b = le.AppendUint64(b, uint64(m.Fence))
 	return appendStamp(b, m.Writer)
 }
 
@@ -70,7 +74,8 @@ func (m *IO) Parse(b []byte) Code {
 		Epoch:  cluster.Epoch(le.Uint64(b[9:])),
 		Offset: int64(le.Uint64(b[17:])),
 		Length: int64(le.Uint64(b[25:])),
-		Writer: parseStamp(b[33:]),
+		Fence:  cluster.Generation(le.Uint64(b[33:])),
+		Writer: parseStamp(b[41:]),
 	}
 	return OK
 }
@@ -78,7 +83,7 @@ func (m *IO) Parse(b []byte) Code {
 // Valid reports whether the request keeps the rules of its operation, given
 // the length of its body and the size of its unit.
 func (m *IO) Valid(body int, size int64) bool {
-	if m.Offset < 0 || m.Length < 0 || m.Length > size-m.Offset {
+	if m.Offset < 0 || m.Length < 0 || m.Length > size-m.Offset || m.Fence >= writers.MaxGeneration {
 		return false
 	}
 	if m.Op.Writes() && !m.Writer.Valid() {

@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the wire format's version. Links agree on it when they connect.
-const Version = 1
+const Version = 2
 
 // Kind says what a call asks for. The numbers are part of the format.
 type Kind uint8
@@ -29,6 +29,9 @@ const (
 	KindGeneration Kind = 8
 	KindPeer       Kind = 9 // one manager asks another for its status
 	KindInventory  Kind = 10
+	KindRegister   Kind = 13
+	KindOwn        Kind = 14
+	KindLeave      Kind = 15
 )
 
 // Calls from managers.
@@ -67,6 +70,7 @@ var (
 		KindChange: servers, KindInventory: servers, KindSeen: servers,
 		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
 		KindGeneration: gateways, KindIO: gateways, KindVouch: gateways, KindNudge: gateways,
+		KindRegister: gateways, KindOwn: gateways, KindLeave: gateways,
 		KindForward: senders, KindAttach: senders,
 	}
 )

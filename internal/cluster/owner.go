@@ -1,0 +1,37 @@
+package cluster
+
+import "slices"
+
+// Writer is a client that may write to a volume: one NBD connection, or one
+// program behind `causeway attach`.
+type Writer struct {
+	// Identity is the client's certificate's name, or else its address.
+	Identity string
+	// Token tells the writer from others of its identity. An attach keeps it across restarts.
+	Token Nonce
+	// Generation stamps its writes. A restarted attach takes a new one.
+	Generation Generation
+	// Gateway is the one to ask whether the writer is alive, and Joined names
+	// that gateway's process. An attach may have moved to another since.
+	Gateway NodeID
+	Joined  Epoch
+	Attach  bool `cbor:",omitempty"`
+}
+
+// Is reports whether two records are of one writer, whatever its generation and gateway.
+func (w *Writer) Is(o Writer) bool { return w.Identity == o.Identity && w.Token == o.Token }
+
+// Fence says which of a volume's writers may never write again. Of two fences
+// of one volume, the one with the higher Horizon shuts out all that the other does.
+type Fence struct {
+	// Horizon is the highest generation that is shut out, unless it is Spared.
+	Horizon Generation
+	// Spared lists, in order, the writers of a shared volume that are still connected.
+	Spared []Generation `cbor:",omitempty"`
+}
+
+// Refuses reports whether the fence shuts a generation out.
+func (f *Fence) Refuses(g Generation) bool {
+	_, spared := slices.BinarySearch(f.Spared, g)
+	return g <= f.Horizon && !spared
+}
