@@ -166,7 +166,7 @@ func (u *unit) applyChange(call *link.Request, msg *wire.Apply) {
 		f.applied++
 	}
 	if op.Kind == store.SetState {
-		u.writers, u.trusted = table, true
+		u.writers, u.trusted = table, u.trusted || msg.Op == wire.ApplySeal
 	}
 }
 
@@ -189,6 +189,12 @@ func (u *unit) storeOp(msg *wire.Apply, body buf.Buf) (store.Op, wire.Code) {
 		if wire.Unmarshal(msg.Detail, op.Writers) != nil || !op.Writers.Valid() {
 			return store.Op{}, wire.Invalid
 		}
+	case wire.ApplyFence:
+		var fence cluster.Fence
+		if wire.Unmarshal(msg.Detail, &fence) != nil || len(fence.Spared) > writers.MaxShared {
+			return store.Op{}, wire.Invalid
+		}
+		op.Kind, op.Writers = store.SetState, new(u.writers.Behind(&fence))
 	case wire.ApplyChunk:
 		c, ok := parseChunk(msg, body)
 		if !ok {

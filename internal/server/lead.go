@@ -131,6 +131,9 @@ func (u *unit) advance() {
 				committed, confirmed = min(committed, f.acked), min(confirmed, f.confirmed)
 			}
 		}
+		if u.horizonAt <= committed {
+			u.fenced = u.writers.Horizon
+		}
 		for u.writes.len() > 0 && u.writes.peek().op <= committed {
 			u.acknowledge(u.writes.pop())
 		}

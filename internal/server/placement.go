@@ -25,6 +25,7 @@ func (s *Server) apply(m *member.Member, d *cluster.Delta) {
 		s.retire(self.Addr)
 		return
 	}
+	s.learnFences(d)
 	for _, rec := range d.Units {
 		s.adopt(rec)
 	}

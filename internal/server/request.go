@@ -66,7 +66,7 @@ func (r *request) answer(code wire.Code, header []byte, body buf.Buf) {
 }
 
 func (u *unit) start(r *request) {
-	if !u.admit(r) {
+	if !u.admit(r) || !u.behindFence(r) {
 		return
 	}
 	r.hold = hold{from: roundDown(r.io.Offset), to: roundUp(r.io.Offset + r.io.Length), owner: r}

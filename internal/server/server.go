@@ -55,6 +55,7 @@ type Server struct {
 	unlogged chan struct{} // wakes raiseFloors
 	counts   counters
 	replaced atomic.Bool
+	fences   sync.Map // from cluster.VolumeID to *cluster.Fence
 
 	mu      sync.RWMutex
 	applied cluster.Epoch // of the last delta

@@ -30,6 +30,7 @@ type unit struct {
 
 	trust
 	floor
+	fencing
 
 	// As primary.
 	leading     bool
@@ -137,6 +138,9 @@ func (u *unit) submit(op store.Op, done func()) wire.Code {
 	}
 	u.s.watchdog.syncs.started.Add(1)
 	u.submitted, u.head = n, head
-	u.writers.Record(op.Writer)
+	horizon := u.writers.Horizon
+	if u.writers.Record(op.Writer); u.writers.Horizon != horizon {
+		u.horizonAt = n
+	}
 	return wire.OK
 }

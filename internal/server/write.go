@@ -49,7 +49,11 @@ func (u *unit) continueWrite(r *request) {
 // required copy.
 func (u *unit) commit(r *request, blocks buf.Buf) {
 	code := wire.OK
-	switch u.writers.Rule(r.io.Writer) {
+	ruling := u.writers.Rule(r.io.Writer)
+	if u.s.fence(u.id.Volume()).Refuses(r.io.Writer.Generation) {
+		ruling = writers.Displaced
+	}
+	switch ruling {
 	case writers.Displaced:
 		code = wire.Displaced
 	case writers.Superseded:
@@ -61,7 +65,9 @@ func (u *unit) commit(r *request, blocks buf.Buf) {
 		if r.io.Op == wire.Zero {
 			op = store.Op{Kind: store.Zero, Offset: r.io.Offset, Length: r.io.Length, Writer: r.io.Writer}
 		}
-		if len(op.Data.B) > 0 {
+		if !u.roomForWriter(r.io.Writer.Generation) {
+			code = wire.Busy // until the log's next fence arrives
+		} else if len(op.Data.B) > 0 {
 			code = u.room(&r.hold)
 		}
 		if code == wire.OK {

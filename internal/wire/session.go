@@ -87,6 +87,8 @@ const (
 	// Blocks and Round. It has no Index, changes nothing, and is answered on arrival
 	// with 8 bytes: the nanoseconds on a monotonic clock of the follower's.
 	ApplyAhead
+	// ApplyFence sets the head, and puts the writer table behind Detail, a cluster.Fence.
+	ApplyFence
 )
 
 // ApplySize is the length of an encoded Apply without Detail.

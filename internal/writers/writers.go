@@ -11,6 +11,7 @@
 //     carries, so it cannot land on top of one.
 //   - A write from an older generation cannot land on top of a newer one's,
 //     unless the volume is shared.
+//   - A write that a fence shuts out cannot land once the table is Behind it.
 package writers
 
 import (
@@ -20,8 +21,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// MaxShared is how many writers of a shared unit are remembered. The one that
-// has been idle longest is displaced to admit another.
+// MaxShared is how many writers a shared volume may have at once.
 const MaxShared = 4096
 
 // Window bounds how far a write's number may be above its floor, and with that
@@ -117,7 +117,7 @@ func (t *Table) admit(s Stamp) *Writer {
 	if !s.Shared {
 		t.Writers, t.Horizon = nil, s.Generation-1
 	}
-	if len(t.Writers) >= MaxShared {
+	if len(t.Writers) >= MaxShared { // no primary orders such a write, but a journal from before there were fences may hold one
 		idlest := slices.MinFunc(slices.Collect(maps.Keys(t.Writers)), func(a, b cluster.Generation) int {
 			return int(t.Writers[a].LastUsed - t.Writers[b].LastUsed)
 		})
@@ -130,6 +130,28 @@ func (t *Table) admit(s Stamp) *Writer {
 	w := &Writer{}
 	t.Writers[s.Generation] = w
 	return w
+}
+
+// Crowds reports whether a generation is new to a table that has no room for it.
+func (t *Table) Crowds(g cluster.Generation) bool {
+	return len(t.Writers) >= MaxShared && t.Writers[g] == nil
+}
+
+// Behind returns a copy of the table that refuses the writers that a fence
+// shuts out, and has forgotten their numbers.
+func (t *Table) Behind(f *cluster.Fence) Table {
+	c := t.Clone()
+	maps.DeleteFunc(c.Writers, func(g cluster.Generation, _ *Writer) bool { return f.Refuses(g) })
+	for _, g := range f.Spared {
+		if g > c.Horizon && c.Writers[g] == nil {
+			if c.Writers == nil {
+				c.Writers = map[cluster.Generation]*Writer{}
+			}
+			c.Writers[g] = &Writer{}
+		}
+	}
+	c.Horizon = max(c.Horizon, f.Horizon)
+	return c
 }
 
 // Highest returns the highest generation that the table has known.
@@ -157,5 +179,5 @@ func (t *Table) Valid() bool {
 			return false
 		}
 	}
-	return len(t.Writers) <= MaxShared
+	return len(t.Writers) <= 2*MaxShared // those that a fence spares, and those that came after it
 }

@@ -46,6 +46,26 @@ func TestWritesTakeEffectOnceAndInOrder(t *testing.T) {
 	})
 }
 
+// However many writers have come and gone, one that is still connected may write, and no other.
+func TestFenceForgetsOnlyEndedWriters(t *testing.T) {
+	var table Table
+	write := func(g cluster.Generation) Stamp { return Stamp{Generation: g, Seq: 1, Floor: 1, Shared: true} }
+	table.Record(write(1))
+	for g := cluster.Generation(3); g < 3*MaxShared; g++ {
+		if table.Crowds(g) {
+			table = table.Behind(&cluster.Fence{Horizon: g - 1, Spared: []cluster.Generation{1, 2}})
+		}
+		table.Record(write(g))
+	}
+	table = table.Behind(&cluster.Fence{Horizon: 4, Spared: []cluster.Generation{1, 2, 3}}) // an older one revives nobody
+	for g, want := range map[cluster.Generation]Ruling{1: Duplicate, 2: Fresh, 3: Displaced, 3*MaxShared - 1: Duplicate, 3 * MaxShared: Fresh} {
+		if got := table.Rule(write(g)); got != want {
+			t.Errorf("generation %d: ruled %d, want %d", g, got, want)
+		}
+	}
+}
+
+// Journals from before there were fences replay as they were written.
 func TestForgottenSharedWriterIsDisplaced(t *testing.T) {
 	var table Table
 	for g := range cluster.Generation(MaxShared + 1) {
