@@ -3,9 +3,6 @@ package load
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -57,29 +54,12 @@ func (s Stats) String() string {
 		s.IOPS(), s.MiBps(), s.P50.Round(time.Microsecond), s.P99.Round(time.Microsecond), s.LongestStall.Round(time.Microsecond), s.Errors)
 }
 
-// bin is a latency's exponent and first six bits as a float32. Bins are kept
-// in a map because a run has thousands of buckets that each use few of them.
-type bin uint32
-
-const binShift = 17
-
-func binOf(d time.Duration) bin { return bin(math.Float32bits(float32(d)) >> binShift) }
-
-func (b bin) top() time.Duration { return time.Duration(math.Float32frombits(uint32(b+1) << binShift)) }
-
 type bucket struct {
 	due, reads, writes, bytes, errors, dropped, hangs, failedDials, readOnly int64
 
 	stall     time.Duration
 	lastError error
-	latencies map[bin]int64
-}
-
-func (b *bucket) count(latency bin, n int64) {
-	if b.latencies == nil {
-		b.latencies = make(map[bin]int64)
-	}
-	b.latencies[latency] += n
+	latencies histogram
 }
 
 func (b *bucket) add(o *bucket) {
@@ -96,30 +76,15 @@ func (b *bucket) add(o *bucket) {
 	if o.lastError != nil {
 		b.lastError = o.lastError
 	}
-	for latency, n := range o.latencies {
-		b.count(latency, n)
-	}
+	b.latencies.merge(o.latencies)
 }
 
 func (b *bucket) stats(duration time.Duration) Stats {
-	bins := slices.Sorted(maps.Keys(b.latencies))
-	percentile := func(share float64) time.Duration {
-		rank := int64(math.Ceil(share * float64(b.reads+b.writes)))
-		for _, latency := range bins {
-			if rank -= b.latencies[latency]; rank <= 0 {
-				return min(latency.top(), b.stall)
-			}
-		}
-		return 0
-	}
-	latencies := make(map[time.Duration]int64, len(bins))
-	for latency, n := range b.latencies {
-		latencies[latency.top()] += n
-	}
+	percentile := func(share float64) time.Duration { return min(b.latencies.percentile(share), b.stall) }
 	return Stats{
 		Duration: duration, Due: b.due, Reads: b.reads, Writes: b.writes, Bytes: b.bytes,
 		Errors: b.errors, Dropped: b.dropped, Hangs: b.hangs, FailedDials: b.failedDials, ReadOnly: b.readOnly, LastError: b.lastError,
-		LongestStall: b.stall, P50: percentile(0.5), P99: percentile(0.99), P999: percentile(0.999), Latencies: latencies,
+		LongestStall: b.stall, P50: percentile(0.5), P99: percentile(0.99), P999: percentile(0.999), Latencies: b.latencies.byTop(),
 	}
 }
 
@@ -156,7 +121,7 @@ func (t *timeline) ended(op Op, length int64, due, end time.Duration, err error)
 			}
 			return
 		}
-		b.count(binOf(end-due), 1)
+		b.latencies.add(end - due)
 		if op == Read {
 			b.reads++
 		} else {
