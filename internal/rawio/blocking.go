@@ -7,7 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The runtime keeps these two for programs outside it: see go.dev/issue/67401.
+// These are the only calls into the runtime's insides. It keeps both for outside
+// programs (go.dev/issue/67401), and a test fails on a Go that they were not checked against.
 
 //go:linkname entersyscallblock runtime.entersyscallblock
 func entersyscallblock()
