@@ -19,6 +19,7 @@ func (a *app) completeNames(root *cobra.Command) {
 		"node drain": nodes, "node undrain": nodes, "node remove": nodes, "node disk-lost": nodes, "node accept-loss": nodes,
 		"maintenance on": nodes, "maintenance off": nodes,
 		"volume show": volumes, "volume resize": volumes, "volume access": volumes, "volume delete": volumes,
+		"volume release": volumes, "volume readmit": volumes,
 		"settings get": settings,
 	} {
 		cmd, _, _ := root.Find(strings.Fields(path))

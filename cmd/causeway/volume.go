@@ -15,7 +15,7 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("volume", "Create, list, resize and delete volumes, and say who may use them",
-			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeAccess(), a.volumeDelete())
+			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeAccess(), a.volumeRelease(), a.volumeReadmit(), a.volumeDelete())
 	})
 }
 
@@ -75,7 +75,7 @@ func describeAccess(v admin.Volume) string {
 }
 
 func (a *app) volumeShow() *cobra.Command {
-	return a.operate("show NAME", "Show a volume and where its units are", cobra.ExactArgs(1),
+	return a.operate("show NAME", "Show a volume, its owner and where its units are", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			v, err := c.Volume(ctx, args[0])
 			if err != nil {
@@ -91,6 +91,8 @@ func (a *app) volumeShow() *cobra.Command {
 			}{v, units}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
+				a.printf("\n")
+				a.printOwnership(v)
 				a.printf("\n")
 				a.printUnits(units, false)
 			})

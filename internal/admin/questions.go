@@ -103,7 +103,7 @@ func describeVolume(state *placement.State, v cluster.Volume, waiting map[cluste
 		counts.Unavailable += one(u.Lost || waiting[u.ID])
 	}
 	return Volume{ID: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared,
-		Readers: list(v.Readers), Writers: list(v.Writers), Units: counts}
+		Readers: list(v.Readers), Writers: list(v.Writers), Units: counts, Ownership: describeOwnership(state, v.ID)}
 }
 
 func listUnits(state *placement.State, n named) ([]Unit, error) {

@@ -21,7 +21,8 @@ func TestNoAnswerHoldsNull(t *testing.T) {
 				for _, args := range []string{``, `{"name":"a"}`, `{"name":"s1"}`, `{"epoch":1}`, `{"changes":true}`} {
 					if h.kind == question && name != opBackup.name {
 						reply := must(s.Call(t.Context(), Call{Op: name, Args: json.RawMessage(args)}))(t)
-						if bytes.Contains(reply.Result, []byte("null")) {
+						// A free volume's owner is the one null that scripts are told to expect.
+						if bytes.Count(reply.Result, []byte("null")) > bytes.Count(reply.Result, []byte(`"owner":null`)) {
 							t.Errorf("%s %s: %s", name, args, reply.Result)
 						}
 					}

@@ -259,6 +259,7 @@ type Volume struct {
 	Readers  []string         `json:"readers"`
 	Writers  []string         `json:"writers"`
 	Units    UnitCounts       `json:"units"`
+	Ownership
 }
 
 // NewVolume describes a volume to create. A UnitSize of zero takes the default.

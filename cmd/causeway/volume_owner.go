@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"causeway/internal/admin"
+)
+
+func (a *app) volumeRelease() *cobra.Command {
+	var yes, noBar bool
+	cmd := a.operate("release NAME", "Take a volume from its owner, and bar that identity from writing to it", cobra.ExactArgs(1),
+		func(ctx context.Context, c *admin.Client, args []string) error {
+			v, err := c.Volume(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			from := some(writersOf(v))
+			if from == "" {
+				return a.emit(v, func() { a.printf("Nobody owns %s, so there was nothing to release.\n", v.Name) })
+			}
+			loss := fmt.Sprintf("this takes volume %s from %s: if it is still mounted there, what has not been written yet is lost", v.Name, from)
+			var details []string
+			if noBar {
+				details = append(details, "With --no-bar, a mount that reconnects may write from its outdated cache and destroy the file system.")
+			}
+			if err := a.confirm(ctx, yes, loss, details...); err != nil {
+				return err
+			}
+			if v, err = c.ReleaseVolume(ctx, v, noBar); err != nil {
+				return err
+			}
+			return a.emit(v, func() {
+				a.printf("Released %s from %s.\n", v.Name, from)
+				a.printBarred(v)
+			})
+		})
+	cmd.Flags().BoolVar(&noBar, "no-bar", false, "let the old owner write again; only if it is known to have unmounted the volume")
+	return yesFlag(cmd, &yes)
+}
+
+func (a *app) volumeReadmit() *cobra.Command {
+	return a.operate("readmit NAME IDENTITY", "Let a certificate's name or an address that a release barred write to a volume again", cobra.ExactArgs(2),
+		func(ctx context.Context, c *admin.Client, args []string) error {
+			v, err := c.Readmit(ctx, args[0], args[1])
+			if err != nil {
+				return err
+			}
+			a.notef("Warning: unmount %s on %s first, if it is still mounted there: a mount from before the release would write from its outdated cache and destroy the file system.\n", v.Name, args[1])
+			return a.emit(v, func() { a.printf("%s may write to %s again, from its next connection.\n", args[1], v.Name) })
+		})
+}
+
+// writersOf returns the identities that a release would take a volume from.
+func writersOf(v admin.Volume) (identities []string) {
+	if v.Owner != nil {
+		return []string{v.Owner.Identity}
+	}
+	for _, w := range v.Sharers {
+		identities = append(identities, w.Identity)
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities)
+}
+
+func (a *app) printOwnership(v admin.Volume) {
+	switch {
+	case v.Shared:
+		a.printf("Shared, so it has no owner. Writers: %s.\n", orNone(some(writersOf(v))))
+	case v.Owner == nil:
+		a.printf("Owner: none. The next client to write takes it.\n")
+	case v.Owner.Connected:
+		a.printf("Owner: %s, connected through %s.\n", v.Owner.Identity, v.Owner.Gateway)
+	default:
+		a.printf("Owner: %s, not connected (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`.\n",
+			v.Owner.Identity, v.Owner.Gateway, v.Name)
+	}
+	a.printBarred(v)
+}
+
+func (a *app) printBarred(v admin.Volume) {
+	if len(v.Barred) > 0 {
+		a.printf("Barred from writing: %s. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n", some(v.Barred), v.Name)
+	}
+}
