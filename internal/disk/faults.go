@@ -16,7 +16,24 @@ func (m *Mem) SetLatency(d time.Duration) { m.set(func() { m.latency = d }) }
 func (m *Mem) FailSyncs(err error) { m.set(func() { m.syncErr = err }) }
 
 // FailReads makes every read return err. Nil ends that.
-func (m *Mem) FailReads(err error) { m.set(func() { m.readErr = err }) }
+func (m *Mem) FailReads(err error) {
+	if err == nil {
+		m.InterceptReads(nil)
+		return
+	}
+	m.InterceptReads(func(string, int64, int64) error { return err })
+}
+
+// InterceptReads has f called before each read, with the name that the file was opened
+// by. It may wait, and its error is the read's. Nothing is cached meanwhile. Nil ends that.
+func (m *Mem) InterceptReads(f func(name string, off, length int64) error) {
+	m.set(func() { m.readFault = f })
+}
+
+func (m *Mem) interceptor() (f func(name string, off, length int64) error) {
+	m.set(func() { f = m.readFault })
+	return f
+}
 
 // HangSyncs makes syncs wait, or lets them go.
 func (m *Mem) HangSyncs(hang bool) {

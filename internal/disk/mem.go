@@ -12,18 +12,18 @@ import (
 
 // Mem is a folder in memory that knows what is synced, and injects faults.
 type Mem struct {
-	mu       sync.Mutex
-	rand     *rand.Rand
-	names    map[string]*inode
-	synced   map[string]*inode
-	renames  []rename // what turns synced into names
-	locked   bool
-	capacity int64
-	latency  time.Duration
-	syncErr  error
-	readErr  error
-	hang     chan struct{} // non-nil while syncs hang
-	observer func()
+	mu        sync.Mutex
+	rand      *rand.Rand
+	names     map[string]*inode
+	synced    map[string]*inode
+	renames   []rename // what turns synced into names
+	locked    bool
+	capacity  int64
+	latency   time.Duration
+	syncErr   error
+	readFault func(name string, off, length int64) error
+	hang      chan struct{} // non-nil while syncs hang
+	observer  func()
 }
 
 // rename is one change to the folder. A creation has no from, a removal no to.
@@ -112,7 +112,7 @@ func (m *Mem) Open(name string) (File, error) {
 	if m.names[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
-	return &memFile{m, m.names[name]}, nil
+	return &memFile{m, m.names[name], name}, nil
 }
 
 // OpenDirect implements FS.
@@ -145,7 +145,7 @@ func (m *Mem) Create(name string) (File, error) {
 		m.rename(rename{to: name, node: newInode(image{pages: map[int64]*page{}})})
 	}
 	m.names[name].truncate(0)
-	return &memFile{m, m.names[name]}, nil
+	return &memFile{m, m.names[name], name}, nil
 }
 
 // Rename implements FS.

@@ -127,18 +127,25 @@ func (n *inode) grow(size int64) {
 }
 
 type memFile struct {
-	m *Mem
-	n *inode
+	m    *Mem
+	n    *inode
+	name string
 }
 
 func (f *memFile) Close() error { return nil }
 
-func (f *memFile) ReadAt(p []byte, off int64) (done int, err error) {
+func (f *memFile) ReadAt(p []byte, off int64) (int, error) {
+	if intercept := f.m.interceptor(); intercept != nil {
+		if err := intercept(f.name, off, int64(len(p))); err != nil {
+			return 0, err
+		}
+	}
+	return f.read(p, off)
+}
+
+func (f *memFile) read(p []byte, off int64) (done int, err error) {
 	f.m.mu.Lock()
 	defer f.m.mu.Unlock()
-	if f.m.readErr != nil {
-		return 0, f.m.readErr
-	}
 	if rest := max(0, f.n.now.size-off); rest < int64(len(p)) {
 		p, err = p[:rest], io.EOF
 	}
@@ -151,10 +158,10 @@ func (f *memFile) ReadAt(p []byte, off int64) (done int, err error) {
 
 // TryReadAt misses on a fixed quarter of the offsets, so that both outcomes get tested.
 func (f *memFile) TryReadAt(p []byte, off int64) bool {
-	if off/pageSize%4 == 3 {
+	if off/pageSize%4 == 3 || f.m.interceptor() != nil {
 		return false
 	}
-	_, err := f.ReadAt(p, off)
+	_, err := f.read(p, off)
 	return err == nil
 }
 

@@ -148,7 +148,7 @@ func BenchmarkRestart(b *testing.B) {
 		name   string
 		tib    int
 		blocks Mask
-	}{{"dense", 12, fullMask}, {"sparse", 1, span(0, 1)}} {
+	}{{"dense", 12, fullMask}, {"sparse", 1, Span(0, 1)}} {
 		b.Run(fmt.Sprintf("%s-%dTiB", c.name, c.tib), func(b *testing.B) {
 			folder := disk.OS(b.TempDir())
 			must(b, open(b, folder, Options{}).Close())

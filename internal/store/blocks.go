@@ -66,12 +66,12 @@ func (b *blockFiles) apply(r *record, e effect) error {
 	}
 	file, key := b.data[e.slot%stripes], keyOf(r.Unit, r.chunk(), e.place)
 	b.dirty[e.slot] += r.Blocks.Count()
-	for first, n := range e.holes.runs() {
+	for first, n := range e.holes.Runs() {
 		if err := file.Punch(e.slot.offset(first), int64(n)*blockSize); err != nil {
 			return err
 		}
 	}
-	for first, n := range r.Bad.runs() {
+	for first, n := range r.Bad.Runs() {
 		if err := b.sums.write(e.slot, first, blankSums[:n*sumSize]); err != nil {
 			return err
 		}
@@ -89,46 +89,54 @@ func (b *blockFiles) apply(r *record, e effect) error {
 }
 
 // read fills p with a chunk's blocks from first on, and returns those that it could not.
-func (b *blockFiles) read(c chunk, key sumKey, first int, p []byte, wait bool) (bad Mask) {
-	asked := span(first, len(p)/blockSize)
+func (b *blockFiles) read(c chunk, key sumKey, first int, p []byte, wait bool) (bad CorruptError) {
+	asked := Span(first, len(p)/blockSize)
 	// A block that is not held now is in the files, since no op on it is unfinished.
-	for block, n := range asked.Without(b.held.read(c.slot, asked.and(c.blocks), first, p)).runs() {
-		bad = bad.or(b.readFiles(c, key, block, p[(block-first)*blockSize:][:n*blockSize], wait))
+	for block, n := range asked.Without(b.held.read(c.slot, asked.And(c.blocks), first, p)).Runs() {
+		b.readFiles(c, key, block, p[(block-first)*blockSize:][:n*blockSize], wait, &bad)
 	}
 	return bad
 }
 
-func (b *blockFiles) readFiles(c chunk, key sumKey, first int, p []byte, wait bool) (bad Mask) {
+// readFiles adds to bad what it cannot read. A read that fails is repeated block by block.
+func (b *blockFiles) readFiles(c chunk, key sumKey, first int, p []byte, wait bool, bad *CorruptError) {
 	count := len(p) / blockSize
-	asked := span(first, count)
+	asked := Span(first, count)
 	part := func(block, n int) []byte { return p[(block-first)*blockSize:][:n*blockSize] }
-	stored := asked.and(c.blocks)
+	stored := asked.And(c.blocks)
 	if !stored.Empty() {
 		var sums [sumsSize]byte
 		if !b.sums.read(c.slot, first, sums[first*sumSize:][:count*sumSize], wait) {
-			bad, stored = stored, Mask{}
+			bad.Blocks, bad.Failed, stored = bad.Blocks.Or(stored), bad.Failed.Or(stored), Mask{}
 		}
 		// One read takes in the holes between the runs too.
 		from, to := stored.next(0), 0
-		for block, n := range stored.runs() {
+		for block, n := range stored.Runs() {
 			to = block + n
 		}
 		file := b.data[c.slot%stripes]
 		whole := from >= to || readAt(file, part(from, to-from), c.slot.offset(from), wait)
 		if !whole && !wait {
-			return stored
+			bad.Blocks = bad.Blocks.Or(stored)
+			return
 		}
 		for i := from; i < to; i = stored.next(i + 1) {
-			block := part(i, 1)
-			if !whole && !readAt(file, block, c.slot.offset(i), true) || key.sum(i, block) != le.Uint32(sums[i*sumSize:]) {
-				bad.Set(i)
+			switch block, sum := part(i, 1), le.Uint32(sums[i*sumSize:]); {
+			case sum == 0:
+				bad.Lost.Set(i)
+			case !whole && !readAt(file, block, c.slot.offset(i), true):
+				bad.Failed.Set(i)
+			case key.sum(i, block) == sum:
+				continue
+			default: // the cached checksum may be the one that was misread
+				b.sums.forget(c.slot)
 			}
+			bad.Blocks.Set(i)
 		}
 	}
-	for block, n := range asked.Without(stored).or(bad).runs() {
+	for block, n := range asked.Without(stored).Or(bad.Blocks.And(asked)).Runs() {
 		clear(part(block, n))
 	}
-	return bad
 }
 
 // sync makes durable what apply did before dirty was taken. It feeds the disk

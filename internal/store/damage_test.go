@@ -133,7 +133,7 @@ func TestBadBlocksAreNamedAndRepaired(t *testing.T) {
 		got, want := make([]byte, chunkSize), bytes.Clone(chunks[0].Data.B)
 		clear(want[victim*blockSize:][:blockSize])
 		var corrupt *CorruptError
-		if s.TryRead(1, 0, got) || !errors.As(s.Read(1, 0, got), &corrupt) || corrupt.Blocks != span(victim, 1) || !bytes.Equal(got, want) {
+		if s.TryRead(1, 0, got) || !errors.As(s.Read(1, 0, got), &corrupt) || corrupt.Blocks != Span(victim, 1) || !bytes.Equal(got, want) {
 			t.Fatalf("%s: Read reported %v, or lost the good blocks", name, corrupt)
 		}
 		do(t, s, Op{Kind: Repair, Unit: 1, Offset: victim * blockSize, Data: tagged(1, 1000+victim)})

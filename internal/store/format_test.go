@@ -21,7 +21,7 @@ func storedOps() [2][]Op {
 			write(1, 0, ChunkBlocks, tag),
 			write(1, int64(tag>>20)*blockSize, 3, tag+1<<16),
 			write(1, RegionChunks*chunkSize+int64(tag>>20)*minStaged, stagedBlocks, tag+2<<16),
-			{Kind: SetChunk, Unit: 1, Offset: 2 * chunkSize, Version: Version(tag), Data: tagged(ChunkBlocks, tag+3<<16), Blocks: span(4, 9), Bad: span(6, 1)},
+			{Kind: SetChunk, Unit: 1, Offset: 2 * chunkSize, Version: Version(tag), Data: tagged(ChunkBlocks, tag+3<<16), Blocks: Span(4, 9), Bad: Span(6, 1)},
 			{Kind: Zero, Unit: 1, Offset: 9 * blockSize, Length: blockSize, Version: Version(tag + 1)},
 			write(1, chunkSize+int64(tag>>20)*blockSize, 2, tag+4<<16),
 			{Kind: SetState, Unit: 1, Writers: table},

@@ -79,11 +79,11 @@ func (h *held) read(s slot, asked Mask, first int, p []byte) (found Mask) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	for _, set := range [...]*heldSet{h.open, h.closed} {
-		here := set.has(s).and(asked).Without(found)
+		here := set.has(s).And(asked).Without(found)
 		for i := here.next(0); i < ChunkBlocks; i = here.next(i + 1) {
 			copy(p[(i-first)*blockSize:], set.blocks[s.block(i)].data.B)
 		}
-		found = found.or(here)
+		found = found.Or(here)
 	}
 	return found
 }
@@ -109,7 +109,7 @@ func (c *committer) hold(r *record, e effect) error {
 		h.due = time.After(heldTime)
 	}
 	set, key := h.open, keyOf(r.Unit, r.chunk(), e.place)
-	set.slots[e.slot] = set.slots[e.slot].or(r.Blocks)
+	set.slots[e.slot] = set.slots[e.slot].Or(r.Blocks)
 	for i := range n {
 		id, data := e.slot.block(first+i), r.Data.B[i*blockSize:][:blockSize]
 		b, again := set.blocks[id]
@@ -126,7 +126,7 @@ func (c *committer) hold(r *record, e effect) error {
 // after it returns. A durable record has replaced them.
 func (h *held) forget(s slot, blocks Mask) error {
 	h.mu.Lock()
-	if gone := h.open.has(s).and(blocks); !gone.Empty() {
+	if gone := h.open.has(s).And(blocks); !gone.Empty() {
 		for i := gone.next(0); i < ChunkBlocks; i = gone.next(i + 1) {
 			h.open.blocks[s.block(i)].data.Release()
 			delete(h.open.blocks, s.block(i))
@@ -137,7 +137,7 @@ func (h *held) forget(s slot, blocks Mask) error {
 	}
 	closed := h.closed
 	h.mu.Unlock()
-	if closed.has(s).and(blocks).Empty() {
+	if closed.has(s).And(blocks).Empty() {
 		return nil
 	}
 	return closed.wait()

@@ -30,7 +30,7 @@ func (q *queue) holesFor(t *task, c chunk) (p place, placed, ok bool) {
 			case earlier.Kind == Drop:
 				return place{}, false, false
 			case earlier.Offset >= (t.chunk()+1)*chunkSize || earlier.Offset+earlier.Length <= t.chunk()*chunkSize:
-			case earlier.removes() || !earlier.Changed.and(t.Blocks).Empty():
+			case earlier.removes() || !earlier.Changed.And(t.Blocks).Empty():
 				return place{}, false, false
 			case earlier.creates() && !placed:
 				p, placed = earlier.place, true
@@ -60,11 +60,11 @@ func (s stagedRuns) spare(n int, r *record, e *effect) {
 	var later Mask
 	for _, run := range s[e.slot] {
 		if run.record > n {
-			later = later.or(run.blocks)
+			later = later.Or(run.blocks)
 		}
 	}
 	e.holes = e.holes.Without(later)
-	if r.staged() || r.Blocks.and(later).Empty() {
+	if r.staged() || r.Blocks.And(later).Empty() {
 		return
 	}
 	spread := make([]byte, chunkSize)

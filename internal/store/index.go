@@ -23,11 +23,20 @@ type unit struct {
 	head    cluster.Head
 	writers writers.Table
 	regions map[int64]*region // none is empty
+	missing missingChunks
+	// reached is the highest that head has been. A resync sets head to zero, but not this.
+	reached cluster.Head
 
 	// changed holds the regions that were changed or removed since the last
 	// snapshot, and fresh means that the unit was made since then.
 	changed map[int64]struct{}
 	fresh   bool
+}
+
+func (u *unit) setHead(head cluster.Head) {
+	if u.head = head; head.Compare(u.reached) > 0 {
+		u.reached = head
+	}
 }
 
 func newIndex() *index {
@@ -74,11 +83,11 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		return effect{}
 	case Write, Zero:
 		u := x.touch(r.Unit)
-		u.head = r.Head
+		u.setHead(r.Head)
 		u.writers.Record(r.Writer)
 	case SetState:
 		u := x.touch(r.Unit)
-		if u.head = r.Head; r.Writers != nil {
+		if u.setHead(r.Head); r.Writers != nil {
 			u.writers = *r.Writers
 		}
 	}
@@ -101,8 +110,10 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		c.version = r.Version
 	}
 	had := c.blocks
-	c.blocks = had.Without(r.Changed).or(r.Blocks).or(r.Bad)
-	x.set(x.touch(r.Unit), r.chunk(), c)
+	c.blocks = had.Without(r.Changed).Or(r.Blocks).Or(r.Bad)
+	u := x.touch(r.Unit)
+	x.set(u, r.chunk(), c)
+	u.missing.apply(r)
 	return effect{place: c.place, present: true, placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
 }
 
@@ -139,6 +150,7 @@ func (x *index) set(u *unit, number int64, c chunk) {
 
 // remove makes the chunks from first up to end absent.
 func (x *index) remove(u *unit, first, end int64, free func(slot)) {
+	u.missing.remove(first, end)
 	for n := first / RegionChunks; n*RegionChunks < end; n++ {
 		r, base := u.regions[n], n*RegionChunks
 		if r == nil {

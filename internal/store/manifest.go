@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -12,8 +13,9 @@ import (
 const (
 	manifestName  = "manifest"
 	manifestMagic = "causeway store\n\x00"
-	// FormatVersion is the version of every file in a store's folder.
-	FormatVersion = 1
+	// FormatVersion is the version of every file in a store's folder. Version 2 added
+	// missing blocks to the index. A store of version 1 becomes 2 at its next checkpoint.
+	FormatVersion = 2
 
 	indexPrefix = "index-"
 	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.
@@ -51,8 +53,8 @@ func readManifest(fs disk.FS) (manifest, error) {
 		return manifest{}, damaged("%s fails its checksum", manifestName)
 	}
 	d := decoder{rest: b[len(manifestMagic):end]}
-	if version := le.Uint32(d.bytes(4)); version != FormatVersion {
-		return manifest{}, fmt.Errorf("the store has format %d and this program knows format %d: %w", version, FormatVersion, ErrFormat)
+	if version := le.Uint32(d.bytes(4)); version < 1 || version > FormatVersion {
+		return manifest{}, fmt.Errorf("the store has format %d and this program knows formats up to %d: %w", version, FormatVersion, ErrFormat)
 	}
 	m := manifest{
 		generation: d.number(), indexSize: int64(d.atMost(math.MaxInt64)), indexSum: uint32(d.number()),
@@ -111,8 +113,10 @@ func (m manifest) readIndex(f disk.File) (*index, error) {
 		if err == nil {
 			_, err = io.CopyN(&frame, r, int64(le.Uint32(header[:])))
 		}
-		if err != nil {
-			return nil, damaged("the frame at byte %d of %s cannot be read (%v)", off, m.indexName(), err)
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, damaged("the frame at byte %d of %s is cut short", off, m.indexName())
+		} else if err != nil { // says nothing about what the file holds
+			return nil, fmt.Errorf("read %s: %w", m.indexName(), err)
 		}
 		if sum = checksum(sum, frame.Bytes()); sum != le.Uint32(header[4:]) {
 			return nil, damaged("the frame at byte %d of %s fails its checksum", off, m.indexName())

@@ -25,10 +25,10 @@ func (m Mask) Count() (n int) {
 // Empty reports whether the mask has no blocks.
 func (m Mask) Empty() bool { return m == Mask{} }
 
-var fullMask = span(0, ChunkBlocks)
+var fullMask = Span(0, ChunkBlocks)
 
-// span returns the n blocks from first on.
-func span(first, n int) (m Mask) {
+// Span returns the n blocks from first on.
+func Span(first, n int) (m Mask) {
 	for w := range m {
 		from, to := max(first-w*64, 0), min(first+n-w*64, 64)
 		if from < to {
@@ -38,14 +38,16 @@ func span(first, n int) (m Mask) {
 	return m
 }
 
-func (m Mask) or(o Mask) Mask { return Mask{m[0] | o[0], m[1] | o[1], m[2] | o[2], m[3] | o[3]} }
+// Or returns the blocks that are in either mask.
+func (m Mask) Or(o Mask) Mask { return Mask{m[0] | o[0], m[1] | o[1], m[2] | o[2], m[3] | o[3]} }
 
-func (m Mask) and(o Mask) Mask { return Mask{m[0] & o[0], m[1] & o[1], m[2] & o[2], m[3] & o[3]} }
+// And returns the blocks that are in both masks.
+func (m Mask) And(o Mask) Mask { return Mask{m[0] & o[0], m[1] & o[1], m[2] & o[2], m[3] & o[3]} }
 
 func (m Mask) not() Mask { return Mask{^m[0], ^m[1], ^m[2], ^m[3]} }
 
 // Without returns the blocks of m that are not in o.
-func (m Mask) Without(o Mask) Mask { return m.and(o.not()) }
+func (m Mask) Without(o Mask) Mask { return m.And(o.not()) }
 
 // next returns the first block at or after i, or ChunkBlocks.
 func (m Mask) next(i int) int {
@@ -57,8 +59,8 @@ func (m Mask) next(i int) int {
 	return ChunkBlocks
 }
 
-// runs yields the first block and the length of each run of adjacent blocks.
-func (m Mask) runs() iter.Seq2[int, int] {
+// Runs yields the first block and the length of each run of adjacent blocks.
+func (m Mask) Runs() iter.Seq2[int, int] {
 	return func(yield func(first, n int) bool) {
 		for first := m.next(0); first < ChunkBlocks; {
 			end := m.not().next(first)

@@ -174,7 +174,7 @@ type opSource struct {
 	count uint64
 }
 
-func (g *opSource) span() (first, n int) {
+func (g *opSource) Span() (first, n int) {
 	first = g.IntN(ChunkBlocks)
 	return first, 1 + g.IntN(min(ChunkBlocks-first, 1<<g.IntN(10)))
 }
@@ -184,7 +184,7 @@ func (g *opSource) mask() (m Mask) {
 		return fullMask
 	}
 	for range g.IntN(4) {
-		m = m.or(span(g.span()))
+		m = m.Or(Span(g.Span()))
 	}
 	return m
 }
@@ -197,7 +197,7 @@ func (g *opSource) next(id cluster.UnitID) Op {
 		Version: Version(mix(g.count)), Head: cluster.Head{Epoch: cluster.Epoch(g.count / 50), Seq: g.count},
 		Writer: writers.Stamp{Generation: cluster.Generation(g.count/100 + g.Uint64N(3)), Seq: g.count, Floor: g.count / 8 * 8, Shared: id%2 == 0},
 	}
-	first, n := g.span()
+	first, n := g.Span()
 	switch dice := g.IntN(100); {
 	case dice < 12: // large enough to be staged, if it finds holes
 		op.Kind, op.Offset, op.Data = Write, op.Offset+g.Int64N(chunkSize/minStaged)*minStaged, tagged(minStaged/blockSize, tag)
@@ -219,7 +219,7 @@ func (g *opSource) next(id cluster.UnitID) Op {
 			op.Data = tagged(ChunkBlocks, tag)
 		}
 		if g.IntN(3) == 0 {
-			op.Bad = span(first, n)
+			op.Bad = Span(first, n)
 		}
 		if g.IntN(6) == 0 {
 			op.Version = 0

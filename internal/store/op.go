@@ -55,10 +55,16 @@ type Usage struct {
 type Version uint64
 
 // CorruptError lists the blocks of a chunk that could not be read rightly.
-type CorruptError struct{ Blocks Mask }
+type CorruptError struct {
+	Blocks Mask
+	// Failed are those of Blocks that met an I/O error, which may pass.
+	Failed Mask
+	// Lost are those that were made Bad with no Head: no copy has them.
+	Lost Mask
+}
 
 func (e *CorruptError) Error() string {
-	return fmt.Sprintf("%d blocks are corrupt on disk", e.Blocks.Count())
+	return fmt.Sprintf("%d blocks cannot be read, %d of them for I/O errors", e.Blocks.Count(), e.Failed.Count())
 }
 
 // OpKind says what an Op does. The values are part of the disk format.
@@ -76,7 +82,7 @@ const (
 	// SetChunk gives the chunk at Offset its Version (zero: absent) and content.
 	// Data is a whole chunk, or empty if Blocks is. Blocks take Data, Bad become
 	// unreadable and the rest become holes. With Patch, blocks outside Changed
-	// keep their content.
+	// keep their content. Unless Head is zero, Bad are Missing since Head.
 	SetChunk
 	// SetState sets Head and, unless Writers is nil, the writer table.
 	SetState

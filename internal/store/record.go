@@ -56,13 +56,13 @@ func (r *record) check() error {
 	case r.Version == 0 && r.Kind != Repair:
 		return r.invalid("has no version")
 	default:
-		changed = span(int(r.Offset%chunkSize/blockSize), int(r.Length/blockSize))
+		changed = Span(int(r.Offset%chunkSize/blockSize), int(r.Length/blockSize))
 		if r.Kind == SetChunk {
 			if r.Patch {
 				changed = r.Changed
 			}
-			bad = r.Bad.and(changed)
-			blocks = r.Blocks.and(changed).Without(bad)
+			bad = r.Bad.And(changed)
+			blocks = r.Blocks.And(changed).Without(bad)
 		} else if r.Kind != Zero {
 			blocks = changed
 		}
@@ -101,7 +101,7 @@ func (r *record) whole() bool { return r.Blocks == fullMask }
 func (r *record) data() iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		at := 0
-		for first, n := range r.Blocks.runs() {
+		for first, n := range r.Blocks.Runs() {
 			if !r.packed {
 				at = first
 			}

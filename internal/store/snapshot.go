@@ -23,6 +23,8 @@ type unitSnapshot struct {
 	head    cluster.Head
 	writers writers.Table
 	regions map[int64]*region // nil for one that was removed
+	reached cluster.Head
+	missing map[int64]Missing // nil if the items before say it all
 }
 
 // fate says how an item of the index file relates to the items before it.
@@ -47,6 +49,7 @@ func (x *index) snapshot(whole bool) snapshot {
 			continue
 		}
 		us := unitSnapshot{id: id, head: u.head, writers: u.writers.Clone(), regions: map[int64]*region{}}
+		us.reached, us.missing = u.reached, u.missing.snapshot(whole || u.fresh)
 		numbers := maps.Keys(u.changed)
 		if whole || u.fresh {
 			us.fate, numbers = replaced, maps.Keys(u.regions)
@@ -66,15 +69,24 @@ func (x *index) snapshot(whole bool) snapshot {
 
 // wholeSize estimates the bytes of a whole snapshot.
 func (x *index) wholeSize() int64 {
-	const perUnit, perEntry, perMask = 256, 16, 32
+	const perUnit, perEntry, perMask, perMissing = 256, 16, 32, 64
+	var missing int64
+	for _, u := range x.units {
+		missing += int64(len(u.missing.chunks))
+	}
 	sparse := min(x.chunks, x.chunks*ChunkBlocks-x.blocks.Load())
-	return int64(len(x.units))*perUnit + x.chunks*perEntry + sparse*perMask
+	return int64(len(x.units))*perUnit + x.chunks*perEntry + sparse*perMask + missing*perMissing
 }
 
-// The kinds of item in the index file. A region's item follows its unit's.
+// The kinds of item in the index file. The others follow their unit's item. Format 1 has only the first two.
 const (
 	unitItem = iota
 	regionItem
+	// reachedItem has the highest head, where that is not the present one.
+	reachedItem
+	// completeItem forgets a unit's missing blocks. A missingItem for each chunk that has some follows.
+	completeItem
+	missingItem
 )
 
 // sparseFlag on an entry's index says that a mask follows.
@@ -86,8 +98,22 @@ func (s snapshot) items() iter.Seq[[]byte] {
 		var b []byte
 		for _, u := range s.units {
 			b = appendNumbers(b[:0], unitItem, uint64(u.id), uint64(u.fate), uint64(u.head.Epoch), u.head.Seq)
-			if b = appendTable(b, &u.writers); !yield(b) {
+			b = appendTable(b, &u.writers)
+			if u.reached != u.head {
+				b = appendNumbers(b, reachedItem, uint64(u.id), uint64(u.reached.Epoch), u.reached.Seq)
+			}
+			if u.missing != nil && u.fate == amended {
+				b = appendNumbers(b, completeItem, uint64(u.id))
+			}
+			if !yield(b) {
 				return
+			}
+			for _, n := range slices.Sorted(maps.Keys(u.missing)) {
+				m := u.missing[n]
+				b = appendNumbers(b[:0], missingItem, uint64(u.id), uint64(n), uint64(m.Since.Epoch), m.Since.Seq)
+				if b = appendMask(b, m.Blocks); !yield(b) {
+					return
+				}
 			}
 			for _, n := range slices.Sorted(maps.Keys(u.regions)) {
 				b = appendNumbers(b[:0], regionItem, uint64(u.id), uint64(n))
@@ -151,26 +177,35 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		kind, id := d.atMost(regionItem), cluster.UnitID(d.number())
-		if kind == unitItem {
+		switch kind, id := d.atMost(missingItem), cluster.UnitID(d.number()); kind {
+		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
 				x.drop(id, ignore)
 			}
 			if f != removed {
 				u := x.touch(id)
-				u.head, u.writers = head, table
+				u.setHead(head)
+				u.writers = table
 			}
-			continue
-		}
-		u, n := x.touch(id), int64(d.atMost(cluster.MaxUnitSize/chunkSize/RegionChunks-1))
-		if fate(d.atMost(uint64(removed))) != amended {
-			x.removeRegion(u, n, ignore)
-		}
-		for range d.count() {
-			if index, c := d.chunk(); !d.bad {
-				x.set(u, n*RegionChunks+index, c)
+		case regionItem:
+			u, n := x.touch(id), int64(d.atMost(cluster.MaxUnitSize/chunkSize/RegionChunks-1))
+			if fate(d.atMost(uint64(removed))) != amended {
+				x.removeRegion(u, n, ignore)
 			}
+			for range d.count() {
+				if index, c := d.chunk(); !d.bad {
+					x.set(u, n*RegionChunks+index, c)
+				}
+			}
+		case reachedItem:
+			u, reached := x.touch(id), d.head()
+			d.require(reached.Compare(u.head) >= 0)
+			u.reached = reached
+		case completeItem:
+			x.touch(id).missing = missingChunks{}
+		case missingItem:
+			x.touch(id).missing.set(int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Blocks: d.mask()})
 		}
 	}
 	if d.bad {

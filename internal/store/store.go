@@ -116,8 +116,8 @@ func (s *Store) Usage() Usage {
 // call, or they may be reported corrupt. The chunk's other blocks may be changing.
 func (s *Store) Read(u cluster.UnitID, off int64, p []byte) error {
 	bad, err := s.read(u, off, p, true)
-	if err == nil && !bad.Empty() {
-		return &CorruptError{Blocks: bad}
+	if err == nil && !bad.Blocks.Empty() {
+		return new(bad)
 	}
 	return err
 }
@@ -125,10 +125,10 @@ func (s *Store) Read(u cluster.UnitID, off int64, p []byte) error {
 // TryRead is a Read that does not wait for the disk. If it returns false, call Read.
 func (s *Store) TryRead(u cluster.UnitID, off int64, p []byte) bool {
 	bad, err := s.read(u, off, p, false)
-	return err == nil && bad.Empty()
+	return err == nil && bad.Blocks.Empty()
 }
 
-func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (bad Mask, err error) {
+func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (bad CorruptError, err error) {
 	if !inUnit(off, int64(len(p))) || !inChunk(off, int64(len(p))) {
 		return bad, fmt.Errorf("%w: a read of %d bytes at %d is not whole blocks within one chunk", ErrInvalid, len(p), off)
 	}
@@ -143,8 +143,15 @@ func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (bad Mask
 	s.readers.Add(1)
 	defer s.readers.Done()
 	c := s.index.get(u, off/chunkSize)
+	first, missing := int(off%chunkSize/blockSize), Mask{}
+	if c.version != 0 {
+		missing = s.index.units[u].missing.chunks[off/chunkSize].Blocks.And(Span(first, len(p)/blockSize))
+	}
 	s.index.mu.RUnlock()
-	return s.blocks.read(c, keyOf(u, off/chunkSize, c.place), int(off%chunkSize/blockSize), p, wait), nil
+	c.blocks = c.blocks.Without(missing)
+	bad = s.blocks.read(c, keyOf(u, off/chunkSize, c.place), first, p, wait)
+	bad.Blocks = bad.Blocks.Or(missing)
+	return bad, nil
 }
 
 // Chunk returns a chunk's version and the blocks that are not holes, without the disk.
@@ -206,7 +213,7 @@ func (s *Store) Versions(id cluster.UnitID, region int64) []Version {
 func (s *Store) Matches(u cluster.UnitID, off int64, data []byte) bool {
 	number, block := off/chunkSize, int(off%chunkSize/blockSize)
 	c := s.index.lookup(u, number)
-	if held := make([]byte, blockSize); !s.blocks.held.read(c.slot, span(block, 1).and(c.blocks), block, held).Empty() {
+	if held := make([]byte, blockSize); !s.blocks.held.read(c.slot, Span(block, 1).And(c.blocks), block, held).Empty() {
 		return bytes.Equal(held, data[:blockSize])
 	}
 	var sum [sumSize]byte

@@ -78,7 +78,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		"overflow":         {Kind: Zero, Offset: chunkSize, Length: math.MaxInt64 / chunkSize * chunkSize},
 		"ragged zero":      {Kind: Zero, Version: 1, Length: chunkSize + blockSize},
 		"chunk off centre": {Kind: SetChunk, Version: 1, Offset: blockSize},
-		"chunk no data":    {Kind: SetChunk, Version: 1, Blocks: span(0, 1)},
+		"chunk no data":    {Kind: SetChunk, Version: 1, Blocks: Span(0, 1)},
 	} {
 		if err := try(s, op); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: %v", name, err)

@@ -75,6 +75,14 @@ func (f *sumFile) wrote(s slot, first int, sums []byte) {
 	}
 }
 
+// forget drops a slot's line from the cache.
+func (f *sumFile) forget(s slot) {
+	shard := &f.shards[s%cacheShards]
+	shard.Lock()
+	defer shard.Unlock()
+	delete(shard.lines, s%cacheLines)
+}
+
 // read fills sums from a block on, and reports whether it could.
 func (f *sumFile) read(s slot, first int, sums []byte, wait bool) bool {
 	shard := &f.shards[s%cacheShards]

@@ -1,0 +1,142 @@
+package store
+
+import (
+	"maps"
+
+	"causeway/internal/cluster"
+)
+
+// Missing names the blocks of a chunk that this copy was never given, because
+// its source could not read them. They are unreadable until written or repaired.
+type Missing struct {
+	Blocks Mask
+	// Since is a head after which none of the blocks has been written. So a
+	// copy that once reached it has their content, however stale it is otherwise.
+	Since cluster.Head
+}
+
+// Shortfall sums up the blocks that a copy is missing.
+type Shortfall struct {
+	Blocks int64
+	// Digest is equal for copies that are missing the same blocks.
+	Digest uint64
+}
+
+// missingChunks is a unit's Missing, by chunk.
+type missingChunks struct {
+	chunks map[int64]Missing // none is empty
+	Shortfall
+	// changed means since the last snapshot.
+	changed bool
+}
+
+func (m *missingChunks) set(number int64, now Missing) {
+	was := m.chunks[number]
+	if was == now || was.Blocks.Empty() && now.Blocks.Empty() {
+		return
+	}
+	m.changed = true
+	m.Blocks += int64(now.Blocks.Count() - was.Blocks.Count())
+	m.Digest ^= was.Blocks.digest(number) ^ now.Blocks.digest(number)
+	if now.Blocks.Empty() {
+		delete(m.chunks, number)
+		return
+	}
+	if m.chunks == nil {
+		m.chunks = map[int64]Missing{}
+	}
+	m.chunks[number] = now
+}
+
+// apply takes a record that changes blocks of a present chunk.
+func (m *missingChunks) apply(r *record) {
+	adds := !r.Bad.Empty() && r.Head != cluster.Head{}
+	if !adds && len(m.chunks) == 0 {
+		return
+	}
+	now := m.chunks[r.chunk()]
+	now.Blocks = now.Blocks.Without(r.Changed)
+	if adds {
+		if now.Blocks.Empty() || r.Head.Compare(now.Since) > 0 {
+			now.Since = r.Head
+		}
+		now.Blocks = now.Blocks.Or(r.Bad)
+	}
+	m.set(r.chunk(), now)
+}
+
+// remove forgets the chunks from first up to end.
+func (m *missingChunks) remove(first, end int64) {
+	if end-first < int64(len(m.chunks)) {
+		for number := first; number < end; number++ {
+			m.set(number, Missing{})
+		}
+		return
+	}
+	for number := range m.chunks {
+		if first <= number && number < end {
+			m.set(number, Missing{})
+		}
+	}
+}
+
+// snapshot returns the chunks for the index file, or nil if that is up to date.
+func (m *missingChunks) snapshot(whole bool) (chunks map[int64]Missing) {
+	if m.changed || whole && len(m.chunks) > 0 {
+		chunks = map[int64]Missing{}
+		maps.Copy(chunks, m.chunks)
+	}
+	m.changed = false
+	return chunks
+}
+
+func (m Mask) digest(number int64) (d uint64) {
+	if m.Empty() {
+		return 0
+	}
+	d = uint64(number) + 1
+	for _, word := range m {
+		d = mix(mix(d) ^ word)
+	}
+	return d
+}
+
+// inspect calls f with a unit, unless that is unknown.
+func (x *index) inspect(id cluster.UnitID, f func(*unit)) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if u := x.units[id]; u != nil {
+		f(u)
+	}
+}
+
+// Missing returns what one chunk is missing.
+func (s *Store) Missing(id cluster.UnitID, chunk int64) (m Missing) {
+	s.index.inspect(id, func(u *unit) { m = u.missing.chunks[chunk] })
+	return m
+}
+
+// Shortfall returns what a unit is missing in all.
+func (s *Store) Shortfall(id cluster.UnitID) (all Shortfall) {
+	s.index.inspect(id, func(u *unit) { all = u.missing.Shortfall })
+	return all
+}
+
+// MissingChunks lists up to limit of the chunks with missing blocks. Each call chooses and orders them anew.
+func (s *Store) MissingChunks(id cluster.UnitID, limit int) (chunks []int64) {
+	s.index.inspect(id, func(u *unit) {
+		for number := range u.missing.chunks {
+			if len(chunks) == limit {
+				return
+			}
+			chunks = append(chunks, number)
+		}
+	})
+	return chunks
+}
+
+// Reached returns the highest head that a unit has had since it was made.
+func (s *Store) Reached(id cluster.UnitID) (head cluster.Head) {
+	s.index.inspect(id, func(u *unit) { head = u.reached })
+	return head
+}
