@@ -181,7 +181,7 @@ func stuck(e evidence, n named) ([]Risk, error) {
 	if err != nil {
 		return nil, err
 	}
-	return each(e.State.Risks(id, e.Brain.Stuck(id, 0)), describeRisk), nil
+	return each(e.State.Risks(id, e.Brain.Stuck(id, 0), nil), describeRisk), nil
 }
 
 func onlyCopies(e evidence, n named) ([]Risk, error) {
@@ -192,7 +192,7 @@ func onlyCopies(e evidence, n named) ([]Risk, error) {
 	if err != nil {
 		return nil, err
 	}
-	return each(e.State.OnlyCopies(id), describeRisk), nil
+	return each(e.State.OnlyCopies(id, nil), describeRisk), nil
 }
 
 func describeRisk(r placement.Risk) Risk {

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 )
 
 const (
@@ -102,11 +103,14 @@ type Volume struct {
 	ID       VolumeID
 	Name     string
 	Size     int64
-	UnitSize int64 // a multiple of BlockSize; never changes
+	UnitSize int64 // a multiple of BlockSize; never changes once it is known
 	Shared   bool
 	// Readers and Writers hold certificate names and networks (CIDR) that may
 	// use the volume. With both empty, every admitted client may write.
 	Readers, Writers []string
+	// SizesUnknown is set on a volume that a restore found on disks which do not
+	// describe it. It stays closed until an operator has stated Size and UnitSize.
+	SizesUnknown bool `cbor:",omitempty"`
 }
 
 // Units returns how many units the volume has.
@@ -151,11 +155,39 @@ type Unit struct {
 	// Accepted is the epoch at which an operator last told Primary to serve
 	// what it has, whatever the witnesses say.
 	Accepted Epoch
+	// Incomplete is set once an operator has accepted a copy that was empty or
+	// partly filled. A chunk that the unit does not have is then an error, not zeros.
+	Incomplete bool `cbor:",omitempty"`
+	// Aside lists the copies that an operator passed over in accepting another.
+	// Nothing changes or deletes one, even on Secondary, until an operator says so.
+	Aside []Aside `cbor:",omitempty"`
 	// Target is receiving the unit in order to replace Leaving, which is
 	// Primary or Secondary. Target is not a current copy.
 	Target, Leaving NodeID
 	// Paused stops the copying to Target, which keeps what it has.
 	Paused bool
+}
+
+// Aside is a copy that has been set aside. Incomplete is as its unit was until then.
+type Aside struct {
+	Server     NodeID
+	Incomplete bool `cbor:",omitempty"`
+}
+
+// AsideOn returns the copy that is set aside on a server, or nil.
+func (u *Unit) AsideOn(id NodeID) *Aside {
+	if i := slices.IndexFunc(u.Aside, func(a Aside) bool { return a.Server == id }); i >= 0 {
+		return &u.Aside[i]
+	}
+	return nil
+}
+
+// Retained lists the servers that must keep a copy although it has no part in serving the unit.
+func (u *Unit) Retained() (ids []NodeID) {
+	for _, a := range u.Aside {
+		ids = append(ids, a.Server)
+	}
+	return ids
 }
 
 // Current reports whether the log counts the server's copy as holding every acknowledged write.
@@ -165,7 +197,7 @@ func (u *Unit) Current(id NodeID) bool {
 
 // Holds reports whether the server keeps any copy of the unit, current or not.
 func (u *Unit) Holds(id NodeID) bool {
-	return id != 0 && (id == u.Primary || id == u.Secondary || id == u.Target)
+	return id != 0 && (id == u.Primary || id == u.Secondary || id == u.Target || slices.Contains(u.Retained(), id))
 }
 
 // Delta brings a node's picture of the cluster up to Epoch. Each record
@@ -185,6 +217,8 @@ type Delta struct {
 	Volumes        []Volume
 	Units          []Unit
 	DeletedVolumes []VolumeID
+	// Described goes only to servers: the volumes of the units that they hold, to keep on disk.
+	Described []Volume `cbor:",omitempty"`
 	// Fences goes only to servers. One never takes the place of a higher one.
 	Fences map[VolumeID]Fence `cbor:",omitempty"`
 }

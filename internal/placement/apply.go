@@ -121,6 +121,10 @@ func (t *txn) run() error {
 		return t.declareDiskLost(c.DiskLost)
 	case c.Accept != nil:
 		return t.accept(c.Accept)
+	case c.Discard != nil:
+		return t.discard(c.Discard)
+	case c.StateSizes != nil:
+		return t.stateSizes(c.StateSizes)
 	case len(c.Set) > 0:
 		return t.set(c.Set)
 	case len(c.Revoke) > 0:
@@ -221,7 +225,7 @@ func (t *txn) touchNode(n *Node) {
 // who held it before or hold it after are told. The result is valid until the next edit.
 func (t *txn) edit(u *Unit, change func()) *Touched {
 	t.epoch()
-	before := holdersOf(&u.Unit)
+	before := append(holdersOf(&u.Unit), u.Retained()...)
 	t.index.count(u, -1)
 	change()
 	t.place(u, before)
@@ -239,7 +243,7 @@ func (t *txn) place(u *Unit, formerHolders []cluster.NodeID) {
 	if c.byServer == nil {
 		c.byServer = map[cluster.NodeID][]cluster.UnitID{}
 	}
-	for _, id := range distinct(append(holdersOf(&u.Unit), formerHolders...)) {
+	for _, id := range distinct(slices.Concat(holdersOf(&u.Unit), u.Retained(), formerHolders)) {
 		c.byServer[id] = append(c.byServer[id], u.ID)
 	}
 }

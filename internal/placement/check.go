@@ -43,7 +43,7 @@ func (s *State) Check() error {
 }
 
 func (s *State) fault(u *Unit) string {
-	for _, id := range holdersOf(&u.Unit) {
+	for _, id := range append(holdersOf(&u.Unit), u.Retained()...) {
 		if n := s.Node(id); n == nil || n.Role != cluster.Server || n.Removed {
 			return "has a copy on something that is not a server"
 		}

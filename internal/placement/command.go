@@ -55,6 +55,8 @@ type Command struct {
 	Remove       string        `cbor:",omitempty"` // a gateway, or a server that holds nothing
 	DiskLost     string        `cbor:",omitempty"` // a server; State.OnlyCopies is the dry run
 	Accept       *Accept       `cbor:",omitempty"` // State.Risks is the dry run
+	Discard      *Discard      `cbor:",omitempty"`
+	StateSizes   *StateSizes   `cbor:",omitempty"`
 	Rebuild      *Rebuild      `cbor:",omitempty"` // ends a restore
 	// Set changes settings by name: see cluster.Settings.Set.
 	Set      map[string]string `cbor:",omitempty"`
@@ -193,6 +195,9 @@ type Switch struct {
 type Accept struct {
 	Server string
 	Units  []Ref
+	// Copies is what the server said that it holds, one for each of Units. Entries
+	// of formats 1 and 2 have none: they set nothing aside, and make nothing Incomplete.
+	Copies []wire.Holding `cbor:",omitempty"`
 }
 
 // Result is what applying a command came to.

@@ -33,6 +33,7 @@ const (
 	ActionOldDisk       Action = "old-disk"
 	ActionDiskLost      Action = "disk-lost"
 	ActionAccept        Action = "accept"
+	ActionDiscard       Action = "discard-aside"
 	ActionCreate        Action = "create-volume"
 	ActionResize        Action = "resize-volume"
 	ActionAccess        Action = "set-access"

@@ -75,11 +75,14 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(c.nodes) {
 		d.Nodes = append(d.Nodes, s.Node(id).Node)
 	}
+	var described []cluster.VolumeID
 	for _, id := range distinct(c.volumes) {
 		if v := s.Volume(id); v == nil {
 			d.DeletedVolumes = append(d.DeletedVolumes, id)
 		} else if !server {
 			d.Volumes = append(d.Volumes, *v)
+		} else if s.holdsPartOf(n.ID, id) {
+			described = append(described, id)
 		}
 	}
 	for _, id := range c.fences {
@@ -94,9 +97,29 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(c.units) {
 		if u := s.Unit(id); u != nil {
 			d.Units = append(d.Units, u.Unit)
+			if server {
+				described = append(described, id.Volume())
+			}
 		}
 	}
-	return d, c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
+	for _, id := range distinct(described) {
+		d.Described = append(d.Described, *s.Volume(id))
+	}
+	return d, c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
+}
+
+// holdsPartOf looks through the volume's units or the server's, whichever are fewer.
+func (s *State) holdsPartOf(server cluster.NodeID, v cluster.VolumeID) bool {
+	units, held := s.UnitsOf(v), s.index.server(server).held
+	if len(units) <= len(held) {
+		return slices.ContainsFunc(units, func(u *Unit) bool { return u.Holds(server) })
+	}
+	for id := range held {
+		if id.Volume() == v {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed {
@@ -124,6 +147,9 @@ func (s *State) everything(id cluster.NodeID, server bool) changed {
 	}
 	if server {
 		for unit := range s.index.server(id).held {
+			c.units = append(c.units, unit)
+		}
+		for unit := range s.index.server(id).retained {
 			c.units = append(c.units, unit)
 		}
 		for _, v := range s.p.Volumes { // any of them may move here

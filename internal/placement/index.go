@@ -26,12 +26,15 @@ func (set unitSet) count(u *Unit, by int) {
 type index struct {
 	servers             []serverIndex // by NodeID
 	degraded, moves     unitSet
+	incomplete          unitSet
 	units, lost, paused int
 }
 
 type serverIndex struct {
 	Load
 	held unitSet
+	// retained has the units whose Retained names the server.
+	retained unitSet
 	// partners counts the units shared with each other server. No count is zero.
 	partners map[cluster.NodeID]int
 }
@@ -44,7 +47,7 @@ func (x *index) server(id cluster.NodeID) serverIndex {
 }
 
 func (x *index) addNode() {
-	x.servers = append(x.servers, serverIndex{held: unitSet{}, partners: map[cluster.NodeID]int{}})
+	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, partners: map[cluster.NodeID]int{}})
 }
 
 // count enters a unit (by = 1) or withdraws it (by = -1). A unit is withdrawn
@@ -62,6 +65,12 @@ func (x *index) count(u *Unit, by int) {
 	}
 	if u.Lost {
 		x.lost += by
+	}
+	if u.Incomplete {
+		x.incomplete.count(u, by)
+	}
+	for _, id := range u.Retained() {
+		x.servers[id].retained.count(u, by)
 	}
 	x.servers[u.Primary].Primaries += by
 	holders := holdersOf(&u.Unit)

@@ -77,6 +77,9 @@ func (t *txn) remove(name string) error {
 	if slices.ContainsFunc(held, func(u *Unit) bool { return u.Target != n.ID }) {
 		return fmt.Errorf("%s still holds %s: run `causeway node drain %[1]s`, and wait for the moves", name, words.Count(len(held), "unit"))
 	}
+	if aside := t.SetAside(n.ID); len(aside) > 0 {
+		return fmt.Errorf("%s has copies of %s set aside: give them up with `causeway node discard-aside %[1]s` first", name, words.Count(len(aside), "unit"))
+	}
 	t.touchNode(n)
 	for _, u := range held {
 		t.edit(u, func() { t.endMove(u) })

@@ -198,7 +198,7 @@ func (m *model) invent() Command {
 		}
 		return c
 	case 20:
-		return Command{Accept: &Accept{m.Name(pick(m, holder, n.ID)), refs}}
+		return Command{Accept: &Accept{Server: m.Name(pick(m, holder, n.ID)), Units: refs}}
 	case 21:
 		name := pick(m, "a", "b")
 		return pick(m, create(name, 2), Command{DeleteVolume: name}, Command{ResizeVolume: &ResizeVolume{name, 3 << 30}})
@@ -242,7 +242,7 @@ func (m *model) commit(c Command) Result {
 		}
 	}
 	for u := range m.Units() {
-		if old, ok := before[u.ID]; ok && old != u.Unit && u.Epoch <= epoch {
+		if old, ok := before[u.ID]; ok && !reflect.DeepEqual(old, u.Unit) && u.Epoch <= epoch {
 			m.t.Fatalf("unit %s changed without a new epoch", u.ID)
 		}
 		for _, id := range holdersOf(&u.Unit) {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ func TestOneOfTwoAskersWinsInOneEntry(t *testing.T) {
 	if !u.Degraded || u.Primary != s || u.Secondary != p || u.Floor.Seq != 5 || !f.Node(p).Down {
 		t.Errorf("unit is %+v", u)
 	}
-	if len(r.Decisions) != 2 || r.Decisions[1].Verdict != cluster.VerdictDown || r.Changed[1].Units[0] != u.Unit {
+	if len(r.Decisions) != 2 || r.Decisions[1].Verdict != cluster.VerdictDown || !reflect.DeepEqual(r.Changed[1].Units[0], u.Unit) {
 		t.Errorf("result is %+v", r)
 	}
 	if epoch := f.Epoch(); f.must(f.ask(p, wire.Degrade, u, 9)).Epoch != epoch {
@@ -92,12 +93,12 @@ func TestAcceptAfterBothDisksAreLost(t *testing.T) {
 	f.must(Command{DiskLost: f.Name(u.Primary)})
 	last := Command{DiskLost: f.Name(u.Primary), Confirmed: &Confirmed{}}
 	f.refuse(last, "has changed")
-	last.Confirmed.Units = []Ref{f.OnlyCopies(u.Primary)[0].Ref}
+	last.Confirmed.Units = []Ref{f.OnlyCopies(u.Primary, nil)[0].Ref}
 	f.must(last)
-	f.refuse(Command{Accept: &Accept{f.Name(u.Secondary), []Ref{u.Ref()}}}, "disk is lost")
+	f.refuse(Command{Accept: &Accept{Server: f.Name(u.Secondary), Units: []Ref{u.Ref()}}}, "disk is lost")
 	fresh := f.Nodes()[slices.IndexFunc(f.Nodes(), (*Node).Takes)]
-	f.refuse(Command{Accept: &Accept{fresh.Name, []Ref{{u.ID, 1}}}}, "has changed")
-	f.must(Command{Accept: &Accept{fresh.Name, []Ref{f.Risks(fresh.ID, []cluster.UnitID{u.ID})[0].Ref}}})
+	f.refuse(Command{Accept: &Accept{Server: fresh.Name, Units: []Ref{{u.ID, 1}}}}, "has changed")
+	f.must(Command{Accept: &Accept{Server: fresh.Name, Units: []Ref{f.Risks(fresh.ID, []cluster.UnitID{u.ID}, nil)[0].Ref}}})
 	if err := f.Check(); err != nil || !u.Current(fresh.ID) || u.Accepted != f.Epoch() || u.Floor != (cluster.Head{}) {
 		t.Errorf("unit is %+v: %v", u, err)
 	}

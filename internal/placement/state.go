@@ -65,7 +65,7 @@ func (u *Unit) Other(id cluster.NodeID) cluster.NodeID {
 func (s *State) Movable(u *Unit, leaving, target cluster.NodeID) bool {
 	t := s.Node(target)
 	return !u.Lost && (leaving == u.Primary || leaving == u.Secondary) &&
-		t != nil && t.Takes() && target != leaving && t.Rack != s.Node(u.Other(leaving)).Rack
+		t != nil && t.Takes() && target != leaving && u.AsideOn(target) == nil && t.Rack != s.Node(u.Other(leaving)).Rack
 }
 
 // Standing is a verdict that has been committed and not lifted.
@@ -110,6 +110,8 @@ type volume struct {
 	cluster.Volume
 	Records   []*Unit
 	Ownership Ownership
+	// Written is set while SizesUnknown.
+	Written *written `cbor:",omitempty"`
 }
 
 // persistent is what a snapshot holds. The rest of State is derived from it.

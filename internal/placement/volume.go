@@ -47,18 +47,32 @@ func (s *State) volume(name string) (*volume, error) {
 	return nil, fmt.Errorf("there is no volume %q: `causeway volume list` shows them", name)
 }
 
-func (t *txn) createVolume(c *CreateVolume) error {
-	if t.volumeNames[c.Name] != nil {
-		return fmt.Errorf("volume %s already exists: choose another name, or delete it first", c.Name)
+func (s *State) checkNewName(name string) error {
+	if s.volumeNames[name] != nil {
+		return fmt.Errorf("volume %s already exists: choose another name, or delete it first", name)
 	}
-	if !volumeName.MatchString(c.Name) {
-		return fmt.Errorf("%q cannot name a volume: use up to 128 letters, digits, '.', '_' and '-', starting with a letter or digit", c.Name)
+	if !volumeName.MatchString(name) {
+		return fmt.Errorf("%q cannot name a volume: use up to 128 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
 	}
-	if c.UnitSize < 0 || c.UnitSize > cluster.MaxUnitSize {
-		return fmt.Errorf("a unit cannot have %d bytes: give a unit size of at most %s", c.UnitSize, sized(cluster.MaxUnitSize))
+	return nil
+}
+
+func chooseUnitSize(size, asked int64) (int64, error) {
+	if asked < 0 || asked > cluster.MaxUnitSize {
+		return 0, fmt.Errorf("a unit cannot have %d bytes: give a unit size of at most %s", asked, sized(cluster.MaxUnitSize))
 	}
 	// A size such as 1MB is not whole blocks.
-	unitSize := roundUp(cmp.Or(c.UnitSize, DefaultUnitSize(c.Size)), cluster.BlockSize)
+	return roundUp(cmp.Or(asked, DefaultUnitSize(size)), cluster.BlockSize), nil
+}
+
+func (t *txn) createVolume(c *CreateVolume) error {
+	if err := t.checkNewName(c.Name); err != nil {
+		return err
+	}
+	unitSize, err := chooseUnitSize(c.Size, c.UnitSize)
+	if err != nil {
+		return err
+	}
 	if err := checkAccess(c.Readers, c.Writers); err != nil {
 		return err
 	}
@@ -117,6 +131,9 @@ func (t *txn) resizeVolume(c *ResizeVolume) error {
 	if err != nil {
 		return err
 	}
+	if err := v.needsSizes(); err != nil {
+		return err
+	}
 	if c.Size <= v.Size {
 		if roundUp(c.Size, sector) != v.Size {
 			return fmt.Errorf("volume %s has %s and cannot shrink, which would drop data that clients may still use: copy it to a smaller volume", v.Name, sized(v.Size))
@@ -153,7 +170,7 @@ func (t *txn) setAccess(c *SetAccess) error {
 	if err != nil {
 		return err
 	}
-	if err := checkAccess(c.Readers, c.Writers); err != nil {
+	if err := cmp.Or(v.needsSizes(), checkAccess(c.Readers, c.Writers)); err != nil {
 		return err
 	}
 	v.Readers, v.Writers = c.Readers, c.Writers

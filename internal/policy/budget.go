@@ -84,6 +84,6 @@ func (b *budget) spare(id cluster.NodeID) (int64, bool) {
 // unit's primary, and to have room for the unit beside all that it is being sent.
 func (b *budget) receives(u *placement.Unit, n *placement.Node) bool {
 	spare, known := b.spare(n.ID)
-	return n.Takes() && !n.Held && b.matrix.Fresh(n.ID) && !b.matrix.NoRoute(u.Primary, n.ID) &&
+	return n.Takes() && u.AsideOn(n.ID) == nil && !n.Held && b.matrix.Fresh(n.ID) && !b.matrix.NoRoute(u.Primary, n.ID) &&
 		known && spare > b.reserved[n.ID]+b.toCopy(u)
 }

@@ -8,9 +8,39 @@ import "causeway/internal/cluster"
 type Inventory struct {
 	Join     Join
 	Holdings []Holding
+	// Catalog is nil if the disk has none. Holdings then lacks the units that were never written.
+	Catalog *Catalog `cbor:",omitempty"`
 }
 
-// Holding is one unit in a server's store.
+// Catalog is what a server's disk remembers of the log, as of Epoch.
+type Catalog struct {
+	Epoch    cluster.Epoch
+	Settings *cluster.Settings `cbor:",omitempty"`
+	Revoked  []string          `cbor:",omitempty"`
+	// Servers names all the cluster's servers.
+	Servers []string `cbor:",omitempty"`
+	// Volumes are those of which it holds a unit, or did until they were deleted.
+	Volumes []Described `cbor:",omitempty"`
+}
+
+// Described is a volume as it was at one epoch.
+type Described struct {
+	cluster.Volume
+	At   cluster.Epoch
+	Gone bool `cbor:",omitempty"` // it has been deleted
+}
+
+// Standing is what the log last told a server about its copy of a unit. An
+// inventory has one for each copy, so it is encoded without the fields' names.
+type Standing struct {
+	_ struct{} `cbor:",toarray"`
+
+	Epoch, Accepted            cluster.Epoch
+	Floor                      cluster.Head
+	Current, Aside, Incomplete bool
+}
+
+// Holding is a server's copy of one unit. KindHolding takes a list of units, and is answered with one for each.
 type Holding struct {
 	Unit cluster.UnitID
 	// Head is zero for a copy that is unwritten, or was still being filled.
@@ -19,4 +49,8 @@ type Holding struct {
 	Empty bool `cbor:",omitempty"`
 	// Generation is the highest in the copy's table of writers.
 	Generation cluster.Generation `cbor:",omitempty"`
+	// Chunks counts the copy's chunks, and End is where its last stored block ends.
+	Chunks, End int64 `cbor:",omitempty"`
+	// Standing is set only in an Inventory, and only if the disk has it.
+	Standing *Standing `cbor:",omitempty"`
 }

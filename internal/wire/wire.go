@@ -38,6 +38,7 @@ const (
 const (
 	KindWitness Kind = 16
 	KindSweep   Kind = 17 // probe these nodes and report at once
+	KindHolding Kind = 24 // what does your disk hold of these units?
 )
 
 // Calls on the data path.
@@ -65,7 +66,7 @@ var (
 
 	callers = [256][]cluster.Role{
 		KindRaft: managers, KindConsensus: managers, KindAdmin: managers, KindPeer: managers,
-		KindWitness: managers, KindSweep: managers,
+		KindWitness: managers, KindSweep: managers, KindHolding: managers,
 		KindJoin: members, KindReport: members, KindWatch: members,
 		KindChange: servers, KindInventory: servers, KindSeen: servers,
 		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
