@@ -58,10 +58,15 @@ func (a *app) loadCA() (*pki.CA, error) {
 	return ca, err
 }
 
+// isCredentialName tells a holder's name from a file's.
+func isCredentialName(arg string) bool {
+	return pki.CheckName(arg) == nil && !strings.HasSuffix(arg, ".pem")
+}
+
 // findCredential loads a credential by its name in --dir, or by its path.
 func (a *app) findCredential(nameOrPath string) (*pki.Credentials, string, error) {
 	path := nameOrPath
-	if pki.CheckName(path) == nil && !strings.HasSuffix(path, ".pem") {
+	if isCredentialName(path) {
 		path = config.CredentialPath(a.dir, nameOrPath)
 	}
 	c, err := pki.Load(path)
@@ -146,13 +151,14 @@ func credentialIssueCommand(a *app) *cobra.Command {
 		}
 		var made []*pki.Credentials
 		var infos []credentialInfo
+		revoked := a.lastRevoked(cmd.Context())
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(args[1:]))) {
-			c, err := ca.IssueFor(o.lifetime, cluster.Identity{Name: name, Role: cluster.Role(args[0])}, o.hosts...)
+			c, err := ca.IssueAfter(revoked(name), o.lifetime, cluster.Identity{Name: name, Role: cluster.Role(args[0])}, o.hosts...)
 			if err != nil {
 				return err
 			}
 			path := config.CredentialPath(a.dir, name)
-			if _, err := os.Lstat(path); err == nil {
+			if old, err := pki.Load(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || issuedAfter(old) >= revoked(name)) {
 				return fmt.Errorf("%s already has a credential: choose another name, or run `causeway credential renew %[1]s`", name)
 			}
 			made, infos = append(made, c), append(infos, describeCredential(c, path))
@@ -177,6 +183,7 @@ func credentialRenewCommand(a *app) *cobra.Command {
 		var made []*pki.Credentials
 		var infos []credentialInfo
 		next := "Copy each file over the old one. A running node takes it up within 5 seconds.\nThe old credentials work until they expire or you revoke them:\n"
+		revoked := a.lastRevoked(cmd.Context())
 		for _, name := range args {
 			old, path, err := a.findCredential(name)
 			if err != nil {
@@ -189,7 +196,7 @@ func credentialRenewCommand(a *app) *cobra.Command {
 			if !cmd.Flags().Changed("host") {
 				hosts = old.Hosts()
 			}
-			c, err := ca.IssueFor(o.lifetime, old.Identity(), hosts...)
+			c, err := ca.IssueAfter(max(revoked(old.Identity().Name), issuedAfter(old)), o.lifetime, old.Identity(), hosts...)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,58 +18,104 @@ import (
 func init() {
 	registerUnder("credential", func(a *app) *cobra.Command {
 		var yes bool
-		return yesFlag(a.operate("revoke SERIAL|NAME|FILE...", "Make every node refuse credentials, for good", cobra.MinimumNArgs(1),
-			func(ctx context.Context, c *admin.Client, args []string) error { return a.revoke(ctx, c, args, yes) }), &yes)
+		cmd := a.operate("revoke NAME|SERIAL|FILE...", "Make every node refuse credentials, for good", cobra.MinimumNArgs(1),
+			func(ctx context.Context, c *admin.Client, args []string) error { return a.revoke(ctx, c, args, yes) })
+		cmd.Long = "Make every node refuse credentials, for good.\n" +
+			"A name revokes every credential that it has held so far, whoever issued it. A serial number or a file revokes that one."
+		return yesFlag(cmd, &yes)
 	})
 	registerUnder("credential", func(a *app) *cobra.Command {
-		return a.operate("revoked", "List the serial numbers of revoked credentials", cobra.ExactArgs(0),
-			func(ctx context.Context, c *admin.Client, _ []string) error {
-				serials, err := c.Revoked(ctx)
-				if err != nil {
-					return err
+		var byName bool
+		cmd := a.operate("revoked", "List the serial numbers, or the names, of revoked credentials", cobra.ExactArgs(0),
+			func(ctx context.Context, c *admin.Client, _ []string) error { return a.listRevoked(ctx, c, byName) })
+		cmd.Flags().BoolVar(&byName, "names", false, "list the names that were revoked, each with the epoch at which it last was")
+		return cmd
+	})
+}
+
+func (a *app) listRevoked(ctx context.Context, c *admin.Client, byName bool) error {
+	if byName {
+		names, err := c.RevokedNames(ctx)
+		if err != nil {
+			return err
+		}
+		return a.emit(names, func() {
+			a.table("NAME\tREVOKED AT EPOCH", func(row func(...any)) {
+				for _, n := range names {
+					row(n.Name, n.Epoch)
 				}
-				return a.emit(serials, func() {
-					for _, serial := range serials {
-						a.printf("%s\n", serial)
-					}
-				})
 			})
+		})
+	}
+	serials, err := c.Revoked(ctx)
+	if err != nil {
+		return err
+	}
+	return a.emit(serials, func() {
+		for _, serial := range serials {
+			a.printf("%s\n", serial)
+		}
 	})
 }
 
 var serialPattern = regexp.MustCompile(`^[0-9a-fA-F]{16,40}$`)
 
 func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bool) error {
-	var serials, holders []string
+	var r admin.Revocation
+	var holders, unknown, said []string
 	for _, arg := range args {
-		if serialPattern.MatchString(arg) {
-			serials = append(serials, strings.TrimLeft(strings.ToLower(arg), "0"))
+		_, missing := os.Lstat(config.CredentialPath(a.dir, arg))
+		switch {
+		case serialPattern.MatchString(arg) && missing != nil:
+			r.Serials, said = append(r.Serials, strings.TrimLeft(strings.ToLower(arg), "0")), append(said, arg)
 			continue
+		case isCredentialName(arg):
+			r.Names, holders, said = append(r.Names, arg), append(holders, arg), append(said, "every credential of "+arg)
+			if missing != nil {
+				unknown = append(unknown, arg)
+				continue
+			}
 		}
 		creds, _, err := a.findCredential(arg)
 		if err != nil {
 			return err
 		}
-		serials, holders = append(serials, pki.Serial(creds.Certificate())), append(holders, creds.Identity().Name)
+		serial := pki.Serial(creds.Certificate())
+		r.Serials, holders = append(r.Serials, serial), append(holders, creds.Identity().Name)
+		if !isCredentialName(arg) {
+			said = append(said, serial)
+		} else if name := creds.Identity().Name; name != arg {
+			return fmt.Errorf("the file of %s holds a credential of %s: revoke %[2]s, or name the file", arg, name)
+		}
 	}
-	if err := a.spareOwnCredential(serials); err != nil {
+	if err := a.spareOwnCredential(r); err != nil {
 		return err
 	}
 	members, err := memberNames(ctx, c)
 	if err != nil {
 		return err
 	}
+	var warnings []string
 	if members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(holders, name) }); len(members) > 0 {
-		if err := a.confirm(ctx, yes, fmt.Sprintf("this cuts %s off from the cluster until given a new credential", some(members))); err != nil {
+		warnings = append(warnings, fmt.Sprintf("this cuts %s off from the cluster until given a new credential", some(members)))
+	}
+	if len(unknown) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%s has no credential of %s, so check the spelling: a misspelt name revokes nothing", a.dir, some(unknown)))
+	}
+	if len(warnings) > 0 {
+		if err := a.confirm(ctx, yes, strings.Join(warnings, ", and ")); err != nil {
 			return err
 		}
 	}
-	done, err := c.Revoke(ctx, serials...)
-	return a.committed(done, err, "Revoked %s.", strings.Join(serials, ", "))
+	done, err := c.Revoke(ctx, r)
+	if err == nil {
+		a.recordRevocation(r.Names, done.Epoch)
+	}
+	return a.committed(done, err, "Revoked %s.", strings.Join(said, ", "))
 }
 
 // spareOwnCredential keeps operators from locking themselves out.
-func (a *app) spareOwnCredential(serials []string) error {
+func (a *app) spareOwnCredential(r admin.Revocation) error {
 	cluster, err := config.LoadCluster(a.dir)
 	if err != nil {
 		return err
@@ -77,8 +124,8 @@ func (a *app) spareOwnCredential(serials []string) error {
 	if err != nil {
 		return err
 	}
-	if slices.Contains(serials, pki.Serial(own.Certificate())) {
-		return fmt.Errorf("that is the credential that this command uses: run `causeway credential renew %s`, then revoke the old serial", own.Identity().Name)
+	if name := own.Identity().Name; slices.Contains(r.Names, name) || slices.Contains(r.Serials, pki.Serial(own.Certificate())) {
+		return fmt.Errorf("that is the credential that this command uses: revoke it as another operator, or run `causeway credential renew %s` and revoke the old serial", name)
 	}
 	return nil
 }

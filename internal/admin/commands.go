@@ -48,7 +48,6 @@ func (s *Service) handleCommands() {
 		return cmd{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units()}}
 	})
 	commit(s, opSet, func(v settingValues) cmd { return cmd{Set: v} })
-	commit(s, opRevoke, func(r revocation) cmd { return cmd{Revoke: r.Serials} })
 
 	handle(s, opAcceptLoss, s.acceptLoss)
 	handle(s, opFinishRestore, s.finishRestore)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -81,18 +80,17 @@ func (s *Service) authorise(r *http.Request) (string, *Error) {
 	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
 		return "", errorf(Denied, "the API needs a client certificate: issue one with the role admin")
 	}
-	cert := r.TLS.PeerCertificates[0]
-	id, err := pki.IdentityOf(cert)
+	id, err := pki.CredentialOf(r.TLS.PeerCertificates[0])
 	if err != nil || id.Role != cluster.Admin {
 		return "", errorf(Denied, "the credential of %q is not an operator's: use one with the role admin", id.Name)
 	}
-	if s.revoked(pki.Serial(cert)) {
+	if s.revoked(id) {
 		return "", errorf(Denied, "the credential of %s has been revoked: issue a new one", id.Name)
 	}
 	return id.Name, nil
 }
 
-func (s *Service) revoked(serial string) (revoked bool) {
-	s.manager.View(func(state *placement.State) { _, revoked = slices.BinarySearch(state.Revoked(), serial) })
+func (s *Service) revoked(c cluster.Credential) (revoked bool) {
+	s.manager.View(func(state *placement.State) { revoked = state.Revoked().Covers(c) })
 	return revoked
 }

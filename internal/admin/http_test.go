@@ -53,7 +53,7 @@ func TestOnlyOperatorsInGoodStandingAreServed(t *testing.T) {
 			t.Errorf("the decision does not name its operator: %+v", d)
 		}
 
-		must(f.Revoke(t.Context(), pki.Serial(operator)))(t)
+		must(f.Revoke(t.Context(), Revocation{Serials: []string{pki.Serial(operator)}}))(t)
 		time.Sleep(time.Second)
 		expect(http.StatusForbidden, operator, get, "status", "", "")
 		expect(http.StatusOK, issue(cluster.Admin), get, "status", "", "")

@@ -31,7 +31,6 @@ var (
 	opVolumes    = op[none, []Volume]{"volumes", question}
 	opVolume     = op[named, Volume]{"volume", question}
 	opSettings   = op[none, []Setting]{"settings", question}
-	opRevoked    = op[none, []string]{"revoked", question}
 	opStuck      = op[named, []Risk]{"stuck", question}
 	opOnlyCopies = op[named, []Risk]{"only-copies", question}
 	opBackup     = op[none, Backup]{"backup", question}
@@ -49,7 +48,6 @@ var (
 	opDiskLost        = op[acceptance, Done]{"disk-lost", command}
 	opAcceptLoss      = op[acceptance, Done]{"accept-loss", command}
 	opSet             = op[settingValues, Done]{"set", command}
-	opRevoke          = op[revocation, Done]{"revoke", command}
 	opAddManager      = op[newManager, Done]{"add-manager", command}
 	opRemoveManager   = op[named, Done]{"remove-manager", command}
 	opFinishRestore   = op[restoration, Explanation]{"finish-restore", command}
@@ -85,9 +83,6 @@ type (
 	acceptance struct {
 		Name  string `json:"name"`
 		Risks []Risk `json:"risks"`
-	}
-	revocation struct {
-		Serials []string `json:"serials"`
 	}
 	newManager struct {
 		Name string `json:"name"`
@@ -147,9 +142,6 @@ func (c *Client) Volume(ctx context.Context, name string) (Volume, error) {
 func (c *Client) Settings(ctx context.Context) ([]Setting, error) {
 	return do(ctx, c, opSettings, none{})
 }
-
-// Revoked returns the serial numbers of the revoked certificates.
-func (c *Client) Revoked(ctx context.Context) ([]string, error) { return do(ctx, c, opRevoked, none{}) }
 
 // Stuck is the dry run of AcceptLoss: it lists the units that wait on the server, and what serving them may lose.
 func (c *Client) Stuck(ctx context.Context, server string) ([]Risk, error) {
@@ -231,11 +223,6 @@ func (c *Client) AcceptLoss(ctx context.Context, server string, risks []Risk) (D
 // Set changes settings, all or none.
 func (c *Client) Set(ctx context.Context, values map[string]string) (Done, error) {
 	return do(ctx, c, opSet, values)
-}
-
-// Revoke makes every node refuse the certificates with these serial numbers, for good.
-func (c *Client) Revoke(ctx context.Context, serials ...string) (Done, error) {
-	return do(ctx, c, opRevoke, revocation{serials})
 }
 
 // AddManager returns once a running manager, whose links listen at addr, has copied the log and votes.

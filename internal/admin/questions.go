@@ -21,7 +21,6 @@ func (s *Service) handleQuestions() {
 	view(s, opDecisions, listDecisions)
 	view(s, opExplain, explain)
 	view(s, opSettings, listSettings)
-	view(s, opRevoked, func(state *placement.State, _ none) ([]string, error) { return list(state.Revoked()), nil })
 	handle(s, opBackup, func(_ context.Context, _ Call, _ none) (b Backup, _ error) {
 		b.Data, b.Epoch = s.manager.Backup()
 		return b, nil

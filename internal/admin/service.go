@@ -40,6 +40,7 @@ func NewService(m *manager.Manager, l *link.Node, name string) *Service {
 	s := &Service{manager: m, link: l, name: name, handlers: map[string]handler{}}
 	s.handleQuestions()
 	s.handleCommands()
+	s.handleRevocations()
 	s.handleOwners()
 	link.Answer(l, wire.KindAdmin, func(ctx context.Context, _ cluster.Identity, c Call) (Reply, wire.Code) {
 		return s.asLeader(ctx, c), wire.OK

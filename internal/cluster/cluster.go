@@ -211,8 +211,8 @@ type Delta struct {
 	Full     bool
 	Settings *Settings // nil if unchanged
 	Managers []Address // nil if unchanged
-	// Revoked lists all revoked certificates' serial numbers; nil if unchanged.
-	Revoked        []string
+	// Revoked is the whole list; nil if unchanged.
+	Revoked        *Revocations
 	Nodes          []Node
 	Volumes        []Volume
 	Units          []Unit

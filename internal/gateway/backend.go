@@ -13,18 +13,16 @@ import (
 
 // caller is who wants a volume: a certificate's name, an address, or both.
 type caller struct {
-	name   string
-	addr   netip.Addr
-	serial string // of the certificate
+	name string
+	addr netip.Addr
+	cert *cluster.Credential
 }
 
 func callerOf(c nbd.ClientInfo) caller {
 	who := caller{addr: c.Addr.Unmap()}
 	if c.Certificate != nil {
-		who.serial = pki.Serial(c.Certificate)
-		if id, err := pki.IdentityOf(c.Certificate); err == nil {
-			who.name = id.Name
-		}
+		cert, _ := pki.CredentialOf(c.Certificate) // one that names nobody still has a serial number
+		who.name, who.cert = cert.Name, &cert
 	}
 	return who
 }
@@ -40,7 +38,7 @@ func (c caller) in(list []string) bool {
 
 // may returns what the caller may do with the volume.
 func (g *Gateway) may(c caller, v *cluster.Volume) (read, write bool) {
-	if c.serial != "" && slices.Contains(g.member.View().Revoked, c.serial) {
+	if c.cert != nil && g.member.View().Revoked.Covers(*c.cert) {
 		return false, false
 	}
 	write = len(v.Readers)+len(v.Writers) == 0 || c.in(v.Writers)

@@ -147,7 +147,7 @@ func TestRevokedNodeIsHungUpOnByEveryRoute(t *testing.T) {
 		if !p.Reach(t.Context()) {
 			t.Fatal("not reached")
 		}
-		f.nodes["s1"].Revoke([]string{"g1"})
+		f.nodes["s1"].Revoke(cluster.Revocations{Serials: []string{"g1"}})
 		time.Sleep(10 * ms)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()

@@ -79,7 +79,7 @@ type Node struct {
 	directory map[string]cluster.Address
 	peers     map[peerKey]*Peer
 	conns     map[*conn]struct{}
-	revoked   map[string]bool
+	revoked   cluster.Revocations
 	lastRelay string // the last that won a race, to any peer
 }
 
@@ -199,28 +199,24 @@ func (n *Node) peersWhere(match func(name string) bool) (peers []*Peer) {
 }
 
 // Revoke replaces the list of certificates to refuse, and hangs up on their holders.
-func (n *Node) Revoke(serials []string) {
-	revoked := make(map[string]bool, len(serials))
-	for _, s := range serials {
-		revoked[s] = true
-	}
+func (n *Node) Revoke(revoked cluster.Revocations) {
 	n.mu.Lock()
 	n.revoked = revoked
 	n.mu.Unlock()
-	n.hangUp(func(c *conn) bool { return revoked[c.remote.Serial] })
+	n.hangUp(func(c *conn) bool { return revoked.Covers(c.remote) })
 }
 
 func (n *Node) isRevoked(p Proof) bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return n.revoked[p.Serial]
+	return n.revoked.Covers(p)
 }
 
 // enrol lists a connection so that Close and Revoke find it, unless it has just missed one of them.
 func (n *Node) enrol(c *conn) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.ctx.Err() != nil || n.revoked[c.remote.Serial] {
+	if n.ctx.Err() != nil || n.revoked.Covers(c.remote) {
 		return false
 	}
 	n.conns[c] = struct{}{}

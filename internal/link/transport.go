@@ -43,10 +43,7 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // Proof is what a handshake established about the other end.
-type Proof struct {
-	cluster.Identity
-	Serial string // of its certificate
-}
+type Proof = cluster.Credential
 
 // Security authenticates both ends of a connection and protects what follows.
 // A handshake must end when conn is closed. The connection that it returns may
@@ -91,6 +88,6 @@ func shakeHands(c *tls.Conn) (net.Conn, Proof, error) {
 	if len(certificates) == 0 {
 		return nil, Proof{}, errors.New("no certificate was presented")
 	}
-	identity, err := pki.IdentityOf(certificates[0])
-	return c, Proof{identity, pki.Serial(certificates[0])}, err
+	proof, err := pki.CredentialOf(certificates[0])
+	return c, proof, err
 }

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +35,7 @@ func (m *Manager) announce() {
 // directory is what the link and the matrix have been told.
 type directory struct {
 	nodes   []cluster.Node // indexed by ID - 1
-	revoked []string
+	revoked cluster.Revocations
 }
 
 func (m *Manager) updateDirectory(old directory) (d directory) {
@@ -58,7 +57,7 @@ func (m *Manager) updateDirectory(old directory) (d directory) {
 			m.cfg.Link.Learn(n.Address)
 		}
 	}
-	if !slices.Equal(old.revoked, d.revoked) {
+	if !old.revoked.Equal(d.revoked) {
 		m.cfg.Link.Revoke(d.revoked)
 	}
 	return d

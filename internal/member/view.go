@@ -11,8 +11,7 @@ import (
 type View struct {
 	Epoch    cluster.Epoch
 	Settings cluster.Settings
-	// Revoked lists the serial numbers of revoked certificates.
-	Revoked  []string
+	Revoked  cluster.Revocations
 	Managers []cluster.Address
 
 	nodes  []*cluster.Node // in order of ID
@@ -41,8 +40,8 @@ func (v *View) after(d *cluster.Delta) *View {
 	if d.Settings != nil {
 		next.Settings = *d.Settings
 	}
-	if d.Revoked != nil || d.Full {
-		next.Revoked = d.Revoked
+	if d.Revoked != nil {
+		next.Revoked = *d.Revoked
 	}
 	if len(d.Managers) > 0 {
 		next.Managers = d.Managers

@@ -172,7 +172,7 @@ func (m *Member) updateLink(old, next *View) {
 			}
 		}
 	}
-	if !slices.Equal(old.Revoked, next.Revoked) {
+	if !old.Revoked.Equal(next.Revoked) {
 		l.Revoke(next.Revoked)
 	}
 	for _, n := range old.nodes {

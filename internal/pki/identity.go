@@ -9,6 +9,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"causeway/internal/cluster"
 )
@@ -56,6 +57,13 @@ func IdentityOf(cert *x509.Certificate) (cluster.Identity, error) {
 		return cluster.Identity{}, err
 	}
 	return id, nil
+}
+
+// CredentialOf returns all that revocations go by. It does not verify the certificate.
+func CredentialOf(cert *x509.Certificate) (cluster.Credential, error) {
+	id, err := IdentityOf(cert)
+	after, _ := strconv.ParseUint(cert.Subject.SerialNumber, 10, 64) // most have none, and are after no revocation
+	return cluster.Credential{Identity: id, Serial: Serial(cert), After: cluster.Epoch(after)}, err
 }
 
 // Serial returns the serial number as it appears in revocation lists: lower-case hexadecimal.

@@ -127,8 +127,8 @@ func (t *txn) run() error {
 		return t.stateSizes(c.StateSizes)
 	case len(c.Set) > 0:
 		return t.set(c.Set)
-	case len(c.Revoke) > 0:
-		return t.revoke(c.Revoke)
+	case len(c.Revoke)+len(c.RevokeNames) > 0:
+		return t.revoke(c.Revoke, c.RevokeNames)
 	case len(c.Managers) > 0:
 		return t.setManagers(c.Managers)
 	}

@@ -62,6 +62,8 @@ type Command struct {
 	Set      map[string]string `cbor:",omitempty"`
 	Revoke   []string          `cbor:",omitempty"` // certificates' serial numbers
 	Managers []cluster.Address `cbor:",omitempty"` // the whole new list
+	// RevokeNames may go with Revoke. See cluster.RevokedName.
+	RevokeNames []string `cbor:",omitempty"`
 }
 
 // Stamp is the proposing leader's reading of its clocks.

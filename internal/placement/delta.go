@@ -70,7 +70,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		d.Managers = append([]cluster.Address{}, s.p.Managers...)
 	}
 	if c.revoked {
-		d.Revoked = append([]string{}, s.p.Revoked...)
+		d.Revoked = new(s.Revoked())
 	}
 	for _, id := range distinct(c.nodes) {
 		d.Nodes = append(d.Nodes, s.Node(id).Node)

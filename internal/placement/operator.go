@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -179,19 +178,6 @@ func (t *txn) set(values map[string]string) error {
 	t.p.Settings = settings
 	t.epoch().settings = true
 	t.decide(d)
-	return nil
-}
-
-func (t *txn) revoke(serials []string) error {
-	if slices.Contains(serials, "") {
-		return errors.New("a serial number is empty: name the certificate to revoke")
-	}
-	all := distinct(slices.Concat(t.p.Revoked, serials))
-	if added := len(all) - len(t.p.Revoked); added > 0 {
-		t.p.Revoked = all
-		t.epoch().revoked = true
-		t.decide(Decision{Action: ActionRevoke, Evidence: serials, Reason: fmt.Sprintf("An operator revoked %s.", words.Count(added, "certificate"))})
-	}
 	return nil
 }
 

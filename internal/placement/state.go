@@ -139,6 +139,8 @@ type persistent struct {
 	Gaps      []gap           `cbor:",omitempty"`
 	Forked    cluster.Epoch   `cbor:",omitempty"`
 	Answers   []answer        // oldest first
+
+	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
 }
 
 // State is the log's state.
@@ -171,9 +173,6 @@ func (s *State) Settings() cluster.Settings { return s.p.Settings }
 
 // Managers returns the managers that nodes are told of.
 func (s *State) Managers() []cluster.Address { return s.p.Managers }
-
-// Revoked returns the revoked certificates' serial numbers, sorted.
-func (s *State) Revoked() []string { return s.p.Revoked }
 
 // Switches returns the operator's cluster-wide choices.
 func (s *State) Switches() Switches { return s.p.Switches }

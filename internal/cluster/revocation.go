@@ -1,0 +1,44 @@
+package cluster
+
+import (
+	"slices"
+	"strings"
+)
+
+// Credential is what a certificate says about itself.
+type Credential struct {
+	Identity
+	Serial string
+	// After is the epoch of the last revocation of Name that the issuer knew of, or zero.
+	After Epoch
+}
+
+// RevokedName revokes every certificate of a name that was issued before Epoch.
+//
+// The log does not know what an authority has issued, and a certificate's dates
+// come from its issuer's clock. So a new certificate proves that it is newer by
+// carrying the epoch, which nobody could know beforehand. One that does not is revoked.
+type RevokedName struct {
+	Name  string
+	Epoch Epoch
+}
+
+// Revocations are the certificates that every node refuses. Both lists are sorted.
+type Revocations struct {
+	Serials []string
+	Names   []RevokedName
+}
+
+// Covers reports whether a certificate is revoked.
+func (r Revocations) Covers(c Credential) bool {
+	if _, found := slices.BinarySearch(r.Serials, c.Serial); found {
+		return true
+	}
+	i, found := slices.BinarySearchFunc(r.Names, c.Name, func(n RevokedName, name string) int { return strings.Compare(n.Name, name) })
+	return found && c.After < r.Names[i].Epoch
+}
+
+// Equal reports whether two lists revoke the same certificates.
+func (r Revocations) Equal(o Revocations) bool {
+	return slices.Equal(r.Serials, o.Serials) && slices.Equal(r.Names, o.Names)
+}
