@@ -43,6 +43,8 @@ type Settings struct {
 	CopyRateServer, CopyRateRack, CopyRateCluster int64
 	// ScrubEvery is the time between checks of each copy's data.
 	ScrubEvery time.Duration
+	// TrashFor is how long a deleted volume is kept.
+	TrashFor time.Duration
 	// FullPercent is how full moves may leave a disk.
 	FullPercent int
 	// The moves that may run at once.
@@ -71,6 +73,7 @@ func DefaultSettings() Settings {
 		CopyRateRack:    1 << 30,
 		CopyRateCluster: 8 << 30,
 		ScrubEvery:      7 * 24 * time.Hour,
+		TrashFor:        7 * 24 * time.Hour,
 		FullPercent:     85,
 		MovesServer:     8,
 		MovesRack:       64,
@@ -146,6 +149,7 @@ func (s *Settings) fields() []field {
 		rate("copy-rate-rack", &s.CopyRateRack, "the same for a rack"),
 		rate("copy-rate-cluster", &s.CopyRateCluster, "the same for the cluster"),
 		duration("scrub-every", &s.ScrubEvery, time.Second, 365*day, "the time between checks of each copy's data"),
+		duration("trash-for", &s.TrashFor, time.Second, 365*day, "how long a deleted volume is kept in the trash"),
 		number("full-percent", &s.FullPercent, 1, 100, "how full moves may leave a disk"),
 		number("moves-server", &s.MovesServer, 1, 1000, "moves that one server may send, and receive, at once"),
 		number("moves-rack", &s.MovesRack, 1, 10000, "the same for a rack"),

@@ -103,6 +103,12 @@ func (t *txn) run() error {
 		return t.resizeVolume(c.ResizeVolume)
 	case c.SetAccess != nil:
 		return t.setAccess(c.SetAccess)
+	case c.TrashVolume != nil:
+		return t.trashVolume(c.TrashVolume)
+	case c.Undelete != nil:
+		return t.undelete(c.Undelete)
+	case len(c.EmptyTrash) > 0:
+		return t.emptyTrash(c.EmptyTrash)
 	case c.DeleteVolume != "":
 		return t.deleteVolume(c.DeleteVolume)
 	case c.Drain != nil:
@@ -139,6 +145,7 @@ func (t *txn) run() error {
 		}
 	}
 	t.changes(c.Changes)
+	t.expireTrash()
 	return nil
 }
 

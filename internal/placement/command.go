@@ -38,26 +38,29 @@ type Command struct {
 	// Request, if not zero, names the operator's request. A repeat changes
 	// nothing, and gets the Epoch, Err and Volume that the first did.
 	Request cluster.Nonce `cbor:",omitempty"`
-	// Confirmed, if set, guards DeleteVolume and DiskLost.
+	// Confirmed, if set, guards TrashVolume, DeleteVolume and DiskLost.
 	Confirmed *Confirmed `cbor:",omitempty"`
 
-	CreateVolume *CreateVolume `cbor:",omitempty"`
-	ResizeVolume *ResizeVolume `cbor:",omitempty"`
-	SetAccess    *SetAccess    `cbor:",omitempty"`
-	DeleteVolume string        `cbor:",omitempty"`
-	Release      *Release      `cbor:",omitempty"`
-	Readmit      *Readmit      `cbor:",omitempty"`
-	Drain        *Switch       `cbor:",omitempty"` // a server or gateway
-	Maintenance  *Switch       `cbor:",omitempty"` // a server, or with no name the cluster
-	Rebalance    *Switch       `cbor:",omitempty"` // no name; goes off by itself when done
-	PauseMoves   *Switch       `cbor:",omitempty"` // no name
-	ApproveRack  *Switch       `cbor:",omitempty"` // a rack that may evacuate
-	Remove       string        `cbor:",omitempty"` // a gateway, or a server that holds nothing
-	DiskLost     string        `cbor:",omitempty"` // a server; State.OnlyCopies is the dry run
-	Accept       *Accept       `cbor:",omitempty"` // State.Risks is the dry run
-	Discard      *Discard      `cbor:",omitempty"`
-	StateSizes   *StateSizes   `cbor:",omitempty"`
-	Rebuild      *Rebuild      `cbor:",omitempty"` // ends a restore
+	CreateVolume *CreateVolume   `cbor:",omitempty"`
+	ResizeVolume *ResizeVolume   `cbor:",omitempty"`
+	SetAccess    *SetAccess      `cbor:",omitempty"`
+	TrashVolume  *TrashVolume    `cbor:",omitempty"`
+	Undelete     *Undelete       `cbor:",omitempty"`
+	EmptyTrash   []cluster.Epoch `cbor:",omitempty"` // the epochs of the deletions
+	DeleteVolume string          `cbor:",omitempty"` // at once, even if open; only logs before format 3 have it
+	Release      *Release        `cbor:",omitempty"`
+	Readmit      *Readmit        `cbor:",omitempty"`
+	Drain        *Switch         `cbor:",omitempty"` // a server or gateway
+	Maintenance  *Switch         `cbor:",omitempty"` // a server, or with no name the cluster
+	Rebalance    *Switch         `cbor:",omitempty"` // no name; goes off by itself when done
+	PauseMoves   *Switch         `cbor:",omitempty"` // no name
+	ApproveRack  *Switch         `cbor:",omitempty"` // a rack that may evacuate
+	Remove       string          `cbor:",omitempty"` // a gateway, or a server that holds nothing
+	DiskLost     string          `cbor:",omitempty"` // a server; State.OnlyCopies is the dry run
+	Accept       *Accept         `cbor:",omitempty"` // State.Risks is the dry run
+	Discard      *Discard        `cbor:",omitempty"`
+	StateSizes   *StateSizes     `cbor:",omitempty"`
+	Rebuild      *Rebuild        `cbor:",omitempty"` // ends a restore
 	// Set changes settings by name: see cluster.Settings.Set.
 	Set      map[string]string `cbor:",omitempty"`
 	Revoke   []string          `cbor:",omitempty"` // certificates' serial numbers
@@ -95,6 +98,8 @@ type Init struct {
 type Join struct {
 	From cluster.Identity
 	wire.Join
+	// CheckRack is unset only in logs before format 3, whose servers were admitted without that check.
+	CheckRack bool `cbor:",omitempty"`
 }
 
 // Change is a server's wire.Change, with the server that its certificate proved.
@@ -182,7 +187,7 @@ type SetAccess struct {
 
 // Confirmed is what the operator agreed to lose. A command that would lose anything else is refused.
 type Confirmed struct {
-	Volume cluster.VolumeID // for DeleteVolume
+	Volume cluster.VolumeID // for TrashVolume and DeleteVolume
 	Units  []Ref            // for DiskLost, from State.OnlyCopies
 }
 

@@ -77,7 +77,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	}
 	var described []cluster.VolumeID
 	for _, id := range distinct(c.volumes) {
-		if v := s.Volume(id); v == nil {
+		if v := s.Volume(id); v == nil || !server && s.inTrash(id) {
 			d.DeletedVolumes = append(d.DeletedVolumes, id)
 		} else if !server {
 			d.Volumes = append(d.Volumes, *v)
@@ -95,7 +95,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	}
 	d.Units = slices.Grow(d.Units, len(c.units))
 	for _, id := range distinct(c.units) {
-		if u := s.Unit(id); u != nil {
+		if u := s.Unit(id); u != nil && (server || !s.inTrash(id.Volume())) {
 			d.Units = append(d.Units, u.Unit)
 			if server {
 				described = append(described, id.Volume())

@@ -24,7 +24,7 @@ func (s *State) Restore(snapshot []byte) error {
 func (s *State) derive() {
 	s.named = map[string]*Node{}
 	s.volumes = map[cluster.VolumeID]*volume{}
-	s.volumeNames = map[string]*volume{}
+	s.volumeNames, s.trash = map[string]*volume{}, nil
 	s.index = index{servers: make([]serverIndex, 1), degraded: unitSet{}, moves: unitSet{}, incomplete: unitSet{}}
 	s.history = history{after: s.p.Epoch}
 	for _, n := range s.p.Nodes {
@@ -34,7 +34,7 @@ func (s *State) derive() {
 		}
 	}
 	for _, v := range s.p.Volumes {
-		s.volumes[v.ID], s.volumeNames[v.Name] = v, v
+		s.enter(v)
 		for _, u := range v.Records {
 			s.index.count(u, 1)
 		}

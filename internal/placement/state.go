@@ -110,6 +110,8 @@ type volume struct {
 	cluster.Volume
 	Records   []*Unit
 	Ownership Ownership
+	// Trash is set while the volume is in the trash.
+	Trash *trashed `cbor:",omitempty"`
 	// Written is set while SizesUnknown.
 	Written *written `cbor:",omitempty"`
 }
@@ -149,7 +151,8 @@ type State struct {
 
 	named         map[string]*Node
 	volumes       map[cluster.VolumeID]*volume
-	volumeNames   map[string]*volume
+	volumeNames   map[string]*volume // those that are not in the trash
+	trash         []*volume          // in the order of their deletion
 	index         index
 	history       history
 	decisionUnits int
@@ -217,17 +220,17 @@ func (s *State) Names(ids []cluster.NodeID) []string {
 // List words a list of nodes for a sentence.
 func (s *State) List(ids []cluster.NodeID) string { return words.And(s.Names(ids)) }
 
-// Volumes returns every volume, sorted by name.
+// Volumes returns every volume that is not in the trash, sorted by name.
 func (s *State) Volumes() []cluster.Volume {
-	vs := make([]cluster.Volume, len(s.p.Volumes))
-	for i, v := range s.p.Volumes {
-		vs[i] = v.Volume
+	vs := make([]cluster.Volume, 0, len(s.volumeNames))
+	for _, v := range s.volumeNames {
+		vs = append(vs, v.Volume)
 	}
 	slices.SortFunc(vs, func(a, b cluster.Volume) int { return strings.Compare(a.Name, b.Name) })
 	return vs
 }
 
-// Volume returns a volume, or nil.
+// Volume returns a volume, even from the trash, or nil.
 func (s *State) Volume(id cluster.VolumeID) *cluster.Volume {
 	if v := s.volumes[id]; v != nil {
 		return &v.Volume
@@ -292,7 +295,7 @@ func (s *State) Partners(id cluster.NodeID) []cluster.NodeID {
 // Counts returns how many units there are of each sort.
 func (s *State) Counts() Counts {
 	x := &s.index
-	return Counts{Volumes: len(s.p.Volumes), Units: x.units, Degraded: len(x.degraded), Lost: x.lost,
+	return Counts{Volumes: len(s.volumeNames), Units: x.units, Degraded: len(x.degraded), Lost: x.lost,
 		Moving: len(x.moves) - x.paused, Paused: x.paused}
 }
 

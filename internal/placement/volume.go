@@ -83,7 +83,7 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	}
 	t.p.LastVolume = v.ID
 	t.p.Volumes = append(t.p.Volumes, v)
-	t.volumes[v.ID], t.volumeNames[v.Name] = v, v
+	t.enter(v)
 	t.decideVolume(v, ActionCreate, "Volume %s was created with %s in %s.", v.Name, sized(v.Size), words.Count(v.Units(), "unit"))
 	return nil
 }
@@ -101,7 +101,7 @@ func (t *txn) grow(v *volume, size int64) error {
 			sized(size), sized(v.UnitSize), units, MaxVolumeUnits)
 	}
 	if added := int(units) - len(v.Records); t.index.units+added > MaxUnits {
-		return fmt.Errorf("%d more units would take the cluster past its limit of %d: choose a larger unit size, or delete a volume", added, MaxUnits)
+		return fmt.Errorf("%d more units would take the cluster past its limit of %d: choose a larger unit size, or delete a volume and empty the trash", added, MaxUnits)
 	} else if added > 0 {
 		a := t.NewAllocator(t.cmd.Hints)
 		if !a.spansRacks() {
@@ -183,21 +183,30 @@ func (t *txn) setAccess(c *SetAccess) error {
 	return nil
 }
 
-func (t *txn) deleteVolume(name string) error {
+// confirmedVolume returns the volume of a name, if it is the one that the operator agreed to delete.
+func (t *txn) confirmedVolume(name string) (*volume, error) {
 	v, err := t.volume(name)
-	if err != nil {
-		return err
+	if c := t.cmd.Confirmed; err == nil && c != nil && c.Volume != v.ID {
+		return nil, fmt.Errorf("volume %s was replaced after the deletion was confirmed, so nothing was done: run the command again", name)
 	}
-	if c := t.cmd.Confirmed; c != nil && c.Volume != v.ID {
-		return fmt.Errorf("volume %s was replaced after the deletion was confirmed, so nothing was done: run the command again", name)
+	return v, err
+}
+
+func (t *txn) deleteVolume(name string) error {
+	v, err := t.confirmedVolume(name)
+	if err == nil {
+		t.destroy(v, "Volume %s was deleted, with its %s.")
 	}
+	return err
+}
+
+// destroy forgets a volume, so that servers delete its units. The reason takes its name and its count of units.
+func (t *txn) destroy(v *volume, reason string) {
 	for _, u := range v.Records {
 		t.index.count(u, -1)
 	}
 	i, _ := slices.BinarySearchFunc(t.p.Volumes, v.ID, func(v *volume, id cluster.VolumeID) int { return cmp.Compare(v.ID, id) })
 	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
-	delete(t.volumes, v.ID)
-	delete(t.volumeNames, name)
-	t.decideVolume(v, ActionDelete, "Volume %s was deleted, with its %s.", name, words.Count(len(v.Records), "unit"))
-	return nil
+	t.withdraw(v)
+	t.decideVolume(v, ActionDelete, reason, v.Name, words.Count(len(v.Records), "unit"))
 }

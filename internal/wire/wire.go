@@ -32,12 +32,15 @@ const (
 	KindRegister   Kind = 13
 	KindOwn        Kind = 14
 	KindLeave      Kind = 15
+	KindCheckRack  Kind = 28 // would a server be admitted with this rack and address?
 )
 
 // Calls from managers.
 const (
 	KindWitness Kind = 16
 	KindSweep   Kind = 17 // probe these nodes and report at once
+	KindClients Kind = 26 // who has this volume open on your gateway?
+	KindUsage   Kind = 27 // how much do you store of these units?
 	KindHolding Kind = 24 // what does your disk hold of these units?
 )
 
@@ -67,6 +70,7 @@ var (
 	callers = [256][]cluster.Role{
 		KindRaft: managers, KindConsensus: managers, KindAdmin: managers, KindPeer: managers,
 		KindWitness: managers, KindSweep: managers, KindHolding: managers,
+		KindClients: managers, KindUsage: managers, KindCheckRack: servers,
 		KindJoin: members, KindReport: members, KindWatch: members,
 		KindChange: servers, KindInventory: servers, KindSeen: servers,
 		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
