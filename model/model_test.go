@@ -1,9 +1,10 @@
-// Package model checks the SPIN model of a unit's protocol.
+// Package model checks the SPIN models of a unit's protocol and of a volume's owner.
 package model
 
 import (
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -11,22 +12,41 @@ import (
 // TestModel searches every state of four epochs, and checks that the search
 // finds an error when any one defence is taken out.
 func TestModel(t *testing.T) {
+	search(t, "unit.pml", "EPOCHS=4", []string{"WHOLE"}, []string{"NO_CONFIRM", "NO_RENEW", "NO_JOINED", "NO_TRUST", "NO_CAS", "NO_CLOSE"})
+}
+
+// TestOwnerModel does the same for three connections. It also checks that a
+// return, a handover and a restarted attach can each be reached.
+func TestOwnerModel(t *testing.T) {
+	search(t, "owner.pml", "CONNS=3", []string{"WHOLE", "SHARED"}, []string{
+		"NO_HORIZON", "NO_SINCE", "FREE_ON_LOSS", "FREE_BY_IDENTITY", "ALWAYS_DRAINED", "NO_BAR", "NO_RELEASE_FENCE", "NO_READ_FENCE", "NO_COMMIT",
+		"SHARED,NO_READ_FENCE", "SHARED,NO_SPARING", "SEE_RETURN", "SEE_HANDOVER", "SEE_RESTART",
+	})
+}
+
+// search expects a whole search without errors for each sound variant, and a
+// failed assertion for each planted one. A variant is a list of names to define.
+func search(t *testing.T, file, size string, sound, planted []string) {
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skipf("needs %s (Debian: spin, gcc)", program)
 		}
 	}
-	source, err := filepath.Abs("unit.pml")
+	source, err := filepath.Abs(file)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, variant := range []string{"WHOLE", "NO_CONFIRM", "NO_RENEW", "NO_JOINED", "NO_TRUST", "NO_CAS", "NO_CLOSE"} {
+	for _, variant := range slices.Concat(sound, planted) {
 		t.Run(variant, func(t *testing.T) {
 			t.Parallel()
+			spin := []string{"spin", "-D" + size}
+			for name := range strings.SplitSeq(variant, ",") {
+				spin = append(spin, "-D"+name)
+			}
 			dir := t.TempDir()
 			var out []byte
 			for _, args := range [][]string{
-				{"spin", "-DEPOCHS=4", "-D" + variant, "-a", source},
+				append(spin, "-a", source),
 				{"gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"},
 				{"./pan", "-w24"},
 			} {
@@ -38,8 +58,11 @@ func TestModel(t *testing.T) {
 				}
 			}
 			report := string(out)
-			whole := strings.Contains(report, "errors: 0") && !strings.Contains(report, "not completed") && !strings.Contains(report, "too small")
-			if variant == "WHOLE" && !whole || variant != "WHOLE" && !strings.Contains(report, "assertion violated") {
+			expected := strings.Contains(report, "assertion violated")
+			if slices.Contains(sound, variant) {
+				expected = strings.Contains(report, "errors: 0") && !strings.Contains(report, "not completed") && !strings.Contains(report, "too small")
+			}
+			if !expected {
 				t.Errorf("the search reported:\n%s", report)
 			}
 		})
