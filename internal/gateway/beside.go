@@ -61,11 +61,14 @@ func (d *dispatcher) sendBeside(p *piece) {
 	io.Op = wire.ReadBeside
 	var header [wire.IOSize]byte
 	p.call = p.to.peer.Call(wire.KindIO, io.Append(header[:0]), buf.Buf{}, func(code wire.Code, header []byte, body buf.Buf) {
-		if code != wire.OK || len(header) != wire.SessionSize { // refused, or confirmed by the primary after all
+		if code != wire.OK || len(header) != wire.SessionSize+wire.ReceiptSize { // refused, or confirmed by the primary after all
 			d.answer(p, attempt, code, header, body)
 			return
 		}
-		d.half(p, attempt, func() { p.beside.primary, p.beside.data = wire.ParseSession(header), body.Retain() })
+		d.half(p, attempt, func() {
+			p.beside.primary, p.beside.data = wire.ParseSession(header), body.Retain()
+			d.receipts.keep(&p.io, header)
+		})
 	})
 	p.beside.call = p.to.confirmer.Call(wire.KindVouch, wire.AppendUnit(header[:0], io.Unit), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
 		d.half(p, attempt, func() {
@@ -90,7 +93,7 @@ func (d *dispatcher) half(p *piece, attempt int, note func()) {
 	}
 	data, code := b.data.Retain(), wire.OK
 	defer data.Release()
-	agreed := b.primary == b.secondary
+	agreed, receipt := b.primary == b.secondary, d.receipts[p.io.Unit]
 	if p.to = (hop{}); agreed {
 		p.turn.lane.answered = true
 		d.remove(p)
@@ -100,6 +103,10 @@ func (d *dispatcher) half(p *piece, attempt int, note func()) {
 	}
 	d.mu.Unlock()
 	if agreed || code != wire.OK {
-		p.done(code, nil, data)
+		var header []byte
+		if p.forwarded {
+			header = receipt.Append(nil)
+		}
+		p.done(code, header, data)
 	}
 }

@@ -78,13 +78,14 @@ type dispatcher struct {
 	mu                      sync.Mutex
 	pieces                  []*piece // under way
 	lanes                   lanes
+	receipts                receipts
 	asleep                  bool
 	stopped                 bool
 	reviewedAt, sparedUntil time.Time
 }
 
 func newDispatcher(r router) *dispatcher {
-	return &dispatcher{router: r, wake: make(chan struct{}, 1), lanes: lanes{units: map[cluster.UnitID]*[2]lane{}}}
+	return &dispatcher{router: r, receipts: receipts{}, wake: make(chan struct{}, 1), lanes: lanes{units: map[cluster.UnitID]*[2]lane{}}}
 }
 
 // retriable sorts the codes by the gateway's next move.
@@ -136,6 +137,7 @@ func (d *dispatcher) send(p *piece, to hop) {
 	if to.peer == nil {
 		return
 	}
+	d.receipts.show(p)
 	if p.to = to; to.confirmer != nil {
 		d.sendBeside(p)
 		return
@@ -158,6 +160,9 @@ func (d *dispatcher) replied(p *piece, attempt int, code wire.Code, header []byt
 	defer d.mu.Unlock()
 	if p.attempt != attempt {
 		return code, false
+	}
+	if code == wire.OK {
+		d.receipts.keep(&p.io, header)
 	}
 	again := d.router.answered(p, code, header)
 	p.to.peer = nil // it has answered

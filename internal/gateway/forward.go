@@ -51,6 +51,8 @@ func (g *Gateway) admitForward(from cluster.Identity, io *wire.IO, now time.Time
 	}
 	if read, write := g.may(caller{name: from.Name}, v); !read || io.Op.Writes() && !write {
 		return wire.Denied
+	} else if !write {
+		io.Seen = wire.Receipt{} // a made-up one would stop the unit, which only a client that could overwrite it may do
 	}
 	if !g.member.Plausible(io.Writer.Generation) {
 		return wire.NoRoute // made up, or this gateway is behind

@@ -127,6 +127,7 @@ func (g *Gateway) apply(m *member.Member, d *cluster.Delta) {
 	for _, v := range deleted {
 		for i := range v.Units() {
 			delete(r.units, cluster.UnitOf(v.ID, i))
+			delete(g.dispatcher.receipts, cluster.UnitOf(v.ID, i))
 		}
 	}
 	if len(d.Nodes) > 0 {
@@ -190,16 +191,4 @@ func healthyGateways(view *member.View, self cluster.NodeID) []string {
 		}
 	}
 	return append(after, before...)
-}
-
-func (g *Gateway) answerSeen(_ context.Context, _ cluster.Identity, q wire.Seen) ([]cluster.Head, wire.Code) {
-	heads := make([]cluster.Head, len(q.Units))
-	g.dispatcher.mu.Lock()
-	defer g.dispatcher.mu.Unlock()
-	for i, id := range q.Units {
-		if unit := g.routes.units[id]; unit != nil {
-			heads[i] = unit.seen
-		}
-	}
-	return heads, wire.OK
 }

@@ -24,9 +24,6 @@ const (
 type route struct {
 	epoch              cluster.Epoch
 	primary, secondary cluster.NodeID // secondary is zero unless it is current
-	// seen is the highest head that this gateway has had acknowledged. It
-	// exposes a server that comes back with an old disk.
-	seen cluster.Head
 }
 
 // routes is a Gateway's router. The dispatcher's lock guards it.
@@ -130,11 +127,6 @@ func (r *routes) silent(id cluster.NodeID) time.Duration {
 
 func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 	unit := r.units[p.io.Unit]
-	if code == wire.OK && p.io.Op.Writes() && unit != nil {
-		if head := wire.ParseHead(header); head.Compare(unit.seen) > 0 {
-			unit.seen = head
-		}
-	}
 	switch {
 	case p.to.kind == wire.KindForward:
 		return r.handovers.of(p).answered(p, code, header)

@@ -41,6 +41,10 @@ func (o *office) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if replace != 0 {
 		return wire.Joined{Replace: replace}, nil
 	}
+	// The new process reads its floors once, so its predecessor's last report goes first.
+	if err := o.commitFloors(); err != nil {
+		return wire.Joined{}, err
+	}
 	q.Written = nil // too long for the log
 	result, err := o.propose(ctx, &placement.Command{Join: &placement.Join{From: from, Join: q}})
 	if errors.Is(result.Err, placement.ErrRestoring) {
@@ -75,6 +79,7 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, encoded [
 			m.applied.record(n.ID, report.Applied)
 			reply.Ceiling = s.Ceiling()
 		} else {
+			reply.Logged = m.takeFloors(s, n.ID, report.Status.Floors)
 			reply.CopyRate = m.copiers.share(now, &n.Node, len(report.Status.Copies) > 0, s.Settings())
 		}
 	})

@@ -26,6 +26,8 @@ type office struct {
 	term  consensus.Term
 	brain *policy.Brain // used only within judge
 
+	floors floorBatch
+
 	mu          sync.Mutex
 	inventories map[string]placement.Inventory // only while restoring
 	rounds      map[cluster.NodeID]*round
@@ -46,6 +48,9 @@ func (m *Manager) lead(ctx context.Context, term consensus.Term) {
 	}
 	defer m.office.CompareAndSwap(o, nil)
 	m.cfg.Log.Info("leading", "term", term)
+	var logging sync.WaitGroup
+	defer logging.Wait()
+	logging.Go(o.logFloors)
 	o.askForReports()
 	for wait.Sleep(ctx, policy.Tick) {
 		if err := errors.Join(o.checkSeen(), o.checkGeneration(), o.syncManagers(), o.noteProcesses(false), o.think()); err != nil {

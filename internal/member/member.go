@@ -31,6 +31,8 @@ type Config struct {
 	Apply func(*Member, *cluster.Delta)
 	// Status fills in each report.
 	Status func() wire.Status
+	// Logged gets the Status.Floors that a manager has found in the log. It may be nil if there are none.
+	Logged func([]wire.Floor)
 	// Partners lists the servers whose links a server reports too. It may be nil.
 	Partners func() []cluster.NodeID
 	// Holdings lists what a server's disk holds, for managers that were restored from a backup.

@@ -121,6 +121,9 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 			a, err := link.Ask[*wire.Report, wire.Reported](call, m.peer(name), wire.KindReport, r)
 			cancel()
 			m.raiseCeiling(a.Ceiling)
+			if len(a.Logged) > 0 && m.cfg.Logged != nil {
+				m.cfg.Logged(a.Logged)
+			}
 			if err == nil && a.Leader == name {
 				m.leader.Store(&name)
 				m.granted.Store(a.CopyRate)

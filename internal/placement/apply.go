@@ -83,6 +83,8 @@ func (t *txn) run() error {
 		return t.seen(c.Seen, c.SeenOn)
 	case c.Overtake != 0:
 		return t.overtake(c.Overtake)
+	case len(c.Floors) > 0:
+		return t.raiseFloors(c.Floors)
 	case c.Join != nil:
 		return t.join(c.Join)
 	case c.Generation != 0:

@@ -20,9 +20,6 @@ import (
 // A primary that restarts cannot know what it had asked, so the log takes
 // requests only from a server's latest process. And a copy that loses its disk
 // after it caught up bumps the epoch of all its units when it next joins.
-//
-// Advance takes no epoch. Its head was acknowledged, so every current copy has
-// reached it, and the higher Floor can stop only a copy on an old disk.
 
 // changes applies Changes, with one decision for each kind and partner.
 func (t *txn) changes(changes []Change) {
@@ -121,11 +118,7 @@ func (t *txn) changeGroup(group []*Change) {
 }
 
 func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
-	raiseFloor := func() {
-		if claim.Head.Compare(u.Floor) > 0 {
-			u.Floor = claim.Head
-		}
-	}
+	raiseFloor := func() { u.Floor = cluster.MaxHead(u.Floor, claim.Head) }
 	switch primary := c.From == u.Primary; {
 	case c.Kind == wire.Degrade && !u.Degraded && u.Current(c.From):
 		t.edit(u, func() {
@@ -151,7 +144,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		}).Finished = cause
 		t.p.Totals.BytesMoved += max(0, claim.Bytes)
 		t.p.Totals.Moves++
-	case c.Kind == wire.Advance && primary && !u.Lacking:
+	case c.Kind == wire.Advance && primary && !u.Lacking: // only in old logs
 		raiseFloor()
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {

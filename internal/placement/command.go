@@ -18,6 +18,8 @@ type Command struct {
 	Join      *Join      `cbor:",omitempty"`
 	Reactions []Reaction `cbor:",omitempty"`
 	Changes   []Change   `cbor:",omitempty"`
+	// Floors raises units' floors. It takes no epoch.
+	Floors []wire.Floor `cbor:",omitempty"`
 	// Generation asks for a new writer's generation on the volume. It takes no epoch.
 	Generation cluster.VolumeID `cbor:",omitempty"`
 

@@ -1,85 +1,46 @@
 package server
 
 import (
-	"context"
-	"time"
-
 	"causeway/internal/cluster"
-	"causeway/internal/wait"
 	"causeway/internal/wire"
-)
-
-const (
-	// floorEvery is the least time between a server's requests, for each floorNodes nodes in the cluster.
-	floorEvery, floorNodes = time.Second, 100
-	// pairedFloorEvery is how many times less often a unit with two current copies is listed.
-	pairedFloorEvery = 10
 )
 
 // floor keeps the log told of how far a unit's acknowledged writes have come.
 //
 // A disk that was put back to a state from this same start looks whole. If the
-// other copy is stale or was put back too, and no gateway remembers, the log is
-// the only witness left. Telling it before each acknowledgement would put the
-// managers on the path of every write, so it is told just after.
+// other copy is stale or was put back too, and no gateway remembers, only the log
+// can tell. Telling it before each acknowledgement would put the managers on the
+// path of every write. So the head goes with each of the server's reports, until
+// a manager answers that the log has it.
 type floor struct {
-	acknowledged cluster.Head
-	unlogged     bool
+	acknowledged, logged cluster.Head
 }
 
-func (u *unit) noteAcknowledged(head cluster.Head) {
-	if u.acknowledged = head; !u.unlogged {
-		u.unlogged = true
-		wait.Signal(u.s.unlogged)
+// reached returns the highest head that this copy knows every current copy to have reached.
+//
+// A primary serves only once they all hold what it had when it began to lead. So
+// it reports its predecessor's last writes too, even if that one has gone.
+func (u *unit) reached() cluster.Head {
+	if u.acknowledged.Compare(u.inherited) < 0 && u.serving() {
+		u.acknowledged = u.inherited
 	}
+	return u.acknowledged
 }
 
-// raiseFloors sleeps while nothing is written.
-func (s *Server) raiseFloors() {
-	for pairedAt := time.Now(); ; {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.unlogged:
-		}
-		pause := floorEvery * time.Duration(1+len(s.member.View().Nodes())/floorNodes)
-		paired := !time.Now().Before(pairedAt)
-		if paired {
-			pairedAt = time.Now().Add(pairedFloorEvery * pause)
-		}
-		if claims := s.floorClaims(paired); len(claims) > 0 && !s.logFloors(claims) {
-			pause *= pairedFloorEvery // managers that are in trouble have more urgent callers
-		}
-		wait.Sleep(s.ctx, pause)
-	}
+// unlogged returns the floor to report, if the log may lack it.
+func (u *unit) unlogged() (wire.Floor, bool) {
+	head := u.reached()
+	return wire.Floor{Unit: u.id, Epoch: head.Epoch, Seq: head.Seq},
+		u.rec.Raises(head) && head.Compare(u.logged) > 0 && (u.rec.Primary == u.s.id || u.rec.Secondary == u.s.id)
 }
 
-func (s *Server) floorClaims(paired bool) (claims []wire.Claim) {
-	for _, u := range s.allUnits() {
-		u.mu.Lock()
-		// Once the unit has another primary, or an operator has accepted less, the head is not for this copy to claim.
-		u.unlogged = u.unlogged && u.rec.Primary == s.id && !u.rec.Lost && u.acknowledged.Epoch >= u.rec.Accepted
-		if u.unlogged {
-			wait.Signal(s.unlogged)
-			if paired || u.rec.Degraded {
-				claims = append(claims, wire.Claim{Unit: u.id, Epoch: u.rec.Epoch, Head: u.acknowledged})
-			}
-		}
-		u.unlock()
-	}
-	return claims
-}
-
-func (s *Server) logFloors(claims []wire.Claim) bool {
-	ctx, cancel := context.WithTimeout(s.ctx, askFor)
-	defer cancel()
-	changed, err := s.member.Change(ctx, wire.Change{Kind: wire.Advance, Claims: claims})
-	for _, rec := range changed.Units {
-		if u := s.unit(rec.ID); u != nil {
+// noteLogged takes a manager's word that the log has these floors.
+func (s *Server) noteLogged(floors []wire.Floor) {
+	for _, f := range floors {
+		if u := s.unit(f.Unit); u != nil {
 			u.mu.Lock()
-			u.unlogged = u.unlogged && rec.Floor.Compare(u.acknowledged) < 0
+			u.logged = cluster.MaxHead(u.logged, f.Head())
 			u.unlock()
 		}
 	}
-	return err == nil
 }

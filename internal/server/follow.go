@@ -81,11 +81,11 @@ func (u *unit) open(call *link.Request, msg *wire.Open, reply *wire.Opened) wire
 			op = store.Op{Kind: store.SetState, Writers: &writers.Table{}}
 			u.writers, u.trusted = writers.Table{}, false
 		}
-		if !current || u.compare(msg.Head) {
+		if !current || u.compare(msg.Head, msg.Trusted) {
 			u.following = &following{session: msg.Session, primary: call.From.Name, early: map[uint64][]*link.Request{}}
 		}
 	}
-	reply.Head = u.head
+	reply.Head, reply.Trusted = u.head, u.trusted
 	code := u.submit(op, func() {
 		call.Reply(wire.OK, wire.Marshal(reply), buf.Buf{})
 		u.step()

@@ -112,7 +112,7 @@ func (f *follower) begin() wire.Open {
 	f.state, f.sent = opening, 0
 	f.session = wire.Session{Unit: f.u.id, Joined: s.joined, Count: s.sessions.Add(1)}
 	f.ctx, f.cancel = context.WithCancel(s.ctx)
-	return wire.Open{Session: f.session, Unit: f.u.rec, Head: f.u.head}
+	return wire.Open{Session: f.session, Unit: f.u.rec, Head: f.u.head, Trusted: f.u.trusted}
 }
 
 // in reports whether the session is still the follower's.
@@ -150,7 +150,7 @@ func (f *follower) opened(code wire.Code, reply *wire.Opened) {
 		return
 	}
 	f.peer.acks.Add(1)
-	if !u.compare(reply.Head) {
+	if !u.compare(reply.Head, reply.Trusted) {
 		f.close()
 		f.openAt = time.Now().Add(reopenLater)
 		return

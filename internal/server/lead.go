@@ -27,6 +27,7 @@ func (u *unit) lead() {
 		}
 		u.stopFollowing()
 		u.leading, u.ready, u.handoverBy = true, u.submitted, time.Time{}
+		u.beginSpell()
 	}
 	for _, f := range slices.Clone(u.followers) {
 		u.review(f)
@@ -63,7 +64,7 @@ func (u *unit) goAlone() {
 	if u.alone || !u.trusted {
 		return
 	}
-	if u.order(store.Op{Kind: store.Write}) != wire.OK {
+	if u.head.Epoch < u.rec.Epoch && u.order(store.Op{Kind: store.Write}) != wire.OK {
 		u.watch()
 		return
 	}

@@ -38,6 +38,9 @@ func (s *Server) status() wire.Status {
 		if g := u.writers.Highest(); writers.Overtakable(g) { // another would hide these
 			status.Generation = max(status.Generation, g)
 		}
+		if floor, ok := u.unlogged(); ok {
+			status.Floors = append(status.Floors, floor)
+		}
 		if wait, ok := u.waitsFor(); ok {
 			status.Waits = append(status.Waits, wait)
 		}

@@ -26,7 +26,7 @@ type request struct {
 	ticket  ticket
 	parts   int
 	header  []byte
-	session [wire.SessionSize]byte // backs header
+	session [wire.SessionSize + wire.ReceiptSize]byte // backs header, and the receipt after it
 	data    buf.Buf
 }
 
@@ -58,6 +58,9 @@ func (s *Server) handleIO(call *link.Request) {
 
 func (r *request) answer(code wire.Code, header []byte, body buf.Buf) {
 	if r.call != nil {
+		if code == wire.OK && r.io.Op.HasReceipt() {
+			header = r.u.receipt().Append(append(r.session[:0], header...))
+		}
 		r.call.Reply(code, header, body)
 		r.call = nil
 	}
@@ -66,6 +69,7 @@ func (r *request) answer(code wire.Code, header []byte, body buf.Buf) {
 }
 
 func (u *unit) start(r *request) {
+	u.checkReceipt(r.io.Seen)
 	if !u.admit(r) || !u.behindFence(r) {
 		return
 	}

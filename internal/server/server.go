@@ -51,8 +51,7 @@ type Server struct {
 	watchdog watchdog
 	asker    asker
 	pacer    *pacer
-	doubts   chan struct{} // wakes consultWitnesses
-	unlogged chan struct{} // wakes raiseFloors
+	doubts   chan struct{} // wakes gatherReceipts
 	counts   counters
 	replaced atomic.Bool
 	fences   sync.Map // from cluster.VolumeID to *cluster.Fence
@@ -75,7 +74,6 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	}
 	s := &Server{
 		link: cfg.Link, store: st, log: cfg.Log,
-		unlogged:  make(chan struct{}, 1),
 		doubts:    make(chan struct{}, 1),
 		units:     map[cluster.UnitID]*unit{},
 		droppedIn: map[cluster.UnitID]cluster.Epoch{},
@@ -100,8 +98,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	link.Answer(s.link, wire.KindNudge, s.answerNudge)
 	link.Answer(s.link, wire.KindServes, s.answerServes)
 	s.spawn(s.watch)
-	s.spawn(s.raiseFloors)
-	s.spawn(s.consultWitnesses)
+	s.spawn(s.gatherReceipts)
 	s.spawn(s.scrub)
 	s.spawn(func() { s.clearDamaged(cfg) })
 	return s, nil
@@ -123,7 +120,7 @@ func (s *Server) join(cfg Config) error {
 			Addr: cfg.Self.Addr, Rack: cfg.Self.Rack, Capacity: s.store.Usage().Capacity,
 			Boot: boots.latest(), Earlier: boots.earlier(), Cluster: boots.Cluster, Seen: seen, Written: written,
 		},
-		Apply: s.apply, Status: s.status, Partners: s.partnerIDs, Holdings: s.holdings,
+		Apply: s.apply, Status: s.status, Logged: s.noteLogged, Partners: s.partnerIDs, Holdings: s.holdings,
 	})
 	if err != nil {
 		return fmt.Errorf("join the cluster: %w", err)

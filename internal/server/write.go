@@ -155,8 +155,7 @@ func (u *unit) acknowledge(r *request) {
 			u.s.counts.degradedWrites.Add(1)
 		}
 	}
-	u.noteAcknowledged(r.head)
-	var header [wire.HeadSize]byte
-	r.answer(wire.OK, wire.AppendHead(header[:0], r.head), buf.Buf{})
+	u.acknowledged = cluster.MaxHead(u.acknowledged, r.head)
+	r.answer(wire.OK, nil, buf.Buf{})
 	u.ranges.release(&r.hold)
 }

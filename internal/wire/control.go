@@ -64,6 +64,8 @@ type Status struct {
 	Copies         []CopyProgress
 	Waits          []Wait
 	Clients        int
+	// Floors lists the server's units whose acknowledged writes the log may not know of.
+	Floors []Floor `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
 	Generation cluster.Generation `cbor:",omitempty"`
 }
@@ -100,8 +102,7 @@ const (
 	// still on its way can no longer commit. It raises Floor to the claim's Head.
 	// With the cause Differs it sets Lacking, and otherwise clears it.
 	Renew
-	// Advance, from the primary, raises Floor to the claim's Head, which has been
-	// acknowledged. It takes no epoch: only a server's next process needs to know.
+	// Advance raised Floor to the claim's Head. Logs of formats 1 and 2 have it. Status.Floors does that now.
 	Advance
 )
 

@@ -15,8 +15,8 @@ type Nudge struct {
 	Stalled []cluster.UnitID
 }
 
-// Seen asks a gateway for the highest head that it has had acknowledged for
-// each unit. The answer is a []cluster.Head in the same order.
+// Seen asks a gateway for the highest Receipt that it has for each unit.
+// The answer is a map[cluster.UnitID]Receipt.
 type Seen struct {
 	Units []cluster.UnitID
 }

@@ -19,7 +19,7 @@ const (
 	// Read returns any bytes within one chunk, in the reply's body.
 	Read IOOp = iota + 1
 	// Write stores its body within one chunk. An empty one only makes its
-	// writer known. The reply's header is the unit's Head.
+	// writer known. The reply's header is a Receipt.
 	Write
 	// Zero makes holes of whole blocks within one chunk, or of whole chunks.
 	Zero
@@ -28,7 +28,7 @@ const (
 	// Check asks whether the writer has been Displaced.
 	Check
 	// ReadBeside is a Read that the gateway confirms with the secondary itself.
-	// Unless the reply's header is empty it is a Session, and the data is good
+	// If the reply's header has a Session before its Receipt, the data is good
 	// only if the secondary, asked after the read began, names that same one.
 	// KindVouch asks: its header is the UnitID, and its reply's is a Session or empty.
 	ReadBeside
@@ -38,7 +38,7 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 41 + stampSize
+const IOSize = 41 + stampSize + ReceiptSize
 
 // IO is the header of KindIO and KindForward. A Stale reply's header is the newer cluster.Unit.
 type IO struct {
@@ -50,6 +50,8 @@ type IO struct {
 	// the unit has answered, no write that this fence shuts out lands there.
 	Fence  cluster.Generation
 	Writer writers.Stamp
+	// Seen is the highest Receipt that the sender has for the unit.
+	Seen Receipt
 }
 
 // Append encodes the message.
@@ -60,7 +62,7 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Offset))
 	b = le.AppendUint64(b, uint64(m.Length))
 	b = le.AppendUint64(b, uint64(m.Fence))
-	return appendStamp(b, m.Writer)
+	return m.Seen.Append(appendStamp(b, m.Writer))
 }
 
 // Parse decodes the message.
@@ -76,6 +78,7 @@ func (m *IO) Parse(b []byte) Code {
 		Length: int64(le.Uint64(b[25:])),
 		Fence:  cluster.Generation(le.Uint64(b[33:])),
 		Writer: parseStamp(b[41:]),
+		Seen:   ParseReceipt(b),
 	}
 	return OK
 }

@@ -45,6 +45,8 @@ func WatchPace(nodes int) float64 { return share(watchBudget, nodes) }
 
 // Reported answers Report.
 type Reported struct {
+	// Logged repeats those of Status.Floors that the log has.
+	Logged []Floor `cbor:",omitempty"`
 	// Ceiling, unless zero, is the highest generation that a gateway takes from a workstation.
 	Ceiling cluster.Generation `cbor:",omitempty"`
 	// CopyRate, unless zero, is the bytes a second that a server which is

@@ -55,13 +55,16 @@ type Open struct {
 	Session Session
 	Unit    cluster.Unit
 	Head    cluster.Head
+	// Trusted says that the sender knows its copy to hold every acknowledged write.
+	Trusted bool
 }
 
 // Opened answers Open, once all that the follower holds is durable.
 type Opened struct {
-	Head   cluster.Head
-	Joined cluster.Epoch
-	Unit   cluster.Unit // with Stale, the newer record
+	Head    cluster.Head
+	Trusted bool // as in Open
+	Joined  cluster.Epoch
+	Unit    cluster.Unit // with Stale, the newer record
 }
 
 // Close ends a session whose primary has handed over and has nothing in flight.

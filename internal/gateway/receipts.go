@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"context"
+
+	"causeway/internal/cluster"
+	"causeway/internal/wire"
+)
+
+// receipts holds the highest wire.Receipt that each unit has given a gateway or
+// an attachment. The dispatcher's lock guards it.
+type receipts map[cluster.UnitID]wire.Receipt
+
+// keep takes the header of a good reply.
+func (rs receipts) keep(io *wire.IO, header []byte) {
+	if !io.Op.HasReceipt() {
+		return
+	}
+	if r := wire.ParseReceipt(header); r.Head.Compare(rs[io.Unit].Head) > 0 {
+		rs[io.Unit] = r
+	}
+}
+
+// show puts the unit's receipt in a piece. A forwarded piece keeps its sender's, since
+// this gateway's may be higher and yet from copies that lack the sender's writes.
+func (rs receipts) show(p *piece) {
+	if !p.forwarded || p.io.Seen == (wire.Receipt{}) {
+		p.io.Seen = rs[p.io.Unit]
+	}
+}
+
+func (g *Gateway) answerSeen(_ context.Context, _ cluster.Identity, q wire.Seen) (receipts, wire.Code) {
+	found := receipts{}
+	g.dispatcher.mu.Lock()
+	defer g.dispatcher.mu.Unlock()
+	for _, id := range q.Units {
+		if r, ok := g.dispatcher.receipts[id]; ok {
+			found[id] = r
+		}
+	}
+	return found, wire.OK
+}

@@ -1,0 +1,45 @@
+package wire
+
+import "causeway/internal/cluster"
+
+// Receipt is a primary's word that every current copy has reached a head. It ends
+// the header of each good reply to a Read, ReadBeside, Write or Zero. The sender
+// keeps the highest for each unit, and shows it with its later requests, which
+// exposes copies that have since been put back to an earlier state.
+type Receipt struct {
+	Head cluster.Head
+	// Since names the primary's spell of leading the unit. A later spell, on any server, has a higher one.
+	Since cluster.Epoch
+}
+
+// ReceiptSize is the length of an encoded Receipt.
+const ReceiptSize = HeadSize + 8
+
+// Append encodes the receipt.
+func (r Receipt) Append(b []byte) []byte {
+	return le.AppendUint64(AppendHead(b, r.Head), uint64(r.Since))
+}
+
+// ParseReceipt decodes the last ReceiptSize bytes of b. Too few give the zero Receipt.
+func ParseReceipt(b []byte) Receipt {
+	if len(b) < ReceiptSize {
+		return Receipt{}
+	}
+	b = b[len(b)-ReceiptSize:]
+	return Receipt{ParseHead(b), cluster.Epoch(le.Uint64(b[HeadSize:]))}
+}
+
+// HasReceipt reports whether a good reply to the operation carries a Receipt.
+func (op IOOp) HasReceipt() bool { return op.Writes() || op == Read || op == ReadBeside }
+
+// Floor is a head that every current copy of a unit has reached. A busy fleet
+// reports and logs thousands a second, so it is encoded without field names.
+type Floor struct {
+	_     struct{} `cbor:",toarray"`
+	Unit  cluster.UnitID
+	Epoch cluster.Epoch
+	Seq   uint64
+}
+
+// Head returns the floor's head.
+func (f Floor) Head() cluster.Head { return cluster.Head{Epoch: f.Epoch, Seq: f.Seq} }
