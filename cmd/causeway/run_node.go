@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"causeway/internal/cluster"
@@ -29,6 +31,13 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 				return err
 			}
 			if check {
+				if role == cluster.Server {
+					if err := node.CheckRack(cmd.Context(), settings); errors.Is(err, node.ErrNoManager) {
+						a.notef("note: %v, so the rack will be compared with the cluster's only when the server joins\n", err)
+					} else if err != nil {
+						return err
+					}
+				}
 				self := settings.Self
 				return a.emit(map[string]string{"name": self.Name, "role": string(role), "address": self.Addr, "rack": self.Rack, "dir": settings.Dir},
 					func() { a.printf("The settings are good: %s %s at %s.\n", role, self.Name, self.Addr) })
@@ -40,6 +49,6 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&path, "settings", "/etc/causeway/"+string(role)+".toml", "this node's settings `file`")
-	cmd.Flags().BoolVar(&check, "check", false, "check the settings and the credential, and start nothing")
+	cmd.Flags().BoolVar(&check, "check", false, "check the settings and the credential, and a server's rack if a manager answers; start nothing")
 	return cmd
 }

@@ -156,6 +156,7 @@ func (m *Manager) serve() {
 	l.Handle(wire.KindReport, m.report)
 	link.Answer(l, wire.KindWatch, m.watch)
 	link.Answer(l, wire.KindPeer, m.answerPeer)
+	link.Answer(l, wire.KindCheckRack, m.checkRack)
 	answerAsLeader(m, wire.KindJoin, (*office).join)
 	answerAsLeader(m, wire.KindInventory, (*office).inventory)
 	answerAsLeader(m, wire.KindChange, (*office).change)

@@ -69,6 +69,9 @@ type Command struct {
 	Managers []cluster.Address `cbor:",omitempty"` // the whole new list
 	// RevokeNames may go with Revoke. See cluster.RevokedName.
 	RevokeNames []string `cbor:",omitempty"`
+
+	// unchecked marks an entry from before format 3, which was applied with no check of racks.
+	unchecked bool
 }
 
 // Stamp is the proposing leader's reading of its clocks.
@@ -100,8 +103,6 @@ type Init struct {
 type Join struct {
 	From cluster.Identity
 	wire.Join
-	// CheckRack is unset only in logs before format 3, whose servers were admitted without that check.
-	CheckRack bool `cbor:",omitempty"`
 }
 
 // Change is a server's wire.Change, with the server that its certificate proved.
@@ -232,6 +233,6 @@ func (c *Command) Encode() []byte { return encode(c) }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Command, error) {
-	c := new(Command)
+	c := &Command{unchecked: len(b) > 0 && b[0] < 3}
 	return c, decode("log entry", b, c)
 }

@@ -21,6 +21,9 @@ const (
 
 func (t *txn) join(j *Join) error {
 	n, err := t.admit(j)
+	if err == nil {
+		err = t.checkRack(j)
+	}
 	if err != nil {
 		t.result.Joined = wire.Joined{Cluster: t.p.Cluster, Refusal: err.Error()}
 		return err
@@ -103,6 +106,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 func (t *txn) boot(n *Node, j *Join) {
 	last := n.Boot
 	t.touchNode(n)
+	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.cmd.unchecked
 	n.Address = cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}
 	n.Joined, n.Boot, n.Capacity, n.DiskLost = t.p.Epoch, j.Boot, max(0, j.Capacity), false
 	n.Failed = false

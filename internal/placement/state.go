@@ -27,6 +27,8 @@ type Node struct {
 	Maintenance bool
 	// DiskLost is set from a disk's failure, or an operator's word, until the server next joins.
 	DiskLost bool
+	// Reracked is set once a server has changed its rack, which the others on its machine must then follow.
+	Reracked bool `cbor:",omitempty"`
 	// Boot is the running process. Over lists processes known to have ended.
 	Boot cluster.Nonce
 	Over []cluster.Nonce
