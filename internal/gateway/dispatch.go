@@ -53,6 +53,8 @@ type hop struct {
 	kind wire.Kind
 	// confirmer, if set, is the secondary that confirms a read.
 	confirmer *link.Peer
+	// joined names the primary's process. When it changes, no answer from the last one is taken.
+	joined cluster.Epoch
 }
 
 // router decides where pieces go. The dispatcher's lock guards every call.

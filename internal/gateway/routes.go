@@ -108,7 +108,10 @@ func (r *routes) route(p *piece) (hop, wire.Code) {
 		}
 		p.io.Epoch = unit.epoch
 	}
-	return hop{peer: r.peer(unit.primary), kind: wire.KindIO, confirmer: r.confirmer(p, unit)}, wire.OK
+	if primary := r.view.Node(unit.primary); primary != nil {
+		p.io.Joined = primary.Joined
+	}
+	return hop{peer: r.peer(unit.primary), kind: wire.KindIO, joined: p.io.Joined, confirmer: r.confirmer(p, unit)}, wire.OK
 }
 
 // outOfReach reports whether to try a primary through other gateways. A gateway

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"sync/atomic"
 
 	"causeway/internal/cluster"
 	"causeway/internal/wire"
@@ -22,8 +23,10 @@ func (m *Member) Plausible(g cluster.Generation) bool {
 	return uint64(g) <= ceiling || ceiling == 0
 }
 
-func (m *Member) raiseCeiling(g cluster.Generation) {
-	for old := m.ceiling.Load(); old < uint64(g) && !m.ceiling.CompareAndSwap(old, uint64(g)); {
-		old = m.ceiling.Load()
+func (m *Member) raiseCeiling(g cluster.Generation) { raise(&m.ceiling, uint64(g)) }
+
+func raise(v *atomic.Uint64, to uint64) {
+	for old := v.Load(); old < to && !v.CompareAndSwap(old, to); {
+		old = v.Load()
 	}
 }

@@ -38,14 +38,16 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 41 + stampSize + ReceiptSize
+const IOSize = 49 + stampSize + ReceiptSize
 
-// IO is the header of KindIO and KindForward. A Stale reply's header is the newer cluster.Unit.
+// IO is the header of KindIO and KindForward. A Stale reply's header is a Signed with the newer record.
 type IO struct {
 	Op             IOOp
 	Unit           cluster.UnitID
 	Epoch          cluster.Epoch
 	Offset, Length int64 // within the unit
+	// Joined names the primary's process. An earlier one in the same name refuses.
+	Joined cluster.Epoch
 	// Fence is Registered.Fence, or zero for a client that may only read. Once
 	// the unit has answered, no write that this fence shuts out lands there.
 	Fence  cluster.Generation
@@ -62,6 +64,7 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Offset))
 	b = le.AppendUint64(b, uint64(m.Length))
 	b = le.AppendUint64(b, uint64(m.Fence))
+	b = le.AppendUint64(b, uint64(m.Joined))
 	return m.Seen.Append(appendStamp(b, m.Writer))
 }
 
@@ -77,7 +80,8 @@ func (m *IO) Parse(b []byte) Code {
 		Offset: int64(le.Uint64(b[17:])),
 		Length: int64(le.Uint64(b[25:])),
 		Fence:  cluster.Generation(le.Uint64(b[33:])),
-		Writer: parseStamp(b[41:]),
+		Joined: cluster.Epoch(le.Uint64(b[41:])),
+		Writer: parseStamp(b[49:]),
 		Seen:   ParseReceipt(b),
 	}
 	return OK
