@@ -59,8 +59,8 @@ func (m *Manager) Restoring() (sentence string) {
 			return
 		}
 		sentence = fmt.Sprintf("The managers' log comes from a backup or from old disks, and they have seen the disks of %s.", words.Count(len(heard), "server"))
-		if unheard := s.Unheard(heard); len(unheard) > 0 {
-			sentence += fmt.Sprintf(" Restart %s.", s.List(unheard))
+		if unheard := s.Awaited(heard, s.MergeCatalogs(heard)); len(unheard) > 0 {
+			sentence += fmt.Sprintf(" Restart %s.", words.And(unheard))
 		}
 		sentence += " Restart any server that was added since too, then run `causeway managers finish-restore`."
 	})
@@ -75,7 +75,14 @@ func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, oper
 	if o == nil {
 		return placement.Result{}, ErrNotLeader
 	}
-	return m.Propose(ctx, &placement.Command{Request: request, Operator: operator, Rebuild: &placement.Rebuild{Servers: o.inventoriesHeard(), Gone: gone}})
+	r := &placement.Rebuild{Servers: o.inventoriesHeard(), Gone: gone}
+	m.View(func(s *placement.State) { r.Catalog = s.MergeCatalogs(r.Servers) })
+	for i := range r.Servers {
+		if in := &r.Servers[i]; in.Catalog != nil {
+			in.Catalog = &wire.Catalog{} // the entry needs each description only once
+		}
+	}
+	return m.Propose(ctx, &placement.Command{Request: request, Operator: operator, Rebuild: r})
 }
 
 func (o *office) inventoriesHeard() []placement.Inventory {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -22,15 +21,17 @@ import (
 //   - Of a unit's copies, the one with the highest head has every acknowledged
 //     write; a copy that was still being filled has no head. That one becomes the
 //     only current copy, and the other is resynced from it.
-//   - Units that the backup does not know get a volume, so that none is deleted.
+//   - Each disk has a catalog of what the log last told its server. That says which
+//     servers to wait for, what became of the volumes, and which copies were stale.
+//     A unit whose newest copy is known to lack writes waits for an operator.
+//   - Units that nothing describes get a volume, so that none is deleted. It is not
+//     served until an operator has stated its sizes.
 //   - Epochs, generations and volume IDs leap past any that the lost log gave out.
 //   - A server that sent no inventory may have newer data than the rest, so its
 //     disk is turned away afterwards rather than cleared.
 const (
 	restoreLeap = 1 << 32
 	volumeLeap  = 1 << 20
-	// recoveredReader keeps a recovered volume closed: its access lists are not known.
-	recoveredReader = "nobody-until-set"
 )
 
 // ErrRestoring refuses commands between BeginRestore and Rebuild.
@@ -41,6 +42,9 @@ type Rebuild struct {
 	Servers []Inventory
 	// Gone names the servers whose data the operator gives up.
 	Gone []string
+	// Catalog is State.MergeCatalogs of Servers, whose own may then be left empty.
+	// Entries of formats 1 and 2 have none, and go by the backup and the heads alone.
+	Catalog *wire.Catalog `cbor:",omitempty"`
 }
 
 // Inventory is a server's wire.Inventory, with the identity that its certificate proved.
@@ -101,28 +105,57 @@ func (s *State) Unheard(servers []Inventory) []cluster.NodeID {
 	return ids
 }
 
+// Awaited names the servers whose disks are not among the inventories: those of
+// the backup, and those added since that the catalog, if any, has heard of.
+func (s *State) Awaited(servers []Inventory, catalog *wire.Catalog) []string {
+	names := s.Names(s.Unheard(servers))
+	if catalog == nil || s.Knows(catalog.Epoch) {
+		return names
+	}
+	for _, name := range catalog.Servers {
+		heard := func(in Inventory) bool { return in.From.Name == name && in.Join.Cluster == s.p.Cluster }
+		if !slices.Contains(names, name) && !slices.ContainsFunc(servers, heard) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // leftOut reports whether a Join comes from a disk that a restore did not look at.
 func (s *State) leftOut(j *Join) bool {
 	n := s.named[j.From.Name]
 	return s.p.Restored != 0 && j.Cluster != 0 && (n == nil || n.Joined < s.p.Restored)
 }
 
-// found is one copy on a server's disk.
-type found struct {
-	server cluster.NodeID
-	wire.Holding
+// restoration is the work of one Rebuild.
+type restoration struct {
+	*txn
+	// before is the state as the backup had it. Only its counters are its own.
+	before  *State
+	catalog *wire.Catalog
+	anyGone bool
+
+	copies     map[cluster.UnitID][]found
+	hasCatalog map[cluster.NodeID]bool
+	deleted    map[cluster.VolumeID]bool
+	notes      []string
 }
 
-func (t *txn) rebuild(r *Rebuild) error {
+func (r *restoration) note(format string, args ...any) {
+	r.notes = append(r.notes, fmt.Sprintf(format, args...))
+}
+
+func (t *txn) rebuild(c *Rebuild) error {
 	if !t.p.Restoring {
 		return errors.New("the managers are not being restored, so there is nothing to finish")
 	}
-	servers, err := t.checkRebuild(r)
+	servers, err := t.checkRebuild(c)
 	if err != nil {
 		return err
 	}
 	gone := t.Unheard(servers)
-	lastVolume, before := t.p.LastVolume, State{p: t.p}
+	r := &restoration{txn: t, before: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
+		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{}, deleted: map[cluster.VolumeID]bool{}}
 	for _, in := range servers {
 		for _, h := range in.Holdings {
 			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)
@@ -132,37 +165,28 @@ func (t *txn) rebuild(r *Rebuild) error {
 			t.p.LastVolume = max(t.p.LastVolume, h.Unit.Volume())
 		}
 	}
+	if c.Catalog != nil {
+		t.p.Epoch = max(t.p.Epoch, c.Catalog.Epoch)
+		for _, v := range c.Catalog.Volumes {
+			t.p.LastVolume = max(t.p.LastVolume, v.ID)
+		}
+	}
 	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreLeap, t.p.Generation+restoreLeap, t.p.LastVolume+volumeLeap
 	t.p.Restoring, t.p.Restored, t.p.Verdicts = false, t.p.Epoch, nil
 	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 
-	copies := t.enrol(servers, gone)
-	notes := t.adoptUnknown(copies, lastVolume)
-	var present []*Node
-	for _, n := range t.p.Nodes {
-		if n.Role == cluster.Server && !n.Removed && !n.DiskLost {
-			present = append(present, n)
-		}
-	}
-	lost, diverged := 0, 0
-	for u := range t.Units() {
-		if rivals := before.rivals(copies[u.ID]); rivals != nil {
-			t.replace(u, rivals, present)
-			u.Lost = true
-			diverged++
-		} else if t.replace(u, copies[u.ID], present); u.Lost {
-			lost++
-		}
-	}
-	if diverged > 0 {
-		notes = append(notes, fmt.Sprintf("The copies of %s went separate ways when the log lost its end, and wait for an operator to choose. The first copy has the writes from before that, and the second any from after.", words.Count(diverged, "unit")))
-	}
-	if lost > 0 {
-		notes = append(notes, fmt.Sprintf("No server has a whole copy of %s, which wait for an operator.", words.Count(lost, "unit")))
-	}
+	r.enrol(servers, gone)
+	r.restoreVolumes()
+	r.placeUnits()
 	t.derive() // also empties the history, so every node gets a full delta
 	t.epoch()
-	t.decide(Decision{Action: ActionRestore, Servers: t.Names(gone), Evidence: notes,
+	if c.Catalog != nil {
+		r.restoreRules()
+		for _, v := range t.p.Volumes {
+			t.disown(v) // the backup's owners are out of date
+		}
+	}
+	t.decide(Decision{Action: ActionRestore, Servers: t.Names(gone), Evidence: r.notes,
 		Reason: fmt.Sprintf("The placement was rebuilt from the disks, and each unit was put on its newest copy among %s.", words.Count(len(servers), "server"))})
 	return nil
 }
@@ -180,9 +204,9 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 		}
 		racks[in.Join.Rack] = true
 	}
-	unheard := slices.DeleteFunc(t.Unheard(servers), func(id cluster.NodeID) bool { return slices.Contains(r.Gone, t.Name(id)) })
+	unheard := slices.DeleteFunc(t.Awaited(servers, r.Catalog), func(name string) bool { return slices.Contains(r.Gone, name) })
 	if len(unheard) > 0 {
-		return nil, fmt.Errorf("the disks of %s have not been seen, and may have the newest data: restart those servers, or name them as gone", t.List(unheard))
+		return nil, fmt.Errorf("the disks of %s have not been seen, and may have the newest data: restart those servers, or name them as gone", words.And(unheard))
 	}
 	if len(racks) < 2 {
 		return nil, errors.New("a restore needs servers in two racks: restart more of them")
@@ -190,93 +214,47 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 	return servers, nil
 }
 
-// enrol records the servers' running processes, and returns each unit's copies, newest first.
-func (t *txn) enrol(servers []Inventory, gone []cluster.NodeID) map[cluster.UnitID][]found {
-	for _, n := range t.p.Nodes {
+// enrol records the servers' running processes, and lists each unit's copies, newest first.
+func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
+	for _, n := range r.p.Nodes {
 		n.Down, n.Fenced, n.Avoid, n.DiskLost = false, 0, nil, slices.Contains(gone, n.ID)
 	}
-	copies := map[cluster.UnitID][]found{}
 	for _, in := range servers {
-		n := t.named[in.From.Name]
+		leftOut := r.catalog != nil && r.before.leftOut(&Join{From: in.From, Join: in.Join})
+		n := r.named[in.From.Name]
 		if n == nil {
-			n = &Node{Node: cluster.Node{ID: cluster.NodeID(len(t.p.Nodes) + 1)}}
-			t.p.Nodes, t.named[in.From.Name] = append(t.p.Nodes, n), n
+			n = &Node{Node: cluster.Node{ID: cluster.NodeID(len(r.p.Nodes) + 1)}}
+			r.p.Nodes, r.named[in.From.Name] = append(r.p.Nodes, n), n
 		}
 		n.Address = cluster.Address{Identity: in.From, Rack: in.Join.Rack, Addr: in.Join.Addr}
-		n.Joined, n.Boot, n.Capacity = t.p.Epoch, in.Join.Boot, max(0, in.Join.Capacity)
+		n.Joined, n.Boot, n.Capacity = r.p.Epoch, in.Join.Boot, max(0, in.Join.Capacity)
+		r.hasCatalog[n.ID] = in.Catalog != nil
 		for _, h := range in.Holdings {
-			if h.Head != (cluster.Head{}) || !h.Empty {
-				copies[h.Unit] = append(copies[h.Unit], found{n.ID, h})
+			if h.Head != (cluster.Head{}) || !h.Empty || h.Standing != nil {
+				c := found{server: n.ID, Holding: h}
+				c.leftOut = leftOut && c.heard() < r.before.p.Restored // or else the server was added since
+				r.copies[h.Unit] = append(r.copies[h.Unit], c)
 			}
 		}
 	}
-	for _, c := range copies {
-		slices.SortStableFunc(c, func(a, b found) int { return b.Head.Compare(a.Head) })
+	for _, c := range r.copies {
+		slices.SortStableFunc(c, newestFirst)
 	}
-	return copies
 }
 
-// adoptUnknown makes room in volumes for the units that were created after the
-// backup. Those of a volume that was deleted before it are left to be dropped.
-func (t *txn) adoptUnknown(copies map[cluster.UnitID][]found, lastVolume cluster.VolumeID) (notes []string) {
-	units := map[cluster.VolumeID]int{}
-	for id := range copies {
-		units[id.Volume()] = max(units[id.Volume()], id.Index()+1)
+// restoreRules takes the settings and revocations that came after the backup.
+func (r *restoration) restoreRules() {
+	c := r.catalog
+	if r.before.Knows(c.Epoch) {
+		return
 	}
-	for _, id := range slices.Sorted(maps.Keys(units)) {
-		v := t.volumes[id]
-		switch {
-		case v == nil && id > lastVolume:
-			name := fmt.Sprintf("recovered-%d", id)
-			for t.volumeNames[name] != nil {
-				name += "_"
-			}
-			v = &volume{Volume: cluster.Volume{ID: id, Name: name, UnitSize: cluster.MaxUnitSize, Readers: []string{recoveredReader}}}
-			t.p.Volumes = append(t.p.Volumes, v)
-			notes = append(notes, fmt.Sprintf("Volume %s was created after the backup. Its unit size is not known, so each of its units starts at a multiple of %s; it is closed to clients until its access is set.", name, sized(v.UnitSize)))
-		case v != nil && units[id] > len(v.Records):
-			notes = append(notes, fmt.Sprintf("Volume %s grew after the backup, and now ends with its last written unit.", v.Name))
-		default:
-			continue
-		}
-		for i := len(v.Records); i < units[id]; i++ {
-			v.Records = append(v.Records, &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(id, i), Size: v.UnitSize, Shared: v.Shared, Born: t.p.Epoch}})
-		}
-		v.Size = int64(units[id]) * v.UnitSize
+	if c.Settings != nil && c.Settings.Validate() == nil {
+		r.p.Settings = *c.Settings
 	}
-	return notes
-}
-
-// replace puts a unit on its newest copy. present spans two racks.
-func (t *txn) replace(u *Unit, copies []found, present []*Node) {
-	// In order of preference: who has data, who had the unit, anyone.
-	var choices []*Node
-	for _, c := range copies {
-		choices = append(choices, t.Node(c.server))
-	}
-	vanished := false
-	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
-		if n := t.Node(id); n != nil && !n.DiskLost {
-			choices = append(choices, n)
-		} else if n != nil && u.Current(id) {
-			vanished = true
-		}
-	}
-	turn := (u.ID.Index() + int(u.ID.Volume())) % len(present)
-	choices = slices.Concat(choices, present[turn:], present[:turn])
-	primary := choices[0]
-	secondary := choices[slices.IndexFunc(choices, func(n *Node) bool { return n.Rack != primary.Rack })]
-
-	var head cluster.Head
-	if len(copies) > 0 {
-		head = copies[0].Head
-	}
-	headless := head == cluster.Head{} && (len(copies) > 0 || vanished && !u.Current(primary.ID))
-	// No copy at all, on servers that are all here, means that the volume was deleted after the backup.
-	behind := head.Compare(u.Floor) < 0 && (len(copies) > 0 || vanished)
-	*u = Unit{Unit: cluster.Unit{
-		ID: u.ID, Epoch: t.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born, Accepted: u.Accepted,
-		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head,
-		Lost: cmp.Or(headless, behind, u.Lost && head.Epoch < u.Epoch),
-	}}
+	r.p.Revoked = distinct(slices.Concat(r.p.Revoked, c.Revoked.Serials))
+	names := slices.Concat(r.p.RevokedNames, c.Revoked.Names)
+	slices.SortFunc(names, func(a, b cluster.RevokedName) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Epoch, a.Epoch))
+	})
+	r.p.RevokedNames = slices.CompactFunc(names, func(a, b cluster.RevokedName) bool { return a.Name == b.Name })
 }

@@ -16,7 +16,7 @@ type Inventory struct {
 type Catalog struct {
 	Epoch    cluster.Epoch
 	Settings *cluster.Settings `cbor:",omitempty"`
-	Revoked  []string          `cbor:",omitempty"`
+	Revoked  cluster.Revocations
 	// Servers names all the cluster's servers.
 	Servers []string `cbor:",omitempty"`
 	// Volumes are those of which it holds a unit, or did until they were deleted.
