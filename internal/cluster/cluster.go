@@ -113,6 +113,12 @@ type Volume struct {
 	SizesUnknown bool `cbor:",omitempty"`
 }
 
+// Description is what a server keeps on disk about a volume.
+type Description struct {
+	Volume
+	InTrash bool `cbor:",omitempty"`
+}
+
 // Units returns how many units the volume has.
 func (v *Volume) Units() int { return int((v.Size + v.UnitSize - 1) / v.UnitSize) }
 
@@ -218,7 +224,7 @@ type Delta struct {
 	Units          []Unit
 	DeletedVolumes []VolumeID
 	// Described goes only to servers: the volumes of the units that they hold, to keep on disk.
-	Described []Volume `cbor:",omitempty"`
+	Described []Description `cbor:",omitempty"`
 	// Fences goes only to servers. One never takes the place of a higher one.
 	Fences map[VolumeID]Fence `cbor:",omitempty"`
 }

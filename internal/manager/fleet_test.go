@@ -131,7 +131,7 @@ func (f *fleet) join(a cluster.Address, join wire.Join, holdings []wire.Holding)
 	join.Addr, join.Rack, join.Boot, join.Capacity = a.Addr, a.Rack, cluster.NewNonce(), 1<<50
 	n.Member, err = member.Join(ctx, member.Config{
 		Link: l, Self: a.Identity, Managers: f.addresses, Join: join, Log: log,
-		Holdings: func() []wire.Holding { return holdings },
+		Inventory: func() wire.Inventory { return wire.Inventory{Holdings: holdings} },
 		Apply: func(_ *member.Member, d *cluster.Delta) {
 			n.mu.Lock()
 			defer n.mu.Unlock()

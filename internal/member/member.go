@@ -35,8 +35,8 @@ type Config struct {
 	Logged func([]wire.Floor)
 	// Partners lists the servers whose links a server reports too. It may be nil.
 	Partners func() []cluster.NodeID
-	// Holdings lists what a server's disk holds, for managers that were restored from a backup.
-	Holdings func() []wire.Holding
+	// Inventory lists what a server's disk holds, for managers that were restored from a backup.
+	Inventory func() wire.Inventory
 }
 
 // Member is a node that has joined.
@@ -76,9 +76,10 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	cfg.Link.Learn(cfg.Managers...)
 
 	joined, err := m.askToJoin(ctx)
-	for errors.Is(err, wire.Stale) && cfg.Holdings != nil {
+	for errors.Is(err, wire.Stale) && cfg.Inventory != nil {
 		cfg.Log.Warn("the managers' log is older than this disk; waiting for `causeway managers finish-restore`")
-		inventory := wire.Inventory{Join: cfg.Join, Holdings: cfg.Holdings()}
+		inventory := cfg.Inventory()
+		inventory.Join = cfg.Join
 		if _, err = askLeader[struct{}](ctx, m, wire.KindInventory, inventory, patientRetry); err == nil {
 			joined, err = m.askToJoin(ctx)
 		}

@@ -103,7 +103,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		}
 	}
 	for _, id := range distinct(described) {
-		d.Described = append(d.Described, *s.Volume(id))
+		d.Described = append(d.Described, cluster.Description{Volume: *s.Volume(id), InTrash: s.inTrash(id)})
 	}
 	return d, c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
 }

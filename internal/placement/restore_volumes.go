@@ -108,8 +108,8 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 		}
 	case !plausible(d.Volume):
 	case v == nil:
-		r.volumes[d.ID] = &volume{Volume: d.Volume}
-		r.extend(r.volumes[d.ID], d.Size)
+		r.volumes[d.ID] = &volume{}
+		r.describe(r.volumes[d.ID], d)
 		if !d.SizesUnknown {
 			r.note("Volume %s was created after the backup, and is back as the servers describe it: %s in units of %s.", d.Name, sized(d.Size), sized(d.UnitSize))
 		}
@@ -117,8 +117,19 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 		if d.Size > v.Size && !v.SizesUnknown {
 			r.note("Volume %s grew after the backup, to %s.", d.Name, sized(d.Size))
 		}
-		v.Volume = d.Volume
-		r.extend(v, d.Size)
+		r.describe(v, d)
+	}
+}
+
+func (r *restoration) describe(v *volume, d wire.Described) {
+	v.Volume = d.Volume
+	r.extend(v, d.Size)
+	if !d.InTrash {
+		v.Trash = nil
+	} else if v.Trash == nil {
+		// A deletion is known by its epoch, so each gets its own among those that the restore leaps over.
+		v.Trash = &trashed{Epoch: r.p.Epoch - restoreLeap + cluster.Epoch(v.ID), Wall: r.cmd.Stamp.Wall}
+		r.note("Volume %s was deleted after the backup, and is in the trash.", v.Name)
 	}
 }
 
@@ -173,9 +184,11 @@ func (r *restoration) separateNames() {
 	clear(r.volumeNames)
 	var older []*volume
 	for _, v := range slices.Backward(r.p.Volumes) {
-		if r.volumeNames[v.Name] == nil {
+		switch {
+		case v.Trash != nil:
+		case r.volumeNames[v.Name] == nil:
 			r.volumeNames[v.Name] = v
-		} else {
+		default:
 			older = append(older, v)
 		}
 	}

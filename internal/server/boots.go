@@ -21,7 +21,7 @@ const (
 
 // boots is the disk's memory of the starts made on it. Each start is written
 // here before the log hears of it, so a disk that lacks the log's last start
-// is old or empty. The file is CBOR followed by its CRC-32.
+// is old or empty.
 type boots struct {
 	Version int
 	Cluster cluster.Nonce
@@ -36,15 +36,12 @@ func readBoots(fsys disk.FS, file, server string) (*boots, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err == nil {
-		end := len(data) - crc32.Size
-		if end < 0 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) || wire.Unmarshal(data[:end], b) != nil {
-			// Without its history the disk counts as old, which is always safe.
-			b = &boots{Version: bootsVersion}
-		}
+	if !unseal(data, b) {
+		// Without its history the disk counts as old, which is always safe.
+		b = &boots{Version: bootsVersion}
 	}
 	if b.Version != bootsVersion {
-		return nil, fmt.Errorf("the file %q has format version %d: run the version of causeway that wrote it, or a newer one", file, b.Version)
+		return nil, errVersion(file, b.Version)
 	}
 	if b.Server != "" && b.Server != server {
 		return nil, fmt.Errorf("this folder holds the data of %s, not of %s: start %[1]s on it, or give %[2]s its own folder or an empty one", b.Server, server)
@@ -75,10 +72,20 @@ func (b *boots) confirm(id cluster.Nonce, server string) (changed bool) {
 }
 
 func (b *boots) save(fsys disk.FS) error {
-	data := wire.Marshal(b)
-	data = binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-	if err := disk.WriteFile(fsys, bootsFile, data); err != nil {
+	if err := disk.WriteFile(fsys, bootsFile, seal(b)); err != nil {
 		return fmt.Errorf("record this start on the disk: %w", err)
 	}
 	return nil
+}
+
+// seal encodes one of the server's small files: CBOR, followed by its CRC-32.
+func seal(v any) []byte {
+	data := wire.Marshal(v)
+	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+// unseal undoes seal, and reports whether the data was intact.
+func unseal(data []byte, v any) bool {
+	end := len(data) - crc32.Size
+	return end >= 0 && crc32.ChecksumIEEE(data[:end]) == binary.LittleEndian.Uint32(data[end:]) && wire.Unmarshal(data[:end], v) == nil
 }

@@ -67,7 +67,7 @@ func (u *unit) open(call *link.Request, msg *wire.Open, reply *wire.Opened) wire
 		return wire.Stale
 	}
 	age := cmp.Or(cmp.Compare(msg.Unit.Epoch, u.openedIn), msg.Session.Compare(u.openedAs))
-	if age < 0 || u.dropped {
+	if age < 0 || u.dropped || u.rec.AsideOn(u.s.id) != nil {
 		return wire.NoSession
 	}
 	op := store.Op{Kind: store.Barrier}

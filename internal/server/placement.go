@@ -29,6 +29,7 @@ func (s *Server) apply(m *member.Member, d *cluster.Delta) {
 	for _, rec := range d.Units {
 		s.adopt(rec)
 	}
+	s.catalog.note(m.View(), d)
 	s.mu.Lock()
 	s.applied = d.Epoch
 	maps.DeleteFunc(s.droppedIn, func(_ cluster.UnitID, e cluster.Epoch) bool { return e <= d.Epoch })

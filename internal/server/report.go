@@ -9,16 +9,6 @@ import (
 	"causeway/internal/writers"
 )
 
-// holdings lists what the disk holds, for managers that have lost their log.
-func (s *Server) holdings() []wire.Holding {
-	var all []wire.Holding
-	for _, id := range s.store.Units() {
-		head, table := s.store.State(id)
-		all = append(all, wire.Holding{Unit: id, Head: head, Empty: len(s.store.Regions(id)) == 0, Generation: table.Highest()})
-	}
-	return all
-}
-
 // written returns the last epoch in which each unit took a write, and the highest of those.
 func (s *Server) written() (byUnit map[cluster.UnitID]cluster.Epoch, highest cluster.Epoch) {
 	byUnit = map[cluster.UnitID]cluster.Epoch{}

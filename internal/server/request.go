@@ -70,7 +70,7 @@ func (r *request) answer(code wire.Code, header []byte, body buf.Buf) {
 
 func (u *unit) start(r *request) {
 	u.checkReceipt(r.io.Seen)
-	if !u.admit(r) || !u.behindFence(r) {
+	if !u.admit(r) || !u.behindFence(r) || u.answerLacking(r) {
 		return
 	}
 	r.hold = hold{from: roundDown(r.io.Offset), to: roundUp(r.io.Offset + r.io.Length), owner: r}

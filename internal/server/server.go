@@ -48,6 +48,7 @@ type Server struct {
 	versions atomic.Uint64
 	sessions atomic.Uint64
 
+	catalog  *catalog
 	watchdog watchdog
 	asker    asker
 	pacer    *pacer
@@ -95,11 +96,13 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	s.link.Handle(wire.KindVouch, s.handleVouch)
 	link.Answer(s.link, wire.KindClose, s.answerClose)
 	link.Answer(s.link, wire.KindInspect, s.answerInspect)
+	link.Answer(s.link, wire.KindHolding, s.answerHolding)
 	link.Answer(s.link, wire.KindNudge, s.answerNudge)
 	link.Answer(s.link, wire.KindServes, s.answerServes)
 	s.spawn(s.watch)
 	s.spawn(s.gatherReceipts)
 	s.spawn(s.scrub)
+	s.spawn(func() { s.saveCatalog(cfg.FS) })
 	s.spawn(func() { s.clearDamaged(cfg) })
 	return s, nil
 }
@@ -113,6 +116,9 @@ func (s *Server) join(cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if s.catalog, err = openCatalog(cfg.FS); err != nil {
+		return err
+	}
 	written, seen := s.written()
 	m, err := member.Join(s.ctx, member.Config{
 		Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers, Log: cfg.Log,
@@ -120,7 +126,7 @@ func (s *Server) join(cfg Config) error {
 			Addr: cfg.Self.Addr, Rack: cfg.Self.Rack, Capacity: s.store.Usage().Capacity,
 			Boot: boots.latest(), Earlier: boots.earlier(), Cluster: boots.Cluster, Seen: seen, Written: written,
 		},
-		Apply: s.apply, Status: s.status, Logged: s.noteLogged, Partners: s.partnerIDs, Holdings: s.holdings,
+		Apply: s.apply, Status: s.status, Logged: s.noteLogged, Partners: s.partnerIDs, Inventory: s.inventory,
 	})
 	if err != nil {
 		return fmt.Errorf("join the cluster: %w", err)

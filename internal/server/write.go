@@ -88,6 +88,9 @@ func (u *unit) commit(r *request, blocks buf.Buf) {
 
 // order submits a Write or Zero here and sends it to the followers.
 func (u *unit) order(op store.Op) wire.Code {
+	if u.rec.Incomplete && op.Kind == store.Zero && op.Length >= cluster.ChunkSize {
+		return u.zeroByHalves(op)
+	}
 	op.Head = cluster.Head{Epoch: u.rec.Epoch, Seq: u.head.Seq + 1}
 	op.Version = store.Version(u.s.versions.Add(1))
 	if code := u.submit(op, nil); code != wire.OK {

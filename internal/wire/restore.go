@@ -25,7 +25,7 @@ type Catalog struct {
 
 // Described is a volume as it was at one epoch.
 type Described struct {
-	cluster.Volume
+	cluster.Description
 	At   cluster.Epoch
 	Gone bool `cbor:",omitempty"` // it has been deleted
 }
