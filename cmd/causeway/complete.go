@@ -16,7 +16,7 @@ func (a *app) completeNames(root *cobra.Command) {
 	volumes := completer(a, (*admin.Client).Volumes, func(v admin.Volume) string { return v.Name })
 	settings := completer(a, (*admin.Client).Settings, func(s admin.Setting) string { return s.Name })
 	for path, complete := range map[string]cobra.CompletionFunc{
-		"node drain": nodes, "node undrain": nodes, "node remove": nodes, "node disk-lost": nodes, "node accept-loss": nodes,
+		"node drain": nodes, "node undrain": nodes, "node remove": nodes, "node disk-lost": nodes, "node accept-loss": nodes, "node give-up": nodes,
 		"maintenance on": nodes, "maintenance off": nodes,
 		"volume show": volumes, "volume resize": volumes, "volume access": volumes, "volume delete": volumes,
 		"volume release": volumes, "volume readmit": volumes,

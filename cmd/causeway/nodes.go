@@ -15,7 +15,7 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		cmd := commandGroup("node", "List, drain and remove servers and gateways, and deal with lost disks",
-			a.nodeList(), a.nodeDrain(), a.nodeUndrain(), a.nodeRemove(), a.nodeDiskLost(), a.nodeAcceptLoss())
+			a.nodeList(), a.nodeDrain(), a.nodeUndrain(), a.nodeRemove(), a.nodeDiskLost(), a.nodeAcceptLoss(), a.nodeGiveUp())
 		cmd.Aliases = []string{"nodes"}
 		return cmd
 	})
@@ -80,8 +80,12 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 	case n.Role == cluster.Gateway:
 		return fmt.Sprintf("%s still has %s", name, words.Count(n.Clients, "client")), n.Clients == 0, nil
 	}
+	if n.Copies == 0 {
+		kept, err := c.Sources(ctx, name)
+		return fmt.Sprintf("%s keeps %s until it can read the blocks that the new copies are missing: see `causeway status`", name, words.Count(len(kept), "unit")), len(kept) == 0, err
+	}
 	s, err := c.Status(ctx)
-	return fmt.Sprintf("%s still holds %s; %s", name, words.Count(n.Copies, "unit"), moveProgress(s)), n.Copies == 0, err
+	return fmt.Sprintf("%s still holds %s; %s", name, words.Count(n.Copies, "unit"), moveProgress(s)), false, err
 }
 
 func (a *app) nodeUndrain() *cobra.Command {

@@ -25,6 +25,7 @@ func init() {
 					a.printSummary(s)
 					a.printFaults(s)
 					a.printWaits(s)
+					a.printMissing(s)
 					if len(s.Copies) > 0 {
 						a.printf("\n")
 						a.printCopies(s, 10)

@@ -56,6 +56,8 @@ func collect(s Status, cells string, out chan<- prometheus.Metric) {
 	count("units", "Units.", s.Units.Total)
 	count("units_degraded", "Units with one current copy.", s.Units.Degraded)
 	count("units_unavailable", "Units that no gateway can serve.", s.Units.Unavailable)
+	count("units_missing_blocks", "Units with a copy that lacks blocks, or one that is kept for them.", s.Units.Missing)
+	emit("missing_bytes", "Bytes that could not be read when a copy was made.", s.MissingBytes)
 	count("units_moving", "Units with a move that runs.", s.Units.Moving)
 	count("units_move_paused", "Units with a paused move.", s.Units.Paused)
 	count("faults_settling", "Faults that have no verdict yet.", len(s.Settling))

@@ -11,6 +11,7 @@ import (
 
 func (s *Service) handleQuestions() {
 	handle(s, opStatus, s.status)
+	s.handleMissing()
 	inspect(s, opMatrix, describeMatrix)
 	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })
 	inspect(s, opVolumes, listVolumes)

@@ -59,6 +59,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 			ApprovedRacks: list(switches.ApprovedRacks), Managers: []Manager{},
 		}
 		status.countNodes(e)
+		status.countMissing(e)
 	})
 	if sentence := s.manager.Restoring(); sentence != "" {
 		status.Waits = append(status.Waits, Wait{Node: s.name, Units: status.Units.Total, Reason: sentence, Command: "causeway managers finish-restore"})

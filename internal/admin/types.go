@@ -46,6 +46,9 @@ type Status struct {
 	CopyCount int       `json:"copy_count"`
 	Copies    []Copy    `json:"copies"`
 	OneCopy   []OneCopy `json:"one_copy"`
+	// Missing holds the first few of Units.Missing, and MissingBytes counts them all.
+	Missing      []Missing `json:"missing"`
+	MissingBytes int64     `json:"missing_bytes"`
 	// Notes say what is held back, and what would release it.
 	Notes []string `json:"notes"`
 
@@ -65,6 +68,8 @@ type UnitCounts struct {
 	Paused int `json:"paused"`
 	// Unavailable units have no current copy that can serve.
 	Unavailable int `json:"unavailable"`
+	// Missing units have a copy that lacks blocks, or one that is kept for them. Only a Status counts these.
+	Missing int `json:"missing,omitempty"`
 }
 
 // NodeCounts count the nodes of one role.

@@ -167,6 +167,9 @@ type Unit struct {
 	// Aside lists the copies that an operator passed over in accepting another.
 	// Nothing changes or deletes one, even on Secondary, until an operator says so.
 	Aside []Aside `cbor:",omitempty"`
+	// Sources have left the unit, but keep their copies: those may have blocks that
+	// could not be read for the copies that replaced them.
+	Sources []NodeID `cbor:",omitempty"`
 	// Target is receiving the unit in order to replace Leaving, which is
 	// Primary or Secondary. Target is not a current copy.
 	Target, Leaving NodeID
@@ -193,7 +196,7 @@ func (u *Unit) Retained() (ids []NodeID) {
 	for _, a := range u.Aside {
 		ids = append(ids, a.Server)
 	}
-	return ids
+	return append(ids, u.Sources...)
 }
 
 // Current reports whether the log counts the server's copy as holding every acknowledged write.

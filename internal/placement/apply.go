@@ -129,6 +129,8 @@ func (t *txn) run() error {
 		return t.declareDiskLost(c.DiskLost)
 	case c.Accept != nil:
 		return t.accept(c.Accept)
+	case c.GiveUp != nil:
+		return t.giveUp(c.GiveUp)
 	case c.Discard != nil:
 		return t.discard(c.Discard)
 	case c.StateSizes != nil:

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/wire"
@@ -110,6 +111,9 @@ func (t *txn) changeGroup(group []*Change) {
 	case wire.FinishMove:
 		d.Action = ActionFinishMove
 		d.Reason = fmt.Sprintf("%s finished copying %s to %s, which takes the old copy's place.", from, units, partner)
+	case wire.ReleaseSource:
+		d.Action = ActionReleaseSource
+		d.Reason = fmt.Sprintf("%s deletes the copies of %s that it kept, because it has no block that the current copies lack.", partner, units)
 	default:
 		t.close()
 		return
@@ -134,6 +138,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 	case c.Kind == wire.FinishMove && primary && u.Target != 0:
 		cause := u.Cause
 		t.edit(u, func() {
+			t.keepSource(u, claim)
 			if u.Leaving == u.Primary {
 				u.Primary = u.Target // a stale secondary stays stale
 			} else {
@@ -146,6 +151,8 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		t.p.Totals.Moves++
 	case c.Kind == wire.Advance && primary && !u.Lacking: // only in old logs
 		raiseFloor()
+	case c.Kind == wire.ReleaseSource && primary && !u.Degraded && slices.Contains(u.Sources, c.Partner):
+		t.edit(u, func() { u.dropSource(c.Partner) })
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {
 			// A current secondary may not have reached the primary's head, and

@@ -62,6 +62,7 @@ type Command struct {
 	Accept       *Accept         `cbor:",omitempty"` // State.Risks is the dry run
 	Discard      *Discard        `cbor:",omitempty"`
 	StateSizes   *StateSizes     `cbor:",omitempty"`
+	GiveUp       *GiveUp         `cbor:",omitempty"` // State.SourceRisks is the dry run
 	Rebuild      *Rebuild        `cbor:",omitempty"` // ends a restore
 	// Set changes settings by name: see cluster.Settings.Set.
 	Set      map[string]string `cbor:",omitempty"`

@@ -34,6 +34,8 @@ const (
 	ActionDiskLost      Action = "disk-lost"
 	ActionAccept        Action = "accept"
 	ActionDiscard       Action = "discard-aside"
+	ActionReleaseSource Action = "release-source"
+	ActionGiveUp        Action = "give-up"
 	ActionCreate        Action = "create-volume"
 	ActionResize        Action = "resize-volume"
 	ActionAccess        Action = "set-access"

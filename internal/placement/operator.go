@@ -76,6 +76,9 @@ func (t *txn) remove(name string) error {
 	if slices.ContainsFunc(held, func(u *Unit) bool { return u.Target != n.ID }) {
 		return fmt.Errorf("%s still holds %s: run `causeway node drain %[1]s`, and wait for the moves", name, words.Count(len(held), "unit"))
 	}
+	if kept := t.SourceFor(n.ID); len(kept) > 0 {
+		return fmt.Errorf("%s may have blocks of %s that it could not read for their new copies: mend its disk, or run `causeway node give-up %[1]s`", name, words.Count(len(kept), "unit"))
+	}
 	if aside := t.SetAside(n.ID); len(aside) > 0 {
 		return fmt.Errorf("%s has copies of %s set aside: give them up with `causeway node discard-aside %[1]s` first", name, words.Count(len(aside), "unit"))
 	}

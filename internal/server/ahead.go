@@ -25,6 +25,8 @@ type snapshot struct {
 	version store.Version
 	wire.Chunk
 	data buf.Buf // the Blocks, each in its own position
+	// wanted means that some copy may have some of the Bad blocks.
+	wanted bool
 }
 
 // same returns the blocks that two snapshots agree on.

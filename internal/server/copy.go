@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"causeway/internal/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/link"
 	"causeway/internal/store"
+	"causeway/internal/wait"
 	"causeway/internal/wire"
 )
 
@@ -27,7 +29,7 @@ func (f *follower) bringUp(ctx context.Context, job *copyJob, open wire.Open) er
 	// earlier ones into the store's versions, where the comparison finds them.
 	stored := make(chan struct{})
 	if err := f.during(ctx, func() wire.Code {
-		f.state, f.joined = streaming, opened.Joined
+		f.state, f.joined, f.lacks = streaming, opened.Joined, opened.Lacks
 		return u.submit(store.Op{Kind: store.Barrier}, func() { close(stored) })
 	}); err != nil {
 		return err
@@ -62,7 +64,13 @@ func (f *follower) bringUp(ctx context.Context, job *copyJob, open wire.Open) er
 		}
 		if settled = !found; settled {
 			inFlight.Wait() // clients will wait for whatever is ahead of the seal
-		} else if err := u.s.pacer.inTurn(ctx, restores, func() error { return f.copyChunk(ctx, job, open.Session, next, &inFlight) }); err != nil {
+			continue
+		}
+		err := u.s.pacer.inTurn(ctx, restores, func() error { return f.copyChunk(ctx, job, open.Session, next, &inFlight) })
+		if pause, ok := errors.AsType[retryLater](err); ok {
+			next++ // the chunk is still needed, and the others come first
+			wait.Sleep(ctx, time.Duration(pause))
+		} else if err != nil {
 			return err
 		}
 	}
@@ -186,25 +194,41 @@ func (f *follower) orderChunk(ctx context.Context, job *copyJob, chunk uint32, e
 		sent := store.Mask(early.Blocks).Count()*cluster.BlockSize + len(body.B)
 		job.sent += int64(sent)
 		u.s.counts.copiedBytes.Add(uint64(sent))
-		f.send(wire.Apply{Op: wire.ApplyChunk, Offset: int64(chunk) * cluster.ChunkSize, Version: uint64(now.version), Detail: wire.Marshal(&detail)}, body, landed)
+		msg := wire.Apply{Op: wire.ApplyChunk, Offset: int64(chunk) * cluster.ChunkSize, Version: uint64(now.version), Detail: wire.Marshal(&detail)}
+		if now.wanted {
+			msg.Head, f.lacks = u.head, true
+		}
+		f.send(msg, body, landed)
 		return wire.OK
 	})
 }
 
-// snap reads the blocks that the learner needs, under the chunk's range. Any that
-// no copy can supply move to Bad, so that they stay errors and never become zeros.
+// retryLater is snap's error for a chunk that met I/O errors: the pause before the job goes on.
+type retryLater time.Duration
+
+func (retryLater) Error() string { return "a chunk cannot be read yet" }
+
+// snap reads the blocks that the learner needs, under the chunk's range. Any that no
+// copy can supply move to Bad, so that they are missing there and never become zeros.
 func (f *follower) snap(job *copyJob, chunk uint32, s *snapshot) (err error) {
+	u := f.u
 	if s.version, s.Chunk, err = f.plan(job, chunk); err != nil || store.Mask(s.Blocks).Empty() {
 		return err
 	}
-	s.data = buf.Get(cluster.ChunkSize)
-	err = f.u.readMended(int64(chunk)*cluster.ChunkSize, s.data.B)
-	if corrupt, ok := errors.AsType[*store.CorruptError](err); ok {
-		good := store.Mask(s.Blocks).Without(corrupt.Blocks)
-		s.Bad, s.Blocks = store.Mask(s.Blocks).Without(good), good
-		return nil
+	var bad store.CorruptError
+	if s.data, bad, err = u.readMended(int64(chunk)*cluster.ChunkSize, cluster.ChunkSize); err != nil {
+		return err
 	}
-	return err
+	if !bad.Failed.And(s.Blocks).Empty() {
+		if pause, again := job.retries.next(u.s.settings()); again {
+			return retryLater(pause)
+		}
+	}
+	missing := u.s.store.Missing(u.id, int64(chunk))
+	s.Bad, s.Blocks = bad.Blocks.And(s.Blocks), store.Mask(s.Blocks).Without(bad.Blocks)
+	s.Missing, s.Since = missing.Blocks, missing.Since
+	s.wanted = !store.Mask(s.Bad).Without(bad.Lost).Empty()
+	return nil
 }
 
 // plan says which of a chunk's blocks the learner needs.

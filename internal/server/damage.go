@@ -1,12 +1,15 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/disk"
 	"causeway/internal/store"
 	"causeway/internal/wait"
@@ -21,9 +24,16 @@ const damagedPrefix = "damaged-"
 
 func isDamaged(name string) bool { return strings.HasPrefix(name, damagedPrefix) }
 
-func openStore(cfg Config) (*store.Store, error) {
+// openStore takes only what it has read for damage. An I/O error is tried again, and in the end stops the start.
+func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity}
 	st, err := store.Open(cfg.FS, options)
+	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO); {
+		if pause, again := attempts.next(&settings); !again || !wait.Sleep(ctx, pause) {
+			return nil, fmt.Errorf("%w: check the disk and start again, or start on an empty folder to be refilled from the other copies", err)
+		}
+		st, err = store.Open(cfg.FS, options)
+	}
 	if !errors.Is(err, store.ErrDamaged) {
 		return st, err
 	}

@@ -87,6 +87,7 @@ func (u *unit) open(call *link.Request, msg *wire.Open, reply *wire.Opened) wire
 	}
 	reply.Head, reply.Trusted = u.head, u.trusted
 	code := u.submit(op, func() {
+		reply.Lacks = u.s.store.Shortfall(u.id).Blocks > 0
 		call.Reply(wire.OK, wire.Marshal(reply), buf.Buf{})
 		u.step()
 	})
@@ -208,6 +209,7 @@ func (u *unit) storeOp(msg *wire.Apply, body buf.Buf) (store.Op, wire.Code) {
 		}
 		op.Kind = store.SetChunk
 		op.Blocks, op.Bad, op.Patch, op.Changed = c.Blocks, c.Bad, c.Patch, c.Changed
+		u.markMissing(&op, &c, msg.Head)
 	default:
 		return op, wire.Invalid
 	}

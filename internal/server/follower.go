@@ -35,6 +35,8 @@ type follower struct {
 	required bool
 	// copy is set while the follower is not yet current.
 	copy *copyJob
+	// lacks is set while the follower may be missing blocks.
+	lacks bool
 
 	state   sessionState
 	session wire.Session
@@ -155,7 +157,7 @@ func (f *follower) opened(code wire.Code, reply *wire.Opened) {
 		f.openAt = time.Now().Add(reopenLater)
 		return
 	}
-	f.state, f.joined, f.acked = streaming, reply.Joined, u.submitted
+	f.state, f.joined, f.acked, f.lacks = streaming, reply.Joined, u.submitted, reply.Lacks
 	if f.confirmed < u.tickets {
 		f.confirm()
 	}

@@ -43,6 +43,7 @@ func (u *unit) lead() {
 			u.startCopy(id)
 		}
 	}
+	u.reviewMissing()
 }
 
 // review keeps, promotes or drops a follower.

@@ -35,6 +35,8 @@ type copyJob struct {
 	sent   int64
 	// rounds counts the chunks that have gone ahead. Only bringUp's goroutine uses it.
 	rounds uint64
+	// retries is for the whole job, so that a dead disk delays it once and not for each chunk.
+	retries retries
 
 	// The seal carries the primary's head and writers as of sealedAt. sealed is set once it is durable.
 	sealedAt   opNumber
@@ -49,7 +51,7 @@ type copyJob struct {
 
 func (u *unit) wantsCopyOn(id cluster.NodeID) bool {
 	node := u.s.member.View().Node(id)
-	if node == nil || node.Down || node.Failed || node.Removed {
+	if node == nil || node.Down || node.Failed || node.Removed || u.rec.AsideOn(id) != nil {
 		return false
 	}
 	return id == u.rec.Secondary && u.rec.Degraded || id == u.rec.Target && !u.rec.Paused
@@ -110,7 +112,7 @@ func (u *unit) reviewLearner(f *follower) {
 		}
 		if !u.asking[t.kind] && u.due(u.askAt) && f.stillThere() {
 			job.askedIn = u.rec.Epoch
-			u.ask(t, wire.Claim{Head: job.sealedHead, Bytes: job.sent})
+			u.ask(t, wire.Claim{Head: job.sealedHead, Bytes: job.sent, Lacks: f.lacks})
 		}
 	case job.sealed:
 		u.watch()

@@ -11,7 +11,7 @@ type counters struct {
 	degradedWrites, duplicates             atomic.Uint64
 	stale, fenced                          atomic.Uint64
 	copiedBytes, scrubbedBytes             atomic.Uint64
-	repaired, unreadable                   atomic.Uint64
+	repaired, unreadable, hedged           atomic.Uint64
 }
 
 // Collector returns the server's metrics.
@@ -40,6 +40,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("scrubbed_bytes", "Bytes checked by the scrub.", &c.scrubbedBytes)
 	counter("repaired_blocks", "Bad blocks here that were rewritten from the other copy.", &c.repaired)
 	counter("unreadable_blocks", "Bad blocks found for which no current copy had good data.", &c.unreadable)
+	counter("hedged_reads", "Reads that the other copy answered because this disk was late.", &c.hedged)
 	gauge("used_bytes", "Bytes stored.", func() int64 { return s.store.Usage().Used })
 	gauge("capacity_bytes", "Bytes that may be stored.", func() int64 { return s.store.Usage().Capacity })
 	return registry

@@ -92,8 +92,7 @@ func (u *unit) continueRead(r *request) {
 // set, it ends the request's hold.
 func (u *unit) readThen(r *request, next func(buf.Buf), release bool) {
 	u.s.spawn(func() {
-		blocks := buf.Get(int(r.hold.to - r.hold.from))
-		err := u.readMended(r.hold.from, blocks.B)
+		blocks, err := u.readPatiently(r.hold.from, int(r.hold.to-r.hold.from))
 		u.mu.Lock()
 		defer u.unlock()
 		if err != nil || release {

@@ -22,7 +22,7 @@ func (s *Server) written() (byUnit map[cluster.UnitID]cluster.Epoch, highest clu
 // status is this server's part of its reports.
 func (s *Server) status() wire.Status {
 	usage := s.store.Usage()
-	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Full: usage.Full, DiskFailed: usage.Failed}
+	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Full: usage.Full, DiskFailed: usage.Failed, Missing: s.shortfalls()}
 	for _, u := range s.allUnits() {
 		u.mu.Lock()
 		if g := u.writers.Highest(); writers.Overtakable(g) { // another would hide these

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"causeway/internal/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/store"
 	"causeway/internal/wait"
@@ -38,8 +37,11 @@ func (s *Server) scrub() {
 			if s.unit(u.id) != u {
 				continue
 			}
-			if err := u.scrubChunk(chunk); err != nil {
+			if _, unreadable, err := u.checkChunk(chunk); err != nil {
 				s.log.Debug("chunk not scrubbed in this pass", "unit", u.id, "chunk", chunk, "error", err)
+			} else {
+				s.counts.scrubbedBytes.Add(cluster.ChunkSize)
+				s.counts.unreadable.Add(uint64(unreadable))
 			}
 		}
 	}
@@ -66,22 +68,26 @@ func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 	}
 }
 
-func (u *unit) scrubChunk(chunk int64) error {
+// checkChunk reads a chunk on both copies, within the budget, and repairs each from any that has
+// its blocks. It returns how many blocks it rewrote, and how many it could not get.
+func (u *unit) checkChunk(chunk int64) (repaired, unreadable int, err error) {
 	if err := u.s.pacer.spend(u.s.ctx, cluster.ChunkSize); err != nil {
-		return err
+		return 0, 0, err
 	}
 	from := chunk * cluster.ChunkSize
-	return u.reading(u.s.ctx, from, from+cluster.ChunkSize, func() error {
-		data := buf.Get(cluster.ChunkSize)
+	err = u.reading(u.s.ctx, from, from+cluster.ChunkSize, func() error {
+		m, err := u.newMending(from) // before the read, since what is read may be written to the secondary
+		if err != nil {
+			return err
+		}
+		data, bad, err := u.s.readPromptly(u.id, from, cluster.ChunkSize)
+		if err != nil {
+			return err
+		}
 		defer data.Release()
-		bad, err := u.s.readChunk(u.id, chunk, data.B)
-		if err == nil {
-			bad, err = u.mend(from, data.B, bad, true)
-		}
-		if err == nil {
-			u.s.counts.scrubbedBytes.Add(cluster.ChunkSize)
-			u.s.counts.unreadable.Add(uint64(bad.Count()))
-		}
+		bad, err = m.mend(data.B, bad, true)
+		repaired, unreadable = m.repaired, bad.Blocks.Count()
 		return err
 	})
+	return repaired, unreadable, err
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"causeway/internal/cluster"
 	"causeway/internal/disk"
 	"causeway/internal/link"
@@ -55,7 +57,10 @@ type Server struct {
 	doubts   chan struct{} // wakes gatherReceipts
 	counts   counters
 	replaced atomic.Bool
-	fences   sync.Map // from cluster.VolumeID to *cluster.Fence
+
+	hedges    *semaphore.Weighted // reads sent to a secondary because this disk is late
+	abandoned atomic.Int32        // reads that hang, and that nobody waits for
+	fences    sync.Map            // from cluster.VolumeID to *cluster.Fence
 
 	mu      sync.RWMutex
 	applied cluster.Epoch // of the last delta
@@ -69,12 +74,13 @@ type Server struct {
 // Start opens the store and joins the cluster. It returns once a quorum of
 // managers has answered. The server runs until Close, or until ctx ends.
 func Start(ctx context.Context, cfg Config) (*Server, error) {
-	st, err := openStore(cfg)
+	st, err := openStore(ctx, cfg)
 	if err != nil {
 		return nil, err
 	}
 	s := &Server{
 		link: cfg.Link, store: st, log: cfg.Log,
+		hedges:    semaphore.NewWeighted(maxHedges),
 		doubts:    make(chan struct{}, 1),
 		units:     map[cluster.UnitID]*unit{},
 		droppedIn: map[cluster.UnitID]cluster.Epoch{},

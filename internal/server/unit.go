@@ -48,6 +48,7 @@ type unit struct {
 	sentBefore  map[cluster.NodeID]int64 // bytes, for a copy that goes on in a new session
 	stalled     bool                     // a disk has stopped, here or on a required follower
 	parkedFor   time.Duration
+	fetching    bool // a goroutine looks after missing blocks
 
 	// As follower.
 	following *following

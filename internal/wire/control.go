@@ -63,11 +63,18 @@ type Status struct {
 	DiskFailed     bool
 	Copies         []CopyProgress
 	Waits          []Wait
+	Missing        []Shortfall `cbor:",omitempty"`
 	Clients        int
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
 	Generation cluster.Generation `cbor:",omitempty"`
+}
+
+// Shortfall is a copy that is missing blocks.
+type Shortfall struct {
+	Unit  cluster.UnitID
+	Bytes int64
 }
 
 // CopyProgress describes a running move or resync.
@@ -104,6 +111,8 @@ const (
 	Renew
 	// Advance raised Floor to the claim's Head. Logs of formats 1 and 2 have it. Status.Floors does that now.
 	Advance
+	// ReleaseSource, from the primary, takes Partner out of the unit's Sources.
+	ReleaseSource
 )
 
 // Cause is why a server asks to Degrade.
@@ -134,6 +143,8 @@ type Claim struct {
 	Epoch cluster.Epoch
 	Head  cluster.Head
 	Bytes int64 // copied for this Rejoin or FinishMove
+	// Lacks, with FinishMove, means that Target may be missing blocks.
+	Lacks bool `cbor:",omitempty"`
 }
 
 // Changed answers Change with the committed records of the claimed units,

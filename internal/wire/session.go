@@ -65,6 +65,8 @@ type Opened struct {
 	Trusted bool // as in Open
 	Joined  cluster.Epoch
 	Unit    cluster.Unit // with Stale, the newer record
+	// Lacks means that the copy is missing blocks.
+	Lacks bool `cbor:",omitempty"`
 }
 
 // Close ends a session whose primary has handed over and has nothing in flight.
@@ -146,8 +148,12 @@ type BlockMask = [cluster.ChunkSize / cluster.BlockSize / 64]uint64
 // Chunk describes the body of an ApplyChunk, which is the Blocks that are not Ahead, end to end.
 type Chunk struct {
 	Blocks BlockMask
-	// Bad blocks are unreadable on the primary, and must be so on the copy.
+	// Bad blocks are unreadable on the primary, and must be so on the copy. Unless the
+	// Apply's Head is zero they are missing there, and have not been written since that head.
 	Bad BlockMask
+	// Missing are the blocks that the primary itself is missing, and Since is their head.
+	Missing BlockMask
+	Since   cluster.Head
 	// With Patch, blocks outside Changed keep their content.
 	Patch   bool
 	Changed BlockMask
@@ -165,9 +171,16 @@ const (
 	InspectRegions InspectOp = iota + 1
 	// InspectVersions returns the chunks' versions in the region numbered Index.
 	InspectVersions
-	// InspectChunk verifies the chunk numbered Index. It returns its version,
-	// its bad blocks, and the data of the blocks in Want, end to end.
+	// InspectChunk verifies the chunk numbered Index. It returns its bad blocks, and
+	// the data of the others in Want, end to end.
 	InspectChunk
+	// InspectBlocks is the same, but reads only as much as Want needs.
+	InspectBlocks
+	// InspectSince is InspectBlocks for a copy in no session, which answers if it once reached Since.
+	InspectSince
+	// InspectMissing lists some chunks with missing blocks, and a digest of all
+	// those blocks. A Session with only its Unit asks a copy in no session.
+	InspectMissing
 )
 
 // Inspect asks a follower about its copy.
@@ -176,12 +189,17 @@ type Inspect struct {
 	Op      InspectOp
 	Index   int64
 	Want    BlockMask
+	Since   cluster.Head
 }
 
 // Inspected answers Inspect.
 type Inspected struct {
 	Regions  map[int64]uint64
 	Versions []uint64
-	Bad      BlockMask
-	Data     []byte
+	// Failed, Lost and Missing are parts of Bad, as the store tells them apart. Since goes with Missing.
+	Bad, Failed, Lost, Missing BlockMask
+	Since                      cluster.Head
+	Data                       []byte
+	Chunks                     []int64
+	Digest                     uint64
 }
