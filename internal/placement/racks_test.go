@@ -117,3 +117,14 @@ func rebuildFrom(joins ...Command) Command {
 	}
 	return Command{Rebuild: r}
 }
+
+func TestARestoreChecksRacks(t *testing.T) {
+	f := newFixture(t, 2, 2, 0)
+	f.BeginRestore()
+	f.do(Command{}) // the new log's first stamp
+	s1, s2 := f.startAt("s1", "r1", "10.0.0.1:1"), f.startAt("s2", "r2", "10.0.0.2:1")
+	f.refuse(rebuildFrom(s1, f.startAt("s2", "R1", "10.0.0.2:1")), "set its rack to r1")
+	f.refuse(rebuildFrom(s1, s2, f.startAt("s3", "R2", "10.0.0.3:1"), f.startAt("s4", "R2", "10.0.0.4:1")), "set its rack to r2")
+	f.refuse(rebuildFrom(s1, s2, f.startAt("s3", "r3", "10.0.0.2:2")), "one machine could hold both copies")
+	f.must(rebuildFrom(s1, s2, f.startAt("s3", "r2", "10.0.0.2:2")))
+}

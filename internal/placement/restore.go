@@ -211,7 +211,7 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 	if len(racks) < 2 {
 		return nil, errors.New("a restore needs servers in two racks: restart more of them")
 	}
-	return servers, nil
+	return servers, t.checkRacks(servers)
 }
 
 // enrol records the servers' running processes, and lists each unit's copies, newest first.

@@ -105,6 +105,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	link.Answer(s.link, wire.KindHolding, s.answerHolding)
 	link.Answer(s.link, wire.KindNudge, s.answerNudge)
 	link.Answer(s.link, wire.KindServes, s.answerServes)
+	link.Answer(s.link, wire.KindUsage, s.answerUsage)
 	s.spawn(s.watch)
 	s.spawn(s.gatherReceipts)
 	s.spawn(s.scrub)
