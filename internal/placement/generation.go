@@ -36,6 +36,12 @@ func (s *State) Unissued(g cluster.Generation) bool {
 func (t *txn) overtake(g cluster.Generation) error {
 	if t.Unissued(g) {
 		t.p.Generation = g + MinLeap // past any that a lost history gave to writers which have yet to write
+		for _, v := range t.p.Volumes {
+			if v.Shared && v.Ownership.Fence.Horizon != 0 { // made-up writers may have filled its units' tables
+				t.raiseFence(v, false)
+			}
+		}
+		t.close()
 	}
 	return nil
 }

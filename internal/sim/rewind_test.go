@@ -164,7 +164,8 @@ func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 	for name, shared := range map[string]bool{"one writer": false, "shared": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, admin.NewVolume{Shared: shared}, func(s *story) {
-				s.write(s.connect("w1", "g1"), '1')
+				first := s.connect("w1", "g1")
+				s.write(first, '1')
 				links := s.link(cluster.Identity{Name: "w2", Role: cluster.Client}, s.Net.Host("w2"), slog.New(slog.DiscardHandler))
 				defer links.Close()
 				links.Learn(s.gateways...)
@@ -178,12 +179,15 @@ func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 				if send(writers.Stamp{Generation: writers.MaxGeneration - 1, Seq: 1, Floor: 1}) == wire.OK {
 					s.Error("a generation that the log can never reach was taken")
 				}
-				for i := range cluster.Generation(writers.MaxShared + 1) { // enough to be forgotten by a shared unit
-					if code := send(writers.Stamp{Generation: 1<<24 + i, Seq: 1, Floor: 1}); code != wire.OK {
+				for i := range cluster.Generation(writers.MaxShared + 1) { // enough to fill a shared unit's table
+					if code := send(writers.Stamp{Generation: 1<<24 + i, Seq: 1, Floor: 1}); code != wire.OK && (!shared || i == 0 || code != wire.Displaced) {
 						s.Fatal(code)
 					}
 				}
 				time.Sleep(2 * time.Second)
+				if shared {
+					s.write(first, '3')
+				}
 				c := s.connect("w3", "g2")
 				s.write(c, '2')
 				s.expect(c, '2')
