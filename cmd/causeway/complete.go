@@ -17,6 +17,7 @@ func (a *app) completeNames(root *cobra.Command) {
 	settings := completer(a, (*admin.Client).Settings, func(s admin.Setting) string { return s.Name })
 	for path, complete := range map[string]cobra.CompletionFunc{
 		"node drain": nodes, "node undrain": nodes, "node remove": nodes, "node disk-lost": nodes, "node accept-loss": nodes, "node give-up": nodes,
+		"node use-aside": nodes, "node discard-aside": nodes, "volume recover": volumes,
 		"maintenance on": nodes, "maintenance off": nodes,
 		"volume show": volumes, "volume resize": volumes, "volume access": volumes, "volume delete": volumes,
 		"volume release": volumes, "volume readmit": volumes,

@@ -15,7 +15,8 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		cmd := commandGroup("node", "List, drain and remove servers and gateways, and deal with lost disks",
-			a.nodeList(), a.nodeDrain(), a.nodeUndrain(), a.nodeRemove(), a.nodeDiskLost(), a.nodeAcceptLoss(), a.nodeGiveUp())
+			a.nodeList(), a.nodeDrain(), a.nodeUndrain(), a.nodeRemove(), a.nodeDiskLost(), a.nodeAcceptLoss(),
+			a.nodeUseAside(), a.nodeDiscardAside(), a.nodeGiveUp())
 		cmd.Aliases = []string{"nodes"}
 		return cmd
 	})
@@ -137,31 +138,6 @@ func (a *app) nodeDiskLost() *cobra.Command {
 			done, err := c.DiskLost(ctx, name, risks)
 			return a.committed(done, err, "The disk of %s is declared lost. Watch the rebuild with `causeway moves list`.", name)
 		}), &yes)
-}
-
-func (a *app) nodeAcceptLoss() *cobra.Command {
-	var yes bool
-	var volume string
-	cmd := a.operate("accept-loss SERVER", "Release waiting units: serve this server's copies, even if they are old", cobra.ExactArgs(1),
-		func(ctx context.Context, c *admin.Client, args []string) error {
-			name := args[0]
-			risks, err := c.Stuck(ctx, name)
-			if err != nil {
-				return err
-			}
-			risks = slices.DeleteFunc(risks, func(r admin.Risk) bool { return volume != "" && r.Volume != volume })
-			if len(risks) == 0 {
-				return fmt.Errorf("no such unit waits for a decision about %s's copy: `causeway status` names those that do", name)
-			}
-			loss := fmt.Sprintf("this may lose acknowledged writes to %s", describeRisks(risks))
-			if err := a.confirm(ctx, yes, loss, riskLines(risks)...); err != nil {
-				return err
-			}
-			done, err := c.AcceptLoss(ctx, name, risks)
-			return a.committed(done, err, "%s now serves its copies of %s. Check the file systems on them.", name, describeRisks(risks))
-		})
-	cmd.Flags().StringVar(&volume, "volume", "", "release only the units of the volume of this `name`")
-	return yesFlag(cmd, &yes)
 }
 
 func describeRisks(risks []admin.Risk) string {

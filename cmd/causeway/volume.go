@@ -15,7 +15,7 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("volume", "Create, list, resize and delete volumes, and say who may use them",
-			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeAccess(), a.volumeRelease(), a.volumeReadmit(), a.volumeDelete())
+			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(), a.volumeDelete())
 	})
 }
 

@@ -3,13 +3,11 @@ package admin
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net"
 	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/consensus"
-	"causeway/internal/manager"
 	"causeway/internal/pki"
 	"causeway/internal/placement"
 )
@@ -49,7 +47,7 @@ func (s *Service) handleCommands() {
 	})
 	commit(s, opSet, func(v settingValues) cmd { return cmd{Set: v} })
 
-	handle(s, opAcceptLoss, s.acceptLoss)
+	s.handleLosses()
 	handle(s, opFinishRestore, s.finishRestore)
 	handle(s, opAddManager, s.addManager)
 	handle(s, opRemoveManager, s.removeManager)
@@ -120,34 +118,6 @@ func (s *Service) done(err error) (d Done, _ error) {
 
 func (a acceptance) units() []placement.Ref {
 	return each(a.Risks, func(r Risk) placement.Ref { return placement.Ref{Unit: r.Unit, Epoch: r.Epoch} })
-}
-
-// A unit stops waiting, with no new epoch, when its current copy comes back. Only the
-// leader's evidence shows that, so it is checked here. Units that have changed are
-// left to the log, which knows a repeat of this call from a late one.
-func (s *Service) acceptLoss(ctx context.Context, c Call, a acceptance) (Done, error) {
-	var err error
-	s.manager.Inspect(func(e manager.Evidence) {
-		var risks []Risk
-		if risks, err = stuck(evidence{e, c.stale}, named{a.Name}); err != nil {
-			return
-		}
-		waiting := map[cluster.UnitID]bool{}
-		for _, r := range risks {
-			waiting[r.Unit] = true
-		}
-		for _, r := range a.Risks {
-			if u := e.State.Unit(r.Unit); u != nil && u.Epoch == r.Epoch && !waiting[r.Unit] {
-				err = fmt.Errorf("unit %s no longer waits for a decision about %s's copy, so nothing was done: see `causeway status`", r.Unit, a.Name)
-				return
-			}
-		}
-	})
-	if err != nil {
-		return Done{}, err
-	}
-	result, err := s.commit(ctx, c, placement.Command{Accept: &placement.Accept{Server: a.Name, Units: a.units()}})
-	return Done{result.Epoch}, err
 }
 
 func (s *Service) finishRestore(ctx context.Context, c Call, r restoration) (e Explanation, err error) {

@@ -16,8 +16,6 @@ func (s *Service) handleQuestions() {
 	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })
 	inspect(s, opVolumes, listVolumes)
 	inspect(s, opVolume, showVolume)
-	inspect(s, opStuck, stuck)
-	inspect(s, opOnlyCopies, onlyCopies)
 	view(s, opPlacement, listUnits)
 	view(s, opDecisions, listDecisions)
 	view(s, opExplain, explain)
@@ -127,7 +125,8 @@ func listUnits(state *placement.State, n named) ([]Unit, error) {
 func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 	copies := []string{state.Name(u.Primary), state.Name(u.Secondary)}
 	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies,
-		Degraded: u.Degraded, Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused}
+		Degraded: u.Degraded, Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
+		Incomplete: u.Incomplete, Aside: each(u.Aside, func(a cluster.Aside) string { return state.Name(a.Server) })}
 }
 
 func listDecisions(state *placement.State, f DecisionFilter) ([]Decision, error) {
@@ -169,32 +168,4 @@ func listSettings(state *placement.State, _ none) ([]Setting, error) {
 		i := slices.IndexFunc(defaults, func(d cluster.Setting) bool { return d.Name == s.Name })
 		return Setting{s.Name, s.Value, defaults[i].Value, s.Help}
 	}), nil
-}
-
-// The dry runs are what an operator consents to, so a stale one is never given.
-
-func stuck(e evidence, n named) ([]Risk, error) {
-	if e.Brain == nil || e.stale {
-		return nil, manager.ErrNotLeader
-	}
-	id, err := findServer(e.State, n.Name)
-	if err != nil {
-		return nil, err
-	}
-	return each(e.State.Risks(id, e.Brain.Stuck(id, 0), nil), describeRisk), nil
-}
-
-func onlyCopies(e evidence, n named) ([]Risk, error) {
-	if e.stale {
-		return nil, manager.ErrNotLeader
-	}
-	id, err := findServer(e.State, n.Name)
-	if err != nil {
-		return nil, err
-	}
-	return each(e.State.OnlyCopies(id, nil), describeRisk), nil
-}
-
-func describeRisk(r placement.Risk) Risk {
-	return Risk{r.Unit, r.Epoch, r.Volume, r.Offset, r.Length, r.Sentence}
 }

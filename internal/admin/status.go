@@ -60,6 +60,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		}
 		status.countNodes(e)
 		status.countMissing(e)
+		status.noteLosses(e.State)
 	})
 	if sentence := s.manager.Restoring(); sentence != "" {
 		status.Waits = append(status.Waits, Wait{Node: s.name, Units: status.Units.Total, Reason: sentence, Command: "causeway managers finish-restore"})

@@ -192,7 +192,10 @@ type Unit struct {
 	Copies   []string `json:"copies"`
 	Degraded bool     `json:"degraded"`
 	Lost     bool     `json:"lost,omitempty"`
-	MovingTo string   `json:"moving_to,omitempty"`
+	// Incomplete is set once a copy that lacked data has been accepted. Aside names the servers whose copies were passed over.
+	Incomplete bool     `json:"incomplete,omitempty"`
+	Aside      []string `json:"aside,omitempty"`
+	MovingTo   string   `json:"moving_to,omitempty"`
 	// Leaving is the one of Copies that MovingTo will replace.
 	Leaving string `json:"leaving,omitempty"`
 	Paused  bool   `json:"paused,omitempty"`

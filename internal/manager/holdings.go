@@ -14,12 +14,16 @@ import (
 const holdingsWait = 3 * time.Second
 
 // Holdings asks a server what its disk holds of each of the units.
-func (m *Manager) Holdings(ctx context.Context, server string, units []cluster.UnitID) ([]wire.Holding, error) {
+func (m *Manager) Holdings(ctx context.Context, server string, units []cluster.UnitID) (map[cluster.UnitID]wire.Holding, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdingsWait)
 	defer cancel()
 	held, err := link.Ask[[]cluster.UnitID, []wire.Holding](ctx, m.cfg.Link.Peer(server, link.Main), wire.KindHolding, units)
 	if err != nil || len(held) != len(units) {
 		return nil, fmt.Errorf("%s did not say what its copies hold, so nothing was done: check that it runs and is in reach", server)
 	}
-	return held, nil
+	byUnit := map[cluster.UnitID]wire.Holding{}
+	for _, h := range held {
+		byUnit[h.Unit] = h
+	}
+	return byUnit, nil
 }

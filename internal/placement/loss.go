@@ -101,6 +101,14 @@ func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 	return risks
 }
 
+// Unasked is Risks for copies that are set aside on a server which cannot be asked.
+func (s *State) Unasked(server cluster.NodeID, units []cluster.UnitID) (risks []Risk) {
+	for _, id := range units {
+		risks = append(risks, s.risk(s.Unit(id), "%s is not serving, so what its copy holds is not known.", s.Name(server)))
+	}
+	return risks
+}
+
 func (s *State) acceptable(u *Unit, server cluster.NodeID) error {
 	n := s.Node(server)
 	switch {

@@ -18,6 +18,9 @@ var errReadHangs = errors.New("the disk has not answered a read")
 
 // readDisk reads the store where the watchdog can see a read that hangs.
 func (s *Server) readDisk(id cluster.UnitID, offset int64, p []byte) error {
+	if err := s.lostBlocks(id, offset, len(p)); err != nil {
+		return err
+	}
 	s.watchdog.reads.started.Add(1)
 	defer s.watchdog.reads.finished.Add(1)
 	return s.store.Read(id, offset, p)

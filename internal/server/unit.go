@@ -31,6 +31,7 @@ type unit struct {
 	trust
 	floor
 	fencing
+	absences
 
 	// As primary.
 	leading     bool
@@ -88,6 +89,7 @@ func (u *unit) step() {
 	if u.dropped {
 		return
 	}
+	u.incomplete.Store(u.rec.Incomplete)
 	u.judgeTrust()
 	if u.rec.Primary == u.s.id && !u.rec.Lost {
 		u.lead()
@@ -111,6 +113,11 @@ func (u *unit) due(t time.Time) bool {
 // submit gives an op to the store. Once it is durable, done runs under the lock.
 // If the disk fails first, done never runs, and the unit stalls.
 func (u *unit) submit(op store.Op, done func()) wire.Code {
+	if u.rec.Incomplete {
+		if code := u.keepLacking(&op); code != wire.OK {
+			return code
+		}
+	}
 	n, head := u.submitted+1, u.head
 	if op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState {
 		head = op.Head
@@ -139,6 +146,7 @@ func (u *unit) submit(op store.Op, done func()) wire.Code {
 	}
 	u.s.watchdog.syncs.started.Add(1)
 	u.submitted, u.head = n, head
+	u.noteChunk(&op)
 	horizon := u.writers.Horizon
 	if u.writers.Record(op.Writer); u.writers.Horizon != horizon {
 		u.horizonAt = n

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"causeway/internal/admin"
+	"causeway/internal/words"
+)
+
+// copyChoice is a command that lists some of a server's copies with their risks, asks, and then acts on them.
+type copyChoice struct {
+	use, short string
+	list       func(*admin.Client, context.Context, string) ([]admin.Risk, error)
+	act        func(*admin.Client, context.Context, string, []admin.Risk) (admin.Done, error)
+	// Each sentence takes the server's name, and the last two a description of the units as well.
+	none, warning, done string
+	// quiet leaves out what serving the copies would lose.
+	quiet bool
+}
+
+func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
+	var yes bool
+	var volume string
+	cmd := a.operate(choice.use, choice.short, cobra.ExactArgs(1), func(ctx context.Context, c *admin.Client, args []string) error {
+		name := args[0]
+		risks, err := choice.list(c, ctx, name)
+		if err != nil {
+			return err
+		}
+		risks = slices.DeleteFunc(risks, func(r admin.Risk) bool { return volume != "" && r.Volume != volume })
+		if len(risks) == 0 {
+			return fmt.Errorf(choice.none, name)
+		}
+		var details []string
+		if !choice.quiet {
+			details = riskLines(risks)
+		}
+		if err := a.confirm(ctx, yes, fmt.Sprintf(choice.warning, name, describeRisks(risks)), details...); err != nil {
+			return err
+		}
+		done, err := choice.act(c, ctx, name, risks)
+		return a.committed(done, err, choice.done, name, describeRisks(risks))
+	})
+	cmd.Flags().StringVar(&volume, "volume", "", "act only on the units of the volume of this `name`")
+	return yesFlag(cmd, &yes)
+}
+
+func (a *app) nodeAcceptLoss() *cobra.Command {
+	return a.chooseCopies(copyChoice{
+		use: "accept-loss SERVER", short: "Release waiting units: serve this server's copies, even if they are old",
+		list: (*admin.Client).Stuck, act: (*admin.Client).AcceptLoss,
+		none:    "no such unit waits for a decision about %s's copy: `causeway status` names those that do",
+		warning: "this may lose acknowledged writes to %[2]s",
+		done:    "%s now serves its copies of %s. Check the file systems on them. The other copies are set aside: see `causeway status`.",
+	})
+}
+
+const noneAside = "%s has no such copy set aside: `causeway status` names those that are"
+
+func (a *app) nodeUseAside() *cobra.Command {
+	return a.chooseCopies(copyChoice{
+		use: "use-aside SERVER", short: "Go back to the copies that accept-loss set aside on this server",
+		list: (*admin.Client).Aside, act: (*admin.Client).UseAside,
+		none:    noneAside,
+		warning: "this changes what %[2]s hold to what %[1]s has",
+		done:    "%s now serves its copies of %s. Those that served until now are set aside: see `causeway status`.",
+	})
+}
+
+func (a *app) nodeDiscardAside() *cobra.Command {
+	return a.chooseCopies(copyChoice{
+		use: "discard-aside SERVER", short: "Give up the copies that accept-loss set aside on this server",
+		list: (*admin.Client).Aside, act: (*admin.Client).DiscardAside, quiet: true,
+		none:    noneAside,
+		warning: "this destroys the copies that %s has set aside of %s, and any data that only they have",
+		done:    "%s gives up the copies that it had set aside of %s.",
+	})
+}
+
+func (a *app) volumeRecover() *cobra.Command {
+	var r admin.Recovery
+	var yes bool
+	cmd := a.operate("recover NAME --size SIZE", "State the sizes of a volume that a restore found with no description", cobra.ExactArgs(1),
+		func(ctx context.Context, c *admin.Client, args []string) error {
+			if r.Name = args[0]; r.Size == 0 {
+				return errNoSize
+			}
+			if err := a.confirm(ctx, yes, "unless these are the volume's sizes it will serve the wrong bytes, and they cannot be stated again"); err != nil {
+				return err
+			}
+			v, err := c.RecoverVolume(ctx, r)
+			if err != nil {
+				return err
+			}
+			return a.emit(v, func() {
+				a.printf("Recovered %s: %s in %s of %s. Open it to clients with `causeway volume access %[1]s`.\n",
+					v.Name, formatSize(v.Size), words.Count(v.Units.Total, "unit"), formatSize(v.UnitSize))
+			})
+		})
+	sizeFlag(cmd, &r.Size, "size", "the volume's size")
+	sizeFlag(cmd, &r.UnitSize, "unit-size", "its unit size, if it was given one or has been resized (default: as at creation)")
+	cmd.Flags().BoolVar(&r.Shared, "shared", false, "it was created with --shared")
+	cmd.Flags().StringVar(&r.As, "as", "", "give it this `name`")
+	return yesFlag(cmd, &yes)
+}
