@@ -21,10 +21,8 @@ const (
 )
 
 // floorBatch holds the floors that servers have reported to the leader and that are not yet
-// proposed. Losing it loses nothing: a server repeats each floor until it hears that the log has it.
+// committed. Losing it loses nothing: a server repeats each floor until it hears that the log has it.
 type floorBatch struct {
-	committing sync.Mutex
-
 	mu     sync.Mutex
 	floors map[cluster.UnitID]wire.Floor
 }
@@ -55,12 +53,21 @@ func (b *floorBatch) add(f wire.Floor) {
 	}
 }
 
-func (b *floorBatch) take() []wire.Floor {
+func (b *floorBatch) list() []wire.Floor {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	floors := slices.AppendSeq(make([]wire.Floor, 0, len(b.floors)), maps.Values(b.floors))
-	b.floors = nil
-	return floors
+	return slices.Collect(maps.Values(b.floors))
+}
+
+// remove forgets committed floors, unless they have risen since.
+func (b *floorBatch) remove(committed []wire.Floor) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, f := range committed {
+		if b.floors[f.Unit] == f {
+			delete(b.floors, f.Unit)
+		}
+	}
 }
 
 // logFloors runs for the whole term. It adds no entry while nothing is written.
@@ -74,12 +81,11 @@ func (o *office) logFloors() {
 
 // commitFloors returns once every floor that has been reported to this leader is in the log.
 func (o *office) commitFloors() error {
-	o.floors.committing.Lock()
-	defer o.floors.committing.Unlock()
-	for floors := range slices.Chunk(o.floors.take(), floorsPerEntry) {
+	for floors := range slices.Chunk(o.floors.list(), floorsPerEntry) {
 		if _, err := o.propose(o.ctx, &placement.Command{Floors: floors}); err != nil {
 			return err
 		}
+		o.floors.remove(floors)
 	}
 	return nil
 }
