@@ -85,13 +85,18 @@ func (a *app) volumeShow() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			usage, err := c.Usage(ctx, v.Name)
+			if err != nil {
+				return err
+			}
 			shown := struct {
 				admin.Volume
+				admin.Usage
 				Placement []admin.Unit `json:"placement"`
-			}{v, units}
+			}{v, usage, units}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
-				a.printf("\n")
+				a.printf("\nUsed: %s.\n", formatSize(usage.Used))
 				a.printOwnership(v)
 				a.printf("\n")
 				a.printUnits(units, false)

@@ -16,6 +16,7 @@ func (s *Service) handleQuestions() {
 	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })
 	inspect(s, opVolumes, listVolumes)
 	inspect(s, opVolume, showVolume)
+	handle(s, opUsage, s.usage)
 	view(s, opPlacement, listUnits)
 	view(s, opDecisions, listDecisions)
 	view(s, opExplain, explain)
