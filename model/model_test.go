@@ -15,6 +15,11 @@ func TestModel(t *testing.T) {
 	search(t, "unit.pml", "EPOCHS=4", []string{"WHOLE"}, []string{"NO_CONFIRM", "NO_RENEW", "NO_JOINED", "NO_TRUST", "NO_CAS", "NO_CLOSE"})
 }
 
+// TestReceiptsModel checks that receipts and floors raise no false alarm. Four epochs take minutes.
+func TestReceiptsModel(t *testing.T) {
+	search(t, "unit.pml", "EPOCHS=3", []string{"RECEIPTS"}, []string{"RECEIPTS,NO_SINCE", "RECEIPTS,EARLY_FLOOR"})
+}
+
 // TestOwnerModel does the same for three connections. It also checks that a
 // return, a handover and a restarted attach can each be reached.
 func TestOwnerModel(t *testing.T) {

@@ -10,8 +10,13 @@
  * Checked: a server that may answer a read has the last acknowledged value
  * (P2), and so has every copy that the log counts, unless its disk is old (P1).
  *
+ * With RECEIPTS, a gateway keeps the receipt of any one write, and shows it at
+ * any later time. Checked too: no receipt stops a primary while no write is lost,
+ * and the head that a serving primary inherited is a floor for every current copy.
+ *
  * Define one of these to take a defence out; each must then find an error:
- * NO_CONFIRM, NO_RENEW, NO_JOINED, NO_TRUST, NO_CAS, NO_CLOSE.
+ * NO_CONFIRM, NO_RENEW, NO_JOINED, NO_TRUST, NO_CAS, NO_CLOSE, and with RECEIPTS,
+ * NO_SINCE and EARLY_FLOOR.
  */
 #ifndef EPOCHS
 #define EPOCHS 5
@@ -40,6 +45,33 @@ bit wantDegrade[3], wantCount[9], wantRenew[3];
 
 byte acked, written, restarts, savedValue, savedHead;
 
+#ifdef RECEIPTS
+byte joined[3], since[3], inherited[3], seenHead, seenSince; /* a start counts as half an epoch */
+#define BEGIN_SPELL(s) if :: !leading[s] -> since[s] = (joined[s] > rec[s].epoch * 2 -> joined[s] : rec[s].epoch * 2); inherited[s] = head[s] :: else fi
+#define END_SPELL(s) since[s] = 0; inherited[s] = 0
+#define JOIN(s) joined[s] = log.epoch * 2 + 1
+#ifdef NO_SINCE
+#define EARLIER(s) 1
+#else
+#define EARLIER(s) (seenSince < since[s])
+#endif
+#ifdef EARLY_FLOOR
+#define REPORTS(s) leading[s]
+#else
+#define REPORTS(s) SERVING(s)
+#endif
+#define REACHED(f, h) (!CURRENT(log, f) || old[f] || head[f] >= h)
+#define RECEIPT_STEPS(s) \
+	:: d_step { pending[s] && ALL_HAVE(s) && !seenHead -> seenHead = head[s]; seenSince = since[s] } \
+	:: d_step { trusted[s] && leading[s] && EARLIER(s) && seenHead > inherited[s] && seenHead / 8 <= rec[s].epoch && rec[s].epoch == log.epoch -> assert(0) } \
+	:: d_step { REPORTS(s) && !(REACHED(0, inherited[s]) && REACHED(1, inherited[s]) && REACHED(2, inherited[s])) -> assert(0) }
+#else
+#define BEGIN_SPELL(s) skip
+#define END_SPELL(s) skip
+#define JOIN(s) skip
+#define RECEIPT_STEPS(s)
+#endif
+
 #define SERVING(p) (leading[p] && rec[p].primary == p && trusted[p] && (alone[p] || open[AT(p, rec[p].secondary)]))
 #define HAS(p, f) (!required[AT(p, f)] || (open[AT(p, f)] && head[f] == head[p] && follows[f] == p))
 #define ALL_HAVE(p) (HAS(p, 0) && HAS(p, 1) && HAS(p, 2))
@@ -55,7 +87,7 @@ byte acked, written, restarts, savedValue, savedHead;
 #define LOSE_REQUESTS(s) wantDegrade[s] = 0; wantRenew[s] = 0; wantCount[AT(s, 0)] = 0; wantCount[AT(s, 1)] = 0; wantCount[AT(s, 2)] = 0
 
 inline drop(p, f) { required[AT(p, f)] = 0; open[AT(p, f)] = 0; asked[AT(p, f)] = 0 }
-inline stopLeading(p) { leading[p] = 0; alone[p] = 0; pending[p] = 0; drop(p, 0); drop(p, 1); drop(p, 2) }
+inline stopLeading(p) { END_SPELL(p); leading[p] = 0; alone[p] = 0; pending[p] = 0; drop(p, 0); drop(p, 1); drop(p, 2) }
 
 /* lead.go: keep the current secondary and any learner that the log may yet count. */
 inline review(p, f) {
@@ -72,7 +104,7 @@ inline learn(s, from) {
 #ifndef NO_CLOSE
 		follows[s] = NONE;
 #endif
-		leading[s] = 1; review(s, 0); review(s, 1); review(s, 2);
+		BEGIN_SPELL(s); leading[s] = 1; review(s, 0); review(s, 1); review(s, 2);
 		alone[s] = rec[s].degraded;
 		if
 		:: alone[s] && trusted[s] -> head[s] = rec[s].epoch * 8 + head[s] % 8
@@ -151,7 +183,7 @@ inline learnFromPeer(f, p) {
 #endif
 
 inline restart(s) {
-	restarts++; savedValue = 0; savedHead = 0; stopLeading(s); follows[s] = NONE; FORGET_REQUESTS(s);
+	restarts++; JOIN(s); savedValue = 0; savedHead = 0; stopLeading(s); follows[s] = NONE; FORGET_REQUESTS(s);
 	/* An only copy is judged by witnesses, which the model takes as right. */
 	trusted[s] = TRUST_AT_START || (log.degraded && log.primary == s);
 	open[AT(0, s)] = 0; open[AT(1, s)] = 0; open[AT(2, s)] = 0;
@@ -168,7 +200,8 @@ inline restart(s) {
 		if :: log.secondary == s -> log.secondary = log.primary; log.primary = s :: else fi } \
 	:: d_step { MAY_COMMIT(wantRenew[s]) -> wantRenew[s] = 0; NEXT_EPOCH } \
 	:: d_step { restarts < RESTARTS -> restart(s) } \
-	:: d_step { CURRENT(log, s) && !old[s] && value[s] < acked -> assert(0) }
+	:: d_step { CURRENT(log, s) && !old[s] && value[s] < acked -> assert(0) } \
+	RECEIPT_STEPS(s)
 
 init {
 	d_step {

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"math"
-
 	"causeway/internal/cluster"
 	"causeway/internal/wait"
 	"causeway/internal/wire"
@@ -48,18 +46,19 @@ func (u *unit) receipt() wire.Receipt { return wire.Receipt{Head: u.reached(), S
 //
 // A receipt can come late, when the primary already serves and its own writes have
 // carried its head past the lost ones. So one from an earlier spell is held against
-// the head that this spell inherited. If the head has moved since, the history has
-// forked: no disk has all of both branches, and only an operator can choose.
+// the head that this spell inherited. If the spell has acknowledged writes, the history
+// has forked: no disk has both branches, and only an operator can choose. The same goes
+// if the head has passed the receipt's, since no Floor could then tell the disks apart.
 func (u *unit) checkReceipt(r wire.Receipt) {
 	switch {
 	case u.trusted && (!u.leading || r.Since >= u.since || r.Head.Compare(u.inherited) <= 0):
 		return
-	case !u.rec.Raises(r.Head):
+	case !u.rec.Counts(r.Head):
 		return
 	case u.trusted:
 		u.s.log.Error("this copy lacks writes that were acknowledged, and stops serving: see `causeway status`", "unit", u.id)
-		if u.head != u.inherited {
-			r.Head = cluster.Head{Epoch: u.rec.Epoch, Seq: math.MaxUint64}
+		if u.acknowledged.Compare(u.inherited) > 0 || u.head.Compare(r.Head) >= 0 {
+			r.Head = u.rec.ForkedFloor()
 		}
 		u.trusted, u.level, u.vouched = false, true, true
 		u.stopLeading()

@@ -48,9 +48,10 @@ func (s *story) withoutManagers(do func()) {
 	s.eachManager(s.Start)
 }
 
+// pairOrAlone uses a shared volume, so that each workstation may write.
 func pairOrAlone(t *testing.T, script func(s *story, alone bool)) {
 	for name, alone := range map[string]bool{"pair": false, "only copy": true} {
-		t.Run(name, func(t *testing.T) { tell(t, admin.NewVolume{}, func(s *story) { script(s, alone) }) })
+		t.Run(name, func(t *testing.T) { tell(t, admin.NewVolume{Shared: true}, func(s *story) { script(s, alone) }) })
 	}
 }
 
@@ -125,6 +126,8 @@ func TestALateGatewayExposesCopiesThatWerePutBack(t *testing.T) {
 			pairOrAlone(t, func(s *story, alone bool) {
 				c := s.connect("w1", "g1")
 				s.write(c, '1')
+				other := s.connect("w2", "g2")
+				s.expect(other, '1') // a connection's first request may write its fence
 				servers := s.currentCopies(c, alone)
 				putBack := s.snapshot(servers...)
 				var rightDisks func()
@@ -135,9 +138,12 @@ func TestALateGatewayExposesCopiesThatWerePutBack(t *testing.T) {
 					putBack()
 				})
 				time.Sleep(10 * time.Second)
-				other := s.connect("w1", "g2")
 				s.expect(other, '1') // nothing in reach can tell
 				for i := 0; forked && i < 5; i++ {
+					s.write(other, '3')
+				}
+				if forked && !alone { // the primary gets a record whose floor is above the lost write
+					s.must(s.kill(s.b))
 					s.write(other, '3')
 				}
 				s.isolate(false, "g1")
