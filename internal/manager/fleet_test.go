@@ -40,6 +40,7 @@ type node struct {
 	units   map[cluster.UnitID]cluster.Unit
 	volumes int
 	status  wire.Status
+	floors  func() []wire.Floor // may be nil
 }
 
 func addressOf(name string, role cluster.Role) cluster.Address {
@@ -145,6 +146,9 @@ func (f *fleet) join(a cluster.Address, join wire.Join, holdings []wire.Holding)
 		Status: func() wire.Status {
 			n.mu.Lock()
 			defer n.mu.Unlock()
+			if n.floors != nil {
+				n.status.Floors = n.floors()
+			}
 			return n.status
 		},
 	})
