@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found blocks of which no copy is good."
           runbook: docs/runbook.md#bad-blocks
+      - alert: CausewayMissingBlocks
+        expr: max(causeway_cluster_units_missing_blocks) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} units have blocks that could not be read for a copy."
+          runbook: docs/runbook.md#bad-blocks
       - alert: CausewayUnitsOnOneCopy
         expr: max(causeway_cluster_units_degraded) > 0
         for: 15m

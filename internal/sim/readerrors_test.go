@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +13,8 @@ import (
 
 	"causeway/internal/admin"
 	"causeway/internal/cluster"
+	"causeway/internal/history"
+	"causeway/internal/load"
 	"causeway/internal/nbd"
 	"causeway/internal/nbd/nbdclient"
 )
@@ -288,7 +292,9 @@ func TestScrubOfAHungSecondaryLetsWritesThrough(t *testing.T) {
 func TestReadErrorsAtAStartSetNothingAside(t *testing.T) {
 	tellFilled(t, func(s *story, c *nbdclient.Client) {
 		s.loseSecondary(c)
-		s.restart(s.a) // so that it has an index file to read
+		for range 16 { // enough for a checkpoint, so that there is an index to read
+			s.must(c.Write(chunkOf(0)[:cluster.ChunkSize/2], 0))
+		}
 		s.must(s.kill(s.a))
 		until := time.Now().Add(3 * time.Second)
 		s.Disk(s.a).InterceptReads(func(name string, _, _ int64) error {
@@ -303,4 +309,55 @@ func TestReadErrorsAtAStartSetNothingAside(t *testing.T) {
 			s.Errorf("%v were set aside", aside)
 		}
 	})
+}
+
+// Under load, disks fail to read for a while, and servers are drained and lose power.
+// No byte on any disk is harmed, so in the end every block must be readable and right.
+func TestReadErrorsAtRandom(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+(*seeds+5)/6; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			simulate(t, seed, shapes[0], func(t *testing.T, c *Cluster) {
+				readErrorsAtRandom(&story{T: t, Cluster: c}, seed)
+			})
+		})
+	}
+}
+
+func readErrorsAtRandom(s *story, seed uint64) {
+	_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: 8 << 20, UnitSize: 2 << 20})
+	s.must(err)
+	h, random, servers := history.New(history.Full), rand.New(rand.NewPCG(seed, 0)), s.Fleet().Servers
+	clients := []load.Client{{Volume: h.Volume("v", false), Dial: s.Dial("w1", "g1"),
+		Workload: load.Workload{Mix: load.Small(0.5, 0), Depth: 16, Rate: 10}}}
+	s.must(load.Fill(s.Context(), clients))
+	run, err := load.Start(s.Context(), load.Config{Clients: clients, Seed: seed})
+	s.must(err)
+	var mostMissing int64
+	for range 5 {
+		for _, name := range servers {
+			s.Disk(name).FailReads([]error{nil, syscall.EIO, syscall.EIO}[random.IntN(3)])
+		}
+		drained, stopped := s.unit().Copies[random.IntN(2)], servers[random.IntN(len(servers))]
+		_, err = s.Admin().Drain(s.Context(), drained, true)
+		s.must(err)
+		time.Sleep(time.Duration(5+random.IntN(15)) * time.Second)
+		s.must(s.Stop(stopped, true))
+		time.Sleep(time.Duration(1+random.IntN(5)) * time.Second)
+		s.must(s.Start(stopped))
+		time.Sleep(time.Duration(3+random.IntN(15)) * time.Second)
+		mostMissing = max(mostMissing, s.status().MissingBytes)
+		_, err = s.Admin().Drain(s.Context(), drained, false)
+		s.must(err)
+	}
+	for _, name := range servers {
+		s.Disk(name).FailReads(nil)
+	}
+	run.Stop()
+	s.await("two copies of everything", func() bool { return s.status().Units == admin.UnitCounts{Total: 4} })
+	time.Sleep(2 * time.Second) // for the last copy's report
+	s.awaitNothingMissing()
+	s.must(load.ReadBack(s.Context(), clients))
+	s.must(h.Check())
+	s.Logf("up to %d bytes were missing, and %d sources were released", mostMissing, s.decided("release-source"))
 }

@@ -71,6 +71,7 @@ function summary(s) {
     s.verdicts.length && `${count(s.verdicts.length, "verdict")} standing`,
     s.settling.length && `${count(s.settling.length, "fault")} settling`,
     s.units.degraded && `${count(s.units.degraded, "unit")} on one copy`,
+    s.units.missing && `${count(s.units.missing, "unit")} missing blocks`,
     s.attention.length && `${count(s.attention.length, "node")} to look at`,
     ...s.managers.filter(m => m.state !== "leader" && m.state !== "follower").map(m => `manager ${m.name} ${m.state}`),
     s.maintenance && "maintenance mode",
@@ -119,6 +120,7 @@ function showWaits(s) {
     s.notes.map(note => card("note", note)),
     s.waits.map(w => card(w.units ? `${count(w.units, "unit")} waiting` : "waiting", w.reason,
       w.command ? [" To release it: ", el("code", w.command)] : [])),
+    (s.missing ?? []).slice(0, 12).map(m => card("missing blocks", `${m.volume} #${m.index}: ${m.next}`)),
     [...Map.groupBy(s.attention, n => n.state)].map(([state, nodes]) => card(state, some(nodes.map(n => n.name), nodes.length, 12))));
 }
 
