@@ -96,8 +96,9 @@ type mending struct {
 	// bad is what p still lacks. Failed has the blocks that some copy may yet
 	// read, and Lost those that every current copy has given up.
 	bad store.CorruptError
-	// repaired counts the blocks that were rewritten, on either copy.
-	repaired int
+	// fetched counts the blocks that a copy was missing and has been given. Rewriting one
+	// that merely failed to read is no progress: a failing disk would take that for ever.
+	fetched int
 }
 
 // sessionWith is a follower as of one session.
@@ -150,8 +151,9 @@ func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.Cor
 			m.bad.Failed = m.bad.Blocks
 		}
 	}
+	missing := s.store.Missing(m.u.id, m.chunk())
 	for _, id := range m.former {
-		m.askFormer(id, s.store.Missing(m.u.id, m.chunk()))
+		m.askFormer(id, missing)
 		m.askFormer(id, store.Missing{Blocks: theirs.Missing, Since: theirs.Since})
 	}
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
@@ -159,7 +161,9 @@ func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.Cor
 	if both {
 		there = store.Mask(theirs.Bad).Without(m.bad.Blocks)
 	}
-	return m.bad, m.repair(bad.Blocks.Without(m.bad.Blocks), there)
+	here := bad.Blocks.Without(m.bad.Blocks)
+	m.fetched = here.And(missing.Blocks).Or(there.And(theirs.Missing)).Count()
+	return m.bad, m.repair(here, there)
 }
 
 func (m *mending) chunk() int64 { return m.offset / cluster.ChunkSize }
@@ -258,6 +262,5 @@ func (m *mending) submit(here, there store.Mask, stored func()) wire.Code {
 		at, data := run(first, n)
 		m.secondary.f.send(wire.Apply{Op: wire.ApplyRepair, Offset: at}, data, nil)
 	}
-	m.repaired = here.Count() + there.Count()
 	return u.submit(store.Op{Kind: store.Barrier}, stored)
 }

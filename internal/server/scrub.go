@@ -69,8 +69,8 @@ func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 }
 
 // checkChunk reads a chunk on both copies, within the budget, and repairs each from any that has
-// its blocks. It returns how many blocks it rewrote, and how many it could not get.
-func (u *unit) checkChunk(chunk int64) (repaired, unreadable int, err error) {
+// its blocks. It returns how many missing blocks it found, and how many blocks it could not get.
+func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
 	if err := u.s.pacer.spend(u.s.ctx, cluster.ChunkSize); err != nil {
 		return 0, 0, err
 	}
@@ -86,8 +86,8 @@ func (u *unit) checkChunk(chunk int64) (repaired, unreadable int, err error) {
 		}
 		defer data.Release()
 		bad, err = m.mend(data.B, bad, true)
-		repaired, unreadable = m.repaired, bad.Blocks.Count()
+		fetched, unreadable = m.fetched, bad.Blocks.Count()
 		return err
 	})
-	return repaired, unreadable, err
+	return fetched, unreadable, err
 }

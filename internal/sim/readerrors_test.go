@@ -233,6 +233,27 @@ func TestDeadSectorCostsOneBlock(t *testing.T) {
 	})
 }
 
+// The primary's other blocks of the chunk can be repaired every time, which is no progress.
+func TestFetchSparesAFailingDisk(t *testing.T) {
+	tellFilled(t, func(s *story, c *nbdclient.Client) {
+		s.loseSecondary(c)
+		s.killSector(s.a)
+		s.must(s.Start(s.b))
+		s.awaitMissing(cluster.BlockSize)
+		var tries atomic.Int64
+		s.Disk(s.a).InterceptReads(func(_ string, off, length int64) error {
+			if off == 0 && length == cluster.ChunkSize {
+				tries.Add(1)
+			}
+			return syscall.EIO
+		})
+		time.Sleep(20 * time.Second)
+		if n := tries.Load(); n == 0 || n > 10 {
+			s.Errorf("the chunk was read %d times in 20 s", n)
+		}
+	})
+}
+
 func TestClientWaitsOutReadErrorsOnTheOnlyCopy(t *testing.T) {
 	tellFilled(t, func(s *story, c *nbdclient.Client) {
 		s.loseSecondary(c)
