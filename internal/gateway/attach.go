@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/cluster"
 	"causeway/internal/link"
@@ -14,18 +18,16 @@ import (
 	"causeway/internal/wire"
 )
 
-const (
-	// askNextAfter is how long one gateway has to answer before another is asked as well.
-	askNextAfter = 100 * time.Millisecond
-	attachWait   = 15 * time.Second
-)
-
 // AttachConfig is what a workstation needs to serve a volume locally.
 type AttachConfig struct {
-	Link   *link.Node
-	Volume string
+	Link *link.Node
+	// Identity is the name in the link's credential.
+	Identity string
+	Volume   string
 	// Gateways are tried in this order.
 	Gateways []cluster.Address
+	Tokens   TokenFile
+	Log      *slog.Logger
 }
 
 // Attachment serves one volume through whichever gateway works. It is an
@@ -33,93 +35,93 @@ type AttachConfig struct {
 type Attachment struct {
 	cfg      AttachConfig
 	id       cluster.VolumeID
-	handover handover
-	pool     pool
-	deadline atomic.Int64
+	process  cluster.Nonce
+	router   attachRouter
+	pipeline *pipeline
+	tokens   tokens
+	turn     *semaphore.Weighted // held while a handshake chooses its writer
 	stop     context.CancelFunc
-	running  sync.WaitGroup
+	stopping atomic.Bool
+
+	mu       sync.Mutex
+	programs []*program    // oldest first; some have ended
+	home     int           // the gateway to ask first
+	epoch    cluster.Epoch // the newest in which a gateway had the volume
+	deadline atomic.Int64  // as of that epoch
 }
 
-// Attach returns once a gateway has vouched for the volume. The attachment
-// runs until Close, or until ctx ends.
+// attachRouter always hands over. It ends every piece at once while the volume is deleted.
+type attachRouter struct {
+	handover
+	deleted atomic.Bool
+}
+
+func (r *attachRouter) route(p *piece) (hop, wire.Code) {
+	if r.deleted.Load() {
+		return hop{}, wire.NotFound
+	}
+	return r.handover.route(p)
+}
+
+// Attach returns once a gateway has vouched for the volume. The attachment runs until Close.
 func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("there are no gateways to attach through")
 	}
-	a := &Attachment{cfg: cfg, handover: handover{link: cfg.Link}}
+	a := &Attachment{cfg: cfg, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1)}
 	cfg.Link.Learn(cfg.Gateways...)
+	a.router.link = cfg.Link
 	for _, g := range cfg.Gateways {
-		a.handover.gateways = append(a.handover.gateways, g.Name)
+		a.router.gateways = append(a.router.gateways, g.Name)
 	}
-	found, err := a.ask(ctx, false)
+	found, err := a.lookUp(ctx, "")
 	if err != nil {
 		return nil, err
 	}
+	a.mu.Lock()
 	a.id = found.Volume.ID
-	d := newDispatcher(&a.handover)
-	a.pool.init(d,
-		func(ctx context.Context, _ *cluster.Volume) (cluster.Generation, error) {
-			found, err := a.ask(ctx, true)
-			if err == nil && found.Generation == 0 {
-				err = nbd.ErrDenied
-			}
-			return found.Generation, err
-		},
-		func() time.Duration { return time.Duration(a.deadline.Load()) })
-	ctx, a.stop = context.WithCancel(ctx)
-	a.running.Go(func() { d.run(ctx) })
+	a.mu.Unlock()
+	a.tokens.file, a.tokens.scope = cfg.Tokens, tokenScope{Boot: cfg.Tokens.Boot, Cluster: found.Cluster, Volume: a.id}
+	if _, err := a.tokens.load(); err != nil {
+		return nil, err
+	}
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	a.stop = stop
+	a.pipeline = newPipeline(running, newDispatcher(&a.router), func() time.Duration { return time.Duration(a.deadline.Load()) }, cfg.Log)
+	a.pipeline.tasks.Go(func() { a.pipeline.dispatcher.run(running) })
+	a.pipeline.tasks.Go(func() { a.beat(running) })
 	return a, nil
+}
+
+// Serve serves local clients until ctx ends. A client that has disconnected by then frees
+// the volume first: at a shutdown, its goodbye comes only a moment before the signal to stop.
+func (a *Attachment) Serve(ctx context.Context, l net.Listener) error {
+	serving, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer hangUp()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(leaveWait, a.stop)
+		for _, p := range a.allPrograms() {
+			p.life(serving, true) // which reads all that its client has sent
+		}
+		a.stopping.Store(true)
+		hangUp()
+	})()
+	err := (&nbd.Server{Backend: a, Log: a.cfg.Log}).Serve(serving, l)
+	waiting, cancel := context.WithTimeout(a.pipeline.ctx, leaveWait)
+	defer cancel()
+	for _, p := range a.allPrograms() {
+		happens(waiting, p.left)
+	}
+	return err
 }
 
 // Close stops the attachment. Requests that are still waiting fail.
 func (a *Attachment) Close() {
 	a.stop()
-	a.running.Wait()
-}
-
-// ask puts a question to one gateway after another, and takes the first good
-// answer. Since a gateway may be behind, it takes a refusal only from two.
-func (a *Attachment) ask(ctx context.Context, newWriter bool) (wire.Attached, error) {
-	ctx, cancel := context.WithTimeout(ctx, attachWait)
+	a.pipeline.tasks.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*askNextAfter)
 	defer cancel()
-	type answer struct {
-		wire.Attached
-		err error
-	}
-	answers := make(chan answer)
-	gateways := a.cfg.Gateways
-	for turn, refusals := 0, 0; ; turn++ {
-		go func() {
-			peer := a.cfg.Link.Peer(gateways[turn%len(gateways)].Name, link.Main)
-			found, err := link.Ask[wire.Attach, wire.Attached](ctx, peer, wire.KindAttach, wire.Attach{Volume: a.cfg.Volume, NewWriter: newWriter})
-			if err == nil && a.id != 0 && found.Volume.ID != a.id {
-				err = wire.NotFound // the name now belongs to another volume
-			}
-			if !errors.Is(err, wire.Busy) && ctx.Err() == nil {
-				select {
-				case answers <- answer{found, err}:
-				case <-ctx.Done():
-				}
-			}
-		}()
-		select {
-		case got := <-answers:
-			if got.err == nil {
-				a.deadline.Store(int64(got.Deadline))
-				return got.Attached, nil
-			}
-			if refusals++; refusals < 2 {
-				continue
-			}
-			if errors.Is(got.err, wire.Denied) {
-				return wire.Attached{}, fmt.Errorf("%w: add this credential's name to the readers or writers of volume %q", nbd.ErrDenied, a.cfg.Volume)
-			}
-			return wire.Attached{}, fmt.Errorf("%w: `causeway volume list` has no volume %q", nbd.ErrUnknownExport, a.cfg.Volume)
-		case <-time.After(askNextAfter << min(turn/len(gateways), 4)):
-		case <-ctx.Done():
-			return wire.Attached{}, fmt.Errorf("no gateway answered for volume %q: check `causeway status`: %w", a.cfg.Volume, ctx.Err())
-		}
-	}
+	_, _ = a.ask(ctx, wire.Attach{Stopping: true}) // otherwise the volume counts as open for attachedFor
 }
 
 // List implements nbd.Backend.
@@ -129,24 +131,35 @@ func (a *Attachment) lookUp(ctx context.Context, name string) (wire.Attached, er
 	if name != "" && name != a.cfg.Volume {
 		return wire.Attached{}, nbd.ErrUnknownExport
 	}
-	return a.ask(ctx, false)
+	ctx, cancel := context.WithTimeout(ctx, openWait)
+	defer cancel()
+	found, err := a.ask(ctx, wire.Attach{})
+	switch {
+	case errors.Is(err, wire.Denied):
+		err = fmt.Errorf("%w: add this credential's name to the readers or writers of volume %q", nbd.ErrDenied, a.cfg.Volume)
+	case errors.Is(err, wire.NotFound):
+		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", nbd.ErrUnknownExport, a.cfg.Volume)
+	case err != nil:
+		err = fmt.Errorf("no gateway answered for volume %q: check `causeway status`: %w", a.cfg.Volume, err)
+	}
+	return found, err
 }
 
-// Info implements nbd.Backend.
-func (a *Attachment) Info(ctx context.Context, name string, _ nbd.ClientInfo) (nbd.Info, error) {
+// Info implements nbd.Backend. It takes nothing, and so does not tell whether another owns the volume.
+func (a *Attachment) Info(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Info, error) {
 	found, err := a.lookUp(ctx, name)
-	return nbd.Info{Size: found.Volume.Size, ReadOnly: found.ReadOnly}, err
+	return describe(&found.Volume, found.ReadOnly, client.Process != ""), err
 }
 
 // Open implements nbd.Backend.
 func (a *Attachment) Open(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Export, error) {
 	found, err := a.lookUp(ctx, name)
+	var w *writer
+	if err == nil && !found.ReadOnly {
+		w, err = a.writerFor(ctx, found.Volume, client)
+	}
 	if err != nil {
 		return nil, err
 	}
-	e, err := a.pool.open(ctx, found.Volume, caller{addr: client.Addr}, found.ReadOnly)
-	if err != nil {
-		return nil, err
-	}
-	return e, nil
+	return a.pipeline.newExport(found.Volume, w, client.Session, client.Process != ""), nil
 }

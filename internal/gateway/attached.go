@@ -1,33 +1,159 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"sync"
 	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/nbd"
+	"causeway/internal/wire"
 )
 
-// attachedFor is how long after its last request a workstation counts as a client.
+// attachedFor is how long after its last request, or its last heartbeat, a workstation counts.
 const attachedFor = 2 * time.Second
 
-// attached counts the workstations that use this gateway through `causeway
-// attach`. They keep links to several gateways, so only their requests tell.
+// attached is what a gateway knows of the workstations that run `causeway attach`.
+// They keep links to several gateways, so only their calls tell.
 type attached struct {
-	mu   sync.Mutex
-	last map[string]time.Time // by credential's name
+	mu        sync.Mutex
+	requested map[string]time.Time // by credential's name
+	beating   map[attachment]time.Time
+	questions map[holder]map[wire.Question]chan wire.Life
+}
+
+// holder is an identity that has a volume open.
+type holder struct {
+	identity string
+	volume   cluster.VolumeID
+}
+
+// attachment is one process of `causeway attach`.
+type attachment struct {
+	holder
+	process cluster.Nonce
+}
+
+func newAttached() *attached {
+	return &attached{requested: map[string]time.Time{}, beating: map[attachment]time.Time{}, questions: map[holder]map[wire.Question]chan wire.Life{}}
 }
 
 func (a *attached) note(name string, now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.last == nil {
-		a.last = map[string]time.Time{}
-	}
-	a.last[name] = now
+	a.requested[name] = now
 }
 
+func (a *attached) expire() {
+	maps.DeleteFunc(a.requested, func(_ string, last time.Time) bool { return time.Since(last) > attachedFor })
+	maps.DeleteFunc(a.beating, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
+}
+
+// count returns how many send their requests through this gateway.
 func (a *attached) count() int {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	maps.DeleteFunc(a.last, func(_ string, last time.Time) bool { return time.Since(last) > attachedFor })
-	return len(a.last)
+	a.expire()
+	return len(a.requested)
+}
+
+// holders returns the identities that have a volume attached, busy or not.
+func (a *attached) holders(id cluster.VolumeID) (identities []string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expire()
+	for at := range a.beating {
+		if at.volume == id {
+			identities = append(identities, at.identity)
+		}
+	}
+	return identities
+}
+
+// ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.
+func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
+	who, question := holder{q.Writer.Identity, q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token}
+	answer := make(chan wire.Life, 1)
+	a.mu.Lock()
+	if a.questions[who] == nil {
+		a.questions[who] = map[wire.Question]chan wire.Life{}
+	}
+	a.questions[who][question] = answer
+	a.mu.Unlock()
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if delete(a.questions[who], question); len(a.questions[who]) == 0 {
+			delete(a.questions, who)
+		}
+	}()
+	select {
+	case life := <-answer:
+		return life
+	case <-time.After(nbd.SilentAfter):
+	case <-ctx.Done():
+	}
+	return wire.Silent
+}
+
+// heard takes any call from an attach, and returns the questions that wait for it.
+func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.beating[attachment{who, q.Process}] = time.Now(); q.Stopping {
+		delete(a.beating, attachment{who, q.Process})
+	}
+	if q.Answer != nil {
+		question := wire.Question{ID: q.Answer.ID, Token: q.Answer.Token}
+		if answer := a.questions[who][question]; answer != nil {
+			delete(a.questions[who], question)
+			answer <- q.Answer.Life
+		}
+	}
+	for question := range a.questions[who] {
+		questions = append(questions, question)
+	}
+	return questions
+}
+
+func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wire.Attach) (wire.Attached, wire.Code) {
+	a := wire.Attached{Cluster: g.member.Joined().Cluster, Epoch: cluster.Epoch(g.applied.Load()), Deadline: g.pipeline.deadline()}
+	v := g.volume(q.ID)
+	if q.ID == 0 {
+		v = g.volumeNamed(q.Volume)
+	}
+	if v == nil && a.Epoch < q.Since {
+		return a, wire.Busy // it is this gateway that is behind
+	} else if v == nil {
+		return a, wire.NotFound
+	}
+	read, write := g.may(caller{name: from.Name}, v)
+	if !read && q.Leave == nil || !write && (q.Register != nil || q.Own != nil) {
+		return a, wire.Denied
+	}
+	a.Volume, a.ReadOnly, a.Questions = *v, !write, g.attached.heard(holder{from.Name, v.ID}, &q)
+
+	// The volume and the identity are the ones that were checked, whatever the call says.
+	ctx, cancel := context.WithTimeout(ctx, openWait)
+	defer cancel()
+	var err error
+	switch {
+	case q.Register != nil:
+		q.Register.Volume, q.Register.Writer.Identity, q.Register.Writer.Attach = v.ID, from.Name, true
+		a.Registered, err = g.register(ctx, *q.Register)
+	case q.Own != nil:
+		q.Own.Volume, q.Own.Writer.Identity, q.Own.Writer.Attach = v.ID, from.Name, true
+		a.Owning, err = g.member.Own(ctx, *q.Own)
+	case q.Leave != nil:
+		q.Leave.Volume, q.Leave.Identity = v.ID, from.Name
+		err = g.member.Leave(ctx, *q.Leave)
+	}
+	if errors.Is(err, wire.NotFound) {
+		return a, wire.NotFound
+	} else if err != nil {
+		return a, wire.Busy
+	}
+	return a, wire.OK
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/member"
 	"causeway/internal/nbd"
 	"causeway/internal/pki"
 )
@@ -27,6 +28,14 @@ func callerOf(c nbd.ClientInfo) caller {
 	return who
 }
 
+// identity is what the log knows an owner by.
+func (c caller) identity() string {
+	if c.name != "" {
+		return c.name
+	}
+	return c.addr.WithZone("").String()
+}
+
 func (c caller) in(list []string) bool {
 	return slices.ContainsFunc(list, func(entry string) bool {
 		if network, err := netip.ParsePrefix(entry); err == nil {
@@ -36,9 +45,13 @@ func (c caller) in(list []string) bool {
 	})
 }
 
+func (c caller) revokedIn(view *member.View) bool {
+	return c.cert != nil && view.Revoked.Covers(*c.cert)
+}
+
 // may returns what the caller may do with the volume.
 func (g *Gateway) may(c caller, v *cluster.Volume) (read, write bool) {
-	if c.cert != nil && g.member.View().Revoked.Covers(*c.cert) {
+	if c.revokedIn(g.member.View()) {
 		return false, false
 	}
 	write = len(v.Readers)+len(v.Writers) == 0 || c.in(v.Writers)
@@ -46,9 +59,7 @@ func (g *Gateway) may(c caller, v *cluster.Volume) (read, write bool) {
 }
 
 func (g *Gateway) lookUp(name string, who caller) (v *cluster.Volume, readOnly bool, err error) {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	if v = g.named[name]; v == nil {
+	if v = g.volumeNamed(name); v == nil {
 		return nil, false, nbd.ErrUnknownExport
 	}
 	read, write := g.may(who, v)
@@ -72,13 +83,13 @@ func (g *Gateway) List(client nbd.ClientInfo) (names []string) {
 	return names
 }
 
-// Info implements nbd.Backend.
+// Info implements nbd.Backend. It takes nothing, and so does not tell whether another owns the volume.
 func (g *Gateway) Info(_ context.Context, name string, client nbd.ClientInfo) (nbd.Info, error) {
 	v, readOnly, err := g.lookUp(name, callerOf(client))
 	if err != nil {
 		return nbd.Info{}, err
 	}
-	return nbd.Info{Size: v.Size, ReadOnly: readOnly}, nil
+	return describe(v, readOnly, false), nil
 }
 
 // Open implements nbd.Backend.
@@ -91,11 +102,15 @@ func (g *Gateway) Open(ctx context.Context, name string, client nbd.ClientInfo) 
 	if self := g.self(); self.Draining || self.Removed {
 		return nil, errors.New("this gateway is being drained: connect to another")
 	}
-	e, err := g.pool.open(ctx, *v, who, readOnly)
-	if err != nil {
-		return nil, err
+	var w *writer
+	if !readOnly {
+		if w, err = g.openWriter(ctx, *v, who, client.Session); err != nil {
+			return nil, err
+		}
 	}
-	return &guarded{export: e, g: g, who: who}, nil
+	e := &guarded{export: g.pipeline.newExport(*v, w, client.Session, false), g: g, who: who}
+	g.connections.change(func() { g.connections.open[e] = struct{}{} })
+	return e, nil
 }
 
 // guarded applies changes of access, and revocations, to a connection that is already open.
@@ -106,6 +121,12 @@ type guarded struct {
 
 	checkedIn   cluster.Epoch
 	read, write bool
+}
+
+// Close implements nbd.Export.
+func (e *guarded) Close(orderly bool) {
+	e.g.connections.change(func() { delete(e.g.connections.open, e) })
+	e.export.Close(orderly)
 }
 
 // Submit implements nbd.Export.

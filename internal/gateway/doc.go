@@ -1,8 +1,9 @@
 // Package gateway turns NBD requests into calls on the units' primaries.
 //
 // An export cuts each request into pieces that lie within one chunk. A writer
-// numbers the pieces that write. A dispatcher sends each piece where its router
-// says, again and again until it is answered or its deadline passes.
+// registers with the log, claims the volume, and has the pieces that write numbered.
+// A dispatcher sends each piece where its router says, again and again until it
+// is answered or its deadline passes.
 //
 // There are two routers. A Gateway's follows the placement, and hands over to
 // another gateway while it is fenced or cannot reach a primary. An Attachment,

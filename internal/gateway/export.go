@@ -1,47 +1,67 @@
 package gateway
 
 import (
-	"sync/atomic"
+	"context"
+	"log/slog"
+	"sync"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/nbd"
 )
 
+// pipeline is what all the connections of a gateway, or of an attach, have in common.
+type pipeline struct {
+	ctx        context.Context // ends when the process stops
+	tasks      sync.WaitGroup
+	dispatcher *dispatcher
+	deadline   func() time.Duration
+	counts     counters
+	log        *slog.Logger
+}
+
+func newPipeline(ctx context.Context, d *dispatcher, deadline func() time.Duration, log *slog.Logger) *pipeline {
+	return &pipeline{ctx: ctx, dispatcher: d, deadline: deadline, log: log, counts: counters{latency: newLatency()}}
+}
+
 // export is one NBD connection's use of a volume.
 type export struct {
-	pool   *pool
-	volume cluster.Volume
-	key    clientKey
-	writer *writer      // nil if read-only
-	writes atomic.Int64 // unfinished
-	seat   seat
-	// generation is what the first write raises writer to, or zero.
-	generation cluster.Generation
+	*pipeline
+	volume  cluster.Volume
+	info    nbd.Info
+	session *nbd.Session
+	writer  *writer // nil if read-only
+}
+
+func (p *pipeline) newExport(v cluster.Volume, w *writer, s *nbd.Session, joinable bool) *export {
+	p.counts.clients.Add(1)
+	return &export{pipeline: p, volume: v, info: describe(&v, w == nil, joinable), session: s, writer: w}
+}
+
+// describe offers multi-conn only where a second connection is not a rival of the
+// first. joinable means that it would be the same writer.
+func describe(v *cluster.Volume, readOnly, joinable bool) nbd.Info {
+	return nbd.Info{Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || v.Shared || joinable}
 }
 
 // Info implements nbd.Export.
-func (e *export) Info() nbd.Info { return nbd.Info{Size: e.volume.Size, ReadOnly: e.writer == nil} }
+func (e *export) Info() nbd.Info { return e.info }
 
 // Close implements nbd.Export.
-func (e *export) Close() {
-	e.pool.counts.clients.Add(-1)
-	if e.writer == nil {
-		return
+func (e *export) Close(orderly bool) {
+	e.counts.clients.Add(-1)
+	if e.writer != nil && e.writer.part(e.session, orderly) && orderly {
+		e.writer.awaitLeave()
 	}
-	e.writer.ghosts.leave(&e.seat)
-	if e.writes.Load() > 0 {
-		e.writer.setBarrier()
-	}
-	e.pool.leave(e)
 }
 
 // Submit implements nbd.Export.
 func (e *export) Submit(req *nbd.Request) {
-	j := &job{e: e, req: req, began: time.Now(), patience: e.pool.deadline()}
+	j := &job{e: e, req: req, began: time.Now(), patience: e.deadline()}
 	j.left.Store(1)
-	if req.Op == nbd.OpWrite || req.Op == nbd.OpZero {
-		e.writer.ghosts.submit(&e.seat, j)
+	if j.writes() {
+		e.writer.writes.Add(1)
+		e.writer.submit(j)
 		return
 	}
 	j.start(j.began)

@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"context"
-	"errors"
 	"time"
 
 	"causeway/internal/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/link"
-	"causeway/internal/nbd"
 	"causeway/internal/wire"
 )
 
@@ -33,8 +30,8 @@ func (g *Gateway) handleForward(call *link.Request) {
 	if call.From.Role == cluster.Client && p.io.Op == wire.Read { // a gateway has its own budget
 		call.Expect(int(min(max(p.io.Length, 0), cluster.ChunkSize)))
 	}
-	p.io.Epoch, p.deadline = 0, p.began.Add(g.pool.deadline())
-	g.pool.counts.forwarded.Add(1)
+	p.io.Epoch, p.deadline = 0, p.began.Add(g.pipeline.deadline())
+	g.pipeline.counts.forwarded.Add(1)
 	g.dispatcher.submit(p)
 }
 
@@ -52,9 +49,9 @@ func (g *Gateway) admitForward(from cluster.Identity, io *wire.IO, now time.Time
 	if read, write := g.may(caller{name: from.Name}, v); !read || io.Op.Writes() && !write {
 		return wire.Denied
 	} else if !write {
-		io.Seen = wire.Receipt{} // a made-up one would stop the unit, which only a client that could overwrite it may do
+		io.Fence, io.Seen = 0, wire.Receipt{} // a made-up one would stop the unit, which only a client that could overwrite it may do
 	}
-	if !g.member.Plausible(io.Writer.Generation) {
+	if !g.member.Plausible(max(io.Writer.Generation, io.Fence)) {
 		return wire.NoRoute // made up, or this gateway is behind
 	}
 	g.attached.note(from.Name, now) // even if refused: a drain is not over while it keeps asking
@@ -72,20 +69,4 @@ func (g *Gateway) anotherServes() bool {
 		}
 	}
 	return false
-}
-
-func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wire.Attach) (wire.Attached, wire.Code) {
-	v, readOnly, err := g.lookUp(q.Volume, caller{name: from.Name})
-	if errors.Is(err, nbd.ErrDenied) {
-		return wire.Attached{}, wire.Denied
-	} else if err != nil {
-		return wire.Attached{}, wire.NotFound
-	}
-	a := wire.Attached{Volume: *v, ReadOnly: readOnly, Deadline: g.pool.deadline()}
-	if q.NewWriter && !readOnly {
-		if a.Generation, err = g.member.Generation(ctx, v.ID); err != nil {
-			return a, wire.Busy
-		}
-	}
-	return a, wire.OK
 }

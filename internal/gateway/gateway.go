@@ -27,14 +27,14 @@ type Config struct {
 
 // Gateway is a running gateway. It is an nbd.Backend.
 type Gateway struct {
-	member     *member.Member
-	routes     routes
-	dispatcher *dispatcher
-	pool       pool
-	attached   attached
-	stop       context.CancelFunc
-	running    sync.WaitGroup
-	applied    atomic.Uint64 // the epoch that volumes is as of
+	member      *member.Member
+	routes      routes
+	dispatcher  *dispatcher
+	pipeline    *pipeline
+	connections connections
+	attached    *attached
+	stop        context.CancelFunc
+	applied     atomic.Uint64 // the epoch that volumes is as of
 
 	mu      sync.RWMutex
 	volumes map[cluster.VolumeID]*cluster.Volume // a record is replaced, never changed
@@ -50,32 +50,32 @@ func Start(ctx context.Context, cfg Config) (*Gateway, error) {
 			units: map[cluster.UnitID]*route{}, nudges: map[cluster.NodeID]*nudging{},
 			behind: map[cluster.NodeID]time.Time{},
 		},
-		volumes: map[cluster.VolumeID]*cluster.Volume{},
-		named:   map[string]*cluster.Volume{},
+		connections: connections{open: map[*guarded]struct{}{}, writers: map[cluster.Nonce]*writer{}},
+		attached:    newAttached(),
+		volumes:     map[cluster.VolumeID]*cluster.Volume{},
+		named:       map[string]*cluster.Volume{},
 	}
 	g.dispatcher = newDispatcher(&g.routes)
-	g.pool.init(g.dispatcher,
-		func(ctx context.Context, v *cluster.Volume) (cluster.Generation, error) {
-			return g.member.Generation(ctx, v.ID)
-		},
-		func() time.Duration { return g.member.View().Settings.Deadline })
 	ctx, g.stop = context.WithCancel(ctx)
+	g.pipeline = newPipeline(ctx, g.dispatcher, func() time.Duration { return g.member.View().Settings.Deadline }, cfg.Log)
 	var err error
 	g.member, err = member.Join(ctx, member.Config{
 		Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers, Log: cfg.Log,
 		Join:  wire.Join{Addr: cfg.Self.Addr, Boot: cluster.NewNonce()},
 		Apply: g.apply,
 		Status: func() wire.Status {
-			return wire.Status{Clients: int(g.pool.counts.clients.Load()) + g.attached.count()}
+			return wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.count()}
 		},
 	})
 	if err != nil {
 		g.stop()
 		return nil, fmt.Errorf("join the cluster: %w", err)
 	}
-	g.running.Go(func() { g.dispatcher.run(ctx) })
+	g.pipeline.tasks.Go(func() { g.dispatcher.run(ctx) })
 	cfg.Link.Handle(wire.KindForward, g.handleForward)
 	link.Answer(cfg.Link, wire.KindAttach, g.answerAttach)
+	link.Answer(cfg.Link, wire.KindLife, g.answerLife)
+	link.Answer(cfg.Link, wire.KindClients, g.answerClients)
 	link.Answer(cfg.Link, wire.KindSeen, g.answerSeen)
 	return g, nil
 }
@@ -84,7 +84,7 @@ func Start(ctx context.Context, cfg Config) (*Gateway, error) {
 func (g *Gateway) Close() {
 	g.stop()
 	g.member.Wait()
-	g.running.Wait()
+	g.pipeline.tasks.Wait()
 }
 
 func (g *Gateway) self() *cluster.Node { return g.member.View().Node(g.member.Joined().ID) }
@@ -143,12 +143,15 @@ func (g *Gateway) apply(m *member.Member, d *cluster.Delta) {
 		delete(g.named, v.Name)
 	}
 	for _, v := range d.Volumes {
+		if old := g.volumes[v.ID]; old != nil && g.named[old.Name] == old { // it may be back from the trash under another name
+			delete(g.named, old.Name)
+		}
 		g.volumes[v.ID], g.named[v.Name] = &v, &v
 	}
 	g.mu.Unlock()
 	g.applied.Store(uint64(d.Epoch))
-	if len(deleted) > 0 {
-		g.pool.forget(func(id cluster.VolumeID) bool { return g.volume(id) != nil })
+	if d.Revoked != nil {
+		g.hangUpRevoked(view)
 	}
 	g.dispatcher.review(true)
 }
@@ -175,6 +178,12 @@ func (g *Gateway) volume(id cluster.VolumeID) *cluster.Volume {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	return g.volumes[id]
+}
+
+func (g *Gateway) volumeNamed(name string) *cluster.Volume {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.named[name]
 }
 
 // healthyGateways lists those that could take this one's clients. The list

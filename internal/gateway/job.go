@@ -21,26 +21,22 @@ type job struct {
 	parts    []buf.Buf
 	part     [1]buf.Buf // backs parts, if that is enough
 	extents  []nbd.Extent
+	numbers  *numbering // set once a write has started
+	repeated bool       // under a new generation
 }
+
+func (j *job) writes() bool { return j.req.Op == nbd.OpWrite || j.req.Op == nbd.OpZero }
+
+// fail keeps the first failure.
+func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 
 // start submits the pieces, whose deadline runs from began.
 func (j *job) start(began time.Time) {
 	e, req, patience := j.e, j.req, j.patience
-	switch req.Op {
-	case nbd.OpRead:
+	if req.Op == nbd.OpRead {
 		j.parts = j.part[:]
 		if n := j.count(); n > 1 {
 			j.parts = make([]buf.Buf, n)
-		}
-	case nbd.OpWrite, nbd.OpZero:
-		if e.generation != 0 {
-			e.writer.raise(e.generation)
-			e.generation = 0
-		}
-		e.writes.Add(1)
-		if w := e.writer; !w.shared && e.volume.Units() > 1 && !w.claimed.Swap(true) {
-			j.left.Add(1)
-			defer w.claim(&e.volume, patience, j.release)
 		}
 	}
 	for at, i := int64(0), 0; at < req.Length; i++ {
@@ -50,9 +46,9 @@ func (j *job) start(began time.Time) {
 		j.left.Add(1)
 		at += p.io.Length
 		if p.io.Op.Writes() {
-			e.writer.submit(write{p, &e.seat})
+			j.numbers.submit(write{p, e})
 		} else {
-			e.pool.dispatcher.submit(p)
+			e.dispatcher.submit(p)
 		}
 		if req.Op == nbd.OpStatus { // a prefix is a whole answer
 			break
@@ -81,6 +77,9 @@ func (j *job) count() (n int) {
 // cut returns the longest piece that can start at this place in the request.
 func (j *job) cut(at int64) *piece {
 	io, inUnit := j.locate(at)
+	if w := j.e.writer; w != nil { // reads too, since a journal's replay reads before it writes
+		io.Fence = cluster.Generation(w.fence.Load())
+	}
 	p := &piece{io: io}
 	switch j.req.Op {
 	case nbd.OpRead:
@@ -121,7 +120,7 @@ func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.
 		}
 	}
 	if code != wire.OK {
-		j.failure.CompareAndSwap(0, uint32(code))
+		j.fail(code)
 	}
 	j.release()
 }
@@ -131,11 +130,14 @@ func (j *job) release() {
 	if j.left.Add(-1) > 0 {
 		return
 	}
-	op, code := j.req.Op, wire.Code(j.failure.Load())
-	j.e.pool.counts.finished(j.req, code, time.Since(j.began))
-	if op == nbd.OpWrite || op == nbd.OpZero {
-		j.e.writes.Add(-1)
+	if j.writes() {
+		if j.e.writer.finished(j, wire.Code(j.failure.Load())) {
+			return
+		}
+		defer j.e.writer.writes.Done()
 	}
+	op, code := j.req.Op, wire.Code(j.failure.Load())
+	j.e.counts.finished(j.req, code, time.Since(j.began))
 	switch {
 	case code == wire.OK && op == nbd.OpRead:
 		j.req.DoneRead(j.parts...)

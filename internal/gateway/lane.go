@@ -101,7 +101,7 @@ func (ls *lanes) enter(p *piece) bool {
 		l = &pair[1]
 	}
 	p.turn.lane = l
-	if !l.full() || p.forwarded || p.io.Op == wire.Check {
+	if !l.full() || p.forwarded {
 		l.count(p, 1)
 		return true
 	}
@@ -118,9 +118,6 @@ func (l *lane) pop() *piece {
 // overdue reviews a slow piece that is under way.
 func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 	w, l, patience := &p.turn, p.turn.lane, p.patience()
-	if p.io.Op == wire.Check { // a handshake waits for it, and can do without
-		return now.After(p.deadline)
-	}
 	if w.since.IsZero() {
 		w.since, w.attemptSince = now, now
 	}

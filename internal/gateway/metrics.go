@@ -42,7 +42,7 @@ func (c *counters) finished(req *nbd.Request, code wire.Code, took time.Duration
 
 // Collector returns the gateway's metrics.
 func (g *Gateway) Collector() prometheus.Collector {
-	c, registry := &g.pool.counts, prometheus.NewRegistry()
+	c, registry := &g.pipeline.counts, prometheus.NewRegistry()
 	counter := func(name, help string, n *atomic.Int64) {
 		registry.MustRegister(prometheus.NewCounterFunc(
 			prometheus.CounterOpts{Name: "causeway_gateway_" + name + "_total", Help: help},

@@ -1,205 +1,199 @@
 package gateway
 
 import (
-	"cmp"
+	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/buf"
 	"causeway/internal/cluster"
+	"causeway/internal/nbd"
+	"causeway/internal/wait"
 	"causeway/internal/wire"
-	"causeway/internal/writers"
 )
 
 const (
-	// claimWindow is how many of a volume's units are claimed at a time.
-	claimWindow = 64
-	// claimWait is the longest that a writer's first write waits for its claims.
-	claimWait = 20 * time.Millisecond
+	// openWait bounds a handshake's wait to learn whether its client may write.
+	openWait = 15 * time.Second
+	// leaveWait is how long a connection's close waits for the log to hear of it.
+	leaveWait = 5 * time.Second
 )
 
-// writer numbers the writes of one client's connections to one volume.
-//
-// A write that its client has stopped waiting for, because it failed or its
-// connection died, may still be on its way to the primary. It must not land on
-// top of a later write. So at each such event the writer sets a barrier: later
-// writes wait until all earlier ones have been answered or given up. They then
-// carry a floor above the earlier ones, which the unit refuses from then on.
-//
-// A connection can also die unnoticed. So a write always waits for any earlier
-// one to the same bytes that came on another connection.
+// registry is the log's record of owners, which a gateway reaches directly and an attach through a gateway.
+type registry interface {
+	Own(context.Context, wire.Own) (wire.Owning, error)
+	Leave(context.Context, wire.Leave) error
+}
+
+// keeper is what an attach adds to a writer: a token that outlasts its generations.
+type keeper interface {
+	// register gets a generation in place of the token's last. A refusal is an error.
+	register(context.Context) (wire.Registered, error)
+	// owns is called once the writer is the owner, before it writes.
+	owns() error
+	// ends is called when its last connection has. It returns what to tell the log, if anything.
+	ends(orderly bool) (tell, frees bool)
+}
+
+// writer is a client that may write: one NBD connection to a gateway, or one
+// program's connections to an attach. placement.Ownership has the rules.
 type writer struct {
-	dispatcher *dispatcher
-	shared     bool
-	displaced  atomic.Bool
-	claimed    atomic.Bool
-	ghosts     ghosts
+	*pipeline
+	volume   cluster.Volume
+	registry registry
+	keeper   keeper // nil on a gateway
+	forget   func() // is called once the log knows of its end
+	log      *slog.Logger
+	// settleAgain, if set, runs before the first write to a shared volume. The client may
+	// have given up a connection that was alive when this one opened.
+	settleAgain func(context.Context) (wire.Registered, error)
 
-	mu     sync.Mutex
-	newest cluster.Generation
-	units  map[cluster.UnitID]*sequence
+	fence    atomic.Uint64
+	writes   sync.WaitGroup // unfinished, and the claim
+	doubtful atomic.Bool    // a write has failed, and so may still land
+	// These close in turn: once it has registered or failed to, when its last connection
+	// has ended, when its writes have, and when the log knows.
+	opened, ended, drained, left chan struct{}
+	// orderly is set before ended closes, and frees before drained does.
+	orderly, frees bool
+
+	mu       sync.Mutex
+	record   cluster.Writer
+	sessions []*nbd.Session
+	company  bool // it has had more than one connection
+	listed   bool // the log may list it, and so must hear of its end
+	unopened bool // its handshake failed, or gave a read-only export
+	fenced   bool
+	refusal  wire.Refusal
+	numbers  *numbering // nil until it may write
+	waiting  []*job     // for the claim, in order
 }
 
-// sequence is a writer's numbering for one unit.
-type sequence struct {
-	// generation changes only while no write is open, since it displaces the one before.
-	generation cluster.Generation
-	last       uint64
-	open       []opened // in order
-	only       *seat    // if set, every open write came on this connection
-	// No write is numbered while one up to barrier is open.
-	barrier uint64
-	held    []write // in order; the zero write stands for a further barrier
-}
-
-// write is a piece, and the connection that it came on, if any.
-type write struct {
-	*piece
-	by *seat
-}
-
-func (p write) arrival() arrival { return arrival{span{p.io.Offset, p.io.Offset + p.io.Length}, p.by} }
-
-// opened is a write that is numbered and unfinished.
-type opened struct {
-	seq uint64
-	arrival
-}
-
-// blocks reports whether a write, or a barrier, must wait for open ones.
-func (s *sequence) blocks(p write) bool {
-	if len(s.open) > 0 && (s.open[0].seq <= s.barrier || s.last+1-s.open[0].seq >= writers.Window) {
-		return true
-	} else if p.piece == nil || s.only == p.by {
-		return false
-	}
-	here := p.arrival().span
-	return slices.ContainsFunc(s.open, func(o opened) bool { return o.overlaps(here) && o.by != p.by })
-}
-
-func (s *sequence) setBarrier() {
-	if len(s.held) == 0 {
-		s.barrier = s.last
-	} else if s.held[len(s.held)-1].piece != nil {
-		s.held = append(s.held, write{})
+func (p *pipeline) newWriter(v cluster.Volume, record cluster.Writer, r registry, first *nbd.Session) *writer {
+	return &writer{
+		pipeline: p, volume: v, record: record, registry: r, sessions: []*nbd.Session{first},
+		log:    p.log.With("volume", v.Name, "client", record.Identity),
+		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
 	}
 }
 
-// setBarrier orders every write submitted so far before any that is submitted later.
-func (w *writer) setBarrier() {
+// registered takes a generation.
+func (w *writer) registered(granted wire.Registered) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, s := range w.units {
-		s.setBarrier()
+	w.fence.Store(uint64(granted.Fence))
+	w.record.Generation, w.fenced = granted.Generation, false
+	w.listed = w.listed || granted.Generation != 0 && (w.volume.Shared || granted.Owner != "")
+	if w.volume.Shared && w.settleAgain == nil && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
+		w.beginNumbering()
 	}
 }
 
-func (w *writer) generation() cluster.Generation {
+func (w *writer) identity() cluster.Writer {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.newest
+	return w.record
 }
 
-// raise gives every write that is submitted later at least this generation.
-func (w *writer) raise(g cluster.Generation) {
+// join adds a connection, unless the writer has ended or been refused.
+func (w *writer) join(s *nbd.Session) (joined bool, refusal wire.Refusal) {
 	w.mu.Lock()
-	w.newest = max(w.newest, g)
+	defer w.mu.Unlock()
+	if len(w.sessions) == 0 || w.refusal != 0 {
+		return false, w.refusal
+	}
+	w.sessions, w.company = append(w.sessions, s), true
+	return true, 0
+}
+
+// part removes a connection. The last one ends the writer, and part then reports true.
+func (w *writer) part(s *nbd.Session, orderly bool) (last bool) {
+	w.mu.Lock()
+	w.sessions = slices.DeleteFunc(w.sessions, func(other *nbd.Session) bool { return other == s })
+	last = len(w.sessions) == 0
 	w.mu.Unlock()
-	w.claimed.Store(false)
-	w.setBarrier()
+	if last {
+		w.orderly = orderly
+		close(w.ended)
+		w.tasks.Go(w.leave)
+	}
+	return last
 }
 
-func (w *writer) submit(p write) {
-	w.mu.Lock()
-	s := w.units[p.io.Unit]
-	if s == nil {
-		s = &sequence{}
-		w.units[p.io.Unit] = s
+// leave tells the log of the writer's end, once its writes have ended.
+func (w *writer) leave() {
+	defer w.forget()
+	defer close(w.left)
+	w.writes.Wait()
+	q, tell := wire.Leave{Volume: w.volume.ID, Identity: w.record.Identity, Generation: w.record.Generation, Drained: !w.doubtful.Load()}, true
+	if w.frees = w.orderly; w.keeper != nil {
+		tell, w.frees = w.keeper.ends(w.orderly)
 	}
-	if len(s.held) > 0 || s.blocks(p) {
-		s.held = append(s.held, p)
+	close(w.drained)
+	if q.Orderly = w.frees; w.listed && tell {
+		_ = w.registry.Leave(w.ctx, q) // it retries until this process stops, or the volume is gone
+	}
+}
+
+// awaitLeave gives the log a while to hear, so that a client which waits for the
+// socket to close can start the next owner at once.
+func (w *writer) awaitLeave() {
+	<-w.drained
+	select {
+	case <-w.left:
+	case <-time.After(leaveWait):
+	}
+}
+
+// life finds out whether the writer's client is still there.
+func (w *writer) life(ctx context.Context, prove bool) wire.Life {
+	ctx, cancel := context.WithTimeout(ctx, nbd.SilentAfter)
+	defer cancel()
+	if !w.volume.Shared && !happens(ctx, w.opened) { // on a shared volume, two handshakes could wait for each other
+		return wire.Unsure
+	}
+	for {
+		w.mu.Lock()
+		sessions := slices.Clone(w.sessions)
 		w.mu.Unlock()
-		return
-	}
-	w.number(s, p)
-	w.mu.Unlock()
-	w.dispatcher.submit(p.piece)
-}
-
-func (w *writer) number(s *sequence, p write) {
-	if len(s.open) == 0 {
-		s.generation, s.only = w.newest, p.by
-	} else if s.only != p.by {
-		s.only = nil
-	}
-	s.last++
-	s.open = append(s.open, opened{s.last, p.arrival()})
-	p.io.Writer = writers.Stamp{Generation: s.generation, Seq: s.last, Floor: s.open[0].seq, Shared: w.shared}
-	done := p.done
-	p.done = func(code wire.Code, header []byte, body buf.Buf) {
-		released := w.finish(s, p.piece, code)
-		done(code, header, body)
-		for _, next := range released {
-			w.dispatcher.submit(next)
+		if len(sessions) == 0 {
+			break
 		}
-	}
-}
-
-// finish closes a write's number, and returns the held writes that may now go.
-func (w *writer) finish(s *sequence, p *piece, code wire.Code) (released []*piece) {
-	if code == wire.Displaced || code == wire.Superseded { // this write is open, so somebody else has used its generation
-		w.displaced.Store(true)
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if code != wire.OK {
-		s.barrier = s.last
-	}
-	at, _ := slices.BinarySearchFunc(s.open, p.io.Writer.Seq, func(o opened, seq uint64) int { return cmp.Compare(o.seq, seq) })
-	s.open = slices.Delete(s.open, at, at+1)
-	for len(s.held) > 0 && !s.blocks(s.held[0]) {
-		next := s.held[0]
-		if s.held = s.held[1:]; next.piece == nil {
-			s.barrier = s.last
-			continue
-		}
-		w.number(s, next)
-		released = append(released, next.piece)
-	}
-	return released
-}
-
-// claim takes a whole volume over from older writers, with an empty write to
-// each unit. Safety does not need it, since a unit changes hands at the first
-// write that reaches it. It makes an older writer fail everywhere at once.
-// It calls done when the units have answered, or after claimWait.
-func (w *writer) claim(v *cluster.Volume, patience time.Duration, done func()) {
-	done = sync.OnceFunc(done)
-	timer := time.AfterFunc(claimWait, done)
-	units := int64(v.Units())
-	var started, finished atomic.Int64
-	var next func()
-	next = func() {
-		index := started.Add(1) - 1
-		if index >= units {
-			return
-		}
-		now := time.Now()
-		w.submit(write{piece: &piece{
-			io:    wire.IO{Op: wire.Write, Unit: cluster.UnitOf(v.ID, int(index))},
-			began: now, deadline: now.Add(patience),
-			done: func(wire.Code, []byte, buf.Buf) {
-				if finished.Add(1) == units {
-					timer.Stop()
-					done()
+		for _, s := range sessions {
+			switch s.Probe(ctx, prove) {
+			case nbd.Alive:
+				return wire.Alive
+			case nbd.Unsure:
+				return wire.Unsure
+			case nbd.Silent:
+				if prove && w.volume.Shared { // it will be fenced, and can only reconnect
+					s.HangUp()
 				}
-				next()
-			},
-		}})
+				return wire.Silent
+			}
+		}
+		if !wait.Sleep(ctx, time.Millisecond) { // for the last requests to be read: one may be a goodbye
+			return wire.Lost
+		}
 	}
-	for range claimWindow {
-		next()
+	if <-w.ended; !w.orderly {
+		return wire.Lost
+	} else if !happens(ctx, w.drained) {
+		return wire.Unsure
+	} else if w.frees {
+		return wire.Left
+	}
+	return wire.Lost
+}
+
+// happens reports whether a channel is closed before ctx ends.
+func happens(ctx context.Context, event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }

@@ -27,6 +27,7 @@ type conn struct {
 	conn       net.Conn // socket, or TLS over it
 	in         *proto.Reader
 	hangUp     func()
+	session    *Session
 	memory     *memory
 	name       string
 	export     Export
@@ -36,7 +37,9 @@ type conn struct {
 
 	// When the current wait for the client began, or zero. Waiting for the
 	// next request holds no memory and does not count.
-	receivingSince, sendingSince, askingSince atomic.Int64
+	receivingSince, sendingSince atomic.Int64
+	// idle is set while the reader waits for the next request, and over once it has read its last.
+	idle, over atomic.Bool
 
 	replied chan struct{} // out is no longer empty
 	freed   chan struct{} // held has shrunk
@@ -45,8 +48,8 @@ type conn struct {
 	held     charge       // all requests whose replies are not yet sent
 	out      *proto.Batch // replies to send; nil once nothing more will be sent
 	finished charge       // the part of held that sending out frees
-	probing  bool         // Attended wants bytes sent
-	early    int          // bytes of the next reply that have been sent for it
+	early    int          // bytes of the next reply that probes have sent
+	pingers  int          // probes that want keepalives
 }
 
 func newConn(socket net.Conn, h *handshake, m *memory, hangUp func()) *conn {
@@ -55,6 +58,7 @@ func newConn(socket net.Conn, h *handshake, m *memory, hangUp func()) *conn {
 		conn:       h.conn,
 		in:         proto.NewReader(h.conn),
 		hangUp:     hangUp,
+		session:    h.client.Session,
 		memory:     m,
 		name:       h.name,
 		export:     h.export,
@@ -72,9 +76,11 @@ func (c *conn) run(ctx context.Context) error {
 	var sender sync.WaitGroup
 	sender.Go(c.send)
 
+	c.session.conn.Store(c)
 	err := c.receive(ctx)
+	c.over.Store(true)
 	c.in.Release()
-	c.export.Close()
+	c.export.Close(err == nil)
 	if err == nil || errors.Is(err, io.EOF) {
 		c.linger(ctx)
 	} else {
@@ -123,13 +129,11 @@ func (c *conn) send() {
 		}
 		finished := c.finished
 		batch, c.out, c.finished = c.out, batch, charge{}
-		probe := c.takeProbe()
 		c.mu.Unlock()
 
 		if err := batch.Send(to, step); err != nil {
 			c.hangUp()
 		}
-		c.sendProbe(probe)
 		c.sendingSince.Store(0)
 		batch.Reset()
 		c.memory.give(finished)
@@ -145,7 +149,9 @@ func (c *conn) send() {
 func (c *conn) receive(ctx context.Context) error {
 	var raw [proto.HeaderSize]byte
 	for {
-		if _, err := io.ReadFull(c.in, raw[:]); err != nil {
+		c.idle.Store(true)
+		_, err := io.ReadFull(c.in, raw[:])
+		if c.idle.Store(false); err != nil {
 			return err
 		}
 		h, ok := proto.ParseHeader(&raw)
@@ -153,6 +159,7 @@ func (c *conn) receive(ctx context.Context) error {
 		case !ok:
 			return errors.New("a request has the wrong magic number")
 		case h.Command == proto.CmdDisconnect:
+			c.endEarlyReply(ctx, h)
 			return nil
 		}
 		if err := c.start(ctx, h); err != nil {
@@ -188,6 +195,14 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 			r.Done(EIO)
 			return fmt.Errorf("a write was cut short: %v", err)
 		}
+	}
+	return c.submit(ctx, r)
+}
+
+func (c *conn) submit(ctx context.Context, r *Request) error {
+	if err := c.payProof(ctx); err != nil {
+		r.Done(EIO)
+		return err
 	}
 	c.export.Submit(r)
 	return nil
@@ -264,7 +279,9 @@ func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
 		r.Op, r.Offset, r.Length, r.series = OpWrite, at, length, whole
 		r.Data = buf.Get(int(length))
 		clear(r.Data.B)
-		c.export.Submit(r)
+		if err := c.submit(ctx, r); err != nil {
+			return err
+		}
 		at += length
 	}
 	return nil

@@ -153,7 +153,7 @@ func (h *handshake) answer(ctx context.Context, data []byte) error {
 		h.structured = true
 		h.reply(proto.RepAck, nil)
 	case h.option == proto.OptInfo, h.option == proto.OptGo:
-		h.infoOrGo(ctx, data)
+		return h.infoOrGo(ctx, data)
 	case h.option == proto.OptListMetaContext, h.option == proto.OptSetMetaContext:
 		h.metaContext(data)
 	default:
@@ -209,11 +209,11 @@ func (h *handshake) exportName(ctx context.Context, name string) error {
 	return nil
 }
 
-func (h *handshake) infoOrGo(ctx context.Context, data []byte) {
+func (h *handshake) infoOrGo(ctx context.Context, data []byte) error {
 	name, rest, ok := cutString(data)
 	if !ok || len(rest) < 2 || len(rest) != 2+2*int(order.Uint16(rest)) {
 		h.refuse(proto.RepErrInvalid, "malformed export name or information requests")
-		return
+		return nil
 	}
 	var info Info
 	var err error
@@ -225,6 +225,9 @@ func (h *handshake) infoOrGo(ctx context.Context, data []byte) {
 	switch {
 	case errors.Is(err, ErrDenied):
 		h.refuse(proto.RepErrPolicy, err.Error())
+	case errors.Is(err, ErrUnsettled):
+		h.refuse(proto.RepErrUnknown, err.Error())
+		return errors.Join(err, h.flush())
 	case err != nil:
 		h.refuse(proto.RepErrUnknown, err.Error())
 	default:
@@ -237,10 +240,14 @@ func (h *handshake) infoOrGo(ctx context.Context, data []byte) {
 		h.reply(proto.RepInfo, sizes)
 		h.reply(proto.RepAck, nil)
 	}
+	return nil
 }
 
 func (h *handshake) appendExport(b []byte, info Info) []byte {
-	flags := uint16(proto.HasFlags | proto.SendFlush | proto.CanMultiConn)
+	flags := uint16(proto.HasFlags | proto.SendFlush)
+	if info.MultiConn {
+		flags |= proto.CanMultiConn
+	}
 	if info.ReadOnly {
 		flags |= proto.ReadOnly
 	} else {

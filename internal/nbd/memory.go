@@ -135,7 +135,7 @@ func (m *memory) evict() {
 	limit := m.now() - int64(stoppedAfter)
 	stopped := func(since int64) bool { return since != 0 && since <= limit }
 	for c := range m.conns {
-		if stopped(c.receivingSince.Load()) || stopped(c.sendingSince.Load()) || stopped(c.askingSince.Load()) {
+		if stopped(c.receivingSince.Load()) || stopped(c.sendingSince.Load()) {
 			m.log.Warn("hanging up on an NBD client that has stopped while others wait for its memory",
 				"client", c.conn.RemoteAddr(), "export", c.name)
 			c.hangUp()

@@ -19,6 +19,8 @@ const MaxPayload = 32 << 20
 var (
 	ErrUnknownExport = errors.New("no such export")
 	ErrDenied        = errors.New("access denied")
+	// ErrUnsettled also ends the session, so that a client which reconnects by itself tries again.
+	ErrUnsettled = errors.New("cannot tell yet who may write")
 )
 
 // Backend names the exports and opens them. The contexts end with the
@@ -33,17 +35,21 @@ type Backend interface {
 type ClientInfo struct {
 	Addr        netip.Addr        // zero unless the client came over IP
 	Certificate *x509.Certificate // nil unless TLS verified one
+	Process     Process           // empty unless the client came over a Unix socket
+	Session     *Session
 }
 
 // Info describes an export. It holds for the life of a connection.
 type Info struct {
 	Size     int64
 	ReadOnly bool
+	// MultiConn lets the client spread its requests over several connections.
+	MultiConn bool
 }
 
 // Export is one connection's use of a device. A write must be durable, and
 // visible to every other connection, before it is finished: that is what lets
-// the server answer flushes itself, ignore FUA and advertise multi-conn.
+// the server answer flushes itself and ignore FUA.
 type Export interface {
 	Info() Info
 	// Submit starts a request. It is called from one goroutine, in arrival
@@ -52,7 +58,8 @@ type Export interface {
 	Submit(*Request)
 	// Close is called once, as soon as the client is known to have left, and
 	// after the last Submit. Requests may still be unfinished, and replies are sent while it blocks.
-	Close()
+	// The socket is closed only after it. orderly means that the client said goodbye.
+	Close(orderly bool)
 }
 
 // Op is what a Request asks for.

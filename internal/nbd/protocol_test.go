@@ -35,7 +35,7 @@ type countedExport struct {
 	open *atomic.Int32
 }
 
-func (e countedExport) Close() { e.open.Add(-1) }
+func (e countedExport) Close(bool) { e.open.Add(-1) }
 
 func (r *rig) Open(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Export, error) {
 	if name == "secret" {

@@ -36,12 +36,6 @@ type series struct {
 
 var requests = sync.Pool{New: func() any { return new(Request) }}
 
-// Whole returns the range of the client's request, of which this may be one
-// piece. The pieces are submitted in order, with nothing between them.
-func (r *Request) Whole() (from, to int64) {
-	return int64(r.header.Offset), int64(r.header.Offset) + int64(r.header.Length)
-}
-
 // Failed reports whether an earlier piece of the client's request has failed, so that this one need not be done.
 func (r *Request) Failed() bool {
 	if r.series == nil {

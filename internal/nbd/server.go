@@ -78,8 +78,10 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 
 	h := handshake{server: s, conn: socket}
-	if peer, err := netip.ParseAddrPort(socket.RemoteAddr().String()); err == nil {
-		h.client.Addr = peer.Addr().Unmap()
+	h.client.Process = processOf(socket)
+	h.client.Session = &Session{socket: socket, local: h.client.Process != "", hangUp: hangUp}
+	if peer, ok := socket.RemoteAddr().(interface{ AddrPort() netip.AddrPort }); ok {
+		h.client.Addr = peer.AddrPort().Addr().Unmap()
 	}
 	if s.Admit != nil && !s.Admit(h.client.Addr) {
 		s.Log.Info("refused an NBD client outside the allowed networks", "client", socket.RemoteAddr())
@@ -90,7 +92,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 		if err == nil {
 			err = newConn(socket, &h, s.memory, hangUp).run(ctx)
 		} else {
-			h.export.Close()
+			h.export.Close(false)
 		}
 	}
 	if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {

@@ -6,14 +6,16 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"causeway/internal/cluster"
 	"causeway/internal/config"
+	"causeway/internal/disk"
 	"causeway/internal/gateway"
 	"causeway/internal/link"
-	"causeway/internal/nbd"
 	"causeway/internal/tempo"
 	"causeway/internal/unixsock"
 )
@@ -41,6 +43,10 @@ func Attach(parent context.Context, o AttachOptions) error {
 	if err != nil {
 		return err
 	}
+	tokens, err := tokenFile(o.Listen)
+	if err != nil {
+		return err
+	}
 	gateways, err := o.gateways()
 	if err != nil {
 		return err
@@ -53,7 +59,9 @@ func Attach(parent context.Context, o AttachOptions) error {
 	if err := tempo.Govern(ctx); err != nil {
 		return err
 	}
-	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{Link: l, Volume: o.Volume, Gateways: gateways})
+	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{
+		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways, Tokens: tokens, Log: o.Log,
+	})
 	if err != nil {
 		return err
 	}
@@ -64,10 +72,30 @@ func Attach(parent context.Context, o AttachOptions) error {
 	}
 	defer func() { _ = listener.Close() }()
 	o.Ready()
-	if err := (&nbd.Server{Backend: attachment, Log: o.Log}).Serve(ctx, listener); ctx.Err() == nil {
+	if err := attachment.Serve(ctx, listener); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+// tokenFile lies beside a Unix socket, and for a port in the user's cache folder.
+func tokenFile(listen string) (gateway.TokenFile, error) {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return gateway.TokenFile{}, fmt.Errorf("cannot tell whether this host has restarted (%w): mount /proc", err)
+	}
+	path, isUnix := strings.CutPrefix(listen, "unix:")
+	if !isUnix {
+		cache, err := os.UserCacheDir()
+		if path = filepath.Join(cache, "causeway", strings.TrimPrefix(listen, "tcp:")); err == nil {
+			err = os.MkdirAll(filepath.Dir(path), 0o700)
+		}
+		if err != nil {
+			return gateway.TokenFile{}, fmt.Errorf("there is no folder in which to remember this port's writer (%w): set XDG_CACHE_HOME, or listen on unix:PATH", err)
+		}
+	}
+	path += ".writer"
+	return gateway.TokenFile{FS: disk.OS(filepath.Dir(path)), Name: filepath.Base(path), Path: path, Boot: strings.TrimSpace(string(boot))}, nil
 }
 
 // gateways puts the chosen one first. Without a choice they are shuffled, so that workstations spread out.

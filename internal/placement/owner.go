@@ -171,7 +171,9 @@ func (t *txn) leave(q *wire.Leave) error {
 		return err
 	}
 	o := &v.Ownership
-	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool { return w.Generation == q.Generation })
+	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
+		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity
+	})
 	if len(ended) > 0 && q.Orderly && o.ownedBy(ended[0]) {
 		o.Owner = nil
 		t.decideOwner(v, ActionFree, "%s disconnected in order, so volume %s is free.", ended[0].Identity, v.Name)

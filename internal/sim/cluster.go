@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,6 +45,8 @@ type Cluster struct {
 	shape Shape
 	log   *slog.Logger
 	tasks sync.WaitGroup
+	// tokens holds the token files of all the attaches.
+	tokens *disk.Mem
 
 	mu       sync.Mutex
 	nodes    map[string]*node
@@ -70,7 +73,7 @@ type process struct {
 
 // New starts a cluster, and returns once every node has joined.
 func New(seed uint64, shape Shape, log *slog.Logger) *Cluster {
-	c := &Cluster{Net: simnet.New(seed), shape: shape, log: log, nodes: map[string]*node{}}
+	c := &Cluster{Net: simnet.New(seed), shape: shape, log: log, tokens: disk.NewMem(seed), nodes: map[string]*node{}}
 	random := rand.New(rand.NewPCG(seed, 1))
 	add := func(role cluster.Role, count int) (added []cluster.Address) {
 		for i := range count {
@@ -316,10 +319,13 @@ func (c *Cluster) Dial(workstation, gateway string) load.Dialer {
 }
 
 // Attach runs `causeway attach` on a workstation until ctx ends, and returns a way to its socket.
+// A name like "w1+b" is a second attach with the credential of w1.
 func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
 	host, log := c.Net.Host(workstation), c.log.With("node", workstation)
-	links := c.link(cluster.Identity{Name: workstation, Role: cluster.Client}, host, log)
-	a, err := gateway.Attach(ctx, gateway.AttachConfig{Link: links, Volume: volume, Gateways: c.gateways})
+	identity, _, _ := strings.Cut(workstation, "+")
+	links := c.link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
+	tokens := gateway.TokenFile{FS: c.tokens, Name: workstation + "." + volume, Path: "the token file"}
+	a, err := gateway.Attach(ctx, gateway.AttachConfig{Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Log: log})
 	if err != nil {
 		links.Close()
 		return nil, err
@@ -328,7 +334,7 @@ func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.
 	c.tasks.Go(func() {
 		defer links.Close()
 		defer a.Close()
-		if err := (&nbd.Server{Backend: a, Log: log}).Serve(ctx, socket); err != nil && ctx.Err() == nil {
+		if err := a.Serve(ctx, socket); err != nil && ctx.Err() == nil {
 			log.Error("exited", "error", err)
 		}
 	})

@@ -62,7 +62,7 @@ func TestRequestsQueuedForASlowDiskDoNotFail(t *testing.T) {
 	t.Parallel()
 	for name, unitSize := range map[string]int64{"one unit": size, "many units": 1 << 20} {
 		t.Run(name, func(t *testing.T) {
-			eitherWay(t, admin.NewVolume{Size: size, UnitSize: unitSize}, func(s *story, dial load.Dialer) {
+			eitherWay(t, admin.NewVolume{Size: size, UnitSize: unitSize, Shared: true}, func(s *story, dial load.Dialer) {
 				clients, data := []*nbdclient.Client{s.open(dial), s.open(dial)}, make([]byte, piece)
 				go s.slowDisks(600 * time.Millisecond)
 				s.allServed(flood(size/piece, func(i int) error { return clients[i%2].Write(data, int64(i)*piece) }))
@@ -74,7 +74,7 @@ func TestRequestsQueuedForASlowDiskDoNotFail(t *testing.T) {
 // The deadline is for requests with no route, so shortening it must not shorten the queues that are allowed.
 func TestAShortDeadlineFailsNoQueuedRequest(t *testing.T) {
 	const size, piece = 128 << 20, 128 << 10
-	eitherWay(t, admin.NewVolume{Size: size, UnitSize: 1 << 20}, func(s *story, dial load.Dialer) {
+	eitherWay(t, admin.NewVolume{Size: size, UnitSize: 1 << 20, Shared: true}, func(s *story, dial load.Dialer) {
 		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": "2s"})
 		s.must(err)
 		clients, data := []*nbdclient.Client{s.open(dial), s.open(dial)}, make([]byte, piece)

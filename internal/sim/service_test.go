@@ -75,6 +75,7 @@ func TestResyncSendsOnlyWhatChanged(t *testing.T) {
 func TestClientsOutliveAllManagers(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		c := s.connect("w1", "g1")
+		s.write(c, '1') // which makes it the owner
 		for _, name := range s.Fleet().Managers {
 			s.must(s.Stop(name, true))
 		}

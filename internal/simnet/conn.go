@@ -206,6 +206,38 @@ func (c *conn) Delivered() (sent, acknowledged uint64) {
 	return p.sent, p.acknowledged
 }
 
+// AnswersKeepalive reports whether the peer's TCP would acknowledge one. A closed socket
+// does until its close has arrived. A host that has restarted answers with a reset.
+func (c *conn) AnswersKeepalive() bool {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	p := c.out
+	if !p.net.reaches(p.route.from, p.route.to) {
+		return false
+	} else if p.reader.host.silent {
+		c.in.end(syscall.ECONNRESET)
+	}
+	return !p.reader.host.silent
+}
+
+// onOneMachine reports whether both ends are on one machine, as those of a Unix socket are.
+func (c *conn) onOneMachine() bool { return Addr(c.out.route.from) == Addr(c.out.route.to) }
+
+// PeerProcess is a Unix socket's SO_PEERCRED. It is empty for a peer on another machine.
+func (c *conn) PeerProcess() string {
+	if !c.onOneMachine() {
+		return ""
+	}
+	return c.out.route.to
+}
+
+// Broken is a socket's poll for POLLHUP. Only on one machine does a close show as that, and at once.
+func (c *conn) Broken() bool {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	return c.closed || c.wasReset || c.onOneMachine() && c.out.reader.closed
+}
+
 // RoundTrip is what TCP would have measured of the last bytes each way. Pauses and cuts add nothing to it.
 func (c *conn) RoundTrip() time.Duration {
 	c.host.net.mu.Lock()

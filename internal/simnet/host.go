@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -220,3 +222,15 @@ type address string
 
 func (a address) Network() string { return network }
 func (a address) String() string  { return string(a) }
+
+// AddrPort is what net.TCPAddr has, for a host's name.
+func (a address) AddrPort() netip.AddrPort { return netip.AddrPortFrom(Addr(string(a)), 0) }
+
+// Addr returns the IP address from which a host's connections come. Each has its own, except
+// that a name like "w1+b" stands for a second program on the machine "w1".
+func Addr(host string) netip.Addr {
+	machine, _, _ := strings.Cut(host, "+")
+	ip := [16]byte{0xfd}
+	copy(ip[max(1, len(ip)-len(machine)):], machine)
+	return netip.AddrFrom16(ip)
+}

@@ -21,17 +21,33 @@ type Seen struct {
 	Units []cluster.UnitID
 }
 
-// Attach asks a gateway about a volume, for a workstation.
+// Attach is a workstation's call to a gateway about a volume. With none of
+// Register, Own, Leave and Answer, it is a heartbeat.
 type Attach struct {
+	// Volume is the name to look up while ID is zero.
 	Volume string
-	// NewWriter also asks for a generation.
-	NewWriter bool
+	ID     cluster.VolumeID
+	// Since is an epoch in which the volume existed. A gateway that is behind it says Busy, and not NotFound.
+	Since cluster.Epoch
+	// Process names this start of the attach, and Stopping is set in its last call.
+	Process  cluster.Nonce
+	Stopping bool `cbor:",omitempty"`
+	// The gateway passes these on to the leader. For Register it also settles the earlier writers.
+	Register *Register `cbor:",omitempty"`
+	Own      *Own      `cbor:",omitempty"`
+	Leave    *Leave    `cbor:",omitempty"`
+	Answer   *Question `cbor:",omitempty"`
 }
 
 // Attached answers Attach.
 type Attached struct {
-	Volume     cluster.Volume
-	ReadOnly   bool
-	Generation cluster.Generation
-	Deadline   time.Duration
+	Cluster  cluster.Nonce
+	Epoch    cluster.Epoch
+	Volume   cluster.Volume
+	ReadOnly bool
+	Deadline time.Duration
+	// Questions are about writers of the caller's identity, which may be its own.
+	Questions  []Question `cbor:",omitempty"`
+	Registered Registered
+	Owning     Owning
 }

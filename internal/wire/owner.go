@@ -76,7 +76,9 @@ type Owning struct {
 
 // Leave ends a writer. The answer is an empty struct.
 type Leave struct {
-	Volume     cluster.VolumeID
+	Volume cluster.VolumeID
+	// Identity, if set, must be the writer's. It keeps one attach from ending another's.
+	Identity   string `cbor:",omitempty"`
 	Generation cluster.Generation
 	// Orderly means that the client sent NBD's disconnect. Only that frees the volume.
 	Orderly bool `cbor:",omitempty"`

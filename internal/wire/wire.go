@@ -52,6 +52,7 @@ const (
 	KindForward Kind = 35 // workstation or gateway to gateway
 	KindAttach  Kind = 36 // workstation to gateway
 	KindVouch   Kind = 37 // gateway to secondary: see ReadBeside
+	KindLife    Kind = 39 // gateway to gateway: is this writer's client still there?
 	KindOpen    Kind = 40 // the rest are between a unit's copies
 	KindApply   Kind = 41
 	KindConfirm Kind = 42
@@ -75,7 +76,7 @@ var (
 		KindChange: servers, KindInventory: servers, KindSeen: servers,
 		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
 		KindGeneration: gateways, KindIO: gateways, KindVouch: gateways, KindNudge: gateways,
-		KindRegister: gateways, KindOwn: gateways, KindLeave: gateways,
+		KindRegister: gateways, KindOwn: gateways, KindLeave: gateways, KindLife: gateways,
 		KindForward: senders, KindAttach: senders,
 	}
 )

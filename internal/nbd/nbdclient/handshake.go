@@ -118,7 +118,8 @@ func (h *handshake) ask(option proto.Option, data []byte) error {
 		case reply&proto.RepError != 0:
 			return &RefusedError{Reply: reply, Message: string(body)}
 		case reply == proto.RepInfo && length == 12 && order.Uint16(body) == proto.InfoExport:
-			h.info = nbd.Info{Size: int64(order.Uint64(body[2:])), ReadOnly: order.Uint16(body[10:])&proto.ReadOnly != 0}
+			flags := order.Uint16(body[10:])
+			h.info = nbd.Info{Size: int64(order.Uint64(body[2:])), ReadOnly: flags&proto.ReadOnly != 0, MultiConn: flags&proto.CanMultiConn != 0}
 		}
 	}
 }

@@ -50,10 +50,10 @@ type Disk struct {
 }
 
 // Info implements nbd.Export.
-func (d *Disk) Info() nbd.Info { return nbd.Info{Size: d.Size, ReadOnly: d.ReadOnly} }
+func (d *Disk) Info() nbd.Info { return nbd.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true} }
 
 // Close implements nbd.Export. The disk outlives its connections.
-func (d *Disk) Close() {}
+func (d *Disk) Close(bool) {}
 
 // Submit implements nbd.Export.
 func (d *Disk) Submit(r *nbd.Request) {

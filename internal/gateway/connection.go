@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"causeway/internal/cluster"
+	"causeway/internal/member"
+	"causeway/internal/nbd"
+	"causeway/internal/wire"
+)
+
+// connections are a gateway's NBD clients.
+type connections struct {
+	mu   sync.Mutex
+	open map[*guarded]struct{}
+	// writers has each by its token, from before the log lists it until the log knows of its end.
+	writers map[cluster.Nonce]*writer
+}
+
+func (c *connections) all() []*guarded {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.open))
+}
+
+func (c *connections) writer(token cluster.Nonce) *writer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writers[token]
+}
+
+func (c *connections) change(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+}
+
+// answerClients returns the identities that have a volume open on this gateway, in order.
+func (g *Gateway) answerClients(_ context.Context, _ cluster.Identity, q wire.Clients) ([]string, wire.Code) {
+	identities := g.attached.holders(q.Volume)
+	for _, e := range g.connections.all() {
+		if e.volume.ID == q.Volume {
+			identities = append(identities, e.who.identity())
+		}
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities), wire.OK
+}
+
+// hangUpRevoked closes the connections whose certificates are no longer good.
+func (g *Gateway) hangUpRevoked(view *member.View) {
+	for _, e := range g.connections.all() {
+		if e.who.revokedIn(view) {
+			g.pipeline.log.Warn("hung up on a client whose credential was revoked", "client", e.who.identity(), "volume", e.volume.Name)
+			e.session.HangUp()
+		}
+	}
+}
+
+// openWriter makes a connection's writer. It returns nil for a client that may only read.
+func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s *nbd.Session) (*writer, error) {
+	record := cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}
+	w := g.pipeline.newWriter(v, record, g.member, s)
+	g.connections.change(func() { g.connections.writers[record.Token] = w })
+	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, record.Token) }) }
+	return w.open(ctx, s, func(ctx context.Context) (wire.Registered, error) {
+		q := wire.Register{Volume: v.ID, Writer: record}
+		granted, err := g.register(ctx, q)
+		if v.Shared && len(granted.Earlier) > 0 {
+			w.settleAgain = func(ctx context.Context) (wire.Registered, error) { return g.settleEarlier(ctx, q, granted) }
+		}
+		return granted, cmp.Or(err, refusalIn(granted))
+	})
+}
+
+// open registers a new writer. It returns nil if the log is sure that the client may only
+// read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
+func (w *writer) open(ctx context.Context, s *nbd.Session, register func(context.Context) (wire.Registered, error)) (*writer, error) {
+	defer close(w.opened)
+	ctx, cancel := context.WithTimeout(ctx, openWait)
+	defer cancel()
+	granted, err := register(ctx)
+	if w.registered(granted); err == nil {
+		return w, nil
+	}
+	w.unopened = true
+	w.part(s, false)
+	var refusal wire.Refusal
+	switch {
+	case errors.As(err, &refusal) && refusal != wire.Crowded:
+		w.log.Warn("gave a client a read-only export", "owner", granted.Owner, "reason", refusal)
+		return nil, nil
+	case errors.Is(err, wire.NotFound):
+		err = nbd.ErrUnknownExport
+	case ctx.Err() != nil:
+		err = unsettled(w.volume.Name)
+	}
+	w.log.Warn("refused a writer", "reason", err)
+	return nil, err
+}
+
+func unsettled(volume string) error {
+	return fmt.Errorf("%w to volume %s: the managers have no leader in reach, or its last writer is still ending; try again", nbd.ErrUnsettled, volume)
+}
+
+func refusalIn(a wire.Registered) error {
+	if a.Generation == 0 {
+		return a.Refusal
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"causeway/internal/link"
+	"causeway/internal/wait"
+	"causeway/internal/wire"
+)
+
+// These are an attach's calls to gateways, other than I/O.
+
+const (
+	// beatEvery is how often an attach calls a gateway, for news and for questions.
+	beatEvery = 400 * time.Millisecond
+	// askNextAfter is how long one gateway has to answer before another is asked as well.
+	askNextAfter = 100 * time.Millisecond
+	// leaderWait takes its place for a call to the leader, unless the gateway is silent.
+	leaderWait = 3 * time.Second
+	// recordEvery bounds how often the log is told of a change of gateway.
+	recordEvery = 10 * time.Second
+)
+
+// beat keeps the attach known to a gateway until ctx ends.
+func (a *Attachment) beat(ctx context.Context) {
+	recorded, recordedAt := a.homeName(), time.Time{}
+	for wait.Sleep(ctx, beatEvery) {
+		a.followRequests()
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		found, from, err := a.askAny(asking, wire.Attach{})
+		cancel()
+		if deleted := errors.Is(err, wire.NotFound); (deleted || err == nil) && a.router.deleted.Swap(deleted) != deleted && deleted {
+			a.cfg.Log.Warn("the volume has been deleted: every request fails unless `causeway volume undelete` brings it back", "volume", a.cfg.Volume)
+		}
+		for _, q := range found.Questions {
+			if p := a.program(q.Token); p != nil {
+				a.pipeline.tasks.Go(func() { a.answer(ctx, from, p, q) })
+			}
+		}
+		if err == nil && from != recorded && time.Since(recordedAt) >= recordEvery {
+			recorded, recordedAt = from, time.Now()
+			a.pipeline.tasks.Go(func() { a.recordGateway(ctx) })
+		}
+	}
+}
+
+// followRequests makes the gateway that serves the requests the first to ask.
+func (a *Attachment) followRequests() {
+	d := a.pipeline.dispatcher
+	d.mu.Lock()
+	serving, since := slices.Index(a.router.gateways, a.router.name), a.router.since
+	d.mu.Unlock()
+	if serving >= 0 && time.Since(since) < 2*beatEvery {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.home = serving
+	}
+}
+
+func (a *Attachment) homeName() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.cfg.Gateways[a.home].Name
+}
+
+// answer tells a gateway whether a program is alive. It must answer in time, or the program is fenced.
+func (a *Attachment) answer(ctx context.Context, gateway string, p *program, q wire.Question) {
+	looking, cancel := context.WithTimeout(ctx, beatEvery)
+	defer cancel()
+	q.Life = p.life(looking, true)
+	ctx, cancel = context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, _ = a.call(ctx, gateway, wire.Attach{Answer: &q}) // the next heartbeat brings the question again
+}
+
+// recordGateway keeps `volume show` true. Nothing else depends on it.
+func (a *Attachment) recordGateway(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, recordEvery)
+	defer cancel()
+	for _, p := range a.allPrograms() {
+		p.mu.Lock()
+		writing := p.numbers != nil && len(p.sessions) > 0
+		p.mu.Unlock()
+		if writing {
+			_, _ = a.Own(ctx, wire.Own{Writer: p.identity()})
+		}
+	}
+}
+
+// Own implements registry.
+func (a *Attachment) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
+	found, err := a.ask(ctx, wire.Attach{Own: &q})
+	return found.Owning, err
+}
+
+// Leave implements registry.
+func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
+	_, err := a.ask(ctx, wire.Attach{Leave: &q})
+	return err
+}
+
+func (a *Attachment) ask(ctx context.Context, q wire.Attach) (wire.Attached, error) {
+	found, _, err := a.askAny(ctx, q)
+	return found, err
+}
+
+// askAny puts a question to one gateway after another, and takes the first good
+// answer. Since a gateway may be behind, it takes a refusal only from two.
+func (a *Attachment) askAny(ctx context.Context, q wire.Attach) (_ wire.Attached, from string, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		wire.Attached
+		from int
+		err  error
+	}
+	answers, gateways := make(chan answer), a.cfg.Gateways
+	a.mu.Lock()
+	first := a.home
+	a.mu.Unlock()
+	forLeader := q.Register != nil || q.Own != nil || q.Leave != nil
+	for turn, refusals := 0, 0; ; turn++ {
+		at, asked := (first+turn)%len(gateways), time.Now()
+		go func() {
+			found, err := a.call(ctx, gateways[at].Name, q)
+			if errors.Is(err, wire.Busy) && !wait.Sleep(ctx, askNextAfter) {
+				return
+			}
+			select {
+			case answers <- answer{found, at, err}:
+			case <-ctx.Done():
+			}
+		}()
+		for waiting := true; waiting; {
+			select {
+			case got := <-answers:
+				if waiting = false; got.err == nil {
+					a.learn(&got.Attached, got.from)
+					return got.Attached, gateways[got.from].Name, nil
+				} else if errors.Is(got.err, wire.Busy) {
+					break
+				} else if refusals++; refusals == 2 {
+					return wire.Attached{}, "", got.err
+				}
+			case <-time.After(askNextAfter << min(turn/len(gateways), 4)):
+				waiting = forLeader && time.Since(asked) < leaderWait && a.cfg.Link.Peer(gateways[at].Name, link.Main).Silent() < leaveAfter
+			case <-ctx.Done():
+				return wire.Attached{}, "", ctx.Err()
+			}
+		}
+	}
+}
+
+func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {
+	a.mu.Lock()
+	q.Volume, q.ID, q.Since, q.Process = a.cfg.Volume, a.id, a.epoch, a.process
+	a.mu.Unlock()
+	return link.Ask[wire.Attach, wire.Attached](ctx, a.cfg.Link.Peer(gateway, link.Main), wire.KindAttach, q)
+}
+
+func (a *Attachment) learn(found *wire.Attached, from int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.home = from; found.Epoch >= a.epoch {
+		a.epoch = found.Epoch
+		a.deadline.Store(int64(found.Deadline))
+	}
+}

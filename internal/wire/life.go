@@ -1,0 +1,38 @@
+package wire
+
+import "causeway/internal/cluster"
+
+// AskLife asks a gateway whether a writer's client is still there. The answer is a Life.
+type AskLife struct {
+	Volume cluster.VolumeID
+	Writer cluster.Writer
+	// Prove is set if the writer will be fenced unless it is alive. Otherwise
+	// all that matters is whether it has disconnected in order.
+	Prove bool `cbor:",omitempty"`
+}
+
+// Life is what became of a writer. The numbers are part of the format.
+type Life uint8
+
+// The answers.
+const (
+	// Silent: nothing answered for the writer.
+	Silent Life = 0
+	// Alive: its client had a connection open after the question was asked.
+	Alive Life = 1
+	// Lost: its connection ended without a goodbye, or the log has already heard of its end.
+	Lost Life = 2
+	// Left: it disconnected in order, and its writes have ended. The log may not know yet.
+	Left Life = 3
+	// Unsure: ask again.
+	Unsure Life = 4
+)
+
+// Question is an AskLife that a gateway passes on to an attach.
+type Question struct {
+	// ID is new for each question, so that no answer is older than its question.
+	ID    cluster.Nonce
+	Token cluster.Nonce
+	// Life is set when the question comes back.
+	Life Life `cbor:",omitempty"`
+}
