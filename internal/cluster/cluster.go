@@ -170,6 +170,9 @@ type Unit struct {
 	// Sources have left the unit, but keep their copies: those may have blocks that
 	// could not be read for the copies that replaced them.
 	Sources []NodeID `cbor:",omitempty"`
+	// Rival is the epoch at which a current copy's server joined while its last process
+	// may still have been running elsewhere, until every gateway has heard of that.
+	Rival Epoch `cbor:",omitempty"`
 	// Target is receiving the unit in order to replace Leaving, which is
 	// Primary or Secondary. Target is not a current copy.
 	Target, Leaving NodeID
@@ -204,6 +207,9 @@ func (u *Unit) Current(id NodeID) bool {
 	return !u.Lost && (id == u.Primary || id == u.Secondary && !u.Degraded)
 }
 
+// Contested reports whether a server's earlier process may still be serving the unit. Nobody else serves it meanwhile.
+func (u *Unit) Contested() bool { return u.Rival > u.Accepted }
+
 // Holds reports whether the server keeps any copy of the unit, current or not.
 func (u *Unit) Holds(id NodeID) bool {
 	return id != 0 && (id == u.Primary || id == u.Secondary || id == u.Target || slices.Contains(u.Retained(), id))
@@ -216,6 +222,11 @@ type Delta struct {
 	// Cluster is drawn at random when the log begins.
 	Cluster Nonce
 	Epoch   Epoch
+	// Leap is the epoch that followed the log's last leap, or zero.
+	Leap Epoch `cbor:",omitempty"`
+	// Key checks the log's signatures. Only a server gets Signatures, which are of Units.
+	Key        []byte   `cbor:",omitempty"`
+	Signatures [][]byte `cbor:",omitempty"`
 	// Full means that whatever is not listed does not exist, or is not held.
 	Full     bool
 	Settings *Settings // nil if unchanged

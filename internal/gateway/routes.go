@@ -141,8 +141,7 @@ func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 		r.fencedUntil = time.Now().Add(fenceRumour)
 		return true
 	case code == wire.Stale && unit != nil:
-		var newer cluster.Unit
-		if wire.Unmarshal(header, &newer) == nil && newer.ID == p.io.Unit {
+		if newer, ok := r.view.Newer(header, p.io.Unit, unit.epoch); ok {
 			r.learn(&newer)
 		}
 		return true

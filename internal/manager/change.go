@@ -86,6 +86,8 @@ func (o *office) check(from cluster.Identity, q wire.Change) (r request, err err
 				r.moot.Units = append(r.moot.Units, u.Unit)
 			}
 		}
+	} else if q.Kind == wire.Degrade && partner.Unheard {
+		return r, wire.Busy // the state would refuse, after a log entry for each try
 	}
 	return r, nil
 }

@@ -159,7 +159,7 @@ func (m *Manager) serve() {
 	link.Answer(l, wire.KindCheckRack, m.checkRack)
 	answerAsLeader(m, wire.KindJoin, (*office).join)
 	answerAsLeader(m, wire.KindInventory, (*office).inventory)
-	answerAsLeader(m, wire.KindChange, (*office).change)
+	answerAsLeader(m, wire.KindChange, (*office).signedChange)
 	answerAsLeader(m, wire.KindGeneration, (*office).generation)
 	answerAsLeader(m, wire.KindRegister, (*office).register)
 	answerAsLeader(m, wire.KindOwn, (*office).own)

@@ -53,7 +53,7 @@ func (m *Manager) lead(ctx context.Context, term consensus.Term) {
 	logging.Go(o.logFloors)
 	o.askForReports()
 	for wait.Sleep(ctx, policy.Tick) {
-		if err := errors.Join(o.checkSeen(), o.checkGeneration(), o.syncManagers(), o.noteProcesses(false), o.think()); err != nil {
+		if err := errors.Join(o.checkSeen(), o.checkGeneration(), o.syncManagers(), o.noteProcesses(false), o.noteHeard(), o.think()); err != nil {
 			m.cfg.Log.Debug("a decision was not committed", "error", err)
 		}
 	}
@@ -64,7 +64,7 @@ func (o *office) begin() error {
 	if err := o.noteProcesses(true); err != nil {
 		return err
 	}
-	return errors.Join(o.checkSeen(), o.syncManagers())
+	return errors.Join(o.checkSeen(), o.syncManagers(), o.drawKey())
 }
 
 // syncManagers begins the state if need be, and keeps the list that nodes are

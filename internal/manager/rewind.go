@@ -33,7 +33,7 @@ func (o *office) noteProcesses(starting bool) error {
 			if len(known)+voters-len(following) > voters/2 && time.Since(began) < followWait {
 				continue
 			}
-			r.Leap = placement.MinLeap + rand.Uint64N(placement.MaxLeap-placement.MinLeap)
+			r.Leap, r.Await = placement.MinLeap+rand.Uint64N(placement.MaxLeap-placement.MinLeap), true
 			o.cfg.Log.Info("most managers have restarted, so the next epoch skips some", "skipped", r.Leap)
 		}
 		_, err = o.propose(o.ctx, &placement.Command{Resume: r})

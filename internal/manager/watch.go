@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"crypto/ed25519"
 	"sync"
 	"time"
 
@@ -51,7 +52,8 @@ func (m *Manager) watcher(from cluster.Identity, q *wire.Watch) (*cluster.Node, 
 		return nil, wire.Denied
 	}
 	m.noteSeen(s, from, q.Cluster, q.After)
-	if s.Epoch() < max(q.AtLeast, 1) || s.Restoring() || from.Role == cluster.Server && !s.Knows(q.After) {
+	m.noteSeen(s, from, q.Cluster, q.Seen)
+	if s.Epoch() < max(q.AtLeast, 1) || s.Restoring() || from.Role == cluster.Server && (!s.Knows(q.After) || !s.Knows(q.Seen)) {
 		return nil, wire.OK
 	}
 	n, code := caller(s, from)
@@ -66,8 +68,15 @@ func (m *Manager) watcher(from cluster.Identity, q *wire.Watch) (*cluster.Node, 
 func (m *Manager) news(n *cluster.Node, q *wire.Watch) *cluster.Delta {
 	var delta *cluster.Delta
 	var news bool
-	m.View(func(s *placement.State) { delta, news = s.Delta(n.ID, q.After) })
+	var key ed25519.PrivateKey
+	m.View(func(s *placement.State) {
+		delta, news = s.Delta(n.ID, q.After)
+		key = s.Key()
+	})
 	if news {
+		if n.Role == cluster.Server {
+			delta.Signatures = wire.Sign(key, delta.Leap, delta.Units)
+		}
 		return delta
 	}
 	if q.After = delta.Epoch; n.Role == cluster.Gateway {

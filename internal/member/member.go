@@ -49,7 +49,9 @@ type Member struct {
 	view atomic.Pointer[View]
 	// applied is the epoch of the last delta for which Apply has returned.
 	applied atomic.Uint64
-	leader  atomic.Pointer[string] // a guess
+	// seen is the newest epoch of any delta or record.
+	seen   atomic.Uint64
+	leader atomic.Pointer[string] // a guess
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
 	// ceiling is the highest wire.Reported.Ceiling so far. It is zero while the managers have named none.
@@ -120,7 +122,8 @@ func (m *Member) View() *View { return m.view.Load() }
 // Change asks the leader to change some units. It retries until ctx ends.
 func (m *Member) Change(ctx context.Context, c wire.Change) (wire.Changed, error) {
 	c.Joined = m.joined.Epoch
-	return askLeader[wire.Changed](ctx, m, wire.KindChange, c, urgentRetry)
+	changed, err := askLeader[wire.Changed](ctx, m, wire.KindChange, c, urgentRetry)
+	return m.fromLeader(changed), err
 }
 
 // CopyRate returns the bytes a second that this server may copy.

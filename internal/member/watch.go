@@ -22,6 +22,7 @@ import (
 // offer is a delta on its way to Apply. done closes when it is applied or dropped.
 type offer struct {
 	delta *cluster.Delta
+	shown cluster.Epoch // the watch's Seen
 	done  chan struct{}
 }
 
@@ -35,10 +36,10 @@ type manager struct {
 var errOtherCluster = errors.New("it belongs to another cluster: check this node's list of managers")
 
 // poll makes one watch. It returns nil if nothing changed.
-func (m *Member) poll(ctx context.Context, name string) (*cluster.Delta, error) {
+func (m *Member) poll(ctx context.Context, name string, seen cluster.Epoch) (*cluster.Delta, error) {
 	after := cluster.Epoch(m.applied.Load())
 	a, err := link.Ask[wire.Watch, wire.Watched](ctx, m.peer(name), wire.KindWatch,
-		wire.Watch{Cluster: m.joined.Cluster, After: after, AtLeast: m.joined.Epoch})
+		wire.Watch{Cluster: m.joined.Cluster, After: after, Seen: seen, AtLeast: m.joined.Epoch})
 	switch d := a.Delta; {
 	case err != nil || d == nil:
 		return nil, err
@@ -66,7 +67,7 @@ func (m *Member) firstDelta(ctx context.Context) (*cluster.Delta, error) {
 		}
 		m.tasks.Go(func() {
 			for ; wait.Sleep(ctx, pause); pause = jitter(patientRetry) {
-				if d, _ := m.poll(ctx, a.Name); d != nil {
+				if d, _ := m.poll(ctx, a.Name, 0); d != nil {
 					select {
 					case found <- d:
 					case <-ctx.Done():
@@ -91,7 +92,8 @@ func (m *Member) watch(ctx context.Context, name string) {
 	limit := rate.NewLimiter(m.View().watchPace(), wire.Burst)
 	var failure error
 	for limit.Wait(ctx) == nil {
-		d, err := m.poll(ctx, name)
+		seen := cluster.Epoch(m.seen.Load())
+		d, err := m.poll(ctx, name, seen)
 		if err != nil && err != failure && ctx.Err() == nil && !errors.Is(err, wire.Busy) {
 			m.cfg.Log.Warn("cannot follow a manager", "manager", name, "error", err)
 		}
@@ -101,7 +103,7 @@ func (m *Member) watch(ctx context.Context, name string) {
 		if d == nil {
 			continue
 		}
-		o := offer{d, make(chan struct{})}
+		o := offer{d, seen, make(chan struct{})}
 		select {
 		case m.deltas <- o:
 			<-o.done
@@ -119,7 +121,7 @@ func (m *Member) follow() {
 		case <-m.ctx.Done():
 			return
 		case o := <-m.deltas:
-			if o.delta.Epoch > m.View().Epoch {
+			if o.delta.Epoch > m.View().Epoch && m.mayCross(o) {
 				m.apply(o.delta)
 			}
 			close(o.done)
@@ -155,6 +157,7 @@ func (m *Member) apply(d *cluster.Delta) {
 	old := m.View()
 	next := old.after(d)
 	m.updateLink(old, next)
+	m.see(d.Epoch)
 	m.view.Store(next)
 	m.cfg.Apply(m, d)
 	m.applied.Store(uint64(d.Epoch))

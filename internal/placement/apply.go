@@ -75,12 +75,16 @@ func (t *txn) run() error {
 		return t.resume(c.Resume)
 	case t.p.Cluster == 0:
 		return ErrNotBegun
+	case c.Key != nil:
+		return t.setKey(c.Key)
 	case c.Rebuild != nil:
 		return t.rebuild(c.Rebuild)
 	case t.p.Restoring && len(c.Managers) == 0:
 		return ErrRestoring
 	case c.Seen != 0:
 		return t.seen(c.Seen, c.SeenOn)
+	case c.Heard != nil:
+		return t.heard(c.Heard)
 	case c.Overtake != 0:
 		return t.overtake(c.Overtake)
 	case len(c.Floors) > 0:

@@ -124,7 +124,7 @@ func (t *txn) changeGroup(group []*Change) {
 func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 	raiseFloor := func() { u.Floor = cluster.MaxHead(u.Floor, claim.Head) }
 	switch primary := c.From == u.Primary; {
-	case c.Kind == wire.Degrade && !u.Degraded && u.Current(c.From):
+	case c.Kind == wire.Degrade && !u.Degraded && u.Current(c.From) && !t.Node(u.Other(c.From)).Unheard:
 		t.edit(u, func() {
 			u.degradeOnto(c.From)
 			raiseFloor()

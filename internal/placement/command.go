@@ -32,6 +32,9 @@ type Command struct {
 	Seen   cluster.Epoch  `cbor:",omitempty"`
 	SeenOn cluster.UnitID `cbor:",omitempty"`
 	Resume *Resume        `cbor:",omitempty"`
+	Heard  *Heard         `cbor:",omitempty"`
+	// Key is the key that signs records.
+	Key []byte `cbor:",omitempty"`
 	// Overtake is a generation that a server holds, and that the leader has not issued.
 	Overtake cluster.Generation `cbor:",omitempty"`
 

@@ -104,12 +104,12 @@ func (t *txn) admit(j *Join) (*Node, error) {
 
 // boot records a node's new process.
 func (t *txn) boot(n *Node, j *Join) {
-	last := n.Boot
+	last, before, overlaps := n.Boot, n.Joined, n.mayOverlap(&j.Join)
 	t.touchNode(n)
 	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.cmd.unchecked
 	n.Address = cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}
 	n.Joined, n.Boot, n.Capacity, n.DiskLost = t.p.Epoch, j.Boot, max(0, j.Capacity), false
-	n.Failed = false
+	n.Failed, n.Unheard, n.Folder = false, false, j.Folder // the leader has checked the epochs on its disk
 	var over []cluster.Nonce
 	for _, b := range slices.Concat(n.Over, j.Earlier[max(0, len(j.Earlier)-keptBoots):], []cluster.Nonce{last}) {
 		if b != 0 && b != j.Boot {
@@ -130,6 +130,10 @@ func (t *txn) boot(n *Node, j *Join) {
 	}
 
 	d.Servers = []string{n.Name}
+	contested := 0
+	if overlaps {
+		contested = t.contest(n, before)
+	}
 	old := last != 0 && !slices.Contains(j.Earlier, last)
 	found, lost, doubted := 0, 0, 0
 	for _, u := range t.Held(n.ID) {
@@ -163,6 +167,9 @@ func (t *txn) boot(n *Node, j *Join) {
 	}
 	if old {
 		d.Evidence = []string{fmt.Sprintf("The disk remembers %s, and not the last one that the log knows.", words.Count(len(j.Earlier), "earlier start"))}
+	}
+	if contested > 0 {
+		d.Evidence = append(d.Evidence, fmt.Sprintf("Its last process ran in another place and is not known to have ended, so it holds back %s until every gateway has heard of this one.", words.Count(contested, "unit")))
 	}
 	t.decide(d)
 }

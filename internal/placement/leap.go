@@ -16,6 +16,11 @@ import (
 // a random number of values. The skipped epochs are remembered, so whoever
 // shows one of them, however much later, has it from a history that is lost.
 // The lost history may have leapt from the same place, but not as far.
+//
+// Until a server has been heard after a leap, it may hold decisions and writes
+// from the lost end. So the log lets no partner go on without it. Nor is its copy
+// overwritten or deleted: it takes no record from after the leap until a manager
+// has checked its epochs (member/records.go), which is what being heard means.
 const (
 	// MinLeap and MaxLeap bound a leap.
 	MinLeap, MaxLeap = 1 << 20, 1 << 25
@@ -26,6 +31,8 @@ const (
 type Resume struct {
 	Processes []cluster.Nonce
 	Leap      uint64 `cbor:",omitempty"`
+	// Await makes the leap at once, and marks every server as unheard. Entries before format 3 lack it.
+	Await bool `cbor:",omitempty"`
 }
 
 // gap is the epochs between two that followed each other.
@@ -37,7 +44,24 @@ func (t *txn) resume(r *Resume) error {
 		t.p.Skip = cluster.Epoch(r.Leap)
 		t.p.Generation += cluster.Generation(r.Leap)
 	}
+	if r.Leap == 0 || !r.Await || t.p.Cluster == 0 {
+		return nil
+	}
+	for _, n := range t.p.Nodes {
+		n.Unheard = n.Role == cluster.Server && !n.Removed
+	}
+	t.epoch()
+	t.decide(Decision{Action: ActionManagers,
+		Reason: "Most managers restarted together, so no copy goes on alone until they have heard its partner, which could show that their disks are old."})
 	return nil
+}
+
+// Leap returns the epoch that followed the last leap, or zero.
+func (s *State) Leap() cluster.Epoch {
+	if len(s.p.Gaps) == 0 {
+		return 0
+	}
+	return s.p.Gaps[len(s.p.Gaps)-1].Before
 }
 
 func (s *State) nextEpoch() {

@@ -83,6 +83,8 @@ func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		switch other, lacks := s.Name(u.Other(server)), s.lacks(u, server, copies); {
 		case lacks != "":
 			r = s.risk(u, "%s. What it lacks gives I/O errors until it is written again.", lacks)
+		case s.doubt(u, server) != "":
+			r = s.risk(u, "%s", s.doubt(u, server))
 		case u.AsideOn(server) != nil:
 			r = s.risk(u, "It goes back to %s's copy as it was when it was set aside, without the writes that %s has taken since.", name, s.Name(u.Primary))
 		case !u.Degraded:

@@ -32,6 +32,13 @@ type Node struct {
 	// Boot is the running process. Over lists processes known to have ended.
 	Boot cluster.Nonce
 	Over []cluster.Nonce
+	// Folder is the running process's wire.Join.Folder.
+	Folder uint64 `cbor:",omitempty"`
+	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
+	Overlap cluster.Epoch `cbor:",omitempty"`
+	// Unheard is set from a leap until the server has shown the managers its epochs.
+	// Contests is set until every gateway has heard of an Overlap that held units back.
+	Unheard, Contests bool `cbor:",omitempty"`
 	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.
 	Blamed, Held bool
 }
@@ -134,6 +141,7 @@ type persistent struct {
 	Volumes    []*volume // sorted by ID
 	Verdicts   []Standing
 	Decisions  []*Decision
+	Key        []byte `cbor:",omitempty"`
 	// Restoring is set from BeginRestore until Rebuild, whose epoch Restored then holds.
 	Restoring bool          `cbor:",omitempty"`
 	Restored  cluster.Epoch `cbor:",omitempty"`

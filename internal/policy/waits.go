@@ -41,7 +41,7 @@ func (b *Brain) waits() []Wait {
 	for _, n := range b.nodes(cluster.Server) {
 		for _, w := range b.said(n).Waits {
 			switch u := b.state.Unit(w.Unit); {
-			case u == nil || !u.Current(n.ID):
+			case u == nil || !u.Current(n.ID) || u.Contested():
 			case w.For == 0 && staleCopyServes(u):
 				groups.add(u, Wait{Server: n.ID, Offer: u.Secondary, Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
@@ -54,6 +54,8 @@ func (b *Brain) waits() []Wait {
 					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))
 			}
 		}
+		b.waitsForUnheard(groups, n, out)
+		b.waitsForGateways(groups, n)
 		if !out(n.ID) {
 			continue
 		}

@@ -110,9 +110,7 @@ func (s *Server) sendClaims(t topic) {
 	defer cancel()
 	changed, err := s.member.Change(ctx, wire.Change{Kind: t.kind, Cause: t.cause, Partner: t.partner, Claims: claims})
 	s.log.Debug("asked the log", "kind", t.kind, "cause", t.cause, "partner", t.partner, "units", len(claims), "error", err)
-	for _, rec := range changed.Units {
-		s.adopt(rec)
-	}
+	s.adoptAnswer(changed)
 	for _, claim := range claims {
 		if u := s.unit(claim.Unit); u != nil && s.ctx.Err() == nil {
 			u.mu.Lock()

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/disk"
@@ -14,7 +16,7 @@ import (
 
 const (
 	bootsFile    = "boots"
-	bootsVersion = 1
+	bootsVersion = 2 // 1 lacks Stopped
 	// keptBoots is how many starts a disk remembers once it has joined.
 	keptBoots = 16
 )
@@ -27,6 +29,8 @@ type boots struct {
 	Cluster cluster.Nonce
 	Server  string
 	Nonces  []cluster.Nonce // oldest first
+	// Stopped is the last start that is known to have ended.
+	Stopped cluster.Nonce
 }
 
 // readBoots refuses another server's disk, whose copies this one would delete.
@@ -40,7 +44,7 @@ func readBoots(fsys disk.FS, file, server string) (*boots, error) {
 		// Without its history the disk counts as old, which is always safe.
 		b = &boots{Version: bootsVersion}
 	}
-	if b.Version != bootsVersion {
+	if b.Version < 1 || b.Version > bootsVersion {
 		return nil, errVersion(file, b.Version)
 	}
 	if b.Server != "" && b.Server != server {
@@ -54,8 +58,30 @@ func recordBoot(fsys disk.FS, server string) (*boots, error) {
 	if err != nil {
 		return nil, err
 	}
-	b.Nonces = append(b.Nonces, cluster.NewNonce())
+	b.Version, b.Nonces = bootsVersion, append(b.Nonces, cluster.NewNonce())
 	return b, b.save(fsys)
+}
+
+// recordStop notes that a start has ended, so that the log need not ask whether
+// it runs on when this disk next joins from another place. The store must be closed.
+func recordStop(fsys disk.FS, server string, start cluster.Nonce) error {
+	lock, err := fsys.Lock()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	b, err := readBoots(fsys, bootsFile, server)
+	if err != nil || !slices.Contains(b.Nonces, start) {
+		return err
+	}
+	b.Stopped = start
+	return b.save(fsys)
+}
+
+// folderNumber condenses Config.Folder for the log. It is never zero.
+func folderNumber(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.LittleEndian.Uint64(sum[:]) | 1
 }
 
 func (b *boots) latest() cluster.Nonce    { return b.Nonces[len(b.Nonces)-1] }
@@ -73,7 +99,7 @@ func (b *boots) confirm(id cluster.Nonce, server string) (changed bool) {
 
 func (b *boots) save(fsys disk.FS) error {
 	if err := disk.WriteFile(fsys, bootsFile, seal(b)); err != nil {
-		return fmt.Errorf("record this start on the disk: %w", err)
+		return fmt.Errorf("record this server's starts on the disk: %w", err)
 	}
 	return nil
 }

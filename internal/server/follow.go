@@ -41,18 +41,18 @@ func (u *unit) stopFollowing() {
 
 func (s *Server) handleOpen(call *link.Request) {
 	var msg wire.Open
-	if wire.Unmarshal(call.Header, &msg) != nil || msg.Session.Unit != msg.Unit.ID || !msg.Unit.Holds(s.id) {
+	if wire.Unmarshal(call.Header, &msg) != nil {
 		call.Reply(wire.Invalid, nil, buf.Buf{})
 		return
 	}
 	code := wire.Busy
 	reply := wire.Opened{Joined: s.joined}
 	// A process that has been replaced must not hear of records that are meant for its successor.
-	if primary := s.member.View().Node(msg.Unit.Primary); primary != nil && primary.Name == call.From.Name && msg.Session.Joined >= primary.Joined {
-		if u := s.adopt(msg.Unit); u != nil {
+	if caller := s.member.View().Named(call.From.Name); caller != nil && msg.Session.Joined >= caller.Joined {
+		if u := s.unitToOpen(&msg); u != nil {
 			u.mu.Lock()
 			defer u.unlock()
-			if code = u.open(call, &msg, &reply); code == wire.OK {
+			if code = u.open(call, caller.ID, &msg, &reply); code == wire.OK {
 				return
 			}
 		}
@@ -60,13 +60,35 @@ func (s *Server) handleOpen(call *link.Request) {
 	call.Reply(code, wire.Marshal(&reply), buf.Buf{})
 }
 
-// open accepts a session. If it returns OK, it will answer the call.
-func (u *unit) open(call *link.Request, msg *wire.Open, reply *wire.Opened) wire.Code {
-	if u.rec.Epoch > msg.Unit.Epoch {
-		reply.Unit = u.rec
-		return wire.Stale
+// unitToOpen adopts the caller's record, if it is news and the log signed it, and returns the unit or nil.
+func (s *Server) unitToOpen(msg *wire.Open) *unit {
+	var known cluster.Epoch
+	if u := s.unit(msg.Session.Unit); u != nil {
+		u.mu.Lock()
+		known = u.rec.Epoch
+		u.unlock()
 	}
-	age := cmp.Or(cmp.Compare(msg.Unit.Epoch, u.openedIn), msg.Session.Compare(u.openedAs))
+	if rec, ok := s.member.FromPartner(msg.Record, msg.Session.Unit, known); ok {
+		s.adopt(rec, msg.Record)
+	}
+	return s.unit(msg.Session.Unit)
+}
+
+// open accepts a session. If it returns OK, it will answer the call.
+//
+// Only the log's record says who is primary, and whether this copy may be
+// overwritten. The caller's word counts for neither.
+func (u *unit) open(call *link.Request, caller cluster.NodeID, msg *wire.Open, reply *wire.Opened) wire.Code {
+	switch {
+	case u.rec.Epoch > msg.Epoch:
+		reply.Record = u.signed
+		return wire.Stale
+	case u.rec.Epoch < msg.Epoch:
+		return wire.Busy // until the managers tell this server
+	case caller != u.rec.Primary || caller == u.s.id || u.rec.Lost || !u.rec.Holds(u.s.id):
+		return wire.Denied
+	}
+	age := cmp.Or(cmp.Compare(msg.Epoch, u.openedIn), msg.Session.Compare(u.openedAs))
 	if age < 0 || u.dropped || u.rec.AsideOn(u.s.id) != nil {
 		return wire.NoSession
 	}
@@ -74,7 +96,7 @@ func (u *unit) open(call *link.Request, msg *wire.Open, reply *wire.Opened) wire
 	if age > 0 {
 		u.stopLeading()
 		u.stopFollowing()
-		u.openedIn, u.openedAs = msg.Unit.Epoch, msg.Session
+		u.openedIn, u.openedAs = msg.Epoch, msg.Session
 		current := u.rec.Current(u.s.id)
 		if !current {
 			// Until it is sealed this copy is a mixture, and must lose every comparison.
@@ -217,12 +239,12 @@ func (u *unit) storeOp(msg *wire.Apply, body buf.Buf) (store.Op, wire.Code) {
 }
 
 func (s *Server) answerClose(_ context.Context, from cluster.Identity, msg wire.Close) (struct{}, wire.Code) {
-	if u := s.unit(msg.Session.Unit); u != nil && msg.Unit.ID == u.id {
+	if u := s.unit(msg.Session.Unit); u != nil {
 		u.mu.Lock()
 		defer u.unlock()
 		if u.follows(from, msg.Session) {
 			u.stopFollowing()
-			u.adopt(msg.Unit)
+			u.adoptFromPartner(msg.Record)
 		}
 	}
 	return struct{}{}, wire.OK

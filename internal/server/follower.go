@@ -114,7 +114,7 @@ func (f *follower) begin() wire.Open {
 	f.state, f.sent = opening, 0
 	f.session = wire.Session{Unit: f.u.id, Joined: s.joined, Count: s.sessions.Add(1)}
 	f.ctx, f.cancel = context.WithCancel(s.ctx)
-	return wire.Open{Session: f.session, Unit: f.u.rec, Head: f.u.head, Trusted: f.u.trusted}
+	return wire.Open{Session: f.session, Epoch: f.u.rec.Epoch, Record: f.u.signed, Head: f.u.head, Trusted: f.u.trusted}
 }
 
 // in reports whether the session is still the follower's.
@@ -146,8 +146,8 @@ func (f *follower) opened(code wire.Code, reply *wire.Opened) {
 	if code != wire.OK {
 		f.close()
 		f.openAt = time.Now().Add(reopenSoon)
-		if code == wire.Stale && reply.Unit.ID == u.id {
-			u.adopt(reply.Unit)
+		if code == wire.Stale {
+			u.adoptFromPartner(reply.Record)
 		}
 		return
 	}

@@ -99,7 +99,7 @@ func (u *unit) yield() {
 	}
 	for _, f := range u.followers {
 		if f.required && f.state == streaming {
-			msg := wire.Marshal(wire.Close{Session: f.session, Unit: u.rec})
+			msg := wire.Marshal(wire.Close{Session: f.session, Record: u.signed})
 			f.peer.main.Call(wire.KindClose, msg, buf.Buf{}, nil)
 		}
 	}

@@ -125,9 +125,7 @@ func (u *unit) releaseSources(m *mending, digest uint64) {
 		ctx, cancel := context.WithTimeout(s.ctx, askFor)
 		changed, _ := s.member.Change(ctx, wire.Change{Kind: wire.ReleaseSource, Partner: id, Claims: []wire.Claim{{Unit: u.id, Epoch: m.epoch}}})
 		cancel()
-		for _, rec := range changed.Units { // if there are none, the next pass asks again
-			s.adopt(rec)
-		}
+		s.adoptAnswer(changed) // if there is none, the next pass asks again
 		return
 	}
 }

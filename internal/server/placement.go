@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/member"
 	"causeway/internal/store"
+	"causeway/internal/wire"
 )
 
 // dropAfter is how long a copy outlives its place in the log, so that a
@@ -26,8 +27,8 @@ func (s *Server) apply(m *member.Member, d *cluster.Delta) {
 		return
 	}
 	s.learnFences(d)
-	for _, rec := range d.Units {
-		s.adopt(rec)
+	for rec, signed := range wire.Records(d.Units, d.Leap, d.Signatures) {
+		s.adopt(rec, signed)
 	}
 	s.catalog.note(m.View(), d)
 	s.mu.Lock()
@@ -79,34 +80,49 @@ func (s *Server) retire(successor string) {
 	}
 }
 
-// adopt takes a committed record, from a manager or from the unit's other
-// copy, and returns the unit if this server has it.
-func (s *Server) adopt(rec cluster.Unit) *unit {
+// adoptAnswer takes the records in the leader's answer to a request.
+func (s *Server) adoptAnswer(changed wire.Changed) {
+	for rec, signed := range wire.Records(changed.Units, changed.Leap, changed.Signatures) {
+		s.adopt(rec, signed)
+	}
+}
+
+// adopt takes a record that is known to come from the log.
+func (s *Server) adopt(rec cluster.Unit, signed *wire.Signed) {
 	for {
 		s.mu.Lock()
 		u := s.units[rec.ID]
 		// An older record may be of a unit that has since been dropped.
 		if u == nil && rec.Holds(s.id) && rec.Epoch > max(s.applied, s.droppedIn[rec.ID]) {
-			u = newUnit(s, rec)
+			u = newUnit(s, rec, signed)
 			s.units[rec.ID] = u
 		}
 		s.mu.Unlock()
 		if u == nil {
-			return nil
+			return
 		}
 		u.mu.Lock()
 		dropped := u.dropped
-		u.adopt(rec)
+		u.adopt(rec, signed)
 		u.unlock()
 		if !dropped {
-			return u
+			return
 		}
 	}
 }
 
-func (u *unit) adopt(rec cluster.Unit) {
+// adoptFromPartner takes a record that another server has passed on, if it is news and the log signed it.
+func (u *unit) adoptFromPartner(signed *wire.Signed) {
+	if rec, ok := u.s.member.FromPartner(signed, u.id, u.rec.Epoch); ok {
+		u.adopt(rec, signed)
+	} else {
+		u.step()
+	}
+}
+
+func (u *unit) adopt(rec cluster.Unit, signed *wire.Signed) {
 	if rec.Epoch > u.rec.Epoch {
-		u.rec = rec
+		u.rec, u.signed = rec, signed
 		u.differs, u.nudgedUntil, u.stalledUntil = false, time.Time{}, time.Time{}
 		u.askAt, u.learnAt = time.Time{}, time.Time{}
 		if u.partner != nil {

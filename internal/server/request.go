@@ -97,7 +97,7 @@ func (u *unit) admit(r *request) bool {
 	}
 	gateway := u.s.member.View().Named(r.call.From.Name)
 	switch {
-	case gateway == nil:
+	case gateway == nil, r.io.Joined > u.s.joined: // the second is meant for a later process
 		r.answer(wire.Busy, nil, buf.Buf{})
 	case gateway.Fenced != 0 || gateway.Removed:
 		u.s.counts.fenced.Add(1)
@@ -117,7 +117,7 @@ func (u *unit) admit(r *request) bool {
 func (u *unit) refuse(r *request) {
 	if r.call != nil && r.io.Epoch < u.rec.Epoch {
 		u.s.counts.stale.Add(1)
-		r.answer(wire.Stale, wire.Marshal(&u.rec), buf.Buf{})
+		r.answer(wire.Stale, wire.Marshal(u.signed), buf.Buf{})
 		return
 	}
 	r.answer(wire.Busy, nil, buf.Buf{})

@@ -27,6 +27,8 @@ type Config struct {
 	Self     cluster.Address
 	Managers []cluster.Address
 	FS       disk.FS
+	// Folder names FS among all the folders on all machines, and stays the same across reboots.
+	Folder string
 	// Capacity limits the bytes stored. Zero means whatever the file system holds.
 	Capacity int64
 	Log      *slog.Logger
@@ -45,6 +47,9 @@ type Server struct {
 	member *member.Member
 	id     cluster.NodeID
 	joined cluster.Epoch
+
+	// recordStop is set once the server has joined.
+	recordStop func() error
 
 	// versions counts up from a random start, so no two writes share a version.
 	versions atomic.Uint64
@@ -131,6 +136,7 @@ func (s *Server) join(cfg Config) error {
 		Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers, Log: cfg.Log,
 		Join: wire.Join{
 			Addr: cfg.Self.Addr, Rack: cfg.Self.Rack, Capacity: s.store.Usage().Capacity,
+			Folder: folderNumber(cfg.Folder), Stopped: boots.Stopped,
 			Boot: boots.latest(), Earlier: boots.earlier(), Cluster: boots.Cluster, Seen: seen, Written: written,
 		},
 		Apply: s.apply, Status: s.status, Logged: s.noteLogged, Partners: s.partnerIDs, Inventory: s.inventory,
@@ -138,6 +144,7 @@ func (s *Server) join(cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("join the cluster: %w", err)
 	}
+	s.recordStop = func() error { return recordStop(cfg.FS, cfg.Self.Name, boots.latest()) }
 	if !boots.confirm(m.Joined().Cluster, cfg.Self.Name) {
 		return nil
 	}
@@ -160,6 +167,10 @@ func (s *Server) Close() {
 	s.tasks.Wait()
 	if err := s.store.Close(); err != nil {
 		s.log.Error("close the store", "error", err)
+	} else if s.recordStop != nil {
+		if err := s.recordStop(); err != nil {
+			s.log.Warn("cannot record this stop, so a start in another place will wait for every gateway", "error", err)
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ type unit struct {
 	mu sync.Mutex
 
 	rec     cluster.Unit // the newest committed record that has arrived
+	signed  *wire.Signed // proves rec to another node
 	dropped bool
 
 	// head and writers include every op submitted. durableHead includes those up to durable.
@@ -68,8 +69,8 @@ type unit struct {
 	watched                            bool
 }
 
-func newUnit(s *Server, rec cluster.Unit) *unit {
-	u := &unit{s: s, id: rec.ID, rec: rec, sentBefore: map[cluster.NodeID]int64{}}
+func newUnit(s *Server, rec cluster.Unit, signed *wire.Signed) *unit {
+	u := &unit{s: s, id: rec.ID, rec: rec, signed: signed, sentBefore: map[cluster.NodeID]int64{}}
 	u.head, u.writers = s.store.State(rec.ID)
 	u.durableHead = u.head
 	// A unit that is newer than this process began empty here, unless it has moved here since.
@@ -90,8 +91,12 @@ func (u *unit) step() {
 		return
 	}
 	u.incomplete.Store(u.rec.Incomplete)
-	u.judgeTrust()
-	if u.rec.Primary == u.s.id && !u.rec.Lost {
+	if u.rec.Contested() {
+		u.gateways = unasked // they may yet get receipts from the earlier process
+	} else {
+		u.judgeTrust()
+	}
+	if u.rec.Primary == u.s.id && !u.rec.Lost && !u.rec.Contested() {
 		u.lead()
 	} else {
 		u.yield()

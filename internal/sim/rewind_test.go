@@ -73,7 +73,11 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 				s.restart(others...)
 				s.isolate(false, s.b)
 				s.isolate(true, s.a)
-				s.expect(s.connect("w2", "g2"), '1') // nobody in reach knows better
+				stale := s.connect("w2", "g2")
+				s.expectUnavailable(stale)
+				s.expectWait(s.b, s.a, "have not heard")
+				s.acceptLoss(s.b)
+				s.expect(stale, '1') // on the operator's word
 				if restarts {
 					s.must(s.Stop(s.a, true))
 					s.must(s.Start(s.a))
@@ -88,8 +92,11 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 				s.must(err)
 				s.restart(s.named("g")...)
 				c = s.connect("w1", "g1")
-				s.expectUnavailable(c) // both copies have gone on alone
-				s.acceptLoss(s.a)
+				s.expect(c, '1') // the operator's choice stands, and the other copy is still set aside
+				aside, err := s.Admin().Aside(s.Context(), s.a)
+				s.must(err)
+				_, err = s.Admin().UseAside(s.Context(), s.a, aside)
+				s.must(err)
 				s.expect(c, '2')
 			})
 		})

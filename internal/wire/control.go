@@ -18,6 +18,9 @@ type Join struct {
 	// Replaces is the Joined epoch of the node's last process, as a Joined has
 	// told this one. So a Join that outlives its process cannot unseat a later one.
 	Replaces cluster.Epoch `cbor:",omitempty"`
+	// Folder stands for a server's machine and its folder there. Stopped is the last start whose end the disk recorded.
+	Folder  uint64        `cbor:",omitempty"`
+	Stopped cluster.Nonce `cbor:",omitempty"`
 	// Cluster is the cluster that the disk belongs to, or zero.
 	Cluster  cluster.Nonce
 	Capacity int64
@@ -151,4 +154,7 @@ type Claim struct {
 // whether or not the change was granted.
 type Changed struct {
 	Units []cluster.Unit
+	// Leap and Signatures are as in a cluster.Delta.
+	Leap       cluster.Epoch `cbor:",omitempty"`
+	Signatures [][]byte      `cbor:",omitempty"`
 }

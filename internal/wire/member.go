@@ -65,6 +65,8 @@ type Watch struct {
 	Cluster cluster.Nonce
 	// After is zero for a full delta.
 	After cluster.Epoch
+	// Seen is the newest epoch of which the node has a record, from any source.
+	Seen cluster.Epoch `cbor:",omitempty"`
 	// AtLeast is an epoch that the manager must have applied before it sends a delta.
 	AtLeast cluster.Epoch
 }

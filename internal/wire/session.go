@@ -53,8 +53,10 @@ func ParseSession(b []byte) Session {
 // equal. A stale copy or a move's target always accepts, and forgets its head.
 type Open struct {
 	Session Session
-	Unit    cluster.Unit
-	Head    cluster.Head
+	// Epoch is that of the primary's record, which is in Record.
+	Epoch  cluster.Epoch
+	Record *Signed
+	Head   cluster.Head
 	// Trusted says that the sender knows its copy to hold every acknowledged write.
 	Trusted bool
 }
@@ -64,7 +66,7 @@ type Opened struct {
 	Head    cluster.Head
 	Trusted bool // as in Open
 	Joined  cluster.Epoch
-	Unit    cluster.Unit // with Stale, the newer record
+	Record  *Signed // with Stale, the newer record
 	// Lacks means that the copy is missing blocks.
 	Lacks bool `cbor:",omitempty"`
 }
@@ -72,7 +74,7 @@ type Opened struct {
 // Close ends a session whose primary has handed over and has nothing in flight.
 type Close struct {
 	Session Session
-	Unit    cluster.Unit
+	Record  *Signed
 }
 
 // ApplyOp is what an Apply does to the follower's copy.
