@@ -15,7 +15,8 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("volume", "Create, list, resize and delete volumes, and say who may use them",
-			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(), a.volumeDelete())
+			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(),
+			a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash())
 	})
 }
 
@@ -49,14 +50,20 @@ func (a *app) volumeCreate() *cobra.Command {
 }
 
 func (a *app) volumeList() *cobra.Command {
-	return a.operate("list", "List the volumes", cobra.ExactArgs(0),
+	var trash bool
+	cmd := a.operate("list", "List the volumes", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
+			if trash {
+				return a.listTrash(ctx, c)
+			}
 			volumes, err := c.Volumes(ctx)
 			if err != nil {
 				return err
 			}
 			return a.emit(volumes, func() { a.printVolumes(volumes...) })
 		})
+	cmd.Flags().BoolVar(&trash, "trash", false, "list the deleted volumes that are still kept, and the space that they hold")
+	return cmd
 }
 
 func (a *app) printVolumes(volumes ...admin.Volume) {
@@ -138,20 +145,4 @@ func (a *app) volumeAccess() *cobra.Command {
 	accessFlags(cmd, &readers, &writers)
 	cmd.Flags().BoolVar(&open, "open", false, "empty both lists, so that every client that a gateway admits may write")
 	return cmd
-}
-
-func (a *app) volumeDelete() *cobra.Command {
-	var yes bool
-	return yesFlag(a.operate("delete NAME", "Delete a volume and all its data", cobra.ExactArgs(1),
-		func(ctx context.Context, c *admin.Client, args []string) error {
-			v, err := c.Volume(ctx, args[0])
-			if err != nil {
-				return err
-			}
-			if err := a.confirm(ctx, yes, fmt.Sprintf("this destroys all the data in volume %s (%s), for good", v.Name, formatSize(v.Size))); err != nil {
-				return err
-			}
-			done, err := c.DeleteVolume(ctx, v)
-			return a.committed(done, err, "Deleted %s.", v.Name)
-		}), &yes)
 }

@@ -27,14 +27,6 @@ func (s *Service) handleCommands() {
 	changeVolume(s, opSetAccess, func(a access) cmd {
 		return cmd{SetAccess: &placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers}}
 	})
-	handle(s, opDeleteVolume, func(ctx context.Context, c Call, d deletion) (Done, error) {
-		deleting := cmd{DeleteVolume: d.Name}
-		if d.ID != 0 {
-			deleting.Confirmed = &placement.Confirmed{Volume: d.ID}
-		}
-		result, err := s.commitForGateways(ctx, c, deleting)
-		return Done{result.Epoch}, err
-	})
 
 	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
 	commit(s, opMaintenance, func(t toggle) cmd { return cmd{Maintenance: flip(t)} })

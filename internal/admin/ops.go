@@ -38,7 +38,6 @@ var (
 	opCreateVolume    = op[NewVolume, Volume]{"create-volume", command}
 	opResizeVolume    = op[resize, Volume]{"resize-volume", command}
 	opSetAccess       = op[access, Volume]{"set-access", command}
-	opDeleteVolume    = op[deletion, Done]{"delete-volume", command}
 	opDrain           = op[toggle, Done]{"drain", command}
 	opRemove          = op[named, Done]{"remove", command}
 	opMaintenance     = op[toggle, Done]{"maintenance", command}
@@ -72,10 +71,6 @@ type (
 		Name    string   `json:"name"`
 		Readers []string `json:"readers"`
 		Writers []string `json:"writers"`
-	}
-	deletion struct {
-		Name string           `json:"name"`
-		ID   cluster.VolumeID `json:"id"`
 	}
 	restoration struct {
 		Gone []string `json:"gone"`
@@ -170,12 +165,6 @@ func (c *Client) ResizeVolume(ctx context.Context, name string, size int64) (Vol
 // SetAccess replaces a volume's lists of who may read and who may write.
 func (c *Client) SetAccess(ctx context.Context, name string, readers, writers []string) (Volume, error) {
 	return do(ctx, c, opSetAccess, access{name, readers, writers})
-}
-
-// DeleteVolume destroys a volume and its data. It is refused if the name has
-// since passed to another volume.
-func (c *Client) DeleteVolume(ctx context.Context, v Volume) (Done, error) {
-	return do(ctx, c, opDeleteVolume, deletion{v.Name, v.ID})
 }
 
 // Drain starts or stops the draining of a server or gateway. It does not wait for it.

@@ -41,6 +41,7 @@ func NewService(m *manager.Manager, l *link.Node, name string) *Service {
 	s.handleQuestions()
 	s.handleCommands()
 	s.handleRevocations()
+	s.handleTrash()
 	s.handleOwners()
 	link.Answer(l, wire.KindAdmin, func(ctx context.Context, _ cluster.Identity, c Call) (Reply, wire.Code) {
 		return s.asLeader(ctx, c), wire.OK

@@ -133,7 +133,7 @@ func TestLateRetryChangesNothing(t *testing.T) {
 			f.create("a")
 			return Reply{}, errors.New("connection reset")
 		}))
-		done := must(forgetful.DeleteVolume(t.Context(), Volume{Name: "a"}))(t)
+		done := must(forgetful.DeleteVolume(t.Context(), Volume{Name: "a"}, DeleteOptions{Force: true}))(t)
 		if again := must(json.Marshal(done))(t); !bytes.Equal(again, lost.Result) {
 			t.Errorf("the retry gave %s, and the first attempt %s", again, lost.Result)
 		}

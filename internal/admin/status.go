@@ -59,6 +59,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 			ApprovedRacks: list(switches.ApprovedRacks), Managers: []Manager{},
 		}
 		status.countNodes(e)
+		status.noteTrash(e.State)
 		status.countMissing(e)
 		status.noteLosses(e.State)
 	})

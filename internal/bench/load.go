@@ -257,7 +257,7 @@ func (c LoadConfig) delete(ctx context.Context, created []admin.Volume) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if _, err := c.Admin.DeleteVolume(ctx, created[i]); err != nil {
+		if _, err := c.Admin.DeleteVolume(ctx, created[i], admin.DeleteOptions{Force: true, Now: true}); err != nil {
 			return fmt.Errorf("delete volume %s: %w", created[i].Name, err)
 		}
 		return nil

@@ -91,6 +91,9 @@ func (r *rig) expectReleasedState(upTo cluster.Epoch) {
 	if len(now) != len(was) {
 		r.Errorf("there were %d volumes, and now: %v", len(was), now)
 	}
+	if trash := r.trash(); len(trash) > 0 {
+		r.Errorf("volumes that the release destroyed are in the trash: %v", trash)
+	}
 	was, now = r.wantedList("settings.json", "settings get")
 	r.expectRecords(was, now, "name", "meaning", "default")
 	was, now = r.wantedList("decisions.json", "decisions")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"causeway/internal/admin"
 	"causeway/internal/bench"
 	"causeway/internal/chaos"
 	"causeway/internal/history"
@@ -109,7 +110,7 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 func (t *Target) deleteVolumes(ctx context.Context) error {
 	volumes, err := t.Admin().Volumes(ctx)
 	for _, v := range volumes {
-		if _, err := t.Admin().DeleteVolume(ctx, v); err != nil {
+		if _, err := t.Admin().DeleteVolume(ctx, v, admin.DeleteOptions{Force: true, Now: true}); err != nil {
 			return fmt.Errorf("delete volume %s: %w", v.Name, err)
 		}
 	}

@@ -136,7 +136,7 @@ func (t *trial) thin(ctx context.Context) error {
 		return err
 	}
 	if err := inParallel(ctx, len(volumes), 512, func(ctx context.Context, i int) error {
-		_, err := t.Admin.DeleteVolume(ctx, volumes[i])
+		_, err := t.Admin.DeleteVolume(ctx, volumes[i], admin.DeleteOptions{Force: true, Now: true})
 		return err
 	}); err != nil {
 		return err
