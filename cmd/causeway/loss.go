@@ -66,7 +66,7 @@ func (a *app) nodeUseAside() *cobra.Command {
 		use: "use-aside SERVER", short: "Go back to the copies that accept-loss set aside on this server",
 		list: (*admin.Client).Aside, act: (*admin.Client).UseAside,
 		none:    noneAside,
-		warning: "this changes what %[2]s hold to what %[1]s has",
+		warning: "this takes %[2]s back to what %[1]s set aside",
 		done:    "%s now serves its copies of %s. Those that served until now are set aside: see `causeway status`.",
 	})
 }

@@ -214,3 +214,15 @@ func TestTheCopyThatWasPassedOverIsKept(t *testing.T) {
 		})
 	}
 }
+
+func TestNoGoingBackUnderAMountedVolume(t *testing.T) {
+	tell(t, oneUnit, func(s *story) {
+		s.loseDuringRefill()
+		s.acceptLoss(s.b)
+		s.must(s.Start(s.a))
+		time.Sleep(10 * time.Second)
+		if err := s.useAside(s.a); err == nil || !strings.Contains(err.Error(), "in use") {
+			s.Fatalf("going back gave %v", err)
+		}
+	})
+}
