@@ -42,6 +42,9 @@ func (b *Brain) waits() []Wait {
 		for _, w := range b.said(n).Waits {
 			switch u := b.state.Unit(w.Unit); {
 			case u == nil || !u.Current(n.ID) || u.Contested():
+			case w.For == 0 && u.Forked():
+				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
+					"%s's disk was put back to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
 			case w.For == 0 && staleCopyServes(u):
 				groups.add(u, Wait{Server: n.ID, Offer: u.Secondary, Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -150,6 +151,9 @@ func TestALateGatewayExposesCopiesThatWerePutBack(t *testing.T) {
 				time.Sleep(30 * time.Second)
 				s.expectUnavailable(other)
 				if forked {
+					if waits := s.status().Waits; len(waits) != 1 || !strings.Contains(waits[0].Reason, "no disk has every write") {
+						s.Errorf("status says %+v, want it to say that no disk is right", waits)
+					}
 					s.staysRefused('3')
 					return
 				}
