@@ -6,7 +6,7 @@ A move copies up to 2 TB over the network that has just shown a fault. If the co
 look bad, or a flapping link sends the same unit back and forth, the cure spreads the disease. P5 puts a
 number on one part of it: no unit moves twice in 10 minutes because of a flapping link.
 
-What is decided was measured on the model in `internal/policy`: the real classifier, policy and log in virtual
+What is decided was measured on the model in `internal/control/policy`: the real classifier, policy and log in virtual
 time, around modelled nodes whose copies take 3 s. What copying does to clients was measured on real
 processes, under "Pacing".
 
@@ -26,7 +26,7 @@ The log checks the cooldown itself. A move that claims an excuse (a lost disk, a
 rebalance) starts only if the log's own state shows it.
 
 Four hours of one server after another flapping, at periods from 0.4 s to 2 minutes, on 9 servers and 18
-units, with a new leader every 2.5 minutes on average (`go test ./internal/policy -v -run 'TenMinutes|Shuttle'`):
+units, with a new leader every 2.5 minutes on average (`go test ./internal/control/policy -v -run 'TenMinutes|Shuttle'`):
 
 | cooldown | seed | flaps | leaders | log entries | moves | started within 10 minutes | closest two |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -141,7 +141,7 @@ cascade that we could provoke was in latency alone.
 ## What it costs
 
 At 400 × 120 with about 100,000 units, on a shared 32-core Xeon
-(`go test -run '^$' -bench . ./internal/placement ./internal/policy`):
+(`go test -run '^$' -bench . ./internal/control/placement ./internal/control/policy`):
 
 | work | time |
 | --- | --- |

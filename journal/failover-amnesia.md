@@ -13,12 +13,12 @@ standing verdict whose witnesses have not reported yet looks like a fault that h
 - Every timer belongs to one term. A new leader waits a full window, and the full 30 s before it starts or
   resumes a move.
 - Whether a move may *go on* is read from the log alone. Judging that by the new leader's fresh timers would
-  pause every move at each election (`internal/policy/testdata/pause`).
+  pause every move at each election (`internal/control/policy/testdata/pause`).
 - The log ignores a reaction that was stamped in an earlier term.
 
 ## The experiment
 
-`go test ./internal/policy -v -run 'Failover|Guess'` runs the real classifier, policy and log in virtual
+`go test ./internal/control/policy -v -run 'Failover|Guess'` runs the real classifier, policy and log in virtual
 time, around modelled nodes, at 6 × 3, 12 × 6 and 20 × 10. Each trial starts one of seven patterns: a link, a
 server, a gateway, a block, a dead server, a dead gateway, or nothing. The leader goes up to 3 s or up to 40 s
 later. Its successor starts from a snapshot with an empty matrix. A random share of the nodes, from none to

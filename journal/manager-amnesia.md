@@ -55,7 +55,7 @@ the 32-core machine's load average near 480, the only elections were the two tha
 A backup's placement cannot be used: a copy that it calls current may be stale, and servers delete what
 the log does not give them. Refusing any backup whose epoch is behind the servers' would refuse them all, as
 every restart takes an epoch. So the placement is rebuilt from the heads on the servers' disks
-(`internal/placement/restore.go`). Reading the server for this showed that a half-filled copy took the
+(`internal/control/placement/restore.go`). Reading the server for this showed that a half-filled copy took the
 head of each live write forwarded to it, and so could have looked like the newest.
 
 A log that had itself gone back in time (every manager on an old disk) at first only refused servers that

@@ -53,6 +53,6 @@ Addresses are compared as written, since the state machine cannot ask DNS. One m
 
 ## The stored lab
 
-`internal/e2e/testdata/dfbefa1.tar.gz` is a lab that the release left after a kill. What each volume should hold was made by
+`internal/testbed/e2e/testdata/dfbefa1.tar.gz` is a lab that the release left after a kill. What each volume should hold was made by
 running the same qemu-io commands on plain files, so it does not come from the program under test. It has no credentials:
 they hold keys, and dates that would one day fail the test.

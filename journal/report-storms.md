@@ -58,7 +58,7 @@ made in two batches, so the table does not say what each is worth alone.
   to every manager, after every epoch.
 
 On the simulated network this took the first 4 s of an idle storm from 246 frames a second for each node to
-181, and the next 8 s to 68 (`go test ./internal/link -run StormWork -v -storm-servers 400`). On real
+181, and the next 8 s to 68 (`go test ./internal/transport/link -run StormWork -v -storm-servers 400`). On real
 processes it was not enough. The simulation has no CPU to run out of, and the loop runs through CPU.
 
 **Second batch (9b77dde), from profiles.**

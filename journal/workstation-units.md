@@ -36,6 +36,6 @@ a killed `attach` ends the mount, and systemd mounts the volume again.
 
 ## The test
 
-`internal/guest` runs the guide's own blocks, so the guide cannot drift from what works. Before volumes had owners it
+`internal/testbed/guest` runs the guide's own blocks, so the guide cannot drift from what works. Before volumes had owners it
 failed in all three ways at the second `mount -o ro`, with EIO for the editor. One thing is kinder than life: a guest
 reaches the lab through a relay on the host, so a pulled plug closes its connections instead of leaving them silent.

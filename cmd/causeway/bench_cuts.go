@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/bench"
+	"causeway/internal/testbed/bench"
 )
 
 func init() { registerUnder("bench", benchCutsCommand) }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/bench/fleet"
+	"causeway/internal/testbed/bench/fleet"
 )
 
 func init() { registerUnder("bench", benchFleetCommand) }

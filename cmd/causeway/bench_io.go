@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/bench"
+	"causeway/internal/testbed/bench"
 )
 
 func init() { registerUnder("bench", benchIOCommand) }

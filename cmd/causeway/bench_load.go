@@ -7,13 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/bench"
+	"causeway/internal/base/quantity"
+	"causeway/internal/base/words"
 	"causeway/internal/cluster"
-	"causeway/internal/history"
-	"causeway/internal/load"
-	"causeway/internal/pki"
-	"causeway/internal/quantity"
-	"causeway/internal/words"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/testbed/bench"
+	"causeway/internal/testbed/history"
+	"causeway/internal/testbed/load"
 )
 
 func init() { registerUnder("bench", benchLoadCommand) }

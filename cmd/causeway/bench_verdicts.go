@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/verdict/pattern"
+	"causeway/internal/testbed/pattern"
 )
 
 func init() { registerUnder("bench", benchVerdictsCommand) }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/bench"
+	"causeway/internal/testbed/bench"
 )
 
 func init() { registerUnder("bench", benchWideCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
+	"causeway/internal/control/admin"
 )
 
 // completeNames has the shell offer the cluster's own names, to the commands that take one.

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"causeway/internal/cluster"
-	"causeway/internal/config"
-	"causeway/internal/pki"
+	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/pki"
 )
 
 func init() {

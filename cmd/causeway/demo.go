@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/demo"
-	"causeway/internal/lab"
+	"causeway/internal/testbed/demo"
+	"causeway/internal/testbed/lab"
 )
 
 func init() { register(demoCommand) }

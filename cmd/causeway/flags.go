@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"causeway/internal/quantity"
+	"causeway/internal/base/quantity"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"

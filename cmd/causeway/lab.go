@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causeway/internal/cluster"
-	"causeway/internal/lab"
+	"causeway/internal/testbed/lab"
 )
 
 const nodesHelp = "Name nodes as s1, g1-40, r2, servers, gateways, managers, all, or a comma list of these."

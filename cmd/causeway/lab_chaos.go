@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/labchaos"
+	"causeway/internal/testbed/labchaos"
 )
 
 func init() { registerUnder("lab", labChaosCommand) }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/lab"
-	"causeway/internal/quantity"
+	"causeway/internal/base/quantity"
+	"causeway/internal/testbed/lab"
 )
 
 func labCutCommand(a *app) *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
-	"causeway/internal/words"
+	"causeway/internal/base/words"
+	"causeway/internal/control/admin"
 )
 
 // copyChoice is a command that lists some of a server's copies with their risks, asks, and then acts on them.

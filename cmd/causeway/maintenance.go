@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
-	"causeway/internal/words"
+	"causeway/internal/base/words"
+	"causeway/internal/control/admin"
 )
 
 func init() {

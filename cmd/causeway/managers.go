@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
 	"causeway/internal/cluster"
-	"causeway/internal/config"
-	"causeway/internal/disk"
-	"causeway/internal/manager"
-	"causeway/internal/pki"
+	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/manager"
+	"causeway/internal/storage/disk"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
+	"causeway/internal/control/admin"
 )
 
 func init() {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
+	"causeway/internal/base/words"
 	"causeway/internal/cluster"
-	"causeway/internal/words"
+	"causeway/internal/control/admin"
 )
 
 func init() {

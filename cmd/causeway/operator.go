@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
-	"causeway/internal/wait"
+	"causeway/internal/base/wait"
+	"causeway/internal/control/admin"
 )
 
 // client returns a client of the managers that --dir names. It warns, once, of a stale answer.

@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"causeway/internal/words"
+	"causeway/internal/base/words"
 )
 
 // table prints rows in columns. Each call of row takes one line's cells.

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"causeway/internal/admin"
 	"causeway/internal/cluster"
-	"causeway/internal/config"
-	"causeway/internal/pki"
+	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/admin"
 )
 
 // A credential for a name that was revoked works only if it carries the epoch

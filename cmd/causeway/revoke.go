@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
-	"causeway/internal/config"
-	"causeway/internal/pki"
+	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/admin"
 )
 
 func init() {

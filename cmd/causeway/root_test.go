@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"causeway/internal/config"
+	"causeway/internal/cluster/config"
 )
 
 // invoke runs a command line in this process, with dir as its --dir.

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causeway/internal/cluster"
-	"causeway/internal/config"
+	"causeway/internal/cluster/config"
 	"causeway/internal/node"
 )
 

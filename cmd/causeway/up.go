@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"causeway/internal/cluster"
-	"causeway/internal/lab"
+	"causeway/internal/testbed/lab"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
+	"causeway/internal/control/admin"
 )
 
 func (a *app) volumeRelease() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
-	"causeway/internal/words"
+	"causeway/internal/base/words"
+	"causeway/internal/control/admin"
 )
 
 func (a *app) volumeDelete() *cobra.Command {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/admin"
-	"causeway/internal/config"
-	"causeway/internal/web"
+	"causeway/internal/cluster/config"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/web"
 )
 
 type webOptions struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"causeway/internal/quantity"
+	"causeway/internal/base/quantity"
 
 	"github.com/dustin/go-humanize"
 )

@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/cluster"
-	"causeway/internal/link"
-	"causeway/internal/nbd"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/transport/link"
 )
 
 // AttachConfig is what a workstation needs to serve a volume locally.

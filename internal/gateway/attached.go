@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/nbd"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend/nbd"
 )
 
 // attachedFor is how long after its last request, or its last heartbeat, a workstation counts.

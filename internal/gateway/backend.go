@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
-	"causeway/internal/member"
-	"causeway/internal/nbd"
-	"causeway/internal/pki"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/member"
+	"causeway/internal/frontend/nbd"
 )
 
 // caller is who wants a volume: a certificate's name, an address, or both.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
 )
 
 // submit starts a write, or queues it until the log has made this writer the owner.

@@ -10,9 +10,9 @@ import (
 	"sync"
 
 	"causeway/internal/cluster"
-	"causeway/internal/member"
-	"causeway/internal/nbd"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
+	"causeway/internal/frontend/nbd"
 )
 
 // connections are a gateway's NBD clients.

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"causeway/internal/buf"
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
-	"causeway/internal/link"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"causeway/internal/buf"
-	"causeway/internal/wire"
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
 )
 
 // nowhere is a router that never has a route.

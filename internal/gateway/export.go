@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/nbd"
+	"causeway/internal/frontend/nbd"
 )
 
 // pipeline is what all the connections of a gateway, or of an attach, have in common.

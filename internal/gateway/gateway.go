@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/link"
-	"causeway/internal/member"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
+	"causeway/internal/transport/link"
 )
 
 // Config is what a gateway needs.

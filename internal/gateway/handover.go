@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"causeway/internal/link"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/link"
-	"causeway/internal/simnet"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/simnet"
+	"causeway/internal/transport/link"
 )
 
 func TestHandoverSharesVolumesOutEvenly(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"causeway/internal/link"
-	"causeway/internal/wait"
-	"causeway/internal/wire"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 // These are an attach's calls to gateways, other than I/O.

@@ -4,10 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/buf"
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
-	"causeway/internal/nbd"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend/nbd"
 )
 
 // job is an NBD request whose pieces are under way.

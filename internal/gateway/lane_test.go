@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
 )
 
 // Workstations that attach can keep a unit busy for ever.

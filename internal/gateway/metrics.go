@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"causeway/internal/nbd"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend/nbd"
 )
 
 type counters struct {

@@ -3,10 +3,10 @@ package gateway
 import (
 	"time"
 
-	"causeway/internal/buf"
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
-	"causeway/internal/link"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"causeway/internal/buf"
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
-	"causeway/internal/wire"
-	"causeway/internal/writers"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
 )
 
 // numbering numbers the writes of one generation.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
-	"causeway/internal/nbd"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend/nbd"
 )
 
 // endedKept is how many writers that have ended an attach still answers for.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"causeway/internal/cluster"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
 )
 
 // receipts holds the highest wire.Receipt that each unit has given a gateway or

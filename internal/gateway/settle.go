@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
-	"causeway/internal/link"
-	"causeway/internal/nbd"
-	"causeway/internal/wait"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/transport/link"
 )
 
 const askAgainAfter = 100 * time.Millisecond

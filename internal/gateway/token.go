@@ -9,8 +9,8 @@ import (
 	"sync"
 
 	"causeway/internal/cluster"
-	"causeway/internal/disk"
-	"causeway/internal/nbd"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/storage/disk"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
-	"causeway/internal/nbd"
-	"causeway/internal/wait"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend/nbd"
 )
 
 const (

@@ -11,13 +11,13 @@ import (
 	"slices"
 	"strings"
 
+	"causeway/internal/base/tempo"
+	"causeway/internal/base/unixsock"
 	"causeway/internal/cluster"
-	"causeway/internal/config"
-	"causeway/internal/disk"
+	"causeway/internal/cluster/config"
 	"causeway/internal/gateway"
-	"causeway/internal/link"
-	"causeway/internal/tempo"
-	"causeway/internal/unixsock"
+	"causeway/internal/storage/disk"
+	"causeway/internal/transport/link"
 )
 
 // AttachOptions say which volume to serve on a workstation, and where.

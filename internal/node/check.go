@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/config"
-	"causeway/internal/link"
-	"causeway/internal/wire"
+	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 // ErrNoManager means that CheckRack could not ask.

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
-	"causeway/internal/nbd"
-	"causeway/internal/pki"
 )
 
 func (p *process) runGateway(ctx context.Context) error {

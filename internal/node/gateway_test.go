@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/pki"
+	"causeway/internal/cluster/pki"
 )
 
 func TestNBDTakesTLS12FromWorkstationsOnly(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"causeway/internal/config"
-	"causeway/internal/link"
+	"causeway/internal/cluster/config"
+	"causeway/internal/transport/link"
 )
 
 // service is a manager, server or gateway.

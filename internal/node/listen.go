@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"causeway/internal/config"
+	"causeway/internal/cluster/config"
 )
 
 // listen opens the socket that a setting asks for, until the process ends.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 
-	"causeway/internal/admin"
-	"causeway/internal/disk"
-	"causeway/internal/manager"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/manager"
+	"causeway/internal/storage/disk"
 )
 
 func (p *process) runManager(ctx context.Context) error {

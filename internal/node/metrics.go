@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"causeway/internal/link"
+	"causeway/internal/transport/link"
 )
 
 // linkCollector exports link.Stats.

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"causeway/internal/base/tempo"
 	"causeway/internal/cluster"
-	"causeway/internal/config"
-	"causeway/internal/link"
-	"causeway/internal/tempo"
+	"causeway/internal/cluster/config"
+	"causeway/internal/transport/link"
 )
 
 // process is what the three roles have in common.

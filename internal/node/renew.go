@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"causeway/internal/pki"
+	"causeway/internal/cluster/pki"
 )
 
 const (

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
-	"causeway/internal/disk"
-	"causeway/internal/server"
+	"causeway/internal/storage/disk"
+	"causeway/internal/storage/server"
 )
 
 func (p *process) runServer(ctx context.Context) error {

@@ -1,0 +1,244 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"causeway/internal/base/quantity"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/pki"
+)
+
+// MinCapacity is the least that leaves a server room for data beside its reserve.
+const MinCapacity = 512 << 20
+
+// NodeFile is a node's settings as written. docs/settings.md explains each.
+type NodeFile struct {
+	Version    int    `toml:"version"`
+	Credential string `toml:"credential"`
+	// Address is where other nodes reach this one.
+	Address string `toml:"address"`
+	// Listen lists where it accepts links. The default is Address.
+	Listen []string `toml:"listen,omitempty"`
+	// Source is the IP address that its links come from.
+	Source   string     `toml:"source,omitempty"`
+	Dir      string     `toml:"dir,omitempty"`
+	Rack     string     `toml:"rack,omitempty"`
+	Capacity string     `toml:"capacity,omitempty"`
+	Managers []Endpoint `toml:"managers"`
+	Admin    Admin      `toml:"admin,omitempty"`
+	NBD      NBD        `toml:"nbd,omitempty"`
+	Health   Health     `toml:"health,omitempty"`
+	Log      Log        `toml:"log,omitempty"`
+}
+
+// Admin is a manager's API and web page.
+type Admin struct {
+	Listen string `toml:"listen"`
+}
+
+// NBD is a gateway's door for workstations.
+type NBD struct {
+	Listen string   `toml:"listen"`
+	TLS    bool     `toml:"tls,omitempty"`
+	Allow  []string `toml:"allow,omitempty"`
+}
+
+// Health is where a node serves its health check and metrics.
+type Health struct {
+	Listen string `toml:"listen"`
+	Pprof  bool   `toml:"pprof,omitempty"`
+}
+
+// Log says what a node writes to standard error.
+type Log struct {
+	Level  string `toml:"level,omitempty"`
+	Format string `toml:"format,omitempty"`
+}
+
+// Save writes a settings file.
+func (n NodeFile) Save(path string) error {
+	n.Version = formatVersion
+	return save(path, "One node's settings. See docs/settings.md.", n)
+}
+
+// ReplaceManagers rewrites a settings file if it lists other managers than these.
+func ReplaceManagers(path string, managers []Endpoint) error {
+	var n NodeFile
+	if _, err := decode(path, &n); err != nil || slices.Equal(n.Managers, managers) {
+		return err
+	}
+	n.Managers = managers
+	return n.Save(path)
+}
+
+// Node is a node's settings once checked, with defaults filled in and paths resolved.
+type Node struct {
+	NodeFile
+	Self          cluster.Address
+	Credentials   *pki.Credentials
+	SourceIP      netip.Addr // zero lets the kernel choose
+	CapacityBytes int64      // zero is all of the disk
+	Allowed       []netip.Prefix
+	LogLevel      slog.Level
+
+	file *file
+}
+
+// LoadNode reads the settings of a node of the given role, and its credential.
+func LoadNode(path string, role cluster.Role) (*Node, error) {
+	var n Node
+	f, err := decode(path, &n.NodeFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not exist: write it as docs/deployment.md shows, or name another with --settings", path)
+	} else if err != nil {
+		return nil, err
+	}
+	n.file = f
+	f.checkVersion(n.Version)
+	f.require(n.Credential != "", "credential", "missing: give the path of the file from `causeway credential issue %s NAME`", role)
+	if f.err != nil {
+		return nil, f.err
+	}
+	n.Credential = f.resolve(n.Credential)
+	if n.Credentials, err = f.credentials("credential", n.Credential, role); err != nil {
+		return nil, err
+	}
+	n.Self = cluster.Address{Identity: n.Credentials.Identity(), Rack: n.Rack, Addr: n.Address}
+	n.checkLinks()
+	n.checkRole()
+	n.checkReporting()
+	return &n, f.err
+}
+
+// Blame names the setting, with its line, that turned out not to work.
+func (n *Node) Blame(key string, err error) error {
+	if strings.HasPrefix(key, "listen") && !n.file.has("listen") {
+		key = "address"
+	}
+	return n.file.blame(key, err)
+}
+
+func (n *Node) checkLinks() {
+	f := n.file
+	f.require(n.Address != "", "address", `missing: give the host and port where other nodes reach this one, like "10.0.0.1:7400"`)
+	f.check("address", checkReachable(n.Address))
+	if len(n.Listen) == 0 {
+		n.Listen = []string{n.Address}
+	}
+	for i, address := range n.Listen {
+		f.check("listen."+strconv.Itoa(i), checkListen(address))
+	}
+	if n.Source != "" {
+		var err error
+		n.SourceIP, err = netip.ParseAddr(n.Source)
+		f.require(err == nil, "source", "%q is not an IP address: give one of this machine's, or remove the setting", n.Source)
+	}
+	f.require(len(n.Managers) > 0, "managers", "missing: list each manager's name and address")
+	f.checkEndpoints("managers", n.Managers)
+}
+
+func (n *Node) checkRole() {
+	f, role := n.file, n.Self.Role
+	for _, only := range []struct {
+		key  string
+		role cluster.Role
+	}{{"rack", cluster.Server}, {"capacity", cluster.Server}, {"admin", cluster.Manager}, {"nbd", cluster.Gateway}} {
+		f.require(role == only.role || !f.has(only.key), only.key, "only a %s has this setting: remove it from a %s's file", only.role, role)
+	}
+	if role == cluster.Gateway {
+		f.require(!f.has("dir"), "dir", "a gateway stores nothing: remove this setting")
+	} else {
+		f.require(n.Dir != "", "dir", "missing: give the folder for this %s's data", role)
+		n.Dir = f.resolve(n.Dir)
+	}
+	switch role {
+	case cluster.Manager:
+		n.checkManager()
+	case cluster.Server:
+		n.checkServer()
+	default:
+		n.checkGateway()
+	}
+}
+
+func (n *Node) checkManager() {
+	f := n.file
+	i := slices.IndexFunc(n.Managers, func(m Endpoint) bool { return m.Name == n.Self.Name })
+	if i >= 0 { // a manager that is added later lists only the others
+		f.require(n.Managers[i].Address == n.Address, "address", "managers lists %s at %s: make the two agree", n.Self.Name, n.Managers[i].Address)
+	}
+	f.require(n.Admin.Listen != "", "admin.listen", `missing: add an [admin] section with, for example, listen = ":7401"`)
+	f.check("admin.listen", checkListen(n.Admin.Listen))
+}
+
+func (n *Node) checkServer() {
+	f := n.file
+	f.require(n.Rack != "", "rack", "missing: name this server's rack, so that a unit's copies go to different ones")
+	f.check("rack", pki.CheckName(n.Rack))
+	if n.Capacity != "" {
+		var err error
+		n.CapacityBytes, err = quantity.ParseSize(n.Capacity)
+		f.check("capacity", err)
+		f.require(n.CapacityBytes >= MinCapacity, "capacity", "%s leaves no room for data: give at least 512MiB, or remove the setting to use all of the disk", n.Capacity)
+	}
+}
+
+func (n *Node) checkGateway() {
+	f := n.file
+	n.NBD.Listen = cmp.Or(n.NBD.Listen, "127.0.0.1:10809")
+	f.check("nbd.listen", checkListen(n.NBD.Listen))
+	for i, text := range n.NBD.Allow {
+		network, err := netip.ParsePrefix(text)
+		if ip, bad := netip.ParseAddr(text); bad == nil {
+			network, err = ip.Prefix(ip.BitLen())
+		}
+		f.require(err == nil, "nbd.allow."+strconv.Itoa(i), `%q is not a network: write it like "10.1.0.0/16"`, text)
+		n.Allowed = append(n.Allowed, network)
+	}
+	if _, inherited := Descriptor(n.NBD.Listen); !inherited {
+		f.check("nbd.listen", n.CheckNBDAddress(n.NBD.Listen))
+	}
+	f.require(!n.NBD.TLS || len(n.Credentials.Hosts()) > 0, "nbd.tls",
+		"the credential names no host, so NBD clients would refuse it: run `causeway credential renew %s --host NAME`", n.Self.Name)
+}
+
+// CheckNBDAddress refuses to offer volumes to anyone who can reach the address.
+func (n *Node) CheckNBDAddress(address string) error {
+	if IsLoopback(address) || n.NBD.TLS || len(n.NBD.Allow) > 0 {
+		return nil
+	}
+	return fmt.Errorf(`%s would let anyone on the network use the volumes: under [nbd], set tls = true or allow = ["NETWORK/BITS"]`, address)
+}
+
+func (n *Node) checkReporting() {
+	f := n.file
+	if n.Health.Listen != "" {
+		f.check("health.listen", checkListen(n.Health.Listen))
+	}
+	f.require(!n.Health.Pprof || n.Health.Listen != "", "health.pprof", "profiles are served on health.listen: set that too")
+	f.require(n.LogLevel.UnmarshalText([]byte(cmp.Or(n.Log.Level, "info"))) == nil, "log.level", "%q is not a level: use debug, info, warn or error", n.Log.Level)
+	f.require(slices.Contains([]string{"", "text", "json"}, n.Log.Format), "log.format", "%q is not a format: use text or json", n.Log.Format)
+}
+
+// Descriptor reads a listening address of the form "fd:3", which stands for a socket that the process inherited.
+func Descriptor(address string) (fd int, ok bool) {
+	number, ok := strings.CutPrefix(address, "fd:")
+	fd, err := strconv.Atoi(number)
+	return fd, ok && err == nil && fd > 2
+}
+
+func checkListen(address string) error {
+	if _, ok := Descriptor(address); ok {
+		return nil
+	}
+	_, err := splitAddress(address)
+	return err
+}

@@ -1,0 +1,169 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+// Messages on the I/O path have fixed little-endian layouts. Each has an
+// Append method, and a Parse method that returns Invalid for a wrong length.
+var le = binary.LittleEndian
+
+// IOOp is what an IO asks for.
+type IOOp uint8
+
+// The operations.
+const (
+	// Read returns any bytes within one chunk, in the reply's body.
+	Read IOOp = iota + 1
+	// Write stores its body within one chunk. An empty one only makes its
+	// writer known. The reply's header is a Receipt.
+	Write
+	// Zero makes holes of whole blocks within one chunk, or of whole chunks.
+	Zero
+	// Map returns a prefix of the range as []Extent, in the reply's header.
+	Map
+	// Check asks whether the writer has been Displaced.
+	Check
+	// ReadBeside is a Read that the gateway confirms with the secondary itself.
+	// If the reply's header has a Session before its Receipt, the data is good
+	// only if the secondary, asked after the read began, names that same one.
+	// KindVouch asks: its header is the UnitID, and its reply's is a Session or empty.
+	ReadBeside
+)
+
+// Writes reports whether the operation changes the unit.
+func (op IOOp) Writes() bool { return op == Write || op == Zero }
+
+// IOSize is the length of an encoded IO.
+const IOSize = 49 + stampSize + ReceiptSize
+
+// IO is the header of KindIO and KindForward. A Stale reply's header is a Signed with the newer record.
+type IO struct {
+	Op             IOOp
+	Unit           cluster.UnitID
+	Epoch          cluster.Epoch
+	Offset, Length int64 // within the unit
+	// Joined names the primary's process. An earlier one in the same name refuses.
+	Joined cluster.Epoch
+	// Fence is Registered.Fence, or zero for a client that may only read. Once
+	// the unit has answered, no write that this fence shuts out lands there.
+	Fence  cluster.Generation
+	Writer writers.Stamp
+	// Seen is the highest Receipt that the sender has for the unit.
+	Seen Receipt
+}
+
+// Append encodes the message.
+func (m *IO) Append(b []byte) []byte {
+	b = append(b, byte(m.Op))
+	b = le.AppendUint64(b, uint64(m.Unit))
+	b = le.AppendUint64(b, uint64(m.Epoch))
+	b = le.AppendUint64(b, uint64(m.Offset))
+	b = le.AppendUint64(b, uint64(m.Length))
+	b = le.AppendUint64(b, uint64(m.Fence))
+	b = le.AppendUint64(b, uint64(m.Joined))
+	return m.Seen.Append(appendStamp(b, m.Writer))
+}
+
+// Parse decodes the message.
+func (m *IO) Parse(b []byte) Code {
+	if len(b) != IOSize {
+		return Invalid
+	}
+	*m = IO{
+		Op:     IOOp(b[0]),
+		Unit:   cluster.UnitID(le.Uint64(b[1:])),
+		Epoch:  cluster.Epoch(le.Uint64(b[9:])),
+		Offset: int64(le.Uint64(b[17:])),
+		Length: int64(le.Uint64(b[25:])),
+		Fence:  cluster.Generation(le.Uint64(b[33:])),
+		Joined: cluster.Epoch(le.Uint64(b[41:])),
+		Writer: parseStamp(b[49:]),
+		Seen:   ParseReceipt(b),
+	}
+	return OK
+}
+
+// Valid reports whether the request keeps the rules of its operation, given
+// the length of its body and the size of its unit.
+func (m *IO) Valid(body int, size int64) bool {
+	if m.Offset < 0 || m.Length < 0 || m.Length > size-m.Offset || m.Fence >= writers.MaxGeneration {
+		return false
+	}
+	if m.Op.Writes() && !m.Writer.Valid() {
+		return false
+	}
+	oneChunk := m.Offset%cluster.ChunkSize+m.Length <= cluster.ChunkSize
+	switch m.Op {
+	case Read, ReadBeside:
+		return oneChunk && m.Length > 0
+	case Write:
+		return oneChunk && int64(body) == m.Length
+	case Zero:
+		return m.Length > 0 && (oneChunk && m.Aligned(cluster.BlockSize) || m.Aligned(cluster.ChunkSize))
+	case Map:
+		return m.Length > 0
+	default:
+		return m.Op == Check
+	}
+}
+
+// Aligned reports whether the range starts and ends on multiples of n, a power of two.
+func (m *IO) Aligned(n int64) bool { return (m.Offset|m.Length)&(n-1) == 0 }
+
+// Extent is a run of bytes that are all stored, or all a hole.
+type Extent struct {
+	Length int64
+	Hole   bool
+}
+
+const stampSize = 25
+
+func appendStamp(b []byte, s writers.Stamp) []byte {
+	b = le.AppendUint64(b, uint64(s.Generation))
+	b = le.AppendUint64(b, s.Seq)
+	b = le.AppendUint64(b, s.Floor)
+	if s.Shared {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func parseStamp(b []byte) writers.Stamp {
+	return writers.Stamp{
+		Generation: cluster.Generation(le.Uint64(b)),
+		Seq:        le.Uint64(b[8:]),
+		Floor:      le.Uint64(b[16:]),
+		Shared:     b[24] != 0,
+	}
+}
+
+// HeadSize is the length of an encoded head.
+const HeadSize = 16
+
+// AppendHead encodes a head.
+func AppendHead(b []byte, h cluster.Head) []byte {
+	return le.AppendUint64(le.AppendUint64(b, uint64(h.Epoch)), h.Seq)
+}
+
+// ParseHead decodes a head. Too few bytes give the zero Head.
+func ParseHead(b []byte) cluster.Head {
+	if len(b) < HeadSize {
+		return cluster.Head{}
+	}
+	return cluster.Head{Epoch: cluster.Epoch(le.Uint64(b)), Seq: le.Uint64(b[8:])}
+}
+
+// AppendUnit encodes a unit's ID.
+func AppendUnit(b []byte, id cluster.UnitID) []byte { return le.AppendUint64(b, uint64(id)) }
+
+// ParseUnit decodes a unit's ID. The wrong length gives zero, which is no unit.
+func ParseUnit(b []byte) cluster.UnitID {
+	if len(b) != 8 {
+		return 0
+	}
+	return cluster.UnitID(le.Uint64(b))
+}

@@ -1,0 +1,207 @@
+package wire
+
+import (
+	"cmp"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+// Session names one stream of changes from a unit's primary to another copy.
+type Session struct {
+	Unit cluster.UnitID
+	// Joined names the primary's process, and Count rises within it.
+	Joined cluster.Epoch
+	Count  uint64
+}
+
+// SessionSize is the length of an encoded Session. The header of KindConfirm
+// is a run of them. Its reply is a byte of flags, then a byte for each that is
+// 1 if the session is still open.
+const SessionSize = 24
+
+// Flags are in the first byte of a reply to KindApply or KindConfirm.
+const (
+	// FlagFull says that the follower's disk has no room for more data.
+	FlagFull = 1
+	// FlagSpent says that it has none for overwrites either.
+	FlagSpent = 2
+	// FlagsWork are the bits of a count that changes as the follower's disk finishes
+	// anyone's writes. They are optional: a follower that leaves them zero only says less.
+	FlagsWork = 31 << 3
+)
+
+// Work returns a count as FlagsWork. Batches of a steady size would hide behind a power of two.
+func Work(finished uint64) byte { return byte(finished%31) << 3 }
+
+// Compare orders the sessions of one primary.
+func (s Session) Compare(o Session) int {
+	return cmp.Or(cmp.Compare(s.Joined, o.Joined), cmp.Compare(s.Count, o.Count))
+}
+
+// Append encodes the session.
+func (s Session) Append(b []byte) []byte {
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, uint64(s.Unit)), uint64(s.Joined)), s.Count)
+}
+
+// ParseSession decodes the first SessionSize bytes of b.
+func ParseSession(b []byte) Session {
+	return Session{Unit: cluster.UnitID(le.Uint64(b)), Joined: cluster.Epoch(le.Uint64(b[8:])), Count: le.Uint64(b[16:])}
+}
+
+// Open starts a session. With a current copy it succeeds only if the heads are
+// equal. A stale copy or a move's target always accepts, and forgets its head.
+type Open struct {
+	Session Session
+	// Epoch is that of the primary's record, which is in Record.
+	Epoch  cluster.Epoch
+	Record *Signed
+	Head   cluster.Head
+	// Trusted says that the sender knows its copy to hold every acknowledged write.
+	Trusted bool
+}
+
+// Opened answers Open, once all that the follower holds is durable.
+type Opened struct {
+	Head    cluster.Head
+	Trusted bool // as in Open
+	Joined  cluster.Epoch
+	Record  *Signed // with Stale, the newer record
+	// Lacks means that the copy is missing blocks.
+	Lacks bool `cbor:",omitempty"`
+}
+
+// Close ends a session whose primary has handed over and has nothing in flight.
+type Close struct {
+	Session Session
+	Record  *Signed
+}
+
+// ApplyOp is what an Apply does to the follower's copy.
+type ApplyOp uint8
+
+// The changes.
+const (
+	ApplyWrite ApplyOp = iota + 1
+	ApplyZero
+	// ApplyChunk replaces a chunk. Detail is a Chunk.
+	ApplyChunk
+	// ApplySeal ends a copy: it sets the head. Detail is the writers.Table.
+	ApplySeal
+	// ApplyRepair rewrites rotten blocks.
+	ApplyRepair
+	// ApplyAhead carries some blocks of the next ApplyChunk. Detail is a Chunk with
+	// Blocks and Round. It has no Index, changes nothing, and is answered on arrival
+	// with 8 bytes: the nanoseconds on a monotonic clock of the follower's.
+	ApplyAhead
+	// ApplyFence sets the head, and puts the writer table behind Detail, a cluster.Fence.
+	ApplyFence
+)
+
+// ApplySize is the length of an encoded Apply without Detail.
+const ApplySize = SessionSize + 33 + HeadSize + stampSize
+
+// Apply is the header of KindApply: one change in a session.
+type Apply struct {
+	Session Session
+	// Index counts the session's changes from 1.
+	Index          uint64
+	Op             ApplyOp
+	Offset, Length int64
+	Version        uint64
+	Head           cluster.Head
+	Writer         writers.Stamp
+	Detail         []byte // CBOR
+}
+
+// Append encodes the message.
+func (m *Apply) Append(b []byte) []byte {
+	b = le.AppendUint64(m.Session.Append(b), m.Index)
+	b = append(b, byte(m.Op))
+	b = le.AppendUint64(b, uint64(m.Offset))
+	b = le.AppendUint64(b, uint64(m.Length))
+	b = le.AppendUint64(b, m.Version)
+	return append(appendStamp(AppendHead(b, m.Head), m.Writer), m.Detail...)
+}
+
+// Parse decodes the message. Detail aliases b.
+func (m *Apply) Parse(b []byte) Code {
+	if len(b) < ApplySize {
+		return Invalid
+	}
+	rest := b[SessionSize:]
+	*m = Apply{
+		Session: ParseSession(b),
+		Index:   le.Uint64(rest),
+		Op:      ApplyOp(rest[8]),
+		Offset:  int64(le.Uint64(rest[9:])),
+		Length:  int64(le.Uint64(rest[17:])),
+		Version: le.Uint64(rest[25:]),
+		Head:    ParseHead(rest[33:]),
+		Writer:  parseStamp(rest[33+HeadSize:]),
+		Detail:  b[ApplySize:],
+	}
+	return OK
+}
+
+// BlockMask has one bit for each block of a chunk.
+type BlockMask = [cluster.ChunkSize / cluster.BlockSize / 64]uint64
+
+// Chunk describes the body of an ApplyChunk, which is the Blocks that are not Ahead, end to end.
+type Chunk struct {
+	Blocks BlockMask
+	// Bad blocks are unreadable on the primary, and must be so on the copy. Unless the
+	// Apply's Head is zero they are missing there, and have not been written since that head.
+	Bad BlockMask
+	// Missing are the blocks that the primary itself is missing, and Since is their head.
+	Missing BlockMask
+	Since   cluster.Head
+	// With Patch, blocks outside Changed keep their content.
+	Patch   bool
+	Changed BlockMask
+	// Ahead are the Blocks that came in ApplyAhead messages of the same Round, which counts the session's chunks.
+	Ahead BlockMask
+	Round uint64
+}
+
+// InspectOp is what an Inspect asks for.
+type InspectOp uint8
+
+// The questions.
+const (
+	// InspectRegions returns the digest of each region.
+	InspectRegions InspectOp = iota + 1
+	// InspectVersions returns the chunks' versions in the region numbered Index.
+	InspectVersions
+	// InspectChunk verifies the chunk numbered Index. It returns its bad blocks, and
+	// the data of the others in Want, end to end.
+	InspectChunk
+	// InspectBlocks is the same, but reads only as much as Want needs.
+	InspectBlocks
+	// InspectSince is InspectBlocks for a copy in no session, which answers if it once reached Since.
+	InspectSince
+	// InspectMissing lists some chunks with missing blocks, and a digest of all
+	// those blocks. A Session with only its Unit asks a copy in no session.
+	InspectMissing
+)
+
+// Inspect asks a follower about its copy.
+type Inspect struct {
+	Session Session
+	Op      InspectOp
+	Index   int64
+	Want    BlockMask
+	Since   cluster.Head
+}
+
+// Inspected answers Inspect.
+type Inspected struct {
+	Regions  map[int64]uint64
+	Versions []uint64
+	// Failed, Lost and Missing are parts of Bad, as the store tells them apart. Since goes with Missing.
+	Bad, Failed, Lost, Missing BlockMask
+	Since                      cluster.Head
+	Data                       []byte
+	Chunks                     []int64
+	Digest                     uint64
+}

@@ -1,0 +1,148 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+)
+
+const (
+	// stagger is how long a manager has to answer before the next is asked too.
+	stagger = 300 * time.Millisecond
+	// retryPause is the time between two attempts at one manager.
+	retryPause = 100 * time.Millisecond
+)
+
+// Client calls whichever manager answers. It is safe for concurrent use once its fields are set.
+type Client struct {
+	// Timeout bounds each call.
+	Timeout time.Duration
+	// Patience is how long a question waits for the leader's answer before it settles for a stale one.
+	Patience time.Duration
+	// OnStale, if set, is told of each stale answer before it is returned.
+	OnStale func(manager string)
+
+	endpoints []Endpoint
+	first     atomic.Int32 // the endpoint that last gave the leader's answer
+}
+
+// NewClient returns a client of these managers.
+func NewClient(endpoints ...Endpoint) *Client {
+	return &Client{Timeout: 15 * time.Second, Patience: 3 * time.Second, endpoints: endpoints}
+}
+
+func do[Args, Result any](ctx context.Context, c *Client, o op[Args, Result], args Args) (result Result, err error) {
+	call := Call{Op: o.name}
+	if call.Args, err = json.Marshal(args); err != nil {
+		return result, err
+	}
+	if o.kind != question {
+		call.ID = cluster.NewNonce()
+	}
+	reply, err := c.race(ctx, call)
+	switch {
+	case err != nil && o.kind != question:
+		return result, fmt.Errorf("%w; the command may or may not have taken effect: see `causeway decisions` once the managers answer", err)
+	case err != nil:
+		return result, fmt.Errorf("%w; check that the managers are running", err)
+	case reply.Stale && c.OnStale != nil:
+		c.OnStale(reply.Manager)
+	}
+	if reply.Error != nil {
+		return result, reply.Error
+	}
+	err = json.Unmarshal(reply.Result, &result)
+	return result, err
+}
+
+// attempt is the outcome of one call to one endpoint.
+type attempt struct {
+	endpoint int
+	reply    Reply
+	err      error
+}
+
+// race asks the managers until one gives the leader's answer. It never waits
+// for one before it asks the next, because a paused process accepts connections
+// and then says nothing. All attempts carry the same ID, so a command takes
+// effect once however many of them arrive.
+func (c *Client) race(parent context.Context, call Call) (Reply, error) {
+	var askers sync.WaitGroup
+	defer askers.Wait()
+	ctx, cancel := context.WithTimeout(parent, c.Timeout)
+	defer cancel()
+
+	attempts := make(chan attempt)
+	first, asked := int(c.first.Load()), 0
+	askNext := func() {
+		if asked < len(c.endpoints) {
+			i := (first + asked) % len(c.endpoints)
+			asked++
+			askers.Go(func() { c.keepAsking(ctx, i, call, attempts) })
+		}
+	}
+	askNext()
+	tick := time.NewTicker(stagger)
+	defer tick.Stop()
+
+	start := time.Now()
+	var stale *Reply
+	cause := errors.New("no manager answered")
+	for {
+		select {
+		case <-tick.C:
+		case a := <-attempts:
+			var refusal *Error
+			switch {
+			case a.err != nil:
+				// What a manager said tells more than another's silence.
+				if !errors.As(cause, &refusal) {
+					cause = fmt.Errorf("no manager answered (%w)", a.err)
+				}
+			case a.reply.Error != nil && a.reply.Error.Code == Unavailable:
+				cause = a.reply.Error
+			case a.reply.Stale:
+				stale = &a.reply
+			default:
+				c.first.Store(int32(a.endpoint))
+				return a.reply, nil
+			}
+		case <-ctx.Done():
+			if errors.Is(parent.Err(), context.Canceled) {
+				return Reply{}, parent.Err()
+			}
+			if stale == nil {
+				return Reply{}, cause
+			}
+			return *stale, nil
+		}
+		if stale != nil && time.Since(start) >= c.Patience {
+			return *stale, nil
+		}
+		askNext()
+	}
+}
+
+func (c *Client) keepAsking(ctx context.Context, endpoint int, call Call, attempts chan<- attempt) {
+	for {
+		reply, err := c.endpoints[endpoint].Call(ctx, call)
+		if ctx.Err() != nil {
+			return
+		}
+		select {
+		case attempts <- attempt{endpoint, reply, err}:
+		case <-ctx.Done():
+			return
+		}
+		if !wait.Sleep(ctx, retryPause) {
+			return
+		}
+	}
+}

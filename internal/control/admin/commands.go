@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/consensus"
+	"causeway/internal/control/placement"
+)
+
+// The log checks each command against its own state. This file only words them for it.
+func (s *Service) handleCommands() {
+	type cmd = placement.Command
+	flip := func(t toggle) *placement.Switch { return &placement.Switch{Name: t.Name, On: t.On} }
+
+	changeVolume(s, opCreateVolume, func(v NewVolume) cmd {
+		return cmd{CreateVolume: &placement.CreateVolume{
+			Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers}}
+	})
+	changeVolume(s, opResizeVolume, func(r resize) cmd {
+		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
+	})
+	changeVolume(s, opSetAccess, func(a access) cmd {
+		return cmd{SetAccess: &placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers}}
+	})
+
+	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
+	commit(s, opMaintenance, func(t toggle) cmd { return cmd{Maintenance: flip(t)} })
+	commit(s, opRebalance, func(t toggle) cmd { return cmd{Rebalance: flip(t)} })
+	commit(s, opPauseMoves, func(t toggle) cmd { return cmd{PauseMoves: flip(t)} })
+	commit(s, opApproveRack, func(t toggle) cmd { return cmd{ApproveRack: flip(t)} })
+	commit(s, opRemove, func(n named) cmd { return cmd{Remove: n.Name} })
+	commit(s, opDiskLost, func(a acceptance) cmd {
+		return cmd{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units()}}
+	})
+	commit(s, opSet, func(v settingValues) cmd { return cmd{Set: v} })
+
+	s.handleLosses()
+	handle(s, opFinishRestore, s.finishRestore)
+	handle(s, opAddManager, s.addManager)
+	handle(s, opRemoveManager, s.removeManager)
+	handle(s, opReleaseManagers, func(ctx context.Context, _ Call, _ none) (Done, error) {
+		return s.done(s.manager.Release(ctx))
+	})
+}
+
+func commit[Args any](s *Service, o op[Args, Done], word func(Args) placement.Command) {
+	handle(s, o, func(ctx context.Context, c Call, args Args) (Done, error) {
+		result, err := s.commit(ctx, c, word(args))
+		return Done{result.Epoch}, err
+	})
+}
+
+func changeVolume[Args any](s *Service, o op[Args, Volume], word func(Args) placement.Command) {
+	handle(s, o, func(ctx context.Context, c Call, args Args) (v Volume, err error) {
+		result, err := s.commitForGateways(ctx, c, word(args))
+		if err == nil {
+			s.manager.View(func(state *placement.State) { v = describeVolume(state, result.Volume, nil) })
+		}
+		return v, err
+	})
+}
+
+func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (placement.Result, error) {
+	// A name or list left empty would word a command that does nothing and succeeds.
+	if bytes.Equal(cmd.Encode(), (&placement.Command{Confirmed: cmd.Confirmed}).Encode()) {
+		return placement.Result{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
+	}
+	cmd.Operator, cmd.Request = c.Operator, c.ID
+	return s.manager.Propose(ctx, &cmd)
+}
+
+// commitForGateways also waits until every reachable gateway acts on the command.
+func (s *Service) commitForGateways(ctx context.Context, c Call, cmd placement.Command) (placement.Result, error) {
+	result, err := s.commit(ctx, c, cmd)
+	if err != nil {
+		return result, err
+	}
+	return result, s.manager.AwaitGateways(ctx, result.Epoch)
+}
+
+// Changes of membership are Raft's own entries, which carry no call's ID. Each
+// asks for a state rather than a step, so a repeat finds nothing to do.
+
+func (s *Service) addManager(ctx context.Context, _ Call, m newManager) (Done, error) {
+	if err := pki.CheckName(m.Name); err != nil {
+		return Done{}, &Error{Invalid, err.Error()}
+	}
+	if host, port, err := net.SplitHostPort(m.Addr); err != nil || host == "" || port == "" {
+		return Done{}, errorf(Invalid, "%q is not host:port: give the address in the new manager's settings", m.Addr)
+	}
+	return s.done(s.manager.AddManager(ctx, cluster.Address{Identity: cluster.Identity{Name: m.Name}, Addr: m.Addr}))
+}
+
+func (s *Service) removeManager(ctx context.Context, _ Call, n named) (Done, error) {
+	if !slices.ContainsFunc(s.manager.Status().Members, func(m consensus.Member) bool { return m.Name == n.Name }) {
+		return s.done(s.manager.Confirm(ctx))
+	}
+	return s.done(s.manager.RemoveManager(ctx, n.Name))
+}
+
+func (s *Service) done(err error) (d Done, _ error) {
+	s.manager.View(func(state *placement.State) { d.Epoch = state.Epoch() })
+	return d, err
+}
+
+func (a acceptance) units() []placement.Ref {
+	return each(a.Risks, func(r Risk) placement.Ref { return placement.Ref{Unit: r.Unit, Epoch: r.Epoch} })
+}
+
+func (s *Service) finishRestore(ctx context.Context, c Call, r restoration) (e Explanation, err error) {
+	result, err := s.manager.FinishRestore(ctx, c.ID, c.Operator, r.Gone)
+	if err == nil {
+		s.manager.View(func(state *placement.State) { e, err = explain(state, Done{result.Epoch}) })
+	}
+	return e, err
+}

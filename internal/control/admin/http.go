@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/placement"
+)
+
+const (
+	// maxArgs leaves room to accept the loss of every unit on a large server.
+	maxArgs = 16 << 20
+	// maxWait bounds a call whose client never gives up.
+	maxWait = 2 * time.Minute
+)
+
+var httpStatus = map[Code]int{
+	Unavailable: http.StatusServiceUnavailable,
+	Invalid:     http.StatusBadRequest,
+	NotFound:    http.StatusNotFound,
+	Refused:     http.StatusConflict,
+	Denied:      http.StatusForbidden,
+}
+
+// ServeHTTP answers POST /v1/OPERATION, and GET for a question without arguments.
+func (s *Service) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	reply := s.answerHTTP(w, r)
+	w.Header().Set("Content-Type", "application/json")
+	if reply.Error != nil {
+		w.WriteHeader(httpStatus[reply.Error.Code])
+	}
+	_ = json.NewEncoder(w).Encode(reply) // it fails only if the client has gone
+}
+
+func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
+	operator, refusal := s.authorise(r)
+	if refusal != nil {
+		return s.failed(refusal)
+	}
+	name, ok := strings.CutPrefix(r.URL.Path, pathPrefix)
+	if !ok {
+		return s.failed(errorf(NotFound, "this manager serves the API under %s; for the web page, run `causeway web`", pathPrefix))
+	}
+	// A browser that holds an operator's certificate cannot be made to send this
+	// content type by another site without a preflight, which we never allow.
+	posted := r.Method == http.MethodPost && strings.HasPrefix(r.Header.Get("Content-Type"), "application/json")
+	if !posted && (r.Method != http.MethodGet || s.handlers[name].kind != question) {
+		return s.failed(errorf(Invalid, "send this as a POST with Content-Type: application/json"))
+	}
+	args, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxArgs))
+	if err != nil {
+		return s.failed(errorf(Invalid, "cannot read the arguments: %v", err))
+	}
+	call := Call{Op: name, Args: args, Operator: operator}
+	if key := r.Header.Get(idHeader); key != "" {
+		sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", operator, key, name, args))
+		call.ID = cluster.Nonce(binary.BigEndian.Uint64(sum[:]) | 1)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
+	defer cancel()
+	reply, err := s.Call(ctx, call)
+	if err != nil {
+		return s.failed(&Error{Unavailable, err.Error()})
+	}
+	return reply
+}
+
+// authorise returns the operator's name. It runs for every request, so a
+// revocation also ends connections that are already open.
+func (s *Service) authorise(r *http.Request) (string, *Error) {
+	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
+		return "", errorf(Denied, "the API needs a client certificate: issue one with the role admin")
+	}
+	id, err := pki.CredentialOf(r.TLS.PeerCertificates[0])
+	if err != nil || id.Role != cluster.Admin {
+		return "", errorf(Denied, "the credential of %q is not an operator's: use one with the role admin", id.Name)
+	}
+	if s.revoked(id) {
+		return "", errorf(Denied, "the credential of %s has been revoked: issue a new one", id.Name)
+	}
+	return id.Name, nil
+}
+
+func (s *Service) revoked(c cluster.Credential) (revoked bool) {
+	s.manager.View(func(state *placement.State) { revoked = state.Revoked().Covers(c) })
+	return revoked
+}

@@ -1,0 +1,244 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+)
+
+// The operations that can lose data, and their dry runs. A dry run is what an
+// operator consents to, so a stale one is never given, and each asks the copies
+// that would be left what they hold.
+var (
+	opAside         = op[named, []Risk]{"aside", question}
+	opUseAside      = op[acceptance, Done]{"use-aside", command}
+	opDiscardAside  = op[acceptance, Done]{"discard-aside", command}
+	opRecoverVolume = op[Recovery, Volume]{"recover-volume", command}
+)
+
+// Recovery states what a restore could not learn of a volume. A UnitSize of zero takes the default.
+type Recovery struct {
+	Name     string `json:"name"`
+	Size     int64  `json:"size"`
+	UnitSize int64  `json:"unit_size"`
+	Shared   bool   `json:"shared"`
+	// As, if set, is the volume's new name.
+	As string `json:"as"`
+}
+
+// Aside is the dry run of UseAside and DiscardAside: it lists the copies that
+// are set aside on the server, and what going back to each would lose.
+func (c *Client) Aside(ctx context.Context, server string) ([]Risk, error) {
+	return do(ctx, c, opAside, named{server})
+}
+
+// UseAside goes back to copies that Aside listed, and sets aside those that
+// have served since. It is refused while one of their volumes is in use.
+func (c *Client) UseAside(ctx context.Context, server string, risks []Risk) (Done, error) {
+	return do(ctx, c, opUseAside, acceptance{server, risks})
+}
+
+// DiscardAside gives up copies that Aside listed, for good.
+func (c *Client) DiscardAside(ctx context.Context, server string, risks []Risk) (Done, error) {
+	return do(ctx, c, opDiscardAside, acceptance{server, risks})
+}
+
+// RecoverVolume states the sizes of a volume that a restore found with no description.
+func (c *Client) RecoverVolume(ctx context.Context, r Recovery) (Volume, error) {
+	return do(ctx, c, opRecoverVolume, r)
+}
+
+func (s *Service) handleLosses() {
+	handle(s, opOnlyCopies, s.onlyCopies)
+	handle(s, opStuck, func(ctx context.Context, c Call, n named) ([]Risk, error) {
+		risks, _, err := s.risks(ctx, c, n.Name, stuck)
+		return risks, err
+	})
+	handle(s, opAside, s.aside)
+	handle(s, opAcceptLoss, func(ctx context.Context, c Call, a acceptance) (Done, error) { return s.accept(ctx, c, a, stuck) })
+	handle(s, opUseAside, s.useAside)
+	commit(s, opDiscardAside, func(a acceptance) placement.Command {
+		return placement.Command{Discard: &placement.Discard{Server: a.Name, Units: a.units()}}
+	})
+	changeVolume(s, opRecoverVolume, func(r Recovery) placement.Command {
+		return placement.Command{StateSizes: &placement.StateSizes{Name: r.Name, Size: r.Size, UnitSize: r.UnitSize, Shared: r.Shared, Rename: r.As}}
+	})
+}
+
+// offer lists the units of which a server's copy may be accepted.
+type offer func(manager.Evidence, cluster.NodeID) []cluster.UnitID
+
+func stuck(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
+	return e.Brain.Stuck(server, 0)
+}
+
+func setAside(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
+	return each(e.State.SetAside(server), func(u *placement.Unit) cluster.UnitID { return u.ID })
+}
+
+// aboutServer shows f the leader's evidence.
+func (s *Service) aboutServer(c Call, server string, f func(manager.Evidence, cluster.NodeID)) (err error) {
+	s.manager.Inspect(func(e manager.Evidence) {
+		var id cluster.NodeID
+		if e.Brain == nil || c.stale {
+			err = manager.ErrNotLeader
+		} else if id, err = findServer(e.State, server); err == nil {
+			f(e, id)
+		}
+	})
+	return err
+}
+
+// risks says what accepting a server's copies would lose, and what it holds of
+// them. It leaves out a unit that changed while the server was asked.
+func (s *Service) risks(ctx context.Context, c Call, server string, offered offer) (risks []Risk, held map[cluster.UnitID]wire.Holding, err error) {
+	var ids []cluster.UnitID
+	var asked cluster.Epoch
+	err = s.aboutServer(c, server, func(e manager.Evidence, id cluster.NodeID) { ids, asked = offered(e, id), e.State.Epoch() })
+	if err != nil || len(ids) == 0 {
+		return []Risk{}, nil, err
+	}
+	if held, err = s.manager.Holdings(ctx, server, ids); err != nil {
+		return nil, nil, err
+	}
+	err = s.aboutServer(c, server, func(e manager.Evidence, id cluster.NodeID) {
+		ids = slices.DeleteFunc(offered(e, id), func(u cluster.UnitID) bool { return held[u].Unit != u || e.State.Unit(u).Epoch > asked })
+		risks = each(e.State.Risks(id, ids, placement.Copies{id: held}), describeRisk)
+	})
+	return risks, held, err
+}
+
+// A unit stops waiting, with no new epoch, when its current copy comes back, and
+// a stale copy stops being whole when its resync begins. The log shows neither,
+// so both are checked here. Units that have changed are left to the log, which
+// knows a repeat of this call from a late one.
+func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offer) (Done, error) {
+	risks, held, err := s.risks(ctx, c, a.Name, offered)
+	if err != nil {
+		return Done{}, err
+	}
+	now := map[cluster.UnitID]Risk{}
+	for _, r := range risks {
+		now[r.Unit] = r
+	}
+	accept := &placement.Accept{Server: a.Name, Units: a.units()}
+	s.manager.View(func(state *placement.State) {
+		for _, r := range a.Risks {
+			switch u := state.Unit(r.Unit); {
+			case u == nil || u.Epoch != r.Epoch:
+			case now[r.Unit].Epoch != r.Epoch:
+				err = fmt.Errorf("unit %s no longer waits for a decision about %s's copy, so nothing was done: see `causeway status`", r.Unit, a.Name)
+			case r.Loss != "" && r.Loss != now[r.Unit].Loss:
+				err = fmt.Errorf("%s's copy of unit %s has changed since the risks were listed, so nothing was done: run the command again", a.Name, r.Unit)
+			}
+			h := held[r.Unit]
+			h.Unit = r.Unit
+			accept.Copies = append(accept.Copies, h)
+		}
+	})
+	if err != nil {
+		return Done{}, err
+	}
+	result, err := s.commitForGateways(ctx, c, placement.Command{Accept: accept})
+	return Done{result.Epoch}, err
+}
+
+// aside answers even if the server does not, since its copies must be discarded before it can be removed.
+func (s *Service) aside(ctx context.Context, c Call, n named) (risks []Risk, err error) {
+	if risks, _, err = s.risks(ctx, c, n.Name, setAside); err == nil && len(risks) > 0 {
+		return risks, nil
+	}
+	err = s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
+		risks = each(e.State.Unasked(id, setAside(e, id)), describeRisk)
+	})
+	return risks, err
+}
+
+// Data that changes under a mounted file system destroys it.
+func (s *Service) useAside(ctx context.Context, c Call, a acceptance) (_ Done, err error) {
+	s.manager.View(func(state *placement.State) {
+		for _, r := range a.Risks {
+			if u, users := state.Unit(r.Unit), state.Users(r.Unit.Volume()); u != nil && u.Epoch == r.Epoch && len(users) > 0 {
+				err = fmt.Errorf("volume %s is in use by %s, so nothing was done: unmount and disconnect it there, or run `causeway volume release %[1]s` if that client is gone",
+					volumeName(state, r.Unit), words.And(users))
+			}
+		}
+	})
+	if err != nil {
+		return Done{}, err
+	}
+	return s.accept(ctx, c, a, setAside)
+}
+
+func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk, _ error) {
+	type holder struct {
+		id   cluster.NodeID
+		name string
+	}
+	stale := map[holder][]cluster.UnitID{}
+	if err := s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
+		for _, r := range e.State.OnlyCopies(id, nil) {
+			other := e.State.Node(e.State.Unit(r.Unit).Secondary)
+			if h := (holder{other.ID, other.Name}); !other.Down {
+				stale[h] = append(stale[h], r.Unit)
+			}
+		}
+	}); err != nil {
+		return nil, err
+	}
+	copies := placement.Copies{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for h, ids := range stale {
+		asking.Go(func() {
+			held, _ := s.manager.Holdings(ctx, h.name, ids) // the risk says so if there is no answer
+			mu.Lock()
+			defer mu.Unlock()
+			copies[h.id] = held
+		})
+	}
+	asking.Wait()
+	err := s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
+		risks = each(e.State.OnlyCopies(id, copies), describeRisk)
+	})
+	return risks, err
+}
+
+func describeRisk(r placement.Risk) Risk {
+	return Risk{r.Unit, r.Epoch, r.Volume, r.Offset, r.Length, r.Sentence}
+}
+
+// noteLosses adds what is left of accepted losses and of restores.
+func (s *Status) noteLosses(state *placement.State) {
+	of := func(units []*placement.Unit) string {
+		names := slices.Compact(each(units, func(u *placement.Unit) string { return volumeName(state, u.ID) }))
+		return words.Count(len(units), "unit") + " of " + words.Some(first(names), len(names))
+	}
+	for _, n := range state.Nodes() {
+		units := state.SetAside(n.ID)
+		if len(units) == 0 {
+			continue
+		}
+		note := fmt.Sprintf("%s's copies of %s are set aside, unchanged: `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.", n.Name, of(units))
+		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Secondary == n.ID }) {
+			note += " No other server could take a second copy, so until then there is only one."
+		}
+		s.Notes = append(s.Notes, note)
+	}
+	if units := state.Incomplete(); len(units) > 0 {
+		s.Notes = append(s.Notes, fmt.Sprintf("An incomplete copy was accepted for %s: what it lacked gives I/O errors, unless it has been written since.", of(units)))
+	}
+	for _, v := range state.Volumes() {
+		if v.SizesUnknown {
+			s.Waits = append(s.Waits, Wait{Units: v.Units(), Command: fmt.Sprintf("causeway volume recover %s --size SIZE", v.Name),
+				Reason: fmt.Sprintf("A restore found volume %s on disks that do not describe it, so it is not served until its sizes are stated.", v.Name)})
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+)
+
+func (s *Service) handleQuestions() {
+	handle(s, opStatus, s.status)
+	s.handleMissing()
+	inspect(s, opMatrix, describeMatrix)
+	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })
+	inspect(s, opVolumes, listVolumes)
+	inspect(s, opVolume, showVolume)
+	handle(s, opUsage, s.usage)
+	view(s, opPlacement, listUnits)
+	view(s, opDecisions, listDecisions)
+	view(s, opExplain, explain)
+	view(s, opSettings, listSettings)
+	handle(s, opBackup, func(_ context.Context, _ Call, _ none) (b Backup, _ error) {
+		b.Data, b.Epoch = s.manager.Backup()
+		return b, nil
+	})
+}
+
+// view answers a question from the log's state. The answer is encoded after the lock is released.
+func view[Args, Result any](s *Service, o op[Args, Result], f func(*placement.State, Args) (Result, error)) {
+	handle(s, o, func(_ context.Context, _ Call, args Args) (result Result, err error) {
+		s.manager.View(func(state *placement.State) { result, err = f(state, args) })
+		return result, err
+	})
+}
+
+// evidence is what a manager knows, and whether it failed to reach a leader.
+type evidence struct {
+	manager.Evidence
+	stale bool
+}
+
+// inspect is view for a question that also needs the nodes' reports.
+func inspect[Args, Result any](s *Service, o op[Args, Result], f func(evidence, Args) (Result, error)) {
+	handle(s, o, func(_ context.Context, c Call, args Args) (result Result, err error) {
+		s.manager.Inspect(func(e manager.Evidence) { result, err = f(evidence{e, c.stale}, args) })
+		return result, err
+	})
+}
+
+func findVolume(state *placement.State, name string) (cluster.Volume, error) {
+	if v := state.VolumeNamed(name); v != nil {
+		return *v, nil
+	}
+	return cluster.Volume{}, errorf(NotFound, "there is no volume %q: see `causeway volume list`", name)
+}
+
+func findServer(state *placement.State, name string) (cluster.NodeID, error) {
+	if n := state.Named(name); n != nil && n.Role == cluster.Server {
+		return n.ID, nil
+	}
+	return 0, errorf(NotFound, "there is no server %q: see `causeway node list`", name)
+}
+
+func volumeName(state *placement.State, u cluster.UnitID) string {
+	if v := state.Volume(u.Volume()); v != nil {
+		return v.Name
+	}
+	return ""
+}
+
+func listVolumes(e evidence, _ none) ([]Volume, error) {
+	waiting := e.waitingUnits()
+	return each(e.State.Volumes(), func(v cluster.Volume) Volume { return describeVolume(e.State, v, waiting) }), nil
+}
+
+func showVolume(e evidence, n named) (Volume, error) {
+	v, err := findVolume(e.State, n.Name)
+	if err != nil {
+		return Volume{}, err
+	}
+	return describeVolume(e.State, v, e.waitingUnits()), nil
+}
+
+func (e evidence) waitingUnits() map[cluster.UnitID]bool {
+	waiting := map[cluster.UnitID]bool{}
+	for _, w := range e.judgement().Waits {
+		for _, u := range w.Units {
+			waiting[u] = true
+		}
+	}
+	return waiting
+}
+
+func describeVolume(state *placement.State, v cluster.Volume, waiting map[cluster.UnitID]bool) Volume {
+	counts := UnitCounts{Total: v.Units()}
+	for _, u := range state.UnitsOf(v.ID) {
+		counts.Degraded += one(u.Degraded)
+		counts.Moving += one(u.Target != 0 && !u.Paused)
+		counts.Paused += one(u.Paused)
+		counts.Unavailable += one(u.Lost || waiting[u.ID])
+	}
+	return Volume{ID: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared,
+		Readers: list(v.Readers), Writers: list(v.Writers), Units: counts, Ownership: describeOwnership(state, v.ID)}
+}
+
+func listUnits(state *placement.State, n named) ([]Unit, error) {
+	volumes, total := state.Volumes(), state.Counts().Units
+	if n.Name != "" {
+		v, err := findVolume(state, n.Name)
+		if err != nil {
+			return nil, err
+		}
+		volumes, total = []cluster.Volume{v}, v.Units()
+	}
+	units := make([]Unit, 0, total)
+	for _, v := range volumes {
+		for _, u := range state.UnitsOf(v.ID) {
+			units = append(units, describeUnit(state, &u.Unit))
+		}
+	}
+	return units, nil
+}
+
+func describeUnit(state *placement.State, u *cluster.Unit) Unit {
+	copies := []string{state.Name(u.Primary), state.Name(u.Secondary)}
+	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies,
+		Degraded: u.Degraded, Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
+		Incomplete: u.Incomplete, Aside: each(u.Aside, func(a cluster.Aside) string { return state.Name(a.Server) })}
+}
+
+func listDecisions(state *placement.State, f DecisionFilter) ([]Decision, error) {
+	decisions := state.Decisions(f.Since)
+	if f.Last > 0 {
+		decisions = decisions[max(0, len(decisions)-f.Last):]
+	}
+	return each(decisions, func(d *placement.Decision) Decision { return describeDecision(state, d, f.Changes) }), nil
+}
+
+func describeDecision(state *placement.State, d *placement.Decision, changes bool) Decision {
+	described := Decision{Epoch: d.Epoch, Time: d.Time(), Verdict: d.Verdict, Action: string(d.Action), Reason: d.Reason,
+		Servers: list(d.Servers), Gateways: list(d.Gateways), Rack: d.Rack, Volumes: list(d.Volumes),
+		Operator: d.Operator, UnitCount: len(d.Units)}
+	if changes {
+		described.Changes = each(d.Units, func(t placement.Touched) Change {
+			u := cluster.Unit{ID: t.Unit, Epoch: d.Epoch, Primary: t.Primary, Secondary: t.Secondary,
+				Degraded: t.Degraded, Lost: t.Lost, Target: t.Target, Paused: t.Paused}
+			return Change{describeUnit(state, &u), t.Unit, string(t.Started), string(t.Finished)}
+		})
+	}
+	return described
+}
+
+func explain(state *placement.State, at Done) (Explanation, error) {
+	d := state.Decision(at.Epoch)
+	switch {
+	case at.Epoch > state.Epoch():
+		return Explanation{}, errorf(NotFound, "epoch %d has not happened; the latest is %d: see `causeway decisions`", at.Epoch, state.Epoch())
+	case d == nil:
+		return Explanation{}, errorf(NotFound, "the log keeps no decision for epoch %d: `causeway decisions` lists those that it does", at.Epoch)
+	}
+	return Explanation{describeDecision(state, d, true), list(d.Evidence), list(d.Alternatives)}, nil
+}
+
+func listSettings(state *placement.State, _ none) ([]Setting, error) {
+	defaults := cluster.DefaultSettings().List()
+	return each(state.Settings().List(), func(s cluster.Setting) Setting {
+		i := slices.IndexFunc(defaults, func(d cluster.Setting) bool { return d.Name == s.Name })
+		return Setting{s.Name, s.Value, defaults[i].Value, s.Help}
+	}), nil
+}

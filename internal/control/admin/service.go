@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/consensus"
+	"causeway/internal/control/manager"
+	"causeway/internal/transport/link"
+)
+
+// Service answers the API in one manager. It is an Endpoint, and an
+// http.Handler for a server that uses pki.Credentials.ServerTLS.
+type Service struct {
+	manager  *manager.Manager
+	link     *link.Node
+	name     string
+	handlers map[string]handler
+	running  singleflight.Group // commands, by ID
+	speeds   speeds
+}
+
+type handler struct {
+	kind opKind
+	run  func(context.Context, Call) (any, error)
+}
+
+// NewService returns the service of the manager of that name, and has its link
+// take the calls that other managers forward.
+func NewService(m *manager.Manager, l *link.Node, name string) *Service {
+	s := &Service{manager: m, link: l, name: name, handlers: map[string]handler{}}
+	s.handleQuestions()
+	s.handleCommands()
+	s.handleRevocations()
+	s.handleTrash()
+	s.handleOwners()
+	link.Answer(l, wire.KindAdmin, func(ctx context.Context, _ cluster.Identity, c Call) (Reply, wire.Code) {
+		return s.asLeader(ctx, c), wire.OK
+	})
+	return s
+}
+
+// handle makes f answer an operation. An error from f that is not an *Error is a refusal.
+func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Context, Call, Args) (Result, error)) {
+	s.handlers[o.name] = handler{o.kind, func(ctx context.Context, c Call) (any, error) {
+		var args Args
+		if len(c.Args) > 0 {
+			decoder := json.NewDecoder(bytes.NewReader(c.Args))
+			decoder.DisallowUnknownFields() // a misspelt "name" must not come to mean the whole cluster
+			if err := decoder.Decode(&args); err != nil {
+				return nil, errorf(Invalid, "%s cannot take these arguments (%v): see docs/api.md", o.name, err)
+			}
+		}
+		return f(ctx, c, args)
+	}}
+}
+
+// Call implements Endpoint.
+func (s *Service) Call(ctx context.Context, c Call) (Reply, error) {
+	if err := s.stopped(); err != nil {
+		return Reply{}, err
+	}
+	h, known := s.handlers[c.Op]
+	if !known || h.kind == local {
+		return s.run(ctx, c), nil
+	}
+	reply := s.viaLeader(ctx, c)
+	if h.kind == question && reply.Error != nil && reply.Error.Code == Unavailable {
+		c.stale = true
+		reply = s.run(ctx, c)
+	}
+	return reply, nil
+}
+
+func (s *Service) stopped() error {
+	select {
+	case <-s.manager.Done():
+		return consensus.ErrStopped
+	default:
+		return nil
+	}
+}
+
+// leaderCheck is how often a forwarded call looks whether the leader has changed.
+const leaderCheck = 50 * time.Millisecond
+
+func (s *Service) viaLeader(ctx context.Context, c Call) Reply {
+	leader := s.manager.Status().Leader
+	if leader == "" || leader == s.name {
+		return s.asLeader(ctx, c)
+	}
+	// A link re-sends for ever, so stop when the call's addressee is out of office.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && s.manager.Status().Leader == leader {
+			wait.Sleep(ctx, leaderCheck)
+		}
+	}()
+	// The bulk lane keeps a large answer from delaying Raft's heartbeats.
+	reply, err := link.Ask[Call, Reply](ctx, s.link.Peer(leader, link.Bulk), wire.KindAdmin, c)
+	if err != nil {
+		return s.failed(errorf(Unavailable, "%s got no answer from the leader, %s", s.name, leader))
+	}
+	return reply
+}
+
+// asLeader runs a call if this manager leads. A question is answered only once
+// a quorum has confirmed that, or a deposed leader could deny a new volume.
+func (s *Service) asLeader(ctx context.Context, c Call) Reply {
+	if s.handlers[c.Op].kind != command {
+		if err := s.manager.Confirm(ctx); err != nil {
+			return s.failed(s.noLeader())
+		}
+		return s.run(ctx, c)
+	}
+	if !s.manager.Status().Leading {
+		return s.failed(s.noLeader())
+	}
+	if c.ID == 0 {
+		c.ID = cluster.NewNonce()
+	}
+	// The log ignores repeats. This only spares it those that overlap.
+	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) { return s.run(ctx, c), nil })
+	return reply.(Reply)
+}
+
+func (s *Service) noLeader() *Error {
+	if err := s.manager.Healthy(); err != nil {
+		return &Error{Unavailable, err.Error()}
+	}
+	return errorf(Unavailable, "the managers are changing their leader")
+}
+
+func (s *Service) run(ctx context.Context, c Call) Reply {
+	h, known := s.handlers[c.Op]
+	if !known {
+		return s.failed(errorf(NotFound, "%s has no operation %q: it may run an older release", s.name, c.Op))
+	}
+	reply := Reply{Manager: s.name, Stale: c.stale}
+	result, err := h.run(ctx, c)
+	if err == nil {
+		reply.Result, err = json.Marshal(result)
+	}
+	switch {
+	case err == nil || errors.As(err, &reply.Error):
+	case errors.Is(err, manager.ErrNotLeader), errors.Is(err, consensus.ErrStopped), errors.Is(err, context.Canceled), ctx.Err() != nil:
+		reply.Error = s.noLeader()
+	default:
+		reply.Error = &Error{Refused, err.Error()}
+	}
+	return reply
+}
+
+func (s *Service) failed(e *Error) Reply { return Reply{Manager: s.name, Error: e} }

@@ -1,0 +1,170 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/policy"
+	"causeway/internal/control/verdict"
+)
+
+// peerWait is how long a status waits for a silent manager.
+const peerWait = 200 * time.Millisecond
+
+func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerWait)
+	defer cancel()
+	peers := s.manager.Peers(ctx)
+	status := s.summarise(c.stale)
+	for _, p := range peers {
+		state := "follower"
+		switch {
+		case p.Status == nil:
+			state = "silent"
+		case p.Learner:
+			state = "learner"
+		case p.Status.Waiting != "":
+			state = "waiting"
+			status.Waits = append(status.Waits, Wait{Node: p.Name, Command: "causeway managers release",
+				Reason: fmt.Sprintf("Manager %s does not vote: %s.", p.Name, p.Status.Waiting)})
+		case p.Status.Leading:
+			state = "leader"
+		}
+		status.Managers = append(status.Managers, Manager{p.Name, p.Addr, state})
+	}
+	slices.SortFunc(status.Managers, func(a, b Manager) int { return compareNames(a.Name, b.Name) })
+	return status, nil
+}
+
+// summarise returns all of a Status that this manager knows without asking the others.
+func (s *Service) summarise(stale bool) (status Status) {
+	s.manager.Inspect(func(me manager.Evidence) {
+		e := evidence{me, stale}
+		judged, totals, switches := e.judgement(), e.State.Totals(), e.State.Switches()
+		status = Status{
+			Epoch: e.State.Epoch(), AnsweredBy: s.name, Stale: stale, Rebuilding: e.rebuilding(judged),
+			Units: UnitCounts{Total: judged.Units.Units, Degraded: judged.Units.Degraded,
+				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable},
+			Volumes: judged.Units.Volumes, BytesMoved: totals.BytesMoved, BytesResynced: totals.BytesResynced,
+			Verdicts: each(judged.Verdicts, e.describeVerdict), Settling: each(judged.Pending, e.describeSettling),
+			Waits: each(judged.Waits, e.describeWait), PendingFences: e.pendingFences(judged.Fences),
+			Copies: s.speeds.describe(e, judged.Moves), CopyCount: len(judged.Moves), OneCopy: e.oneCopy(), Notes: list(slices.Concat(judged.Notes, e.State.RackWarnings())),
+			Maintenance: switches.Maintenance, MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing,
+			ApprovedRacks: list(switches.ApprovedRacks), Managers: []Manager{},
+		}
+		status.countNodes(e)
+		status.noteTrash(e.State)
+		status.countMissing(e)
+		status.noteLosses(e.State)
+	})
+	if sentence := s.manager.Restoring(); sentence != "" {
+		status.Waits = append(status.Waits, Wait{Node: s.name, Units: status.Units.Total, Reason: sentence, Command: "causeway managers finish-restore"})
+	}
+	if !stale {
+		status.Leader = s.name
+	}
+	return status
+}
+
+// judgement returns the leader's view, or as much of it as the log alone tells.
+func (e evidence) judgement() policy.Status {
+	if e.Brain != nil {
+		return e.Brain.Status()
+	}
+	counts := e.State.Counts()
+	return policy.Status{Units: counts, Unavailable: counts.Lost,
+		Verdicts: each(e.State.Verdicts(), func(v placement.Standing) policy.Verdict { return policy.Verdict{Standing: v} })}
+}
+
+func (e evidence) rebuilding(judged policy.Status) bool { return !e.stale && !judged.Ready }
+
+func (s *Status) countNodes(e evidence) {
+	s.Attention, s.FencedGateways = []Node{}, []string{}
+	for _, n := range describeNodes(e) {
+		counts := &s.Gateways
+		if n.Role == cluster.Server {
+			counts = &s.Servers
+		}
+		counts.Total++
+		counts.Reporting += one(n.Reporting)
+		s.Used += n.Used
+		s.Capacity += n.Capacity
+		if n.State != stateUp {
+			s.Attention = append(s.Attention, n)
+		}
+		if e.State.Named(n.Name).Fenced != 0 {
+			s.FencedGateways = append(s.FencedGateways, n.Name)
+		}
+	}
+}
+
+func (e evidence) describeFault(v cluster.Verdict) Fault {
+	f := Fault{Kind: v.Kind, Servers: sortedNames(e.State, v.Servers), Gateways: sortedNames(e.State, v.Gateways), Rack: v.Rack}
+	servers, gateways := words.Some(f.Servers, len(f.Servers)), words.Some(f.Gateways, len(f.Gateways))
+	if len(v.Servers) == 1 {
+		servers += " (rack " + e.State.Node(v.Servers[0]).Rack + ")"
+	}
+	switch {
+	case v.Kind == cluster.VerdictLink:
+		f.Suspect = fmt.Sprintf("the route or a filter between %s and %s", servers, gateways)
+	case v.Kind == cluster.VerdictServer:
+		f.Suspect = "the network card, cable, switch port or firewall of " + servers
+	case v.Kind == cluster.VerdictGateway:
+		f.Suspect = "the network card, cable, switch port or firewall of " + gateways
+	case v.Kind == cluster.VerdictDown:
+		f.Suspect = "the process, power or network of " + servers + gateways
+	case v.Rack != "":
+		f.Suspect = "the switch or uplink of rack " + v.Rack
+	default:
+		f.Suspect = fmt.Sprintf("a switch, uplink or filter between %s (%s) and %s (%s)",
+			words.Count(len(f.Servers), "server"), servers, words.Count(len(f.Gateways), "gateway"), gateways)
+	}
+	return f
+}
+
+func (e evidence) describeVerdict(v policy.Verdict) Verdict {
+	return Verdict{Fault: e.describeFault(v.Verdict), Epoch: v.Epoch, Since: time.Unix(0, v.Wall).UTC(), Reason: v.Reason,
+		Volumes: first(v.Volumes), VolumeCount: len(v.Volumes), MovesInSeconds: v.MovesIn.Seconds()}
+}
+
+func (e evidence) describeSettling(p verdict.Pending) Settling {
+	return Settling{e.describeFault(p.Verdict), p.Left.Seconds(), e.State.Settings().Window.Seconds()}
+}
+
+func (e evidence) describeWait(w policy.Wait) Wait {
+	wait := Wait{Node: e.State.Name(w.Server), For: e.State.Name(w.For), Units: len(w.Units), Reason: w.Sentence}
+	if w.Offer != 0 {
+		wait.Command = "causeway node accept-loss " + e.State.Name(w.Offer)
+	}
+	return wait
+}
+
+func (e evidence) pendingFences(fences []policy.Fence) []PendingFence {
+	pending := []PendingFence{}
+	for _, f := range fences {
+		if f.Pending == 0 {
+			continue
+		}
+		var behind []cluster.NodeID
+		for _, n := range e.State.Nodes() {
+			if report, _ := e.Matrix.Latest(n.ID); e.State.Load(n.ID).Copies > 0 && (report == nil || report.Applied < f.Epoch) {
+				behind = append(behind, n.ID)
+			}
+		}
+		pending = append(pending, PendingFence{e.State.Name(f.Gateway), f.Epoch, f.Pending, sortedNames(e.State, behind)})
+	}
+	return pending
+}
+
+func (e evidence) oneCopy() []OneCopy {
+	units := slices.DeleteFunc(e.State.Degraded(), func(u *placement.Unit) bool { return u.Lost })
+	return each(first(units), func(u *placement.Unit) OneCopy {
+		return OneCopy{volumeName(e.State, u.ID), u.ID.Index(), e.State.Name(u.Primary), e.State.Name(u.Secondary)}
+	})
+}

@@ -1,0 +1,175 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// entryOverhead is what an entry is counted as, beyond its data.
+const entryOverhead = 64
+
+// image is a snapshot's data.
+type image struct {
+	// Log is drawn at random when a log is founded.
+	Log    cluster.Nonce
+	Roster roster
+	// State is the Machine's snapshot, deflated to fit in one message.
+	State []byte
+}
+
+func deflate(state []byte) []byte {
+	// With a valid level and a buffer to write to, none of these can fail.
+	var b bytes.Buffer
+	w, _ := flate.NewWriter(&b, flate.BestSpeed)
+	_, _ = w.Write(state)
+	_ = w.Close()
+	return b.Bytes()
+}
+
+func (im image) snapshot(at position) *pb.Snapshot {
+	return &pb.Snapshot{
+		Data:     wire.Marshal(im),
+		Metadata: &pb.SnapshotMetadata{Index: new(at.Index), Term: new(uint64(at.Term)), ConfState: im.Roster.confState()},
+	}
+}
+
+// applier feeds the Machine, and decides when to take a snapshot.
+type applier struct {
+	machine       Machine
+	snapshotBytes int
+	logID         cluster.Nonce
+	roster        roster
+	at            position
+	// logSize is what has been applied since the last snapshot, of snapshotSize bytes.
+	logSize, snapshotSize int
+}
+
+// progress is what a batch of entries did.
+type progress struct {
+	at       position
+	roster   roster
+	outcomes []outcome
+	changes  []confChange
+	snapshot *pb.Snapshot // nil unless one is due
+}
+
+type confChange struct {
+	index  uint64
+	change *pb.ConfChange
+}
+
+func (a *applier) apply(entries []*pb.Entry) (progress, error) {
+	var p progress
+	for _, e := range entries {
+		a.at = positionOf(e)
+		data := e.GetData()
+		a.logSize += len(data) + entryOverhead
+		switch {
+		case e.GetType() == pb.EntryConfChange:
+			change := &pb.ConfChange{}
+			var next roster
+			if err := cmp.Or(proto.Unmarshal(data, change), wire.Unmarshal(change.GetContext(), &next.Members)); err != nil {
+				return p, fmt.Errorf("cannot read entry %d of the managers' log: %w", a.at.Index, err)
+			}
+			next.Index = a.at.Index
+			a.roster = next
+			p.changes = append(p.changes, confChange{a.at.Index, change})
+			p.outcomes = append(p.outcomes, outcome{at: a.at, ticket: change.GetId()})
+		case len(data) >= ticketSize:
+			o := outcome{at: a.at, ticket: binary.BigEndian.Uint64(data)}
+			if len(data) > ticketSize {
+				o.result = a.machine.Apply(data[ticketSize:])
+			}
+			p.outcomes = append(p.outcomes, o)
+		}
+	}
+	p.at, p.roster = a.at, a.roster
+	// A new member accepts only a snapshot that lists it. Waiting for as much
+	// log as snapshot keeps the cost of snapshots in proportion to the log's.
+	if len(p.changes) > 0 || a.logSize > max(cmp.Or(a.snapshotBytes, 4<<20), a.snapshotSize) {
+		state := a.machine.Snapshot()
+		p.snapshot = image{a.logID, a.roster, deflate(state)}.snapshot(a.at)
+		a.logSize, a.snapshotSize = 0, len(state)
+	}
+	return p, nil
+}
+
+func (a *applier) restore(s *pb.Snapshot) error {
+	var im image
+	err := wire.Unmarshal(s.GetData(), &im)
+	var state []byte
+	if err == nil {
+		state, err = io.ReadAll(flate.NewReader(bytes.NewReader(im.State)))
+	}
+	if err == nil {
+		err = a.machine.Restore(state)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot read the snapshot in the managers' log: %w", err)
+	}
+	a.logID, a.roster, a.at = im.Log, im.Roster, positionOf(s.GetMetadata())
+	a.logSize, a.snapshotSize = 0, len(state)
+	return nil
+}
+
+// apply has the applier take committed entries.
+func (n *Node) apply(m *pb.Message) {
+	n.applying.add(func() {
+		p, err := n.applier.apply(m.GetEntries())
+		if err != nil {
+			n.stop(err)
+			return
+		}
+		n.post(func() {
+			n.advance(p)
+			n.deliver(m.GetResponses())
+		})
+	})
+}
+
+// restore has the applier take a snapshot that is now on disk.
+func (n *Node) restore(s *pb.Snapshot) {
+	n.applying.add(func() {
+		if err := n.applier.restore(s); err != nil {
+			n.stop(err)
+			return
+		}
+		p := progress{at: n.applier.at, roster: n.applier.roster}
+		n.post(func() { n.advance(p) })
+	})
+}
+
+// advance tells Raft and the proposers what the applier has done.
+func (n *Node) advance(p progress) {
+	if len(p.changes) > 0 {
+		n.ready() // brings n.restored up to date
+	}
+	for _, c := range p.changes {
+		if c.index > n.restored { // or Raft already has a later membership
+			n.raft.ApplyConfChange(c.change)
+		}
+	}
+	n.applied = p.at
+	if p.roster.Index != n.roster.Index {
+		n.setRoster(p.roster)
+		n.publish()
+	}
+	for _, o := range p.outcomes {
+		if l := n.leadership; l != nil && l.term == o.at.Term {
+			l.finish(o)
+		}
+	}
+	if p.snapshot != nil {
+		n.onDisk(func() error { return n.store.compact(p.snapshot) }, func() {})
+	}
+}

@@ -1,0 +1,210 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"causeway/internal/cluster"
+	"causeway/internal/storage/disk"
+	"causeway/internal/transport/link"
+)
+
+// Raft is safe only if a manager remembers its votes and the entries that it
+// acknowledged. A disk that was wiped, or put back from an old copy, forgets
+// both and cannot tell. So every start is treated as such a one. The manager
+// ignores Raft until it has a floor: a log position that covers every entry
+// committed with its earlier processes' help, and a term that covers their
+// votes. It then follows, but never votes in that term or an earlier one,
+// votes only for logs that reach the floor, and campaigns only once its own
+// does. That is how it would act had it forgotten nothing and been further ahead.
+//
+// There are two ways to get a floor.
+//
+// Admission. A leader commits an entry after this process asked, and so by a
+// quorum without this manager. Every earlier commit lies before that entry.
+// A candidate that still holds a forgotten vote began before the entry existed,
+// lacks it, and needs a vote from that quorum, so it cannot win. A deposed
+// leader that still holds a forgotten acknowledgement needs one from that quorum too.
+//
+// A census. Every other member answers, each after it has dropped what it held
+// from the earlier processes (see forget) and stopped listening to them. Each
+// forgotten vote went to one of them, so the highest term covers the votes.
+// The most up-to-date log holds every committed entry of which any copy is
+// left, so it is the floor. This holds however many disks are old. Asking only
+// enough members to overlap each quorum would not do: with five, the one left
+// out may be a leader that holds a forgotten acknowledgement and commits on it later.
+//
+// A log is founded only after a census in which everyone is empty, so a wiped
+// manager cannot start a second cluster while any member has the first.
+type recovery struct {
+	// heard holds answers from members that listen to this process alone. It is
+	// cleared when any of them restarts, as entries may have moved in between.
+	heard map[string]*standing
+	floor *position // nil until known
+	// abstain is the last term in which an earlier process may have voted.
+	abstain Term
+	done    bool // the log has reached the floor
+	// damaged is set from the finding of rot on this manager's disk until done.
+	damaged bool
+	// obstacle says why the census gives no floor.
+	obstacle string
+	logged   string
+}
+
+func (r *recovery) allows(m *pb.Message) bool {
+	if r.floor == nil {
+		return false
+	}
+	switch m.GetType() {
+	case pb.MsgVote, pb.MsgPreVote:
+		candidate := position{Term(m.GetLogTerm()), m.GetIndex()}
+		return Term(m.GetTerm()) > r.abstain && (r.done || !candidate.less(*r.floor))
+	case pb.MsgTimeoutNow:
+		return r.done
+	}
+	return true
+}
+
+// recover asks the others again, until the log has reached the floor.
+func (n *Node) recover() {
+	r := &n.recovery
+	if r.done {
+		return
+	}
+	n.takeCensus()
+	for _, p := range n.peers {
+		n.greet(p)
+	}
+	if waiting := n.waiting(); n.timers.all > 2*electionTicks && waiting != r.logged && waiting != "" {
+		r.logged = waiting
+		n.cfg.Log.Warn("this manager does not vote yet", "why", waiting)
+	}
+}
+
+func (n *Node) hear(name string, s *standing) {
+	if n.recovery.done || s.Knows != n.boot {
+		return
+	}
+	n.recovery.heard[name] = s
+	if s.Admitted.Index > 0 && (n.logID == 0 || n.logID == s.Log) {
+		n.logID = s.Log
+		n.setFloor(s.Admitted, s.Admitted.Term)
+	}
+	n.takeCensus()
+}
+
+// setFloor records a floor. Each one is safe by itself, so the lowest stands.
+func (n *Node) setFloor(floor position, term Term) {
+	r := &n.recovery
+	if r.floor == nil {
+		r.abstain = max(term, n.term())
+		n.raiseTerm(r.abstain)
+	}
+	if r.floor == nil || floor.less(*r.floor) {
+		r.floor = &floor
+	}
+}
+
+func (n *Node) checkRecovered() {
+	r := &n.recovery
+	if r.done || r.floor == nil || n.last.less(*r.floor) {
+		return
+	}
+	r.done = true
+	n.cfg.Log.Info("this manager has caught up and may vote", "term", n.term(), "index", n.last.Index)
+	if r.damaged {
+		n.onDisk(n.store.repaired, func() { r.damaged = false })
+	}
+}
+
+const releaseHint = "`causeway managers release`"
+
+func (n *Node) takeCensus() {
+	r, c := &n.recovery, n.census()
+	voters := c.roster.voters()
+	switch {
+	case len(c.foreign) > 0:
+		r.obstacle = fmt.Sprintf("the log on %s is from another cluster than the rest; empty the folder of whichever manager is wrong", list(c.foreign))
+	case len(c.missing) > 0:
+		r.obstacle = fmt.Sprintf("its disk may be old, so it waits for a leader or for %s; start them, or if they are gone for good run %s", list(c.missing), releaseHint)
+	case len(c.damaged) > 0 && len(c.damaged)+len(c.empty) > len(voters)/2:
+		r.obstacle = fmt.Sprintf("the log is damaged on %s, and no whole copy may be left; restore a backup, or accept the loss with %s", list(c.damaged), releaseHint)
+	case c.last.Index == 0 && len(c.dissenting) > 0:
+		r.obstacle = fmt.Sprintf("the settings of %s list other managers; give all the same list", list(c.dissenting))
+	default:
+		r.obstacle = ""
+		first := r.floor == nil
+		n.logID = c.log
+		n.setFloor(c.last, c.term)
+		if first && c.log == 0 && len(voters) > 0 && voters[0] == n.cfg.Self.Name {
+			n.found()
+		}
+	}
+}
+
+// found begins a log by handing Raft its first snapshot.
+func (n *Node) found() {
+	n.logID = cluster.NewNonce()
+	n.cfg.Log.Info("founding a new cluster: every manager is empty")
+	first := genesis(n.logID, n.cfg.Managers, n.cfg.Machine.Snapshot())
+	_ = n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(idOf(n.cfg.Self.Name)), Term: new(uint64(max(n.term(), 1))), Snapshot: first})
+	_ = n.raft.ForgetLeader()
+	n.ready()
+}
+
+func genesis(log cluster.Nonce, managers []cluster.Address, state []byte) *pb.Snapshot {
+	return image{log, rosterOf(1, managers), deflate(state)}.snapshot(position{Term: 1, Index: 1})
+}
+
+// Seed writes a new log that begins with the given state into an empty folder.
+// The other managers must start empty, and then copy it.
+func Seed(fs disk.FS, managers []cluster.Address, state []byte) error {
+	return seedStore(fs, genesis(cluster.NewNonce(), managers, state))
+}
+
+func (n *Node) waiting() string {
+	switch r := &n.recovery; {
+	case n.roster.Index > 0 && n.roster.find(n.cfg.Self.Name) < 0:
+		return "it is not one of the cluster's managers; add it or stop it"
+	case r.done && n.last.Index == 0:
+		return "it waits for a leader to send it the log"
+	case r.done:
+		return ""
+	case r.floor != nil:
+		return fmt.Sprintf("it has %d entries of the log, and waits for a leader to send it those up to %d", n.last.Index, r.floor.Index)
+	case r.obstacle != "":
+		return r.obstacle
+	}
+	return "it has only just started"
+}
+
+// Release ends the wait for managers that cannot be heard. This one then
+// trusts the best log among those that it hears now. Whatever was committed
+// only on the others and on disks that have since forgotten it is lost.
+func (n *Node) Release(ctx context.Context) error {
+	refusal, err := inLoop(ctx, n, func() error {
+		if n.recovery.done {
+			return nil
+		}
+		for name := range n.recovery.heard {
+			if n.cfg.Link.Peer(name, link.Main).Silent() > maxSilence {
+				delete(n.recovery.heard, name)
+			}
+		}
+		c := n.census()
+		if c.last.Index == 0 {
+			return errors.New("no manager in reach has a log; start one that has, or restore a backup")
+		}
+		n.cfg.Log.Warn("an operator released this manager", "unheard", c.missing, "damaged", c.damaged)
+		n.logID = c.log
+		n.setFloor(c.last, c.term)
+		return nil
+	})
+	return errors.Join(refusal, err)
+}
+
+func list(names []string) string { return strings.Join(names, ", ") }

@@ -1,0 +1,88 @@
+package manager
+
+import (
+	"sync"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// announceGap is the least time between announcements. The first change after
+// a quiet spell goes out at once, and a burst shares its deltas.
+const announceGap = 10 * time.Millisecond
+
+func (m *Manager) noteChange() {
+	wait.Signal(m.changed)
+}
+
+// announce passes changes of the state on to the link, the matrix and the watches.
+func (m *Manager) announce() {
+	var told directory
+	for {
+		select {
+		case <-m.changed:
+		case <-m.log.Done():
+			return
+		}
+		told = m.updateDirectory(told)
+		m.announced.fire()
+		time.Sleep(announceGap)
+	}
+}
+
+// directory is what the link and the matrix have been told.
+type directory struct {
+	nodes   []cluster.Node // indexed by ID - 1
+	revoked cluster.Revocations
+}
+
+func (m *Manager) updateDirectory(old directory) (d directory) {
+	m.View(func(s *placement.State) {
+		for _, n := range s.Nodes() {
+			d.nodes = append(d.nodes, n.Node)
+		}
+		d.revoked = s.Revoked()
+	})
+	m.evidenceMu.Lock()
+	m.matrix.SetNodes(d.nodes)
+	m.evidenceMu.Unlock()
+	for i, n := range d.nodes {
+		switch {
+		case i < len(old.nodes) && old.nodes[i].Address == n.Address && old.nodes[i].Removed == n.Removed:
+		case n.Removed:
+			m.cfg.Link.Forget(n.Name)
+		default:
+			m.cfg.Link.Learn(n.Address)
+		}
+	}
+	if !old.revoked.Equal(d.revoked) {
+		m.cfg.Link.Revoke(d.revoked)
+	}
+	return d
+}
+
+// broadcast wakes all who wait for it. Take next before looking at what it guards.
+type broadcast struct {
+	mu sync.Mutex
+	c  chan struct{}
+}
+
+func (s *broadcast) next() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c == nil {
+		s.c = make(chan struct{})
+	}
+	return s.c
+}
+
+func (s *broadcast) fire() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.c != nil {
+		close(s.c)
+		s.c = nil
+	}
+}

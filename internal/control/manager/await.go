@@ -1,0 +1,88 @@
+package manager
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/matrix"
+	"causeway/internal/control/placement"
+)
+
+// acknowledgements holds the epoch up to which each gateway is known to lack nothing.
+type acknowledgements struct {
+	mu     sync.Mutex
+	epochs map[cluster.NodeID]cluster.Epoch
+	// One broadcast for each gateway, so that hundreds of waiters do not all wake for every one.
+	rose map[cluster.NodeID]*broadcast
+}
+
+func (a *acknowledgements) record(id cluster.NodeID, e cluster.Epoch) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.epochs == nil {
+		a.epochs = map[cluster.NodeID]cluster.Epoch{}
+	}
+	if e > a.epochs[id] {
+		a.epochs[id] = e
+		if s := a.rose[id]; s != nil {
+			s.fire()
+		}
+	}
+}
+
+// lacks returns nil if a gateway has an epoch, or else a channel that closes when it may have.
+func (a *acknowledgements) lacks(id cluster.NodeID, e cluster.Epoch) <-chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.epochs[id] >= e {
+		return nil
+	}
+	if a.rose == nil {
+		a.rose = map[cluster.NodeID]*broadcast{}
+	}
+	if a.rose[id] == nil {
+		a.rose[id] = &broadcast{}
+	}
+	return a.rose[id].next()
+}
+
+// AwaitGateways returns once every gateway has applied the epoch, is down, or
+// has not reported for matrix.MaxAge. Any manager can tell.
+func (m *Manager) AwaitGateways(ctx context.Context, epoch cluster.Epoch) error {
+	var gateways []cluster.NodeID
+	m.View(func(s *placement.State) {
+		for _, n := range s.Nodes() {
+			if n.Role == cluster.Gateway && !n.Removed && !n.Down {
+				gateways = append(gateways, n.ID)
+			}
+		}
+	})
+	asked := m.now()
+	for _, id := range gateways {
+		for {
+			rose := m.applied.lacks(id, epoch)
+			if rose == nil {
+				break
+			}
+			m.evidenceMu.Lock()
+			report, heard := m.matrix.Latest(id)
+			m.evidenceMu.Unlock()
+			if report == nil {
+				heard = asked // it may have only just joined
+			}
+			patience := heard + matrix.MaxAge - m.now()
+			if patience <= 0 {
+				break
+			}
+			select {
+			case <-rose:
+			case <-time.After(patience):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}

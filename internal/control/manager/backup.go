@@ -1,0 +1,115 @@
+package manager
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/consensus"
+	"causeway/internal/control/placement"
+	"causeway/internal/storage/disk"
+)
+
+// A backup is this line, the state's snapshot, and the SHA-256 of both.
+// placement/restore.go says why restoring an old one is safe.
+const backupHeader = "causeway managers' backup 1\n"
+
+// Backup returns the state as this manager has applied it, and its epoch.
+func (m *Manager) Backup() (backup []byte, epoch cluster.Epoch) {
+	m.View(func(s *placement.State) { backup, epoch = append([]byte(backupHeader), s.Snapshot()...), s.Epoch() })
+	sum := sha256.Sum256(backup)
+	return append(backup, sum[:]...), epoch
+}
+
+// Restore writes a backup into the empty folder of one stopped manager. The
+// other managers must start on empty folders. The cluster then serves nothing
+// until every server has been restarted and FinishRestore has been called.
+func Restore(fs disk.FS, managers []cluster.Address, backup []byte) error {
+	end := len(backup) - sha256.Size
+	if end < len(backupHeader) || !bytes.HasPrefix(backup, []byte(backupHeader)) {
+		return errors.New("this is not a backup that this version of causeway can read; check the file's name")
+	}
+	if sha256.Sum256(backup[:end]) != [sha256.Size]byte(backup[end:]) {
+		return errors.New("the backup is damaged or cut short; use another")
+	}
+	s := placement.New()
+	if err := s.Restore(backup[len(backupHeader):end]); err != nil {
+		return fmt.Errorf("cannot read the backup: %w", err)
+	}
+	s.BeginRestore()
+	return consensus.Seed(fs, managers, s.Snapshot())
+}
+
+// Restoring says what an unfinished restore waits for, or is empty if there is none.
+func (m *Manager) Restoring() (sentence string) {
+	var heard []placement.Inventory
+	if o := m.office.Load(); o != nil {
+		heard = o.inventoriesHeard()
+	}
+	m.View(func(s *placement.State) {
+		if !s.Restoring() {
+			return
+		}
+		sentence = fmt.Sprintf("The managers' log comes from a backup or from old disks, and they have seen the disks of %s.", words.Count(len(heard), "server"))
+		if unheard := s.Awaited(heard, s.MergeCatalogs(heard)); len(unheard) > 0 {
+			sentence += fmt.Sprintf(" Restart %s.", words.And(unheard))
+		}
+		sentence += " Restart any server that was added since too, then run `causeway managers finish-restore`."
+	})
+	return sentence
+}
+
+// FinishRestore places every unit on its newest copy, and lets the nodes join.
+// It is refused while a server is unheard, unless gone names it: the writes
+// that only such a server has are lost. Only the leader can.
+func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, operator string, gone []string) (placement.Result, error) {
+	o := m.office.Load()
+	if o == nil {
+		return placement.Result{}, ErrNotLeader
+	}
+	r := &placement.Rebuild{Servers: o.inventoriesHeard(), Gone: gone}
+	m.View(func(s *placement.State) { r.Catalog = s.MergeCatalogs(r.Servers) })
+	for i := range r.Servers {
+		if in := &r.Servers[i]; in.Catalog != nil {
+			in.Catalog = &wire.Catalog{} // the entry needs each description only once
+		}
+	}
+	return m.Propose(ctx, &placement.Command{Request: request, Operator: operator, Rebuild: r})
+}
+
+func (o *office) inventoriesHeard() []placement.Inventory {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.SortedFunc(maps.Values(o.inventories), func(a, b placement.Inventory) int { return strings.Compare(a.From.Name, b.From.Name) })
+}
+
+// inventory keeps a server's holdings for FinishRestore, and the server waiting until then.
+func (o *office) inventory(ctx context.Context, from cluster.Identity, q wire.Inventory) (struct{}, error) {
+	q.Join.Written = nil // Holdings says the same
+	for next := o.announced.next(); o.restoring(); next = o.announced.next() {
+		o.mu.Lock()
+		o.inventories[from.Name] = placement.Inventory{From: from, Inventory: q}
+		o.mu.Unlock()
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return struct{}{}, ctx.Err()
+		case <-o.ctx.Done():
+			return struct{}{}, ErrNotLeader
+		}
+	}
+	return struct{}{}, nil
+}
+
+func (m *Manager) restoring() (restoring bool) {
+	m.View(func(s *placement.State) { restoring = s.Restoring() })
+	return restoring
+}

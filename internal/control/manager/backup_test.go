@@ -1,0 +1,132 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/storage/disk"
+)
+
+func TestRestoreFollowsTheDisks(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		ctx := context.Background()
+		a, id := f.create("a", 3).Volume.ID, f.nodes["s1"].Joined().Cluster
+		backup, _ := f.leader().Backup()
+		f.crashAll()
+		for name := range f.disks {
+			f.disks[name] = disk.NewMem(1)
+		}
+		if err := Restore(f.disks["m2"], f.addresses, backup); err != nil {
+			t.Fatal(err)
+		}
+		for _, address := range f.addresses {
+			f.startManager(address)
+		}
+
+		// Since the backup: s7 was added, units moved, a grew, and a volume was created. s6 is gone.
+		moved, partial, grown, created := cluster.UnitOf(a, 0), cluster.UnitOf(a, 1), cluster.UnitOf(a, 5), cluster.UnitOf(a+1, 2)
+		stale, newest := cluster.Head{Epoch: 400, Seq: 9}, cluster.Head{Epoch: 500, Seq: 1}
+		holdings := map[int][]wire.Holding{
+			1: {{Unit: moved, Head: stale}, {Unit: created, Head: stale}},
+			2: {{Unit: moved, Head: stale}, {Unit: partial}},
+			3: {{Unit: grown, Head: stale}},
+			4: nil,
+			5: nil,
+			7: {{Unit: moved, Head: newest, Generation: 7000}},
+		}
+		var joining sync.WaitGroup
+		for i, held := range holdings {
+			joining.Go(func() {
+				if err := f.join(serverAddress(i), wire.Join{Cluster: id, Seen: 500}, held); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		m := f.leader()
+		if _, err := m.FinishRestore(ctx, 0, "ops", nil); err == nil || !strings.Contains(m.Restoring(), "Restart s6.") {
+			t.Fatalf("finishing without s6: %v; %s", err, m.Restoring())
+		}
+		if _, err := m.FinishRestore(ctx, 0, "ops", []string{"s6"}); err != nil {
+			t.Fatal(err)
+		}
+		joining.Wait()
+
+		m.View(func(s *placement.State) {
+			if err := s.Check(); err != nil {
+				t.Error(err)
+			}
+			for unit, server := range map[cluster.UnitID]string{moved: "s7", grown: "s3", created: "s1"} {
+				if u := s.Unit(unit); u == nil || s.Name(u.Primary) != server || !u.Degraded || u.Lost || u.Epoch <= newest.Epoch {
+					t.Errorf("unit %s belongs on %s alone, and is %+v", unit, server, u)
+				}
+			}
+			if !s.Unit(partial).Lost {
+				t.Error("a half-filled copy would be served")
+			}
+		})
+		if result, err := m.Propose(ctx, &placement.Command{Generation: a}); err != nil || result.Generation <= 7000 {
+			t.Errorf("generation %d: %v", result.Generation, err)
+		}
+		if err := f.join(serverAddress(6), wire.Join{Cluster: id}, nil); err == nil || !strings.Contains(err.Error(), "newer data") {
+			t.Errorf("a disk that the restore did not see: %v", err)
+		}
+	})
+}
+
+func TestRestoreRefusesBadInput(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		backup, _ := f.leader().Backup()
+		for want, err := range map[string]error{
+			"not a backup": Restore(disk.NewMem(1), f.addresses, []byte("hello")),
+			"cut short":    Restore(disk.NewMem(1), f.addresses, backup[:len(backup)-1]),
+			"in use":       Restore(f.disks["m1"], f.addresses, backup),
+			"not empty":    Restore(f.disks["m1"].Clone(), f.addresses, backup),
+		} {
+			if err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("want %q, got %v", want, err)
+			}
+		}
+	})
+}
+
+func TestRewoundLogDecidesNothing(t *testing.T) {
+	for name, serversRestart := range map[string]bool{"servers run on": false, "servers restart": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(f *fleet) {
+				old := map[string]*disk.Mem{}
+				for name, d := range f.disks {
+					old[name] = d.Clone()
+				}
+				epoch, id := f.create("a", 12).Epoch, f.nodes["s1"].Joined().Cluster
+				time.Sleep(time.Second)
+				if f.crash("m1", "m2", "m3"); serversRestart {
+					f.crashAll()
+				}
+				f.disks = old
+				for _, address := range f.addresses {
+					f.startManager(address)
+				}
+				if serversRestart {
+					go func() {
+						if f.join(serverAddress(1), wire.Join{Cluster: id, Seen: epoch}, nil) == nil {
+							t.Error("a server joined, and would have deleted its units")
+						}
+					}()
+				}
+				time.Sleep(2 * time.Second)
+				_, err := f.leader().Propose(context.Background(), &placement.Command{CreateVolume: &placement.CreateVolume{Name: "b", Size: 1 << 20}})
+				if !errors.Is(err, placement.ErrRestoring) {
+					t.Errorf("got %v", err)
+				}
+			})
+		})
+	}
+}

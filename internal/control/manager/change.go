@@ -1,0 +1,93 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+)
+
+// Nothing here bears on safety. The state grants a change only to a current
+// copy, from its latest process, at the unit's present epoch, and so of two
+// rival requests the log picks one. The leader decides only when to let a
+// request through, so that the copy that can still serve is the one that wins.
+
+// request is a Change that the leader has checked against the state.
+type request struct {
+	placement.Change
+	// moot answers a request in which no claim can be granted any more.
+	moot        *wire.Changed
+	partnerDown bool
+}
+
+func (o *office) change(ctx context.Context, from cluster.Identity, q wire.Change) (wire.Changed, error) {
+	r, err := o.check(from, q)
+	switch {
+	case err != nil:
+		return wire.Changed{}, err
+	case r.moot != nil:
+		return *r.moot, nil
+	case q.Kind != wire.Degrade || q.Cause == wire.Differs:
+	case r.partnerDown:
+		r.Evidence = []string{"The log already has the other copy's server down."}
+	case q.Cause == wire.Stalled:
+		// The other copy has stalled just as long. If it is the better one to
+		// keep, its own request gets a head start.
+		var better cluster.NodeID
+		var why string
+		o.judge(func(*placement.State) { better, why = o.brain.Prefer(r.From, q.Partner) })
+		if better == r.From {
+			r.Evidence = []string{why}
+		} else if better == q.Partner && !wait.Sleep(ctx, headStart) {
+			return wire.Changed{}, ctx.Err()
+		}
+	default:
+		return o.witnessed(ctx, r.Change)
+	}
+	result, err := o.propose(ctx, &placement.Command{Changes: []placement.Change{r.Change}})
+	if err != nil {
+		return wire.Changed{}, err
+	} else if result.Err != nil {
+		return wire.Changed{}, wire.Busy
+	}
+	return result.Changed[0], nil
+}
+
+const headStart = 250 * time.Millisecond
+
+func (o *office) check(from cluster.Identity, q wire.Change) (r request, err error) {
+	o.stateMu.RLock()
+	defer o.stateMu.RUnlock()
+	s := o.state
+	if s.Restoring() {
+		return r, wire.Busy
+	}
+	n, code := caller(s, from)
+	if code != wire.OK {
+		return r, fmt.Errorf("%s: %w", from.Name, wire.Denied)
+	}
+	r.Change = placement.Change{From: n.ID, Change: q}
+	partner := s.Node(q.Partner)
+	if q.Kind == wire.Degrade && (partner == nil || partner.Role != cluster.Server || partner == n) {
+		return r, wire.Invalid
+	}
+	r.partnerDown = partner != nil && partner.Down
+	// Epochs only grow, so this holds even if another manager leads by now.
+	outdated := func(c wire.Claim) bool { u := s.Unit(c.Unit); return u != nil && u.Epoch > c.Epoch }
+	if q.Joined < n.Joined || !slices.ContainsFunc(q.Claims, func(c wire.Claim) bool { return !outdated(c) }) {
+		r.moot = &wire.Changed{}
+		for _, c := range q.Claims {
+			if u := s.Unit(c.Unit); u != nil {
+				r.moot.Units = append(r.moot.Units, u.Unit)
+			}
+		}
+	} else if q.Kind == wire.Degrade && partner.Unheard {
+		return r, wire.Busy // the state would refuse, after a log entry for each try
+	}
+	return r, nil
+}

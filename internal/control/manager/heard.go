@@ -1,0 +1,45 @@
+package manager
+
+import (
+	"math"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// noteHeard tells the log of the reports that it waits for: servers' since a
+// leap, and gateways' since a server's process may have been doubled. A report's
+// age does not matter, since no node goes back on an epoch that it has applied.
+func (o *office) noteHeard() error {
+	var h placement.Heard
+	o.judge(func(s *placement.State) {
+		if s.Restoring() {
+			return
+		}
+		h.Leap = s.Leap()
+		contest := cluster.Epoch(math.MaxUint64) // the oldest that stands
+		for _, n := range s.Nodes() {
+			if n.Unheard && o.brain.Applied(n) >= max(h.Leap, 1) {
+				h.Servers = append(h.Servers, n.ID)
+			}
+			if n.Contests {
+				contest = min(contest, n.Overlap)
+			}
+		}
+		if contest > s.Epoch() {
+			return
+		}
+		all := s.Epoch()
+		for _, g := range s.Gateways() {
+			all = min(all, o.brain.Applied(g))
+		}
+		if all >= contest {
+			h.Gateways = all
+		}
+	})
+	if len(h.Servers) == 0 && h.Gateways == 0 {
+		return nil
+	}
+	_, err := o.propose(o.ctx, &placement.Command{Heard: &h})
+	return err
+}

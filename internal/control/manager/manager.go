@@ -1,0 +1,167 @@
+// Package manager is one of the cluster's managers. It keeps the placement
+// state behind the replicated log, serves servers and gateways from it, and
+// while it leads, runs the policy that turns their reports into decisions.
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/consensus"
+	"causeway/internal/control/matrix"
+	"causeway/internal/control/placement"
+	"causeway/internal/storage/disk"
+	"causeway/internal/transport/link"
+)
+
+// ErrNotLeader means that this manager does not lead, or stopped leading
+// before it knew the outcome: a command that got it may still be committed.
+var ErrNotLeader = consensus.ErrNotLeader
+
+// Config describes one manager. The caller serves Link first and closes it last.
+type Config struct {
+	Link *link.Node
+	Self cluster.Address
+	// Managers is the same list on all the first managers, and includes Self.
+	// A manager that is added later lists those that exist.
+	Managers []cluster.Address
+	FS       disk.FS
+	Log      *slog.Logger
+}
+
+// Manager is a running manager.
+type Manager struct {
+	cfg      Config
+	log      *consensus.Node
+	started  time.Time     // the origin of the matrix's clock
+	running  chan struct{} // closed once log is set
+	tasks    sync.WaitGroup
+	office   atomic.Pointer[office] // nil unless this manager leads
+	seen     atomic.Uint64          // see noteSeen
+	unissued atomic.Uint64          // see noteGeneration
+	counts   counts
+	full     fullDelta
+
+	// stateMu guards state. Take it before evidenceMu.
+	stateMu sync.RWMutex
+	state   *placement.State
+	// changed has a token when state has an epoch that has not been announced.
+	changed   chan struct{}
+	announced broadcast
+
+	// evidenceMu guards the matrix, copiers and the office's brain.
+	evidenceMu sync.Mutex
+	matrix     *matrix.Matrix
+	copiers    copiers
+
+	applied acknowledgements
+}
+
+func newManager(cfg Config) *Manager {
+	return &Manager{
+		cfg:     cfg,
+		started: time.Now(),
+		running: make(chan struct{}),
+		state:   placement.New(),
+		changed: make(chan struct{}, 1),
+		matrix:  matrix.New(),
+		copiers: copiers{},
+	}
+}
+
+// Start opens the manager's log and begins to serve. It does not wait for the
+// other managers. The manager stops on Close, or when ctx ends.
+func Start(ctx context.Context, cfg Config) (*Manager, error) {
+	m := newManager(cfg)
+	var err error
+	m.log, err = consensus.Start(consensus.Config{
+		Link: cfg.Link, Self: cfg.Self, Managers: cfg.Managers, FS: cfg.FS, Log: cfg.Log,
+		Machine: machine{m}, Lead: m.lead,
+	})
+	if err != nil {
+		return nil, err
+	}
+	close(m.running)
+	m.tasks.Go(m.announce)
+	m.tasks.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-m.log.Done():
+		}
+		m.log.Close()
+	})
+	m.serve()
+	return m, nil
+}
+
+// Close stops the manager and waits for it.
+func (m *Manager) Close() {
+	m.log.Close()
+	m.tasks.Wait()
+}
+
+// Done is closed when the manager has stopped. If Err is then not nil, the
+// process should exit with it.
+func (m *Manager) Done() <-chan struct{} { return m.log.Done() }
+
+// Err returns the failure that stopped the manager, such as its disk's, or nil.
+func (m *Manager) Err() error {
+	if err := m.log.Err(); !errors.Is(err, consensus.ErrStopped) {
+		return err
+	}
+	return nil
+}
+
+// Status returns this manager's view of the leader and the membership, and
+// what it waits for, if anything.
+func (m *Manager) Status() consensus.Status {
+	s := *m.log.Status()
+	s.Leading = m.office.Load() != nil
+	return s
+}
+
+// Healthy returns nil if the manager votes and knows a leader.
+func (m *Manager) Healthy() error {
+	switch s := m.log.Status(); {
+	case m.log.Err() != nil:
+		return m.log.Err()
+	case s.Waiting != "":
+		return fmt.Errorf("%s does not vote: %s", m.cfg.Self.Name, s.Waiting)
+	case s.Leader == "":
+		return fmt.Errorf("%s knows of no leader; check that most of the managers run and reach each other", m.cfg.Self.Name)
+	}
+	return nil
+}
+
+// View lets f read the state as this manager has applied it. The log cannot
+// advance meanwhile, so f should copy what it needs and must not block. After
+// Confirm, the state holds all that was committed before that call.
+func (m *Manager) View(f func(*placement.State)) {
+	m.stateMu.RLock()
+	defer m.stateMu.RUnlock()
+	f(m.state)
+}
+
+func (m *Manager) now() time.Duration { return time.Since(m.started) }
+
+func (m *Manager) serve() {
+	l := m.cfg.Link
+	l.Handle(wire.KindReport, m.report)
+	link.Answer(l, wire.KindWatch, m.watch)
+	link.Answer(l, wire.KindPeer, m.answerPeer)
+	link.Answer(l, wire.KindCheckRack, m.checkRack)
+	answerAsLeader(m, wire.KindJoin, (*office).join)
+	answerAsLeader(m, wire.KindInventory, (*office).inventory)
+	answerAsLeader(m, wire.KindChange, (*office).signedChange)
+	answerAsLeader(m, wire.KindGeneration, (*office).generation)
+	answerAsLeader(m, wire.KindRegister, (*office).register)
+	answerAsLeader(m, wire.KindOwn, (*office).own)
+	answerAsLeader(m, wire.KindLeave, (*office).leave)
+}

@@ -1,0 +1,242 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/storage/disk"
+	"causeway/internal/transport/link"
+)
+
+func TestCreatedVolumeIsOnEveryReachableGateway(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.crash("g3")
+		f.create("a", 4)
+		for _, name := range []string{"g1", "g2"} {
+			if n := f.nodes[name]; len(n.units) != 4 {
+				t.Errorf("%s has %d units", name, len(n.units))
+			}
+		}
+	})
+}
+
+func TestBurstOfVolumesAndGenerations(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		const volumes = 2000
+		var burst sync.WaitGroup
+		var issued sync.Map
+		began, term := time.Now(), f.leader().Status().Term
+		for i := range volumes {
+			burst.Go(func() {
+				v := f.create(fmt.Sprint("v", i), 1).Volume
+				g, err := f.nodes["g1"].Generation(context.Background(), v.ID)
+				if _, twice := issued.LoadOrStore(g, true); err != nil || twice {
+					t.Errorf("generation %d, issued twice: %v, error: %v", g, twice, err)
+				}
+			})
+		}
+		burst.Wait()
+		if took := time.Since(began); took > time.Second || f.nodes["g2"].volumes != volumes || f.leader().Status().Term != term {
+			t.Errorf("after %v of virtual time, g2 has %d volumes", took, f.nodes["g2"].volumes)
+		}
+		if _, err := f.nodes["g1"].Generation(context.Background(), volumes+1); !errors.Is(err, wire.NotFound) {
+			t.Errorf("a generation on no volume: %v", err)
+		}
+	})
+}
+
+func TestIdleClusterWritesNothing(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 4)
+		before := f.leader().Status()
+		time.Sleep(time.Minute)
+		if after := f.leader().Status(); after.Applied != before.Applied || after.Term != before.Term {
+			t.Errorf("from %+v to %+v", before, after)
+		}
+	})
+}
+
+func TestCertificateMustMatchTheLog(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		leader, id := f.leader().cfg.Self.Name, f.nodes["s1"].Joined().Cluster
+		f.crash("s1")
+		err := f.join(addressOf("s1", cluster.Gateway), wire.Join{}, nil)
+		if err == nil || !strings.Contains(err.Error(), "already the name of a server") {
+			t.Errorf("join: %v", err)
+		}
+		ctx, peer := context.Background(), f.nodes["s1"].link.Peer(leader, link.Main)
+		_, report := link.Ask[wire.Report, any](ctx, peer, wire.KindReport, wire.Report{})
+		_, watch := link.Ask[wire.Watch, any](ctx, peer, wire.KindWatch, wire.Watch{Cluster: id})
+		_, generation := link.Ask[wire.NewGeneration, any](ctx, peer, wire.KindGeneration, wire.NewGeneration{Volume: 1})
+		for _, err := range []error{report, watch, generation} {
+			if !errors.Is(err, wire.Denied) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func TestDeadServerIsWitnessedInOneEntry(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 48)
+		time.Sleep(time.Second)
+		f.crash("s1")
+		before, began := f.leader().Status().Applied, time.Now()
+		var askers sync.WaitGroup
+		for _, name := range []string{"s2", "s3", "s5", "s6"} {
+			askers.Go(func() {
+				if asked, granted := f.degrade(name, "s1", wire.Unreachable, time.Second); granted != asked {
+					t.Errorf("%s got %d of %d units", name, granted, asked)
+				}
+			})
+		}
+		askers.Wait()
+		took, entries := time.Since(began), f.leader().Status().Applied-before
+		if v := f.verdicts(); took > 150*time.Millisecond || entries != 1 || len(v) != 1 || v[0].Kind != cluster.VerdictDown {
+			t.Errorf("after %v of virtual time and %d entries, the verdicts are %+v", took, entries, v)
+		}
+	})
+}
+
+func TestDeadRackAndLeader(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 48)
+		time.Sleep(time.Second)
+		partner := f.partnerOf("s1")
+		f.crash("s1", "s4", f.leader().cfg.Self.Name)
+		if asked, granted := f.degrade(partner, "s1", wire.Unreachable, 3*time.Second); asked == 0 || granted != asked {
+			t.Errorf("got %d of %d units", granted, asked)
+		}
+	})
+}
+
+func TestAskerLosesIfWitnessesReachItsPartner(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 48)
+		time.Sleep(time.Second)
+		partner := f.partnerOf("s1")
+		if asked, granted := f.degrade("s1", partner, wire.Unreachable, time.Second); asked == 0 || granted != 0 || len(f.verdicts()) != 0 {
+			t.Errorf("got %d of %d units, with verdicts %+v", granted, asked, f.verdicts())
+		}
+	})
+}
+
+func TestSilentWitnessesCondemnNobody(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 48)
+		time.Sleep(time.Second)
+		partner := f.partnerOf("s1")
+		for name := range f.nodes {
+			if name != "s1" {
+				f.crash(name)
+			}
+		}
+		if _, granted := f.degrade("s1", partner, wire.Unreachable, time.Second); granted != 0 {
+			t.Errorf("got %d units on nobody's word", granted)
+		}
+		if asked, granted := f.degrade("s1", partner, wire.Stalled, time.Second); granted != asked {
+			t.Errorf("once stalled, got %d of %d units", granted, asked)
+		}
+	})
+}
+
+func TestStalledPairHasOneWinner(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 48)
+		time.Sleep(time.Second)
+		partner := f.partnerOf("s1")
+		theirs := make(chan int)
+		go func() {
+			_, granted := f.degrade(partner, "s1", wire.Stalled, time.Second)
+			theirs <- granted
+		}()
+		asked, ours := f.degrade("s1", partner, wire.Stalled, time.Second)
+		if theirs := <-theirs; ours*theirs != 0 || ours+theirs == 0 {
+			t.Errorf("of %d units, one side got %d and the other %d", asked, ours, theirs)
+		}
+	})
+}
+
+func TestVerdictSurvivesAFailover(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 12)
+		f.cut("s1", "g1", "g2", "g3")
+		time.Sleep(15 * time.Second)
+		f.crash(f.leader().cfg.Self.Name)
+		time.Sleep(10 * time.Second)
+		if v := f.verdicts(); len(v) != 1 || v[0].Kind != cluster.VerdictServer {
+			t.Fatalf("the verdicts are %+v", v)
+		}
+		f.net.HealAll()
+		time.Sleep(30 * time.Second)
+		if v := f.verdicts(); len(v) != 0 {
+			t.Errorf("after the heal the verdicts are %+v", v)
+		}
+	})
+}
+
+func TestCopyBudgetIsSharedAmongCopiers(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		if _, err := f.leader().Propose(context.Background(), &placement.Command{Set: map[string]string{"copy-rate-cluster": "60MiB"}}); err != nil {
+			t.Fatal(err)
+		}
+		for i, name := range []string{"s1", "s2", "s3"} {
+			n := f.nodes[name]
+			n.mu.Lock()
+			n.status.Copies = []wire.CopyProgress{{}}
+			n.mu.Unlock()
+			time.Sleep(3 * time.Second)
+			if got, want := f.nodes["s1"].CopyRate(), int64(60<<20/(i+1)); got != want {
+				t.Errorf("with %d copying, s1 may send %d, not %d", i+1, got, want)
+			}
+		}
+	})
+}
+
+func TestNodesFollowAReplacedManager(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		ctx, m4 := context.Background(), addressOf("m4", cluster.Manager)
+		f.disks["m4"] = disk.NewMem(4)
+		f.startManager(m4)
+		if err := f.leader().AddManager(ctx, m4); err != nil {
+			t.Fatal(err)
+		}
+		for _, a := range f.addresses {
+			if err := f.leader().RemoveManager(ctx, a.Name); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(3 * time.Second)
+			f.crash(a.Name)
+		}
+		v := f.create("a", 1).Volume
+		if _, err := f.nodes["g1"].Generation(ctx, v.ID); err != nil || f.managers["m4"].Healthy() != nil {
+			t.Errorf("generation: %v; health: %v", err, f.managers["m4"].Healthy())
+		}
+	})
+}
+
+func TestPeersSayWhatWaitsAndReleaseEndsIt(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.crash("m1", "m2", "m3")
+		f.startManager(f.addresses[0])
+		f.startManager(f.addresses[1])
+		time.Sleep(10 * time.Second)
+		m := f.managers["m1"]
+		peers := m.Peers(context.Background())
+		if m.Healthy() == nil || peers[2].Status != nil || !strings.Contains(peers[1].Status.Waiting, "m3") {
+			t.Fatalf("health: %v; peers: %+v", m.Healthy(), peers)
+		}
+		if err := m.Release(context.Background()); err != nil {
+			t.Fatal(err)
+		}
+		f.create("a", 1)
+	})
+}

@@ -1,0 +1,87 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// caller returns the log's record of the node that a certificate names. The
+// code is Busy for an unknown name, as this manager may not have applied its join yet.
+func caller(s *placement.State, from cluster.Identity) (*placement.Node, wire.Code) {
+	switch n := s.Named(from.Name); {
+	case n == nil:
+		return nil, wire.Busy
+	case n.Role != from.Role:
+		return nil, wire.Denied
+	default:
+		return n, wire.OK
+	}
+}
+
+func (o *office) join(ctx context.Context, from cluster.Identity, q wire.Join) (wire.Joined, error) {
+	// Joining has a server delete the units that the log does not know.
+	o.View(func(s *placement.State) { o.noteSeen(s, from, q.Cluster, q.Seen) })
+	if err := errors.Join(o.checkSeen(), o.checkWritten(from, q)); err != nil {
+		return wire.Joined{}, err
+	}
+	if restoring := o.restoring(); restoring && from.Role == cluster.Server {
+		return wire.Joined{}, wire.Stale // asks for its inventory
+	} else if restoring {
+		return wire.Joined{}, wire.Busy
+	}
+	var replace cluster.Epoch
+	o.View(func(s *placement.State) { replace = s.Named(from.Name).Unseats(&q) })
+	if replace != 0 {
+		return wire.Joined{Replace: replace}, nil
+	}
+	// The new process reads its floors once, so its predecessor's last report goes first.
+	if err := o.commitFloors(); err != nil {
+		return wire.Joined{}, err
+	}
+	q.Written = nil // too long for the log
+	result, err := o.propose(ctx, &placement.Command{Join: &placement.Join{From: from, Join: q}})
+	if errors.Is(result.Err, placement.ErrRestoring) {
+		err = wire.Busy
+	}
+	return result.Joined, err
+}
+
+// report runs on the link's reader: the locks that it takes are held only for computation.
+func (m *Manager) report(r *link.Request) {
+	m.counts.reports.Add(1)
+	reply, code := m.takeReport(m.now(), r.From, r.Header)
+	reply.Leader = m.log.Status().Leader
+	r.Reply(code, wire.Marshal(reply), buf.Buf{})
+}
+
+func (m *Manager) takeReport(now time.Duration, from cluster.Identity, encoded []byte) (reply wire.Reported, code wire.Code) {
+	var report wire.Report
+	if wire.Unmarshal(encoded, &report) != nil {
+		return reply, wire.Invalid
+	}
+	m.judge(func(s *placement.State) {
+		var n *placement.Node
+		if n, code = caller(s, from); code != wire.OK {
+			return
+		}
+		m.matrix.Report(now, n.ID, report)
+		if n.Role == cluster.Server {
+			m.noteGeneration(s, report.Status.Generation)
+		}
+		if n.Role == cluster.Gateway {
+			m.applied.record(n.ID, report.Applied)
+			reply.Ceiling = s.Ceiling()
+		} else {
+			reply.Logged = m.takeFloors(s, n.ID, report.Status.Floors)
+			reply.CopyRate = m.copiers.share(now, &n.Node, len(report.Status.Copies) > 0, s.Settings())
+		}
+	})
+	return reply, code
+}

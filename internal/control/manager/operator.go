@@ -1,0 +1,87 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/matrix"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/policy"
+)
+
+// Propose stamps and commits a command. The error is the log's, or the
+// state's refusal (also in Result.Err). Only the leader can propose.
+func (m *Manager) Propose(ctx context.Context, c *placement.Command) (placement.Result, error) {
+	o := m.office.Load()
+	if o == nil {
+		return placement.Result{}, ErrNotLeader
+	}
+	result, err := o.propose(ctx, c)
+	if err == nil {
+		err = result.Err
+	}
+	return result, err
+}
+
+// Confirm proves that this manager still leads and has applied all that is committed. It writes nothing.
+func (m *Manager) Confirm(ctx context.Context) error {
+	return m.inOffice(func(o *office) error { return m.log.Confirm(ctx, o.term) })
+}
+
+// AddManager makes a running manager a member, and returns once it has caught
+// up and votes. For a member, it records the new address. Only the leader can.
+func (m *Manager) AddManager(ctx context.Context, a cluster.Address) error {
+	a.Role = cluster.Manager
+	taken := false
+	m.View(func(s *placement.State) { taken = s.Named(a.Name) != nil })
+	if taken {
+		return fmt.Errorf("%s is a server or gateway; give the manager another name", a.Name)
+	}
+	return m.inOffice(func(o *office) error { return m.log.Add(ctx, o.term, a) })
+}
+
+// RemoveManager takes a manager out, unless that would cost the quorum. Only the leader can.
+func (m *Manager) RemoveManager(ctx context.Context, name string) error {
+	return m.inOffice(func(o *office) error { return m.log.Remove(ctx, o.term, name) })
+}
+
+func (m *Manager) inOffice(f func(*office) error) error {
+	if o := m.office.Load(); o != nil {
+		return f(o)
+	}
+	return ErrNotLeader
+}
+
+// Evidence is what a manager knows beyond the log. It is valid only during Inspect.
+type Evidence struct {
+	State  *placement.State
+	Matrix *matrix.Matrix
+	// Brain is nil unless this manager leads. Use only its Status and Stuck.
+	Brain *policy.Brain
+	// Now is the time on the matrix's clock.
+	Now time.Duration
+}
+
+// Inspect is like View, but also holds back reports and decisions while f runs.
+func (m *Manager) Inspect(f func(Evidence)) {
+	m.judge(func(s *placement.State) {
+		e := Evidence{State: s, Matrix: m.matrix, Now: m.now()}
+		if o := m.office.Load(); o != nil {
+			e.Brain = o.brain // its steps advance the matrix
+		} else {
+			m.matrix.Advance(e.Now, s.Settings())
+		}
+		f(e)
+	})
+}
+
+// judge runs f with the state, the matrix and the brain all locked.
+func (m *Manager) judge(f func(*placement.State)) {
+	m.View(func(s *placement.State) {
+		m.evidenceMu.Lock()
+		defer m.evidenceMu.Unlock()
+		f(s)
+	})
+}

@@ -1,0 +1,103 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/consensus"
+	"causeway/internal/transport/link"
+)
+
+// Peer is one manager as another sees it.
+type Peer struct {
+	consensus.Member
+	// Status is the manager's own, or nil if it did not answer.
+	Status *consensus.Status
+}
+
+// peerWait is how long Peers and Release wait for a silent manager.
+const peerWait = 500 * time.Millisecond
+
+// Peers asks every manager, this one too, for its status. It needs no leader.
+func (m *Manager) Peers(ctx context.Context) []Peer {
+	members, replies := m.askAll(ctx, peerCall{})
+	peers := make([]Peer, len(members))
+	for i, member := range members {
+		peers[i].Member = member
+		if replies[i] != nil {
+			peers[i].Status = &replies[i].Status
+		}
+	}
+	return peers
+}
+
+// Release tells every manager in reach to stop waiting for those that are not,
+// and to trust the best log among them. If their disks are old, decisions that
+// only the missing managers have are lost. It needs no leader.
+func (m *Manager) Release(ctx context.Context) error {
+	members, replies := m.askAll(ctx, peerCall{Release: true})
+	var refusals []string
+	for i, reply := range replies {
+		if reply != nil && reply.Error != "" {
+			refusals = append(refusals, members[i].Name+": "+reply.Error)
+		}
+	}
+	if len(refusals) > 0 {
+		return errors.New(strings.Join(refusals, "; "))
+	}
+	return nil
+}
+
+// askAll returns the members and their replies, nil where there was none.
+func (m *Manager) askAll(ctx context.Context, q peerCall) ([]consensus.Member, []*peerReply) {
+	ctx, cancel := context.WithTimeout(ctx, peerWait)
+	defer cancel()
+	members := m.log.Status().Members
+	if len(members) == 0 {
+		for _, a := range m.cfg.Managers {
+			members = append(members, consensus.Member{Address: a})
+		}
+	}
+	replies := make([]*peerReply, len(members))
+	var asking sync.WaitGroup
+	for i, member := range members {
+		asking.Go(func() {
+			if reply, err := m.askManager(ctx, member.Name, q); err == nil {
+				replies[i] = &reply
+			}
+		})
+	}
+	asking.Wait()
+	return members, replies
+}
+
+// peerCall asks a manager for its status, and perhaps first to end its wait.
+type peerCall struct{ Release bool }
+
+type peerReply struct {
+	Status consensus.Status
+	Error  string
+}
+
+func (m *Manager) askManager(ctx context.Context, name string, q peerCall) (peerReply, error) {
+	if name == m.cfg.Self.Name {
+		reply, _ := m.answerPeer(ctx, m.cfg.Self.Identity, q)
+		return reply, nil
+	}
+	return link.Ask[peerCall, peerReply](ctx, m.cfg.Link.Peer(name, link.Main), wire.KindPeer, q)
+}
+
+func (m *Manager) answerPeer(ctx context.Context, _ cluster.Identity, q peerCall) (reply peerReply, _ wire.Code) {
+	if q.Release {
+		if err := m.log.Release(ctx); err != nil {
+			reply.Error = err.Error()
+		}
+	}
+	reply.Status = m.Status()
+	return reply, wire.OK
+}

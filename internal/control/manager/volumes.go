@@ -1,0 +1,94 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// This file asks the nodes what only they know about a volume. Reports would be a second old, and would grow with the volumes.
+
+// answerWait is how long the nodes have to answer.
+const answerWait = time.Second
+
+// askEach puts a question to each of some nodes at once, and returns the answers that came in time.
+func askEach[Q, A any](ctx context.Context, m *Manager, kind wire.Kind, questions map[string]Q) map[string]A {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers := map[string]A{}
+	for name, q := range questions {
+		asking.Go(func() {
+			if a, err := link.Ask[Q, A](ctx, m.cfg.Link.Peer(name, link.Main), kind, q); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[name] = a
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// Users returns who has a volume open, by the log and by the gateways, and the
+// gateways that are not down but did not say. Both are sorted.
+func (m *Manager) Users(ctx context.Context, id cluster.VolumeID) (users, silent []string) {
+	questions := map[string]wire.Clients{}
+	m.View(func(s *placement.State) {
+		users = s.Users(id)
+		for _, n := range s.Nodes() {
+			if n.Role == cluster.Gateway && !n.Removed && !n.Down {
+				questions[n.Name] = wire.Clients{Volume: id}
+			}
+		}
+	})
+	answers := askEach[wire.Clients, []string](ctx, m, wire.KindClients, questions)
+	for gateway := range questions {
+		clients, answered := answers[gateway]
+		if users = append(users, clients...); !answered {
+			silent = append(silent, gateway)
+		}
+	}
+	slices.Sort(users)
+	slices.Sort(silent)
+	return slices.Compact(users), silent
+}
+
+// Usage is the room that a volume takes, as far as the servers that answered know.
+type Usage struct {
+	// Data counts each unit's fullest copy, and Held all of its copies.
+	Data, Held int64
+}
+
+// Usage asks the servers how much they store of some volumes.
+func (m *Manager) Usage(ctx context.Context, volumes ...cluster.VolumeID) map[cluster.VolumeID]Usage {
+	questions := map[string]wire.Usage{}
+	m.View(func(s *placement.State) {
+		for _, id := range volumes {
+			for _, u := range s.UnitsOf(id) {
+				for _, holder := range []cluster.NodeID{u.Primary, u.Secondary, u.Target} {
+					if n := s.Node(holder); n != nil && !n.Down {
+						questions[n.Name] = wire.Usage{Units: append(questions[n.Name].Units, u.ID)}
+					}
+				}
+			}
+		}
+	})
+	usage, fullest := map[cluster.VolumeID]Usage{}, map[cluster.UnitID]int64{}
+	for server, stored := range askEach[wire.Usage, []int64](ctx, m, wire.KindUsage, questions) {
+		units := questions[server].Units
+		for i, unit := range units[:min(len(units), len(stored))] {
+			sum, more := usage[unit.Volume()], max(0, stored[i]-fullest[unit])
+			fullest[unit] += more
+			usage[unit.Volume()] = Usage{Data: sum.Data + more, Held: sum.Held + stored[i]}
+		}
+	}
+	return usage
+}

@@ -1,0 +1,148 @@
+// Package member is a server's or gateway's side of the control plane. It
+// joins the cluster, follows the log, reports what the node sees, and carries
+// the node's requests to the leader.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+)
+
+// Config is what a Member needs.
+type Config struct {
+	Link *link.Node
+	Self cluster.Identity
+	// Managers are the ones to ask first. The log's own list replaces them.
+	Managers []cluster.Address
+	Join     wire.Join
+	Log      *slog.Logger
+	// Apply gets each delta, one at a time and in order, after View and the
+	// link's directory show it. The first is Full, and later ones may be. A
+	// delta may repeat records that the node already has.
+	Apply func(*Member, *cluster.Delta)
+	// Status fills in each report.
+	Status func() wire.Status
+	// Logged gets the Status.Floors that a manager has found in the log. It may be nil if there are none.
+	Logged func([]wire.Floor)
+	// Partners lists the servers whose links a server reports too. It may be nil.
+	Partners func() []cluster.NodeID
+	// Inventory lists what a server's disk holds, for managers that were restored from a backup.
+	Inventory func() wire.Inventory
+}
+
+// Member is a node that has joined.
+type Member struct {
+	cfg    Config
+	ctx    context.Context
+	joined wire.Joined
+	tasks  sync.WaitGroup
+
+	view atomic.Pointer[View]
+	// applied is the epoch of the last delta for which Apply has returned.
+	applied atomic.Uint64
+	// seen is the newest epoch of any delta or record.
+	seen   atomic.Uint64
+	leader atomic.Pointer[string] // a guess
+	// granted is the leader's last wire.Reported.CopyRate.
+	granted atomic.Int64
+	// ceiling is the highest wire.Reported.Ceiling so far. It is zero while the managers have named none.
+	ceiling atomic.Uint64
+	deltas  chan offer
+	wake    chan struct{} // asks for a report
+
+	mu       sync.Mutex
+	managers map[string]*manager
+}
+
+// Join retries until the managers admit the node, and returns after the first
+// Apply. The member ends with ctx.
+func Join(ctx context.Context, cfg Config) (*Member, error) {
+	if len(cfg.Managers) == 0 {
+		return nil, fmt.Errorf("%s has no managers to join: list them in its settings", cfg.Self.Name)
+	}
+	m := &Member{
+		cfg: cfg, ctx: ctx,
+		deltas: make(chan offer), wake: make(chan struct{}, 1), managers: map[string]*manager{},
+	}
+	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
+	m.leader.Store(new(string))
+	cfg.Link.Learn(cfg.Managers...)
+
+	joined, err := m.askToJoin(ctx)
+	for errors.Is(err, wire.Stale) && cfg.Inventory != nil {
+		cfg.Log.Warn("the managers' log is older than this disk; waiting for `causeway managers finish-restore`")
+		inventory := cfg.Inventory()
+		inventory.Join = cfg.Join
+		if _, err = askLeader[struct{}](ctx, m, wire.KindInventory, inventory, patientRetry); err == nil {
+			joined, err = m.askToJoin(ctx)
+		}
+	}
+	if joined.Refusal != "" {
+		return nil, fmt.Errorf("the managers refuse %s: %s", cfg.Self.Name, joined.Refusal)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("join the cluster: %w", err)
+	}
+	if cfg.Join.Cluster != 0 && cfg.Join.Cluster != joined.Cluster {
+		return nil, fmt.Errorf("the disk of %s belongs to another cluster: check its managers and its folder", cfg.Self.Name)
+	}
+	m.joined = joined
+	m.raiseCeiling(joined.Ceiling)
+
+	first, err := m.firstDelta(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the placement: %w", err)
+	}
+	m.apply(first)
+	link.Answer(cfg.Link, wire.KindWitness, m.witness)
+	link.Answer(cfg.Link, wire.KindSweep, m.sweep)
+	m.tasks.Go(m.follow)
+	m.tasks.Go(m.report)
+	return m, nil
+}
+
+// Wait returns once the member has ended and will call nothing in its Config again.
+func (m *Member) Wait() { m.tasks.Wait() }
+
+// Joined returns the managers' answer to Join.
+func (m *Member) Joined() wire.Joined { return m.joined }
+
+// View returns the newest view.
+func (m *Member) View() *View { return m.view.Load() }
+
+// Change asks the leader to change some units. It retries until ctx ends.
+func (m *Member) Change(ctx context.Context, c wire.Change) (wire.Changed, error) {
+	c.Joined = m.joined.Epoch
+	changed, err := askLeader[wire.Changed](ctx, m, wire.KindChange, c, urgentRetry)
+	return m.fromLeader(changed), err
+}
+
+// CopyRate returns the bytes a second that this server may copy.
+func (m *Member) CopyRate() int64 {
+	return max(m.granted.Load(), m.View().copyRate(m.cfg.Join.Rack))
+}
+
+// Report asks for a report soon, because Status or Partners has changed.
+func (m *Member) Report() {
+	wait.Signal(m.wake)
+}
+
+func (m *Member) peer(name string) *link.Peer { return m.cfg.Link.Peer(name, link.Main) }
+
+func (m *Member) askToJoin(ctx context.Context) (wire.Joined, error) {
+	for join := m.cfg.Join; ; {
+		joined, err := askLeader[wire.Joined](ctx, m, wire.KindJoin, join, patientRetry)
+		if join.Replaces = joined.Replace; err != nil || joined.Replace == 0 {
+			return joined, err
+		}
+	}
+}

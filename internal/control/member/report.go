@@ -1,0 +1,133 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+)
+
+// row is the peers that this node reports on.
+type row struct {
+	ids   []cluster.NodeID
+	names []string
+	peers []*link.Peer
+}
+
+// report makes the reports, and leaves the newest in each manager's outbox.
+func (m *Member) report() {
+	var (
+		r     row
+		limit = rate.NewLimiter(1, wire.Burst)
+		due   = time.NewTimer(0)
+	)
+	defer due.Stop()
+	for seq := uint64(1); ; seq++ {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-due.C:
+		case <-m.wake:
+		case <-m.cfg.Link.Changed():
+		}
+		share, next := wire.ReportPace(len(m.View().nodes))
+		limit.SetLimit(rate.Limit(share))
+		if limit.Wait(m.ctx) != nil {
+			return
+		}
+		select {
+		case <-m.wake: // this report answers it
+		default:
+		}
+		m.refresh(&r)
+		report, troubled := m.observe(&r, seq)
+		m.post(report)
+		if !troubled {
+			next = wire.ReportEvery
+		}
+		due.Reset(next)
+	}
+}
+
+// refresh brings the row, and what the link layer monitors, up to date.
+func (m *Member) refresh(r *row) {
+	v := m.View()
+	var partners []cluster.NodeID
+	if m.cfg.Partners != nil {
+		partners = slices.Sorted(slices.Values(m.cfg.Partners()))
+	}
+	ids := make([]cluster.NodeID, 0, len(r.ids))
+	for _, n := range v.nodes {
+		if _, partner := slices.BinarySearch(partners, n.ID); n.ID != m.joined.ID && (partner || n.Role != m.cfg.Self.Role) {
+			ids = append(ids, n.ID)
+		}
+	}
+	if slices.Equal(ids, r.ids) {
+		return
+	}
+	*r = row{ids: ids}
+	for _, id := range ids {
+		name := v.Node(id).Name
+		r.names, r.peers = append(r.names, name), append(r.peers, m.peer(name))
+	}
+	m.cfg.Link.Monitor(r.names)
+}
+
+// observe makes a report, and says whether anything in it is amiss.
+func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool) {
+	// Applied is read first, so that the rest is at least that new.
+	report = &wire.Report{Joined: m.joined.Epoch, Seq: seq, Lead: link.CutAfter, Applied: cluster.Epoch(m.applied.Load())}
+	report.Status = m.cfg.Status()
+	v := m.View()
+	for i, p := range r.peers {
+		id, cell, silent := r.ids[i], p.Cell(), p.Silent()
+		report.Cells.Set(id, cell)
+		if silent > 0 && silent >= v.Settings.SuspectAfter {
+			report.NoRoute = append(report.NoRoute, id)
+		}
+		if n := v.Node(id); n != nil && !n.Down && (cell == cluster.Cut || cell == cluster.Impaired) {
+			troubled = true
+		}
+	}
+	return report, troubled
+}
+
+func (m *Member) post(r *wire.Report) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, mgr := range m.managers {
+		select {
+		case <-mgr.outbox:
+		default:
+		}
+		mgr.outbox <- r // only post fills it, so there is room
+	}
+}
+
+// deliver sends reports to one manager, one at a time. A report that is not
+// answered before the next is due is dropped, not sent late.
+func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.Report) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-outbox:
+			call, cancel := context.WithTimeout(ctx, wire.ReportEvery)
+			a, err := link.Ask[*wire.Report, wire.Reported](call, m.peer(name), wire.KindReport, r)
+			cancel()
+			m.raiseCeiling(a.Ceiling)
+			if len(a.Logged) > 0 && m.cfg.Logged != nil {
+				m.cfg.Logged(a.Logged)
+			}
+			if err == nil && a.Leader == name {
+				m.leader.Store(&name)
+				m.granted.Store(a.CopyRate)
+			}
+		}
+	}
+}

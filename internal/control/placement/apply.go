@@ -1,0 +1,272 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// ErrNotBegun refuses every command that comes before Init.
+var ErrNotBegun = errors.New("the managers are still starting the cluster: try again in a moment")
+
+// Apply carries out one committed command. The state keeps the command's slices.
+func (s *State) Apply(c *Command) Result {
+	s.p.Clock.advance(c.Stamp)
+	if c.Request != 0 {
+		for i := range s.p.Answers {
+			if a := &s.p.Answers[i]; a.Request == c.Request {
+				return s.repeat(a)
+			}
+		}
+	}
+	t := &txn{State: s, cmd: c}
+	t.result.Err = t.run()
+	t.result.Epoch = s.p.Epoch
+	if c.Request != 0 && s.p.Cluster != 0 {
+		a := answer{Request: c.Request, Epoch: s.p.Epoch, Volume: t.result.Volume}
+		if t.result.Err != nil {
+			a.Refusal = t.result.Err.Error()
+		}
+		s.p.Answers = append(s.p.Answers[max(0, len(s.p.Answers)+1-keptAnswers):], a)
+	}
+	return t.result
+}
+
+// keptAnswers bounds the operators' requests that are remembered.
+const keptAnswers = 4096
+
+// answer is what an operator's request came to.
+type answer struct {
+	Request cluster.Nonce
+	Epoch   cluster.Epoch
+	Refusal string `cbor:",omitempty"`
+	Volume  cluster.Volume
+}
+
+func (s *State) repeat(a *answer) Result {
+	r := Result{Epoch: a.Epoch, Volume: a.Volume}
+	if a.Refusal != "" {
+		r.Err = errors.New(a.Refusal)
+	}
+	return r
+}
+
+// txn is the application of one command. It takes zero or more epochs: the
+// first change opens one, and decide or close ends it. Whatever can refuse a
+// command is checked before its first change.
+type txn struct {
+	*State
+	cmd     *Command
+	result  Result
+	open    *changed
+	touched []Touched
+}
+
+func (t *txn) run() error {
+	c := t.cmd
+	switch {
+	case c.Init != nil:
+		return t.init(c.Init)
+	case c.Resume != nil:
+		return t.resume(c.Resume)
+	case t.p.Cluster == 0:
+		return ErrNotBegun
+	case c.Key != nil:
+		return t.setKey(c.Key)
+	case c.Rebuild != nil:
+		return t.rebuild(c.Rebuild)
+	case t.p.Restoring && len(c.Managers) == 0:
+		return ErrRestoring
+	case c.Seen != 0:
+		return t.seen(c.Seen, c.SeenOn)
+	case c.Heard != nil:
+		return t.heard(c.Heard)
+	case c.Overtake != 0:
+		return t.overtake(c.Overtake)
+	case len(c.Floors) > 0:
+		return t.raiseFloors(c.Floors)
+	case c.Join != nil:
+		return t.join(c.Join)
+	case c.Generation != 0:
+		return t.generation(c.Generation)
+	case c.Register != nil:
+		return t.register(c.Register)
+	case c.Own != nil:
+		return t.own(c.Own)
+	case c.Leave != nil:
+		return t.leave(c.Leave)
+	case c.Release != nil:
+		return t.release(c.Release)
+	case c.Readmit != nil:
+		return t.readmit(c.Readmit)
+	case c.CreateVolume != nil:
+		return t.createVolume(c.CreateVolume)
+	case c.ResizeVolume != nil:
+		return t.resizeVolume(c.ResizeVolume)
+	case c.SetAccess != nil:
+		return t.setAccess(c.SetAccess)
+	case c.TrashVolume != nil:
+		return t.trashVolume(c.TrashVolume)
+	case c.Undelete != nil:
+		return t.undelete(c.Undelete)
+	case len(c.EmptyTrash) > 0:
+		return t.emptyTrash(c.EmptyTrash)
+	case c.DeleteVolume != "":
+		return t.deleteVolume(c.DeleteVolume)
+	case c.Drain != nil:
+		return t.drain(*c.Drain)
+	case c.Maintenance != nil:
+		return t.maintenance(*c.Maintenance)
+	case c.Rebalance != nil:
+		return t.rebalance(c.Rebalance.On)
+	case c.PauseMoves != nil:
+		return t.pauseMoves(c.PauseMoves.On)
+	case c.ApproveRack != nil:
+		return t.approveRack(*c.ApproveRack)
+	case c.Remove != "":
+		return t.remove(c.Remove)
+	case c.DiskLost != "":
+		return t.declareDiskLost(c.DiskLost)
+	case c.Accept != nil:
+		return t.accept(c.Accept)
+	case c.GiveUp != nil:
+		return t.giveUp(c.GiveUp)
+	case c.Discard != nil:
+		return t.discard(c.Discard)
+	case c.StateSizes != nil:
+		return t.stateSizes(c.StateSizes)
+	case len(c.Set) > 0:
+		return t.set(c.Set)
+	case len(c.Revoke)+len(c.RevokeNames) > 0:
+		return t.revoke(c.Revoke, c.RevokeNames)
+	case len(c.Managers) > 0:
+		return t.setManagers(c.Managers)
+	}
+	// A reaction stamped in an earlier term rests on that term's timers.
+	if c.Stamp.Term >= t.p.Clock.Term {
+		for i := range c.Reactions {
+			t.react(&c.Reactions[i])
+		}
+	}
+	t.changes(c.Changes)
+	t.expireTrash()
+	return nil
+}
+
+func (t *txn) init(c *Init) error {
+	if t.p.Cluster != 0 {
+		return nil
+	}
+	if c.Cluster == 0 {
+		return errors.New("a cluster's name cannot be zero")
+	}
+	t.p.Cluster, t.p.Managers = c.Cluster, c.Managers
+	t.epoch().managers = true
+	t.decide(Decision{Action: ActionInit, Reason: fmt.Sprintf("The cluster began with %s.", words.Count(len(c.Managers), "manager"))})
+	return nil
+}
+
+// epoch opens an epoch if none is open, and returns its list of changes.
+func (t *txn) epoch() *changed {
+	if t.open == nil {
+		t.nextEpoch()
+		t.open = &changed{epoch: t.p.Epoch}
+	}
+	return t.open
+}
+
+// close ends the open epoch.
+func (t *txn) close() {
+	if t.open != nil {
+		t.history.add(t.open)
+		t.open, t.touched = nil, nil
+	}
+}
+
+// decide ends the open epoch with a decision. It does nothing if nothing changed.
+func (t *txn) decide(d Decision) {
+	if t.open == nil {
+		return
+	}
+	d.Epoch, d.Wall, d.Operator, d.Units = t.p.Epoch, t.cmd.Stamp.Wall, t.cmd.Operator, t.touched
+	if len(d.Volumes) == 0 {
+		d.Volumes = t.volumesOf(slices.Values(t.open.units))
+	}
+	d.Volumes = slices.Clone(d.Volumes[:min(len(d.Volumes), namedVolumes)])
+	t.record(&d)
+	t.result.Decisions = append(t.result.Decisions, &d)
+	t.close()
+}
+
+// namedVolumes bounds Decision.Volumes.
+const namedVolumes = 200
+
+func (s *State) volumesOf(units iter.Seq[cluster.UnitID]) []string {
+	seen := map[cluster.VolumeID]bool{}
+	var names []string
+	for u := range units {
+		if id := u.Volume(); !seen[id] {
+			seen[id] = true
+			names = append(names, s.volumes[id].Name)
+		}
+	}
+	return distinct(names)
+}
+
+// VolumesOn returns the sorted names of the volumes with a copy on any of the servers.
+func (s *State) VolumesOn(servers []cluster.NodeID) []string {
+	return s.volumesOf(func(yield func(cluster.UnitID) bool) {
+		for _, id := range servers {
+			for unit := range s.index.server(id).held {
+				if !yield(unit) {
+					return
+				}
+			}
+		}
+	})
+}
+
+// touchNode sends a node's record to everyone.
+func (t *txn) touchNode(n *Node) {
+	c := t.epoch()
+	c.nodes = append(c.nodes, n.ID)
+}
+
+// edit is the only way that a unit changes: it gets the open epoch, and all
+// who held it before or hold it after are told. The result is valid until the next edit.
+func (t *txn) edit(u *Unit, change func()) *Touched {
+	t.epoch()
+	before := append(holdersOf(&u.Unit), u.Retained()...)
+	t.index.count(u, -1)
+	change()
+	t.place(u, before)
+	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary,
+		Degraded: u.Degraded, Lost: u.Lost, Target: u.Target, Leaving: u.Leaving, Paused: u.Paused})
+	return &t.touched[len(t.touched)-1]
+}
+
+// place stamps a unit that is not in the index, and enters it.
+func (t *txn) place(u *Unit, formerHolders []cluster.NodeID) {
+	c := t.epoch()
+	u.Epoch = t.p.Epoch
+	t.index.count(u, 1)
+	c.units = append(c.units, u.ID)
+	if c.byServer == nil {
+		c.byServer = map[cluster.NodeID][]cluster.UnitID{}
+	}
+	for _, id := range distinct(slices.Concat(holdersOf(&u.Unit), u.Retained(), formerHolders)) {
+		c.byServer[id] = append(c.byServer[id], u.ID)
+	}
+}
+
+// at returns the unit if it is still as the Ref saw it, or nil.
+func (s *State) at(r Ref) *Unit {
+	if u := s.Unit(r.Unit); u != nil && u.Epoch == r.Epoch {
+		return u
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// An operator who accepts one copy may be wrong about the others: a server that
+// looked dead comes back, with the only copy of what the accepted one lacks. So
+// the others are set aside as they are. Accepting one of them goes back to it,
+// and sets aside the copies that served meanwhile. Only Discard gives one up.
+
+// Discard gives up a server's copies that were set aside. It is refused whole
+// if one of them has since been accepted, or set aside anew.
+type Discard struct {
+	Server string
+	Units  []Ref
+}
+
+// SetAside returns the units of which a server has a copy set aside, in the order of their IDs.
+func (s *State) SetAside(id cluster.NodeID) []*Unit {
+	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return u.AsideOn(id) == nil })
+}
+
+// Incomplete returns the units whose absent chunks are errors, in the order of their IDs.
+func (s *State) Incomplete() []*Unit { return s.index.incomplete.sorted() }
+
+// setAsideFor sets aside the copies that may have what the accepted server's
+// lacks, and makes that server the primary. It runs inside edit.
+func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
+	passed := holdersOf(&u.Unit)
+	if !u.Degraded && accepted.ID != u.Primary && accepted.ID != u.Secondary {
+		passed = passed[:1] // two current copies are equal, so one will do
+	}
+	aside := slices.Clone(u.Aside)
+	for _, id := range passed {
+		if u.AsideOn(id) == nil {
+			aside = append(aside, cluster.Aside{Server: id, Incomplete: u.Incomplete})
+		}
+	}
+	u.Aside = withoutServer(aside, accepted.ID)
+
+	// With no other server to take the second copy, it waits for a Discard.
+	secondary := a.Partner(accepted.ID, func(n *Node) bool { return u.AsideOn(n.ID) == nil })
+	switch {
+	case secondary != 0:
+	case t.Node(u.Secondary).Rack != accepted.Rack:
+		secondary = u.Secondary
+	default:
+		secondary = u.Primary
+	}
+	u.Primary, u.Secondary = accepted.ID, secondary
+}
+
+func withoutServer(aside []cluster.Aside, id cluster.NodeID) (rest []cluster.Aside) {
+	for _, a := range aside {
+		if a.Server != id {
+			rest = append(rest, a)
+		}
+	}
+	return rest
+}
+
+func (t *txn) discard(c *Discard) error {
+	n, err := t.server(c.Server)
+	if err != nil {
+		return err
+	}
+	if len(c.Units) == 0 {
+		return fmt.Errorf("%s has no such copy set aside: see `causeway status`", n.Name)
+	}
+	var ids []cluster.UnitID
+	for _, ref := range c.Units {
+		// Resyncs and moves change a unit's epoch, but not what was set aside.
+		if u := t.Unit(ref.Unit); u == nil || u.AsideOn(n.ID) == nil || u.Accepted > ref.Epoch {
+			return errChanged(ref.Unit)
+		}
+		ids = append(ids, ref.Unit)
+	}
+	ids = distinct(ids)
+	for _, id := range ids {
+		u := t.Unit(id)
+		t.edit(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
+	}
+	t.decideAbout(n, ActionDiscard, "An operator gave up the copies of %s that were set aside on %s.", words.Count(len(ids), "unit"), n.Name)
+	return nil
+}
+
+func errChanged(id cluster.UnitID) error {
+	return fmt.Errorf("unit %s has changed since the risks were listed, so nothing was done: run the command again", id)
+}

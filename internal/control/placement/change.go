@@ -1,0 +1,185 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Why a server's Change is safe to grant.
+//
+// Each is a compare-and-swap on the unit's epoch, so of two copies that ask to
+// write alone one wins, and the loser's request names an epoch that is gone.
+// Only a current copy can win, so the winner holds every acknowledged write.
+//
+// Rejoin and FinishMove make a copy current on the primary's word. That word
+// holds only while the primary acknowledges nothing without that copy. To take
+// it back the primary commits Renew, and the old request then misses its epoch.
+// A primary that restarts cannot know what it had asked, so the log takes
+// requests only from a server's latest process. And a copy that loses its disk
+// after it caught up bumps the epoch of all its units when it next joins.
+
+// changes applies Changes, with one decision for each kind and partner.
+func (t *txn) changes(changes []Change) {
+	type key struct {
+		kind    wire.ChangeKind
+		cause   wire.Cause
+		partner cluster.NodeID
+	}
+	var order []key
+	groups := map[key][]*Change{}
+	for i := range changes {
+		c := &changes[i]
+		k := key{c.Kind, c.Cause, c.Partner}
+		if groups[k] == nil {
+			order = append(order, k)
+		}
+		groups[k] = append(groups[k], c)
+	}
+	for _, k := range order {
+		t.changeGroup(groups[k])
+	}
+
+	for _, c := range changes {
+		var answer wire.Changed
+		for _, claim := range c.Claims {
+			if u := t.Unit(claim.Unit); u != nil {
+				answer.Units = append(answer.Units, u.Unit)
+			}
+		}
+		t.result.Changed = append(t.result.Changed, answer)
+	}
+}
+
+func (t *txn) changeGroup(group []*Change) {
+	var askers []cluster.NodeID
+	var evidence []string
+	var blame cluster.VerdictKind
+	for _, c := range group {
+		if n := t.Node(c.From); n == nil || n.Removed || n.Joined != c.Joined {
+			continue
+		}
+		before := len(t.touched)
+		for _, claim := range c.Claims {
+			if u := t.at(Ref{claim.Unit, claim.Epoch}); u != nil && !u.Lost {
+				if c.Kind == wire.FinishMove && u.Cause == MoveEvacuate {
+					blame = cluster.VerdictServer
+				} else if c.Kind == wire.FinishMove && u.Cause == MoveRebuild {
+					blame = cluster.VerdictDown
+				}
+				t.change(c, u, claim)
+			}
+		}
+		if len(t.touched) > before {
+			askers = append(askers, c.From)
+			evidence = append(evidence, c.Evidence...)
+		}
+	}
+
+	c := group[0]
+	askers = distinct(askers)
+	d := Decision{Verdict: blame, Servers: t.Names(askers), Evidence: distinct(evidence)}
+	units, from := words.Count(len(t.touched), "unit"), t.List(askers)
+	partner := "the other copy"
+	if p := t.Node(c.Partner); p != nil {
+		partner = p.Name
+		d.Servers = append(d.Servers, partner)
+		if p.Down && c.Kind == wire.Degrade {
+			d.Verdict = cluster.VerdictDown
+		} else if p.Held && c.Kind == wire.Degrade {
+			d.Verdict = cluster.VerdictAmbiguous
+		}
+	}
+	switch c.Kind {
+	case wire.Degrade:
+		why := "cannot be reached"
+		switch c.Cause {
+		case wire.Stalled:
+			why = "has stopped making progress"
+		case wire.Differs:
+			why = "lacks writes and must catch up"
+		}
+		d.Action = ActionDegrade
+		d.Reason = fmt.Sprintf("%s may write alone on %s, because %s %s.", from, units, partner, why)
+		d.Alternatives = []string{"Waiting for both copies: writes would stall, and then fail at the deadline."}
+	case wire.Rejoin:
+		d.Action = ActionRejoin
+		d.Reason = fmt.Sprintf("%s caught up with %s on %s, so writes go to two racks again.", partner, from, units)
+	case wire.FinishMove:
+		d.Action = ActionFinishMove
+		d.Reason = fmt.Sprintf("%s finished copying %s to %s, which takes the old copy's place.", from, units, partner)
+	case wire.ReleaseSource:
+		d.Action = ActionReleaseSource
+		d.Reason = fmt.Sprintf("%s deletes the copies of %s that it kept, because it has no block that the current copies lack.", partner, units)
+	default:
+		t.close()
+		return
+	}
+	t.decide(d)
+}
+
+func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
+	raiseFloor := func() { u.Floor = cluster.MaxHead(u.Floor, claim.Head) }
+	switch primary := c.From == u.Primary; {
+	case c.Kind == wire.Degrade && !u.Degraded && u.Current(c.From) && !t.Node(u.Other(c.From)).Unheard:
+		t.edit(u, func() {
+			u.degradeOnto(c.From)
+			raiseFloor()
+		})
+	case c.Kind == wire.Rejoin && primary && u.Degraded:
+		t.edit(u, func() {
+			u.Degraded = false
+			raiseFloor()
+		})
+		t.p.Totals.BytesResynced += max(0, claim.Bytes)
+	case c.Kind == wire.FinishMove && primary && u.Target != 0:
+		cause := u.Cause
+		t.edit(u, func() {
+			t.keepSource(u, claim)
+			if u.Leaving == u.Primary {
+				u.Primary = u.Target // a stale secondary stays stale
+			} else {
+				u.Secondary, u.Degraded = u.Target, false
+			}
+			raiseFloor()
+			t.endMove(u)
+		}).Finished = cause
+		t.p.Totals.BytesMoved += max(0, claim.Bytes)
+		t.p.Totals.Moves++
+	case c.Kind == wire.Advance && primary && !u.Lacking: // only in old logs
+		raiseFloor()
+	case c.Kind == wire.ReleaseSource && primary && !u.Degraded && slices.Contains(u.Sources, c.Partner):
+		t.edit(u, func() { u.dropSource(c.Partner) })
+	case c.Kind == wire.Renew && primary:
+		t.edit(u, func() {
+			// A current secondary may not have reached the primary's head, and
+			// would then take itself for an old disk.
+			if !u.Degraded {
+				return
+			}
+			raiseFloor()
+			lacking := c.Cause == wire.Differs
+			if over := t.Node(u.Primary).Over; lacking && !u.Lacking && len(over) > 0 {
+				u.LostBoot = over[len(over)-1]
+			}
+			u.Lacking = lacking
+		})
+	}
+}
+
+// degradeOnto makes one of the two copies the primary and the only current
+// one. A move goes on: Leaving names a server, not a role.
+func (u *Unit) degradeOnto(id cluster.NodeID) {
+	u.Primary, u.Secondary, u.Degraded = id, u.Other(id), true
+}
+
+// endMove forgets a unit's move and starts its cooldown. It runs inside edit.
+func (t *txn) endMove(u *Unit) {
+	u.Target, u.Leaving, u.Paused, u.Cause = 0, 0, false, ""
+	t.moved(u)
+}
+
+func (t *txn) moved(u *Unit) { u.Moved, t.p.Clock.LastMoved = t.p.Epoch, t.p.Epoch }

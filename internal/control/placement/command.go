@@ -1,0 +1,242 @@
+package placement
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Command is one entry of the log. Reactions and Changes may go together, and
+// apply in that order. Otherwise at most one of the fields after Hints is set;
+// a command with none only carries its Stamp.
+type Command struct {
+	Stamp Stamp
+	Hints *Hints `cbor:",omitempty"`
+
+	Init      *Init      `cbor:",omitempty"`
+	Join      *Join      `cbor:",omitempty"`
+	Reactions []Reaction `cbor:",omitempty"`
+	Changes   []Change   `cbor:",omitempty"`
+	// Floors raises units' floors. It takes no epoch.
+	Floors []wire.Floor `cbor:",omitempty"`
+	// Generation asks for a new writer's generation on the volume. It takes no epoch.
+	Generation cluster.VolumeID `cbor:",omitempty"`
+
+	// Register, Own and Leave are a gateway's calls for its writers.
+	Register *wire.Register `cbor:",omitempty"`
+	Own      *wire.Own      `cbor:",omitempty"`
+	Leave    *wire.Leave    `cbor:",omitempty"`
+	// Seen is an epoch that a server has seen, and that the leader has not.
+	// With SeenOn, that unit took a write in it.
+	Seen   cluster.Epoch  `cbor:",omitempty"`
+	SeenOn cluster.UnitID `cbor:",omitempty"`
+	Resume *Resume        `cbor:",omitempty"`
+	Heard  *Heard         `cbor:",omitempty"`
+	// Key is the key that signs records.
+	Key []byte `cbor:",omitempty"`
+	// Overtake is a generation that a server holds, and that the leader has not issued.
+	Overtake cluster.Generation `cbor:",omitempty"`
+
+	// Operator names who asked for one of the commands below.
+	Operator string `cbor:",omitempty"`
+	// Request, if not zero, names the operator's request. A repeat changes
+	// nothing, and gets the Epoch, Err and Volume that the first did.
+	Request cluster.Nonce `cbor:",omitempty"`
+	// Confirmed, if set, guards TrashVolume, DeleteVolume and DiskLost.
+	Confirmed *Confirmed `cbor:",omitempty"`
+
+	CreateVolume *CreateVolume   `cbor:",omitempty"`
+	ResizeVolume *ResizeVolume   `cbor:",omitempty"`
+	SetAccess    *SetAccess      `cbor:",omitempty"`
+	TrashVolume  *TrashVolume    `cbor:",omitempty"`
+	Undelete     *Undelete       `cbor:",omitempty"`
+	EmptyTrash   []cluster.Epoch `cbor:",omitempty"` // the epochs of the deletions
+	DeleteVolume string          `cbor:",omitempty"` // at once, even if open; only logs before format 3 have it
+	Release      *Release        `cbor:",omitempty"`
+	Readmit      *Readmit        `cbor:",omitempty"`
+	Drain        *Switch         `cbor:",omitempty"` // a server or gateway
+	Maintenance  *Switch         `cbor:",omitempty"` // a server, or with no name the cluster
+	Rebalance    *Switch         `cbor:",omitempty"` // no name; goes off by itself when done
+	PauseMoves   *Switch         `cbor:",omitempty"` // no name
+	ApproveRack  *Switch         `cbor:",omitempty"` // a rack that may evacuate
+	Remove       string          `cbor:",omitempty"` // a gateway, or a server that holds nothing
+	DiskLost     string          `cbor:",omitempty"` // a server; State.OnlyCopies is the dry run
+	Accept       *Accept         `cbor:",omitempty"` // State.Risks is the dry run
+	Discard      *Discard        `cbor:",omitempty"`
+	StateSizes   *StateSizes     `cbor:",omitempty"`
+	GiveUp       *GiveUp         `cbor:",omitempty"` // State.SourceRisks is the dry run
+	Rebuild      *Rebuild        `cbor:",omitempty"` // ends a restore
+	// Set changes settings by name: see cluster.Settings.Set.
+	Set      map[string]string `cbor:",omitempty"`
+	Revoke   []string          `cbor:",omitempty"` // certificates' serial numbers
+	Managers []cluster.Address `cbor:",omitempty"` // the whole new list
+	// RevokeNames may go with Revoke. See cluster.RevokedName.
+	RevokeNames []string `cbor:",omitempty"`
+
+	// unchecked marks an entry from before format 3, which was applied with no check of racks.
+	unchecked bool
+}
+
+// Stamp is the proposing leader's reading of its clocks.
+type Stamp struct {
+	Term uint64
+	// Elapsed is the monotonic time since the leader took office in Term.
+	Elapsed time.Duration
+	// Seen is an epoch that had been applied when the clocks were read.
+	Seen cluster.Epoch
+	// Wall, in Unix nanoseconds, is only ever shown to people.
+	Wall int64
+}
+
+// Hints tell the allocator what only the leader knows. They never bear on safety.
+type Hints struct {
+	// Fullness is the percentage of each server's disk in use, indexed by NodeID.
+	Fullness []byte
+	// Shun lists servers that look unwell but have no verdict yet.
+	Shun []cluster.NodeID
+}
+
+// Init begins the log. Once it has begun, Init does nothing.
+type Init struct {
+	Cluster  cluster.Nonce
+	Managers []cluster.Address
+}
+
+// Join is a node's wire.Join, with the identity that its certificate proved.
+type Join struct {
+	From cluster.Identity
+	wire.Join
+}
+
+// Change is a server's wire.Change, with the server that its certificate proved.
+type Change struct {
+	From cluster.NodeID
+	wire.Change
+	// Evidence is what the leader knew when it let the request through.
+	Evidence []string `cbor:",omitempty"`
+}
+
+// Ref names a unit as it was at one epoch. What is asked of a unit that has
+// changed since is skipped.
+type Ref struct {
+	Unit  cluster.UnitID
+	Epoch cluster.Epoch
+}
+
+// MoveCause is why a unit moves.
+type MoveCause string
+
+// The causes. The first two are subject to the cooldown.
+const (
+	MoveEvacuate  MoveCause = "evacuate"  // a server verdict has stood
+	MoveRebuild   MoveCause = "rebuild"   // a down verdict has stood
+	MoveLost      MoveCause = "lost"      // the leaving copy's disk is lost
+	MoveDrain     MoveCause = "drain"     // an operator drains the leaving server
+	MoveApproved  MoveCause = "approved"  // an operator approved the leaving server's rack's evacuation
+	MoveRebalance MoveCause = "rebalance" // an operator asked for balance
+)
+
+// Move starts a move, in place of any that the unit has.
+type Move struct {
+	Ref
+	Target, Leaving cluster.NodeID
+	Cause           MoveCause
+}
+
+// Reaction is one decision of the leader's. Whatever part of it is out of date
+// or unsafe is skipped, and if nothing is left it takes no epoch.
+type Reaction struct {
+	// Lift names standing verdicts by their epochs.
+	Lift []cluster.Epoch `cbor:",omitempty"`
+	// Settle adds a standing verdict. Node.Down, Node.Fenced and Node.Avoid
+	// follow from the verdicts that stand.
+	Settle *cluster.Verdict `cbor:",omitempty"`
+	// Verdict is the kind of verdict behind the reaction, if any.
+	Verdict cluster.VerdictKind `cbor:",omitempty"`
+
+	Swap   []Ref  `cbor:",omitempty"`
+	Start  []Move `cbor:",omitempty"`
+	Pause  []Ref  `cbor:",omitempty"`
+	Resume []Ref  `cbor:",omitempty"`
+	Cancel []Ref  `cbor:",omitempty"`
+	// DiskFailed is a server whose process of epoch Joined reported a failed disk.
+	DiskFailed cluster.NodeID `cbor:",omitempty"`
+	Joined     cluster.Epoch  `cbor:",omitempty"`
+	// Balanced ends a rebalance.
+	Balanced bool `cbor:",omitempty"`
+
+	Action       Action
+	Reason       string
+	Evidence     []string `cbor:",omitempty"`
+	Alternatives []string `cbor:",omitempty"`
+}
+
+// CreateVolume makes a volume. A UnitSize of zero means DefaultUnitSize(Size).
+type CreateVolume struct {
+	Name             string
+	Size, UnitSize   int64
+	Shared           bool
+	Readers, Writers []string
+}
+
+// ResizeVolume grows a volume.
+type ResizeVolume struct {
+	Name string
+	Size int64
+}
+
+// SetAccess replaces a volume's access lists.
+type SetAccess struct {
+	Name             string
+	Readers, Writers []string
+}
+
+// Confirmed is what the operator agreed to lose. A command that would lose anything else is refused.
+type Confirmed struct {
+	Volume cluster.VolumeID // for TrashVolume and DeleteVolume
+	Units  []Ref            // for DiskLost, from State.OnlyCopies
+}
+
+// Switch turns something on or off.
+type Switch struct {
+	Name string
+	On   bool
+}
+
+// Accept makes the server's copy of each unit the only current one, whatever
+// it holds. It is refused whole if any unit has changed since the dry run.
+type Accept struct {
+	Server string
+	Units  []Ref
+	// Copies is what the server said that it holds, one for each of Units. Entries
+	// of formats 1 and 2 have none: they set nothing aside, and make nothing Incomplete.
+	Copies []wire.Holding `cbor:",omitempty"`
+}
+
+// Result is what applying a command came to.
+type Result struct {
+	// Err is a refusal, worded for the operator. A refused command changes nothing.
+	Err error
+	// Epoch is the state's epoch after the command.
+	Epoch     cluster.Epoch
+	Decisions []*Decision
+	// Joined answers Join; a refusal is in it as well as in Err.
+	Joined wire.Joined
+	// Changed answers Changes, one for one.
+	Changed    []wire.Changed
+	Generation cluster.Generation
+	Registered wire.Registered
+	Owning     wire.Owning
+	// Volume is the volume that was created or changed.
+	Volume cluster.Volume
+}
+
+// Encode returns the command as a log entry.
+func (c *Command) Encode() []byte { return encode(c) }
+
+// Decode reads what Encode wrote.
+func Decode(b []byte) (*Command, error) {
+	c := &Command{unchecked: len(b) > 0 && b[0] < 3}
+	return c, decode("log entry", b, c)
+}

@@ -1,0 +1,102 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Why two processes in one server's name never both serve a unit.
+//
+// An only copy asks nobody before it answers. If a second process joins in its
+// server's name, say from a clone of the machine, the first goes on answering
+// any gateway that is cut off with it. So unless the first is known to have
+// ended, the unit is contested: nobody else serves it until every gateway has
+// heard of the second process. A gateway then takes no more answers from the
+// first, and names the second in its requests, which the first refuses. Only
+// then does the second ask the gateways for writes that it lacks.
+//
+// A copy of a pair needs its partner's consent, which the partner gives to one
+// process at a time. So a pair is contested only if both servers were doubled.
+
+// Heard is what the leader has learnt from the nodes' reports.
+type Heard struct {
+	// Servers have applied the epoch Leap, and so hold nothing from a lost end of the log.
+	Servers []cluster.NodeID `cbor:",omitempty"`
+	Leap    cluster.Epoch    `cbor:",omitempty"`
+	// Gateways is an epoch that every gateway has applied.
+	Gateways cluster.Epoch `cbor:",omitempty"`
+}
+
+func (t *txn) heard(h *Heard) error {
+	for _, id := range h.Servers {
+		if n := t.Node(id); n != nil && h.Leap == t.Leap() {
+			n.Unheard = false
+		}
+	}
+	for _, n := range t.p.Nodes {
+		if n.Contests && n.Overlap <= h.Gateways {
+			t.endContest(n, h.Gateways)
+		}
+	}
+	return nil
+}
+
+// mayOverlap reports whether the server's last process may still run beside the one that joins.
+// It cannot if it recorded its own stop, or if the new one has locked the same
+// folder on the same machine and address: that takes its exit, or a reboot.
+func (n *Node) mayOverlap(j *wire.Join) bool {
+	if n.Role != cluster.Server || n.Boot == 0 || j.Folder == 0 || j.Stopped == n.Boot {
+		return false
+	}
+	return j.Addr != n.Addr || n.Folder != 0 && n.Folder != j.Folder
+}
+
+// contest holds back the units that the server's last process may go on
+// serving, and returns how many. That process joined in the epoch before.
+func (t *txn) contest(n *Node, before cluster.Epoch) (contested int) {
+	n.Overlap = t.p.Epoch
+	for _, u := range t.Held(n.ID) {
+		switch {
+		case u.Degraded && u.Primary == n.ID, !u.Degraded && u.Current(n.ID) && t.Node(u.Other(n.ID)).Overlap > before:
+			t.edit(u, func() { u.Rival = t.p.Epoch })
+			n.Contests = true
+			contested++
+		case u.Target == n.ID:
+			t.edit(u, func() {}) // no request that is on its way may make the last process's copy the only one
+		}
+	}
+	return contested
+}
+
+func (t *txn) endContest(n *Node, heard cluster.Epoch) {
+	n.Contests = false
+	for _, u := range t.Held(n.ID) {
+		if u.Contested() && u.Rival <= heard {
+			t.edit(u, func() { u.Rival = 0 })
+		}
+	}
+	t.decideAbout(n, ActionJoin, "Every gateway has heard of %s's new process, which serves %s if no gateway saw writes that it lacks.",
+		n.Name, words.Count(len(t.touched), "unit"))
+}
+
+// Gateways returns the gateways that are not removed.
+func (s *State) Gateways() []*Node {
+	return slices.DeleteFunc(slices.Clone(s.p.Nodes), func(n *Node) bool { return n.Role != cluster.Gateway || n.Removed })
+}
+
+// doubt says what accepting a server's current copy may lose, if the unit
+// waits for a node that has not been heard. Otherwise it returns "".
+func (s *State) doubt(u *Unit, server cluster.NodeID) string {
+	switch other := s.Node(u.Other(server)); {
+	case !u.Current(server):
+	case u.Contested():
+		return fmt.Sprintf("Nothing is lost if %s's earlier process has ended and this disk has all its writes. Any that it took since, or still takes, are lost.", s.Name(server))
+	case !u.Degraded && other.Unheard:
+		return fmt.Sprintf("Nothing is lost unless the managers' disks or %s's were put back to an earlier state; then later writes, which only %s has, are hidden or lost.", s.Name(server), other.Name)
+	}
+	return ""
+}

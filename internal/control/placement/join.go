@@ -1,0 +1,218 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+const (
+	// MaxNodes bounds the servers and gateways that have ever joined.
+	MaxNodes = 1 << 16
+	// keptBoots bounds Node.Over.
+	keptBoots = 32
+	// maxAddress is the longest host name and port.
+	maxAddress = 253 + 6
+)
+
+func (t *txn) join(j *Join) error {
+	n, err := t.admit(j)
+	if err == nil {
+		err = t.checkRack(j)
+	}
+	if err != nil {
+		t.result.Joined = wire.Joined{Cluster: t.p.Cluster, Refusal: err.Error()}
+		return err
+	}
+	// The leader has checked this, but another Join may have committed since.
+	if replace := n.Unseats(&j.Join); replace != 0 && j.Replaces != 0 {
+		t.result.Joined = wire.Joined{Replace: replace}
+		return nil
+	}
+	if n == nil {
+		n = &Node{Node: cluster.Node{ID: cluster.NodeID(len(t.p.Nodes) + 1)}}
+		t.p.Nodes = append(t.p.Nodes, n)
+		t.named[j.From.Name] = n
+		t.index.addNode()
+	}
+	if n.Boot != j.Boot {
+		t.boot(n, j)
+	}
+	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined, Ceiling: t.Ceiling()}
+	return nil
+}
+
+// Unseats returns the epoch of the process that a Join would replace without
+// naming it, or zero. Only a living process can learn that epoch and ask again.
+func (n *Node) Unseats(j *wire.Join) cluster.Epoch {
+	if n == nil || n.Boot == j.Boot || n.Joined == j.Replaces {
+		return 0
+	}
+	return n.Joined
+}
+
+// admit checks a Join, and returns the node's record if it has one.
+func (t *txn) admit(j *Join) (*Node, error) {
+	name, server := j.From.Name, j.From.Role == cluster.Server
+	n := t.named[name]
+	switch {
+	case name == "" || !server && j.From.Role != cluster.Gateway:
+		return nil, errors.New("only servers and gateways join: start this node with a certificate for one of those roles")
+	case j.Boot == 0 || len(j.Addr) > maxAddress:
+		return nil, fmt.Errorf("%s sent a malformed request to join", name)
+	case j.Cluster != 0 && j.Cluster != t.p.Cluster:
+		return nil, fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or give it an empty folder", name)
+	case t.leftOut(j):
+		return nil, fmt.Errorf("%s's disk was not seen when the managers were restored, and may hold newer data than they know: restore again with it running, or give it an empty folder", name)
+	case server && j.Rack == "":
+		return nil, fmt.Errorf("%s names no rack: set its rack", name)
+	case n == nil && len(t.p.Nodes) >= MaxNodes:
+		return nil, fmt.Errorf("the cluster has had its limit of %d nodes: reuse the name of one that is not removed", MaxNodes)
+	case n == nil:
+		return nil, nil
+	case n.Role != j.From.Role:
+		return nil, fmt.Errorf("%s is already the name of a %s: remove that one, or choose another name", name, n.Role)
+	case slices.Contains(n.Over, j.Boot):
+		// Taken at its word, a late Join would look like an old disk, and shut out the process that runs.
+		return nil, fmt.Errorf("%s has been started again since this process began: stop one of the two", name)
+	}
+	if server && j.Rack != n.Rack {
+		for _, u := range t.Held(n.ID) {
+			var clash []cluster.NodeID
+			if n.ID != u.Target {
+				clash = append(clash, u.Other(n.ID))
+			}
+			if stays := u.Other(u.Leaving); u.Target == n.ID {
+				clash = append(clash, stays)
+			} else if u.Target != 0 && stays == n.ID {
+				clash = append(clash, u.Target)
+			}
+			for _, id := range clash {
+				if t.Node(id).Rack == j.Rack {
+					return nil, fmt.Errorf("in rack %s, %s would share a rack with %s, which has the other copy of some units: start it in rack %s and drain it first",
+						j.Rack, name, t.Name(id), n.Rack)
+				}
+			}
+		}
+	}
+	return n, nil
+}
+
+// boot records a node's new process.
+func (t *txn) boot(n *Node, j *Join) {
+	last, before, overlaps := n.Boot, n.Joined, n.mayOverlap(&j.Join)
+	t.touchNode(n)
+	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.cmd.unchecked
+	n.Address = cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}
+	n.Joined, n.Boot, n.Capacity, n.DiskLost = t.p.Epoch, j.Boot, max(0, j.Capacity), false
+	n.Failed, n.Unheard, n.Folder = false, false, j.Folder // the leader has checked the epochs on its disk
+	var over []cluster.Nonce
+	for _, b := range slices.Concat(n.Over, j.Earlier[max(0, len(j.Earlier)-keptBoots):], []cluster.Nonce{last}) {
+		if b != 0 && b != j.Boot {
+			over = append(slices.DeleteFunc(over, func(o cluster.Nonce) bool { return o == b }), b)
+		}
+	}
+	n.Over = over[max(0, len(over)-keptBoots):]
+
+	d := Decision{Action: ActionJoin, Reason: fmt.Sprintf("%s started again.", n.Name)}
+	if last == 0 {
+		d.Reason = fmt.Sprintf("The %s %s joined the cluster.", n.Role, n.Name)
+	}
+	if n.Role == cluster.Gateway {
+		d.Gateways = []string{n.Name}
+		t.followVerdicts() // it may let a fence that was held back take effect
+		t.decide(d)
+		return
+	}
+
+	d.Servers = []string{n.Name}
+	contested := 0
+	if overlaps {
+		contested = t.contest(n, before)
+	}
+	old := last != 0 && !slices.Contains(j.Earlier, last)
+	found, lost, doubted := 0, 0, 0
+	for _, u := range t.Held(n.ID) {
+		switch {
+		case (u.Lost || u.Lacking) && u.Primary == n.ID && slices.Contains(j.Earlier, u.LostBoot):
+			// The starts since then served nothing, so it does not matter that this disk missed them.
+			if u.Lost {
+				// It may still be a snapshot from that start, so it must first satisfy the witnesses.
+				t.edit(u, func() { u.Lost, u.Lacking = false, true })
+				found++
+			}
+		case old && t.loseCopy(u, n.ID, last):
+			lost++
+		}
+		if u.Primary == n.ID && (u.Lost || u.Lacking) {
+			doubted++
+		}
+	}
+	switch {
+	case found > 0:
+		d.Reason = fmt.Sprintf("%s is back with the disk that had the only current copy of %s, which it serves if no witness saw later writes.", n.Name, words.Count(found, "unit"))
+	case lost > 0:
+		d.Action = ActionOldDisk
+		d.Reason = fmt.Sprintf("%s came back with an old or empty disk, and %s with no other current copy will wait for the right disk or an operator.", n.Name, words.Count(lost, "unit"))
+	case old && doubted > 0:
+		d.Action = ActionOldDisk
+		d.Reason = fmt.Sprintf("%s came back with another disk, and has the only current copy of %s, which it serves only if that disk has every write.", n.Name, words.Count(doubted, "unit"))
+	case old:
+		d.Action = ActionOldDisk
+		d.Reason = fmt.Sprintf("%s came back with an old or empty disk, so its partners write alone until they have refilled it.", n.Name)
+	}
+	if old {
+		d.Evidence = []string{fmt.Sprintf("The disk remembers %s, and not the last one that the log knows.", words.Count(len(j.Earlier), "earlier start"))}
+	}
+	if contested > 0 {
+		d.Evidence = append(d.Evidence, fmt.Sprintf("Its last process ran in another place and is not known to have ended, so it holds back %s until every gateway has heard of this one.", words.Count(contested, "unit")))
+	}
+	t.decide(d)
+}
+
+// loseCopy stops counting a server's copy, whose data was last seen in the
+// process boot, and reports whether that lost the unit. Even a stale copy or a
+// target takes a new epoch, so that no word of its having caught up can commit.
+func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost bool) {
+	t.edit(u, func() {
+		switch {
+		case !u.Current(id):
+		case !u.Degraded:
+			u.degradeOnto(u.Other(id))
+		case u.Lacking:
+			u.Lost, lost = true, true
+		default:
+			u.Lost, u.LostBoot, lost = true, boot, true
+		}
+	})
+	return lost
+}
+
+// loseDisk stops counting all of a server's copies. They stay in the records
+// as stale, so that the server deletes nothing before a successor is current.
+// If the disk works after all they may rejoin, which is better than one copy,
+// and they are moved off it just the same.
+func (t *txn) loseDisk(n *Node) {
+	t.epoch()
+	n.DiskLost = true
+	for _, u := range t.Held(n.ID) {
+		t.loseCopy(u, n.ID, n.Boot)
+	}
+}
+
+// failDisk takes a stopped disk out of service. Its copies go on counting until
+// their partners ask to write alone: the log cannot tell whether a partner has
+// restarted on an old disk, and this one may yet return with the newer data.
+func (t *txn) failDisk(n *Node) {
+	t.touchNode(n)
+	n.DiskLost, n.Failed = true, true
+	for _, u := range t.Held(n.ID) {
+		if u.Degraded && u.Current(n.ID) {
+			t.loseCopy(u, n.ID, n.Boot)
+		}
+	}
+}

@@ -1,0 +1,205 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Risk is one unit's part in a command that can lose data.
+type Risk struct {
+	Ref
+	Volume         string
+	Offset, Length int64
+	// Sentence says what may be lost.
+	Sentence string
+}
+
+func (s *State) risk(u *Unit, format string, args ...any) Risk {
+	v := s.Volume(u.ID.Volume())
+	offset := int64(u.ID.Index()) * v.UnitSize
+	return Risk{u.Ref(), v.Name, offset, min(v.UnitSize, v.Size-offset), fmt.Sprintf(format, args...)}
+}
+
+// Copies is what servers have said that they hold, by server and unit.
+type Copies map[cluster.NodeID]map[cluster.UnitID]wire.Holding
+
+// incomplete reports whether a copy lacks data from any time, and not only the
+// latest writes. A copy has a head only once it has been filled. One with no
+// head and no chunks is whole only if nothing shows that the unit was ever written.
+func (u *Unit) incomplete(h wire.Holding) bool {
+	return h.Head == cluster.Head{} && (!h.Empty || u.Floor != cluster.Head{} || u.Accepted != 0 || u.Lost || u.Lacking)
+}
+
+// lacks says what an incomplete copy holds, or is empty if the copy is whole or was not asked about.
+func (s *State) lacks(u *Unit, server cluster.NodeID, copies Copies) string {
+	switch h, asked := copies[server][u.ID]; {
+	case !asked || !u.incomplete(h):
+		return ""
+	case h.Empty:
+		return fmt.Sprintf("%s's copy is empty, so all of its data is lost", s.Name(server))
+	default:
+		return fmt.Sprintf("%s's copy is incomplete: its refill had not ended. It holds %s, which may be out of date, and all other data is lost, however old",
+			s.Name(server), sized(min(h.Chunks*cluster.ChunkSize, u.Size)))
+	}
+}
+
+// OnlyCopies is the dry run of DiskLost: the units that would be left with no
+// current copy. copies has what their stale copies hold.
+func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
+	var risks []Risk
+	for _, u := range s.Held(server) {
+		if !u.Degraded || u.Primary != server { // but one that is Lost counts: a failed disk may yet come back
+			continue
+		}
+		other := s.Name(u.Secondary)
+		left := s.lacks(u, u.Secondary, copies)
+		if _, asked := copies[u.Secondary][u.ID]; !asked {
+			left = other + " did not say what its copy holds, which may be nothing"
+		} else if left == "" {
+			left = other + "'s lacks what was written since it fell behind"
+		}
+		risks = append(risks, s.risk(u, "%s has the only current copy; %s.", s.Name(server), left))
+	}
+	return risks
+}
+
+// Risks is the dry run of Accept. policy.Brain.Stuck chooses the units, or
+// SetAside does. copies has what the server holds of them.
+func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copies) []Risk {
+	var risks []Risk
+	name := s.Name(server)
+	for _, id := range units {
+		u := s.Unit(id)
+		if u == nil || s.acceptable(u, server) != nil {
+			continue
+		}
+		_, asked := copies[server][id] // it was not in formats 1 and 2, whose decisions keep their words
+		var r Risk
+		switch other, lacks := s.Name(u.Other(server)), s.lacks(u, server, copies); {
+		case lacks != "":
+			r = s.risk(u, "%s. What it lacks gives I/O errors until it is written again.", lacks)
+		case s.doubt(u, server) != "":
+			r = s.risk(u, "%s", s.doubt(u, server))
+		case u.AsideOn(server) != nil:
+			r = s.risk(u, "It goes back to %s's copy as it was when it was set aside, without the writes that %s has taken since.", name, s.Name(u.Primary))
+		case !u.Degraded:
+			r = s.risk(u, "Nothing is lost unless %s's disk was put back to an earlier state; then later writes, which only %s has, are lost.", name, other)
+		case server == u.Secondary:
+			r = s.risk(u, "Every write that %s took alone, since %s fell behind, is lost.", other, name)
+		case asked:
+			r = s.risk(u, "%s's copy is whole, but may be old: every later write is lost.", name)
+		case server == u.Primary:
+			r = s.risk(u, "%s's disk is old or empty, and every write that it lacks is lost; %s's stale copy will be overwritten.", name, other)
+		default:
+			r = s.risk(u, "All of its data is lost: %s starts from whatever it has been sent, or from zeros.", name)
+		}
+		risks = append(risks, r)
+	}
+	return risks
+}
+
+// Unasked is Risks for copies that are set aside on a server which cannot be asked.
+func (s *State) Unasked(server cluster.NodeID, units []cluster.UnitID) (risks []Risk) {
+	for _, id := range units {
+		risks = append(risks, s.risk(s.Unit(id), "%s is not serving, so what its copy holds is not known.", s.Name(server)))
+	}
+	return risks
+}
+
+func (s *State) acceptable(u *Unit, server cluster.NodeID) error {
+	n := s.Node(server)
+	switch {
+	case n == nil || n.Role != cluster.Server || n.Removed:
+		return errors.New("only a server's copy can be accepted")
+	case n.DiskLost:
+		return fmt.Errorf("%s's disk is lost: start it on a working disk first, or accept another server", n.Name)
+	case server != u.Primary && server != u.Secondary && u.AsideOn(server) == nil && !u.Lost:
+		return fmt.Errorf("%s has no copy of unit %s: accept %s or %s", n.Name, u.ID, s.Name(u.Primary), s.Name(u.Secondary))
+	}
+	return nil
+}
+
+func (t *txn) accept(a *Accept) error {
+	n, err := t.server(a.Server)
+	if err != nil {
+		return err
+	}
+	if len(a.Units) == 0 {
+		return fmt.Errorf("no unit waits for a decision about %s's copies: see `causeway status`", n.Name)
+	}
+	var ids []cluster.UnitID
+	for _, ref := range a.Units {
+		u := t.at(ref)
+		if u == nil {
+			return errChanged(ref.Unit)
+		}
+		if err := t.acceptable(u, n.ID); err != nil {
+			return err
+		}
+		ids = append(ids, u.ID)
+	}
+	ids = distinct(ids)
+	held := map[cluster.UnitID]wire.Holding{}
+	for _, h := range a.Copies {
+		held[h.Unit] = h
+	}
+	d := Decision{Action: ActionAccept, Servers: []string{n.Name},
+		Reason: fmt.Sprintf("An operator accepted %s's copy of %s as the only current one, whatever it lacks.", n.Name, words.Count(len(ids), "unit"))}
+	for _, r := range t.Risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}) {
+		d.Evidence = append(d.Evidence, fmt.Sprintf("%s, bytes %d to %d: %s", r.Volume, r.Offset, r.Offset+r.Length, r.Sentence))
+	}
+	allocator := t.NewAllocator(t.cmd.Hints)
+	for _, id := range ids {
+		u := t.Unit(id)
+		t.edit(u, func() {
+			switch h, asked := held[id]; {
+			case asked:
+				incomplete := u.Incomplete
+				if aside := u.AsideOn(n.ID); aside != nil {
+					incomplete = aside.Incomplete
+				}
+				incomplete = incomplete || u.incomplete(h)
+				t.setAsideFor(u, n, allocator)
+				u.Incomplete = incomplete
+			case n.ID == u.Primary || n.ID == u.Secondary:
+			case t.Node(u.Secondary).Rack == n.Rack: // it takes the place of the copy in its own rack,
+				u.Secondary = n.ID
+			default: // or else of the lost one
+				u.Primary = n.ID
+			}
+			u.degradeOnto(n.ID)
+			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch
+			if u.Target != 0 {
+				t.endMove(u)
+			}
+		})
+	}
+	t.decide(d)
+	return nil
+}
+
+func (t *txn) declareDiskLost(name string) error {
+	n, err := t.server(name)
+	if err != nil || n.DiskLost && !n.Failed {
+		return err
+	}
+	d := Decision{Action: ActionDiskLost, Servers: []string{name},
+		Reason: fmt.Sprintf("An operator declared %s's disk lost, so its units are rebuilt elsewhere at once.", name)}
+	only := t.OnlyCopies(n.ID, nil)
+	for _, r := range only {
+		if c := t.cmd.Confirmed; c != nil && !slices.Contains(c.Units, r.Ref) {
+			return errChanged(r.Unit)
+		}
+	}
+	if len(only) > 0 {
+		d.Evidence = []string{fmt.Sprintf("It had the only current copy of %s, for which an operator must accept a loss.", words.Count(len(only), "unit"))}
+	}
+	t.loseDisk(n)
+	t.decide(d)
+	return nil
+}

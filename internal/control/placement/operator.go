@@ -1,0 +1,199 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// An operator's command that asks for what is already so succeeds, and takes no epoch.
+
+func (s *State) node(name string) (*Node, error) {
+	if n := s.named[name]; n != nil {
+		return n, nil
+	}
+	return nil, fmt.Errorf("there is no server or gateway %q: `causeway node list` lists them", name)
+}
+
+func (s *State) server(name string) (*Node, error) {
+	n, err := s.node(name)
+	if err == nil && n.Role != cluster.Server {
+		return nil, fmt.Errorf("%s is a gateway: name a server", name)
+	}
+	return n, err
+}
+
+func (t *txn) decideAbout(n *Node, action Action, format string, args ...any) {
+	d := Decision{Action: action, Reason: fmt.Sprintf(format, args...)}
+	if n.Role == cluster.Server {
+		d.Servers = []string{n.Name}
+	} else {
+		d.Gateways = []string{n.Name}
+	}
+	t.decide(d)
+}
+
+func (t *txn) drain(sw Switch) error {
+	n, err := t.node(sw.Name)
+	if err != nil || n.Draining == sw.On {
+		return err
+	}
+	if sw.On && n.Role == cluster.Server {
+		for _, u := range t.Held(n.ID) {
+			if stays := t.Node(u.Other(n.ID)); n.ID != u.Target && !t.hasServerOutside(stays.Rack, n) {
+				return fmt.Errorf("%s's units would have nowhere to go: add a server outside rack %s first", n.Name, stays.Rack)
+			}
+		}
+	}
+	n.Draining = sw.On
+	t.touchNode(n)
+	switch {
+	case !sw.On:
+		t.decideAbout(n, ActionDrain, "An operator put %s back in service.", n.Name)
+	case n.Role == cluster.Server:
+		t.decideAbout(n, ActionDrain, "An operator is draining %s, so its units move to other servers.", n.Name)
+	default:
+		t.decideAbout(n, ActionDrain, "An operator is draining %s, so it takes no new clients.", n.Name)
+	}
+	return nil
+}
+
+func (s *State) hasServerOutside(rack string, besides *Node) bool {
+	return slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
+		return n != besides && n.Role == cluster.Server && !n.Removed && !n.Draining && n.Rack != rack
+	})
+}
+
+func (t *txn) remove(name string) error {
+	n, err := t.node(name)
+	if err != nil {
+		return err
+	}
+	held := t.Held(n.ID)
+	if slices.ContainsFunc(held, func(u *Unit) bool { return u.Target != n.ID }) {
+		return fmt.Errorf("%s still holds %s: run `causeway node drain %[1]s`, and wait for the moves", name, words.Count(len(held), "unit"))
+	}
+	if kept := t.SourceFor(n.ID); len(kept) > 0 {
+		return fmt.Errorf("%s may have blocks of %s that it could not read for their new copies: mend its disk, or run `causeway node give-up %[1]s`", name, words.Count(len(kept), "unit"))
+	}
+	if aside := t.SetAside(n.ID); len(aside) > 0 {
+		return fmt.Errorf("%s has copies of %s set aside: give them up with `causeway node discard-aside %[1]s` first", name, words.Count(len(aside), "unit"))
+	}
+	t.touchNode(n)
+	for _, u := range held {
+		t.edit(u, func() { t.endMove(u) })
+	}
+	n.Removed = true
+	delete(t.named, name)
+	// What remains of a verdict that named the node settles again by itself.
+	t.p.Verdicts = slices.DeleteFunc(slices.Clone(t.p.Verdicts), func(v Standing) bool {
+		return slices.Contains(v.Servers, n.ID) || slices.Contains(v.Gateways, n.ID)
+	})
+	t.followVerdicts()
+	t.decideAbout(n, ActionRemove, "An operator removed %s from the cluster.", name)
+	return nil
+}
+
+// flip sets a switch, and decides if that changed it.
+func (t *txn) flip(sw *bool, on bool, d Decision, ifOn, ifOff string) {
+	if *sw == on {
+		return
+	}
+	*sw = on
+	if d.Reason = ifOff; on {
+		d.Reason = ifOn
+	}
+	t.epoch()
+	t.decide(d)
+}
+
+func (t *txn) maintenance(sw Switch) error {
+	d, flag, what := Decision{Action: ActionMaintenance}, &t.p.Switches.Maintenance, "the cluster"
+	if sw.Name != "" {
+		n, err := t.server(sw.Name)
+		if err != nil {
+			return err
+		}
+		d.Servers, flag, what = []string{n.Name}, &n.Maintenance, n.Name
+	}
+	t.flip(flag, sw.On, d, "An operator put "+what+" in maintenance, so a reboot moves nothing.", "An operator ended "+what+"'s maintenance.")
+	return nil
+}
+
+func (t *txn) rebalance(on bool) error {
+	t.flip(&t.p.Switches.Rebalancing, on, Decision{Action: ActionRebalance},
+		"An operator asked for units to be spread evenly over the servers.", "An operator stopped the rebalance.")
+	return nil
+}
+
+func (t *txn) pauseMoves(on bool) error {
+	if on && !t.p.Switches.MovesPaused {
+		for _, u := range t.Moves() {
+			if !u.Paused {
+				t.edit(u, func() { u.Paused = true })
+			}
+		}
+	}
+	t.flip(&t.p.Switches.MovesPaused, on, Decision{Action: ActionMoves}, "An operator paused all moves.", "An operator let moves go on.")
+	return nil
+}
+
+func (t *txn) approveRack(sw Switch) error {
+	racks := t.p.Switches.ApprovedRacks
+	approved := slices.Contains(racks, sw.Name)
+	if !approved && !slices.ContainsFunc(t.p.Nodes, func(n *Node) bool { return n.Role == cluster.Server && !n.Removed && n.Rack == sw.Name }) {
+		return fmt.Errorf("no server is in a rack %q: `causeway node list` lists the racks", sw.Name)
+	}
+	racks = slices.DeleteFunc(slices.Clone(racks), func(r string) bool { return r == sw.Name })
+	if sw.On {
+		racks = distinct(append(racks, sw.Name))
+	}
+	t.p.Switches.ApprovedRacks = racks
+	t.flip(&approved, sw.On, Decision{Action: ActionApproveRack, Rack: sw.Name},
+		"An operator approved the evacuation of rack "+sw.Name+".", "An operator withdrew the approval to evacuate rack "+sw.Name+".")
+	return nil
+}
+
+func (t *txn) set(values map[string]string) error {
+	settings := t.p.Settings
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if err := settings.Set(name, values[name]); err != nil {
+			return err
+		}
+	}
+	if err := settings.Validate(); err != nil || settings == t.p.Settings {
+		return err
+	}
+	d := Decision{Action: ActionSettings}
+	before := t.p.Settings.List()
+	for i, now := range settings.List() {
+		if _, given := values[now.Name]; given {
+			d.Evidence = append(d.Evidence, fmt.Sprintf("%s was %s and is %s.", now.Name, before[i].Value, now.Value))
+			d.Reason = fmt.Sprintf("An operator set %s to %s.", now.Name, now.Value)
+		}
+	}
+	if len(values) > 1 {
+		d.Reason = fmt.Sprintf("An operator changed %d settings.", len(values))
+	}
+	t.p.Settings = settings
+	t.epoch().settings = true
+	t.decide(d)
+	return nil
+}
+
+func (t *txn) setManagers(managers []cluster.Address) error {
+	if slices.Equal(managers, t.p.Managers) {
+		return nil
+	}
+	d := Decision{Action: ActionManagers, Reason: fmt.Sprintf("The cluster now has %s.", words.Count(len(managers), "manager"))}
+	for _, m := range managers {
+		d.Evidence = append(d.Evidence, fmt.Sprintf("%s is at %s.", m.Name, m.Addr))
+	}
+	t.p.Managers = managers
+	t.epoch().managers = true
+	t.decide(d)
+	return nil
+}

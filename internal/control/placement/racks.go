@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// Copies are kept apart by the names of racks, so one rack under two names, or
+// one machine in two racks, can hold both copies of a unit. A server that would
+// bring either about is refused. What the log has recorded already is let be,
+// since its data must be served, and RackWarnings tells of it.
+
+var rackPart = regexp.MustCompile(`[0-9]+|[^0-9]+`)
+
+// rackKey is the same for the ways in which people type one rack's name: in
+// either case, with or without separators and leading zeros. r1-1 is not r11.
+func rackKey(rack string) string {
+	var parts []string
+	for _, part := range rackPart.FindAllString(strings.ToLower(rack), -1) {
+		if part[0] >= '0' && part[0] <= '9' {
+			parts = append(parts, "0"+strings.TrimLeft(part, "0"))
+		} else if letters := strings.Join(strings.FieldsFunc(part, isSeparator), ""); letters != "" {
+			parts = append(parts, letters)
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+func isSeparator(r rune) bool { return strings.ContainsRune(" ._-", r) }
+
+// machine returns an address's host in one spelling, or "" for loopback, where a lab runs all its racks.
+func machine(addr string) string {
+	host, _, _ := net.SplitHostPort(addr)
+	if ip, err := netip.ParseAddr(host); err == nil && ip.Unmap().IsLoopback() {
+		return ""
+	} else if err == nil {
+		return ip.Unmap().String()
+	}
+	if host = strings.TrimSuffix(strings.ToLower(host), "."); host == "localhost" {
+		return ""
+	}
+	return host
+}
+
+func (s *State) servers() []*Node {
+	return slices.DeleteFunc(slices.Clone(s.p.Nodes), func(n *Node) bool { return n.Role != cluster.Server || n.Removed })
+}
+
+// CheckRack says why a server may not join with this rack and address, if so.
+func (s *State) CheckRack(a cluster.Address) error { return s.checkRackAmong(a, s.servers()) }
+
+func (s *State) checkRackAmong(a cluster.Address, servers []*Node) error {
+	was := s.named[a.Name]
+	inUse := slices.ContainsFunc(s.p.Nodes, func(n *Node) bool { return !n.Removed && n.Rack == a.Rack })
+	key, host := rackKey(a.Rack), machine(a.Addr)
+	for _, other := range servers {
+		if other.Name == a.Name || other.Rack == a.Rack {
+			continue
+		}
+		if !inUse && rackKey(other.Rack) == key {
+			return fmt.Errorf("%s names the rack %s, and %s names %s, which would count as two racks: set its rack to %[4]s, or to a name that differs by more than case, separators and zeros",
+				a.Name, a.Rack, other.Name, other.Rack)
+		}
+		if host != "" && machine(other.Addr) == host && !mayShareMachine(was, a, other) {
+			return fmt.Errorf("%s names the rack %s, but is at %s with %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[5]s; if the machine has changed racks, stop %[4]s first; if %[4]s has left that address, restart or remove it",
+				a.Name, a.Rack, host, other.Name, other.Rack)
+		}
+	}
+	return nil
+}
+
+// mayShareMachine reports whether a server, recorded as was, may join at the host of another rack's server.
+func mayShareMachine(was *Node, now cluster.Address, other *Node) bool {
+	switch {
+	case was == nil:
+		return false
+	case machine(was.Addr) != machine(now.Addr):
+		return now.Addr == other.Addr // it has the other's very port, so the other has been renumbered too
+	case was.Rack == now.Rack:
+		return !other.Reracked // the log had both before it checked
+	}
+	return other.Down && other.Rack == was.Rack // the machine is changing racks, and the other must follow
+}
+
+// checkRack is CheckRack for a command. Entries of earlier formats were applied without it.
+func (t *txn) checkRack(j *Join) error {
+	if t.cmd.unchecked || j.From.Role != cluster.Server {
+		return nil
+	}
+	return t.CheckRack(cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr})
+}
+
+// checkRacks does the same for the servers that a restore would record.
+func (t *txn) checkRacks(inventories []Inventory) error {
+	if t.cmd.unchecked {
+		return nil
+	}
+	var servers []*Node
+	for _, in := range inventories {
+		a := cluster.Address{Identity: in.From, Rack: in.Join.Rack, Addr: in.Join.Addr}
+		servers = append(servers, &Node{Node: cluster.Node{Address: a}})
+	}
+	for _, n := range servers {
+		if err := t.checkRackAmong(n.Address, servers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RackWarnings tells of racks that look like one, and of machines that are in several.
+func (s *State) RackWarnings() (sentences []string) {
+	spellings, racks := map[string][]string{}, map[string][]string{}
+	for _, n := range s.servers() {
+		key, host := rackKey(n.Rack), machine(n.Addr)
+		spellings[key], racks[host] = append(spellings[key], n.Rack), append(racks[host], n.Rack)
+	}
+	const cure = "Drain the servers that are wrong, correct their rack, and restart and undrain them."
+	for _, names := range spellings {
+		if names = distinct(names); len(names) > 1 {
+			sentences = append(sentences, fmt.Sprintf("The racks %s look like one, which may then hold both copies of a unit. %s", words.And(names), cure))
+		}
+	}
+	for host, names := range racks {
+		if names = distinct(names); host != "" && len(names) > 1 {
+			sentences = append(sentences, fmt.Sprintf("The machine at %s has servers in the racks %s, so it may hold both copies of a unit. %s", host, words.And(names), cure))
+		}
+	}
+	return distinct(sentences)
+}

@@ -1,0 +1,260 @@
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+)
+
+// A backup says where the units were. Since then they may have been degraded,
+// moved or created, and a server deletes whatever the log does not give it. So
+// a restored state tells no node anything, and takes no command, until Rebuild
+// has replaced the placement with what the servers' disks hold:
+//
+//   - Every server has restarted to send its Inventory, so nothing is being written.
+//   - Of a unit's copies, the one with the highest head has every acknowledged
+//     write; a copy that was still being filled has no head. That one becomes the
+//     only current copy, and the other is resynced from it.
+//   - Each disk has a catalog of what the log last told its server. That says which
+//     servers to wait for, what became of the volumes, and which copies were stale.
+//     A unit whose newest copy is known to lack writes waits for an operator.
+//   - Units that nothing describes get a volume, so that none is deleted. It is not
+//     served until an operator has stated its sizes.
+//   - Epochs, generations and volume IDs leap past any that the lost log gave out.
+//   - A server that sent no inventory may have newer data than the rest, so its
+//     disk is turned away afterwards rather than cleared.
+const (
+	restoreLeap = 1 << 32
+	volumeLeap  = 1 << 20
+)
+
+// ErrRestoring refuses commands between BeginRestore and Rebuild.
+var ErrRestoring = errors.New("the managers' log is older than the servers' disks: restart every server, then run `causeway managers finish-restore`")
+
+// Rebuild ends a restore.
+type Rebuild struct {
+	Servers []Inventory
+	// Gone names the servers whose data the operator gives up.
+	Gone []string
+	// Catalog is State.MergeCatalogs of Servers, whose own may then be left empty.
+	// Entries of formats 1 and 2 have none, and go by the backup and the heads alone.
+	Catalog *wire.Catalog `cbor:",omitempty"`
+}
+
+// Inventory is a server's wire.Inventory, with the identity that its certificate proved.
+type Inventory struct {
+	From cluster.Identity
+	wire.Inventory
+}
+
+// BeginRestore turns a backup's state into the first state of a new log.
+func (s *State) BeginRestore() {
+	s.p.Restoring = true
+	s.p.Clock.Term, s.p.Clock.Elapsed = 0, 0 // the new log's terms start again
+}
+
+// seen takes a server's word that an epoch was once committed. If the state has
+// not reached it, every manager that had it has lost it. The log is then no
+// better than a backup, and to go on would give the same epochs out twice.
+func (t *txn) seen(e cluster.Epoch, on cluster.UnitID) error {
+	if !t.Knows(e) || on != 0 && t.Lacks(on, e) {
+		t.p.Restoring = true
+		t.epoch()
+		t.p.Forked = t.fork(e)
+		t.decide(Decision{Action: ActionRestore,
+			Reason: fmt.Sprintf("A server has seen epoch %d, which the managers' log has lost, so their disks are old and they decide nothing until the placement is rebuilt from the servers.", e)})
+	}
+	return nil
+}
+
+// Lacks reports whether a unit cannot have taken a write in an epoch of this
+// state. What is from before a restore has been accounted for.
+func (s *State) Lacks(id cluster.UnitID, e cluster.Epoch) bool {
+	switch u := s.Unit(id); {
+	case e <= s.p.Restored:
+		return false
+	case !s.Knows(e):
+		return true
+	case u != nil:
+		return u.Epoch < e
+	}
+	return id.Volume() > s.p.LastVolume || s.volumes[id.Volume()] != nil // or else it was deleted
+}
+
+// Restoring reports whether the state waits for Rebuild.
+func (s *State) Restoring() bool { return s.p.Restoring }
+
+// Unheard lists the servers whose disks are not among the inventories.
+func (s *State) Unheard(servers []Inventory) []cluster.NodeID {
+	heard := map[string]bool{}
+	for _, in := range servers {
+		heard[in.From.Name] = in.Join.Cluster == s.p.Cluster
+	}
+	var ids []cluster.NodeID
+	for _, n := range s.p.Nodes {
+		if n.Role == cluster.Server && !n.Removed && !heard[n.Name] {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// Awaited names the servers whose disks are not among the inventories: those of
+// the backup, and those added since that the catalog, if any, has heard of.
+func (s *State) Awaited(servers []Inventory, catalog *wire.Catalog) []string {
+	names := s.Names(s.Unheard(servers))
+	if catalog == nil || s.Knows(catalog.Epoch) {
+		return names
+	}
+	for _, name := range catalog.Servers {
+		heard := func(in Inventory) bool { return in.From.Name == name && in.Join.Cluster == s.p.Cluster }
+		if !slices.Contains(names, name) && !slices.ContainsFunc(servers, heard) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// leftOut reports whether a Join comes from a disk that a restore did not look at.
+func (s *State) leftOut(j *Join) bool {
+	n := s.named[j.From.Name]
+	return s.p.Restored != 0 && j.Cluster != 0 && (n == nil || n.Joined < s.p.Restored)
+}
+
+// restoration is the work of one Rebuild.
+type restoration struct {
+	*txn
+	// before is the state as the backup had it. Only its counters are its own.
+	before  *State
+	catalog *wire.Catalog
+	anyGone bool
+
+	copies     map[cluster.UnitID][]found
+	hasCatalog map[cluster.NodeID]bool
+	deleted    map[cluster.VolumeID]bool
+	notes      []string
+}
+
+func (r *restoration) note(format string, args ...any) {
+	r.notes = append(r.notes, fmt.Sprintf(format, args...))
+}
+
+func (t *txn) rebuild(c *Rebuild) error {
+	if !t.p.Restoring {
+		return errors.New("the managers are not being restored, so there is nothing to finish")
+	}
+	servers, err := t.checkRebuild(c)
+	if err != nil {
+		return err
+	}
+	gone := t.Unheard(servers)
+	r := &restoration{txn: t, before: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
+		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{}, deleted: map[cluster.VolumeID]bool{}}
+	for _, in := range servers {
+		for _, h := range in.Holdings {
+			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)
+			if writers.Overtakable(h.Generation) {
+				t.p.Generation = max(t.p.Generation, h.Generation)
+			}
+			t.p.LastVolume = max(t.p.LastVolume, h.Unit.Volume())
+		}
+	}
+	if c.Catalog != nil {
+		t.p.Epoch = max(t.p.Epoch, c.Catalog.Epoch)
+		for _, v := range c.Catalog.Volumes {
+			t.p.LastVolume = max(t.p.LastVolume, v.ID)
+		}
+	}
+	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreLeap, t.p.Generation+restoreLeap, t.p.LastVolume+volumeLeap
+	t.p.Restoring, t.p.Restored, t.p.Verdicts = false, t.p.Epoch, nil
+	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
+
+	r.enrol(servers, gone)
+	r.restoreVolumes()
+	r.placeUnits()
+	t.derive() // also empties the history, so every node gets a full delta
+	t.epoch()
+	if c.Catalog != nil {
+		r.restoreRules()
+		for _, v := range t.p.Volumes {
+			t.disown(v) // the backup's owners are out of date
+		}
+	}
+	t.decide(Decision{Action: ActionRestore, Servers: t.Names(gone), Evidence: r.notes,
+		Reason: fmt.Sprintf("The placement was rebuilt from the disks, and each unit was put on its newest copy among %s.", words.Count(len(servers), "server"))})
+	return nil
+}
+
+// checkRebuild returns the inventories of this cluster's disks, or why they do not suffice.
+func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
+	servers := slices.DeleteFunc(slices.Clone(r.Servers), func(in Inventory) bool { return in.Join.Cluster != t.p.Cluster })
+	racks := map[string]bool{}
+	for _, in := range servers {
+		if n := t.named[in.From.Name]; n != nil && n.Role != cluster.Server || in.Join.Rack == "" {
+			return nil, fmt.Errorf("%s names no rack, or has a gateway's name: correct its settings and start it again", in.From.Name)
+		}
+		if slices.ContainsFunc(in.Holdings, func(h wire.Holding) bool { return h.Unit.Volume() == 0 || h.Unit.Index() >= MaxVolumeUnits }) {
+			return nil, fmt.Errorf("%s lists a unit that cannot exist: stop it, and give it up or repair its disk", in.From.Name)
+		}
+		racks[in.Join.Rack] = true
+	}
+	unheard := slices.DeleteFunc(t.Awaited(servers, r.Catalog), func(name string) bool { return slices.Contains(r.Gone, name) })
+	if len(unheard) > 0 {
+		return nil, fmt.Errorf("the disks of %s have not been seen, and may have the newest data: restart those servers, or name them as gone", words.And(unheard))
+	}
+	if len(racks) < 2 {
+		return nil, errors.New("a restore needs servers in two racks: restart more of them")
+	}
+	return servers, t.checkRacks(servers)
+}
+
+// enrol records the servers' running processes, and lists each unit's copies, newest first.
+func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
+	for _, n := range r.p.Nodes {
+		n.Down, n.Fenced, n.Avoid, n.DiskLost = false, 0, nil, slices.Contains(gone, n.ID)
+	}
+	for _, in := range servers {
+		leftOut := r.catalog != nil && r.before.leftOut(&Join{From: in.From, Join: in.Join})
+		n := r.named[in.From.Name]
+		if n == nil {
+			n = &Node{Node: cluster.Node{ID: cluster.NodeID(len(r.p.Nodes) + 1)}}
+			r.p.Nodes, r.named[in.From.Name] = append(r.p.Nodes, n), n
+		}
+		n.Address = cluster.Address{Identity: in.From, Rack: in.Join.Rack, Addr: in.Join.Addr}
+		n.Joined, n.Boot, n.Capacity = r.p.Epoch, in.Join.Boot, max(0, in.Join.Capacity)
+		r.hasCatalog[n.ID] = in.Catalog != nil
+		for _, h := range in.Holdings {
+			if h.Head != (cluster.Head{}) || !h.Empty || h.Standing != nil {
+				c := found{server: n.ID, Holding: h}
+				c.leftOut = leftOut && c.heard() < r.before.p.Restored // or else the server was added since
+				r.copies[h.Unit] = append(r.copies[h.Unit], c)
+			}
+		}
+	}
+	for _, c := range r.copies {
+		slices.SortStableFunc(c, newestFirst)
+	}
+}
+
+// restoreRules takes the settings and revocations that came after the backup.
+func (r *restoration) restoreRules() {
+	c := r.catalog
+	if r.before.Knows(c.Epoch) {
+		return
+	}
+	if c.Settings != nil && c.Settings.Validate() == nil {
+		r.p.Settings = *c.Settings
+	}
+	r.p.Revoked = distinct(slices.Concat(r.p.Revoked, c.Revoked.Serials))
+	names := slices.Concat(r.p.RevokedNames, c.Revoked.Names)
+	slices.SortFunc(names, func(a, b cluster.RevokedName) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Epoch, a.Epoch))
+	})
+	r.p.RevokedNames = slices.CompactFunc(names, func(a, b cluster.RevokedName) bool { return a.Name == b.Name })
+}

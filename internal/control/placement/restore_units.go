@@ -1,0 +1,195 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// found is one copy on a server's disk.
+type found struct {
+	server cluster.NodeID
+	wire.Holding
+	// leftOut is set if an earlier restore did not see this disk.
+	leftOut bool
+}
+
+// current reports whether the copy last heard that it had every write, or cannot say.
+func (c found) current() bool { return c.Standing == nil || c.Standing.Current }
+
+// heard returns the last epoch of its unit that the copy is known to have had.
+func (c found) heard() cluster.Epoch {
+	if c.Standing == nil {
+		return c.Head.Epoch
+	}
+	return max(c.Head.Epoch, c.Standing.Epoch)
+}
+
+// placeUnits puts every unit on its newest copy.
+func (r *restoration) placeUnits() {
+	var present []*Node
+	for _, n := range r.p.Nodes {
+		if n.Role == cluster.Server && !n.Removed && !n.DiskLost {
+			present = append(present, n)
+		}
+	}
+	var lost, unconfirmed []cluster.UnitID
+	diverged := 0
+	for u := range r.Units() {
+		copies := r.copies[u.ID]
+		if r.catalog != nil {
+			copies = r.recall(u, copies)
+		}
+		rivals := r.before.rivals(copies)
+		switch {
+		case rivals != nil:
+			r.replace(u, rivals, present, true)
+			diverged++
+		case r.lacksWrites(u, copies):
+			r.replace(u, copies, present, true)
+			lost = append(lost, u.ID)
+			if r.catalog != nil && len(copies) > 0 { // an operator is offered the secondary's copy
+				u.Primary, u.Secondary = u.Secondary, u.Primary
+			}
+		default:
+			r.replace(u, copies, present, false)
+			if r.catalog != nil && r.anyGone && len(copies) == 1 {
+				unconfirmed = append(unconfirmed, u.ID)
+			}
+		}
+	}
+	if diverged > 0 {
+		r.note("The copies of %s went separate ways when the log lost its end, and wait for an operator to choose. The first copy has the writes from before that, and the second any from after.", words.Count(diverged, "unit"))
+	}
+	if len(lost) > 0 {
+		r.note("No server has a whole copy of %s, which wait for an operator.", words.Count(len(lost), "unit"))
+	}
+	if len(lost) > 0 && r.catalog != nil {
+		r.note("They are in %s. Delete again any of these that was deleted after the backup; `causeway node accept-loss` says what is left of the others.", r.listVolumes(lost))
+	}
+	if len(unconfirmed) > 0 {
+		r.note("Only one copy was found of %s, in %s. Nothing shows that it lacks a write, but it would if it was out of reach while a server that is now gone wrote alone.",
+			words.Count(len(unconfirmed), "unit"), r.listVolumes(unconfirmed))
+	}
+}
+
+func (r *restoration) listVolumes(units []cluster.UnitID) string {
+	names := r.volumesOf(slices.Values(units))
+	return words.Some(names, len(names))
+}
+
+// recall brings a unit's Accepted, Floor, Incomplete and Aside up to date with
+// what its holders last heard. It returns the copies that are not set aside.
+func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
+	for _, c := range copies {
+		if s := c.Standing; s != nil && s.Accepted > u.Accepted { // an operator has started the unit afresh
+			u.Accepted, u.Floor, u.Incomplete = s.Accepted, cluster.Head{}, false
+		}
+	}
+	wasIncomplete := u.Incomplete
+	for _, c := range copies {
+		if s := c.Standing; s != nil && s.Accepted == u.Accepted {
+			u.Incomplete = u.Incomplete || s.Incomplete && !s.Aside
+			if s.Floor.Compare(u.Floor) > 0 {
+				u.Floor = s.Floor
+			}
+		}
+	}
+	u.Aside = nil
+	for i, c := range copies {
+		// One that has not heard of the acceptance was passed over by it. One that
+		// an earlier restore left out may have writes that the newest never had.
+		passedOver := !c.Empty && (c.heard() < u.Accepted || c.leftOut && i > 0)
+		switch s := c.Standing; {
+		case s != nil && (s.Aside || passedOver):
+			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: s.Incomplete})
+		case passedOver:
+			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: wasIncomplete})
+		default:
+			rest = append(rest, c)
+		}
+	}
+	return rest
+}
+
+// lacksWrites reports whether anything shows that the newest of a unit's copies is not whole.
+func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
+	var best found
+	if len(copies) > 0 {
+		best = copies[0]
+	}
+	halfFilled := len(copies) > 0 && best.Head == cluster.Head{} && !best.Empty
+	behind := best.Head.Compare(u.Floor) < 0
+	if halfFilled || u.Lost && best.Head.Epoch < u.Epoch {
+		return true
+	}
+	// Of the servers that the backup has as current, those that are here, and whether one is gone.
+	var here []cluster.NodeID
+	vanished := false
+	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
+		if n := r.Node(id); n != nil && u.Current(id) && n.DiskLost {
+			vanished = true
+		} else if n != nil && u.Current(id) {
+			here = append(here, id)
+		}
+	}
+	switch {
+	case r.catalog == nil:
+		return len(copies) == 0 && vanished && len(here) == 0 || behind && (len(copies) > 0 || vanished)
+	case behind || r.deleted[u.ID.Volume()]:
+		return true
+	case len(copies) == 0:
+		// It was never written, unless it was on servers that are gone. A disk with
+		// no catalog does not list an unwritten unit, so there the backup's word stands.
+		unlisted := slices.ContainsFunc(here, func(id cluster.NodeID) bool { return !r.hasCatalog[id] })
+		return len(u.Aside) > 0 || r.anyGone && !unlisted
+	case r.reborn(u) && !r.before.Knows(best.Head.Epoch):
+		return true
+	}
+	// A copy that knows itself to be stale will do only if it has all that a current one has.
+	return !best.current() && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && c.heard() >= best.heard() })
+}
+
+// replace puts a unit on the first of the copies. present spans two racks.
+func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost bool) {
+	// In order of preference: who has data, who had the unit, anyone.
+	var choices []*Node
+	for _, c := range copies {
+		choices = append(choices, r.Node(c.server))
+	}
+	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
+		if n := r.Node(id); n != nil && !n.DiskLost {
+			choices = append(choices, n)
+		}
+	}
+	turn := (u.ID.Index() + int(u.ID.Volume())) % len(present)
+	choices = slices.Concat(choices, present[turn:], present[:turn])
+	if len(u.Aside) > 0 {
+		choices = append(slices.DeleteFunc(slices.Clone(choices), func(n *Node) bool { return u.AsideOn(n.ID) != nil }), choices...)
+	}
+	primary := choices[0]
+	secondary := choices[slices.IndexFunc(choices, func(n *Node) bool { return n.Rack != primary.Rack })]
+
+	var head cluster.Head
+	if len(copies) > 0 {
+		head = copies[0].Head
+	}
+	*u = Unit{Unit: cluster.Unit{
+		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
+		Accepted: u.Accepted, Incomplete: u.Incomplete, Aside: u.Aside,
+		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
+	}}
+}
+
+func newestFirst(a, b found) int {
+	stale := func(c found) int {
+		if c.current() {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(b.Head.Compare(a.Head), stale(a)-stale(b))
+}

@@ -1,0 +1,200 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// recoveredReader keeps a recovered volume closed: its access lists are not known.
+const recoveredReader = "nobody-until-set"
+
+// MergeCatalogs returns the newest of all that the servers' disks remember of this cluster's log.
+func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
+	merged, volumes := &wire.Catalog{}, map[cluster.VolumeID]wire.Described{}
+	for _, in := range servers {
+		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
+			continue
+		}
+		if in.Catalog.Epoch > merged.Epoch {
+			*merged = *in.Catalog
+		}
+		for _, v := range in.Catalog.Volumes {
+			if v.At > volumes[v.ID].At {
+				volumes[v.ID] = v
+			}
+		}
+	}
+	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
+	return merged
+}
+
+// reborn reports whether a unit was made after the log lost its end. The lost
+// history may have given the same ID to a unit of another volume.
+func (r *restoration) reborn(u *Unit) bool {
+	return r.before.p.Forked != 0 && u.Born > r.before.p.Forked && u.Born <= r.before.p.Epoch
+}
+
+func plausible(v cluster.Volume) bool {
+	return v.ID != 0 && volumeName.MatchString(v.Name) && checkAccess(v.Readers, v.Writers) == nil &&
+		v.UnitSize > 0 && v.UnitSize <= cluster.MaxUnitSize && v.UnitSize%cluster.BlockSize == 0 &&
+		v.Size > 0 && (v.Size-1)/v.UnitSize < MaxVolumeUnits
+}
+
+// restoreVolumes brings the volumes up to date with their descriptions, and
+// makes room in them for every unit that was found. Units of a volume that was
+// deleted before the backup are left to be dropped.
+func (r *restoration) restoreVolumes() {
+	reach, unseen := map[cluster.VolumeID]*reach{}, map[cluster.VolumeID]bool{}
+	for _, id := range slices.Sorted(maps.Keys(r.copies)) {
+		for _, c := range r.copies[id] {
+			reach[id.Volume()] = reach[id.Volume()].with(c)
+			unseen[id.Volume()] = unseen[id.Volume()] || c.leftOut
+		}
+	}
+	known := func(id cluster.VolumeID) bool {
+		return r.volumes[id] != nil || id > r.before.p.LastVolume || unseen[id]
+	}
+	if r.catalog != nil {
+		for _, d := range r.catalog.Volumes {
+			if known(d.ID) {
+				r.restoreDescribed(d, reach[d.ID] != nil && reach[d.ID].stored)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(reach)) {
+		if known(id) && (r.volumes[id] != nil || !r.deleted[id]) {
+			r.makeRoom(id, reach[id])
+		}
+	}
+	r.p.Volumes = slices.SortedFunc(maps.Values(r.volumes), func(a, b *volume) int { return cmp.Compare(a.ID, b.ID) })
+	r.separateNames()
+}
+
+// reach is how far the copies of one volume's units go.
+type reach struct {
+	written
+	units  int
+	stored bool // some copy has data
+}
+
+// with takes copies in the order of their units.
+func (r *reach) with(c found) *reach {
+	if r == nil {
+		r = &reach{}
+	}
+	if c.Unit.Index() >= r.units {
+		r.units, r.Last = c.Unit.Index()+1, 0
+	}
+	r.Last, r.Longest, r.stored = max(r.Last, c.End), max(r.Longest, c.End), r.stored || !c.Empty
+	return r
+}
+
+func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
+	v := r.volumes[d.ID]
+	switch {
+	case v != nil && (r.before.Knows(d.At) || r.reborn(v.Records[0])): // the log knows better
+	case d.Gone:
+		r.deleted[d.ID] = true
+		if v != nil && stored {
+			r.note("Volume %s was deleted after the backup, but some of its data is left. It serves nothing: delete it again.", v.Name)
+		} else if v != nil {
+			r.note("Volume %s was deleted after the backup, and stays deleted.", v.Name)
+			delete(r.volumes, d.ID)
+		}
+	case !plausible(d.Volume):
+	case v == nil:
+		r.volumes[d.ID] = &volume{}
+		r.describe(r.volumes[d.ID], d)
+		if !d.SizesUnknown {
+			r.note("Volume %s was created after the backup, and is back as the servers describe it: %s in units of %s.", d.Name, sized(d.Size), sized(d.UnitSize))
+		}
+	case v.SizesUnknown && d.Units() >= len(v.Records), v.UnitSize == d.UnitSize && d.Size >= v.Size:
+		if d.Size > v.Size && !v.SizesUnknown {
+			r.note("Volume %s grew after the backup, to %s.", d.Name, sized(d.Size))
+		}
+		r.describe(v, d)
+	}
+}
+
+func (r *restoration) describe(v *volume, d wire.Described) {
+	v.Volume = d.Volume
+	r.extend(v, d.Size)
+	if !d.InTrash {
+		v.Trash = nil
+	} else if v.Trash == nil {
+		// A deletion is known by its epoch, so each gets its own among those that the restore leaps over.
+		v.Trash = &trashed{Epoch: r.p.Epoch - restoreLeap + cluster.Epoch(v.ID), Wall: r.cmd.Stamp.Wall}
+		r.note("Volume %s was deleted after the backup, and is in the trash.", v.Name)
+	}
+}
+
+// extend gives a volume a size, and records that fit it.
+func (r *restoration) extend(v *volume, size int64) {
+	for v.Size = size; len(v.Records) < v.Units(); {
+		v.Records = append(v.Records, &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(v.ID, len(v.Records)), Born: r.p.Epoch}})
+	}
+	for _, u := range v.Records {
+		u.Size, u.Shared = v.UnitSize, v.Shared
+	}
+	if !v.SizesUnknown {
+		v.Written = nil
+	} else if v.Written == nil {
+		v.Written = &written{}
+	}
+}
+
+// makeRoom deals with data that no description accounts for.
+func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
+	v := r.volumes[id]
+	switch {
+	case v == nil:
+		v = &volume{Volume: cluster.Volume{ID: id, Name: r.spareName(id), UnitSize: cluster.MaxUnitSize, Readers: []string{recoveredReader}, SizesUnknown: r.catalog != nil}}
+		r.volumes[id] = v
+		if !v.SizesUnknown {
+			r.note("Volume %s was created after the backup. Its unit size is not known, so each of its units starts at a multiple of %s; it is closed to clients until its access is set.", v.Name, sized(v.UnitSize))
+		}
+	case v.SizesUnknown:
+	case found.units > len(v.Records), int64(found.units-1)*v.UnitSize+found.Last > roundUp(v.Size, cluster.BlockSize):
+		r.note("Volume %s grew after the backup, and now ends with its last written unit.", v.Name)
+	default:
+		return
+	}
+	r.extend(v, max(v.Size, int64(found.units)*v.UnitSize))
+	if v.SizesUnknown {
+		v.Written = &found.written
+		r.note("Volume %s was created after the backup, and no disk describes it. It is not served until `causeway volume recover %[1]s` has stated its sizes.", v.Name)
+	}
+}
+
+func (r *restoration) spareName(id cluster.VolumeID) string {
+	name := fmt.Sprintf("recovered-%d", id)
+	for r.volumeNames[name] != nil {
+		name += "_"
+	}
+	return name
+}
+
+// separateNames leaves a name that has been used again with its newest volume.
+func (r *restoration) separateNames() {
+	clear(r.volumeNames)
+	var older []*volume
+	for _, v := range slices.Backward(r.p.Volumes) {
+		switch {
+		case v.Trash != nil:
+		case r.volumeNames[v.Name] == nil:
+			r.volumeNames[v.Name] = v
+		default:
+			older = append(older, v)
+		}
+	}
+	for _, v := range older {
+		name := r.spareName(v.ID)
+		r.note("An earlier volume named %s is now %s.", v.Name, name)
+		v.Name = name
+	}
+}

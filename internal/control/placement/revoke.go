@@ -1,0 +1,49 @@
+package placement
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// Revoked returns the certificates that every node refuses.
+func (s *State) Revoked() cluster.Revocations {
+	return cluster.Revocations{Serials: s.p.Revoked, Names: s.p.RevokedNames}
+}
+
+// revoke takes a new epoch for a name even if it was revoked before, since it may have been issued more since.
+func (t *txn) revoke(serials, names []string) error {
+	if slices.Contains(serials, "") {
+		return errors.New("a serial number is empty: name the certificate to revoke")
+	}
+	for _, name := range names {
+		if !clientName.MatchString(name) {
+			return fmt.Errorf("%q cannot be a certificate's name: `causeway credential show` lists some", name)
+		}
+	}
+	var what []string
+	if all := distinct(slices.Concat(t.p.Revoked, serials)); len(all) > len(t.p.Revoked) {
+		what = append(what, words.Count(len(all)-len(t.p.Revoked), "certificate"))
+		t.p.Revoked = all
+		t.epoch().revoked = true
+	}
+	if names = distinct(slices.Clone(names)); len(names) > 0 {
+		what = append(what, "every certificate of "+words.Some(names, len(names)))
+		t.epoch().revoked = true
+		all := slices.DeleteFunc(slices.Clone(t.p.RevokedNames), func(n cluster.RevokedName) bool {
+			_, again := slices.BinarySearch(names, n.Name)
+			return again
+		})
+		for _, name := range names {
+			all = append(all, cluster.RevokedName{Name: name, Epoch: t.p.Epoch})
+		}
+		slices.SortFunc(all, func(a, b cluster.RevokedName) int { return strings.Compare(a.Name, b.Name) })
+		t.p.RevokedNames = all
+	}
+	t.decide(Decision{Action: ActionRevoke, Evidence: slices.Concat(serials, names), Reason: "An operator revoked " + words.And(what) + "."})
+	return nil
+}

@@ -1,0 +1,72 @@
+package placement
+
+import (
+	"fmt"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// StateSizes is an operator's word on a volume whose sizes a restore could not
+// learn. A UnitSize of zero means DefaultUnitSize(Size), as it did at creation.
+type StateSizes struct {
+	Name           string
+	Size, UnitSize int64
+	Shared         bool
+	// Rename, if set, is the volume's new name.
+	Rename string `cbor:",omitempty"`
+}
+
+// written is how far the data on the disks reaches. Stated sizes must have room for it.
+type written struct {
+	// Longest is the highest end within any unit, and Last the end within the last unit.
+	Longest, Last int64
+}
+
+func (v *volume) needsSizes() error {
+	if !v.SizesUnknown {
+		return nil
+	}
+	return fmt.Errorf("the sizes of volume %s are not known, so it would serve the wrong bytes: state them with `causeway volume recover %[1]s --size SIZE`", v.Name)
+}
+
+func (t *txn) stateSizes(c *StateSizes) error {
+	v, err := t.volume(c.Name)
+	if err != nil {
+		return err
+	}
+	if !v.SizesUnknown {
+		return fmt.Errorf("the sizes of volume %s are already known: `causeway volume resize` grows it", v.Name)
+	}
+	name := v.Name
+	if c.Rename != "" && c.Rename != name {
+		if err := t.checkNewName(c.Rename); err != nil {
+			return err
+		}
+		name = c.Rename
+	}
+	unitSize, err := chooseUnitSize(c.Size, c.UnitSize)
+	if err != nil {
+		return err
+	}
+	if unitSize < v.Written.Longest {
+		return fmt.Errorf("a unit of %s has data up to %s, so its units are larger than %s: give the --size and --unit-size that it was created with", v.Name, sized(v.Written.Longest), sized(unitSize))
+	}
+	// The last block of a volume may reach past its end.
+	if end := int64(len(v.Records)-1)*unitSize + max(v.Written.Last, cluster.BlockSize); c.Size <= end-cluster.BlockSize {
+		return fmt.Errorf("in units of %s, %s has data up to byte %d, which is past that size: check --size and --unit-size", sized(unitSize), v.Name, end)
+	}
+	found, before := v.Records, v.Volume
+	v.UnitSize, v.Shared = unitSize, c.Shared
+	if err := t.grow(v, c.Size); err != nil {
+		v.Volume = before
+		return err
+	}
+	for _, u := range found {
+		t.edit(u, func() { u.Size, u.Shared = v.UnitSize, v.Shared })
+	}
+	delete(t.volumeNames, v.Name)
+	v.Name, v.SizesUnknown, v.Written, t.volumeNames[name] = name, false, nil, v
+	t.decideVolume(v, ActionRestore, "An operator stated that volume %s has %s in %s of %s.", v.Name, sized(v.Size), words.Count(v.Units(), "unit"), sized(v.UnitSize))
+	return nil
+}

@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A move finishes even if some blocks could not be read for the new copy, so that
+// the rest of the unit has its two copies. The copy that leaves may be the only
+// one with those blocks, so it stays on its server as one of the unit's Sources.
+
+// GiveUp deletes a server's copies that are kept as sources. It is refused whole
+// if one of them has changed since the dry run.
+type GiveUp struct {
+	Server string
+	Units  []Ref
+}
+
+// SourceFor returns the units of which a server keeps a copy only as a source, in the order of their IDs.
+func (s *State) SourceFor(id cluster.NodeID) []*Unit {
+	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return !slices.Contains(u.Sources, id) })
+}
+
+// SourceRisks is the dry run of GiveUp. missing says how many bytes a unit's current copies lack.
+func (s *State) SourceRisks(id cluster.NodeID, missing func(*Unit) string) (risks []Risk) {
+	for _, u := range s.SourceFor(id) {
+		risks = append(risks, s.risk(u, "%s, and %s may have the only copy. Blocks that no current copy has give I/O errors until they are written again.", missing(u), s.Name(id)))
+	}
+	return risks
+}
+
+// keepSource runs inside the edit that finishes a move.
+func (t *txn) keepSource(u *Unit, claim wire.Claim) {
+	u.dropSource(u.Target)
+	if leaving := t.Node(u.Leaving); claim.Lacks && (!leaving.DiskLost || leaving.Failed) { // a disk that failed may come back
+		u.Sources = append(u.Sources, u.Leaving)
+	}
+}
+
+func (u *Unit) dropSource(id cluster.NodeID) {
+	var rest []cluster.NodeID
+	for _, source := range u.Sources {
+		if source != id {
+			rest = append(rest, source)
+		}
+	}
+	u.Sources = rest
+}
+
+func (t *txn) giveUp(c *GiveUp) error {
+	n, err := t.server(c.Server)
+	if err != nil {
+		return err
+	}
+	if len(c.Units) == 0 {
+		return fmt.Errorf("%s keeps no such copy for missing blocks: see `causeway status`", n.Name)
+	}
+	var ids []cluster.UnitID
+	for _, ref := range c.Units {
+		if u := t.at(ref); u == nil || !slices.Contains(u.Sources, n.ID) {
+			return errChanged(ref.Unit)
+		}
+		ids = append(ids, ref.Unit)
+	}
+	ids = distinct(ids)
+	for _, id := range ids {
+		u := t.Unit(id)
+		t.edit(u, func() { u.dropSource(n.ID) })
+	}
+	t.decideAbout(n, ActionGiveUp, "An operator gave up the missing blocks of %s that only %s may have had.", words.Count(len(ids), "unit"), n.Name)
+	return nil
+}

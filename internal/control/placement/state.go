@@ -1,0 +1,315 @@
+// Package placement is the state machine behind the managers' log: nodes,
+// volumes, where each unit lives, the verdicts that stand and the decisions
+// made. It is deterministic, and it holds the safety rules itself, so that no
+// proposal, however stale or wrong, can break them.
+//
+// A State is not safe for concurrent use, except by readers alone. Pointers
+// that it returns are read-only, and valid until the next Apply or Restore.
+// Slices inside records are never changed in place, so a copied record stays good.
+package placement
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+// Node is a server or gateway, with what only the managers keep.
+type Node struct {
+	cluster.Node
+	Capacity int64
+	// Maintenance is set while an operator wants the server's absence to move nothing.
+	Maintenance bool
+	// DiskLost is set from a disk's failure, or an operator's word, until the server next joins.
+	DiskLost bool
+	// Reracked is set once a server has changed its rack, which the others on its machine must then follow.
+	Reracked bool `cbor:",omitempty"`
+	// Boot is the running process. Over lists processes known to have ended.
+	Boot cluster.Nonce
+	Over []cluster.Nonce
+	// Folder is the running process's wire.Join.Folder.
+	Folder uint64 `cbor:",omitempty"`
+	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
+	Overlap cluster.Epoch `cbor:",omitempty"`
+	// Unheard is set from a leap until the server has shown the managers its epochs.
+	// Contests is set until every gateway has heard of an Overlap that held units back.
+	Unheard, Contests bool `cbor:",omitempty"`
+	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.
+	Blamed, Held bool
+}
+
+// Takes reports whether the node is a server that may be given new copies.
+func (n *Node) Takes() bool {
+	return n.Role == cluster.Server && !n.Removed && !n.Down && !n.Draining && !n.Maintenance && !n.DiskLost && !n.Blamed
+}
+
+// Unit is a unit, with what only the managers keep.
+type Unit struct {
+	cluster.Unit
+	// Cause is why Target was chosen.
+	Cause MoveCause `cbor:",omitempty"`
+	// Moved is the epoch at which a move last started or ended, or zero.
+	Moved cluster.Epoch `cbor:",omitempty"`
+	// LostBoot, while Lost or Lacking, is the process of Primary's that had the data.
+	LostBoot cluster.Nonce `cbor:",omitempty"`
+}
+
+// Ref names the unit as it is now.
+func (u *Unit) Ref() Ref { return Ref{u.ID, u.Epoch} }
+
+// Other returns the one of Primary and Secondary that is not id.
+func (u *Unit) Other(id cluster.NodeID) cluster.NodeID {
+	if id == u.Primary {
+		return u.Secondary
+	}
+	return u.Primary
+}
+
+// Movable reports whether the copy on leaving can be replaced by one on target, keeping two racks.
+func (s *State) Movable(u *Unit, leaving, target cluster.NodeID) bool {
+	t := s.Node(target)
+	return !u.Lost && (leaving == u.Primary || leaving == u.Secondary) &&
+		t != nil && t.Takes() && target != leaving && u.AsideOn(target) == nil && t.Rack != s.Node(u.Other(leaving)).Rack
+}
+
+// Standing is a verdict that has been committed and not lifted.
+type Standing struct {
+	cluster.Verdict
+	Epoch  cluster.Epoch
+	Wall   int64 // Unix nanoseconds
+	Reason string
+}
+
+// Switches are the operator's cluster-wide choices.
+type Switches struct {
+	Maintenance, MovesPaused, Rebalancing bool
+	// ApprovedRacks may evacuate, beyond the brakes.
+	ApprovedRacks []string
+}
+
+// Totals count since the log began.
+type Totals struct {
+	BytesMoved, BytesResynced int64
+	Moves                     int64 // finished
+}
+
+// Counts are the sizes of the cluster's sets of units.
+type Counts struct {
+	Volumes, Units, Degraded, Lost int
+	// Moving counts moves that run, and Paused those that do not.
+	Moving, Paused int
+}
+
+// Load is what the log has placed on one server.
+type Load struct {
+	// Copies and Bytes (as provisioned) count moves' targets too.
+	Copies, Primaries int
+	Bytes             int64
+}
+
+// Surplus is how many more of its copies the server leads than it follows.
+func (l Load) Surplus() int { return 2*l.Primaries - l.Copies }
+
+type volume struct {
+	cluster.Volume
+	Records   []*Unit
+	Ownership Ownership
+	// Trash is set while the volume is in the trash.
+	Trash *trashed `cbor:",omitempty"`
+	// Written is set while SizesUnknown.
+	Written *written `cbor:",omitempty"`
+}
+
+// persistent is what a snapshot holds. The rest of State is derived from it.
+type persistent struct {
+	Cluster    cluster.Nonce
+	Epoch      cluster.Epoch
+	Generation cluster.Generation
+	LastVolume cluster.VolumeID
+	Settings   cluster.Settings
+	Managers   []cluster.Address
+	Revoked    []string
+	Switches   Switches
+	Totals     Totals
+	Clock      clock
+	Nodes      []*Node   // Nodes[i].ID == i+1
+	Volumes    []*volume // sorted by ID
+	Verdicts   []Standing
+	Decisions  []*Decision
+	Key        []byte `cbor:",omitempty"`
+	// Restoring is set from BeginRestore until Rebuild, whose epoch Restored then holds.
+	Restoring bool          `cbor:",omitempty"`
+	Restored  cluster.Epoch `cbor:",omitempty"`
+	// Processes, Skip, Gaps and Forked are explained in leap.go.
+	Processes []cluster.Nonce `cbor:",omitempty"`
+	Skip      cluster.Epoch   `cbor:",omitempty"`
+	Gaps      []gap           `cbor:",omitempty"`
+	Forked    cluster.Epoch   `cbor:",omitempty"`
+	Answers   []answer        // oldest first
+
+	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
+}
+
+// State is the log's state.
+type State struct {
+	p persistent
+
+	named         map[string]*Node
+	volumes       map[cluster.VolumeID]*volume
+	volumeNames   map[string]*volume // those that are not in the trash
+	trash         []*volume          // in the order of their deletion
+	index         index
+	history       history
+	decisionUnits int
+}
+
+// New returns the state of an empty log.
+func New() *State {
+	s := &State{p: persistent{Settings: cluster.DefaultSettings()}}
+	s.derive()
+	return s
+}
+
+// Cluster returns the cluster's random name, or zero before Init.
+func (s *State) Cluster() cluster.Nonce { return s.p.Cluster }
+
+// Epoch returns the last epoch.
+func (s *State) Epoch() cluster.Epoch { return s.p.Epoch }
+
+// Settings returns the settings in force.
+func (s *State) Settings() cluster.Settings { return s.p.Settings }
+
+// Managers returns the managers that nodes are told of.
+func (s *State) Managers() []cluster.Address { return s.p.Managers }
+
+// Switches returns the operator's cluster-wide choices.
+func (s *State) Switches() Switches { return s.p.Switches }
+
+// Totals returns what has been copied.
+func (s *State) Totals() Totals { return s.p.Totals }
+
+// Verdicts returns the standing verdicts, oldest first.
+func (s *State) Verdicts() []Standing { return s.p.Verdicts }
+
+// Nodes returns every node in the order of their IDs, removed ones too.
+func (s *State) Nodes() []*Node { return s.p.Nodes }
+
+// Node returns a node, or nil.
+func (s *State) Node(id cluster.NodeID) *Node {
+	if id == 0 || int(id) > len(s.p.Nodes) {
+		return nil
+	}
+	return s.p.Nodes[id-1]
+}
+
+// Named returns the node of that name, or nil if there is none or it was removed.
+func (s *State) Named(name string) *Node { return s.named[name] }
+
+// Name returns a node's name, or "" if there is no such node.
+func (s *State) Name(id cluster.NodeID) string {
+	if n := s.Node(id); n != nil {
+		return n.Name
+	}
+	return ""
+}
+
+// Names returns the nodes' names. It is never nil.
+func (s *State) Names(ids []cluster.NodeID) []string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = s.Name(id)
+	}
+	return names
+}
+
+// List words a list of nodes for a sentence.
+func (s *State) List(ids []cluster.NodeID) string { return words.And(s.Names(ids)) }
+
+// Volumes returns every volume that is not in the trash, sorted by name.
+func (s *State) Volumes() []cluster.Volume {
+	vs := make([]cluster.Volume, 0, len(s.volumeNames))
+	for _, v := range s.volumeNames {
+		vs = append(vs, v.Volume)
+	}
+	slices.SortFunc(vs, func(a, b cluster.Volume) int { return strings.Compare(a.Name, b.Name) })
+	return vs
+}
+
+// Volume returns a volume, even from the trash, or nil.
+func (s *State) Volume(id cluster.VolumeID) *cluster.Volume {
+	if v := s.volumes[id]; v != nil {
+		return &v.Volume
+	}
+	return nil
+}
+
+// VolumeNamed returns the volume of that name, or nil.
+func (s *State) VolumeNamed(name string) *cluster.Volume {
+	if v := s.volumeNames[name]; v != nil {
+		return &v.Volume
+	}
+	return nil
+}
+
+// Unit returns a unit, or nil.
+func (s *State) Unit(id cluster.UnitID) *Unit {
+	if units := s.UnitsOf(id.Volume()); id.Index() < len(units) {
+		return units[id.Index()]
+	}
+	return nil
+}
+
+// UnitsOf returns a volume's units, in order.
+func (s *State) UnitsOf(id cluster.VolumeID) []*Unit {
+	if v := s.volumes[id]; v != nil {
+		return v.Records
+	}
+	return nil
+}
+
+// Units yields every unit in the order of their IDs.
+func (s *State) Units() iter.Seq[*Unit] {
+	return func(yield func(*Unit) bool) {
+		for _, v := range s.p.Volumes {
+			for _, u := range v.Records {
+				if !yield(u) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Held returns the units of which a server keeps any copy, in the order of their IDs.
+func (s *State) Held(id cluster.NodeID) []*Unit { return s.index.server(id).held.sorted() }
+
+// Moves returns the units that have a Target, paused or not, in the order of their IDs.
+func (s *State) Moves() []*Unit { return s.index.moves.sorted() }
+
+// Degraded returns the units with at most one current copy, in the order of their IDs.
+func (s *State) Degraded() []*Unit { return s.index.degraded.sorted() }
+
+// Load returns what is placed on a server.
+func (s *State) Load(id cluster.NodeID) Load { return s.index.server(id).Load }
+
+// Partners returns the servers that share a unit with this one, sorted.
+func (s *State) Partners(id cluster.NodeID) []cluster.NodeID {
+	return slices.Sorted(maps.Keys(s.index.server(id).partners))
+}
+
+// Counts returns how many units there are of each sort.
+func (s *State) Counts() Counts {
+	x := &s.index
+	return Counts{Volumes: len(s.volumeNames), Units: x.units, Degraded: len(x.degraded), Lost: x.lost,
+		Moving: len(x.moves) - x.paused, Paused: x.paused}
+}
+
+// Cooling returns how much of a unit's cooldown is left at a stamp.
+func (s *State) Cooling(u *Unit, at Stamp) time.Duration {
+	return s.p.Clock.left(u.Moved, at, s.p.Settings.Cooldown)
+}

@@ -1,0 +1,212 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+)
+
+const (
+	// MaxUnits bounds the cluster's units: every gateway keeps all their records.
+	MaxUnits = 400_000
+	// MaxVolumeUnits bounds one volume's units, which one entry places.
+	MaxVolumeUnits = 131_072
+	// sector divides every volume's size.
+	sector = 512
+	// maxAccess bounds each access list.
+	maxAccess = 1024
+)
+
+var (
+	volumeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+	clientName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,252}$`)
+)
+
+// DefaultUnitSize returns the unit size of a volume that names none: the power
+// of two from 16 MiB to 2 TiB that gives it at most 16 units, if there is one.
+func DefaultUnitSize(size int64) int64 {
+	sixteenth := uint64(max(size, 1)-1) / 16
+	return min(max(int64(1)<<bits.Len64(sixteenth), 16<<20), cluster.MaxUnitSize)
+}
+
+func sized(n int64) string { return humanize.IBytes(uint64(n)) }
+
+func (s *State) volume(name string) (*volume, error) {
+	if v := s.volumeNames[name]; v != nil {
+		return v, nil
+	}
+	return nil, fmt.Errorf("there is no volume %q: `causeway volume list` shows them", name)
+}
+
+func (s *State) checkNewName(name string) error {
+	if s.volumeNames[name] != nil {
+		return fmt.Errorf("volume %s already exists: choose another name, or delete it first", name)
+	}
+	if !volumeName.MatchString(name) {
+		return fmt.Errorf("%q cannot name a volume: use up to 128 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+func chooseUnitSize(size, asked int64) (int64, error) {
+	if asked < 0 || asked > cluster.MaxUnitSize {
+		return 0, fmt.Errorf("a unit cannot have %d bytes: give a unit size of at most %s", asked, sized(cluster.MaxUnitSize))
+	}
+	// A size such as 1MB is not whole blocks.
+	return roundUp(cmp.Or(asked, DefaultUnitSize(size)), cluster.BlockSize), nil
+}
+
+func (t *txn) createVolume(c *CreateVolume) error {
+	if err := t.checkNewName(c.Name); err != nil {
+		return err
+	}
+	unitSize, err := chooseUnitSize(c.Size, c.UnitSize)
+	if err != nil {
+		return err
+	}
+	if err := checkAccess(c.Readers, c.Writers); err != nil {
+		return err
+	}
+	v := &volume{Volume: cluster.Volume{ID: t.p.LastVolume + 1, Name: c.Name, UnitSize: unitSize,
+		Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}}
+	if err := t.grow(v, c.Size); err != nil {
+		return err
+	}
+	t.p.LastVolume = v.ID
+	t.p.Volumes = append(t.p.Volumes, v)
+	t.enter(v)
+	t.decideVolume(v, ActionCreate, "Volume %s was created with %s in %s.", v.Name, sized(v.Size), words.Count(v.Units(), "unit"))
+	return nil
+}
+
+func roundUp(n, to int64) int64 { return (n + to - 1) / to * to }
+
+// grow sets a volume's size and places the units that it lacks, or changes nothing.
+func (t *txn) grow(v *volume, size int64) error {
+	if size <= 0 {
+		return fmt.Errorf("a volume cannot have %d bytes: give a size such as 10GiB", size)
+	}
+	units := (size-1)/v.UnitSize + 1
+	if units > MaxVolumeUnits {
+		return fmt.Errorf("%s in units of %s is %d units, and a volume may have %d: choose a larger unit size or a smaller volume",
+			sized(size), sized(v.UnitSize), units, MaxVolumeUnits)
+	}
+	if added := int(units) - len(v.Records); t.index.units+added > MaxUnits {
+		return fmt.Errorf("%d more units would take the cluster past its limit of %d: choose a larger unit size, or delete a volume and empty the trash", added, MaxUnits)
+	} else if added > 0 {
+		a := t.NewAllocator(t.cmd.Hints)
+		if !a.spansRacks() {
+			return fmt.Errorf("volume %s needs working servers in two racks: start more, or see `causeway status` for what keeps them out", v.Name)
+		}
+		t.epoch()
+		for range added {
+			u := &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(v.ID, len(v.Records)), Size: v.UnitSize, Shared: v.Shared, Born: t.p.Epoch}}
+			u.Primary, u.Secondary = a.pair()
+			v.Records = append(v.Records, u)
+			t.place(u, nil)
+		}
+	}
+	v.Size = roundUp(size, sector)
+	return nil
+}
+
+func (t *txn) decideVolume(v *volume, action Action, format string, args ...any) {
+	c := t.epoch()
+	c.volumes = append(c.volumes, v.ID)
+	t.result.Volume = v.Volume
+	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Reason: fmt.Sprintf(format, args...)})
+}
+
+func (t *txn) resizeVolume(c *ResizeVolume) error {
+	v, err := t.volume(c.Name)
+	if err != nil {
+		return err
+	}
+	if err := v.needsSizes(); err != nil {
+		return err
+	}
+	if c.Size <= v.Size {
+		if roundUp(c.Size, sector) != v.Size {
+			return fmt.Errorf("volume %s has %s and cannot shrink, which would drop data that clients may still use: copy it to a smaller volume", v.Name, sized(v.Size))
+		}
+		t.result.Volume = v.Volume
+		return nil
+	}
+	if err := t.grow(v, c.Size); err != nil {
+		return err
+	}
+	t.decideVolume(v, ActionResize, "Volume %s grew to %s in %s.", v.Name, sized(v.Size), words.Count(v.Units(), "unit"))
+	return nil
+}
+
+func checkAccess(lists ...[]string) error {
+	for _, list := range lists {
+		if len(list) > maxAccess {
+			return fmt.Errorf("an access list may have %d entries: name networks instead of single clients", maxAccess)
+		}
+		for _, entry := range list {
+			if _, err := netip.ParseAddr(entry); err == nil {
+				return fmt.Errorf("%q is an address: give it as a network, with /32 or /128", entry)
+			}
+			if _, err := netip.ParsePrefix(entry); err != nil && !clientName.MatchString(entry) {
+				return fmt.Errorf("%q is neither a certificate's name nor a network: give one such as edit-7 or 10.1.0.0/16", entry)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *txn) setAccess(c *SetAccess) error {
+	v, err := t.volume(c.Name)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(v.needsSizes(), checkAccess(c.Readers, c.Writers)); err != nil {
+		return err
+	}
+	v.Readers, v.Writers = c.Readers, c.Writers
+	if len(v.Readers)+len(v.Writers) == 0 {
+		t.decideVolume(v, ActionAccess, "Volume %s may now be written by every admitted client.", v.Name)
+		return nil
+	}
+	who := func(list []string) string { return cmp.Or(strings.Join(list, ", "), "nobody") }
+	t.decideVolume(v, ActionAccess, "Volume %s may now be written by %s, and only read by %s.", v.Name, who(v.Writers), who(v.Readers))
+	return nil
+}
+
+// confirmedVolume returns the volume of a name, if it is the one that the operator agreed to delete.
+func (t *txn) confirmedVolume(name string) (*volume, error) {
+	v, err := t.volume(name)
+	if c := t.cmd.Confirmed; err == nil && c != nil && c.Volume != v.ID {
+		return nil, fmt.Errorf("volume %s was replaced after the deletion was confirmed, so nothing was done: run the command again", name)
+	}
+	return v, err
+}
+
+func (t *txn) deleteVolume(name string) error {
+	v, err := t.confirmedVolume(name)
+	if err == nil {
+		t.destroy(v, "Volume %s was deleted, with its %s.")
+	}
+	return err
+}
+
+// destroy forgets a volume, so that servers delete its units. The reason takes its name and its count of units.
+func (t *txn) destroy(v *volume, reason string) {
+	for _, u := range v.Records {
+		t.index.count(u, -1)
+	}
+	i, _ := slices.BinarySearchFunc(t.p.Volumes, v.ID, func(v *volume, id cluster.VolumeID) int { return cmp.Compare(v.ID, id) })
+	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
+	t.withdraw(v)
+	t.decideVolume(v, ActionDelete, reason, v.Name, words.Count(len(v.Records), "unit"))
+}

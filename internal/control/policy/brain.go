@@ -1,0 +1,149 @@
+// Package policy decides what to do about verdicts. It is pure: the log's
+// state, the matrix and the time go in, and commands for the log come out.
+//
+// Nothing here bears on safety, which the log enforces by itself. A wrong
+// reaction costs time or bytes, so the dearer it is, the longer it waits.
+package policy
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/matrix"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/verdict"
+)
+
+// Tick is how often Step should be called.
+const Tick = 100 * time.Millisecond
+
+// replanEvery is the longest that swaps and moves go unconsidered. They are
+// also considered whenever the log has changed.
+const replanEvery = 500 * time.Millisecond
+
+// Brain is one leader's judgement for one term. It only reads the state and
+// the matrix, apart from advancing the matrix. The caller guards all three with one lock.
+//
+// Every timer lives here and so dies with the term: a new leader inherits the
+// committed decisions, and none of the old leader's impatience.
+type Brain struct {
+	state      *placement.State
+	matrix     *matrix.Matrix
+	classifier *verdict.Classifier
+	term       uint64
+	start, now time.Duration
+
+	result verdict.Result
+	faults map[verdict.Key]*fault
+	// cutOff has, for each server, the gateways that have no route to it, and since when.
+	cutOff map[cluster.NodeID]map[cluster.NodeID]time.Duration
+	// swapDebt has, for each unit swapped of late, when its swaps are paid off.
+	swapDebt map[cluster.UnitID]time.Duration
+	// pausedSince has when this leader first saw each paused move.
+	pausedSince map[cluster.UnitID]time.Duration
+	// troubled is the last time that a verdict stood or a unit was degraded.
+	troubled time.Duration
+
+	planned      time.Duration
+	plannedEpoch cluster.Epoch
+	// notes and movesIn are by-products of the last plan, for Status.
+	notes   []string
+	movesIn map[cluster.NodeID]time.Duration
+	volumes volumeCache
+}
+
+// New returns the brain of a leader that took office in term no later than
+// now, and has applied every entry of earlier terms. Times are on the matrix's clock.
+func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Brain {
+	return &Brain{
+		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now, troubled: now,
+		faults:   map[verdict.Key]*fault{},
+		swapDebt: map[cluster.UnitID]time.Duration{},
+	}
+}
+
+// Prepare fills in a command's Stamp and Hints. Every command passes through
+// it just before it is proposed, those of Step too.
+func (b *Brain) Prepare(now time.Duration, wall time.Time, c *placement.Command) {
+	c.Stamp = b.stamp(now)
+	c.Stamp.Wall = wall.UnixNano()
+	if c.CreateVolume != nil || c.ResizeVolume != nil {
+		c.Hints = b.hints()
+	}
+}
+
+func (b *Brain) stamp(now time.Duration) placement.Stamp {
+	return placement.Stamp{Term: b.term, Elapsed: now - b.start, Seen: b.state.Epoch()}
+}
+
+func (b *Brain) hints() *placement.Hints {
+	nodes := b.state.Nodes()
+	h := &placement.Hints{Fullness: make([]byte, len(nodes)+1)}
+	for _, n := range nodes {
+		r, _ := b.matrix.Latest(n.ID)
+		if r == nil || n.Role != cluster.Server {
+			continue
+		}
+		if st := r.Status; st.Full {
+			h.Fullness[n.ID] = 100
+		} else if st.Capacity > 0 {
+			h.Fullness[n.ID] = byte(min(100, max(0, 100*float64(st.Used)/float64(st.Capacity))))
+		}
+		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed) {
+			h.Shun = append(h.Shun, n.ID)
+		}
+	}
+	for _, p := range b.result.Pending {
+		if p.Kind == cluster.VerdictServer || p.Kind == cluster.VerdictDown {
+			h.Shun = append(h.Shun, p.Servers...)
+		}
+	}
+	return h
+}
+
+// Step returns the command that the evidence calls for, or nil. It repeats
+// itself until that is applied, so wait for one command's outcome before the next Step.
+func (b *Brain) Step(now time.Duration) *placement.Command {
+	b.now = now
+	standing := b.state.Verdicts()
+	verdicts := make([]cluster.Verdict, len(standing))
+	for i, v := range standing {
+		verdicts[i] = v.Verdict
+	}
+	b.result = b.classifier.Classify(now, b.matrix, b.state.Settings(), verdicts)
+	b.review(standing)
+	b.watchRoutes()
+	if len(standing) > 0 || b.state.Counts().Degraded > 0 {
+		b.troubled = now
+	}
+
+	// Each stage plans on the state as it is, so it runs only if the ones before change nothing.
+	reactions := b.failedDisks()
+	if len(reactions) == 0 {
+		reactions = append(b.settle(standing), b.lift(standing)...)
+	}
+	if len(reactions) == 0 && (now-b.planned >= replanEvery || b.plannedEpoch != b.state.Epoch()) {
+		b.planned, b.plannedEpoch = now, b.state.Epoch()
+		if reactions = b.swaps(); len(reactions) == 0 {
+			reactions = b.moves()
+		}
+	}
+	if len(reactions) == 0 && !b.state.WantsStamp(b.stamp(now)) {
+		return nil
+	}
+	return &placement.Command{Reactions: reactions}
+}
+
+// Sweeps returns the links that the last Step wants probed: send each key a wire.Sweep of its value.
+func (b *Brain) Sweeps() map[cluster.NodeID][]cluster.NodeID { return b.result.Sweeps }
+
+// nodes returns the nodes of a role that are not removed.
+func (b *Brain) nodes(role cluster.Role) []*placement.Node {
+	var nodes []*placement.Node
+	for _, n := range b.state.Nodes() {
+		if n.Role == role && !n.Removed {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}

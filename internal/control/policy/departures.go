@@ -1,0 +1,103 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/verdict"
+)
+
+// departure is a server that should give up its units.
+type departure struct {
+	*placement.Node
+	cause   placement.MoveCause
+	verdict cluster.VerdictKind
+	// due is set once moves may start or resume. Until then, those that run go
+	// on: a new leader's fresh timers must not stop what the log has begun.
+	due bool
+	why string
+}
+
+// urgency orders the causes: missing redundancy comes first.
+var urgency = []placement.MoveCause{placement.MoveLost, placement.MoveRebuild, placement.MoveApproved, placement.MoveEvacuate, placement.MoveDrain}
+
+// departures applies the brakes, and returns the servers that should give up their units, most urgent first.
+//
+// The brakes are all or nothing. When more servers fail together than one
+// fault explains, the cause is probably shared, and copying their units would
+// load the network that is failing; so none of them moves, not the first few.
+func (b *Brain) departures() []*departure {
+	settings, switches := b.state.Settings(), b.state.Switches()
+	servers := b.nodes(cluster.Server)
+	approved := func(n *placement.Node) bool { return slices.Contains(switches.ApprovedRacks, n.Rack) }
+	failing := 0
+	inRack, soundInRack := map[string]int{}, map[string]int{}
+	for _, n := range servers {
+		inRack[n.Rack]++
+		if !n.Down && !n.Blamed {
+			soundInRack[n.Rack]++
+		} else if b.state.Load(n.ID).Copies > 0 && !n.Maintenance && !approved(n) {
+			failing++
+		}
+	}
+	limit := verdict.Brake(len(servers), settings)
+
+	var all []*departure
+	var braked []cluster.NodeID
+	b.movesIn = map[cluster.NodeID]time.Duration{}
+	for _, n := range servers {
+		if b.state.Load(n.ID).Copies == 0 {
+			continue
+		}
+		d := &departure{Node: n, due: true}
+		key, wait := verdict.Key{Server: n.ID}, settings.EvacuateAfter
+		switch {
+		case n.DiskLost:
+			d.cause, d.why = placement.MoveLost, "its disk is lost"
+		case n.Draining:
+			d.cause, d.why = placement.MoveDrain, "an operator is draining it"
+		case n.Maintenance || switches.Maintenance:
+			continue
+		case n.Down:
+			d.cause, key.Kind = placement.MoveRebuild, cluster.VerdictDown
+			if !approved(n) {
+				wait = settings.RebuildAfter
+			}
+			d.why = fmt.Sprintf("nobody has reached it for %s", wait)
+		case n.Blamed && (!n.Held || approved(n)):
+			d.cause, key.Kind = placement.MoveEvacuate, cluster.VerdictServer
+			d.why = fmt.Sprintf("many gateways have not reached it for %s", wait)
+		case n.Held && approved(n):
+			key = verdict.Key{Kind: cluster.VerdictAmbiguous}
+		default:
+			continue
+		}
+		if d.verdict = key.Kind; d.verdict != "" {
+			f := b.standing(key)
+			if approved(n) {
+				d.cause, d.why = placement.MoveApproved, "an operator approved the evacuation of rack "+n.Rack
+			} else if failing > limit || inRack[n.Rack] > 1 && soundInRack[n.Rack] == 0 {
+				braked = append(braked, n.ID)
+				continue
+			}
+			b.movesIn[n.ID] = max(0, wait-(b.now-f.since))
+			d.due = f.State == verdict.Holds && b.movesIn[n.ID] == 0
+		}
+		all = append(all, d)
+	}
+	if len(braked) > 0 {
+		b.note("Nothing moves off %s, because a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway moves approve-rack RACK`.", b.state.List(braked))
+	}
+	slices.SortStableFunc(all, func(x, y *departure) int {
+		return cmp.Compare(slices.Index(urgency, x.cause), slices.Index(urgency, y.cause))
+	})
+	return all
+}
+
+func (b *Brain) note(format string, args ...any) {
+	b.notes = append(b.notes, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,152 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/verdict"
+)
+
+// Status is what the leader can say of the cluster.
+type Status struct {
+	// Ready is false while a new leader is still rebuilding the matrix.
+	Ready    bool
+	Verdicts []Verdict
+	Pending  []verdict.Pending
+	Units    placement.Counts
+	// Unavailable counts the units that no gateway can serve now.
+	Unavailable int
+	Fences      []Fence
+	Moves       []Move
+	Waits       []Wait
+	// Notes are plain sentences on what is held back, and what would release it.
+	Notes []string
+}
+
+// Verdict is a standing verdict with its consequences.
+type Verdict struct {
+	placement.Standing
+	State verdict.State
+	// Volumes names the volumes with a copy on one of the verdict's servers.
+	Volumes []string
+	// MovesIn is how long until its server's units move, or zero.
+	MovesIn time.Duration
+}
+
+// Fence is a fenced gateway.
+type Fence struct {
+	Gateway cluster.NodeID
+	Epoch   cluster.Epoch
+	// Pending counts the units with a current copy that is not known to act on
+	// the fence yet. At zero the fence is in force.
+	Pending int
+}
+
+// Move is a move or a resync, with what its sender last reported.
+type Move struct {
+	wire.CopyProgress
+	From, Leaving cluster.NodeID
+	Cause         placement.MoveCause // empty for a resync
+	Paused        bool
+}
+
+// Status describes the cluster: the log as it is, and the evidence as of the last Step.
+func (b *Brain) Status() Status {
+	st := Status{Ready: b.result.Ready, Pending: b.result.Pending, Units: b.state.Counts(),
+		Fences: b.fences(), Moves: b.copying(), Waits: b.waits(), Notes: slices.Clone(b.notes)}
+	for _, standing := range b.state.Verdicts() {
+		v := Verdict{Standing: standing, Volumes: b.volumes.touched(b.state, standing)}
+		if f := b.standing(verdict.KeyOf(v.Verdict)); f != nil {
+			v.State = f.State
+		}
+		switch {
+		case v.Kind == cluster.VerdictGateway:
+			if g := b.state.Node(v.Gateways[0]); g.Fenced == 0 && !g.Down {
+				st.Notes = append(st.Notes, fmt.Sprintf("%s is not fenced, because that would leave no gateway: it goes on by detours.", g.Name))
+			}
+		case len(v.Servers) == 1 && (v.Kind == cluster.VerdictServer || v.Kind == cluster.VerdictDown):
+			v.MovesIn = b.movesIn[v.Servers[0]]
+		}
+		st.Verdicts = append(st.Verdicts, v)
+	}
+	unavailable := map[cluster.UnitID]bool{}
+	for _, w := range st.Waits {
+		for _, u := range w.Units {
+			unavailable[u] = true
+		}
+	}
+	st.Unavailable = len(unavailable)
+	return st
+}
+
+// volumeCache remembers which volumes each verdict touches, for one epoch.
+type volumeCache struct {
+	epoch cluster.Epoch
+	names map[cluster.Epoch][]string
+}
+
+func (c *volumeCache) touched(s *placement.State, v placement.Standing) []string {
+	if c.epoch != s.Epoch() {
+		*c = volumeCache{s.Epoch(), map[cluster.Epoch][]string{}}
+	}
+	if _, known := c.names[v.Epoch]; !known {
+		c.names[v.Epoch] = s.VolumesOn(v.Servers)
+	}
+	return c.names[v.Epoch]
+}
+
+func (b *Brain) fences() []Fence {
+	var fences []Fence
+	for _, g := range b.nodes(cluster.Gateway) {
+		if g.Fenced == 0 {
+			continue
+		}
+		pending := map[cluster.UnitID]bool{}
+		for _, n := range b.nodes(cluster.Server) {
+			if r, _ := b.matrix.Latest(n.ID); n.Joined >= g.Fenced || r != nil && r.Applied >= g.Fenced {
+				continue
+			}
+			for _, u := range b.state.Held(n.ID) {
+				if u.Current(n.ID) {
+					pending[u.ID] = true
+				}
+			}
+		}
+		fences = append(fences, Fence{g.ID, g.Fenced, len(pending)})
+	}
+	return fences
+}
+
+func (b *Brain) copying() []Move {
+	var moves, resyncs []Move
+	progress := map[cluster.UnitID]wire.CopyProgress{}
+	for _, n := range b.nodes(cluster.Server) {
+		for _, c := range b.said(n).Copies {
+			switch u := b.state.Unit(c.Unit); {
+			case u == nil || u.Primary != n.ID:
+			case c.Move && c.To == u.Target:
+				progress[c.Unit] = c
+			case !c.Move && u.Degraded:
+				resyncs = append(resyncs, Move{CopyProgress: c, From: n.ID})
+			}
+		}
+	}
+	for _, u := range b.state.Moves() {
+		c := progress[u.ID]
+		c.Unit, c.To, c.Move = u.ID, u.Target, true
+		moves = append(moves, Move{CopyProgress: c, From: u.Primary, Leaving: u.Leaving, Cause: u.Cause, Paused: u.Paused})
+	}
+	return append(moves, resyncs...)
+}
+
+// said returns what a node's running process says of itself, if that is fresh.
+func (b *Brain) said(n *placement.Node) wire.Status {
+	if r, _ := b.matrix.Latest(n.ID); r != nil && r.Joined == n.Joined && b.matrix.Fresh(n.ID) {
+		return r.Status
+	}
+	return wire.Status{}
+}

@@ -1,0 +1,190 @@
+package policy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/verdict"
+)
+
+const (
+	// A unit may swap roles swapBurst times at once, and then once every
+	// swapEvery. A swap that restores service is never held back.
+	swapBurst = 4
+	swapEvery = 30 * time.Second
+	// balanceBatch bounds the swaps of one decision that only evens out the load.
+	balanceBatch = 64
+)
+
+// swaps returns the role changes that are due, the most pressing kind first.
+func (b *Brain) swaps() []placement.Reaction {
+	maps.DeleteFunc(b.swapDebt, func(_ cluster.UnitID, paid time.Duration) bool { return paid <= b.now })
+	if r := b.restoreService(); len(r.Swap) > 0 {
+		return []placement.Reaction{r}
+	}
+	var reactions []placement.Reaction
+	for _, n := range b.nodes(cluster.Server) {
+		r := placement.Reaction{Action: placement.ActionSwap}
+		var why string
+		switch {
+		case n.Maintenance:
+			why = "it is in maintenance"
+		case n.Draining:
+			why = "it is being drained"
+		case n.Blamed && b.holds(verdict.Key{Kind: cluster.VerdictServer, Server: n.ID}):
+			why, r.Verdict = "many gateways cannot reach it", cluster.VerdictServer
+		default:
+			continue
+		}
+		if r.Swap = b.demote(n.ID, nil); len(r.Swap) > 0 {
+			r.Reason = fmt.Sprintf("%s hands its units' lead to their other copies, because %s.", n.Name, why)
+			reactions = append(reactions, r)
+		}
+	}
+	if len(reactions) == 0 && b.now-b.troubled >= b.state.Settings().Cooldown {
+		if r := b.balanceRoles(false); len(r.Swap) > 0 {
+			reactions = append(reactions, r)
+		}
+	}
+	return reactions
+}
+
+func (b *Brain) holds(key verdict.Key) bool {
+	f := b.standing(key)
+	return f != nil && f.State == verdict.Holds
+}
+
+// swappable reports whether the secondary is known to be able to take over.
+// If the two cannot reach each other, it is for one of them to ask to write alone.
+func (b *Brain) swappable(u *placement.Unit) bool {
+	return !u.Degraded && !b.state.Node(u.Secondary).Down && b.matrix.Fresh(u.Secondary) &&
+		!b.matrix.NoRoute(u.Primary, u.Secondary) && !b.matrix.NoRoute(u.Secondary, u.Primary)
+}
+
+// paySwap charges a unit for a swap, and reports false if it has swapped too often.
+func (b *Brain) paySwap(u *placement.Unit) bool {
+	paid := max(b.swapDebt[u.ID], b.now) + swapEvery
+	if paid-b.now > swapBurst*swapEvery {
+		return false
+	}
+	b.swapDebt[u.ID] = paid
+	return true
+}
+
+// demote returns the swaps that take the lead from a server, wherever the
+// other copy is better placed. Those in blamed are about to be blamed too.
+func (b *Brain) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []placement.Ref {
+	if b.state.Load(id).Primaries == 0 {
+		return nil
+	}
+	var swaps []placement.Ref
+	for _, u := range b.state.Held(id) {
+		if u.Primary != id || !b.swappable(u) || !b.state.Node(u.Secondary).Takes() || blamed[u.Secondary] {
+			continue
+		}
+		gain := len(b.cutOff[u.Primary]) - len(b.cutOff[u.Secondary])
+		if gain > 0 || gain == 0 && b.paySwap(u) {
+			swaps = append(swaps, u.Ref())
+		}
+	}
+	return swaps
+}
+
+// restoreService ends a steady cut with the fewest re-roles. A detour serves
+// whoever has one, so only a primary to which some gateway has had no route at
+// all, for Steady, is considered. Each unit is a choice of its own, and swaps
+// only if more gateways then reach it; so no smaller set of swaps serves as many.
+func (b *Brain) restoreService() placement.Reaction {
+	r := placement.Reaction{Action: placement.ActionSwap}
+	if !b.result.Ready || len(b.cutOff) == 0 {
+		return r
+	}
+	gateways, steady := b.openGateways(), b.state.Settings().Steady
+	routed := map[cluster.NodeID]int{}
+	var from []cluster.NodeID
+	for _, id := range slices.Sorted(maps.Keys(b.cutOff)) {
+		cut := 0
+		for _, since := range b.cutOff[id] {
+			if b.now-since >= steady {
+				cut++
+			}
+		}
+		kind := b.verdictOn(id)
+		if cut == 0 || kind == "" {
+			continue
+		}
+		before := len(r.Swap)
+		for _, u := range b.state.Held(id) {
+			if u.Primary != id || !b.swappable(u) {
+				continue
+			}
+			if _, known := routed[u.Secondary]; !known {
+				routed[u.Secondary] = b.reach(u.Secondary, gateways)
+			}
+			if routed[u.Secondary] > len(gateways)-cut {
+				r.Swap = append(r.Swap, u.Ref())
+			}
+		}
+		if len(r.Swap) > before {
+			from = append(from, id)
+			if r.Verdict != cluster.VerdictAmbiguous {
+				r.Verdict = kind
+			}
+			r.Evidence = append(r.Evidence, fmt.Sprintf("%s had no route to %s, even by a detour, for %s.", words.Count(cut, "gateway"), b.state.Name(id), steady))
+		}
+	}
+	r.Reason = fmt.Sprintf("The cut has held steady, so units led by %s swap roles wherever more gateways can reach the other copy.", b.state.List(from))
+	r.Alternatives = []string{
+		"Swapping the units that a detour still reaches: they are being served.",
+		"Writing to one copy: the two copies still reach each other, so redundancy need not be given up.",
+	}
+	return r
+}
+
+// verdictOn returns the kind of the newest verdict that names a server, or "".
+func (b *Brain) verdictOn(server cluster.NodeID) cluster.VerdictKind {
+	for _, v := range slices.Backward(b.state.Verdicts()) {
+		if slices.Contains(v.Servers, server) {
+			return v.Kind
+		}
+	}
+	return ""
+}
+
+// balanceRoles gives the lead back to servers that lost it to faults or
+// maintenance. Unless exact, it leaves a small imbalance alone.
+func (b *Brain) balanceRoles(exact bool) placement.Reaction {
+	r := placement.Reaction{Action: placement.ActionSwap, Reason: "Some units swap roles, so that each server leads about half of its units."}
+	// lead is each server's Surplus. A swap moves 2 of it.
+	lead := map[cluster.NodeID]int{}
+	var short []cluster.NodeID
+	for _, n := range b.nodes(cluster.Server) {
+		load := b.state.Load(n.ID)
+		lead[n.ID] = load.Surplus()
+		slack := max(2, load.Copies/4)
+		if exact {
+			slack = 0
+		}
+		if n.Takes() && !n.Held && lead[n.ID] < -slack {
+			short = append(short, n.ID)
+		}
+	}
+	for _, id := range short {
+		for _, u := range b.state.Held(id) {
+			if len(r.Swap) == balanceBatch {
+				return r
+			}
+			if u.Secondary == id && u.Target == 0 && lead[u.Primary]-lead[id] > 2 && b.swappable(u) && len(b.cutOff[id]) == 0 && (exact || b.paySwap(u)) {
+				r.Swap = append(r.Swap, u.Ref())
+				lead[u.Primary] -= 2
+				lead[id] += 2
+			}
+		}
+	}
+	return r
+}

@@ -1,0 +1,120 @@
+package policy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// Wait is a group of units that may not be served, and why.
+type Wait struct {
+	// Server has the copy, and For is the server that it waits for, or zero.
+	Server, For cluster.NodeID
+	// Offer is the server whose copy an operator had best accept, or zero if none would help.
+	// Or, if set, is one whose copy may be the newer.
+	Offer, Or cluster.NodeID
+	Units     []cluster.UnitID
+	Sentence  string
+}
+
+// waitGroups holds waits by their sentences.
+type waitGroups map[string]*Wait
+
+func (g waitGroups) add(u *placement.Unit, w Wait, format string, args ...any) {
+	w.Sentence = fmt.Sprintf(format, args...)
+	if g[w.Sentence] == nil {
+		g[w.Sentence] = &w
+	}
+	g[w.Sentence].Units = append(g[w.Sentence].Units, u.ID)
+}
+
+// waits groups the units that cannot be served by what they wait for.
+func (b *Brain) waits() []Wait {
+	groups, name := waitGroups{}, b.state.Name
+	open := len(b.openGateways())
+	out := func(id cluster.NodeID) bool { return b.state.Node(id).Down || open > 0 && len(b.cutOff[id]) >= open }
+	staleCopyServes := func(u *placement.Unit) bool { return !out(u.Secondary) && !b.state.Node(u.Secondary).DiskLost }
+
+	for _, n := range b.nodes(cluster.Server) {
+		for _, w := range b.said(n).Waits {
+			switch u := b.state.Unit(w.Unit); {
+			case u == nil || !u.Current(n.ID) || u.Contested():
+			case w.For == 0 && u.Forked():
+				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
+					"%s's disk was put back to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
+			case w.For == 0 && staleCopyServes(u):
+				groups.add(u, Wait{Server: n.ID, Offer: u.Secondary, Or: n.ID},
+					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
+					n.Name, name(u.Secondary))
+			case w.For == 0:
+				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
+					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
+			case !u.Degraded:
+				groups.add(u, Wait{Server: n.ID, For: w.For, Offer: n.ID},
+					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))
+			}
+		}
+		b.waitsForUnheard(groups, n, out)
+		b.waitsForGateways(groups, n)
+		if !out(n.ID) {
+			continue
+		}
+		for _, u := range b.state.Held(n.ID) {
+			switch w := (Wait{Server: u.Secondary, For: n.ID}); {
+			case u.Primary != n.ID || u.Lost:
+			case u.Degraded && n.Down && b.matrix.Fresh(n.ID):
+				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
+				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
+			case u.Degraded && staleCopyServes(u):
+				w.Offer = u.Secondary
+				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy and lose the writes since.", n.Name, name(u.Secondary))
+			case u.Degraded:
+				groups.add(u, w, "%s has the only current copy and is out of reach, and %s's stale copy is not at hand: bring %[1]s back.", n.Name, name(u.Secondary))
+			case out(u.Secondary):
+				w = Wait{Server: min(u.Primary, u.Secondary), For: max(u.Primary, u.Secondary)}
+				groups.add(u, w, "Both copies, on %s and %s, are out of reach: bring them back.", name(w.Server), name(w.For))
+			}
+		}
+	}
+	if b.state.Counts().Lost > 0 {
+		for _, u := range b.state.Degraded() {
+			const lost = "The only current copy was on a disk that %s no longer has: start it on that disk, or "
+			switch {
+			case !u.Lost:
+			case staleCopyServes(u):
+				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, lost+"accept %s's stale copy and lose the writes since.", name(u.Primary), name(u.Secondary))
+			case !b.state.Node(u.Secondary).DiskLost:
+				groups.add(u, Wait{Server: u.Primary, For: u.Secondary}, lost+"bring back %s, which has a stale copy.", name(u.Primary), name(u.Secondary))
+			default:
+				groups.add(u, Wait{Server: u.Primary}, lost+"accept the loss on any working server, which starts from what it has or from zeros.", name(u.Primary))
+			}
+		}
+	}
+	var waits []Wait
+	for _, sentence := range slices.Sorted(maps.Keys(groups)) {
+		waits = append(waits, *groups[sentence])
+	}
+	return waits
+}
+
+// Stuck returns the units, of one volume or with zero of all, that cannot be
+// served until an operator accepts this server's copy. Pass them to State.Risks.
+func (b *Brain) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluster.UnitID {
+	var units []cluster.UnitID
+	for _, w := range b.waits() {
+		for _, id := range w.Units {
+			// What is left of a lost unit on its primary may be newer than the stale
+			// copy. Any other server starts it afresh, so only if that copy is gone too.
+			u := b.state.Unit(id)
+			lastResort := u.Lost && (server == u.Primary || b.state.Node(u.Secondary).DiskLost)
+			if (server == w.Offer || server == w.Or || lastResort) && (volume == 0 || id.Volume() == volume) {
+				units = append(units, id)
+			}
+		}
+	}
+	slices.Sort(units)
+	return slices.Compact(units)
+}

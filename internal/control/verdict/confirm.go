@@ -1,0 +1,139 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/matrix"
+)
+
+const (
+	// checkers is how many of the nodes that a suspect misses must confirm it.
+	checkers = 2
+	// checkEvery is the time between two sweeps for one suspect, by each checker in turn.
+	checkEvery = 200 * time.Millisecond
+	// A sweep's findings are in a report that comes answerTime after it was asked for.
+	answerTime = 600 * time.Millisecond
+)
+
+// inquiry tests a suspect before it is blamed.
+//
+// Blame rests on the nodes that it misses being otherwise well connected, and
+// on idle links that knowledge may be older than the fault. Nor is it enough to
+// probe them afresh: if a whole block flaps, the probes may fall between two
+// outages, while the suspect's cells still show the last one. So each checker
+// probes its link to the suspect in the same sweep as its other links. If the
+// fault has paused, that link comes up, and the checker confirms nothing. If it
+// is wider than the suspect, the checker turns out to miss many itself.
+type inquiry struct {
+	open     spell
+	checkers []checker
+	// nextAt is when the next sweep is due, and turn where the search for checkers has got to.
+	nextAt time.Duration
+	turn   int
+}
+
+type checker struct {
+	*matrix.Node
+	// sweptAt is when it was first asked to sweep since it last had no
+	// complaint of the suspect, or zero.
+	sweptAt time.Duration
+}
+
+// inquire keeps the checkers of every suspect sweeping until its verdict.
+func (r *round) inquire() {
+	for _, side := range sides {
+		for i, n := range r.nodes[side] {
+			if n.Removed {
+				continue
+			}
+			q := &r.pulses[n.ID].inquiry
+			_, stands := r.index[keyOf(blameKind[side], n)]
+			if q.open.set(!stands && r.seen.blamed[side].Has(i), r.now); !q.open.on {
+				q.checkers = nil
+				continue
+			}
+			r.appoint(q, n)
+			if len(q.checkers) == 0 || r.now < q.nextAt {
+				continue
+			}
+			c := q.checkers[0]
+			r.askAll(c.Node)
+			r.ask(c.Node, n)
+			if c.sweptAt == 0 && accuses(c.Node, n) {
+				c.sweptAt = r.now
+			}
+			q.checkers, q.nextAt = append(q.checkers[1:], c), r.now+checkEvery
+		}
+	}
+}
+
+// appoint replaces the checkers that can no longer speak for a well-connected node.
+func (r *round) appoint(q *inquiry, n *matrix.Node) {
+	unfit := func(far *matrix.Node) bool { return !r.seen.cut(n, far) || r.silent(far) || r.seen.heavy.has(far) }
+	q.checkers = slices.DeleteFunc(q.checkers, func(c checker) bool { return unfit(c.Node) })
+	for i, c := range q.checkers {
+		if !accuses(c.Node, n) {
+			q.checkers[i].sweptAt = 0
+		}
+	}
+	others := r.nodes[n.Side.Other()]
+	for k := 0; k < len(others) && len(q.checkers) < checkers; k++ {
+		q.turn = (q.turn + 1) % len(others)
+		if far := others[q.turn]; !unfit(far) && !slices.ContainsFunc(q.checkers, func(c checker) bool { return c.Node == far }) {
+			q.checkers = append(q.checkers, checker{Node: far})
+		}
+	}
+}
+
+// confirmed reports whether a suspect's checkers have all swept, and found only
+// it. Some faults show at one end only, such as a rule against new connections.
+// Those are confirmed by a calm time of sweeps: a fault that keeps its cells
+// damped cannot have paused for all of it.
+func (r *round) confirmed(n *matrix.Node) bool {
+	q := &r.pulses[n.ID].inquiry
+	awaited := func(c checker) bool { return c.sweptAt == 0 || c.At < c.sweptAt+answerTime }
+	return len(q.checkers) > 0 && !slices.ContainsFunc(q.checkers, awaited) || q.open.on && r.now-q.open.since >= r.settings.Calm
+}
+
+// ripe reports whether many of a gateway's cuts were first reported a whole
+// window ago. A fence gets no credit for the time that they took to notice, so
+// a rule that is spreading has that long to reach a second gateway.
+func (r *round) ripe(n *matrix.Node) bool {
+	if n.Side == servers {
+		return true
+	}
+	count, rows := 0, r.m.Rows()
+	for i := range r.live[servers].All() {
+		if rows[i].Settled.Has(n.Index) && r.now-rows[i].Since(n.Index) >= r.settings.Window {
+			count++
+		}
+	}
+	return count >= r.many[gateways]
+}
+
+// entangled reports whether a gateway may be only the best-seen part of a block.
+// Busy links feel outages that are too brief for a sweep to find, and stay
+// impaired in between. So unless the checkers find a plain cut, or the gateway
+// misses most servers, few of its servers may have trouble with anyone else.
+func (r *round) entangled(n *matrix.Node) bool {
+	if n.Side == servers || 2*r.seen.misses[gateways][n.Index] > r.live[servers].Count() {
+		return false
+	}
+	all := r.pulses[n.ID].inquiry.checkers
+	if len(all) > 0 && !slices.ContainsFunc(all, func(c checker) bool { return c.Report.Cells.At(n.ID) != cluster.Cut }) {
+		return false
+	}
+	unfenced := r.live.where(func(side matrix.Side, i int) bool {
+		_, stands := r.index[keyOf(blameKind[side], r.nodes[side][i])]
+		return !stands
+	})
+	troubled := 0
+	for i, misses := range r.seen.count(unfenced)[servers] {
+		if misses > 1 && r.seen.row(i).Has(n.Index) {
+			troubled++
+		}
+	}
+	return troubled > max(1, r.seen.misses[gateways][n.Index]/8)
+}

@@ -1,0 +1,204 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/matrix"
+)
+
+const (
+	// overdue is the age at which a report has missed its successor.
+	overdue = wire.ReportEvery * 5 / 4
+	// panelSize is how many witnesses look for a detour to a silent node. An
+	// idle link has no reason to, and all of them doing so would be a storm.
+	panelSize = 5
+	// panelEvery is how often they are asked. It is less than a link's probe lasts.
+	panelEvery = time.Second
+	// lostFor is how long they must find none, since a detour takes time to find.
+	lostFor = 500 * time.Millisecond
+)
+
+// spell is a condition, and since when it has held without a break.
+type spell struct {
+	on    bool
+	since time.Duration
+}
+
+func (s *spell) set(on bool, now time.Duration) {
+	if !s.on {
+		s.since = now
+	}
+	s.on = on
+}
+
+// pulse is what the classifier remembers of whether a node is alive.
+type pulse struct {
+	// missed: some node misses this one, and it has not reported since.
+	// lost: the panel finds no route to it. back: a down node shows life.
+	missed, lost, back spell
+	// gone is set while this term sees for itself that the node is down, and
+	// wasGone from then until the verdict is lifted.
+	gone, wasGone bool
+	panel         []*matrix.Node
+	panelAt       time.Duration
+	// askedAt is when it was last told to probe, and soughtAt when the others
+	// were last told to probe it. seekEvery grows while it stays silent.
+	askedAt, soughtAt, seekEvery time.Duration
+	// Until excusedUntil, impaired links are put down to its having been away or restarted.
+	excusedUntil time.Duration
+	joined       cluster.Epoch
+	// When it may next be asked, for a pending link, to sweep, to try the link again, and to report.
+	widenAt, retestAt, hurryAt time.Duration
+	inquiry                    inquiry
+}
+
+// testimony is what the witnesses say of their direct links to one node.
+type testimony struct{ up, cut int }
+
+func (r *round) silent(n *matrix.Node) bool { return n.Report == nil || r.now-n.At >= overdue }
+
+// accuses reports whether a witness's link to n is bad. A rack's own servers
+// may be cut off together, so they don't speak against each other.
+func accuses(witness, n *matrix.Node) bool {
+	cell := witness.Report.Cells.At(n.ID)
+	return (cell == cluster.Cut || cell == cluster.Impaired) && (n.Side != servers || witness.Side != servers || n.Rack != witness.Rack)
+}
+
+func (r *round) testimony(n *matrix.Node) (t testimony) {
+	for _, witness := range r.witnesses {
+		if witness.Report.Cells.At(n.ID) == cluster.Up {
+			t.up++
+		} else if accuses(witness, n) {
+			t.cut++
+		}
+	}
+	return t
+}
+
+// hearWitnesses lists the nodes that are reporting, and returns those that anyone misses.
+func (r *round) hearWitnesses() nodeSet {
+	missed := r.newSet()
+	for _, side := range sides {
+		for _, witness := range r.m.Side(side) {
+			if witness.Removed || r.silent(witness) {
+				continue
+			}
+			r.witnesses = append(r.witnesses, witness)
+			for _, id := range witness.Report.NoRoute {
+				if n := r.m.Node(id); n != nil {
+					missed[n.Side].Put(n.Index, true)
+				}
+			}
+		}
+	}
+	rows := r.m.Rows()
+	for i := range rows {
+		for k, w := range rows[i].Bad {
+			if missed[gateways][k] |= w; w != 0 {
+				missed[servers].Put(i, true)
+			}
+		}
+	}
+	return missed
+}
+
+// pollPanel keeps a node's panel looking for it. It reports whether most of
+// them have no route, and when the newest of those said so.
+func (r *round) pollPanel(n *matrix.Node, p *pulse) (lost bool, at time.Duration) {
+	p.panel = slices.DeleteFunc(p.panel, func(w *matrix.Node) bool { return w.Removed || r.silent(w) || !accuses(w, n) })
+	ask := len(p.panel)
+	if r.now-p.panelAt >= panelEvery {
+		ask, p.panelAt = 0, r.now
+	}
+	// Each node's search starts elsewhere, to spread the work when a rack is lost.
+	for k := 0; k < len(r.witnesses) && len(p.panel) < panelSize; k++ {
+		if w := r.witnesses[(k+int(n.ID)*panelSize)%len(r.witnesses)]; accuses(w, n) && !slices.Contains(p.panel, w) {
+			p.panel = append(p.panel, w)
+		}
+	}
+	for _, w := range p.panel[ask:] {
+		r.ask(w, n)
+	}
+	noRoute := 0
+	for _, w := range p.panel {
+		if slices.Contains(w.Report.NoRoute, n.ID) {
+			noRoute, at = noRoute+1, max(at, w.At)
+		}
+	}
+	return 2*noRoute > len(p.panel), at
+}
+
+// judgePulses decides which nodes are down, and which may be about to be.
+func (r *round) judgePulses() {
+	missed := r.hearWitnesses()
+	for _, side := range sides {
+		for _, n := range r.m.Side(side) {
+			if !n.Removed {
+				r.judgePulse(n, missed.has(n))
+			}
+		}
+	}
+}
+
+// A node is down only on others' word: its silence towards this manager is
+// needed too, but alone it proves nothing. While that word is coming in, the
+// node's cells look just like a server or gateway fault, so they are kept from
+// settling anything.
+func (r *round) judgePulse(n *matrix.Node, missed bool) {
+	p := &r.pulses[n.ID]
+	if n.Report != nil && n.At > p.missed.since {
+		p.missed.on = false
+	}
+	p.missed.set(missed, r.now)
+	at, committed := r.index[keyOf(cluster.VerdictDown, n)]
+	suspect := missed && r.silent(n)
+	var t testimony
+	if suspect || committed {
+		t = r.testimony(n)
+	}
+	unseen := suspect && t.up == 0 && t.cut > 0
+	due := p.missed.since + r.settings.Window
+	// Once the panel has spoken it can rest: the node will report if it returns.
+	if p.gone = p.gone && unseen; suspect && !p.gone {
+		lost, at := r.pollPanel(n, p)
+		p.lost.set(lost, r.now)
+		p.gone = unseen && lost && at >= max(due, p.lost.since+lostFor)
+	} else {
+		p.lost.on, p.panel = false, nil
+	}
+	// A manager may commit a server's verdict on witnesses' word while older
+	// reports still look well, so signs of life must then outlast those reports.
+	p.wasGone = p.gone || p.wasGone && committed
+	p.back.set(committed && (!r.silent(n) || t.up > t.cut), r.now)
+	back := !r.silent(n) && (p.wasGone || n.Side == gateways) ||
+		p.back.on && r.now-p.back.since >= max(r.settings.Window, overdue+lostFor)
+
+	switch {
+	case committed && p.gone:
+		r.Standing[at].State = Holds
+	case committed && back && r.Ready:
+		r.Standing[at] = Review{State: Cleared, Reason: n.Name + " is reached again."}
+	case committed:
+	case p.gone:
+		r.New = append(r.New, r.explainDown(n, t))
+	case suspect && (p.lost.on || r.now < due+r.settings.Window):
+		r.fading[n.Side].Put(n.Index, true)
+		if p.lost.on {
+			r.Pending = append(r.Pending, Pending{verdictOn(cluster.VerdictDown, n), max(0, due-r.now)})
+		}
+	}
+	r.down[n.Side].Put(n.Index, committed || p.gone)
+
+	// Links that failed twice go on calling themselves impaired for a while.
+	if committed || p.joined != 0 && p.joined != n.Joined {
+		p.excusedUntil = r.now + r.settings.Calm
+	}
+	p.joined = n.Joined
+	isCut := func(w *matrix.Node) bool { return w.Report.Cells.At(n.ID) == cluster.Cut }
+	if r.down.has(n) || missed && r.now < p.excusedUntil && !slices.ContainsFunc(r.witnesses, isCut) {
+		r.afresh = append(r.afresh, n)
+	}
+}

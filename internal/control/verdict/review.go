@@ -1,0 +1,159 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/matrix"
+)
+
+// lingerPerLink is how much longer a link verdict stands for each other one, up
+// to maxLinger calm times. One link is lifted as soon as it is calm, while
+// hundreds that flap slowly do not fill the log with their comings and goings.
+const (
+	lingerPerLink = 100 * time.Millisecond
+	maxLinger     = 4
+)
+
+// record is what this term knows of a committed verdict.
+type record struct {
+	verdict cluster.Verdict
+	// changedAt is when it was first seen as it is now.
+	changedAt time.Duration
+	// possibleAt is when the fault last may have been there. doubtAt is when
+	// that last rested on young or unknown cells, which bring no calm time of
+	// their own.
+	possibleAt, doubtAt time.Duration
+	// wholeAt is when all the nodes that it names were last still part of it.
+	wholeAt time.Duration
+	cleared bool // in the last round
+}
+
+func sameNodes(a, b cluster.Verdict) bool {
+	return slices.Equal(a.Servers, b.Servers) && slices.Equal(a.Gateways, b.Gateways)
+}
+
+func (r *round) record(key Key, v cluster.Verdict) *record {
+	rec := r.records[key]
+	if rec == nil {
+		rec = &record{possibleAt: r.now, doubtAt: r.now}
+		r.records[key] = rec
+	}
+	if !sameNodes(rec.verdict, v) {
+		rec.verdict.Servers, rec.verdict.Gateways = slices.Clone(v.Servers), slices.Clone(v.Gateways)
+		rec.changedAt, rec.wholeAt = r.now, r.now
+	}
+	return rec
+}
+
+// review says what has become of each committed verdict that is not a down verdict.
+func (r *round) review() {
+	maps.DeleteFunc(r.records, func(k Key, _ *record) bool { _, ok := r.index[k]; return !ok })
+	links := 0
+	for _, v := range r.standing {
+		if v.Kind == cluster.VerdictLink {
+			links++
+		}
+	}
+	for i, v := range r.standing {
+		key := KeyOf(v)
+		server, gateway := r.m.Node(key.Server), r.m.Node(key.Gateway)
+		if key.Server != 0 && server == nil || key.Gateway != 0 && gateway == nil {
+			if r.Ready {
+				r.Standing[i] = Review{State: Cleared, Reason: "A node that it names has been removed."}
+			}
+			continue
+		}
+		if v.Kind == cluster.VerdictDown {
+			continue
+		}
+		rec, review := r.record(key, v), &r.Standing[i]
+		// A down node's links are unknown, and unknown is not healthy.
+		possible := r.down.has(server) || r.down.has(gateway) || r.bears(r.possible, v, server, gateway)
+		sure := r.bears(r.sure, v, server, gateway)
+		if possible {
+			rec.possibleAt = r.now
+			if !sure {
+				rec.doubtAt = r.now
+			}
+		}
+		if !sure || r.whole(v, server, gateway) {
+			rec.wholeAt = r.now
+		}
+		var linger time.Duration
+		if v.Kind == cluster.VerdictLink {
+			linger = min(time.Duration(links-1)*lingerPerLink, maxLinger*r.settings.Calm)
+		}
+		switch {
+		case sure && (v.Kind == cluster.VerdictAmbiguous || r.isActive(server, gateway)):
+			review.State = Holds
+		case !sure && !possible && r.Ready && r.now-rec.doubtAt >= r.settings.Calm && r.now-rec.possibleAt >= linger:
+			review.State, review.Reason = Cleared, r.explainCleared(v, server, gateway)
+		}
+		if review.State == Cleared && !rec.cleared && v.Kind != cluster.VerdictLink {
+			r.ended = append(r.ended, ending{v, r.now})
+		}
+		rec.cleared = review.State == Cleared
+	}
+}
+
+// bears reports whether a reading bears a verdict out, or has a wider one in its place.
+func (r *round) bears(s *shape, v cluster.Verdict, server, gateway *matrix.Node) bool {
+	switch {
+	case server != nil && gateway != nil:
+		return s.cut(server, gateway)
+	case server != nil:
+		return s.heavy.has(server)
+	case gateway != nil:
+		return s.heavy.has(gateway)
+	}
+	held := func(id cluster.NodeID) bool { return s.held.has(r.m.Node(id)) }
+	return slices.ContainsFunc(v.Servers, held) || slices.ContainsFunc(v.Gateways, held)
+}
+
+// whole reports whether every node that a verdict names may still be part of it.
+func (r *round) whole(v cluster.Verdict, server, gateway *matrix.Node) bool {
+	switch v.Kind {
+	case cluster.VerdictAmbiguous:
+		return within(v, r.hold(r.possible))
+	case cluster.VerdictServer, cluster.VerdictGateway:
+		return within(v, r.blame(r.possible, cmp.Or(server, gateway)))
+	}
+	return true
+}
+
+// isActive reports whether a link is bad at this moment, or a node misses many.
+func (r *round) isActive(server, gateway *matrix.Node) bool {
+	if server != nil && gateway != nil {
+		return r.active.cut(server, gateway)
+	}
+	n := cmp.Or(server, gateway)
+	return r.activeCuts(n, r.live) >= r.many[n.Side]
+}
+
+// activeCuts counts the given nodes that n misses at this moment.
+func (r *round) activeCuts(n *matrix.Node, among nodeSet) (count int) {
+	far := n.Side.Other()
+	for i := range among[far].All() {
+		if r.active.cut(n, r.nodes[far][i]) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *round) explainCleared(v cluster.Verdict, server, gateway *matrix.Node) string {
+	switch {
+	case v.Kind == cluster.VerdictLink:
+		return fmt.Sprintf("The link between %s and %s has been calm for %v.", server.Name, gateway.Name, r.settings.Calm)
+	case server != nil:
+		return fmt.Sprintf("%s no longer misses many gateways, and has not for %v.", server.Name, r.settings.Calm)
+	case gateway != nil:
+		return fmt.Sprintf("%s no longer misses many servers, and has not for %v.", gateway.Name, r.settings.Calm)
+	}
+	return "The held nodes no longer show a many-to-many cut."
+}

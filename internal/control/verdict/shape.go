@@ -1,0 +1,148 @@
+package verdict
+
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/control/matrix"
+)
+
+// Many returns how many of a side's live nodes are "many".
+func Many(live int, s cluster.Settings) int {
+	return max(1, s.ManyMin, min(s.ManyMax, (live*s.ManyPercent+99)/100))
+}
+
+// Brake returns how many of a side's live nodes may be blamed at once: a tenth
+// of them or one, but fewer than many, and never the last.
+func Brake(live int, s cluster.Settings) int {
+	return min(max(1, min(live/10, Many(live, s)-1)), max(0, live-1))
+}
+
+// fleet is the nodes that are judged, and the thresholds that follow from them.
+type fleet struct {
+	nodes [2][]*matrix.Node
+	// live leaves out the nodes that are removed or down.
+	live nodeSet
+	// many is how many nodes a node of each side must miss; brake is how many of
+	// that side may be blamed.
+	many, brake [2]int
+}
+
+func newFleet(m *matrix.Matrix, live nodeSet, s cluster.Settings) *fleet {
+	f := &fleet{live: live}
+	for _, side := range sides {
+		f.nodes[side] = m.Side(side)
+		f.many[side] = Many(live[side.Other()].Count(), s)
+		f.brake[side] = Brake(live[side].Count(), s)
+	}
+	return f
+}
+
+// shape is the table of verdicts applied to one graph, with no regard to time.
+type shape struct {
+	*graph
+	// misses counts each node's cuts, and shared those whose far end is heavy.
+	misses, shared tally
+	// heavy nodes miss many.
+	heavy nodeSet
+	// blamed nodes get a server or gateway verdict.
+	blamed nodeSet
+	// braked nodes would be blamed, if there were fewer of them.
+	braked nodeSet
+	// block nodes are heavy, and neither stand alone nor are explained by one that does.
+	block nodeSet
+	// core nodes are deep in a block.
+	core nodeSet
+	// held nodes, the block and those that it draws in, are the ambiguous verdict.
+	held nodeSet
+}
+
+// alone reports whether a node is at fault by itself: it misses many nodes that
+// are otherwise well connected, and those are most of what it misses.
+func (f *fleet) alone(side matrix.Side, own, shared int) bool {
+	return own >= f.many[side] && own > shared
+}
+
+func (f *fleet) shapeOf(g *graph) *shape {
+	s := &shape{graph: g, misses: g.count(f.live)}
+	s.heavy = f.live.where(func(side matrix.Side, i int) bool { return s.misses[side][i] >= f.many[side] })
+	if s.heavy.empty() {
+		s.blamed, s.braked, s.block, s.core, s.held = s.heavy, s.heavy, s.heavy, s.heavy, s.heavy
+		s.shared = tally{make([]int, g.size[servers]), make([]int, g.size[gateways])}
+		return s
+	}
+	s.shared = g.count(s.heavy)
+	own := func(side matrix.Side, i int) int { return s.misses[side][i] - s.shared[side][i] }
+	alone := s.heavy.where(func(side matrix.Side, i int) bool { return f.alone(side, own(side, i), s.shared[side][i]) })
+	s.braked = f.overBrakes(alone)
+	alone = alone.without(s.braked)
+
+	// One row may cross one column by chance. More are the first strokes of a block.
+	toAlone := g.count(alone)
+	alone = alone.where(func(side matrix.Side, i int) bool { return toAlone[side][i] <= 1 })
+	// The other heavy nodes are in a block, unless they miss many only by
+	// counting one node that is at fault by itself.
+	s.block = s.heavy.without(alone).where(func(side matrix.Side, i int) bool {
+		return s.misses[side][i] > f.many[side] || toAlone[side][i] != 1
+	})
+	// A node deep in a block may have a few other cuts, which stay faults of their
+	// own. One at its edge may be all that has been seen of it so far: it brings
+	// in all that it misses, even a node that seemed to be alone, and so does that.
+	toBlock := g.count(s.block)
+	edge := s.block.where(func(side matrix.Side, i int) bool {
+		return toBlock[side][i] < f.many[side] || own(side, i) >= f.many[side]
+	})
+	s.core = s.block.without(edge)
+	toEdge := g.count(edge)
+	s.blamed = alone.where(func(side matrix.Side, i int) bool { return toEdge[side][i] == 0 })
+	toDrawnIn := g.count(alone.without(s.blamed))
+	s.held = f.live.without(s.blamed).where(func(side matrix.Side, i int) bool {
+		return s.block[side].Has(i) || toEdge[side][i]+toDrawnIn[side][i] > 0 || s.heavy[side].Has(i) && toBlock[side][i] > 0
+	})
+	return s
+}
+
+// overBrakes returns those of the nodes that are too many to blame: all on a
+// side that is over its brake, and two or more servers that are half a rack.
+func (f *fleet) overBrakes(nodes nodeSet) nodeSet {
+	count := [2]int{nodes[servers].Count(), nodes[gateways].Count()}
+	var inRack, rackSize map[string]int
+	if count[servers] > 1 {
+		inRack, rackSize = f.byRack(nodes), f.byRack(f.live)
+	}
+	return nodes.where(func(side matrix.Side, i int) bool {
+		rack := f.nodes[side][i].Rack
+		return count[side] > f.brake[side] || side == servers && inRack[rack] > 1 && 2*inRack[rack] >= rackSize[rack]
+	})
+}
+
+func (f *fleet) byRack(nodes nodeSet) map[string]int {
+	count := map[string]int{}
+	for i := range nodes[servers].All() {
+		count[f.nodes[servers][i].Rack]++
+	}
+	return count
+}
+
+// link reports whether a cell is cut, and no wider verdict accounts for it.
+func (s *shape) link(server, gateway *matrix.Node) bool {
+	return s.cut(server, gateway) && !s.blamed.has(server) && !s.blamed.has(gateway) &&
+		(!s.held.has(server) || !s.held.has(gateway))
+}
+
+// links calls f for each link fault.
+func (s *shape) links(f func(server, gateway int)) {
+	row := make(matrix.Bits, s.words)
+	for i, misses := range s.misses[servers] {
+		if misses == 0 || s.blamed[servers].Has(i) {
+			continue
+		}
+		for k, w := range s.row(i) {
+			row[k] = w &^ s.blamed[gateways][k]
+			if s.held[servers].Has(i) {
+				row[k] &^= s.held[gateways][k]
+			}
+		}
+		for j := range row.All() {
+			f(i, j)
+		}
+	}
+}

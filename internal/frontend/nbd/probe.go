@@ -1,0 +1,225 @@
+package nbd
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/frontend/nbd/proto"
+)
+
+// A server cannot ask an NBD client anything, but it can ask the client's TCP, in two ways.
+//
+// An open socket acknowledges new bytes. One that was closed or shut down, or whose
+// host has restarted, answers them with a reset (RFC 9293, 3.6.1). That is proof. The
+// bytes sent are the first of the next reply, which are the same whichever reply that
+// turns out to be. There are only six, so an idle client cannot be asked often.
+//
+// A keepalive costs no byte, but a closed socket acknowledges it too, while the network
+// holds its last writes and its close. So the sixth byte is kept back: a connection that
+// has passed for alive without proof gives that proof before its next request starts.
+const (
+	// SilentAfter is how long a client has to answer a probe.
+	SilentAfter = 2 * time.Second
+
+	// catchUpWait bounds the wait for a busy client to be read to its end.
+	catchUpWait = 250 * time.Millisecond
+
+	replyStartSize     = 6
+	firstLook, slowest = 200 * time.Microsecond, 50 * time.Millisecond
+)
+
+// Life is what a probe found.
+type Life uint8
+
+// The findings.
+const (
+	// Alive means that the client had the connection open after the probe began,
+	// or else that nothing more from it will be submitted.
+	Alive Life = iota
+	// Ended means that the client has closed the connection, or said goodbye. Export.Close tells which.
+	Ended
+	// Silent means that nothing answered for SilentAfter.
+	Silent
+	// Unsure means that the client's host answers, but there is no byte to ask
+	// for proof with until one of its requests has been answered.
+	Unsure
+)
+
+// Session is a backend's handle on one client's connection.
+type Session struct {
+	socket net.Conn
+	local  bool
+	hangUp func()
+	conn   atomic.Pointer[conn] // nil during the handshake
+	// owesProof is set once the connection has passed for alive without proof.
+	owesProof atomic.Bool
+}
+
+// HangUp ends the connection.
+func (s *Session) HangUp() { s.hangUp() }
+
+// Closed reports whether the client has closed the connection, even if requests that it
+// sent before that are still unread. Only a Unix socket tells that from a close of one direction.
+func (s *Session) Closed() bool {
+	if s.local {
+		return proto.Broken(s.socket)
+	}
+	return proto.Ended(s.socket)
+}
+
+// Probe finds out whether the client still has the connection open. Without prove it may take
+// a closed connection for alive, but it provokes no reset, which would destroy a goodbye that
+// the client has yet to send again.
+func (s *Session) Probe(ctx context.Context, prove bool) Life {
+	c := s.conn.Load()
+	if c == nil {
+		s.owesProof.Store(true)
+		if c = s.conn.Load(); c == nil && proto.Ended(s.socket) {
+			return Ended
+		} else if c == nil {
+			return Alive
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, SilentAfter)
+	defer cancel()
+	life := c.ask(ctx, prove)
+	if life == Alive && !c.catchUp(ctx) {
+		return Ended
+	}
+	return life
+}
+
+// ask waits for an answer from the client's TCP.
+func (c *conn) ask(ctx context.Context, prove bool) Life {
+	began, sent := time.Now(), proto.Delivered(c.socket).Sent
+	asked, pinging, life := false, false, Silent
+	for {
+		d := proto.Delivered(c.socket)
+		switch {
+		case !d.Open || c.over.Load():
+			return Ended
+		case d.Acknowledged > sent:
+			return Alive
+		case asked:
+		case prove && c.sendEarly(replyStartSize-1):
+			asked = true
+		case !pinging:
+			pinging = true
+			defer c.keepPinging()()
+		case !proto.HeardWithin(c.socket, time.Since(began)):
+		case !prove:
+			return Alive
+		default:
+			// The order matters: a request either is counted here, or finds the debt.
+			if c.session.owesProof.Store(true); c.holding().requests == 0 {
+				return Alive
+			}
+			life = Unsure
+		}
+		if ctx.Err() != nil {
+			return life
+		}
+		pause(ctx, began)
+	}
+}
+
+// pause is the wait between looks at a socket, which has no event for an acknowledgement.
+func pause(ctx context.Context, began time.Time) bool {
+	return wait.Sleep(ctx, min(firstLook+time.Since(began)/4, slowest))
+}
+
+// catchUp waits until all that the client has sent has been read, in case it ends with a goodbye.
+// It reports whether the connection goes on. A client that never lets up is taken to.
+func (c *conn) catchUp(ctx context.Context) bool {
+	for began, wasIdle := time.Now(), false; ; {
+		idle := c.idle.Load() && !proto.Unread(c.socket)
+		if c.over.Load() || proto.Ended(c.socket) {
+			return false
+		} else if idle && wasIdle || time.Since(began) >= catchUpWait || !pause(ctx, began) { // twice, since the reader may have had a header in its hands
+			return true
+		}
+		wasIdle = idle
+	}
+}
+
+// payProof holds a request back until a connection that owes proof has given it. That takes a
+// round trip, however long: a refusal would queue behind the same byte, and arrive no sooner.
+func (c *conn) payProof(ctx context.Context) error {
+	if !c.session.owesProof.Load() {
+		return nil
+	}
+	c.session.owesProof.Store(false)
+	c.receivingSince.Store(c.memory.now())
+	defer c.receivingSince.Store(0)
+	began, sent := time.Now(), proto.Delivered(c.socket).Sent
+	for asked := false; ; {
+		if d := proto.Delivered(c.socket); !d.Open {
+			return errors.New("a request came from a connection that its client had closed")
+		} else if d.Acknowledged > sent {
+			return nil
+		}
+		asked = asked || c.sendEarly(replyStartSize)
+		if !pause(ctx, began) {
+			return ctx.Err()
+		}
+	}
+}
+
+// keepPinging has TCP send keepalives as often as it can, until stop is called.
+func (c *conn) keepPinging() (stop func()) {
+	count := func(n int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.pingers += n
+		proto.HastenKeepalives(c.socket, c.pingers > 0)
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// replyStart returns the bytes with which every reply can begin.
+func (c *conn) replyStart() []byte {
+	if c.structured {
+		return order.AppendUint16(order.AppendUint32(nil, proto.MagicChunk), proto.ChunkDone)
+	}
+	return order.AppendUint16(order.AppendUint32(nil, proto.MagicSimple), 0) // no Errno reaches 65536
+}
+
+// sendEarly queues one more byte of the next reply, unless limit of them have gone.
+func (c *conn) sendEarly(limit int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.out == nil || c.early >= limit {
+		return false
+	}
+	c.out.Copy(c.replyStart()[c.early : c.early+1])
+	c.early++
+	wait.Signal(c.replied)
+	return true
+}
+
+// resume returns what is left to send of a reply whose start has gone early.
+// The caller holds the connection's lock.
+func (r *Request) resume(head []byte) []byte {
+	c := r.conn
+	if c.structured && order.Uint32(head) == proto.MagicSimple {
+		head = r.appendOutcome(nil, Errno(order.Uint32(head[4:])))
+	}
+	head, c.early = head[c.early:], 0
+	return head
+}
+
+// endEarlyReply finishes a reply that a probe began, as an answer to the goodbye.
+// Otherwise libnbd would report that the server hung up in the middle of a reply.
+func (c *conn) endEarlyReply(ctx context.Context, goodbye proto.Header) {
+	c.mu.Lock()
+	begun := c.early > 0
+	c.mu.Unlock()
+	if begun {
+		_ = c.answerAtOnce(ctx, goodbye, OK) // it fails only if the client has gone
+	}
+}

@@ -1,0 +1,82 @@
+package proto
+
+import (
+	"causeway/internal/base/buf"
+)
+
+const (
+	// Step is about how many bytes move between two signs of progress.
+	Step = 1 << 20
+
+	stageSize = 64 << 10
+	// Data up to copyLimit is copied. That makes one TLS record of many
+	// messages, and keeps a small reply from pinning a large buffer.
+	copyLimit = 16 << 10
+)
+
+// Batch gathers outgoing messages for one writev. The zero Batch is empty.
+type Batch struct {
+	parts []buf.Buf // each holds a reference
+	stage buf.Buf   // the unused end of the buffer that small data is copied to; holds a reference
+	open  bool      // the last part ends where stage begins
+}
+
+// Empty reports whether there is nothing to send.
+func (b *Batch) Empty() bool { return len(b.parts) == 0 }
+
+// Copy adds a copy of p.
+func (b *Batch) Copy(p []byte) {
+	for len(p) > 0 {
+		if len(b.stage.B) == 0 {
+			b.stage.Release()
+			b.stage, b.open = buf.Get(stageSize), false
+		}
+		if !b.open {
+			b.parts, b.open = append(b.parts, b.stage.Slice(0, 0).Retain()), true
+		}
+		n := copy(b.stage.B, p)
+		last := &b.parts[len(b.parts)-1]
+		last.B = last.B[:len(last.B)+n]
+		b.stage.B, p = b.stage.B[n:], p[n:]
+	}
+}
+
+// Add adds data, which it may retain until Reset.
+func (b *Batch) Add(data buf.Buf) {
+	if len(data.B) <= copyLimit {
+		b.Copy(data.B)
+		return
+	}
+	b.open = false
+	for at := 0; at < len(data.B); at += Step {
+		b.parts = append(b.parts, data.Slice(at, min(at+Step, len(data.B))).Retain())
+	}
+}
+
+// Send writes the batch in steps, and calls step, unless nil, before each.
+func (b *Batch) Send(to *Writer, step func()) error {
+	for rest := b.parts; len(rest) > 0; {
+		n := 0
+		for size := 0; n < min(len(rest), maxVectors) && size < Step; n++ {
+			size += len(rest[n].B)
+		}
+		if step != nil {
+			step()
+		}
+		if err := to.write(rest[:n]); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
+
+// Reset empties the batch and releases its buffers.
+func (b *Batch) Reset() {
+	for _, part := range b.parts {
+		part.Release()
+	}
+	b.stage.Release()
+	clear(b.parts)
+	b.parts, b.stage, b.open = b.parts[:0], buf.Buf{}, false
+}

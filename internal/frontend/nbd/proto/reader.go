@@ -1,0 +1,88 @@
+package proto
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/rawio"
+)
+
+const (
+	// socketBuffer is borrowed only while it holds bytes, so it can be large.
+	socketBuffer = 128 << 10
+	// streamBuffer is held while waiting, on connections that are not plain sockets.
+	streamBuffer = 8 << 10
+	// directRead is the length from which a read bypasses the buffer.
+	directRead = 32 << 10
+)
+
+// Reader buffers a connection. Unlike a bufio.Reader it holds no memory while
+// it waits on a socket, which is what most of a gateway's clients make it do.
+type Reader struct {
+	conn   net.Conn
+	socket syscall.RawConn // nil unless conn is a plain socket
+	try    func(fd uintptr) bool
+	mem    buf.Buf
+	unread []byte // part of mem
+	err    error
+}
+
+// NewReader returns a Reader, which must be released.
+func NewReader(conn net.Conn) *Reader {
+	r := &Reader{conn: conn}
+	if s, ok := conn.(syscall.Conn); ok {
+		r.socket, r.err = s.SyscallConn()
+		r.try = r.trySocket
+	}
+	return r
+}
+
+func (r *Reader) Read(p []byte) (int, error) {
+	for len(r.unread) == 0 {
+		r.Release()
+		switch {
+		case r.err != nil:
+			return 0, r.err
+		case len(p) >= directRead:
+			return r.conn.Read(p)
+		case r.socket != nil:
+			if err := r.socket.Read(r.try); err != nil {
+				r.err = err
+			}
+		default:
+			var n int
+			r.mem = buf.Get(streamBuffer)
+			n, r.err = r.conn.Read(r.mem.B)
+			r.unread = r.mem.B[:n]
+		}
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+func (r *Reader) trySocket(fd uintptr) (done bool) {
+	r.mem = buf.Get(socketBuffer)
+	n, err := rawio.Read(fd, r.mem.B)
+	switch {
+	case err == syscall.EAGAIN:
+		r.Release()
+		return false
+	case err != 0:
+		r.err = os.NewSyscallError("read", err)
+	case n == 0:
+		r.err = io.EOF
+	default:
+		r.unread = r.mem.B[:n]
+	}
+	return true
+}
+
+// Release gives the buffer back, with any unread bytes.
+func (r *Reader) Release() {
+	r.mem.Release()
+	r.mem, r.unread = buf.Buf{}, nil
+}

@@ -1,0 +1,126 @@
+package proto
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"causeway/internal/base/rawio"
+)
+
+// Delivery is what a socket knows of its peer.
+type Delivery struct {
+	// Sent counts the bytes that have left this host, and Acknowledged those that the peer's end has taken.
+	Sent, Acknowledged uint64
+	// Open is false once the peer's close or reset has arrived. The counts then mean nothing.
+	Open bool
+}
+
+// Delivered asks a socket. Where no network lies between the two ends, a close
+// arrives at once, so the next byte is as good as acknowledged.
+func Delivered(conn net.Conn) (d Delivery) {
+	switch conn := conn.(type) {
+	case interface{ Delivered() (uint64, uint64) }: // simulated
+		d.Sent, d.Acknowledged = conn.Delivered()
+	case *net.TCPConn:
+		if socket, err := conn.SyscallConn(); err == nil {
+			_ = socket.Control(func(fd uintptr) { d = askTCP(fd) })
+		}
+		return d
+	default:
+		d.Acknowledged = 1
+	}
+	d.Open = !Ended(conn)
+	return d
+}
+
+func askTCP(fd uintptr) Delivery {
+	var info unix.TCPInfo
+	for queued := -1; ; {
+		before := info.Bytes_acked
+		errno := rawio.TCPInfo(fd, &info)
+		if errno != 0 || info.State != unix.BPF_TCP_ESTABLISHED {
+			return Delivery{}
+		}
+		if queued >= 0 && info.Bytes_acked == before { // so the two counts are of one moment
+			return Delivery{Sent: before + uint64(max(queued-int(info.Notsent_bytes), 0)), Acknowledged: before, Open: true}
+		}
+		if queued, errno = rawio.Unacknowledged(fd); errno != 0 {
+			return Delivery{}
+		}
+	}
+}
+
+// HastenKeepalives has a TCP socket send a keepalive after each second of silence, which is the
+// most that Linux allows, or go back to Go's defaults. One that has been idle for longer sends it at once.
+func HastenKeepalives(conn net.Conn, on bool) {
+	config := net.KeepAliveConfig{Enable: true}
+	if on {
+		config.Idle, config.Interval, config.Count = time.Second, time.Second, 127
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(config) // it fails only on a closed socket
+	}
+}
+
+// HeardWithin reports whether the peer's TCP has sent anything lately, be it only an answer to a keepalive.
+func HeardWithin(conn net.Conn, lately time.Duration) (heard bool) {
+	const tick = 10 * time.Millisecond // the coarsest that the kernel's clock may be
+	switch conn := conn.(type) {
+	case interface{ AnswersKeepalive() bool }: // simulated
+		return conn.AnswersKeepalive()
+	case *net.TCPConn:
+		if socket, err := conn.SyscallConn(); err == nil {
+			_ = socket.Control(func(fd uintptr) {
+				var info unix.TCPInfo
+				heard = rawio.TCPInfo(fd, &info) == 0 &&
+					time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond+tick <= lately
+			})
+		}
+	}
+	return heard
+}
+
+// Unread reports whether bytes have arrived on a socket and wait to be read.
+func Unread(conn net.Conn) bool { return poll(conn, unix.POLLIN) }
+
+// Broken reports whether a socket is known to have been reset or closed by its
+// peer, even if bytes that came before that are still unread. A peer that has
+// only shut down its sending side does not count.
+func Broken(conn net.Conn) bool {
+	if simulated, ok := conn.(interface{ Broken() bool }); ok {
+		return simulated.Broken()
+	}
+	return poll(conn, 0) // asking for no events still reports errors and hang-ups
+}
+
+// Ended reports whether the peer has finished sending on a socket,
+// even if bytes that came before that are still unread.
+func Ended(conn net.Conn) bool {
+	if simulated, ok := conn.(interface{ Ended() bool }); ok {
+		return simulated.Ended()
+	}
+	return poll(conn, unix.POLLRDHUP)
+}
+
+func poll(conn net.Conn, events int16) bool {
+	s, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	var polled [1]unix.PollFd
+	socket, err := s.SyscallConn()
+	if err == nil {
+		err = socket.Control(func(fd uintptr) {
+			polled[0] = unix.PollFd{Fd: int32(fd), Events: events}
+			for {
+				if _, err := unix.Poll(polled[:], 0); err != unix.EINTR {
+					return
+				}
+			}
+		})
+	}
+	return err != nil || polled[0].Revents != 0
+}

@@ -1,0 +1,220 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/rawio"
+)
+
+// OS returns a folder of the real file system. Its files are private to their owner.
+func OS(dir string) FS { return osFS(dir) }
+
+type osFS string
+
+func (d osFS) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d osFS) Open(name string) (File, error) { return d.open(name, 0) }
+
+func (d osFS) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+
+func (d osFS) open(name string, flags int) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, orFull(err)
+	}
+	// Without read-ahead the cache never holds what nobody asked for, so no
+	// cached folio reaches into a range that is being written directly.
+	fd := int(f.Fd())
+	if err := unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM); err != nil {
+		return nil, errors.Join(&os.PathError{Op: "fadvise", Path: f.Name(), Err: err}, f.Close())
+	}
+	return &osFile{File: f, fd: fd}, nil
+}
+
+func (d osFS) WriteEach(writes []Write) error {
+	pieces := make([]rawio.Piece, len(writes))
+	for i, w := range writes {
+		pieces[i] = rawio.Piece{FD: uintptr(w.File.(*osFile).fd), Data: w.Data, Off: w.Off}
+	}
+	for i := 0; ; i++ {
+		if i += rawio.WriteEach(pieces[i:]); i == len(writes) {
+			return nil
+		}
+		if err := writes[i].do(); err != nil { // finishes a short write, or names the error
+			return err
+		}
+	}
+}
+
+func (d osFS) OpenDirect(name string) (Direct, error) { return d.openDirect(name) }
+
+func (d osFS) openDirect(name string) (osDirect, error) {
+	f, err := os.OpenFile(d.path(name), os.O_WRONLY|unix.O_DSYNC|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) { // the file system has no O_DIRECT, which is only for speed
+		f, err = os.OpenFile(d.path(name), os.O_WRONLY|unix.O_DSYNC, 0)
+	}
+	return osDirect{f}, err
+}
+
+type osDirect struct{ *os.File }
+
+func (f osDirect) WriteSync(p []byte, off int64) error {
+	if misalignment(p) != 0 {
+		room := buf.Get(len(p) + Alignment)
+		defer room.Release()
+		aligned := room.B[(Alignment-misalignment(room.B))%Alignment:]
+		p = aligned[:copy(aligned, p)]
+	}
+	_, err := transfer(f.File, "write", rawio.WriteDisk, p, off)
+	return orFull(err)
+}
+
+// transfer repeats a positioned read or write until all of p is done.
+func transfer(f *os.File, op string, call func(uintptr, []byte, int64) (int, syscall.Errno), p []byte, off int64) (done int, err error) {
+	for done < len(p) {
+		n, errno := call(f.Fd(), p[done:], off+int64(done))
+		if errno != 0 {
+			return done, failure(f, op, errno)
+		} else if n == 0 {
+			return done, io.EOF
+		}
+		done += n
+	}
+	return done, nil
+}
+
+func failure(f *os.File, op string, errno syscall.Errno) error {
+	if errno == 0 {
+		return nil
+	}
+	return &os.PathError{Op: op, Path: f.Name(), Err: errno}
+}
+
+func misalignment(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(p))) % Alignment }
+
+func (d osFS) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+func (d osFS) Remove(name string) error { return os.Remove(d.path(name)) }
+
+func (d osFS) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+func (d osFS) SyncDir() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (d osFS) Lock() (io.Closer, error) {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, err
+	}
+	// The folder's own name must survive a power loss too.
+	if err := osFS(d.path("..")).SyncDir(); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", d, err), f.Close())
+	}
+	return f, nil
+}
+
+func (d osFS) Space() (free, total int64, err error) {
+	var s unix.Statfs_t
+	err = unix.Statfs(string(d), &s)
+	return int64(s.Bavail) * s.Frsize, int64(s.Blocks) * s.Frsize, err
+}
+
+type osFile struct {
+	*os.File
+	fd int // valid until Close, which callers order after every other call
+}
+
+// orFull makes a spent quota count as a full disk, and not as a failed one.
+func orFull(err error) error {
+	if errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w (%w)", ErrFull, err)
+	}
+	return err
+}
+
+func (f *osFile) WriteAt(p []byte, off int64) (int, error) {
+	n, err := f.File.WriteAt(p, off)
+	return n, orFull(err)
+}
+
+func (f *osFile) TryReadAt(p []byte, off int64) bool {
+	n, errno := rawio.ReadCached(uintptr(f.fd), p, off)
+	return errno == 0 && n == len(p)
+}
+
+func (f *osFile) ReadAt(p []byte, off int64) (int, error) {
+	cached, errno := rawio.ReadCached(uintptr(f.fd), p, off)
+	if errno != 0 {
+		cached = 0
+	}
+	n, err := transfer(f.File, "read", rawio.ReadDisk, p[cached:], off+int64(cached))
+	return cached + n, err
+}
+
+func (f *osFile) Sync() error {
+	return failure(f.File, "fdatasync", rawio.Sync(uintptr(f.fd)))
+}
+
+func (f *osFile) WriteBack(off, length int64) error {
+	return failure(f.File, "sync_file_range", rawio.WriteBack(uintptr(f.fd), off, length))
+}
+
+func (f *osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *osFile) Allocate(off, length int64) error {
+	return call(f.File, "fallocate", func() error { return unix.Fallocate(f.fd, 0, off, length) })
+}
+
+func (f *osFile) Punch(off, length int64) error {
+	return call(f.File, "punch", func() error {
+		return unix.Fallocate(f.fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
+	})
+}
+
+// call repeats a system call that a signal interrupted, and names the file in its error.
+func call(f *os.File, op string, do func() error) error {
+	for {
+		switch err := do(); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return orFull(&os.PathError{Op: op, Path: f.Name(), Err: err})
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
+	"causeway/internal/storage/disk"
+	"causeway/internal/storage/store"
+)
+
+const (
+	catalogFile    = "catalog"
+	catalogVersion = 1
+	// catalogPause is the least time between two saves.
+	catalogPause = 200 * time.Millisecond
+	// keptDeletions is how many deleted volumes a catalog remembers.
+	keptDeletions = 4096
+)
+
+// savedCatalog is the content of the file.
+type savedCatalog struct {
+	Version int
+	wire.Catalog
+	Standings map[cluster.UnitID]*wire.Standing
+}
+
+// catalog keeps on disk what the log has told this server, so that managers who
+// have lost the log can learn what happened after their backup. Nothing else
+// reads it, and no request waits for it: what it misses in its last moments, a
+// restore takes from other disks or leaves to an operator.
+type catalog struct {
+	// found is the file as this process found it, or nil.
+	found *savedCatalog
+	dirty chan struct{}
+
+	mu      sync.Mutex // taken before a unit's
+	view    *member.View
+	volumes map[cluster.VolumeID]wire.Described
+}
+
+func openCatalog(fsys disk.FS) (*catalog, error) {
+	c := &catalog{dirty: make(chan struct{}, 1), volumes: map[cluster.VolumeID]wire.Described{}}
+	data, err := disk.ReadFile(fsys, catalogFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var saved savedCatalog
+	if !unseal(data, &saved) { // the first delta replaces it
+		return c, nil
+	}
+	if saved.Version != catalogVersion {
+		return nil, errVersion(catalogFile, saved.Version)
+	}
+	c.found = &saved
+	for _, v := range saved.Volumes {
+		c.volumes[v.ID] = v
+	}
+	return c, nil
+}
+
+// note takes a delta whose units have been adopted.
+func (c *catalog) note(view *member.View, d *cluster.Delta) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changed := d.Full || d.Settings != nil || d.Revoked != nil || len(d.Described) > 0 ||
+		len(d.Nodes) > 0 && !slices.Equal(serverNames(c.view), serverNames(view))
+	c.view = view
+	for _, v := range d.Described {
+		c.volumes[v.ID] = wire.Described{Description: v, At: d.Epoch}
+	}
+	for _, id := range d.DeletedVolumes {
+		if _, held := c.volumes[id]; held {
+			c.volumes[id], changed = wire.Described{Description: cluster.Description{Volume: cluster.Volume{ID: id}}, At: d.Epoch, Gone: true}, true
+		}
+	}
+	if changed {
+		wait.Signal(c.dirty)
+	}
+}
+
+func serverNames(v *member.View) (names []string) {
+	for _, n := range v.Nodes() {
+		if n.Role == cluster.Server {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// snapshot returns what to save, and forgets the volumes that have moved away.
+func (c *catalog) snapshot(s *Server) *savedCatalog {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	saved := &savedCatalog{Version: catalogVersion, Standings: map[cluster.UnitID]*wire.Standing{},
+		Catalog: wire.Catalog{Epoch: c.view.Epoch, Settings: &c.view.Settings, Revoked: c.view.Revoked, Servers: serverNames(c.view)}}
+	held := map[cluster.VolumeID]bool{}
+	for _, u := range s.allUnits() {
+		u.mu.Lock()
+		rec := u.rec
+		u.unlock()
+		standing := &wire.Standing{Epoch: rec.Epoch, Accepted: rec.Accepted, Floor: rec.Floor,
+			Current: rec.Current(s.id) && !rec.Lacking, Incomplete: rec.Incomplete}
+		standing.Aside = slices.Contains(rec.Retained(), s.id)
+		if aside := rec.AsideOn(s.id); aside != nil {
+			standing.Incomplete = aside.Incomplete
+		}
+		saved.Standings[u.id], held[u.id.Volume()] = standing, true
+	}
+	deletions := 0
+	for _, v := range slices.SortedFunc(maps.Values(c.volumes), func(a, b wire.Described) int { return cmp.Compare(b.At, a.At) }) {
+		if v.Gone {
+			deletions++
+		}
+		if held[v.ID] || v.Gone && deletions <= keptDeletions {
+			saved.Volumes = append(saved.Volumes, v)
+		} else {
+			delete(c.volumes, v.ID)
+		}
+	}
+	return saved
+}
+
+// saveCatalog sleeps while the log says nothing new.
+func (s *Server) saveCatalog(fsys disk.FS) {
+	for pause := catalogPause; ; wait.Sleep(s.ctx, pause) {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.catalog.dirty:
+		}
+		saved := s.catalog.snapshot(s)
+		if s.ctx.Err() != nil { // a server that has retired lists no units
+			return
+		}
+		err := disk.WriteFile(fsys, catalogFile, seal(saved))
+		if err == nil {
+			pause = catalogPause
+			continue
+		}
+		if pause == catalogPause {
+			s.log.Warn("cannot save the file "+catalogFile+", which a restore of the managers reads; trying again", "error", err)
+		}
+		pause = min(2*pause, time.Minute)
+		wait.Signal(s.catalog.dirty)
+	}
+}
+
+// inventory lists what the disk holds, for managers that have lost their log.
+func (s *Server) inventory() (in wire.Inventory) {
+	ids, found := s.store.Units(), s.catalog.found
+	if found != nil {
+		in.Catalog = &found.Catalog
+		ids = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(ids, maps.Keys(found.Standings)))))
+	}
+	for _, id := range ids {
+		h := s.holding(id)
+		if found != nil {
+			h.Standing = found.Standings[id]
+		}
+		in.Holdings = append(in.Holdings, h)
+	}
+	return in
+}
+
+// answerHolding tells the managers what an operator would get by accepting these copies.
+func (s *Server) answerHolding(_ context.Context, _ cluster.Identity, ids []cluster.UnitID) ([]wire.Holding, wire.Code) {
+	all := make([]wire.Holding, len(ids))
+	for i, id := range ids {
+		all[i] = s.holding(id)
+	}
+	return all, wire.OK
+}
+
+func (s *Server) holding(id cluster.UnitID) wire.Holding {
+	head, table := s.store.State(id)
+	h := wire.Holding{Unit: id, Head: head, Generation: table.Highest()}
+	var last int64
+	for region := range s.store.Regions(id) {
+		for i, version := range s.store.Versions(id, region) {
+			if version != 0 {
+				h.Chunks, last = h.Chunks+1, max(last, region*store.RegionChunks+int64(i))
+			}
+		}
+	}
+	if h.Empty = h.Chunks == 0; h.Empty {
+		return h
+	}
+	_, blocks, _ := s.store.Chunk(id, last) // the index outlives a failed disk
+	h.End = last * cluster.ChunkSize
+	for i := range store.ChunkBlocks {
+		if blocks.Has(i) {
+			h.End = last*cluster.ChunkSize + int64(i+1)*cluster.BlockSize
+		}
+	}
+	return h
+}
+
+func errVersion(file string, version int) error {
+	return fmt.Errorf("the file %q has format version %d: run the version of causeway that wrote it, or a newer one", file, version)
+}

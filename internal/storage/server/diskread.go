@@ -1,0 +1,97 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// maxAbandoned is how many reads may hang, with nobody waiting for them, before readPromptly starts no more.
+const maxAbandoned = 64
+
+var errReadHangs = errors.New("the disk has not answered a read")
+
+// readDisk reads the store where the watchdog can see a read that hangs.
+func (s *Server) readDisk(id cluster.UnitID, offset int64, p []byte) error {
+	if err := s.lostBlocks(id, offset, len(p)); err != nil {
+		return err
+	}
+	s.watchdog.reads.started.Add(1)
+	defer s.watchdog.reads.finished.Add(1)
+	return s.store.Read(id, offset, p)
+}
+
+// diskRead is a read that its caller can walk away from. A system call cannot
+// be cancelled, so the read has a goroutine and a buffer of its own.
+type diskRead struct {
+	// running ends when the read does, or when the server stops.
+	running context.Context
+	data    buf.Buf
+	err     error
+}
+
+func (s *Server) beginRead(id cluster.UnitID, offset int64, size int) *diskRead {
+	running, end := context.WithCancel(s.ctx)
+	r := &diskRead{running: running, data: buf.Get(size)}
+	s.spawn(func() {
+		defer end()
+		r.err = s.readDisk(id, offset, r.data.B)
+	})
+	return r
+}
+
+// endsWithin waits for the read, for so long at most.
+func (r *diskRead) endsWithin(d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-r.running.Done():
+		return true
+	case <-timer.C:
+		return false
+	}
+}
+
+// result waits for a read. Unless it returns an error, the caller releases the data.
+func (s *Server) result(r *diskRead) (buf.Buf, store.CorruptError, error) {
+	if <-r.running.Done(); s.ctx.Err() != nil {
+		return buf.Buf{}, store.CorruptError{}, wire.Busy
+	}
+	if corrupt, ok := errors.AsType[*store.CorruptError](r.err); ok {
+		return r.data, *corrupt, nil
+	}
+	return r.data, store.CorruptError{}, r.err
+}
+
+// readPromptly gives up on a read that takes StallAfter. It is for callers on whose
+// behalf a range is held, where a hung disk would stop the writes too.
+func (s *Server) readPromptly(id cluster.UnitID, offset int64, size int) (buf.Buf, store.CorruptError, error) {
+	if s.abandoned.Load() < maxAbandoned {
+		r := s.beginRead(id, offset, size)
+		if r.endsWithin(s.settings().StallAfter) {
+			return s.result(r)
+		}
+		s.abandoned.Add(1)
+		context.AfterFunc(r.running, func() { s.abandoned.Add(-1) })
+	}
+	return buf.Buf{}, store.CorruptError{}, errReadHangs
+}
+
+// retries paces the attempts to read through I/O errors, which a cable, a
+// controller's reset or a busy array can cause with the data unharmed.
+type retries struct{ began time.Time }
+
+// next returns the pause before another attempt, unless the errors have lasted
+// for most of a request's deadline.
+func (r *retries) next(settings *cluster.Settings) (pause time.Duration, again bool) {
+	if r.began.IsZero() {
+		r.began = time.Now()
+	}
+	lasted := time.Since(r.began)
+	return min(max(lasted, 10*time.Millisecond), time.Second), lasted < settings.Deadline*2/3
+}

@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// answerInspect tells the primary about this copy.
+func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.Inspect) (a wire.Inspected, code wire.Code) {
+	id := q.Session.Unit
+	if q.Index < 0 || q.Index >= cluster.MaxUnitSize/cluster.ChunkSize {
+		return a, wire.Invalid
+	}
+	switch q.Op {
+	case wire.InspectRegions:
+		a.Regions = s.store.Regions(id)
+	case wire.InspectVersions:
+		for _, v := range s.store.Versions(id, q.Index) {
+			a.Versions = append(a.Versions, uint64(v))
+		}
+	case wire.InspectChunk, wire.InspectBlocks:
+		a, code = s.inspectBlocks(&q)
+	case wire.InspectSince:
+		return s.inspectSince(from, &q)
+	case wire.InspectMissing:
+		a.Chunks, a.Digest = s.store.MissingChunks(id, passChunks), s.store.Shortfall(id).Digest
+		if q.Session == (wire.Session{Unit: id}) && s.ledBy(from, id) != nil {
+			return a, wire.OK
+		}
+	default:
+		return a, wire.Invalid
+	}
+	// Checked last: a session that is open now was open for the whole read.
+	if !s.following(from, q.Session) {
+		return wire.Inspected{}, wire.NoSession
+	}
+	return a, code
+}
+
+func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Code) {
+	first, end := 0, store.ChunkBlocks
+	if q.Op != wire.InspectChunk {
+		first, end = bounds(q.Want)
+	}
+	missing := s.store.Missing(q.Session.Unit, q.Index)
+	a.Missing, a.Since = missing.Blocks, missing.Since
+	data, bad, err := s.readPromptly(q.Session.Unit, q.Index*cluster.ChunkSize+int64(first)*cluster.BlockSize, (end-first)*cluster.BlockSize)
+	if errors.Is(err, errReadHangs) && q.Op != wire.InspectChunk {
+		a.Bad, a.Failed = q.Want, q.Want
+		return a, wire.OK
+	} else if err != nil {
+		return a, wire.Busy
+	}
+	defer data.Release()
+	a.Bad, a.Failed, a.Lost = bad.Blocks, bad.Failed, bad.Lost
+	for at, n := range store.Mask(q.Want).Without(bad.Blocks).Runs() {
+		a.Data = append(a.Data, data.B[(at-first)*cluster.BlockSize:][:n*cluster.BlockSize]...)
+	}
+	return a, wire.OK
+}
+
+// inspectSince gives blocks that have not been written since a head, if this
+// copy ever reached that head. It need not be current, or in any session.
+func (s *Server) inspectSince(from cluster.Identity, q *wire.Inspect) (wire.Inspected, wire.Code) {
+	u := s.ledBy(from, q.Session.Unit)
+	if u == nil { // it may not have heard of the new primary yet
+		return wire.Inspected{}, wire.Busy
+	}
+	vouches := func() bool {
+		u.mu.Lock()
+		defer u.unlock()
+		return !u.dropped && u.hasReached(q.Since)
+	}
+	if vouches() {
+		if a, code := s.inspectBlocks(q); vouches() { // a copy that was deleted meanwhile reads as zeros
+			return a, code
+		}
+	}
+	return wire.Inspected{Bad: q.Want}, wire.OK
+}
+
+// hasReached reports whether this copy was once whole at or after a head. It then has the
+// content of each block that has not been written since: a resync only ever replaces a
+// block with its later content, or makes it unreadable. An old disk has not reached the head.
+// Accepting a loss starts another history, so a head from before that proves nothing.
+func (u *unit) hasReached(head cluster.Head) bool {
+	return head != cluster.Head{} && head.Epoch >= u.rec.Accepted && u.s.store.Reached(u.id).Compare(head) >= 0
+}
+
+// ledBy returns a unit, if the caller is its primary as far as this server knows.
+func (s *Server) ledBy(from cluster.Identity, id cluster.UnitID) *unit {
+	u, caller := s.unit(id), s.member.View().Named(from.Name)
+	if u == nil || caller == nil {
+		return nil
+	}
+	u.mu.Lock()
+	defer u.unlock()
+	if u.rec.Primary != caller.ID || u.dropped {
+		return nil
+	}
+	return u
+}
+
+// bounds returns a mask's first block, and the one after its last.
+func bounds(m store.Mask) (first, end int) {
+	for at, n := range m.Runs() {
+		if end == 0 {
+			first = at
+		}
+		end = at + n
+	}
+	return first, end
+}

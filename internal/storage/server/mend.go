@@ -1,0 +1,266 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+	"causeway/internal/transport/link"
+)
+
+const (
+	// A read that has taken StallAfter/hedgeShare is also sent to the secondary.
+	hedgeShare = 4
+	// maxHedges bounds those reads, so that an overloaded disk does not overload its partners too.
+	maxHedges = 16
+)
+
+// readMended reads blocks on the primary, and takes any that are bad or late
+// from other copies. The caller holds the range, and unless there is an error,
+// releases the data. bad lists what no copy gave.
+func (u *unit) readMended(offset int64, size int) (data buf.Buf, bad store.CorruptError, err error) {
+	own := u.s.beginRead(u.id, offset, size)
+	if !own.endsWithin(u.s.settings().StallAfter / hedgeShare) {
+		if data, ok := u.readElsewhere(own.running, offset, size); ok {
+			return data, bad, nil
+		}
+	}
+	if data, bad, err = u.s.result(own); err != nil || bad.Blocks.Empty() {
+		return data, bad, err
+	}
+	m, err := u.newMending(offset)
+	if err == nil {
+		bad, err = m.mend(data.B, bad, false)
+	}
+	return data, bad, err
+}
+
+// readPatiently is readMended for a client. It tries again through I/O errors, and
+// returns a *store.CorruptError if some blocks stay unreadable.
+func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
+	for attempts := (retries{}); ; {
+		data, bad, err := u.readMended(offset, size)
+		if err != nil || bad.Blocks.Empty() {
+			return data, err
+		}
+		data.Release()
+		if pause, again := attempts.next(u.s.settings()); bad.Failed.Empty() || !again || !wait.Sleep(u.s.ctx, pause) {
+			u.s.log.Error("no copy can supply some blocks", "unit", u.id, "offset", offset, "error", &bad)
+			u.s.counts.unreadable.Add(uint64(bad.Blocks.Count()))
+			return buf.Buf{}, &bad
+		}
+	}
+}
+
+// readElsewhere reads from the secondary alone, and repairs nothing.
+func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.Buf, bool) {
+	if u.s.hedges.Acquire(ctx, 1) != nil {
+		return buf.Buf{}, false
+	}
+	defer u.s.hedges.Release(1)
+	m, err := u.newMending(offset)
+	if err != nil || m.secondary == nil {
+		return buf.Buf{}, false
+	}
+	data := buf.Get(size)
+	m.p, m.bad.Blocks = data.B, store.Span(blockIn(offset), size/cluster.BlockSize)
+	if _, err := m.askFollower(ctx, m.secondary, wire.InspectBlocks); err != nil || !m.bad.Blocks.Empty() {
+		data.Release()
+		return buf.Buf{}, false
+	}
+	u.s.counts.hedged.Add(1)
+	return data, true
+}
+
+// mending is one attempt of the primary's to get blocks of one chunk from other copies.
+// Its caller holds the blocks' range, so no write to them is in flight. There are three sorts of copy:
+//
+//   - The current secondary has applied the same writes.
+//   - A learner may be behind, so its block counts only if it fits the primary's checksum. It
+//     must be asked all the same: a resync is about to overwrite what may be the last good copy.
+//   - A stale copy, or a source that the log has kept, can supply missing blocks: see hasReached.
+type mending struct {
+	u     *unit
+	epoch cluster.Epoch
+
+	secondary *sessionWith // nil if the primary is alone
+	learners  []*sessionWith
+	former    []cluster.NodeID
+
+	offset int64
+	p      []byte
+	// bad is what p still lacks. Failed has the blocks that some copy may yet
+	// read, and Lost those that every current copy has given up.
+	bad store.CorruptError
+	// fetched counts the blocks that a copy was missing and has been given. Rewriting one
+	// that merely failed to read is no progress: a failing disk would take that for ever.
+	fetched int
+}
+
+// sessionWith is a follower as of one session.
+type sessionWith struct {
+	f       *follower
+	ctx     context.Context
+	session wire.Session
+}
+
+func (u *unit) newMending(offset int64) (*mending, error) {
+	u.mu.Lock()
+	defer u.unlock()
+	m := &mending{u: u, epoch: u.rec.Epoch, offset: offset, former: u.rec.Sources}
+	for _, f := range u.followers {
+		if with := (&sessionWith{f, f.ctx, f.session}); f.state == streaming && f == u.partner {
+			m.secondary = with
+		} else if f.state == streaming {
+			m.learners = append(m.learners, with)
+		}
+	}
+	if u.rec.Degraded {
+		m.former = append(slices.Clone(m.former), u.rec.Secondary)
+	}
+	if !u.leading || u.durable < u.ready || !u.alone && m.secondary == nil {
+		return nil, wire.Busy
+	}
+	return m, nil
+}
+
+// mend fills p's bad blocks and repairs them on disk. With both, p is a whole chunk, and
+// the secondary's bad blocks are repaired too. It returns the blocks that p still lacks.
+func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.CorruptError, err error) {
+	s := m.u.s
+	m.p, m.bad = p, bad
+	var theirs wire.Inspected
+	if op := wire.InspectBlocks; m.secondary != nil {
+		if both {
+			op = wire.InspectChunk
+		}
+		if theirs, err = m.askFollower(s.ctx, m.secondary, op); err != nil {
+			return bad, err
+		}
+		m.bad.Lost = m.bad.Lost.And(theirs.Lost)
+	}
+	for _, learner := range m.learners {
+		if m.bad.Blocks.Empty() {
+			break
+		}
+		if _, err := m.askFollower(s.ctx, learner, wire.InspectBlocks); err != nil {
+			m.bad.Failed = m.bad.Blocks
+		}
+	}
+	missing := s.store.Missing(m.u.id, m.chunk())
+	for _, id := range m.former {
+		m.askFormer(id, missing)
+		m.askFormer(id, store.Missing{Blocks: theirs.Missing, Since: theirs.Since})
+	}
+	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
+	var there store.Mask
+	if both {
+		there = store.Mask(theirs.Bad).Without(m.bad.Blocks)
+	}
+	here := bad.Blocks.Without(m.bad.Blocks)
+	m.fetched = here.And(missing.Blocks).Or(there.And(theirs.Missing)).Count()
+	return m.bad, m.repair(here, there)
+}
+
+func (m *mending) chunk() int64 { return m.offset / cluster.ChunkSize }
+
+// blocks returns p's part of a run of the chunk's blocks.
+func (m *mending) blocks(first, n int) []byte {
+	return m.p[(first-blockIn(m.offset))*cluster.BlockSize:][:n*cluster.BlockSize]
+}
+
+func (m *mending) askFollower(ctx context.Context, with *sessionWith, op wire.InspectOp) (wire.Inspected, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(with.ctx, cancel)()
+	return m.ask(ctx, with.f.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with != m.secondary)
+}
+
+func (m *mending) askFormer(id cluster.NodeID, missing store.Missing) {
+	s, want := m.u.s, missing.Blocks.And(m.bad.Blocks)
+	if node := s.member.View().Node(id); want.Empty() || node == nil || node.Down {
+		return
+	}
+	q := wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectSince, Want: want, Since: missing.Since}
+	if _, err := m.ask(s.ctx, s.partner(id), q, false); err != nil {
+		m.bad.Failed = m.bad.Failed.Or(want)
+	}
+}
+
+// ask puts into p what another copy has of q.Want. With verify, only blocks that fit this copy's checksums count.
+func (m *mending) ask(ctx context.Context, peer *partner, q wire.Inspect, verify bool) (wire.Inspected, error) {
+	q.Index = m.chunk()
+	theirs, err := m.u.s.inspectPromptly(ctx, peer, q)
+	given := store.Mask(q.Want).Without(theirs.Bad)
+	if err != nil {
+		return theirs, err
+	} else if len(theirs.Data) != given.Count()*cluster.BlockSize {
+		return theirs, wire.Invalid
+	}
+	var got store.Mask
+	for i, n := 0, 0; i < store.ChunkBlocks; i++ {
+		if !given.Has(i) {
+			continue
+		}
+		if data := block(theirs.Data, n); !verify || m.u.s.store.Matches(m.u.id, m.chunk()*cluster.ChunkSize+int64(i)*cluster.BlockSize, data) {
+			copy(m.blocks(i, 1), data)
+			got.Set(i)
+		}
+		n++
+	}
+	m.bad.Blocks, m.bad.Failed = m.bad.Blocks.Without(got), m.bad.Failed.Or(theirs.Failed)
+	return theirs, nil
+}
+
+// inspectPromptly allows for a read that the other server gives up, and no more.
+func (s *Server) inspectPromptly(ctx context.Context, peer *partner, q wire.Inspect) (wire.Inspected, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*s.settings().StallAfter)
+	defer cancel()
+	return link.Ask[wire.Inspect, wire.Inspected](ctx, peer.bulk, wire.KindInspect, q)
+}
+
+// repair writes blocks of p to this copy and to the secondary. It waits for this
+// copy's, since a read of a block that is being repaired could find it bad.
+func (m *mending) repair(here, there store.Mask) error {
+	if here.Empty() && there.Empty() {
+		return nil
+	}
+	u, stored := m.u, make(chan struct{})
+	u.s.log.Warn("repairing blocks", "unit", u.id, "offset", m.offset, "here", here.Count(), "on the other copy", there.Count())
+	if code := m.submit(here, there, func() { close(stored) }); code != wire.OK {
+		return code
+	}
+	select {
+	case <-stored:
+		return nil
+	case <-u.s.ctx.Done():
+		return wire.Busy
+	}
+}
+
+func (m *mending) submit(here, there store.Mask, stored func()) wire.Code {
+	u := m.u
+	u.mu.Lock()
+	defer u.unlock()
+	// The range holds back only the writes that this server orders.
+	if !u.leading || u.rec.Epoch != m.epoch || m.secondary != nil && !m.secondary.f.in(m.secondary.session) {
+		return wire.Busy
+	}
+	run := func(first, n int) (int64, buf.Buf) {
+		return m.chunk()*cluster.ChunkSize + int64(first)*cluster.BlockSize, buf.Buf{B: slices.Clone(m.blocks(first, n))}
+	}
+	for first, n := range here.Runs() {
+		if at, data := run(first, n); u.submit(store.Op{Kind: store.Repair, Offset: at, Data: data}, nil) == wire.OK {
+			u.s.counts.repaired.Add(uint64(n))
+		}
+	}
+	for first, n := range there.Runs() {
+		at, data := run(first, n)
+		m.secondary.f.send(wire.Apply{Op: wire.ApplyRepair, Offset: at}, data, nil)
+	}
+	return u.submit(store.Op{Kind: store.Barrier}, stored)
+}

@@ -1,0 +1,120 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+)
+
+const (
+	// receiptsWait is how long restarted copies wait for gateways that do not answer.
+	receiptsWait = 2 * time.Second
+	// The pause before such a gateway is asked again doubles between these.
+	firstReceiptsPause, lastReceiptsPause = 20 * time.Millisecond, 5 * time.Second
+)
+
+// inquiry is how far a copy has come in asking the gateways for their receipts, which it does once in each start.
+type inquiry uint8
+
+const (
+	unasked inquiry = iota
+	toAsk
+	asked
+	heard // from all, or for receiptsWait
+)
+
+// gatherReceipts asks the gateways about the copies that are in doubt, many at a time.
+func (s *Server) gatherReceipts() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.doubts:
+		}
+		var doubted []*unit
+		for _, u := range s.allUnits() {
+			u.mu.Lock()
+			if u.gateways == toAsk {
+				u.gateways, doubted = asked, append(doubted, u)
+			}
+			u.unlock()
+		}
+		if len(doubted) > 0 {
+			s.spawn(func() { s.askGateways(doubted) })
+		}
+	}
+}
+
+// askGateways waits for receiptsWait at most. A gateway that answers later still counts: see checkReceipt.
+func (s *Server) askGateways(doubted []*unit) {
+	var q wire.Seen
+	for _, u := range doubted {
+		q.Units = append(q.Units, u.id)
+	}
+	patience, cancel := context.WithTimeout(s.ctx, receiptsWait)
+	defer cancel()
+	var answers []chan struct{}
+	for _, node := range s.member.View().Nodes() {
+		if node.Role == cluster.Gateway {
+			answered := make(chan struct{})
+			answers = append(answers, answered)
+			s.spawn(func() {
+				defer close(answered)
+				s.askGateway(patience, node.ID, &q)
+			})
+		}
+	}
+	for _, answered := range answers {
+		select {
+		case <-answered:
+		case <-patience.Done():
+		}
+	}
+	if s.ctx.Err() != nil {
+		return
+	}
+	for _, u := range doubted {
+		u.mu.Lock()
+		u.gateways = heard
+		u.step()
+		u.unlock()
+	}
+}
+
+// askGateway returns once the gateway has answered, or has started again and so forgotten.
+// After patience has ended, it makes no call while the log has the gateway down.
+func (s *Server) askGateway(patience context.Context, id cluster.NodeID, q *wire.Seen) {
+	for pause := firstReceiptsPause; ; pause = min(2*pause, lastReceiptsPause) {
+		gateway := s.member.View().Node(id)
+		if gateway == nil || gateway.Removed || gateway.Joined > s.joined {
+			return
+		}
+		if !gateway.Down || patience.Err() == nil {
+			ctx, cancel := context.WithTimeout(s.ctx, receiptsWait)
+			receipts, err := link.Ask[*wire.Seen, map[cluster.UnitID]wire.Receipt](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindSeen, q)
+			cancel()
+			if err == nil {
+				s.checkReceipts(receipts)
+				return
+			}
+		}
+		if !wait.Sleep(s.ctx, pause) {
+			return
+		}
+	}
+}
+
+func (s *Server) checkReceipts(receipts map[cluster.UnitID]wire.Receipt) {
+	for id, r := range receipts {
+		if u := s.unit(id); u != nil {
+			u.mu.Lock()
+			u.checkReceipt(r)
+			u.step()
+			u.unlock()
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
+	"causeway/internal/storage/disk"
+	"causeway/internal/storage/store"
+	"causeway/internal/transport/link"
+)
+
+// Config is what a server needs.
+type Config struct {
+	Link     *link.Node
+	Self     cluster.Address
+	Managers []cluster.Address
+	FS       disk.FS
+	// Folder names FS among all the folders on all machines, and stays the same across reboots.
+	Folder string
+	// Capacity limits the bytes stored. Zero means whatever the file system holds.
+	Capacity int64
+	Log      *slog.Logger
+}
+
+// Server is a running storage server.
+type Server struct {
+	link  *link.Node
+	store *store.Store
+	log   *slog.Logger
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	// These are set by the first delta, before any unit exists.
+	member *member.Member
+	id     cluster.NodeID
+	joined cluster.Epoch
+
+	// recordStop is set once the server has joined.
+	recordStop func() error
+
+	// versions counts up from a random start, so no two writes share a version.
+	versions atomic.Uint64
+	sessions atomic.Uint64
+
+	catalog  *catalog
+	watchdog watchdog
+	asker    asker
+	pacer    *pacer
+	doubts   chan struct{} // wakes gatherReceipts
+	counts   counters
+	replaced atomic.Bool
+
+	hedges    *semaphore.Weighted // reads sent to a secondary because this disk is late
+	abandoned atomic.Int32        // reads that hang, and that nobody waits for
+	fences    sync.Map            // from cluster.VolumeID to *cluster.Fence
+
+	mu      sync.RWMutex
+	applied cluster.Epoch // of the last delta
+	units   map[cluster.UnitID]*unit
+	// droppedIn has the last record's epoch for units dropped ahead of the managers' deltas.
+	droppedIn map[cluster.UnitID]cluster.Epoch
+	partners  map[cluster.NodeID]*partner
+	closed    bool
+}
+
+// Start opens the store and joins the cluster. It returns once a quorum of
+// managers has answered. The server runs until Close, or until ctx ends.
+func Start(ctx context.Context, cfg Config) (*Server, error) {
+	st, err := openStore(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		link: cfg.Link, store: st, log: cfg.Log,
+		hedges:    semaphore.NewWeighted(maxHedges),
+		doubts:    make(chan struct{}, 1),
+		units:     map[cluster.UnitID]*unit{},
+		droppedIn: map[cluster.UnitID]cluster.Epoch{},
+		partners:  map[cluster.NodeID]*partner{},
+	}
+	s.ctx, s.stop = context.WithCancel(ctx)
+	s.versions.Store(rand.Uint64()>>1 + 1)
+	s.sessions.Store(rand.Uint64() >> 1) // a restore gives every server the same Joined
+	s.watchdog.wake = make(chan struct{}, 1)
+	s.pacer = newPacer(func() int64 { return s.member.CopyRate() })
+	if err := s.join(cfg); err != nil {
+		s.Close()
+		return nil, err
+	}
+	s.link.Handle(wire.KindIO, s.handleIO)
+	s.link.Handle(wire.KindOpen, s.handleOpen)
+	s.link.Handle(wire.KindApply, s.handleApply)
+	s.link.Handle(wire.KindConfirm, s.handleConfirm)
+	s.link.Handle(wire.KindVouch, s.handleVouch)
+	link.Answer(s.link, wire.KindClose, s.answerClose)
+	link.Answer(s.link, wire.KindInspect, s.answerInspect)
+	link.Answer(s.link, wire.KindHolding, s.answerHolding)
+	link.Answer(s.link, wire.KindNudge, s.answerNudge)
+	link.Answer(s.link, wire.KindServes, s.answerServes)
+	link.Answer(s.link, wire.KindUsage, s.answerUsage)
+	s.spawn(s.watch)
+	s.spawn(s.gatherReceipts)
+	s.spawn(s.scrub)
+	s.spawn(func() { s.saveCatalog(cfg.FS) })
+	s.spawn(func() { s.clearDamaged(cfg) })
+	return s, nil
+}
+
+func (s *Server) join(cfg Config) error {
+	var boots *boots
+	err := s.store.Reserved(s.ctx, func() (err error) {
+		boots, err = recordBoot(cfg.FS, cfg.Self.Name)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if s.catalog, err = openCatalog(cfg.FS); err != nil {
+		return err
+	}
+	written, seen := s.written()
+	m, err := member.Join(s.ctx, member.Config{
+		Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers, Log: cfg.Log,
+		Join: wire.Join{
+			Addr: cfg.Self.Addr, Rack: cfg.Self.Rack, Capacity: s.store.Usage().Capacity,
+			Folder: folderNumber(cfg.Folder), Stopped: boots.Stopped,
+			Boot: boots.latest(), Earlier: boots.earlier(), Cluster: boots.Cluster, Seen: seen, Written: written,
+		},
+		Apply: s.apply, Status: s.status, Logged: s.noteLogged, Partners: s.partnerIDs, Inventory: s.inventory,
+	})
+	if err != nil {
+		return fmt.Errorf("join the cluster: %w", err)
+	}
+	s.recordStop = func() error { return recordStop(cfg.FS, cfg.Self.Name, boots.latest()) }
+	if !boots.confirm(m.Joined().Cluster, cfg.Self.Name) {
+		return nil
+	}
+	return s.store.Reserved(s.ctx, func() error { return boots.save(cfg.FS) })
+}
+
+// Close stops the server. Whatever it acknowledged is already durable.
+func (s *Server) Close() {
+	s.stop()
+	s.mu.Lock()
+	already := s.closed
+	s.closed = true
+	s.mu.Unlock()
+	if already {
+		return
+	}
+	if s.member != nil {
+		s.member.Wait()
+	}
+	s.tasks.Wait()
+	if err := s.store.Close(); err != nil {
+		s.log.Error("close the store", "error", err)
+	} else if s.recordStop != nil {
+		if err := s.recordStop(); err != nil {
+			s.log.Warn("cannot record this stop, so a start in another place will wait for every gateway", "error", err)
+		}
+	}
+}
+
+var errReplaced = errors.New("another process has joined in this server's name: stop one of the two")
+
+// Healthy says why the server cannot do its job, if so.
+func (s *Server) Healthy() error {
+	if s.replaced.Load() {
+		return errReplaced
+	}
+	if s.store.Usage().Failed {
+		return errors.New("the disk has failed: repair or replace it, then restart this server")
+	}
+	return nil
+}
+
+// spawn runs f in a goroutine that Close waits for. f must end with s.ctx.
+func (s *Server) spawn(f func()) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if !s.closed {
+		s.tasks.Go(f)
+	}
+}
+
+func (s *Server) settings() *cluster.Settings { return &s.member.View().Settings }
+
+func (s *Server) unit(id cluster.UnitID) *unit {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.units[id]
+}
+
+func (s *Server) allUnits() []*unit {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.AppendSeq(make([]*unit, 0, len(s.units)), maps.Values(s.units))
+}

@@ -1,0 +1,198 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"causeway/internal/storage/disk"
+)
+
+// slot numbers a chunk's worth of room in the data files.
+type slot uint32
+
+const (
+	// stripes is the number of data files. Adjacent slots are in different
+	// ones, because a file system lets one write at a time allocate in a file.
+	stripes = 8
+	// maxSlot keeps each file under ext4's limit of 16 TiB.
+	maxSlot = stripes*(16<<40/chunkSize-1) - 1
+	// writeBackBlocks is how much of a checkpoint may be ahead of a journal write in the disk's queue.
+	writeBackBlocks = 512
+)
+
+func dataName(stripe int) string { return fmt.Sprint("data-", stripe) }
+
+func (s slot) offset(block int) int64 { return int64(s/stripes)*chunkSize + int64(block)*blockSize }
+
+// blockFiles holds the chunks' blocks and checksums. They mean nothing without
+// the index: what a hole or a free slot contains is never read.
+type blockFiles struct {
+	data   [stripes]disk.File
+	direct [stripes]disk.Direct
+	sums   sumFile
+	held   held
+
+	// These belong to the goroutine that calls apply.
+	dirty   dirtySlots
+	scratch []byte
+}
+
+// dirtySlots counts each slot's blocks that were changed since the last checkpoint.
+type dirtySlots map[slot]int
+
+// stage makes a record's data, one run of blocks, durable in its place. Nothing refers to those blocks yet.
+func (b *blockFiles) stage(r *record) error {
+	first := r.Blocks.next(0)
+	r.sums = keyOf(r.Unit, r.chunk(), r.place).appendSums(make([]byte, 0, sumsSize), first, r.Data.B)
+	return b.direct[r.place.slot%stripes].WriteSync(r.Data.B, r.place.slot.offset(first))
+}
+
+var blankSums [sumsSize]byte
+
+// apply carries out a durable record. It syncs nothing, reads nothing and may
+// be repeated, so a replay mends whatever a power loss did to these writes.
+func (b *blockFiles) apply(r *record, e effect) error {
+	if !e.present {
+		return nil
+	}
+	if e.placed && !r.whole() { // so that the file covers the slot's whole line
+		if err := b.sums.write(e.slot, 0, blankSums[:]); err != nil {
+			return err
+		}
+	}
+	if r.staged() {
+		return b.sums.write(e.slot, r.Blocks.next(0), r.sums)
+	}
+	file, key := b.data[e.slot%stripes], keyOf(r.Unit, r.chunk(), e.place)
+	b.dirty[e.slot] += r.Blocks.Count()
+	for first, n := range e.holes.Runs() {
+		if err := file.Punch(e.slot.offset(first), int64(n)*blockSize); err != nil {
+			return err
+		}
+	}
+	for first, n := range r.Bad.Runs() {
+		if err := b.sums.write(e.slot, first, blankSums[:n*sumSize]); err != nil {
+			return err
+		}
+	}
+	for first, run := range r.data() {
+		if _, err := file.WriteAt(run, e.slot.offset(first)); err != nil {
+			return err
+		}
+		b.scratch = key.appendSums(b.scratch[:0], first, run)
+		if err := b.sums.write(e.slot, first, b.scratch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read fills p with a chunk's blocks from first on, and returns those that it could not.
+func (b *blockFiles) read(c chunk, key sumKey, first int, p []byte, wait bool) (bad CorruptError) {
+	asked := Span(first, len(p)/blockSize)
+	// A block that is not held now is in the files, since no op on it is unfinished.
+	for block, n := range asked.Without(b.held.read(c.slot, asked.And(c.blocks), first, p)).Runs() {
+		b.readFiles(c, key, block, p[(block-first)*blockSize:][:n*blockSize], wait, &bad)
+	}
+	return bad
+}
+
+// readFiles adds to bad what it cannot read. A read that fails is repeated block by block.
+func (b *blockFiles) readFiles(c chunk, key sumKey, first int, p []byte, wait bool, bad *CorruptError) {
+	count := len(p) / blockSize
+	asked := Span(first, count)
+	part := func(block, n int) []byte { return p[(block-first)*blockSize:][:n*blockSize] }
+	stored := asked.And(c.blocks)
+	if !stored.Empty() {
+		var sums [sumsSize]byte
+		if !b.sums.read(c.slot, first, sums[first*sumSize:][:count*sumSize], wait) {
+			bad.Blocks, bad.Failed, stored = bad.Blocks.Or(stored), bad.Failed.Or(stored), Mask{}
+		}
+		// One read takes in the holes between the runs too.
+		from, to := stored.next(0), 0
+		for block, n := range stored.Runs() {
+			to = block + n
+		}
+		file := b.data[c.slot%stripes]
+		whole := from >= to || readAt(file, part(from, to-from), c.slot.offset(from), wait)
+		if !whole && !wait {
+			bad.Blocks = bad.Blocks.Or(stored)
+			return
+		}
+		for i := from; i < to; i = stored.next(i + 1) {
+			switch block, sum := part(i, 1), le.Uint32(sums[i*sumSize:]); {
+			case sum == 0:
+				bad.Lost.Set(i)
+			case !whole && !readAt(file, block, c.slot.offset(i), true):
+				bad.Failed.Set(i)
+			case key.sum(i, block) == sum:
+				continue
+			default: // the cached checksum may be the one that was misread
+				b.sums.forget(c.slot)
+			}
+			bad.Blocks.Set(i)
+		}
+	}
+	for block, n := range asked.Without(stored).Or(bad.Blocks.And(asked)).Runs() {
+		clear(part(block, n))
+	}
+}
+
+// sync makes durable what apply did before dirty was taken. It feeds the disk
+// a little at a time, so that the journal's writes never queue behind much.
+func (b *blockFiles) sync(dirty dirtySlots) error {
+	var byStripe [stripes][]slot
+	for _, s := range slices.Sorted(maps.Keys(dirty)) {
+		byStripe[s%stripes] = append(byStripe[s%stripes], s)
+	}
+	for stripe, slots := range byStripe {
+		if len(slots) == 0 {
+			continue
+		}
+		from, blocks := int64(0), 0
+		for _, s := range slots {
+			if blocks += min(dirty[s], ChunkBlocks); blocks >= writeBackBlocks {
+				to := s.offset(ChunkBlocks)
+				if err := b.data[stripe].WriteBack(from, to-from); err != nil {
+					return err
+				}
+				from, blocks = to, 0
+			}
+		}
+		if err := b.data[stripe].Sync(); err != nil {
+			return err
+		}
+	}
+	return b.sums.Sync()
+}
+
+// punch gives the room of n adjacent free slots back to the file system.
+func (b *blockFiles) punch(first slot, n int) error {
+	for i := range min(n, stripes) {
+		s, inStripe := first+slot(i), (n-i+stripes-1)/stripes
+		if err := b.data[s%stripes].Punch(s.offset(0), int64(inStripe)*chunkSize); err != nil {
+			return err
+		}
+	}
+	from := (int64(first)*sumsSize + disk.Alignment - 1) / disk.Alignment * disk.Alignment
+	to := (int64(first) + int64(n)) * sumsSize / disk.Alignment * disk.Alignment
+	if from >= to {
+		return nil
+	}
+	return b.sums.Punch(from, to-from)
+}
+
+// extent returns a number of slots beyond which the data files hold nothing.
+func (b *blockFiles) extent() (slots slot, err error) {
+	for stripe, f := range b.data {
+		size, err := f.Size()
+		if err != nil {
+			return 0, err
+		}
+		if size > 0 {
+			slots = max(slots, slot(min((size-1)/chunkSize*stripes+int64(stripe), maxSlot))+1)
+		}
+	}
+	return slots, nil
+}

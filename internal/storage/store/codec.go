@@ -1,0 +1,133 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func checksum(seed uint32, p []byte) uint32 { return crc32.Update(seed, castagnoli, p) }
+
+// mix spreads every bit of x over the result, one to one (the SplitMix64 finaliser).
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), ErrDamaged)
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func appendMask(b []byte, m Mask) []byte {
+	for _, word := range m {
+		b = le.AppendUint64(b, word)
+	}
+	return b
+}
+
+func appendTable(b []byte, t *writers.Table) []byte {
+	b = appendNumbers(b, uint64(t.Horizon), t.Clock, uint64(len(t.Writers)))
+	for _, g := range slices.Sorted(maps.Keys(t.Writers)) {
+		w := t.Writers[g]
+		b = appendNumbers(b, uint64(g), w.Floor, w.LastUsed, uint64(len(w.Applied)))
+		b = appendNumbers(b, w.Applied...)
+	}
+	return b
+}
+
+// decoder reads what the append functions wrote. After a mistake it returns zeros.
+type decoder struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *decoder) more() bool { return len(d.rest) > 0 }
+
+func (d *decoder) require(ok bool) {
+	if !ok {
+		d.rest, d.bad = nil, true
+	}
+}
+
+func (d *decoder) bytes(n int) []byte {
+	if d.require(n <= len(d.rest)); d.bad {
+		return make([]byte, n)
+	}
+	b := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return b
+}
+
+func (d *decoder) number() uint64 {
+	x, n := binary.Uvarint(d.rest)
+	if d.require(n > 0); d.bad {
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return x
+}
+
+func (d *decoder) atMost(limit uint64) uint64 {
+	x := d.number()
+	if d.require(x <= limit); d.bad {
+		return 0
+	}
+	return x
+}
+
+func (d *decoder) bit() bool { return d.atMost(1) == 1 }
+
+// count reads the length of a list whose items take a byte or more each.
+func (d *decoder) count() int { return int(d.atMost(uint64(len(d.rest)))) }
+
+func (d *decoder) mask() (m Mask) {
+	for i := range m {
+		m[i] = le.Uint64(d.bytes(8))
+	}
+	return m
+}
+
+func (d *decoder) head() cluster.Head {
+	return cluster.Head{Epoch: cluster.Epoch(d.number()), Seq: d.number()}
+}
+
+func (d *decoder) table() writers.Table {
+	t := writers.Table{Horizon: cluster.Generation(d.number()), Clock: d.number()}
+	for range d.count() {
+		g := cluster.Generation(d.number())
+		w := &writers.Writer{Floor: d.number(), LastUsed: d.number()}
+		for range d.count() {
+			w.Applied = append(w.Applied, d.number())
+		}
+		if t.Writers == nil {
+			t.Writers = map[cluster.Generation]*writers.Writer{}
+		}
+		t.Writers[g] = w
+	}
+	return t
+}

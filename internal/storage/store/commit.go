@@ -1,0 +1,209 @@
+package store
+
+import (
+	"errors"
+
+	"causeway/internal/base/tempo"
+	"causeway/internal/base/wait"
+	"causeway/internal/storage/disk"
+)
+
+// A journal file takes its turn for a sixteenth of the data stored, within
+// these limits, and for twice that if the checkpoint is slow. Longer turns
+// make fewer checkpoints and longer restarts.
+const (
+	minTurn = 4 << 20
+	maxTurn = 128 << 20
+)
+
+// committer is the one goroutine that writes the journal and changes the index.
+type committer struct {
+	*Store
+	journal  *journal
+	manifest manifest // durable
+	// checkpointed is non-nil while a checkpoint runs, and gives the manifest that stands after it.
+	checkpointed chan manifest
+
+	encoded      []byte
+	clean, stale []slot
+}
+
+func (c *committer) run() {
+	var batch []*task
+	for {
+		if c.failure() == nil {
+			c.fail(c.maintain())
+		}
+		var drained bool
+		if batch, drained = c.queue.take(batch[:0]); drained {
+			break
+		}
+		if len(batch) > 0 {
+			c.finish(batch)
+			continue
+		}
+		select {
+		case <-c.work:
+			tempo.Yield()
+		case <-c.blocks.held.due:
+			_, err := c.writeHeld()
+			c.fail(err)
+		case c.manifest = <-c.checkpointed:
+			c.checkpointed = nil
+		}
+	}
+	// A last checkpoint leaves nothing to replay.
+	c.awaitCheckpoint()
+	if c.failure() == nil && c.manifest.replay.seq != c.journal.next.seq {
+		c.startCheckpoint()
+		c.awaitCheckpoint()
+	}
+}
+
+// finish commits a batch and tells its submitters.
+func (c *committer) finish(batch []*task) {
+	err := c.failure()
+	if err == nil {
+		if err = c.commit(batch); err != nil {
+			c.fail(err)
+			err = c.failure()
+		}
+	}
+	c.queue.committed()
+	var promised int64
+	for _, t := range batch {
+		promised += t.promised
+	}
+	if promised > 0 {
+		c.space.expire()
+		c.space.promised.Add(-promised)
+	}
+	for _, t := range batch {
+		if t.Done != nil {
+			t.Done(err)
+		}
+		t.Data.Release()
+		t.recycle()
+	}
+}
+
+// commit makes a batch durable with one write, and only then visible. So the
+// block files never hold, in a slot that is in use, what the journal could not redo.
+func (c *committer) commit(batch []*task) error {
+	c.encoded = c.encoded[:0]
+	for _, t := range batch {
+		if t.Kind != Barrier {
+			c.encoded = t.appendTo(c.encoded)
+		}
+	}
+	if len(c.encoded) == 0 {
+		return nil
+	}
+	if err := c.makeRoom(int64(framedSize(len(c.encoded)))); err != nil {
+		return err
+	}
+	if err := c.withRoom(func() error { return c.journal.append(c.encoded) }); err != nil {
+		return err
+	}
+	c.clean, c.stale = c.clean[:0], nil
+	for _, t := range batch {
+		e := c.index.apply(&t.record, func(s slot) { c.stale = append(c.stale, s) })
+		if err := c.apply(&t.record, e); err != nil {
+			return err
+		}
+		if t.creates() && !e.placed && !t.staged() {
+			c.clean = append(c.clean, t.place.slot)
+		}
+		if !e.holes.Empty() {
+			c.space.expire()
+		}
+	}
+	for _, s := range c.stale {
+		if err := c.blocks.held.forget(s, fullMask); err != nil {
+			return err
+		}
+	}
+	if c.slots.release(c.clean, c.stale); len(c.stale) > 0 {
+		wait.Signal(c.freed)
+	}
+	return nil
+}
+
+// apply carries out a durable record that the index has taken.
+func (c *committer) apply(r *record, e effect) error {
+	switch {
+	case !e.present:
+		return nil
+	case r.worthHolding(e):
+		return c.hold(r, e)
+	}
+	if err := c.blocks.held.forget(e.slot, r.Changed); err != nil {
+		return err
+	}
+	return c.withRoom(func() error { return c.blocks.apply(r, e) })
+}
+
+func (c *committer) turnSize() int64 { return min(max(c.index.used()/16, minTurn), maxTurn) }
+
+// otherIsFree reports whether a restart would need nothing in the other journal file.
+func (c *committer) otherIsFree() bool { return c.manifest.replay.file == c.journal.next.file }
+
+// makeRoom readies the journal for a batch. It waits for a checkpoint only if
+// the current file cannot grow and the other is still needed.
+func (c *committer) makeRoom(size int64) error {
+	j := c.journal
+	limit := c.turnSize()
+	c.brake(float64(j.next.off-limit)/float64(limit), size)
+	if !c.otherIsFree() {
+		limit *= 2
+	}
+	if end := j.next.off + size; end <= limit && (end <= j.current().size || c.space.available() > maxJournalStep) {
+		if err := j.fill(end); !errors.Is(err, disk.ErrFull) {
+			return err
+		}
+	}
+	if j.next.off > 0 {
+		if err := c.turn(); err != nil {
+			return err
+		}
+	}
+	return c.withRoom(func() error { return j.fill(size) })
+}
+
+// turn moves to the other journal file, and starts the checkpoint that frees this one.
+func (c *committer) turn() error {
+	c.awaitCheckpoint()
+	if !c.otherIsFree() && c.failure() == nil {
+		c.startCheckpoint()
+		c.awaitCheckpoint()
+	}
+	if err := c.failure(); err != nil {
+		return err
+	}
+	c.journal.turn()
+	c.startCheckpoint()
+	return nil
+}
+
+// maintain keeps the journal and the ballast in proportion to the data, between batches.
+func (c *committer) maintain() error {
+	select {
+	case c.manifest = <-c.checkpointed:
+		c.checkpointed = nil
+	default:
+	}
+	if err := c.space.trimBallast(c.index.used()); err != nil || c.checkpointed != nil || c.failure() != nil {
+		return err
+	}
+	j, tooLarge := c.journal, 2*c.turnSize()+2*maxJournalStep
+	switch other := &j.files[1-j.next.file]; {
+	case !c.otherIsFree(): // after a restart
+		c.startCheckpoint()
+	case other.size > tooLarge:
+		wait.Signal(c.work)
+		return other.shrink()
+	case j.current().size > tooLarge:
+		return c.turn()
+	}
+	return nil
+}

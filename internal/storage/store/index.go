@@ -1,0 +1,192 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+// index is what the store knows without the disk. One goroutine changes it,
+// under mu, and may read it without.
+type index struct {
+	mu    sync.RWMutex
+	units map[cluster.UnitID]*unit
+	// changed holds the units that were changed or dropped since the last snapshot.
+	changed map[cluster.UnitID]struct{}
+	chunks  int64
+	blocks  atomic.Int64 // that are not holes
+}
+
+type unit struct {
+	head    cluster.Head
+	writers writers.Table
+	regions map[int64]*region // none is empty
+	missing missingChunks
+	// reached is the highest that head has been. A resync sets head to zero, but not this.
+	reached cluster.Head
+
+	// changed holds the regions that were changed or removed since the last
+	// snapshot, and fresh means that the unit was made since then.
+	changed map[int64]struct{}
+	fresh   bool
+}
+
+func (u *unit) setHead(head cluster.Head) {
+	if u.head = head; head.Compare(u.reached) > 0 {
+		u.reached = head
+	}
+}
+
+func newIndex() *index {
+	return &index{units: map[cluster.UnitID]*unit{}, changed: map[cluster.UnitID]struct{}{}}
+}
+
+func (x *index) used() int64 { return x.blocks.Load() * blockSize }
+
+func (x *index) get(id cluster.UnitID, number int64) chunk {
+	if u := x.units[id]; u != nil {
+		if r := u.regions[number/RegionChunks]; r != nil {
+			return r.get(uint16(number % RegionChunks))
+		}
+	}
+	return chunk{}
+}
+
+func (x *index) lookup(id cluster.UnitID, number int64) chunk {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.get(id, number)
+}
+
+// effect is what a record that the index has taken leaves for the block files to do.
+type effect struct {
+	place
+	present bool // false: nothing
+	placed  bool // the chunk went to the record's place
+	// overwrites means that all the record's blocks had data until now, in this place.
+	overwrites bool
+	holes      Mask // blocks that had data until now
+}
+
+// apply takes a durable record, and calls free with each slot that falls out
+// of use. It is deterministic, so a replay comes to the same index.
+func (x *index) apply(r *record, free func(slot)) effect {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	switch r.Kind {
+	case Barrier:
+		return effect{}
+	case Drop:
+		x.drop(r.Unit, free)
+		return effect{}
+	case Write, Zero:
+		u := x.touch(r.Unit)
+		u.setHead(r.Head)
+		u.writers.Record(r.Writer)
+	case SetState:
+		u := x.touch(r.Unit)
+		if u.setHead(r.Head); r.Writers != nil {
+			u.writers = *r.Writers
+		}
+	}
+	if r.removes() {
+		x.remove(x.touch(r.Unit), r.chunk(), r.chunk()+r.Length/chunkSize, free)
+		return effect{}
+	}
+	c := x.get(r.Unit, r.chunk())
+	if !r.creates() && (c.version == 0 || r.Changed.Empty()) {
+		return effect{}
+	}
+	placed := c.version == 0 || r.staged() && r.whole()
+	if placed {
+		if c.version != 0 {
+			free(c.slot)
+		}
+		c = chunk{place: r.place}
+	}
+	if r.Kind != Repair {
+		c.version = r.Version
+	}
+	had := c.blocks
+	c.blocks = had.Without(r.Changed).Or(r.Blocks).Or(r.Bad)
+	u := x.touch(r.Unit)
+	x.set(u, r.chunk(), c)
+	u.missing.apply(r)
+	return effect{place: c.place, present: true, placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
+}
+
+// touch returns a unit that is about to change, making it if need be.
+func (x *index) touch(id cluster.UnitID) *unit {
+	u := x.units[id]
+	if u == nil {
+		u = &unit{regions: map[int64]*region{}, changed: map[int64]struct{}{}, fresh: true}
+		x.units[id] = u
+	}
+	x.changed[id] = struct{}{}
+	return u
+}
+
+func (x *index) set(u *unit, number int64, c chunk) {
+	n := number / RegionChunks
+	r := u.regions[n]
+	if r == nil || r.frozen {
+		if r == nil {
+			r = &region{fresh: true}
+		} else {
+			r = r.thaw()
+		}
+		u.regions[n], u.changed[n] = r, struct{}{}
+	}
+	chunks, blocks := len(r.entries), r.blocks
+	r.set(number, c)
+	x.chunks += int64(len(r.entries) - chunks)
+	x.blocks.Add(r.blocks - blocks)
+	if len(r.entries) == 0 {
+		delete(u.regions, n)
+	}
+}
+
+// remove makes the chunks from first up to end absent.
+func (x *index) remove(u *unit, first, end int64, free func(slot)) {
+	u.missing.remove(first, end)
+	for n := first / RegionChunks; n*RegionChunks < end; n++ {
+		r, base := u.regions[n], n*RegionChunks
+		if r == nil {
+			continue
+		}
+		if first <= base && base+RegionChunks <= end {
+			x.removeRegion(u, n, free)
+			continue
+		}
+		from, _ := r.find(uint16(max(first-base, 0)))
+		to, _ := r.find(uint16(min(end-base, RegionChunks)))
+		for at := to - 1; at >= from; at-- { // backwards, so that a removal moves no entry that is still to come
+			free(r.entries[at].slot)
+			x.set(u, base+int64(r.entries[at].index), chunk{})
+		}
+	}
+}
+
+func (x *index) removeRegion(u *unit, n int64, free func(slot)) {
+	r := u.regions[n]
+	if r == nil {
+		return
+	}
+	for _, e := range r.entries {
+		free(e.slot)
+	}
+	x.chunks -= int64(len(r.entries))
+	x.blocks.Add(-r.blocks)
+	delete(u.regions, n)
+	u.changed[n] = struct{}{}
+}
+
+func (x *index) drop(id cluster.UnitID, free func(slot)) {
+	if u := x.units[id]; u != nil {
+		x.remove(u, 0, cluster.MaxUnitSize/chunkSize, free)
+		delete(x.units, id)
+		x.changed[id] = struct{}{}
+	}
+}

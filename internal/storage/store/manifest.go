@@ -1,0 +1,133 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"causeway/internal/storage/disk"
+)
+
+const (
+	manifestName  = "manifest"
+	manifestMagic = "causeway store\n\x00"
+	// FormatVersion is the version of every file in a store's folder. Version 2 added
+	// missing blocks to the index. A store of version 1 becomes 2 at its next checkpoint.
+	FormatVersion = 2
+
+	indexPrefix = "index-"
+	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.
+	frameHeader = 8
+	frameTarget = 1 << 20
+)
+
+// manifest is the root of the store. It is replaced atomically, after all that
+// it names is durable, so whatever differs from it is damage and never a torn write.
+type manifest struct {
+	// generation names the index file. It is zero while the store is being made.
+	generation uint64
+	indexSize  int64
+	indexSum   uint32
+	// replay is the first batch that the index and the block files may lack.
+	replay position
+}
+
+func (m manifest) indexName() string { return fmt.Sprint(indexPrefix, m.generation) }
+
+func (m manifest) write(fs disk.FS) error {
+	b := le.AppendUint32([]byte(manifestMagic), FormatVersion)
+	b = appendNumbers(b, m.generation, uint64(m.indexSize), uint64(m.indexSum),
+		uint64(m.replay.file), uint64(m.replay.off), m.replay.seq)
+	return disk.WriteFile(fs, manifestName, le.AppendUint32(b, checksum(0, b)))
+}
+
+func readManifest(fs disk.FS) (manifest, error) {
+	b, err := disk.ReadFile(fs, manifestName)
+	if err != nil {
+		return manifest{}, err
+	}
+	end := len(b) - 4
+	if end < len(manifestMagic)+4 || !bytes.HasPrefix(b, []byte(manifestMagic)) || checksum(0, b[:end]) != le.Uint32(b[end:]) {
+		return manifest{}, damaged("%s fails its checksum", manifestName)
+	}
+	d := decoder{rest: b[len(manifestMagic):end]}
+	if version := le.Uint32(d.bytes(4)); version < 1 || version > FormatVersion {
+		return manifest{}, fmt.Errorf("the store has format %d and this program knows formats up to %d: %w", version, FormatVersion, ErrFormat)
+	}
+	m := manifest{
+		generation: d.number(), indexSize: int64(d.atMost(math.MaxInt64)), indexSum: uint32(d.number()),
+		replay: position{file: int(d.atMost(1)), off: int64(d.atMost(math.MaxUint32)), seq: d.number()},
+	}
+	if d.bad {
+		return manifest{}, damaged("%s makes no sense", manifestName)
+	}
+	return m, nil
+}
+
+// appendIndex adds a snapshot to the index file, durably, and returns the manifest that includes it.
+func (m manifest) appendIndex(f disk.File, s snapshot) (manifest, error) {
+	frame := make([]byte, frameHeader)
+	flush := func() error {
+		if len(frame) == frameHeader {
+			return nil
+		}
+		m.indexSum = checksum(m.indexSum, frame[frameHeader:])
+		le.PutUint32(frame, uint32(len(frame)-frameHeader))
+		le.PutUint32(frame[4:], m.indexSum)
+		if _, err := f.WriteAt(frame, m.indexSize); err != nil {
+			return err
+		}
+		size := int64(len(frame))
+		m.indexSize, frame = m.indexSize+size, frame[:frameHeader]
+		return f.WriteBack(m.indexSize-size, size)
+	}
+	for item := range s.items() {
+		if frame = append(frame, item...); len(frame) >= frameTarget {
+			if err := flush(); err != nil {
+				return m, err
+			}
+		}
+	}
+	if err := flush(); err != nil {
+		return m, err
+	}
+	return m, f.Sync()
+}
+
+// readIndex loads the index as of m.replay.
+func (m manifest) readIndex(f disk.File) (*index, error) {
+	if size, err := f.Size(); err != nil {
+		return nil, err
+	} else if size < m.indexSize {
+		return nil, damaged("%s has %d of its %d bytes", m.indexName(), size, m.indexSize)
+	}
+	x, r := newIndex(), io.NewSectionReader(f, 0, m.indexSize)
+	var frame bytes.Buffer
+	var sum uint32
+	for off := int64(0); off < m.indexSize; off += int64(frame.Len()) + frameHeader {
+		var header [frameHeader]byte
+		frame.Reset()
+		_, err := io.ReadFull(r, header[:])
+		if err == nil {
+			_, err = io.CopyN(&frame, r, int64(le.Uint32(header[:])))
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, damaged("the frame at byte %d of %s is cut short", off, m.indexName())
+		} else if err != nil { // says nothing about what the file holds
+			return nil, fmt.Errorf("read %s: %w", m.indexName(), err)
+		}
+		if sum = checksum(sum, frame.Bytes()); sum != le.Uint32(header[4:]) {
+			return nil, damaged("the frame at byte %d of %s fails its checksum", off, m.indexName())
+		}
+		if err := x.load(frame.Bytes()); err != nil {
+			return nil, err
+		}
+	}
+	if sum != m.indexSum {
+		return nil, damaged("%s is not the one that %s names", m.indexName(), manifestName)
+	}
+	x.snapshot(false) // all of this is on disk already, so it counts as unchanged
+	return x, nil
+}

@@ -1,0 +1,240 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+// The model names each block's content by a tag.
+const (
+	holeTag = 0
+	badTag  = 1
+)
+
+// modelChunks lie on both sides of a region's edge, and at a unit's very end.
+var modelChunks = []int64{0, 1, 2, RegionChunks - 1, RegionChunks, cluster.MaxUnitSize/chunkSize - 1}
+
+type modelChunk struct {
+	version Version
+	tags    [ChunkBlocks]uint64
+}
+
+// modelUnit is a unit after some op. It never changes. nil is an unknown unit.
+type modelUnit struct {
+	head    cluster.Head
+	writers writers.Table
+	chunks  map[int64]*modelChunk
+}
+
+func fillBlock(p []byte, tag uint64) {
+	le.PutUint64(p, tag)
+	for n := 8; n < blockSize; n *= 2 {
+		copy(p[n:blockSize], p[:n])
+	}
+}
+
+func tagged(blocks int, firstTag uint64) buf.Buf {
+	b := make([]byte, blocks*blockSize)
+	for i := range blocks {
+		fillBlock(b[i*blockSize:], firstTag+uint64(i))
+	}
+	return buf.Buf{B: b}
+}
+
+// after is the ops' documentation, said again as plainly as possible.
+func (u *modelUnit) after(op Op) *modelUnit {
+	if op.Kind == Drop || u == nil && (op.Kind == Repair || op.Kind == Barrier) {
+		return nil
+	}
+	n := &modelUnit{chunks: map[int64]*modelChunk{}}
+	if u != nil {
+		n = &modelUnit{u.head, u.writers.Clone(), maps.Clone(u.chunks)}
+	}
+	number, first := op.Offset/chunkSize, int(op.Offset%chunkSize/blockSize)
+	var c modelChunk
+	if old := n.chunks[number]; old != nil {
+		c = *old
+	}
+	if op.Kind == Write || op.Kind == Zero {
+		n.head = op.Head
+		n.writers.Record(op.Writer)
+	}
+	switch {
+	case op.Kind == SetState:
+		if n.head = op.Head; op.Writers != nil {
+			n.writers = op.Writers.Clone()
+		}
+	case op.Kind == Write && len(op.Data.B) > 0, op.Kind == Repair && c.version != 0:
+		for i := range len(op.Data.B) / blockSize {
+			c.tags[first+i] = le.Uint64(op.Data.B[i*blockSize:])
+		}
+		if n.chunks[number] = &c; op.Kind == Write {
+			c.version = op.Version
+		}
+	case op.Kind == Zero && first == 0 && op.Length%chunkSize == 0:
+		maps.DeleteFunc(n.chunks, func(i int64, _ *modelChunk) bool { return i >= number && i < number+op.Length/chunkSize })
+	case op.Kind == Zero && c.version != 0:
+		clear(c.tags[first:][:op.Length/blockSize])
+		c.version, n.chunks[number] = op.Version, &c
+	case op.Kind == SetChunk && op.Version == 0:
+		delete(n.chunks, number)
+	case op.Kind == SetChunk:
+		for i := range c.tags {
+			switch {
+			case op.Patch && !op.Changed.Has(i):
+			case op.Bad.Has(i):
+				c.tags[i] = badTag
+			case op.Blocks.Has(i):
+				c.tags[i] = le.Uint64(op.Data.B[i*blockSize:])
+			default:
+				c.tags[i] = holeTag
+			}
+		}
+		c.version, n.chunks[number] = op.Version, &c
+	}
+	return n
+}
+
+// observe reads a unit through the store's API, checking that its answers agree with each other.
+func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
+	u := &modelUnit{chunks: map[int64]*modelChunk{}}
+	u.head, u.writers = s.State(id)
+	data, want := buf.Get(chunkSize), make([]byte, blockSize)
+	defer data.Release()
+	digests := map[int64]uint64{}
+	for _, number := range modelChunks {
+		version, blocks, err := s.Chunk(id, number)
+		if err != nil {
+			return nil, err
+		}
+		corrupt := &CorruptError{}
+		if err := s.Read(id, number*chunkSize, data.B); err != nil && !errors.As(err, &corrupt) {
+			return nil, err
+		}
+		c := &modelChunk{version: version}
+		for i := range c.tags {
+			block := data.B[i*blockSize:][:blockSize]
+			c.tags[i] = le.Uint64(block)
+			fillBlock(want, c.tags[i])
+			if corrupt.Blocks.Has(i) {
+				c.tags[i] = badTag
+			}
+			if !bytes.Equal(block, want) || blocks.Has(i) != (c.tags[i] != holeTag) {
+				return nil, fmt.Errorf("block %d of chunk %d is torn or contradicts the mask", i, number)
+			}
+		}
+		if version != 0 {
+			u.chunks[number] = c
+			digests[number/RegionChunks] ^= digestOf(number, version)
+			if s.Versions(id, number/RegionChunks)[number%RegionChunks] != version {
+				return nil, fmt.Errorf("chunk %d has two versions", number)
+			}
+		}
+	}
+	if !maps.Equal(digests, s.Regions(id)) {
+		return nil, errors.New("the digests contradict the versions")
+	}
+	if !slices.Contains(s.Units(), id) {
+		return nil, nil
+	}
+	return u, nil
+}
+
+func (u *modelUnit) equal(o *modelUnit) bool {
+	if u == nil || o == nil {
+		return u == o
+	}
+	return u.head == o.head && reflect.DeepEqual(u.writers, o.writers) &&
+		maps.EqualFunc(u.chunks, o.chunks, func(a, b *modelChunk) bool { return *a == *b })
+}
+
+func (u *modelUnit) used() (bytes int64) {
+	if u != nil {
+		for _, c := range u.chunks {
+			for _, tag := range c.tags {
+				bytes += int64(bit(tag != holeTag)) * blockSize
+			}
+		}
+	}
+	return bytes
+}
+
+// opSource draws ops of every kind, whose versions, heads and tags are unique.
+type opSource struct {
+	*rand.Rand
+	count uint64
+}
+
+func (g *opSource) Span() (first, n int) {
+	first = g.IntN(ChunkBlocks)
+	return first, 1 + g.IntN(min(ChunkBlocks-first, 1<<g.IntN(10)))
+}
+
+func (g *opSource) mask() (m Mask) {
+	if g.IntN(3) == 0 {
+		return fullMask
+	}
+	for range g.IntN(4) {
+		m = m.Or(Span(g.Span()))
+	}
+	return m
+}
+
+func (g *opSource) next(id cluster.UnitID) Op {
+	g.count++
+	tag := g.count << 16
+	op := Op{
+		Unit: id, Offset: modelChunks[g.IntN(len(modelChunks))] * chunkSize,
+		Version: Version(mix(g.count)), Head: cluster.Head{Epoch: cluster.Epoch(g.count / 50), Seq: g.count},
+		Writer: writers.Stamp{Generation: cluster.Generation(g.count/100 + g.Uint64N(3)), Seq: g.count, Floor: g.count / 8 * 8, Shared: id%2 == 0},
+	}
+	first, n := g.Span()
+	switch dice := g.IntN(100); {
+	case dice < 12: // large enough to be staged, if it finds holes
+		op.Kind, op.Offset, op.Data = Write, op.Offset+g.Int64N(chunkSize/minStaged)*minStaged, tagged(minStaged/blockSize, tag)
+	case dice < 17:
+		op.Kind, op.Offset, op.Length = Zero, op.Offset+g.Int64N(chunkSize/minStaged)*minStaged, minStaged
+	case dice < 45:
+		op.Kind, op.Offset, op.Data = Write, op.Offset+int64(first)*blockSize, tagged(n, tag)
+	case dice < 55:
+		op.Kind, op.Data = Write, tagged(ChunkBlocks, tag)
+	case dice < 57:
+		op.Kind = Write
+	case dice < 67:
+		op.Kind, op.Offset, op.Length = Zero, op.Offset+int64(first)*blockSize, int64(n)*blockSize
+	case dice < 72:
+		op.Kind, op.Length = Zero, min(chunkSize<<g.IntN(22), cluster.MaxUnitSize-op.Offset)
+	case dice < 86:
+		op.Kind, op.Blocks, op.Changed, op.Patch = SetChunk, g.mask(), g.mask(), g.IntN(2) == 0
+		if !op.Blocks.Empty() {
+			op.Data = tagged(ChunkBlocks, tag)
+		}
+		if g.IntN(3) == 0 {
+			op.Bad = Span(first, n)
+		}
+		if g.IntN(6) == 0 {
+			op.Version = 0
+		}
+	case dice < 90:
+		if op.Kind = SetState; g.IntN(2) == 0 {
+			op.Writers = &writers.Table{}
+			op.Writers.Record(op.Writer)
+		}
+	case dice < 96:
+		op.Kind, op.Offset, op.Data = Repair, op.Offset+int64(first)*blockSize, tagged(n, tag)
+	case dice < 98:
+		op.Kind = Drop
+	default:
+		op.Kind = Barrier
+	}
+	return op
+}

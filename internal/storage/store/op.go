@@ -1,0 +1,118 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+const (
+	// RegionChunks is how many chunks share one digest.
+	RegionChunks = 1024
+	// ChunkBlocks is how many blocks a chunk has.
+	ChunkBlocks = cluster.ChunkSize / cluster.BlockSize
+
+	blockSize = cluster.BlockSize
+	chunkSize = cluster.ChunkSize
+)
+
+var (
+	// ErrNoSpace means that an op was refused and changed nothing.
+	ErrNoSpace = errors.New("the disk is full: free space on it or move units away")
+	// ErrFailed means that the store takes no more ops, since its disk failed or it was closed.
+	ErrFailed = errors.New("the store has stopped")
+	// ErrInvalid means that an op or read breaks the rules of its kind. It changed nothing.
+	ErrInvalid = errors.New("invalid request to the store")
+	// ErrDamaged is Open's refusal of a folder whose journal or index is not what was written.
+	ErrDamaged = errors.New("the store is damaged: check the disk")
+	// ErrFormat is Open's refusal of a folder in a format that it does not know.
+	ErrFormat = errors.New("unknown disk format: run the version of causeway that wrote this folder, or a newer one")
+)
+
+// Options configures a store.
+type Options struct {
+	Log *slog.Logger
+	// Capacity limits the bytes of data. Zero means whatever the file system holds.
+	Capacity int64
+}
+
+// Usage says how full a store is.
+type Usage struct {
+	Used, Capacity int64
+	// Full turns true a safe margin before Submit would return ErrNoSpace.
+	Full bool
+	// Spent means that the file system has no room at all, so that even an overwrite may soon be refused.
+	Spent  bool
+	Failed bool
+}
+
+// Version is opaque and unique to the write that last changed a chunk. Zero
+// means that the chunk is absent, and reads as zeros.
+type Version uint64
+
+// CorruptError lists the blocks of a chunk that could not be read rightly.
+type CorruptError struct {
+	Blocks Mask
+	// Failed are those of Blocks that met an I/O error, which may pass.
+	Failed Mask
+	// Lost are those that were made Bad with no Head: no copy has them.
+	Lost Mask
+}
+
+func (e *CorruptError) Error() string {
+	return fmt.Sprintf("%d blocks cannot be read, %d of them for I/O errors", e.Blocks.Count(), e.Failed.Count())
+}
+
+// OpKind says what an Op does. The values are part of the disk format.
+type OpKind uint8
+
+const (
+	// Write puts Data, whole blocks within one chunk, at Offset. It sets the
+	// chunk's Version and the unit's Head, and records Writer. With no Data it
+	// only does the last two.
+	Write OpKind = iota + 1
+	// Zero makes holes of the Length bytes at Offset, and treats Head and Writer
+	// as Write does. Whole chunks become absent. Otherwise the range lies within
+	// one chunk, which takes Version unless it is absent.
+	Zero
+	// SetChunk gives the chunk at Offset its Version (zero: absent) and content.
+	// Data is a whole chunk, or empty if Blocks is. Blocks take Data, Bad become
+	// unreadable and the rest become holes. With Patch, blocks outside Changed
+	// keep their content. Unless Head is zero, Bad are Missing since Head.
+	SetChunk
+	// SetState sets Head and, unless Writers is nil, the writer table.
+	SetState
+	// Repair is a Write that changes no Version, Head or writer table. It
+	// leaves an absent chunk absent.
+	Repair
+	// Drop forgets the unit and frees its space.
+	Drop
+	// Barrier does nothing, after every earlier op of every unit.
+	Barrier
+)
+
+// Op is one atomic change to a unit. Write, Zero, SetChunk and SetState create the unit.
+type Op struct {
+	Kind           OpKind
+	Unit           cluster.UnitID
+	Offset, Length int64
+	// Data is retained, and must not change until Done.
+	Data    buf.Buf
+	Version Version
+	Head    cluster.Head
+	Writer  writers.Stamp
+
+	Blocks, Bad, Changed Mask
+	Patch                bool
+
+	// Writers belongs to the store once submitted.
+	Writers *writers.Table
+
+	// Done, if not nil, runs once the op is durable and visible, or with
+	// ErrFailed. A unit's run in submission order. It must not block.
+	Done func(error)
+}

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"causeway/internal/storage/disk"
+)
+
+// Open locks a folder and recovers the store in it, or makes one if there is
+// none. It reads the index and the journal, but no other data.
+func Open(folder disk.FS, o Options) (*Store, error) {
+	if o.Capacity < 0 {
+		return nil, fmt.Errorf("%w: the capacity is negative", ErrInvalid)
+	}
+	lock, err := folder.Lock()
+	if err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	s := &Store{
+		fs:     folder,
+		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		space:  space{fs: folder, capacity: o.Capacity, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
+		blocks: blockFiles{dirty: dirtySlots{}},
+		work:   make(chan struct{}, 1),
+		freed:  make(chan struct{}, 1),
+		quit:   make(chan struct{}),
+	}
+	s.closers = append(s.closers, lock)
+	c := &committer{Store: s, journal: &journal{}}
+	if err := c.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.closeFiles())
+	}
+	s.running = true
+	s.workers.Go(c.run)
+	s.workers.Go(s.reclaim)
+	return s, nil
+}
+
+func isIndex(name string) bool { return strings.HasPrefix(name, indexPrefix) }
+
+func fixedNames() []string {
+	names := []string{journalName(0), journalName(1), sumsName, ballastName}
+	for stripe := range stripes {
+		names = append(names, dataName(stripe))
+	}
+	return names
+}
+
+// Owns reports whether a file in the folder is part of the store.
+func Owns(name string) bool {
+	return name == manifestName || isIndex(name) || slices.Contains(fixedNames(), name)
+}
+
+// loadManifest returns the manifest of a store whose files all exist. A new
+// store gets its manifest before any other file, so files without one are
+// damage, and never taken for an empty store.
+func loadManifest(folder disk.FS) (manifest, error) {
+	m, err := readManifest(folder)
+	if errors.Is(err, fs.ErrNotExist) {
+		var names []string
+		if names, err = folder.List(); err != nil {
+			return m, err
+		}
+		if slices.ContainsFunc(names, Owns) {
+			return m, damaged("%s is missing", manifestName)
+		}
+		err = m.write(folder)
+	}
+	if err != nil {
+		return m, err
+	}
+	// A process that was killed may have left a manifest that is not durable yet.
+	if err := folder.SyncDir(); err != nil || m.generation != 0 {
+		return m, err
+	}
+	m = manifest{generation: 1, replay: position{seq: 1}}
+	for _, name := range append(fixedNames(), m.indexName()) {
+		f, err := folder.Create(name)
+		if err != nil {
+			return m, err
+		}
+		if name == journalName(0) || name == journalName(1) {
+			err = f.Allocate(0, journalFloor)
+		}
+		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+			return m, err
+		}
+	}
+	if err := folder.SyncDir(); err != nil {
+		return m, err
+	}
+	return m, m.write(folder)
+}
+
+func (c *committer) recover() (err error) {
+	if c.manifest, err = loadManifest(c.fs); err != nil {
+		return err
+	}
+	if err = c.openFiles(); err == nil {
+		err = c.loadIndex()
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return damaged("a file is missing (%v)", err)
+	} else if err != nil {
+		return err
+	}
+	if err := c.replay(); err != nil {
+		return err
+	}
+	extent, err := c.blocks.extent()
+	if err != nil {
+		return err
+	}
+	if err := c.slots.rebuild(c.index, extent, uint16(mix(c.journal.next.seq))); err != nil {
+		return err
+	}
+	if err := removeOldIndexes(c.fs, c.manifest); err != nil {
+		return err
+	}
+	return c.space.trimBallast(c.index.used())
+}
+
+func (c *committer) openFiles() (err error) {
+	open := func(name string) (f disk.File, size int64) {
+		if err != nil {
+			return nil, 0
+		}
+		if f, err = c.fs.Open(name); err == nil {
+			c.closers = append(c.closers, f)
+			size, err = f.Size()
+		}
+		return f, size
+	}
+	openDirect := func(how func(string) (disk.Direct, error), name string) (f disk.Direct) {
+		if err != nil {
+			return nil
+		}
+		if f, err = how(name); err == nil {
+			c.closers = append(c.closers, f)
+		}
+		return f
+	}
+	for stripe := range stripes {
+		c.blocks.data[stripe], _ = open(dataName(stripe))
+		c.blocks.direct[stripe] = openDirect(c.fs.OpenDirect, dataName(stripe))
+	}
+	c.blocks.sums.File, _ = open(sumsName)
+	ballast, size := open(ballastName)
+	c.space.ballast = ballast
+	c.space.ballastSize.Store(size)
+	for i := range c.journal.files {
+		f := &c.journal.files[i]
+		f.direct = openDirect(c.fs.OpenLog, journalName(i))
+		f.File, f.size = open(journalName(i))
+		if f.size = f.size / disk.Alignment * disk.Alignment; f.size > journalFloor {
+			f.filled = f.size
+		}
+		if err == nil && (f.size < journalFloor || i == c.manifest.replay.file && f.size < c.manifest.replay.off) {
+			err = damaged("%s is cut short", journalName(i))
+		}
+		if err == nil { // what a killed process wrote last must be durable before anyone sees it
+			err = f.Sync()
+		}
+	}
+	return err
+}
+
+func (c *committer) loadIndex() error {
+	f, err := c.fs.Open(c.manifest.indexName())
+	if err != nil {
+		return err
+	}
+	c.index, err = c.manifest.readIndex(f)
+	return errors.Join(err, f.Close())
+}
+
+// replay redoes the journal in two passes. The first changes only the index,
+// so damage is found before anything is written. The second skips each record
+// whose slot was freed later: that slot may by now hold a staged chunk, which
+// the journal could not restore. For the same reason it spares the blocks that
+// a later record staged in the same slot.
+func (c *committer) replay() error {
+	var effects []effect
+	lastFreed, staged := map[slot]int{}, stagedRuns{}
+	each := func(f func(*record) error) error {
+		return c.journal.scan(c.manifest.replay, func(batch []byte) error { return eachRecord(batch, f) })
+	}
+	err := each(func(r *record) error {
+		e := c.index.apply(r, func(s slot) { lastFreed[s] = len(effects) })
+		staged.note(len(effects), r, e)
+		effects = append(effects, e)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.journal.checkEnd(); err != nil {
+		return err
+	}
+	n := -1
+	return each(func(r *record) error {
+		if n++; n == len(effects) {
+			return damaged("the journal changed while it was read")
+		}
+		if n < lastFreed[effects[n].slot] {
+			return nil
+		}
+		staged.spare(n, r, &effects[n])
+		return c.withRoom(func() error { return c.blocks.apply(r, effects[n]) })
+	})
+}

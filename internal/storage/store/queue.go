@@ -1,0 +1,177 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+)
+
+const (
+	// maxBatch bounds a batch of more than one record, and so the time that an op waits for the one before it.
+	maxBatch = 1 << 20
+	// maxStagers bounds the writes that are being staged at once.
+	maxStagers = 16
+)
+
+// task is an op between Submit and Done.
+type task struct {
+	record
+	promised int64
+	due      rank
+	staging  bool // under queue.mu: its data is not yet durable in its place
+}
+
+var tasks = sync.Pool{New: func() any { return new(task) }}
+
+// queue holds the tasks that no batch has taken. Its length is bounded by the
+// ops that callers keep in flight.
+type queue struct {
+	mu      sync.Mutex
+	fair    fairness
+	tasks   []*task // by due
+	taken   []*task // the batch that is being committed
+	toStage []*task // by due
+	stagers int
+	closed  bool
+}
+
+// Submit queues an op. It never blocks and never calls Done. An error means
+// that nothing happened: ErrNoSpace, ErrFailed or ErrInvalid.
+//
+// A unit's ops take effect in the order of submission. After a crash the unit
+// holds a prefix of them, each whole, that includes every op that was Done.
+func (s *Store) Submit(op Op) error {
+	t := tasks.Get().(*task)
+	t.Op = op
+	if err := t.prepare(); err != nil {
+		t.recycle()
+		return err
+	}
+	if err := s.enqueue(t); err != nil {
+		t.recycle()
+		return err
+	}
+	return nil
+}
+
+func (t *task) recycle() {
+	*t = task{}
+	tasks.Put(t)
+}
+
+func (s *Store) enqueue(t *task) error {
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.closed {
+		return ErrFailed
+	}
+	if err := s.failure(); err != nil {
+		return err
+	}
+	if err := s.admit(t); err != nil {
+		return err
+	}
+	if t.Blocks.Empty() {
+		t.Data = buf.Buf{}
+	}
+	t.Data.Retain()
+	t.due = q.fair.next(t)
+	q.tasks = inRank(q.tasks, t)
+	if !t.staging {
+		wait.Signal(s.work)
+		return nil
+	}
+	if q.toStage = inRank(q.toStage, t); q.stagers < maxStagers {
+		q.stagers++
+		s.workers.Go(s.stage)
+	}
+	return nil
+}
+
+// admit finds room for a task, and chooses between its two ways to the disk.
+// A whole chunk is staged: written once, to a free slot. So is a large write
+// that covers only holes, in its chunk's own slot. Anything else, and a whole
+// chunk where there is no room for a second copy, goes through the journal.
+func (s *Store) admit(t *task) error {
+	var placed bool
+	if !t.Blocks.Empty() {
+		used, c := s.index.used(), s.index.lookup(t.Unit, t.chunk())
+		growth := int64(t.Blocks.Without(c.blocks).Count()) * blockSize
+		t.staging = t.whole() && t.creates() && s.space.admits(used, growth, chunkSize)
+		if !t.staging && !s.space.admits(used, growth, growth) {
+			return ErrNoSpace
+		}
+		t.promised = growth
+		if growth == t.Length && t.worthStaging() {
+			t.place, placed, t.staging = s.queue.holesFor(t, c)
+		}
+	}
+	// Only when the record is applied is it known whether its chunk is absent,
+	// so each record that might need a place brings one.
+	if t.creates() && !placed {
+		var ok bool
+		if t.place, ok = s.slots.take(t.staging && t.whole()); !ok {
+			return ErrNoSpace
+		}
+	}
+	s.space.promised.Add(t.promised)
+	return nil
+}
+
+// stage writes tasks to their places, until none is waiting.
+func (s *Store) stage() {
+	q := &s.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.toStage) > 0 {
+		t := q.toStage[0]
+		q.toStage = q.toStage[1:]
+		q.mu.Unlock()
+		if s.failure() == nil {
+			s.fail(s.withRoom(func() error { return s.blocks.stage(&t.record) }))
+		}
+		q.mu.Lock()
+		t.staging = false
+		wait.Signal(s.work)
+	}
+	q.stagers--
+}
+
+// take appends the next batch. A task that is staging holds back the later
+// ones of its unit, and barriers, but no others.
+func (q *queue) take(batch []*task) (_ []*task, drained bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	left, size := q.tasks[:0], 0
+	var held []*task // one for each unit that is held back
+	for i, t := range q.tasks {
+		if slices.ContainsFunc(held, func(h *task) bool { return h.Unit == t.Unit }) {
+			left = append(left, t)
+			continue
+		}
+		if t.staging || t.Kind == Barrier && len(held) > 0 {
+			held, left = append(held, t), append(left, t)
+			continue
+		}
+		if size += t.size(); size > maxBatch && len(batch) > 0 {
+			left = append(left, q.tasks[i:]...)
+			break
+		}
+		batch, q.fair.now = append(batch, t), max(q.fair.now, t.due)
+	}
+	clear(q.tasks[len(left):])
+	if q.tasks, q.taken = left, batch; len(left) == 0 {
+		clear(q.fair.last)
+	}
+	return batch, q.closed && len(left) == 0 && len(batch) == 0
+}
+
+// committed ends the batch that take returned. Its tasks have done all that they do to the block files.
+func (q *queue) committed() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.taken = nil
+}

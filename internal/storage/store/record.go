@@ -1,0 +1,195 @@
+package store
+
+import (
+	"fmt"
+	"iter"
+	"math"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+// record is an op as the journal holds it. Whatever the Kind, Changed is the
+// blocks of one chunk that it replaces, and Blocks and Bad are disjoint parts of that.
+type record struct {
+	Op
+	// place is where the chunk goes if it is staged, or absent until now.
+	place place
+	// sums is non-nil if the record is staged: its data is
+	// durable in place already, and the journal holds only these checksums.
+	sums []byte
+	// packed means that Data holds just Blocks, with no gaps between runs.
+	packed bool
+}
+
+// prepare checks the op and works out its masks.
+func (r *record) prepare() error {
+	if r.Kind == Write || r.Kind == Repair {
+		r.Length, r.packed = int64(len(r.Data.B)), true
+	}
+	if err := r.check(); err != nil {
+		return err
+	}
+	if r.Kind == SetChunk && r.Version != 0 && len(r.Data.B) != chunkSize && (len(r.Data.B) != 0 || !r.Blocks.Empty()) {
+		return r.invalid("needs a whole chunk of data")
+	}
+	return nil
+}
+
+func (r *record) check() error {
+	switch r.Kind {
+	case SetState, Drop, Barrier:
+		r.Offset, r.Length = 0, 0
+	case SetChunk:
+		r.Length = chunkSize
+	case Write, Zero, Repair:
+	default:
+		return r.invalid("is of no known kind")
+	}
+	var changed, blocks, bad Mask
+	switch {
+	case !inUnit(r.Offset, r.Length):
+		return r.invalid("is not whole blocks within a unit")
+	case r.Length == 0, r.removes():
+	case !inChunk(r.Offset, r.Length):
+		return r.invalid("crosses a chunk boundary")
+	case r.Version == 0 && r.Kind != Repair:
+		return r.invalid("has no version")
+	default:
+		changed = Span(int(r.Offset%chunkSize/blockSize), int(r.Length/blockSize))
+		if r.Kind == SetChunk {
+			if r.Patch {
+				changed = r.Changed
+			}
+			bad = r.Bad.And(changed)
+			blocks = r.Blocks.And(changed).Without(bad)
+		} else if r.Kind != Zero {
+			blocks = changed
+		}
+	}
+	r.Changed, r.Blocks, r.Bad = changed, blocks, bad
+	return nil
+}
+
+func (r *record) invalid(why string) error {
+	return fmt.Errorf("%w: op %d on %d bytes at %d of unit %v %s", ErrInvalid, r.Kind, r.Length, r.Offset, r.Unit, why)
+}
+
+func inUnit(off, length int64) bool {
+	return off >= 0 && length >= 0 && (off|length)%blockSize == 0 && length <= cluster.MaxUnitSize-off
+}
+
+func inChunk(off, length int64) bool { return off%chunkSize+length <= chunkSize }
+
+func (r *record) chunk() int64 { return r.Offset / chunkSize }
+
+// removes reports whether the record makes its range, of whole chunks, absent.
+func (r *record) removes() bool {
+	return (r.Offset|r.Length)%chunkSize == 0 && (r.Kind == Zero || r.Kind == SetChunk && r.Version == 0)
+}
+
+// creates reports whether the record makes its chunk present, and so needs a place.
+func (r *record) creates() bool {
+	return r.Kind == Write && r.Length > 0 || r.Kind == SetChunk && r.Version != 0
+}
+
+func (r *record) staged() bool { return r.sums != nil }
+
+func (r *record) whole() bool { return r.Blocks == fullMask }
+
+// data yields the first block and the bytes of each run of Blocks.
+func (r *record) data() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		at := 0
+		for first, n := range r.Blocks.Runs() {
+			if !r.packed {
+				at = first
+			}
+			if !yield(first, r.Data.B[at*blockSize:(at+n)*blockSize]) {
+				return
+			}
+			at += n
+		}
+	}
+}
+
+// size estimates the record's bytes in the journal.
+func (r *record) size() int {
+	const fields, perWriter = 256, 64
+	switch {
+	case r.staged():
+		return fields + len(r.sums)
+	case r.Writers != nil:
+		return fields + perWriter*len(r.Writers.Writers)
+	}
+	return fields + r.Blocks.Count()*blockSize
+}
+
+func (r *record) appendTo(b []byte) []byte {
+	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
+		uint64(r.Head.Epoch), r.Head.Seq,
+		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.Floor, bit(r.Writer.Shared),
+		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged()))
+	switch r.Kind {
+	case SetChunk:
+		b = appendMask(appendMask(appendMask(b, r.Changed), r.Blocks), r.Bad)
+	case SetState:
+		if b = appendNumbers(b, bit(r.Writers != nil)); r.Writers != nil {
+			b = appendTable(b, r.Writers)
+		}
+	}
+	if r.staged() {
+		return append(b, r.sums...)
+	}
+	for _, run := range r.data() {
+		b = append(b, run...)
+	}
+	return b
+}
+
+// record reads one record, which borrows the decoder's bytes.
+func (d *decoder) record() *record {
+	r := &record{packed: true, Op: Op{
+		Kind:    OpKind(d.atMost(uint64(Drop))),
+		Unit:    cluster.UnitID(d.number()),
+		Offset:  int64(d.number()),
+		Length:  int64(d.number()),
+		Version: Version(d.number()),
+		Head:    d.head(),
+		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), Floor: d.number(), Shared: d.bit()},
+	}}
+	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
+	staged := d.bit()
+	switch r.Kind {
+	case SetChunk:
+		r.Patch, r.Changed, r.Blocks, r.Bad = true, d.mask(), d.mask(), d.mask()
+	case SetState:
+		if d.bit() {
+			r.Writers = new(d.table())
+		}
+	}
+	if d.require(r.check() == nil); d.bad {
+		return nil
+	}
+	if staged {
+		d.require(r.creates() && (r.whole() || r.Kind == Write))
+		r.sums = d.bytes(r.Blocks.Count() * sumSize)
+	} else {
+		r.Data.B = d.bytes(r.Blocks.Count() * blockSize)
+	}
+	return r
+}
+
+// eachRecord calls f for the records of one batch.
+func eachRecord(batch []byte, f func(*record) error) error {
+	for d := (decoder{rest: batch}); d.more(); {
+		r := d.record()
+		if d.bad {
+			return damaged("a journal record makes no sense")
+		}
+		if err := f(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}

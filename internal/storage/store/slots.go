@@ -1,0 +1,159 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/storage/disk"
+)
+
+const (
+	// spareSlots freed slots keep their room for up to twice spareTime, since
+	// overwriting room is cheaper than giving it back and allocating it again.
+	spareSlots = 128
+	spareTime  = time.Second
+	// punchSlots bounds how long one punch keeps a data file locked.
+	punchSlots = 64
+)
+
+// allocator hands out free slots. A slot is freed only by a durable record, so
+// no state that a crash can leave still refers to it, and it may be reused at once.
+type allocator struct {
+	mu    sync.Mutex
+	clean []slot // take no room
+	stale []slot // may still take room
+	next  slot   // this and all above it are clean
+	salt  uint16
+	// reused says that a stale slot was taken since the reclaimer last asked.
+	reused bool
+}
+
+// rebuild frees each slot that the index does not use. A crash may have left data in any below extent.
+func (a *allocator) rebuild(x *index, extent slot, salt uint16) error {
+	used := make([]bool, extent)
+	for _, u := range x.units {
+		for _, r := range u.regions {
+			for _, e := range r.entries {
+				if int(e.slot) >= len(used) {
+					used = append(used, make([]bool, int(e.slot)+1-len(used))...)
+				}
+				if used[e.slot] {
+					return damaged("two chunks claim slot %d", e.slot)
+				}
+				used[e.slot] = true
+			}
+		}
+	}
+	for s, taken := range used {
+		if !taken {
+			a.stale = append(a.stale, slot(s))
+		}
+	}
+	a.next, a.salt = slot(len(used)), salt
+	return nil
+}
+
+// take returns a place. One that is to be overwritten whole may be stale.
+func (a *allocator) take(whole bool) (p place, ok bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.salt++
+	pop := func(list *[]slot) (s slot) {
+		s, *list = (*list)[len(*list)-1], (*list)[:len(*list)-1]
+		return s
+	}
+	switch {
+	case whole && len(a.stale) > 0:
+		a.reused = true
+		return place{pop(&a.stale), a.salt}, true
+	case len(a.clean) > 0:
+		return place{pop(&a.clean), a.salt}, true
+	}
+	if a.next > maxSlot {
+		return place{}, false
+	}
+	a.next++
+	return place{a.next - 1, a.salt}, true
+}
+
+// release takes back slots. Clean ones are handed out again in the order given.
+func (a *allocator) release(clean, stale []slot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range slices.Backward(clean) {
+		a.clean = append(a.clean, s)
+	}
+	a.stale = append(a.stale, stale...)
+}
+
+// takeStale returns, sorted, some of the stale slots beyond the newest keep.
+func (a *allocator) takeStale(keep int) (slots []slot, left int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	n := min(max(len(a.stale)-keep, 0), 16*punchSlots)
+	slots = slices.Sorted(slices.Values(a.stale[:n]))
+	if a.stale = a.stale[n:]; len(a.stale) == 0 {
+		a.stale = nil
+	}
+	return slots, len(a.stale)
+}
+
+func (a *allocator) wasReused() (reused bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	reused, a.reused = a.reused, false
+	return reused
+}
+
+// reclaim gives the room of freed slots back to the file system, until Close.
+func (s *Store) reclaim() {
+	var expiry <-chan time.Time
+	for keep := 0; ; {
+		slots, left := s.slots.takeStale(keep)
+		if err := s.punch(slots); err != nil {
+			s.fail(err)
+			return
+		}
+		if s.closing() {
+			return
+		}
+		if len(slots) > 0 {
+			continue
+		}
+		if left > 0 && expiry == nil {
+			expiry = time.After(spareTime)
+		}
+		keep = spareSlots
+		select {
+		case <-s.freed:
+		case <-expiry:
+			if expiry = nil; !s.slots.wasReused() {
+				keep = 0
+			}
+		case <-s.quit:
+			keep = 0
+		}
+		if !s.space.roomy() {
+			keep = 0
+		}
+	}
+}
+
+func (s *Store) punch(slots []slot) error {
+	for rest := slots; len(rest) > 0; {
+		n := 1
+		for n < min(len(rest), punchSlots) && rest[n] == rest[0]+slot(n) {
+			n++
+		}
+		// Splitting an extent can itself need room. The slot then keeps its room until reused.
+		if err := s.blocks.punch(rest[0], n); err != nil && !errors.Is(err, disk.ErrFull) {
+			return err
+		}
+		rest = rest[n:]
+		s.space.expire()
+	}
+	s.slots.release(slots, nil)
+	return nil
+}

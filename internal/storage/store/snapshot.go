@@ -1,0 +1,215 @@
+package store
+
+import (
+	"iter"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+)
+
+// snapshot is the index, or what changed in it, at one journal position.
+// Taking one copies no entries: it freezes regions, which are copied when next changed.
+type snapshot struct {
+	whole bool
+	units []unitSnapshot
+}
+
+type unitSnapshot struct {
+	id      cluster.UnitID
+	fate    fate
+	head    cluster.Head
+	writers writers.Table
+	regions map[int64]*region // nil for one that was removed
+	reached cluster.Head
+	missing map[int64]Missing // nil if the items before say it all
+}
+
+// fate says how an item of the index file relates to the items before it.
+type fate uint64
+
+const (
+	amended fate = iota
+	replaced
+	removed
+)
+
+func (x *index) snapshot(whole bool) snapshot {
+	s := snapshot{whole: whole}
+	ids := maps.Keys(x.changed)
+	if whole {
+		ids = maps.Keys(x.units)
+	}
+	for _, id := range slices.Sorted(ids) {
+		u := x.units[id]
+		if u == nil {
+			s.units = append(s.units, unitSnapshot{id: id, fate: removed})
+			continue
+		}
+		us := unitSnapshot{id: id, head: u.head, writers: u.writers.Clone(), regions: map[int64]*region{}}
+		us.reached, us.missing = u.reached, u.missing.snapshot(whole || u.fresh)
+		numbers := maps.Keys(u.changed)
+		if whole || u.fresh {
+			us.fate, numbers = replaced, maps.Keys(u.regions)
+		}
+		for n := range numbers {
+			if us.regions[n] = u.regions[n]; us.regions[n] != nil {
+				us.regions[n].frozen = true
+			}
+		}
+		u.fresh = false
+		clear(u.changed)
+		s.units = append(s.units, us)
+	}
+	clear(x.changed)
+	return s
+}
+
+// wholeSize estimates the bytes of a whole snapshot.
+func (x *index) wholeSize() int64 {
+	const perUnit, perEntry, perMask, perMissing = 256, 16, 32, 64
+	var missing int64
+	for _, u := range x.units {
+		missing += int64(len(u.missing.chunks))
+	}
+	sparse := min(x.chunks, x.chunks*ChunkBlocks-x.blocks.Load())
+	return int64(len(x.units))*perUnit + x.chunks*perEntry + sparse*perMask + missing*perMissing
+}
+
+// The kinds of item in the index file. The others follow their unit's item. Format 1 has only the first two.
+const (
+	unitItem = iota
+	regionItem
+	// reachedItem has the highest head, where that is not the present one.
+	reachedItem
+	// completeItem forgets a unit's missing blocks. A missingItem for each chunk that has some follows.
+	completeItem
+	missingItem
+)
+
+// sparseFlag on an entry's index says that a mask follows.
+const sparseFlag = 1 << 15
+
+// items yields the snapshot's encoding, in a buffer that it reuses.
+func (s snapshot) items() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var b []byte
+		for _, u := range s.units {
+			b = appendNumbers(b[:0], unitItem, uint64(u.id), uint64(u.fate), uint64(u.head.Epoch), u.head.Seq)
+			b = appendTable(b, &u.writers)
+			if u.reached != u.head {
+				b = appendNumbers(b, reachedItem, uint64(u.id), uint64(u.reached.Epoch), u.reached.Seq)
+			}
+			if u.missing != nil && u.fate == amended {
+				b = appendNumbers(b, completeItem, uint64(u.id))
+			}
+			if !yield(b) {
+				return
+			}
+			for _, n := range slices.Sorted(maps.Keys(u.missing)) {
+				m := u.missing[n]
+				b = appendNumbers(b[:0], missingItem, uint64(u.id), uint64(n), uint64(m.Since.Epoch), m.Since.Seq)
+				if b = appendMask(b, m.Blocks); !yield(b) {
+					return
+				}
+			}
+			for _, n := range slices.Sorted(maps.Keys(u.regions)) {
+				b = appendNumbers(b[:0], regionItem, uint64(u.id), uint64(n))
+				if b = appendRegion(b, u.regions[n], u.fate == replaced); !yield(b) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func appendRegion(b []byte, r *region, whole bool) []byte {
+	switch {
+	case r == nil:
+		return appendNumbers(b, uint64(removed), 0)
+	case whole || r.fresh:
+		b = appendNumbers(b, uint64(replaced), uint64(len(r.entries)))
+		for _, e := range r.entries {
+			b = appendChunk(b, e.index, r.expand(e))
+		}
+		return b
+	}
+	var indexes []uint16
+	for w, word := range r.changed {
+		for ; word != 0; word &= word - 1 {
+			indexes = append(indexes, uint16(w*64+bits.TrailingZeros64(word)))
+		}
+	}
+	b = appendNumbers(b, uint64(amended), uint64(len(indexes)))
+	for _, index := range indexes {
+		b = appendChunk(b, index, r.get(index))
+	}
+	return b
+}
+
+func appendChunk(b []byte, index uint16, c chunk) []byte {
+	sparse := c.version != 0 && c.blocks != fullMask
+	b = le.AppendUint16(b, index|uint16(bit(sparse))*sparseFlag)
+	b = le.AppendUint16(le.AppendUint32(le.AppendUint64(b, uint64(c.version)), uint32(c.slot)), c.salt)
+	if sparse {
+		b = appendMask(b, c.blocks)
+	}
+	return b
+}
+
+func (d *decoder) chunk() (index int64, c chunk) {
+	b := d.bytes(16)
+	c = chunk{version: Version(le.Uint64(b[2:])), place: place{slot(le.Uint32(b[10:])), le.Uint16(b[14:])}}
+	if le.Uint16(b)&sparseFlag != 0 {
+		c.blocks = d.mask()
+	} else if c.version != 0 {
+		c.blocks = fullMask
+	}
+	index = int64(le.Uint16(b) &^ sparseFlag)
+	d.require(index < RegionChunks && c.slot <= maxSlot)
+	return index, c
+}
+
+// load applies items of the index file, before anyone else uses the index.
+func (x *index) load(items []byte) error {
+	d := decoder{rest: items}
+	ignore := func(slot) {}
+	for d.more() {
+		switch kind, id := d.atMost(missingItem), cluster.UnitID(d.number()); kind {
+		case unitItem:
+			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
+			if f != amended {
+				x.drop(id, ignore)
+			}
+			if f != removed {
+				u := x.touch(id)
+				u.setHead(head)
+				u.writers = table
+			}
+		case regionItem:
+			u, n := x.touch(id), int64(d.atMost(cluster.MaxUnitSize/chunkSize/RegionChunks-1))
+			if fate(d.atMost(uint64(removed))) != amended {
+				x.removeRegion(u, n, ignore)
+			}
+			for range d.count() {
+				if index, c := d.chunk(); !d.bad {
+					x.set(u, n*RegionChunks+index, c)
+				}
+			}
+		case reachedItem:
+			u, reached := x.touch(id), d.head()
+			d.require(reached.Compare(u.head) >= 0)
+			u.reached = reached
+		case completeItem:
+			x.touch(id).missing = missingChunks{}
+		case missingItem:
+			x.touch(id).missing.set(int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Blocks: d.mask()})
+		}
+	}
+	if d.bad {
+		return damaged("the index file makes no sense")
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+// Package store keeps a server's units on one file system: thin, checksummed
+// and safe through power loss. docs/disk-format.md describes its files.
+//
+// Each present chunk has a slot in the data files, and an index in RAM says
+// which. Ops are committed in batches, by one synchronous write to a journal.
+// A whole chunk is first written to a free slot, and the journal takes only
+// its place. A large write onto holes goes straight into its slot in the same
+// way. Other writes go into the journal and then, unsynced, into their
+// slot, small ones after a while in RAM. A checkpoint syncs the slots and saves
+// what changed in the index, in the background, after which the journal's room
+// is reused.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/disk"
+)
+
+// Store is safe for concurrent use. What it reports is durable: it includes
+// each op that is Done, and perhaps some whose Done is about to run.
+type Store struct {
+	fs      disk.FS
+	log     *slog.Logger
+	closers []io.Closer
+	running bool // recovery is over
+
+	queue  queue
+	index  *index
+	blocks blockFiles
+	slots  allocator
+	space  space
+
+	work    chan struct{} // wakes the committer
+	freed   chan struct{} // wakes the reclaimer
+	quit    chan struct{}
+	workers sync.WaitGroup
+	failed  atomic.Pointer[error]
+
+	readers sync.WaitGroup
+	shut    bool // under index.mu: no more readers
+}
+
+// Close finishes the ops that were submitted and unlocks the folder. It
+// returns the store's failure, if any. Done must not call it.
+func (s *Store) Close() error {
+	s.queue.mu.Lock()
+	again := s.queue.closed
+	s.queue.closed = true
+	s.queue.mu.Unlock()
+	if again {
+		return nil
+	}
+	close(s.quit)
+	wait.Signal(s.work)
+	s.workers.Wait()
+	s.index.mu.Lock()
+	s.shut = true
+	s.index.mu.Unlock()
+	s.readers.Wait()
+	return errors.Join(s.failure(), s.closeFiles())
+}
+
+func (s *Store) closeFiles() (err error) {
+	for _, c := range slices.Backward(s.closers) {
+		err = errors.Join(err, c.Close())
+	}
+	return err
+}
+
+func (s *Store) closing() bool {
+	select {
+	case <-s.quit:
+		return true
+	default:
+		return false
+	}
+}
+
+// fail stops the store for good, unless cause is nil.
+func (s *Store) fail(cause error) {
+	if cause != nil && s.failed.CompareAndSwap(nil, new(fmt.Errorf("%w: %w", ErrFailed, cause))) {
+		s.log.Error("the store has stopped: check its disk, then restart the server", "error", cause)
+	}
+}
+
+func (s *Store) failure() error {
+	if err := s.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Usage is cheap enough to call for each write.
+func (s *Store) Usage() Usage {
+	u := s.space.usage(s.index.used())
+	u.Failed = s.failure() != nil
+	return u
+}
+
+// Read fills p, whole blocks within one chunk. Holes and unknown units read as
+// zeros. With a *CorruptError, the blocks that it does not list are filled in.
+//
+// No op that changes these blocks may be unfinished at any time during the
+// call, or they may be reported corrupt. The chunk's other blocks may be changing.
+func (s *Store) Read(u cluster.UnitID, off int64, p []byte) error {
+	bad, err := s.read(u, off, p, true)
+	if err == nil && !bad.Blocks.Empty() {
+		return new(bad)
+	}
+	return err
+}
+
+// TryRead is a Read that does not wait for the disk. If it returns false, call Read.
+func (s *Store) TryRead(u cluster.UnitID, off int64, p []byte) bool {
+	bad, err := s.read(u, off, p, false)
+	return err == nil && bad.Blocks.Empty()
+}
+
+func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (bad CorruptError, err error) {
+	if !inUnit(off, int64(len(p))) || !inChunk(off, int64(len(p))) {
+		return bad, fmt.Errorf("%w: a read of %d bytes at %d is not whole blocks within one chunk", ErrInvalid, len(p), off)
+	}
+	if err := s.failure(); err != nil {
+		return bad, err
+	}
+	s.index.mu.RLock()
+	if s.shut {
+		s.index.mu.RUnlock()
+		return bad, ErrFailed
+	}
+	s.readers.Add(1)
+	defer s.readers.Done()
+	c := s.index.get(u, off/chunkSize)
+	first, missing := int(off%chunkSize/blockSize), Mask{}
+	if c.version != 0 {
+		missing = s.index.units[u].missing.chunks[off/chunkSize].Blocks.And(Span(first, len(p)/blockSize))
+	}
+	s.index.mu.RUnlock()
+	c.blocks = c.blocks.Without(missing)
+	bad = s.blocks.read(c, keyOf(u, off/chunkSize, c.place), first, p, wait)
+	bad.Blocks = bad.Blocks.Or(missing)
+	return bad, nil
+}
+
+// Chunk returns a chunk's version and the blocks that are not holes, without the disk.
+func (s *Store) Chunk(u cluster.UnitID, index int64) (Version, Mask, error) {
+	if index < 0 {
+		return 0, Mask{}, fmt.Errorf("%w: there is no chunk %d", ErrInvalid, index)
+	}
+	c := s.index.lookup(u, index)
+	return c.version, c.blocks, s.failure()
+}
+
+// State returns a unit's head and a copy of its writer table. Both are zero for an unknown unit.
+func (s *Store) State(id cluster.UnitID) (cluster.Head, writers.Table) {
+	s.index.mu.RLock()
+	defer s.index.mu.RUnlock()
+	if u := s.index.units[id]; u != nil {
+		return u.head, u.writers.Clone()
+	}
+	return cluster.Head{}, writers.Table{}
+}
+
+// Units lists the units, in order.
+func (s *Store) Units() []cluster.UnitID {
+	s.index.mu.RLock()
+	defer s.index.mu.RUnlock()
+	return slices.Sorted(maps.Keys(s.index.units))
+}
+
+// Regions returns a digest of the chunks' versions for each region that has a chunk present.
+func (s *Store) Regions(id cluster.UnitID) map[int64]uint64 {
+	s.index.mu.RLock()
+	defer s.index.mu.RUnlock()
+	digests := map[int64]uint64{}
+	if u := s.index.units[id]; u != nil {
+		for n, r := range u.regions {
+			digests[n] = r.digest
+		}
+	}
+	return digests
+}
+
+// Versions returns the versions of a region's RegionChunks chunks, or nil if none is present.
+func (s *Store) Versions(id cluster.UnitID, region int64) []Version {
+	s.index.mu.RLock()
+	defer s.index.mu.RUnlock()
+	u := s.index.units[id]
+	if u == nil || u.regions[region] == nil {
+		return nil
+	}
+	versions := make([]Version, RegionChunks)
+	for _, e := range u.regions[region].entries {
+		versions[e.index] = e.version
+	}
+	return versions
+}
+
+// Matches reports whether data is what the block at off held before it went
+// bad, going by the block's checksum. No op on that block may be unfinished.
+func (s *Store) Matches(u cluster.UnitID, off int64, data []byte) bool {
+	number, block := off/chunkSize, int(off%chunkSize/blockSize)
+	c := s.index.lookup(u, number)
+	if held := make([]byte, blockSize); !s.blocks.held.read(c.slot, Span(block, 1).And(c.blocks), block, held).Empty() {
+		return bytes.Equal(held, data[:blockSize])
+	}
+	var sum [sumSize]byte
+	return c.blocks.Has(block) && s.blocks.sums.read(c.slot, block, sum[:], true) &&
+		keyOf(u, number, c.place).sum(block, data) == le.Uint32(sum[:])
+}

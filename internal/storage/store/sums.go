@@ -1,0 +1,121 @@
+package store
+
+import (
+	"sync"
+
+	"causeway/internal/cluster"
+	"causeway/internal/storage/disk"
+)
+
+const (
+	sumsName = "sums"
+	sumSize  = 4
+	// sumsSize is the bytes of one slot's checksums.
+	sumsSize = ChunkBlocks * sumSize
+	// cacheLines bounds the cache at 64 MiB, which covers 64 GiB of data.
+	cacheLines  = 1 << 16
+	cacheShards = 64
+)
+
+// sumKey ties a block's checksum to its unit, chunk and place, so that a sound
+// block and checksum from anywhere else still fail.
+type sumKey uint64
+
+func keyOf(id cluster.UnitID, number int64, p place) sumKey {
+	return sumKey(mix(mix(uint64(id)) ^ uint64(number)<<16 ^ uint64(p.salt)))
+}
+
+// sum is never zero, which marks a block that is known to be bad.
+func (k sumKey) sum(block int, data []byte) uint32 {
+	return max(1, checksum(uint32(mix(uint64(k)+uint64(block))), data[:blockSize]))
+}
+
+// appendSums adds the checksums of data, whose first block is given.
+func (k sumKey) appendSums(b []byte, first int, data []byte) []byte {
+	for i := range len(data) / blockSize {
+		b = le.AppendUint32(b, k.sum(first+i, data[i*blockSize:]))
+	}
+	return b
+}
+
+// sumFile holds every slot's checksums, behind a direct-mapped write-through cache.
+type sumFile struct {
+	disk.File
+	shards [cacheShards]struct {
+		sync.Mutex
+		lines map[slot]*cacheLine // by slot modulo cacheLines
+		// writes lets a reader see that what it read may be older than the file.
+		writes uint64
+	}
+}
+
+type cacheLine struct {
+	slot slot
+	sums *[sumsSize]byte
+}
+
+func (s slot) sumOffset(block int) int64 { return int64(s)*sumsSize + int64(block)*sumSize }
+
+func (f *sumFile) write(s slot, first int, sums []byte) error {
+	if _, err := f.WriteAt(sums, s.sumOffset(first)); err != nil {
+		return err
+	}
+	f.wrote(s, first, sums)
+	return nil
+}
+
+// wrote brings the cache up to date with a write to the file.
+func (f *sumFile) wrote(s slot, first int, sums []byte) {
+	shard := &f.shards[s%cacheShards]
+	shard.Lock()
+	defer shard.Unlock()
+	shard.writes++
+	if line := shard.lines[s%cacheLines]; line != nil && line.slot == s {
+		copy(line.sums[first*sumSize:], sums)
+	}
+}
+
+// forget drops a slot's line from the cache.
+func (f *sumFile) forget(s slot) {
+	shard := &f.shards[s%cacheShards]
+	shard.Lock()
+	defer shard.Unlock()
+	delete(shard.lines, s%cacheLines)
+}
+
+// read fills sums from a block on, and reports whether it could.
+func (f *sumFile) read(s slot, first int, sums []byte, wait bool) bool {
+	shard := &f.shards[s%cacheShards]
+	shard.Lock()
+	if line := shard.lines[s%cacheLines]; line != nil && line.slot == s {
+		copy(sums, line.sums[first*sumSize:])
+		shard.Unlock()
+		return true
+	}
+	writes := shard.writes
+	shard.Unlock()
+
+	line := &cacheLine{s, new([sumsSize]byte)}
+	if !readAt(f, line.sums[:], s.sumOffset(0), wait) {
+		return false
+	}
+	copy(sums, line.sums[first*sumSize:])
+
+	shard.Lock()
+	defer shard.Unlock()
+	if shard.writes == writes {
+		if shard.lines == nil {
+			shard.lines = map[slot]*cacheLine{}
+		}
+		shard.lines[s%cacheLines] = line
+	}
+	return true
+}
+
+func readAt(f disk.File, p []byte, off int64, wait bool) bool {
+	if !wait {
+		return f.TryReadAt(p, off)
+	}
+	n, _ := f.ReadAt(p, off)
+	return n == len(p)
+}

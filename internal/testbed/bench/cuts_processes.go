@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"causeway/internal/testbed/load"
+)
+
+// hogsPerCore is how many busy threads compete with a starved lab for each of its cores.
+const hogsPerCore = 8
+
+// child is a causeway command that ends with ctx, or with this process.
+func child(ctx context.Context, binary string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd
+}
+
+// startChild returns once the command has printed its first line.
+func startChild(cmd *exec.Cmd) error {
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	if _, err := bufio.NewReader(out).ReadString('\n'); err != nil {
+		return fmt.Errorf("%v ended before it was ready: %w", cmd.Args, cmd.Wait())
+	}
+	go func() { _ = cmd.Wait() }()
+	return nil
+}
+
+// startAttach runs `causeway attach` until ctx ends.
+func (c *Cluster) startAttach(ctx context.Context, binary, volume, gateway string) (load.Dialer, error) {
+	socket := filepath.Join(c.Lab.Dir(), "attach.sock")
+	cmd := child(ctx, binary, "attach", volume, "--dir", c.Lab.Dir(), "--listen", "unix:"+socket, "--gateway", gateway)
+	return load.Addr("unix", socket), startChild(cmd)
+}
+
+// startHog runs Hog in a process of its own until ctx ends.
+func startHog(ctx context.Context, binary string) error {
+	return startChild(child(ctx, binary, "bench", "cuts", "hog"))
+}
+
+// Hog keeps this process's cores busy until ctx ends.
+func Hog(ctx context.Context) {
+	threads := hogsPerCore * runtime.NumCPU()
+	runtime.GOMAXPROCS(threads + 1)
+	for range threads {
+		go func() {
+			for ctx.Err() == nil {
+				continue
+			}
+		}()
+	}
+	<-ctx.Done()
+}
+
+// shareCores deals this process's cores out in equal sets.
+func shareCores(sets int) ([]unix.CPUSet, error) {
+	var all unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		return nil, fmt.Errorf("list the cores: %w", err)
+	}
+	each := all.Count() / sets
+	if each == 0 {
+		return nil, fmt.Errorf("%d labs cannot each have a core of their own: give at most %d", sets, all.Count())
+	}
+	shares := make([]unix.CPUSet, sets)
+	for core, dealt := 0, 0; dealt < each*sets; core++ {
+		if all.IsSet(core) {
+			shares[dealt/each].Set(core)
+			dealt++
+		}
+	}
+	return shares, nil
+}
+
+// runTrialOn plays a trial in a new process, which with its clients and its lab keeps to some cores.
+func runTrialOn(ctx context.Context, cores *unix.CPUSet, spec TrialSpec) (result Trial, err error) {
+	input, err := json.Marshal(spec)
+	if err != nil {
+		return result, err
+	}
+	var stdout, stderr bytes.Buffer
+	cmd := child(ctx, spec.Binary, "bench", "cuts", "trial", string(input))
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	ended := make(chan error)
+	go func() {
+		// A child inherits the cores of the thread that starts it. The thread stays locked, so it ends with this goroutine.
+		runtime.LockOSThread()
+		if err := unix.SchedSetaffinity(0, cores); err != nil {
+			ended <- os.NewSyscallError("sched_setaffinity", err)
+			return
+		}
+		ended <- cmd.Run()
+	}()
+	if err := <-ended; err != nil {
+		return result, fmt.Errorf("trial %d of %s (%w): %s", spec.Number, spec.Row, err, strings.TrimPrefix(strings.TrimSpace(stderr.String()), "causeway: "))
+	}
+	return result, json.Unmarshal(stdout.Bytes(), &result)
+}

@@ -1,0 +1,259 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/history"
+	"causeway/internal/testbed/lab"
+	"causeway/internal/testbed/load"
+)
+
+const (
+	cutUnits = 12 // to a volume, so that every server leads some of each
+	// peakDepth saturates a lab. openDepth is deeper, so that a stall of one unit does not at once hold up the rest.
+	peakDepth, openDepth = 32, 128
+	cutWarmUp            = 2 * time.Second
+	// afterCalm is how long a trial goes on watching once all seems well again.
+	afterCalm   = time.Second
+	settleLimit = 90 * time.Second
+)
+
+// TrialSpec is one trial of one row, in a lab of its own.
+type TrialSpec struct {
+	Row    string
+	Number int // from 0; it picks the victims and seeds the load
+	// IOPS is the rate of the open loop, over all clients.
+	IOPS float64
+	TrialOptions
+}
+
+// TrialOptions are the same for every trial of a run.
+type TrialOptions struct {
+	Scratch, Binary string
+	VolumeSize      int64
+	// Settings are changed from their defaults before the load starts.
+	Settings map[string]string
+	// Logs, if set, is a folder that gets the nodes' logs of each trial that misses its goal.
+	Logs string
+}
+
+// Trial is what came of one fault, from its start until the cluster was calm again.
+type Trial struct {
+	Number int       `json:"number"`
+	Fault  string    `json:"fault"`
+	Began  time.Time `json:"began"`
+	// Stall is the longest latency of any request, from when it was due. Where a
+	// client had no route at all, it is the time from the heal until it was served.
+	Stall float64 `json:"stall_ms"`
+	// StallAt, HealedAt and CalmAt count from the fault's start.
+	StallAt  float64 `json:"stall_at_s"`
+	HealedAt float64 `json:"healed_at_s"`
+	CalmAt   float64 `json:"calm_at_s"`
+	// Errors leaves out the Refused requests, which had no route and got EIO at the deadline.
+	Errors        int64   `json:"errors"`
+	Refused       int64   `json:"refused"`
+	BytesMoved    int64   `json:"bytes_moved"`
+	BytesResynced int64   `json:"bytes_resynced"`
+	OneCopy       float64 `json:"one_copy_s"`
+	// IOPS and MiBps are of all clients while the fault lasted. Kept is the least
+	// share of its offered requests that any client with a route got done meanwhile.
+	IOPS           float64  `json:"iops"`
+	MiBps          float64  `json:"mib_per_s"`
+	Kept           float64  `json:"kept_percent"`
+	Verdicts       []string `json:"verdicts"`
+	DegradedWrites int64    `json:"degraded_writes"`
+	Resent         float64  `json:"resent_percent"`
+	// SlowestSync is of a small file that the trial syncs beside the lab. It shows when the disk was to blame.
+	SlowestSync float64 `json:"slowest_sync_ms"`
+	// Failure says what went wrong other than slowness: a wrong answer, or no recovery.
+	Failure string `json:"failure,omitempty"`
+}
+
+// trial is a Trial being played.
+type trial struct {
+	*Cluster
+	row
+	spec    TrialSpec
+	stage   stage
+	clients []load.Client
+	run     *load.Run
+	result  Trial
+}
+
+// RunTrial plays one trial on the cores that this process may use.
+func RunTrial(ctx context.Context, spec TrialSpec) (result Trial, err error) {
+	t := &trial{spec: spec, result: Trial{Number: spec.Number, Verdicts: []string{}}}
+	if t.row, err = findRow(spec.Row); err != nil {
+		return result, err
+	}
+	if t.Cluster, err = Start(ctx, lab.Options{Dir: spec.Scratch, Binary: spec.Binary}, history.Light); err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, t.Close()) }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := t.prepare(ctx); err != nil {
+		return result, err
+	}
+	if t.run, err = load.Start(ctx, load.Config{Clients: t.clients, Seed: uint64(spec.Number), Resolution: ioGrain}); err != nil {
+		return result, err
+	}
+	if err = t.play(ctx); err == nil {
+		t.run.Stop()
+		err = t.Verify(ctx, t.clients)
+	}
+	if ctx.Err() != nil {
+		return result, context.Cause(ctx)
+	}
+	if err != nil {
+		t.result.Failure = err.Error()
+	}
+	if spec.Logs != "" && t.judge(t.result) != metGoal {
+		return t.result, t.keepLogs()
+	}
+	return t.result, nil
+}
+
+// prepare fills a volume for each gateway.
+func (t *trial) prepare(ctx context.Context) error {
+	if len(t.spec.Settings) > 0 {
+		if _, err := t.Admin.Set(ctx, t.spec.Settings); err != nil {
+			return err
+		}
+	}
+	w := load.Workload{Mix: load.Editing(), Depth: openDepth, Rate: t.spec.IOPS / float64(len(t.Gateways))}
+	if t.saturate {
+		w.Depth, w.Rate = peakDepth, 0
+	}
+	for i := range t.Gateways {
+		v, err := t.CreateVolume(ctx, spread(fmt.Sprint("edit", i+1), t.spec.VolumeSize, cutUnits))
+		if err != nil {
+			return err
+		}
+		t.clients = append(t.clients, t.Client(i, v, w))
+	}
+	if err := load.Fill(ctx, t.clients); err != nil {
+		return err
+	}
+	status, err := t.Await(ctx, settleLimit, "a healthy cluster", Calm)
+	if err != nil {
+		return err
+	}
+	t.stage = newStage(t.spec.Number, status.Leader)
+	if t.attach {
+		c := &t.clients[slices.IndexFunc(t.clients, func(c load.Client) bool { return c.Group == t.stage.gateway })]
+		c.Dial, err = t.startAttach(ctx, t.spec.Binary, c.Volume.Name(), t.stage.gateway)
+	}
+	return err
+}
+
+func (t *trial) play(ctx context.Context) error {
+	if err := errors.Join(t.run.Connected(ctx), Sleep(ctx, cutWarmUp)); err != nil {
+		return err
+	}
+	before, err := t.Admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	counted, err := t.sumMetrics(ctx)
+	if err != nil {
+		return err
+	}
+	probe, err := os.Create(filepath.Join(t.Lab.Dir(), "sync-probe"))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = probe.Close() }()
+	oneCopy, slowestSync := meanwhile(ctx, t.timeOnOneCopy), meanwhile(ctx, timeSyncs(probe))
+	f := t.plan(t.stage)
+	began := time.Now()
+	t.result.Fault, t.result.Began = f.String(), began
+	err = t.endure(ctx, f)
+	healed := time.Now()
+	if err == nil {
+		err = t.recover(ctx, f)
+	}
+	t.result.OneCopy, t.result.SlowestSync = oneCopy().Seconds(), milliseconds(slowestSync())
+	t.measureClients(began, healed, time.Now())
+	return errors.Join(err, t.measureCluster(ctx, before, counted))
+}
+
+// endure starts a fault, and returns when it is time to end it.
+func (t *trial) endure(ctx context.Context, f fault) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	switch {
+	case f.kill != "":
+		err = t.Lab.Kill(f.kill)
+	case f.pause != "":
+		err = t.Lab.Pause(f.pause)
+	case f.starve:
+		err = startHog(ctx, t.spec.Binary)
+	case len(f.pairs) > 0:
+		err = t.Lab.CutPairs(f.pairs, f.Fault)
+	}
+	if err != nil {
+		return err
+	}
+	if err := Sleep(ctx, t.hold+f.lasts); err != nil || !t.evacuates {
+		return err
+	}
+	_, err = t.Await(ctx, settleLimit, t.stage.server+" to be emptied", func(s admin.Status) bool {
+		units, err := t.Admin.Placement(ctx, "")
+		return err == nil && s.Units.Moving == 0 &&
+			!slices.ContainsFunc(units, func(u admin.Unit) bool { return slices.Contains(u.Copies, t.stage.server) })
+	})
+	return err
+}
+
+// recover ends a fault, and waits until nothing is left of it.
+func (t *trial) recover(ctx context.Context, f fault) (err error) {
+	switch {
+	case f.kill != "":
+		err = t.Lab.Start(f.kill)
+	case f.pause != "":
+		err = t.Lab.Resume(f.pause)
+	case len(f.pairs) > 0:
+		err = t.Lab.HealAll()
+	}
+	if err != nil {
+		return err
+	}
+	// Twice, because a reaction to a short fault may commit after its end.
+	for range 2 {
+		_, err = t.Await(ctx, settleLimit, "no verdict, two copies of every unit and no detour", func(s admin.Status) bool {
+			if !Calm(s) || len(s.Attention) > 0 {
+				return false
+			}
+			m, err := t.sumMetrics(ctx)
+			return err == nil && m["causeway_link_detoured"] == 0 && m["causeway_node_healthy"] == m["causeway_node_info"]
+		})
+		if err = errors.Join(err, Sleep(ctx, afterCalm/2)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) keepLogs() error {
+	nodes, err := t.Lab.Nodes()
+	if err != nil {
+		return err
+	}
+	to := filepath.Join(t.spec.Logs, fmt.Sprint(t.name, ".", t.spec.Number, ".", t.result.Began.Format("150405")))
+	result, err := json.MarshalIndent(t.result, "", "  ")
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.CopyFS(to, os.DirFS(filepath.Dir(nodes[0].Log))), os.WriteFile(filepath.Join(to, "trial.json"), result, 0o600))
+}
+
+func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }

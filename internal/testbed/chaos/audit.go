@@ -1,0 +1,58 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+)
+
+// Audited is the part of a Target that Audit needs.
+type Audited interface {
+	Fleet() Fleet
+	Admin() *admin.Client
+}
+
+// Audit reads the decision log, and checks that no unit ever had both copies
+// in one rack, that no stale copy was promoted, and P5. It returns how many
+// decisions it read. It trusts the decisions' times, so the managers' clocks must agree.
+func Audit(ctx context.Context, target Audited) (int, error) {
+	decisions, err := target.Admin().Decisions(ctx, admin.DecisionFilter{Changes: true})
+	if err != nil {
+		return 0, fmt.Errorf("read the decisions: %w", err)
+	}
+	racks := target.Fleet().Racks
+	rackOf := func(server string) int {
+		return slices.IndexFunc(racks, func(rack []string) bool { return slices.Contains(rack, server) })
+	}
+	var broken error
+	before := map[cluster.UnitID]admin.Change{}
+	moved := map[cluster.UnitID]time.Time{}
+	for _, d := range decisions {
+		for _, c := range d.Changes {
+			fail := func(format string, args ...any) {
+				broken = errors.Join(broken, fmt.Errorf("epoch %d, unit %v: %s", d.Epoch, c.ID, fmt.Sprintf(format, args...)))
+			}
+			if !c.Degraded && rackOf(c.Copies[0]) == rackOf(c.Copies[1]) {
+				fail("P1: both copies, %v, are in one rack", c.Copies)
+			}
+			if was := before[c.ID]; was.Degraded && c.Copies[0] != was.Copies[0] && c.Finished == "" && d.Action != string(placement.ActionAccept) {
+				fail("P2: the stale copy on %s was promoted", c.Copies[0])
+			}
+			automatic := c.Started == string(placement.MoveEvacuate) || c.Started == string(placement.MoveRebuild)
+			if last, ok := moved[c.ID]; ok && automatic && d.Time.Sub(last) < cluster.DefaultSettings().Cooldown {
+				fail("P5: moved again after %v", d.Time.Sub(last))
+			}
+			if c.Started != "" || c.Finished != "" {
+				moved[c.ID] = d.Time
+			}
+			before[c.ID] = c
+		}
+	}
+	return len(decisions), broken
+}

@@ -1,0 +1,178 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/history"
+	"causeway/internal/testbed/load"
+)
+
+const (
+	// settling bounds the time for resyncs to finish and verdicts to lift.
+	settling = 10 * time.Minute
+	// A reader goes on asking while its earlier requests wait. With few in flight,
+	// those to units out of reach would keep it from ever asking a deposed primary.
+	writerDepth, readerDepth = 4, 512
+)
+
+// Config describes a run.
+type Config struct {
+	Schedule Schedule
+	// Standing, if set, is a Cut that is made once the cluster is whole again,
+	// and stays until service has returned under it.
+	Standing *Fault
+	Seed     uint64
+	// VolumeSize and UnitSize shape each of the run's volumes.
+	VolumeSize, UnitSize int64
+	// Rate is each client's requests a second.
+	Rate float64
+	// CopyRate, if set, becomes the cluster's copy-rate-server. See DrawCopyRate.
+	CopyRate string
+	// Prefix starts the volumes' names.
+	Prefix string
+	// Recovered, if set, runs once the faults are over and the load has
+	// stopped, before the last read of every block.
+	Recovered func() error
+}
+
+// Result is what a run's clients went through.
+type Result struct {
+	load.Stats
+	Decisions int
+	Outcome
+}
+
+// Run puts the cluster under load, inflicts the schedule, and returns every
+// promise that it saw broken.
+func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if cfg.CopyRate != "" {
+		if _, err := target.Admin().Set(ctx, map[string]string{"copy-rate-server": cfg.CopyRate}); err != nil {
+			return Result{}, fmt.Errorf("set the copy rate: %w", err)
+		}
+	}
+	record := history.New(history.Full)
+	stations, err := makeWorkstations(ctx, target, record, cfg)
+	if err != nil {
+		return Result{}, err
+	}
+	run, err := startLoad(ctx, stations, cfg.Seed)
+	if err != nil {
+		return Result{}, err
+	}
+	defer run.Stop()
+	clients, began := clientsOf(stations), time.Now()
+	var result Result
+	if result.Outcome, err = Inflict(ctx, target, cfg.Schedule); err != nil {
+		return result, fmt.Errorf("inflict the faults: %w", err)
+	}
+	recovering, recovered := context.WithCancel(ctx)
+	var operator sync.WaitGroup
+	operator.Go(func() { overruleLateApprovals(recovering, target, result.replaced) })
+	broken := checkRecovery(ctx, run, clients, "the last fault")
+	recovered()
+	operator.Wait()
+	if broken != nil {
+		broken = errors.Join(broken, whole(ctx, target))
+	}
+	run.Stop()
+	result.Stats = run.Total()
+	broken = errors.Join(broken, checkFailures(run, stations, cfg.Schedule, began))
+	if broken == nil {
+		broken = AwaitWhole(ctx, target)
+	}
+	if broken == nil && cfg.Standing != nil {
+		if broken = checkStanding(ctx, target, stations, cfg); broken == nil {
+			broken = AwaitWhole(ctx, target)
+		}
+	}
+	if broken == nil && cfg.Recovered != nil {
+		broken = cfg.Recovered()
+	}
+	if broken == nil {
+		broken = load.ReadBack(ctx, clients)
+	}
+	var audit error
+	result.Decisions, audit = Audit(ctx, target)
+	return result, errors.Join(broken, record.Check(), audit)
+}
+
+func startLoad(ctx context.Context, stations []workstation, seed uint64) (*load.Run, error) {
+	run, err := load.Start(ctx, load.Config{Clients: clientsOf(stations), Seed: seed, Timeout: patience})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recovery)
+	defer cancel()
+	if err := run.Connected(ctx); err != nil {
+		run.Stop()
+		return nil, err
+	}
+	return run, nil
+}
+
+// makeWorkstations gives each kind of writer a turn: one alone on its volume, one
+// alone through attach, and one for each gateway on the same blocks of a shared
+// volume. Readers on other gateways watch the first two.
+func makeWorkstations(ctx context.Context, target Target, record *history.History, cfg Config) ([]workstation, error) {
+	volumes := map[string]*history.Volume{}
+	for _, kind := range []string{"plain", "attached", "shared"} {
+		v := admin.NewVolume{Name: cfg.Prefix + kind, Size: cfg.VolumeSize, UnitSize: cfg.UnitSize, Shared: kind == "shared"}
+		if _, err := target.Admin().CreateVolume(ctx, v); err != nil {
+			return nil, fmt.Errorf("create volume %s: %w", v.Name, err)
+		}
+		volumes[kind] = record.Volume(v.Name, v.Shared)
+	}
+	var stations []workstation
+	gateways := target.Fleet().Gateways
+	add := func(volume string, mix []load.Class, depth, turn int) {
+		name, gateway := fmt.Sprintf("w%d", len(stations)+1), gateways[turn%len(gateways)]
+		stations = append(stations, workstation{gateway: gateway, Client: load.Client{
+			Volume: volumes[volume], Group: name, Dial: target.Dial(name, gateway),
+			Workload: load.Workload{Mix: mix, Depth: depth, Rate: cfg.Rate},
+		}})
+	}
+	add("attached", load.Hostile(), writerDepth, 0)
+	attached, err := target.Attach(ctx, "w1", cfg.Prefix+"attached")
+	if err != nil {
+		return nil, err
+	}
+	stations[0].Dial, stations[0].gateway = attached, ""
+	add("plain", load.Hostile(), writerDepth, 0)
+	add("plain", load.Small(1, 1.2), readerDepth, 1)
+	add("attached", load.Small(1, 1.2), readerDepth, 2)
+	for i := range min(len(gateways), 3) {
+		add("shared", load.Hostile(), writerDepth, i)
+	}
+	return stations, nil
+}
+
+// AwaitWhole waits until every unit has two current copies, every manager votes, and nothing is blamed or waiting.
+func AwaitWhole(ctx context.Context, target Target) error {
+	for end := time.Now().Add(settling); ; {
+		err := whole(ctx, target)
+		if err == nil {
+			return nil
+		}
+		if time.Until(end) < 0 || !wait.Sleep(ctx, time.Second) {
+			return fmt.Errorf("the cluster was not whole %v after the last fault: %w", settling, err)
+		}
+	}
+}
+
+func whole(ctx context.Context, target Target) error {
+	s, err := target.Admin().Status(ctx)
+	absent := slices.ContainsFunc(s.Managers, func(m admin.Manager) bool { return m.State != "leader" && m.State != "follower" })
+	if err == nil && (s.Stale || absent || s.Units.Degraded+s.Units.Moving+s.Units.Unavailable+len(s.Verdicts)+len(s.Waits)+len(s.FencedGateways) > 0) {
+		err = fmt.Errorf("status: stale %v, managers %+v, units %+v, verdicts %+v, waits %+v, fenced %v", s.Stale, s.Managers, s.Units, s.Verdicts, s.Waits, s.FencedGateways)
+	}
+	return err
+}

@@ -1,0 +1,185 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/bench"
+	"causeway/internal/testbed/lab"
+	"causeway/internal/testbed/labchaos"
+	"causeway/internal/testbed/nbdclient"
+)
+
+// These tests start today's program on a lab that release dfbefa1 stored, and
+// that was killed with writes in its journals and units on one copy.
+// testdata/make-release-data made it. Its folder want/ holds what each volume
+// should read as, and what the release's commands printed.
+
+// unpackReleasedLab puts the stored lab in a folder, or the named parts of it.
+func unpackReleasedLab(t *testing.T, dir string, parts ...string) {
+	args := append([]string{"-xzf", "testdata/dfbefa1.tar.gz", "--no-same-owner", "-C", dir}, parts...)
+	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
+		t.Fatalf("unpack the lab: %v\n%s", err, out)
+	}
+}
+
+func openReleasedLab(t *testing.T) *rig {
+	dir := t.TempDir()
+	unpackReleasedLab(t, dir)
+	r := &rig{T: t, Cluster: &bench.Cluster{}}
+	var err error
+	r.Lab, err = lab.Up(t.Context(), lab.Options{Binary: binary, Dir: dir})
+	r.must(err)
+	t.Cleanup(func() { r.must(r.Lab.Down()) })
+	r.Admin, err = admin.Open(dir)
+	r.must(err)
+	r.Gateways, err = r.Lab.Select("gateways")
+	r.must(err)
+	r.target, err = labchaos.New(r.Cluster)
+	r.must(err)
+	return r
+}
+
+func (r *rig) wanted(name string) []byte {
+	r.Helper()
+	data, err := os.ReadFile(filepath.Join(r.Lab.Dir(), "want", name))
+	r.must(err)
+	return data
+}
+
+// wantedList returns the JSON list that the release printed, and the one that the command prints now.
+func (r *rig) wantedList(name, command string) (was, now []map[string]any) {
+	r.Helper()
+	r.decode(r.wanted(name), &was)
+	r.decode([]byte(r.do(command+" --json")), &now)
+	if len(was) == 0 {
+		r.Fatalf("want/%s is empty", name)
+	}
+	return was, now
+}
+
+// expectRecords finds each old record by its key, and compares all its fields but some. New fields are allowed.
+func (r *rig) expectRecords(was, now []map[string]any, key string, except ...string) {
+	r.Helper()
+	for _, old := range was {
+		i := slices.IndexFunc(now, func(record map[string]any) bool { return record[key] == old[key] })
+		if i < 0 {
+			r.Errorf("gone: %v", old)
+			continue
+		}
+		for field, value := range old {
+			if !slices.Contains(except, field) && !reflect.DeepEqual(now[i][field], value) {
+				r.Errorf("%s %v: %s was %v and is %v", key, old[key], field, value, now[i][field])
+			}
+		}
+	}
+}
+
+// expectReleasedState checks what the managers keep, with the decisions up to an epoch.
+func (r *rig) expectReleasedState(upTo cluster.Epoch) {
+	r.Helper()
+	was, now := r.wantedList("volumes.json", "volume list")
+	r.expectRecords(was, now, "name", "units")
+	if len(now) != len(was) {
+		r.Errorf("there were %d volumes, and now: %v", len(was), now)
+	}
+	if trash := r.trash(); len(trash) > 0 {
+		r.Errorf("volumes that the release destroyed are in the trash: %v", trash)
+	}
+	was, now = r.wantedList("settings.json", "settings get")
+	r.expectRecords(was, now, "name", "meaning", "default")
+	was, now = r.wantedList("decisions.json", "decisions")
+	r.expectRecords(slices.DeleteFunc(was, func(d map[string]any) bool { return d["epoch"].(float64) > float64(upTo) }), now, "epoch")
+
+	var serials []string
+	r.decode(r.wanted("revoked.json"), &serials)
+	if revoked, err := r.Admin.Revoked(r.Context()); err != nil || len(serials) != 2 || !slices.Equal(revoked, serials) {
+		r.Errorf("revoked: %v (%v), want %v", revoked, err, serials)
+	}
+}
+
+func (r *rig) expectImage(gateway int, volume string, want []byte) {
+	r.Helper()
+	c := r.connect(gateway, volume)
+	defer c.Close()
+	if c.Info().Size != int64(len(want)) {
+		r.Fatalf("%s has %d bytes, want %d", volume, c.Info().Size, len(want))
+	}
+	got := make([]byte, len(want))
+	r.must(c.Read(got, 0))
+	for at := 0; at < len(want); at += cluster.BlockSize {
+		if g, w := got[at:][:cluster.BlockSize], want[at:][:cluster.BlockSize]; !bytes.Equal(g, w) {
+			r.Fatalf("%s at %d: read %.32q, want %.32q", volume, at, g, w)
+		}
+	}
+}
+
+// useReleasedVolumes reads every byte, writes to every chunk, and reads it all again after a restart.
+func (r *rig) useReleasedVolumes() {
+	r.Helper()
+	images := map[string][]byte{}
+	for _, volume := range []string{"reel", "pool", "scratch", "masters"} {
+		image := r.wanted(volume + ".img")
+		images[volume] = image
+		r.expectImage(0, volume, image)
+		c, err := nbdclient.Dial(r.Context(), "tcp", r.Gateway(0).NBD, volume)
+		r.must(err)
+		if readOnly := volume == "masters"; c.Info().ReadOnly != readOnly {
+			r.Fatalf("%s: read-only is %v", volume, !readOnly)
+		}
+		for at := 4096; at < len(image) && !c.Info().ReadOnly; at += cluster.ChunkSize {
+			block := stamp("since the upgrade", at)
+			r.must(c.Write(block, int64(at)))
+			copy(image[at:], block)
+		}
+		c.Close()
+	}
+	r.calm()
+	r.must(r.target.CompareCopies(r.Context()))
+	r.do("lab kill all")
+	r.do("lab start managers")
+	r.restart("servers,gateways")
+	r.calm()
+	for volume, image := range images {
+		r.expectImage(1, volume, image)
+	}
+}
+
+// The two share the stored lab's port for links, so they take turns.
+func TestWhatTheReleaseStoredOpensWhole(t *testing.T) {
+	build(t)
+	t.Run("its disks", func(t *testing.T) {
+		r := openReleasedLab(t)
+		var units []admin.Unit
+		if r.decode(r.wanted("placement.json"), &units); !slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded }) {
+			t.Fatal("no stored unit is on one copy")
+		}
+		r.expectReleasedState(1 << 62)
+		r.useReleasedVolumes()
+		r.expectReleasedState(1 << 62)
+	})
+	t.Run("its backup", func(t *testing.T) {
+		r := openReleasedLab(t)
+		r.do("lab wipe all") // the servers' disks too, which today's program has opened by now
+		unpackReleasedLab(t, r.Lab.Dir(), "./nodes/s1", "./nodes/s2", "./nodes/s3")
+		r.causeway("managers", "restore", "managers.backup", "--settings", r.node("m1").Settings)
+		r.do("lab start all")
+		r.await("every server's disk", func(s admin.Status) bool {
+			return len(s.Waits) == 1 && strings.Contains(s.Waits[0].Reason, "3 servers")
+		})
+		r.do("managers finish-restore")
+		r.must(r.Lab.WaitJoined(r.Context(), "servers,gateways"))
+		var backup admin.Done
+		r.decode(r.wanted("backup.json"), &backup)
+		r.expectReleasedState(backup.Epoch)
+		r.useReleasedVolumes()
+	})
+}

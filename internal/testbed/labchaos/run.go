@@ -1,0 +1,118 @@
+package labchaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/bench"
+	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/history"
+	"causeway/internal/testbed/lab"
+)
+
+// RoundLength is the longest that faults go on before the cluster must show
+// that it recovers. Without such breaks, a later restart would hide a stuck node.
+const RoundLength = 3 * time.Minute
+
+// Config describes a run.
+type Config struct {
+	// Lab's Dir is where the throwaway lab is made.
+	Lab lab.Options
+	// Seed is the first round's. Each later round takes the next number.
+	Seed uint64
+	// Duration is how long faults go on, over all rounds.
+	Duration time.Duration
+	// Rate is each client's requests a second.
+	Rate float64
+}
+
+// Round is what came of one schedule.
+type Round struct {
+	Seed      uint64   `json:"seed"`
+	Faults    []string `json:"faults"`
+	Reads     int64    `json:"reads"`
+	Writes    int64    `json:"writes"`
+	Errors    int64    `json:"errors"`
+	Decisions int      `json:"decisions"`
+	// Spared counts the disks that were not destroyed because they may have held an only copy.
+	Spared int `json:"disks_spared"`
+	// Violation is empty if every promise was kept.
+	Violation string `json:"violation"`
+}
+
+// Run plays rounds on a throwaway lab until one breaks a promise, and tells
+// the story to out. It keeps the lab's logs and disks only in that case.
+func Run(ctx context.Context, cfg Config, out io.Writer) (rounds []Round, err error) {
+	c, err := bench.Start(ctx, cfg.Lab, history.Light) // each round has a history of its own
+	if err != nil {
+		return nil, err
+	}
+	t, err := newCutter(c)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	_, _ = fmt.Fprintf(out, "The lab is in %s.\n", c.Lab.Dir())
+	for seed, left := cfg.Seed, cfg.Duration; left > 0; seed, left = seed+1, left-RoundLength {
+		round := t.play(ctx, seed, min(left, RoundLength), cfg.Rate, out)
+		if ctx.Err() != nil {
+			return rounds, errors.Join(errors.New("interrupted before the last round was checked"), c.Close())
+		}
+		if rounds = append(rounds, round); round.Violation != "" {
+			_, _ = fmt.Fprintln(out, round.Violation)
+			return rounds, errors.Join(fmt.Errorf("the round of seed %d failed: its logs and disks are kept in %s", seed, c.Lab.Dir()), c.Lab.Down())
+		}
+	}
+	return rounds, c.Close()
+}
+
+func newCutter(c *bench.Cluster) (*Target, error) {
+	info, err := c.Lab.Info()
+	if err != nil {
+		return nil, err
+	}
+	if info.NoCuts != "" {
+		return nil, errors.New(info.NoCuts)
+	}
+	return New(c)
+}
+
+func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, rate float64, out io.Writer) Round {
+	schedule, standing := chaos.Draw(seed, t.fleet, length), chaos.DrawStanding(seed, t.fleet)
+	round := Round{Seed: seed, Faults: []string{}}
+	for _, f := range schedule {
+		round.Faults = append(round.Faults, f.String())
+	}
+	_, _ = fmt.Fprintf(out, "\nSeed %d, from %s:\n%v   then a cut that stays: %v x %v\n", seed, time.Now().Format(time.TimeOnly), schedule, standing.Nodes, standing.Others)
+	result, err := chaos.Run(ctx, t, chaos.Config{
+		Schedule: schedule, Standing: standing, Seed: seed, Prefix: fmt.Sprint("seed", seed, "-"),
+		VolumeSize: 16 << 20, UnitSize: 4 << 20, Rate: rate, CopyRate: chaos.DrawCopyRate(seed),
+		Recovered: func() error { return t.CompareCopies(ctx) },
+	})
+	if err = errors.Join(err, t.checkRunning("all")); err == nil {
+		err = t.deleteVolumes(ctx)
+	}
+	round.Reads, round.Writes, round.Errors = result.Reads, result.Writes, result.Errors
+	round.Decisions, round.Spared = result.Decisions, result.Spared
+	_, _ = fmt.Fprintf(out, "%d faults; %d reads and %d writes answered, %d requests failed; %d decisions so far; %d disks spared.\n",
+		len(schedule), round.Reads, round.Writes, round.Errors, round.Decisions, round.Spared)
+	if err != nil {
+		round.Violation = err.Error()
+	} else {
+		_, _ = fmt.Fprintln(out, "Every answer was right, service came back in time, and the copies on the disks are equal.")
+	}
+	return round
+}
+
+func (t *Target) deleteVolumes(ctx context.Context) error {
+	volumes, err := t.Admin().Volumes(ctx)
+	for _, v := range volumes {
+		if _, err := t.Admin().DeleteVolume(ctx, v, admin.DeleteOptions{Force: true, Now: true}); err != nil {
+			return fmt.Errorf("delete volume %s: %w", v.Name, err)
+		}
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+// Package labchaos lets package chaos inflict its faults on a lab's real
+// processes, packets and folders.
+package labchaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/config"
+	"causeway/internal/control/admin"
+	"causeway/internal/node"
+	"causeway/internal/testbed/bench"
+	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/lab"
+	"causeway/internal/testbed/load"
+)
+
+// Target is a chaos.Target. A lab's nodes share one kernel, so a power loss is
+// only a kill here, and disks do not hang, fail or fill.
+type Target struct {
+	cluster *bench.Cluster
+	lab     *lab.Lab
+	fleet   chaos.Fleet
+	nodes   map[string]lab.Node // as they were at the start
+	// cuts counts the faults of each kind on each one-way link.
+	cuts map[lab.Fault]map[lab.Pair]int
+	// stopped holds the nodes that this Target has stopped.
+	stopped map[string]bool
+}
+
+// New returns a Target for a lab whose nodes all run.
+func New(c *bench.Cluster) (*Target, error) {
+	nodes, err := c.Lab.Nodes()
+	if err != nil {
+		return nil, err
+	}
+	t := &Target{cluster: c, lab: c.Lab, nodes: map[string]lab.Node{}, cuts: map[lab.Fault]map[lab.Pair]int{}, stopped: map[string]bool{}}
+	t.fleet.GreyCuts = true
+	var racks []string
+	for _, n := range nodes {
+		t.nodes[n.Name] = n
+		switch n.Role {
+		case cluster.Manager:
+			t.fleet.Managers = append(t.fleet.Managers, n.Name)
+		case cluster.Server:
+			if !slices.Contains(racks, n.Rack) {
+				racks, t.fleet.Racks = append(racks, n.Rack), append(t.fleet.Racks, nil)
+			}
+			rack := &t.fleet.Racks[slices.Index(racks, n.Rack)]
+			t.fleet.Servers, *rack = append(t.fleet.Servers, n.Name), append(*rack, n.Name)
+		default:
+			t.fleet.Gateways = append(t.fleet.Gateways, n.Name)
+		}
+	}
+	return t, nil
+}
+
+// Fleet implements chaos.Target.
+func (t *Target) Fleet() chaos.Fleet { return t.fleet }
+
+// Admin implements chaos.Target.
+func (t *Target) Admin() *admin.Client { return t.cluster.Admin }
+
+// Dial implements chaos.Target.
+func (t *Target) Dial(_, gateway string) load.Dialer { return load.Addr("tcp", t.nodes[gateway].NBD) }
+
+// Attach implements chaos.Target. The attachment runs in this process.
+func (t *Target) Attach(ctx context.Context, _, volume string) (load.Dialer, error) {
+	settings, err := config.LoadCluster(t.lab.Dir())
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.Create(filepath.Join(t.lab.Dir(), "logs", volume+".log"))
+	if err != nil {
+		return nil, err
+	}
+	socket := filepath.Join(t.lab.Dir(), volume+".sock")
+	ready, ended := make(chan struct{}), make(chan error, 1)
+	go func() {
+		defer func() { _ = log.Close() }()
+		ended <- node.Attach(ctx, node.AttachOptions{
+			Cluster: settings, Volume: volume, Listen: "unix:" + socket, Gateway: t.fleet.Gateways[0],
+			Log: slog.New(slog.NewTextHandler(log, nil)), Ready: func() { close(ready) },
+		})
+	}()
+	select {
+	case <-ready:
+		return load.Addr("unix", socket), nil
+	case err := <-ended:
+		return nil, fmt.Errorf("attach %s: %w", volume, err)
+	}
+}
+
+// Stop implements chaos.Target.
+func (t *Target) Stop(node string, _ bool) error {
+	crashed := t.checkRunning(node)
+	t.stopped[node] = true
+	return errors.Join(crashed, t.lab.Kill(node))
+}
+
+// Start implements chaos.Target.
+func (t *Target) Start(node string) error {
+	delete(t.stopped, node)
+	return t.lab.Start(node)
+}
+
+// checkRunning fails if a node has ended by itself, which its next restart would hide.
+func (t *Target) checkRunning(names string) error {
+	nodes, err := t.lab.Select(names)
+	for _, n := range nodes {
+		if n.PID == 0 && !t.stopped[n.Name] {
+			err = errors.Join(err, fmt.Errorf("%s ended by itself: see %s", n.Name, n.Log))
+		}
+	}
+	return err
+}
+
+// Pause implements chaos.Target.
+func (t *Target) Pause(node string, on bool) error {
+	if on {
+		return t.lab.Pause(node)
+	}
+	return t.lab.Resume(node)
+}
+
+// Wipe implements chaos.Target.
+func (t *Target) Wipe(node string) error { return t.lab.Wipe(node) }
+
+// BreakDisk implements chaos.Target. Fleet says that it cannot be done.
+func (t *Target) BreakDisk(node string, kind chaos.Kind, _ bool) error {
+	return fmt.Errorf("a lab cannot inflict %s on %s: use the simulation", kind, node)
+}

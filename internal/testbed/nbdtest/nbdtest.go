@@ -1,0 +1,177 @@
+// Package nbdtest has an in-memory NBD backend and listener for tests.
+package nbdtest
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/frontend/nbd"
+)
+
+const blockSize = 4096
+
+// Backend serves disks by name.
+type Backend map[string]*Disk
+
+// List implements nbd.Backend.
+func (b Backend) List(nbd.ClientInfo) []string { return slices.Sorted(maps.Keys(b)) }
+
+// Info implements nbd.Backend.
+func (b Backend) Info(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Info, error) {
+	export, err := b.Open(ctx, name, client)
+	if err != nil {
+		return nbd.Info{}, err
+	}
+	return export.Info(), nil
+}
+
+// Open implements nbd.Backend.
+func (b Backend) Open(_ context.Context, name string, _ nbd.ClientInfo) (nbd.Export, error) {
+	if b[name] == nil {
+		return nil, fmt.Errorf("%w: %q", nbd.ErrUnknownExport, name)
+	}
+	return b[name], nil
+}
+
+// Disk is a sparse device in memory.
+type Disk struct {
+	Size     int64
+	ReadOnly bool
+	// Intercept, if set, gets every request in place of Serve, to delay it or do it wrong.
+	Intercept func(*nbd.Request)
+
+	mu     sync.Mutex
+	blocks map[int64]*[blockSize]byte
+}
+
+// Info implements nbd.Export.
+func (d *Disk) Info() nbd.Info { return nbd.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true} }
+
+// Close implements nbd.Export. The disk outlives its connections.
+func (d *Disk) Close(bool) {}
+
+// Submit implements nbd.Export.
+func (d *Disk) Submit(r *nbd.Request) {
+	if d.Intercept != nil {
+		d.Intercept(r)
+	} else {
+		d.Serve(r)
+	}
+}
+
+// Serve carries a request out and finishes it.
+func (d *Disk) Serve(r *nbd.Request) {
+	switch r.Op {
+	case nbd.OpRead:
+		data := buf.Get(int(r.Length))
+		defer data.Release()
+		d.Read(data.B, r.Offset)
+		r.DoneRead(data)
+	case nbd.OpWrite:
+		d.Write(r.Data.B, r.Offset)
+		r.Done(nbd.OK)
+	case nbd.OpZero:
+		d.visit(r.Offset, r.Length, func(index int64, from, to int) {
+			if to-from == blockSize {
+				delete(d.blocks, index)
+			} else if block := d.blocks[index]; block != nil {
+				clear(block[from:to])
+			}
+		})
+		r.Done(nbd.OK)
+	case nbd.OpStatus:
+		var extents []nbd.Extent
+		d.visit(r.Offset, r.Length, func(index int64, from, to int) {
+			extents = append(extents, nbd.Extent{Length: int64(to - from), Hole: d.blocks[index] == nil})
+		})
+		r.DoneStatus(extents)
+	}
+}
+
+// Read fills p from an offset.
+func (d *Disk) Read(p []byte, offset int64) {
+	d.visit(offset, int64(len(p)), func(index int64, from, to int) {
+		if block := d.blocks[index]; block != nil {
+			copy(p, block[from:to])
+		} else {
+			clear(p[:to-from])
+		}
+		p = p[to-from:]
+	})
+}
+
+// Write stores p at an offset.
+func (d *Disk) Write(p []byte, offset int64) {
+	d.visit(offset, int64(len(p)), func(index int64, from, to int) {
+		if d.blocks[index] == nil {
+			d.blocks[index] = new([blockSize]byte)
+		}
+		p = p[copy(d.blocks[index][from:to], p):]
+	})
+}
+
+// visit calls f, under the lock, for the part of each block that a range covers.
+func (d *Disk) visit(offset, length int64, f func(index int64, from, to int)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.blocks == nil {
+		d.blocks = make(map[int64]*[blockSize]byte)
+	}
+	for length > 0 {
+		from := offset % blockSize
+		n := min(length, blockSize-from)
+		f(offset/blockSize, int(from), int(from+n))
+		offset, length = offset+n, length-n
+	}
+}
+
+// Pipes is a net.Listener whose connections are unbuffered pipes.
+type Pipes struct {
+	conns  chan net.Conn
+	closed context.Context
+	close  func()
+}
+
+// NewPipes returns a listener.
+func NewPipes() *Pipes {
+	p := &Pipes{conns: make(chan net.Conn)}
+	p.closed, p.close = context.WithCancel(context.Background())
+	return p
+}
+
+// Dial connects to the listener.
+func (p *Pipes) Dial(ctx context.Context) (net.Conn, error) {
+	client, server := net.Pipe()
+	select {
+	case p.conns <- server:
+		return client, nil
+	case <-p.closed.Done():
+		return nil, net.ErrClosed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Accept implements net.Listener.
+func (p *Pipes) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.conns:
+		return conn, nil
+	case <-p.closed.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener.
+func (p *Pipes) Close() error {
+	p.close()
+	return nil
+}
+
+// Addr implements net.Listener.
+func (p *Pipes) Addr() net.Addr { return &net.UnixAddr{Name: "pipes", Net: "unix"} }

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/chaos"
+)
+
+// A server asks to write alone and restarts on an old disk. The test closes in
+// on the moment of the approval, until the restart falls between that and the
+// request. That takes an operator. At no moment does it lose anything.
+func TestApprovalThatOutlivesItsServer(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	delay, step := 512*ms, 256*ms
+	for try, late := 0, false; !late && !t.Failed(); try, step = try+1, max(step/2, 2*ms) {
+		if try == 60 {
+			t.Fatal("no approval came late, so the test showed nothing")
+		}
+		simulate(t, 1, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 2}, func(t *testing.T, c *Cluster) {
+			fleet := c.Fleet()
+			result := runSchedule(t, c, chaos.Config{Seed: 1, Schedule: chaos.Schedule{
+				{At: 500 * ms, For: 500*ms + delay, Kind: chaos.OldDisk, Nodes: []string{"s1"}},
+				{At: 1000 * ms, For: 2000 * ms, Kind: chaos.Cut, Nodes: []string{"s2"}, Others: slices.Concat(fleet.Managers, fleet.Servers, fleet.Gateways)},
+			}})
+			late = (&story{T: t, Cluster: c}).decided("accept") > 0
+			if result.Spared > 0 {
+				delay -= step
+			} else {
+				delay += step
+			}
+		})
+	}
+}

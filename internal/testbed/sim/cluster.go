@@ -1,0 +1,342 @@
+// Package sim runs the real managers, servers and gateways in one process, in
+// virtual time, on a network that can be cut and disks that lose what was not
+// synced. Everything here must run inside a testing/synctest bubble.
+//
+// A seed fixes the faults, the workload and the delays. It does not fix how Go
+// schedules goroutines that are ready at the same instant, so a failing seed
+// usually fails again, but not always.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/gateway"
+	"causeway/internal/storage/disk"
+	"causeway/internal/storage/server"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/simnet"
+	"causeway/internal/transport/link"
+)
+
+const (
+	// syncTime is the longest that a healthy disk takes to sync.
+	syncTime     = 2 * time.Millisecond
+	restartAfter = time.Second
+)
+
+// Shape says how many of each node a cluster has. Names are as in a lab.
+type Shape struct{ Managers, Racks, Servers, Gateways int }
+
+// Cluster is a simulated cluster.
+type Cluster struct {
+	Net   *simnet.Network
+	shape Shape
+	log   *slog.Logger
+	tasks sync.WaitGroup
+	// tokens holds the token files of all the attaches.
+	tokens *disk.Mem
+
+	mu       sync.Mutex
+	nodes    map[string]*node
+	names    []string // managers, servers, gateways
+	managers []cluster.Address
+	gateways []cluster.Address
+}
+
+type node struct {
+	cluster.Address
+	disk    *disk.Mem
+	running *process // nil while stopped
+	exited  *process // the last one, if it ended by itself
+}
+
+// process is one start of a node.
+type process struct {
+	host    *simnet.Host
+	stop    context.CancelFunc
+	manager *manager.Manager
+	service *admin.Service
+	server  *server.Server
+}
+
+// New starts a cluster, and returns once every node has joined.
+func New(seed uint64, shape Shape, log *slog.Logger) *Cluster {
+	c := &Cluster{Net: simnet.New(seed), shape: shape, log: log, tokens: disk.NewMem(seed), nodes: map[string]*node{}}
+	random := rand.New(rand.NewPCG(seed, 1))
+	add := func(role cluster.Role, count int) (added []cluster.Address) {
+		for i := range count {
+			name := fmt.Sprintf("%c%d", role[0], i+1)
+			a := cluster.Address{Identity: cluster.Identity{Name: name, Role: role}, Addr: name + ":7000"}
+			if role == cluster.Server {
+				a.Rack = fmt.Sprintf("r%d", i%shape.Racks+1)
+			}
+			c.nodes[name] = &node{Address: a, disk: disk.NewMem(random.Uint64())}
+			c.names, added = append(c.names, name), append(added, a)
+		}
+		return added
+	}
+	c.managers = add(cluster.Manager, shape.Managers)
+	add(cluster.Server, shape.Servers)
+	c.gateways = add(cluster.Gateway, shape.Gateways)
+	for _, name := range c.names {
+		c.start(name)
+	}
+	for joined := 0; joined < shape.Servers+shape.Gateways; time.Sleep(100 * time.Millisecond) {
+		c.View(func(s *placement.State) { joined = len(s.Nodes()) })
+	}
+	return c
+}
+
+// Close stops every node and waits for it.
+func (c *Cluster) Close() {
+	for _, name := range c.names {
+		c.end(name, nil, false)
+	}
+	c.tasks.Wait()
+}
+
+// Start starts a stopped node on whatever its disk holds.
+func (c *Cluster) Start(name string) error {
+	c.start(name)
+	return nil
+}
+
+func (c *Cluster) start(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.nodes[name]
+	if n.running != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	p := &process{host: c.Net.Host(name), stop: stop}
+	n.running = p
+	n.disk.SetLatency(syncTime)
+	log, fs := c.log.With("node", name), n.disk
+	links := c.link(n.Identity, p.host, log)
+	links.Serve(p.host.Listen(n.Addr))
+	c.tasks.Go(func() {
+		defer links.Close()
+		if err := c.run(ctx, n.Address, p, links, fs, log); err != nil && ctx.Err() == nil {
+			log.Error("exited", "error", err)
+			c.end(name, p, false)
+			// As a service manager would. A disk that is still full or damaged makes it exit again.
+			time.Sleep(restartAfter)
+			c.restart(name, p)
+		}
+	})
+}
+
+// restart starts a node that exited by itself, unless a fault has stopped or started it since.
+func (c *Cluster) restart(name string, p *process) {
+	c.mu.Lock()
+	again := c.nodes[name].exited == p
+	c.mu.Unlock()
+	if again {
+		c.start(name)
+	}
+}
+
+func (c *Cluster) link(id cluster.Identity, host *simnet.Host, log *slog.Logger) *link.Node {
+	return link.New(link.Config{Self: id, Network: host, Security: simnet.Security{Identity: id}, Log: log})
+}
+
+func (c *Cluster) run(ctx context.Context, self cluster.Address, p *process, links *link.Node, fs disk.FS, log *slog.Logger) error {
+	switch self.Role {
+	case cluster.Manager:
+		m, err := manager.Start(ctx, manager.Config{Link: links, Self: self, Managers: c.managers, FS: fs, Log: log})
+		if err != nil {
+			return err
+		}
+		defer m.Close()
+		c.mu.Lock()
+		p.manager, p.service = m, admin.NewService(m, links, self.Name)
+		c.mu.Unlock()
+		<-m.Done()
+		return m.Err()
+	case cluster.Server:
+		s, err := server.Start(ctx, server.Config{Link: links, Self: self, Managers: c.managers, FS: fs, Log: log})
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		c.mu.Lock()
+		p.server = s
+		c.mu.Unlock()
+		<-ctx.Done()
+		return nil
+	default:
+		g, err := gateway.Start(ctx, gateway.Config{Link: links, Self: self, Managers: c.managers, Log: log})
+		if err != nil {
+			return err
+		}
+		defer g.Close()
+		return (&nbd.Server{Backend: g, Log: log}).Serve(ctx, p.host.Listen(self.Name+":nbd"))
+	}
+}
+
+// Stop ends a node's process. If it is killed, its peers see resets and its
+// disk loses nothing. In a power loss they hear nothing, and the disk loses,
+// reorders or tears what was not synced.
+func (c *Cluster) Stop(name string, powerLoss bool) error {
+	c.end(name, nil, powerLoss)
+	return nil
+}
+
+// end stops the node's process, or only the one given.
+func (c *Cluster) end(name string, only *process, power bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.nodes[name]
+	p, old := n.running, n.disk
+	if only != nil && p != only {
+		return
+	}
+	n.exited = only
+	// The network goes first, so whatever was acknowledged is on the disk that is kept.
+	switch {
+	case p != nil && power:
+		p.host.Crash()
+	case p != nil:
+		p.host.Kill()
+	}
+	if n.disk = old.Clone(); power {
+		n.disk = old.Crash()
+	}
+	if p != nil {
+		n.running = nil
+		old.HangSyncs(false)
+		p.stop()
+	}
+}
+
+// Pause freezes a node's network, or thaws it.
+func (c *Cluster) Pause(name string, on bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch p := c.nodes[name].running; {
+	case p == nil:
+	case on:
+		p.host.Pause()
+	default:
+		p.host.Resume()
+	}
+	return nil
+}
+
+// Disk returns the disk that a node has now.
+func (c *Cluster) Disk(name string) *disk.Mem {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[name].disk
+}
+
+func (c *Cluster) setDisk(name string, d *disk.Mem) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[name].disk = d
+}
+
+// Server returns a running server that has joined, or nil.
+func (c *Cluster) Server(name string) *server.Server {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p := c.nodes[name].running; p != nil {
+		return p.server
+	}
+	return nil
+}
+
+func (c *Cluster) runningManagers() (running []process) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range c.managers {
+		if p := c.nodes[a.Name].running; p != nil && p.manager != nil {
+			running = append(running, *p)
+		}
+	}
+	return running
+}
+
+// Admin returns a client of the managers that are running now.
+func (c *Cluster) Admin() *admin.Client {
+	var endpoints []admin.Endpoint
+	for _, p := range c.runningManagers() {
+		endpoints = append(endpoints, p.service)
+	}
+	return admin.NewClient(endpoints...)
+}
+
+// View shows f the state of the running manager that has applied the most.
+// It reports false if there is none.
+func (c *Cluster) View(f func(*placement.State)) bool {
+	var newest *manager.Manager
+	var epoch cluster.Epoch
+	for _, p := range c.runningManagers() {
+		p.manager.View(func(s *placement.State) {
+			if s.Epoch() > epoch {
+				newest, epoch = p.manager, s.Epoch()
+			}
+		})
+	}
+	if newest != nil {
+		newest.View(f)
+	}
+	return newest != nil
+}
+
+// Leader returns the name of a manager that believes that it leads, or "".
+func (c *Cluster) Leader() string {
+	for _, a := range c.managers {
+		c.mu.Lock()
+		var m *manager.Manager
+		if p := c.nodes[a.Name].running; p != nil {
+			m = p.manager
+		}
+		c.mu.Unlock()
+		if m != nil && m.Status().Leader == a.Name {
+			return a.Name
+		}
+	}
+	return ""
+}
+
+// Dial returns a way for a workstation to reach a gateway's NBD port.
+func (c *Cluster) Dial(workstation, gateway string) load.Dialer {
+	return func(ctx context.Context) (net.Conn, error) { return c.Net.Host(workstation).Dial(ctx, gateway+":nbd") }
+}
+
+// Attach runs `causeway attach` on a workstation until ctx ends, and returns a way to its socket.
+// A name like "w1+b" is a second attach with the credential of w1.
+func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
+	host, log := c.Net.Host(workstation), c.log.With("node", workstation)
+	identity, _, _ := strings.Cut(workstation, "+")
+	links := c.link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
+	tokens := gateway.TokenFile{FS: c.tokens, Name: workstation + "." + volume, Path: "the token file"}
+	a, err := gateway.Attach(ctx, gateway.AttachConfig{Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Log: log})
+	if err != nil {
+		links.Close()
+		return nil, err
+	}
+	socket := host.Listen(workstation + ":nbd")
+	c.tasks.Go(func() {
+		defer links.Close()
+		defer a.Close()
+		if err := a.Serve(ctx, socket); err != nil && ctx.Err() == nil {
+			log.Error("exited", "error", err)
+		}
+	})
+	return c.Dial(workstation, workstation), nil
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"causeway/internal/cluster"
+	"causeway/internal/storage/disk"
+	"causeway/internal/testbed/chaos"
+)
+
+// plenty is the size of a disk that is not full.
+const plenty = 1 << 50
+
+// Fleet implements chaos.Target.
+func (c *Cluster) Fleet() chaos.Fleet {
+	f := chaos.Fleet{Racks: make([][]string, c.shape.Racks), DiskFaults: true}
+	for _, name := range c.names {
+		switch c.nodes[name].Role {
+		case cluster.Manager:
+			f.Managers = append(f.Managers, name)
+		case cluster.Server:
+			rack := len(f.Servers) % c.shape.Racks
+			f.Servers, f.Racks[rack] = append(f.Servers, name), append(f.Racks[rack], name)
+		default:
+			f.Gateways = append(f.Gateways, name)
+		}
+	}
+	for i := range 7 {
+		f.Workstations = append(f.Workstations, fmt.Sprintf("w%d", i+1))
+	}
+	return f
+}
+
+// Cut implements chaos.Target.
+func (c *Cluster) Cut(pairs [][2]string, on bool) error {
+	for _, p := range pairs {
+		if on {
+			c.Net.Cut(p[0], p[1])
+		} else {
+			c.Net.Heal(p[0], p[1])
+		}
+	}
+	return nil
+}
+
+// Wipe implements chaos.Target.
+func (c *Cluster) Wipe(name string) error {
+	c.setDisk(name, disk.NewMem(rand.Uint64()))
+	return nil
+}
+
+// CopyDisk implements chaos.Target.
+func (c *Cluster) CopyDisk(name string) (func() error, error) {
+	old := c.Disk(name).Crash()
+	return func() error {
+		old.SetCapacity(plenty)
+		c.setDisk(name, old)
+		return nil
+	}, nil
+}
+
+// BreakDisk implements chaos.Target.
+func (c *Cluster) BreakDisk(name string, kind chaos.Kind, on bool) error {
+	switch d := c.Disk(name); {
+	case kind == chaos.HangDisk:
+		d.HangSyncs(on)
+	case kind == chaos.FailDisk && on:
+		d.FailSyncs(errors.New("input/output error"))
+	case kind == chaos.FailDisk:
+		d.FailSyncs(nil)
+	case on:
+		d.SetCapacity(d.Used())
+	default:
+		d.SetCapacity(plenty)
+	}
+	return nil
+}

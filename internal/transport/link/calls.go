@@ -1,0 +1,182 @@
+package link
+
+import (
+	"sync"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
+)
+
+// CallID names a call to one Peer. It is never zero.
+type CallID uint64
+
+type call struct {
+	prev, next *call
+	id         CallID
+	kind       wire.Kind
+	sent       bool // on any connection
+	made       time.Duration
+	header     []byte
+	body       buf.Buf
+	done       func(wire.Code, []byte, buf.Buf)
+}
+
+var spareCalls = sync.Pool{New: func() any { return new(call) }}
+
+// callQueue holds the unanswered calls in the order that they were made. The
+// carrier draws from it as fast as it can write, so there is no second queue to bound.
+type callQueue struct {
+	first, last *call
+	unsent      *call // the first that the carrier has not taken; nil if it has all
+	byID        map[CallID]*call
+	lastID      CallID
+}
+
+func (q *callQueue) push(c *call) {
+	q.lastID++
+	c.id, c.prev = q.lastID, q.last
+	if q.last != nil {
+		q.last.next = c
+	} else {
+		q.first = c
+	}
+	q.last = c
+	if q.unsent == nil {
+		q.unsent = c
+	}
+	q.byID[c.id] = c
+}
+
+// remove ends a call and returns its callback, or nil if it has ended already.
+func (q *callQueue) remove(id CallID) func(wire.Code, []byte, buf.Buf) {
+	c := q.byID[id]
+	if c == nil {
+		return nil
+	}
+	delete(q.byID, id)
+	if q.unsent == c {
+		q.unsent = c.next
+	}
+	if c.prev != nil {
+		c.prev.next = c.next
+	} else {
+		q.first = c.next
+	}
+	if c.next != nil {
+		c.next.prev = c.prev
+	} else {
+		q.last = c.prev
+	}
+	done := c.done
+	c.body.Release()
+	*c = call{header: reusable(c.header)}
+	spareCalls.Put(c)
+	return done
+}
+
+// pingGap returns how long the carrier may be quiet before it is pinged. The
+// longer a live peer has held the newest call, the longer that is. No I/O waits
+// for the managers' routine calls, and a fleet makes thousands a second: to ping
+// after each would multiply a manager's work just when it is behind.
+func (q *callQueue) pingGap(now time.Duration) time.Duration {
+	gap := time.Second
+	for c := q.last; c != nil; c = c.prev {
+		aged := max((now-c.made)/2, pingAfter)
+		switch c.kind {
+		case wire.KindWatch:
+		case wire.KindReport, wire.KindSweep:
+			gap = min(gap, max(aged, routinePingAfter))
+		default:
+			return min(gap, aged)
+		}
+	}
+	return gap
+}
+
+// inFlight reports whether the carrier owes any reply.
+func (q *callQueue) inFlight() bool { return q.first != q.unsent }
+
+// Call sends a request. It never blocks and never fails: until it is answered
+// or cancelled, it is sent again, in its original order, on each new connection,
+// even to a peer that has restarted. It copies header and retains body.
+//
+// done, unless nil, runs on a connection's reader and must not block. It
+// borrows its header and body. No two run at once for one Peer.
+func (p *Peer) Call(kind wire.Kind, header []byte, body buf.Buf, done func(code wire.Code, header []byte, body buf.Buf)) CallID {
+	if done == nil {
+		done = func(wire.Code, []byte, buf.Buf) {}
+	}
+	c := spareCalls.Get().(*call)
+	c.kind, c.header, c.body, c.done = kind, append(c.header, header...), body.Retain(), done
+	p.mu.Lock()
+	resting := p.planned != tick
+	if resting {
+		p.advance()
+		if p.carrier != nil && !p.carrier.pinged {
+			p.carrier.heardAt = p.clock
+		}
+	}
+	c.made = p.clock
+	p.calls.push(c)
+	if resting {
+		p.decide()
+	}
+	id, carrier := c.id, p.carrier
+	p.mu.Unlock()
+	if carrier != nil {
+		carrier.wake()
+	}
+	return id
+}
+
+// Cancel gives a call up. If it returns true, the call's done will not run and
+// it is not sent again; a copy that is already on its way may still arrive.
+func (p *Peer) Cancel(id CallID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stalled && !p.probing {
+		// Go on looking for a route, so that a caller who times out and tries again does not start from nothing.
+		p.probing, p.probeUntil = true, p.clock+probeFor
+	}
+	return p.calls.remove(id) != nil
+}
+
+// fill adds unsent calls to a batch that c is about to write, and reports whether it left any.
+func (p *Peer) fill(c *conn, b *batch) (more bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c != p.carrier || p.successor != nil {
+		return false
+	}
+	q := &p.calls
+	for ; q.unsent != nil && b.size < burst; q.unsent = q.unsent.next {
+		next := q.unsent
+		size := b.add(frameCall, uint8(next.kind), uint64(next.id), next.header, next.body)
+		if next.sent {
+			p.node.counts.resent.Add(uint64(size))
+		}
+		next.sent = true
+	}
+	return q.unsent != nil
+}
+
+// answer delivers a reply. Only the carrier's count, so that replies from an
+// abandoned connection cannot overtake or interleave with its successor's.
+func (p *Peer) answer(from *conn, id CallID, code wire.Code, header []byte, body buf.Buf) {
+	p.delivering.Lock()
+	defer p.delivering.Unlock()
+	var done func(wire.Code, []byte, buf.Buf)
+	p.mu.Lock()
+	if from == p.carrier {
+		done = p.calls.remove(id)
+		if p.stalled || p.successor != nil && !p.calls.inFlight() {
+			p.advance()
+			p.decide()
+		}
+	}
+	p.mu.Unlock()
+	if done != nil {
+		done(code, header, body)
+	}
+}

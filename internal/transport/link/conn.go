@@ -1,0 +1,185 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
+)
+
+var errProtocol = errors.New("malformed frame")
+
+// ackEvery is how long the accepting end takes in bytes without saying so.
+const ackEvery = 4 * time.Millisecond
+
+// conn is one secured connection, direct or relayed. Calls go from the end
+// that dialled to the end that accepted; either end may ping.
+type conn struct {
+	node     *Node
+	sock     *socket
+	secured  net.Conn
+	remote   Proof
+	greeting time.Duration // the shorter of the handshake's two round trips
+	nonce    string        // the other process's
+	accepted bool
+	relayed  bool
+	relay    string // its name, at the dialling end
+	peer     *Peer  // who dialled it, or takes it as evidence; may be nil if accepted
+
+	ctx    context.Context // ends with the connection
+	cancel context.CancelFunc
+
+	// Only the reader uses these.
+	frames      frameReader
+	header      []byte
+	owedSince   time.Duration
+	seenFlushes uint64
+	uncounted   uint64 // frames read since the node's count was last raised
+
+	reads   atomic.Uint64 // how often bytes have arrived
+	working atomic.Bool   // the reader has bytes in hand, and so a cork in the outbox
+	flushes atomic.Uint64
+	state   atomic.Int32 // flushIdle, flushRunning or flushAgain
+
+	mu      sync.Mutex
+	pending *batch
+	load    load
+	room    chan struct{} // non-nil while the reader waits for load to fall
+
+	pulse // guarded by peer.mu
+}
+
+func (n *Node) newConn(sock *socket, secured net.Conn, remote Proof) *conn {
+	c := &conn{node: n, sock: sock, secured: secured, remote: remote, frames: frameReader{from: secured}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
+}
+
+// start runs the reader on a new goroutine, since the handshake has grown this one's stack.
+func (c *conn) start() {
+	c.sock.hold(true)
+	c.sock.listening = c
+	c.node.spawn(func() {
+		if c.node.enrol(c) {
+			err := c.readFrames()
+			c.drained()
+			c.node.log.Debug("connection ended", "peer", c.remote.Name, "accepted", c.accepted, "err", err)
+		}
+		c.close()
+		c.node.discharge(c)
+		if c.peer != nil {
+			c.peer.lost(c)
+		}
+	})
+}
+
+// close never blocks and may be called with any lock held.
+func (c *conn) close() {
+	c.cancel()
+	abort(c.sock.Conn)
+}
+
+// arrived corks the outbox, so that all that the handlers send in answer to
+// these bytes leaves in one write per connection.
+//
+// It also keeps the accepting end's promise: while bytes come in, bytes go
+// back. A ping can be stuck behind megabytes on a slow link, and without this
+// the dialler could not tell that from a cut.
+func (c *conn) arrived() {
+	c.reads.Add(1)
+	c.working.Store(true)
+	c.node.outbox.cork()
+	if !c.accepted {
+		return
+	}
+	now, flushes := c.node.now(), c.flushes.Load()
+	if flushes > c.seenFlushes || c.owedSince == 0 {
+		c.seenFlushes, c.owedSince = flushes, now
+	} else if now-c.owedSince >= ackEvery {
+		c.seenFlushes, c.owedSince = flushes+1, now
+		c.send(frameAck, nil, buf.Buf{})
+	}
+}
+
+func (c *conn) drained() {
+	if c.working.Load() {
+		c.node.counts.frames.Add(c.uncounted)
+		c.uncounted = 0
+		c.node.outbox.uncork()
+		c.working.Store(false)
+	}
+}
+
+func (c *conn) readFrames() error {
+	for {
+		f, err := c.frames.prefix()
+		if err != nil {
+			return err
+		}
+		c.uncounted++
+		switch {
+		case f.typ == frameCall && c.accepted:
+			err = c.readCall(f)
+		case f.typ == frameReply && !c.accepted:
+			err = c.readReply(f)
+		default:
+			err = c.readControl(f)
+		}
+		if err == nil {
+			err = c.awaitRoom()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) fits(f prefix) bool { return f.header <= maxHeader(c.remote.Role) && f.body <= MaxBody }
+
+func (c *conn) readReply(f prefix) error {
+	if !c.fits(f) {
+		c.peer.answer(c, CallID(f.id), wire.Invalid, nil, buf.Buf{})
+		return c.frames.skip(f)
+	}
+	header, body, err := c.frames.payload(f, c.header)
+	if err != nil {
+		return err
+	}
+	c.peer.answer(c, CallID(f.id), wire.Code(f.tag), header, body)
+	body.Release()
+	c.header = reusable(header)
+	return nil
+}
+
+func (c *conn) readControl(f prefix) error {
+	name, err := c.frames.control(f)
+	if err != nil {
+		return err
+	}
+	switch f.typ {
+	case framePing:
+		c.send(framePong, nil, padding(f.body))
+		if c.peer != nil {
+			c.peer.update(func() {}) // noticing these bytes late would put off a time-out
+		}
+	case framePong:
+		if c.peer != nil {
+			c.peer.ponged(c)
+		}
+	case frameAck:
+	case frameSeek:
+		if p := c.node.relayPeer(c.remote, name); p != nil {
+			p.sought(c)
+		}
+	case frameOffer:
+		c.node.offered(c.remote, name)
+	default:
+		return errProtocol
+	}
+	return nil
+}

@@ -1,0 +1,336 @@
+package link_test
+
+import (
+	"encoding/binary"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/simnet"
+	"causeway/internal/transport/link"
+)
+
+func TestCutCostsOneShortStallAndHealNone(t *testing.T) {
+	for name, cut := range map[string]func(*fleet){
+		"both ways": func(f *fleet) { f.cut("g1", "s1") },
+		"outward":   func(f *fleet) { f.Cut("g1", "s1") },
+		"inward":    func(f *fleet) { f.Cut("s1", "g1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+				tr := drive(t, f.peer("g1", "s1"), ms, 4096)
+				time.Sleep(time.Second)
+				cut(f)
+				time.Sleep(500 * ms)
+				f.wantCell("g1", "s1", cluster.Cut)
+				if s := f.peer("g1", "s1").Silent(); s != 0 {
+					t.Fatalf("silent for %v on a working detour", s)
+				}
+				time.Sleep(5 * time.Second)
+				resent := f.nodes["g1"].Stats().BytesResent
+				f.HealAll()
+				time.Sleep(time.Second)
+				f.wantCell("g1", "s1", cluster.Up)
+				time.Sleep(2 * time.Second)
+				tr.finish(45 * ms)
+				if s := f.nodes["g1"].Stats(); s.Detours != 1 || s.Detoured != 0 || s.BytesResent != resent {
+					t.Fatalf("want one detour, ended without sending more than %d bytes again: %+v", resent, s)
+				}
+			})
+		})
+	}
+}
+
+func TestCallsFirstArriveInOrderThroughChangingRoutes(t *testing.T) {
+	simulate(t, 3, 3, func(t *testing.T, f *fleet) {
+		var mu sync.Mutex
+		var highest uint64
+		f.nodes["s1"].Handle(wire.KindIO, func(r *link.Request) {
+			mu.Lock()
+			number := binary.BigEndian.Uint64(r.Header)
+			if number > highest+1 {
+				t.Errorf("call %d arrived after %d", number, highest)
+			}
+			highest = max(highest, number)
+			mu.Unlock()
+			echo(r)
+		})
+		tr := drive(t, f.peer("g1", "s1"), ms, 20_000)
+		routes := []string{"g1", "g2", "g3", "s2", "s3"}
+		for i := range 40 {
+			f.HealAll()
+			for j, via := range routes {
+				if j != i*3%len(routes) {
+					f.cut(via, "s1")
+				}
+			}
+			time.Sleep(300 * ms)
+			f.Reset("g1", routes[i%len(routes)])
+		}
+		tr.finish(250 * ms)
+	})
+}
+
+func TestFlappingCostsFewStalls(t *testing.T) {
+	for _, half := range []time.Duration{100 * ms, 700 * ms, 3 * time.Second} {
+		t.Run(half.String(), func(t *testing.T) {
+			simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+				tr := drive(t, f.peer("g1", "s1"), 2*ms, 512)
+				for range 30 * time.Second / (2 * half) {
+					time.Sleep(half)
+					f.cut("g1", "s1")
+					time.Sleep(half)
+					f.HealAll()
+				}
+				tr.finish(70 * ms)
+				if s := f.nodes["g1"].Stats(); s.Detours > 3 {
+					t.Fatalf("left the direct link %d times", s.Detours)
+				}
+				if f.peer("g1", "s1").Cell() == cluster.Up {
+					t.Fatal("a flapping link is up")
+				}
+			})
+		})
+	}
+}
+
+func TestResetsCostNoTimeOut(t *testing.T) {
+	simulate(t, 2, 2, func(t *testing.T, f *fleet) {
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		for range 50 {
+			time.Sleep(100 * ms)
+			f.Reset("g1", "s1")
+		}
+		tr.finish(10 * ms)
+	})
+}
+
+func TestTheOnlyRouteIsFound(t *testing.T) {
+	for _, size := range []struct{ gateways, servers int }{{3, 6}, {2, 400}} {
+		simulate(t, size.gateways, size.servers, func(t *testing.T, f *fleet) {
+			f.nodes["g1"].Monitor(f.servers)
+			time.Sleep(20 * time.Second)
+			tr := drive(t, f.peer("g1", "s1"), ms, 512)
+			time.Sleep(100 * ms)
+			for _, a := range f.addresses {
+				if a.Name != "s5" {
+					f.cut(a.Name, "s1")
+				}
+			}
+			time.Sleep(time.Second)
+			tr.finish(100 * ms)
+		})
+	}
+}
+
+func TestSlowIsNotCut(t *testing.T) {
+	simulate(t, 3, 3, func(t *testing.T, f *fleet) {
+		p := f.peer("g1", "s1")
+		// 2 KiB per 2 ms: one call takes a second to cross, and its ping waits behind it.
+		f.SetConditions(simnet.Conditions{Latency: 2 * ms, Buffer: 2 << 10})
+		if !p.Reach(t.Context()) {
+			t.Fatal("not reached")
+		}
+		time.Sleep(5 * time.Second)
+		before := f.nodes["g1"].Stats()
+		drive(t, p, 1500*ms, 1<<20)
+		for range 100 {
+			time.Sleep(100 * ms)
+			f.wantCell("g1", "s1", cluster.Up)
+		}
+		if s := f.nodes["g1"].Stats(); s.Races != before.Races || s.BytesResent != 0 {
+			t.Fatalf("before %+v, after %+v", before, s)
+		}
+	})
+}
+
+func TestBriefPausesBlameNobody(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.monitorAll()
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		time.Sleep(time.Second)
+		for i := range 20 {
+			f.Host("s1").Pause()
+			time.Sleep(time.Duration(i+1) * 25 * ms)
+			f.wantCell("g1", "s1", cluster.Up)
+			f.wantCell("g2", "s1", cluster.Up)
+			f.Host("s1").Resume()
+			time.Sleep(300 * ms)
+		}
+		tr.finish(510 * ms)
+		if s := f.nodes["g1"].Stats(); s.Detours != 0 || s.BytesResent != 0 {
+			t.Fatalf("a slow peer was treated as cut off: %+v", s)
+		}
+	})
+}
+
+func TestDeadPeerIsSilentCheapAndFoundAgain(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		p := f.peer("g1", "s1")
+		tr := drive(t, p, 20*ms, 512)
+		time.Sleep(time.Second)
+		f.Host("s1").Crash()
+		time.Sleep(270 * ms)
+		if s := p.Silent(); s < 200*ms || s > 270*ms {
+			t.Fatalf("silent for %v, 270ms after a crash", s)
+		}
+		time.Sleep(5 * time.Second)
+		before := f.handshakes()
+		time.Sleep(10 * time.Second)
+		if n := f.handshakes() - before; n > 100 {
+			t.Fatalf("%d handshakes in 10s over one dead peer", n)
+		}
+		f.start("s1")
+		time.Sleep(time.Second)
+		f.wantCell("g1", "s1", cluster.Up)
+		if s := p.Silent(); s != 0 {
+			t.Fatalf("silent for %v after the restart", s)
+		}
+		tr.finish(16 * time.Second)
+	})
+}
+
+func TestAvoidPrefersADetourButNeverBlocks(t *testing.T) {
+	simulate(t, 2, 1, func(t *testing.T, f *fleet) {
+		p := f.peer("g1", "s1")
+		tr := drive(t, p, ms, 512)
+		for _, step := range []struct {
+			do       func()
+			detoured int
+		}{
+			{func() {}, 0},
+			{func() { p.Avoid(true) }, 1},
+			{func() { f.cut("g1", "g2") }, 0},
+			{f.HealAll, 1},
+			{func() { p.Avoid(false) }, 0},
+		} {
+			step.do()
+			time.Sleep(3 * time.Second)
+			if got := f.nodes["g1"].Stats().Detoured; got != step.detoured {
+				t.Fatalf("%d peers on a detour, want %d", got, step.detoured)
+			}
+			f.wantCell("g1", "s1", cluster.Up)
+		}
+		tr.finish(70 * ms)
+	})
+}
+
+func TestWorkstationUsesNoRelay(t *testing.T) {
+	simulate(t, 2, 2, func(t *testing.T, f *fleet) {
+		n := f.outsider(cluster.Identity{Name: "w", Role: cluster.Client})
+		f.cut("w", "g1")
+		p := n.Peer("g1", link.Main)
+		answered := make(chan wire.Code, 1)
+		p.Call(wire.KindAttach, nil, buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) { answered <- code })
+		time.Sleep(2 * time.Second)
+		if p.Silent() < time.Second || n.Stats().Handshakes != 0 {
+			t.Fatalf("silent %v, %+v", p.Silent(), n.Stats())
+		}
+		f.HealAll()
+		if code := <-answered; code != wire.Busy {
+			t.Fatalf("got %v from a node without a handler", code)
+		}
+	})
+}
+
+func TestLongQueuesBlameNobodyAndAreSoonForgotten(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.monitorAll()
+		p := f.peer("g1", "s1")
+		tr := drive(t, p, 50*ms, 4096)
+		time.Sleep(time.Second)
+		queued := simnet.DefaultConditions()
+		queued.Latency, queued.Jitter = 50*ms, 50*ms
+		f.SetConditions(queued)
+		for range 1000 {
+			time.Sleep(10 * ms)
+			f.wantCell("g1", "s1", cluster.Up)
+			f.wantCell("s2", "g2", cluster.Up)
+			if s := p.Silent(); s >= 200*ms {
+				t.Fatalf("silent for %v", s)
+			}
+		}
+		tr.finish(250 * ms)
+		if s := f.nodes["g1"].Stats(); s.Detours != 0 || s.BytesResent != 0 {
+			t.Fatalf("congestion was treated as a cut: %+v", s)
+		}
+
+		f.SetConditions(simnet.DefaultConditions())
+		time.Sleep(5 * time.Second)
+		f.cut("g1", "s1")
+		drive(t, p, ms, 0).finish(50 * ms)
+	})
+}
+
+// Handshakes that take a while, as on busy machines, must not set off rivals.
+func TestAPromisingRelayHasNoRivals(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		conditions := simnet.DefaultConditions()
+		conditions.Latency, conditions.Jitter = ms, 0
+		f.SetConditions(conditions)
+		tr := drive(t, f.peer("g1", "s1"), ms, 4096)
+		time.Sleep(time.Second)
+		before := f.handshakes()
+		f.cut("g1", "s1")
+		time.Sleep(100 * ms)
+		tr.finish(100 * ms)
+		// One with the relay, and one through it.
+		if made := f.handshakes() - before; made != 2 {
+			t.Fatalf("a detour took %d handshakes, not 2", made)
+		}
+	})
+}
+
+// Only a peer whose bytes have been coming far apart is given longer, and not for ever.
+func TestTricklingExcusesABoundedSilence(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{0: false, 20 * ms: false, 150 * ms: true} {
+		simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+			p := f.peer("g1", "s1")
+			tr := drive(t, p, ms, 512)
+			time.Sleep(time.Second)
+			f.Host("s1").Pause()
+			time.Sleep(gap)
+			f.Host("s1").Resume()
+			time.Sleep(50 * ms)
+			f.Host("s1").Pause()
+			time.Sleep(300 * ms)
+			if got := p.Trickling(); got != want {
+				t.Errorf("after a gap of %v and a silence of 300ms: trickling is %v", gap, got)
+			}
+			if time.Sleep(700 * ms); p.Trickling() {
+				t.Errorf("after a gap of %v, a silence of a second is still excused", gap)
+			}
+			f.Host("s1").Resume()
+			time.Sleep(time.Second)
+			tr.finish(1100 * ms)
+		})
+	}
+}
+
+func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
+	simulate(t, 3, 9, func(t *testing.T, f *fleet) {
+		p := f.peer("g1", "s1")
+		tr := drive(t, p, ms, 512)
+		p.Avoid(true)
+		for _, step := range []struct {
+			resets   int
+			wait     time.Duration
+			detoured int
+		}{{1, 2 * time.Second, 1}, {3, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
+			for range step.resets {
+				time.Sleep(200 * ms)
+				for _, relay := range append(f.servers[1:], f.gateways[1:]...) {
+					f.Reset("g1", relay)
+				}
+			}
+			time.Sleep(step.wait)
+			if got := f.nodes["g1"].Stats().Detoured; got != step.detoured {
+				t.Fatalf("%d peers on a detour after %d failed, want %d", got, step.resets, step.detoured)
+			}
+		}
+		tr.finish(70 * ms)
+	})
+}

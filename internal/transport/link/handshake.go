@@ -1,0 +1,181 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// purpose is what a hello asks for. The numbers are part of the wire format.
+type purpose uint8
+
+const (
+	forMain    purpose = 0 // calls, over the direct link
+	forBulk    purpose = 1
+	forRelayed purpose = 2 // calls, through a relay
+	forRelay   purpose = 3 // be my relay
+)
+
+const (
+	handshakeTimeout = 30 * time.Second
+	// maxStrangers bounds accepted connections that have yet to say hello. A new
+	// one pushes out the oldest, so idle sockets cannot lock real nodes out.
+	maxStrangers = 2048
+)
+
+var errRevoked = errors.New("its certificate is revoked")
+
+// Serve accepts links from l until Close, which closes l. It returns at once.
+func (n *Node) Serve(l net.Listener) {
+	n.haste.govern(l)
+	context.AfterFunc(n.ctx, func() { _ = l.Close() })
+	n.spawn(func() {
+		defer func() { _ = l.Close() }()
+		strangers := make([]atomic.Pointer[socket], maxStrangers)
+		for i := 0; ; i++ {
+			raw, err := l.Accept()
+			if err != nil {
+				if n.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
+					return
+				}
+				n.warn("cannot accept a link", "err", err)
+				wait.Sleep(n.ctx, 100*time.Millisecond)
+				continue
+			}
+			sock, slot := newSocket(raw), &strangers[i%maxStrangers]
+			if sock.abandoned() {
+				abort(raw)
+				continue
+			}
+			if oldest := slot.Swap(sock); oldest != nil {
+				abort(oldest.Conn)
+			}
+			if !n.spawn(func() { n.accept(sock, slot) }) {
+				abort(raw)
+			}
+			// After a hiccup, every peer's race is waiting here. Started together,
+			// those handshakes would keep the readers from answering, and so cause
+			// more races. Taken in turn with the readers, most are abandoned first.
+			runtime.Gosched()
+		}
+	})
+}
+
+func (n *Node) accept(sock *socket, slot *atomic.Pointer[socket]) {
+	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { abort(sock.Conn) })
+	c, hello, name, err := n.readHello(sock)
+	slot.CompareAndSwap(sock, nil)
+	if err == nil && purpose(hello.tag) == forRelay {
+		n.relay(c, name, stop)
+		return
+	}
+	if err == nil {
+		err = c.greet(frameWelcome, uint8(wire.OK), n.nonce, hello.body)
+	}
+	if !stop() || err != nil {
+		n.log.Debug("refused a link", "from", sock.RemoteAddr(), "err", err)
+		abort(sock.Conn)
+		return
+	}
+	c.accepted, c.relayed, c.nonce = true, purpose(hello.tag) == forRelayed, name
+	if purpose(hello.tag) == forMain && isNode(c.remote.Role) {
+		c.peer = n.Peer(c.remote.Name, Main)
+		c.peer.dialledBy(c)
+	}
+	c.start()
+}
+
+func (n *Node) readHello(sock *socket) (c *conn, hello prefix, name string, err error) {
+	if c, err = n.secure(sock, n.security.Server); err != nil {
+		return nil, hello, "", err
+	}
+	if hello, name, err = c.readGreeting(frameHello); errors.Is(err, errVersion) {
+		_ = c.greet(frameWelcome, uint8(wire.Invalid), "", 0) // tells it our version
+	}
+	return c, hello, name, err
+}
+
+func (n *Node) secure(sock *socket, handshake func(net.Conn) (net.Conn, Proof, error)) (*conn, error) {
+	secured, proof, err := handshake(sock)
+	if err != nil {
+		return nil, err
+	}
+	n.counts.handshakes.Add(1)
+	if n.isRevoked(proof) {
+		return nil, errRevoked
+	}
+	return n.newConn(sock, secured, proof), nil
+}
+
+// greet sends a hello or welcome in one write, so that its padding makes large packets.
+func (c *conn) greet(typ frameType, tag uint8, name string, pad uint32) error {
+	c.sock.hold(true)
+	defer c.sock.hold(false)
+	b := batches.Get().(*batch)
+	b.add(typ, tag, wire.Version, []byte(name), padding(pad))
+	return c.write(b, 0)
+}
+
+var errVersion = errors.New("wire formats differ: run the same release on both nodes")
+
+func (c *conn) readGreeting(typ frameType) (prefix, string, error) {
+	f, err := c.frames.prefix()
+	if err != nil {
+		return f, "", err
+	}
+	if f.typ != typ {
+		return f, "", errProtocol
+	}
+	name, err := c.frames.control(f)
+	if err == nil && f.id != wire.Version {
+		err = fmt.Errorf("%s speaks version %d, this node %d: %w", c.remote.Name, f.id, wire.Version, errVersion)
+	}
+	return f, name, err
+}
+
+// introduce is the dialling end's handshake. It proves that pad bytes pass each way.
+func (n *Node) introduce(sock *socket, want cluster.Identity, why purpose, name string, pad uint32) (*conn, error) {
+	began := n.now()
+	c, err := n.secure(sock, func(raw net.Conn) (net.Conn, Proof, error) { return n.security.Client(raw, want) })
+	if err != nil {
+		return nil, err
+	}
+	secured := n.now()
+	if err := c.greet(frameHello, uint8(why), name, pad); err != nil {
+		return nil, err
+	}
+	welcome, nonce, err := c.readGreeting(frameWelcome)
+	c.nonce, c.greeting = nonce, min(secured-began, n.now()-secured)
+	if err == nil && wire.Code(welcome.tag) != wire.OK {
+		err = wire.Code(welcome.tag)
+	}
+	return c, err
+}
+
+// dial connects to addr and runs shake on the connection, unless ctx ends first.
+func (n *Node) dial(ctx context.Context, addr string, shake func(*socket) (*conn, error)) (*conn, error) {
+	raw, err := n.connect(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { abort(raw) })
+	c, err := shake(newSocket(raw))
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		abort(raw)
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,82 @@
+package link_test
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/testbed/simnet"
+)
+
+// jam delays all that is sent for a while by as much again, as a large request does on a slow port.
+func (f *fleet) jam(d time.Duration, meanwhile func()) {
+	jammed := simnet.DefaultConditions()
+	jammed.Latency = d / 2
+	f.SetConditions(jammed)
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(10 * ms) {
+		meanwhile()
+	}
+	f.SetConditions(simnet.DefaultConditions())
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * ms) {
+		meanwhile()
+	}
+}
+
+func TestAQueueThatComesAndGoesIsNoCut(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.monitorAll()
+		tr := drive(t, f.peer("g1", "s1"), 5*ms, 512)
+		time.Sleep(3 * time.Second)
+		f.jam(600*ms, func() {}) // nothing tells the first from a cut
+		for _, d := range []time.Duration{2 * time.Second, 500 * ms, 3 * time.Second} {
+			f.jam(d, func() {
+				f.wantCell("g1", "s1", cluster.Up)
+				f.wantCell("s2", "g2", cluster.Up)
+				if !f.peer("g1", "s1").Trickling() {
+					t.Fatal("a witness would condemn the server")
+				}
+			})
+		}
+		tr.finish(3100 * ms)
+	})
+}
+
+func TestCutsAreFoundOnLinksThatHadAQueue(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.monitorAll()
+		time.Sleep(3 * time.Second)
+		f.jam(600*ms, func() {})
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		time.Sleep(100 * ms)
+		f.cut("g1", "s1")
+		f.cut("g2", "s2")
+		time.Sleep(500 * ms)
+		f.wantCell("g1", "s1", cluster.Cut) // a detour has overtaken it
+		tr.finish(50 * ms)
+		time.Sleep(6 * time.Second)
+		f.wantCell("s2", "g2", cluster.Cut)
+
+		time.Sleep(15 * time.Second)
+		f.cut("g3", "s3")
+		time.Sleep(700 * ms)
+		f.wantCell("s3", "g3", cluster.Cut) // the queue is forgotten
+	})
+}
+
+// A server that hears nothing still sends, and what it sends comes far apart.
+func TestADeafPeerIsNotTrickling(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.nodes["s1"].Monitor(f.gateways)
+		p := f.peer("g1", "s1")
+		drive(t, p, 5*ms, 512)
+		time.Sleep(3 * time.Second)
+		for _, a := range f.addresses {
+			f.Cut(a.Name, "s1")
+		}
+		for range 100 {
+			if time.Sleep(10 * ms); p.Trickling() {
+				t.Fatal("its silence is excused")
+			}
+		}
+	})
+}

@@ -1,0 +1,142 @@
+package link
+
+import (
+	"sync"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Request is a call that has arrived. Header and Body are valid until Reply.
+type Request struct {
+	From   cluster.Identity
+	Header []byte
+	Body   buf.Buf
+
+	conn *conn
+	id   uint64
+	// What was read, whatever the handler does to Header and Body.
+	header   []byte
+	body     buf.Buf
+	expected int
+}
+
+var requests = sync.Pool{New: func() any { return new(Request) }}
+
+// Handle sets the handler for a kind of call, which is answered wire.Busy until
+// then. Handlers run on the connection's reader, in order, and must not block.
+func (n *Node) Handle(kind wire.Kind, handler func(*Request)) { n.handlers[kind].Store(&handler) }
+
+// Expect counts the reply's bytes against the connection from now on, so that a
+// caller who reads no replies cannot pile them up. Only a handler may call it.
+func (r *Request) Expect(bytes int) {
+	r.conn.mu.Lock()
+	defer r.conn.mu.Unlock()
+	r.expected += bytes
+	r.conn.load.requestBytes += bytes
+}
+
+// Reply answers the request, exactly once, from any goroutine. It never blocks,
+// copies header and retains body. The reply is lost if the request's connection
+// has ended; the caller then sends the request again.
+func (r *Request) Reply(code wire.Code, header []byte, body buf.Buf) {
+	c := r.conn
+	c.mu.Lock()
+	c.queue(frameReply, uint8(code), r.id, header, body)
+	c.load.requests--
+	c.load.requestBytes -= len(r.header) + len(r.body.B) + r.expected
+	c.eased()
+	c.mu.Unlock()
+	c.wake()
+	r.body.Release()
+	*r = Request{header: reusable(r.header)}
+	requests.Put(r)
+}
+
+func (c *conn) readCall(f prefix) error {
+	handler := c.node.handlers[f.tag].Load()
+	refusal := wire.OK
+	switch {
+	case !wire.Kind(f.tag).Allows(c.remote.Role):
+		refusal = wire.Denied
+	case !c.fits(f):
+		refusal = wire.Invalid
+	case handler == nil:
+		refusal = wire.Busy
+	}
+	r := requests.Get().(*Request)
+	var err error
+	if refusal == wire.OK {
+		r.header, r.body, err = c.frames.payload(f, r.header)
+	} else {
+		err = c.frames.skip(f)
+	}
+	if err != nil {
+		return err
+	}
+	r.From, r.Header, r.Body, r.conn, r.id = c.remote.Identity, r.header, r.body, c, f.id
+	c.mu.Lock()
+	c.load.requests++
+	c.load.requestBytes += len(r.header) + len(r.body.B)
+	c.mu.Unlock()
+	if refusal == wire.OK {
+		(*handler)(r)
+	} else {
+		r.Reply(refusal, nil, buf.Buf{})
+	}
+	return nil
+}
+
+// load is the memory that one connection's other end has tied up here.
+type load struct {
+	requests, requestBytes int // read and not yet answered
+	unsent                 int // bytes queued and not yet written
+}
+
+const (
+	maxRequests     = 16 << 10
+	maxRequestBytes = 128 << 20
+	maxUnsent       = 16 << 20
+)
+
+func (l load) full() bool {
+	return l.requests >= maxRequests || l.requestBytes >= maxRequestBytes || l.unsent >= maxUnsent
+}
+
+// eased needs c.mu.
+func (c *conn) eased() {
+	if c.room != nil && !c.load.full() {
+		close(c.room)
+		c.room = nil
+	}
+}
+
+// awaitRoom stops the reader while the connection's load is full. Pings go
+// unread meanwhile, so it sends acks: back-pressure must not look like a cut.
+func (c *conn) awaitRoom() error {
+	c.mu.Lock()
+	if !c.load.full() {
+		c.mu.Unlock()
+		return nil
+	}
+	room := make(chan struct{})
+	c.room = room
+	c.mu.Unlock()
+	c.drained()
+	beat := time.NewTicker(pingAfter)
+	defer beat.Stop()
+	for {
+		select {
+		case <-room:
+			return nil
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		case <-beat.C:
+			if c.state.Load() == flushIdle {
+				c.send(frameAck, nil, buf.Buf{})
+			}
+		}
+	}
+}

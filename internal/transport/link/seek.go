@@ -1,0 +1,85 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+)
+
+const (
+	// seekFor is how long a neighbour keeps the question.
+	seekFor = time.Second
+	// maxSeekers bounds who waits for an offer of one peer.
+	maxSeekers = 1024
+)
+
+// seeking is a Peer's part in the question "do you reach this node?". It costs
+// a frame where an attempt at a detour costs handshakes, and only those who do
+// reach the node answer: so one route among hundreds is found quickly, and a
+// dead node is cheap to look for.
+type seeking struct {
+	// Neighbours that have asked us about the peer.
+	seekers   []*conn
+	seekUntil time.Duration
+}
+
+// seek asks every server and gateway that we have a working direct connection
+// with. The few managers are in every sprint.
+func (n *Node) seek(target string) {
+	asked := map[string]bool{target: true}
+	for _, c := range n.connsWhere(func(c *conn) bool { return !c.relayed && isNode(c.remote.Role) && c.remote.Role != cluster.Manager }) {
+		stuck := c.state.Load() != flushIdle || c.peer != nil && c.peer.Cell() == cluster.Cut
+		if !asked[c.remote.Name] && !stuck {
+			asked[c.remote.Name] = true
+			c.send(frameSeek, []byte(target), buf.Buf{})
+		}
+	}
+}
+
+// sought tests the direct link for a neighbour, who gets an offer if it passes.
+func (p *Peer) sought(by *conn) {
+	p.update(func() {
+		if p.witness() == nil && p.node.starved() {
+			return
+		}
+		if p.clock >= p.seekUntil {
+			p.seekers = nil
+		}
+		if len(p.seekers) < maxSeekers && !slices.Contains(p.seekers, by) {
+			p.seekers = append(p.seekers, by)
+		}
+		p.seekUntil, p.check = p.clock+seekFor, true
+	})
+}
+
+func (p *Peer) makeOffers() {
+	if p.clock < p.seekUntil {
+		for _, c := range p.seekers {
+			c.send(frameOffer, []byte(p.name), buf.Buf{})
+		}
+	}
+	p.seekers = nil
+}
+
+func (n *Node) offered(by Proof, target string) {
+	relay, known := n.lookUp(by.Name)
+	if !known || !isNode(by.Role) {
+		return
+	}
+	for _, lane := range []Lane{Main, Bulk} {
+		n.mu.RLock()
+		p := n.peers[peerKey{target, lane}]
+		n.mu.RUnlock()
+		if p != nil {
+			p.update(func() { p.offered(relay) })
+		}
+	}
+}
+
+func (p *Peer) offered(relay cluster.Address) {
+	if r := p.race; r != nil && r.urgent && len(r.offers) < maxOffers {
+		r.offers = append(r.offers, relay)
+	}
+}

@@ -1,0 +1,248 @@
+package link
+
+import (
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+)
+
+const (
+	// A carrier with work is pinged after pingAfter without a byte, and has
+	// stalled after stallAfter more.
+	pingAfter        = 10 * time.Millisecond
+	stallAfter       = 20 * time.Millisecond
+	routinePingAfter = 200 * time.Millisecond
+	// maxLeeway bounds the extra patience that a peer earns by answering late.
+	maxLeeway = 25 * time.Millisecond
+	// managerLeeway is more still. No I/O waits for a manager, and when one
+	// hiccups the whole fleet would otherwise race to it at once.
+	managerLeeway = 60 * time.Millisecond
+	// headStart is how long relays have before a suspect direct link may compete.
+	headStart = 25 * time.Millisecond
+	// drainFor bounds how long new calls wait for the old ones at a planned change of route.
+	drainFor = 25 * time.Millisecond
+	// A link whose bytes come minGap apart is trickling, and stays so through a silence of up to maxTrickle.
+	minGap, maxTrickle = 60 * time.Millisecond, 900 * time.Millisecond
+	// noRouteAfter is the silence at which Changed is signalled.
+	noRouteAfter = 200 * time.Millisecond
+)
+
+// route is which connection carries a Peer's calls.
+type route struct {
+	carrier *conn // may be nil, and may be the direct connection
+	// successor takes over once the carrier's calls are answered, or at drainUntil.
+	successor  *conn
+	drainUntil time.Duration
+	avoid      bool
+
+	wanted    bool // there are calls or a probe
+	wantedAt  time.Duration
+	usedUntil time.Duration // until when the direct link is worth watching for the calls' sake
+
+	stalled     bool // wanted, and the carrier is missing or silent
+	stalledAt   time.Duration
+	silentSince time.Duration
+
+	lag peak // of the waits for a pong
+	// gap is the same without a limit, and bytesAt when the carrier last brought any.
+	gap     peak
+	bytesAt time.Duration
+
+	failedClasses           uint8 // a bit for each relayClass that has failed in quick succession, the last at failedAt
+	failedAt, corneredUntil time.Duration
+
+	race      *race
+	lastRelay string
+	shunned   []string // relays that stalled, newest last
+}
+
+// steer keeps the calls on a route that works, and returns when to look again.
+func (p *Peer) steer() time.Duration {
+	p.chooseDirect()
+	if p.successor != nil && (p.carrier == nil || !p.calls.inFlight() || p.clock >= p.drainUntil) {
+		p.switchTo(p.successor)
+	}
+
+	if p.probing && p.clock >= p.probeUntil {
+		p.probing = false
+	}
+	wanted := p.calls.first != nil || p.probing
+	if wanted && !p.wanted {
+		p.wantedAt = p.clock
+	}
+	if wanted || p.wanted {
+		p.usedUntil = p.clock + watchFor
+	}
+	p.wanted = wanted
+
+	wait := p.pingCarrier()
+	p.noteSilence()
+
+	shy := wanted && p.carrier != nil && p.successor == nil && !p.cornered() && (p.carrier.limping || !p.carrier.relayed && (p.avoid || p.impaired))
+	if p.stalled || shy {
+		wait = min(wait, p.runRace())
+	} else {
+		p.endRace()
+	}
+	if p.successor != nil {
+		return tick
+	}
+	return wait
+}
+
+// chooseDirect moves the calls to the direct connection if it deserves them, or is all there is.
+func (p *Peer) chooseDirect() {
+	d := p.direct
+	if d == nil || d == p.carrier || p.successor != nil {
+		return
+	}
+	switch {
+	case !p.held() && p.quiet(d) < stallAfter:
+		p.handOver(d)
+	case !p.stalled || p.quiet(p.carrier) < stallAfter && p.carrier != nil:
+	case d.provenAt < p.stalledAt:
+		p.ping(d, padding(largeProbe))
+	case p.clock-p.stalledAt >= headStart && (p.carrier == nil || p.clock-d.provenAt >= tick):
+		// The tick lets a peer that was merely slow answer on the carrier too.
+		if p.carrierFailed(); p.direct == d {
+			p.switchTo(d)
+		}
+	}
+}
+
+// pingCarrier pings a carrier that has work and has gone quiet.
+func (p *Peer) pingCarrier() time.Duration {
+	c := p.carrier
+	if !p.wanted {
+		return never
+	}
+	if c != nil && p.probing {
+		p.ping(c, padding(smallProbe))
+	}
+	if c == nil || c.pinged {
+		if p.Silent() > time.Second {
+			return 10 * tick
+		}
+		return tick
+	}
+	gap := p.calls.pingGap(p.clock)
+	wait := c.heardAt + gap - p.clock
+	if wait <= 0 {
+		p.ping(c, buf.Buf{})
+	}
+	if gap <= 2*pingAfter {
+		return tick
+	}
+	return wait
+}
+
+func (p *Peer) noteSilence() {
+	if p.wanted && p.carrier != nil {
+		p.diagnose(p.carrier)
+	}
+	stalled := p.wanted && (p.carrier == nil || p.quiet(p.carrier) >= p.patience())
+	if stalled && !p.stalled {
+		p.stalledAt, p.silentSince = p.clock, max(p.clock-p.quiet(p.carrier), p.wantedAt)
+	}
+	p.stalled = stalled
+	p.late.Store(stalled)
+	p.shaky.Store(stalled || p.carrier != nil && (p.carrier.relayed || p.carrier.limping || p.quiet(p.carrier) >= pingAfter))
+	var silent time.Duration
+	if stalled {
+		silent = p.clock - p.silentSince - p.slack(p.carrier) - 2*p.node.lateness()
+	}
+	if silent < stallAfter {
+		silent = 0
+	}
+	if was := time.Duration(p.silent.Swap(int64(silent))); was >= noRouteAfter != (silent >= noRouteAfter) {
+		wait.Signal(p.node.changed)
+	}
+}
+
+func (p *Peer) noteDelay(c *conn) {
+	d := p.quiet(c)
+	c.longestGap = max(c.longestGap, d)
+	// Anything longer was an outage, which says nothing of how fast the peer is.
+	if d < suspectAfter {
+		p.lag.note(p.clock, d)
+	}
+}
+
+// patience is the silence of the carrier that counts as a stall. A busy or distant peer gets more.
+func (p *Peer) patience() time.Duration {
+	patience := stallAfter
+	if !p.carrier.losing {
+		patience += min(p.lag.read(p.clock), maxLeeway) + p.slack(p.carrier)
+	}
+	if p.cornered() {
+		patience += corneredLeeway
+	}
+	if p.carrier.remote.Role == cluster.Manager && p.node.self.Role != cluster.Manager {
+		patience += managerLeeway
+	}
+	return patience
+}
+
+// handOver changes route without haste: it holds new calls back while the old
+// are answered, so that few are sent twice and none overtakes another.
+func (p *Peer) handOver(c *conn) { p.successor, p.drainUntil = c, p.clock+drainFor }
+
+// switchTo makes c the carrier at once.
+func (p *Peer) switchTo(c *conn) {
+	old, successor := p.carrier, p.successor
+	p.successor = nil
+	p.setCarrier(c)
+	for _, spare := range []*conn{old, successor} {
+		if spare != c && spare != p.direct {
+			p.drop(spare)
+		}
+	}
+	p.endRace()
+	if c.provenAt == p.clock {
+		p.answered()
+	}
+	if c.relayed {
+		p.node.counts.detours.Add(1)
+	} else if old != nil && old.relayed {
+		p.node.log.Info("back on the direct link", "peer", p.name)
+	}
+}
+
+// setCarrier starts the queue again from its oldest call. Each connection thus
+// carries calls in their original order, and the peer first sees each call
+// after all the earlier ones that are still unanswered.
+func (p *Peer) setCarrier(c *conn) {
+	if p.carrier != nil && p.carrier.relayed {
+		p.node.counts.detoured.Add(-1)
+	}
+	p.carrier, p.calls.unsent = c, p.calls.first
+	if c == nil {
+		return
+	}
+	if c.relayed {
+		p.node.counts.detoured.Add(1)
+	}
+	if !c.pinged {
+		c.heardAt = p.clock
+	}
+	c.gait = newGait(c.sock.repairs(), p.clock)
+	c.wake()
+}
+
+// carrierFailed holds a stall or reset against the route that had it, and drops the connection.
+func (p *Peer) carrierFailed() {
+	switch c := p.carrier; {
+	case c == nil:
+	case c.relayed:
+		if !c.limping {
+			p.detourFailed(c)
+		}
+		p.drop(c)
+	default:
+		p.beginOutage()
+		p.strike()
+		p.drop(c)
+	}
+}
