@@ -129,6 +129,7 @@ func TestSignedRecordServesThoseThatHearNoManager(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		c := s.connect("w1", "g1")
 		s.write(c, '1')
+		time.Sleep(2 * time.Second) // for the leader to have a report from the secondary
 		s.isolate(true, s.a, "g1")
 		_, err := s.Admin().Maintenance(s.Context(), s.a, true)
 		s.must(err)
@@ -136,8 +137,16 @@ func TestSignedRecordServesThoseThatHearNoManager(t *testing.T) {
 			time.Sleep(5 * time.Millisecond)
 		}
 		time.Sleep(20 * time.Millisecond)
-		s.eachManager(s.kill)
-		s.isolate(false, s.a, "g1")
+		if s.unit().Degraded {
+			s.Fatal("the secondary went on alone, so this test shows nothing")
+		}
+		s.isolate(true, s.named("m")...)
+		for _, name := range slices.Concat(s.named("s"), s.named("g")) {
+			if name != s.a && name != "g1" {
+				s.must(s.Cut([][2]string{{name, s.a}, {s.a, name}, {name, "g1"}, {"g1", name}}, false))
+			}
+		}
+		time.Sleep(time.Second) // the new primary has closed the old one's session by now
 		s.write(c, '2')
 		s.expect(c, '2')
 	})

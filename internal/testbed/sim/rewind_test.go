@@ -195,6 +195,7 @@ func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 				if shared {
 					s.write(first, '3')
 				}
+				first.Disconnect(s.Context())
 				c := s.connect("w3", "g2")
 				s.write(c, '2')
 				s.expect(c, '2')

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"causeway/internal/control/admin"
 )
@@ -28,4 +30,42 @@ func TestCopyWaitsForAPartnerThatIsUnheardSinceALeap(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The log is put back to when the first server had the only copy. In its lost
+// end the second had it. Each goes on alone in one history, and neither copy is given up for the other.
+func TestCopiesThatWentSeparateWaysWaitForAnOperator(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.must(s.Stop(s.b, true))
+		s.write(c, '1')
+		time.Sleep(3 * time.Second)
+		rewind := s.copyDisks(append(s.named("m"), s.a)...)
+		s.must(s.Start(s.b))
+		s.whole()
+		s.must(s.Stop(s.a, true))
+		s.write(c, '2')
+
+		others := slices.DeleteFunc(slices.Concat(s.named("s"), s.named("g")), func(name string) bool { return name == s.a || name == s.b })
+		for _, name := range append(others, s.b) {
+			s.must(s.Stop(name, true))
+		}
+		rewind()
+		s.restart(others...)
+		_, err := s.Admin().Drain(s.Context(), s.b, true) // so that the unit takes an epoch after the leap
+		s.must(err)
+		time.Sleep(10 * time.Second)
+		s.write(s.connect("w2", "g2"), '3')
+
+		s.must(s.Start(s.b))
+		time.Sleep(10 * time.Second)
+		s.restart(s.named("s")...)
+		_, err = s.Admin().FinishRestore(s.Context(), nil)
+		s.must(err)
+		s.restart(s.named("g")...)
+		c = s.connect("w1", "g1")
+		s.expectUnavailable(c)
+		s.acceptLoss(s.b)
+		s.expect(c, '2')
+	})
 }
