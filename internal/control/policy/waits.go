@@ -70,7 +70,7 @@ func (b *Brain) waits() []Wait {
 				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
 			case u.Degraded && staleCopyServes(u):
 				w.Offer = u.Secondary
-				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy and lose the writes since.", n.Name, name(u.Secondary))
+				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", n.Name, name(u.Secondary))
 			case u.Degraded:
 				groups.add(u, w, "%s has the only current copy and is out of reach, and %s's stale copy is not at hand: bring %[1]s back.", n.Name, name(u.Secondary))
 			case out(u.Secondary):
@@ -85,11 +85,11 @@ func (b *Brain) waits() []Wait {
 			switch {
 			case !u.Lost:
 			case staleCopyServes(u):
-				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, lost+"accept %s's stale copy and lose the writes since.", name(u.Primary), name(u.Secondary))
+				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, lost+"accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", name(u.Primary), name(u.Secondary))
 			case !b.state.Node(u.Secondary).DiskLost:
 				groups.add(u, Wait{Server: u.Primary, For: u.Secondary}, lost+"bring back %s, which has a stale copy.", name(u.Primary), name(u.Secondary))
 			default:
-				groups.add(u, Wait{Server: u.Primary}, lost+"accept the loss on any working server, which starts from what it has or from zeros.", name(u.Primary))
+				groups.add(u, Wait{Server: u.Primary}, lost+"accept the loss on any working server, where what it lacks gives I/O errors.", name(u.Primary))
 			}
 		}
 	}

@@ -26,8 +26,12 @@ type replacement struct {
 // used. We do know, so we accept the other copy, and the history must show no loss.
 // It runs until ctx ends.
 func overruleLateApprovals(ctx context.Context, target Target, replaced []replacement) {
+	accepted := false
 	for len(replaced) > 0 && wait.Sleep(ctx, time.Second) {
 		client := target.Admin()
+		if accepted {
+			discardAside(ctx, client, target.Fleet().Servers)
+		}
 		for _, r := range replaced {
 			// Without a leader these calls fail, and are made again.
 			if !r.refused(ctx, client) {
@@ -38,8 +42,18 @@ func overruleLateApprovals(ctx context.Context, target Target, replaced []replac
 				risks, _ := client.Stuck(ctx, late.Copies[1])
 				if risks = slices.DeleteFunc(risks, func(risk admin.Risk) bool { return risk.Unit != late.ID }); len(risks) > 0 {
 					_, _ = client.AcceptLoss(ctx, late.Copies[1], risks)
+					accepted = true
 				}
 			}
+		}
+	}
+}
+
+// discardAside gives up the copies that were passed over, so that their servers can be refilled.
+func discardAside(ctx context.Context, client *admin.Client, servers []string) {
+	for _, server := range servers {
+		if copies, _ := client.Aside(ctx, server); len(copies) > 0 {
+			_, _ = client.DiscardAside(ctx, server, copies) // it is tried again in a second
 		}
 	}
 }
