@@ -169,7 +169,7 @@ func (d *dispatcher) replied(p *piece, attempt int, code wire.Code, header []byt
 	again := d.router.answered(p, code, header)
 	p.to.peer = nil // it has answered
 	if !retriable(code) {
-		p.turn.lane.answered = p.turn.lane.answered || p.io.Op != wire.Check
+		p.turn.lane.answered = true
 		d.remove(p)
 		return code, true
 	}

@@ -103,16 +103,24 @@ func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLif
 		life, _ := g.answerLife(ctx, cluster.Identity{}, q)
 		return life
 	}
-	patience := nbd.SilentAfter
-	if n.Down { // which the managers may be wrong about
-		patience = link.CutAfter
-	}
 	peer := g.routes.link.Peer(n.Name, link.Main)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() { // A link counts no silence while this process is paused, nor while its peer answers pings.
+	go func() {
 		defer cancel()
-		for peer.Silent() < patience && wait.Sleep(ctx, reviewEvery) {
+		// A link counts no silence while this process is paused, nor while its peer answers pings by any route.
+		silentFor := func(d time.Duration) bool {
+			for peer.Silent() < d && wait.Sleep(ctx, reviewEvery) {
+			}
+			return ctx.Err() == nil
+		}
+		if !silentFor(link.CutAfter) || n.Down {
+			return
+		}
+		dialing, stop := context.WithTimeout(ctx, link.CutAfter)
+		defer stop()
+		if !g.routes.link.Refused(dialing, n.Addr) { // otherwise its process is gone
+			silentFor(nbd.SilentAfter)
 		}
 	}()
 	life, _ := link.Ask[wire.AskLife, wire.Life](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients

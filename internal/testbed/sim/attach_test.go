@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/admin"
-	"causeway/internal/nbd"
+	"causeway/internal/control/admin"
+	"causeway/internal/frontend/nbd"
 )
 
 // A connection from "w1+b" to the socket of "w1" is another process's.

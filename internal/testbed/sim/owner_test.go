@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/admin"
-	"causeway/internal/load"
-	"causeway/internal/nbd"
-	"causeway/internal/nbd/nbdclient"
-	"causeway/internal/placement"
-	"causeway/internal/simnet"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/load"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend/nbd/nbdclient"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/simnet"
 )
 
 func (s *story) ownership() (o placement.Ownership) {
