@@ -25,8 +25,6 @@ const (
 	Zero
 	// Map returns a prefix of the range as []Extent, in the reply's header.
 	Map
-	// Check asks whether the writer has been Displaced.
-	Check
 	// ReadBeside is a Read that the gateway confirms with the secondary itself.
 	// If the reply's header has a Session before its Receipt, the data is good
 	// only if the secondary, asked after the read began, names that same one.
@@ -107,7 +105,7 @@ func (m *IO) Valid(body int, size int64) bool {
 	case Map:
 		return m.Length > 0
 	default:
-		return m.Op == Check
+		return false
 	}
 }
 

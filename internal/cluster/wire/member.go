@@ -6,7 +6,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Only the leader answers KindJoin, KindChange and KindGeneration. Every
+// Only the leader answers KindJoin, KindChange and the calls in owner.go. Every
 // manager answers KindReport and KindWatch, from the log as it has applied it.
 
 // Redirect takes the place of any call's answer when the code is NotLeader.
@@ -76,16 +76,6 @@ type Watched struct {
 	// Delta must suit a node at any epoch from After up to its own, because
 	// other managers may have brought the node forward in the meantime.
 	Delta *cluster.Delta
-}
-
-// NewGeneration asks for a writer's generation. The code is NotFound if the volume is gone.
-type NewGeneration struct {
-	Volume cluster.VolumeID
-}
-
-// Generated answers NewGeneration.
-type Generated struct {
-	Generation cluster.Generation
 }
 
 // WitnessWait is how long a witness waits for the node to answer.

@@ -19,20 +19,19 @@ type Kind uint8
 
 // Calls to managers.
 const (
-	KindRaft       Kind = 1
-	KindConsensus  Kind = 2 // between managers, outside Raft's own messages
-	KindAdmin      Kind = 3 // an operator's request, forwarded to the leader
-	KindJoin       Kind = 4
-	KindReport     Kind = 5
-	KindWatch      Kind = 6
-	KindChange     Kind = 7
-	KindGeneration Kind = 8
-	KindPeer       Kind = 9 // one manager asks another for its status
-	KindInventory  Kind = 10
-	KindRegister   Kind = 13
-	KindOwn        Kind = 14
-	KindLeave      Kind = 15
-	KindCheckRack  Kind = 28 // would a server be admitted with this rack and address?
+	KindRaft      Kind = 1
+	KindConsensus Kind = 2 // between managers, outside Raft's own messages
+	KindAdmin     Kind = 3 // an operator's request, forwarded to the leader
+	KindJoin      Kind = 4
+	KindReport    Kind = 5
+	KindWatch     Kind = 6
+	KindChange    Kind = 7
+	KindPeer      Kind = 9 // one manager asks another for its status
+	KindInventory Kind = 10
+	KindRegister  Kind = 13
+	KindOwn       Kind = 14
+	KindLeave     Kind = 15
+	KindCheckRack Kind = 28 // would a server be admitted with this rack and address?
 )
 
 // Calls from managers.
@@ -75,7 +74,7 @@ var (
 		KindJoin: members, KindReport: members, KindWatch: members,
 		KindChange: servers, KindInventory: servers, KindSeen: servers,
 		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
-		KindGeneration: gateways, KindIO: gateways, KindVouch: gateways, KindNudge: gateways,
+		KindIO: gateways, KindVouch: gateways, KindNudge: gateways,
 		KindRegister: gateways, KindOwn: gateways, KindLeave: gateways, KindLife: gateways,
 		KindForward: senders, KindAttach: senders,
 	}

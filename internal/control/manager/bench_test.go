@@ -34,7 +34,7 @@ func BenchmarkBurst(b *testing.B) {
 		ids := make([]cluster.VolumeID, burst)
 		creating += all(func(i int) { ids[i] = f.create(fmt.Sprint("v", round, "-", i), 1).Volume.ID })
 		generating += all(func(i int) {
-			if _, err := f.nodes[fmt.Sprint("g", i%12+1)].Generation(context.Background(), ids[i]); err != nil {
+			if _, err := f.nodes[fmt.Sprint("g", i%12+1)].Register(context.Background(), wire.Register{Volume: ids[i]}); err != nil {
 				b.Error(err)
 			}
 		})

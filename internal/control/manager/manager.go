@@ -160,7 +160,6 @@ func (m *Manager) serve() {
 	answerAsLeader(m, wire.KindJoin, (*office).join)
 	answerAsLeader(m, wire.KindInventory, (*office).inventory)
 	answerAsLeader(m, wire.KindChange, (*office).signedChange)
-	answerAsLeader(m, wire.KindGeneration, (*office).generation)
 	answerAsLeader(m, wire.KindRegister, (*office).register)
 	answerAsLeader(m, wire.KindOwn, (*office).own)
 	answerAsLeader(m, wire.KindLeave, (*office).leave)

@@ -37,9 +37,9 @@ func TestBurstOfVolumesAndGenerations(t *testing.T) {
 		for i := range volumes {
 			burst.Go(func() {
 				v := f.create(fmt.Sprint("v", i), 1).Volume
-				g, err := f.nodes["g1"].Generation(context.Background(), v.ID)
-				if _, twice := issued.LoadOrStore(g, true); err != nil || twice {
-					t.Errorf("generation %d, issued twice: %v, error: %v", g, twice, err)
+				g, err := f.nodes["g1"].Register(context.Background(), wire.Register{Volume: v.ID})
+				if _, twice := issued.LoadOrStore(g.Generation, true); err != nil || twice {
+					t.Errorf("generation %d, issued twice: %v, error: %v", g.Generation, twice, err)
 				}
 			})
 		}
@@ -47,7 +47,7 @@ func TestBurstOfVolumesAndGenerations(t *testing.T) {
 		if took := time.Since(began); took > time.Second || f.nodes["g2"].volumes != volumes || f.leader().Status().Term != term {
 			t.Errorf("after %v of virtual time, g2 has %d volumes", took, f.nodes["g2"].volumes)
 		}
-		if _, err := f.nodes["g1"].Generation(context.Background(), volumes+1); !errors.Is(err, wire.NotFound) {
+		if _, err := f.nodes["g1"].Register(context.Background(), wire.Register{Volume: volumes + 1}); !errors.Is(err, wire.NotFound) {
 			t.Errorf("a generation on no volume: %v", err)
 		}
 	})
@@ -75,7 +75,7 @@ func TestCertificateMustMatchTheLog(t *testing.T) {
 		ctx, peer := context.Background(), f.nodes["s1"].link.Peer(leader, link.Main)
 		_, report := link.Ask[wire.Report, any](ctx, peer, wire.KindReport, wire.Report{})
 		_, watch := link.Ask[wire.Watch, any](ctx, peer, wire.KindWatch, wire.Watch{Cluster: id})
-		_, generation := link.Ask[wire.NewGeneration, any](ctx, peer, wire.KindGeneration, wire.NewGeneration{Volume: 1})
+		_, generation := link.Ask[wire.Register, any](ctx, peer, wire.KindRegister, wire.Register{Volume: 1})
 		for _, err := range []error{report, watch, generation} {
 			if !errors.Is(err, wire.Denied) {
 				t.Errorf("got %v", err)
@@ -217,7 +217,7 @@ func TestNodesFollowAReplacedManager(t *testing.T) {
 			f.crash(a.Name)
 		}
 		v := f.create("a", 1).Volume
-		if _, err := f.nodes["g1"].Generation(ctx, v.ID); err != nil || f.managers["m4"].Healthy() != nil {
+		if _, err := f.nodes["g1"].Register(ctx, wire.Register{Volume: v.ID}); err != nil || f.managers["m4"].Healthy() != nil {
 			t.Errorf("generation: %v; health: %v", err, f.managers["m4"].Healthy())
 		}
 	})

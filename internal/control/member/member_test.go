@@ -102,12 +102,12 @@ func (r *rig) serve(name string) {
 			return wire.Joined{Cluster: ourCluster, ID: self, Epoch: 10, Refusal: r.refusal}, wire.OK
 		})
 	})
-	link.Answer(l, wire.KindGeneration, func(_ context.Context, _ cluster.Identity, q wire.NewGeneration) (any, wire.Code) {
+	link.Answer(l, wire.KindRegister, func(_ context.Context, _ cluster.Identity, q wire.Register) (any, wire.Code) {
 		return asLeader(func() (any, wire.Code) {
 			if q.Volume == 0 {
-				return wire.Generated{}, wire.NotFound
+				return wire.Registered{}, wire.NotFound
 			}
-			return wire.Generated{Generation: cluster.Generation(name[1] - '0')}, wire.OK
+			return wire.Registered{Generation: cluster.Generation(name[1] - '0')}, wire.OK
 		})
 	})
 	link.Answer(l, wire.KindReport, func(_ context.Context, _ cluster.Identity, q wire.Report) (a wire.Reported, _ wire.Code) {
@@ -243,11 +243,11 @@ func TestFindsTheLeaderPastASilentOne(t *testing.T) {
 		const election = 700 * time.Millisecond // until which the others still name m2
 		time.AfterFunc(election, func() { r.locked(func() { r.leader = "m3" }) })
 		start := time.Now()
-		if g, err := m.Generation(r.ctx, 1); err != nil || g != 3 || time.Since(start) > election+750*time.Millisecond {
-			r.Errorf("got generation %d and %v after %v", g, err, time.Since(start))
+		if g, err := m.Register(r.ctx, wire.Register{Volume: 1}); err != nil || g.Generation != 3 || time.Since(start) > election+750*time.Millisecond {
+			r.Errorf("got generation %d and %v after %v", g.Generation, err, time.Since(start))
 		}
 		start = time.Now()
-		if _, err := m.Generation(r.ctx, 0); !errors.Is(err, wire.NotFound) || time.Since(start) > 10*time.Millisecond {
+		if _, err := m.Register(r.ctx, wire.Register{}); !errors.Is(err, wire.NotFound) || time.Since(start) > 10*time.Millisecond {
 			r.Errorf("the next call gave %v after %v", err, time.Since(start))
 		}
 	})

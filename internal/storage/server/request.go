@@ -1,13 +1,11 @@
 package server
 
 import (
-	"math"
 	"sync"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/cluster/writers"
 	"causeway/internal/transport/link"
 )
 
@@ -75,12 +73,6 @@ func (u *unit) start(r *request) {
 	}
 	r.hold = hold{from: roundDown(r.io.Offset), to: roundUp(r.io.Offset + r.io.Length), owner: r}
 	switch r.io.Op {
-	case wire.Check:
-		code := wire.OK
-		if u.writers.Rule(writers.Stamp{Generation: r.io.Writer.Generation, Seq: math.MaxUint64}) == writers.Displaced {
-			code = wire.Displaced
-		}
-		r.answer(code, nil, buf.Buf{})
 	case wire.Read, wire.ReadBeside, wire.Map:
 		u.startRead(r)
 	default:

@@ -144,18 +144,13 @@ func TestAttachFailsAtOnceOnADeletedVolume(t *testing.T) {
 		c, detach := s.attach("w1")
 		defer detach()
 		s.write(c, '1')
-		s.deleteByForce()
-		_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: 4 << 20})
+		_, err := s.Admin().DeleteVolume(s.Context(), s.volume(), admin.DeleteOptions{Force: true})
+		s.must(err)
+		_, err = s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: 4 << 20})
 		s.must(err)
 		s.within(time.Second, "the error", func() {
 			s.expectUnavailable(c)
 			s.expectError("a write", c.Write(blockOf('2'), 0), nbd.EIO)
 		})
 	})
-}
-
-func (s *story) deleteByForce() {
-	s.Helper()
-	_, err := s.Admin().DeleteVolume(s.Context(), s.volume())
-	s.must(err)
 }

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/load"
-	"causeway/internal/frontend/nbd"
-	"causeway/internal/frontend/nbd/nbdclient"
 	"causeway/internal/control/placement"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/simnet"
 )
 
