@@ -17,47 +17,57 @@ Weighed on paper; the last was built.
 | **A sequence for each unit, a set of applied numbers, and a floor** | Chosen. The set is as large as the writes in flight, and travels in the same record as the data. |
 
 A floor alone was not enough. If write 5 fails while write 4 is still open, write 6 carries floor 4, and a stray copy of 5
-may land on top of it. So each failure, lost connection or new connection sets a barrier: new writes to that unit wait until
+may land on top of it. So each failure sets a barrier: new writes to that unit wait until
 the open ones end.
 
-## Taking over a volume
+## Writes that the network holds
 
-A newer generation displaces an older one unit by unit, which is all that safety needs. But an old writer that kept
-succeeding on untouched units would surprise anyone. Recording the takeover in the log would make a first write need the
-managers. Instead the first write sends an empty write to every unit, and waits for those at most 20 ms.
+A client gives up a connection with a write still in the network, reconnects, and writes the block again. The old write gets its
+number only when it arrives, so it looks new.
 
-## The hole that multi-conn leaves
+The first design made all connections from one address to one gateway a single writer, as multi-conn needs. A write that covered
+another connection's had to prove that its own was still open, with a round trip to the client's TCP. That took a history of 1,024
+writes, a line for rivals, and 2 to 6% of small writes' throughput. It was still wrong: a connection that joined the old writer raised
+that writer's generation, and so revived its held write after a newer one had been acknowledged through another gateway. Real processes
+reproduced that with no node failing.
 
-Connections from one address to one gateway must be one writer. So when a client gives up a connection with a write still in
-the network, reconnects and writes the block again, the old write arrives looking new. This was first reasoned out, then
-reproduced on real processes: the block held the old data in the first round.
+Now each plain connection is a writer with its own generation, and the question is asked once, when the same identity
+connects again: the earlier connection shows life or is fenced ([owners](owners.md)). Multi-conn is withdrawn where that does not suffice.
 
-Nothing in NBD tells that connection from a live one. The first defence polled the socket for the close that the client
-sent behind the write. That misses a close that is lost, stuck behind more data than the window holds, or never sent because
-the host restarted. Six scripted stories of that kind all read the old data.
+## Asking whether a client is alive
+
+NBD has no ping from the server.
 
 | option | why not |
 | --- | --- |
-| End the older connections when a new one arrives | Multi-conn opens them one after another. |
-| Probe the older ones with a keepalive, and drain them, before the new one writes | Linux sends none until a socket has been idle for 1 s, and a closed socket acknowledges it like an open one. The answer does not show that data is waiting for its retransmission. It also misses a client that turns to a connection which is already open, as the kernel's does after a time-out. |
-| Refuse an older connection's write on top of a newcomer's | It gives `EIO` to a live client that has replaced one of its connections. |
-| Send the first byte of the reply early, and wait for its acknowledgement or a reset | Certain, but 47.8 ms a write: the acknowledgement is delayed. |
-| **The same with two bytes in two segments, and only for a write that covers another connection's** | Chosen. 0.63 ms a write on loopback (`BenchmarkRoundTrip`), most of it the sleep between looks. Linux acknowledges a second small segment as soon as it has been read. |
+| Poll the socket for a close | It misses a close that is lost, stuck behind data, or never sent because the host restarted. Six scripted stories read the old data. |
+| Keepalives alone | A closed socket acknowledges them while its last write and its close await retransmission. Linux also sends none until a socket has been idle for 1 s. |
+| The first bytes of the next reply alone | Certain, since a closed socket answers data with a reset. But only six are known in advance, and an idle owner can be asked any number of times. |
+| Urgent data, or a socket filter on sequence numbers | Not tried. A proxy can turn an urgent byte into a corrupt stream, and the filter needs the connection's first sequence number. |
+| **Five reply bytes, then keepalives, with the sixth byte kept back** | Chosen. A connection that passed on a keepalive must answer the sixth byte before its next request starts. |
 
-The gateway remembers a writer's last 1,024 writes, and takes the acknowledgements of ordinary replies as proof, so few writes
-need the round trip. At first that cost 6 to 7% of `bench io`'s `write-4k` and 4 to 10% of `mix-4k` per core, which use two
-connections to a volume (256 MiB volumes in a tmpfs, 4 cores). With raw system calls and half as many looks, the two
-quietest of six noisy runs differed by 2% and 6%.
+On loopback, with an idle libnbd owner, the first five rivals got their read-only export in under 25 ms and the next three in 1.01 to 1.05 s.
+A rival of another identity cannot be given the volume whatever the answer, so it uses keepalives only: a reset would destroy a
+goodbye that awaits retransmission.
 
-A reply has only six bytes that are known in advance, so one request can ask three times. On a hot block, rivals would overtake it
-during each round trip and use those up. Hence the line, in which later writes to the same bytes wait.
+The old test of a client that turns to a connection which is already open failed on shared volumes when the check was made only in the handshake.
+It is now repeated at the first write. A client that has written on both connections is no longer protected there. The first design did protect it, on one gateway.
 
-Writing out the argument showed two more ways to the same result, and both were reproduced:
+## `attach`
 
-- A write that the gateway was still retrying, and a later one on another open connection, had no barrier between them unless
-  a connection came or went. Now a write waits for any open one to the same bytes from another connection.
-- With no leader, a connection that joined an open writer kept its generation after 1 s, so a write left with another gateway
-  landed on top. It now waits for a leader, as any other new writer does.
+It numbers writes before they enter the network, so only its own socket matters. A write is numbered only while its connection is still
+open, and waits for any open write to the same bytes from another connection. That replaces draining a closed connection before a new one writes,
+and also covers a kernel that turns to a connection it already has.
 
-What is left is in the guarantees: a client that never closes, and a proxy that answers for a client that has gone.
-`causeway attach` numbers the writes before they enter the network, and needs none of this.
+Its life is asked of every gateway, since it changes gateways without the log. It calls one every 400 ms, and echoes each question, so no answer
+is older than its question. The same calls bring a new deadline and news of a deletion. A call held open would have been quicker, but a link
+pings for as long as it has work.
+
+A goodbye on a read-only export forgets no token. The first sketch let it, but a client that reconnects by itself may say goodbye
+to a read-only answer and try again, and would then have written from a stale cache.
+
+## What is left
+
+- A program that returns cannot be told from another of the same identity, except behind `attach`.
+- An idle owner that has been asked five times, and then closes while the network holds its close, passes for alive. Its return gets a read-only export. No data is at risk.
+- On a shared volume: a client that writes on several connections and gives one up, and a proxy that answers for a client that has gone.

@@ -147,45 +147,52 @@ func (w *writer) awaitLeave() {
 	}
 }
 
-// life finds out whether the writer's client is still there.
+// life finds out whether the writer's client is still there. It is unsure if ctx ends first.
 func (w *writer) life(ctx context.Context, prove bool) wire.Life {
-	ctx, cancel := context.WithTimeout(ctx, nbd.SilentAfter)
+	waiting, cancel := context.WithTimeout(ctx, nbd.SilentAfter)
 	defer cancel()
-	if !w.volume.Shared && !happens(ctx, w.opened) { // on a shared volume, two handshakes could wait for each other
+	if !w.volume.Shared && !happens(waiting, w.opened) { // on a shared volume, two handshakes could wait for each other
 		return wire.Unsure
 	}
-	for {
-		w.mu.Lock()
-		sessions := slices.Clone(w.sessions)
-		w.mu.Unlock()
-		if len(sessions) == 0 {
-			break
+	for !happened(w.ended) {
+		if life, open := w.probe(ctx, prove); open {
+			return life
 		}
-		for _, s := range sessions {
-			switch s.Probe(ctx, prove) {
-			case nbd.Alive:
-				return wire.Alive
-			case nbd.Unsure:
-				return wire.Unsure
-			case nbd.Silent:
-				if prove && w.volume.Shared { // it will be fenced, and can only reconnect
-					s.HangUp()
-				}
-				return wire.Silent
-			}
-		}
-		if !wait.Sleep(ctx, time.Millisecond) { // for the last requests to be read: one may be a goodbye
+		// Its last requests have yet to be read, and one may be a goodbye.
+		if !wait.Sleep(ctx, time.Millisecond) {
+			return wire.Unsure
+		} else if waiting.Err() != nil {
 			return wire.Lost
 		}
 	}
-	if <-w.ended; !w.orderly {
-		return wire.Lost
-	} else if !happens(ctx, w.drained) {
+	switch {
+	case w.orderly && !happens(waiting, w.drained):
 		return wire.Unsure
-	} else if w.frees {
+	case w.orderly && w.frees:
 		return wire.Left
 	}
 	return wire.Lost
+}
+
+// probe asks the first of the connections that has not ended, if there is one.
+func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool) {
+	w.mu.Lock()
+	sessions := slices.Clone(w.sessions)
+	w.mu.Unlock()
+	for _, s := range sessions {
+		switch life := s.Probe(ctx, prove); {
+		case life == nbd.Unsure:
+			return wire.Unsure, true
+		case life == nbd.Alive, life == nbd.Silent && w.keeper != nil: // no network hides a close from an attach
+			return wire.Alive, true
+		case life == nbd.Silent:
+			if prove && w.volume.Shared { // it will be fenced, and can only reconnect
+				s.HangUp()
+			}
+			return wire.Silent, true
+		}
+	}
+	return wire.Lost, false
 }
 
 // happens reports whether a channel is closed before ctx ends.

@@ -44,8 +44,8 @@ const (
 	Ended
 	// Silent means that nothing answered for SilentAfter.
 	Silent
-	// Unsure means that the client's host answers, but there is no byte to ask
-	// for proof with until one of its requests has been answered.
+	// Unsure means that the probe was cut short, or that the client's host answers but there
+	// is no byte to ask for proof with until one of its requests has been answered.
 	Unsure
 )
 
@@ -84,11 +84,13 @@ func (s *Session) Probe(ctx context.Context, prove bool) Life {
 			return Alive
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, SilentAfter)
+	asking, cancel := context.WithTimeout(ctx, SilentAfter)
 	defer cancel()
-	life := c.ask(ctx, prove)
+	life := c.ask(asking, prove)
 	if life == Alive && !c.catchUp(ctx) {
 		return Ended
+	} else if life == Silent && ctx.Err() != nil {
+		return Unsure
 	}
 	return life
 }
