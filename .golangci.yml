@@ -5,6 +5,16 @@ run:
 
 linters:
   default: standard
+  enable:
+    - depguard
+  settings:
+    depguard:
+      rules:
+        product:
+          files: ["**/internal/**", "!**/internal/testbed/**", "!$test"]
+          deny:
+            - pkg: causeway/internal/testbed
+              desc: the test beds use the product, and never the reverse
 
 issues:
   max-issues-per-linter: 0

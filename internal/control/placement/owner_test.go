@@ -104,7 +104,7 @@ func TestReleaseBarsTheOwnerAtTheCostOfOneRecord(t *testing.T) {
 	f := withVolume(t, false, 1000)
 	owner := f.client("a")
 	owner.register()
-	owner.own()
+	f.expect("the first write", owner.own(), 0)
 	before := f.Epoch()
 	f.refuse(Command{Release: &Release{Name: "v", Owner: "b"}}, "changed hands")
 	f.must(Command{Release: &Release{Name: "v", Owner: "a"}})
