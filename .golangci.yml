@@ -15,6 +15,11 @@ linters:
           deny:
             - pkg: causeway/internal/testbed
               desc: the test beds use the product, and never the reverse
+        protocols:
+          files: ["**/internal/gateway/**"]
+          deny:
+            - pkg: causeway/internal/frontend/nbd
+              desc: the gateway knows only the neutral request of package frontend
 
 issues:
   max-issues-per-linter: 0

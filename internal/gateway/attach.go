@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 	"causeway/internal/transport/link"
 )
 
@@ -31,7 +30,7 @@ type AttachConfig struct {
 }
 
 // Attachment serves one volume through whichever gateway works. It is an
-// nbd.Backend, whose exports are the volume's name and the empty name.
+// frontend.Backend, whose exports are the volume's name and the empty name.
 type Attachment struct {
 	cfg      AttachConfig
 	id       cluster.VolumeID
@@ -93,9 +92,9 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	return a, nil
 }
 
-// Serve serves local clients until ctx ends. A client that has disconnected by then frees
+// Serve runs a front end for local clients until ctx ends. A client that has disconnected by then frees
 // the volume first: at a shutdown, its goodbye comes only a moment before the signal to stop.
-func (a *Attachment) Serve(ctx context.Context, l net.Listener) error {
+func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) error) error {
 	serving, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer hangUp()
 	defer context.AfterFunc(ctx, func() {
@@ -106,7 +105,7 @@ func (a *Attachment) Serve(ctx context.Context, l net.Listener) error {
 		a.stopping.Store(true)
 		hangUp()
 	})()
-	err := (&nbd.Server{Backend: a, Log: a.cfg.Log}).Serve(serving, l)
+	err := frontEnd(serving)
 	waiting, cancel := context.WithTimeout(a.pipeline.ctx, leaveWait)
 	defer cancel()
 	for _, p := range a.allPrograms() {
@@ -124,35 +123,35 @@ func (a *Attachment) Close() {
 	_, _ = a.ask(ctx, wire.Attach{Stopping: true}) // otherwise the volume counts as open for attachedFor
 }
 
-// List implements nbd.Backend.
-func (a *Attachment) List(nbd.ClientInfo) []string { return []string{a.cfg.Volume} }
+// List implements frontend.Backend.
+func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.Volume} }
 
 func (a *Attachment) lookUp(ctx context.Context, name string) (wire.Attached, error) {
 	if name != "" && name != a.cfg.Volume {
-		return wire.Attached{}, nbd.ErrUnknownExport
+		return wire.Attached{}, frontend.ErrUnknownExport
 	}
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	found, err := a.ask(ctx, wire.Attach{})
 	switch {
 	case errors.Is(err, wire.Denied):
-		err = fmt.Errorf("%w: add this credential's name to the readers or writers of volume %q", nbd.ErrDenied, a.cfg.Volume)
+		err = fmt.Errorf("%w: add this credential's name to the readers or writers of volume %q", frontend.ErrDenied, a.cfg.Volume)
 	case errors.Is(err, wire.NotFound):
-		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", nbd.ErrUnknownExport, a.cfg.Volume)
+		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", frontend.ErrUnknownExport, a.cfg.Volume)
 	case err != nil:
 		err = fmt.Errorf("no gateway answered for volume %q: check `causeway status`: %w", a.cfg.Volume, err)
 	}
 	return found, err
 }
 
-// Info implements nbd.Backend. It takes nothing, and so does not tell whether another owns the volume.
-func (a *Attachment) Info(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Info, error) {
+// Info implements frontend.Backend. It takes nothing, and so does not tell whether another owns the volume.
+func (a *Attachment) Info(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
 	found, err := a.lookUp(ctx, name)
 	return describe(&found.Volume, found.ReadOnly, client.Process != ""), err
 }
 
-// Open implements nbd.Backend.
-func (a *Attachment) Open(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Export, error) {
+// Open implements frontend.Backend.
+func (a *Attachment) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
 	found, err := a.lookUp(ctx, name)
 	var w *writer
 	if err == nil && !found.ReadOnly {

@@ -9,7 +9,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 // attachedFor is how long after its last request, or its last heartbeat, a workstation counts.
@@ -92,7 +92,7 @@ func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
 	select {
 	case life := <-answer:
 		return life
-	case <-time.After(nbd.SilentAfter):
+	case <-time.After(frontend.SilentAfter):
 	case <-ctx.Done():
 	}
 	return wire.Silent

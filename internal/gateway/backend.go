@@ -9,7 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/member"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 // caller is who wants a volume: a certificate's name, an address, or both.
@@ -19,7 +19,7 @@ type caller struct {
 	cert *cluster.Credential
 }
 
-func callerOf(c nbd.ClientInfo) caller {
+func callerOf(c frontend.ClientInfo) caller {
 	who := caller{addr: c.Addr.Unmap()}
 	if c.Certificate != nil {
 		cert, _ := pki.CredentialOf(c.Certificate) // one that names nobody still has a serial number
@@ -60,17 +60,17 @@ func (g *Gateway) may(c caller, v *cluster.Volume) (read, write bool) {
 
 func (g *Gateway) lookUp(name string, who caller) (v *cluster.Volume, readOnly bool, err error) {
 	if v = g.volumeNamed(name); v == nil {
-		return nil, false, nbd.ErrUnknownExport
+		return nil, false, frontend.ErrUnknownExport
 	}
 	read, write := g.may(who, v)
 	if !read {
-		return nil, false, nbd.ErrDenied
+		return nil, false, frontend.ErrDenied
 	}
 	return v, !write, nil
 }
 
-// List implements nbd.Backend.
-func (g *Gateway) List(client nbd.ClientInfo) (names []string) {
+// List implements frontend.Backend.
+func (g *Gateway) List(client frontend.ClientInfo) (names []string) {
 	who := callerOf(client)
 	g.mu.RLock()
 	defer g.mu.RUnlock()
@@ -83,17 +83,17 @@ func (g *Gateway) List(client nbd.ClientInfo) (names []string) {
 	return names
 }
 
-// Info implements nbd.Backend. It takes nothing, and so does not tell whether another owns the volume.
-func (g *Gateway) Info(_ context.Context, name string, client nbd.ClientInfo) (nbd.Info, error) {
+// Info implements frontend.Backend. It takes nothing, and so does not tell whether another owns the volume.
+func (g *Gateway) Info(_ context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
 	v, readOnly, err := g.lookUp(name, callerOf(client))
 	if err != nil {
-		return nbd.Info{}, err
+		return frontend.Info{}, err
 	}
 	return describe(v, readOnly, false), nil
 }
 
-// Open implements nbd.Backend.
-func (g *Gateway) Open(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Export, error) {
+// Open implements frontend.Backend.
+func (g *Gateway) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
 	who := callerOf(client)
 	v, readOnly, err := g.lookUp(name, who)
 	if err != nil {
@@ -123,22 +123,22 @@ type guarded struct {
 	read, write bool
 }
 
-// Close implements nbd.Export.
+// Close implements frontend.Export.
 func (e *guarded) Close(orderly bool) {
 	e.g.connections.change(func() { delete(e.g.connections.open, e) })
 	e.export.Close(orderly)
 }
 
-// Submit implements nbd.Export.
-func (e *guarded) Submit(req *nbd.Request) {
+// Submit implements frontend.Export.
+func (e *guarded) Submit(req *frontend.Request) {
 	if epoch := cluster.Epoch(e.g.applied.Load()); epoch != e.checkedIn {
 		if v := e.g.volume(e.volume.ID); v != nil {
 			e.read, e.write = e.g.may(e.who, v)
 		}
 		e.checkedIn = epoch
 	}
-	if !e.read || !e.write && (req.Op == nbd.OpWrite || req.Op == nbd.OpZero) {
-		req.Done(nbd.EPERM)
+	if !e.read || !e.write && req.Op.Writes() {
+		req.Done(frontend.Denied)
 		return
 	}
 	e.export.Submit(req)

@@ -12,7 +12,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 // connections are a gateway's NBD clients.
@@ -64,7 +64,7 @@ func (g *Gateway) hangUpRevoked(view *member.View) {
 }
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
-func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s *nbd.Session) (*writer, error) {
+func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session) (*writer, error) {
 	record := cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}
 	w := g.pipeline.newWriter(v, record, g.member, s)
 	g.connections.change(func() { g.connections.writers[record.Token] = w })
@@ -81,7 +81,7 @@ func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, 
 
 // open registers a new writer. It returns nil if the log is sure that the client may only
 // read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
-func (w *writer) open(ctx context.Context, s *nbd.Session, register func(context.Context) (wire.Registered, error)) (*writer, error) {
+func (w *writer) open(ctx context.Context, s frontend.Session, register func(context.Context) (wire.Registered, error)) (*writer, error) {
 	defer close(w.opened)
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
@@ -97,7 +97,7 @@ func (w *writer) open(ctx context.Context, s *nbd.Session, register func(context
 		w.log.Warn("gave a client a read-only export", "owner", granted.Owner, "reason", refusal)
 		return nil, nil
 	case errors.Is(err, wire.NotFound):
-		err = nbd.ErrUnknownExport
+		err = frontend.ErrUnknownExport
 	case ctx.Err() != nil:
 		err = unsettled(w.volume.Name)
 	}
@@ -106,7 +106,7 @@ func (w *writer) open(ctx context.Context, s *nbd.Session, register func(context
 }
 
 func unsettled(volume string) error {
-	return fmt.Errorf("%w to volume %s: the managers have no leader in reach, or its last writer is still ending; try again", nbd.ErrUnsettled, volume)
+	return fmt.Errorf("%w to volume %s: the managers have no leader in reach, or its last writer is still ending; try again", frontend.ErrUnsettled, volume)
 }
 
 func refusalIn(a wire.Registered) error {

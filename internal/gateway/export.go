@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 // pipeline is what all the connections of a gateway, or of an attach, have in common.
@@ -24,30 +24,30 @@ func newPipeline(ctx context.Context, d *dispatcher, deadline func() time.Durati
 	return &pipeline{ctx: ctx, dispatcher: d, deadline: deadline, log: log, counts: counters{latency: newLatency()}}
 }
 
-// export is one NBD connection's use of a volume.
+// export is one connection's use of a volume.
 type export struct {
 	*pipeline
 	volume  cluster.Volume
-	info    nbd.Info
-	session *nbd.Session
+	info    frontend.Info
+	session frontend.Session
 	writer  *writer // nil if read-only
 }
 
-func (p *pipeline) newExport(v cluster.Volume, w *writer, s *nbd.Session, joinable bool) *export {
+func (p *pipeline) newExport(v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
 	p.counts.clients.Add(1)
 	return &export{pipeline: p, volume: v, info: describe(&v, w == nil, joinable), session: s, writer: w}
 }
 
 // describe offers multi-conn only where a second connection is not a rival of the
 // first. joinable means that it would be the same writer.
-func describe(v *cluster.Volume, readOnly, joinable bool) nbd.Info {
-	return nbd.Info{Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || v.Shared || joinable}
+func describe(v *cluster.Volume, readOnly, joinable bool) frontend.Info {
+	return frontend.Info{Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || v.Shared || joinable}
 }
 
-// Info implements nbd.Export.
-func (e *export) Info() nbd.Info { return e.info }
+// Info implements frontend.Export.
+func (e *export) Info() frontend.Info { return e.info }
 
-// Close implements nbd.Export.
+// Close implements frontend.Export.
 func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
 	if e.writer != nil && e.writer.part(e.session, orderly) && orderly {
@@ -55,8 +55,8 @@ func (e *export) Close(orderly bool) {
 	}
 }
 
-// Submit implements nbd.Export.
-func (e *export) Submit(req *nbd.Request) {
+// Submit implements frontend.Export.
+func (e *export) Submit(req *frontend.Request) {
 	j := &job{e: e, req: req, began: time.Now(), patience: e.deadline()}
 	j.left.Store(1)
 	if j.writes() {

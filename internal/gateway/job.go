@@ -7,25 +7,25 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
-// job is an NBD request whose pieces are under way.
+// job is a client's request whose pieces are under way.
 type job struct {
 	e        *export
-	req      *nbd.Request
+	req      *frontend.Request
 	began    time.Time
 	patience time.Duration
 	left     atomic.Int32
 	failure  atomic.Uint32 // a wire.Code
 	parts    []buf.Buf
 	part     [1]buf.Buf // backs parts, if that is enough
-	extents  []nbd.Extent
+	extents  []frontend.Extent
 	numbers  *numbering // set once a write has started
 	repeated bool       // under a new generation
 }
 
-func (j *job) writes() bool { return j.req.Op == nbd.OpWrite || j.req.Op == nbd.OpZero }
+func (j *job) writes() bool { return j.req.Op.Writes() }
 
 // fail keeps the first failure.
 func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
@@ -33,7 +33,7 @@ func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 // start submits the pieces, whose deadline runs from began.
 func (j *job) start(began time.Time) {
 	e, req, patience := j.e, j.req, j.patience
-	if req.Op == nbd.OpRead {
+	if req.Op == frontend.OpRead {
 		j.parts = j.part[:]
 		if n := j.count(); n > 1 {
 			j.parts = make([]buf.Buf, n)
@@ -50,7 +50,7 @@ func (j *job) start(began time.Time) {
 		} else {
 			e.dispatcher.submit(p)
 		}
-		if req.Op == nbd.OpStatus { // a prefix is a whole answer
+		if req.Op == frontend.OpStatus { // a prefix is a whole answer
 			break
 		}
 	}
@@ -82,13 +82,13 @@ func (j *job) cut(at int64) *piece {
 	}
 	p := &piece{io: io}
 	switch j.req.Op {
-	case nbd.OpRead:
+	case frontend.OpRead:
 		p.io.Op = wire.Read
-	case nbd.OpStatus:
+	case frontend.OpStatus:
 		p.io.Op, p.io.Length = wire.Map, inUnit
-	case nbd.OpWrite:
+	case frontend.OpWrite:
 		p.io.Op, p.body = wire.Write, j.req.Data.Slice(int(at), int(at+io.Length))
-	case nbd.OpZero:
+	case frontend.OpZero:
 		p.io.Op = wire.Zero
 		switch within := io.Offset % cluster.BlockSize; {
 		case within != 0 || io.Length < cluster.BlockSize: // part of a block is a write like any other
@@ -116,7 +116,7 @@ func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.
 			code = wire.Invalid
 		}
 		for _, extent := range extents {
-			j.extents = append(j.extents, nbd.Extent(extent))
+			j.extents = append(j.extents, frontend.Extent(extent))
 		}
 	}
 	if code != wire.OK {
@@ -139,27 +139,27 @@ func (j *job) release() {
 	op, code := j.req.Op, wire.Code(j.failure.Load())
 	j.e.counts.finished(j.req, code, time.Since(j.began))
 	switch {
-	case code == wire.OK && op == nbd.OpRead:
+	case code == wire.OK && op == frontend.OpRead:
 		j.req.DoneRead(j.parts...)
-	case code == wire.OK && op == nbd.OpStatus:
+	case code == wire.OK && op == frontend.OpStatus:
 		j.req.DoneStatus(j.extents)
 	default:
-		j.req.Done(errno(code))
+		j.req.Done(resultOf(code))
 	}
 	for _, part := range j.parts {
 		part.Release()
 	}
 }
 
-func errno(code wire.Code) nbd.Errno {
+func resultOf(code wire.Code) frontend.Result {
 	switch code {
 	case wire.OK:
-		return nbd.OK
+		return frontend.OK
 	case wire.NoSpace:
-		return nbd.ENOSPC
+		return frontend.NoSpace
 	case wire.Displaced, wire.Denied:
-		return nbd.EPERM
+		return frontend.Denied
 	default:
-		return nbd.EIO
+		return frontend.IOError
 	}
 }

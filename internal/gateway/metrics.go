@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 type counters struct {
@@ -25,7 +25,7 @@ func newLatency() prometheus.Histogram {
 	})
 }
 
-func (c *counters) finished(req *nbd.Request, code wire.Code, took time.Duration) {
+func (c *counters) finished(req *frontend.Request, code wire.Code, took time.Duration) {
 	c.latency.Observe(took.Seconds())
 	switch {
 	case code == wire.TimedOut:
@@ -33,9 +33,9 @@ func (c *counters) finished(req *nbd.Request, code wire.Code, took time.Duration
 		c.failed.Add(1)
 	case code != wire.OK:
 		c.failed.Add(1)
-	case req.Op == nbd.OpRead:
+	case req.Op == frontend.OpRead:
 		c.readBytes.Add(req.Length)
-	case req.Op == nbd.OpWrite:
+	case req.Op == frontend.OpWrite:
 		c.writtenBytes.Add(req.Length)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 // endedKept is how many writers that have ended an attach still answers for.
@@ -19,14 +19,14 @@ const endedKept = 16
 type program struct {
 	*writer
 	a       *Attachment
-	process nbd.Process // never changes
+	process frontend.Process // never changes
 	token   token
 	// inherited means that the token is another process's, and this one has not written yet.
 	inherited bool
 }
 
 // writerFor returns a new connection's writer, or nil for a client that may only read.
-func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, client nbd.ClientInfo) (*writer, error) {
+func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, client frontend.ClientInfo) (*writer, error) {
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	if a.turn.Acquire(ctx, 1) != nil {
@@ -64,12 +64,12 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, client nbd
 	}
 }
 
-func (a *Attachment) readOnly(client nbd.ClientInfo, why wire.Refusal) (*writer, error) {
+func (a *Attachment) readOnly(client frontend.ClientInfo, why wire.Refusal) (*writer, error) {
 	a.pipeline.log.Warn("gave a client a read-only export", "volume", a.cfg.Volume, "process", client.Process, "reason", why)
 	return nil, nil
 }
 
-func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, s *nbd.Session, p *program) (*writer, error) {
+func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, s frontend.Session, p *program) (*writer, error) {
 	p.writer = a.pipeline.newWriter(v, cluster.Writer{Identity: a.cfg.Identity, Token: p.token.Token, Attach: true}, a, s)
 	p.keeper, p.forget = p, a.forgetPrograms
 	a.mu.Lock()

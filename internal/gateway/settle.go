@@ -9,7 +9,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 	"causeway/internal/transport/link"
 )
 
@@ -120,7 +120,7 @@ func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLif
 		dialing, stop := context.WithTimeout(ctx, link.CutAfter)
 		defer stop()
 		if !g.routes.link.Refused(dialing, n.Addr) { // otherwise its process is gone
-			silentFor(nbd.SilentAfter)
+			silentFor(frontend.SilentAfter)
 		}
 	}()
 	life, _ := link.Ask[wire.AskLife, wire.Life](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients

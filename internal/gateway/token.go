@@ -9,7 +9,7 @@ import (
 	"sync"
 
 	"causeway/internal/cluster"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 	"causeway/internal/storage/disk"
 )
 
@@ -31,7 +31,7 @@ type TokenFile struct {
 
 // token is a program that has had the volume open and may still rely on what it read.
 type token struct {
-	Process    nbd.Process        `json:"process"`
+	Process    frontend.Process   `json:"process"`
 	Token      cluster.Nonce      `json:"token"`
 	Generation cluster.Generation `json:"generation"`
 	// Wrote is set in one token at most: that of the last program to own the volume.
@@ -111,7 +111,7 @@ func (t *tokens) change(f func([]token) []token) error {
 // choose returns the token under which a program opens the volume: its own, or else that of the
 // last program to write, or else a new one. It takes over the last writer's because it may be
 // that writer: a kernel device keeps its mount when another process reconnects it.
-func (t *tokens) choose(p nbd.Process) (chosen token, inherited bool, err error) {
+func (t *tokens) choose(p frontend.Process) (chosen token, inherited bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	list, err := t.load()

@@ -11,7 +11,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 const (
@@ -61,7 +61,7 @@ type writer struct {
 
 	mu       sync.Mutex
 	record   cluster.Writer
-	sessions []*nbd.Session
+	sessions []frontend.Session
 	company  bool // it has had more than one connection
 	listed   bool // the log may list it, and so must hear of its end
 	unopened bool // its handshake failed, or gave a read-only export
@@ -71,9 +71,9 @@ type writer struct {
 	waiting  []*job     // for the claim, in order
 }
 
-func (p *pipeline) newWriter(v cluster.Volume, record cluster.Writer, r registry, first *nbd.Session) *writer {
+func (p *pipeline) newWriter(v cluster.Volume, record cluster.Writer, r registry, first frontend.Session) *writer {
 	return &writer{
-		pipeline: p, volume: v, record: record, registry: r, sessions: []*nbd.Session{first},
+		pipeline: p, volume: v, record: record, registry: r, sessions: []frontend.Session{first},
 		log:    p.log.With("volume", v.Name, "client", record.Identity),
 		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
 	}
@@ -98,7 +98,7 @@ func (w *writer) identity() cluster.Writer {
 }
 
 // join adds a connection, unless the writer has ended or been refused.
-func (w *writer) join(s *nbd.Session) (joined bool, refusal wire.Refusal) {
+func (w *writer) join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.sessions) == 0 || w.refusal != 0 {
@@ -109,9 +109,9 @@ func (w *writer) join(s *nbd.Session) (joined bool, refusal wire.Refusal) {
 }
 
 // part removes a connection. The last one ends the writer, and part then reports true.
-func (w *writer) part(s *nbd.Session, orderly bool) (last bool) {
+func (w *writer) part(s frontend.Session, orderly bool) (last bool) {
 	w.mu.Lock()
-	w.sessions = slices.DeleteFunc(w.sessions, func(other *nbd.Session) bool { return other == s })
+	w.sessions = slices.DeleteFunc(w.sessions, func(other frontend.Session) bool { return other == s })
 	last = len(w.sessions) == 0
 	w.mu.Unlock()
 	if last {
@@ -149,7 +149,7 @@ func (w *writer) awaitLeave() {
 
 // life finds out whether the writer's client is still there. It is unsure if ctx ends first.
 func (w *writer) life(ctx context.Context, prove bool) wire.Life {
-	waiting, cancel := context.WithTimeout(ctx, nbd.SilentAfter)
+	waiting, cancel := context.WithTimeout(ctx, frontend.SilentAfter)
 	defer cancel()
 	if !w.volume.Shared && !happens(waiting, w.opened) { // on a shared volume, two handshakes could wait for each other
 		return wire.Unsure
@@ -181,11 +181,11 @@ func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool)
 	w.mu.Unlock()
 	for _, s := range sessions {
 		switch life := s.Probe(ctx, prove); {
-		case life == nbd.Unsure:
+		case life == frontend.Unsure:
 			return wire.Unsure, true
-		case life == nbd.Alive, life == nbd.Silent && w.keeper != nil: // no network hides a close from an attach
+		case life == frontend.Alive, life == frontend.Silent && w.keeper != nil: // no network hides a close from an attach
 			return wire.Alive, true
-		case life == nbd.Silent:
+		case life == frontend.Silent:
 			if prove && w.volume.Shared { // it will be fenced, and can only reconnect
 				s.HangUp()
 			}

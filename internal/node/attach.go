@@ -15,6 +15,7 @@ import (
 	"causeway/internal/base/unixsock"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
+	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
@@ -72,7 +73,8 @@ func Attach(parent context.Context, o AttachOptions) error {
 	}
 	defer func() { _ = listener.Close() }()
 	o.Ready()
-	if err := attachment.Serve(ctx, listener); ctx.Err() == nil {
+	server := &nbd.Server{Backend: attachment, Log: o.Log}
+	if err := attachment.Serve(ctx, func(ctx context.Context) error { return server.Serve(ctx, listener) }); ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
 	"causeway/internal/testbed/nbdclient"
@@ -25,11 +26,11 @@ func cpuNanoseconds(b *testing.B) int64 {
 // BenchmarkLoopback measures the server and the client together, with a backend that does nothing.
 func BenchmarkLoopback(b *testing.B) {
 	data := buf.Buf{B: make([]byte, 1<<20)}
-	addr := serveTCP(b, &nbd.Server{Backend: nbdtest.Backend{"a": {Size: 1 << 20, Intercept: func(r *nbd.Request) {
-		if r.Op == nbd.OpRead {
+	addr := serveTCP(b, &nbd.Server{Backend: nbdtest.Backend{"a": {Size: 1 << 20, Intercept: func(r *frontend.Request) {
+		if r.Op == frontend.OpRead {
 			r.DoneRead(data.Slice(0, int(r.Length)))
 		} else {
-			r.Done(nbd.OK)
+			r.Done(frontend.OK)
 		}
 	}}}})
 	for name, command := range map[string]proto.Command{"read": proto.CmdRead, "write": proto.CmdWrite} {

@@ -14,6 +14,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/base/tempo"
 	"causeway/internal/base/wait"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -27,11 +28,11 @@ type conn struct {
 	conn       net.Conn // socket, or TLS over it
 	in         *proto.Reader
 	hangUp     func()
-	session    *Session
+	session    *session
 	memory     *memory
 	name       string
-	export     Export
-	info       Info
+	export     frontend.Export
+	info       frontend.Info
 	structured bool
 	status     bool // the client may ask for block status
 
@@ -58,7 +59,7 @@ func newConn(socket net.Conn, h *handshake, m *memory, hangUp func()) *conn {
 		conn:       h.conn,
 		in:         proto.NewReader(h.conn),
 		hangUp:     hangUp,
-		session:    h.client.Session,
+		session:    h.session,
 		memory:     m,
 		name:       h.name,
 		export:     h.export,
@@ -173,14 +174,14 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	if errno := c.check(h); errno != OK || length == 0 || h.Command == proto.CmdFlush {
 		return c.answerAtOnce(ctx, h, errno)
 	}
-	op, cost := OpZero, int64(0)
+	op, cost := frontend.OpZero, int64(0)
 	switch {
 	case h.Command == proto.CmdRead:
-		op, cost = OpRead, length
+		op, cost = frontend.OpRead, length
 	case h.Command == proto.CmdWrite:
-		op, cost = OpWrite, max(int64(1)<<bits.Len64(uint64(length-1)), preferredBlock) // as buf.Get rounds it
+		op, cost = frontend.OpWrite, max(int64(1)<<bits.Len64(uint64(length-1)), preferredBlock) // as buf.Get rounds it
 	case h.Command == proto.CmdBlockStatus:
-		op, cost = OpStatus, 8*maxExtents
+		op, cost = frontend.OpStatus, 8*maxExtents
 	case h.Flags&proto.FlagNoHole != 0:
 		return c.writeZeros(ctx, h)
 	}
@@ -189,22 +190,22 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 		return err
 	}
 	r.Op, r.Offset, r.Length = op, int64(h.Offset), length
-	if op == OpWrite {
+	if op == frontend.OpWrite {
 		r.Data = buf.Get(int(length))
 		if err := c.readPayload(r.Data.B); err != nil {
-			r.Done(EIO)
+			r.answer(EIO)
 			return fmt.Errorf("a write was cut short: %v", err)
 		}
 	}
 	return c.submit(ctx, r)
 }
 
-func (c *conn) submit(ctx context.Context, r *Request) error {
+func (c *conn) submit(ctx context.Context, r *request) error {
 	if err := c.payProof(ctx); err != nil {
-		r.Done(EIO)
+		r.answer(EIO)
 		return err
 	}
-	c.export.Submit(r)
+	c.export.Submit(&r.Request)
 	return nil
 }
 
@@ -261,7 +262,7 @@ func (c *conn) answerAtOnce(ctx context.Context, h proto.Header, errno Errno) er
 	if err != nil {
 		return err
 	}
-	r.Done(errno)
+	r.answer(errno)
 	return nil
 }
 
@@ -276,7 +277,7 @@ func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
 		}
 		// Pieces end on round offsets, so that no block is split between two.
 		length := min(end-at, proto.Step-at%proto.Step)
-		r.Op, r.Offset, r.Length, r.series = OpWrite, at, length, whole
+		r.Op, r.Offset, r.Length, r.series = frontend.OpWrite, at, length, whole
 		r.Data = buf.Get(int(length))
 		clear(r.Data.B)
 		if err := c.submit(ctx, r); err != nil {
@@ -292,7 +293,7 @@ func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
 // The wait can be long, and meanwhile nothing is read, so the client's end goes
 // unnoticed. It may have given up, connected again and written the same blocks.
 // What it left unread here must then not be submitted on top of those writes.
-func (c *conn) admit(ctx context.Context, h proto.Header, cost int64) (*Request, error) {
+func (c *conn) admit(ctx context.Context, h proto.Header, cost int64) (*request, error) {
 	cost = max(cost, minCost)
 	// Only this goroutine adds to held, so what it sees errs on the safe side.
 	taken := c.memory.try(c.holding(), cost)
@@ -309,8 +310,8 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost int64) (*Request,
 	c.mu.Lock()
 	c.held = c.held.plus(taken)
 	c.mu.Unlock()
-	r := requests.Get().(*Request)
-	r.conn, r.header, r.charge = c, h, taken
+	r := requests.Get().(*request)
+	r.Reply, r.conn, r.header, r.charge = r, c, h, taken
 	return r, nil
 }
 

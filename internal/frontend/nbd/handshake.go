@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -28,9 +29,10 @@ var order = proto.Order
 // handshake is the state of one client's negotiation. It reads without a
 // buffer, so that no plain text sent behind STARTTLS can pass for encrypted.
 type handshake struct {
-	server *Server
-	conn   net.Conn
-	client ClientInfo
+	server  *Server
+	conn    net.Conn
+	client  frontend.ClientInfo
+	session *session
 
 	noZeroes   bool
 	secure     bool
@@ -42,7 +44,7 @@ type handshake struct {
 
 	// Set once the client has chosen.
 	name   string
-	export Export
+	export frontend.Export
 }
 
 // run negotiates until an export is open or the session is over.
@@ -188,10 +190,10 @@ func (h *handshake) startTLS(ctx context.Context) error {
 	return nil
 }
 
-func (h *handshake) open(ctx context.Context, name string) (Info, error) {
+func (h *handshake) open(ctx context.Context, name string) (frontend.Info, error) {
 	export, err := h.server.Backend.Open(ctx, name, h.client)
 	if err != nil {
-		return Info{}, err
+		return frontend.Info{}, err
 	}
 	h.name, h.export = name, export
 	return export.Info(), nil
@@ -215,7 +217,7 @@ func (h *handshake) infoOrGo(ctx context.Context, data []byte) error {
 		h.refuse(proto.RepErrInvalid, "malformed export name or information requests")
 		return nil
 	}
-	var info Info
+	var info frontend.Info
 	var err error
 	if h.option == proto.OptGo {
 		info, err = h.open(ctx, name)
@@ -223,9 +225,9 @@ func (h *handshake) infoOrGo(ctx context.Context, data []byte) error {
 		info, err = h.server.Backend.Info(ctx, name, h.client)
 	}
 	switch {
-	case errors.Is(err, ErrDenied):
+	case errors.Is(err, frontend.ErrDenied):
 		h.refuse(proto.RepErrPolicy, err.Error())
-	case errors.Is(err, ErrUnsettled):
+	case errors.Is(err, frontend.ErrUnsettled):
 		h.refuse(proto.RepErrUnknown, err.Error())
 		return errors.Join(err, h.flush())
 	case err != nil:
@@ -243,7 +245,7 @@ func (h *handshake) infoOrGo(ctx context.Context, data []byte) error {
 	return nil
 }
 
-func (h *handshake) appendExport(b []byte, info Info) []byte {
+func (h *handshake) appendExport(b []byte, info frontend.Info) []byte {
 	flags := uint16(proto.HasFlags | proto.SendFlush)
 	if info.MultiConn {
 		flags |= proto.CanMultiConn

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
 	"causeway/internal/testbed/nbdclient"
@@ -17,7 +18,7 @@ import (
 // real budgets without using the memory. It counts the bytes asked for.
 func (r *rig) countReads() *atomic.Int64 {
 	asked, data := new(atomic.Int64), buf.Buf{B: make([]byte, nbd.MaxPayload)}
-	r.Backend["a"].Intercept = func(q *nbd.Request) {
+	r.Backend["a"].Intercept = func(q *frontend.Request) {
 		asked.Add(q.Length)
 		q.DoneRead(data.Slice(0, int(q.Length)))
 	}
@@ -99,7 +100,7 @@ func TestStoppedClientsAreEvictedWhenOthersWait(t *testing.T) {
 
 func TestClientsThatWaitForTheBackendAreNotEvicted(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
-		r.Backend["ro"].Intercept = func(q *nbd.Request) { time.AfterFunc(15*time.Second, func() { q.Done(nbd.EIO) }) }
+		r.Backend["ro"].Intercept = func(q *frontend.Request) { time.AfterFunc(15*time.Second, func() { q.Done(frontend.IOError) }) }
 		const clients = 20 // more than the shared pool has room for
 		results, p := make(chan error, clients), make([]byte, nbd.MaxPayload)
 		for range clients {
@@ -117,9 +118,9 @@ func TestClientsThatWaitForTheBackendAreNotEvicted(t *testing.T) {
 func TestRequestsLeftBehindByADeadClientAreDropped(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		var submitted atomic.Int64
-		r.Backend["a"].Intercept = func(q *nbd.Request) {
+		r.Backend["a"].Intercept = func(q *frontend.Request) {
 			submitted.Add(1)
-			time.AfterFunc(time.Second, func() { q.Done(nbd.OK) })
+			time.AfterFunc(time.Second, func() { q.Done(frontend.OK) })
 		}
 		c := r.opened()
 		c.write(bytes.Repeat(proto.Header{Command: proto.CmdTrim, Length: 1}.Append(nil), 16390))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -22,9 +23,6 @@ import (
 // holds its last writes and its close. So the sixth byte is kept back: a connection that
 // has passed for alive without proof gives that proof before its next request starts.
 const (
-	// SilentAfter is how long a client has to answer a probe.
-	SilentAfter = 2 * time.Second
-
 	// catchUpWait bounds the wait for a busy client to be read to its end.
 	catchUpWait = 250 * time.Millisecond
 
@@ -32,25 +30,8 @@ const (
 	firstLook, slowest = 200 * time.Microsecond, 50 * time.Millisecond
 )
 
-// Life is what a probe found.
-type Life uint8
-
-// The findings.
-const (
-	// Alive means that the client had the connection open after the probe began,
-	// or else that nothing more from it will be submitted.
-	Alive Life = iota
-	// Ended means that the client has closed the connection, or said goodbye. Export.Close tells which.
-	Ended
-	// Silent means that nothing answered for SilentAfter.
-	Silent
-	// Unsure means that the probe was cut short, or that the client's host answers but there
-	// is no byte to ask for proof with until one of its requests has been answered.
-	Unsure
-)
-
-// Session is a backend's handle on one client's connection.
-type Session struct {
+// session implements frontend.Session.
+type session struct {
 	socket net.Conn
 	local  bool
 	hangUp func()
@@ -60,11 +41,11 @@ type Session struct {
 }
 
 // HangUp ends the connection.
-func (s *Session) HangUp() { s.hangUp() }
+func (s *session) HangUp() { s.hangUp() }
 
 // Closed reports whether the client has closed the connection, even if requests that it
 // sent before that are still unread. Only a Unix socket tells that from a close of one direction.
-func (s *Session) Closed() bool {
+func (s *session) Closed() bool {
 	if s.local {
 		return proto.Broken(s.socket)
 	}
@@ -74,38 +55,38 @@ func (s *Session) Closed() bool {
 // Probe finds out whether the client still has the connection open. Without prove it may take
 // a closed connection for alive, but it provokes no reset, which would destroy a goodbye that
 // the client has yet to send again.
-func (s *Session) Probe(ctx context.Context, prove bool) Life {
+func (s *session) Probe(ctx context.Context, prove bool) frontend.Life {
 	c := s.conn.Load()
 	if c == nil {
 		s.owesProof.Store(true)
 		if c = s.conn.Load(); c == nil && proto.Ended(s.socket) {
-			return Ended
+			return frontend.Ended
 		} else if c == nil {
-			return Alive
+			return frontend.Alive
 		}
 	}
-	asking, cancel := context.WithTimeout(ctx, SilentAfter)
+	asking, cancel := context.WithTimeout(ctx, frontend.SilentAfter)
 	defer cancel()
 	life := c.ask(asking, prove)
-	if life == Alive && !c.catchUp(ctx) {
-		return Ended
-	} else if life == Silent && ctx.Err() != nil {
-		return Unsure
+	if life == frontend.Alive && !c.catchUp(ctx) {
+		return frontend.Ended
+	} else if life == frontend.Silent && ctx.Err() != nil {
+		return frontend.Unsure
 	}
 	return life
 }
 
 // ask waits for an answer from the client's TCP.
-func (c *conn) ask(ctx context.Context, prove bool) Life {
+func (c *conn) ask(ctx context.Context, prove bool) frontend.Life {
 	began, sent := time.Now(), proto.Delivered(c.socket).Sent
-	asked, pinging, life := false, false, Silent
+	asked, pinging, life := false, false, frontend.Silent
 	for {
 		d := proto.Delivered(c.socket)
 		switch {
 		case !d.Open || c.over.Load():
-			return Ended
+			return frontend.Ended
 		case d.Acknowledged > sent:
-			return Alive
+			return frontend.Alive
 		case asked:
 		case prove && c.sendEarly(replyStartSize-1):
 			asked = true
@@ -114,13 +95,13 @@ func (c *conn) ask(ctx context.Context, prove bool) Life {
 			defer c.keepPinging()()
 		case !proto.HeardWithin(c.socket, time.Since(began)):
 		case !prove:
-			return Alive
+			return frontend.Alive
 		default:
 			// The order matters: a request either is counted here, or finds the debt.
 			if c.session.owesProof.Store(true); c.holding().requests == 0 {
-				return Alive
+				return frontend.Alive
 			}
-			life = Unsure
+			life = frontend.Unsure
 		}
 		if ctx.Err() != nil {
 			return life
@@ -206,7 +187,7 @@ func (c *conn) sendEarly(limit int) bool {
 
 // resume returns what is left to send of a reply whose start has gone early.
 // The caller holds the connection's lock.
-func (r *Request) resume(head []byte) []byte {
+func (r *request) resume(head []byte) []byte {
 	c := r.conn
 	if c.structured && order.Uint32(head) == proto.MagicSimple {
 		head = r.appendOutcome(nil, Errno(order.Uint32(head[4:])))

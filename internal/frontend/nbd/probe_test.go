@@ -13,6 +13,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
 	"causeway/internal/testbed/nbdclient"
@@ -21,14 +22,14 @@ import (
 
 // watched is a backend of one disk that shows its tests each connection, and how it ended.
 type watched struct {
-	nbd.Backend
+	frontend.Backend
 	*nbdtest.Disk
-	opened chan nbd.ClientInfo
+	opened chan frontend.ClientInfo
 	closed chan bool
 }
 
 func watch(disk *nbdtest.Disk) *watched {
-	return &watched{Disk: disk, opened: make(chan nbd.ClientInfo, 64), closed: make(chan bool, 64)}
+	return &watched{Disk: disk, opened: make(chan frontend.ClientInfo, 64), closed: make(chan bool, 64)}
 }
 
 type watchedExport struct {
@@ -38,17 +39,17 @@ type watchedExport struct {
 
 func (e watchedExport) Close(orderly bool) { e.closed <- orderly }
 
-func (w *watched) Info(context.Context, string, nbd.ClientInfo) (nbd.Info, error) {
+func (w *watched) Info(context.Context, string, frontend.ClientInfo) (frontend.Info, error) {
 	return w.Disk.Info(), nil
 }
 
-func (w *watched) Open(_ context.Context, _ string, client nbd.ClientInfo) (nbd.Export, error) {
+func (w *watched) Open(_ context.Context, _ string, client frontend.ClientInfo) (frontend.Export, error) {
 	w.opened <- client
 	return watchedExport{w.Disk, w.closed}, nil
 }
 
 // overTCP connects through the kernel, whose answers are what these tests are about.
-func overTCP(t *testing.T, w *watched, o nbdclient.Options) (*nbdclient.Client, *nbd.Session) {
+func overTCP(t *testing.T, w *watched, o nbdclient.Options) (*nbdclient.Client, frontend.Session) {
 	socket, err := net.Dial("tcp", serveTCP(t, &nbd.Server{Backend: w}))
 	must(t, err)
 	c, err := nbdclient.Connect(t.Context(), socket, "a", o)
@@ -58,7 +59,7 @@ func overTCP(t *testing.T, w *watched, o nbdclient.Options) (*nbdclient.Client, 
 	return c, (<-w.opened).Session
 }
 
-func expectLife(t *testing.T, s *nbd.Session, prove bool, want nbd.Life) {
+func expectLife(t *testing.T, s frontend.Session, prove bool, want frontend.Life) {
 	t.Helper()
 	if got := s.Probe(t.Context(), prove); got != want {
 		t.Errorf("a probe found %d, want %d", got, want)
@@ -74,22 +75,22 @@ func TestAnIdleClientIsAliveHoweverOftenItIsAsked(t *testing.T) {
 			c, session := overTCP(t, w, nbdclient.Options{Simple: simple})
 			for i, probes := range []int{1, 2, 3, 4, 5, 7} {
 				for range probes {
-					expectLife(t, session, true, nbd.Alive)
+					expectLife(t, session, true, frontend.Alive)
 				}
 				data, got := bytes.Repeat([]byte{byte(i)}, 4096), make([]byte, 4096)
 				must(t, c.Write(data, 0))
-				expectLife(t, session, true, nbd.Alive)
+				expectLife(t, session, true, frontend.Alive)
 				if err := c.Write(data, 1<<20); err != nbd.ENOSPC {
 					t.Errorf("a write past the end gave %v", err)
 				}
-				expectLife(t, session, true, nbd.Alive)
+				expectLife(t, session, true, frontend.Alive)
 				if must(t, c.Read(got, 0)); !bytes.Equal(got, data) {
 					t.Errorf("after %d probes the block reads wrong", probes)
 				}
 			}
-			expectLife(t, session, false, nbd.Alive)
+			expectLife(t, session, false, frontend.Alive)
 			c.Disconnect(t.Context())
-			if expectLife(t, session, true, nbd.Ended); !<-w.closed {
+			if expectLife(t, session, true, frontend.Ended); !<-w.closed {
 				t.Error("a goodbye did not count as one")
 			}
 		})
@@ -98,18 +99,18 @@ func TestAnIdleClientIsAliveHoweverOftenItIsAsked(t *testing.T) {
 
 func TestAClientWithARequestOpenIsNotVouchedForWithoutProof(t *testing.T) {
 	t.Parallel()
-	held := make(chan *nbd.Request, 1)
-	c, session := overTCP(t, watch(&nbdtest.Disk{Size: 4096, Intercept: func(r *nbd.Request) { held <- r }}), nbdclient.Options{})
+	held := make(chan *frontend.Request, 1)
+	c, session := overTCP(t, watch(&nbdtest.Disk{Size: 4096, Intercept: func(r *frontend.Request) { held <- r }}), nbdclient.Options{})
 	written := make(chan error)
 	go func() { written <- c.Write(make([]byte, 4096), 0) }()
 	r := <-held
 	for range 5 {
-		expectLife(t, session, true, nbd.Alive)
+		expectLife(t, session, true, frontend.Alive)
 	}
-	expectLife(t, session, true, nbd.Unsure)
-	r.Done(nbd.OK)
+	expectLife(t, session, true, frontend.Unsure)
+	r.Done(frontend.OK)
 	must(t, <-written)
-	expectLife(t, session, true, nbd.Alive)
+	expectLife(t, session, true, frontend.Alive)
 }
 
 // Other people's clients must bear a reply that stops after a few bytes.
@@ -127,7 +128,7 @@ func TestToolsBearProbes(t *testing.T) {
 		disk := &nbdtest.Disk{Size: 2 << 20}
 		w := watch(disk)
 		var sessions sync.Map
-		disk.Intercept = func(r *nbd.Request) {
+		disk.Intercept = func(r *frontend.Request) {
 			for len(w.opened) > 0 {
 				select {
 				case client := <-w.opened:
@@ -137,7 +138,7 @@ func TestToolsBearProbes(t *testing.T) {
 			}
 			go func() {
 				for s := range sessions.Range {
-					if s.(*nbd.Session).Probe(t.Context(), true) == nbd.Silent {
+					if s.(frontend.Session).Probe(t.Context(), true) == frontend.Silent {
 						t.Error("a live client seems to be silent")
 					}
 				}
@@ -161,8 +162,8 @@ func TestToolsBearProbes(t *testing.T) {
 // The client's close is stuck behind more writes than the sockets hold.
 func TestAProbeFindsACloseThatHasNotArrived(t *testing.T) {
 	arrived, judged := make(chan struct{}), make(chan struct{})
-	w := watch(&nbdtest.Disk{Size: 1 << 30, Intercept: func(r *nbd.Request) {
-		defer r.Done(nbd.EIO)
+	w := watch(&nbdtest.Disk{Size: 1 << 30, Intercept: func(r *frontend.Request) {
+		defer r.Done(frontend.IOError)
 		if r.Offset == 0 {
 			close(arrived)
 			<-judged
@@ -177,7 +178,7 @@ func TestAProbeFindsACloseThatHasNotArrived(t *testing.T) {
 	if session.Closed() {
 		t.Error("the close has arrived, so this test shows nothing")
 	}
-	expectLife(t, session, true, nbd.Ended)
+	expectLife(t, session, true, frontend.Ended)
 	if close(judged); <-w.closed {
 		t.Error("a close without a goodbye counted as orderly")
 	}

@@ -6,16 +6,15 @@ import (
 	"net"
 	"os"
 
+	"causeway/internal/frontend"
+
 	"golang.org/x/sys/unix"
 )
 
-// Process names a local process until the host restarts. It is empty if that is not known.
-type Process string
-
 // processOf returns the process that made a connection to a Unix socket.
-func processOf(socket net.Conn) Process {
+func processOf(socket net.Conn) frontend.Process {
 	if simulated, ok := socket.(interface{ PeerProcess() string }); ok {
-		return Process(simulated.PeerProcess())
+		return frontend.Process(simulated.PeerProcess())
 	}
 	local, ok := socket.(*net.UnixConn)
 	if !ok {
@@ -28,7 +27,7 @@ func processOf(socket net.Conn) Process {
 	if peer == nil || peer.Pid == 0 { // it is in another PID namespace
 		return ""
 	}
-	return Process(fmt.Sprintf("pid %d, started at tick %s", peer.Pid, startTime(peer.Pid)))
+	return frontend.Process(fmt.Sprintf("pid %d, started at tick %s", peer.Pid, startTime(peer.Pid)))
 }
 
 // startTime tells apart processes that have had the same ID. It is field 22 in proc_pid_stat(5).

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
 	"causeway/internal/testbed/nbdclient"
@@ -31,15 +32,15 @@ type rig struct {
 }
 
 type countedExport struct {
-	nbd.Export
+	frontend.Export
 	open *atomic.Int32
 }
 
 func (e countedExport) Close(bool) { e.open.Add(-1) }
 
-func (r *rig) Open(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Export, error) {
+func (r *rig) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
 	if name == "secret" {
-		return nil, nbd.ErrDenied
+		return nil, frontend.ErrDenied
 	}
 	export, err := r.Backend.Open(ctx, name, client)
 	if err != nil {
@@ -270,7 +271,7 @@ func TestBlockStatus(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		c := r.client("a", nbdclient.Options{})
 		must(t, c.Write(randomBytes(1, 8192), 8192))
-		want := []nbd.Extent{{Length: 8092, Hole: true}, {Length: 8192}, {Length: 3716, Hole: true}}
+		want := []frontend.Extent{{Length: 8092, Hole: true}, {Length: 8192}, {Length: 3716, Hole: true}}
 		got, err := c.Status(100, 20000)
 		one := nbdclient.Request{Command: proto.CmdBlockStatus, Flags: proto.FlagReqOne, Offset: 100, Length: 20000}
 		must(t, errors.Join(err, c.Do(&one)))
@@ -283,9 +284,9 @@ func TestBlockStatus(t *testing.T) {
 func TestZeroingWithoutHolesFailsIfAnyPieceDoes(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		disk := r.Backend["a"]
-		disk.Intercept = func(q *nbd.Request) {
+		disk.Intercept = func(q *frontend.Request) {
 			if q.Offset == 1<<20 {
-				q.Done(nbd.ENOSPC)
+				q.Done(frontend.NoSpace)
 			} else {
 				disk.Serve(q)
 			}
@@ -300,7 +301,7 @@ func TestZeroingWithoutHolesFailsIfAnyPieceDoes(t *testing.T) {
 func TestGoodbyeClosesTheExportAtOnceAndStillAnswers(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		disk := r.Backend["a"]
-		disk.Intercept = func(q *nbd.Request) {
+		disk.Intercept = func(q *frontend.Request) {
 			time.AfterFunc(time.Duration(q.Offset)*time.Second, func() { disk.Serve(q) })
 		}
 		c := r.opened()

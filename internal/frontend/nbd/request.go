@@ -7,21 +7,16 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
 )
 
 // maxExtents bounds a block status reply. The client asks again for the rest.
 const maxExtents = 8192
 
-// Request is a command that lies within its export, is allowed there, and has
-// a positive Length. It is finished by exactly one call of Done, DoneRead or
-// DoneStatus, from any goroutine. Those calls never block and never call the
-// Export. The Request is reused after them, so it must not be touched again.
-type Request struct {
-	Op             Op
-	Offset, Length int64
-	Data           buf.Buf // a write's bytes, borrowed until the request is finished
-
+// request is a frontend.Request, and its Reply.
+type request struct {
+	frontend.Request
 	conn   *conn
 	header proto.Header
 	charge charge
@@ -34,10 +29,10 @@ type series struct {
 	errno      Errno // of the first piece to fail
 }
 
-var requests = sync.Pool{New: func() any { return new(Request) }}
+var requests = sync.Pool{New: func() any { return new(request) }}
 
-// Failed reports whether an earlier piece of the client's request has failed, so that this one need not be done.
-func (r *Request) Failed() bool {
+// Failed implements frontend.Reply.
+func (r *request) Failed() bool {
 	if r.series == nil {
 		return false
 	}
@@ -46,11 +41,13 @@ func (r *Request) Failed() bool {
 	return r.series.errno != OK
 }
 
-// Done fails any request, or finishes a write or a zeroing.
-func (r *Request) Done(errno Errno) {
+// Done implements frontend.Reply.
+func (r *request) Done(result frontend.Result) { r.answer(errnos[result]) }
+
+func (r *request) answer(errno Errno) {
 	var scratch [26]byte
 	switch {
-	case errno == OK && r.Length > 0 && (r.Op == OpRead || r.Op == OpStatus):
+	case errno == OK && r.Length > 0 && (r.Op == frontend.OpRead || r.Op == frontend.OpStatus):
 		panic("nbd: a successful read or status needs DoneRead or DoneStatus")
 	case r.series != nil:
 		r.conn.mu.Lock()
@@ -71,7 +68,7 @@ func (r *Request) Done(errno Errno) {
 }
 
 // appendOutcome makes a structured reply with no data.
-func (r *Request) appendOutcome(b []byte, errno Errno) []byte {
+func (r *request) appendOutcome(b []byte, errno Errno) []byte {
 	if errno == OK {
 		return r.appendChunk(b, proto.ChunkNone, 0)
 	}
@@ -79,14 +76,13 @@ func (r *Request) appendOutcome(b []byte, errno Errno) []byte {
 	return order.AppendUint16(b, 0) // no message
 }
 
-// DoneRead finishes a read with parts that add up to its Length. It copies or
-// retains them, so their bytes must not change while any reference is left.
-func (r *Request) DoneRead(parts ...buf.Buf) {
+// DoneRead implements frontend.Reply.
+func (r *request) DoneRead(parts ...buf.Buf) {
 	var length int64
 	for _, part := range parts {
 		length += int64(len(part.B))
 	}
-	if r.Op != OpRead || length != r.Length {
+	if r.Op != frontend.OpRead || length != r.Length {
 		panic(fmt.Sprintf("nbd: %d bytes answer operation %d of length %d", length, r.Op, r.Length))
 	}
 	var scratch [28]byte
@@ -97,15 +93,14 @@ func (r *Request) DoneRead(parts ...buf.Buf) {
 	}
 }
 
-// DoneStatus finishes a status request with extents that start at its Offset.
-// They must cover at least one byte, and need not end where the request does.
-func (r *Request) DoneStatus(extents []Extent) {
+// DoneStatus implements frontend.Reply.
+func (r *request) DoneStatus(extents []frontend.Extent) {
 	limit := maxExtents
 	if r.header.Flags&proto.FlagReqOne != 0 {
 		limit = 1
 	}
 	merged := mergeExtents(extents, r.Length, limit)
-	if r.Op != OpStatus || len(merged) == 0 {
+	if r.Op != frontend.OpStatus || len(merged) == 0 {
 		panic(fmt.Sprintf("nbd: %d extents answer operation %d", len(merged), r.Op))
 	}
 	b := order.AppendUint32(r.appendChunk(nil, proto.ChunkBlockStatus, 4+8*len(merged)), allocationID)
@@ -120,8 +115,8 @@ func (r *Request) DoneStatus(extents []Extent) {
 }
 
 // mergeExtents joins like neighbours, and stops after length bytes or limit extents.
-func mergeExtents(extents []Extent, length int64, limit int) []Extent {
-	var merged []Extent
+func mergeExtents(extents []frontend.Extent, length int64, limit int) []frontend.Extent {
+	var merged []frontend.Extent
 	for _, e := range extents {
 		e.Length = min(e.Length, length)
 		length -= e.Length
@@ -138,14 +133,14 @@ func mergeExtents(extents []Extent, length int64, limit int) []Extent {
 	return merged
 }
 
-func (r *Request) appendSimple(b []byte, errno Errno) []byte {
+func (r *request) appendSimple(b []byte, errno Errno) []byte {
 	b = order.AppendUint32(b, proto.MagicSimple)
 	b = order.AppendUint32(b, uint32(errno))
 	return order.AppendUint64(b, r.header.Cookie)
 }
 
 // appendChunk starts the only chunk of a structured reply.
-func (r *Request) appendChunk(b []byte, kind uint16, length int) []byte {
+func (r *request) appendChunk(b []byte, kind uint16, length int) []byte {
 	b = order.AppendUint32(b, proto.MagicChunk)
 	b = order.AppendUint16(b, proto.ChunkDone)
 	b = order.AppendUint16(b, kind)
@@ -154,7 +149,7 @@ func (r *Request) appendChunk(b []byte, kind uint16, length int) []byte {
 }
 
 // finish queues a reply and recycles the request.
-func (r *Request) finish(head []byte, body []buf.Buf) {
+func (r *request) finish(head []byte, body []buf.Buf) {
 	c := r.conn
 	c.mu.Lock()
 	if c.out == nil {
@@ -174,6 +169,6 @@ func (r *Request) finish(head []byte, body []buf.Buf) {
 	}
 	c.mu.Unlock()
 	r.Data.Release()
-	*r = Request{}
+	*r = request{}
 	requests.Put(r)
 }

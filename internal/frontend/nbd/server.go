@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"causeway/internal/frontend"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 
 // Server serves a Backend. Its fields must not change after the first Serve.
 type Server struct {
-	Backend Backend
+	Backend frontend.Backend
 	// TLS, if set, makes STARTTLS a condition of everything else.
 	TLS *tls.Config
 	// Admit, if set, says which addresses may connect. Others are hung up on.
@@ -79,7 +81,8 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 
 	h := handshake{server: s, conn: socket}
 	h.client.Process = processOf(socket)
-	h.client.Session = &Session{socket: socket, local: h.client.Process != "", hangUp: hangUp}
+	h.session = &session{socket: socket, local: h.client.Process != "", hangUp: hangUp}
+	h.client.Session = h.session
 	if peer, ok := socket.RemoteAddr().(interface{ AddrPort() netip.AddrPort }); ok {
 		h.client.Addr = peer.AddrPort().Addr().Unmap()
 	}

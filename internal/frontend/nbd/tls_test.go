@@ -10,6 +10,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
 	"causeway/internal/testbed/nbdclient"
@@ -19,9 +20,9 @@ import (
 // onlyEditor opens exports for one certificate.
 type onlyEditor struct{ nbdtest.Backend }
 
-func (b onlyEditor) Open(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Export, error) {
+func (b onlyEditor) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
 	if client.Certificate == nil || client.Certificate.Subject.CommonName != "editor" {
-		return nil, nbd.ErrDenied
+		return nil, frontend.ErrDenied
 	}
 	return b.Backend.Open(ctx, name, client)
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/history"
 	"causeway/internal/testbed/load"
@@ -47,7 +48,7 @@ func (r *rig) must(err error) {
 }
 
 func (r *rig) delay(by func() time.Duration) {
-	r.disk.Intercept = func(q *nbd.Request) { time.AfterFunc(by(), func() { r.disk.Serve(q) }) }
+	r.disk.Intercept = func(q *frontend.Request) { time.AfterFunc(by(), func() { r.disk.Serve(q) }) }
 }
 
 // stall makes requests take 1 ms, but holds all from one time to another.
@@ -123,11 +124,11 @@ func TestSharedVolumeWithErrorsAndLostConnections(t *testing.T) {
 		var mu sync.Mutex
 		random := rand.New(rand.NewPCG(1, 1))
 		var calm atomic.Bool
-		r.disk.Intercept = func(q *nbd.Request) {
+		r.disk.Intercept = func(q *frontend.Request) {
 			mu.Lock()
 			defer mu.Unlock()
 			if random.IntN(50) == 0 && !calm.Load() {
-				q.Done(nbd.EIO)
+				q.Done(frontend.IOError)
 			} else {
 				time.AfterFunc(time.Duration(random.Int64N(2e7)), func() { r.disk.Serve(q) })
 			}

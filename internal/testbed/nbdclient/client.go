@@ -14,7 +14,7 @@ import (
 	"sync"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -30,9 +30,9 @@ type Request struct {
 	Command proto.Command
 	Flags   proto.Flags
 	Offset  int64
-	Data    []byte       // what to write, or where to read to
-	Length  int64        // for the other commands
-	Extents []nbd.Extent // the answer to a block status
+	Data    []byte            // what to write, or where to read to
+	Length  int64             // for the other commands
+	Extents []frontend.Extent // the answer to a block status
 	// Done runs on the goroutine that reads replies. It may call Start, but must not block.
 	Done func(error)
 }
@@ -42,7 +42,7 @@ type Request struct {
 type Client struct {
 	socket net.Conn
 	conn   net.Conn // socket, or TLS over it
-	info   nbd.Info
+	info   frontend.Info
 	queued chan struct{}
 	closed chan struct{}
 
@@ -53,7 +53,7 @@ type Client struct {
 	err      error // why the connection ended
 }
 
-func newClient(socket, conn net.Conn, info nbd.Info) *Client {
+func newClient(socket, conn net.Conn, info frontend.Info) *Client {
 	c := &Client{
 		socket:   socket,
 		conn:     conn,
@@ -68,7 +68,7 @@ func newClient(socket, conn net.Conn, info nbd.Info) *Client {
 }
 
 // Info describes the export.
-func (c *Client) Info() nbd.Info { return c.info }
+func (c *Client) Info() frontend.Info { return c.info }
 
 // Closed is closed once the connection has ended and every Done has returned.
 func (c *Client) Closed() <-chan struct{} { return c.closed }
@@ -142,7 +142,7 @@ func (c *Client) Zero(offset, length int64) error {
 }
 
 // Status returns the extents of a range, or of its beginning.
-func (c *Client) Status(offset, length int64) ([]nbd.Extent, error) {
+func (c *Client) Status(offset, length int64) ([]frontend.Extent, error) {
 	r := Request{Command: proto.CmdBlockStatus, Offset: offset, Length: length}
 	err := c.Do(&r)
 	return r.Extents, err

@@ -8,7 +8,7 @@ import (
 	"io"
 	"net"
 
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -61,7 +61,7 @@ func Connect(ctx context.Context, conn net.Conn, export string, o Options) (*Cli
 
 type handshake struct {
 	conn net.Conn
-	info nbd.Info
+	info frontend.Info
 }
 
 func (h *handshake) run(export string, o Options) error {
@@ -119,7 +119,7 @@ func (h *handshake) ask(option proto.Option, data []byte) error {
 			return &RefusedError{Reply: reply, Message: string(body)}
 		case reply == proto.RepInfo && length == 12 && order.Uint16(body) == proto.InfoExport:
 			flags := order.Uint16(body[10:])
-			h.info = nbd.Info{Size: int64(order.Uint64(body[2:])), ReadOnly: flags&proto.ReadOnly != 0, MultiConn: flags&proto.CanMultiConn != 0}
+			h.info = frontend.Info{Size: int64(order.Uint64(body[2:])), ReadOnly: flags&proto.ReadOnly != 0, MultiConn: flags&proto.CanMultiConn != 0}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
 )
@@ -90,7 +91,7 @@ func (p *replyReader) chunk(r *Request, kind uint16) (nbd.Errno, error) {
 		case kind == proto.ChunkBlockStatus && r.Command == proto.CmdBlockStatus && length >= 12 && length%8 == 4:
 			r.Extents = nil
 			for b := body[4:]; len(b) > 0; b = b[8:] {
-				r.Extents = append(r.Extents, nbd.Extent{Length: int64(order.Uint32(b)), Hole: order.Uint32(b[4:])&proto.StateHole != 0})
+				r.Extents = append(r.Extents, frontend.Extent{Length: int64(order.Uint32(b)), Hole: order.Uint32(b[4:])&proto.StateHole != 0})
 			}
 			return nbd.OK, nil
 		}

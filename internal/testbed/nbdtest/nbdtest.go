@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend"
 )
 
 const blockSize = 4096
@@ -18,22 +18,22 @@ const blockSize = 4096
 // Backend serves disks by name.
 type Backend map[string]*Disk
 
-// List implements nbd.Backend.
-func (b Backend) List(nbd.ClientInfo) []string { return slices.Sorted(maps.Keys(b)) }
+// List implements frontend.Backend.
+func (b Backend) List(frontend.ClientInfo) []string { return slices.Sorted(maps.Keys(b)) }
 
-// Info implements nbd.Backend.
-func (b Backend) Info(ctx context.Context, name string, client nbd.ClientInfo) (nbd.Info, error) {
+// Info implements frontend.Backend.
+func (b Backend) Info(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
 	export, err := b.Open(ctx, name, client)
 	if err != nil {
-		return nbd.Info{}, err
+		return frontend.Info{}, err
 	}
 	return export.Info(), nil
 }
 
-// Open implements nbd.Backend.
-func (b Backend) Open(_ context.Context, name string, _ nbd.ClientInfo) (nbd.Export, error) {
+// Open implements frontend.Backend.
+func (b Backend) Open(_ context.Context, name string, _ frontend.ClientInfo) (frontend.Export, error) {
 	if b[name] == nil {
-		return nil, fmt.Errorf("%w: %q", nbd.ErrUnknownExport, name)
+		return nil, fmt.Errorf("%w: %q", frontend.ErrUnknownExport, name)
 	}
 	return b[name], nil
 }
@@ -43,20 +43,22 @@ type Disk struct {
 	Size     int64
 	ReadOnly bool
 	// Intercept, if set, gets every request in place of Serve, to delay it or do it wrong.
-	Intercept func(*nbd.Request)
+	Intercept func(*frontend.Request)
 
 	mu     sync.Mutex
 	blocks map[int64]*[blockSize]byte
 }
 
-// Info implements nbd.Export.
-func (d *Disk) Info() nbd.Info { return nbd.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true} }
+// Info implements frontend.Export.
+func (d *Disk) Info() frontend.Info {
+	return frontend.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true}
+}
 
-// Close implements nbd.Export. The disk outlives its connections.
+// Close implements frontend.Export. The disk outlives its connections.
 func (d *Disk) Close(bool) {}
 
-// Submit implements nbd.Export.
-func (d *Disk) Submit(r *nbd.Request) {
+// Submit implements frontend.Export.
+func (d *Disk) Submit(r *frontend.Request) {
 	if d.Intercept != nil {
 		d.Intercept(r)
 	} else {
@@ -65,17 +67,17 @@ func (d *Disk) Submit(r *nbd.Request) {
 }
 
 // Serve carries a request out and finishes it.
-func (d *Disk) Serve(r *nbd.Request) {
+func (d *Disk) Serve(r *frontend.Request) {
 	switch r.Op {
-	case nbd.OpRead:
+	case frontend.OpRead:
 		data := buf.Get(int(r.Length))
 		defer data.Release()
 		d.Read(data.B, r.Offset)
 		r.DoneRead(data)
-	case nbd.OpWrite:
+	case frontend.OpWrite:
 		d.Write(r.Data.B, r.Offset)
-		r.Done(nbd.OK)
-	case nbd.OpZero:
+		r.Done(frontend.OK)
+	case frontend.OpZero:
 		d.visit(r.Offset, r.Length, func(index int64, from, to int) {
 			if to-from == blockSize {
 				delete(d.blocks, index)
@@ -83,11 +85,11 @@ func (d *Disk) Serve(r *nbd.Request) {
 				clear(block[from:to])
 			}
 		})
-		r.Done(nbd.OK)
-	case nbd.OpStatus:
-		var extents []nbd.Extent
+		r.Done(frontend.OK)
+	case frontend.OpStatus:
+		var extents []frontend.Extent
 		d.visit(r.Offset, r.Length, func(index int64, from, to int) {
-			extents = append(extents, nbd.Extent{Length: int64(to - from), Hole: d.blocks[index] == nil})
+			extents = append(extents, frontend.Extent{Length: int64(to - from), Hole: d.blocks[index] == nil})
 		})
 		r.DoneStatus(extents)
 	}

@@ -334,7 +334,7 @@ func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.
 	c.tasks.Go(func() {
 		defer links.Close()
 		defer a.Close()
-		if err := a.Serve(ctx, socket); err != nil && ctx.Err() == nil {
+		if err := a.Serve(ctx, func(ctx context.Context) error { return (&nbd.Server{Backend: a, Log: log}).Serve(ctx, socket) }); err != nil && ctx.Err() == nil {
 			log.Error("exited", "error", err)
 		}
 	})

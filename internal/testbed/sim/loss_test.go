@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -87,7 +88,7 @@ func TestWhatAnAcceptedCopyLacksGivesErrorsUntilItIsWritten(t *testing.T) {
 		want := map[int64]byte{0: '1', 10 * mib: failing, 15 * mib: failing}
 		s.expectAt(c, want)
 		s.expectError("a write to part of a lost block", c.Write([]byte{1}, 15*mib), nbd.EIO)
-		if extents, err := c.Status(15*mib, mib); err == nil && slices.ContainsFunc(extents, func(e nbd.Extent) bool { return e.Hole }) {
+		if extents, err := c.Status(15*mib, mib); err == nil && slices.ContainsFunc(extents, func(e frontend.Extent) bool { return e.Hole }) {
 			s.Errorf("lost data is mapped as a hole: %v", extents)
 		}
 		// Once alone or while the new secondary fills, and once on two copies.

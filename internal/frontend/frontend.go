@@ -1,0 +1,62 @@
+// Package frontend is what the block protocols and the gateway have in common.
+// A front end, such as nbd, translates its protocol into these requests and
+// back. It knows nothing of units or owners, and a Backend nothing of protocols.
+package frontend
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"net/netip"
+)
+
+// Errors that a Backend returns to choose the protocol's error code. The text
+// of these, and of any other error, is shown to the client.
+var (
+	ErrUnknownExport = errors.New("no such export")
+	ErrDenied        = errors.New("access denied")
+	// ErrUnsettled also ends the session, so that a client which reconnects by itself tries again.
+	ErrUnsettled = errors.New("cannot tell yet who may write")
+)
+
+// Backend names the exports and opens them. The contexts end with the
+// handshake, so an Export must not keep one.
+type Backend interface {
+	List(ClientInfo) []string
+	Info(ctx context.Context, name string, client ClientInfo) (Info, error)
+	Open(ctx context.Context, name string, client ClientInfo) (Export, error)
+}
+
+// ClientInfo says who is asking.
+type ClientInfo struct {
+	Addr        netip.Addr        // zero unless the client came over IP
+	Certificate *x509.Certificate // nil unless TLS verified one
+	Process     Process           // empty unless the client came over a Unix socket
+	Session     Session
+}
+
+// Process names a local process until the host restarts. It is empty if that is not known.
+type Process string
+
+// Info describes an export. It holds for the life of a connection.
+type Info struct {
+	Size     int64
+	ReadOnly bool
+	// MultiConn lets the client spread its requests over several connections.
+	MultiConn bool
+}
+
+// Export is one connection's use of a device. A write must be durable, and
+// visible to every other connection, before it is finished: that is what lets
+// a front end answer flushes itself and ignore FUA.
+type Export interface {
+	Info() Info
+	// Submit starts a request. It is called from one goroutine, in arrival
+	// order, and must not block. Every request must be finished in the end,
+	// even after Close: until then its memory counts against the front end.
+	Submit(*Request)
+	// Close is called once, as soon as the client is known to have left, and
+	// after the last Submit. Requests may still be unfinished, and replies are sent while it blocks.
+	// The socket is closed only after it. orderly means that the client said goodbye.
+	Close(orderly bool)
+}

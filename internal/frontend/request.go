@@ -1,0 +1,61 @@
+package frontend
+
+import "causeway/internal/base/buf"
+
+// Request is a command that lies within its export, is allowed there, and has a positive Length.
+type Request struct {
+	Op             Op
+	Offset, Length int64
+	Data           buf.Buf // a write's bytes, borrowed until the request is finished
+	Reply
+}
+
+// Reply is the front end's side of a Request. Exactly one call of Done, DoneRead
+// or DoneStatus finishes it, from any goroutine. Those calls never block and never
+// call the Export. The Request is reused after them, so it must not be touched again.
+type Reply interface {
+	// Done fails any request, or finishes a write or a zeroing.
+	Done(Result)
+	// DoneRead finishes a read with parts that add up to its Length. It copies or
+	// retains them, so their bytes must not change while any reference is left.
+	DoneRead(parts ...buf.Buf)
+	// DoneStatus finishes a status request with extents that start at its Offset.
+	// They must cover at least one byte, and need not end where the request does.
+	DoneStatus([]Extent)
+	// Failed reports whether an earlier part of the client's command has failed, so that this one need not be done.
+	Failed() bool
+}
+
+// Op is what a Request asks for.
+type Op uint8
+
+// The operations. OpZero stands for both trim and write-zeroes, so a trimmed
+// range reads as zeros.
+const (
+	OpRead Op = iota
+	OpWrite
+	OpZero
+	OpStatus
+)
+
+// Writes reports whether the operation changes the device.
+func (op Op) Writes() bool { return op == OpWrite || op == OpZero }
+
+// Result is how a Request ended.
+type Result uint8
+
+// The results.
+const (
+	OK Result = iota
+	// Denied means that the client may not do this, or may no longer.
+	Denied
+	NoSpace
+	// IOError means that the cluster could not serve the request safely. A write may have taken effect.
+	IOError
+)
+
+// Extent is a run of bytes that are all allocated, or all a hole that reads as zeros.
+type Extent struct {
+	Length int64
+	Hole   bool
+}

@@ -1,0 +1,37 @@
+package frontend
+
+import (
+	"context"
+	"time"
+)
+
+// Session is a backend's handle on one client's connection.
+type Session interface {
+	// HangUp ends the connection.
+	HangUp()
+	// Closed reports whether the client has closed the connection, even if
+	// requests that it sent before that are still unread.
+	Closed() bool
+	// Probe finds out whether the client still has the connection open. Without
+	// prove it may take a closed connection for alive, but it never costs a goodbye.
+	Probe(ctx context.Context, prove bool) Life
+}
+
+// SilentAfter is how long a client has to answer a probe.
+const SilentAfter = 2 * time.Second
+
+// Life is what a probe found.
+type Life uint8
+
+// The findings.
+const (
+	// Alive means that the client had the connection open after the probe began,
+	// or else that nothing more from it will be submitted.
+	Alive Life = iota
+	// Ended means that the client has closed the connection, or said goodbye. Export.Close tells which.
+	Ended
+	// Silent means that nothing answered for SilentAfter.
+	Silent
+	// Unsure means that the probe was cut short, or that the protocol cannot ask yet.
+	Unsure
+)
