@@ -132,13 +132,14 @@ func TestP1NoWriteIsAcknowledgedOnOneCopyWithoutTheLog(t *testing.T) {
 	l.must(l.write())
 	l.calm()
 	secondary := l.units("v")[0].Copies[1]
-	l.must(l.Lab.Kill("managers"))
+	// Managers that had all restarted would also wait to hear the secondary.
+	l.must(l.Lab.Pause("managers"))
 	l.must(l.write())
 	l.must(l.Lab.Pause(secondary))
 	if err := l.write(); !errors.Is(err, nbd.EIO) {
 		t.Fatalf("a write with no secondary and no manager gave %v, want EIO", err)
 	}
-	l.restart("managers")
+	l.must(l.Lab.Resume("managers"))
 	l.await("an approval", func(s admin.Status) bool { return l.write() == nil && s.Units.Degraded == 1 })
 	if holders := l.audit(); slices.Contains(holders, secondary) {
 		t.Fatalf("the log counts %s, which missed writes, as current", secondary)

@@ -8,65 +8,62 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
 
-// holdingConn keeps back what is written to it, as a TCP buffer does during a cut.
-type holdingConn struct {
-	net.Conn
-	mu   sync.Mutex
-	held chan []byte
-}
-
-func (c *holdingConn) Write(p []byte) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.held == nil {
-		return c.Conn.Write(p)
-	}
-	c.held <- bytes.Clone(p)
-	return len(p), nil
-}
-
-// A client gives up a connection that still has a write in it, and writes the
-// block again through the same gateway. The old write then arrives, with its close.
+// A client gives up a connection that still has a write in it, and writes the block
+// again. The paused gateway finds the old write and its close only then, as after a cut.
 func TestWriteHeldInTheNetworkNeverLandsOnANewerOne(t *testing.T) {
-	r := newRig(t)
-	r.create(admin.NewVolume{Name: "v", Size: 1 << 20})
-	block := func(b byte) []byte { return bytes.Repeat([]byte{b}, 4096) }
-	for round := range byte(10) {
-		socket, err := net.Dial("tcp", r.node("g1").NBD)
-		r.must(err)
-		conn := &holdingConn{Conn: socket}
-		old, err := nbdclient.Connect(t.Context(), conn, "v", nbdclient.Options{})
-		r.must(err)
-		r.must(old.Write(block('1'), 0))
-		conn.mu.Lock()
-		conn.held = make(chan []byte, 4)
-		conn.mu.Unlock()
-		r.must(old.Start(&nbdclient.Request{Command: load.Write, Data: block('2'), Done: func(error) {}}))
-		var late []byte
-		for len(late) < 4096 {
-			late = append(late, <-conn.held...)
-		}
+	t.Parallel()
+	for name, shared := range map[string]bool{"one writer": false, "shared": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.create(admin.NewVolume{Name: "v", Size: 1 << 20, Shared: shared})
+			for round := range 10 {
+				if round%5 == 0 {
+					r.giveUpAWrite(round, "g2")
+				} else {
+					r.giveUpAWrite(round, "g1")
+				}
+			}
+		})
+	}
+}
 
-		c := r.connect(0, "v")
-		r.must(c.Write(block(round), 0))
-		// Paused, the gateway finds the write and the close together, as after one retransmission.
-		r.causeway("lab", "pause", "g1")
-		_, err = socket.Write(late)
-		r.must(err)
-		r.must(socket.(*net.TCPConn).CloseWrite())
-		r.causeway("lab", "resume", "g1")
-		<-old.Closed()
-		got := make([]byte, 4096)
-		if r.must(c.Read(got, 0)); !bytes.Equal(got, block(round)) {
-			t.Fatalf("round %d: the block holds %q, from the connection that was given up", round, got[0])
-		}
-		old.Close()
-		c.Close()
+// giveUpAWrite leaves a write and a close waiting at g1, and writes the block again through a gateway.
+func (r *rig) giveUpAWrite(round int, gateway string) {
+	r.calm()
+	socket, err := net.Dial("tcp", r.node("g1").NBD)
+	r.must(err)
+	conn := &deafConn{Conn: socket}
+	old, err := nbdclient.Connect(r.Context(), conn, "v", nbdclient.Options{})
+	r.must(err)
+	defer old.Close()
+	r.must(old.Write(stamp("first", round), 0))
+
+	r.must(r.Lab.Pause("g1"))
+	sent := conn.sent.Load()
+	r.must(old.Start(&nbdclient.Request{Command: load.Write, Data: stamp("given up", round), Done: func(error) {}}))
+	r.until("the write to be sent", func() bool { return conn.sent.Load() > sent+cluster.BlockSize })
+	r.must(socket.(*net.TCPConn).CloseWrite())
+
+	next, err := net.Dial("tcp", r.node(gateway).NBD)
+	r.must(err)
+	if gateway == "g1" { // it finds the old write and the new connection together
+		r.must(r.Lab.Resume("g1"))
+	}
+	c, err := nbdclient.Connect(r.Context(), next, "v", nbdclient.Options{})
+	r.must(err)
+	defer c.Close()
+	r.must(c.Write(stamp("newer", round), 0))
+	r.must(r.Lab.Resume("g1"))
+	<-old.Closed()
+	got := make([]byte, cluster.BlockSize)
+	if r.must(c.Read(got, 0)); !bytes.Equal(got, stamp("newer", round)) {
+		r.Fatalf("round %d, through %s: the block holds %.32q, from the connection that was given up", round, gateway, got)
 	}
 }
 
@@ -94,7 +91,7 @@ func (c *deafConn) Write(p []byte) (int, error) {
 func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 	const size = 16 << 20
 	r := newRig(t)
-	r.create(admin.NewVolume{Name: "v", Size: size})
+	r.create(admin.NewVolume{Name: "v", Size: size, Shared: true})
 	socket, err := net.Dial("tcp", r.node("g1").NBD)
 	r.must(err)
 	conn := &deafConn{Conn: socket}
