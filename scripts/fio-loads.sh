@@ -88,7 +88,7 @@ lab:2)
 	start_lab "$2"
 	epoch=$("$BINARY" status --json | jq .epoch)
 	measure
-	if [[ $("$BINARY" status --json | jq .epoch) != "$epoch" ]]; then
+	if [[ $("$BINARY" decisions --json --since "$epoch" | jq length) != 0 ]]; then
 		echo "fio-loads.sh: the managers made decisions meanwhile, so the cluster may not have been healthy" >&2
 	fi
 	;;

@@ -80,7 +80,7 @@ type IOResult struct {
 	P50               float64 `json:"p50_ms"`
 	P99               float64 `json:"p99_ms"`
 	Longest           float64 `json:"longest_ms"`
-	// Decisions counts what the managers committed meanwhile. Load alone should cause none.
+	// Decisions counts what the managers committed meanwhile, changes of owner aside. Load alone should cause none.
 	Decisions int `json:"decisions"`
 }
 

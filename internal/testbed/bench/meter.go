@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/load"
 )
 
@@ -27,12 +29,15 @@ func (c *Cluster) awaitCalm(ctx context.Context) error {
 	return err
 }
 
-// countDecisions returns a function that says how many decisions the managers have committed since.
+// countDecisions returns a function that says how many decisions the managers have
+// committed since, apart from those that record clients taking and leaving volumes.
 func (c *Cluster) countDecisions(ctx context.Context) (func() (int, error), error) {
 	status, err := c.Await(ctx, settleLimit, "a leader", func(admin.Status) bool { return true })
 	return func() (int, error) {
 		decisions, err := c.Admin.Decisions(ctx, admin.DecisionFilter{Since: status.Epoch})
-		return len(decisions), err
+		return len(slices.DeleteFunc(decisions, func(d admin.Decision) bool {
+			return d.Action == string(placement.ActionOwn) || d.Action == string(placement.ActionFree)
+		})), err
 	}, err
 }
 
