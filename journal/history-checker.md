@@ -51,3 +51,6 @@ new read may return. `TestScripts` shows case by case what it misses.
 **A wrong guess about the load.** The first generator used Go's `rand.Zipf`, which
 needs an exponent above 1. The loads that we compare with use 0.99, so it now
 inverts the power law's integral; a test holds it to about 10% of the exact law.
+
+**Latencies** are counted in DDSketch's sparse store. HdrHistogram takes 27 KB for
+1 µs to an hour at two digits, and a run keeps one histogram for every 10 ms of each group.

@@ -17,7 +17,7 @@ import (
 type Target interface {
 	Fleet() Fleet
 	Admin() *admin.Client
-	// Dial returns a way for a workstation to reach a gateway's NBD port.
+	// Dial returns a way for a workstation to reach a gateway's NBD port. Each workstation is an identity of its own.
 	Dial(workstation, gateway string) load.Dialer
 	// Attach returns a way to a volume through `causeway attach`, which runs until ctx ends.
 	Attach(ctx context.Context, workstation, volume string) (load.Dialer, error)

@@ -46,6 +46,8 @@ type Config struct {
 type Result struct {
 	load.Stats
 	Decisions int
+	// Refused counts the rivals' writes, and Turns how often the contested volume changed hands.
+	Refused, Turns int
 	Outcome
 }
 
@@ -64,12 +66,26 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	contested, err := makeVolume(ctx, target, record, cfg, "contested")
+	if err != nil {
+		return Result{}, err
+	}
+	rivals, err := newRivals(ctx, target, stations[:2])
+	if err != nil {
+		return Result{}, err
+	}
 	run, err := startLoad(ctx, stations, cfg.Seed)
 	if err != nil {
 		return Result{}, err
 	}
 	defer run.Stop()
-	clients, began := clientsOf(stations), time.Now()
+	defer rivals.end()
+	if err := rivals.start(ctx, run, cfg.Seed); err != nil {
+		return Result{}, err
+	}
+	contest := startContest(ctx, target, contested, cfg.Seed)
+	defer func() { _ = contest.end() }()
+	began := time.Now()
 	var result Result
 	if result.Outcome, err = Inflict(ctx, target, cfg.Schedule); err != nil {
 		return result, fmt.Errorf("inflict the faults: %w", err)
@@ -77,18 +93,25 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	recovering, recovered := context.WithCancel(ctx)
 	var operator sync.WaitGroup
 	operator.Go(func() { overruleLateApprovals(recovering, target, result.replaced) })
-	broken := checkRecovery(ctx, run, clients, "the last fault")
-	recovered()
-	operator.Wait()
+	defer operator.Wait()
+	defer recovered()
+	inspectors := append(inspectorsOf(stations), load.Client{Volume: contested, Dial: stations[1].inspect})
+	broken := checkRecovery(ctx, run, stations, inspectors, "the last fault")
 	if broken != nil {
 		broken = errors.Join(broken, whole(ctx, target))
+	} else {
+		broken = errors.Join(rivals.tryTwins(ctx), contest.checkChangesHands(ctx))
 	}
+	rivals.end()
 	run.Stop()
-	result.Stats = run.Total()
-	broken = errors.Join(broken, checkFailures(run, stations, cfg.Schedule, began))
+	rivals.tryEarly(ctx)
+	broken = errors.Join(broken, rivals.broken, contest.end(), checkFailures(run, stations, cfg.Schedule, began))
+	result.Stats, result.Refused, result.Turns = run.Total(), rivals.refused, contest.turns()
 	if broken == nil {
 		broken = AwaitWhole(ctx, target)
 	}
+	recovered()
+	operator.Wait()
 	if broken == nil && cfg.Standing != nil {
 		if broken = checkStanding(ctx, target, stations, cfg); broken == nil {
 			broken = AwaitWhole(ctx, target)
@@ -98,7 +121,7 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 		broken = cfg.Recovered()
 	}
 	if broken == nil {
-		broken = load.ReadBack(ctx, clients)
+		broken = load.ReadBack(ctx, inspectors)
 	}
 	var audit error
 	result.Decisions, audit = Audit(ctx, target)
@@ -119,23 +142,31 @@ func startLoad(ctx context.Context, stations []workstation, seed uint64) (*load.
 	return run, nil
 }
 
+func makeVolume(ctx context.Context, target Target, record *history.History, cfg Config, kind string) (*history.Volume, error) {
+	v := admin.NewVolume{Name: cfg.Prefix + kind, Size: cfg.VolumeSize, UnitSize: cfg.UnitSize, Shared: kind == "shared"}
+	if _, err := target.Admin().CreateVolume(ctx, v); err != nil {
+		return nil, fmt.Errorf("create volume %s: %w", v.Name, err)
+	}
+	return record.Volume(v.Name, v.Shared), nil
+}
+
 // makeWorkstations gives each kind of writer a turn: one alone on its volume, one
 // alone through attach, and one for each gateway on the same blocks of a shared
-// volume. Readers on other gateways watch the first two.
+// volume. Readers on other gateways watch the first two, which are owners.
 func makeWorkstations(ctx context.Context, target Target, record *history.History, cfg Config) ([]workstation, error) {
 	volumes := map[string]*history.Volume{}
 	for _, kind := range []string{"plain", "attached", "shared"} {
-		v := admin.NewVolume{Name: cfg.Prefix + kind, Size: cfg.VolumeSize, UnitSize: cfg.UnitSize, Shared: kind == "shared"}
-		if _, err := target.Admin().CreateVolume(ctx, v); err != nil {
-			return nil, fmt.Errorf("create volume %s: %w", v.Name, err)
+		v, err := makeVolume(ctx, target, record, cfg, kind)
+		if err != nil {
+			return nil, err
 		}
-		volumes[kind] = record.Volume(v.Name, v.Shared)
+		volumes[kind] = v
 	}
 	var stations []workstation
 	gateways := target.Fleet().Gateways
 	add := func(volume string, mix []load.Class, depth, turn int) {
 		name, gateway := fmt.Sprintf("w%d", len(stations)+1), gateways[turn%len(gateways)]
-		stations = append(stations, workstation{gateway: gateway, Client: load.Client{
+		stations = append(stations, workstation{gateway: gateway, inspect: target.Dial("inspector", gateway), Client: load.Client{
 			Volume: volumes[volume], Group: name, Dial: target.Dial(name, gateway),
 			Workload: load.Workload{Mix: mix, Depth: depth, Rate: cfg.Rate},
 		}})
@@ -145,7 +176,7 @@ func makeWorkstations(ctx context.Context, target Target, record *history.Histor
 	if err != nil {
 		return nil, err
 	}
-	stations[0].Dial, stations[0].gateway = attached, ""
+	stations[0].Dial, stations[0].inspect, stations[0].gateway = attached, attached, ""
 	add("plain", load.Hostile(), writerDepth, 0)
 	add("plain", load.Small(1, 1.2), readerDepth, 1)
 	add("attached", load.Small(1, 1.2), readerDepth, 2)

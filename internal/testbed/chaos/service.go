@@ -28,6 +28,9 @@ const (
 type workstation struct {
 	load.Client
 	gateway string
+	// inspect goes the same way as Dial. To a gateway it comes as another
+	// identity, so that it cannot be taken for the workstation's return.
+	inspect load.Dialer
 }
 
 func clientsOf(stations []workstation) (clients []load.Client) {
@@ -37,15 +40,22 @@ func clientsOf(stations []workstation) (clients []load.Client) {
 	return clients
 }
 
+func inspectorsOf(stations []workstation) (clients []load.Client) {
+	for _, w := range stations {
+		clients = append(clients, load.Client{Volume: w.Volume, Dial: w.inspect})
+	}
+	return clients
+}
+
 // checkRecovery holds the cluster to P4: within 30 s of now, a spell begins in
 // which no client's request fails or sticks, and every block can be read.
-func checkRecovery(ctx context.Context, run *load.Run, clients []load.Client, since string) error {
+func checkRecovery(ctx context.Context, run *load.Run, stations []workstation, inspectors []load.Client, since string) error {
 	limit := time.Now().Add(recovery + probation)
 	wait.Sleep(ctx, probation)
 	for {
 		now := time.Now()
 		var failing error
-		for _, c := range clients {
+		for _, c := range stations {
 			s := run.Window(now.Add(-probation), now, c.Group)
 			if s.Errors+s.Hangs+s.FailedDials > 0 || s.Reads+s.Writes == 0 || s.LongestStall >= probation {
 				failing = errors.Join(failing, fmt.Errorf("%s on %s: %v (last error: %v)", c.Group, c.Volume.Name(), s, s.LastError))
@@ -53,7 +63,7 @@ func checkRecovery(ctx context.Context, run *load.Run, clients []load.Client, si
 		}
 		if failing == nil { // the workloads are skewed, and may have missed a unit
 			reading, cancel := context.WithDeadline(ctx, limit.Add(probation))
-			failing = load.ReadBack(reading, clients)
+			failing = load.ReadBack(reading, inspectors)
 			cancel()
 		}
 		if failing == nil {
@@ -88,7 +98,7 @@ func checkFailures(run *load.Run, stations []workstation, schedule Schedule, beg
 			}
 		}
 	}
-	return broken
+	return errors.Join(broken, checkNeverLockedOut(run, stations))
 }
 
 func (w workstation) excused(schedule Schedule, at time.Duration) bool {
@@ -112,7 +122,7 @@ func checkStanding(ctx context.Context, target Target, stations []workstation, c
 	}
 	began, pairs := time.Now(), cfg.Standing.pairs()
 	if err = target.Cut(pairs, true); err == nil {
-		err = checkRecovery(ctx, run, clientsOf(stations), fmt.Sprintf("%v were cut from %v for good", cfg.Standing.Nodes, cfg.Standing.Others))
+		err = checkRecovery(ctx, run, stations, inspectorsOf(stations), fmt.Sprintf("%v were cut from %v for good", cfg.Standing.Nodes, cfg.Standing.Others))
 	}
 	run.Stop()
 	return errors.Join(err, checkFailures(run, stations, nil, began), target.Cut(pairs, false))

@@ -6,7 +6,8 @@
 //   - A write that failed or went unanswered takes effect once or never, at any
 //     later time, but never on top of a write that was begun after it was given
 //     up and then acknowledged to the same writer or, unless the volume is
-//     shared, to a later writer.
+//     shared, to a later writer. On a shared volume, a client that closes its
+//     connection and makes another stays the same writer.
 //
 // Volumes must start as zeros, and every write to them must be recorded.
 // Requests are aligned to blocks.

@@ -93,6 +93,19 @@ func TestScripts(t *testing.T) {
 	}
 }
 
+func TestAWriteGivenUpWithItsConnectionMayNotLandOnTheSameClientsNext(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		v := New(Full).Volume("v", shared)
+		first := v.Reconnect(0)
+		if other := v.Reconnect(0); other == first {
+			t.Errorf("shared %v: two clients are both writer %d", shared, first)
+		}
+		if err := play(Full, shared, fmt.Sprintf("a+%d a! b+%d b. r? r=a", first, v.Reconnect(first))); err == nil {
+			t.Errorf("shared %v: the late write was allowed", shared)
+		}
+	}
+}
+
 func TestDamagedBlocks(t *testing.T) {
 	written := func(v *Volume, offset int64) []byte {
 		var op Op

@@ -9,8 +9,8 @@ import (
 )
 
 type (
-	// Writer is one writer of a volume: a connection, or several that the
-	// cluster treats as one. Later writers have higher numbers.
+	// Writer is one writer of a volume: a connection, or on a shared volume one
+	// client's connections one after another. Later writers have higher numbers.
 	Writer uint32
 	// seq numbers a volume's writes and zeroings from 1, as they begin. As a
 	// block's value, 0 stands for zeros.
@@ -79,12 +79,22 @@ func newVolume(h *History, name string, shared bool) *Volume {
 // Name returns the volume's name.
 func (v *Volume) Name() string { return v.name }
 
-// NewWriter names a new writer. Call it for each new connection.
+// NewWriter names a new writer. Call it for a client's first connection.
 func (v *Volume) NewWriter() Writer {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.writers++
 	return v.writers
+}
+
+// Reconnect names the writer of a client's next connection, once it has closed
+// the last. That is a later writer, which bars the late writes of all before it.
+// On a shared volume it bars only the client's own, as the same writer does.
+func (v *Volume) Reconnect(last Writer) Writer {
+	if v.shared && last != 0 {
+		return last
+	}
+	return v.NewWriter()
 }
 
 // Op is a request between its beginning, which must be recorded before it is

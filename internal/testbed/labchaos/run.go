@@ -38,6 +38,10 @@ type Round struct {
 	Writes    int64    `json:"writes"`
 	Errors    int64    `json:"errors"`
 	Decisions int      `json:"decisions"`
+	// RivalWrites counts the writes that were refused because another owned the volume.
+	RivalWrites int `json:"rival_writes_refused"`
+	// OwnerChanges counts how often the volume that several workstations want changed hands.
+	OwnerChanges int `json:"owner_changes"`
 	// Spared counts the disks that were not destroyed because they may have held an only copy.
 	Spared int `json:"disks_spared"`
 	// Violation is empty if every promise was kept.
@@ -97,8 +101,9 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 	}
 	round.Reads, round.Writes, round.Errors = result.Reads, result.Writes, result.Errors
 	round.Decisions, round.Spared = result.Decisions, result.Spared
-	_, _ = fmt.Fprintf(out, "%d faults; %d reads and %d writes answered, %d requests failed; %d decisions so far; %d disks spared.\n",
-		len(schedule), round.Reads, round.Writes, round.Errors, round.Decisions, round.Spared)
+	round.RivalWrites, round.OwnerChanges = result.Refused, result.Turns
+	_, _ = fmt.Fprintf(out, "%d faults; %d reads and %d writes answered, %d requests failed; %d rival writes refused, %d changes of owner; %d decisions so far; %d disks spared.\n",
+		len(schedule), round.Reads, round.Writes, round.Errors, round.RivalWrites, round.OwnerChanges, round.Decisions, round.Spared)
 	if err != nil {
 		round.Violation = err.Error()
 	} else {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,8 @@ type Target struct {
 	cuts map[lab.Fault]map[lab.Pair]int
 	// stopped holds the nodes that this Target has stopped.
 	stopped map[string]bool
+	// workstations are those that have dialled, in the order of their addresses.
+	workstations []string
 }
 
 // New returns a Target for a lab whose nodes all run.
@@ -67,8 +70,14 @@ func (t *Target) Fleet() chaos.Fleet { return t.fleet }
 // Admin implements chaos.Target.
 func (t *Target) Admin() *admin.Client { return t.cluster.Admin }
 
-// Dial implements chaos.Target.
-func (t *Target) Dial(_, gateway string) load.Dialer { return load.Addr("tcp", t.nodes[gateway].NBD) }
+// Dial implements chaos.Target. Each workstation has an address of its own on loopback.
+func (t *Target) Dial(workstation, gateway string) load.Dialer {
+	if !slices.Contains(t.workstations, workstation) {
+		t.workstations = append(t.workstations, workstation)
+	}
+	from := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+slices.Index(t.workstations, workstation)))}}
+	return func(ctx context.Context) (net.Conn, error) { return from.DialContext(ctx, "tcp", t.nodes[gateway].NBD) }
+}
 
 // Attach implements chaos.Target. The attachment runs in this process.
 func (t *Target) Attach(ctx context.Context, _, volume string) (load.Dialer, error) {

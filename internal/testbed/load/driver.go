@@ -60,7 +60,8 @@ type driver struct {
 	run       *Run
 	timeline  *timeline
 	rand      *rand.Rand
-	generator *generator // nil until the first connection tells the size
+	generator *generator     // nil until the first connection tells the size
+	writer    history.Writer // of the latest connection
 	slots     []slot
 	free      chan *slot
 	connected chan struct{}
@@ -166,7 +167,8 @@ func (d *driver) schedule(previous time.Duration) {
 func (d *driver) use(ctx, sending context.Context, client *nbdclient.Client) {
 	defer client.Close()
 	defer context.AfterFunc(ctx, client.Close)()
-	s := session{driver: d, client: client, writer: d.Volume.NewWriter(), watchdog: time.NewTicker(d.run.config.Timeout / 8)}
+	d.writer = d.Volume.Reconnect(d.writer)
+	s := session{driver: d, client: client, watchdog: time.NewTicker(d.run.config.Timeout / 8)}
 	defer s.watchdog.Stop()
 	pace := time.NewTimer(0)
 	defer pace.Stop()
@@ -193,7 +195,6 @@ func (d *driver) use(ctx, sending context.Context, client *nbdclient.Client) {
 type session struct {
 	*driver
 	client   *nbdclient.Client
-	writer   history.Writer
 	watchdog *time.Ticker
 }
 
