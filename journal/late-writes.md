@@ -50,6 +50,9 @@ On loopback, with an idle libnbd owner, the first five rivals got their read-onl
 A rival of another identity cannot be given the volume whatever the answer, so it uses keepalives only: a reset would destroy a
 goodbye that awaits retransmission.
 
+A live client with a full receive window was at first fenced as silent: no byte can reach it, and TCP asks for room only at intervals that
+grow to two minutes. It now counts as alive on a shared volume, if it has no write open. As an owner it leaves its rival in doubt.
+
 The old test of a client that turns to a connection which is already open failed on shared volumes when the check was made only in the handshake.
 It is now repeated at the first write. A client that has written on both connections is no longer protected there. The first design did protect it, on one gateway.
 

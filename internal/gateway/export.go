@@ -61,6 +61,7 @@ func (e *export) Submit(req *frontend.Request) {
 	j.left.Store(1)
 	if j.writes() {
 		e.writer.writes.Add(1)
+		e.writer.unfinished.Add(1)
 		e.writer.submit(j)
 		return
 	}

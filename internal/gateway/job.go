@@ -134,6 +134,7 @@ func (j *job) release() {
 		if j.e.writer.finished(j, wire.Code(j.failure.Load())) {
 			return
 		}
+		j.e.writer.unfinished.Add(-1)
 		defer j.e.writer.writes.Done()
 	}
 	op, code := j.req.Op, wire.Code(j.failure.Load())

@@ -50,9 +50,10 @@ type writer struct {
 	// have given up a connection that was alive when this one opened.
 	settleAgain func(context.Context) (wire.Registered, error)
 
-	fence    atomic.Uint64
-	writes   sync.WaitGroup // unfinished, and the claim
-	doubtful atomic.Bool    // a write has failed, and so may still land
+	fence      atomic.Uint64
+	writes     sync.WaitGroup // unfinished, and the claim
+	unfinished atomic.Int64   // the writes among those
+	doubtful   atomic.Bool    // a write has failed, and so may still land
 	// These close in turn: once it has registered or failed to, when its last connection
 	// has ended, when its writes have, and when the log knows.
 	opened, ended, drained, left chan struct{}
@@ -183,8 +184,12 @@ func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool)
 		switch life := s.Probe(ctx, prove); {
 		case life == frontend.Unsure:
 			return wire.Unsure, true
-		case life == frontend.Alive, life == frontend.Silent && w.keeper != nil: // no network hides a close from an attach
+		case life == frontend.Alive, life != frontend.Ended && w.keeper != nil: // no network hides a close from an attach
 			return wire.Alive, true
+		case life == frontend.Stalled && (!prove || w.volume.Shared && w.unfinished.Load() == 0):
+			return wire.Alive, true
+		case life == frontend.Stalled: // too little to fence it on, or to refuse its return
+			return wire.Unsure, true
 		case life == frontend.Silent:
 			if prove && w.volume.Shared { // it will be fenced, and can only reconnect
 				s.HangUp()

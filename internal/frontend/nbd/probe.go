@@ -23,7 +23,7 @@ import (
 // holds its last writes and its close. So the sixth byte is kept back: a connection that
 // has passed for alive without proof gives that proof before its next request starts.
 const (
-	// catchUpWait bounds the wait for a busy client to be read to its end.
+	// catchUpWait bounds the wait for a busy client to be read to its end, or to read.
 	catchUpWait = 250 * time.Millisecond
 
 	replyStartSize     = 6
@@ -87,6 +87,8 @@ func (c *conn) ask(ctx context.Context, prove bool) frontend.Life {
 			return frontend.Ended
 		case d.Acknowledged > sent:
 			return frontend.Alive
+		case d.Full && time.Since(began) >= catchUpWait:
+			return frontend.Stalled
 		case asked:
 		case prove && c.sendEarly(replyStartSize-1):
 			asked = true

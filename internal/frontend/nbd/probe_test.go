@@ -113,6 +113,42 @@ func TestAClientWithARequestOpenIsNotVouchedForWithoutProof(t *testing.T) {
 	expectLife(t, session, true, frontend.Alive)
 }
 
+// deaf is a connection that stops reading on demand.
+type deaf struct {
+	net.Conn
+	stopped sync.RWMutex
+}
+
+func (d *deaf) Read(p []byte) (int, error) {
+	n, err := d.Conn.Read(p)
+	d.stopped.RLock()
+	defer d.stopped.RUnlock()
+	return n, err
+}
+
+func TestAClientThatReadsNoRepliesIsNotSilent(t *testing.T) {
+	t.Parallel()
+	w := watch(&nbdtest.Disk{Size: nbd.MaxPayload})
+	socket, err := net.Dial("tcp", serveTCP(t, &nbd.Server{Backend: w}))
+	must(t, err)
+	conn := &deaf{Conn: socket}
+	c, err := nbdclient.Connect(t.Context(), conn, "a", nbdclient.Options{})
+	must(t, err)
+	defer c.Close()
+	must(t, c.Do(&nbdclient.Request{Command: proto.CmdFlush}))
+	session, read := (<-w.opened).Session, make(chan error, 1)
+	conn.stopped.Lock()
+	go func() { read <- c.Read(make([]byte, nbd.MaxPayload), 0) }()
+	life := frontend.Alive
+	for began := time.Now(); life == frontend.Alive && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		life = session.Probe(t.Context(), true) // alive until the sockets are full
+	}
+	conn.stopped.Unlock()
+	if must(t, <-read); life != frontend.Stalled {
+		t.Errorf("a probe found %d", life)
+	}
+}
+
 // Other people's clients must bear a reply that stops after a few bytes.
 func TestToolsBearProbes(t *testing.T) {
 	ca, err := pki.NewCA()

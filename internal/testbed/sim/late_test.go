@@ -167,6 +167,29 @@ func TestWriteHeldByACutNeverLandsLate(t *testing.T) {
 	})
 }
 
+// The servers have not heard the log, and the new connection has only read. Its read must carry the fence.
+func TestAReadShutsOutAHeldWrite(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		old := s.connect("w1", "g3")
+		s.write(old, '1')
+		s.must(s.Pause("g3", true))
+		startWrite(s, old, 'x')
+		s.must(s.Pause(s.a, true))
+		s.must(s.Pause(s.b, true))
+		for _, m := range s.named("m") {
+			s.must(s.Cut([][2]string{{m, s.a}, {m, s.b}}, true))
+		}
+		c := s.connect("w1", "g1")
+		s.eachManager(func(name string) error { return s.Stop(name, true) })
+		s.must(s.Pause(s.a, false))
+		s.must(s.Pause(s.b, false))
+		s.expect(c, '1')
+		s.must(s.Pause("g3", false))
+		time.Sleep(5 * time.Second)
+		s.expect(c, '1')
+	})
+}
+
 // With no leader there is no fence, and so nothing to shut out the write that g3 holds.
 func TestReturnWithoutALeaderWaitsForOne(t *testing.T) {
 	eitherKind(t, func(s *story, returnTo string) {

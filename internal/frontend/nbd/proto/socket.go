@@ -16,6 +16,8 @@ type Delivery struct {
 	Sent, Acknowledged uint64
 	// Open is false once the peer's close or reset has arrived. The counts then mean nothing.
 	Open bool
+	// Full means that the peer has no room for more, and answered TCP's last question about that.
+	Full bool
 }
 
 // Delivered asks a socket. Where no network lies between the two ends, a close
@@ -45,7 +47,8 @@ func askTCP(fd uintptr) Delivery {
 			return Delivery{}
 		}
 		if queued >= 0 && info.Bytes_acked == before { // so the two counts are of one moment
-			return Delivery{Sent: before + uint64(max(queued-int(info.Notsent_bytes), 0)), Acknowledged: before, Open: true}
+			full := info.Notsent_bytes > 0 && info.Unacked == 0 && info.Probes == 0
+			return Delivery{Sent: before + uint64(max(queued-int(info.Notsent_bytes), 0)), Acknowledged: before, Open: true, Full: full}
 		}
 		if queued, errno = rawio.Unacknowledged(fd); errno != 0 {
 			return Delivery{}
