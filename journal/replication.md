@@ -21,7 +21,7 @@ These were weighed on paper. Only the last was built.
 Each write stamps its 1 MiB chunk with a unique version, and each 1 GiB region keeps a running digest of those. Finding what
 differs takes one round trip plus one for each differing region, and reads no data. Two current copies that differ at all
 go through the log: the higher becomes the only current one, and the other is resynced like any stale copy. So a resync, a
-move, a resumed move, a reconciliation and an old disk are one piece of code (`server/copy.go`).
+move, a resumed move, a reconciliation and an old disk are one piece of code (the package `resync`).
 
 ## What it costs, and what was done about it
 

@@ -34,18 +34,10 @@ func (u *unit) noteChange(from, to int64) {
 		if len(u.changed) >= maxChanged {
 			return
 		}
-		c = &chunkChange{base: versionIn(u.s.store.Versions(u.id, chunk/store.RegionChunks), chunk)}
+		c = &chunkChange{base: store.VersionIn(u.s.store.Versions(u.id, chunk/store.RegionChunks), chunk)}
 		u.changed[uint32(chunk)] = c
 	}
 	for at := from; at < to; at += cluster.BlockSize {
-		c.blocks.Set(blockIn(at))
+		c.blocks.Set(store.BlockIn(at))
 	}
-}
-
-// versionIn looks a chunk up in its region's versions.
-func versionIn[V ~uint64](versions []V, chunk int64) store.Version {
-	if i := int(chunk % store.RegionChunks); i < len(versions) {
-		return store.Version(versions[i])
-	}
-	return 0
 }

@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/resync"
 	"causeway/internal/storage/store"
 	"causeway/internal/transport/link"
 )
@@ -19,7 +20,7 @@ type following struct {
 	applied uint64 // the last Index
 	// early holds changes that overtook others on another connection.
 	early map[uint64][]*link.Request
-	ahead ahead
+	ahead resync.Buffer
 }
 
 // follows reports whether the caller's session is the open one.
@@ -138,7 +139,11 @@ func (s *Server) handleApply(call *link.Request) {
 	}
 	f := u.following
 	if msg.Op == wire.ApplyAhead {
-		u.takeAhead(call, &msg)
+		if f.ahead.Add(msg.Detail, call.Body) {
+			call.Reply(wire.OK, s.pacer.Arrival(), buf.Buf{})
+		} else {
+			call.Reply(wire.Invalid, nil, buf.Buf{})
+		}
 		return
 	}
 	if msg.Index > f.applied+1 {
@@ -219,19 +224,16 @@ func (u *unit) storeOp(msg *wire.Apply, body buf.Buf) (store.Op, wire.Code) {
 		}
 		op.Kind, op.Writers = store.SetState, new(u.writers.Behind(&fence))
 	case wire.ApplyChunk:
-		c, ok := parseChunk(msg, body)
-		if !ok {
+		var c *wire.Chunk
+		if c, op.Data = u.following.ahead.Complete(msg.Detail, body); c == nil {
 			return op, wire.Invalid
 		}
 		if !store.Mask(c.Blocks).Empty() && u.rec.Target == u.s.id && u.s.store.Usage().Full {
 			return op, wire.NoSpace // the margin is for the units that live here
 		}
-		if op.Data, ok = u.following.ahead.complete(&c, body); !ok {
-			return op, wire.Invalid
-		}
 		op.Kind = store.SetChunk
 		op.Blocks, op.Bad, op.Patch, op.Changed = c.Blocks, c.Bad, c.Patch, c.Changed
-		u.markMissing(&op, &c, msg.Head)
+		u.markMissing(&op, c, msg.Head)
 	default:
 		return op, wire.Invalid
 	}

@@ -216,8 +216,3 @@ func (f *follower) send(msg wire.Apply, body buf.Buf, done func()) {
 	f.backlog += len(body.B)
 	u.watch()
 }
-
-// inspect asks the follower about its copy. It blocks, so the unit must be unlocked.
-func (f *follower) inspect(ctx context.Context, q wire.Inspect) (wire.Inspected, error) {
-	return link.Ask[wire.Inspect, wire.Inspected](ctx, f.peer.bulk, wire.KindInspect, q)
-}

@@ -51,7 +51,7 @@ func (s *Server) lostBlocks(id cluster.UnitID, offset int64, size int) error {
 	if u := s.unit(id); u == nil || !u.lacks(offset) {
 		return nil
 	}
-	blocks := store.Span(blockIn(offset), size/cluster.BlockSize)
+	blocks := store.Span(store.BlockIn(offset), size/cluster.BlockSize)
 	return &store.CorruptError{Blocks: blocks, Lost: blocks}
 }
 

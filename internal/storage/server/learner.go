@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/resync"
 	"causeway/internal/storage/store"
 )
 
@@ -33,10 +34,6 @@ type copyJob struct {
 	// entry counts only while it is still the changeLog's, which may start afresh.
 	atBase map[uint32]*chunkChange
 	sent   int64
-	// rounds counts the chunks that have gone ahead. Only bringUp's goroutine uses it.
-	rounds uint64
-	// retries is for the whole job, so that a dead disk delays it once and not for each chunk.
-	retries retries
 
 	// The seal carries the primary's head and writers as of sealedAt. sealed is set once it is durable.
 	sealedAt   opNumber
@@ -64,7 +61,8 @@ func (u *unit) startCopy(id cluster.NodeID) {
 	f.copy = job
 	open, ctx := f.begin(), f.ctx
 	u.s.spawn(func() {
-		err := f.bringUp(ctx, job, open)
+		source := &copySource{f: f, job: job, ctx: ctx}
+		err := (&resync.Job{Source: source, Store: u.s.store, Open: open, Peer: f.peer.bulk, Window: f.peer.window, Pacer: u.s.pacer}).Run(ctx)
 		u.mu.Lock()
 		defer u.unlock()
 		if err != nil && f.in(open.Session) {

@@ -67,7 +67,7 @@ func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.B
 		return buf.Buf{}, false
 	}
 	data := buf.Get(size)
-	m.p, m.bad.Blocks = data.B, store.Span(blockIn(offset), size/cluster.BlockSize)
+	m.p, m.bad.Blocks = data.B, store.Span(store.BlockIn(offset), size/cluster.BlockSize)
 	if _, err := m.askFollower(ctx, m.secondary, wire.InspectBlocks); err != nil || !m.bad.Blocks.Empty() {
 		data.Release()
 		return buf.Buf{}, false
@@ -170,7 +170,7 @@ func (m *mending) chunk() int64 { return m.offset / cluster.ChunkSize }
 
 // blocks returns p's part of a run of the chunk's blocks.
 func (m *mending) blocks(first, n int) []byte {
-	return m.p[(first-blockIn(m.offset))*cluster.BlockSize:][:n*cluster.BlockSize]
+	return m.p[(first-store.BlockIn(m.offset))*cluster.BlockSize:][:n*cluster.BlockSize]
 }
 
 func (m *mending) askFollower(ctx context.Context, with *sessionWith, op wire.InspectOp) (wire.Inspected, error) {
@@ -206,7 +206,7 @@ func (m *mending) ask(ctx context.Context, peer *partner, q wire.Inspect, verify
 		if !given.Has(i) {
 			continue
 		}
-		if data := block(theirs.Data, n); !verify || m.u.s.store.Matches(m.u.id, m.chunk()*cluster.ChunkSize+int64(i)*cluster.BlockSize, data) {
+		if data := store.Block(theirs.Data, n); !verify || m.u.s.store.Matches(m.u.id, m.chunk()*cluster.ChunkSize+int64(i)*cluster.BlockSize, data) {
 			copy(m.blocks(i, 1), data)
 			got.Set(i)
 		}

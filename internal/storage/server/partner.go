@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/resync"
 	"causeway/internal/transport/link"
 )
 
@@ -15,7 +16,7 @@ import (
 type partner struct {
 	id         cluster.NodeID
 	main, bulk *link.Peer
-	window     *window // of copies, on bulk
+	window     *resync.Window // of copies, on bulk
 	// acks counts the changes that it has made durable: evidence that its disk works.
 	acks atomic.Uint64
 	// work is its last wire.FlagsWork, which shows the same while it is busy with others' changes.
@@ -36,7 +37,7 @@ func (s *Server) partner(id cluster.NodeID) *partner {
 	defer s.mu.Unlock()
 	p := s.partners[id]
 	if node := s.member.View().Node(id); p == nil && node != nil {
-		p = &partner{id: id, main: s.link.Peer(node.Name, link.Main), bulk: s.link.Peer(node.Name, link.Bulk), window: newWindow()}
+		p = &partner{id: id, main: s.link.Peer(node.Name, link.Main), bulk: s.link.Peer(node.Name, link.Bulk), window: resync.NewWindow()}
 		s.partners[id] = p
 	}
 	return p

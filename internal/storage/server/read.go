@@ -161,11 +161,8 @@ func (u *unit) extents(from, to int64) ([]wire.Extent, error) {
 			return nil, err
 		}
 		for from < end {
-			add(roundDown(from)+cluster.BlockSize, !stored.Has(blockIn(from)))
+			add(roundDown(from)+cluster.BlockSize, !stored.Has(store.BlockIn(from)))
 		}
 	}
 	return extents, nil
 }
-
-// blockIn returns the place within its chunk of the block at offset.
-func blockIn(offset int64) int { return int(offset % cluster.ChunkSize / cluster.BlockSize) }

@@ -71,7 +71,7 @@ func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 // checkChunk reads a chunk on both copies, within the budget, and repairs each from any that has
 // its blocks. It returns how many missing blocks it found, and how many blocks it could not get.
 func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
-	if err := u.s.pacer.spend(u.s.ctx, cluster.ChunkSize); err != nil {
+	if err := u.s.pacer.Spend(u.s.ctx, cluster.ChunkSize); err != nil {
 		return 0, 0, err
 	}
 	from := chunk * cluster.ChunkSize

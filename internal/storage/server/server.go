@@ -17,6 +17,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
 	"causeway/internal/storage/disk"
+	"causeway/internal/storage/resync"
 	"causeway/internal/storage/store"
 	"causeway/internal/transport/link"
 )
@@ -58,7 +59,7 @@ type Server struct {
 	catalog  *catalog
 	watchdog watchdog
 	asker    asker
-	pacer    *pacer
+	pacer    *resync.Pacer
 	doubts   chan struct{} // wakes gatherReceipts
 	counts   counters
 	replaced atomic.Bool
@@ -95,7 +96,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	s.versions.Store(rand.Uint64()>>1 + 1)
 	s.sessions.Store(rand.Uint64() >> 1) // a restore gives every server the same Joined
 	s.watchdog.wake = make(chan struct{}, 1)
-	s.pacer = newPacer(func() int64 { return s.member.CopyRate() })
+	s.pacer = resync.NewPacer(func() int64 { return s.member.CopyRate() })
 	if err := s.join(cfg); err != nil {
 		s.Close()
 		return nil, err

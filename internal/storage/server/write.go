@@ -143,7 +143,7 @@ func (u *unit) room(h *hold) wire.Code {
 func (u *unit) stored(h *hold) bool {
 	_, blocks, _ := u.s.store.Chunk(u.id, h.from/cluster.ChunkSize) // a failed store refuses the write anyway
 	for at := h.from; at < h.to; at += cluster.BlockSize {
-		if !blocks.Has(blockIn(at)) {
+		if !blocks.Has(store.BlockIn(at)) {
 			return false
 		}
 	}

@@ -1,4 +1,4 @@
-package server
+package resync
 
 import (
 	"context"
@@ -19,8 +19,8 @@ const (
 	restShare, maxRest = 3, time.Second
 )
 
-// pacer keeps moves, resyncs and scrubs within the server's budget.
-type pacer struct {
+// Pacer keeps moves, resyncs and scrubs within the server's budget.
+type Pacer struct {
 	budget  func() int64
 	limiter *rate.Limiter
 	slots   *semaphore.Weighted
@@ -31,8 +31,9 @@ type pacer struct {
 	spare     *semaphore.Weighted // held by the one other copy that uses what they leave
 }
 
-func newPacer(budget func() int64) *pacer {
-	return &pacer{
+// NewPacer takes a function that returns the budget, in bytes a second.
+func NewPacer(budget func() int64) *Pacer {
+	return &Pacer{
 		budget: budget, limiter: rate.NewLimiter(cluster.ChunkSize, cluster.ChunkSize), born: time.Now(),
 		slots: semaphore.NewWeighted(copySlots), spare: semaphore.NewWeighted(1),
 	}
@@ -41,7 +42,7 @@ func newPacer(budget func() int64) *pacer {
 // inTurn runs the sending of one chunk. Redundancy comes first: while any copy
 // restores it, all the others together work for a quarter of the time, one at a
 // time. That holds whether the budget, the network or a disk sets the pace.
-func (p *pacer) inTurn(ctx context.Context, restores bool, send func() error) error {
+func (p *Pacer) inTurn(ctx context.Context, restores bool, send func() error) error {
 	if restores {
 		p.restoring.Add(1)
 		defer p.restoring.Add(-1)
@@ -63,15 +64,15 @@ func (p *pacer) inTurn(ctx context.Context, restores bool, send func() error) er
 }
 
 // admit waits until another chunk may be in flight. The caller calls free when it has landed.
-func (p *pacer) admit(ctx context.Context) (free func(), err error) {
+func (p *Pacer) admit(ctx context.Context) (free func(), err error) {
 	if err := p.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	return func() { p.slots.Release(1) }, nil
 }
 
-// spend waits until the budget covers up to a chunk of bytes.
-func (p *pacer) spend(ctx context.Context, size int) error {
+// Spend waits until the budget covers up to a chunk of bytes.
+func (p *Pacer) Spend(ctx context.Context, size int) error {
 	p.limiter.SetLimit(rate.Limit(max(p.budget(), 64<<10)))
 	return p.limiter.WaitN(ctx, size)
 }

@@ -1,4 +1,4 @@
-package server
+package resync
 
 import (
 	"context"
@@ -34,12 +34,12 @@ const (
 	newPathAfter = 5 * time.Second
 )
 
-// window bounds the bytes that copies have on their way to one server, so that
+// Window bounds the bytes that copies have on their way to one server, so that
 // they take the bandwidth that clients leave and build no queue in front of
 // them. Pieces are answered on arrival, so one that took longer than the
 // quickest has waited in a queue, on either machine or between them; and that
 // is where clients' requests wait too.
-type window struct {
+type Window struct {
 	turn  *semaphore.Weighted // held while a sender waits for room
 	eased chan struct{}
 
@@ -61,13 +61,14 @@ type delays struct{ trip, out time.Duration }
 
 func (d delays) min(o delays) delays { return delays{min(d.trip, o.trip), min(d.out, o.out)} }
 
-func newWindow() *window {
-	return &window{turn: semaphore.NewWeighted(1), eased: make(chan struct{}, 1), size: minPiece}
+// NewWindow returns a window of the smallest size.
+func NewWindow() *Window {
+	return &Window{turn: semaphore.NewWeighted(1), eased: make(chan struct{}, 1), size: minPiece}
 }
 
 // piece returns how many bytes to send at a time: at the window's rate, too few
 // to pass for a queue themselves.
-func (w *window) piece() int {
+func (w *Window) piece() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	share := float64(tolerated) / float64(2*max(w.base.trip, tolerated))
@@ -75,7 +76,7 @@ func (w *window) piece() int {
 }
 
 // enter waits, in order of arrival, until there is room for a piece.
-func (w *window) enter(ctx context.Context, size int) error {
+func (w *Window) enter(ctx context.Context, size int) error {
 	if err := w.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -93,13 +94,13 @@ func (w *window) enter(ctx context.Context, size int) error {
 	return nil
 }
 
-func (w *window) rest() time.Duration {
+func (w *Window) rest() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return time.Until(w.queuedAt.Add(drainFor))
 }
 
-func (w *window) take(size int) bool {
+func (w *Window) take(size int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.inFlight > 0 && w.inFlight+size > w.size {
@@ -110,7 +111,7 @@ func (w *window) take(size int) bool {
 }
 
 // leave gives a piece's room back.
-func (w *window) leave(size int) {
+func (w *Window) leave(size int) {
 	w.mu.Lock()
 	w.inFlight -= size
 	w.mu.Unlock()
@@ -120,7 +121,7 @@ func (w *window) leave(size int) {
 // observe takes a piece's delays. A queue counts only if both show it: the
 // round trip alone may have met one on the way back, which other servers'
 // copies made, and the way out alone may be a clock's drift.
-func (w *window) observe(now time.Time, d delays) {
+func (w *Window) observe(now time.Time, d delays) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.base.trip > 0 {

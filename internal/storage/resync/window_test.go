@@ -1,4 +1,4 @@
-package server
+package resync
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ type path struct {
 
 // play returns the share of the path's rate that the window used in the last
 // half of a time, and the longest queue then.
-func (p path) play(w *window, now *time.Time, span time.Duration) (used float64, queue time.Duration) {
+func (p path) play(w *Window, now *time.Time, span time.Duration) (used float64, queue time.Duration) {
 	var sent float64
 	for began := *now; now.Sub(began) < span; {
 		onWire := func(bytes int) time.Duration { return time.Duration(float64(bytes) / p.rate * float64(time.Second)) }
@@ -30,7 +30,7 @@ func (p path) play(w *window, now *time.Time, span time.Duration) (used float64,
 }
 
 func TestWindowFillsAPathWithoutQueueing(t *testing.T) {
-	w, now := newWindow(), time.Now()
+	w, now := NewWindow(), time.Now()
 	// One window meets each path in turn, as when a detour begins and ends.
 	for _, p := range []path{{32 << 20, 100 * time.Microsecond}, {1 << 30, 200 * time.Microsecond}, {200 << 20, 5 * time.Millisecond}, {125e6, 300 * time.Microsecond}} {
 		if used, queue := p.play(w, &now, 4*newPathAfter); used < 0.7 || queue > 2*time.Millisecond {

@@ -1,4 +1,4 @@
-package server
+package resync
 
 import (
 	"context"
@@ -14,14 +14,14 @@ import (
 func TestResyncGoesBeforeMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budget, span = 200 << 20, 10 * time.Second
-		p := newPacer(func() int64 { return budget })
+		p := NewPacer(func() int64 { return budget })
 		ctx, stop := context.WithTimeout(t.Context(), span)
 		defer stop()
 		var resynced, moved atomic.Int64
 		var copies sync.WaitGroup
 		start := func(restores bool, size int, sent *atomic.Int64) {
 			copies.Go(func() {
-				for p.inTurn(ctx, restores, func() error { return p.spend(ctx, size) }) == nil {
+				for p.inTurn(ctx, restores, func() error { return p.Spend(ctx, size) }) == nil {
 					sent.Add(int64(size))
 				}
 			})
