@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: "{{ $value }} servers have a failed disk."
           runbook: docs/runbook.md#replace-a-disk
+      - alert: CausewayDiskHung
+        expr: max(causeway_cluster_nodes_in_state{state="disk-hung"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers have a disk that finishes nothing."
+          runbook: docs/runbook.md#replace-a-disk
       - alert: CausewayDiskFull
         expr: max(causeway_cluster_nodes_in_state{state="full"}) > 0
         for: 1m

@@ -68,6 +68,10 @@ type Status struct {
 	Waits          []Wait
 	Missing        []Shortfall `cbor:",omitempty"`
 	Clients        int
+	// Margin is how far below Capacity a server becomes Full.
+	Margin int64 `cbor:",omitempty"`
+	// DiskHung is set while the disk has work, and has finished none for seconds.
+	DiskHung bool `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.

@@ -23,6 +23,7 @@ var nodeStates = []struct {
 	{"silent", func(n *placement.Node, _ wire.Status, reporting bool) bool { return !n.Down && !reporting }},
 	{"fenced", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Fenced != 0 }},
 	{"disk-failed", func(n *placement.Node, said wire.Status, _ bool) bool { return n.DiskLost || said.DiskFailed }},
+	{"disk-hung", func(_ *placement.Node, said wire.Status, reporting bool) bool { return reporting && said.DiskHung }},
 	{"full", func(_ *placement.Node, said wire.Status, _ bool) bool { return said.Full }},
 	{"draining", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Draining }},
 	{"maintenance", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Maintenance }},

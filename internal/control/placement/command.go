@@ -127,15 +127,19 @@ type Ref struct {
 // MoveCause is why a unit moves.
 type MoveCause string
 
-// The causes. The first two are subject to the cooldown.
+// The causes.
 const (
 	MoveEvacuate  MoveCause = "evacuate"  // a server verdict has stood
 	MoveRebuild   MoveCause = "rebuild"   // a down verdict has stood
+	MoveStalled   MoveCause = "stalled"   // the leaving copy has stayed behind, or its disk has hung
 	MoveLost      MoveCause = "lost"      // the leaving copy's disk is lost
 	MoveDrain     MoveCause = "drain"     // an operator drains the leaving server
 	MoveApproved  MoveCause = "approved"  // an operator approved the leaving server's rack's evacuation
 	MoveRebalance MoveCause = "rebalance" // an operator asked for balance
 )
+
+// Automatic reports whether the cause rests on the leader's judgement alone, so that the cooldown applies.
+func (c MoveCause) Automatic() bool { return c == MoveEvacuate || c == MoveRebuild || c == MoveStalled }
 
 // Move starts a move, in place of any that the unit has.
 type Move struct {

@@ -51,8 +51,6 @@ func (t *txn) startMove(m Move) {
 	}
 	var allowed bool
 	switch leaving := t.Node(m.Leaving); m.Cause {
-	case MoveEvacuate, MoveRebuild:
-		allowed = t.Cooling(u, t.cmd.Stamp) == 0
 	case MoveLost:
 		allowed = leaving.DiskLost
 	case MoveDrain:
@@ -61,6 +59,8 @@ func (t *txn) startMove(m Move) {
 		allowed = slices.Contains(t.p.Switches.ApprovedRacks, leaving.Rack)
 	case MoveRebalance:
 		allowed = t.p.Switches.Rebalancing
+	default:
+		allowed = m.Cause.Automatic() && t.Cooling(u, t.cmd.Stamp) == 0
 	}
 	if allowed {
 		t.edit(u, func() {
