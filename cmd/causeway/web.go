@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/base/connlimit"
 	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/web"
@@ -48,6 +49,7 @@ func (a *app) serveWeb(ctx context.Context, c *admin.Client, o webOptions) error
 	c.OnStale = nil // the page says so itself
 	server := &http.Server{
 		Handler:           web.Handler(web.Config{Client: c, Password: password}),
+		ConnState:         connlimit.HTTP(web.MaxConns),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		ErrorLog:          log.New(a.stderr, "", log.LstdFlags),

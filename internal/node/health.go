@@ -87,7 +87,7 @@ func (p *process) serveHealth(ctx context.Context) error {
 		mux.Handle("/debug/pprof/profile", localOnly(pprof.Profile))
 		mux.Handle("/debug/pprof/trace", localOnly(pprof.Trace))
 	}
-	p.serveHTTP(ctx, l, mux)
+	p.serveHTTP(ctx, l, maxHealthConns, mux)
 	return nil
 }
 

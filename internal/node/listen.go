@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"causeway/internal/base/connlimit"
 	"causeway/internal/cluster/config"
 )
 
@@ -66,10 +67,17 @@ func (p *process) checkSource() error {
 	return l.Close()
 }
 
+// The most connections of each kind, new, active or idle, that an HTTP port keeps.
+const (
+	maxHealthConns = 64
+	maxAdminConns  = 1024
+)
+
 // serveHTTP serves until ctx ends.
-func (p *process) serveHTTP(ctx context.Context, l net.Listener, handler http.Handler) {
+func (p *process) serveHTTP(ctx context.Context, l net.Listener, maxConns int, handler http.Handler) {
 	s := &http.Server{
 		Handler:           handler,
+		ConnState:         connlimit.HTTP(maxConns),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),

@@ -21,7 +21,7 @@ func (p *process) runManager(ctx context.Context) error {
 	defer m.Close()
 	api := admin.NewService(m, p.link, p.settings.Self.Name)
 	p.health.registry.MustRegister(api.Collector())
-	p.serveHTTP(ctx, tls.NewListener(l, p.settings.Credentials.ServerTLS()), api)
+	p.serveHTTP(ctx, tls.NewListener(l, p.settings.Credentials.ServerTLS()), maxAdminConns, api)
 	p.joined(m)
 	<-m.Done()
 	return m.Err()

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/connlimit"
+
 	"causeway/internal/frontend"
 )
 
@@ -20,6 +22,8 @@ const (
 	// that the client is told why an export did not open.
 	handshakeTimeout = 30 * time.Second
 	acceptBackoff    = 100 * time.Millisecond
+	// maxHandshakes bounds the clients that have yet to open an export.
+	maxHandshakes = 2048
 )
 
 // Server serves a Backend. Its fields must not change after the first Serve.
@@ -57,11 +61,13 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		<-ctx.Done()
 		_ = l.Close()
 	})
+	handshakes := connlimit.New(maxHandshakes)
 	for {
 		socket, err := l.Accept()
 		switch {
 		case err == nil:
-			conns.Go(func() { s.serveSocket(ctx, socket) })
+			negotiated := handshakes.Add(socket)
+			conns.Go(func() { s.serveSocket(ctx, socket, negotiated) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -74,7 +80,8 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 }
 
-func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
+func (s *Server) serveSocket(ctx context.Context, socket net.Conn, negotiated func()) {
+	defer negotiated()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
@@ -92,6 +99,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	}
 	err := h.run(ctx)
 	if h.export != nil {
+		negotiated()
 		if err == nil {
 			err = newConn(socket, &h, s.memory, hangUp).run(ctx)
 		} else {

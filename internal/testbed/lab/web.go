@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"causeway/internal/base/connlimit"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/web"
 )
@@ -15,7 +16,7 @@ func (s *supervisor) serveWeb(p *port) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, ConnState: connlimit.HTTP(web.MaxConns), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		(*s.page.Load()).ServeHTTP(w, r)
 	})}
 	go func() { s.log.Error("the web page has stopped", "error", server.Serve(l)) }()

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"net"
 	"runtime"
-	"sync/atomic"
 	"time"
 
+	"causeway/internal/base/connlimit"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -26,8 +26,7 @@ const (
 
 const (
 	handshakeTimeout = 30 * time.Second
-	// maxStrangers bounds accepted connections that have yet to say hello. A new
-	// one pushes out the oldest, so idle sockets cannot lock real nodes out.
+	// maxStrangers bounds accepted connections that have yet to say hello.
 	maxStrangers = 2048
 )
 
@@ -39,8 +38,8 @@ func (n *Node) Serve(l net.Listener) {
 	context.AfterFunc(n.ctx, func() { _ = l.Close() })
 	n.spawn(func() {
 		defer func() { _ = l.Close() }()
-		strangers := make([]atomic.Pointer[socket], maxStrangers)
-		for i := 0; ; i++ {
+		strangers := connlimit.New(maxStrangers)
+		for {
 			raw, err := l.Accept()
 			if err != nil {
 				if n.ctx.Err() != nil || errors.Is(err, net.ErrClosed) {
@@ -50,15 +49,13 @@ func (n *Node) Serve(l net.Listener) {
 				wait.Sleep(n.ctx, 100*time.Millisecond)
 				continue
 			}
-			sock, slot := newSocket(raw), &strangers[i%maxStrangers]
+			sock := newSocket(raw)
 			if sock.abandoned() {
 				abort(raw)
 				continue
 			}
-			if oldest := slot.Swap(sock); oldest != nil {
-				abort(oldest.Conn)
-			}
-			if !n.spawn(func() { n.accept(sock, slot) }) {
+			greeted := strangers.Add(raw)
+			if !n.spawn(func() { n.accept(sock, greeted) }) {
 				abort(raw)
 			}
 			// After a hiccup, every peer's race is waiting here. Started together,
@@ -69,12 +66,12 @@ func (n *Node) Serve(l net.Listener) {
 	})
 }
 
-func (n *Node) accept(sock *socket, slot *atomic.Pointer[socket]) {
+func (n *Node) accept(sock *socket, greeted func()) {
 	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { abort(sock.Conn) })
 	c, hello, name, err := n.readHello(sock)
-	slot.CompareAndSwap(sock, nil)
+	greeted()
 	if err == nil && purpose(hello.tag) == forRelay {
 		n.relay(c, name, stop)
 		return

@@ -1,0 +1,75 @@
+// Package connlimit bounds the connections that anyone can open, so that they
+// cannot use up the file descriptors that a node needs for its disk and its peers.
+package connlimit
+
+import (
+	"container/list"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+)
+
+// share is the part of the process's descriptors that one Set may take: 1/16.
+// A node has seven sets with the usual settings.
+const share = 16
+
+// Set holds a bounded number of connections. A new one closes the oldest. If it
+// were refused or left waiting instead, idle sockets could lock real clients out.
+type Set struct {
+	most int
+
+	mu    sync.Mutex
+	order list.List // of net.Conn, oldest first
+}
+
+// New returns a set of at most so many connections, or fewer if the process may open few files.
+func New(most int) *Set { return &Set{most: most} }
+
+// limit is read each time, since prlimit can change it.
+func (s *Set) limit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return s.most
+	}
+	return int(min(uint64(s.most), max(files.Cur/share, 1)))
+}
+
+// Add counts c until remove is called, which may be done more than once.
+func (s *Set) Add(c net.Conn) (remove func()) {
+	limit := s.limit()
+	var evicted []net.Conn
+	s.mu.Lock()
+	entry := s.order.PushBack(c)
+	for s.order.Len() > limit {
+		evicted = append(evicted, s.order.Remove(s.order.Front()).(net.Conn))
+	}
+	s.mu.Unlock()
+	for _, old := range evicted {
+		if secured, ok := old.(*tls.Conn); ok {
+			old = secured.NetConn() // closing TLS would wait for the client to read
+		}
+		_ = old.Close()
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.order.Remove(entry)
+	}
+}
+
+// HTTP returns a ConnState hook for an http.Server. New, active and idle
+// connections have a Set each, so silent sockets never end a request under way.
+func HTTP(most int) func(net.Conn, http.ConnState) {
+	sets := map[http.ConnState]*Set{http.StateNew: New(most), http.StateActive: New(most), http.StateIdle: New(most)}
+	var removals sync.Map // from net.Conn to its remove
+	return func(c net.Conn, state http.ConnState) {
+		if remove, ok := removals.LoadAndDelete(c); ok {
+			remove.(func())()
+		}
+		if set := sets[state]; set != nil {
+			removals.Store(c, set.Add(c))
+		}
+	}
+}
