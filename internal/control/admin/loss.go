@@ -11,6 +11,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/wording"
 )
 
 // The operations that can lose data, and their dry runs. A dry run is what an
@@ -212,7 +213,7 @@ func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk
 }
 
 func describeRisk(r placement.Risk) Risk {
-	return Risk{r.Unit, r.Epoch, r.Volume, r.Offset, r.Length, r.Sentence}
+	return Risk{r.Unit, r.Epoch, r.Volume, r.Offset, r.Length, wording.Sentence(r.Loss)}
 }
 
 // noteLosses adds what is left of accepted losses and of restores.

@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 )
@@ -58,11 +59,11 @@ func sources(e evidence, n named) ([]Risk, error) {
 		return nil, err
 	}
 	missing := e.missingByUnit()
-	return each(e.State.SourceRisks(id, func(u *placement.Unit) string {
+	return each(e.State.SourceRisks(id, func(u *placement.Unit) fact.Fact {
 		if m := missing[u.ID]; m.Bytes > 0 {
-			return fmt.Sprintf("Up to %s are missing on %s", words.Count(int(m.Bytes/cluster.BlockSize), "4 KiB block"), words.And(m.On))
+			return fact.Fact{Kind: fact.BlocksMissing, Count: int(m.Bytes / cluster.BlockSize), Names: m.On}
 		}
-		return "Its current copies have not reported what they lack"
+		return fact.Fact{Kind: fact.BlocksUnreported}
 	}), describeRisk), nil
 }
 

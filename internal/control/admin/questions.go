@@ -7,6 +7,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/wording"
 )
 
 func (s *Service) handleQuestions() {
@@ -139,7 +140,7 @@ func listDecisions(state *placement.State, f DecisionFilter) ([]Decision, error)
 }
 
 func describeDecision(state *placement.State, d *placement.Decision, changes bool) Decision {
-	described := Decision{Epoch: d.Epoch, Time: d.Time(), Verdict: d.Verdict, Action: string(d.Action), Reason: d.Reason,
+	described := Decision{Epoch: d.Epoch, Time: d.Time(), Verdict: d.Verdict, Action: string(d.Action), Reason: wording.Reason(d),
 		Servers: list(d.Servers), Gateways: list(d.Gateways), Rack: d.Rack, Volumes: list(d.Volumes),
 		Operator: d.Operator, UnitCount: len(d.Units)}
 	if changes {
@@ -160,7 +161,7 @@ func explain(state *placement.State, at Done) (Explanation, error) {
 	case d == nil:
 		return Explanation{}, errorf(NotFound, "the log keeps no decision for epoch %d: `causeway decisions` lists those that it does", at.Epoch)
 	}
-	return Explanation{describeDecision(state, d, true), list(d.Evidence), list(d.Alternatives)}, nil
+	return Explanation{describeDecision(state, d, true), list(wording.Evidence(d)), list(wording.Alternatives(d))}, nil
 }
 
 func listSettings(state *placement.State, _ none) ([]Setting, error) {

@@ -14,6 +14,7 @@ import (
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/policy"
+	"causeway/internal/control/wording"
 	"causeway/internal/transport/link"
 )
 
@@ -104,7 +105,7 @@ func (o *office) propose(ctx context.Context, c *placement.Command) (placement.R
 	}
 	result := applied.(placement.Result)
 	for _, d := range result.Decisions {
-		o.cfg.Log.Info("decided", "epoch", d.Epoch, "action", d.Action, "verdict", d.Verdict, "reason", d.Reason)
+		o.cfg.Log.Info("decided", "epoch", d.Epoch, "action", d.Action, "verdict", d.Verdict, "reason", wording.Reason(d))
 	}
 	return result, nil
 }

@@ -2,12 +2,11 @@ package placement
 
 import (
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // ErrNotBegun refuses every command that comes before Init.
@@ -166,7 +165,7 @@ func (t *txn) init(c *Init) error {
 	}
 	t.p.Cluster, t.p.Managers = c.Cluster, c.Managers
 	t.epoch().managers = true
-	t.decide(Decision{Action: ActionInit, Reason: fmt.Sprintf("The cluster began with %s.", words.Count(len(c.Managers), "manager"))})
+	t.decide(Decision{Action: ActionInit, Fact: fact.Fact{Kind: fact.Began, Count: len(c.Managers)}})
 	return nil
 }
 

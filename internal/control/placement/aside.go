@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // An operator who accepts one copy may be wrong about the others: a server that
@@ -85,7 +85,7 @@ func (t *txn) discard(c *Discard) error {
 		u := t.Unit(id)
 		t.edit(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
 	}
-	t.decideAbout(n, ActionDiscard, "An operator gave up the copies of %s that were set aside on %s.", words.Count(len(ids), "unit"), n.Name)
+	t.decideAbout(n, ActionDiscard, fact.Fact{Kind: fact.AsideDiscarded, Count: len(ids)})
 	return nil
 }
 

@@ -1,12 +1,11 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 // Why a server's Change is safe to grant.
@@ -82,11 +81,9 @@ func (t *txn) changeGroup(group []*Change) {
 	c := group[0]
 	askers = distinct(askers)
 	d := Decision{Verdict: blame, Servers: t.Names(askers), Evidence: distinct(evidence)}
-	units, from := words.Count(len(t.touched), "unit"), t.List(askers)
-	partner := "the other copy"
+	d.Fact = fact.Fact{Names: t.Names(askers), Count: len(t.touched)}
 	if p := t.Node(c.Partner); p != nil {
-		partner = p.Name
-		d.Servers = append(d.Servers, partner)
+		d.Fact.Other, d.Servers = p.Name, append(d.Servers, p.Name)
 		if p.Down && c.Kind == wire.Degrade {
 			d.Verdict = cluster.VerdictDown
 		} else if p.Held && c.Kind == wire.Degrade {
@@ -95,25 +92,19 @@ func (t *txn) changeGroup(group []*Change) {
 	}
 	switch c.Kind {
 	case wire.Degrade:
-		why := "cannot be reached"
+		d.Action, d.Fact.Kind = ActionDegrade, fact.AloneSinceUnreachable
 		switch c.Cause {
 		case wire.Stalled:
-			why = "has stopped making progress"
+			d.Fact.Kind = fact.AloneSinceStalled
 		case wire.Differs:
-			why = "lacks writes and must catch up"
+			d.Fact.Kind = fact.AloneSinceBehind
 		}
-		d.Action = ActionDegrade
-		d.Reason = fmt.Sprintf("%s may write alone on %s, because %s %s.", from, units, partner, why)
-		d.Alternatives = []string{"Waiting for both copies: writes would stall, and then fail at the deadline."}
 	case wire.Rejoin:
-		d.Action = ActionRejoin
-		d.Reason = fmt.Sprintf("%s caught up with %s on %s, so writes go to two racks again.", partner, from, units)
+		d.Action, d.Fact.Kind = ActionRejoin, fact.Rejoined
 	case wire.FinishMove:
-		d.Action = ActionFinishMove
-		d.Reason = fmt.Sprintf("%s finished copying %s to %s, which takes the old copy's place.", from, units, partner)
+		d.Action, d.Fact.Kind = ActionFinishMove, fact.Moved
 	case wire.ReleaseSource:
-		d.Action = ActionReleaseSource
-		d.Reason = fmt.Sprintf("%s deletes the copies of %s that it kept, because it has no block that the current copies lack.", partner, units)
+		d.Action, d.Fact.Kind = ActionReleaseSource, fact.SourceReleased
 	default:
 		t.close()
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // Action is a decision's kind.
@@ -71,8 +72,12 @@ type Decision struct {
 	// Verdict is empty where none caused the decision.
 	Verdict cluster.VerdictKind `cbor:",omitempty"`
 	Action  Action
-	// Reason is one plain sentence.
-	Reason       string
+	// Fact is what the state machine did, and Details are what it found. Package wording makes sentences of them.
+	Fact    fact.Fact   `cbor:",omitzero"`
+	Details []fact.Fact `cbor:",omitempty"`
+	// Reason, Evidence and Alternatives come with a command, as the leader worded them.
+	// In a snapshot of format 1 or 2 they stand for Fact and Details too.
+	Reason       string   `cbor:",omitempty"`
 	Evidence     []string `cbor:",omitempty"`
 	Alternatives []string `cbor:",omitempty"` // turned down, each with why
 	Operator     string   `cbor:",omitempty"`
@@ -124,7 +129,13 @@ func (s *State) record(d *Decision) {
 	s.p.Decisions = append(s.p.Decisions, d)
 	s.decisionUnits += len(d.Units)
 	for len(s.p.Decisions) > keptDecisions || s.decisionUnits > keptDecisionUnits && len(s.p.Decisions) > 1 {
-		s.decisionUnits -= len(s.p.Decisions[0].Units)
+		// Mounts and unmounts are many, so they give way first, but only in the older half.
+		at := 0
+		if len(s.p.Decisions) > keptDecisions {
+			at = max(0, slices.IndexFunc(s.p.Decisions[:keptDecisions/2], func(d *Decision) bool { return d.Action == ActionOwn || d.Action == ActionFree }))
+		}
+		s.decisionUnits -= len(s.p.Decisions[at].Units)
+		copy(s.p.Decisions[1:], s.p.Decisions[:at])
 		s.p.Decisions[0] = nil
 		s.p.Decisions = s.p.Decisions[1:]
 	}

@@ -1,12 +1,11 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 // Why two processes in one server's name never both serve a unit.
@@ -79,8 +78,7 @@ func (t *txn) endContest(n *Node, heard cluster.Epoch) {
 			t.edit(u, func() { u.Rival = 0 })
 		}
 	}
-	t.decideAbout(n, ActionJoin, "Every gateway has heard of %s's new process, which serves %s if no gateway saw writes that it lacks.",
-		n.Name, words.Count(len(t.touched), "unit"))
+	t.decideAbout(n, ActionJoin, fact.Fact{Kind: fact.HeardByAll, Count: len(t.touched)})
 }
 
 // Gateways returns the gateways that are not removed.
@@ -90,13 +88,13 @@ func (s *State) Gateways() []*Node {
 
 // doubt says what accepting a server's current copy may lose, if the unit
 // waits for a node that has not been heard. Otherwise it returns "".
-func (s *State) doubt(u *Unit, server cluster.NodeID) string {
+func (s *State) doubt(u *Unit, server cluster.NodeID) fact.Kind {
 	switch other := s.Node(u.Other(server)); {
 	case !u.Current(server):
 	case u.Contested():
-		return fmt.Sprintf("Nothing is lost if %s's earlier process has ended and this disk has all its writes. Any that it took since, or still takes, are lost.", s.Name(server))
+		return fact.RisksEarlierProcess
 	case !u.Degraded && other.Unheard:
-		return fmt.Sprintf("Nothing is lost unless the managers' disks or %s's were put back to an earlier state; then later writes, which only %s has, are hidden or lost.", s.Name(server), other.Name)
+		return fact.RisksOldManagers
 	}
 	return ""
 }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 const (
@@ -118,9 +118,9 @@ func (t *txn) boot(n *Node, j *Join) {
 	}
 	n.Over = over[max(0, len(over)-keptBoots):]
 
-	d := Decision{Action: ActionJoin, Reason: fmt.Sprintf("%s started again.", n.Name)}
+	d := Decision{Action: ActionJoin, Fact: fact.Fact{Kind: fact.Restarted, Name: n.Name}}
 	if last == 0 {
-		d.Reason = fmt.Sprintf("The %s %s joined the cluster.", n.Role, n.Name)
+		d.Fact.Kind, d.Fact.Other = fact.Joined, string(n.Role)
 	}
 	if n.Role == cluster.Gateway {
 		d.Gateways = []string{n.Name}
@@ -154,22 +154,22 @@ func (t *txn) boot(n *Node, j *Join) {
 	}
 	switch {
 	case found > 0:
-		d.Reason = fmt.Sprintf("%s is back with the disk that had the only current copy of %s, which it serves if no witness saw later writes.", n.Name, words.Count(found, "unit"))
+		d.Fact.Kind, d.Fact.Count = fact.BackWithDisk, found
 	case lost > 0:
 		d.Action = ActionOldDisk
-		d.Reason = fmt.Sprintf("%s came back with an old or empty disk, and %s with no other current copy will wait for the right disk or an operator.", n.Name, words.Count(lost, "unit"))
+		d.Fact.Kind, d.Fact.Count = fact.OldDiskLostUnits, lost
 	case old && doubted > 0:
 		d.Action = ActionOldDisk
-		d.Reason = fmt.Sprintf("%s came back with another disk, and has the only current copy of %s, which it serves only if that disk has every write.", n.Name, words.Count(doubted, "unit"))
+		d.Fact.Kind, d.Fact.Count = fact.OtherDisk, doubted
 	case old:
 		d.Action = ActionOldDisk
-		d.Reason = fmt.Sprintf("%s came back with an old or empty disk, so its partners write alone until they have refilled it.", n.Name)
+		d.Fact.Kind = fact.OldDisk
 	}
 	if old {
-		d.Evidence = []string{fmt.Sprintf("The disk remembers %s, and not the last one that the log knows.", words.Count(len(j.Earlier), "earlier start"))}
+		d.Details = append(d.Details, fact.Fact{Kind: fact.StartsRemembered, Count: len(j.Earlier)})
 	}
 	if contested > 0 {
-		d.Evidence = append(d.Evidence, fmt.Sprintf("Its last process ran in another place and is not known to have ended, so it holds back %s until every gateway has heard of this one.", words.Count(contested, "unit")))
+		d.Details = append(d.Details, fact.Fact{Kind: fact.EarlierProcessMayRun, Count: contested})
 	}
 	t.decide(d)
 }

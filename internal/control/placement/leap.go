@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // A log that has lost its end would give the same epochs and generations out
@@ -51,8 +52,7 @@ func (t *txn) resume(r *Resume) error {
 		n.Unheard = n.Role == cluster.Server && !n.Removed
 	}
 	t.epoch()
-	t.decide(Decision{Action: ActionManagers,
-		Reason: "Most managers restarted together, so no copy goes on alone until they have heard its partner, which could show that their disks are old."})
+	t.decide(Decision{Action: ActionManagers, Fact: fact.Fact{Kind: fact.ManagersRestarted}})
 	return nil
 }
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 // Risk is one unit's part in a command that can lose data.
@@ -15,14 +15,14 @@ type Risk struct {
 	Ref
 	Volume         string
 	Offset, Length int64
-	// Sentence says what may be lost.
-	Sentence string
+	// Loss is what may be lost.
+	Loss fact.Fact
 }
 
-func (s *State) risk(u *Unit, format string, args ...any) Risk {
+func (s *State) risk(u *Unit, loss fact.Fact) Risk {
 	v := s.Volume(u.ID.Volume())
 	offset := int64(u.ID.Index()) * v.UnitSize
-	return Risk{u.Ref(), v.Name, offset, min(v.UnitSize, v.Size-offset), fmt.Sprintf(format, args...)}
+	return Risk{u.Ref(), v.Name, offset, min(v.UnitSize, v.Size-offset), loss}
 }
 
 // Copies is what servers have said that they hold, by server and unit.
@@ -35,16 +35,15 @@ func (u *Unit) incomplete(h wire.Holding) bool {
 	return h.Head == cluster.Head{} && (!h.Empty || u.Floor != cluster.Head{} || u.Accepted != 0 || u.Lost || u.Lacking)
 }
 
-// lacks says what an incomplete copy holds, or is empty if the copy is whole or was not asked about.
-func (s *State) lacks(u *Unit, server cluster.NodeID, copies Copies) string {
+// lacks says what an incomplete copy holds, or is nil if the copy is whole or was not asked about.
+func (s *State) lacks(u *Unit, server cluster.NodeID, copies Copies) *fact.Fact {
 	switch h, asked := copies[server][u.ID]; {
 	case !asked || !u.incomplete(h):
-		return ""
+		return nil
 	case h.Empty:
-		return fmt.Sprintf("%s's copy is empty, so all of its data is lost", s.Name(server))
+		return &fact.Fact{Kind: fact.CopyEmpty, Name: s.Name(server)}
 	default:
-		return fmt.Sprintf("%s's copy is incomplete: its refill had not ended. It holds %s, which may be out of date, and all other data is lost, however old",
-			s.Name(server), sized(min(h.Chunks*cluster.ChunkSize, u.Size)))
+		return &fact.Fact{Kind: fact.CopyIncomplete, Name: s.Name(server), Size: min(h.Chunks*cluster.ChunkSize, u.Size)}
 	}
 }
 
@@ -59,11 +58,11 @@ func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
 		other := s.Name(u.Secondary)
 		left := s.lacks(u, u.Secondary, copies)
 		if _, asked := copies[u.Secondary][u.ID]; !asked {
-			left = other + " did not say what its copy holds, which may be nothing"
-		} else if left == "" {
-			left = other + "'s lacks what was written since it fell behind"
+			left = &fact.Fact{Kind: fact.CopyUnknown, Name: other}
+		} else if left == nil {
+			left = &fact.Fact{Kind: fact.CopyStale, Name: other}
 		}
-		risks = append(risks, s.risk(u, "%s has the only current copy; %s.", s.Name(server), left))
+		risks = append(risks, s.risk(u, fact.Fact{Kind: fact.RisksOnlyCopy, Name: s.Name(server), Cause: left}))
 	}
 	return risks
 }
@@ -72,33 +71,32 @@ func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
 // SetAside does. copies has what the server holds of them.
 func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copies) []Risk {
 	var risks []Risk
-	name := s.Name(server)
 	for _, id := range units {
 		u := s.Unit(id)
 		if u == nil || s.acceptable(u, server) != nil {
 			continue
 		}
 		_, asked := copies[server][id] // it was not in formats 1 and 2, whose decisions keep their words
-		var r Risk
-		switch other, lacks := s.Name(u.Other(server)), s.lacks(u, server, copies); {
-		case lacks != "":
-			r = s.risk(u, "%s. What it lacks gives I/O errors until it is written again.", lacks)
+		loss := fact.Fact{Name: s.Name(server), Other: s.Name(u.Other(server)), Cause: s.lacks(u, server, copies)}
+		switch {
+		case loss.Cause != nil:
+			loss.Kind = fact.RisksIncomplete
 		case s.doubt(u, server) != "":
-			r = s.risk(u, "%s", s.doubt(u, server))
+			loss.Kind = s.doubt(u, server)
 		case u.AsideOn(server) != nil:
-			r = s.risk(u, "It goes back to %s's copy as it was when it was set aside, without the writes that %s has taken since.", name, s.Name(u.Primary))
+			loss.Kind, loss.Other = fact.RisksGoingBack, s.Name(u.Primary)
 		case !u.Degraded:
-			r = s.risk(u, "Nothing is lost unless %s's disk was put back to an earlier state; then later writes, which only %s has, are lost.", name, other)
+			loss.Kind = fact.RisksOldDisk
 		case server == u.Secondary:
-			r = s.risk(u, "Every write that %s took alone, since %s fell behind, is lost.", other, name)
+			loss.Kind = fact.RisksWritesAlone
 		case asked:
-			r = s.risk(u, "%s's copy is whole, but may be old: every later write is lost.", name)
+			loss.Kind = fact.RisksLaterWrites
 		case server == u.Primary:
-			r = s.risk(u, "%s's disk is old or empty, and every write that it lacks is lost; %s's stale copy will be overwritten.", name, other)
+			loss.Kind = fact.RisksStaleCopy
 		default:
-			r = s.risk(u, "All of its data is lost: %s starts from whatever it has been sent, or from zeros.", name)
+			loss.Kind = fact.RisksEverything
 		}
-		risks = append(risks, r)
+		risks = append(risks, s.risk(u, loss))
 	}
 	return risks
 }
@@ -106,7 +104,7 @@ func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 // Unasked is Risks for copies that are set aside on a server which cannot be asked.
 func (s *State) Unasked(server cluster.NodeID, units []cluster.UnitID) (risks []Risk) {
 	for _, id := range units {
-		risks = append(risks, s.risk(s.Unit(id), "%s is not serving, so what its copy holds is not known.", s.Name(server)))
+		risks = append(risks, s.risk(s.Unit(id), fact.Fact{Kind: fact.RisksUnknown, Name: s.Name(server)}))
 	}
 	return risks
 }
@@ -149,9 +147,9 @@ func (t *txn) accept(a *Accept) error {
 		held[h.Unit] = h
 	}
 	d := Decision{Action: ActionAccept, Servers: []string{n.Name},
-		Reason: fmt.Sprintf("An operator accepted %s's copy of %s as the only current one, whatever it lacks.", n.Name, words.Count(len(ids), "unit"))}
+		Fact: fact.Fact{Kind: fact.Accepted, Name: n.Name, Count: len(ids)}}
 	for _, r := range t.Risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}) {
-		d.Evidence = append(d.Evidence, fmt.Sprintf("%s, bytes %d to %d: %s", r.Volume, r.Offset, r.Offset+r.Length, r.Sentence))
+		d.Details = append(d.Details, fact.Fact{Kind: fact.RangeAtRisk, Name: r.Volume, Offset: r.Offset, Size: r.Length, Cause: &r.Loss})
 	}
 	allocator := t.NewAllocator(t.cmd.Hints)
 	for _, id := range ids {
@@ -189,7 +187,7 @@ func (t *txn) declareDiskLost(name string) error {
 		return err
 	}
 	d := Decision{Action: ActionDiskLost, Servers: []string{name},
-		Reason: fmt.Sprintf("An operator declared %s's disk lost, so its units are rebuilt elsewhere at once.", name)}
+		Fact: fact.Fact{Kind: fact.DiskDeclaredLost, Name: name}}
 	only := t.OnlyCopies(n.ID, nil)
 	for _, r := range only {
 		if c := t.cmd.Confirmed; c != nil && !slices.Contains(c.Units, r.Ref) {
@@ -197,7 +195,7 @@ func (t *txn) declareDiskLost(name string) error {
 		}
 	}
 	if len(only) > 0 {
-		d.Evidence = []string{fmt.Sprintf("It had the only current copy of %s, for which an operator must accept a loss.", words.Count(len(only), "unit"))}
+		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: len(only)})
 	}
 	t.loseDisk(n)
 	t.decide(d)

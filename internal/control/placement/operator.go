@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // An operator's command that asks for what is already so succeeds, and takes no epoch.
@@ -26,8 +27,10 @@ func (s *State) server(name string) (*Node, error) {
 	return n, err
 }
 
-func (t *txn) decideAbout(n *Node, action Action, format string, args ...any) {
-	d := Decision{Action: action, Reason: fmt.Sprintf(format, args...)}
+// decideAbout decides a fact whose Name is the node's.
+func (t *txn) decideAbout(n *Node, action Action, f fact.Fact) {
+	f.Name = n.Name
+	d := Decision{Action: action, Fact: f}
 	if n.Role == cluster.Server {
 		d.Servers = []string{n.Name}
 	} else {
@@ -52,11 +55,11 @@ func (t *txn) drain(sw Switch) error {
 	t.touchNode(n)
 	switch {
 	case !sw.On:
-		t.decideAbout(n, ActionDrain, "An operator put %s back in service.", n.Name)
+		t.decideAbout(n, ActionDrain, fact.Fact{Kind: fact.BackInService})
 	case n.Role == cluster.Server:
-		t.decideAbout(n, ActionDrain, "An operator is draining %s, so its units move to other servers.", n.Name)
+		t.decideAbout(n, ActionDrain, fact.Fact{Kind: fact.ServerDraining})
 	default:
-		t.decideAbout(n, ActionDrain, "An operator is draining %s, so it takes no new clients.", n.Name)
+		t.decideAbout(n, ActionDrain, fact.Fact{Kind: fact.GatewayDraining})
 	}
 	return nil
 }
@@ -93,39 +96,35 @@ func (t *txn) remove(name string) error {
 		return slices.Contains(v.Servers, n.ID) || slices.Contains(v.Gateways, n.ID)
 	})
 	t.followVerdicts()
-	t.decideAbout(n, ActionRemove, "An operator removed %s from the cluster.", name)
+	t.decideAbout(n, ActionRemove, fact.Fact{Kind: fact.Removed})
 	return nil
 }
 
 // flip sets a switch, and decides if that changed it.
-func (t *txn) flip(sw *bool, on bool, d Decision, ifOn, ifOff string) {
+func (t *txn) flip(sw *bool, on bool, d Decision) {
 	if *sw == on {
 		return
 	}
-	*sw = on
-	if d.Reason = ifOff; on {
-		d.Reason = ifOn
-	}
+	*sw, d.Fact.On = on, on
 	t.epoch()
 	t.decide(d)
 }
 
 func (t *txn) maintenance(sw Switch) error {
-	d, flag, what := Decision{Action: ActionMaintenance}, &t.p.Switches.Maintenance, "the cluster"
+	d, flag := Decision{Action: ActionMaintenance, Fact: fact.Fact{Kind: fact.Maintenance, Name: sw.Name}}, &t.p.Switches.Maintenance
 	if sw.Name != "" {
 		n, err := t.server(sw.Name)
 		if err != nil {
 			return err
 		}
-		d.Servers, flag, what = []string{n.Name}, &n.Maintenance, n.Name
+		d.Servers, flag = []string{n.Name}, &n.Maintenance
 	}
-	t.flip(flag, sw.On, d, "An operator put "+what+" in maintenance, so a reboot moves nothing.", "An operator ended "+what+"'s maintenance.")
+	t.flip(flag, sw.On, d)
 	return nil
 }
 
 func (t *txn) rebalance(on bool) error {
-	t.flip(&t.p.Switches.Rebalancing, on, Decision{Action: ActionRebalance},
-		"An operator asked for units to be spread evenly over the servers.", "An operator stopped the rebalance.")
+	t.flip(&t.p.Switches.Rebalancing, on, Decision{Action: ActionRebalance, Fact: fact.Fact{Kind: fact.Rebalance}})
 	return nil
 }
 
@@ -137,7 +136,7 @@ func (t *txn) pauseMoves(on bool) error {
 			}
 		}
 	}
-	t.flip(&t.p.Switches.MovesPaused, on, Decision{Action: ActionMoves}, "An operator paused all moves.", "An operator let moves go on.")
+	t.flip(&t.p.Switches.MovesPaused, on, Decision{Action: ActionMoves, Fact: fact.Fact{Kind: fact.MovesPaused}})
 	return nil
 }
 
@@ -152,8 +151,7 @@ func (t *txn) approveRack(sw Switch) error {
 		racks = distinct(append(racks, sw.Name))
 	}
 	t.p.Switches.ApprovedRacks = racks
-	t.flip(&approved, sw.On, Decision{Action: ActionApproveRack, Rack: sw.Name},
-		"An operator approved the evacuation of rack "+sw.Name+".", "An operator withdrew the approval to evacuate rack "+sw.Name+".")
+	t.flip(&approved, sw.On, Decision{Action: ActionApproveRack, Rack: sw.Name, Fact: fact.Fact{Kind: fact.RackApproved, Name: sw.Name}})
 	return nil
 }
 
@@ -171,12 +169,12 @@ func (t *txn) set(values map[string]string) error {
 	before := t.p.Settings.List()
 	for i, now := range settings.List() {
 		if _, given := values[now.Name]; given {
-			d.Evidence = append(d.Evidence, fmt.Sprintf("%s was %s and is %s.", now.Name, before[i].Value, now.Value))
-			d.Reason = fmt.Sprintf("An operator set %s to %s.", now.Name, now.Value)
+			d.Details = append(d.Details, fact.Fact{Kind: fact.SettingWas, Name: now.Name, Other: before[i].Value, Value: now.Value})
+			d.Fact = fact.Fact{Kind: fact.SettingSet, Name: now.Name, Value: now.Value}
 		}
 	}
 	if len(values) > 1 {
-		d.Reason = fmt.Sprintf("An operator changed %d settings.", len(values))
+		d.Fact = fact.Fact{Kind: fact.SettingsChanged, Count: len(values)}
 	}
 	t.p.Settings = settings
 	t.epoch().settings = true
@@ -188,9 +186,9 @@ func (t *txn) setManagers(managers []cluster.Address) error {
 	if slices.Equal(managers, t.p.Managers) {
 		return nil
 	}
-	d := Decision{Action: ActionManagers, Reason: fmt.Sprintf("The cluster now has %s.", words.Count(len(managers), "manager"))}
+	d := Decision{Action: ActionManagers, Fact: fact.Fact{Kind: fact.ManagersChanged, Count: len(managers)}}
 	for _, m := range managers {
-		d.Evidence = append(d.Evidence, fmt.Sprintf("%s is at %s.", m.Name, m.Addr))
+		d.Details = append(d.Details, fact.Fact{Kind: fact.ManagerAt, Name: m.Name, Value: m.Addr})
 	}
 	t.p.Managers = managers
 	t.epoch().managers = true

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/control/fact"
 )
 
 // Ownership is who may write to a volume.
@@ -157,7 +157,7 @@ func (t *txn) own(q *wire.Own) error {
 	}
 	if a.Refusal == 0 && !v.Shared {
 		if !o.ownedBy(w) {
-			t.decideOwner(v, ActionOwn, "%s became the owner of volume %s, through %s.", w.Identity, v.Name, t.Name(w.Gateway))
+			t.decideOwner(v, ActionOwn, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.Name(w.Gateway)})
 		}
 		o.Owner = &w
 	}
@@ -176,7 +176,7 @@ func (t *txn) leave(q *wire.Leave) error {
 	})
 	if len(ended) > 0 && q.Orderly && o.ownedBy(ended[0]) {
 		o.Owner = nil
-		t.decideOwner(v, ActionFree, "%s disconnected in order, so volume %s is free.", ended[0].Identity, v.Name)
+		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: ended[0].Identity})
 	}
 	t.close()
 	return nil
@@ -224,9 +224,10 @@ func (t *txn) disown(v *volume) {
 	t.raiseFence(v, true)
 }
 
-func (t *txn) decideOwner(v *volume, action Action, format string, args ...any) {
+func (t *txn) decideOwner(v *volume, action Action, f fact.Fact) {
 	t.epoch()
-	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Reason: fmt.Sprintf(format, args...)})
+	f.Name = v.Name
+	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Fact: f})
 }
 
 func (t *txn) release(c *Release) error {
@@ -250,12 +251,10 @@ func (t *txn) release(c *Release) error {
 		return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
 	}
 	t.disown(v)
-	if c.NoBar {
-		t.decideOwner(v, ActionRelease, "An operator took volume %s from %s.", v.Name, words.And(from))
-		return nil
+	if !c.NoBar {
+		o.Barred = distinct(slices.Concat(o.Barred, from))
 	}
-	o.Barred = distinct(slices.Concat(o.Barred, from))
-	t.decideOwner(v, ActionRelease, "An operator took volume %s from %s, which may not write to it until readmitted.", v.Name, words.And(from))
+	t.decideOwner(v, ActionRelease, fact.Fact{Kind: fact.Released, Names: from, On: !c.NoBar})
 	return nil
 }
 
@@ -271,6 +270,6 @@ func (t *txn) readmit(c *Readmit) error {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	o.Barred = slices.Delete(slices.Clone(o.Barred), at, at+1)
-	t.decideOwner(v, ActionReadmitWriter, "An operator let %s write to volume %s again.", c.Identity, v.Name)
+	t.decideOwner(v, ActionReadmitWriter, fact.Fact{Kind: fact.Readmitted, Other: c.Identity})
 	return nil
 }

@@ -180,3 +180,17 @@ func TestNobodyWritesAfterAnotherOwner(t *testing.T) {
 		}
 	})
 }
+
+func TestMountsDoNotPushOtherDecisionsOut(t *testing.T) {
+	f := withVolume(t, false, 1)
+	created := f.Epoch()
+	for range keptDecisions {
+		c := f.client("a")
+		c.register()
+		f.expect("a mount", c.own(), 0)
+		c.leave(true, true)
+	}
+	if all := f.Decisions(0); len(all) != keptDecisions || f.Decision(created) == nil || all[len(all)-1].Action != ActionFree {
+		t.Fatalf("%d decisions are kept, and the volume's creation is %v", len(all), f.Decision(created))
+	}
+}

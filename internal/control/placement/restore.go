@@ -10,6 +10,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/control/fact"
 )
 
 // A backup says where the units were. Since then they may have been degraded,
@@ -68,7 +69,7 @@ func (t *txn) seen(e cluster.Epoch, on cluster.UnitID) error {
 		t.epoch()
 		t.p.Forked = t.fork(e)
 		t.decide(Decision{Action: ActionRestore,
-			Reason: fmt.Sprintf("A server has seen epoch %d, which the managers' log has lost, so their disks are old and they decide nothing until the placement is rebuilt from the servers.", e)})
+			Fact: fact.Fact{Kind: fact.LogLostItsEnd, Epoch: e}})
 	}
 	return nil
 }
@@ -138,12 +139,10 @@ type restoration struct {
 	copies     map[cluster.UnitID][]found
 	hasCatalog map[cluster.NodeID]bool
 	deleted    map[cluster.VolumeID]bool
-	notes      []string
+	notes      []fact.Fact
 }
 
-func (r *restoration) note(format string, args ...any) {
-	r.notes = append(r.notes, fmt.Sprintf(format, args...))
-}
+func (r *restoration) note(f fact.Fact) { r.notes = append(r.notes, f) }
 
 func (t *txn) rebuild(c *Rebuild) error {
 	if !t.p.Restoring {
@@ -186,8 +185,8 @@ func (t *txn) rebuild(c *Rebuild) error {
 			t.disown(v) // the backup's owners are out of date
 		}
 	}
-	t.decide(Decision{Action: ActionRestore, Servers: t.Names(gone), Evidence: r.notes,
-		Reason: fmt.Sprintf("The placement was rebuilt from the disks, and each unit was put on its newest copy among %s.", words.Count(len(servers), "server"))})
+	t.decide(Decision{Action: ActionRestore, Servers: t.Names(gone), Details: r.notes,
+		Fact: fact.Fact{Kind: fact.Rebuilt, Count: len(servers)}})
 	return nil
 }
 

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 // found is one copy on a server's disk.
@@ -62,23 +62,17 @@ func (r *restoration) placeUnits() {
 		}
 	}
 	if diverged > 0 {
-		r.note("The copies of %s went separate ways when the log lost its end, and wait for an operator to choose. The first copy has the writes from before that, and the second any from after.", words.Count(diverged, "unit"))
+		r.note(fact.Fact{Kind: fact.CopiesDiverged, Count: diverged})
 	}
 	if len(lost) > 0 {
-		r.note("No server has a whole copy of %s, which wait for an operator.", words.Count(len(lost), "unit"))
+		r.note(fact.Fact{Kind: fact.NoWholeCopy, Count: len(lost)})
 	}
 	if len(lost) > 0 && r.catalog != nil {
-		r.note("They are in %s. Delete again any of these that was deleted after the backup; `causeway node accept-loss` says what is left of the others.", r.listVolumes(lost))
+		r.note(fact.Fact{Kind: fact.NoWholeCopyIn, Names: r.volumesOf(slices.Values(lost))})
 	}
 	if len(unconfirmed) > 0 {
-		r.note("Only one copy was found of %s, in %s. Nothing shows that it lacks a write, but it would if it was out of reach while a server that is now gone wrote alone.",
-			words.Count(len(unconfirmed), "unit"), r.listVolumes(unconfirmed))
+		r.note(fact.Fact{Kind: fact.OneCopyFound, Count: len(unconfirmed), Names: r.volumesOf(slices.Values(unconfirmed))})
 	}
-}
-
-func (r *restoration) listVolumes(units []cluster.UnitID) string {
-	names := r.volumesOf(slices.Values(units))
-	return words.Some(names, len(names))
 }
 
 // recall brings a unit's Accepted, Floor, Incomplete and Aside up to date with

@@ -8,6 +8,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 // recoveredReader keeps a recovered volume closed: its access lists are not known.
@@ -101,9 +102,9 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 	case d.Gone:
 		r.deleted[d.ID] = true
 		if v != nil && stored {
-			r.note("Volume %s was deleted after the backup, but some of its data is left. It serves nothing: delete it again.", v.Name)
+			r.note(fact.Fact{Kind: fact.DeletedButStored, Name: v.Name})
 		} else if v != nil {
-			r.note("Volume %s was deleted after the backup, and stays deleted.", v.Name)
+			r.note(fact.Fact{Kind: fact.StaysDeleted, Name: v.Name})
 			delete(r.volumes, d.ID)
 		}
 	case !plausible(d.Volume):
@@ -111,11 +112,11 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 		r.volumes[d.ID] = &volume{}
 		r.describe(r.volumes[d.ID], d)
 		if !d.SizesUnknown {
-			r.note("Volume %s was created after the backup, and is back as the servers describe it: %s in units of %s.", d.Name, sized(d.Size), sized(d.UnitSize))
+			r.note(fact.Fact{Kind: fact.BackAsDescribed, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize})
 		}
 	case v.SizesUnknown && d.Units() >= len(v.Records), v.UnitSize == d.UnitSize && d.Size >= v.Size:
 		if d.Size > v.Size && !v.SizesUnknown {
-			r.note("Volume %s grew after the backup, to %s.", d.Name, sized(d.Size))
+			r.note(fact.Fact{Kind: fact.GrewAsDescribed, Name: d.Name, Size: d.Size})
 		}
 		r.describe(v, d)
 	}
@@ -129,7 +130,7 @@ func (r *restoration) describe(v *volume, d wire.Described) {
 	} else if v.Trash == nil {
 		// A deletion is known by its epoch, so each gets its own among those that the restore leaps over.
 		v.Trash = &trashed{Epoch: r.p.Epoch - restoreLeap + cluster.Epoch(v.ID), Wall: r.cmd.Stamp.Wall}
-		r.note("Volume %s was deleted after the backup, and is in the trash.", v.Name)
+		r.note(fact.Fact{Kind: fact.StaysInTrash, Name: v.Name})
 	}
 }
 
@@ -156,18 +157,18 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 		v = &volume{Volume: cluster.Volume{ID: id, Name: r.spareName(id), UnitSize: cluster.MaxUnitSize, Readers: []string{recoveredReader}, SizesUnknown: r.catalog != nil}}
 		r.volumes[id] = v
 		if !v.SizesUnknown {
-			r.note("Volume %s was created after the backup. Its unit size is not known, so each of its units starts at a multiple of %s; it is closed to clients until its access is set.", v.Name, sized(v.UnitSize))
+			r.note(fact.Fact{Kind: fact.UnitSizeGuessed, Name: v.Name, UnitSize: v.UnitSize})
 		}
 	case v.SizesUnknown:
 	case found.units > len(v.Records), int64(found.units-1)*v.UnitSize+found.Last > roundUp(v.Size, cluster.BlockSize):
-		r.note("Volume %s grew after the backup, and now ends with its last written unit.", v.Name)
+		r.note(fact.Fact{Kind: fact.GrewToLastUnit, Name: v.Name})
 	default:
 		return
 	}
 	r.extend(v, max(v.Size, int64(found.units)*v.UnitSize))
 	if v.SizesUnknown {
 		v.Written = &found.written
-		r.note("Volume %s was created after the backup, and no disk describes it. It is not served until `causeway volume recover %[1]s` has stated its sizes.", v.Name)
+		r.note(fact.Fact{Kind: fact.SizesUnknown, Name: v.Name})
 	}
 }
 
@@ -194,7 +195,7 @@ func (r *restoration) separateNames() {
 	}
 	for _, v := range older {
 		name := r.spareName(v.ID)
-		r.note("An earlier volume named %s is now %s.", v.Name, name)
+		r.note(fact.Fact{Kind: fact.Renamed, Name: v.Name, Other: name})
 		v.Name = name
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // Revoked returns the certificates that every node refuses.
@@ -25,14 +25,14 @@ func (t *txn) revoke(serials, names []string) error {
 			return fmt.Errorf("%q cannot be a certificate's name: `causeway credential show` lists some", name)
 		}
 	}
-	var what []string
+	revoked := fact.Fact{Kind: fact.Revoked}
 	if all := distinct(slices.Concat(t.p.Revoked, serials)); len(all) > len(t.p.Revoked) {
-		what = append(what, words.Count(len(all)-len(t.p.Revoked), "certificate"))
+		revoked.Count = len(all) - len(t.p.Revoked)
 		t.p.Revoked = all
 		t.epoch().revoked = true
 	}
 	if names = distinct(slices.Clone(names)); len(names) > 0 {
-		what = append(what, "every certificate of "+words.Some(names, len(names)))
+		revoked.Names = names
 		t.epoch().revoked = true
 		all := slices.DeleteFunc(slices.Clone(t.p.RevokedNames), func(n cluster.RevokedName) bool {
 			_, again := slices.BinarySearch(names, n.Name)
@@ -44,6 +44,6 @@ func (t *txn) revoke(serials, names []string) error {
 		slices.SortFunc(all, func(a, b cluster.RevokedName) int { return strings.Compare(a.Name, b.Name) })
 		t.p.RevokedNames = all
 	}
-	t.decide(Decision{Action: ActionRevoke, Evidence: slices.Concat(serials, names), Reason: "An operator revoked " + words.And(what) + "."})
+	t.decide(Decision{Action: ActionRevoke, Evidence: slices.Concat(serials, names), Fact: revoked})
 	return nil
 }

@@ -3,8 +3,8 @@ package placement
 import (
 	"fmt"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // StateSizes is an operator's word on a volume whose sizes a restore could not
@@ -67,6 +67,6 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	}
 	delete(t.volumeNames, v.Name)
 	v.Name, v.SizesUnknown, v.Written, t.volumeNames[name] = name, false, nil, v
-	t.decideVolume(v, ActionRestore, "An operator stated that volume %s has %s in %s of %s.", v.Name, sized(v.Size), words.Count(v.Units(), "unit"), sized(v.UnitSize))
+	t.decideVolume(v, ActionRestore, fact.Fact{Kind: fact.SizesStated})
 	return nil
 }

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 // A move finishes even if some blocks could not be read for the new copy, so that
@@ -25,10 +25,10 @@ func (s *State) SourceFor(id cluster.NodeID) []*Unit {
 	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return !slices.Contains(u.Sources, id) })
 }
 
-// SourceRisks is the dry run of GiveUp. missing says how many bytes a unit's current copies lack.
-func (s *State) SourceRisks(id cluster.NodeID, missing func(*Unit) string) (risks []Risk) {
+// SourceRisks is the dry run of GiveUp. missing says what a unit's current copies lack.
+func (s *State) SourceRisks(id cluster.NodeID, missing func(*Unit) fact.Fact) (risks []Risk) {
 	for _, u := range s.SourceFor(id) {
-		risks = append(risks, s.risk(u, "%s, and %s may have the only copy. Blocks that no current copy has give I/O errors until they are written again.", missing(u), s.Name(id)))
+		risks = append(risks, s.risk(u, fact.Fact{Kind: fact.RisksSource, Name: s.Name(id), Cause: new(missing(u))}))
 	}
 	return risks
 }
@@ -71,6 +71,6 @@ func (t *txn) giveUp(c *GiveUp) error {
 		u := t.Unit(id)
 		t.edit(u, func() { u.dropSource(n.ID) })
 	}
-	t.decideAbout(n, ActionGiveUp, "An operator gave up the missing blocks of %s that only %s may have had.", words.Count(len(ids), "unit"), n.Name)
+	t.decideAbout(n, ActionGiveUp, fact.Fact{Kind: fact.SourcesGivenUp, Count: len(ids)})
 	return nil
 }

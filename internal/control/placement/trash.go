@@ -9,6 +9,7 @@ import (
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 // A volume in the trash has given up its name, and gateways are told that it is
@@ -132,7 +133,7 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 	t.withdraw(v)
 	v.Trash = &trashed{Epoch: t.epoch().epoch, Wall: t.cmd.Stamp.Wall, Until: t.p.Clock.Now + t.p.Settings.TrashFor}
 	t.enter(v)
-	t.decideVolume(v, ActionTrash, "Volume %s was deleted, and is kept in the trash for %s.", v.Name, t.p.Settings.TrashFor)
+	t.decideVolume(v, ActionTrash, fact.Fact{Kind: fact.Trashed, Duration: t.p.Settings.TrashFor})
 	return nil
 }
 
@@ -164,10 +165,10 @@ func (t *txn) undelete(c *Undelete) error {
 		changed.units = append(changed.units, u.ID)
 	}
 	if name != c.Name {
-		t.decideVolume(v, ActionUndelete, "Volume %s was brought back from the trash as %s.", c.Name, name)
+		t.decideVolume(v, ActionUndelete, fact.Fact{Kind: fact.UndeletedAs, Other: c.Name})
 		return nil
 	}
-	t.decideVolume(v, ActionUndelete, "Volume %s was brought back from the trash.", name)
+	t.decideVolume(v, ActionUndelete, fact.Fact{Kind: fact.Undeleted})
 	return nil
 }
 
@@ -183,7 +184,7 @@ func (t *txn) emptyTrash(deletions []cluster.Epoch) error {
 		doomed = append(doomed, t.trash[at])
 	}
 	for _, v := range doomed {
-		t.destroy(v, "Volume %s was emptied from the trash, with its %s.")
+		t.destroy(v, fact.Emptied)
 	}
 	return nil
 }
@@ -197,7 +198,7 @@ func (s *State) due(v *volume, now time.Duration) bool { return s.expires(v) && 
 func (t *txn) expireTrash() {
 	for _, v := range slices.Clone(t.trash) {
 		if t.due(v, t.p.Clock.Now) {
-			t.destroy(v, "Volume %s came to the end of its time in the trash, and was destroyed with its %s.")
+			t.destroy(v, fact.Expired)
 		}
 	}
 }

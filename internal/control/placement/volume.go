@@ -7,12 +7,11 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
 )
 
 const (
@@ -84,7 +83,7 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	t.p.LastVolume = v.ID
 	t.p.Volumes = append(t.p.Volumes, v)
 	t.enter(v)
-	t.decideVolume(v, ActionCreate, "Volume %s was created with %s in %s.", v.Name, sized(v.Size), words.Count(v.Units(), "unit"))
+	t.decideVolume(v, ActionCreate, fact.Fact{Kind: fact.Created})
 	return nil
 }
 
@@ -119,11 +118,13 @@ func (t *txn) grow(v *volume, size int64) error {
 	return nil
 }
 
-func (t *txn) decideVolume(v *volume, action Action, format string, args ...any) {
+// decideVolume decides a fact, and fills in the volume's name and sizes.
+func (t *txn) decideVolume(v *volume, action Action, f fact.Fact) {
+	f.Name, f.Size, f.UnitSize, f.Count = v.Name, v.Size, v.UnitSize, len(v.Records)
 	c := t.epoch()
 	c.volumes = append(c.volumes, v.ID)
 	t.result.Volume = v.Volume
-	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Reason: fmt.Sprintf(format, args...)})
+	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Fact: f})
 }
 
 func (t *txn) resizeVolume(c *ResizeVolume) error {
@@ -144,7 +145,7 @@ func (t *txn) resizeVolume(c *ResizeVolume) error {
 	if err := t.grow(v, c.Size); err != nil {
 		return err
 	}
-	t.decideVolume(v, ActionResize, "Volume %s grew to %s in %s.", v.Name, sized(v.Size), words.Count(v.Units(), "unit"))
+	t.decideVolume(v, ActionResize, fact.Fact{Kind: fact.Grew})
 	return nil
 }
 
@@ -174,12 +175,7 @@ func (t *txn) setAccess(c *SetAccess) error {
 		return err
 	}
 	v.Readers, v.Writers = c.Readers, c.Writers
-	if len(v.Readers)+len(v.Writers) == 0 {
-		t.decideVolume(v, ActionAccess, "Volume %s may now be written by every admitted client.", v.Name)
-		return nil
-	}
-	who := func(list []string) string { return cmp.Or(strings.Join(list, ", "), "nobody") }
-	t.decideVolume(v, ActionAccess, "Volume %s may now be written by %s, and only read by %s.", v.Name, who(v.Writers), who(v.Readers))
+	t.decideVolume(v, ActionAccess, fact.Fact{Kind: fact.AccessSet, Names: v.Writers, Others: v.Readers})
 	return nil
 }
 
@@ -195,18 +191,18 @@ func (t *txn) confirmedVolume(name string) (*volume, error) {
 func (t *txn) deleteVolume(name string) error {
 	v, err := t.confirmedVolume(name)
 	if err == nil {
-		t.destroy(v, "Volume %s was deleted, with its %s.")
+		t.destroy(v, fact.Deleted)
 	}
 	return err
 }
 
-// destroy forgets a volume, so that servers delete its units. The reason takes its name and its count of units.
-func (t *txn) destroy(v *volume, reason string) {
+// destroy forgets a volume, so that servers delete its units.
+func (t *txn) destroy(v *volume, why fact.Kind) {
 	for _, u := range v.Records {
 		t.index.count(u, -1)
 	}
 	i, _ := slices.BinarySearchFunc(t.p.Volumes, v.ID, func(v *volume, id cluster.VolumeID) int { return cmp.Compare(v.ID, id) })
 	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
 	t.withdraw(v)
-	t.decideVolume(v, ActionDelete, reason, v.Name, words.Count(len(v.Records), "unit"))
+	t.decideVolume(v, ActionDelete, fact.Fact{Kind: why})
 }

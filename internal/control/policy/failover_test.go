@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/verdict"
+	"causeway/internal/control/wording"
 )
 
 // harm counts the failovers in which each thing went wrong.
@@ -128,7 +129,7 @@ func failovers(t *testing.T, trials uint64, guess cluster.Cell) harm {
 func reasons(log []*placement.Decision) (text string) {
 	for _, d := range log {
 		if d.Verdict != "" {
-			text += "\n" + time.Duration(d.Wall).String() + " " + d.Reason
+			text += "\n" + time.Duration(d.Wall).String() + " " + wording.Reason(d)
 		}
 	}
 	return text

@@ -12,6 +12,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/wording"
 )
 
 // TestTranscripts runs the scripts in testdata. Each `do` block has one
@@ -122,7 +123,7 @@ func (s *script) do(t *testing.T, words []string) {
 	case "accept":
 		a, id := &placement.Accept{Server: words[1]}, s.ids(words[1])[0]
 		for _, r := range s.state.Risks(id, s.brain.Stuck(id, 0), nil) {
-			s.printf("risk: %s, %d bytes at %d: %s", r.Volume, r.Length, r.Offset, r.Sentence)
+			s.printf("risk: %s, %d bytes at %d: %s", r.Volume, r.Length, r.Offset, wording.Sentence(r.Loss))
 			a.Units = append(a.Units, r.Ref)
 		}
 		operate(placement.Command{Accept: a})
@@ -149,7 +150,7 @@ func (s *script) printDecisions() {
 		if len(d.Units) > 0 {
 			label += " ×" + strconv.Itoa(len(d.Units))
 		}
-		s.printf("%6.1fs %s: %s", time.Duration(d.Wall).Seconds(), label, d.Reason)
+		s.printf("%6.1fs %s: %s", time.Duration(d.Wall).Seconds(), label, wording.Reason(d))
 	}
 	s.printed = len(s.log)
 }
