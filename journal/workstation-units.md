@@ -39,3 +39,6 @@ a killed `attach` ends the mount, and systemd mounts the volume again.
 `internal/testbed/guest` runs the guide's own blocks, so the guide cannot drift from what works. Before volumes had owners it
 failed in all three ways at the second `mount -o ro`, with EIO for the editor. One thing is kinder than life: a guest
 reaches the lab through a relay on the host, so a pulled plug closes its connections instead of leaving them silent.
+
+Two emulated CPUs saved little time, and one boot in about twenty ended in a kernel panic at a breakpoint left by
+the kernel's own code patching. A guest has one.

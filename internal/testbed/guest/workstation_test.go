@@ -1,0 +1,178 @@
+package guest
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/lab"
+)
+
+// TestWorkstationKeepsItsFiles takes an ext4 and an XFS volume through a bad day, in each of the guide's ways to connect.
+func TestWorkstationKeepsItsFiles(t *testing.T) {
+	needTools(t)
+	installed, program := install(t)
+	for _, w := range []way{attach, tls, plain} {
+		t.Run(string(w), func(t *testing.T) {
+			t.Parallel()
+			d := &day{archive: archive{studio: newStudio(t, w, installed, program)}}
+			for _, step := range []struct {
+				name string
+				run  func()
+			}{
+				{"set up", d.setUp},
+				{"cuts", d.cuts},
+				{"killed gateway", d.killedGateway},
+				{"killed attach", d.killedAttach},
+				{"second mount", d.secondMount},
+				{"release", d.release},
+				{"pulled plug", d.pulledPlug},
+				{"poweroff", d.poweroff},
+			} {
+				start := time.Now()
+				t.Logf("== %s", step.name)
+				step.run()
+				t.Logf("took %v", time.Since(start).Round(time.Second))
+			}
+		})
+	}
+}
+
+// day is one studio's steps. Each begins where the last one ended.
+type day struct {
+	archive
+	edit1, edit2 *workstation
+}
+
+func (d *day) setUp() {
+	d.edit1, d.edit2 = d.workstation(1), d.workstation(2)
+	d.enrol(d.edit1)
+	d.edit1.sh(d.each("connect", "mkfs"), appendTo("/etc/fstab", d.each("fstab")), d.each("mount"), "sync")
+	d.edit(d.edit1)
+}
+
+// cuts must cause no error in any of the ways.
+func (d *day) cuts() {
+	for _, cut := range []lab.Pair{{"s1", "gateways"}, {"g1", "servers"}, {"g2", "servers"}, {"s2", "s1,s3,gateways,managers"}} {
+		must(d.T, d.lab.Cut(cut[0], cut[1], lab.Fault{}))
+		d.editing()
+		must(d.T, d.lab.HealAll())
+		d.editing()
+	}
+}
+
+// killedGateway goes unnoticed through attach. Otherwise it ends the mount, and the guide says how to get it back.
+func (d *day) killedGateway() {
+	if d.way == attach {
+		for _, g := range d.gateways {
+			must(d.T, d.lab.Kill(g.Name))
+			d.editing()
+			d.restart(g.Name)
+		}
+		return
+	}
+	must(d.T, d.lab.Kill("g1"))
+	d.restart("g1")
+	d.edit1.sh(d.each("abort"))
+	d.stopEditing()
+	d.edit1.sh(d.each("disconnect", "mount"))
+	d.check(d.edit1)
+	d.edit(d.edit1)
+}
+
+// killedAttach ends the mounts. They are idle, so systemd brings them back.
+func (d *day) killedAttach() {
+	if d.way != attach {
+		return
+	}
+	d.stopEditing()
+	d.edit1.sh("sync", "systemctl kill --signal KILL 'causeway-attach@*'")
+	d.until("attach to be restarted", func() bool {
+		return strings.Count(d.edit1.sh("systemctl show --property NRestarts 'causeway-attach@*'"), "=1") == len(volumes)
+	})
+	d.awaitSystemd()
+	d.check(d.edit1)
+	d.edit(d.edit1)
+}
+
+func (d *day) awaitSystemd() {
+	d.Helper()
+	d.until("systemd to finish its jobs", func() bool { return d.edit1.sh("systemctl list-jobs --no-legend") == "" })
+}
+
+// secondMount tries the mount that replays a journal if it can, from another workstation and from the editor's own.
+func (d *day) secondMount() {
+	d.enrol(d.edit2)
+	d.edit2.sh(d.each("connect"))
+	for _, v := range volumes {
+		d.intrude(d.edit2, v, v.device())
+	}
+	d.edit2.sh(d.each("view"), "ls /mnt/masters /mnt/rushes", d.each("disconnect"))
+	d.editing()
+
+	for _, v := range volumes {
+		target := "$GATEWAY $OPTIONS"
+		if d.way == attach {
+			target = "-unix /run/causeway/attach/" + v.name + "/socket"
+		}
+		d.edit1.sh("[[ ! -e /etc/causeway/nbd-client.conf ]] || . /etc/causeway/nbd-client.conf",
+			fmt.Sprintf("nbd-client %s /dev/nbd9 -name %s", target, v.name))
+		d.intrude(d.edit1, v, "/dev/nbd9")
+		d.edit1.sh("udevadm settle", "nbd-client -d /dev/nbd9")
+		d.editing()
+	}
+	d.checkOwner(d.edit1)
+}
+
+// intrude mounts a volume that is being edited. The mount may fail, but the editor must not.
+func (d *day) intrude(w *workstation, v volume, device string) {
+	d.Helper()
+	options := "ro"
+	if v.filesystem == "xfs" {
+		options += ",nouuid"
+	}
+	w.try(fmt.Sprintf("mount --mkdir -o %s %s /mnt/look && umount /mnt/look", options, device))
+	d.editing()
+	if got := strings.TrimSpace(w.sh("blockdev --getro " + device)); got != "1" {
+		d.Fatalf("%s may write to %s while it is being edited", w.name, v.name)
+	}
+}
+
+// release takes the volumes from a workstation that is still editing, and later gives them back.
+// The other one mounts them by hand, and stops its units without unmounting.
+func (d *day) release() {
+	d.operate(d.each("release"))
+	d.edit2.sh(d.each("connect"), mountByHand())
+	d.stopEditing()
+	d.check(d.edit2)
+	d.saveUnsynced(d.edit2, 5)
+	d.checkOwner(d.edit2)
+	d.edit2.sh("systemctl stop 'causeway-*'")
+	d.awaitFree()
+
+	d.edit1.sh(d.each("disconnect"))
+	d.operate(strings.ReplaceAll(d.each("readmit"), "edit1", d.edit1.identity))
+	d.edit1.sh(d.each("mount"))
+	d.check(d.edit1)
+	d.edit(d.edit1)
+}
+
+// pulledPlug frees nothing. The workstation mounts the volumes at its next boot, with every file that was synced.
+func (d *day) pulledPlug() {
+	d.edit1.pullPlug()
+	d.checkOwner(d.edit1)
+	d.edit1.boot()
+	d.awaitSystemd()
+	d.check(d.edit1)
+}
+
+// poweroff must write out even the files that were not synced, and free the volumes for the next workstation.
+func (d *day) poweroff() {
+	d.saveUnsynced(d.edit1, 3600)
+	d.checkOwner(d.edit1)
+	d.edit1.poweroff()
+	d.awaitFree()
+	d.edit2.sh(d.each("connect"), fsck(), mountByHand())
+	d.check(d.edit2)
+}
