@@ -129,9 +129,11 @@ func (m *Manager) Status() consensus.Status {
 
 // Healthy returns nil if the manager votes and knows a leader.
 func (m *Manager) Healthy() error {
-	switch s := m.log.Status(); {
+	switch s, shortage := m.log.Status(), m.log.Shortage(); {
 	case m.log.Err() != nil:
 		return m.log.Err()
+	case shortage != nil:
+		return fmt.Errorf("%s cannot write its log (%w): free some room, file descriptors or memory, and it carries on", m.cfg.Self.Name, shortage)
 	case s.Waiting != "":
 		return fmt.Errorf("%s does not vote: %s", m.cfg.Self.Name, s.Waiting)
 	case s.Leader == "":

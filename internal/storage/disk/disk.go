@@ -2,7 +2,7 @@
 // state needs: one flat folder, on a real disk or in memory with faults.
 //
 // Nothing is durable until it is synced: a file's content and size by
-// File.Sync, and its name (Create, Rename, Remove) by FS.SyncDir.
+// File.Sync, and its name (Create, Rename, Exchange, Remove) by FS.SyncDir.
 package disk
 
 import (
@@ -34,6 +34,8 @@ type FS interface {
 	Create(name string) (File, error)
 	// Rename atomically replaces to.
 	Rename(from, to string) error
+	// Exchange atomically swaps two names. Where b is missing, or the file system cannot swap, it is Rename.
+	Exchange(a, b string) error
 	Remove(name string) error
 	// List returns the names in the folder, sorted.
 	List() ([]string, error)
@@ -57,6 +59,8 @@ type File interface {
 	// WriteBack sends a range's changes to the disk and waits. That shortens a
 	// later Sync, but makes nothing durable.
 	WriteBack(off, length int64) error
+	// Evict drops a range's clean pages from the cache. A length of zero means to the file's end.
+	Evict(off, length int64) error
 	Size() (int64, error)
 	Truncate(size int64) error
 	// Allocate reserves room for a range, and grows the file to cover it.

@@ -15,6 +15,23 @@ func (m *Mem) SetLatency(d time.Duration) { m.set(func() { m.latency = d }) }
 // FailSyncs makes every sync return err and sync nothing. Nil ends that.
 func (m *Mem) FailSyncs(err error) { m.set(func() { m.syncErr = err }) }
 
+// FailOpens makes every call that needs a new file descriptor return err. Nil ends that.
+func (m *Mem) FailOpens(err error) { m.set(func() { m.openErr = err }) }
+
+// FailWriteBack acts as Linux does when it cannot write its cache to the disk. What was
+// written and not synced can still be read, but never becomes durable. The next sync of
+// each such file returns err, once, even in a Clone.
+func (m *Mem) FailWriteBack(err error) {
+	m.set(func() {
+		for _, n := range m.names {
+			before := len(n.edits)
+			if n.edits = slices.DeleteFunc(n.edits, func(e edit) bool { return e.page != nil && e.page != &zeroPage }); len(n.edits) < before {
+				n.unreported = err
+			}
+		}
+	})
+}
+
 // FailReads makes every read return err. Nil ends that.
 func (m *Mem) FailReads(err error) {
 	if err == nil {
@@ -116,5 +133,5 @@ func (m *Mem) awaitSync() (err error) {
 		<-hang
 	}
 	m.set(func() { err = m.syncErr })
-	return err
+	return syncFailure(err)
 }

@@ -21,6 +21,7 @@ type Mem struct {
 	capacity  int64
 	latency   time.Duration
 	syncErr   error
+	openErr   error
 	readFault func(name string, off, length int64) error
 	hang      chan struct{} // non-nil while syncs hang
 	observer  func()
@@ -30,6 +31,8 @@ type Mem struct {
 type rename struct {
 	from, to string
 	node     *inode
+	// back, for an exchange, is the file that takes the name from.
+	back *inode
 }
 
 func (r rename) apply(names map[string]*inode) {
@@ -38,6 +41,9 @@ func (r rename) apply(names map[string]*inode) {
 	}
 	if r.to != "" {
 		names[r.to] = r.node
+	}
+	if r.back != nil {
+		names[r.from] = r.back
 	}
 }
 
@@ -82,7 +88,7 @@ func (m *Mem) Clone() *Mem {
 	c := m.sibling()
 	twins := map[*inode]*inode{}
 	twin := func(n *inode) *inode {
-		if twins[n] == nil {
+		if n != nil && twins[n] == nil {
 			twins[n] = n.clone()
 		}
 		return twins[n]
@@ -94,7 +100,7 @@ func (m *Mem) Clone() *Mem {
 		c.synced[name] = twin(node)
 	}
 	for _, r := range m.renames {
-		c.renames = append(c.renames, rename{r.from, r.to, twin(r.node)})
+		c.renames = append(c.renames, rename{r.from, r.to, twin(r.node), twin(r.back)})
 	}
 	return c
 }
@@ -109,6 +115,9 @@ func (m *Mem) sibling() *Mem {
 func (m *Mem) Open(name string) (File, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.openErr != nil {
+		return nil, m.openErr
+	}
 	if m.names[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
@@ -141,6 +150,9 @@ func (m *Mem) WriteEach(writes []Write) error {
 func (m *Mem) Create(name string) (File, error) {
 	m.change()
 	defer m.mu.Unlock()
+	if m.openErr != nil {
+		return nil, m.openErr
+	}
 	if m.names[name] == nil {
 		m.rename(rename{to: name, node: newInode(image{pages: map[int64]*page{}})})
 	}
@@ -149,13 +161,22 @@ func (m *Mem) Create(name string) (File, error) {
 }
 
 // Rename implements FS.
-func (m *Mem) Rename(from, to string) error {
+func (m *Mem) Rename(from, to string) error { return m.move(from, to, false) }
+
+// Exchange implements FS.
+func (m *Mem) Exchange(a, b string) error { return m.move(a, b, true) }
+
+func (m *Mem) move(from, to string, exchange bool) error {
 	m.change()
 	defer m.mu.Unlock()
 	if m.names[from] == nil {
 		return &fs.PathError{Op: "unlink", Path: from, Err: fs.ErrNotExist}
 	}
-	m.rename(rename{from, to, m.names[from]})
+	r := rename{from: from, to: to, node: m.names[from]}
+	if exchange {
+		r.back = m.names[to]
+	}
+	m.rename(r)
 	return nil
 }
 
@@ -171,11 +192,14 @@ func (m *Mem) rename(r rename) {
 func (m *Mem) List() ([]string, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.Sorted(maps.Keys(m.names)), nil
+	return slices.Sorted(maps.Keys(m.names)), m.openErr
 }
 
 // SyncDir implements FS.
-func (m *Mem) SyncDir() error {
+func (m *Mem) SyncDir() (err error) {
+	if m.set(func() { err = m.openErr }); err != nil {
+		return err
+	}
 	if err := m.awaitSync(); err != nil {
 		return err
 	}

@@ -56,12 +56,13 @@ type inode struct {
 	now, synced image
 	edits       []edit // what turns synced into now
 	serial      int    // of the latest edit
+	unreported  error  // see FailWriteBack
 }
 
 func newInode(im image) *inode { return &inode{now: im, synced: im.clone()} }
 
 func (n *inode) clone() *inode {
-	return &inode{now: n.now.clone(), synced: n.synced.clone(), edits: slices.Clone(n.edits), serial: n.serial}
+	return &inode{now: n.now.clone(), synced: n.synced.clone(), edits: slices.Clone(n.edits), serial: n.serial, unreported: n.unreported}
 }
 
 func (n *inode) edit(e edit) {
@@ -237,6 +238,8 @@ func (f *memFile) Size() (size int64, err error) {
 
 func (f *memFile) WriteBack(_, _ int64) error { return nil }
 
+func (f *memFile) Evict(_, _ int64) error { return nil }
+
 func (f *memFile) Sync() error { return f.sync(func(edit) bool { return true }) }
 
 func (f *memFile) WriteSync(p []byte, off int64) error {
@@ -260,6 +263,10 @@ func (f *memFile) sync(covers func(edit) bool) error {
 	}
 	f.m.change()
 	defer f.m.mu.Unlock()
+	if err := f.n.unreported; err != nil {
+		f.n.unreported = nil
+		return syncFailure(err)
+	}
 	left := f.n.edits[:0]
 	for _, e := range f.n.edits {
 		if e.serial <= upTo && covers(e) {

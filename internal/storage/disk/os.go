@@ -101,7 +101,18 @@ func failure(f *os.File, op string, errno syscall.Errno) error {
 
 func misalignment(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(p))) % Alignment }
 
-func (d osFS) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+func (d osFS) Rename(from, to string) error { return orFull(os.Rename(d.path(from), d.path(to))) }
+
+func (d osFS) Exchange(a, b string) error {
+	switch err := unix.Renameat2(unix.AT_FDCWD, d.path(a), unix.AT_FDCWD, d.path(b), unix.RENAME_EXCHANGE); err {
+	case nil:
+		return nil
+	case unix.ENOENT, unix.EINVAL, unix.ENOSYS, unix.EINTR:
+		return d.Rename(a, b)
+	default:
+		return orFull(&os.LinkError{Op: "exchange", Old: d.path(a), New: d.path(b), Err: err})
+	}
+}
 
 func (d osFS) Remove(name string) error { return os.Remove(d.path(name)) }
 
@@ -119,7 +130,7 @@ func (d osFS) SyncDir() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(syncFailure(f.Sync()), f.Close())
 }
 
 func (d osFS) Lock() (io.Closer, error) {
@@ -182,11 +193,15 @@ func (f *osFile) ReadAt(p []byte, off int64) (int, error) {
 }
 
 func (f *osFile) Sync() error {
-	return failure(f.File, "fdatasync", rawio.Sync(uintptr(f.fd)))
+	return syncFailure(failure(f.File, "fdatasync", rawio.Sync(uintptr(f.fd))))
 }
 
 func (f *osFile) WriteBack(off, length int64) error {
-	return failure(f.File, "sync_file_range", rawio.WriteBack(uintptr(f.fd), off, length))
+	return syncFailure(failure(f.File, "sync_file_range", rawio.WriteBack(uintptr(f.fd), off, length)))
+}
+
+func (f *osFile) Evict(off, length int64) error {
+	return call(f.File, "fadvise", func() error { return unix.Fadvise(f.fd, off, length, unix.FADV_DONTNEED) })
 }
 
 func (f *osFile) Size() (int64, error) {

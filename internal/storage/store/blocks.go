@@ -67,7 +67,8 @@ func (b *blockFiles) apply(r *record, e effect) error {
 	file, key := b.data[e.slot%stripes], keyOf(r.Unit, r.chunk(), e.place)
 	b.dirty[e.slot] += r.Blocks.Count()
 	for first, n := range e.holes.Runs() {
-		if err := file.Punch(e.slot.offset(first), int64(n)*blockSize); err != nil {
+		// Splitting an extent can itself need room. A trim must not wait for that, and a hole is never read.
+		if err := file.Punch(e.slot.offset(first), int64(n)*blockSize); err != nil && !disk.Passing(err) {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"time"
 
 	"causeway/internal/storage/disk"
@@ -16,8 +17,11 @@ const maxBrake = 500 * time.Millisecond
 
 // startCheckpoint takes a snapshot at the journal's end and saves it in the background.
 func (c *committer) startCheckpoint() {
-	size := c.index.wholeSize()
-	whole := c.manifest.indexSize > 2*size+indexSlack && c.space.available() > size
+	size, slack := c.index.wholeSize(), int64(indexSlack)
+	if !c.space.roomy() {
+		slack = indexStep / 2
+	}
+	whole := c.manifest.indexSize > 2*size+slack && c.space.utmost() > size
 	s, dirty, old, at := c.index.snapshot(whole), c.blocks.dirty, c.manifest, c.journal.next
 	c.blocks.dirty = dirtySlots{}
 	held, err := c.writeHeld()
@@ -68,7 +72,7 @@ func (s *Store) checkpoint(old manifest, snap snapshot, dirty dirtySlots, at pos
 	}
 	base, open := old, s.fs.Open
 	if snap.whole {
-		base, open = manifest{generation: old.generation + 1}, s.fs.Create
+		base, open = manifest{generation: old.generation + 1}, func(name string) (disk.File, error) { return reuseIndex(s.fs, old, name) }
 	}
 	base.replay = at
 	err = s.withRoom(func() error {
@@ -80,22 +84,43 @@ func (s *Store) checkpoint(old manifest, snap snapshot, dirty dirtySlots, at pos
 		return errors.Join(err, f.Close())
 	})
 	if err == nil && snap.whole {
-		err = s.fs.SyncDir()
+		err = s.withRoom(s.fs.SyncDir)
 	}
 	if err == nil {
-		err = s.withRoom(func() error { return m.write(s.fs) })
+		err = s.withRoom(func() error { return m.install(s.fs) })
 	}
-	if err == nil && snap.whole {
-		err = removeOldIndexes(s.fs, m)
+	if err == nil { // apart from install, which must not be repeated before this has succeeded
+		err = s.withRoom(s.fs.SyncDir)
+	}
+	// On a full disk the old index keeps its room for the next, or another program might take that.
+	if err == nil && snap.whole && s.space.roomy() {
+		err = s.withRoom(func() error { return removeOldIndexes(s.fs, m) })
 	}
 	return m, err
 }
 
-func removeOldIndexes(fs disk.FS, m manifest) error {
-	names, err := fs.List()
+// reuseIndex opens the file for the index that follows a durable manifest's. That is the one before it, if it was kept.
+func reuseIndex(folder disk.FS, current manifest, name string) (disk.File, error) {
+	err := folder.Rename(manifest{generation: current.generation - 1}.indexName(), name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return openOrCreate(folder, name)
+}
+
+func openOrCreate(folder disk.FS, name string) (disk.File, error) {
+	f, err := folder.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return folder.Create(name)
+	}
+	return f, err
+}
+
+func removeOldIndexes(folder disk.FS, m manifest) error {
+	names, err := folder.List()
 	for _, name := range names {
 		if isIndex(name) && name != m.indexName() {
-			err = errors.Join(err, fs.Remove(name))
+			err = errors.Join(err, folder.Remove(name))
 		}
 	}
 	return err

@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	manifestName  = "manifest"
+	manifestName = "manifest"
+	// spareName is the manifest before the last. It is never read, and keeps the room for the next.
+	spareName     = "manifest.tmp"
 	manifestMagic = "causeway store\n\x00"
 	// FormatVersion is the version of every file in a store's folder. Version 2 added
 	// missing blocks to the index. A store of version 1 becomes 2 at its next checkpoint.
@@ -21,6 +23,8 @@ const (
 	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.
 	frameHeader = 8
 	frameTarget = 1 << 20
+	// An index file takes its room in steps, so that most checkpoints need none.
+	indexStep = 64 << 10
 )
 
 // manifest is the root of the store. It is replaced atomically, after all that
@@ -36,15 +40,38 @@ type manifest struct {
 
 func (m manifest) indexName() string { return fmt.Sprint(indexPrefix, m.generation) }
 
-func (m manifest) write(fs disk.FS) error {
+func (m manifest) write(folder disk.FS) error {
+	if err := m.install(folder); err != nil {
+		return err
+	}
+	return folder.SyncDir()
+}
+
+// install overwrites the spare file and swaps it with the manifest, which needs no room.
+// The folder must be synced before the next call: until then a crash may undo the swap.
+func (m manifest) install(folder disk.FS) error {
 	b := le.AppendUint32([]byte(manifestMagic), FormatVersion)
 	b = appendNumbers(b, m.generation, uint64(m.indexSize), uint64(m.indexSum),
 		uint64(m.replay.file), uint64(m.replay.off), m.replay.seq)
-	return disk.WriteFile(fs, manifestName, le.AppendUint32(b, checksum(0, b)))
+	b = le.AppendUint32(b, checksum(0, b))
+	f, err := openOrCreate(folder, spareName)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(b, 0); err == nil {
+		err = f.Truncate(int64(len(b)))
+	}
+	if err == nil {
+		err = f.Sync()
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, folder.Remove(spareName)) // its block may be bad
+	}
+	return folder.Exchange(spareName, manifestName)
 }
 
-func readManifest(fs disk.FS) (manifest, error) {
-	b, err := disk.ReadFile(fs, manifestName)
+func readManifest(folder disk.FS) (manifest, error) {
+	b, err := disk.ReadFile(folder, manifestName)
 	if err != nil {
 		return manifest{}, err
 	}
@@ -68,6 +95,10 @@ func readManifest(fs disk.FS) (manifest, error) {
 
 // appendIndex adds a snapshot to the index file, durably, and returns the manifest that includes it.
 func (m manifest) appendIndex(f disk.File, s snapshot) (manifest, error) {
+	room, err := f.Size()
+	if err != nil {
+		return m, err
+	}
 	frame := make([]byte, frameHeader)
 	flush := func() error {
 		if len(frame) == frameHeader {
@@ -76,6 +107,12 @@ func (m manifest) appendIndex(f disk.File, s snapshot) (manifest, error) {
 		m.indexSum = checksum(m.indexSum, frame[frameHeader:])
 		le.PutUint32(frame, uint32(len(frame)-frameHeader))
 		le.PutUint32(frame[4:], m.indexSum)
+		if end := m.indexSize + int64(len(frame)); end > room {
+			room = (end/indexStep + 1) * indexStep
+			if err := f.Allocate(m.indexSize, room-m.indexSize); err != nil {
+				return err
+			}
+		}
 		if _, err := f.WriteAt(frame, m.indexSize); err != nil {
 			return err
 		}

@@ -43,9 +43,12 @@ type Options struct {
 // Usage says how full a store is.
 type Usage struct {
 	Used, Capacity int64
+	// Margin is how much of Capacity is left when Full turns true.
+	Margin int64
 	// Full turns true a safe margin before Submit would return ErrNoSpace.
 	Full bool
-	// Spent means that the file system has no room at all, so that even an overwrite may soon be refused.
+	// Spent means that the file system and the ballast have next to no room left,
+	// so that more overwrites would leave a checkpoint waiting for some.
 	Spent  bool
 	Failed bool
 }

@@ -88,6 +88,8 @@ func loadManifest(folder disk.FS) (manifest, error) {
 		}
 		if name == journalName(0) || name == journalName(1) {
 			err = f.Allocate(0, journalFloor)
+		} else if isIndex(name) {
+			err = f.Allocate(0, indexStep)
 		}
 		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 			return m, err
@@ -177,7 +179,10 @@ func (c *committer) loadIndex() error {
 	if err != nil {
 		return err
 	}
-	c.index, err = c.manifest.readIndex(f)
+	c.forgetWriteError(f)
+	if err = f.Evict(0, 0); err == nil {
+		c.index, err = c.manifest.readIndex(f)
+	}
 	return errors.Join(err, f.Close())
 }
 
@@ -204,6 +209,9 @@ func (c *committer) replay() error {
 	if err := c.journal.checkEnd(); err != nil {
 		return err
 	}
+	if err := c.prepareBlockFiles(effects); err != nil {
+		return err
+	}
 	n := -1
 	return each(func(r *record) error {
 		if n++; n == len(effects) {
@@ -215,4 +223,34 @@ func (c *committer) replay() error {
 		staged.spare(n, r, &effects[n])
 		return c.withRoom(func() error { return c.blocks.apply(r, effects[n]) })
 	})
+}
+
+// forgetWriteError lets one restart do for all files, once a disk has been mended.
+//
+// Linux keeps each file's write error until a sync has reported it, even to a later
+// process. That error is about writes since the last checkpoint, all of which this start
+// makes again. So here, and only here, a failed sync is no failure. The pages that were
+// lost stay in the cache as if written: evict a range before writing it again.
+func (c *committer) forgetWriteError(f disk.File) {
+	if err := f.Sync(); err != nil {
+		c.log.Warn("some writes failed before this start, and are made again from the journal", "error", err)
+	}
+}
+
+// prepareBlockFiles clears what a failed disk may have left of the writes that a replay repeats.
+func (c *committer) prepareBlockFiles(effects []effect) error {
+	for _, f := range c.blocks.data {
+		c.forgetWriteError(f)
+	}
+	c.forgetWriteError(c.blocks.sums.File)
+	evicted := map[slot]bool{}
+	for _, e := range effects {
+		if e.present && !evicted[e.slot] {
+			evicted[e.slot] = true
+			if err := c.blocks.data[e.slot%stripes].Evict(e.slot.offset(0), chunkSize); err != nil {
+				return err
+			}
+		}
+	}
+	return c.blocks.sums.Evict(0, 0)
 }

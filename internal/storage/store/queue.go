@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
 )
 
 const (
@@ -100,10 +101,10 @@ func (s *Store) admit(t *task) error {
 	if !t.Blocks.Empty() {
 		used, c := s.index.used(), s.index.lookup(t.Unit, t.chunk())
 		growth := int64(t.Blocks.Without(c.blocks).Count()) * blockSize
-		t.staging = t.whole() && t.creates() && s.space.admits(used, growth, chunkSize)
-		if !t.staging && !s.space.admits(used, growth, growth) {
+		if !s.space.admits(used, growth, t.Kind == Write && t.Head != cluster.Head{}) {
 			return ErrNoSpace
 		}
+		t.staging = t.whole() && t.creates() && (growth == chunkSize || s.space.available() >= maxStagers*chunkSize)
 		t.promised = growth
 		if growth == t.Length && t.worthStaging() {
 			t.place, placed, t.staging = s.queue.holesFor(t, c)

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -148,7 +147,7 @@ func (s *Store) punch(slots []slot) error {
 			n++
 		}
 		// Splitting an extent can itself need room. The slot then keeps its room until reused.
-		if err := s.blocks.punch(rest[0], n); err != nil && !errors.Is(err, disk.ErrFull) {
+		if err := s.blocks.punch(rest[0], n); err != nil && !disk.Passing(err) {
 			return err
 		}
 		rest = rest[n:]

@@ -15,13 +15,20 @@ const (
 	ballastName = "ballast"
 	minBallast  = 1 << 20
 	maxBallast  = 64 << 20
-	// maxFloor bytes of the file system are never given to data.
+	// A large store's ballast exceeds maxBallast: it is the data divided by indexShare, which covers two index files.
+	indexShare = 8192
+	// ballastStep is the least that is cut off the ballast at a time.
+	ballastStep = 128 << 10
+	// maxFloor bytes of the file system are given to no data that can be refused.
 	maxFloor = 64 << 20
+	// lastRoom is kept for the checkpoints of the ops that were accepted.
+	lastRoom = 256 << 10
 	// maxMargin is how long before the first refusal Usage says Full.
 	maxMargin = 256 << 20
 	// spaceAge bounds the age of the file system's figures.
-	spaceAge  = 100 * time.Millisecond
-	fullRetry = 100 * time.Millisecond
+	spaceAge = 100 * time.Millisecond
+	// shortageRetry is the pause before a step that met a passing error is repeated.
+	shortageRetry = 100 * time.Millisecond
 )
 
 // space decides whether there is room, on a file system that others share.
@@ -30,6 +37,10 @@ const (
 // file system still has a floor of free room. Someone else may take that too,
 // so the store also owns ballast: a file that it cuts down when a write meets
 // a full disk. With that gone the write waits for room, and nothing is lost.
+//
+// Overwrites and trims go on meanwhile. They use room that the store has already,
+// in the slots, the journal and the manifest. The index takes some ballast,
+// until it has two files that take turns.
 type space struct {
 	fs       disk.FS
 	capacity int64 // zero: no limit
@@ -46,8 +57,8 @@ type space struct {
 
 func (sp *space) expire() { sp.freshUntil.Store(0) }
 
-// available returns the file system's room above the floor that is not promised.
-func (sp *space) available() int64 {
+// unpromised returns the file system's room that is not promised.
+func (sp *space) unpromised() int64 {
 	if now := time.Since(sp.start); int64(now) >= sp.freshUntil.Load() {
 		// After an error the last figures stand: a disk that is gone fails its next write.
 		if free, total, err := sp.fs.Space(); err == nil {
@@ -56,43 +67,59 @@ func (sp *space) available() int64 {
 		}
 		sp.freshUntil.Store(int64(now + spaceAge))
 	}
-	return sp.free.Load() - min(maxFloor, sp.total.Load()/16) - sp.promised.Load()
+	return sp.free.Load() - sp.promised.Load()
 }
+
+// available returns the room above the floor.
+func (sp *space) available() int64 {
+	room := sp.unpromised()
+	return room - min(maxFloor, sp.total.Load()/16)
+}
+
+// utmost returns the room that the floor and the ballast would add up to, less lastRoom.
+func (sp *space) utmost() int64 { return sp.unpromised() + sp.ballastSize.Load() - lastRoom }
 
 // roomy reports whether the file system has room for what is merely useful.
 func (sp *space) roomy() bool { return sp.available() > min(maxMargin, sp.total.Load()/8) }
 
-// admits reports whether an op may add growth bytes to the data, by taking room bytes of the file system.
-func (sp *space) admits(used, growth, room int64) bool {
-	if growth > 0 && sp.capacity > 0 && used+sp.promised.Load()+growth > sp.capacity {
+// admits reports whether an op may add growth bytes to the data.
+//
+// An ordered op has its place in a unit's order, so another copy may have taken it, and a
+// refusal would leave the two unequal. It may use the floor, and the ballast but for what
+// keeps overwrites going. Primaries order no more such ops once they hear of Usage.Full.
+func (sp *space) admits(used, growth int64, ordered bool) bool {
+	switch {
+	case growth == 0:
+		return true
+	case sp.capacity > 0 && used+sp.promised.Load()+growth > sp.capacity:
 		return false
 	}
-	// An overwrite takes no room, but its checkpoint takes a little.
-	return room == 0 && sp.ballastSize.Load() > 0 || sp.available() >= room
+	return growth <= sp.available() || ordered && growth <= sp.utmost()-lastRoom
 }
 
 func (sp *space) usage(used int64) Usage {
 	left, size := sp.available(), sp.total.Load()
-	spent := left <= 0
 	if sp.capacity > 0 {
 		left, size = min(left, sp.capacity-used-sp.promised.Load()), min(size, sp.capacity)
 	}
+	margin := min(maxMargin, size/8)
 	return Usage{
 		Used:     used,
 		Capacity: max(used, used+left+sp.promised.Load()),
-		Full:     left <= min(maxMargin, size/8),
-		Spent:    spent,
+		Full:     left <= margin,
+		Margin:   margin,
+		Spent:    sp.utmost() <= 0,
 	}
 }
 
 // trimBallast keeps the ballast in proportion to the data, where there is room.
 func (sp *space) trimBallast(used int64) error {
-	want, have := min(max(used/64, minBallast), maxBallast)/blockSize*blockSize, sp.ballastSize.Load()
-	if have > want/2 && have < want*2 || have < want && sp.available() < want {
+	want, have := max(min(used/64, maxBallast), minBallast, used/indexShare)/blockSize*blockSize, sp.ballastSize.Load()
+	if have > want/2 && have < want*2 || have < want && sp.unpromised() < 2*want {
 		return nil
 	}
 	_, err := sp.resizeBallast(func(int64) int64 { return want })
-	if errors.Is(err, disk.ErrFull) {
+	if disk.Passing(err) {
 		return nil
 	}
 	return err
@@ -115,32 +142,37 @@ func (sp *space) resizeBallast(to func(size int64) int64) (was int64, err error)
 	return was, err
 }
 
-// withRoom runs a step that is safe to repeat until it no longer meets a full disk.
+// withRoom runs a step that is safe to repeat until it no longer meets a
+// passing error: a full disk, or a lack of file descriptors or memory.
 func (s *Store) withRoom(step func() error) error {
-	for warned := false; ; {
-		full := step()
-		if !errors.Is(full, disk.ErrFull) {
-			return full
+	for cut, warned := int64(ballastStep), false; ; {
+		shortage := step()
+		if !disk.Passing(shortage) {
+			return shortage
 		}
-		wait.Signal(s.freed)
-		was, err := s.space.resizeBallast(func(size int64) int64 { return size / 2 / (128 << 10) * (128 << 10) })
-		if err != nil {
-			return err
-		}
-		if was > 0 {
-			continue
+		if errors.Is(shortage, disk.ErrFull) {
+			wait.Signal(s.freed)
+			// Whoever filled the disk may take what the step leaves, so little is given up at first.
+			was, err := s.space.resizeBallast(func(size int64) int64 { return max(size-cut, 0) })
+			if err != nil && !disk.Passing(err) {
+				return err
+			}
+			if cut = min(2*cut, maxBallast); err == nil && was > 0 {
+				continue
+			}
+			shortage = fmt.Errorf("%w (%w)", ErrNoSpace, shortage)
 		}
 		if !s.running {
-			return fmt.Errorf("%w (%w)", ErrNoSpace, full)
+			return shortage
 		}
 		if !warned {
-			s.log.Warn("the disk is full: accepted writes wait for room", "error", full)
+			s.log.Warn("accepted writes wait until a shortage has passed", "error", shortage)
 			warned = true
 		}
 		select {
-		case <-time.After(fullRetry):
+		case <-time.After(shortageRetry):
 		case <-s.quit:
-			return full
+			return shortage
 		}
 	}
 }

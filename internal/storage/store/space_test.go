@@ -151,8 +151,12 @@ func TestSomeoneElseFillsTheDisk(t *testing.T) {
 		must(t, <-inFlight(small))
 		m.SetCapacity(m.Used())
 		settle()
-		if err := try(s, write(4, 0, 1, 2)); !errors.Is(err, ErrNoSpace) || !s.Usage().Full {
-			t.Fatalf("a write to a full disk gave %v", err)
+		unordered := write(4, 0, 1, 2)
+		unordered.Head = cluster.Head{}
+		for _, op := range []Op{unordered, write(4, 0, 200, 2)} { // the second is too much for the ballast
+			if err := try(s, op); !errors.Is(err, ErrNoSpace) || !s.Usage().Full {
+				t.Fatalf("a write to a full disk gave %v", err)
+			}
 		}
 		for i := range uint64(20) { // many turns of a journal that cannot grow
 			do(t, s, write(1, 0, ChunkBlocks, i+2))
