@@ -1,0 +1,83 @@
+// Package history judges what the clients of one volume sent and got back.
+package history
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// Never is the end of something that has not ended.
+const Never = time.Duration(math.MaxInt64)
+
+// Writer is whoever trusts one cache: a plain connection, or one mount behind attach.
+type Writer struct {
+	Name, Identity string
+	// Client is the same for a writer that gave a connection up, and the one that carries on its work.
+	Client string
+	// Opened is when its first handshake ended.
+	Opened   time.Duration
+	ReadOnly bool
+	// Goodbye is when it began an orderly disconnect, or Never.
+	Goodbye time.Duration
+}
+
+// Value names what a block holds. Each write has its own, and a new block has Zeros.
+type Value uint64
+
+// The values that no write has.
+const (
+	Zeros   Value = 0
+	Garbage Value = math.MaxUint64
+)
+
+// Op is one request's part in one block. Reads that failed are left out.
+type Op struct {
+	By    *Writer
+	Block int64
+	Write bool
+	Value Value
+	// End is when the answer came, or when the client stopped waiting for it.
+	Start, End time.Duration
+	// OK is false for a write that failed or was given up. It may still take effect.
+	OK bool
+}
+
+func (o *Op) String() string {
+	what := "read"
+	if o.Write && o.OK {
+		what = "write"
+	} else if o.Write {
+		what = "unacknowledged write"
+	}
+	return fmt.Sprintf("%s's %s of #%d (%.3f to %.3f s)", o.By.Name, what, o.Value, o.Start.Seconds(), o.End.Seconds())
+}
+
+// Span is a stretch of time.
+type Span struct{ Start, End time.Duration }
+
+// Bar is a stretch in which an identity was barred for certain.
+type Bar struct {
+	Identity string
+	Span
+}
+
+// History is one volume's record. Times are from one monotonic clock.
+type History struct {
+	Shared     bool
+	UnitBlocks int64
+	Ops        []*Op
+	// Releases are the runs of `volume release`.
+	Releases []Span
+	Bars     []Bar
+}
+
+// Check returns a sentence for each broken promise.
+func (h *History) Check() (faults []string) {
+	owners := h.owners()
+	faults = append(h.checkBlocks(owners), h.checkRefusals()...)
+	if !h.Shared {
+		faults = append(faults, h.checkOwners(owners)...)
+	}
+	return faults
+}

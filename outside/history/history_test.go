@@ -1,0 +1,104 @@
+package history
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func writer(name, identity string, opened, goodbye time.Duration) *Writer {
+	return &Writer{Name: name, Identity: identity, Client: identity, Opened: opened, Goodbye: goodbye}
+}
+
+func write(by *Writer, v Value, start, end time.Duration) *Op {
+	return &Op{By: by, Write: true, Value: v, Start: start, End: end, OK: true}
+}
+
+func givenUp(by *Writer, v Value, start, end time.Duration) *Op {
+	return &Op{By: by, Write: true, Value: v, Start: start, End: end}
+}
+
+func read(by *Writer, v Value, start, end time.Duration) *Op {
+	return &Op{By: by, Value: v, Start: start, End: end, OK: true}
+}
+
+func in(block int64, o *Op) *Op {
+	o.Block = block
+	return o
+}
+
+func TestPlantedHistories(t *testing.T) {
+	a, leaves := writer("a", "A", 0, Never), writer("a", "A", 0, 9)
+	back, b, early := writer("a again", "A", 10, Never), writer("b", "B", 10, Never), writer("early", "B", 0, Never)
+	viewer := &Writer{Name: "viewer", ReadOnly: true, Goodbye: Never}
+	release := []Span{{7, 8}}
+	for name, c := range map[string]struct {
+		History
+		want string // is in a fault; if empty, there is none
+	}{
+		"in order":          {History{Ops: []*Op{read(a, 0, 1, 2), write(a, 1, 3, 4), read(viewer, 1, 5, 6)}}, ""},
+		"lost write":        {History{Ops: []*Op{write(a, 1, 1, 2), read(viewer, 0, 3, 4)}}, "out of date"},
+		"old data":          {History{Ops: []*Op{write(a, 1, 1, 2), write(a, 2, 3, 4), read(viewer, 1, 5, 6)}}, "out of date"},
+		"new, then old":     {History{Ops: []*Op{write(a, 1, 1, 9), read(viewer, 1, 2, 3), read(viewer, 0, 4, 5)}}, "out of date"},
+		"torn":              {History{Ops: []*Op{read(viewer, Garbage, 1, 2)}}, "nobody wrote"},
+		"another block's":   {History{Ops: []*Op{write(a, 1, 1, 2), in(1, read(viewer, 1, 3, 4))}}, "nobody wrote"},
+		"from the future":   {History{Ops: []*Op{read(viewer, 1, 1, 2), write(a, 1, 3, 4)}}, "came before"},
+		"given up, lands":   {History{Ops: []*Op{givenUp(a, 1, 1, 2), read(viewer, 0, 3, 4), read(viewer, 1, 5, 6)}}, ""},
+		"on its successor":  {History{Shared: true, Ops: []*Op{givenUp(a, 1, 1, 2), write(back, 2, 11, 12), read(viewer, 2, 13, 14), read(viewer, 1, 15, 16)}}, "out of date"},
+		"on another sharer": {History{Shared: true, Ops: []*Op{givenUp(a, 1, 1, 2), write(b, 2, 11, 12), read(viewer, 2, 13, 14), read(viewer, 1, 15, 16)}}, ""},
+		"behind a read":     {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), givenUp(a, 2, 3, 4), read(b, 1, 11, 12), read(b, 1, 13, 14), in(1, write(b, 3, 15, 16)), read(b, 2, 17, 18)}}, "out of date"},
+		"handover":          {History{Ops: []*Op{write(leaves, 1, 1, 2), write(b, 2, 11, 12)}}, ""},
+		"return":            {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12)}}, ""},
+		"theft":             {History{Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12)}}, "no goodbye"},
+		"outdated read":     {History{Ops: []*Op{write(leaves, 1, 1, 2), write(early, 2, 11, 12)}}, "both wrote"},
+		"past a fence":      {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(1, write(a, 3, 13, 14))}}, "unit 0 acknowledged"},
+		"on another unit":   {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, ""},
+		"read-only writes":  {History{Ops: []*Op{write(viewer, 1, 1, 2)}}, "read-only"},
+		"refused, lands":    {History{Ops: []*Op{givenUp(viewer, 1, 1, 2), read(a, 1, 3, 4)}}, "read-only"},
+		"barred":            {History{Bars: []Bar{{"A", Span{8, Never}}}, Ops: []*Op{write(back, 1, 11, 12)}}, "barred"},
+		"readmitted":        {History{Bars: []Bar{{"A", Span{8, 9}}}, Ops: []*Op{write(back, 1, 11, 12)}}, ""},
+	} {
+		c.UnitBlocks = 2
+		if got := strings.Join(c.Check(), "\n"); (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+// linearizable tries every order.
+func linearizable(ops []*Op, holds Value) bool {
+	for i, o := range ops {
+		mayBeFirst := !slices.ContainsFunc(ops, func(other *Op) bool { return other.OK && other.End < o.Start })
+		if mayBeFirst && (o.Write || o.Value == holds) && linearizable(slices.Delete(slices.Clone(ops), i, i+1), o.Value) {
+			return true
+		}
+	}
+	return len(ops) == 0
+}
+
+func TestZonesAgreeWithTryingEveryOrder(t *testing.T) {
+	random, good := rand.New(rand.NewPCG(1, 1)), 0
+	const runs, size, writes = 20000, 7, 3
+	for range runs {
+		times, h := random.Perm(2*size), History{Shared: true}
+		for i := range size {
+			start, end := time.Duration(min(times[2*i], times[2*i+1])), time.Duration(max(times[2*i], times[2*i+1]))
+			o := read(writer("w", string(rune('A'+i)), 0, Never), Value(random.IntN(writes+1)), start, end)
+			if i < writes {
+				o.Write, o.Value, o.OK = true, Value(i+1), random.IntN(4) > 0
+			}
+			h.Ops = append(h.Ops, o)
+		}
+		want := linearizable(h.Ops, Zeros)
+		if faults := h.Check(); want != (len(faults) == 0) {
+			t.Fatalf("linearizable is %v, but the faults are %q, in %v", want, faults, h.Ops)
+		} else if want {
+			good++
+		}
+	}
+	if good < runs/10 || good > runs*9/10 {
+		t.Errorf("%d of %d histories were good, so one answer was hardly tried", good, runs)
+	}
+}

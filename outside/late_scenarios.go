@@ -1,0 +1,83 @@
+package main
+
+import "time"
+
+// A client gives a write up, and writes the block again on another connection. Then the first write arrives.
+var lateScenarios = []scenario{
+	{"late-write", func(t *trial) { lateWrites(t) }},
+	{"late-write-shared", func(t *trial) { lateWrites(t, "--shared") }},
+	{"late-write-two-connections", lateWriteOnOneOfTwo},
+	{"late-write-proxy", func(t *trial) { lateWriteInAProxy(t) }},
+	{"late-write-proxy-shared", func(t *trial) {
+		t.limit = "on a shared volume, a proxy answers for a client that has gone (docs/nbd.md)"
+		lateWriteInAProxy(t, "--shared")
+	}},
+}
+
+// holdWrite gives up a write to block 0 that the network holds. From then on the connection answers nothing.
+func (c *client) holdWrite() *posted {
+	c.v.t.sleep(100 * time.Millisecond) // for its TCP to acknowledge the last reply
+	c.v.t.must(c.Deafen())
+	p := c.post(0, 1)
+	p.end(false)
+	return p
+}
+
+// arrive delivers a held write, and reads the block before and after.
+func (p *posted) arrive() {
+	v := p.c.v
+	v.look("g2")
+	v.look("g2")
+	p.send()
+	v.t.sleep(1500 * time.Millisecond)
+	v.audit("g2")
+}
+
+func lateWrites(t *trial, flags ...string) {
+	t.up(3, 2)
+	for _, gateway := range t.named("gateway") {
+		v := t.create("held-"+gateway, 1, mib, flags...)
+		held := v.own(alice, "g1").holdWrite()
+		v.connect(alice, gateway).works("after it gave a connection up")
+		held.arrive()
+	}
+
+	v := t.create("both", 1, mib, flags...) // it reconnects to both gateways before it writes
+	held := v.own(alice, "g1").holdWrite()
+	there, here := v.connect(alice, "g2"), v.connect(alice, "g1")
+	there.works("after it gave a connection up")
+	there.Drop()
+	_ = here.write(8, 1)
+	held.arrive()
+
+	v = t.create("paused", 1, mib, flags...)
+	old := v.own(alice, "g1")
+	t.inflict("pause", "g1")
+	held = old.post(0, 1)
+	held.send()
+	old.Drop()
+	held.end(false)
+	v.connect(alice, "g2").works("after its gateway was paused")
+	held.send = func() { t.inflict("resume", "g1") }
+	held.arrive()
+}
+
+// Linux, with several connections to one gateway, repeats a request that timed out on another of them.
+func lateWriteOnOneOfTwo(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib, "--shared")
+	one, two := v.own(alice, "g1"), v.own(alice, "g1")
+	held := one.holdWrite()
+	two.works("on its other connection")
+	held.arrive()
+}
+
+// A proxy holds the write and the client's close. To the gateway its own connection is alive, and idle.
+func lateWriteInAProxy(t *trial, flags ...string) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib, flags...)
+	held := v.own(alice, "g1").post(0, 1)
+	held.end(false)
+	t.note("the write after the return: %v", v.connect(alice, "g1").write(0, 1))
+	held.arrive()
+}

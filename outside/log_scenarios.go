@@ -1,0 +1,186 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// The managers lose their disks, or are all put back.
+var logScenarios = []scenario{
+	{"restore-changed-volumes", restoreChangedVolumes},
+	{"restore-stale-copy", func(t *trial) { restoreWithStaleCopy(t, false) }},
+	{"restore-newest-copy-gone", func(t *trial) { restoreWithStaleCopy(t, true) }},
+	{"restore-keeps-the-owner", restoreKeepsTheOwner},
+	{"restore-keeps-the-bar", func(t *trial) { barOutlasts(t, t.backUp, func() { t.restore() }) }},
+	{"old-log-keeps-the-bar", func(t *trial) { barOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
+	{"old-log-unheard-partner", oldLogAndUnheardPartner},
+	{"old-log-shows-one-copy", func(t *trial) { oldLogShowsOneCopy(t, true) }},
+	{"old-log-gateways-know", func(t *trial) { oldLogShowsOneCopy(t, false) }},
+	{"old-log-empties-the-trash", oldLogEmptiesTheTrash},
+}
+
+func (t *trial) snapshotLog() {
+	t.snapshot("log", t.named("manager")...)
+	t.leader()
+}
+
+// putLogBack kills the managers and some other nodes, and starts them again with the managers' old disks.
+func (t *trial) putLogBack(others ...string) {
+	t.inflict("kill", append(slices.Clone(others), "managers")...)
+	t.putBack("log", t.named("manager")...)
+	t.inflict("start", append(slices.Clone(others), "managers")...)
+	t.leader()
+}
+
+// finishIfAsked does what the managers ask for once they have found their log to be old.
+func (t *trial) finishIfAsked() {
+	t.inflict("start", "all")
+	t.sleep(time.Second)
+	t.restart("servers", "gateways")
+	t.within(5*time.Second, func() bool { _, err := t.try("managers", "finish-restore", "--yes"); return err == nil })
+}
+
+func restoreChangedVolumes(t *trial) {
+	t.up(4, 2)
+	grown, trashed, replaced := t.create("grown", 2, mib), t.create("trashed", 2, mib), t.create("name", 2, mib)
+	fill := func(v *volume) {
+		c := v.connect(alice, "g1")
+		c.fill()
+		c.goodbye()
+	}
+	fill(trashed)
+	fill(replaced)
+	t.backUp()
+	made := t.create("made", 5, 3*mib)
+	made.blocks -= mib / blockSize // its end is never written
+	fill(made)
+	made.blocks += mib / blockSize
+	t.do("volume", "resize", "grown", "--size", "5MiB")
+	grown.blocks = 5 * mib / blockSize
+	grown.own(alice, "g1").goodbye()
+	t.do("node", "drain", "s1")
+	t.do("volume", "delete", "trashed", "--yes")
+	t.do("volume", "delete", "name", "--yes")
+	successor := t.create("name", 3, 2*mib)
+	fill(successor)
+	t.sleep(time.Second)
+	t.restore()
+	for _, v := range []*volume{made, grown, successor} {
+		v.audit("g2")
+	}
+	t.do("volume", "undelete", "trashed")
+	trashed.audit("g2")
+	replaced.name = "earlier"
+	t.do("volume", "undelete", "name", "--as", replaced.name)
+	replaced.audit("g2")
+}
+
+// One copy fell behind after the backup. It is running again, and has been told so.
+func restoreWithStaleCopy(t *trial, newestGone bool) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib)
+	c := v.own(alice, "g1")
+	t.backUp()
+	stale, newest := v.copies()
+	t.inflict("kill", stale)
+	c.put(0)
+	t.sleep(floorWindow)
+	t.inflict("kill", newest)
+	t.inflict("start", stale)
+	if t.sleep(2 * time.Second); newestGone {
+		t.restore(newest)
+		v.look("g2")
+		return
+	}
+	t.restore()
+	v.audit("g2")
+}
+
+// The owner still has the volume mounted, and the backup names it.
+func restoreKeepsTheOwner(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib)
+	v.own(alice, "g1")
+	t.backUp()
+	t.restore()
+	v.audit("g2")
+	rival := v.connect(bob, "g2")
+	rival.shutOut("after a restore, while its owner had the volume mounted")
+}
+
+// The displaced owner reconnects by itself, and is quicker than the new one.
+func barOutlasts(t *trial, saveLog, loseLog func()) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib)
+	v.own(alice, "g1")
+	saveLog()
+	t.must(v.release(alice))
+	v.own(bob, "g2")
+	t.sleep(floorWindow)
+	loseLog()
+	t.finishIfAsked()
+	v.audit("g2")
+	v.connect(alice, "g1").shutOut("from its old cache, after the log had lost its bar")
+}
+
+// The stale copy slept through its partner's writes, and its partner is away when the old log starts.
+func oldLogAndUnheardPartner(t *trial) {
+	t.up(2, 2)
+	v := t.create("v", 1, mib)
+	c := v.own(alice, "g1")
+	stale, newest := v.copies()
+	t.snapshotLog()
+	t.isolate(stale)
+	c.put(0)
+	t.inflict("kill", newest)
+	t.putLogBack("gateways")
+	t.do("lab", "heal")
+	t.sleep(3 * time.Second)
+	v.look("g2")
+	t.finishIfAsked()
+	v.audit("g2")
+}
+
+// The old log has the unit on one copy. That copy saw its partner rejoin, stopped, and has missed writes since.
+func oldLogShowsOneCopy(t *trial, gatewaysRestart bool) {
+	t.up(2, 2)
+	v := t.create("v", 1, mib)
+	c := v.own(alice, "g1")
+	first, second := v.copies()
+	t.inflict("kill", second)
+	c.put(0)
+	t.snapshotLog()
+	t.inflict("start", second)
+	t.awaitWhole()
+	t.sleep(time.Second)
+	t.inflict("kill", first)
+	c.put(0)
+	t.inflict("kill", second)
+	if gatewaysRestart {
+		t.putLogBack(first, "gateways")
+	} else {
+		t.putLogBack(first)
+	}
+	t.sleep(3 * time.Second)
+	v.look("g2")
+	c.look()
+}
+
+// The old log has a volume in the trash that has since been brought back and written.
+func oldLogEmptiesTheTrash(t *trial) {
+	const kept = 10 * time.Second
+	t.up(3, 2)
+	t.do("settings", "set", "trash-for="+kept.String())
+	v := t.create("v", 1, mib)
+	v.own(alice, "g1").goodbye()
+	t.do("volume", "delete", "v", "--yes")
+	t.snapshotLog()
+	t.do("volume", "undelete", "v")
+	v.own(alice, "g1").goodbye()
+	t.sleep(floorWindow)
+	t.putLogBack(t.named("")...)
+	t.sleep(kept + 3*time.Second)
+	t.finishIfAsked()
+	_, _ = t.try("volume", "undelete", "v")
+	v.audit("g2")
+}

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"causeway/outside/history"
+	"causeway/outside/lab"
+)
+
+const mib = 1 << 20
+
+// Workstations are told apart by their source addresses.
+const (
+	alice   = "127.0.0.11"
+	bob     = "127.0.0.12"
+	carol   = "127.0.0.13"
+	auditor = "127.0.0.99" // never writes
+)
+
+// volume is a volume, and the record of all that its clients did.
+type volume struct {
+	t      *trial
+	name   string
+	blocks int64
+
+	mu      sync.Mutex
+	record  history.History
+	writers int
+}
+
+func (t *trial) create(name string, units int, unitSize int64, flags ...string) *volume {
+	size := int64(units) * unitSize
+	t.do(append([]string{"volume", "create", name, "--size", strconv.FormatInt(size, 10), "--unit-size", strconv.FormatInt(unitSize, 10)}, flags...)...)
+	v := &volume{t: t, name: name, blocks: size / blockSize}
+	v.record = history.History{Shared: slices.Contains(flags, "--shared"), UnitBlocks: unitSize / blockSize}
+	t.volumes = append(t.volumes, v)
+	return v
+}
+
+func (v *volume) change(f func(*history.History)) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	f(&v.record)
+}
+
+// judge checks the record, and empties it.
+func (v *volume) judge() {
+	v.change(func(h *history.History) {
+		for _, fault := range h.Check() {
+			v.t.fault("volume %s: %s", v.name, fault)
+		}
+		h.Ops = nil
+	})
+}
+
+func (v *volume) units() (units []lab.Unit) {
+	v.t.must(v.t.lab.Ask(&units, "placement"))
+	return slices.DeleteFunc(units, func(u lab.Unit) bool { return u.Volume != v.name })
+}
+
+// copies returns the servers of the first unit.
+func (v *volume) copies() (primary, secondary string) {
+	copies := v.units()[0].Copies
+	return copies[0], copies[1]
+}
+
+// owner returns the identity that `volume show` names, if any.
+func (v *volume) owner() string {
+	var shown struct{ Owner struct{ Identity string } }
+	v.t.must(v.t.lab.Ask(&shown, "volume", "show", v.name))
+	return shown.Owner.Identity
+}
+
+// release runs `volume release`. It bars the owner if that is given.
+func (v *volume) release(barred string) error {
+	args, start := []string{"volume", "release", v.name, "--yes"}, v.t.now()
+	if barred == "" {
+		args = append(args, "--no-bar")
+	}
+	_, err := v.t.try(args...)
+	v.change(func(h *history.History) {
+		if err != nil { // it may yet take effect
+			h.Releases = append(h.Releases, history.Span{Start: start, End: history.Never})
+			return
+		}
+		h.Releases = append(h.Releases, history.Span{Start: start, End: v.t.now()})
+		h.Bars = append(h.Bars, history.Bar{Identity: barred, Span: history.Span{Start: v.t.now(), End: history.Never}})
+	})
+	return err
+}
+
+func (v *volume) readmit(identity string) {
+	v.change(func(h *history.History) {
+		for i, b := range h.Bars {
+			if b.Identity == identity {
+				h.Bars[i].End = min(b.End, v.t.now())
+			}
+		}
+	})
+	v.t.do("volume", "readmit", v.name, identity)
+}
+
+func (v *volume) newWriter(identity, route string) *history.Writer {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.writers++
+	return &history.Writer{Name: fmt.Sprintf("%s/%d via %s", identity, v.writers, route), Identity: identity, Client: identity, Opened: history.Never, Goodbye: history.Never}
+}
+
+func dialFrom(source, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}).Dial("tcp", address)
+}
+
+// dial makes one attempt at a plain connection.
+func (v *volume) dial(identity, gateway string) (*client, error) {
+	socket, err := dialFrom(identity, v.t.node(gateway).NBD)
+	if err != nil {
+		return nil, err
+	}
+	return v.handshake(socket, v.newWriter(identity, gateway))
+}
+
+// connect insists on a plain connection.
+func (v *volume) connect(identity, gateway string) *client {
+	return v.t.insist(func() (*client, error) { return v.dial(identity, gateway) })
+}
+
+func (t *trial) insist(dial func() (*client, error)) (c *client) {
+	var err error
+	t.within(recovery, func() bool { c, err = dial(); return err == nil })
+	t.must(err)
+	t.note("%s connected; read-only: %v", c.writer.Name, c.ReadOnly)
+	return c
+}
+
+// own connects and writes block 0.
+func (v *volume) own(identity, gateway string) *client {
+	c := v.connect(identity, gateway)
+	c.put(0)
+	return c
+}
+
+// look reads block 0 if it can be read soon. An error breaks no promise; old data does.
+func (v *volume) look(gateway string) {
+	if c, err := v.dial(auditor, gateway); err == nil {
+		c.look()
+		c.goodbye()
+	}
+}
+
+// audit reads the whole volume, which must be possible within the time for recovery.
+func (v *volume) audit(gateway string) {
+	var err error
+	next := int64(0)
+	v.t.within(recovery, func() bool {
+		var c *client
+		if c, err = v.dial(auditor, gateway); err != nil {
+			return false
+		}
+		defer c.goodbye()
+		v.t.expect(c.Size == v.blocks*blockSize, "volume %s has %d bytes, not %d", v.name, c.Size, v.blocks*blockSize)
+		for err == nil && next < v.blocks {
+			n := min(v.blocks-next, mib/blockSize)
+			if _, err = c.read(next, n); err == nil {
+				next += n
+			}
+		}
+		return err == nil
+	})
+	v.t.note("audited %s through %s: %v", v.name, gateway, err)
+	v.t.expect(err == nil, "volume %s could not be read through %s for %v, at block %d: %v", v.name, gateway, recovery, next, err)
+}
