@@ -122,6 +122,9 @@ func (c *conn) readFrames() error {
 			return err
 		}
 		c.uncounted++
+		if f.body > 0 {
+			c.node.counts.received.Add(uint64(f.body))
+		}
 		switch {
 		case f.typ == frameCall && c.accepted:
 			err = c.readCall(f)

@@ -252,28 +252,29 @@ func (n *Node) Changed() <-chan struct{} { return n.changed }
 
 // Stats counts what a Node has done since it started.
 type Stats struct {
-	BytesSent    uint64 // frames, before encryption
-	BytesResent  uint64 // calls that had been sent on an earlier connection
-	BytesRelayed uint64 // for other nodes, counted when their connection ends
-	Races        uint64 // stalls that set off a search for another route
-	Detours      uint64 // moves to a relayed connection
-	Handshakes   uint64
-	Frames       uint64 // received: calls, replies, pings and the rest
+	BytesSent     uint64 // frames, before encryption
+	BytesReceived uint64 // the bodies of frames
+	BytesResent   uint64 // calls that had been sent on an earlier connection
+	BytesRelayed  uint64 // for other nodes, counted when their connection ends
+	Races         uint64 // stalls that set off a search for another route
+	Detours       uint64 // moves to a relayed connection
+	Handshakes    uint64
+	Frames        uint64 // received: calls, replies, pings and the rest
 
 	Detoured int // peers that are on a detour now
 	Relaying int // connections that pass through this node now
 }
 
 type counts struct {
-	sent, resent, relayed, races, detours, handshakes, frames atomic.Uint64
-	detoured, relaying, troubled, idleHandshakes              atomic.Int64
+	sent, received, resent, relayed, races, detours, handshakes, frames atomic.Uint64
+	detoured, relaying, troubled, idleHandshakes                        atomic.Int64
 }
 
 // Stats returns the counters.
 func (n *Node) Stats() Stats {
 	c := &n.counts
 	return Stats{
-		BytesSent: c.sent.Load(), BytesResent: c.resent.Load(), BytesRelayed: c.relayed.Load(),
+		BytesSent: c.sent.Load(), BytesReceived: c.received.Load(), BytesResent: c.resent.Load(), BytesRelayed: c.relayed.Load(),
 		Races: c.races.Load(), Detours: c.detours.Load(), Handshakes: c.handshakes.Load(), Frames: c.frames.Load(),
 		Detoured: int(c.detoured.Load()), Relaying: int(c.relaying.Load()),
 	}
