@@ -71,3 +71,14 @@ func (m Mask) Runs() iter.Seq2[int, int] {
 		}
 	}
 }
+
+// Bounds returns the first block, and the one after the last. Both are zero for an empty mask.
+func (m Mask) Bounds() (first, end int) {
+	for at, n := range m.Runs() {
+		if end == 0 {
+			first = at
+		}
+		end = at + n
+	}
+	return first, end
+}

@@ -27,11 +27,14 @@ func (r *record) prepare() error {
 	if r.Kind == Write || r.Kind == Repair {
 		r.Length, r.packed = int64(len(r.Data.B)), true
 	}
+	given := r.Blocks
 	if err := r.check(); err != nil {
 		return err
 	}
-	if r.Kind == SetChunk && r.Version != 0 && len(r.Data.B) != chunkSize && (len(r.Data.B) != 0 || !r.Blocks.Empty()) {
-		return r.invalid("needs a whole chunk of data")
+	if r.Kind == SetChunk && r.Version != 0 && len(r.Data.B) != chunkSize {
+		if r.packed = true; len(r.Data.B) != r.Blocks.Count()*blockSize || len(r.Data.B) > 0 && r.Blocks != given {
+			return r.invalid("needs a whole chunk of data, or just the blocks that it sets")
+		}
 	}
 	return nil
 }
