@@ -7,12 +7,19 @@ groups:
   - name: causeway-service
     rules:
       - alert: CausewayUnitsUnavailable
-        expr: max(causeway_cluster_units_unavailable) > 0
+        expr: max(causeway_cluster_units_unavailable - causeway_cluster_units_unknown) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} units cannot be served, so their clients get errors."
           runbook: docs/runbook.md#units-that-wait
+      - alert: CausewayServiceUnknown
+        expr: max(causeway_cluster_units_unknown) > 0 or absent(causeway_cluster_units_unknown)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Nobody can tell whether some units are served: `causeway status` says why."
+          runbook: docs/runbook.md#start-here
       - alert: CausewayClientErrors
         expr: increase(causeway_gateway_deadline_errors_total[5m]) > 0
         labels: {severity: critical}

@@ -50,8 +50,8 @@ func (a *app) printSummary(s admin.Status) {
 	line("managers", "%s", strings.Join(managers, ", "))
 	line("servers", "%d of %d reporting, %s of %s used", s.Servers.Reporting, s.Servers.Total, formatSize(s.Used), formatSize(s.Capacity))
 	line("gateways", "%d of %d reporting, %d fenced", s.Gateways.Reporting, s.Gateways.Total, len(s.FencedGateways))
-	line("units", "%d in %s: %d on one copy, %d unavailable, %d moving",
-		s.Units.Total, words.Count(s.Volumes, "volume"), s.Units.Degraded, s.Units.Unavailable, s.Units.Moving)
+	line("units", "%d in %s: %d on one copy, %s, %d moving",
+		s.Units.Total, words.Count(s.Volumes, "volume"), s.Units.Degraded, describeUnavailable(s.Units), s.Units.Moving)
 	line("copied", "%s by moves, %s by resyncs", formatSize(s.BytesMoved), formatSize(s.BytesResynced))
 
 	byState := map[string][]string{}
@@ -77,6 +77,18 @@ func (a *app) printSummary(s admin.Status) {
 	}
 	for _, note := range s.Notes {
 		line("note", "%s", note)
+	}
+}
+
+// describeUnavailable never says "0 unavailable" unless every unit is known to be served.
+func describeUnavailable(c admin.UnitCounts) string {
+	switch known := c.Unavailable - c.Unknown; {
+	case c.Unknown == 0:
+		return fmt.Sprintf("%d unavailable", known)
+	case known == 0:
+		return fmt.Sprintf("unknown whether %d are unavailable", c.Unknown)
+	default:
+		return fmt.Sprintf("%d unavailable, unknown for %d more", known, c.Unknown)
 	}
 }
 
@@ -112,6 +124,13 @@ func (a *app) printFaults(s admin.Status) {
 func (a *app) printWaits(s admin.Status) {
 	for _, f := range s.PendingFences {
 		a.printf("\nFence of %s pending: not yet in force for %s, on %s.\n", f.Gateway, words.Count(f.Units, "unit"), some(f.Servers))
+	}
+	for _, o := range s.Outages {
+		label := "Unavailable"
+		if o.Unknown {
+			label = "Unknown whether served"
+		}
+		a.printf("\n%s (%s): %s\n", label, words.Count(o.Units, "unit"), o.Reason)
 	}
 	for _, w := range s.Waits {
 		a.printf("\nWaiting")

@@ -69,7 +69,11 @@ func (a *app) volumeList() *cobra.Command {
 func (a *app) printVolumes(volumes ...admin.Volume) {
 	a.table("NAME\tSIZE\tUNITS\tUNIT SIZE\tSHARED\tON ONE COPY\tUNAVAILABLE\tACCESS", func(row func(...any)) {
 		for _, v := range volumes {
-			row(v.Name, formatSize(v.Size), v.Units.Total, formatSize(v.UnitSize), v.Shared, v.Units.Degraded, v.Units.Unavailable, describeAccess(v))
+			var unavailable any = v.Units.Unavailable
+			if known := v.Units.Unavailable - v.Units.Unknown; v.Units.Unknown > 0 && known == 0 {
+				unavailable = "unknown"
+			}
+			row(v.Name, formatSize(v.Size), v.Units.Total, formatSize(v.UnitSize), v.Shared, v.Units.Degraded, unavailable, describeAccess(v))
 		}
 	})
 }

@@ -35,6 +35,7 @@ type Gateway struct {
 	attached    *attached
 	stop        context.CancelFunc
 	applied     atomic.Uint64 // the epoch that volumes is as of
+	surveyed    atomic.Pointer[wire.Survey]
 
 	mu      sync.RWMutex
 	volumes map[cluster.VolumeID]*cluster.Volume // a record is replaced, never changed
@@ -61,17 +62,16 @@ func Start(ctx context.Context, cfg Config) (*Gateway, error) {
 	var err error
 	g.member, err = member.Join(ctx, member.Config{
 		Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers, Log: cfg.Log,
-		Join:  wire.Join{Addr: cfg.Self.Addr, Boot: cluster.NewNonce()},
-		Apply: g.apply,
-		Status: func() wire.Status {
-			return wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.count()}
-		},
+		Join:   wire.Join{Addr: cfg.Self.Addr, Boot: cluster.NewNonce()},
+		Apply:  g.apply,
+		Status: g.status,
 	})
 	if err != nil {
 		g.stop()
 		return nil, fmt.Errorf("join the cluster: %w", err)
 	}
 	g.pipeline.tasks.Go(func() { g.dispatcher.run(ctx) })
+	g.pipeline.tasks.Go(func() { g.survey(ctx) })
 	cfg.Link.Handle(wire.KindForward, g.handleForward)
 	link.Answer(cfg.Link, wire.KindAttach, g.answerAttach)
 	link.Answer(cfg.Link, wire.KindLife, g.answerLife)

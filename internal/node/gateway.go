@@ -21,12 +21,8 @@ func (p *process) runGateway(ctx context.Context) error {
 	if err := p.settings.CheckNBDAddress(l.Addr().String()); err != nil { // only now is an inherited socket's address known
 		return p.settings.Blame("nbd.listen", err)
 	}
-	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Log: p.log})
-	if err != nil {
-		return err
-	}
-	defer g.Close()
-	s := &nbd.Server{Backend: g, Log: p.log}
+	backend := newJoining(ctx)
+	s := &nbd.Server{Backend: backend, Log: p.log}
 	if p.settings.NBD.TLS {
 		s.TLS = workstationsOnly(p.settings.Credentials.ServerTLS())
 	}
@@ -35,8 +31,16 @@ func (p *process) runGateway(ctx context.Context) error {
 			return slices.ContainsFunc(allowed, func(n netip.Prefix) bool { return n.Contains(ip.Unmap().WithZone("")) })
 		}
 	}
+	served := make(chan error, 1)
+	go func() { served <- s.Serve(ctx, l) }() // a client is not left to hang while there is no leader
+	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Log: p.log})
+	if err != nil {
+		return err
+	}
+	defer g.Close()
+	backend.serve(g)
 	p.joined(g)
-	return s.Serve(ctx, l)
+	return <-served
 }
 
 // workstationsOnly keeps a node's or an operator's credential from opening volumes.

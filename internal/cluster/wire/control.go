@@ -68,6 +68,7 @@ type Status struct {
 	Waits          []Wait
 	Missing        []Shortfall `cbor:",omitempty"`
 	Clients        int
+	Survey         Survey `cbor:",omitempty"`
 	// Margin is how far below Capacity a server becomes Full.
 	Margin int64 `cbor:",omitempty"`
 	// DiskHung is set while the disk has work, and has finished none for seconds.

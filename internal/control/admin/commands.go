@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/consensus"
+	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 )
 
@@ -59,7 +60,9 @@ func changeVolume[Args any](s *Service, o op[Args, Volume], word func(Args) plac
 	handle(s, o, func(ctx context.Context, c Call, args Args) (v Volume, err error) {
 		result, err := s.commitForGateways(ctx, c, word(args))
 		if err == nil {
-			s.manager.View(func(state *placement.State) { v = describeVolume(state, result.Volume, nil) })
+			s.manager.Inspect(func(e manager.Evidence) {
+				v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.judgement().Service)
+			})
 		}
 		return v, err
 	})

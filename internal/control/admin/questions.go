@@ -7,6 +7,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/policy"
 	"causeway/internal/control/wording"
 )
 
@@ -72,8 +73,8 @@ func volumeName(state *placement.State, u cluster.UnitID) string {
 }
 
 func listVolumes(e evidence, _ none) ([]Volume, error) {
-	waiting := e.waitingUnits()
-	return each(e.State.Volumes(), func(v cluster.Volume) Volume { return describeVolume(e.State, v, waiting) }), nil
+	service := e.judgement().Service
+	return each(e.State.Volumes(), func(v cluster.Volume) Volume { return describeVolume(e.State, v, service) }), nil
 }
 
 func showVolume(e evidence, n named) (Volume, error) {
@@ -81,26 +82,18 @@ func showVolume(e evidence, n named) (Volume, error) {
 	if err != nil {
 		return Volume{}, err
 	}
-	return describeVolume(e.State, v, e.waitingUnits()), nil
+	return describeVolume(e.State, v, e.judgement().Service), nil
 }
 
-func (e evidence) waitingUnits() map[cluster.UnitID]bool {
-	waiting := map[cluster.UnitID]bool{}
-	for _, w := range e.judgement().Waits {
-		for _, u := range w.Units {
-			waiting[u] = true
-		}
-	}
-	return waiting
-}
-
-func describeVolume(state *placement.State, v cluster.Volume, waiting map[cluster.UnitID]bool) Volume {
+func describeVolume(state *placement.State, v cluster.Volume, service policy.Service) Volume {
 	counts := UnitCounts{Total: v.Units()}
 	for _, u := range state.UnitsOf(v.ID) {
 		counts.Degraded += one(u.Degraded)
 		counts.Moving += one(u.Target != 0 && !u.Paused)
 		counts.Paused += one(u.Paused)
-		counts.Unavailable += one(u.Lost || waiting[u.ID])
+		unavailable, unknown := service.Of(u)
+		counts.Unavailable += one(unavailable)
+		counts.Unknown += one(unknown)
 	}
 	return Volume{ID: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared,
 		Readers: list(v.Readers), Writers: list(v.Writers), Units: counts, Ownership: describeOwnership(state, v.ID)}

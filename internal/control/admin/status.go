@@ -50,7 +50,8 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status = Status{
 			Epoch: e.State.Epoch(), AnsweredBy: s.name, Stale: stale, Rebuilding: e.rebuilding(judged),
 			Units: UnitCounts{Total: judged.Units.Units, Degraded: judged.Units.Degraded,
-				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable},
+				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable, Unknown: judged.Unknown},
+			Outages: each(judged.Outages, func(o policy.Outage) Outage { return Outage{o.Units, o.Unknown, o.Sentence} }),
 			Volumes: judged.Units.Volumes, BytesMoved: totals.BytesMoved, BytesResynced: totals.BytesResynced,
 			Verdicts: each(judged.Verdicts, e.describeVerdict), Settling: each(judged.Pending, e.describeSettling),
 			Waits: each(judged.Waits, e.describeWait), PendingFences: e.pendingFences(judged.Fences),
@@ -74,11 +75,10 @@ func (s *Service) summarise(stale bool) (status Status) {
 
 // judgement returns the leader's view, or as much of it as the log alone tells.
 func (e evidence) judgement() policy.Status {
-	if e.Brain != nil {
+	if e.Brain != nil && !e.stale {
 		return e.Brain.Status()
 	}
-	counts := e.State.Counts()
-	return policy.Status{Units: counts, Unavailable: counts.Lost,
+	return policy.Status{Units: e.State.Counts(), Service: policy.ServiceWithoutLeader(e.State),
 		Verdicts: each(e.State.Verdicts(), func(v placement.Standing) policy.Verdict { return policy.Verdict{Standing: v} })}
 }
 

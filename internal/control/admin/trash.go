@@ -90,9 +90,9 @@ func (s *Service) handleTrash() {
 
 func (s *Service) listTrash(ctx context.Context, c Call, _ none) (trash []TrashedVolume, _ error) {
 	s.manager.Inspect(func(e manager.Evidence) {
-		waiting := evidence{e, c.stale}.waitingUnits()
+		service := evidence{e, c.stale}.judgement().Service
 		trash = each(e.State.Trash(), func(v placement.Trashed) TrashedVolume {
-			described := TrashedVolume{Volume: describeVolume(e.State, v.Volume, waiting), Deleted: v.Deleted, DeletedEpoch: v.Epoch}
+			described := TrashedVolume{Volume: describeVolume(e.State, v.Volume, service), Deleted: v.Deleted, DeletedEpoch: v.Epoch}
 			if !v.Kept {
 				described.SecondsLeft = new(v.Left.Seconds())
 			}

@@ -42,6 +42,8 @@ type Status struct {
 	Settling      []Settling     `json:"settling"`
 	PendingFences []PendingFence `json:"pending_fences"`
 	Waits         []Wait         `json:"waits"`
+	// Outages explain the unavailable units that no Wait does.
+	Outages []Outage `json:"outages"`
 	// Copies holds the first few of CopyCount, and OneCopy of Units.Degraded.
 	CopyCount int       `json:"copy_count"`
 	Copies    []Copy    `json:"copies"`
@@ -66,8 +68,10 @@ type UnitCounts struct {
 	// Moving units have a move that runs, and Paused units one that does not.
 	Moving int `json:"moving"`
 	Paused int `json:"paused"`
-	// Unavailable units have no current copy that can serve.
+	// Unavailable units are not known to be served through every gateway, so 0 always means that they are.
 	Unavailable int `json:"unavailable"`
+	// Unknown counts those of the Unavailable that may be served all the same: nobody can tell.
+	Unknown int `json:"unknown,omitempty"`
 	// Missing units have a copy that lacks blocks, or one that is kept for them. Only a Status counts these.
 	Missing int `json:"missing,omitempty"`
 }
@@ -137,6 +141,14 @@ type Wait struct {
 	Reason string `json:"reason"`
 	// Command releases the wait, if any can. It says what that may lose, and asks first.
 	Command string `json:"command"`
+}
+
+// Outage is some units that are unavailable for one cause.
+type Outage struct {
+	Units int `json:"units"`
+	// Unknown is set if they may be served all the same.
+	Unknown bool   `json:"unknown"`
+	Reason  string `json:"reason"`
 }
 
 // Copy is a move or a resync.

@@ -18,11 +18,10 @@ type Status struct {
 	Verdicts []Verdict
 	Pending  []verdict.Pending
 	Units    placement.Counts
-	// Unavailable counts the units that no gateway can serve now.
-	Unavailable int
-	Fences      []Fence
-	Moves       []Move
-	Waits       []Wait
+	Service
+	Fences []Fence
+	Moves  []Move
+	Waits  []Wait
 	// Notes are plain sentences on what is held back, and what would release it.
 	Notes []string
 }
@@ -73,13 +72,7 @@ func (b *Brain) Status() Status {
 		}
 		st.Verdicts = append(st.Verdicts, v)
 	}
-	unavailable := map[cluster.UnitID]bool{}
-	for _, w := range st.Waits {
-		for _, u := range w.Units {
-			unavailable[u] = true
-		}
-	}
-	st.Unavailable = len(unavailable)
+	st.Service = b.service(st.Waits)
 	return st
 }
 
@@ -145,8 +138,14 @@ func (b *Brain) copying() []Move {
 
 // said returns what a node's running process says of itself, if that is fresh.
 func (b *Brain) said(n *placement.Node) wire.Status {
+	status, _ := b.report(n)
+	return status
+}
+
+// report is said, and also tells silence from a report that says nothing.
+func (b *Brain) report(n *placement.Node) (_ wire.Status, fresh bool) {
 	if r, _ := b.matrix.Latest(n.ID); r != nil && r.Joined == n.Joined && b.matrix.Fresh(n.ID) {
-		return r.Status
+		return r.Status, true
 	}
-	return wire.Status{}
+	return wire.Status{}, false
 }

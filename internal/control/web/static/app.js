@@ -65,9 +65,13 @@ function tick() {
   }));
 }
 
+// units.unavailable includes those of which nobody can tell.
+const unserved = s => s.units.unavailable - (s.units.unknown ?? 0);
+
 function summary(s) {
   const troubles = [
-    s.units.unavailable && `${count(s.units.unavailable, "unit")} unavailable`,
+    unserved(s) && `${count(unserved(s), "unit")} unavailable`,
+    s.units.unknown && `service unknown for ${count(s.units.unknown, "unit")}`,
     s.verdicts.length && `${count(s.verdicts.length, "verdict")} standing`,
     s.settling.length && `${count(s.settling.length, "fault")} settling`,
     s.units.degraded && `${count(s.units.degraded, "unit")} on one copy`,
@@ -90,7 +94,9 @@ function showTiles(s) {
     tile("Gateways fenced", number(s.fenced_gateways.length), s.fenced_gateways.length && "warn"),
     tile("Units", number(s.units.total)),
     tile("On one copy", number(s.units.degraded), s.units.degraded && "warn"),
-    tile("Unavailable", number(s.units.unavailable), s.units.unavailable && "bad"),
+    unserved(s) || !s.units.unknown
+      ? tile("Unavailable", `${s.units.unknown ? "≥ " : ""}${number(unserved(s))}`, unserved(s) && "bad")
+      : tile("Unavailable", "unknown", "warn"),
     tile("Moving", number(s.units.moving)),
     tile("Finished moves", bytes(s.bytes_moved)));
 }
@@ -117,6 +123,7 @@ function showWaits(s) {
   fill($("waits"),
     s.pending_fences.map(f => card("fence pending",
       `The fence of ${f.gateway} is not yet in force for ${count(f.units, "unit")}, on ${some(f.servers)}.`)),
+    (s.outages ?? []).map(o => card(`${count(o.units, "unit")} ${o.unknown ? "unknown" : "unavailable"}`, o.reason)),
     s.notes.map(note => card("note", note)),
     s.waits.map(w => card(w.units ? `${count(w.units, "unit")} waiting` : "waiting", w.reason,
       w.command ? [" To release it: ", el("code", w.command)] : [])),

@@ -1,0 +1,135 @@
+package policy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// A unit counts as served only on fresh evidence: a current copy says that it can
+// serve, and every gateway that takes clients says that it has a way there and
+// no request stuck. Where a report is missing the answer is unknown, never "served".
+
+// Service says which units are not being served, and of which that is not known.
+// It holds until the log or the matrix next changes.
+type Service struct {
+	// Unavailable counts the units that are not known to be served.
+	// Of those, Unknown are not known to be unserved either.
+	Unavailable, Unknown int
+	// Outages divides them by cause. Those in a Wait are left out, since it explains them.
+	Outages []Outage
+
+	evidence *serviceEvidence // nil if the same goes for every unit
+	all      cause
+}
+
+// Outage is some units that are unavailable for one cause.
+type Outage struct {
+	Units    int
+	Unknown  bool
+	Sentence string
+}
+
+// cause is why a unit is unavailable. Where several apply, the first counts.
+type cause uint8
+
+const (
+	served cause = iota
+	restoring
+	waiting
+	badDisks
+	noGateway
+	noRoute
+	stuck
+	// From here on it is not known whether the unit is served.
+	noLeader
+	silentServers
+	silentGateways
+	doubtfulRoute
+	strandedWriter
+	causes
+)
+
+// Each sentence takes the nodes that the cause names.
+var causeSentences = [causes]string{
+	badDisks:       "No current copy has a disk that works: see %s.",
+	noGateway:      "No gateway is in service: see %s.",
+	noRoute:        "No gateway has a route to %s.",
+	stuck:          "Requests through %s have waited for seconds with no answer.",
+	noLeader:       "No leader is in reach. Clients that are connected may still be served, but none that writes can connect.",
+	silentServers:  "The leader has no reports from %s.",
+	silentGateways: "The leader has no reports from %s, which may have clients.",
+	doubtfulRoute:  "No route to the copy that serves has been found from %s.",
+	strandedWriter: "Their writers were connected to %s, which nobody reaches, and have not come back through another gateway.",
+}
+
+func (c cause) unknown() bool { return c >= noLeader }
+
+// ServiceWithoutLeader is all that a manager can say which reaches no leader: its log may be old.
+func ServiceWithoutLeader(s *placement.State) Service { return everyUnit(s, noLeader) }
+
+func everyUnit(s *placement.State, c cause) Service {
+	service := Service{all: c}
+	service.add(c, s.Counts().Units, nil)
+	return service
+}
+
+func (s *Service) add(c cause, units int, nodes []string) {
+	if s.Unavailable += units; c.unknown() {
+		s.Unknown += units
+	}
+	sentence := causeSentences[c]
+	if len(nodes) > 0 {
+		sentence = fmt.Sprintf(sentence, words.Ranges(nodes))
+	} else if c == noGateway {
+		sentence = "The cluster has no gateway: start one."
+	}
+	if units > 0 && sentence != "" {
+		s.Outages = append(s.Outages, Outage{units, c.unknown(), sentence})
+	}
+}
+
+// Of says how one unit is counted.
+func (s *Service) Of(u *placement.Unit) (unavailable, unknown bool) {
+	c := s.all
+	if s.evidence != nil {
+		c = s.evidence.cause(u)
+	}
+	return c != served, c.unknown()
+}
+
+func (b *Brain) service(waits []Wait) Service {
+	if b.state.Restoring() {
+		return everyUnit(b.state, restoring)
+	}
+	e := b.gatherEvidence(waits)
+	if !e.troubled {
+		return Service{}
+	}
+	var units [causes]int
+	var copiesOf [causes]map[cluster.NodeID]bool
+	for u := range b.state.Units() {
+		c := e.cause(u)
+		if units[c]++; c != badDisks && c != noRoute && c != silentServers {
+			continue
+		}
+		if copiesOf[c] == nil {
+			copiesOf[c] = map[cluster.NodeID]bool{}
+		}
+		for _, id := range [...]cluster.NodeID{u.Primary, u.Secondary} {
+			if u.Current(id) {
+				copiesOf[c][id] = true
+			}
+		}
+	}
+	service := Service{evidence: e}
+	for c := served + 1; c < causes; c++ {
+		named := slices.AppendSeq(e.gateways[c], maps.Keys(copiesOf[c]))
+		service.add(c, units[c], b.state.Names(named))
+	}
+	return service
+}

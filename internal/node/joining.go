@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"causeway/internal/frontend"
+)
+
+// joinWait is how long a client waits for a gateway that has only just started.
+const joinWait = 10 * time.Second
+
+var errNotJoined = fmt.Errorf("%w: this gateway has not reached the managers' leader since it started; see `causeway status`", frontend.ErrUnsettled)
+
+// joining is a gateway's frontend.Backend from before it has joined. Until then it
+// knows no volumes, and "no such export" would be untrue, so it ends the session.
+type joining struct {
+	joined  chan struct{} // closed once backend is set
+	backend frontend.Backend
+	// stopping is closed when the process ends.
+	stopping <-chan struct{}
+}
+
+func newJoining(ctx context.Context) *joining {
+	return &joining{joined: make(chan struct{}), stopping: ctx.Done()}
+}
+
+func (j *joining) serve(b frontend.Backend) {
+	j.backend = b
+	close(j.joined)
+}
+
+func (j *joining) await() bool {
+	select {
+	case <-j.joined:
+		return true
+	case <-j.stopping:
+	case <-time.After(joinWait):
+	}
+	return false
+}
+
+// List implements frontend.Backend.
+func (j *joining) List(client frontend.ClientInfo) []string {
+	if !j.await() {
+		client.Session.HangUp()
+		return nil
+	}
+	return j.backend.List(client)
+}
+
+// Info implements frontend.Backend.
+func (j *joining) Info(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
+	if !j.await() {
+		return frontend.Info{}, errNotJoined
+	}
+	return j.backend.Info(ctx, name, client)
+}
+
+// Open implements frontend.Backend.
+func (j *joining) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
+	if !j.await() {
+		return nil, errNotJoined
+	}
+	return j.backend.Open(ctx, name, client)
+}
