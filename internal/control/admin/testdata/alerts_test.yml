@@ -1,4 +1,4 @@
-rule_files: [../../../packaging/alerts.yml]
+rule_files: [../../../../packaging/alerts.yml]
 evaluation_interval: 1m
 tests:
   - name: an alert's timer carries over to the next leader
@@ -27,3 +27,19 @@ tests:
             exp_annotations:
               summary: No manager leads. Connected clients go on, but nothing reacts to a fault.
               runbook: docs/runbook.md#no-leader
+  - name: unknown service has its own alert, which also fires when no manager says anything
+    interval: 1m
+    input_series:
+      - {series: 'causeway_cluster_units_unavailable{instance="m1"}', values: "5x4 0x4 stale"}
+      - {series: 'causeway_cluster_units_unknown{instance="m1"}', values: "5x4 0x4 stale"}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CausewayUnitsUnavailable}
+      - eval_time: 3m
+        alertname: CausewayServiceUnknown
+        exp_alerts: &unknown
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Nobody can tell whether some units are served: `causeway status` says why."
+              runbook: docs/runbook.md#start-here
+      - {eval_time: 8m, alertname: CausewayServiceUnknown}
+      - {eval_time: 12m, alertname: CausewayServiceUnknown, exp_alerts: *unknown}
