@@ -15,6 +15,7 @@ import (
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
+	"causeway/internal/node"
 	"causeway/internal/storage/disk"
 )
 
@@ -123,6 +124,9 @@ func (a *app) managersRestore() *cobra.Command {
 		RunE: func(_ *cobra.Command, args []string) error {
 			settings, err := config.LoadNode(path, cluster.Manager)
 			if err != nil {
+				return err
+			}
+			if err := node.CheckDisk(settings); err != nil {
 				return err
 			}
 			backup, err := os.ReadFile(args[0])

@@ -31,6 +31,9 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 				return err
 			}
 			if check {
+				if err := node.CheckDisk(settings); err != nil {
+					return err
+				}
 				if role == cluster.Server {
 					if err := node.CheckRack(cmd.Context(), settings); errors.Is(err, node.ErrNoManager) {
 						a.notef("note: %v, so the rack will be compared with the cluster's only when the server joins\n", err)
@@ -49,6 +52,6 @@ func runNodeCommand(a *app, role cluster.Role) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&path, "settings", "/etc/causeway/"+string(role)+".toml", "this node's settings `file`")
-	cmd.Flags().BoolVar(&check, "check", false, "check the settings and the credential, and a server's rack if a manager answers; start nothing")
+	cmd.Flags().BoolVar(&check, "check", false, "check the settings, the credential, that the data disk is mounted, and a server's rack if a manager answers; start nothing")
 	return cmd
 }

@@ -57,6 +57,9 @@ func Run(ctx context.Context, settings *config.Node, version string, out io.Writ
 }
 
 func (p *process) run(ctx context.Context, version string) error {
+	if err := p.guardDisk(); err != nil {
+		return err
+	}
 	if err := p.checkSource(); err != nil {
 		return err
 	}

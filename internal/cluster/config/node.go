@@ -118,6 +118,9 @@ func LoadNode(path string, role cluster.Role) (*Node, error) {
 	return &n, f.err
 }
 
+// Path returns the settings file's path.
+func (n *Node) Path() string { return n.file.path }
+
 // Blame names the setting, with its line, that turned out not to work.
 func (n *Node) Blame(key string, err error) error {
 	if strings.HasPrefix(key, "listen") && !n.file.has("listen") {

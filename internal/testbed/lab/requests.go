@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/storage/mount"
 )
 
 func (s *supervisor) handle(q request) (Info, error) {
@@ -137,12 +138,15 @@ func (s *supervisor) restart(members []*member) error {
 	return nil
 }
 
-// wipe keeps each folder itself, which may be a mount point.
+// wipe keeps each folder itself, which may be a mount point. A wiped node starts whether or not it still is one.
 func (s *supervisor) wipe(members []*member) error {
 	if err := kill(members); err != nil {
 		return err
 	}
 	for _, m := range members {
+		if err := os.RemoveAll(mount.NoteBeside(s.dir.settings(m.name()))); err != nil {
+			return err
+		}
 		dir := s.dir.state(m.name())
 		entries, err := os.ReadDir(dir)
 		if err != nil && !absent(dir) {

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"causeway/internal/cluster/config"
+	"causeway/internal/storage/mount"
+)
+
+// CheckDisk refuses a manager or server whose data disk is not mounted. It changes nothing.
+func CheckDisk(settings *config.Node) error {
+	_, err := checkedDisk(settings)
+	return err
+}
+
+// checkedDisk returns nil for a gateway, which stores nothing.
+func checkedDisk(settings *config.Node) (*mount.Guard, error) {
+	if settings.Dir == "" {
+		return nil, nil
+	}
+	guard, err := mount.New(settings.Self.Name, settings.Path(), settings.Dir)
+	if err == nil {
+		err = guard.Check()
+	}
+	if err != nil {
+		return nil, settings.Blame("dir", err)
+	}
+	return guard, nil
+}
+
+// guardDisk is CheckDisk for a start, which also notes where the disk is for the next one.
+func (p *process) guardDisk() error {
+	guard, err := checkedDisk(p.settings)
+	if guard == nil {
+		return err
+	}
+	if err := guard.Remember(); err != nil {
+		p.log.Warn("cannot note where the data disk is mounted, so only /etc/fstab can stop a start without it", "error", err)
+	}
+	return nil
+}
