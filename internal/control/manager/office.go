@@ -52,6 +52,7 @@ func (m *Manager) lead(ctx context.Context, term consensus.Term) {
 	var logging sync.WaitGroup
 	defer logging.Wait()
 	logging.Go(o.logFloors)
+	logging.Go(o.measure)
 	o.askForReports()
 	for wait.Sleep(ctx, policy.Tick) {
 		if err := errors.Join(o.checkSeen(), o.checkGeneration(), o.syncManagers(), o.noteProcesses(false), o.noteHeard(), o.think()); err != nil {

@@ -41,6 +41,11 @@ type Brain struct {
 	swapDebt map[cluster.UnitID]time.Duration
 	// pausedSince has when this leader first saw each paused move.
 	pausedSince map[cluster.UnitID]time.Duration
+	// setbacks has the moves' targets that lately stalled or filled up.
+	setbacks map[copyID]setback
+	progress progress
+	measures map[cluster.NodeID]*measurement
+	balance  balance
 	// troubled is the last time that a verdict stood or a unit was degraded.
 	troubled time.Duration
 
@@ -59,6 +64,10 @@ func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *
 		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now, troubled: now,
 		faults:   map[verdict.Key]*fault{},
 		swapDebt: map[cluster.UnitID]time.Duration{},
+		setbacks: map[copyID]setback{},
+		progress: progress{watched: now},
+		measures: map[cluster.NodeID]*measurement{},
+		balance:  balance{moved: map[cluster.UnitID]int{}},
 	}
 }
 
@@ -89,7 +98,7 @@ func (b *Brain) hints() *placement.Hints {
 		} else if st.Capacity > 0 {
 			h.Fullness[n.ID] = byte(min(100, max(0, 100*float64(st.Used)/float64(st.Capacity))))
 		}
-		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed) {
+		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed || r.Status.DiskHung) {
 			h.Shun = append(h.Shun, n.ID)
 		}
 	}
@@ -113,6 +122,7 @@ func (b *Brain) Step(now time.Duration) *placement.Command {
 	b.result = b.classifier.Classify(now, b.matrix, b.state.Settings(), verdicts)
 	b.review(standing)
 	b.watchRoutes()
+	b.watchProgress()
 	if len(standing) > 0 || b.state.Counts().Degraded > 0 {
 		b.troubled = now
 	}

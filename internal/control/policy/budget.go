@@ -1,6 +1,9 @@
 package policy
 
 import (
+	"maps"
+	"time"
+
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
 )
@@ -32,29 +35,7 @@ func (b *budget) spend(u *placement.Unit, target cluster.NodeID) {
 	b.receiving[target]++
 	b.rackOut[b.state.Node(u.Primary).Rack]++
 	b.rackIn[b.state.Node(target).Rack]++
-	b.reserved[target] += b.toCopy(u)
-}
-
-// toCopy estimates what a unit's move has yet to copy. Units are thin, and
-// only a sender that has begun knows how much one holds; until then it is
-// taken to be as full as its primary's average. If that is too low, the move
-// pauses when its target fills.
-func (b *budget) toCopy(u *placement.Unit) int64 {
-	r, _ := b.matrix.Latest(u.Primary)
-	if r == nil {
-		return u.Size
-	}
-	for _, c := range r.Status.Copies {
-		if c.Move && c.Unit == u.ID {
-			return c.Left
-		}
-	}
-	return int64(float64(u.Size) * min(1, float64(r.Status.Used)/float64(b.state.Load(u.Primary).Bytes)))
-}
-
-// sends reports whether the unit's primary is there to copy it.
-func (b *budget) sends(u *placement.Unit) bool {
-	return !u.Lost && !b.state.Node(u.Primary).Down && b.matrix.Fresh(u.Primary)
+	b.reserved[target] += b.toCopy(u, target)
 }
 
 // sendSlot and receiveSlot report whether the caps allow one more move.
@@ -67,23 +48,56 @@ func (b *budget) receiveSlot(n *placement.Node) bool {
 	return b.receiving[n.ID] < b.settings.MovesServer && b.rackIn[n.Rack] < b.settings.MovesRack
 }
 
-// spare returns how many bytes a server has below FullPercent, by its last
-// report, and false if it has never said.
+// spare returns how many bytes a server has below FullPercent, and before it
+// refuses moves, by its last report; and false if it has never said.
 func (b *budget) spare(id cluster.NodeID) (int64, bool) {
 	r, _ := b.matrix.Latest(id)
 	if r == nil || r.Status.Capacity <= 0 {
 		return 0, false
 	}
-	if r.Status.Full {
+	st := &r.Status
+	if st.Full {
 		return 0, true
 	}
-	return r.Status.Capacity/100*int64(b.settings.FullPercent) - r.Status.Used, true
+	return min(st.Capacity/100*int64(b.settings.FullPercent), st.Capacity-st.Margin) - st.Used, true
 }
 
-// receives reports whether a server is known to be well, in reach of the
-// unit's primary, and to have room for the unit beside all that it is being sent.
+// fit reports whether a server is known to be well enough for new copies.
+func (b *budget) fit(n *placement.Node) bool {
+	return n.Takes() && !n.Held && b.matrix.Fresh(n.ID) && !b.hung(n.ID)
+}
+
+// reaches reports whether a server is fit, and the unit's primary could send it the unit.
+func (b *budget) reaches(u *placement.Unit, n *placement.Node) bool {
+	return b.fit(n) && u.AsideOn(n.ID) == nil && !b.matrix.NoRoute(u.Primary, n.ID) && !b.setbacks[copyID{u.ID, n.ID}].stalled
+}
+
+// receives is reaches for a server with room for the unit, beside all that it is being sent.
 func (b *budget) receives(u *placement.Unit, n *placement.Node) bool {
 	spare, known := b.spare(n.ID)
-	return n.Takes() && u.AsideOn(n.ID) == nil && !n.Held && b.matrix.Fresh(n.ID) && !b.matrix.NoRoute(u.Primary, n.ID) &&
-		known && spare > b.reserved[n.ID]+b.toCopy(u)
+	return known && b.reaches(u, n) && spare > b.reserved[n.ID]+b.toCopy(u, n.ID)
+}
+
+// offered is receives for a new move. A server that the unit has lately filled
+// gets no second try, though dropping that partial copy has made room again.
+func (b *budget) offered(u *placement.Unit, n *placement.Node) bool {
+	_, tried := b.setbacks[copyID{u.ID, n.ID}]
+	return !tried && b.receives(u, n)
+}
+
+// setback is a move's target that stalled or filled up. It is forgotten at
+// until, or when the server restarts, which is how most disks are mended.
+type setback struct {
+	stalled bool
+	until   time.Duration
+	joined  cluster.Epoch
+}
+
+// setBack remembers that a unit's move got nowhere, for long enough that two other targets get their turns.
+func (b *budget) setBack(u *placement.Unit, stalled bool) {
+	b.setbacks[copyID{u.ID, u.Target}] = setback{stalled, b.now + 3*max(b.settings.Cooldown, b.patience()), b.state.Node(u.Target).Joined}
+}
+
+func (b *Brain) forgetSetbacks() {
+	maps.DeleteFunc(b.setbacks, func(id copyID, s setback) bool { return b.now >= s.until || b.state.Node(id.on).Joined != s.joined })
 }

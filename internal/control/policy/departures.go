@@ -20,34 +20,48 @@ type departure struct {
 	// on: a new leader's fresh timers must not stop what the log has begun.
 	due bool
 	why string
+	// units, for MoveStalled, are the only ones that it gives up.
+	units []*placement.Unit
 }
 
 // urgency orders the causes: missing redundancy comes first.
-var urgency = []placement.MoveCause{placement.MoveLost, placement.MoveRebuild, placement.MoveApproved, placement.MoveEvacuate, placement.MoveDrain}
+var urgency = []placement.MoveCause{placement.MoveLost, placement.MoveRebuild, placement.MoveStalled, placement.MoveApproved, placement.MoveEvacuate, placement.MoveDrain}
 
-// departures applies the brakes, and returns the servers that should give up their units, most urgent first.
+func blamed(n *placement.Node) bool { return n.Down || n.Blamed }
+
+func (b *Brain) approved(n *placement.Node) bool {
+	return slices.Contains(b.state.Switches().ApprovedRacks, n.Rack)
+}
+
+// brakes returns a test of whether a failing server must keep its units.
 //
 // The brakes are all or nothing. When more servers fail together than one
 // fault explains, the cause is probably shared, and copying their units would
 // load the network that is failing; so none of them moves, not the first few.
-func (b *Brain) departures() []*departure {
-	settings, switches := b.state.Settings(), b.state.Switches()
-	servers := b.nodes(cluster.Server)
-	approved := func(n *placement.Node) bool { return slices.Contains(switches.ApprovedRacks, n.Rack) }
-	failing := 0
+func (b *Brain) brakes(fails func(*placement.Node) bool) func(*placement.Node) bool {
+	servers, failing := b.nodes(cluster.Server), 0
 	inRack, soundInRack := map[string]int{}, map[string]int{}
 	for _, n := range servers {
 		inRack[n.Rack]++
-		if !n.Down && !n.Blamed {
+		if !fails(n) {
 			soundInRack[n.Rack]++
-		} else if b.state.Load(n.ID).Copies > 0 && !n.Maintenance && !approved(n) {
+		} else if b.state.Load(n.ID).Copies > 0 && !n.Maintenance && !b.approved(n) {
 			failing++
 		}
 	}
-	limit := verdict.Brake(len(servers), settings)
+	tooMany := failing > verdict.Brake(len(servers), b.state.Settings())
+	return func(n *placement.Node) bool {
+		return !b.approved(n) && (tooMany || inRack[n.Rack] > 1 && soundInRack[n.Rack] == 0)
+	}
+}
 
+// departures applies the brakes, and returns the servers that should give up units, most urgent first.
+func (b *Brain) departures() []*departure {
+	settings, switches := b.state.Settings(), b.state.Switches()
+	servers, approved, holds := b.nodes(cluster.Server), b.approved, b.brakes(blamed)
 	var all []*departure
-	var braked []cluster.NodeID
+	var braked, doubted []cluster.NodeID
+	handled := map[cluster.NodeID]bool{}
 	b.movesIn = map[cluster.NodeID]time.Duration{}
 	for _, n := range servers {
 		if b.state.Load(n.ID).Copies == 0 {
@@ -80,18 +94,25 @@ func (b *Brain) departures() []*departure {
 			f := b.standing(key)
 			if approved(n) {
 				d.cause, d.why = placement.MoveApproved, "an operator approved the evacuation of rack "+n.Rack
-			} else if failing > limit || inRack[n.Rack] > 1 && soundInRack[n.Rack] == 0 {
-				braked = append(braked, n.ID)
+			} else if holds(n) {
+				braked, handled[n.ID] = append(braked, n.ID), true
 				continue
 			}
 			b.movesIn[n.ID] = max(0, wait-(b.now-f.since))
 			d.due = f.State == verdict.Holds && b.movesIn[n.ID] == 0
+			if n.Down && f.State != verdict.Holds && b.movesIn[n.ID] == 0 {
+				doubted = append(doubted, n.ID)
+			}
 		}
-		all = append(all, d)
+		all, handled[n.ID] = append(all, d), d.due || n.Down
 	}
 	if len(braked) > 0 {
 		b.note("Nothing moves off %s, because a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway moves approve-rack RACK`.", b.state.List(braked))
 	}
+	if len(doubted) > 0 {
+		b.note("Nothing moves off %s until the nodes' reports show again that nobody reaches it.", b.state.List(doubted))
+	}
+	all = append(all, b.stalls(handled)...)
 	slices.SortStableFunc(all, func(x, y *departure) int {
 		return cmp.Compare(slices.Index(urgency, x.cause), slices.Index(urgency, y.cause))
 	})

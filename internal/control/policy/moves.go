@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
 )
@@ -16,8 +15,9 @@ const keepPaused = 6 * time.Hour
 // plan is one round of decisions about moves.
 type plan struct {
 	*budget
-	leaving   map[cluster.NodeID]*departure
-	allocator *placement.Allocator
+	// leaving has the servers that give up every unit, and lagging those that give up the copies that stall.
+	leaving, lagging map[cluster.NodeID]*departure
+	allocator        *placement.Allocator
 	// taken has the units that already have a part in this plan.
 	taken     map[cluster.UnitID]bool
 	reactions []placement.Reaction
@@ -27,12 +27,23 @@ func (b *Brain) moves() []placement.Reaction {
 	b.notes = nil
 	departures := b.departures()
 	switches := b.state.Switches()
+	if !switches.Rebalancing {
+		b.balance = balance{moved: map[cluster.UnitID]int{}}
+	}
+	b.forgetSetbacks()
 	if switches.MovesPaused {
+		if slices.ContainsFunc(departures, func(d *departure) bool { return d.due && d.cause != placement.MoveDrain }) {
+			b.note("Nothing is rebuilt elsewhere, because an operator has paused moves: run `causeway moves resume`.")
+		}
 		return nil
 	}
-	p := &plan{budget: b.newBudget(), leaving: map[cluster.NodeID]*departure{}, taken: map[cluster.UnitID]bool{}}
+	p := &plan{budget: b.newBudget(), leaving: map[cluster.NodeID]*departure{}, lagging: map[cluster.NodeID]*departure{}, taken: map[cluster.UnitID]bool{}}
 	for _, d := range departures {
-		p.leaving[d.ID] = d
+		if d.cause == placement.MoveStalled {
+			p.lagging[d.ID] = d
+		} else {
+			p.leaving[d.ID] = d
+		}
 	}
 	p.tend()
 	for _, d := range departures {
@@ -58,6 +69,23 @@ func (p *plan) add(u *placement.Unit, action placement.Action, kind cluster.Verd
 	return &p.reactions[i]
 }
 
+// reasonFor returns what calls for a unit's move, or nil.
+func (p *plan) reasonFor(u *placement.Unit) *departure {
+	d, lagging := p.leaving[u.Leaving], p.lagging[u.Leaving]
+	switch {
+	case lagging != nil && p.stalled(u, u.Leaving):
+		return lagging
+	case d != nil:
+		return d
+	case u.Cause == placement.MoveRebalance && p.state.Switches().Rebalancing:
+		return &departure{due: true, why: "an operator asked for balance"}
+	case u.Cause == placement.MoveStalled && lagging != nil && p.behind(u, u.Leaving):
+		// A copy that has stalled once may do so again, so the move goes on until one of the two is current.
+		return &departure{Node: lagging.Node}
+	}
+	return nil
+}
+
 // tend looks after the moves that exist: it counts those that should run, and
 // pauses, resumes or cancels the rest.
 func (p *plan) tend() {
@@ -72,7 +100,7 @@ func (p *plan) tend() {
 			since = p.now
 		}
 		leaving, target := p.state.Name(u.Leaving), p.state.Node(u.Target)
-		wanted := p.leaving[u.Leaving] != nil || u.Cause == placement.MoveRebalance && p.state.Switches().Rebalancing
+		wanted := p.reasonFor(u) != nil
 		spare, sized := p.spare(u.Target)
 		cancel := func(format string, args ...any) {
 			r := p.add(u, placement.ActionCancelMove, "", format, args...)
@@ -94,11 +122,15 @@ func (p *plan) tend() {
 			paused = append(paused, u)
 		case !wanted:
 			pause("Moves off %s pause, keeping what they have copied, because their cause has cleared or is in doubt.", leaving)
-		case !target.Takes() || target.Held:
+		case !target.Takes() || target.Held || p.progress.hungFor[u.Target] >= noticeAfter:
 			pause("Moves to %s pause, because it is not fit to take them.", target.Name)
 		case p.matrix.NoRoute(u.Primary, u.Target):
 			pause("Moves from %s to %s pause, because there is no route between them.", p.state.Name(u.Primary), target.Name)
+		case p.stalled(u, u.Target):
+			p.setBack(u, true)
+			pause("Moves to %s pause, because they have made no progress for %s.", target.Name, p.patience())
 		case sized && spare <= 0:
+			p.setBack(u, false)
 			pause("Moves to %s pause, because its disk is %d%% full.", target.Name, p.settings.FullPercent)
 		case !p.state.Node(u.Primary).Down:
 			p.spend(u, u.Target)
@@ -107,15 +139,14 @@ func (p *plan) tend() {
 	p.pausedSince = pausedSince
 
 	for _, u := range paused {
-		d, target := p.leaving[u.Leaving], p.state.Node(u.Target)
-		if d == nil && u.Cause == placement.MoveRebalance {
-			d = &departure{due: true, why: "an operator asked for balance"}
-		}
+		d, target := p.reasonFor(u), p.state.Node(u.Target)
 		if d == nil || !d.due || !p.sends(u) {
 			continue
 		}
 		if !p.receives(u, target) {
-			if d.Node == nil {
+			if p.reaches(u, target) && p.awaitsSizes(u) {
+				p.taken[u.ID] = true // it may fit after all
+			} else if d.Node == nil {
 				r := p.add(u, placement.ActionCancelMove, "", "The rebalance gives up its moves to %s, which is not fit to take them.", target.Name)
 				r.Cancel = append(r.Cancel, u.Ref())
 			}
@@ -127,62 +158,5 @@ func (p *plan) tend() {
 			r := p.add(u, placement.ActionResumeMove, d.verdict, "Moves off %s go on from where they paused, because %s.", p.state.Name(u.Leaving), d.why)
 			r.Resume = append(r.Resume, u.Ref())
 		}
-	}
-}
-
-// depart starts moves off one server, as far as the cooldown and the budget allow.
-func (p *plan) depart(d *departure) {
-	if p.allocator == nil {
-		p.allocator = p.state.NewAllocator(p.hints())
-	}
-	automatic := d.cause == placement.MoveEvacuate || d.cause == placement.MoveRebuild
-	var cooling, homeless, silent int
-	var longest time.Duration
-	for _, u := range p.state.Held(d.ID) {
-		// A move that runs is left to finish, unless it would not end the unit's time on one copy and this one would.
-		restores := u.Degraded && u.Secondary == d.ID && u.Leaving != d.ID && (d.Down || d.DiskLost)
-		if u.Target == d.ID || p.taken[u.ID] || u.Target != 0 && !u.Paused && !restores {
-			continue
-		}
-		if !p.sends(u) {
-			silent++
-			continue
-		}
-		if left := p.state.Cooling(u, p.stamp(p.now)); automatic && left > 0 {
-			cooling++
-			longest = max(longest, left)
-			continue
-		}
-		if !p.sendSlot(u) || automatic && p.state.Node(u.Primary).Held {
-			continue
-		}
-		// The target is chosen without regard to the caps, and then waited
-		// for: or else busy partners would scatter units over the whole fleet.
-		target := p.allocator.Partner(u.Other(d.ID), func(n *placement.Node) bool { return n.ID != d.ID && p.receives(u, n) })
-		if target == 0 {
-			homeless++
-			continue
-		}
-		if !p.receiveSlot(p.state.Node(target)) {
-			continue
-		}
-		p.spend(u, target)
-		r := p.add(u, placement.ActionStartMove, d.verdict, "Units move off %s, because %s.", d.Name, d.why)
-		r.Start = append(r.Start, placement.Move{Ref: u.Ref(), Target: target, Leaving: d.ID, Cause: d.cause})
-		r.Evidence = append(r.Evidence, fmt.Sprintf("Unit %d of %s goes from %s to %s, which has room for it.",
-			u.ID.Index(), p.state.Volume(u.ID.Volume()).Name, p.state.Name(u.Primary), p.state.Name(target)))
-		if automatic {
-			r.Alternatives = []string{"Leaving them: they would depend on a detour or on one copy for as long as the fault lasts."}
-		}
-	}
-	if cooling > 0 {
-		p.note("%s cannot leave %s for up to %s, having moved lately: `causeway node drain %[2]s` moves them at once.", words.Count(cooling, "unit"), d.Name, longest.Round(time.Second))
-	}
-	if homeless > 0 {
-		p.note("%s cannot leave %s, because no working server in a suitable rack has room below %d%%: add one, or free some space.",
-			words.Count(homeless, "unit"), d.Name, p.settings.FullPercent)
-	}
-	if silent > 0 {
-		p.note("%s cannot leave %s until a current copy is back to send the data.", words.Count(silent, "unit"), d.Name)
 	}
 }

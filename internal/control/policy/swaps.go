@@ -38,6 +38,8 @@ func (b *Brain) swaps() []placement.Reaction {
 			why = "it is being drained"
 		case n.Blamed && b.holds(verdict.Key{Kind: cluster.VerdictServer, Server: n.ID}):
 			why, r.Verdict = "many gateways cannot reach it", cluster.VerdictServer
+		case b.progress.hungFor[n.ID] >= b.patience():
+			why = "its disk has hung"
 		default:
 			continue
 		}
@@ -62,7 +64,7 @@ func (b *Brain) holds(key verdict.Key) bool {
 // swappable reports whether the secondary is known to be able to take over.
 // If the two cannot reach each other, it is for one of them to ask to write alone.
 func (b *Brain) swappable(u *placement.Unit) bool {
-	return !u.Degraded && !b.state.Node(u.Secondary).Down && b.matrix.Fresh(u.Secondary) &&
+	return !u.Degraded && !b.state.Node(u.Secondary).Down && b.matrix.Fresh(u.Secondary) && !b.hung(u.Secondary) &&
 		!b.matrix.NoRoute(u.Primary, u.Secondary) && !b.matrix.NoRoute(u.Secondary, u.Primary)
 }
 

@@ -62,9 +62,13 @@ func (s *script) do(t *testing.T, words []string) {
 	}
 	on := words[len(words)-1] != "off"
 	switch words[0] {
-	case "cluster": // racks, servers, gateways, units
+	case "cluster": // racks, servers, gateways, units, and if not 1, their GiB
 		s.world = newWorld(t, 1, number(1), number(2), number(3))
-		s.volume("a", number(4))
+		unitSize := int64(1 << 30)
+		if len(words) > 5 {
+			unitSize *= int64(number(5))
+		}
+		s.must(&placement.Command{CreateVolume: &placement.CreateVolume{Name: "a", Size: int64(number(4)) * unitSize, UnitSize: unitSize}})
 		s.run(10 * time.Second)
 		s.printed = len(s.log)
 	case "run", "quietly":
@@ -93,6 +97,22 @@ func (s *script) do(t *testing.T, words []string) {
 		each(func(_ cluster.NodeID, n *modelNode) { n.behind = on })
 	case "fill": // percent
 		each(func(_ cluster.NodeID, n *modelNode) { n.status.Used = diskSize * int64(number(2)) / 100 })
+	case "write": // GiB, to each unit with a copy on these servers
+		each(func(id cluster.NodeID, _ *modelNode) {
+			for _, u := range s.state.Held(id) {
+				s.sizes[u.ID] = int64(number(2)) << 30
+			}
+		})
+	case "hang-disk":
+		each(func(_ cluster.NodeID, n *modelNode) { n.status.DiskHung = on })
+	case "refuse":
+		each(func(_ cluster.NodeID, n *modelNode) { n.refuses = on })
+	case "used":
+		var used []string
+		for _, id := range s.servers {
+			used = append(used, fmt.Sprintf("%s %d%%", s.state.Name(id), 100*s.used(id)/diskSize))
+		}
+		s.printf("used: %s", strings.Join(used, ", "))
 	case "fail-disk":
 		each(func(_ cluster.NodeID, n *modelNode) { n.status.DiskFailed = true })
 	case "wait-for": // a restarted server waits for a partner

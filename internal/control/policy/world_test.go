@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -16,8 +17,9 @@ import (
 
 const (
 	diskSize = 1 << 40
-	// copyTime is how long any move or resync takes in the world.
+	// A move or resync takes copyTime, and as long again as its data takes at copyRate.
 	copyTime = 3 * time.Second
+	copyRate = 1 << 30
 )
 
 // world is a model of a cluster around the real brain, classifier, matrix and
@@ -37,6 +39,8 @@ type world struct {
 	cuts              [][]bool
 	mail              []letter
 	copied            map[job]time.Duration
+	// sizes has the bytes of the units that hold any.
+	sizes map[cluster.UnitID]int64
 
 	// entries counts the commands, and log has every decision. Wall is the world's time.
 	entries int
@@ -47,6 +51,8 @@ type world struct {
 
 type modelNode struct {
 	dead, muted bool
+	// A server that refuses copies says nothing of it. Its partners send it the same chunks again and again.
+	refuses bool
 	// behind nodes apply no deltas.
 	behind  bool
 	applied cluster.Epoch
@@ -69,7 +75,7 @@ type job struct {
 }
 
 func newWorld(t testing.TB, seed uint64, racks, servers, gateways int) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), state: placement.New(), nodes: []*modelNode{nil}, copied: map[job]time.Duration{}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), state: placement.New(), nodes: []*modelNode{nil}, copied: map[job]time.Duration{}, sizes: map[cluster.UnitID]int64{}}
 	w.elect()
 	w.must(&placement.Command{Init: &placement.Init{Cluster: 1}})
 	for i := range servers {
@@ -213,6 +219,7 @@ func (w *world) report(id cluster.NodeID) wire.Report {
 	r := wire.Report{Joined: record.Joined, Seq: n.seq, Applied: n.applied, Status: n.status}
 	far := w.servers
 	if record.Role == cluster.Server {
+		r.Status.Used, r.Status.Copies = w.used(id), w.copying(id)
 		far = append(w.state.Partners(id), w.gateways...)
 	}
 	for _, other := range far {
@@ -223,6 +230,58 @@ func (w *world) report(id cluster.NodeID) wire.Report {
 		}
 	}
 	return r
+}
+
+// stored returns how much of a unit a server has.
+func (w *world) stored(id cluster.UnitID, on cluster.NodeID) int64 {
+	switch u := w.state.Unit(id); {
+	case on == u.Primary || on == u.Secondary:
+		return w.sizes[id]
+	case on == u.Target:
+		return w.sent(job{id, on})
+	}
+	return 0
+}
+
+func (w *world) sent(j job) int64 { return min(w.sizes[j.unit], int64(w.copied[j].Seconds()*copyRate)) }
+
+func (w *world) used(server cluster.NodeID) int64 {
+	used := w.nodes[server].status.Used
+	for id := range w.sizes {
+		used += w.stored(id, server)
+	}
+	return used
+}
+
+func (w *world) copying(from cluster.NodeID) (copies []wire.CopyProgress) {
+	for j := range w.copied {
+		if u := w.state.Unit(j.unit); u.Primary == from && w.learns(u, j.to) {
+			c := wire.CopyProgress{Unit: j.unit, To: j.to, Move: j.to == u.Target, Sent: w.sent(j), Left: w.sizes[j.unit] - w.sent(j)}
+			if w.nodes[j.to].refuses { // each new session gets a few chunks on their way
+				c.Sent = int64(w.nodes[from].seq%3) << 20
+				c.Left += 8<<20 - c.Sent
+			}
+			copies = append(copies, c)
+		}
+	}
+	return copies
+}
+
+func (w *world) learns(u *placement.Unit, id cluster.NodeID) bool {
+	return u.Degraded && id == u.Secondary || id == u.Target && !u.Paused
+}
+
+// measure answers the leader's questions about sizes.
+func (w *world) measure() {
+	for server, units := range w.brain.ToMeasure() {
+		var bytes []int64
+		for _, id := range units {
+			bytes = append(bytes, w.stored(id, server))
+		}
+		if n := w.nodes[server]; !n.dead && !n.muted {
+			w.brain.Measured(server, units, bytes)
+		}
+	}
 }
 
 func (w *world) run(d time.Duration) {
@@ -259,6 +318,7 @@ func (w *world) tick() {
 	if c := w.brain.Step(w.now); c != nil {
 		w.propose(c)
 	}
+	w.measure()
 	if w.now%(500*time.Millisecond) == 0 {
 		w.serve()
 	}
@@ -289,12 +349,17 @@ func (w *world) serve() {
 			return false
 		}
 		j := job{u.ID, to}
-		if w.copied[j] += 500 * time.Millisecond; w.copied[j] < copyTime {
+		if n := w.nodes[to]; n.refuses || n.status.DiskHung || w.nodes[u.Primary].status.DiskHung || w.sizes[u.ID] > 0 && w.used(to) >= diskSize {
+			w.copied[j] += 0
+			return false
+		}
+		if w.copied[j] += 500 * time.Millisecond; w.copied[j] < copyTime+time.Duration(w.sizes[u.ID]/copyRate)*time.Second {
 			return false
 		}
 		delete(w.copied, j)
 		return true
 	}
+	maps.DeleteFunc(w.copied, func(j job, _ time.Duration) bool { return !w.state.Unit(j.unit).Holds(j.to) })
 	for u := range w.state.Units() {
 		switch {
 		case u.Lost:

@@ -1,0 +1,123 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// obstacles counts the units that cannot leave a server yet, by the reason.
+type obstacles struct {
+	silent, cooling, held, queued, unsized, tooBig, homeless int
+	// longest is the longest cooldown, and bytes the size of the units that are too big.
+	longest time.Duration
+	bytes   int64
+	// stalled has the targets that made no progress.
+	stalled []cluster.NodeID
+}
+
+// depart starts moves off one server, as far as the cooldown and the budget allow.
+func (p *plan) depart(d *departure) {
+	if p.allocator == nil {
+		p.allocator = p.state.NewAllocator(p.hints())
+	}
+	units := d.units
+	if d.cause != placement.MoveStalled {
+		units = p.state.Held(d.ID)
+	}
+	var o obstacles
+	for _, u := range units {
+		// A move that runs is left to finish, unless it would not end the unit's time on one copy and this one would.
+		restores := u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.DiskLost || p.stalled(u, d.ID))
+		if u.Target == d.ID || p.taken[u.ID] || u.Target != 0 && !u.Paused && !restores {
+			continue
+		}
+		if p.setbacks[copyID{u.ID, u.Target}].stalled && !slices.Contains(o.stalled, u.Target) {
+			o.stalled = append(o.stalled, u.Target)
+		}
+		target := p.chooseTarget(d, u, &o)
+		if target == 0 {
+			continue
+		}
+		p.spend(u, target)
+		r := p.add(u, placement.ActionStartMove, d.verdict, "Units move off %s, because %s.", d.Name, d.why)
+		r.Start = append(r.Start, placement.Move{Ref: u.Ref(), Target: target, Leaving: d.ID, Cause: d.cause})
+		r.Evidence = append(r.Evidence, fmt.Sprintf("Unit %d of %s goes from %s to %s, which has room for it.",
+			u.ID.Index(), p.state.Volume(u.ID.Volume()).Name, p.state.Name(u.Primary), p.state.Name(target)))
+		if d.cause.Automatic() {
+			r.Alternatives = []string{"Leaving them: they would depend on a detour or on one copy for as long as the fault lasts."}
+		}
+	}
+	p.noteObstacles(d, &o)
+}
+
+// chooseTarget returns the server that a unit may move to now. Otherwise it counts the obstacle, and returns zero.
+func (p *plan) chooseTarget(d *departure, u *placement.Unit, o *obstacles) cluster.NodeID {
+	queue := func() {
+		if u.Degraded {
+			o.queued++
+		}
+	}
+	switch left := p.state.Cooling(u, p.stamp(p.now)); {
+	case !p.sends(u):
+		o.silent++
+	case d.cause.Automatic() && left > 0:
+		o.cooling, o.longest = o.cooling+1, max(o.longest, left)
+	case d.cause.Automatic() && p.state.Node(u.Primary).Held:
+		o.held++
+	case !p.sendSlot(u):
+		queue()
+	default:
+		// The target is chosen without regard to the caps, and then waited
+		// for: or else busy partners would scatter units over the whole fleet.
+		reached := false
+		target := p.allocator.Partner(u.Other(d.ID), func(n *placement.Node) bool {
+			if n.ID == d.ID || !p.reaches(u, n) {
+				return false
+			}
+			reached = true
+			return p.offered(u, n)
+		})
+		switch size, known := p.size(u); {
+		case target != 0 && p.receiveSlot(p.state.Node(target)):
+			return target
+		case target != 0:
+			queue()
+		case !reached:
+			o.homeless++
+		case !known:
+			o.unsized++
+		default:
+			o.tooBig, o.bytes = o.tooBig+1, o.bytes+size
+		}
+	}
+	return 0
+}
+
+func (p *plan) noteObstacles(d *departure, o *obstacles) {
+	note := func(units int, format string, args ...any) {
+		if units > 0 {
+			p.note("%s cannot leave %s%s", words.Count(units, "unit"), d.Name, fmt.Sprintf(format, args...))
+		}
+	}
+	if len(o.stalled) > 0 {
+		p.note("Moves off %s to %s are paused, because they made no progress: check the disks and links there. A restart there has them tried again at once.", d.Name, p.state.List(o.stalled))
+	}
+	note(o.cooling, " for up to %s, having moved lately: `causeway node drain %s` moves them at once.", o.longest.Round(time.Second), d.Name)
+	var data string
+	if o.bytes > 0 {
+		data = " for " + humanize.IBytes(uint64(o.bytes))
+	}
+	note(o.tooBig, ", because no working server in a suitable rack has room%s below %d%%: add one, or free some space.", data, p.settings.FullPercent)
+	note(o.homeless, ", because no other server in a suitable rack is working and in reach of the data: bring one back, or add one.")
+	note(o.silent, " until a current copy is back to send the data.")
+	note(o.held, " while an ambiguous verdict holds the sender: mend the cut, or run `causeway node drain %s`.", d.Name)
+	note(o.unsized, " until the sender has said how much there is to move.")
+	note(o.queued, " until other moves finish: the settings moves-server, moves-rack and moves-cluster limit how many run at once.")
+}

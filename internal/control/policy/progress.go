@@ -1,0 +1,139 @@
+package policy
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+)
+
+// One rule covers every copy that stays behind, be it a stale secondary or a
+// move's target: if it makes no progress for RebuildAfter, another server gets
+// the copy. The rule does not ask why, so it covers causes that nobody foresaw.
+// Progress means that less is left to send than ever before. A copy that sends
+// the same chunks again and again makes none.
+
+// noticeAfter is how long a copy makes no progress before status names it. It
+// is also the least patience, as progress takes a few reports to show.
+const noticeAfter = 10 * wire.ReportEvery
+
+// copyID names one server's copy of a unit.
+type copyID struct {
+	unit cluster.UnitID
+	on   cluster.NodeID
+}
+
+// lag is what this leader has seen of a copy that is behind.
+type lag struct {
+	from cluster.NodeID
+	// idle is the time since its last progress. The clock stops while something
+	// else explains that: its server is down or in maintenance, or its primary cannot send.
+	idle time.Duration
+	// least is the fewest bytes that it has had left, if measured, since the later of the two servers joined.
+	least    int64
+	measured bool
+	joined   cluster.Epoch
+}
+
+// progress follows the copies that are behind, and the disks that hang.
+type progress struct {
+	watched time.Duration
+	lags    map[copyID]lag
+	hungFor map[cluster.NodeID]time.Duration
+	// untrusted has the units whose primary says that it may not serve its copy yet.
+	untrusted map[cluster.UnitID]bool
+}
+
+// patience is how long a copy may make no progress.
+func (b *Brain) patience() time.Duration { return max(noticeAfter, b.state.Settings().RebuildAfter) }
+
+// watchProgress reads the servers' reports, about once each.
+func (b *Brain) watchProgress() {
+	old := b.progress
+	if b.now-old.watched < wire.ReportEvery {
+		return
+	}
+	elapsed := min(b.now-old.watched, 2*wire.ReportEvery) // a leader that was paused saw nothing
+	b.progress = progress{b.now, map[copyID]lag{}, map[cluster.NodeID]time.Duration{}, map[cluster.UnitID]bool{}}
+	left := map[copyID]int64{}
+	for _, n := range b.nodes(cluster.Server) {
+		said := b.said(n)
+		leads := func(id cluster.UnitID) bool { u := b.state.Unit(id); return u != nil && u.Primary == n.ID }
+		if said.DiskHung {
+			b.progress.hungFor[n.ID] = old.hungFor[n.ID] + elapsed
+		}
+		for _, c := range said.Copies {
+			if c.Sent > 0 && leads(c.Unit) { // until it sends, it may not have found every difference
+				left[copyID{c.Unit, c.To}] = c.Left
+			}
+		}
+		for _, w := range said.Waits {
+			if leads(w.Unit) {
+				b.progress.untrusted[w.Unit] = true
+			}
+		}
+	}
+
+	// Copies between the same two servers take turns, so one's progress counts for all.
+	advanced := map[[2]cluster.NodeID]bool{}
+	follow := func(u *placement.Unit, on cluster.NodeID) {
+		id, n := copyID{u.ID, on}, b.state.Node(on)
+		l, known := old.lags[id]
+		joined := max(n.Joined, b.state.Node(u.Primary).Joined)
+		if n.Down || n.Maintenance || !b.sends(u) {
+			l.measured = false
+		} else if known {
+			l.idle += elapsed
+		}
+		l.measured = l.measured && l.joined == joined && l.from == u.Primary
+		l.from, l.joined = u.Primary, joined
+		if bytes, reported := left[id]; reported && (!l.measured || bytes < l.least) {
+			if l.measured {
+				advanced[[2]cluster.NodeID{l.from, on}] = true
+			}
+			l.least, l.measured = bytes, true
+		}
+		b.progress.lags[id] = l
+	}
+	for _, u := range b.state.Degraded() {
+		follow(u, u.Secondary)
+	}
+	for _, u := range b.state.Moves() {
+		if !u.Paused {
+			follow(u, u.Target)
+		}
+	}
+	for id, l := range b.progress.lags {
+		if advanced[[2]cluster.NodeID{l.from, id.on}] {
+			l.idle = 0
+			b.progress.lags[id] = l
+		}
+	}
+}
+
+// behind reports whether a server's copy of a unit gives no redundancy: it is stale, or its disk has hung.
+func (b *Brain) behind(u *placement.Unit, on cluster.NodeID) bool {
+	return u.Degraded && u.Secondary == on || b.hung(on)
+}
+
+// idle returns how long a copy has been behind without progress.
+func (b *Brain) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
+	if u.Current(on) {
+		return b.progress.hungFor[on]
+	}
+	return max(b.progress.lags[copyID{u.ID, on}].idle, b.progress.hungFor[on])
+}
+
+// stalled reports whether patience with a copy has run out.
+func (b *Brain) stalled(u *placement.Unit, on cluster.NodeID) bool {
+	return b.idle(u, on) >= b.patience()
+}
+
+func (b *Brain) hung(id cluster.NodeID) bool { return b.said(b.state.Node(id)).DiskHung }
+
+// sends reports whether the unit's primary is there to copy it.
+func (b *Brain) sends(u *placement.Unit) bool {
+	return !u.Lost && !u.Lacking && !u.Contested() && !b.progress.untrusted[u.ID] &&
+		!b.state.Node(u.Primary).Down && b.matrix.Fresh(u.Primary) && !b.hung(u.Primary)
+}

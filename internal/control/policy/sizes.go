@@ -1,0 +1,104 @@
+package policy
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// Units are thin, so only their servers know their real sizes. Reports leave
+// those out, since they are many and seldom needed. The leader asks a server
+// for them while a plan has a use for them, and forgets them afterwards.
+
+const (
+	// measureEvery is how often a server is asked again while its sizes are in use.
+	measureEvery = 5 * time.Second
+	// measureBatch bounds the servers that are asked at once.
+	measureBatch = 32
+)
+
+// measurement is what one server stores of the units that the log gives it.
+type measurement struct {
+	bytes map[cluster.UnitID]int64 // nil until it has answered
+	total int64
+	// due is when to ask next, and used when a plan last wanted the answer.
+	due, used time.Duration
+}
+
+// ToMeasure returns the sizes that the plans want: send each key a wire.Usage
+// of its value, and pass the answer to Measured.
+func (b *Brain) ToMeasure() map[cluster.NodeID][]cluster.UnitID {
+	questions := map[cluster.NodeID][]cluster.UnitID{}
+	for _, n := range b.state.Nodes() {
+		switch s := b.measures[n.ID]; {
+		case s == nil:
+		case b.now-s.used > 2*measureEvery:
+			delete(b.measures, n.ID)
+		case b.now >= s.due && b.matrix.Fresh(n.ID) && len(questions) < measureBatch:
+			s.due = b.now + measureEvery
+			for _, u := range b.state.Held(n.ID) {
+				questions[n.ID] = append(questions[n.ID], u.ID)
+			}
+		}
+	}
+	return questions
+}
+
+// Measured takes a server's answer: how many bytes it stores of each of the units.
+func (b *Brain) Measured(server cluster.NodeID, units []cluster.UnitID, bytes []int64) {
+	s := b.measures[server]
+	if s == nil || s.due == 0 || len(bytes) != len(units) { // zero: asked before it was wanted afresh
+		return
+	}
+	s.bytes, s.total = make(map[cluster.UnitID]int64, len(units)), 0
+	for i, id := range units {
+		size := min(max(bytes[i], 0), cluster.MaxUnitSize)
+		s.bytes[id], s.total = size, s.total+size
+	}
+	b.plannedEpoch = 0 // a plan may be waiting for this
+}
+
+// measurement returns what is known of a server's sizes, and has it asked for them.
+func (b *Brain) measurement(server cluster.NodeID) *measurement {
+	s := b.measures[server]
+	if s == nil {
+		s = &measurement{}
+		b.measures[server] = s
+	}
+	s.used = b.now
+	return s
+}
+
+// size returns how many bytes a unit holds. Until a current copy's server has
+// said, that is the most that it could hold, so no move waits that fits in any case.
+func (b *Brain) size(u *placement.Unit) (bytes int64, known bool) {
+	for _, id := range [...]cluster.NodeID{u.Primary, u.Secondary} {
+		if !u.Current(id) {
+			continue
+		}
+		// A copy that has just become current may have been measured half filled.
+		if stored, ok := b.measurement(id).bytes[u.ID]; ok {
+			bytes, known = max(bytes, stored), true
+		}
+	}
+	if !known {
+		return u.Size, false
+	}
+	return bytes, true
+}
+
+// awaitsSizes reports whether it is too early to say that a unit does not fit its move's target.
+func (b *Brain) awaitsSizes(u *placement.Unit) bool {
+	_, known := b.size(u)
+	return !known || b.measurement(u.Target).bytes == nil
+}
+
+// toCopy returns how many more bytes a server needs to hold all of a unit.
+func (b *Brain) toCopy(u *placement.Unit, target cluster.NodeID) int64 {
+	size, _ := b.size(u)
+	if u.Holds(target) {
+		size -= b.measurement(target).bytes[u.ID]
+	}
+	return max(0, size)
+}

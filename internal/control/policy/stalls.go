@@ -1,0 +1,102 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// stalls returns a departure for each server whose copies are behind and may be
+// rebuilt elsewhere, and notes what holds the rest back. handled has the servers
+// for whose copies a verdict or an operator already answers.
+//
+// The brakes count these servers beside those that are down or blamed. They do not
+// count against those in turn: one full disk must not stop a dead server's rebuild.
+func (b *Brain) stalls(handled map[cluster.NodeID]bool) []*departure {
+	servers, behind, longest := b.nodes(cluster.Server), b.copiesBehind(), map[cluster.NodeID]time.Duration{}
+	for id, units := range behind {
+		for _, u := range units {
+			longest[id] = max(longest[id], b.idle(u, id))
+		}
+	}
+	holds := b.brakes(func(n *placement.Node) bool {
+		return blamed(n) && b.state.Load(n.ID).Copies > 0 || longest[n.ID] >= noticeAfter
+	})
+
+	var all []*departure
+	var braked, held, maintained []cluster.NodeID
+	for _, n := range servers {
+		noticed := longest[n.ID] >= noticeAfter
+		switch {
+		case len(behind[n.ID]) == 0 || handled[n.ID]:
+		case n.Maintenance || b.state.Switches().Maintenance:
+			if noticed || n.Down || n.Maintenance {
+				maintained = append(maintained, n.ID)
+			}
+		case n.Held && noticed:
+			held = append(held, n.ID)
+		case holds(n) && noticed:
+			braked = append(braked, n.ID)
+		default:
+			d := &departure{Node: n, cause: placement.MoveStalled, why: fmt.Sprintf("%s for %s", b.trouble(n, behind[n.ID]), b.patience())}
+			d.units = slices.DeleteFunc(slices.Clone(behind[n.ID]), func(u *placement.Unit) bool { return !b.stalled(u, n.ID) })
+			if d.due = len(d.units) > 0; noticed && !d.due {
+				b.note("%s gives %s no second copy, because %s for %s: unless that ends, its copies are rebuilt elsewhere in %s.", n.Name,
+					words.Count(len(behind[n.ID]), "unit"), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), (b.patience() - longest[n.ID]).Round(time.Second))
+			}
+			all = append(all, d)
+		}
+	}
+	noteOn := func(ids []cluster.NodeID, why string) {
+		if len(ids) > 0 {
+			b.note("Copies on %s are behind and are not rebuilt elsewhere, because %s.", b.state.List(ids), why)
+		}
+	}
+	noteOn(maintained, "maintenance is on: end it once the work is done")
+	noteOn(held, "nothing moves under an ambiguous verdict: mend the cut, or run `causeway moves approve-rack RACK`")
+	noteOn(braked, "a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway node drain SERVER`")
+	return all
+}
+
+// copiesBehind returns, by server, the units whose copy there is behind. It
+// leaves out, and notes, those that no other copy could be made of.
+func (b *Brain) copiesBehind() map[cluster.NodeID][]*placement.Unit {
+	behind, unsent := map[cluster.NodeID][]*placement.Unit{}, map[cluster.NodeID]int{}
+	for _, u := range b.state.Degraded() {
+		switch p := b.state.Node(u.Primary); {
+		case !u.Lost && !p.Down && (b.hung(p.ID) || !b.matrix.Fresh(p.ID) && b.result.Ready):
+			unsent[p.ID]++
+		case !b.hung(u.Secondary):
+			behind[u.Secondary] = append(behind[u.Secondary], u)
+		}
+	}
+	for _, n := range b.nodes(cluster.Server) {
+		why := "it does not report to the leader"
+		if b.hung(n.ID) {
+			why = "its disk has hung"
+			behind[n.ID] = slices.DeleteFunc(b.state.Held(n.ID), func(u *placement.Unit) bool { return u.Target == n.ID || u.Degraded && u.Primary == n.ID })
+		}
+		if unsent[n.ID] > 0 {
+			b.note("%s has the only current copy of %s, and no rebuild can start because %s: mend that.", n.Name, words.Count(unsent[n.ID], "unit"), why)
+		}
+	}
+	return behind
+}
+
+// trouble words the likely reason why a server's copies of these units stay behind.
+func (b *Brain) trouble(n *placement.Node, units []*placement.Unit) string {
+	const stuck = "its stale copies have made no progress"
+	switch said := b.said(n); {
+	case said.DiskHung:
+		return "its disk has hung"
+	case said.Full:
+		return "its disk is full and " + stuck
+	case slices.ContainsFunc(units, func(u *placement.Unit) bool { return b.matrix.NoRoute(u.Primary, n.ID) }):
+		return "a partner has no route to it and " + stuck
+	}
+	return stuck
+}
