@@ -106,9 +106,7 @@ func (c *catalog) snapshot(s *Server) *savedCatalog {
 		Catalog: wire.Catalog{Epoch: c.view.Epoch, Settings: &c.view.Settings, Revoked: c.view.Revoked, Servers: serverNames(c.view)}}
 	held := map[cluster.VolumeID]bool{}
 	for _, u := range s.allUnits() {
-		u.mu.Lock()
-		rec := u.rec
-		u.unlock()
+		rec := u.record()
 		standing := &wire.Standing{Epoch: rec.Epoch, Accepted: rec.Accepted, Floor: rec.Floor,
 			Current: rec.Current(s.id) && !rec.Lacking, Incomplete: rec.Incomplete}
 		standing.Aside = slices.Contains(rec.Retained(), s.id)

@@ -1,48 +1,32 @@
 package server
 
 import (
+	"time"
+
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
 )
 
-// ticket numbers a unit's reads in order of arrival.
-type ticket uint64
-
-// confirmation asks whether a session is still open. A yes vouches for the
-// reads up to upTo, since they all arrived before the question was sent.
+// confirmation is a replica.Confirm that waits to be sent, or answered.
 type confirmation struct {
-	f       *follower
-	session wire.Session
-	upTo    ticket
+	stream *stream
+	upTo   replica.ReadNumber
 }
 
-// askToConfirm asks every required follower to confirm a new ticket.
-func (u *unit) askToConfirm() ticket {
-	u.tickets++
-	for _, f := range u.followers {
-		if f.required {
-			f.confirm()
-		}
-	}
-	return u.tickets
-}
-
-// confirm asks the follower to vouch for every read that has arrived so far.
-func (f *follower) confirm() {
-	if f.state != streaming {
-		return
-	}
-	p, c := f.peer, confirmation{f: f, session: f.session, upTo: f.u.tickets}
+// confirm adds to the partner's next batch. One batch is in flight while the next gathers, for all units.
+func (st *stream) confirm(upTo replica.ReadNumber) {
+	p := st.peer
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if at := f.confirmAt; at < len(p.waiting) && p.waiting[at].f == f {
-		p.waiting[at] = c
+	if at := st.confirmAt; at < len(p.waiting) && p.waiting[at].stream == st {
+		p.waiting[at].upTo = upTo
 		return
 	}
-	f.confirmAt = len(p.waiting)
-	p.waiting = append(p.waiting, c)
+	st.confirmAt = len(p.waiting)
+	p.waiting = append(p.waiting, confirmation{st, upTo})
 	if !p.asking {
 		p.ask()
 	}
@@ -53,7 +37,7 @@ func (p *partner) ask() {
 	p.waiting, p.asking = nil, true
 	header := make([]byte, 0, len(batch)*wire.SessionSize)
 	for _, c := range batch {
-		header = c.session.Append(header)
+		header = c.stream.session.Append(header)
 	}
 	p.main.Call(wire.KindConfirm, header, buf.Buf{}, func(code wire.Code, reply []byte, _ buf.Buf) {
 		answered := code == wire.OK && len(reply) == 1+len(batch)
@@ -73,17 +57,13 @@ func (p *partner) ask() {
 }
 
 func (c confirmation) settle(open bool) {
-	f, u := c.f, c.f.u
+	u := c.stream.u
 	u.mu.Lock()
 	defer u.unlock()
-	switch {
-	case !f.in(c.session):
-	case open:
-		f.confirmed = max(f.confirmed, c.upTo)
-		u.advance()
-	default:
-		f.close()
-		u.step()
+	if open {
+		u.replica.Confirmed(c.stream.session, c.upTo)
+	} else {
+		u.replica.Refused(time.Now(), c.stream.session, wire.NoSession)
 	}
 }
 
@@ -92,7 +72,7 @@ func (s *Server) handleConfirm(call *link.Request) {
 	reply := append(space[:0], s.flags()|s.watchdog.work())
 	for rest := call.Header; len(rest) >= wire.SessionSize; rest = rest[wire.SessionSize:] {
 		var open byte
-		if s.following(call.From, wire.ParseSession(rest)) {
+		if s.follows(call.From, wire.ParseSession(rest)) {
 			open = 1
 		}
 		reply = append(reply, open)
@@ -106,21 +86,21 @@ func (s *Server) handleVouch(call *link.Request) {
 	reply := space[:0]
 	if u := s.unit(wire.ParseUnit(call.Header)); u != nil {
 		u.mu.Lock()
-		if u.following != nil {
-			reply = u.following.session.Append(reply)
+		if session, ok := u.replica.Following(); ok {
+			reply = session.Append(reply)
 		}
-		u.unlock()
+		u.mu.Unlock()
 	}
 	call.Reply(wire.OK, reply, buf.Buf{})
 }
 
-// following reports whether the caller's session is open at this moment.
-func (s *Server) following(from cluster.Identity, session wire.Session) bool {
+// follows reports whether the caller's session is open at this moment.
+func (s *Server) follows(from cluster.Identity, session wire.Session) bool {
 	u := s.unit(session.Unit)
 	if u == nil {
 		return false
 	}
 	u.mu.Lock()
-	defer u.unlock()
-	return u.follows(from, session)
+	defer u.mu.Unlock()
+	return u.replica.Follows(from.Name, session)
 }

@@ -12,6 +12,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
 
@@ -95,7 +96,7 @@ func (s *Server) clearDamaged(cfg Config) {
 			return
 		}
 	}
-	for slices.ContainsFunc(s.allUnits(), (*unit).inDoubt) {
+	for slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return get(u, (*replica.Replica).InDoubt) }) {
 		if !wait.Sleep(s.ctx, time.Second) {
 			return
 		}
@@ -107,12 +108,4 @@ func (s *Server) clearDamaged(cfg Config) {
 		err = errors.Join(err, cfg.FS.Remove(name))
 	}
 	s.log.Info("deleted the files "+damagedPrefix+"*, since every unit is served without them", "error", err)
-}
-
-// inDoubt reports whether the unit may have no good copy. Only a primary that
-// is trusted opens a session with a stale copy.
-func (u *unit) inDoubt() bool {
-	u.mu.Lock()
-	defer u.unlock()
-	return u.rec.Lost || !u.trusted && u.rec.Target != u.s.id && (u.following == nil || u.rec.Current(u.s.id))
 }

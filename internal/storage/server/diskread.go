@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
 
@@ -24,6 +25,16 @@ func (s *Server) readDisk(id cluster.UnitID, offset int64, p []byte) error {
 	s.watchdog.reads.started.Add(1)
 	defer s.watchdog.reads.finished.Add(1)
 	return s.store.Read(id, offset, p)
+}
+
+// lostBlocks is the error of a read from a chunk that an Incomplete unit has lost, or nil.
+// Other copies ask too, and must not repair their bad blocks with zeros.
+func (s *Server) lostBlocks(id cluster.UnitID, offset int64, size int) error {
+	if u := s.unit(id); u == nil || !get(u, func(r *replica.Replica) bool { return r.Lost(offset) }) {
+		return nil
+	}
+	blocks := store.Span(store.BlockIn(offset), size/cluster.BlockSize)
+	return &store.CorruptError{Blocks: blocks, Lost: blocks}
 }
 
 // diskRead is a read that its caller can walk away from. A system call cannot

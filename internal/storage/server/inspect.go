@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
 
@@ -35,7 +36,7 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 		return a, wire.Invalid
 	}
 	// Checked last: a session that is open now was open for the whole read.
-	if !s.following(from, q.Session) {
+	if !s.follows(from, q.Session) {
 		return wire.Inspected{}, wire.NoSession
 	}
 	return a, code
@@ -70,39 +71,26 @@ func (s *Server) inspectSince(from cluster.Identity, q *wire.Inspect) (wire.Insp
 	if u == nil { // it may not have heard of the new primary yet
 		return wire.Inspected{}, wire.Busy
 	}
-	vouches := func() bool {
-		u.mu.Lock()
-		defer u.unlock()
-		return !u.dropped && u.hasReached(q.Since)
-	}
-	if vouches() {
-		if a, code := s.inspectBlocks(q); vouches() { // a copy that was deleted meanwhile reads as zeros
+	reached := func(r *replica.Replica) bool { return r.HasReached(q.Since) }
+	if get(u, reached) {
+		if a, code := s.inspectBlocks(q); get(u, reached) { // a copy that was deleted meanwhile reads as zeros
 			return a, code
 		}
 	}
 	return wire.Inspected{Bad: q.Want}, wire.OK
 }
 
-// hasReached reports whether this copy was once whole at or after a head. It then has the
-// content of each block that has not been written since: a resync only ever replaces a
-// block with its later content, or makes it unreadable. An old disk has not reached the head.
-// Accepting a loss starts another history, so a head from before that proves nothing.
-func (u *unit) hasReached(head cluster.Head) bool {
-	return head != cluster.Head{} && head.Epoch >= u.rec.Accepted && u.s.store.Reached(u.id).Compare(head) >= 0
-}
-
 // ledBy returns a unit, if the caller is its primary as far as this server knows.
 func (s *Server) ledBy(from cluster.Identity, id cluster.UnitID) *unit {
 	u, caller := s.unit(id), s.member.View().Named(from.Name)
-	if u == nil || caller == nil {
-		return nil
-	}
-	u.mu.Lock()
-	defer u.unlock()
-	if u.rec.Primary != caller.ID || u.dropped {
+	if u == nil || caller == nil || !u.ledBy(caller.ID) {
 		return nil
 	}
 	return u
+}
+
+func (u *unit) ledBy(id cluster.NodeID) bool {
+	return get(u, func(r *replica.Replica) bool { return r.Record().Primary == id && !r.Stopped() })
 }
 
 // bounds returns a mask's first block, and the one after its last.

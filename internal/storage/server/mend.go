@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 	"causeway/internal/transport/link"
 )
@@ -77,19 +78,13 @@ func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.B
 }
 
 // mending is one attempt of the primary's to get blocks of one chunk from other copies.
-// Its caller holds the blocks' range, so no write to them is in flight. There are three sorts of copy:
-//
-//   - The current secondary has applied the same writes.
-//   - A learner may be behind, so its block counts only if it fits the primary's checksum. It
-//     must be asked all the same: a resync is about to overwrite what may be the last good copy.
-//   - A stale copy, or a source that the log has kept, can supply missing blocks: see hasReached.
+// Its caller holds the blocks' range, so no write to them is in flight.
 type mending struct {
-	u     *unit
-	epoch cluster.Epoch
-
-	secondary *sessionWith // nil if the primary is alone
-	learners  []*sessionWith
-	former    []cluster.NodeID
+	u      *unit
+	donors replica.Donors
+	// The donors' streams. secondary is nil if the primary is alone.
+	secondary *stream
+	learners  []*stream
 
 	offset int64
 	p      []byte
@@ -101,29 +96,19 @@ type mending struct {
 	fetched int
 }
 
-// sessionWith is a follower as of one session.
-type sessionWith struct {
-	f       *follower
-	ctx     context.Context
-	session wire.Session
-}
-
 func (u *unit) newMending(offset int64) (*mending, error) {
 	u.mu.Lock()
 	defer u.unlock()
-	m := &mending{u: u, epoch: u.rec.Epoch, offset: offset, former: u.rec.Sources}
-	for _, f := range u.followers {
-		if with := (&sessionWith{f, f.ctx, f.session}); f.state == streaming && f == u.partner {
-			m.secondary = with
-		} else if f.state == streaming {
-			m.learners = append(m.learners, with)
-		}
-	}
-	if u.rec.Degraded {
-		m.former = append(slices.Clone(m.former), u.rec.Secondary)
-	}
-	if !u.leading || u.durable < u.ready || !u.alone && m.secondary == nil {
+	donors, ok := u.replica.Donors()
+	if !ok {
 		return nil, wire.Busy
+	}
+	m := &mending{u: u, donors: donors, offset: offset}
+	if len(donors.Secondaries) > 0 {
+		m.secondary = u.stream(donors.Secondaries[0])
+	}
+	for _, session := range donors.Learners {
+		m.learners = append(m.learners, u.stream(session))
 	}
 	return m, nil
 }
@@ -152,7 +137,7 @@ func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.Cor
 		}
 	}
 	missing := s.store.Missing(m.u.id, m.chunk())
-	for _, id := range m.former {
+	for _, id := range m.donors.Former {
 		m.askFormer(id, missing)
 		m.askFormer(id, store.Missing{Blocks: theirs.Missing, Since: theirs.Since})
 	}
@@ -173,11 +158,11 @@ func (m *mending) blocks(first, n int) []byte {
 	return m.p[(first-store.BlockIn(m.offset))*cluster.BlockSize:][:n*cluster.BlockSize]
 }
 
-func (m *mending) askFollower(ctx context.Context, with *sessionWith, op wire.InspectOp) (wire.Inspected, error) {
+func (m *mending) askFollower(ctx context.Context, with *stream, op wire.InspectOp) (wire.Inspected, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(with.ctx, cancel)()
-	return m.ask(ctx, with.f.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with != m.secondary)
+	return m.ask(ctx, with.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with != m.secondary)
 }
 
 func (m *mending) askFormer(id cluster.NodeID, missing store.Missing) {
@@ -229,38 +214,19 @@ func (m *mending) repair(here, there store.Mask) error {
 	if here.Empty() && there.Empty() {
 		return nil
 	}
-	u, stored := m.u, make(chan struct{})
-	u.s.log.Warn("repairing blocks", "unit", u.id, "offset", m.offset, "here", here.Count(), "on the other copy", there.Count())
-	if code := m.submit(here, there, func() { close(stored) }); code != wire.OK {
-		return code
+	m.u.s.log.Warn("repairing blocks", "unit", m.u.id, "offset", m.offset, "here", here.Count(), "on the other copy", there.Count())
+	repairs := m.runs(wire.Session{}, here)
+	if !there.Empty() {
+		repairs = append(repairs, m.runs(m.secondary.session, there)...)
 	}
-	select {
-	case <-stored:
-		return nil
-	case <-u.s.ctx.Done():
-		return wire.Busy
-	}
+	return m.u.await(m.u.s.ctx, func(r *replica.Replica, waiter any) wire.Code { return r.Repair(&m.donors, repairs, waiter) })
 }
 
-func (m *mending) submit(here, there store.Mask, stored func()) wire.Code {
-	u := m.u
-	u.mu.Lock()
-	defer u.unlock()
-	// The range holds back only the writes that this server orders.
-	if !u.leading || u.rec.Epoch != m.epoch || m.secondary != nil && !m.secondary.f.in(m.secondary.session) {
-		return wire.Busy
+// runs returns a repair for each run of adjacent blocks.
+func (m *mending) runs(on wire.Session, blocks store.Mask) (repairs []replica.Repair) {
+	for first, n := range blocks.Runs() {
+		offset := m.chunk()*cluster.ChunkSize + int64(first)*cluster.BlockSize
+		repairs = append(repairs, replica.Repair{On: on, Offset: offset, Data: buf.Buf{B: slices.Clone(m.blocks(first, n))}})
 	}
-	run := func(first, n int) (int64, buf.Buf) {
-		return m.chunk()*cluster.ChunkSize + int64(first)*cluster.BlockSize, buf.Buf{B: slices.Clone(m.blocks(first, n))}
-	}
-	for first, n := range here.Runs() {
-		if at, data := run(first, n); u.submit(store.Op{Kind: store.Repair, Offset: at, Data: data}, nil) == wire.OK {
-			u.s.counts.repaired.Add(uint64(n))
-		}
-	}
-	for first, n := range there.Runs() {
-		at, data := run(first, n)
-		m.secondary.f.send(wire.Apply{Op: wire.ApplyRepair, Offset: at}, data, nil)
-	}
-	return u.submit(store.Op{Kind: store.Barrier}, stored)
+	return repairs
 }

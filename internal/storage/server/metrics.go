@@ -3,6 +3,8 @@ package server
 import (
 	"sync/atomic"
 
+	"causeway/internal/cluster/wire"
+
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -12,6 +14,29 @@ type counters struct {
 	stale, fenced                          atomic.Uint64
 	copiedBytes, scrubbedBytes             atomic.Uint64
 	repaired, unreadable, hedged           atomic.Uint64
+}
+
+// add counts a request that has been answered.
+func (c *counters) add(q *request) {
+	if q.Duplicate {
+		c.duplicates.Add(1)
+	}
+	switch {
+	case q.Code == wire.Stale:
+		c.stale.Add(1)
+	case q.Code == wire.Fenced:
+		c.fenced.Add(1)
+	case q.Code != wire.OK || q.IO.Length == 0:
+	case q.IO.Op.Writes():
+		c.writes.Add(1)
+		c.writtenBytes.Add(uint64(len(q.Data.B)))
+		if q.Alone {
+			c.degradedWrites.Add(1)
+		}
+	default:
+		c.reads.Add(1)
+		c.readBytes.Add(uint64(len(q.read.B)))
+	}
 }
 
 // Collector returns the server's metrics.

@@ -9,12 +9,9 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
-
-// dropAfter is how long a copy outlives its place in the log, so that a
-// primary that has moved away can finish the writes that it has in flight.
-const dropAfter = 2 * time.Second
 
 // apply takes a delta from the managers.
 func (s *Server) apply(m *member.Member, d *cluster.Delta) {
@@ -28,7 +25,7 @@ func (s *Server) apply(m *member.Member, d *cluster.Delta) {
 	}
 	s.learnFences(d)
 	for rec, signed := range wire.Records(d.Units, d.Leap, d.Signatures) {
-		s.adopt(rec, signed)
+		s.adopt(replica.RecordOf(rec, signed))
 	}
 	s.catalog.note(m.View(), d)
 	s.mu.Lock()
@@ -44,14 +41,14 @@ func (s *Server) apply(m *member.Member, d *cluster.Delta) {
 		listed[rec.ID] = true
 	}
 	for _, u := range s.allUnits() {
-		u.mu.Lock()
-		unlisted := d.Full && !listed[u.rec.ID] && u.rec.Epoch <= d.Epoch
-		if unlisted || slices.Contains(d.DeletedVolumes, u.rec.ID.Volume()) {
-			u.drop()
-		} else {
-			u.step() // a partner may have gone down, or restarted
-		}
-		u.unlock()
+		u.do(func(r *replica.Replica) {
+			unlisted := d.Full && !listed[u.id] && r.Record().Epoch <= d.Epoch
+			if unlisted || slices.Contains(d.DeletedVolumes, u.id.Volume()) {
+				r.Remove()
+			} else {
+				r.Step(time.Now()) // a partner may have gone down, or restarted
+			}
+		})
 	}
 	if first {
 		for _, id := range s.store.Units() {
@@ -74,96 +71,60 @@ func (s *Server) retire(successor string) {
 	s.units, s.applied = nil, math.MaxUint64 // no record is newer, so none makes a unit
 	s.mu.Unlock()
 	for _, u := range units {
-		u.mu.Lock()
-		u.end()
-		u.unlock()
+		u.do((*replica.Replica).Stop)
 	}
 }
 
 // adoptAnswer takes the records in the leader's answer to a request.
 func (s *Server) adoptAnswer(changed wire.Changed) {
 	for rec, signed := range wire.Records(changed.Units, changed.Leap, changed.Signatures) {
-		s.adopt(rec, signed)
+		s.adopt(replica.RecordOf(rec, signed))
 	}
 }
 
 // adopt takes a record that is known to come from the log.
-func (s *Server) adopt(rec cluster.Unit, signed *wire.Signed) {
-	for {
+func (s *Server) adopt(rec *replica.Record) {
+	for again := true; again; {
 		s.mu.Lock()
 		u := s.units[rec.ID]
 		// An older record may be of a unit that has since been dropped.
 		if u == nil && rec.Holds(s.id) && rec.Epoch > max(s.applied, s.droppedIn[rec.ID]) {
-			u = newUnit(s, rec, signed)
+			u = newUnit(s, rec)
 			s.units[rec.ID] = u
 		}
 		s.mu.Unlock()
 		if u == nil {
 			return
 		}
-		u.mu.Lock()
-		dropped := u.dropped
-		u.adopt(rec, signed)
-		u.unlock()
-		if !dropped {
-			return
-		}
+		u.do(func(r *replica.Replica) {
+			again = r.Stopped() // it was dropped just now, and the record may bring it back
+			r.Adopt(time.Now(), rec)
+		})
 	}
 }
 
-// adoptFromPartner takes a record that another server has passed on, if it is news and the log signed it.
-func (u *unit) adoptFromPartner(signed *wire.Signed) {
-	if rec, ok := u.s.member.FromPartner(signed, u.id, u.rec.Epoch); ok {
-		u.adopt(rec, signed)
-	} else {
-		u.step()
+// fromPartner returns a record that another server has passed on, or nil unless it is news and the log signed it.
+func (s *Server) fromPartner(signed *wire.Signed, id cluster.UnitID, known cluster.Epoch) *replica.Record {
+	if rec, ok := s.member.FromPartner(signed, id, known); ok {
+		return replica.RecordOf(rec, signed)
+	}
+	return nil
+}
+
+// withUnit calls f with a unit's replica, if there is one here.
+func (s *Server) withUnit(id cluster.UnitID, f func(*replica.Replica)) {
+	if u := s.unit(id); u != nil {
+		u.do(f)
 	}
 }
 
-func (u *unit) adopt(rec cluster.Unit, signed *wire.Signed) {
-	if rec.Epoch > u.rec.Epoch {
-		u.rec, u.signed = rec, signed
-		u.differs, u.nudgedUntil, u.stalledUntil = false, time.Time{}, time.Time{}
-		u.askAt, u.learnAt = time.Time{}, time.Time{}
-		if u.partner != nil {
-			u.partner.openAt = time.Time{}
-		}
-	}
-	u.step()
-}
-
-// dropIfUnplaced deletes the copy once the log has placed the unit elsewhere.
-// The log does that only for a stale copy, or when a successor that already
-// holds every acknowledged write has become current.
-func (u *unit) dropIfUnplaced() {
-	switch {
-	case u.rec.Holds(u.s.id):
-		u.dropAt = time.Time{}
-	case u.dropAt.IsZero():
-		u.dropAt = time.Now().Add(dropAfter)
-		u.watch()
-	case u.due(u.dropAt):
-		u.drop()
-	}
-}
-
-func (u *unit) end() {
-	u.dropped = true
-	u.stopLeading()
-	u.stopFollowing()
-}
-
-func (u *unit) drop() {
-	if u.dropped {
-		return
-	}
-	u.end()
+func (u *unit) delete() {
 	// The store hears first, so that a unit made again starts after the drop.
-	u.s.dropData(u.rec.ID)
+	u.s.dropData(u.id)
 	u.s.mu.Lock()
-	delete(u.s.units, u.rec.ID)
-	u.s.droppedIn[u.rec.ID] = u.rec.Epoch
-	u.s.mu.Unlock()
+	defer u.s.mu.Unlock()
+	delete(u.s.units, u.id)
+	u.s.droppedIn[u.id] = u.replica.Record().Epoch
 }
 
 func (s *Server) dropData(id cluster.UnitID) {

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
 
@@ -17,8 +18,8 @@ func TestLateRecordDoesNotReviveADroppedUnit(t *testing.T) {
 	t.Cleanup(func() { _ = st.Close() })
 	s := &Server{id: 1, applied: 5, store: st, units: map[cluster.UnitID]*unit{}, droppedIn: map[cluster.UnitID]cluster.Epoch{}}
 	id := cluster.UnitOf(1, 0)
-	newUnit(s, cluster.Unit{ID: id, Epoch: 7, Primary: 3, Secondary: 2, Degraded: true}, nil).drop()
-	if s.adopt(cluster.Unit{ID: id, Epoch: 6, Primary: 1, Secondary: 2, Degraded: true, Target: 3, Leaving: 1}, nil); s.unit(id) != nil {
+	newUnit(s, replica.RecordOf(cluster.Unit{ID: id, Epoch: 7, Primary: 3, Secondary: 2, Degraded: true}, nil)).do((*replica.Replica).Remove)
+	if s.adopt(replica.RecordOf(cluster.Unit{ID: id, Epoch: 6, Primary: 1, Secondary: 2, Degraded: true, Target: 3, Leaving: 1}, nil)); s.unit(id) != nil {
 		t.Fatal("a record from before the unit left brought it back")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
 )
 
@@ -17,16 +18,6 @@ const (
 	firstReceiptsPause, lastReceiptsPause = 20 * time.Millisecond, 5 * time.Second
 )
 
-// inquiry is how far a copy has come in asking the gateways for their receipts, which it does once in each start.
-type inquiry uint8
-
-const (
-	unasked inquiry = iota
-	toAsk
-	asked
-	heard // from all, or for receiptsWait
-)
-
 // gatherReceipts asks the gateways about the copies that are in doubt, many at a time.
 func (s *Server) gatherReceipts() {
 	for {
@@ -35,13 +26,13 @@ func (s *Server) gatherReceipts() {
 			return
 		case <-s.doubts:
 		}
-		var doubted []*unit
+		doubted := map[*unit]int{}
 		for _, u := range s.allUnits() {
 			u.mu.Lock()
-			if u.gateways == toAsk {
-				u.gateways, doubted = asked, append(doubted, u)
+			if u.doubt != 0 {
+				doubted[u], u.doubt = u.doubt, 0
 			}
-			u.unlock()
+			u.mu.Unlock()
 		}
 		if len(doubted) > 0 {
 			s.spawn(func() { s.askGateways(doubted) })
@@ -49,10 +40,10 @@ func (s *Server) gatherReceipts() {
 	}
 }
 
-// askGateways waits for receiptsWait at most. A gateway that answers later still counts: see checkReceipt.
-func (s *Server) askGateways(doubted []*unit) {
+// askGateways waits for receiptsWait at most. A gateway that answers later still counts.
+func (s *Server) askGateways(doubted map[*unit]int) {
 	var q wire.Seen
-	for _, u := range doubted {
+	for u := range doubted {
 		q.Units = append(q.Units, u.id)
 	}
 	patience, cancel := context.WithTimeout(s.ctx, receiptsWait)
@@ -77,11 +68,8 @@ func (s *Server) askGateways(doubted []*unit) {
 	if s.ctx.Err() != nil {
 		return
 	}
-	for _, u := range doubted {
-		u.mu.Lock()
-		u.gateways = heard
-		u.step()
-		u.unlock()
+	for u, round := range doubted {
+		u.do(func(r *replica.Replica) { r.GatewaysHeard(time.Now(), round) })
 	}
 }
 
@@ -98,23 +86,14 @@ func (s *Server) askGateway(patience context.Context, id cluster.NodeID, q *wire
 			receipts, err := link.Ask[*wire.Seen, map[cluster.UnitID]wire.Receipt](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindSeen, q)
 			cancel()
 			if err == nil {
-				s.checkReceipts(receipts)
+				for id, receipt := range receipts {
+					s.withUnit(id, func(r *replica.Replica) { r.Receipt(time.Now(), receipt) })
+				}
 				return
 			}
 		}
 		if !wait.Sleep(s.ctx, pause) {
 			return
-		}
-	}
-}
-
-func (s *Server) checkReceipts(receipts map[cluster.UnitID]wire.Receipt) {
-	for id, r := range receipts {
-		if u := s.unit(id); u != nil {
-			u.mu.Lock()
-			u.checkReceipt(r)
-			u.step()
-			u.unlock()
 		}
 	}
 }

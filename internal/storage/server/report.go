@@ -6,7 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/replica"
 )
 
 // written returns the last epoch in which each unit took a write, and the highest of those.
@@ -24,35 +24,25 @@ func (s *Server) status() wire.Status {
 	usage := s.store.Usage()
 	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Full: usage.Full, DiskFailed: usage.Failed, Missing: s.shortfalls()}
 	for _, u := range s.allUnits() {
-		u.mu.Lock()
-		if g := u.writers.Highest(); writers.Overtakable(g) { // another would hide these
-			status.Generation = max(status.Generation, g)
-		}
-		if floor, ok := u.unlogged(); ok {
-			status.Floors = append(status.Floors, floor)
-		}
-		if wait, ok := u.waitsFor(); ok {
-			status.Waits = append(status.Waits, wait)
-		}
-		for _, f := range u.followers {
-			if f.copy != nil && !f.required {
-				status.Copies = append(status.Copies, f.progress())
-			}
-		}
-		u.unlock()
+		u.do(func(r *replica.Replica) { r.Report(&status) })
 	}
 	return status
+}
+
+// noteLogged takes a manager's word that the log has these floors.
+func (s *Server) noteLogged(floors []wire.Floor) {
+	for _, f := range floors {
+		s.withUnit(f.Unit, func(r *replica.Replica) { r.Logged(f.Head()) })
+	}
 }
 
 // partnerIDs lists the servers that share a unit with this one.
 func (s *Server) partnerIDs() []cluster.NodeID {
 	ids := map[cluster.NodeID]bool{}
 	for _, u := range s.allUnits() {
-		u.mu.Lock()
-		if u.rec.Primary == s.id || u.rec.Secondary == s.id {
-			ids[u.other()] = true
+		for _, id := range get(u, (*replica.Replica).Partners) {
+			ids[id] = true
 		}
-		u.unlock()
 	}
 	return slices.Sorted(maps.Keys(ids))
 }

@@ -51,10 +51,7 @@ func (s *Server) scrub() {
 func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 	return func(yield func(*unit, int64) bool) {
 		for _, u := range units {
-			u.mu.Lock()
-			primary := u.rec.Primary == s.id && !u.dropped
-			u.unlock()
-			if !primary {
+			if !u.ledBy(s.id) {
 				continue
 			}
 			for region := range s.store.Regions(u.id) {
@@ -75,7 +72,7 @@ func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
 		return 0, 0, err
 	}
 	from := chunk * cluster.ChunkSize
-	err = u.reading(u.s.ctx, from, from+cluster.ChunkSize, func() error {
+	err = u.holding(u.s.ctx, chunk, func() error {
 		m, err := u.newMending(from) // before the read, since what is read may be written to the secondary
 		if err != nil {
 			return err

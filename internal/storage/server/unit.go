@@ -1,147 +1,170 @@
 package server
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/replica"
+	"causeway/internal/storage/resync"
 	"causeway/internal/storage/store"
+	"causeway/internal/transport/link"
 )
 
-// opNumber counts the ops that a unit has given to the store in this process.
-type opNumber uint64
-
-// unit is this server's copy of a unit, and its part in serving it.
+// unit runs the replica of one copy. To give that an event: take mu, call it, and unlock.
 type unit struct {
 	s  *Server
 	id cluster.UnitID
-	mu sync.Mutex
 
-	rec     cluster.Unit // the newest committed record that has arrived
-	signed  *wire.Signed // proves rec to another node
-	dropped bool
-
-	// head and writers include every op submitted. durableHead includes those up to durable.
-	head, durableHead  cluster.Head
-	writers            writers.Table
-	submitted, durable opNumber
-
-	trust
-	floor
-	fencing
-	absences
-
-	// As primary.
-	leading     bool
-	alone       bool     // leads under a degraded-write approval
-	ready       opNumber // serves nothing until this op is durable
-	lastOrdered opNumber // the newest write
-	followers   []*follower
-	partner     *follower // the one of followers that is the current secondary
-	parked      []*request
-	writes      queue[*request] // ordered, and not yet on every required copy
-	reads       queue[*request] // not yet confirmed
-	tickets     ticket
-	ranges      rangeLock
-	changed     changeLog
-	sentBefore  map[cluster.NodeID]int64 // bytes, for a copy that goes on in a new session
-	stalled     bool                     // a disk has stopped, here or on a required follower
-	parkedFor   time.Duration
-	fetching    bool // a goroutine looks after missing blocks
-
-	// As follower.
-	following *following
-	// The last Open accepted. No older one will be.
-	openedIn cluster.Epoch
-	openedAs wire.Session
-
-	// differs: the copies are unequal or both old, and this is the one to keep.
-	differs bool
-	// A gateway's hints that the primary is silent or stalled hold until these times.
-	nudgedUntil, stalledUntil time.Time
-	checkingStall             bool
-
-	asking                             [wire.Renew + 1]bool
-	askAt, learnAt, handoverBy, dropAt time.Time
-	watched                            bool
+	mu      sync.Mutex
+	replica *replica.Replica
+	streams []*stream     // the sessions that it leads
+	ahead   resync.Buffer // of the session that it follows
+	watched bool          // it is on the watchdog's list
+	doubt   int           // the round of an AskGateways that has not begun, or zero
 }
 
-func newUnit(s *Server, rec cluster.Unit, signed *wire.Signed) *unit {
-	u := &unit{s: s, id: rec.ID, rec: rec, signed: signed, sentBefore: map[cluster.NodeID]int64{}}
-	u.head, u.writers = s.store.State(rec.ID)
-	u.durableHead = u.head
-	// A unit that is newer than this process began empty here, unless it has moved here since.
-	u.trusted = rec.Born > s.joined && rec.Target != s.id && rec.Floor == cluster.Head{}
+func newUnit(s *Server, rec *replica.Record) *unit {
+	u := &unit{s: s, id: rec.ID}
+	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: host{s}, Store: &unitStore{s.store, s, u.durable}}, rec)
 	return u
 }
 
-// unlock runs the requests that have been granted their ranges, then unlocks.
+// unlock carries out the replica's outputs, and then unlocks.
 func (u *unit) unlock() {
-	u.ranges.runGranted()
+	u.flush()
 	u.mu.Unlock()
 }
 
-// step does whatever the unit's record and state call for. It is idempotent,
-// and runs after every event that is off the fast path.
-func (u *unit) step() {
-	if u.dropped {
+func (u *unit) flush() {
+	for out := u.replica.Next(); out != nil; out = u.replica.Next() {
+		u.perform(out)
+	}
+}
+
+func (u *unit) perform(out replica.Output) {
+	s := u.s
+	switch out := out.(type) {
+	case replica.Answer:
+		s.answer(out.Call.(*request))
+	case replica.Read:
+		u.read(out.Call.(*request))
+
+	case replica.Open:
+		u.open(out)
+	case replica.Fill:
+		u.fill(out)
+	case *replica.Send:
+		u.stream(out.Msg.Session).send(out)
+	case *replica.Confirm:
+		u.stream(out.Session).confirm(out.UpTo)
+	case replica.HandOver:
+		s.partner(out.To).main.Call(wire.KindClose, wire.Marshal(out.Msg), buf.Buf{}, nil)
+	case replica.Closed:
+		u.stream(out.Session).close()
+
+	case *replica.OpenReply:
+		out.Call.(*link.Request).Reply(out.Code, wire.Marshal(&out.Msg), buf.Buf{})
+	case *replica.Ack:
+		out.Call.(*link.Request).Reply(out.Code, []byte{s.flags()}, buf.Buf{})
+	case replica.Unfollowed:
+		u.ahead = resync.Buffer{}
+
+	case replica.Propose:
+		s.ask(out)
+	case replica.AskGateways:
+		u.doubt = out.Round
+		wait.Signal(s.doubts)
+	case replica.Probe:
+		s.partner(out.To).main.Probe()
+
+	case replica.WantTick:
+		u.watch()
+	case replica.WantStep:
+		u.replica.Step(time.Now())
+	case replica.Wake:
+		close(out.Waiter.(chan struct{}))
+	case replica.Fetch:
+		s.spawn(u.fetchMissing)
+	case replica.OldDisk:
+		s.log.Error("this copy lacks writes that were acknowledged, and stops serving: see `causeway status`", "unit", u.id)
+	case replica.Delete:
+		u.delete()
+	default:
+		panic(fmt.Sprintf("server: unknown output %T", out))
+	}
+}
+
+// do gives the replica an event, or asks it something, off the path of requests.
+func (u *unit) do(f func(*replica.Replica)) {
+	u.mu.Lock()
+	defer u.unlock()
+	f(u.replica)
+}
+
+// get asks a unit's replica for one value.
+func get[T any](u *unit, f func(*replica.Replica) T) T {
+	u.mu.Lock()
+	defer u.unlock()
+	return f(u.replica)
+}
+
+func (u *unit) record() *replica.Record { return get(u, (*replica.Replica).Record) }
+
+// await gives the replica an event that takes a waiter. Unless the event fails, it waits for the Wake.
+func (u *unit) await(ctx context.Context, event func(r *replica.Replica, waiter any) wire.Code) error {
+	woken := make(chan struct{})
+	if code := get(u, func(r *replica.Replica) wire.Code { return event(r, woken) }); code != wire.OK {
+		return code
+	}
+	select {
+	case <-woken:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// holding runs f, unlocked, while no write to a chunk is in flight.
+func (u *unit) holding(ctx context.Context, chunk int64, f func() error) error {
+	var hold *replica.Hold
+	defer u.do(func(r *replica.Replica) { r.Release(hold) })
+	if err := u.await(ctx, func(r *replica.Replica, waiter any) wire.Code {
+		hold = r.Hold(chunk*cluster.ChunkSize, (chunk+1)*cluster.ChunkSize, waiter)
+		return wire.OK
+	}); err != nil {
+		return err
+	}
+	return f()
+}
+
+// durable is each op's Done. The store finishes a unit's ops in order, and none after one has failed.
+func (u *unit) durable(err error) {
+	if err != nil {
 		return
 	}
-	u.incomplete.Store(u.rec.Incomplete)
-	if u.rec.Contested() {
-		u.gateways = unasked // they may yet get receipts from the earlier process
-	} else {
-		u.judgeTrust()
-	}
-	if u.rec.Primary == u.s.id && !u.rec.Lost && !u.rec.Contested() {
-		u.lead()
-	} else {
-		u.yield()
-	}
-	u.askToDegrade()
-	u.advance()
-	u.dropIfUnplaced()
+	u.s.watchdog.syncs.finished.Add(1)
+	u.mu.Lock()
+	u.replica.Durable()
+	u.unlock()
 }
 
-// due reports whether t has come. If not, the unit steps again soon.
-func (u *unit) due(t time.Time) bool {
-	if time.Until(t) <= 0 {
-		return true
-	}
-	u.watch()
-	return false
+// unitStore is a replica.Store.
+type unitStore struct {
+	*store.Store
+	s    *Server
+	done func(error)
 }
 
-// submit gives an op to the store. Once it is durable, done runs under the lock.
-// If the disk fails first, done never runs, and the unit stalls.
-func (u *unit) submit(op store.Op, done func()) wire.Code {
-	if u.rec.Incomplete {
-		if code := u.keepLacking(&op); code != wire.OK {
-			return code
-		}
-	}
-	n, head := u.submitted+1, u.head
-	if op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState {
-		head = op.Head
-	}
-	op.Unit = u.id
-	op.Done = func(err error) {
-		if err != nil {
-			return
-		}
-		u.s.watchdog.syncs.finished.Add(1)
-		u.mu.Lock()
-		u.durable, u.durableHead = n, head
-		if done != nil {
-			done()
-		}
-		u.advance()
-		u.unlock()
-	}
-	switch err := u.s.store.Submit(op); {
+func (st *unitStore) Submit(op store.Op) wire.Code {
+	op.Done = st.done
+	switch err := st.Store.Submit(op); {
 	case errors.Is(err, store.ErrNoSpace):
 		return wire.NoSpace
 	case errors.Is(err, store.ErrInvalid):
@@ -149,12 +172,9 @@ func (u *unit) submit(op store.Op, done func()) wire.Code {
 	case err != nil:
 		return wire.Busy
 	}
-	u.s.watchdog.syncs.started.Add(1)
-	u.submitted, u.head = n, head
-	u.noteChunk(&op)
-	horizon := u.writers.Horizon
-	if u.writers.Record(op.Writer); u.writers.Horizon != horizon {
-		u.horizonAt = n
+	st.s.watchdog.syncs.started.Add(1)
+	if op.Kind == store.Repair {
+		st.s.counts.repaired.Add(uint64(len(op.Data.B) / cluster.BlockSize))
 	}
 	return wire.OK
 }

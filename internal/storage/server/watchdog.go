@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 )
 
-const tick = 20 * time.Millisecond
-
-// watchdog steps the units that are waiting for something. It measures their
-// waits in ticks, not by the clock, so a server that was itself paused or
-// starved does not blame its partners for the gap. It sleeps while no unit waits.
+// watchdog ticks the units that are waiting for something, and notices when this
+// server's disk stops. It sleeps while no unit waits.
 type watchdog struct {
 	syncs, reads meter
 	diskStalled  atomic.Bool
@@ -22,7 +21,7 @@ type watchdog struct {
 	units []*unit
 }
 
-// watch has the unit stepped at the next tick.
+// watch has the unit ticked once.
 func (u *unit) watch() {
 	if u.watched {
 		return
@@ -44,7 +43,7 @@ func (s *Server) watch() {
 			return
 		case <-w.wake:
 		}
-		time.Sleep(tick)
+		time.Sleep(replica.TickEvery)
 		limit := s.settings().StallAfter
 		syncWaits, syncsStopped := w.syncs.tick(limit)
 		readWaits, readsStopped := w.reads.tick(limit)
@@ -56,29 +55,30 @@ func (s *Server) watch() {
 		for _, u := range units {
 			u.mu.Lock()
 			u.watched = false
-			u.tick(syncWaits || readWaits)
+			u.replica.Tick(time.Now(), syncWaits || readWaits)
 			u.unlock()
 		}
 	}
 }
 
-func (u *unit) tick(ownDiskWaits bool) {
-	limit := u.s.settings().StallAfter
-	u.stalled = u.leading && u.s.watchdog.diskStalled.Load()
-	waiting := len(u.parked) > 0 || len(u.ranges.holds) > 0
-	for _, f := range u.followers {
-		f.tick(ownDiskWaits, limit)
-		u.stalled = u.stalled || f.required && f.stuck >= limit
-		waiting = waiting || f.owes() && u.trusted
+// work returns this server's wire.FlagsWork.
+func (w *watchdog) work() byte { return wire.Work(w.syncs.finished.Load()) }
+
+// meter tells a slow disk, which finishes something now and then, from one that has stopped.
+type meter struct {
+	started, finished atomic.Uint64
+	seen              uint64
+	waited            time.Duration
+	pauses            replica.Pauses
+}
+
+// tick reports whether the disk has work and has finished none since the last tick, and whether it has stopped.
+func (m *meter) tick(limit time.Duration) (waits, stopped bool) {
+	if finished := m.finished.Load(); finished != m.seen || finished >= m.started.Load() {
+		m.pauses.Note(time.Now(), m.waited)
+		m.seen, m.waited = finished, 0
+		return false, false
 	}
-	if len(u.parked) > 0 {
-		u.parkedFor += tick
-	}
-	u.step()
-	if u.stalled || u.parkedFor >= limit {
-		u.shed()
-	}
-	if waiting || u.stalled {
-		u.watch()
-	}
+	m.waited += replica.TickEvery
+	return true, m.waited >= limit+m.pauses.Grace(time.Now(), m.waited, limit)
 }

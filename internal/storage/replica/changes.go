@@ -1,4 +1,4 @@
-package server
+package replica
 
 import (
 	"causeway/internal/cluster"
@@ -13,31 +13,29 @@ const maxChanged = 1 << 18
 // without it, as after a restart, the chunks' versions still find every change.
 type changeLog map[uint32]*chunkChange
 
-// chunkChange says that the chunk differs from its version base only in blocks.
+// chunkChange says that a chunk differs from its version base only in blocks.
 type chunkChange struct {
 	base   store.Version
 	blocks store.Mask
 }
 
 // noteChange is called before a write is submitted.
-func (u *unit) noteChange(from, to int64) {
-	if u.changed == nil || from == to {
+func (p *primary) noteChange(from, to int64) {
+	if p.changes == nil || from == to {
 		return
 	}
 	if to-from > cluster.ChunkSize {
-		u.changed = nil
+		p.changes = nil
 		return
 	}
 	chunk := from / cluster.ChunkSize
-	c := u.changed[uint32(chunk)]
+	c := p.changes[uint32(chunk)]
 	if c == nil {
-		if len(u.changed) >= maxChanged {
+		if len(p.changes) >= maxChanged {
 			return
 		}
-		c = &chunkChange{base: store.VersionIn(u.s.store.Versions(u.id, chunk/store.RegionChunks), chunk)}
-		u.changed[uint32(chunk)] = c
+		c = &chunkChange{base: store.VersionIn(p.Store.Versions(p.rec.ID, chunk/store.RegionChunks), chunk)}
+		p.changes[uint32(chunk)] = c
 	}
-	for at := from; at < to; at += cluster.BlockSize {
-		c.blocks.Set(store.BlockIn(at))
-	}
+	c.blocks = c.blocks.Or(blocksOf(from, to))
 }

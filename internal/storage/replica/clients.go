@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/base/fifo"
+	"causeway/internal/cluster/wire"
+)
+
+// clients takes the gateways' requests from arrival to answer. Each is admitted,
+// waits for its range, is read or ordered, and waits for every required copy's consent.
+type clients struct {
+	*env
+	local   *local
+	trust   *trust
+	primary *primary
+
+	ranges ranges
+	// parked requests wait for the primary to serve, and have done so for parkedFor.
+	parked    []*Request
+	parkedFor time.Duration
+	writes    fifo.Queue[*Request] // ordered, and not yet on every required copy
+	reads     fifo.Queue[*Request] // not yet confirmed
+}
+
+// Request takes a gateway's request.
+func (r *Replica) Request(q *Request) {
+	c := &r.clients
+	if !q.IO.Valid(len(q.Data.B), c.rec.Size) {
+		c.answer(q, wire.Invalid)
+		return
+	}
+	q.IO.Writer.Shared = c.rec.Shared
+	c.start(q)
+}
+
+func (c *clients) start(q *Request) {
+	c.checkReceipt(q.IO.Seen)
+	if !c.admit(q) || !c.passFence(q) || c.answerLost(q) {
+		return
+	}
+	from, to := q.Range()
+	q.hold = Hold{from: from, to: to, request: q}
+	if q.IO.Op.Writes() {
+		c.startWrite(q)
+	} else {
+		c.startRead(q)
+	}
+}
+
+// checkReceipt stops a primary that a receipt shows to lack writes.
+func (c *clients) checkReceipt(receipt wire.Receipt) {
+	if c.trust.weigh(receipt, &c.primary.term) {
+		c.stopLeading()
+	}
+}
+
+// admit reports whether a request may go on now. If not, it has been refused or
+// parked. A write passes here again at the moment that it is ordered, so a stale
+// or fenced gateway never writes, however long its request has waited.
+func (c *clients) admit(q *Request) bool {
+	if q.answered {
+		return false
+	}
+	switch gateway := c.Host.Named(q.Gateway); {
+	case gateway == nil:
+		c.answer(q, wire.Busy) // until the managers tell this server
+	case q.IO.Joined > c.Joined:
+		c.answer(q, wire.Busy) // it is meant for a later process in this server's name
+	case gateway.Fenced != 0 || gateway.Removed:
+		c.answer(q, wire.Fenced)
+	case q.IO.Epoch < c.rec.Epoch || !c.isPrimary() || c.rec.Lost || c.dropped:
+		c.refuse(q)
+	case !c.primary.serving():
+		c.park(q)
+	default:
+		return true
+	}
+	return false
+}
+
+func (c *clients) park(q *Request) {
+	c.parked = append(c.parked, q)
+	c.wantTick()
+}
+
+func (c *clients) unpark() {
+	if len(c.parked) == 0 || !c.primary.serving() {
+		return
+	}
+	parked := c.parked
+	c.parked, c.parkedFor = nil, 0
+	for _, q := range parked {
+		c.start(q)
+	}
+}
+
+// resume goes on with the next work whose range has come free, and reports whether there was any.
+func (c *clients) resume() bool {
+	switch h := c.ranges.grant(); {
+	case h == nil:
+		return false
+	case h.request == nil:
+		c.out.push(Wake{h.waiter})
+	case h.kind == reading:
+		c.continueRead(h.request)
+	default:
+		c.continueWrite(h.request)
+	}
+	return true
+}
+
+// finish answers the requests that have every required copy's consent.
+func (c *clients) finish() {
+	p := c.primary
+	if !p.complete {
+		return
+	}
+	committed, confirmed := p.consent()
+	if c.local.horizonAt <= committed {
+		p.fenced = c.local.writers.Horizon
+	}
+	for c.writes.Len() > 0 && c.writes.Peek().op <= committed {
+		c.acknowledge(c.writes.Pop())
+	}
+	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed {
+		c.finishRead(c.popRead())
+	}
+}
+
+func (c *clients) inFlight() bool { return c.writes.Len() > 0 || c.reads.Len() > 0 }
+
+// answer does nothing to a request that has been answered.
+func (c *clients) answer(q *Request, code wire.Code) {
+	if q.answered {
+		return
+	}
+	if code == wire.OK {
+		q.Receipt = wire.Receipt{Head: c.primary.reached(), Since: c.primary.since}
+	}
+	q.answered, q.Code = true, code
+	c.out.push(Answer{q})
+}
+
+// refuse sends the gateway to the newer record, or tells it to come back.
+func (c *clients) refuse(q *Request) {
+	switch {
+	case q.answered:
+	case q.IO.Epoch < c.rec.Epoch:
+		q.Record = c.rec.Signed
+		c.answer(q, wire.Stale)
+	default:
+		c.answer(q, wire.Busy)
+	}
+}
+
+func (c *clients) refuseParked() {
+	for _, q := range c.parked {
+		c.refuse(q)
+	}
+	c.parked = nil
+}
+
+// shed refuses every request of a unit that is stuck, so that they do not fill
+// the gateway's link. Writes keep their place in the order, and their ranges.
+func (c *clients) shed() {
+	c.refuseParked()
+	c.parkedFor = 0
+	for _, h := range c.ranges.holds {
+		if h.request != nil {
+			c.refuse(h.request)
+		}
+	}
+	for c.reads.Len() > 0 {
+		c.refuse(c.popRead())
+	}
+}
+
+// stopLeading ends the term, and refuses everything that is unanswered. Its writes may
+// or may not survive. Their gateways send them again, and the writer table sorts that out.
+func (c *clients) stopLeading() {
+	c.shed()
+	for c.writes.Len() > 0 {
+		c.ranges.release(&c.writes.Pop().hold)
+	}
+	c.primary.end()
+}

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/store"
+)
+
+// Config places a replica on a server.
+type Config struct {
+	Self cluster.NodeID
+	// Joined is the epoch at which this process joined the cluster.
+	Joined cluster.Epoch
+	Host   Host
+	Store  Store
+}
+
+// Host is what the server knows, for all its units. No method waits, or calls the replica.
+type Host interface {
+	// These give the log's latest word. Node and Named return nil for a node that it has not told of.
+	Settings() *cluster.Settings
+	Node(cluster.NodeID) *cluster.Node
+	Named(name string) *cluster.Node
+	Fence(cluster.VolumeID) *cluster.Fence
+
+	// Peer returns nil when Node does.
+	Peer(cluster.NodeID) Peer
+	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
+	DiskStalled() bool
+
+	// NewSession returns a number above all that it has returned in this process.
+	NewSession() uint64
+	// NewVersion returns a version that no other write has had, on any server.
+	NewVersion() store.Version
+}
+
+// Peer is what the link to another server, and that server's disk, are known to be doing.
+type Peer interface {
+	// Silent is how long the server has had work from this one and sent nothing.
+	// BulkSilent is the same for the connection that fills learners.
+	Silent() time.Duration
+	BulkSilent() time.Duration
+	// Trickling reports whether its answers may merely be in the network's queue.
+	Trickling() bool
+	// Progress returns two counts that change while its disk works: acks as it stores
+	// this server's changes, and work as it says that it has stored anyone's.
+	Progress() (acks uint64, work uint32)
+	// Pauses is the history of its disk. Only Tick uses it.
+	Pauses() *Pauses
+	// Space is what it last said of its room.
+	Space() Space
+}
+
+// Space says how full another server's disk is.
+type Space struct {
+	// Full means that it has no room for more data, and Spent none for overwrites either.
+	Full, Spent bool
+	// Recent means that it said so a moment ago.
+	Recent bool
+}
+
+// Store is the server's store, whose methods these are. None waits for the disk.
+type Store interface {
+	// Submit queues an op, or refuses it and changes nothing. It is a call and not an
+	// Output because the answer decides whether a write gets a place in the order.
+	// The caller reports each queued op to Replica.Durable, in the same order.
+	Submit(store.Op) wire.Code
+
+	Usage() store.Usage
+	State(cluster.UnitID) (cluster.Head, writers.Table)
+	Reached(cluster.UnitID) cluster.Head
+	Shortfall(cluster.UnitID) store.Shortfall
+	Chunk(id cluster.UnitID, index int64) (store.Version, store.Mask, error)
+	Versions(id cluster.UnitID, region int64) []store.Version
+}
+
+// env is what all the parts of a Replica share.
+type env struct {
+	Config
+	rec *Record // the newest that has arrived
+	// dropped is set once the copy has no further part in the unit.
+	dropped bool
+	// now is the time of the last event that came with one.
+	now time.Time
+	out outbox
+	// ticking is set from a WantTick until that tick.
+	ticking bool
+}
+
+func (e *env) isPrimary() bool { return e.rec.Primary == e.Self }
+
+// wantTick has the rules looked at again soon.
+func (e *env) wantTick() {
+	if !e.ticking {
+		e.ticking = true
+		e.out.push(WantTick{})
+	}
+}
+
+// due reports whether t has come. If not, the rules are looked at again soon.
+func (e *env) due(t time.Time) bool {
+	if e.now.Before(t) {
+		e.wantTick()
+		return false
+	}
+	return true
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// hintLasts outlives the gap between a gateway's hints.
+const hintLasts = 300 * time.Millisecond
+
+// failover decides when to ask the log to drop another current copy. The primary
+// watches each secondary. A secondary watches the primary, and takes over if it is dropped.
+//
+// It is safe for a trusted, current copy to ask at any time, and for the request to
+// commit at any time within the epoch: until then, every acknowledged write needs this
+// copy. So all that is decided here is whether it is worth it.
+type failover struct {
+	*env
+	log     *proposer
+	local   *local
+	trust   *trust
+	primary *primary
+	clients *clients
+
+	hints
+	checking bool // the primary is being asked whether it serves
+}
+
+// hints are a secondary's reasons to look at its primary. They hold until these times.
+type hints struct{ silentUntil, stalledUntil time.Time }
+
+func (v *failover) review() {
+	if !v.rec.Current(v.Self) || v.rec.Alone() || v.Store.Usage().Failed {
+		return
+	}
+	watched := v.rec.InSync[:1]
+	if v.isPrimary() {
+		watched = v.rec.secondaries()
+	}
+	for _, id := range watched {
+		if cause := v.causeToDrop(id); cause != 0 {
+			v.log.propose(Topic{wire.Degrade, cause, id}, wire.Claim{Head: v.local.durableHead})
+			return
+		}
+	}
+}
+
+func (v *failover) causeToDrop(id cluster.NodeID) wire.Cause {
+	node, behind := v.Host.Node(id), slices.Contains(v.trust.behind, id)
+	switch {
+	case node == nil || !behind && !v.trust.trusted:
+		return 0
+	case behind || node.Failed:
+		return wire.Differs
+	}
+	peer, settings := v.Host.Peer(id), v.Host.Settings()
+	if node.Down { // the verdict outlasts the fault, so look first, but briefly
+		if v.out.push(Probe{id}); peer.Silent() >= TickEvery {
+			return wire.Unreachable
+		}
+		v.wantTick()
+	}
+	var needed, stalled bool
+	if f := v.primary.follower(id); f != nil && f.learner == nil && v.isPrimary() {
+		needed = f.owes(v.primary.lastRead) || len(v.clients.parked) > 0
+		stalled = f.stall.stuck >= settings.StallAfter
+	} else if !v.silentUntil.IsZero() {
+		needed = !v.due(v.silentUntil)
+		// The managers refuse Unreachable while anybody reaches the primary, and an
+		// idle primary never asks. So a long silence counts as a stall.
+		beyondReach := needed && peer.Silent() >= settings.StallAfter
+		stalled = (beyondReach || !v.due(v.stalledUntil)) && v.local.durable == v.local.submitted
+	}
+	switch {
+	case stalled && !v.Host.DiskStalled():
+		return wire.Stalled
+	case needed && peer.Silent() >= settings.SuspectAfter && !peer.Trickling():
+		return wire.Unreachable
+	}
+	return 0
+}
+
+// takesHints reports whether the copy has a primary to look for.
+func (v *failover) takesHints() bool {
+	return v.rec.listed(v.Self) && !v.isPrimary() && v.Host.Peer(v.rec.Primary) != nil
+}
+
+// Hint takes a gateway's word that the primary is silent, or that it answers but is stalled.
+//
+// That word alone drops no copy. The secondary must find the primary silent for itself,
+// or hear from it that it does not serve. If Hint returns a server, the caller asks that
+// one whether it is Serving, and calls Checked.
+func (r *Replica) Hint(now time.Time, stalled bool) (check cluster.NodeID) {
+	v := &r.failover
+	if !v.takesHints() {
+		return 0
+	}
+	v.out.push(Probe{v.rec.Primary})
+	v.silentUntil = now.Add(hintLasts)
+	if stalled && !v.checking {
+		v.checking, check = true, v.rec.Primary
+	}
+	r.Step(now)
+	return check
+}
+
+// Checked ends the check that Hint asked for. stalled is true unless the server said that it serves.
+func (r *Replica) Checked(now time.Time, server cluster.NodeID, stalled bool) {
+	v := &r.failover
+	if v.checking = false; !v.takesHints() {
+		return
+	}
+	if stalled && server == v.rec.Primary {
+		v.stalledUntil = now.Add(hintLasts)
+	}
+	r.Step(now)
+}

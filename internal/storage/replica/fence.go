@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// A fence shuts out a volume's earlier writers. It reaches a unit in two ways.
+//
+// The log sends it to every server, which from then on refuses those writers.
+// That is quick, but a server may be cut off from the log.
+//
+// Safety rests on the second way. Each request of a later writer names the fence,
+// and is answered only once the fence is in the writer table of every required
+// copy. It takes its place in the unit's order like a write. So a fenced writer's
+// write is either before it, where the later writer sees it, or refused, whichever
+// copy is primary by then. Units that nobody touches cost nothing.
+
+// fence returns the newest fence that the log has sent.
+func (e *env) fence() *cluster.Fence { return e.Host.Fence(e.rec.ID.Volume()) }
+
+// passFence reports whether an admitted request may go on now. If not, it has been refused or parked.
+func (c *clients) passFence(q *Request) bool {
+	if q.IO.Fence > c.local.writers.Horizon {
+		fence := c.fence()
+		if fence.Horizon < q.IO.Fence && !c.rec.Shared { // it spares nobody, so its horizon says it all
+			fence = &cluster.Fence{Horizon: q.IO.Fence}
+		}
+		if fence.Horizon < q.IO.Fence || c.primary.orderFence(fence) != wire.OK {
+			c.answer(q, wire.Busy)
+			return false
+		}
+	}
+	if q.IO.Fence > c.primary.fenced && !q.IO.Op.Writes() { // a write is acknowledged after the fence anyway
+		c.park(q)
+		return false
+	}
+	return true
+}
+
+// roomForWriter makes sure that the writer table can take a generation without forgetting a live one.
+func (p *primary) roomForWriter(g cluster.Generation) bool {
+	table := &p.local.writers
+	if table.Crowds(g) && p.fence().Horizon > table.Horizon {
+		_ = p.orderFence(p.fence()) // if that fails, there is still no room
+	}
+	return !table.Crowds(g)
+}
+
+func (p *primary) orderFence(fence *cluster.Fence) wire.Code {
+	op := store.Op{Kind: store.SetState, Head: p.nextHead(), Writers: new(p.local.writers.Behind(fence))}
+	if code := p.local.submit(&op, then{}); code != wire.OK {
+		return code
+	}
+	p.lastOrdered = p.local.submitted
+	for _, f := range p.followers {
+		if f.required && f.state == streaming { // any other gets the table with its seal
+			f.send(&wire.Apply{Op: wire.ApplyFence, Head: op.Head, Detail: wire.Marshal(fence)}, buf.Buf{}, p.lastOrdered, nil)
+		}
+	}
+	return wire.OK
+}

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+const (
+	// reopenSoon follows a refusal that will pass, such as that of a server which is still joining.
+	reopenSoon = 20 * time.Millisecond
+	// reopenLater leaves time for the log to drop one of two copies that differ.
+	reopenLater = time.Second
+)
+
+type sessionState uint8
+
+const (
+	closed sessionState = iota
+	opening
+	streaming
+)
+
+// follower is the primary's view of another copy, and its end of their session.
+type follower struct {
+	*env
+	id   cluster.NodeID
+	peer Peer
+	// required means that the follower must have a write before it is acknowledged,
+	// and confirm a read before it is answered. That outlasts a session.
+	required bool
+	// learner is nil for a secondary.
+	learner *Learner
+	// lacks is set while the follower may be missing blocks.
+	lacks bool
+
+	state   sessionState
+	session wire.Session
+	joined  cluster.Epoch // names the follower's process
+	openAt  time.Time     // no session opens before this
+
+	sent      uint64              // the last change's Index
+	unacked   fifo.Queue[unacked] // in order
+	backlog   int                 // bytes in unacked
+	acked     opNumber            // the follower has the primary's ops up to here on disk
+	confirmed ReadNumber
+
+	stall stallTimer
+}
+
+// unacked is a change that the follower has not answered.
+type unacked struct {
+	index  uint64
+	size   int
+	op     opNumber // the primary's last when it was sent
+	waiter any
+}
+
+// restarted reports whether the log has seen the follower's server start again since the session opened.
+func (f *follower) restarted() bool {
+	return f.state == streaming && f.Host.Node(f.id).Joined > f.joined
+}
+
+// owes reports whether the primary is waiting for the follower.
+func (f *follower) owes(lastRead ReadNumber) bool {
+	return f.unacked.Len() > 0 || f.required && (f.state != streaming || f.confirmed < lastRead)
+}
+
+// send adds a change to the session. The waiter, unless nil, is woken once the follower has it on disk.
+func (f *follower) send(msg *wire.Apply, data buf.Buf, op opNumber, waiter any) {
+	f.sent++
+	msg.Session, msg.Index = f.session, f.sent
+	f.unacked.Push(unacked{f.sent, len(data.B), op, waiter})
+	f.backlog += len(data.B)
+	f.out.send(Send{To: f.id, Bulk: !f.required, Msg: *msg, Data: data})
+	f.wantTick()
+}
+
+// confirm asks whether the session is still open. A yes covers the reads up to
+// upTo, since they all arrived before the question was sent.
+func (f *follower) confirm(upTo ReadNumber) {
+	if f.state == streaming {
+		f.out.confirm(Confirm{f.id, f.session, upTo})
+	}
+}
+
+func (f *follower) close() {
+	if f.state != closed {
+		f.state, f.unacked, f.backlog = closed, fifo.Queue[unacked]{}, 0
+		f.out.push(Closed{f.session})
+	}
+}
+
+// open names a new session with a follower.
+func (p *primary) open(f *follower) Open {
+	f.state, f.sent = opening, 0
+	f.session = wire.Session{Unit: p.rec.ID, Joined: p.Joined, Count: p.Host.NewSession()}
+	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Trusted: p.trust.trusted}}
+}
+
+// keepOpen opens a session with a secondary that has none. Nothing is ordered
+// until the answer comes, so the head that it compares stays as it was sent.
+func (p *primary) keepOpen(f *follower) {
+	if f.restarted() {
+		f.close()
+	}
+	if f.state == closed && p.due(f.openAt) {
+		p.out.push(p.open(f))
+		p.wantTick()
+	}
+}
+
+// Opened takes a secondary's answer to Open, and the record in it if that is the log's.
+func (r *Replica) Opened(now time.Time, session wire.Session, code wire.Code, reply *wire.Opened, rec *Record) {
+	p := &r.primary
+	switch f := p.in(session); {
+	case f == nil:
+		return
+	case code != wire.OK:
+		f.close()
+		f.openAt = now.Add(reopenSoon)
+	case !r.trust.compare(f.id, reply.Head, reply.Trusted):
+		f.close()
+		f.openAt = now.Add(reopenLater)
+	default:
+		f.state, f.joined, f.acked, f.lacks = streaming, reply.Joined, r.local.submitted, reply.Lacks
+		if f.confirmed < p.lastRead {
+			f.confirm(p.lastRead)
+		}
+	}
+	r.Adopt(now, rec)
+}
+
+// Acked says that a follower has a change on disk, and so all that came before it.
+func (r *Replica) Acked(session wire.Session, index uint64) {
+	f := r.primary.in(session)
+	if f == nil {
+		return
+	}
+	for f.unacked.Len() > 0 && f.unacked.Peek().index <= index {
+		c := f.unacked.Pop()
+		f.backlog, f.acked = f.backlog-c.size, max(f.acked, c.op)
+		if c.waiter != nil {
+			f.out.push(Wake{c.waiter})
+		}
+		if f.learner != nil {
+			f.learner.landed(c.index)
+		}
+	}
+	r.advance()
+}
+
+// Confirmed takes a follower's yes to a Confirm.
+func (r *Replica) Confirmed(session wire.Session, upTo ReadNumber) {
+	if f := r.primary.in(session); f != nil {
+		f.confirmed = max(f.confirmed, upTo)
+		r.advance()
+	}
+}
+
+// Refused ends a session whose follower has refused a change or a confirmation, or could not be filled.
+func (r *Replica) Refused(now time.Time, session wire.Session, code wire.Code) {
+	f := r.primary.in(session)
+	if f == nil {
+		return
+	}
+	f.close()
+	if code == wire.NoSpace { // the follower now asks to be the copy that is kept
+		f.openAt = now.Add(reopenLater)
+	}
+	r.Step(now)
+}

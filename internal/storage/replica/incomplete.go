@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"maps"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// Once an operator has accepted a copy that was empty or partly filled, nobody
+// knows what its absent chunks held. So in an Incomplete unit an absent chunk
+// reads as an error, not as zeros. That takes no room however large the unit is,
+// and a resync or a move carries it over by sending nothing. Two rules keep it so:
+//
+//   - Before its first write, a chunk is made present with every block bad. Each
+//     copy does that for itself. It changes nothing that a client can see, so
+//     copies with equal heads are still equal if only one of them has done it.
+//   - Zeroing leaves a chunk present, and all holes.
+
+// allBadVersion is the version of every chunk that has only just been made present.
+const allBadVersion = 1
+
+type setChunk struct {
+	op      opNumber
+	present bool
+}
+
+// Lost reports whether the chunk at offset is one that an Incomplete unit has lost.
+func (r *Replica) Lost(offset int64) bool { return r.local.lost(offset) }
+
+func (l *local) lost(offset int64) bool {
+	if !l.rec.Incomplete {
+		return false
+	}
+	version, _, err := l.Store.Chunk(l.rec.ID, offset/cluster.ChunkSize)
+	return version == 0 && err == nil
+}
+
+// answerLost answers a request that needs what was lost, and reports whether it did.
+// No write to an absent chunk can have been acknowledged, so it waits for none.
+func (c *clients) answerLost(q *Request) bool {
+	switch {
+	case !c.rec.Incomplete:
+		return false
+	case q.IO.Op == wire.Map: // a hole would promise zeros
+		q.Extents = []wire.Extent{{Length: q.IO.Length}}
+		c.answer(q, wire.OK)
+	case (!q.IO.Op.Writes() || q.partial()) && c.local.lost(q.IO.Offset):
+		c.answer(q, wire.Corrupt)
+	default:
+		return false
+	}
+	return true
+}
+
+// makePresent runs before each op of an Incomplete unit is submitted.
+func (l *local) makePresent(op *store.Op) wire.Code {
+	if op.Kind != store.Zero && (op.Kind != store.Write || len(op.Data.B) == 0) {
+		return wire.OK
+	}
+	chunk := op.Offset / cluster.ChunkSize
+	last := l.setChunks[chunk]
+	if last.op > l.durable && last.present || last.op <= l.durable && !l.lost(op.Offset) {
+		return wire.OK
+	}
+	return l.submit(&store.Op{Kind: store.SetChunk, Offset: chunk * cluster.ChunkSize, Version: allBadVersion, Bad: store.Span(0, store.ChunkBlocks)}, then{})
+}
+
+// noteSetChunk runs after each op has been submitted.
+func (l *local) noteSetChunk(op *store.Op) {
+	const sweepEvery = 1024
+	if op.Kind != store.SetChunk || !l.rec.Incomplete {
+		return
+	}
+	if l.setChunks == nil {
+		l.setChunks = map[int64]setChunk{}
+	}
+	l.setChunks[op.Offset/cluster.ChunkSize] = setChunk{l.submitted, op.Version != 0}
+	if len(l.setChunks)%sweepEvery == 0 {
+		maps.DeleteFunc(l.setChunks, func(_ int64, s setChunk) bool { return s.op <= l.durable })
+	}
+}
+
+// zeroByHalves orders the zeroing of whole chunks so that they stay present. The
+// writer's number goes with the last half, so a repeat after a failover finishes the job.
+func (p *primary) zeroByHalves(whole *store.Op) wire.Code {
+	const half = cluster.ChunkSize / 2
+	for at, end := whole.Offset, whole.Offset+whole.Length; at < end; at += half {
+		op := store.Op{Kind: store.Zero, Offset: at, Length: half}
+		if at+half == end {
+			op.Writer = whole.Writer
+		}
+		if code := p.order(&op); code != wire.OK {
+			return code
+		}
+	}
+	return wire.OK
+}

@@ -1,0 +1,251 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+const (
+	// maxBacklog bounds the clients' writes that wait to reach a learner.
+	maxBacklog = 32 << 20
+	// refillAfter is the pause after a learner fails.
+	refillAfter = time.Second
+	// learnerPatience is how many times StallAfter a learner may owe answers.
+	// Nobody waits for it, and it may be behind a long queue.
+	learnerPatience = 10
+)
+
+// Learner is the primary's state for a follower that is not yet current. The job that
+// fills it calls Begin, then Differ, then Next and Send until no chunk is needed, then Seal.
+//
+// Once the copies have been compared, each chunk is either needed, or will be equal
+// on both when the session's changes so far have been applied. The seal gives the
+// learner the primary's head and writer table. From then on it is required, and only
+// then is the log asked to count it.
+type Learner struct {
+	p *primary
+	f *follower
+
+	need     *roaring.Bitmap
+	compared bool
+	// atBase has the needed chunks that the learner holds at their change's base.
+	// An entry counts only while it is still the changeLog's, which may start afresh.
+	atBase map[uint32]*chunkChange
+	sent   int64 // bytes
+
+	// The seal is the session's change sealIndex. It has sealHead, the head after the op sealAt.
+	sealIndex uint64
+	sealAt    opNumber
+	sealHead  cluster.Head
+	sealed    bool // the learner has it on disk
+
+	// openedIn is the epoch in which the session opened, and askedIn the one in which the log was asked to count the learner.
+	openedIn, askedIn cluster.Epoch
+	// question is the read that the learner must confirm before the log is next asked, or zero.
+	question ReadNumber
+}
+
+// Learner returns a session's learner, or nil if the session is over or the log has counted the copy.
+func (r *Replica) Learner(session wire.Session) *Learner {
+	if f := r.primary.in(session); f != nil {
+		return f.learner
+	}
+	return nil
+}
+
+// startLearners starts to fill each stale copy, and a move's target.
+func (p *primary) startLearners() {
+	for _, id := range p.rec.Stale {
+		p.startLearner(id)
+	}
+	p.startLearner(p.rec.Target)
+}
+
+func (p *primary) startLearner(id cluster.NodeID) {
+	if !p.wantsFilled(id) || p.follower(id) != nil || !p.serving() || !p.due(p.fillAt) {
+		return
+	}
+	f := p.add(id)
+	f.learner = &Learner{p: p, f: f, need: roaring.New(), atBase: map[uint32]*chunkChange{}, openedIn: p.rec.Epoch, sent: p.sentBefore[id]}
+	delete(p.sentBefore, id)
+	p.out.push(Fill(p.open(f)))
+}
+
+func (p *primary) wantsFilled(id cluster.NodeID) bool {
+	node := p.Host.Node(id)
+	if node == nil || node.Down || node.Failed || node.Removed || p.rec.AsideOn(id) != nil {
+		return false
+	}
+	return p.rec.stale(id) || id == p.rec.Target && !p.rec.Paused
+}
+
+// Begin takes the learner's answer to Open. From here each write marks its chunk as needed.
+// The waiter is woken when all earlier writes are in the store, where the comparison finds them.
+func (l *Learner) Begin(reply *wire.Opened, waiter any) wire.Code {
+	l.f.state, l.f.joined, l.f.lacks = streaming, reply.Joined, reply.Lacks
+	return l.p.local.barrier(then{out: Wake{waiter}})
+}
+
+// Differ marks a chunk as needed. held is the learner's version of it.
+func (l *Learner) Differ(chunk uint32, held store.Version) {
+	l.need.Add(chunk)
+	if c := l.p.changes[chunk]; c != nil && c.base == held && held != 0 {
+		l.atBase[chunk] = c
+	}
+}
+
+// Next returns the first needed chunk at or after from, wrapping round. Its first call ends the comparison.
+func (l *Learner) Next(from uint32) (chunk uint32, found bool) {
+	if l.compared = true; l.need.IsEmpty() {
+		return 0, false
+	}
+	needed := l.need.Iterator()
+	if needed.AdvanceIfNeeded(from); needed.HasNext() {
+		return needed.Next(), true
+	}
+	return l.need.Minimum(), true
+}
+
+// Changed returns the only blocks in which the learner's chunk differs, if they are known.
+func (l *Learner) Changed(chunk uint32) (blocks store.Mask, known bool) {
+	if c := l.p.changes[chunk]; c != nil && l.atBase[chunk] == c {
+		return c.blocks, true
+	}
+	return blocks, false
+}
+
+// Chunk is a chunk on its way to a learner.
+type Chunk struct {
+	Index   uint32
+	Version store.Version
+	Detail  wire.Chunk
+	// Body has the blocks that did not go ahead. Bytes counts those that did too.
+	Body  buf.Buf
+	Bytes int
+	// Recoverable means that some copy may still have some of the Bad blocks.
+	Recoverable bool
+}
+
+// Send gives a chunk its place in the session, and wakes the waiter once the learner has it on
+// disk. The caller has a Hold on the chunk, so each write is either in it or after it in the session.
+func (l *Learner) Send(c *Chunk, waiter any) {
+	l.need.Remove(c.Index)
+	delete(l.atBase, c.Index)
+	l.sent += int64(c.Bytes)
+	msg := wire.Apply{Op: wire.ApplyChunk, Offset: int64(c.Index) * cluster.ChunkSize, Version: uint64(c.Version), Detail: wire.Marshal(&c.Detail)}
+	if c.Recoverable {
+		msg.Head, l.f.lacks = l.p.local.head, true
+	}
+	l.f.send(&msg, c.Body, l.p.local.submitted, waiter)
+}
+
+// forwards reports whether a client's write should go to the learner. If not, its chunk will be copied instead.
+func (l *Learner) forwards(op *store.Op) bool {
+	chunk := uint32(op.Offset / cluster.ChunkSize)
+	switch {
+	case op.Length >= cluster.ChunkSize: // deleting whole chunks is right whatever they held
+		return true
+	case op.Length == 0 && len(op.Data.B) == 0: // the seal will carry the head and the writers
+		return false
+	case l.compared && !l.need.Contains(chunk) && l.f.backlog < maxBacklog:
+		return true
+	}
+	l.need.Add(chunk)
+	return false
+}
+
+// Seal ends the filling and returns true, unless some chunk is needed. From
+// here the learner gets every write, and none is acknowledged without it.
+func (l *Learner) Seal() bool {
+	if !l.need.IsEmpty() {
+		return false
+	}
+	local, f := l.p.local, l.f
+	f.required, f.acked, f.confirmed = true, local.submitted, l.p.lastRead
+	f.send(&wire.Apply{Op: wire.ApplySeal, Head: local.head, Detail: wire.Marshal(&local.writers)}, buf.Buf{}, local.submitted, nil)
+	l.sealIndex, l.sealAt, l.sealHead = f.sent, local.submitted, local.head
+	return true
+}
+
+// landed notes that the learner has a change on disk.
+func (l *Learner) landed(index uint64) {
+	if index == l.sealIndex {
+		l.sealed = true
+		l.p.out.push(WantStep{})
+	}
+}
+
+// review asks the log to count a learner that has caught up, or lets go of one that has failed.
+//
+// Once the log has been asked, the request may commit at any time within that epoch,
+// heard of or not. So the learner stays required until the epoch moves on. If it fails
+// meanwhile, the primary moves the epoch on with Renew.
+//
+// A seal is good only in the epoch in which its session opened. A later epoch may
+// stand for the learner's lost disk, or follow one that had it delete its copy. The
+// copies then compare themselves again, which finds little to send.
+func (l *Learner) review() {
+	p, f := l.p, l.f
+	if l.failed() || !p.wantsFilled(f.id) {
+		f.close()
+	}
+	switch {
+	case f.state == closed && p.rec.Epoch > l.askedIn:
+		p.drop(f)
+		p.fillAt = p.now.Add(refillAfter)
+	case f.state == closed:
+		p.log.propose(Topic{Kind: wire.Renew}, wire.Claim{Head: p.rec.Floor})
+	case !l.sealed:
+	case p.rec.Epoch > l.openedIn:
+		p.drop(f)
+		if p.sentBefore == nil {
+			p.sentBefore = map[cluster.NodeID]int64{}
+		}
+		p.sentBefore[f.id] = l.sent
+	case p.local.durable < l.sealAt:
+		p.wantTick()
+	default:
+		t := Topic{Kind: wire.Rejoin, Partner: f.id}
+		if f.id == p.rec.Target {
+			t.Kind = wire.FinishMove
+		}
+		if p.log.ready(t.Kind) && l.stillThere() {
+			l.askedIn = p.rec.Epoch
+			p.log.propose(t, wire.Claim{Head: l.sealHead, Bytes: l.sent, Lacks: f.lacks})
+		}
+	}
+}
+
+// failed is less patient with a learner that is required, since clients wait for it.
+func (l *Learner) failed() bool {
+	f, settings := l.f, l.p.Host.Settings()
+	if f.required {
+		return f.restarted() || f.stall.stuck >= settings.StallAfter || f.peer.Silent() >= settings.SuspectAfter
+	}
+	return f.restarted() || f.stall.stuck >= learnerPatience*settings.StallAfter || f.state == streaming && f.peer.BulkSilent() >= settings.StallAfter
+}
+
+// stillThere reports, once for each confirmation, that a sealed learner has just confirmed its session. The log
+// may be out of reach for long, and on an idle unit nothing else would show that the learner has died meanwhile.
+func (l *Learner) stillThere() bool {
+	if l.question == 0 {
+		l.question = l.p.confirmRead()
+	}
+	if l.f.confirmed < l.question {
+		l.p.wantTick()
+		return false
+	}
+	l.question = 0
+	return true
+}
+
+func (l *Learner) progress() wire.CopyProgress {
+	rec := l.p.rec
+	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Move: l.f.id == rec.Target, Sent: l.sent, Left: int64(l.need.GetCardinality()) * cluster.ChunkSize}
+}

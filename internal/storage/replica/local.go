@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/store"
+)
+
+// opNumber counts the ops that a replica has given to the store, from 1.
+type opNumber uint64
+
+// local is the state of this server's copy, and the ops on their way to its disk.
+type local struct {
+	*env
+	// head and writers include every op submitted. durableHead includes those up to durable.
+	head, durableHead  cluster.Head
+	writers            writers.Table
+	submitted, durable opNumber
+	pending            fifo.Queue[pendingOp]
+	// horizonAt is the op that last changed the writer table's horizon.
+	horizonAt opNumber
+	// setChunks has the last SetChunk of each chunk of an Incomplete unit, at least until the store shows it.
+	setChunks map[int64]setChunk
+}
+
+// pendingOp is an op that is not yet durable.
+type pendingOp struct {
+	head cluster.Head
+	then
+}
+
+// then is what to do once an op is durable: acknowledge a change's call, give an output, or nothing.
+type then struct {
+	ack any
+	out Output
+}
+
+// submit gives an op to the store. If the disk fails, the op never becomes durable, and the unit stalls.
+func (l *local) submit(op *store.Op, after then) wire.Code {
+	if l.rec.Incomplete {
+		if code := l.makePresent(op); code != wire.OK {
+			return code
+		}
+	}
+	table := l.writers
+	if op.Writers != nil {
+		table = op.Writers.Clone() // the store keeps the original
+	}
+	op.Unit = l.rec.ID
+	if code := l.Store.Submit(*op); code != wire.OK {
+		return code
+	}
+	l.submitted++
+	if op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState {
+		l.head = op.Head
+	}
+	l.pending.Push(pendingOp{l.head, after})
+	l.noteSetChunk(op)
+	if table.Record(op.Writer); table.Horizon != l.writers.Horizon {
+		l.horizonAt = l.submitted
+	}
+	l.writers = table
+	return wire.OK
+}
+
+// barrier has something done once all ops so far are durable.
+func (l *local) barrier(after then) wire.Code { return l.submit(&store.Op{Kind: store.Barrier}, after) }
+
+// Durable says that the oldest op that the store had queued is on disk.
+func (r *Replica) Durable() {
+	l := &r.local
+	op := l.pending.Pop()
+	l.durable, l.durableHead = l.durable+1, op.head
+	if op.ack != nil {
+		l.out.ack(Ack{op.ack, wire.OK})
+	} else if op.out != nil {
+		l.out.push(op.out)
+	}
+	if reply, ok := op.out.(*OpenReply); ok {
+		reply.Msg.Lacks = l.missesBlocks()
+		l.out.push(WantStep{})
+	}
+	r.advance()
+}
+
+// stored reports whether none of the blocks in a range within one chunk is a hole.
+func (l *local) stored(from, to int64) bool {
+	_, blocks, _ := l.Store.Chunk(l.rec.ID, from/cluster.ChunkSize) // a failed store refuses the write anyway
+	return blocksOf(from, to).Without(blocks).Empty()
+}
+
+// blocksOf returns the blocks in a range within one chunk.
+func blocksOf(from, to int64) store.Mask {
+	return store.Span(store.BlockIn(from), int((to-from)/cluster.BlockSize))
+}

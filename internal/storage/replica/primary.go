@@ -1,0 +1,270 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/store"
+)
+
+// ReadNumber numbers a primary's reads in order of arrival.
+type ReadNumber uint64
+
+// term is a copy's latest stretch of time as primary.
+type term struct {
+	leading bool
+	// since names the term in receipts. A later term, on any server, has a higher one.
+	since cluster.Epoch
+	// inherited is the head when the term began, and acknowledged that of the last write acknowledged.
+	inherited, acknowledged cluster.Head
+}
+
+// primary puts writes in order, streams them to the followers, and knows how far all of those have come.
+type primary struct {
+	*env
+	log   *proposer
+	local *local
+	trust *trust
+
+	term
+	followers []*follower
+	// complete is set while every secondary is among the followers. Without it nothing has enough consent.
+	complete bool
+	// alone is set while the primary uses its approval to acknowledge writes by itself.
+	alone bool
+	// stalled is set while a disk has stopped, here or on a required follower.
+	stalled bool
+
+	ready       opNumber // nothing is served until this op is durable
+	lastOrdered opNumber // the newest write or fence
+	lastRead    ReadNumber
+	// fenced is the writer table's horizon as every required copy has it on disk.
+	fenced cluster.Generation
+
+	changes changeLog
+	fillAt  time.Time // no learner starts before this
+	// sentBefore has the bytes sent to each learner that will go on in a new session.
+	sentBefore map[cluster.NodeID]int64
+}
+
+func (p *primary) begin() {
+	p.leading, p.ready = true, p.local.submitted
+	p.since, p.inherited = max(p.Joined, p.rec.Epoch), p.local.head
+}
+
+// handOver tells the followers that no more writes will come, so that a new primary need not wait.
+func (p *primary) handOver() {
+	for _, f := range p.followers {
+		if f.required && f.state == streaming {
+			p.out.push(HandOver{f.id, wire.Close{Session: f.session, Record: p.rec.Signed}})
+		}
+	}
+}
+
+func (p *primary) end() {
+	p.leading, p.complete, p.alone, p.stalled, p.changes = false, false, false, false, nil
+	for len(p.followers) > 0 {
+		p.drop(p.followers[0])
+	}
+}
+
+// serving reports whether requests may start.
+func (p *primary) serving() bool { return p.isPrimary() && p.trust.trusted && !p.stalled && p.inStep() }
+
+// inStep reports whether every current copy has on disk all that the term inherited, and gets what is ordered now.
+func (p *primary) inStep() bool {
+	for _, f := range p.followers {
+		if f.learner == nil && f.state != streaming {
+			return false
+		}
+	}
+	return p.complete && p.local.durable >= p.ready
+}
+
+// reviewFollowers keeps, promotes or drops each follower, and keeps a session open with each secondary.
+func (p *primary) reviewFollowers() {
+	for _, f := range slices.Clone(p.followers) {
+		switch current := p.rec.Current(f.id); {
+		case current && f.required:
+			f.learner = nil
+		case current || f.learner == nil:
+			p.drop(f)
+		default:
+			f.learner.review()
+		}
+	}
+	if p.rec.Alone() {
+		p.complete = p.alone
+		return
+	}
+	p.complete, p.alone, p.changes = true, false, nil
+	for _, id := range p.rec.secondaries() {
+		f := p.follower(id)
+		if f == nil {
+			if f = p.add(id); f == nil {
+				p.complete = false
+				continue
+			}
+			f.required = true
+		}
+		p.keepOpen(f)
+	}
+}
+
+// goAlone starts to use an approval to write alone, and reports whether it did. It first
+// moves the head into the approval's epoch, above any write that a stale copy had in flight.
+func (p *primary) goAlone() bool {
+	if !p.rec.Alone() || p.alone || !p.trust.trusted {
+		return false
+	}
+	if p.local.head.Epoch < p.rec.Epoch && p.order(&store.Op{Kind: store.Write}) != wire.OK {
+		p.wantTick()
+		return false
+	}
+	p.complete, p.alone, p.changes = true, true, changeLog{}
+	return true
+}
+
+// retryNow ends the pauses that follow failures.
+func (p *primary) retryNow() {
+	p.fillAt = time.Time{}
+	for _, f := range p.followers {
+		if f.learner == nil {
+			f.openAt = time.Time{}
+		}
+	}
+}
+
+func (p *primary) add(id cluster.NodeID) *follower {
+	peer := p.Host.Peer(id)
+	if peer == nil { // the record came from another copy, ahead of the log's word about this server
+		p.wantTick()
+		return nil
+	}
+	f := &follower{env: p.env, id: id, peer: peer}
+	p.followers = append(p.followers, f)
+	return f
+}
+
+func (p *primary) drop(f *follower) {
+	f.close()
+	p.followers = slices.DeleteFunc(p.followers, func(o *follower) bool { return o == f })
+	p.stalled = false
+}
+
+func (p *primary) follower(id cluster.NodeID) *follower {
+	for _, f := range p.followers {
+		if f.id == id {
+			return f
+		}
+	}
+	return nil
+}
+
+// in returns a session's follower, or nil if the session is over.
+func (p *primary) in(session wire.Session) *follower {
+	for _, f := range p.followers {
+		if f.state != closed && f.session == session {
+			return f
+		}
+	}
+	return nil
+}
+
+func (p *primary) nextHead() cluster.Head {
+	return cluster.Head{Epoch: p.rec.Epoch, Seq: p.local.head.Seq + 1}
+}
+
+// order gives a Write or Zero the next place in the unit's order, here and on the followers.
+func (p *primary) order(op *store.Op) wire.Code {
+	if p.rec.Incomplete && op.Kind == store.Zero && op.Length >= cluster.ChunkSize {
+		return p.zeroByHalves(op)
+	}
+	op.Head, op.Version = p.nextHead(), p.Host.NewVersion()
+	if code := p.local.submit(op, then{}); code != wire.OK {
+		return code
+	}
+	p.lastOrdered = p.local.submitted
+	msg := wire.Apply{Op: wire.ApplyWrite, Offset: op.Offset, Length: op.Length, Version: uint64(op.Version), Head: op.Head, Writer: op.Writer}
+	if op.Kind == store.Zero {
+		msg.Op = wire.ApplyZero
+	}
+	for _, f := range p.followers {
+		switch {
+		case f.state != streaming:
+		case f.required:
+			f.send(&msg, op.Data, p.lastOrdered, nil)
+		case f.learner.forwards(op):
+			data := msg
+			data.Head, data.Writer = cluster.Head{}, writers.Stamp{} // an unfinished copy has no head
+			f.send(&data, op.Data, p.lastOrdered, nil)
+		}
+	}
+	return wire.OK
+}
+
+// room says whether every required copy has room for a write. Asking first keeps the
+// copies equal, so a full disk costs no redundancy. An overwrite needs less room,
+// since a file system on a full volume must be able to delete files.
+func (p *primary) room(from, to int64) wire.Code {
+	if usage := p.Store.Usage(); usage.Full && (usage.Spent || !p.local.stored(from, to)) {
+		return wire.NoSpace
+	}
+	for _, f := range p.followers {
+		switch space := f.peer.Space(); {
+		case !space.Full || !f.required || !space.Spent && p.local.stored(from, to):
+		case space.Recent:
+			return wire.NoSpace
+		default:
+			f.confirm(p.lastRead) // the answer says whether it is still full
+			return wire.Busy
+		}
+	}
+	return wire.OK
+}
+
+// confirmRead numbers a read, and asks every required follower to confirm its session.
+func (p *primary) confirmRead() ReadNumber {
+	p.lastRead++
+	for _, f := range p.followers {
+		if f.required {
+			f.confirm(p.lastRead)
+		}
+	}
+	return p.lastRead
+}
+
+// required returns how many followers are required, and one of them.
+func (p *primary) required() (n int, one *follower) {
+	for _, f := range p.followers {
+		if f.required {
+			n, one = n+1, f
+		}
+	}
+	return n, one
+}
+
+// consent returns the last op that every required copy has on disk, and the last read that all have confirmed.
+func (p *primary) consent() (opNumber, ReadNumber) {
+	committed, confirmed := p.local.durable, ReadNumber(math.MaxUint64)
+	for _, f := range p.followers {
+		if f.required {
+			committed, confirmed = min(committed, f.acked), min(confirmed, f.confirmed)
+		}
+	}
+	return committed, confirmed
+}
+
+// reached returns the highest head that this copy knows every current copy to have reached.
+// A primary serves only once they all hold what it inherited. So that counts too, and covers
+// the last writes of its predecessor.
+func (p *primary) reached() cluster.Head {
+	if p.acknowledged.Compare(p.inherited) < 0 && p.serving() {
+		p.acknowledged = p.inherited
+	}
+	return p.acknowledged
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// proposeAgain is the pause after a request to the log that changed nothing.
+const proposeAgain = 50 * time.Millisecond
+
+// Topic is what the claims in one wire.Change have in common.
+type Topic struct {
+	Kind    wire.ChangeKind
+	Cause   wire.Cause
+	Partner cluster.NodeID
+}
+
+// proposer makes the copy's requests to the log, one of each kind at a time.
+// Each is a compare-and-swap on the unit's epoch, so of two rivals one wins.
+type proposer struct {
+	*env
+	pending   [wire.Renew + 1]bool
+	notBefore time.Time
+}
+
+func (p *proposer) ready(kind wire.ChangeKind) bool { return !p.pending[kind] && p.due(p.notBefore) }
+
+// propose may do nothing. Its callers ask again at each step, for as long as they have cause.
+func (p *proposer) propose(t Topic, claim wire.Claim) {
+	if p.ready(t.Kind) {
+		p.pending[t.Kind] = true
+		claim.Unit, claim.Epoch = p.rec.ID, p.rec.Epoch
+		p.out.push(Propose{t, claim})
+	}
+}
+
+// Proposed says that a request to the log, made in an epoch, has ended. Any record in the answer
+// has been adopted. If there was no answer, the request may still commit for as long as that epoch lasts.
+func (r *Replica) Proposed(now time.Time, kind wire.ChangeKind, epoch cluster.Epoch) {
+	r.log.pending[kind] = false
+	if r.env.rec.Epoch == epoch {
+		r.log.notBefore = now.Add(proposeAgain)
+	}
+	r.Step(now)
+}

@@ -1,0 +1,57 @@
+package replica
+
+import "causeway/internal/cluster/wire"
+
+// startRead has the blocks read, and asks the followers to confirm at the same time. The gateway
+// may do the asking instead if one secondary is the only required follower, since it knows of no other.
+func (c *clients) startRead(q *Request) {
+	switch n, f := c.primary.required(); {
+	case n == 1 && f.learner == nil && q.IO.Op == wire.ReadBeside:
+		q.Session = f.session
+	case n > 0:
+		q.number = c.primary.confirmRead()
+		c.reads.Push(q)
+	}
+	q.unread = true
+	if c.ranges.acquire(&q.hold); q.number != 0 || q.hold.blockers > 0 {
+		c.wantTick()
+	}
+}
+
+// continueRead runs once no write to the range is in flight. If those writes
+// were given up instead of acknowledged, so was this read: see stopLeading.
+func (c *clients) continueRead(q *Request) {
+	if q.answered {
+		c.ranges.release(&q.hold)
+	} else {
+		c.out.push(Read{q})
+	}
+}
+
+// ReadDone ends a Read. The code is wire.Corrupt if no copy has the data. After any
+// other failure the gateway tries again, and by then another copy may have taken over.
+func (r *Replica) ReadDone(q *Request, code wire.Code) {
+	c := &r.clients
+	c.ranges.release(&q.hold)
+	switch code {
+	case wire.OK:
+		q.unread = false
+		c.finishRead(q)
+	case wire.Corrupt:
+		c.answer(q, code)
+	default:
+		c.refuse(q)
+	}
+}
+
+func (c *clients) popRead() *Request {
+	q := c.reads.Pop()
+	q.number = 0
+	return q
+}
+
+func (c *clients) finishRead(q *Request) {
+	if !q.unread && q.number == 0 {
+		c.answer(q, wire.OK)
+	}
+}

@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/store"
+)
+
+// receiver is the follower's end of a session.
+type receiver struct {
+	*env
+	local *local
+	trust *trust
+
+	following *following // nil if no session is open
+	// The last Open that was accepted. No older one will be.
+	lastEpoch   cluster.Epoch
+	lastSession wire.Session
+}
+
+// following is the open session.
+type following struct {
+	session wire.Session
+	primary *cluster.Node
+	applied uint64 // the last Index
+	// early holds changes that overtook others on another connection.
+	early map[uint64][]Change
+}
+
+// Change is one change in a session, as it reaches a follower.
+type Change struct {
+	wire.Apply
+	// From is the name of the server that sent it.
+	From string
+	Data buf.Buf
+	// Chunk describes the Data of an ApplyChunk, which is the whole chunk. It is nil if that did not all arrive.
+	Chunk *wire.Chunk
+	// Call comes back in an Ack. It is not nil.
+	Call any
+}
+
+// Following returns the session that the copy follows at this moment.
+func (r *Replica) Following() (wire.Session, bool) {
+	if f := r.receiver.following; f != nil {
+		return f.session, true
+	}
+	return wire.Session{}, false
+}
+
+// Follows reports whether that session is the named server's.
+func (r *Replica) Follows(from string, session wire.Session) bool {
+	f := r.receiver.following
+	return f != nil && f.session == session && f.primary.Name == from
+}
+
+// Open takes a server's request to start a session, and answers it with an OpenReply.
+// The record in the message has been adopted, if it is the log's.
+func (r *Replica) Open(from *cluster.Node, msg *wire.Open, call any) {
+	v, reply := &r.receiver, &OpenReply{Call: call, Msg: wire.Opened{Joined: r.env.Joined}}
+	age := cmp.Or(cmp.Compare(msg.Epoch, v.lastEpoch), msg.Session.Compare(v.lastSession))
+	switch {
+	case v.rec.Epoch > msg.Epoch:
+		reply.Code, reply.Msg.Record = wire.Stale, v.rec.Signed
+	case v.rec.Epoch < msg.Epoch:
+		reply.Code = wire.Busy // until the managers tell this server
+	case from.ID != v.rec.Primary || from.ID == v.Self || v.rec.Lost || !v.rec.Holds(v.Self):
+		reply.Code = wire.Denied
+	case age < 0 || v.dropped || v.rec.AsideOn(v.Self) != nil:
+		reply.Code = wire.NoSession
+	default:
+		op := store.Op{Kind: store.Barrier} // enough for a request that was sent again
+		if age > 0 {
+			r.clients.stopLeading()
+			v.begin(from, msg, &op)
+		}
+		reply.Msg.Head, reply.Msg.Trusted = v.local.head, v.trust.trusted
+		if reply.Code = v.local.submit(&op, then{out: reply}); reply.Code == wire.OK {
+			return
+		}
+		v.close()
+	}
+	v.out.push(reply)
+}
+
+// begin replaces the open session. A current copy follows the new one only if the heads are equal.
+func (v *receiver) begin(from *cluster.Node, msg *wire.Open, op *store.Op) {
+	v.close()
+	v.lastEpoch, v.lastSession = msg.Epoch, msg.Session
+	if !v.rec.Current(v.Self) {
+		// Until it is sealed this copy is a mixture, so it forgets its head and loses every comparison.
+		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}}
+		v.trust.trusted = false
+	} else if !v.trust.compare(from.ID, msg.Head, msg.Trusted) {
+		return
+	}
+	v.following = &following{session: msg.Session, primary: from, early: map[uint64][]Change{}}
+}
+
+// HandedOver takes a HandOver in the session that the copy Follows, and the record in it if that is the log's.
+func (r *Replica) HandedOver(now time.Time, rec *Record) {
+	r.receiver.close()
+	r.Adopt(now, rec)
+}
+
+func (v *receiver) close() {
+	f := v.following
+	if f == nil {
+		return
+	}
+	v.following = nil
+	v.out.push(Unfollowed{})
+	for _, index := range slices.Sorted(maps.Keys(f.early)) {
+		v.applyEarly(f, index) // which now refuses them
+	}
+}
+
+// Apply takes a change, and answers it with an Ack once it is durable, and so are all before it.
+func (r *Replica) Apply(c *Change) {
+	v, f := &r.receiver, r.receiver.following
+	switch {
+	case !r.Follows(c.From, c.Session):
+		v.out.ack(Ack{c.Call, wire.NoSession})
+	case c.Index > f.applied+1:
+		c.Data.Retain()
+		f.early[c.Index] = append(f.early[c.Index], *c)
+	default:
+		v.apply(c)
+		for len(f.early[f.applied+1]) > 0 {
+			v.applyEarly(f, f.applied+1)
+		}
+	}
+}
+
+func (v *receiver) applyEarly(f *following, index uint64) {
+	changes := f.early[index]
+	delete(f.early, index)
+	for i := range changes {
+		v.apply(&changes[i])
+		changes[i].Data.Release()
+	}
+}
+
+// apply takes the session's next change, or answers one that was sent again.
+func (v *receiver) apply(c *Change) {
+	f := v.following
+	if f == nil {
+		v.out.ack(Ack{c.Call, wire.NoSession})
+		return
+	}
+	op, code := store.Op{Kind: store.Barrier}, wire.OK
+	fresh := c.Index > f.applied
+	if fresh {
+		code = v.toOp(c, &op)
+	}
+	if code == wire.OK {
+		code = v.local.submit(&op, then{ack: c.Call})
+	}
+	switch {
+	case code != wire.OK:
+		v.out.ack(Ack{c.Call, code})
+		v.close()
+		// With no room here, the primary has a write that can never be acknowledged, and that
+		// nobody has seen. Keeping this copy takes it back, and gives the client its ENOSPC.
+		v.trust.setBehind(f.primary.ID, code == wire.NoSpace)
+		v.out.push(WantStep{})
+	case fresh:
+		f.applied++
+		v.trust.trusted = v.trust.trusted || c.Op == wire.ApplySeal
+	}
+}
+
+// toOp turns a change into an op for the store.
+func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
+	*op = store.Op{Offset: c.Offset, Length: c.Length, Version: store.Version(c.Version), Head: c.Head, Writer: c.Writer}
+	switch c.Op {
+	case wire.ApplyWrite:
+		op.Kind, op.Data = store.Write, c.Data
+	case wire.ApplyRepair:
+		op.Kind, op.Data = store.Repair, c.Data
+	case wire.ApplyZero:
+		op.Kind = store.Zero
+	case wire.ApplySeal:
+		table := &writers.Table{}
+		if wire.Unmarshal(c.Detail, table) != nil || !table.Valid() {
+			return wire.Invalid
+		}
+		op.Kind, op.Writers = store.SetState, table
+	case wire.ApplyFence:
+		var fence cluster.Fence
+		if wire.Unmarshal(c.Detail, &fence) != nil || len(fence.Spared) > writers.MaxShared {
+			return wire.Invalid
+		}
+		op.Kind, op.Writers = store.SetState, new(v.local.writers.Behind(&fence))
+	case wire.ApplyChunk:
+		if c.Chunk == nil {
+			return wire.Invalid
+		}
+		if !store.Mask(c.Chunk.Blocks).Empty() && v.rec.Target == v.Self && v.Store.Usage().Full {
+			return wire.NoSpace // what room is left is for the units that live here
+		}
+		op.Kind, op.Data = store.SetChunk, c.Data
+		op.Blocks, op.Bad, op.Patch, op.Changed = c.Chunk.Blocks, c.Chunk.Bad, c.Chunk.Patch, c.Chunk.Changed
+		v.local.markMissing(op, c.Chunk)
+	default:
+		return wire.Invalid
+	}
+	return wire.OK
+}

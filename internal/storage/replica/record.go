@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Record is the log's record of a unit, with its copies as lists. The rules use
+// the lists, and never the Unit's Secondary or Degraded.
+type Record struct {
+	cluster.Unit
+	// Signed proves the record to another node.
+	Signed *wire.Signed
+	// InSync lists the current copies, the primary first. Stale lists those that must catch up.
+	InSync, Stale []cluster.NodeID
+}
+
+// RecordOf lists the copies of a unit.
+func RecordOf(u cluster.Unit, signed *wire.Signed) *Record {
+	copies, current := []cluster.NodeID{u.Primary, u.Secondary}, 2
+	if u.Degraded {
+		current = 1
+	}
+	return &Record{Unit: u, Signed: signed, InSync: copies[:current:current], Stale: copies[current:]}
+}
+
+// Current reports whether the log counts a server's copy as holding every acknowledged write.
+func (r *Record) Current(id cluster.NodeID) bool { return !r.Lost && slices.Contains(r.InSync, id) }
+
+// Holds reports whether a server keeps any copy of the unit.
+func (r *Record) Holds(id cluster.NodeID) bool { return r.listed(id) || r.Unit.Holds(id) }
+
+// Alone reports whether the primary is the only current copy, and so approved to acknowledge writes by itself.
+func (r *Record) Alone() bool { return len(r.InSync) == 1 }
+
+func (r *Record) secondaries() []cluster.NodeID { return r.InSync[1:] }
+func (r *Record) stale(id cluster.NodeID) bool  { return slices.Contains(r.Stale, id) }
+
+// listed is true of current and stale copies, but not of a move's target or of a copy that is merely kept.
+func (r *Record) listed(id cluster.NodeID) bool { return slices.Contains(r.InSync, id) || r.stale(id) }

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// A job that cannot read some blocks for a learner sends the rest, so that one bad
+// sector does not keep a whole unit on one copy. The learner lists those blocks as
+// missing, and is counted. Three rules keep that from becoming loss:
+//
+//   - A move to such a copy keeps the one that it replaces, in the record's Sources.
+//   - A resync leaves a stale copy's blocks alone where it is known to have them.
+//   - The primary fetches missing blocks for every copy, from wherever they can
+//     be read. Only then, or at an operator's word, does the log let a source go.
+
+// Donors are the copies that a primary may ask for blocks which it cannot read. The caller has a Hold on those.
+type Donors struct {
+	Epoch cluster.Epoch
+	// Secondaries have applied the same writes.
+	Secondaries []wire.Session
+	// Learners may be behind, so a block of theirs counts only if it fits the primary's checksum.
+	// They must be asked all the same: a resync is about to overwrite what may be the last good copy.
+	Learners []wire.Session
+	// Former copies are in no session. They can supply missing blocks: see HasReached.
+	Former []cluster.NodeID
+}
+
+// Donors returns false unless this copy leads, and every secondary is in step with it.
+func (r *Replica) Donors() (Donors, bool) {
+	p := &r.primary
+	d := Donors{Epoch: p.rec.Epoch, Former: slices.Concat(p.rec.Sources, p.rec.Stale)}
+	for _, f := range p.followers {
+		if f.state == streaming && f.learner == nil {
+			d.Secondaries = append(d.Secondaries, f.session)
+		} else if f.state == streaming {
+			d.Learners = append(d.Learners, f.session)
+		}
+	}
+	return d, p.inStep()
+}
+
+// Repair is good data for blocks that a copy cannot read.
+type Repair struct {
+	// On is the session of one of the Secondaries, or zero for this copy.
+	On     wire.Session
+	Offset int64
+	Data   buf.Buf
+}
+
+// Repair rewrites blocks with what the donors gave, and wakes the waiter once this copy has them on disk.
+// A Hold keeps back only the writes that this copy orders, so it refuses if another may have led meanwhile.
+func (r *Replica) Repair(from *Donors, repairs []Repair, waiter any) wire.Code {
+	p := &r.primary
+	if !p.leading || p.rec.Epoch != from.Epoch || slices.ContainsFunc(from.Secondaries, func(s wire.Session) bool { return p.in(s) == nil }) {
+		return wire.Busy
+	}
+	for _, repair := range repairs {
+		if f := p.in(repair.On); f != nil {
+			f.send(&wire.Apply{Op: wire.ApplyRepair, Offset: repair.Offset}, repair.Data, p.local.submitted, nil)
+		} else {
+			_ = p.local.submit(&store.Op{Kind: store.Repair, Offset: repair.Offset, Data: repair.Data}, then{}) // if refused, they stay bad
+		}
+	}
+	return p.local.barrier(then{out: Wake{waiter}})
+}
+
+// HasReached reports whether this copy was once whole at or after a head. It then has the
+// content of each block that has not been written since: a resync only ever replaces a block
+// with its later content, or makes it unreadable. An old disk has not reached the head.
+// Accepting a loss starts another history, so a head from before that proves nothing.
+func (r *Replica) HasReached(head cluster.Head) bool {
+	return !r.env.dropped && r.local.hasReached(head)
+}
+
+func (l *local) hasReached(head cluster.Head) bool {
+	return head != cluster.Head{} && head.Epoch >= l.rec.Accepted && l.Store.Reached(l.rec.ID).Compare(head) >= 0
+}
+
+// markMissing says what becomes of the blocks that the sender of a chunk could not read.
+// The op's Head is one since which none has been written, or zero if no copy will ever have them.
+func (l *local) markMissing(op *store.Op, c *wire.Chunk) {
+	if l.hasReached(c.Since) {
+		if !op.Patch {
+			op.Patch, op.Changed = true, store.Span(0, store.ChunkBlocks)
+		}
+		kept := op.Bad.And(c.Missing)
+		op.Changed, op.Bad = op.Changed.Without(kept), op.Bad.Without(kept)
+	} else if !op.Bad.Empty() && op.Bad.Without(c.Missing).Empty() {
+		op.Head = c.Since // the earlier the head, the more copies have reached it
+	}
+}
+
+func (l *local) missesBlocks() bool { return l.Store.Shortfall(l.rec.ID).Blocks > 0 }
+
+// wantsFetch reports whether the primary has blocks to fetch, or sources to release.
+func (p *primary) wantsFetch() bool {
+	lacks := func(f *follower) bool { return f.learner == nil && f.lacks }
+	return p.leading && (len(p.rec.Sources) > 0 || slices.ContainsFunc(p.followers, lacks) || p.local.missesBlocks())
+}
+
+func (r *Replica) reviewMissing() {
+	if !r.fetching && r.FetchMore() {
+		r.env.out.push(Fetch{})
+	}
+}
+
+// FetchMore ends a pass of a Fetch, and says whether to make another.
+func (r *Replica) FetchMore() bool {
+	r.fetching = r.primary.wantsFetch()
+	return r.fetching
+}
+
+// Lacks takes a secondary's word on whether it is missing blocks.
+func (r *Replica) Lacks(session wire.Session, lacks bool) {
+	if f := r.primary.in(session); f != nil { // a later session finds out for itself
+		f.lacks = lacks
+	}
+}

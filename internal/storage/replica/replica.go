@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+const (
+	// handoverWait is how long a new primary lets the old one finish its writes.
+	// If it does, the heads are equal and the swap needs no resync.
+	handoverWait = 50 * time.Millisecond
+	// deleteAfter is how long a copy outlives its place in the record, so that a
+	// primary that has moved away can finish the writes that it has in flight.
+	deleteAfter = 2 * time.Second
+)
+
+// Replica is one server's copy of one unit. It is not safe for concurrent use.
+//
+// It hands each event to the part that it concerns, and decides which role the
+// copy plays. Each part uses only those above it in this list.
+type Replica struct {
+	env      env
+	log      proposer // requests to the log
+	local    local    // the ops given to the store
+	trust    trust    // whether the copy has every acknowledged write
+	receiver receiver // the session that the copy follows
+	primary  primary  // the sessions that it leads
+	clients  clients  // the gateways' requests
+	failover failover // when to ask that another copy be dropped
+
+	handoverBy, deleteAt time.Time
+	fetching             bool         // from a Fetch until FetchMore says no
+	logged               cluster.Head // the highest floor that a manager has said that the log has
+}
+
+// New returns the replica of a unit, as the store holds it. It does nothing until its first Step or Adopt.
+func New(cfg Config, rec *Record) *Replica {
+	r := &Replica{env: env{Config: cfg, rec: rec}}
+	e := &r.env
+	r.log = proposer{env: e}
+	r.local = local{env: e}
+	r.local.head, r.local.writers = cfg.Store.State(rec.ID)
+	r.local.durableHead = r.local.head
+	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
+	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust}
+	r.primary = primary{env: e, log: &r.log, local: &r.local, trust: &r.trust}
+	r.clients = clients{env: e, local: &r.local, trust: &r.trust, primary: &r.primary}
+	r.failover = failover{env: e, log: &r.log, local: &r.local, trust: &r.trust, primary: &r.primary, clients: &r.clients}
+	return r
+}
+
+// Next returns the next thing to do, or nil. It is valid until Next is called again.
+// The caller may report further events before then, and must go on until it gets nil.
+// Data that came with an event must stay valid as long.
+func (r *Replica) Next() Output {
+	for {
+		if out := r.env.out.pop(); out != nil {
+			return out
+		}
+		if !r.clients.resume() {
+			return nil
+		}
+	}
+}
+
+// Adopt takes a record that is known to come from the log. It ignores nil, or one that is not newer.
+func (r *Replica) Adopt(now time.Time, rec *Record) {
+	if rec != nil && rec.Epoch > r.env.rec.Epoch {
+		// The suspicions and pauses were all about the old record.
+		r.env.rec = rec
+		r.trust.behind, r.failover.hints = nil, hints{}
+		r.log.notBefore = time.Time{}
+		r.primary.retryNow()
+	}
+	r.Step(now)
+}
+
+// Step does whatever the record and the state call for. It may be called at any
+// time, and must be when the log's word about another server has changed.
+func (r *Replica) Step(now time.Time) {
+	e := &r.env
+	if e.now = now; e.dropped {
+		return
+	}
+	r.trust.judge()
+	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() {
+		r.lead()
+	} else {
+		r.yield()
+	}
+	r.failover.review()
+	r.advance()
+	r.deleteIfUnplaced()
+}
+
+// lead makes the copy primary, and brings its followers into line with the record.
+func (r *Replica) lead() {
+	if !r.primary.leading {
+		if r.awaitsHandover() {
+			return
+		}
+		r.receiver.close() // from here the old primary can get no consent
+		r.primary.begin()
+		r.handoverBy = time.Time{}
+	}
+	r.primary.reviewFollowers()
+	if r.primary.goAlone() {
+		for _, q := range r.clients.writes.All() {
+			r.primary.noteChange(q.Range())
+		}
+	}
+	r.primary.startLearners()
+	r.reviewMissing()
+}
+
+// awaitsHandover gives a primary whose copy is still wanted a moment to finish.
+func (r *Replica) awaitsHandover() bool {
+	e, old := &r.env, r.receiver.following
+	if old == nil || e.rec.Alone() || e.rec.stale(old.primary.ID) {
+		return false
+	}
+	if r.handoverBy.IsZero() {
+		r.handoverBy = e.now.Add(handoverWait)
+	}
+	return !e.due(r.handoverBy)
+}
+
+// yield ends the copy's time as primary. In an orderly swap or move it first
+// finishes the requests in flight, so that all heads end up equal.
+func (r *Replica) yield() {
+	e := &r.env
+	r.handoverBy = time.Time{}
+	r.clients.refuseParked()
+	switch {
+	case !r.primary.leading:
+	case e.rec.Alone() || e.rec.Lost || e.rec.stale(e.Self):
+		r.clients.stopLeading()
+	case r.clients.inFlight():
+		e.wantTick()
+	default:
+		r.primary.handOver()
+		r.clients.stopLeading()
+	}
+}
+
+// advance answers the requests that have every required copy's consent, and starts those that were parked.
+func (r *Replica) advance() {
+	if !r.primary.leading {
+		return
+	}
+	r.clients.finish()
+	if r.env.isPrimary() {
+		r.clients.unpark()
+	} else {
+		r.yield()
+	}
+}
+
+// deleteIfUnplaced deletes the copy once the log has placed the unit elsewhere. The log does that
+// only to a stale copy, or when a successor that has every acknowledged write has become current.
+func (r *Replica) deleteIfUnplaced() {
+	switch e := &r.env; {
+	case e.rec.Holds(e.Self):
+		r.deleteAt = time.Time{}
+	case r.deleteAt.IsZero():
+		r.deleteAt = e.now.Add(deleteAfter)
+		e.wantTick()
+	case e.due(r.deleteAt):
+		r.Remove()
+	}
+}
+
+// Stop ends the copy's part in the unit, and leaves its data alone.
+func (r *Replica) Stop() {
+	r.env.dropped = true
+	r.clients.stopLeading()
+	r.receiver.close()
+}
+
+// Remove takes the log's word that the copy is no longer wanted.
+func (r *Replica) Remove() {
+	if !r.env.dropped {
+		r.Stop()
+		r.env.out.push(Delete{})
+	}
+}

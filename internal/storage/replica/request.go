@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Request is a gateway's read or write. It gets exactly one Answer.
+type Request struct {
+	IO wire.IO
+	// Gateway is the sender's name.
+	Gateway string
+	// Data is a write's, and must stay valid until the Answer.
+	Data buf.Buf
+	// Call is the caller's own.
+	Call any
+	Result
+
+	answered bool
+	hold     Hold
+
+	// A write is acknowledged when op is on every required copy. head is the unit's after it.
+	op   opNumber
+	head cluster.Head
+
+	// A read is answered when it has been read, and its number has been confirmed.
+	unread bool
+	number ReadNumber // zero if it waits for no confirmation
+}
+
+// Result is the outcome of a Request. The caller keeps the data that it has read.
+type Result struct {
+	Code wire.Code
+	// Receipt goes with a read or write that succeeded.
+	Receipt wire.Receipt
+	// Session, unless zero, is what the gateway must find the secondary following. See wire.ReadBeside.
+	Session wire.Session
+	// Extents answer a wire.Map.
+	Extents []wire.Extent
+	// Record goes with wire.Stale.
+	Record *wire.Signed
+	// Duplicate is set for a write that had already taken effect, and Alone for one that was acknowledged on one copy.
+	Duplicate, Alone bool
+}
+
+// Range returns the whole blocks that the request touches.
+func (q *Request) Range() (from, to int64) {
+	const within = cluster.BlockSize - 1
+	return q.IO.Offset &^ within, (q.IO.Offset + q.IO.Length + within) &^ within
+}
+
+// Forgotten reports whether the replica has answered the request and keeps no pointer to it.
+func (q *Request) Forgotten() bool { return q.answered && q.hold.state == released && q.number == 0 }
+
+// partial reports whether the request covers only part of some block.
+func (q *Request) partial() bool { return !q.IO.Aligned(cluster.BlockSize) }

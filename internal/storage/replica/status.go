@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+)
+
+// Record returns the newest record that has arrived. It never changes.
+func (r *Replica) Record() *Record { return r.env.rec }
+
+// Stopped reports whether the copy has no further part in the unit.
+func (r *Replica) Stopped() bool { return r.env.dropped }
+
+// Serving reports whether requests may start.
+func (r *Replica) Serving() bool { return r.primary.serving() }
+
+// Partners lists the unit's other copies, current or stale, if this is one.
+func (r *Replica) Partners() []cluster.NodeID {
+	e := &r.env
+	if !e.rec.listed(e.Self) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Concat(e.rec.InSync, e.rec.Stale), func(id cluster.NodeID) bool { return id == e.Self })
+}
+
+// InDoubt reports whether the unit may have no good copy. A stale copy that is
+// being filled knows of one, since only a trusted primary fills another.
+func (r *Replica) InDoubt() bool {
+	e := &r.env
+	return e.rec.Lost || !r.trust.trusted && e.rec.Target != e.Self && (r.receiver.following == nil || e.rec.Current(e.Self))
+}
+
+// Report adds the copy's part to its server's report to the managers.
+//
+// That includes the floor: a head that every current copy has reached. If all copies
+// are put back to an earlier state and no gateway remembers, only the log can tell.
+// Telling it before each acknowledgement would put the managers on the path of every
+// write. So the floor goes with each report, until a manager answers that the log has it.
+func (r *Replica) Report(status *wire.Status) {
+	e := &r.env
+	if g := r.local.writers.Highest(); writers.Overtakable(g) { // a made-up one would hide the others
+		status.Generation = max(status.Generation, g)
+	}
+	if head := r.primary.reached(); e.rec.Raises(head) && head.Compare(r.logged) > 0 && e.rec.listed(e.Self) {
+		status.Floors = append(status.Floors, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
+	}
+	if wait, ok := r.trust.waitsFor(); ok {
+		status.Waits = append(status.Waits, wait)
+	}
+	for _, f := range r.primary.followers {
+		if !f.required {
+			status.Copies = append(status.Copies, f.learner.progress())
+		}
+	}
+}
+
+// Logged takes a manager's word that the log has a floor.
+func (r *Replica) Logged(floor cluster.Head) { r.logged = cluster.MaxHead(r.logged, floor) }

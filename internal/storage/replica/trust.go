@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// trust is whether this copy is known to hold every acknowledged write.
+//
+// After a restart the log's word that a copy is current is not enough, since the
+// disk may have been put back to an earlier state. The log itself catches a disk
+// from before the server's last start. A later one is trusted only once its head
+// has reached each of these:
+//
+//   - The head of another current copy, if there is one. The higher of the two has
+//     all that the lower has, so it is whole unless both disks are old.
+//   - The floor in the record. See Report.
+//   - Every receipt that it has been shown. A primary gives a receipt with each answer,
+//     and gateways keep the highest. The copy asks them all, unless a trusted
+//     copy has vouched for it.
+//
+// An untrusted copy does not serve, and asks the log to drop only copies that have
+// no more than it. If it ends up alone and still falls short, it tells the log, and
+// the unit waits for the right disk or an operator.
+type trust struct {
+	*env
+	log   *proposer
+	local *local
+
+	trusted bool
+	level   level
+	// behind lists the current copies that cannot go on beside this one, and have no more than it.
+	behind []cluster.NodeID
+	// shown is the highest head that a receipt has shown to be needed.
+	shown cluster.Head
+	// gateways is how far the asking for their receipts has come, and round counts the times that it has begun.
+	gateways inquiry
+	round    int
+}
+
+// level is a finding that another current copy has no more than this one.
+type level struct {
+	found bool
+	// with names that copy. Zero means all the others.
+	with cluster.NodeID
+	// vouched is set if that copy was trusted.
+	vouched bool
+}
+
+type inquiry uint8
+
+const (
+	unasked inquiry = iota
+	asking
+	heard
+)
+
+// bornHere reports whether the unit began empty on this server while this process ran, so that its disk cannot be old.
+func bornHere(e *env) bool {
+	return e.rec.Born > e.Joined && e.rec.Target != e.Self && e.rec.Floor == cluster.Head{}
+}
+
+// judge trusts a current copy as soon as the evidence allows.
+func (t *trust) judge() {
+	switch {
+	case t.rec.Contested():
+		t.gateways = unasked // they may yet get receipts from the server's earlier process
+	case !t.rec.Current(t.Self):
+		t.level = level{}
+	case t.trusted:
+	case t.isPrimary() && t.rec.Accepted > t.Joined:
+		t.trusted = true // an operator has chosen this copy
+	case t.gateways == unasked:
+		t.gateways, t.round = asking, t.round+1
+		t.out.push(AskGateways{t.round})
+		t.judge()
+	case !t.rec.Alone():
+		t.judgeWithOthers()
+	case t.gateways == heard:
+		t.judgeAlone()
+	}
+}
+
+// compare takes another current copy's head, and reports whether it is equal to this one's.
+func (t *trust) compare(with cluster.NodeID, head cluster.Head, trusted bool) bool {
+	order := t.local.head.Compare(head)
+	if order >= 0 {
+		t.level = level{found: true, with: with, vouched: trusted}
+	} else if t.level.with == with || !t.rec.Current(t.level.with) {
+		t.level = level{}
+	}
+	t.setBehind(with, order > 0)
+	t.judgeWithOthers()
+	return order == 0
+}
+
+func (t *trust) setBehind(id cluster.NodeID, behind bool) {
+	if t.behind = slices.DeleteFunc(t.behind, func(o cluster.NodeID) bool { return o == id }); behind {
+		t.behind = append(t.behind, id)
+	}
+}
+
+// judgeWithOthers judges one of several current copies. If the others lack the same
+// writes, the primary has them dropped, so that judgeAlone can tell the log.
+func (t *trust) judgeWithOthers() {
+	switch {
+	case t.trusted || !t.level.found || !t.level.vouched && t.gateways != heard:
+	case t.local.head.Compare(t.needed()) >= 0:
+		t.trusted = true
+	case t.isPrimary():
+		for _, id := range t.rec.secondaries() {
+			if t.level.with == id || t.level.with == 0 {
+				t.setBehind(id, true)
+			}
+		}
+	}
+}
+
+// judgeAlone judges an only copy. If it falls short, the log is told. A gateway forgets when it
+// restarts, and the log must know that this start wrote nothing, so that the right disk is still welcome.
+func (t *trust) judgeAlone() {
+	needed := t.needed()
+	switch lacking := t.local.head.Compare(needed) < 0; {
+	case lacking && (!t.rec.Lacking || needed != t.rec.Floor):
+		t.log.propose(Topic{Kind: wire.Renew, Cause: wire.Differs}, wire.Claim{Head: needed})
+	case lacking:
+	case t.rec.Lacking:
+		t.log.propose(Topic{Kind: wire.Renew}, wire.Claim{Head: needed})
+	default:
+		t.trusted = true
+	}
+}
+
+// needed returns the head that all the evidence says a current copy has reached.
+func (t *trust) needed() cluster.Head {
+	if t.rec.Raises(t.shown) {
+		return t.shown
+	}
+	return t.rec.Floor
+}
+
+// weigh takes a receipt as evidence, and reports whether it shows that a primary lacks writes.
+//
+// A receipt can come late, when the primary already serves and its own writes have
+// carried its head past the lost ones. So one from an earlier term is held against
+// the head that this term inherited. If the term has acknowledged writes, the history
+// has forked: no disk has both branches, and only an operator can choose. The same goes
+// if the head has passed the receipt's, since no floor could then tell the disks apart.
+func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
+	switch {
+	case t.trusted && (!term.leading || receipt.Since >= term.since || receipt.Head.Compare(term.inherited) <= 0):
+		return false
+	case !t.rec.Counts(receipt.Head):
+		return false
+	case t.trusted:
+		if term.acknowledged.Compare(term.inherited) > 0 || t.local.head.Compare(receipt.Head) >= 0 {
+			receipt.Head = t.rec.ForkedFloor()
+		}
+		t.trusted, t.level, refuted = false, level{found: true, vouched: true}, true
+		t.out.push(OldDisk{})
+	}
+	t.shown = cluster.MaxHead(t.shown, receipt.Head)
+	return refuted
+}
+
+// waitsFor says what keeps a current copy from being trusted, unless that is only the gateways' answers.
+func (t *trust) waitsFor() (wire.Wait, bool) {
+	wait := wire.Wait{Unit: t.rec.ID}
+	if t.trusted || !t.rec.Current(t.Self) || (t.rec.Alone() || t.level.found) && t.gateways != heard {
+		return wait, false
+	}
+	if i := slices.IndexFunc(t.rec.InSync, func(id cluster.NodeID) bool { return id != t.Self }); i >= 0 {
+		wait.For = t.rec.InSync[i]
+	}
+	return wait, true
+}
+
+// Receipt takes a gateway's answer to AskGateways. One that comes late still counts.
+func (r *Replica) Receipt(now time.Time, receipt wire.Receipt) {
+	r.clients.checkReceipt(receipt)
+	r.Step(now)
+}
+
+// GatewaysHeard ends a round of AskGateways.
+func (r *Replica) GatewaysHeard(now time.Time, round int) {
+	if t := &r.trust; t.gateways == asking && t.round == round {
+		t.gateways = heard
+	}
+	r.Step(now)
+}

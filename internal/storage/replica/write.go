@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/store"
+)
+
+func (c *clients) startWrite(q *Request) {
+	q.hold.kind = writing
+	if q.partial() {
+		q.hold.kind = merging
+	}
+	c.ranges.acquire(&q.hold)
+}
+
+// continueWrite runs once the write has its range. Copies exchange and store only
+// whole blocks, so for a write that covers part of one, the rest is read first.
+func (c *clients) continueWrite(q *Request) {
+	switch {
+	case !c.admit(q):
+		c.ranges.release(&q.hold)
+	case q.hold.kind == merging:
+		c.out.push(Read{q})
+	default:
+		c.commit(q, q.Data)
+	}
+}
+
+// Merge ends the Read for a write. It puts the write's data into the blocks, and writes those.
+func (r *Replica) Merge(q *Request, blocks buf.Buf) {
+	c := &r.clients
+	if !c.admit(q) {
+		c.ranges.release(&q.hold)
+		return
+	}
+	copy(blocks.B[q.IO.Offset-q.hold.from:], q.Data.B)
+	c.commit(q, blocks)
+}
+
+// commit gives an admitted write its place in the unit's order.
+//
+// A duplicate takes no place of its own. It waits for every write so far, its original
+// among them, so it too is acknowledged only once it is on every required copy.
+func (c *clients) commit(q *Request, blocks buf.Buf) {
+	code := wire.OK
+	switch ruling := c.local.writers.Rule(q.IO.Writer); {
+	case ruling == writers.Displaced || c.fence().Refuses(q.IO.Writer.Generation):
+		code = wire.Displaced
+	case ruling == writers.Superseded:
+		code = wire.Superseded
+	case ruling == writers.Duplicate:
+		q.Duplicate = true
+	default:
+		code = c.order(q, blocks)
+	}
+	if code != wire.OK {
+		c.answer(q, code)
+		c.ranges.release(&q.hold)
+		return
+	}
+	q.op, q.head, q.hold.kind = c.primary.lastOrdered, c.local.head, ordered
+	c.writes.Push(q)
+	c.wantTick()
+	c.finish()
+	c.unpark()
+}
+
+func (c *clients) order(q *Request, blocks buf.Buf) wire.Code {
+	p, from, to := c.primary, q.hold.from, q.hold.to
+	if !p.roomForWriter(q.IO.Writer.Generation) {
+		return wire.Busy // until the log's next fence arrives
+	}
+	op := store.Op{Kind: store.Write, Offset: from, Data: blocks, Writer: q.IO.Writer}
+	if q.IO.Op == wire.Zero {
+		op.Kind, op.Data, op.Length = store.Zero, buf.Buf{}, to-from
+	} else if len(blocks.B) > 0 {
+		if code := p.room(from, to); code != wire.OK {
+			return code
+		}
+	}
+	p.noteChange(from, to)
+	return p.order(&op)
+}
+
+func (c *clients) acknowledge(q *Request) {
+	p := c.primary
+	p.acknowledged, q.Alone = cluster.MaxHead(p.acknowledged, q.head), p.alone
+	c.answer(q, wire.OK)
+	c.ranges.release(&q.hold)
+}

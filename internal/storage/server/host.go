@@ -1,0 +1,44 @@
+package server
+
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
+)
+
+// host is a replica.Host.
+type host struct{ s *Server }
+
+func (h host) Settings() *cluster.Settings          { return h.s.settings() }
+func (h host) Node(id cluster.NodeID) *cluster.Node { return h.s.member.View().Node(id) }
+func (h host) Named(name string) *cluster.Node      { return h.s.member.View().Named(name) }
+func (h host) DiskStalled() bool                    { return h.s.watchdog.diskStalled.Load() }
+func (h host) NewSession() uint64                   { return h.s.sessions.Add(1) }
+func (h host) NewVersion() store.Version            { return store.Version(h.s.versions.Add(1)) }
+
+func (h host) Peer(id cluster.NodeID) replica.Peer {
+	if p := h.s.partner(id); p != nil {
+		return p
+	}
+	return nil
+}
+
+var noFence cluster.Fence
+
+func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
+	if fence, ok := h.s.fences.Load(id); ok {
+		return fence.(*cluster.Fence)
+	}
+	return &noFence
+}
+
+func (s *Server) learnFences(d *cluster.Delta) {
+	for id, fence := range d.Fences {
+		if fence.Horizon > (host{s}).Fence(id).Horizon {
+			s.fences.Store(id, &fence)
+		}
+	}
+	for _, id := range d.DeletedVolumes {
+		s.fences.Delete(id)
+	}
+}

@@ -1,0 +1,108 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/fifo"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
+	"causeway/internal/transport/link"
+)
+
+// stream carries a session from the primary to a follower. The unit's lock guards it.
+type stream struct {
+	u       *unit
+	session wire.Session
+	peer    *partner
+	// ctx ends with the session.
+	ctx    context.Context
+	cancel context.CancelFunc
+	closed bool
+
+	calls     fifo.Queue[call] // unanswered, in order
+	confirmAt int              // its place in peer.waiting, if it is there; guarded by peer.mu
+}
+
+// call is a change on its way, or with index zero, the session's Open.
+type call struct {
+	index uint64
+	peer  *link.Peer
+	id    link.CallID
+}
+
+func (u *unit) addStream(open replica.Open) *stream {
+	st := &stream{u: u, session: open.Msg.Session, peer: u.s.partner(open.To)}
+	st.ctx, st.cancel = context.WithCancel(u.s.ctx)
+	u.streams = append(u.streams, st)
+	return st
+}
+
+// stream returns the stream of a session that is open.
+func (u *unit) stream(session wire.Session) *stream {
+	return u.streams[slices.IndexFunc(u.streams, func(st *stream) bool { return st.session == session })]
+}
+
+func (u *unit) open(open replica.Open) {
+	st := u.addStream(open)
+	id := st.peer.main.Call(wire.KindOpen, wire.Marshal(open.Msg), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
+		var reply wire.Opened
+		if len(header) > 0 && wire.Unmarshal(header, &reply) != nil {
+			code = wire.Invalid
+		}
+		u.do(func(r *replica.Replica) {
+			var newer *replica.Record
+			if st.closed {
+				return
+			} else if code == wire.OK {
+				st.answered(0)
+			} else if code == wire.Stale {
+				newer = u.s.fromPartner(reply.Record, u.id, r.Record().Epoch)
+			}
+			r.Opened(time.Now(), st.session, code, &reply, newer)
+		})
+	})
+	st.calls.Push(call{peer: st.peer.main, id: id})
+}
+
+func (st *stream) send(change *replica.Send) {
+	peer, index := st.peer.main, change.Msg.Index
+	if change.Bulk {
+		peer = st.peer.bulk
+	}
+	var header [wire.ApplySize]byte
+	id := peer.Call(wire.KindApply, change.Msg.Append(header[:0]), change.Data, func(code wire.Code, reply []byte, _ buf.Buf) {
+		u := st.u
+		u.mu.Lock()
+		defer u.unlock()
+		switch {
+		case st.closed:
+		case code != wire.OK:
+			u.replica.Refused(time.Now(), st.session, code)
+		default:
+			st.peer.heard(reply)
+			st.answered(index)
+			u.replica.Acked(st.session, index)
+		}
+	})
+	st.calls.Push(call{index, peer, id})
+}
+
+// answered notes that the follower's disk has finished the calls up to an index.
+func (st *stream) answered(index uint64) {
+	st.peer.acks.Add(1)
+	for st.calls.Len() > 0 && st.calls.Peek().index <= index {
+		st.calls.Pop()
+	}
+}
+
+func (st *stream) close() {
+	st.closed = true
+	st.cancel()
+	for _, c := range st.calls.All() {
+		c.peer.Cancel(c.id)
+	}
+	st.u.streams = slices.DeleteFunc(st.u.streams, func(o *stream) bool { return o == st })
+}
