@@ -83,7 +83,8 @@ const (
 	// one chunk, which takes Version unless it is absent.
 	Zero
 	// SetChunk gives the chunk at Offset its Version (zero: absent) and content.
-	// Data is a whole chunk, or empty if Blocks is. Blocks take Data, Bad become
+	// Data is a whole chunk, or just Blocks end to end if those lie within
+	// Changed and outside Bad. Blocks take Data, Bad become
 	// unreadable and the rest become holes. With Patch, blocks outside Changed
 	// keep their content. Unless Head is zero, Bad are Missing since Head.
 	SetChunk

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +16,12 @@ func TestNodeWithoutItsDiskIsRefused(t *testing.T) {
 	for _, name := range []string{"s1", "m2"} {
 		n := r.node(name)
 		mount := func() error { return unix.Mount("disk", n.Dir, "tmpfs", 0, "") }
-		stop := func() {
+		runAndUnmount := func() {
+			r.must(r.Lab.Start(name))
+			r.until(name+" has used its disk", func() bool {
+				files, _ := os.ReadDir(n.Dir)
+				return len(files) > 0
+			})
 			r.must(r.Lab.Kill(name))
 			r.must(unix.Unmount(n.Dir, unix.MNT_DETACH))
 		}
@@ -26,20 +30,16 @@ func TestNodeWithoutItsDiskIsRefused(t *testing.T) {
 			t.Skipf("cannot mount a file system (%v): run as root", err)
 		}
 		t.Cleanup(func() { _ = unix.Unmount(n.Dir, unix.MNT_DETACH) })
-		r.must(r.Lab.Start(name))
-		stop()
+		runAndUnmount()
 
 		r.refused(fmt.Sprintf("%s --check --settings %s", n.Role, n.Settings), "no disk is mounted at")
-		if err := r.Lab.Start(name); err == nil || !strings.Contains(err.Error(), "no disk is mounted at") {
-			t.Fatalf("starting %s without its disk gave %v", name, err)
-		}
+		r.refused("lab start "+name, "no disk is mounted at")
 		if left, err := os.ReadDir(n.Dir); err != nil || len(left) > 0 {
 			t.Fatalf("the bare mount point holds %v (%v)", left, err)
 		}
 
 		r.must(mount()) // a new, empty disk
-		r.must(r.Lab.Start(name))
-		stop()
+		runAndUnmount()
 		r.must(r.Lab.Wipe(name))
 		r.must(r.Lab.Start(name))
 		r.calm()
