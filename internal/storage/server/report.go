@@ -22,7 +22,8 @@ func (s *Server) written() (byUnit map[cluster.UnitID]cluster.Epoch, highest clu
 // status is this server's part of its reports.
 func (s *Server) status() wire.Status {
 	usage := s.store.Usage()
-	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Full: usage.Full, DiskFailed: usage.Failed, Missing: s.shortfalls()}
+	status := wire.Status{Used: usage.Used, Capacity: usage.Capacity, Margin: usage.Margin, Full: usage.Full,
+		DiskFailed: usage.Failed, DiskHung: s.hangs.hung.Load(), Missing: s.shortfalls()}
 	for _, u := range s.allUnits() {
 		u.do(func(r *replica.Replica) { r.Report(&status) })
 	}

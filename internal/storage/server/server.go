@@ -58,6 +58,7 @@ type Server struct {
 
 	catalog  *catalog
 	watchdog watchdog
+	hangs    hangDetector
 	asker    asker
 	pacer    *resync.Pacer
 	doubts   chan struct{} // wakes gatherReceipts
@@ -113,6 +114,8 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	link.Answer(s.link, wire.KindServes, s.answerServes)
 	link.Answer(s.link, wire.KindUsage, s.answerUsage)
 	s.spawn(s.watch)
+	s.spawn(s.detectHangs)
+	s.spawn(func() { s.probeDisk(cfg.FS) })
 	s.spawn(s.gatherReceipts)
 	s.spawn(s.scrub)
 	s.spawn(func() { s.saveCatalog(cfg.FS) })
@@ -184,6 +187,9 @@ func (s *Server) Healthy() error {
 	}
 	if s.store.Usage().Failed {
 		return errors.New("the disk has failed: repair or replace it, then restart this server")
+	}
+	if s.hangs.hung.Load() {
+		return errDiskHung
 	}
 	return nil
 }

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/storage/disk"
+)
+
+const (
+	probeFile  = "probe"
+	hangTick   = time.Second
+	probeEvery = 5 * time.Second
+)
+
+var errDiskHung = errors.New("the disk has work and finishes none: check it, its cable and its controller")
+
+// hangDetector finds a disk that has stopped while the process goes on. The watchdog
+// finds that sooner, but only while a unit that this server leads is waiting.
+type hangDetector struct {
+	hung, probing atomic.Bool
+}
+
+// standstill times how long a meter has had work and finished none.
+type standstill struct {
+	finished uint64
+	waited   time.Duration
+}
+
+func (st *standstill) tick(m *meter, probing bool) {
+	if finished := m.finished.Load(); finished != st.finished || finished >= m.started.Load() && !probing {
+		*st = standstill{finished: finished}
+	} else {
+		st.waited += hangTick
+	}
+}
+
+// detectHangs counts ticks, not time, so a process that was paused does not blame its disk.
+func (s *Server) detectHangs() {
+	d := &s.hangs
+	var writes, reads standstill
+	for wait.Sleep(s.ctx, hangTick) {
+		writes.tick(&s.watchdog.syncs, d.probing.Load())
+		reads.tick(&s.watchdog.reads, false)
+		hung := max(writes.waited, reads.waited) > cluster.StallsAtMost*max(hangTick, s.settings().StallAfter) && !s.store.Usage().Failed
+		if was := d.hung.Swap(hung); hung && !was {
+			s.log.Error("the disk has hung", "error", errDiskHung)
+		} else if was && !hung {
+			s.log.Info("the disk is no longer hung")
+		}
+	}
+}
+
+// probeDisk gives an idle disk a block to write now and then, so that a hang is found before a
+// client meets it. An error is an answer too, and is left for the store to meet and judge.
+func (s *Server) probeDisk(fs disk.FS) {
+	var f disk.File
+	var err error
+	for seen := uint64(0); wait.Sleep(s.ctx, probeEvery); {
+		if finished := s.watchdog.syncs.finished.Load(); finished != seen {
+			seen = finished
+			continue
+		}
+		s.hangs.probing.Store(true)
+		if f == nil {
+			if f, err = fs.Create(probeFile); err != nil {
+				f = nil
+			}
+		}
+		if f != nil {
+			if _, err = f.WriteAt(make([]byte, disk.Alignment), 0); err == nil {
+				_ = f.Sync()
+			}
+		}
+		s.hangs.probing.Store(false)
+	}
+	if f != nil {
+		_ = f.Close()
+	}
+}
