@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"causeway/internal/cluster"
 	"causeway/internal/storage/store"
 )
@@ -11,7 +13,22 @@ const maxChanged = 1 << 18
 // changeLog remembers which blocks have changed since a primary went alone, so
 // that a resync sends those and not their whole chunks. It is only a saving:
 // without it, as after a restart, the chunks' versions still find every change.
-type changeLog map[uint32]*chunkChange
+type changeLog struct {
+	chunks map[uint32]*chunkChange
+	// trimmed chunks are resynced whole, which is just the blocks that have been written since. Forgetting their
+	// entries would not do: until the trim is durable, a write would take the old version from the store as its base.
+	trimmed roaring.Bitmap
+}
+
+func newChangeLog() *changeLog { return &changeLog{chunks: map[uint32]*chunkChange{}} }
+
+// of returns nil unless all of a chunk's changes are known.
+func (l *changeLog) of(chunk uint32) *chunkChange {
+	if l == nil || l.trimmed.Contains(chunk) {
+		return nil
+	}
+	return l.chunks[chunk]
+}
 
 // chunkChange says that a chunk differs from its version base only in blocks.
 type chunkChange struct {
@@ -24,18 +41,18 @@ func (p *primary) noteChange(from, to int64) {
 	if p.changes == nil || from == to {
 		return
 	}
-	if to-from > cluster.ChunkSize {
-		p.changes = nil
+	if to-from > cluster.ChunkSize { // only a trim of whole chunks is so long
+		p.changes.trimmed.AddRange(uint64(from/cluster.ChunkSize), uint64(to/cluster.ChunkSize))
 		return
 	}
 	chunk := from / cluster.ChunkSize
-	c := p.changes[uint32(chunk)]
+	c := p.changes.chunks[uint32(chunk)]
 	if c == nil {
-		if len(p.changes) >= maxChanged {
+		if len(p.changes.chunks) >= maxChanged {
 			return
 		}
 		c = &chunkChange{base: store.VersionIn(p.Store.Versions(p.rec.ID, chunk/store.RegionChunks), chunk)}
-		p.changes[uint32(chunk)] = c
+		p.changes.chunks[uint32(chunk)] = c
 	}
 	c.blocks = c.blocks.Or(blocksOf(from, to))
 }

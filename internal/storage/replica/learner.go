@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// maxBacklog bounds the clients' writes that wait to reach a learner.
+	// maxBacklog bounds the clients' writes that wait to reach a learner. Beyond it their chunks are copied again.
 	maxBacklog = 32 << 20
 	// refillAfter is the pause after a learner fails.
 	refillAfter = time.Second
 	// learnerPatience is how many times StallAfter a learner may owe answers.
-	// Nobody waits for it, and it may be behind a long queue.
+	// Nobody waits that long for it, and it may be behind a long queue.
 	learnerPatience = 10
 )
 
@@ -95,7 +95,7 @@ func (l *Learner) Begin(reply *wire.Opened, waiter any) wire.Code {
 // Differ marks a chunk as needed. held is the learner's version of it.
 func (l *Learner) Differ(chunk uint32, held store.Version) {
 	l.need.Add(chunk)
-	if c := l.p.changes[chunk]; c != nil && c.base == held && held != 0 {
+	if c := l.p.changes.of(chunk); c != nil && c.base == held && held != 0 {
 		l.atBase[chunk] = c
 	}
 }
@@ -114,7 +114,7 @@ func (l *Learner) Next(from uint32) (chunk uint32, found bool) {
 
 // Changed returns the only blocks in which the learner's chunk differs, if they are known.
 func (l *Learner) Changed(chunk uint32) (blocks store.Mask, known bool) {
-	if c := l.p.changes[chunk]; c != nil && l.atBase[chunk] == c {
+	if c := l.p.changes.of(chunk); c != nil && l.atBase[chunk] == c {
 		return c.blocks, true
 	}
 	return blocks, false

@@ -45,7 +45,7 @@ type primary struct {
 	// fenced is the writer table's horizon as every required copy has it on disk.
 	fenced cluster.Generation
 
-	changes changeLog
+	changes *changeLog
 	fillAt  time.Time // no learner starts before this
 	// sentBefore has the bytes sent to each learner that will go on in a new session.
 	sentBefore map[cluster.NodeID]int64
@@ -125,7 +125,7 @@ func (p *primary) goAlone() bool {
 		p.wantTick()
 		return false
 	}
-	p.complete, p.alone, p.changes = true, true, changeLog{}
+	p.complete, p.alone, p.changes = true, true, newChangeLog()
 	return true
 }
 
