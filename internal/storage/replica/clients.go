@@ -19,6 +19,7 @@ type clients struct {
 	// parked requests wait for the primary to serve, and have done so for parkedFor.
 	parked    []*Request
 	parkedFor time.Duration
+	throttled fifo.Queue[*Request] // writes that wait for a learner: see throttle.go
 	writes    fifo.Queue[*Request] // ordered, and not yet on every required copy
 	reads     fifo.Queue[*Request] // not yet confirmed
 }
@@ -42,7 +43,7 @@ func (c *clients) start(q *Request) {
 	from, to := q.Range()
 	q.hold = Hold{from: from, to: to, request: q}
 	if q.IO.Op.Writes() {
-		c.startWrite(q)
+		c.throttle(q)
 	} else {
 		c.startRead(q)
 	}
@@ -95,11 +96,11 @@ func (c *clients) unpark() {
 	}
 }
 
-// resume goes on with the next work whose range has come free, and reports whether there was any.
+// resume goes on with the next work whose range has come free, or else a throttled write, and reports whether there was any.
 func (c *clients) resume() bool {
 	switch h := c.ranges.grant(); {
 	case h == nil:
-		return false
+		return c.unthrottle()
 	case h.request == nil:
 		c.out.push(Wake{h.waiter})
 	case h.kind == reading:
@@ -166,6 +167,9 @@ func (c *clients) refuseParked() {
 func (c *clients) shed() {
 	c.refuseParked()
 	c.parkedFor = 0
+	for c.throttled.Len() > 0 {
+		c.refuse(c.throttled.Pop())
+	}
 	for _, h := range c.ranges.holds {
 		if h.request != nil {
 			c.refuse(h.request)

@@ -1,0 +1,48 @@
+package replica
+
+// A learner gets each write to a chunk that it already has. If clients write faster than it takes them, the
+// backlog reaches maxBacklog, chunks become needed again, and the filling may never end. A move can afford that.
+// A unit on one copy cannot, so its writers wait instead, as they will once the learner is current.
+// The needed chunks then only get fewer.
+//
+// A throttled write has no range and no place in the order, so no read waits for it. It is admitted again later.
+
+// throttleAt is the backlog at which writers wait. A longer one would only be a queue on the learner's link.
+const throttleAt = 4 << 20
+
+// throttle starts a write, unless it must wait. Writes start in order of arrival.
+func (c *clients) throttle(q *Request) {
+	if c.throttled.Len() > 0 || c.primary.outrunsLearners() {
+		c.throttled.Push(q)
+	} else {
+		c.startWrite(q)
+	}
+}
+
+// unthrottle starts the next write that need wait no longer, and reports whether there was one.
+func (c *clients) unthrottle() bool {
+	if c.throttled.Len() == 0 || c.primary.outrunsLearners() {
+		return false
+	}
+	c.startWrite(c.throttled.Pop())
+	return true
+}
+
+// outrunsLearners reports whether the unit has one copy, and every learner that might give it a second is too far behind.
+// Writers wait for one that has stopped no longer than they would for a secondary. The replica ticks while it has a backlog.
+func (p *primary) outrunsLearners() (outruns bool) {
+	if !p.alone || !p.isPrimary() {
+		return false
+	}
+	settings := p.Host.Settings()
+	for _, f := range p.followers {
+		switch {
+		case f.state != streaming:
+		case f.required || f.backlog < throttleAt:
+			return false
+		case f.stall.stuck < settings.StallAfter && f.peer.BulkSilent() < settings.SuspectAfter:
+			outruns = true
+		}
+	}
+	return outruns
+}
