@@ -90,9 +90,10 @@ const (
 	ApplySeal
 	// ApplyRepair rewrites rotten blocks.
 	ApplyRepair
-	// ApplyAhead carries some blocks of the next ApplyChunk. Detail is a Chunk with
+	// ApplyAhead carries some blocks of a later ApplyChunk. Detail is a Chunk with
 	// Blocks and Round. It has no Index, changes nothing, and is answered on arrival
-	// with 8 bytes: the nanoseconds on a monotonic clock of the follower's.
+	// with 9 bytes: 8 for the nanoseconds on a monotonic clock of the follower's, and one
+	// for the share, in 255ths, that such messages have of all that its server receives.
 	ApplyAhead
 	// ApplyFence sets the head, and puts the writer table behind Detail, a cluster.Fence.
 	ApplyFence

@@ -3,6 +3,7 @@ package resync
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -20,47 +21,54 @@ import (
 // a moment, and an ApplyChunk takes its place in the session. It names the buffer's
 // blocks that are still right, and carries the rest.
 
-// sendAhead returns once the learner has all of a snapshot's blocks.
-func (j *Job) sendAhead(ctx context.Context, s *snapshot) error {
-	type piece struct {
-		id   link.CallID
-		size int
-	}
-	if err := j.Pacer.Spend(ctx, store.Mask(s.Blocks).Count()*cluster.BlockSize); err != nil {
-		return err
-	}
-	var pieces []piece
-	w, answers := j.Window, make(chan wire.Code, cluster.ChunkSize/minPiece)
-	defer func() {
-		for _, p := range pieces {
-			if j.Peer.Cancel(p.id) {
-				w.leave(p.size)
-			}
-		}
-	}()
-	for left := store.Mask(s.Blocks); !left.Empty(); {
+// pieces are the calls that carry one chunk's blocks ahead.
+type pieces struct {
+	job     *Job
+	round   uint64
+	calls   []piece
+	answers chan wire.Code
+}
+
+type piece struct {
+	id   link.CallID
+	size int
+}
+
+func newPieces(j *Job, round uint64) *pieces {
+	return &pieces{job: j, round: round, answers: make(chan wire.Code, cluster.ChunkSize/minPiece)}
+}
+
+// send returns once the window has let the last piece in.
+func (p *pieces) send(ctx context.Context, chunk packed) error {
+	j, w := p.job, p.job.Window
+	for left, at := chunk.blocks, 0; !left.Empty(); {
 		blocks := firstOf(left, w.piece()/cluster.BlockSize)
-		left = left.Without(blocks)
-		size := blocks.Count() * cluster.BlockSize
+		size := sizeOf(blocks)
 		if err := w.enter(ctx, size); err != nil {
 			return err
 		}
-		msg := wire.Apply{Session: j.Open.Session, Op: wire.ApplyAhead, Detail: wire.Marshal(&wire.Chunk{Blocks: blocks, Round: j.rounds})}
-		body, sent := pack(s.data.B, blocks), time.Now()
-		id := j.Peer.Call(wire.KindApply, msg.Append(nil), body, func(code wire.Code, reply []byte, _ buf.Buf) {
-			if now := time.Now(); len(reply) == 8 {
-				arrived := time.Duration(binary.LittleEndian.Uint64(reply))
+		msg := wire.Apply{Session: j.Open.Session, Op: wire.ApplyAhead, Detail: wire.Marshal(&wire.Chunk{Blocks: blocks, Round: p.round})}
+		sent := time.Now()
+		id := j.Peer.Call(wire.KindApply, msg.Append(nil), chunk.data.Slice(at, at+size), func(code wire.Code, reply []byte, _ buf.Buf) {
+			if now := time.Now(); len(reply) == arrivalSize {
+				arrived, shareThere := time.Duration(binary.LittleEndian.Uint64(reply)), float64(reply[8])/math.MaxUint8
 				w.observe(now, delays{trip: now.Sub(sent), out: arrived - sent.Sub(j.Pacer.born)})
+				w.claim(now, now.Sub(sent), min(shareThere, j.Pacer.out.add(now, size)))
 			}
 			w.leave(size)
-			answers <- code
+			p.answers <- code
 		})
-		body.Release()
-		pieces = append(pieces, piece{id, size})
+		p.calls = append(p.calls, piece{id, size})
+		left, at = left.Without(blocks), at+size
 	}
-	for range pieces {
+	return nil
+}
+
+// await returns once the learner has every piece.
+func (p *pieces) await(ctx context.Context) error {
+	for range p.calls {
 		select {
-		case code := <-answers:
+		case code := <-p.answers:
 			if code != wire.OK {
 				return code
 			}
@@ -68,12 +76,27 @@ func (j *Job) sendAhead(ctx context.Context, s *snapshot) error {
 			return ctx.Err()
 		}
 	}
+	p.calls = nil
 	return nil
 }
 
-// Arrival is a learner's answer to a piece that went ahead: the time on its own clock.
-func (p *Pacer) Arrival() []byte {
-	return binary.LittleEndian.AppendUint64(nil, uint64(time.Since(p.born)))
+// cancel gives up the pieces that are unanswered.
+func (p *pieces) cancel() {
+	for _, call := range p.calls {
+		if p.job.Peer.Cancel(call.id) {
+			p.job.Window.leave(call.size)
+		}
+	}
+}
+
+const arrivalSize = 9
+
+// Arrival is a learner's answer to a piece that went ahead: the time on its own clock,
+// and the share of copies in all that its server receives.
+func (p *Pacer) Arrival(size int) []byte {
+	now := time.Now()
+	reply := binary.LittleEndian.AppendUint64(make([]byte, 0, arrivalSize), uint64(now.Sub(p.born)))
+	return append(reply, byte(math.Round(p.in.add(now, size)*math.MaxUint8)))
 }
 
 // firstOf returns up to n of a mask's blocks.

@@ -11,9 +11,11 @@ package resync
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
@@ -24,7 +26,7 @@ import (
 )
 
 // Source is the primary's side of one session with a learner. Its methods
-// return an error once that session has ended.
+// return an error once that session has ended, and are called from many goroutines.
 type Source interface {
 	// Begin takes the learner's answer to Open. From then on a write that the learner
 	// misses marks its chunk as needed. Begin returns when the store shows all earlier writes.
@@ -39,13 +41,15 @@ type Source interface {
 	// Alone reports whether the primary has the unit's only current copy.
 	Alone() bool
 
+	// Changed returns the only blocks in which the learner's chunk differs, if they are known.
+	// Outside Hold, a write may add to them at any time.
+	Changed(chunk uint32) (blocks store.Mask, known bool)
+
 	// Hold runs f while no write to the chunk is in flight. The methods below need that.
 	Hold(chunk uint32, f func() error) error
-	// Changed returns the only blocks in which the learner's chunk differs, if they are known.
-	Changed(chunk uint32) (blocks store.Mask, known bool)
-	// Read returns a chunk, which the caller releases, and the blocks that no copy could supply.
-	Read(chunk uint32) (buf.Buf, store.CorruptError, error)
-	// Retry says whether to read again after an I/O error, and how much later.
+	// Read returns blocks of one chunk, which the caller releases, and those that no copy could supply.
+	Read(offset int64, size int) (buf.Buf, store.CorruptError, error)
+	// Retry says whether to read again after an I/O error, and how much later. Calls do not overlap.
 	Retry() (pause time.Duration, again bool)
 	// Send gives a chunk its place in the session. The channel is closed when the learner has it on disk.
 	Send(Chunk) (<-chan struct{}, error)
@@ -74,8 +78,12 @@ type Job struct {
 	Window *Window
 	Pacer  *Pacer
 
-	rounds   uint64 // chunks that have gone ahead
-	inFlight sync.WaitGroup
+	restores bool                // the unit has one copy, and Window has been told
+	rounds   uint64              // chunks that have been started
+	reading  *semaphore.Weighted // chunks that have been started, and are not yet on the wire
+
+	mu    sync.Mutex
+	pause time.Duration // before the next chunk, because one met I/O errors
 }
 
 // Run returns when the learner has been sealed, or the copy has failed. ctx must end with the session.
@@ -90,126 +98,91 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.compare(ctx); err != nil {
 		return err
 	}
-	defer j.inFlight.Wait()
-	for from := uint32(0); ; {
-		chunk, found, err := j.Source.Next(from)
-		if err != nil {
+	j.reading = semaphore.NewWeighted(cluster.ChunkSize)
+	defer j.setRestores(false)
+	for {
+		// A pass ends when its chunks have landed. After the seal, clients would wait behind them.
+		if err := j.pass(ctx); err != nil {
 			return err
 		}
-		if !found {
-			j.inFlight.Wait() // after the seal, clients would wait behind these chunks
-			if sealed, err := j.Source.Seal(); sealed || err != nil {
-				return err
-			}
-			continue
-		}
-		from = chunk
-		err = j.Pacer.inTurn(ctx, j.Source.Alone(), func() error { return j.copyChunk(ctx, chunk) })
-		if pause, ok := errors.AsType[retryLater](err); ok {
-			from++ // the chunk is still needed, but the others go first
-			wait.Sleep(ctx, time.Duration(pause))
-		} else if err != nil {
+		if sealed, err := j.Source.Seal(); sealed || err != nil {
 			return err
 		}
 	}
 }
 
-func (j *Job) unit() cluster.UnitID { return j.Open.Session.Unit }
-
-// compare finds the chunks whose versions differ. It looks only into regions whose digests do.
-func (j *Job) compare(ctx context.Context) error {
-	theirs, err := j.inspect(ctx, wire.InspectRegions, 0)
-	if err != nil {
-		return err
-	}
-	differing := map[int64]bool{}
-	ours := j.Store.Regions(j.unit())
-	for _, regions := range []map[int64]uint64{ours, theirs.Regions} {
-		for region := range regions {
-			if ours[region] != theirs.Regions[region] {
-				differing[region] = true
+// pass goes through the needed chunks once, in order, with many under way.
+func (j *Job) pass(ctx context.Context) error {
+	transfers, ctx := errgroup.WithContext(ctx)
+	idle := make(chan *transfer)
+	transfers.Go(func() error {
+		defer close(idle)
+		for from, last := uint32(0), (*transfer)(nil); ; {
+			chunk, found, err := j.Source.Next(from)
+			if err != nil || !found || chunk < from {
+				return err
 			}
-		}
-	}
-	for region := range differing {
-		var other wire.Inspected
-		if _, ok := theirs.Regions[region]; ok {
-			if other, err = j.inspect(ctx, wire.InspectVersions, region); err != nil {
+			from = chunk + 1
+			j.waitOutErrors(ctx)
+			j.setRestores(j.Source.Alone())
+			if err := j.Pacer.inTurn(ctx, j.restores, func(givesWay bool) (err error) {
+				if last, err = j.admit(ctx, chunk, last); err != nil {
+					return err
+				}
+				select {
+				case idle <- last:
+				default:
+					first := last
+					transfers.Go(func() error { return work(ctx, first, idle) })
+				}
+				if givesWay {
+					<-last.placing.over
+				}
+				return nil
+			}); err != nil {
 				return err
 			}
 		}
-		versions, held := j.Store.Versions(j.unit(), region), map[uint32]store.Version{}
-		for chunk := region * store.RegionChunks; chunk < (region+1)*store.RegionChunks; chunk++ {
-			if version := store.VersionIn(other.Versions, chunk); version != store.VersionIn(versions, chunk) {
-				held[uint32(chunk)] = version
-			}
-		}
-		if err := j.Source.Differ(held); err != nil {
+	})
+	return transfers.Wait()
+}
+
+// work runs transfers until there are no more. A new goroutine for each would spend a fifth of the job's time growing its stack.
+func work(ctx context.Context, t *transfer, more <-chan *transfer) error {
+	for ; t != nil; t = <-more {
+		if err := t.run(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (j *Job) inspect(ctx context.Context, op wire.InspectOp, index int64) (wire.Inspected, error) {
-	return link.Ask[wire.Inspect, wire.Inspected](ctx, j.Peer, wire.KindInspect, wire.Inspect{Session: j.Open.Session, Op: op, Index: index})
+func (j *Job) setRestores(restores bool) {
+	if restores != j.restores {
+		j.restores = restores
+		j.Window.guarantee(restores)
+	}
 }
 
-// copyChunk sends one chunk, within the budget. The chunk takes its place in the session
-// while writes to it are held back, so each write is either in the chunk or after it.
-func (j *Job) copyChunk(ctx context.Context, chunk uint32) error {
-	free, err := j.Pacer.admit(ctx)
-	if err != nil {
-		return err
+// retry reports whether a chunk that met I/O errors should stay needed. The job then pauses, and the other chunks go first.
+func (j *Job) retry() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	pause, again := j.Source.Retry()
+	if again {
+		j.pause = pause
 	}
-	var early snapshot
-	defer func() { early.data.Release() }()
-	err = j.Source.Hold(chunk, func() error { return j.snap(chunk, &early) })
-	if j.rounds++; err == nil {
-		err = j.sendAhead(ctx, &early)
-	}
-	var landed <-chan struct{}
-	var late int
-	if err == nil {
-		err = j.Source.Hold(chunk, func() (err error) {
-			landed, late, err = j.sendRest(chunk, &early)
-			return err
-		})
-	}
-	if err != nil {
-		free()
-		return err
-	}
-	j.inFlight.Go(func() {
-		defer free()
-		select {
-		case <-landed:
-		case <-ctx.Done():
-		}
-	})
-	return j.Pacer.Spend(ctx, late)
+	return again
 }
 
-// sendRest completes a chunk that went ahead with the blocks that have changed since, and returns their size.
-func (j *Job) sendRest(chunk uint32, early *snapshot) (landed <-chan struct{}, size int, err error) {
-	now, ahead := early, store.Mask(early.Blocks)
-	version, _, err := j.Store.Chunk(j.unit(), int64(chunk))
-	if err != nil {
-		return nil, 0, err
+func (j *Job) waitOutErrors(ctx context.Context) {
+	j.mu.Lock()
+	pause := j.pause
+	j.pause = 0
+	j.mu.Unlock()
+	if pause > 0 {
+		wait.Sleep(ctx, pause)
 	}
-	if version != early.version {
-		now = &snapshot{}
-		defer func() { now.data.Release() }()
-		if err := j.snap(chunk, now); err != nil {
-			return nil, 0, err
-		}
-		ahead = now.same(early)
-	}
-	c := Chunk{Index: chunk, Version: now.version, Detail: now.Chunk, Recoverable: now.recoverable}
-	c.Detail.Round, c.Detail.Ahead = j.rounds, ahead
-	c.Body = pack(now.data.B, store.Mask(now.Blocks).Without(ahead))
-	defer c.Body.Release()
-	c.Bytes = store.Mask(early.Blocks).Count()*cluster.BlockSize + len(c.Body.B)
-	landed, err = j.Source.Send(c)
-	return landed, len(c.Body.B), err
 }
+
+func (j *Job) unit() cluster.UnitID { return j.Open.Session.Unit }

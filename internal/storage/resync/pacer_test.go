@@ -14,19 +14,19 @@ import (
 func TestResyncGoesBeforeMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budget, span = 200 << 20, 10 * time.Second
-		p := NewPacer(func() int64 { return budget })
+		p := NewPacer(func() int64 { return budget }, nil)
 		ctx, stop := context.WithTimeout(t.Context(), span)
 		defer stop()
 		var resynced, moved atomic.Int64
 		var copies sync.WaitGroup
 		start := func(restores bool, size int, sent *atomic.Int64) {
 			copies.Go(func() {
-				for p.inTurn(ctx, restores, func() error { return p.Spend(ctx, size) }) == nil {
+				for p.inTurn(ctx, restores, func(bool) error { return p.Spend(ctx, size) }) == nil {
 					sent.Add(int64(size))
 				}
 			})
 		}
-		for range copySlots {
+		for range 8 {
 			start(false, cluster.ChunkSize, &moved)
 		}
 		start(true, 64<<10, &resynced) // it sends only the blocks that changed

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/base/wait"
-	"causeway/internal/cluster"
 )
 
 const (
@@ -22,7 +21,6 @@ const (
 	maxTolerated = 20 * time.Millisecond
 	// One smallest piece may always be in flight, so that copies finish.
 	minPiece, maxPiece = 8 << 10, 256 << 10
-	maxWindow          = copySlots * cluster.ChunkSize
 	// roundPieces is how many round trips are looked at together. Only the
 	// quickest counts: a queue delays them all, and a busy CPU only some.
 	roundPieces = 4
@@ -53,6 +51,10 @@ type Window struct {
 	grewAt         time.Time
 	heardAt        time.Time
 	clearAt        time.Time // when the path last had no queue, or the window could shrink
+
+	// While any of its jobs restores a second copy, the window is at least floor: see share.go.
+	restoring, floor int
+	claimedAt        time.Time
 }
 
 // delays are a piece's round trip, and its way out alone. The second includes
@@ -72,7 +74,7 @@ func (w *Window) piece() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	share := float64(tolerated) / float64(2*max(w.base.trip, tolerated))
-	return min(max(int(share*float64(w.size)), minPiece), maxPiece)
+	return min(max(int(share*float64(max(w.size, w.floor))), minPiece), maxPiece)
 }
 
 // enter waits, in order of arrival, until there is room for a piece.
@@ -97,13 +99,16 @@ func (w *Window) enter(ctx context.Context, size int) error {
 func (w *Window) rest() time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.restoring > 0 {
+		return 0
+	}
 	return time.Until(w.queuedAt.Add(drainFor))
 }
 
 func (w *Window) take(size int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.inFlight > 0 && w.inFlight+size > w.size {
+	if w.inFlight > 0 && w.inFlight+size > max(w.size, w.floor) {
 		return false
 	}
 	w.inFlight += size
@@ -155,6 +160,6 @@ func (w *Window) observe(now time.Time, d delays) {
 			w.queuedAt = now
 		}
 	case !strict || now.Sub(w.queuedAt) > waryFor || now.Sub(w.grewAt) >= growEvery:
-		w.size, w.grewAt = min(w.size*9/8, maxWindow), now
+		w.size, w.grewAt = min(w.size*9/8, maxInFlight), now
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/resync"
@@ -88,8 +87,8 @@ func (c *copySource) Hold(chunk uint32, f func() error) error {
 	return c.u.holding(c.ctx, int64(chunk), f)
 }
 
-func (c *copySource) Read(chunk uint32) (buf.Buf, store.CorruptError, error) {
-	return c.u.readMended(int64(chunk)*cluster.ChunkSize, cluster.ChunkSize)
+func (c *copySource) Read(offset int64, size int) (buf.Buf, store.CorruptError, error) {
+	return c.u.readMended(offset, size)
 }
 
 func (c *copySource) Retry() (time.Duration, bool) { return c.retries.next(c.u.s.settings()) }

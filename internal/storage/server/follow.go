@@ -67,7 +67,7 @@ func (u *unit) assemble(call *link.Request, change *replica.Change) {
 		defer change.Data.Release()
 		u.replica.Apply(change)
 	case u.ahead.Add(change.Detail, call.Body):
-		call.Reply(wire.OK, u.s.pacer.Arrival(), buf.Buf{})
+		call.Reply(wire.OK, u.s.pacer.Arrival(len(call.Body.B)), buf.Buf{})
 	default:
 		call.Reply(wire.Invalid, nil, buf.Buf{})
 	}

@@ -45,7 +45,7 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Code) {
 	first, end := 0, store.ChunkBlocks
 	if q.Op != wire.InspectChunk {
-		first, end = bounds(q.Want)
+		first, end = store.Mask(q.Want).Bounds()
 	}
 	missing := s.store.Missing(q.Session.Unit, q.Index)
 	a.Missing, a.Since = missing.Blocks, missing.Since
@@ -91,15 +91,4 @@ func (s *Server) ledBy(from cluster.Identity, id cluster.UnitID) *unit {
 
 func (u *unit) ledBy(id cluster.NodeID) bool {
 	return get(u, func(r *replica.Replica) bool { return r.Record().Primary == id && !r.Stopped() })
-}
-
-// bounds returns a mask's first block, and the one after its last.
-func bounds(m store.Mask) (first, end int) {
-	for at, n := range m.Runs() {
-		if end == 0 {
-			first = at
-		}
-		end = at + n
-	}
-	return first, end
 }

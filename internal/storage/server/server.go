@@ -97,7 +97,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	s.versions.Store(rand.Uint64()>>1 + 1)
 	s.sessions.Store(rand.Uint64() >> 1) // a restore gives every server the same Joined
 	s.watchdog.wake = make(chan struct{}, 1)
-	s.pacer = resync.NewPacer(func() int64 { return s.member.CopyRate() })
+	s.pacer = resync.NewPacer(func() int64 { return s.member.CopyRate() }, s.link.Stats)
 	if err := s.join(cfg); err != nil {
 		s.Close()
 		return nil, err

@@ -1,0 +1,68 @@
+package resync
+
+import (
+	"sync"
+	"time"
+)
+
+// A window that gives way to every queue gets nothing from a link that clients keep full. That suits
+// a move. But a unit on one copy must get its second, so its window has a floor.
+//
+// Nobody knows a link's capacity. But a link that is full carries just that, so it is enough to compare
+// the copies' bytes with all that the primary's server sends, and with all that the learner's receives.
+// The floor rises while they are under the guaranteed share at either end, and falls otherwise. It counts
+// all of a server's copies together, so that many rebuilds at once still leave clients the rest.
+
+const (
+	guaranteedShare = 0.25
+	// shareSpan is the time over which a share is measured.
+	shareSpan = 100 * time.Millisecond
+	// leastFloor is for waits that neither end's bytes explain: for a processor, or in a switch between them.
+	leastFloor = 128 << 10
+)
+
+// shareMeter measures the copies' share of a server's traffic in one direction.
+type shareMeter struct {
+	total func() uint64 // bytes since the server started
+
+	mu     sync.Mutex
+	since  time.Time
+	before uint64 // total, then
+	copied int
+	share  float64
+}
+
+// add counts a piece, and returns the share in the last span.
+func (m *shareMeter) add(now time.Time, size int) float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.copied += size; now.Sub(m.since) >= shareSpan {
+		total := m.total()
+		m.share = float64(m.copied) / float64(max(total-m.before, uint64(m.copied), 1))
+		m.since, m.before, m.copied = now, total, 0
+	}
+	return m.share
+}
+
+// guarantee is called when a job that uses the window begins, or ceases, to restore a unit's second copy.
+func (w *Window) guarantee(begins bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if begins {
+		w.restoring, w.floor = w.restoring+1, max(w.floor, leastFloor)
+	} else if w.restoring--; w.restoring == 0 {
+		w.size, w.floor = minPiece, 0 // the base may have the floor's own queue in it, and must be found again
+	}
+}
+
+// claim steers the floor by the lesser of the two ends' shares. Each step waits until the last can have shown.
+func (w *Window) claim(now time.Time, trip time.Duration, share float64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.restoring == 0 || now.Sub(w.claimedAt) < shareSpan+trip {
+		return
+	}
+	const gain = 0.5
+	w.floor += int(float64(w.floor) * gain * max(1-share/guaranteedShare, -1))
+	w.floor, w.claimedAt = min(max(w.floor, leastFloor), maxInFlight), now
+}
