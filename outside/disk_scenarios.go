@@ -32,7 +32,7 @@ var diskScenarios = []scenario{
 		r := newRollback(t, false)
 		r.onlyTheLogKnows(func() {
 			t.do("lab", "cut", r.servers[0], "gateways")
-			t.await("a swap of roles", func() bool { r.c.put(0); primary, _ := r.v.copies(); return primary != r.servers[0] })
+			t.await("a swap of roles", func() bool { r.c.look(); primary, _ := r.v.copies(); return primary != r.servers[0] })
 			t.do("lab", "heal")
 		})
 	}},

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -10,6 +11,11 @@ var logScenarios = []scenario{
 	{"restore-changed-volumes", restoreChangedVolumes},
 	{"restore-stale-copy", func(t *trial) { restoreWithStaleCopy(t, false) }},
 	{"restore-newest-copy-gone", func(t *trial) { restoreWithStaleCopy(t, true) }},
+	{"restore-just-after-a-creation", restoreJustAfterACreation},
+	{"restore-keeps-revocations", func(t *trial) { revocationOutlasts(t, t.backUp, func() { t.restore() }) }},
+	{"old-log-keeps-revocations", func(t *trial) { revocationOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
+	{"restore-after-a-handover", func(t *trial) { handoverOutlasts(t, t.backUp, func() { t.restore() }) }},
+	{"old-log-after-a-handover", func(t *trial) { handoverOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
 	{"restore-keeps-the-owner", restoreKeepsTheOwner},
 	{"restore-keeps-the-bar", func(t *trial) { barOutlasts(t, t.backUp, func() { t.restore() }) }},
 	{"old-log-keeps-the-bar", func(t *trial) { barOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
@@ -123,6 +129,64 @@ func barOutlasts(t *trial, saveLog, loseLog func()) {
 	v.connect(alice, "g1").shutOut("from its old cache, after the log had lost its bar")
 }
 
+// The log that is left names owners who have since been followed by others.
+func handoverOutlasts(t *trial, saveLog, loseLog func()) {
+	t.up(3, 2)
+	plain, attached := t.create("plain", 1, mib), t.create("attached", 1, mib)
+	w := attached.workstation("editor")
+	p := w.program()
+	p.own()
+	first := plain.own(alice, "g1")
+	saveLog()
+	first.goodbye()
+	plain.own(bob, "g2")
+	w.stop(syscall.SIGKILL)
+	t.must(attached.release(""))
+	attached.own(bob, "g2").goodbye()
+	t.sleep(floorWindow)
+	loseLog()
+	t.finishIfAsked()
+	plain.audit("g2")
+	plain.connect(alice, "g1").shutOut("while a later owner had the volume mounted")
+	w.start()
+	p.connect().shutOut("after another owner had come between")
+}
+
+func revocationOutlasts(t *trial, saveLog, loseLog func()) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib, "--shared")
+	c := v.workstation("editor").program().own()
+	saveLog()
+	t.do("credential", "revoke", "editor", "--yes")
+	t.sleep(floorWindow)
+	loseLog()
+	t.finishIfAsked()
+	v.audit("g2")
+	_ = c.write(1, 1) // it may only find that it has been fenced
+	c.shutOut("after the log had lost its revocation")
+}
+
+// The servers may not have saved its description yet. It must be exact, or not served.
+func restoreJustAfterACreation(t *trial) {
+	t.up(3, 2)
+	t.backUp()
+	t.create("first", 1, mib)
+	v := t.create("v", 3, 64*blockSize)
+	v.connect(alice, "g1").fill()
+	t.restore()
+	var listed []struct{ Name string }
+	t.must(t.lab.Ask(&listed, "volume", "list"))
+	for _, found := range listed {
+		if v.name = found.Name; v.name == "first" {
+			continue
+		}
+		_, _ = t.try("volume", "access", v.name, "--open")
+		if _, err := v.dial(auditor, "g2"); err == nil {
+			v.audit("g2")
+		}
+	}
+}
+
 // The stale copy slept through its partner's writes, and its partner is away when the old log starts.
 func oldLogAndUnheardPartner(t *trial) {
 	t.up(2, 2)
@@ -131,6 +195,7 @@ func oldLogAndUnheardPartner(t *trial) {
 	stale, newest := v.copies()
 	t.snapshotLog()
 	t.isolate(stale)
+	c.put(0) // TCP delivers this one to the stale copy after the heal
 	c.put(0)
 	t.inflict("kill", newest)
 	t.putLogBack("gateways")

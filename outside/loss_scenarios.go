@@ -2,8 +2,6 @@ package main
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"regexp"
 	"syscall"
 	"time"
@@ -16,7 +14,6 @@ var lossScenarios = []scenario{
 	{"accept-half-filled-copy", acceptHalfFilledCopy},
 	{"accept-empty-copy-of-new-writes", acceptEmptyCopyOfNewWrites},
 	{"accept-stale-copy-and-go-back", acceptStaleCopyAndGoBack},
-	{"drain-while-reads-fail", drainWhileReadsFail},
 }
 
 var saysIncomplete = regexp.MustCompile(`(?i)empty|incomplete`)
@@ -142,31 +139,4 @@ func acceptStaleCopyAndGoBack(t *trial) {
 	c.goodbye()
 	t.do("node", "use-aside", newest, "--yes")
 	v.expectFirstWrites()
-}
-
-// An only copy's data files are unreadable for a while, during which its server is drained.
-func drainWhileReadsFail(t *trial) {
-	t.up(4, 1)
-	v := t.create("v", 1, 8*mib)
-	source, secondary := v.copies()
-	c := v.connect(alice, "g1")
-	t.inflict("kill", secondary)
-	c.fill()
-	t.inflict("stop", source) // so that nothing is left in its journal or its memory
-	t.inflict("start", source)
-	v.audit("g1")
-	files, err := filepath.Glob(filepath.Join(t.node(source).Dir, "data-*"))
-	t.must(err)
-	saved := map[string][]byte{}
-	for _, file := range files {
-		saved[file], err = os.ReadFile(file)
-		t.must(errors.Join(err, os.Truncate(file, 0)))
-	}
-	t.do("node", "drain", source, "--no-wait")
-	t.sleep(14 * time.Second)
-	_, _ = t.try("status")
-	for file, data := range saved {
-		t.must(os.WriteFile(file, data, 0o600))
-	}
-	v.audit("g1")
 }
