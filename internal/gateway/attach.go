@@ -49,7 +49,8 @@ type Attachment struct {
 	deadline atomic.Int64  // as of that epoch
 }
 
-// attachRouter always hands over. It ends every piece at once while the volume is deleted.
+// attachRouter always hands over, and insists once it has tried every gateway in vain.
+// It ends every piece at once while the volume is deleted.
 type attachRouter struct {
 	handover
 	deleted atomic.Bool
@@ -59,7 +60,11 @@ func (r *attachRouter) route(p *piece) (hop, wire.Code) {
 	if r.deleted.Load() {
 		return hop{}, wire.NotFound
 	}
-	return r.handover.route(p)
+	to, code := r.handover.route(p)
+	if to != p.to {
+		to.insist = r.lastResort
+	}
+	return to, code
 }
 
 // Attach returns once a gateway has vouched for the volume. The attachment runs until Close.

@@ -27,8 +27,8 @@ type piece struct {
 	body     buf.Buf // borrowed until done
 	began    time.Time
 	deadline time.Time
-	// forwarded pieces came from another gateway or a workstation, and go no further.
-	forwarded bool
+	// forwarded pieces came from another gateway or a workstation. They go to no further gateway, unless their sender insists.
+	forwarded, insisted bool
 	// done runs once, with no lock held. It borrows header and body.
 	done func(code wire.Code, header []byte, body buf.Buf)
 
@@ -51,6 +51,8 @@ type piece struct {
 type hop struct {
 	peer *link.Peer
 	kind wire.Kind
+	// insist sends a KindForward as KindInsist.
+	insist bool
 	// confirmer, if set, is the secondary that confirms a read.
 	confirmer *link.Peer
 	// joined names the primary's process. When it changes, no answer from the last one is taken.
@@ -144,9 +146,12 @@ func (d *dispatcher) send(p *piece, to hop) {
 		d.sendBeside(p)
 		return
 	}
-	attempt := p.attempt
+	attempt, kind := p.attempt, to.kind
+	if to.insist {
+		kind = wire.KindInsist
+	}
 	var header [wire.IOSize]byte
-	p.call = to.peer.Call(to.kind, p.io.Append(header[:0]), p.body, func(code wire.Code, header []byte, body buf.Buf) {
+	p.call = to.peer.Call(kind, p.io.Append(header[:0]), p.body, func(code wire.Code, header []byte, body buf.Buf) {
 		d.answer(p, attempt, code, header, body)
 	})
 }

@@ -72,7 +72,8 @@ func Start(ctx context.Context, cfg Config) (*Gateway, error) {
 	}
 	g.pipeline.tasks.Go(func() { g.dispatcher.run(ctx) })
 	g.pipeline.tasks.Go(func() { g.survey(ctx) })
-	cfg.Link.Handle(wire.KindForward, g.handleForward)
+	cfg.Link.Handle(wire.KindForward, func(call *link.Request) { g.handleForward(call, false) })
+	cfg.Link.Handle(wire.KindInsist, func(call *link.Request) { g.handleForward(call, true) })
 	link.Answer(cfg.Link, wire.KindAttach, g.answerAttach)
 	link.Answer(cfg.Link, wire.KindLife, g.answerLife)
 	link.Answer(cfg.Link, wire.KindClients, g.answerClients)

@@ -25,6 +25,10 @@ type handover struct {
 	name     string   // of current
 	current  *link.Peer
 	since    time.Time
+	// tried counts the gateways left since the last success. lastResort is set
+	// if that was all of them when current was chosen.
+	tried      int
+	lastResort bool
 }
 
 // offer replaces the gateways to choose from, and keeps the current one if it can.
@@ -39,6 +43,11 @@ func (h *handover) next() {
 	if len(h.gateways) == 0 || h.current != nil && time.Since(h.since) < stayAtLeast {
 		return
 	}
+	if h.current != nil {
+		h.current.Probe() // a long detour to it takes longer to find than its turn lasted
+		h.tried++
+	}
+	h.lastResort = h.tried >= len(h.gateways)
 	h.name = h.gateways[(slices.Index(h.gateways, h.name)+1)%len(h.gateways)]
 	h.current, h.since = h.link.Peer(h.name, link.Main), time.Now()
 }
@@ -55,7 +64,7 @@ func (h *handover) pick() *link.Peer {
 // off with a deposed primary answers too, and keeps the piece for a deadline. So the piece follows its lane.
 func (h *handover) route(p *piece) (hop, wire.Code) {
 	leftBehind := p.to.peer != h.current && p.overtakenFor() >= leftBehindAfter
-	if p.to.kind == wire.KindForward && p.to.peer.Silent() < leaveAfter && !leftBehind {
+	if p.to.kind == wire.KindForward && !p.adrift() && !leftBehind {
 		return p.to, wire.OK
 	}
 	if p.to.peer != nil && p.to.peer == h.current {
@@ -67,9 +76,14 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 func (h *handover) answered(p *piece, code wire.Code, _ []byte) bool {
 	if retriable(code) && p.to.peer == h.current {
 		h.next()
+	} else if p.to.peer == h.current {
+		h.tried = 0
 	}
 	return p.to.peer != h.current
 }
+
+// adrift reports whether no gateway or server that answers has the piece.
+func (p *piece) adrift() bool { return p.to.peer == nil || p.to.peer.Silent() >= leaveAfter }
 
 func (h *handover) working(*piece, time.Duration, time.Time) time.Time { return time.Time{} }
 

@@ -19,6 +19,7 @@ const (
 	// askNextAfter is how long one gateway has to answer before another is asked as well.
 	askNextAfter = 100 * time.Millisecond
 	// leaderWait takes its place for a call to the leader, unless the gateway is silent.
+	// It halves with each gateway, since many may be cut off from the leader together.
 	leaderWait = 3 * time.Second
 	// recordEvery bounds how often the log is told of a change of gateway.
 	recordEvery = 10 * time.Second
@@ -146,7 +147,7 @@ func (a *Attachment) askAny(ctx context.Context, q wire.Attach) (_ wire.Attached
 					return wire.Attached{}, "", got.err
 				}
 			case <-time.After(askNextAfter << min(turn/len(gateways), 4)):
-				waiting = forLeader && time.Since(asked) < leaderWait && a.cfg.Link.Peer(gateways[at].Name, link.Main).Silent() < leaveAfter
+				waiting = forLeader && time.Since(asked) < leaderWait>>turn && a.cfg.Link.Peer(gateways[at].Name, link.Main).Silent() < leaveAfter
 			case <-ctx.Done():
 				return wire.Attached{}, "", ctx.Err()
 			}

@@ -84,13 +84,15 @@ func (r *routes) route(p *piece) (hop, wire.Code) {
 	switch {
 	case unit == nil:
 		return hop{}, wire.NotFound
-	case p.forwarded && r.handingOver():
+	case p.forwarded && r.handingOver() && (!p.insisted || p.adrift() && time.Since(p.began) >= twoHopsAfter):
 		return hop{}, wire.Fenced
 	case r.handingOver():
 		return r.handovers.of(p).route(p)
 	case p.forwarded && p.to.peer != nil && p.to.peer.Silent() >= giveBackAfter &&
 		(unit.secondary == 0 || r.silent(unit.secondary) >= giveBackAfter-nudgeAfter):
 		return hop{}, wire.NoRoute
+	case p.forwarded && p.busyIn == unit.epoch && r.silent(unit.secondary) >= giveBackAfter:
+		return hop{}, wire.NoRoute // the secondary may have taken over, where another gateway reaches it
 	case r.outOfReach(unit.primary) && !r.view.Node(unit.primary).Down:
 		r.peer(unit.primary).Probe() // or the silence would be forgotten
 		if p.forwarded && time.Since(p.began) < 3*reviewEvery {
@@ -137,6 +139,9 @@ func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 		r.behind[unit.primary] = time.Now()
 	case code == wire.Busy:
 		p.busyIn, p.busyAt = p.io.Epoch, time.Now()
+		if p.forwarded && unit != nil && r.peer(unit.secondary) != nil {
+			r.peer(unit.secondary).Probe() // so that route can tell whether it is in reach
+		}
 	case code == wire.Fenced:
 		r.fencedUntil = time.Now().Add(fenceRumour)
 		return true

@@ -51,6 +51,7 @@ const (
 	KindForward Kind = 35 // workstation or gateway to gateway
 	KindAttach  Kind = 36 // workstation to gateway
 	KindVouch   Kind = 37 // gateway to secondary: see ReadBeside
+	KindInsist  Kind = 38 // KindForward from a workstation that has tried every gateway: a fenced one hands it on
 	KindLife    Kind = 39 // gateway to gateway: is this writer's client still there?
 	KindOpen    Kind = 40 // the rest are between a unit's copies
 	KindApply   Kind = 41
@@ -65,6 +66,7 @@ var (
 	servers  = []cluster.Role{cluster.Server}
 	gateways = []cluster.Role{cluster.Gateway}
 	members  = []cluster.Role{cluster.Server, cluster.Gateway}
+	clients  = []cluster.Role{cluster.Client}
 	senders  = []cluster.Role{cluster.Gateway, cluster.Client}
 
 	callers = [256][]cluster.Role{
@@ -76,7 +78,7 @@ var (
 		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
 		KindIO: gateways, KindVouch: gateways, KindNudge: gateways,
 		KindRegister: gateways, KindOwn: gateways, KindLeave: gateways, KindLife: gateways,
-		KindForward: senders, KindAttach: senders,
+		KindForward: senders, KindAttach: senders, KindInsist: clients,
 	}
 )
 

@@ -10,6 +10,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
 )
 
 // Nothing here bears on safety. The state grants a change only to a current
@@ -33,6 +34,8 @@ func (o *office) change(ctx context.Context, from cluster.Identity, q wire.Chang
 	case r.moot != nil:
 		return *r.moot, nil
 	case q.Kind != wire.Degrade || q.Cause == wire.Differs:
+	case !o.hears(ctx, from.Name):
+		return wire.Changed{}, wire.Busy
 	case r.partnerDown:
 		r.Evidence = []string{"The log already has the other copy's server down."}
 	case q.Cause == wire.Stalled:
@@ -59,6 +62,16 @@ func (o *office) change(ctx context.Context, from cluster.Identity, q wire.Chang
 }
 
 const headStart = 250 * time.Millisecond
+
+// hears reports whether a server hears this manager, by any route. A request can
+// come over a link that works one way only. Its sender would never learn that it
+// had the only current copy, and the other copy could not serve either.
+func (o *office) hears(ctx context.Context, server string) bool {
+	ctx, cancel := context.WithTimeout(ctx, o.cfg.Link.Patience(time.Second))
+	defer cancel()
+	peer := o.cfg.Link.Peer(server, link.Main)
+	return peer.Trickling() || peer.Reach(ctx) || peer.Trickling()
+}
 
 func (o *office) check(from cluster.Identity, q wire.Change) (r request, err error) {
 	o.stateMu.RLock()

@@ -24,9 +24,11 @@ type story struct {
 	a, b string
 }
 
-func tell(t *testing.T, v admin.NewVolume, script func(s *story)) {
+func tell(t *testing.T, v admin.NewVolume, script func(s *story)) { tellOn(t, shapes[0], v, script) }
+
+func tellOn(t *testing.T, shape Shape, v admin.NewVolume, script func(s *story)) {
 	t.Parallel()
-	simulate(t, 1, shapes[0], func(t *testing.T, c *Cluster) {
+	simulate(t, 1, shape, func(t *testing.T, c *Cluster) {
 		s := &story{T: t, Cluster: c}
 		v.Name = "v"
 		if v.Size == 0 {

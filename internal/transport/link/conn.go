@@ -28,8 +28,8 @@ type conn struct {
 	nonce    string        // the other process's
 	accepted bool
 	relayed  bool
-	relay    string // its name, at the dialling end
-	peer     *Peer  // who dialled it, or takes it as evidence; may be nil if accepted
+	relays   chain // at the dialling end
+	peer     *Peer // who dialled it, or takes it as evidence; may be nil if accepted
 
 	ctx    context.Context // ends with the connection
 	cancel context.CancelFunc

@@ -72,11 +72,11 @@ func (p *Peer) limped(c *conn) {
 // one of the two ends, and calls do best on a direct connection that is in haste.
 // In a wide fault it is rather the relays' links that fail.
 func (p *Peer) detourFailed(c *conn) {
-	p.shun(c.relay)
+	p.shun(c.relays.last())
 	if p.clock-max(p.failedAt, p.corneredUntil) > limpWithin {
 		p.failedClasses = 0
 	}
-	relay, _ := p.node.lookUp(c.relay)
+	relay, _ := p.node.lookUp(c.relays.last())
 	self, _ := p.node.lookUp(p.node.self.Name)
 	target, _ := p.node.lookUp(p.name)
 	p.failedClasses, p.failedAt = p.failedClasses|1<<relayClass(relay, self, target), p.clock

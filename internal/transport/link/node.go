@@ -3,8 +3,8 @@
 //
 // A Peer holds each call until it is answered. When the connection that carries
 // them falls silent, the Peer races new ones through other nodes (steer.go,
-// race.go, rank.go, relay.go), moves to the winner and sends the unanswered calls
-// again. Apart from that it keeps testing the direct link (direct.go, monitor.go),
+// race.go, rank.go, relay.go, chain.go), moves to the winner and sends the unanswered
+// calls again. Apart from that it keeps testing the direct link (direct.go, monitor.go),
 // to say what state that is in and to go back when it has been calm. The kernel's
 // counters tell a queue (queue.go, jam.go) from loss (limp.go, loss.go, haste.go).
 //

@@ -20,10 +20,11 @@ type Peer struct {
 	node *Node
 	peerKey
 
-	silent atomic.Int64  // a time.Duration
-	cell   atomic.Uint32 // a cluster.Cell
-	late   atomic.Bool   // route.stalled, for readers without the lock
-	shaky  atomic.Bool   // the direct link is late with a pong or is being gone round
+	silent atomic.Int64          // a time.Duration
+	cell   atomic.Uint32         // a cluster.Cell
+	late   atomic.Bool           // route.stalled, for readers without the lock
+	shaky  atomic.Bool           // the direct link is late with a pong or is being gone round
+	detour atomic.Pointer[chain] // the carrier's relays, or nil
 
 	delivering sync.Mutex // held around each done
 
@@ -38,6 +39,7 @@ type Peer struct {
 
 	probing    bool // there is work until the peer is heard from, or until probeUntil
 	probeUntil time.Duration
+	askedUntil time.Duration // probeUntil, leaving out what scout added
 	reached    chan struct{} // non-nil while Reach waits
 }
 
@@ -74,6 +76,11 @@ func (p *Peer) decide() {
 func (p *Peer) Probe() { p.update(p.probe) }
 
 func (p *Peer) probe() {
+	p.keepProbing()
+	p.askedUntil = p.probeUntil
+}
+
+func (p *Peer) keepProbing() {
 	p.probing, p.probeUntil, p.check = true, p.clock+probeFor, true
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"causeway/internal/cluster"
@@ -78,7 +79,7 @@ func (p *Peer) runRace() time.Duration {
 	}
 	if r.urgent && r.roomy && p.clock >= r.seekAt && (p.clock-r.began > seekFor || !p.seemsSlow()) && p.node.maySeek() {
 		r.seekAt = p.clock + min(max(p.clock-r.began, seekFor), 8*seekFor)
-		p.node.seek(p.name)
+		p.node.seek(p.name, p.clock-r.began > seekFor)
 	}
 	return r.nextAt - p.clock
 }
@@ -105,9 +106,11 @@ func (p *Peer) tryNextRelay(r *race) time.Duration {
 		return wait
 	}
 	leave := float64(longShot)
-	if r.urgent && r.started == 0 {
+	switch {
+	case p.scouting():
+	case r.urgent && r.started == 0:
 		leave = firstGuess
-	} else if r.sprinting(age) {
+	case r.sprinting(age):
 		leave = nextGuess
 	}
 	if len(r.queue) == 0 || !p.node.mayGuess(leave) {
@@ -174,7 +177,7 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 	if r.firstDial || p.slack(p.carrier) > 0 || p.queued() {
 		pad = smallProbe
 	}
-	began := n.now()
+	began, relays := n.now(), p.chainTo(relay)
 	lead := func(d time.Duration) {
 		now := n.now()
 		n.steppedAt.Store(int64(now))
@@ -183,9 +186,10 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 	n.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, timeout)
 		defer cancel()
-		c, err := n.dial(ctx, relay.Addr, func(sock *socket) (*conn, error) {
+		var answered, needed bool
+		c, err := n.dial(ctx, relays[0].Addr, func(sock *socket) (_ *conn, err error) {
 			lead(answeredLead)
-			if _, err := n.introduce(sock, relay.Identity, forRelay, p.name, smallProbe); err != nil {
+			if answered, err = relays.open(n, sock, p.name); err != nil {
 				return nil, err
 			}
 			lead(reachedLead)
@@ -199,10 +203,14 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 			delete(r.running, relay.Name)
 			delete(r.leads, relay.Name)
 			if err == nil {
-				c.relayed, c.relay = true, relay.Name
+				c.relayed, c.relays = true, relays
 				p.relayConnected(r, c)
 			}
+			needed = r.urgent && !r.finished && !p.scouting()
 		})
+		if needed && !answered {
+			n.Peer(relay.Name, Main).scout()
+		}
 	})
 }
 
@@ -219,12 +227,12 @@ func (p *Peer) relayConnected(r *race, c *conn) {
 		return
 	}
 	p.own(c)
-	p.node.log.Info("on a detour", "peer", p.name, "relay", c.relay, "silent", p.quiet(p.carrier).Round(time.Millisecond),
+	p.node.log.Info("on a detour", "peer", p.name, "relay", strings.Join(c.relays.names(), ","), "silent", p.quiet(p.carrier).Round(time.Millisecond),
 		"search", (p.clock - r.began).Round(time.Millisecond), "tries", r.started, "round_trip", c.greeting.Round(time.Millisecond))
 	p.node.guesses.refund(r.started)
-	p.lastRelay = c.relay
+	p.lastRelay = c.relays.last()
 	p.node.mu.Lock()
-	p.node.lastRelay = c.relay
+	p.node.lastRelay = c.relays.last()
 	p.node.mu.Unlock()
 	if resumed {
 		p.endRace()

@@ -26,11 +26,14 @@ type seeking struct {
 }
 
 // seek asks every server and gateway that we have a working direct connection
-// with. The few managers are in every sprint.
-func (n *Node) seek(target string) {
+// with. The few managers are in every sprint. A far search also asks those at the
+// other end of a detour, which would make a longer one.
+func (n *Node) seek(target string, far bool) {
 	asked := map[string]bool{target: true}
-	for _, c := range n.connsWhere(func(c *conn) bool { return !c.relayed && isNode(c.remote.Role) && c.remote.Role != cluster.Manager }) {
-		stuck := c.state.Load() != flushIdle || c.peer != nil && c.peer.Cell() == cluster.Cut
+	for _, c := range n.connsWhere(func(c *conn) bool {
+		return !c.relayed && isNode(c.remote.Role) && c.remote.Role != cluster.Manager || far && c.relays != nil
+	}) {
+		stuck := c.state.Load() != flushIdle || !c.relayed && c.peer != nil && c.peer.Cell() == cluster.Cut
 		if !asked[c.remote.Name] && !stuck {
 			asked[c.remote.Name] = true
 			c.send(frameSeek, []byte(target), buf.Buf{})

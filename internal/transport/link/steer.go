@@ -216,6 +216,7 @@ func (p *Peer) switchTo(c *conn) {
 func (p *Peer) setCarrier(c *conn) {
 	if p.carrier != nil && p.carrier.relayed {
 		p.node.counts.detoured.Add(-1)
+		p.detour.Store(nil)
 	}
 	p.carrier, p.calls.unsent = c, p.calls.first
 	if c == nil {
@@ -223,6 +224,7 @@ func (p *Peer) setCarrier(c *conn) {
 	}
 	if c.relayed {
 		p.node.counts.detoured.Add(1)
+		p.detour.Store(new(c.relays))
 	}
 	if !c.pinged {
 		c.heardAt = p.clock
