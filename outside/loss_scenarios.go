@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"regexp"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 var lossScenarios = []scenario{
 	{"accept-half-filled-copy", acceptHalfFilledCopy},
 	{"accept-empty-copy-of-new-writes", acceptEmptyCopyOfNewWrites},
+	{"accept-copy-known-to-be-old", acceptCopyKnownToBeOld},
 	{"accept-stale-copy-and-go-back", acceptStaleCopyAndGoBack},
 }
 
@@ -113,6 +115,22 @@ func acceptEmptyCopyOfNewWrites(t *trial) {
 	said := t.acceptLoss(emptied)
 	t.expect(saysIncomplete.MatchString(said), "accept-loss did not say that the copy is empty: %q", said)
 	v.lostBlocks()
+}
+
+// Both copies had every write. One comes back on an old disk, which the log's record of the writes shows.
+func acceptCopyKnownToBeOld(t *trial) {
+	t.up(3, 1)
+	v := t.create("v", 1, 4*mib)
+	c := v.own(alice, "g1")
+	dies, old := v.copies()
+	t.snapshot("old", dies, old)
+	c.fill()
+	t.sleep(floorWindow)
+	t.inflict("kill", dies, old)
+	t.putBack("old", old)
+	t.inflict("start", old)
+	said := t.acceptLoss(old)
+	t.expect(!strings.Contains(said, "Nothing is lost") && !strings.Contains(said, "took alone"), "accept-loss understates the loss: %q", said)
 }
 
 func acceptStaleCopyAndGoBack(t *trial) {

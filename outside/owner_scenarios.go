@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"sync"
 	"time"
 )
@@ -10,6 +11,8 @@ var ownerScenarios = []scenario{
 	{"owner-first-writes-race", firstWritesRace},
 	{"owner-returns", ownerReturns},
 	{"owner-returns-after-many-probes", ownerReturnsAfterManyProbes},
+	{"owner-alive-behind-a-cut", ownerAliveBehindACut},
+	{"owner-leaves-a-write-in-flight", ownerLeavesAWriteInFlight},
 	{"owner-without-a-leader", ownerWithoutALeader},
 	{"owner-released-and-barred", func(t *trial) { releasedAndBarred(t) }},
 	{"sharers-released-and-barred", func(t *trial) { releasedAndBarred(t, "--shared") }},
@@ -81,10 +84,12 @@ func ownerReturns(t *trial) {
 		{"closed its socket", func() { old.Drop() }, func() {}},
 		{"vanished", func() { t.must(old.Deafen()) }, func() {}},
 		{"lost its gateway", func() { t.inflict("kill", "g1") }, func() { t.inflict("start", "g1") }},
+		{"had its gateway stopped", func() { t.inflict("stop", "g1") }, func() { t.inflict("start", "g1") }},
 		{"had its gateway paused", func() { t.inflict("pause", "g1") }, func() { t.inflict("resume", "g1") }},
 		{"had its gateway cut off", func() { t.isolate("g1") }, func() { t.do("lab", "heal") }},
 	} {
 		loss.begin()
+		v.connect(bob, "g2").shutOut("after the owner " + loss.how)
 		back := v.connect(alice, "g2")
 		back.works("after it " + loss.how)
 		loss.end()
@@ -105,6 +110,43 @@ func ownerReturnsAfterManyProbes(t *trial) {
 	held := old.holdWrite()
 	v.connect(alice, "g2").works("after it had been probed seven times and then vanished")
 	held.arrive()
+}
+
+// A second program of the owner's identity comes just as the direct way to the owner fails.
+func ownerAliveBehindACut(t *trial) {
+	t.up(3, 3)
+	plain, attached := t.create("plain", 1, mib), t.create("attached", 1, mib)
+	owner, editor, twin := plain.own(alice, "g1"), attached.workstation("editor").program().own(), attached.workstationWith("editor")
+	for _, cut := range [][]string{{"g1", "g2"}, {"g1", "g2", "--reject"}, {"g1", "g2,managers", "--reject"}, {"g1", "g2,g3,managers"}} {
+		t.do(append([]string{"lab", "cut"}, cut...)...)
+		when := "after a second program had come during the cut " + strings.Join(cut, " ")
+		rival := plain.connect(alice, "g2")
+		owner.works(when)
+		rival.goodbye()
+		t.do("lab", "heal")
+	}
+	t.inflict("pause", "g1")
+	twin.program().connect().shutOut("beside an attach that had only lost a gateway")
+	editor.works("after a second program had come while its gateway was paused")
+}
+
+// The goodbye follows a write that both servers have received, and not yet read.
+func ownerLeavesAWriteInFlight(t *trial) {
+	t.up(2, 2)
+	t.do("settings", "set", "deadline=3s")
+	v := t.create("v", 1, mib)
+	old := v.own(alice, "g1")
+	t.inflict("pause", "servers")
+	old.post(0, 1).send()
+	old.goodbye()
+	next := v.connect(bob, "g2")
+	t.do("lab", "cut", "g1,managers", "servers")
+	t.inflict("resume", "servers")
+	next.look()
+	next.put(1)
+	t.do("lab", "heal")
+	t.sleep(2 * time.Second)
+	v.audit("g2")
 }
 
 func ownerWithoutALeader(t *trial) {
