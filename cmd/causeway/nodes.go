@@ -129,6 +129,9 @@ func (a *app) nodeDiskLost() *cobra.Command {
 				return err
 			}
 			loss := fmt.Sprintf("this gives up %s's copies of %s, each of which has a current copy elsewhere", name, words.Count(n.Copies, "unit"))
+			if !n.Reporting {
+				loss += "; any that are still current are set aside, in case the disk turns up"
+			}
 			if len(risks) > 0 {
 				loss = fmt.Sprintf("this gives up the only current copy of %s", describeRisks(risks))
 			}

@@ -85,6 +85,8 @@ func describeUnavailable(c admin.UnitCounts) string {
 	switch known := c.Unavailable - c.Unknown; {
 	case c.Unknown == 0:
 		return fmt.Sprintf("%d unavailable", known)
+	case c.Unknown >= c.Total:
+		return "unknown how many are unavailable"
 	case known == 0:
 		return fmt.Sprintf("unknown whether %d are unavailable", c.Unknown)
 	default:
@@ -126,11 +128,14 @@ func (a *app) printWaits(s admin.Status) {
 		a.printf("\nFence of %s pending: not yet in force for %s, on %s.\n", f.Gateway, words.Count(f.Units, "unit"), some(f.Servers))
 	}
 	for _, o := range s.Outages {
-		label := "Unavailable"
+		label, units := "Unavailable", words.Count(o.Units, "unit")
 		if o.Unknown {
 			label = "Unknown whether served"
 		}
-		a.printf("\n%s (%s): %s\n", label, words.Count(o.Units, "unit"), o.Reason)
+		if o.Units >= s.Units.Total {
+			units = "every unit"
+		}
+		a.printf("\n%s (%s): %s\n", label, units, o.Reason)
 	}
 	for _, w := range s.Waits {
 		a.printf("\nWaiting")

@@ -184,6 +184,8 @@ type Unit struct {
 type Aside struct {
 	Server     NodeID
 	Incomplete bool `cbor:",omitempty"`
+	// Declared is set if it was kept in case the server's disk, which an operator declared lost, turns up.
+	Declared bool `cbor:",omitempty"`
 }
 
 // AsideOn returns the copy that is set aside on a server, or nil.

@@ -126,6 +126,7 @@ type guarded struct {
 // Close implements frontend.Export.
 func (e *guarded) Close(orderly bool) {
 	e.g.connections.change(func() { delete(e.g.connections.open, e) })
+	e.g.member.Report() // or its last report might show this client as stranded
 	e.export.Close(orderly)
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -70,7 +71,18 @@ func (g *Gateway) status() wire.Status {
 	if found := g.surveyed.Load(); found != nil {
 		status.Survey = *found
 	}
+	for _, e := range g.connections.all() {
+		if len(status.Survey.Readers) < wire.MaxSurveyed && (e.writer == nil || !e.writer.inLog()) {
+			status.Survey.Readers = append(status.Survey.Readers, wire.Reader{Volume: e.volume.ID, Client: crc32.ChecksumIEEE([]byte(e.who.identity()))})
+		}
+	}
 	return status
+}
+
+func (w *writer) inLog() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.listed
 }
 
 // stuckLanes remembers the lanes that stand still, so that one whose client
@@ -103,7 +115,7 @@ func (stuck stuckLanes) find(d *dispatcher) (units []cluster.UnitID) {
 	}
 	slices.Sort(units)
 	units = slices.Compact(units)
-	return units[:min(len(units), wire.MaxStuck)]
+	return units[:min(len(units), wire.MaxSurveyed)]
 }
 
 // routeTests has the last test of each node that the survey needs a route to.

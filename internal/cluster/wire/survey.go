@@ -2,11 +2,20 @@ package wire
 
 import "causeway/internal/cluster"
 
-// MaxStuck bounds Survey.Stuck, and so the size of a report.
-const MaxStuck = 512
+// MaxSurveyed bounds Survey.Stuck and Survey.Readers, and so the size of a report.
+const MaxSurveyed = 512
 
-// Survey is what a gateway cannot serve. It is empty while all is well, and only `status` reads it.
+// Reader is a client of a volume, by a checksum of its identity.
+type Reader struct {
+	_      struct{} `cbor:",toarray"`
+	Volume cluster.VolumeID
+	Client uint32
+}
+
+// Survey is what a gateway cannot serve, and whom it would strand. Only `status` reads it.
 type Survey struct {
+	// Readers are its connections that the log does not list as writers.
+	Readers []Reader `cbor:",omitempty"`
 	// Stuck units have requests that have waited for seconds with no answer.
 	Stuck []cluster.UnitID `cbor:",omitempty"`
 	// Unreached lists the servers whose direct link is cut, and to which a test has found no detour.

@@ -36,7 +36,7 @@ func (s *Service) handleCommands() {
 	commit(s, opApproveRack, func(t toggle) cmd { return cmd{ApproveRack: flip(t)} })
 	commit(s, opRemove, func(n named) cmd { return cmd{Remove: n.Name} })
 	commit(s, opDiskLost, func(a acceptance) cmd {
-		return cmd{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units()}}
+		return cmd{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units(), KeepCopies: s.absent(a.Name)}}
 	})
 	commit(s, opSet, func(v settingValues) cmd { return cmd{Set: v} })
 

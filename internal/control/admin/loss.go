@@ -84,6 +84,14 @@ func setAside(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
 	return each(e.State.SetAside(server), func(u *placement.Unit) cluster.UnitID { return u.ID })
 }
 
+func (s *Service) absent(server string) (absent bool) {
+	s.manager.Inspect(func(e manager.Evidence) {
+		n := e.State.Named(server)
+		absent = n != nil && e.Brain != nil && e.Brain.Absent(n)
+	})
+	return absent
+}
+
 // aboutServer shows f the leader's evidence.
 func (s *Service) aboutServer(c Call, server string, f func(manager.Evidence, cluster.NodeID)) (err error) {
 	s.manager.Inspect(func(e manager.Evidence) {
@@ -228,8 +236,8 @@ func (s *Status) noteLosses(state *placement.State) {
 			continue
 		}
 		note := fmt.Sprintf("%s's copies of %s are set aside, unchanged: `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.", n.Name, of(units))
-		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Secondary == n.ID }) {
-			note += " No other server could take a second copy, so until then there is only one."
+		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Secondary == n.ID && u.Target == 0 }) {
+			note += " Until then, or until another server takes a second copy, some have only one."
 		}
 		s.Notes = append(s.Notes, note)
 	}

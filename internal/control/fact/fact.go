@@ -65,6 +65,7 @@ const (
 	Accepted              Kind = "accepted"
 	RangeAtRisk           Kind = "range-at-risk"
 	DiskDeclaredLost      Kind = "disk-declared-lost"
+	KeptAside             Kind = "kept-aside"
 	HadOnlyCopies         Kind = "had-only-copies"
 	BackInService         Kind = "back-in-service"
 	ServerDraining        Kind = "server-draining"

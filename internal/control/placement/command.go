@@ -200,6 +200,8 @@ type SetAccess struct {
 type Confirmed struct {
 	Volume cluster.VolumeID // for TrashVolume and DeleteVolume
 	Units  []Ref            // for DiskLost, from State.OnlyCopies
+	// KeepCopies, for DiskLost, sets the server's current copies aside. Entries before format 3 lack it.
+	KeepCopies bool `cbor:",omitempty"`
 }
 
 // Switch turns something on or off.

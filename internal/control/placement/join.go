@@ -135,6 +135,9 @@ func (t *txn) boot(n *Node, j *Join) {
 		contested = t.contest(n, before)
 	}
 	old := last != 0 && !slices.Contains(j.Earlier, last)
+	if len(j.Earlier) == 0 {
+		t.forgetDeclared(n)
+	}
 	found, lost, doubted := 0, 0, 0
 	for _, u := range t.Held(n.ID) {
 		switch {
@@ -196,12 +199,19 @@ func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost boo
 // as stale, so that the server deletes nothing before a successor is current.
 // If the disk works after all they may rejoin, which is better than one copy,
 // and they are moved off it just the same.
-func (t *txn) loseDisk(n *Node) {
+// With keep, its current copies of pairs are set aside instead (declared.go), and counted.
+func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	t.epoch()
 	n.DiskLost = true
 	for _, u := range t.Held(n.ID) {
-		t.loseCopy(u, n.ID, n.Boot)
+		if keep && !u.Degraded && u.Current(n.ID) {
+			t.setAsideDeclared(u, n.ID)
+			kept++
+		} else {
+			t.loseCopy(u, n.ID, n.Boot)
+		}
 	}
+	return kept
 }
 
 // failDisk takes a stopped disk out of service. Its copies go on counting until

@@ -197,7 +197,9 @@ func (t *txn) declareDiskLost(name string) error {
 	if len(only) > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: len(only)})
 	}
-	t.loseDisk(n)
+	if kept := t.loseDisk(n, t.cmd.Confirmed != nil && t.cmd.Confirmed.KeepCopies); kept > 0 {
+		d.Details = append(d.Details, fact.Fact{Kind: fact.KeptAside, Count: kept})
+	}
 	t.decide(d)
 	return nil
 }

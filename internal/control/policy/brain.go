@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/verdict"
@@ -55,6 +56,8 @@ type Brain struct {
 	notes   []string
 	movesIn map[cluster.NodeID]time.Duration
 	volumes volumeCache
+	// stranded has, for each gateway that is down, its readers that have not been seen at another.
+	stranded map[cluster.NodeID][]wire.Reader
 }
 
 // New returns the brain of a leader that took office in term no later than

@@ -50,7 +50,7 @@ const (
 	silentServers
 	silentGateways
 	doubtfulRoute
-	strandedWriter
+	strandedClient
 	causes
 )
 
@@ -64,7 +64,7 @@ var causeSentences = [causes]string{
 	silentServers:  "The leader has no reports from %s.",
 	silentGateways: "The leader has no reports from %s, which may have clients.",
 	doubtfulRoute:  "No route to the copy that serves has been found from %s.",
-	strandedWriter: "Their writers were connected to %s, which nobody reaches, and have not come back through another gateway.",
+	strandedClient: "Clients were connected to %s, which nobody reaches, and have not come back through another gateway: reconnect them, or bring that gateway back or remove it.",
 }
 
 func (c cause) unknown() bool { return c >= noLeader }
@@ -72,9 +72,11 @@ func (c cause) unknown() bool { return c >= noLeader }
 // ServiceWithoutLeader is all that a manager can say which reaches no leader: its log may be old.
 func ServiceWithoutLeader(s *placement.State) Service { return everyUnit(s, noLeader) }
 
+// everyUnit counts at least one. A manager that has restarted without a leader, or
+// from a backup, may not know of the units yet, and zero would say that all is well.
 func everyUnit(s *placement.State, c cause) Service {
 	service := Service{all: c}
-	service.add(c, s.Counts().Units, nil)
+	service.add(c, max(1, s.Counts().Units), nil)
 	return service
 }
 

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -85,7 +86,12 @@ func (b *Brain) gatherEvidence(waits []Wait) *serviceEvidence {
 			e.units[id] = waiting
 		}
 	}
-	b.findClosedVolumes(e)
+	b.findStranded(e, surveys)
+	for _, v := range b.state.Volumes() {
+		if v.SizesUnknown {
+			e.volumes[v.ID] = waiting
+		}
+	}
 	e.troubled = e.troubled || e.everywhere != served || len(e.units)+len(e.volumes) > 0
 	return e
 }
@@ -152,21 +158,41 @@ func (e *serviceEvidence) findRoutes(surveys map[cluster.NodeID]wire.Survey) {
 	}
 }
 
-// findClosedVolumes finds those that wait for their sizes, and those with a writer on a gateway that
-// is down. That gateway may be dead, or may be cut off with its clients and giving them errors.
-func (b *Brain) findClosedVolumes(e *serviceEvidence) {
-	for _, v := range b.state.Volumes() {
-		for _, w := range b.state.Ownership(v.ID).Writers {
-			g := b.state.Node(w.Gateway)
-			if w.Attach || g == nil || g.Removed || g.Joined != w.Joined || !g.Down || b.matrix.Fresh(g.ID) {
-				continue
+// findStranded finds the volumes with a client on a gateway that is down. That gateway
+// may be dead, or may be cut off with its clients and giving them errors.
+func (b *Brain) findStranded(e *serviceEvidence, surveys map[cluster.NodeID]wire.Survey) {
+	earlier := b.stranded
+	b.stranded = map[cluster.NodeID][]wire.Reader{}
+	for _, g := range b.nodes(cluster.Gateway) {
+		if last, _ := b.matrix.Latest(g.ID); g.Down && !b.matrix.Fresh(g.ID) {
+			readers, known := earlier[g.ID]
+			if !known && last != nil {
+				readers = slices.Clone(last.Status.Survey.Readers)
 			}
-			if e.volumes[v.ID] = strandedWriter; !slices.Contains(e.gateways[strandedWriter], g.ID) {
-				e.gateways[strandedWriter] = append(e.gateways[strandedWriter], g.ID)
-			}
-		}
-		if v.SizesUnknown {
-			e.volumes[v.ID] = waiting
+			b.stranded[g.ID] = readers
 		}
 	}
+	if len(b.stranded) == 0 {
+		return
+	}
+	elsewhere, gateways := map[wire.Reader]bool{}, map[cluster.NodeID]bool{}
+	for _, survey := range surveys {
+		for _, r := range survey.Readers {
+			elsewhere[r] = true
+		}
+	}
+	for g, readers := range b.stranded {
+		b.stranded[g] = slices.DeleteFunc(readers, func(r wire.Reader) bool { return elsewhere[r] })
+		for _, r := range b.stranded[g] {
+			e.volumes[r.Volume], gateways[g] = strandedClient, true
+		}
+	}
+	for _, v := range b.state.Volumes() {
+		for _, w := range b.state.Ownership(v.ID).Writers {
+			if _, down := b.stranded[w.Gateway]; down && !w.Attach && b.state.Node(w.Gateway).Joined == w.Joined {
+				e.volumes[v.ID], gateways[w.Gateway] = strandedClient, true
+			}
+		}
+	}
+	e.gateways[strandedClient] = slices.Collect(maps.Keys(gateways))
 }

@@ -22,7 +22,7 @@ func (b *Brain) waitsForUnheard(groups waitGroups, n *placement.Node, out func(c
 	}
 	for _, u := range b.state.Held(n.ID) {
 		other := u.Other(n.ID)
-		if !u.Degraded && u.Current(n.ID) && !out(other) && (out(n.ID) || b.matrix.NoRoute(other, n.ID)) {
+		if !u.Degraded && u.Current(n.ID) && !out(other) && (out(n.ID) || b.matrix.NoRoute(other, n.ID)) && !b.addForAbsent(groups, u, n) {
 			groups.add(u, Wait{Server: other, For: n.ID, Offer: other},
 				"%s may not go on alone, because most managers restarted together and have not heard %s since, which could show that their disks are old: bring %[2]s back, or accept %[1]s's copy.",
 				b.state.Name(other), n.Name)

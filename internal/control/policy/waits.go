@@ -16,8 +16,11 @@ type Wait struct {
 	// Offer is the server whose copy an operator had best accept, or zero if none would help.
 	// Or, if set, is one whose copy may be the newer.
 	Offer, Or cluster.NodeID
-	Units     []cluster.UnitID
-	Sentence  string
+	// Absent means that For is gone, and that declaring its disk lost releases every unit.
+	// Server is then the first of its partners that wait. Any of those may still be accepted.
+	Absent   bool
+	Units    []cluster.UnitID
+	Sentence string
 }
 
 // waitGroups holds waits by their sentences.
@@ -29,6 +32,21 @@ func (g waitGroups) add(u *placement.Unit, w Wait, format string, args ...any) {
 		g[w.Sentence] = &w
 	}
 	g[w.Sentence].Units = append(g[w.Sentence].Units, u.ID)
+}
+
+// Absent reports whether a server cannot compare its copies with its partners': it is silent, or its disk has failed.
+func (b *Brain) Absent(n *placement.Node) bool { return !b.matrix.Fresh(n.ID) || n.Failed }
+
+// addForAbsent puts all that wait for a server which is absent into one group, as one command releases them.
+// It reports false if that server is not.
+func (b *Brain) addForAbsent(g waitGroups, u *placement.Unit, absent *placement.Node) bool {
+	if !b.Absent(absent) {
+		return false
+	}
+	g.add(u, Wait{Server: u.Other(absent.ID), For: absent.ID, Absent: true},
+		"After a restart, the partners of %s wait for it to confirm that they lack no writes: bring it back, or go on without it. "+
+			"That loses nothing unless other disks were put back to an earlier state, and %[1]s's copies are set aside in case they were.", absent.Name)
+	return true
 }
 
 // waits groups the units that cannot be served by what they wait for.
@@ -49,10 +67,14 @@ func (b *Brain) waits() []Wait {
 				groups.add(u, Wait{Server: n.ID, Offer: u.Secondary, Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
 					n.Name, name(u.Secondary))
+			case w.For == 0 && u.AsideOn(u.Secondary) != nil:
+				groups.add(u, Wait{Server: n.ID, For: u.Secondary, Offer: n.ID},
+					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or %s, whose copy is set aside, or accept the loss.", n.Name, name(u.Secondary))
 			case w.For == 0:
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
-			case !u.Degraded:
+			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(u.Other(n.ID))):
+			default:
 				groups.add(u, Wait{Server: n.ID, For: w.For, Offer: n.ID},
 					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))
 			}
@@ -95,7 +117,10 @@ func (b *Brain) waits() []Wait {
 	}
 	var waits []Wait
 	for _, sentence := range slices.Sorted(maps.Keys(groups)) {
-		waits = append(waits, *groups[sentence])
+		w := *groups[sentence]
+		slices.Sort(w.Units)
+		w.Units = slices.Compact(w.Units) // a unit may wait for the same server on two grounds
+		waits = append(waits, w)
 	}
 	return waits
 }
@@ -110,7 +135,7 @@ func (b *Brain) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluster.
 			// copy. Any other server starts it afresh, so only if that copy is gone too.
 			u := b.state.Unit(id)
 			lastResort := u.Lost && (server == u.Primary || b.state.Node(u.Secondary).DiskLost)
-			if (server == w.Offer || server == w.Or || lastResort) && (volume == 0 || id.Volume() == volume) {
+			if (server == w.Offer || server == w.Or || w.Absent && server == u.Other(w.For) || lastResort) && (volume == 0 || id.Volume() == volume) {
 				units = append(units, id)
 			}
 		}

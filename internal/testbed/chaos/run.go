@@ -85,6 +85,8 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	}
 	contest := startContest(ctx, target, contested, cfg.Seed)
 	defer func() { _ = contest.end() }()
+	status := watchStatus(ctx, target)
+	defer status.stop()
 	began := time.Now()
 	var result Result
 	if result.Outcome, err = Inflict(ctx, target, cfg.Schedule); err != nil {
@@ -105,7 +107,7 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	rivals.end()
 	run.Stop()
 	rivals.tryEarly(ctx)
-	broken = errors.Join(broken, rivals.broken, contest.end(), checkFailures(run, stations, cfg.Schedule, began))
+	broken = errors.Join(broken, rivals.broken, contest.end(), checkFailures(run, stations, cfg.Schedule, began), status.check(run, stations, cfg.Schedule, began))
 	result.Stats, result.Refused, result.Turns = run.Total(), rivals.refused, contest.turns()
 	if broken == nil {
 		broken = AwaitWhole(ctx, target)

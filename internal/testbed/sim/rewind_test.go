@@ -75,7 +75,7 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 				s.isolate(true, s.a)
 				stale := s.connect("w2", "g2")
 				s.expectUnavailable(stale)
-				s.expectWait(s.b, s.a, "have not heard")
+				s.expectOneWayOut(s.a)
 				s.acceptLoss(s.b)
 				s.expect(stale, '1') // on the operator's word
 				if restarts {

@@ -12,6 +12,7 @@ import (
 func TestCopyWaitsForAPartnerThatIsUnheardSinceALeap(t *testing.T) {
 	for name, release := range map[string]func(s *story){
 		"until it returns":          func(s *story) { s.must(s.Start(s.a)) },
+		"until it is given up":      func(s *story) { s.diskLost(s.a) },
 		"until an operator accepts": func(s *story) { s.acceptLoss(s.b) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -22,7 +23,7 @@ func TestCopyWaitsForAPartnerThatIsUnheardSinceALeap(t *testing.T) {
 				s.must(s.Stop(s.a, true))
 				s.eachManager(s.Start)
 				s.expectUnavailable(c)
-				s.expectWait(s.b, s.a, "have not heard")
+				s.expectOneWayOut(s.a)
 				release(s)
 				s.expect(c, '1')
 				s.must(s.Start(s.a))

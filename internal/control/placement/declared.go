@@ -1,0 +1,33 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// Why declaring a silent server's disk lost destroys nothing.
+//
+// After a power cut, the partners of a server that stays away cannot show that
+// their own disks are whole, so they wait. The declaration ends that wait, but not
+// the other checks: each partner must still reach the unit's Floor and every
+// gateway's receipt before it serves. What those can miss is on the silent
+// server's disk, if anywhere. So its current copies are set aside, where no
+// resync overwrites them and no move deletes them.
+
+// setAsideDeclared leaves a pair to its other copy.
+func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
+	t.edit(u, func() {
+		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: id, Incomplete: u.Incomplete, Declared: true})
+		u.degradeOnto(u.Other(id))
+	})
+}
+
+// forgetDeclared drops those copies once the declaration has proved true: the server is removed, or is back on an empty disk.
+func (t *txn) forgetDeclared(n *Node) {
+	for _, u := range t.SetAside(n.ID) {
+		if u.AsideOn(n.ID).Declared {
+			t.edit(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
+		}
+	}
+}
