@@ -58,7 +58,7 @@ type Peer interface {
 type Space struct {
 	// Full means that it has no room for more data, and Spent none for overwrites either.
 	Full, Spent bool
-	// Recent means that it said so a moment ago.
+	// Recent means that its last reply, full or not, came a moment ago.
 	Recent bool
 }
 

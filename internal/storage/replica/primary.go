@@ -207,26 +207,6 @@ func (p *primary) order(op *store.Op) wire.Code {
 	return wire.OK
 }
 
-// room says whether every required copy has room for a write. Asking first keeps the
-// copies equal, so a full disk costs no redundancy. An overwrite needs less room,
-// since a file system on a full volume must be able to delete files.
-func (p *primary) room(from, to int64) wire.Code {
-	if usage := p.Store.Usage(); usage.Full && (usage.Spent || !p.local.stored(from, to)) {
-		return wire.NoSpace
-	}
-	for _, f := range p.followers {
-		switch space := f.peer.Space(); {
-		case !space.Full || !f.required || !space.Spent && p.local.stored(from, to):
-		case space.Recent:
-			return wire.NoSpace
-		default:
-			f.confirm(p.lastRead) // the answer says whether it is still full
-			return wire.Busy
-		}
-	}
-	return wire.OK
-}
-
 // confirmRead numbers a read, and asks every required follower to confirm its session.
 func (p *primary) confirmRead() ReadNumber {
 	p.lastRead++

@@ -81,6 +81,12 @@ func (l *ranges) grant() *Hold {
 	return nil
 }
 
+// regrant has grant return a granted hold once more. It keeps its range meanwhile.
+func (l *ranges) regrant(h *Hold) {
+	h.state = waiting
+	l.ready.Push(h)
+}
+
 // release ends a hold. One that is still waiting keeps its place until its turn comes.
 func (l *ranges) release(h *Hold) {
 	if h.state != granted {

@@ -47,6 +47,9 @@ func (r *Replica) ReadDone(q *Request, code wire.Code) {
 func (c *clients) popRead() *Request {
 	q := c.reads.Pop()
 	q.number = 0
+	if q.askedForRoom {
+		c.ranges.regrant(&q.hold)
+	}
 	return q
 }
 

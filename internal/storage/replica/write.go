@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -37,10 +39,13 @@ func (r *Replica) Merge(q *Request, blocks buf.Buf) {
 		return
 	}
 	copy(blocks.B[q.IO.Offset-q.hold.from:], q.Data.B)
+	if !slices.ContainsFunc(blocks.B, func(b byte) bool { return b != 0 }) {
+		blocks = buf.Buf{} // the edge of a trim must need no room
+	}
 	c.commit(q, blocks)
 }
 
-// commit gives an admitted write its place in the unit's order.
+// commit gives an admitted write its place in the unit's order. With no blocks, its range becomes holes.
 //
 // A duplicate takes no place of its own. It waits for every write so far, its original
 // among them, so it too is acknowledged only once it is on every required copy.
@@ -54,7 +59,17 @@ func (c *clients) commit(q *Request, blocks buf.Buf) {
 	case ruling == writers.Duplicate:
 		q.Duplicate = true
 	default:
-		code = c.order(q, blocks)
+		var ask bool
+		if len(blocks.B) > 0 {
+			code, ask = c.primary.room(q)
+		}
+		if ask {
+			c.askForRoom(q)
+			return
+		}
+		if code == wire.OK {
+			code = c.order(q, blocks)
+		}
 	}
 	if code != wire.OK {
 		c.answer(q, code)
@@ -74,12 +89,8 @@ func (c *clients) order(q *Request, blocks buf.Buf) wire.Code {
 		return wire.Busy // until the log's next fence arrives
 	}
 	op := store.Op{Kind: store.Write, Offset: from, Data: blocks, Writer: q.IO.Writer}
-	if q.IO.Op == wire.Zero {
+	if len(blocks.B) == 0 && to > from {
 		op.Kind, op.Data, op.Length = store.Zero, buf.Buf{}, to-from
-	} else if len(blocks.B) > 0 {
-		if code := p.room(from, to); code != wire.OK {
-			return code
-		}
 	}
 	p.noteChange(from, to)
 	return p.order(&op)

@@ -12,8 +12,8 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// fullLasts is how long a partner's word that its disk is full holds.
-const fullLasts = 200 * time.Millisecond
+// spaceLasts is how long a partner's word on how full its disk is holds.
+const spaceLasts = 200 * time.Millisecond
 
 // partner is another server, as a replica.Peer for all the units that have a copy there.
 type partner struct {
@@ -24,9 +24,10 @@ type partner struct {
 	// work is its last wire.FlagsWork, which shows the same while it is busy with others' changes.
 	work   atomic.Uint32
 	pauses replica.Pauses // between acks; only the watchdog uses it
-	// fullAt is when it last said that its disk is full, or nil if it has since said otherwise.
-	fullAt atomic.Pointer[time.Time]
-	spent  atomic.Bool // what it said with that
+	// flags is what it last said of its disk, and heardAt when, as time since origin.
+	flags   atomic.Uint32
+	heardAt atomic.Int64
+	origin  time.Time // long enough ago for a heardAt of zero to be old
 
 	mu      sync.Mutex
 	asking  bool
@@ -39,7 +40,7 @@ func (s *Server) partner(id cluster.NodeID) *partner {
 	defer s.mu.Unlock()
 	p := s.partners[id]
 	if node := s.member.View().Node(id); p == nil && node != nil {
-		p = &partner{main: s.link.Peer(node.Name, link.Main), bulk: s.link.Peer(node.Name, link.Bulk), window: resync.NewWindow()}
+		p = &partner{main: s.link.Peer(node.Name, link.Main), bulk: s.link.Peer(node.Name, link.Bulk), window: resync.NewWindow(), origin: time.Now().Add(-spaceLasts)}
 		s.partners[id] = p
 	}
 	return p
@@ -52,19 +53,16 @@ func (p *partner) Progress() (uint64, uint32) { return p.acks.Load(), p.work.Loa
 func (p *partner) Pauses() *replica.Pauses    { return &p.pauses }
 
 func (p *partner) Space() replica.Space {
-	if since := p.fullAt.Load(); since != nil {
-		return replica.Space{Full: true, Spent: p.spent.Load(), Recent: time.Since(*since) < fullLasts}
-	}
-	return replica.Space{}
+	age := time.Since(p.origin) - time.Duration(p.heardAt.Load())
+	flags := p.flags.Load()
+	return replica.Space{Full: flags&wire.FlagFull != 0, Spent: flags&wire.FlagSpent != 0, Recent: age < spaceLasts}
 }
 
 // heard takes the flags at the start of a reply.
 func (p *partner) heard(reply []byte) {
-	if len(reply) > 0 && reply[0]&wire.FlagFull != 0 {
-		p.spent.Store(reply[0]&wire.FlagSpent != 0)
-		p.fullAt.Store(new(time.Now()))
-	} else if p.fullAt.Load() != nil {
-		p.fullAt.Store(nil)
+	if len(reply) > 0 {
+		p.flags.Store(uint32(reply[0]))
+		p.heardAt.Store(int64(time.Since(p.origin)))
 	}
 }
 
