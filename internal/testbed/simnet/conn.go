@@ -31,6 +31,7 @@ type pipe struct {
 	ended              bool          // the last segment is an end
 	sent, acknowledged uint64        // bytes; acknowledged is as of the last Delivered
 	lastDelay          time.Duration // of the last segment that was read
+	clearAt            time.Time     // when a throttled link has carried what was written
 }
 
 func (p *pipe) send(s segment) {
@@ -39,7 +40,7 @@ func (p *pipe) send(s segment) {
 		return
 	}
 	if !p.net.cut[p.route] {
-		s.delay = p.net.delay()
+		s.delay = p.net.delay() + max(0, time.Until(p.clearAt))
 		s.due = time.Now().Add(s.delay)
 	}
 	p.segments = append(p.segments, s)
@@ -271,7 +272,15 @@ func (c *conn) Write(b []byte) (written int, err error) {
 		if c.out.reader.closed && n.reaches(c.out.route.from, c.out.route.to) {
 			c.in.end(syscall.ECONNRESET)
 		}
+		if time.Until(c.out.clearAt) > 0 {
+			waitUntil(&c.out.writable, c.out.clearAt)
+			continue
+		}
 		if k := min(len(b)-written, n.conditions.Buffer-c.out.unread); k > 0 {
+			if port := n.narrowest(c.out.route); port != nil {
+				k = min(k, piece)
+				c.out.clearAt = port.carry(k)
+			}
 			c.out.send(segment{data: bytes.Clone(b[written : written+k])})
 			n.sent[c.out.route] += int64(k)
 			written += k

@@ -49,6 +49,7 @@ type Network struct {
 	cut        map[route]bool
 	pipes      map[route][]*pipe // those whose reader is open
 	sent       map[route]int64
+	ports      map[route]*port // of throttled hosts; each key names one end
 }
 
 // New returns an empty network whose delays are drawn from the seed.
@@ -61,6 +62,7 @@ func New(seed uint64) *Network {
 		cut:        map[route]bool{},
 		pipes:      map[route][]*pipe{},
 		sent:       map[route]int64{},
+		ports:      map[route]*port{},
 	}
 }
 

@@ -1,0 +1,39 @@
+package simnet
+
+import "time"
+
+// piece is the most that one connection has in a throttled link's queue, so connections take turns.
+const piece = 16 << 10
+
+// port is one direction of a throttled host's link.
+type port struct {
+	rate   int64
+	freeAt time.Time
+}
+
+// Throttle caps the bytes a second that a host sends, and that it receives. Zero lifts the cap.
+func (n *Network) Throttle(host string, rate int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range []route{{from: host}, {to: host}} {
+		if n.ports[r] = (&port{rate: rate}); rate == 0 {
+			delete(n.ports, r)
+		}
+	}
+}
+
+// narrowest returns the port that sets a route's pace, or nil.
+func (n *Network) narrowest(r route) *port {
+	out, in := n.ports[route{from: r.from}], n.ports[route{to: r.to}]
+	if out == nil || in != nil && in.rate <= out.rate {
+		return in
+	}
+	return out
+}
+
+// carry queues some bytes, and returns when the last of them has passed.
+func (p *port) carry(bytes int) time.Time {
+	wait := max(0, time.Until(p.freeAt))
+	p.freeAt = time.Now().Add(wait + time.Duration(int64(bytes)*int64(time.Second)/p.rate))
+	return p.freeAt
+}
