@@ -158,3 +158,22 @@ sender's average, and a move that outgrows it pauses when the target reaches 85%
 
 The window sees queues in the network and in the two processes, and none in the disks. Those are protected
 only by the byte budget and the limit of eight chunks in flight, and no run had a slow disk.
+
+## Moves in `bench fleet`
+
+Six servers are capped at 32 MiB/s each way and hold 3 GiB of volumes. One flaps, and its 1 GiB moves off. Spare bandwidth is
+the most that the running moves could send between their servers, after what each sent for clients. The target is 70% of it, with
+client p99 under twice its level under the same verdict without moves.
+
+| part | clients | spare bandwidth used | p99 without and with moves | ratio |
+| --- | --- | --- | --- | --- |
+| `moves` | editors, on a fifth of the bandwidth | 77% | | 1.5 |
+| `moves-4k`, three runs | 4 KiB requests | 80%, 82%, 81% | 2.0 to 3.6, 2.4 to 3.4, 2.3 to 3.4 ms | 1.8, 1.5, 1.5 |
+
+These are `257ccae` with `--data 3GiB`, in a tmpfs, on 3 cores a lab. On the EPYC's disk, `moves-4k` used 85% at a ratio of 1.6. Moves yield to queues in the network, and not to those in a disk.
+
+| part | what happens | result |
+| --- | --- | --- |
+| `resume` (45639e0) | A 512 MiB move's target is killed, and later its sender. | 512 MiB sent in all |
+| `full` (45639e0) | At 87.5% full, 4 of 12 servers are cut from the gateways, then from everyone. `rebuild-after` is 10 s. | no move |
+| `cooldown` (e5d36e6) | Servers flap in turn for 30 minutes, and 13 leaders are killed. | 82 moves; a unit's closest two were 643 s apart |

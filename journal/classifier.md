@@ -1,7 +1,7 @@
 # The classifier
 
 The table of verdicts is easy to apply to a whole, still matrix. The real one has young cells, unknown cells, and idle
-links whose "up" is many seconds old. Figures here are from tuning seeds; `docs/verdicts.md` has those from other seeds.
+links whose "up" is many seconds old. Figures here are from tuning seeds; [the score](#the-score-in-full) is from others.
 
 ## Three readings instead of a timer for each fault
 
@@ -49,7 +49,7 @@ Reading the model beside the link layer showed errors both ways.
 | no sampling | a silent link makes it probe four more |
 | a server's turns all go to gateways | its partners shared them, which could make a round four times as long |
 
-The model now plays each probe and takes its budgets from `link/pace.go`. The last row was fixed in the monitor instead:
+The model now plays each probe and takes its budgets from `internal/transport/link/pace.go`. The last row was fixed in the monitor instead:
 gateways have their own rotation. The patterns, labels and scoring did not change. The model still lets a lossy link fail
 every probe, which flatters light loss, so that is measured on real processes.
 
@@ -143,3 +143,135 @@ first beyond that size, since it is linear in the cells of every changed report.
 A node could watch the leader and switch on a time-out, or watch every manager. Watching all costs one delta from each,
 but no time-out then stands between a commit and the node: in simulation a delta is applied and reported within 10 ms
 with the leader crashed. Only the first, full delta is fetched from one manager.
+
+## The rules in full
+
+Each server and gateway sends every manager its whole row or column: two bits a link, and the nodes that no
+detour reaches. It reports each second, on any change, and more often while a link is bad. The fleet shares a
+budget of 1,100 reports and 600 placement polls a second for each manager. A node always keeps one of each a
+second, so past 600 nodes the total grows with the fleet. A manager keeps only a node's newest report, for 3 s.
+
+| a cell is | when |
+| --- | --- |
+| bad | either end reports it cut or impaired |
+| unknown | neither end has a fresh report on it |
+| damped | it is bad, or was within the calm time (5 s) |
+| settled | it is damped, and was still bad in a report that came a whole window (2 s) after its trouble began |
+
+A node calls a link bad only after 0.3 s of trouble, so the window counts from that long before its first report. A blip
+does not settle, and a flapping link settles and stays so.
+
+Calls leave a link that loses three packets within a second, and one in 50. That blames nobody: probes of the idle link then decide.
+
+I/O tests a busy link at once. Each server probes its idle links to gateways in turn: all of them every 0.2 s at
+6 × 3, 0.7 s at 160 × 48 and 6 s at 400 × 120. The leader asks for the other probes that a verdict needs: the other end
+of a new cut, all links of its two ends, and the cut itself again before its window ends.
+
+"Many" is a quarter of the other side's live nodes, at least 2 and at most 8. The brake is a tenth of a side's
+live nodes or one, always fewer than many, and never its last node. Nodes that are down count for nothing.
+
+| verdict | rule |
+| --- | --- |
+| `server`, `gateway` | The node misses many nodes that are otherwise well connected, and those are most of what it misses. One row may cross one column. |
+| `ambiguous` | Nodes that miss many miss each other; or more would be blamed than the brake allows; or two or more servers that make half a rack would be. There is one such verdict at most. It replaces the narrower verdicts on its nodes. |
+| `link` | A cut that no wider verdict accounts for. |
+| `down` | The node has sent no report for a window, nobody has a working link to it, and most of up to five witnesses outside its rack find no detour. Silence alone condemns nobody. |
+
+The rules are applied to the settled cells, and again with every unsettled and unknown cell taken as cut. A
+verdict is given only if both agree. A new or paused leader starts all windows again.
+
+Blame also needs fresh evidence. Two of the nodes that a suspect misses probe all their links, that one included, over
+and over. Both must find the suspect bad, and not miss many themselves. If they cannot see the fault, a calm time of
+such sweeps will do. A fence needs more:
+
+- Its window counts from the first reports, without the 0.3 s.
+- If it rests on impaired links to at most half of the servers, no more than an eighth of those servers (or one) may have
+  trouble with another unfenced gateway.
+
+A verdict is lifted only when it fails even with the unknown cells taken as cut, and its links have been seen
+calm. Whatever is left of it must then last a window of its own. A verdict gains nodes at most once a second and
+loses them only after a calm time. When many link verdicts stand, each lingers 0.1 s for every other, up to 20 s.
+
+`internal/control/verdict/testdata` has a transcript for each rule.
+
+## The score in full
+
+`causeway bench verdicts` plays 10,000 generated patterns to the real matrix and classifier, in simulated time. These figures are for seeds
+7,000,000 to 7,009,999, which were not used to tune anything. They do not depend on the machine.
+
+Sizes run from 6 × 3 to 400 × 120. The families are no fault, links, a server, a gateway, a block, a rack, a
+staggered block, a dead node, a dead rack, two faults at once, and a storm with an unrelated fault. Cuts may be
+lossy or flap, and 100%, 30% or 5% of links carry I/O. A quarter of the patterns add blips, and a quarter add late,
+lost and missing reports. Labels follow from how a pattern is built. The nodes are a model that shares the link
+layer's probe budgets, not the real link layer. In it a lossy link fails every probe, no process is starved, and servers
+do not watch each other.
+
+| fault \ verdict | link | server | gateway | ambiguous | down | none |
+| --- | --- | --- | --- | --- | --- | --- |
+| link | 2,371 | 0 | 0 | 0 | 0 | 2 |
+| server | 1 | 1,446 | 0 | 0 | 0 | 0 |
+| gateway | 0 | 0 | 1,446 | 0 | 0 | 0 |
+| ambiguous | 0 | 0 | 0 | 4,030 | 0 | 0 |
+| down | 0 | 0 | 0 | 0 | 24,150 | 0 |
+| none | 9 | 0 | 0 | 0 | 0 | 912 |
+
+The table counts faults, so a dead rack counts once for each server. A hold counts as right only if it names every
+node of its block; otherwise it is also counted in the last row. Of the 10,000, 7 patterns had any mistake, and one
+verdict was lifted early.
+
+Time runs from the start of the fault, so it includes noticing it. A pattern is clear if its faults are continuous,
+with no blips and no late reports. The goal is 99% of those within the window plus 1 s.
+
+| patterns | count | within 3 s | median | p99 | most |
+| --- | --- | --- | --- | --- | --- |
+| clear, under I/O | 2,547 | 100% | 2.4 s | 2.7 s | 3.0 s |
+| clear, on idle links only | 795 | 95.8% | 2.4 s | 6.8 s | 8.2 s |
+| all others | 5,746 | 74.0% | 2.5 s | 13.5 s | 31.6 s |
+
+Over all clear patterns that is 3,309 of 3,342, or 99.0%. This meets the goal with nothing to spare: two other ranges of
+seeds gave 99.0% and 98.9%. All 33 late patterns have a single idle link cut at 400 × 120, where its turn comes every 6 s.
+
+Two simpler rules get the same reports. Each condemns a server once its links to one gateway (a per-pair time-out) or
+to two (a reporter count, in the style of Ceph) have failed for the window, and neither ever fences. A node is healthy
+if no label blames it, and evacuated if the verdict against it stands for 30 s.
+
+| rule | healthy gateways fenced | healthy servers ever blamed | healthy servers evacuated | patterns harmed |
+| --- | --- | --- | --- | --- |
+| causeway | 0 | 1,385 | 0 | 0 |
+| per-pair time-out | 0 | 263,132 | 245,850 | 6,396 |
+| reporter count | 0 | 149,910 | 144,620 | 3,934 |
+
+The goal is no healthy gateway fenced and no healthy server evacuated, and it is met. A server is blamed for a while when
+a rule reaches it before the other servers of a block; the hold then replaces that verdict.
+
+With `--failover --seed 8000000 --patterns 2000`, a leader with an empty matrix takes over during each pattern:
+no healthy gateway is fenced, no healthy server is evacuated and no verdict is lifted early. Three patterns have a wrong
+or missing verdict. Clear patterns under I/O are named within 3.0 s of the fault or the takeover, whichever is later.
+
+### On real processes
+
+Seconds from `causeway lab cut` until `causeway status` shows the verdict, on idle labs. Each figure is one trial, and every verdict was right.
+
+| fault | 12 × 4 | 400 × 120 |
+| --- | --- | --- |
+| a link | 2.2 | 2.4, 6.2, 7.9 |
+| a server | 2.3 | 3.0 |
+| a gateway | 2.4 | 3.0 |
+| a gateway: one way, resets, large packets only | 2.6, 2.4, 2.5 | |
+| a block | 2.2 | |
+| a block that flaps, 0.33 s in every 1.83 s | 4.0 | |
+| a link that loses 50%, 10%, 1% | 2.6, 2.6, 11.8 | |
+| a gateway that loses 10% | 4.1 | |
+| a server that loses 1% | 12.3 | |
+
+### Cost
+
+`go test ./internal/control/verdict -run - -bench Classify -benchtime 30x`, on one core of a busy 32-core Xeon. A round takes a
+new report from every node and classifies; the leader runs ten a second.
+
+| fleet | healthy | half of all links cut | half of the servers' links flapping | slowest round |
+| --- | --- | --- | --- | --- |
+| 400 × 120 | 0.5 ms | 0.7 ms | 1.1 ms | 8 ms |
+| 4,000 × 1,200 | 5 ms | 10 ms | 38 ms | 66 ms |
+
+An idle 400 × 120 lab with no volumes sends about 9,000 probes a second. [Performance](lab-start-up.md#the-large-lab-measured) has its CPU.

@@ -103,3 +103,87 @@ In the mix, writes hold most of the queue while they wait for disks, so no proce
 At depth 1 a read is four wake-ups in a row, where nbdkit has two. Only spinning would shorten that, and it would cost a core on every node.
 
 All of these gains come from batches and from threads that stay awake. A server that takes 2,000 requests a second from 120 gateways has neither.
+
+## Against Ceph and nbdkit
+
+The manual's throughput table summarises these runs.
+
+| load | target | against Ceph, EPYC | against Ceph, Xeon | against encrypted Ceph | against `baseline` |
+| --- | --- | --- | --- | --- | --- |
+| 4 KiB read, per core | 10× | 10.3×, met | 11.0×, met | 11.9× | 5.7× |
+| 4 KiB write, per core | 10× | 9.7×, **missed** | 11.9×, met | 10.1× | 2.0× |
+| 4 KiB mix, per core | 10× | 7.9×, **missed** | 9.3×, **missed** | 9.8× | 3.1× |
+| 1 MiB read, per core | 2× | 1.5×, **missed** | 1.7×, **missed** | 1.7× | 1.5× |
+| 1 MiB write, per core | 2× | 1.4×, **missed** | 1.7×, **missed** | 1.8× | 1.5× |
+| Depth 1, read p50 | 0.33 of its time | 0.48, **missed** | 0.29, met | 0.43 | 0.64 |
+| Depth 1, read p99 | 0.33 of its time | 0.48, **missed** | 0.35, **missed** | 0.46 | 0.72 |
+| Depth 1, write p50 | 0.33 of its time | 0.27, met | 0.23, met | 0.25 | 0.66 |
+| Depth 1, write p99 | 0.33 of its time | 0.44, **missed** | 0.32, met | 0.36 | 0.66 |
+
+These are ratios of the medians below. Each cell there is the median of three runs, with their range. Columns are from the EPYC unless they say Xeon.
+
+| per core | Causeway | Ceph | Ceph, encrypted | nbdkit | `baseline` | Xeon: Causeway | Xeon: Ceph |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 KiB read, IOPS | 25,200 (16,700–26,100) | 2,458 (2,442–2,579) | 2,123 (1,156–2,131) | 22,200 (21,700–26,500) | 4,413 (2,900–4,808) | 43,200 (41,800–43,900) | 3,912 (3,864–4,158) |
+| 4 KiB write, IOPS | 5,307 (3,533–5,584) | 545 (519–596) | 525 (416–526) | 4,702 (1,615–4,737) | 2,649 (1,516–2,687) | 9,722 (9,350–10,400) | 818 (756–853) |
+| 4 KiB mix, IOPS | 9,026 (6,864–9,972) | 1,147 (1,145–1,187) | 925 (535–1,108) | 11,800 (4,954–12,200) | 2,881 (2,157–2,990) | 16,500 (16,100–16,600) | 1,775 (1,678–1,876) |
+| 1 MiB read, MiB/s | 390 (370–446) | 268 (177–278) | 223 (166–232) | 1,706 (1,368–1,732) | 254 (250–291) | 627 (582–708) | 370 (343–404) |
+| 1 MiB write, MiB/s | 193 (163–205) | 134 (69–136) | 105 (99–109) | 1,445 (1,152–1,846) | 132 (128–148) | 256 (247–273) | 149 (145–159) |
+
+| in all | Causeway | Ceph | Ceph, encrypted | nbdkit | `baseline` | Xeon: Causeway | Xeon: Ceph |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 KiB read, IOPS | 119,600 (75,000–119,800) | 39,700 (38,800–45,900) | 32,100 (5,949–34,100) | 279,000 (154,600–291,700) | 65,700 (30,300–89,800) | 162,300 (159,900–166,400) | 77,600 (76,800–78,200) |
+| 4 KiB write, IOPS | 21,800 (13,900–24,600) | 8,456 (6,330–10,500) | 8,390 (4,330–8,942) | 14,200 (6,171–16,100) | 25,500 (10,100–25,600) | 41,100 (39,600–42,900) | 16,300 (14,900–17,900) |
+| 4 KiB mix, IOPS | 58,600 (36,600–64,500) | 19,300 (18,700–20,400) | 13,400 (3,062–19,200) | 55,900 (21,200–58,100) | 41,800 (24,000–46,800) | 91,700 (91,100–93,900) | 35,200 (34,800–39,100) |
+| 1 MiB read, MiB/s | 1,872 (1,799–2,164) | 1,713 (1,309–2,149) | 1,937 (515–1,996) | 5,692 (2,071–5,838) | 2,353 (1,926–2,606) | 2,837 (2,687–3,000) | 1,950 (1,877–2,472) |
+| 1 MiB write, MiB/s | 878 (576–891) | 735 (252–758) | 603 (583–651) | 1,904 (1,625–2,500) | 820 (765–872) | 904 (892–1,026) | 721 (719–745) |
+
+| 4 KiB at depth 1, ms | Causeway | Ceph | Ceph, encrypted | nbdkit | `baseline` | Xeon: Causeway | Xeon: Ceph |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Read p50 | 0.34 (0.29–0.39) | 0.72 (0.70–0.82) | 0.80 (0.70–1.81) | 0.07 (0.07–0.07) | 0.54 (0.49–0.71) | 0.16 (0.15–0.18) | 0.55 (0.53–0.61) |
+| Read p99 | 0.64 (0.52–1.37) | 1.33 (1.27–2.01) | 1.37 (1.33–5.73) | 0.16 (0.14–1.33) | 0.88 (0.81–1.16) | 0.30 (0.27–0.31) | 0.86 (0.83–0.91) |
+| Write p50 | 0.74 (0.70–0.93) | 2.70 (2.47–3.00) | 3.00 (2.74–7.83) | 0.31 (0.29–0.54) | 1.12 (0.84–1.42) | 0.47 (0.44–0.48) | 2.02 (1.93–2.07) |
+| Write p99 | 1.84 (1.55–3.46) | 4.23 (3.75–8.45) | 5.14 (4.11–23.20) | 0.49 (0.48–2.90) | 2.80 (2.80–4.42) | 0.84 (0.79–0.88) | 2.60 (2.54–2.64) |
+
+| IOPS per storage-server core | Causeway | Ceph | Ceph, encrypted | nbdkit | `baseline` | Xeon: Causeway | Xeon: Ceph |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 KiB read | 58,400 (38,300–60,700) | 3,915 (3,900–4,156) | 3,394 (1,871–3,414) | 22,200 (21,700–26,500) | 7,055 (4,643–7,670) | 104,100 (99,700–104,500) | 6,125 (6,103–6,456) |
+| 4 KiB write | 7,599 (5,126–8,002) | 664 (634–727) | 642 (515–643) | 4,702 (1,615–4,737) | 4,023 (2,243–4,150) | 13,600 (13,200–14,500) | 980 (911–1,035) |
+| 4 KiB mix | 15,100 (11,800–16,800) | 1,559 (1,549–1,611) | 1,260 (745–1,512) | 11,800 (4,954–12,200) | 4,417 (3,245–4,622) | 26,600 (26,000–26,800) | 2,334 (2,227–2,505) |
+
+The goal beyond the targets is 110,000 reads and 32,000 writes per storage-server core, twice what Vitastor publishes for other hardware. **Both are missed**, reads narrowly on the Xeon.
+
+In all, 1 MiB reads are a fifth slower than at `baseline` and 4 KiB writes a seventh, because nodes save CPU at some cost in speed.
+
+### Method
+
+Commit `56209a6`; `baseline` is `f3c7630`. Both machines were virtual, with 32 cores, 125 GiB and ext4 on one virtio disk. The systems took turns, in three rounds, at 3 s a load.
+
+- **EPYC.** Linux 6.18, running nothing else. Its host was busy with other guests, and held the processors back for 5 to 22% of their busy time, and in one round for as long as they ran.
+  That round widens the ranges of Causeway, encrypted Ceph and nbdkit. On a quieter host, `215187f` gave 10.2×, 8.9×, 8.2×, 1.4× and 1.5× against Ceph.
+- **Xeon.** Linux 7.3, with only Causeway and plain Ceph. Ceph stayed up, idle, during Causeway's turns.
+
+```sh
+go build ./cmd/causeway
+SECONDS_EACH=3 scripts/fio-loads.sh lab ./causeway
+SECONDS_EACH=3 scripts/fio-loads.sh nbd "$THREE_URIS" "$SERVER_PIDS" "$OTHER_PIDS"   # any other NBD server; overwrites it
+./causeway bench io    # the same loads without fio, with every answer checked
+```
+
+- **Loads.** fio 3.33 over NBD, to a filled 1 GiB volume on each of three gateways, after a pass of reads. 4 KiB requests are random, at depth 32 on each; the mix is
+  70% reads, zipf 0.99. 1 MiB requests are sequential, at depth 8 on each. Depth 1 uses one gateway.
+- **A core** is a second of user and system time in every manager, server and gateway, or their counterparts. fio and the kernel's own threads don't count.
+- **Causeway.** A new lab each round: 3 managers, 6 servers, 3 gateways and default settings, so two synced copies, checksums and TLS between nodes. Volumes have 16 units.
+  Clients use loopback TCP, where the others have Unix sockets.
+- **Ceph.** Debian's 16.2.15: 3 monitors, a manager and 6 BlueStore OSDs on prewritten files in 3 racks, each in a network namespace. 256 placement groups, two copies, flash
+  settings, no debug logs. Three qemu-nbd 7.2 gateways with the RBD cache off. Plain has no authentication; encrypted has cephx, and msgr2's secure mode on every connection.
+  This release is old and built without tcmalloc, so a current one may be faster.
+- **nbdkit.** One 1.32.5 process on three files, with FUA forced: one copy, no checksums, no TLS. It is the ceiling.
+
+The data fits in memory and this disk syncs quickly, so the tables measure software. The runs are too short for checkpoints or compaction to bite.
+
+## The rule for processors
+
+A server or gateway runs on as few processors as its load needs, up to `GOMAXPROCS`. It doubles them within 40 ms once they are
+busy and work waits over a millisecond for them. On one, it reads every ready socket before it writes any reply, and wakes no other thread.
+If that one is busy, it also leaves up to 0.5 ms between large batches of messages to other nodes, which makes the next batch larger.

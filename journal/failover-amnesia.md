@@ -62,3 +62,13 @@ and 2.2 s at worst. The median is short because many verdicts were in the log al
 
 The modelled nodes report each link as it truly is. Real links take time to notice a cut and a heal, so the
 simulated figures show that the judgement is sound on late and missing evidence, not that the evidence is right.
+
+## Failovers in `bench fleet`
+
+`failover` kills or pauses the leader of a 12 × 6 lab at a random moment of each kind of fault, with reports delayed or missing.
+
+| two runs of 30 (e5d36e6, 45639e0) | measured | target |
+| --- | --- | --- |
+| healthy gateways fenced, healthy servers blamed, right verdicts lifted | 0 | 0 |
+| slowest election | 1.1 s | |
+| slowest right verdict, once reports can arrive | 2.2 s, 1.8 s | 5 s |

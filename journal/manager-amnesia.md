@@ -86,3 +86,32 @@ Bugs planted one at a time:
 
 We had expected random faults to find the last two, and they did not.
 `TestWipedManagerKeepsForgottenPromises` now injects those messages, and catches the last three.
+
+## The rules in full
+
+| event | what happens |
+| --- | --- |
+| The leader dies or is cut off | Another takes over after 0.6 to 1.2 s of silence. |
+| The leader is cut from one follower | Nothing. |
+| The leader's disk stalls while the others' work | It hands over after 1 s. |
+| Every manager's disk stalls | The leader stays; decisions wait. |
+| A write or sync fails | That manager exits with the error. |
+
+A manager cannot tell whether its disk is the one that it last wrote to, so after every start it does
+not vote until one of these has happened:
+
+- A leader has committed an entry without it, and it has copied the log up to there.
+- It has heard from **all** the other managers, and has the best log among them.
+
+Both take a fraction of a second when the others run. An old, empty or damaged disk needs no command:
+the manager copies what it lacks. No committed decision is lost while any manager's disk still has it.
+
+The folder holds one file, `log`: checksummed records, the first of which carries a snapshot. They and their
+contents have [versions of their own](../docs/architecture.md#format-versions).
+The file is replaced whole after each 4 MiB of entries, or after as much as the snapshot's size if that is more.
+A torn last record is dropped. A bad record that a later one shows to have been synced is rot: the file is
+kept as `log.damaged` until the manager has caught up.
+
+When most managers have restarted together, the next epoch and the next generation skip from 1 million to 34 million values, at random, and the log
+remembers the last 1,024 such gaps. Two histories can draw nearly the same skip: the chance that one epoch is then missed is the number of epochs since
+the skip, in 32 million.

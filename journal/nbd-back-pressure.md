@@ -52,3 +52,11 @@ write to it would then be submitted on top. So after any wait the server asks th
 kernel whether the socket was reset, and drops the rest if so. This narrows the
 gap and does not close it: if the reset is itself still on its way, nothing tells
 a dead connection from a live one of a multi-conn client.
+
+## The limits
+
+A block status counts as 64 KiB. Half of a gateway's 1 GiB is reserved for each connection's first 4 MiB.
+
+Clients that stop reading their replies, or stop in the middle of a write, keep their share. Fewer than 128 of them cannot
+hold up another client's requests of up to 4 MiB. While any client waits for memory, the server hangs up on those that
+have taken 5 s to move 1 MiB, and logs their addresses.

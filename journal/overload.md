@@ -56,3 +56,43 @@ with everything on 6 cores:
 
 Narrowing helped only where the processors were the limit. On the disk it cost a fifth of the throughput and gained nothing, so it went. What is left to try is a connection of their own for
 small requests, which would double a fleet's 48,000.
+
+## The rules in full
+
+A gateway has at most 256 reads or 8 MiB under way to a unit, and as many writes. The rest wait there in order. A request's
+deadline runs only while that queue stands still, so [overload](#measured) makes requests slow and fails none.
+
+| a request is kept past its deadline | until |
+| --- | --- |
+| While the unit's other reads, or writes, are being answered | `deadline` after the last answer. One that is turned away again and again gains only twice the time for which answers came. |
+| While a primary that is heard from has held one of them for 4 s (three times `stall-after`, and 1 s). One whose disk or partner has stopped refuses them sooner. | `deadline` after that ends |
+| While such a primary has held one for most of a `deadline` that is shorter than that | it answers or refuses |
+| While the link to its primary has had a queue in the last 20 s, and bytes within `stall-after` | a third of `deadline` after that ends |
+| While its primary is finishing other requests that it has had for over `stall-after`, and has held this one for a third of its wait | a third of `deadline` after the last |
+
+| limit | what happens |
+| --- | --- |
+| A request has left the queue, and is not answered in `deadline` and 105 s more | `EIO`, however well the others do. One read can hang on a disk that works. |
+| A unit with no route has an overloaded primary | Its `EIO` can be that late too. |
+| A connection has over 64 MiB or 16,384 requests unanswered | The rest are not read until there is room, and their deadlines start then. |
+
+A gateway that was itself paused gives its requests 3 s more when it resumes. A first write has at least 3 s left once it has claimed the volume.
+
+## Measured
+
+The `overload` set of `bench wide` offers each gateway 16,000 small requests at once, and then over a GiB of large ones. This is one run of `56209a6` on the EPYC.
+
+| load | served | longest wait | errors | decisions | largest gateway, server so far |
+| --- | --- | --- | --- | --- | --- |
+| 4 KiB, 70% reads | 139,200 a second | 3.0 s | 0 | 0 | 181, 87 MiB |
+| 1 MiB reads | 3,291 MiB/s | 3.1 s | 0 | 0 | 675, 188 MiB |
+| 1 MiB writes | 1,324 MiB/s | 4.9 s | 0 | 0 | 811, 189 MiB |
+| Video writes | 767 MiB/s | 6.1 s | 0 | 0 | 1,249, 204 MiB |
+
+At `257ccae`, with every server throttled to 4 MiB/s, `nbdcopy` of 192 MiB with `--queue-size` at 64 MiB finishes in 27 s, with no error and no decision.
+
+| limit | what happens |
+| --- | --- |
+| A disk finishes nothing for `stall-after`, or for three times that if it has been slow | It counts as hung, and its units go to one copy. |
+| `deadline` is 2 s, and syncs take 0.8 s | Up to 155 of 1,024 queued writes failed in the simulation. None does at the default. |
+| Quiet volumes share a gateway with an overloaded one | They are served, but slowly: p99 was 153 and 157 ms in two runs of `257ccae` on 6 Xeon cores, against 29 and 32 beside ordinary video writes. |

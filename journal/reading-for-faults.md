@@ -29,7 +29,7 @@ the confirmation.
 has not written yet. Hence the first write.
 
 **A rewound log.** A random name for each term's epochs would expose every rewind, but servers would have to sync a file
-for each delta, at the moment of a failover. The check by unit costs nothing after the join. `docs/managers.md` says what
+for each delta, at the moment of a failover. The check by unit costs nothing after the join. `docs/guarantees.md` says what
 it misses.
 
 **A store that will not open.** Exiting left the server out until an operator emptied its folder. Emptying it by itself

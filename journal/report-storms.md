@@ -84,3 +84,24 @@ The first three or four seconds still take the whole machine, while 48,000 link 
 ones build detours. Clients stall for seconds and most runs mark some healthy servers down, where at 120 × 36 the longest stall is 0.2 s. We expect that
 to be an effect of sharing one machine, but these runs cannot show it. Later in the storm a server inside it
 uses about 35 ms of CPU a second and one outside it 27, so most of the steady cost is not the storm's.
+
+## The last run
+
+The larger is `causeway bench fleet` at `4652ec0` on the 32-core EPYC, and the smaller ran on a busy Xeon.
+
+In `storm`, 24,055 links (283 servers by 85 gateways) flap for 30 s, 1 s down and 1 s up, under 5,000 IOPS. Each gateway
+keeps 8 units busy (`--busy`). After 15 s a server outside the storm is cut from the gateways outside it.
+
+| figure | 120 × 36 (45639e0) | 400 × 120 | target |
+| --- | --- | --- | --- |
+| messages a second to the busiest manager, pings included | 939 | 1,775 | 2,000 |
+| leader's cores | 0.09 | 0.29 | 0.5 |
+| elections, and client errors | 0 | 0 | 0 |
+| log entries | 4 | 23 | |
+| verdict on the unrelated server | 2.5 s | **3.3 s** | 3 s: **missed** |
+| verdicts against healthy nodes | 0 | **2** | 0: **missed** |
+| longest stall | 0.2 s | 6.3 s | |
+| TLS handshakes, storm and heal | 12,600 | 38,000 | |
+| every link up and no verdict, after the heal | 12 s | 21 s | 30 s |
+
+At full size the storm's first seconds take every core, and a server that gets no CPU is marked `down` until it is heard again.

@@ -88,3 +88,105 @@ This time every machine ran a probe of its own pauses, its neighbours' datagrams
   second run each server's probe also synced a block every 30 ms. None took 60 ms, though 36 seconds of 115 still had a stall over 100 ms.
 - **After everything restarted, one gateway had most of the clients.** `bench load` takes the first gateway that accepts, and stays. That one sent
   twice its former packets and another a tenth, and some clients fell 23 s behind. Nothing moves a plain NBD client to an idler gateway.
+
+## The runs in full
+
+The machines are virtual, with AMD EPYC cores on shared hosts. Their speeds differ by up to a factor of 2, and vary
+between runs. Their network is tunnelled through their own cores: a round trip takes 1 to 2 ms, packets of up to
+60,000 bytes pass whole, and some are lost. The data fits in memory, and an fsync takes under a millisecond. Each row is
+one run. Nodes ran as in the [deployment guide](../docs/deployment.md), without systemd, with default settings and TLS everywhere.
+
+`causeway bench load` makes the load from any host with an operator's credential. It creates and fills volumes of its
+own, counts latency from when each request was due, reads every block back and checks the history. Its JSON has a
+histogram for each second, which we added up over the load machines.
+
+### IOPS against machines
+
+Each load machine drove 150 clients through two gateways, each client on its own volume: 4 KiB, 70% reads, zipf 0.99
+over the blocks, and the busiest client at three times the mean rate.
+
+```sh
+causeway bench load --gateways G1:10809,G2:10809 --credential edit1.pem --prefix host1 --begin TIME --json \
+  --volumes 150 --size 8MiB --unit-size 4MiB --client-skew 0.3 --depth 64 --rate 50,100 --duration 8s,150s --check light
+```
+
+| machines | servers + gateways + load | clients | offered | served | p50 ms | p99.9 ms, before the faults | p99.9 ms, with them | errors | commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 32 | 20 + 6 + 3 | 450 | 45,000 | 45,050 | 5.6 | 86 | no faults | 0 | e1bd3ee |
+| 119 | 80 + 24 + 12 | 1,800 | 180,000 | 179,931 | 10.0 | 74 | 94 | 0 | 56209a6 |
+| 293 | 200 + 60 + 30 | 4,500 | 450,000 | 450,027 | 5.1 | 122 | 136 | 0 | 9d90cfd |
+| 583 | 400 + 120 + 60 | 9,000 | 900,000 | 899,875 | 4.3 | 302 | 881 | 0 | f355ee5 |
+
+Each has three managers besides. Servers had 3 cores, gateways 4 and load machines 3 or 4. The first row is only 6 s
+long, with 2-core servers, depth 16 and equal clients; offered twice as much, it served 89,816 with a p99.9 of 116 ms. We did not look
+for the ceiling of the others. An earlier run on 293 smaller machines (2-core servers, 3-core gateways, depth 16) did fall short:
+clients of its slowest gateways ended up to a minute behind.
+
+In the largest run, 9,000 volumes were created in 17 s and the clients connected in 0.2 s. At peak a server used 0.38
+cores and 65 MiB, a gateway 0.53 cores and 67 MiB, and a manager under 0.1 cores, without the tunnels.
+
+### Faults at peak
+
+Each cut lasted 7 to 10 s. A cell gives the longest stall in ms from one fault's start to the next one's, first of all
+clients, then of the median load machine. The first row shows how much these machines stall without any fault.
+
+| fault | verdict | 119 machines, 56209a6 | 293, 9d90cfd | 583, f355ee5 |
+| --- | --- | --- | --- | --- |
+| none | | 249, 94 | 479, 354 | 2,351, 668 |
+| one server from one gateway | `link` | 174, 86 | 309, 266 | 1,144, 507 |
+| one server from every gateway | `server` | 349, 320 | 2,826, 476 | 1,214, 514 |
+| one gateway from every server | `gateway` | 212, 69 | 690, 348 | **14,935**, 554 |
+| a rack from a quarter of the gateways (at 119: two racks from a third) | `ambiguous` | 369, 240 | 1,207, 327 | 5,219, 668 |
+| the leader killed | none | 268, 88 | 326, 296 | 6,397, 424 |
+
+- Every cut got the verdict shown, and no unit moved. At 119 and 583 a new leader took office in 0.6 s.
+- **The stalls miss the 100 ms goal**, even with no fault. At 119, the 249 ms and some of the rack's cut came with 0.2 s of silence between a load machine
+  and its gateway, which a separate probe saw. That probe saw no machine, node or disk pause for 60 ms, and does not explain the rest.
+- The 14.9 s is a backlog: at f355ee5 a cut gateway handed all its load to one neighbour, which could not carry both.
+  Its last seconds are left out of the next row. The load is now shared among eight, and at 293 machines the cut
+  gateway's clients stalled 370 ms at most. **That fix has not been run at 583.**
+- Each of the other stalls over 2 s hit a single load machine. We did not find their cause. Shorter ones of that kind were
+  [TCP timeouts on the clients' own connections](separate-machines.md#again-on-later-code).
+- **Servers that were running were marked down** for 2 to 3 s: seven at 583, one at 293 and none at 119. That cost 456
+  and 42 MiB of resyncs. A separate probe was watching at two of the seven, and saw the network go silent for 0.25 s.
+- The tunnels broke some links by themselves, or restored them late. That brought up to nine more `link` verdicts in a
+  run, though none in this one at 119. We could confirm four of them from the network's own monitor.
+
+### Power loss, replaced machines and clocks
+
+The first runs had 32 machines: 3 managers, 20 servers in 5 racks, 6 gateways and 3 for load. Their 96 clients sent overlapping
+reads, writes, zeroings and trims, and each of 12 shared volumes was written through three gateways. A power loss drops
+whatever was not synced, but keeps direct writes, so it does not test the journal's own flush. **No acknowledged write was lost, no answer was wrong, and no operator was needed.**
+
+```sh
+causeway bench load --gateways ALL --credential edit1.pem --prefix host1 --json --check full \
+  --volumes 20 --shared 4 --size 16MiB --unit-size 2MiB --mix hostile --depth 8 --rate 60 --duration 390s
+```
+
+| fault, in one run of 2.2 million requests at e1bd3ee | longest stall, ms | requests failed |
+| --- | --- | --- |
+| cut: one link, a server, a gateway | 133, 80, 93 | 0 |
+| cut: a rack from half of the gateways | 568 | 0 |
+| a server's outgoing packets lost | 361 | 0 |
+| power loss: a server, with resets and in silence | 340, 344 | 0 |
+| power loss: a rack, in silence | 377 | 0 |
+| power loss: all managers, for 8 s | 223 | 0 |
+| power loss: a gateway | 661 | 153 |
+| power loss: everything, for 7 s | 15,479 | 864 |
+| a server replaced by an empty machine | 384 | 0 |
+| a manager replaced by an empty machine | 197 | 0 |
+
+The requests that failed were on connections to gateways that lost power; none got EIO. After the loss of everything the
+nodes were back within 2 s of their start, but the clients took 15 s to notice that their connections were dead.
+
+| further run | requests | longest stall | failed | commit |
+| --- | --- | --- | --- | --- |
+| All servers lose power five times, once with the managers and a server already down, once while recovering | 1.0 million | 6.7 s | 0 | e1bd3ee |
+| Wall clocks jump by 5 minutes to 3 hours, both ways, on every manager, server and gateway, also during a cut, power losses and a leader's death | 0.6 million | 2.5 s | 0 | 216e063 with e3d1ad1's change |
+| A server, a rack, the managers, all servers four times (once while recovering) and everything lose power; a server is replaced | 3.9 million | 15.4 s | 972, on gateways that lost power | eda53fc |
+| All servers lose power eight times in 73 s | 1.4 million | 2.9 s | 0 | eda53fc |
+| All servers lose power four times, once while recovering and once with a server already down; then everything | 1.4 million | 22.7 s | 972, on those gateways | 56209a6 |
+
+The last three had 20 machines, with 10 servers and 4 gateways. They offered 14,400 requests a second, half as above and half of 4 KiB, so that
+servers held small overwrites in memory and wrote their journals asynchronously. The 22.7 s is a backlog: most clients reconnected to one gateway,
+which could not carry them. A build without `fdatasync` failed the check at its first power loss.

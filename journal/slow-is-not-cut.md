@@ -120,3 +120,20 @@ held back `EIO` for 32 s. Each such allowance now also needs bytes within the la
 
 A server that hears nothing still sends a few pings, far apart. That looked like trickling, and cost its clients 1.0 to 1.3 s. A gap now counts only
 once a pong has followed it, which proves both directions: 0.35 to 0.49 s in 8 labs (6d89d89), before witnesses made the allowance above.
+
+## The rules in full
+
+A packet in a queue looks lost until it arrives: TCP times out, and dials go unanswered. So a node remembers for 20 s
+that the kernel measured round trips of 70 ms or more on a link. Neither a slow process nor lost packets count as that. While it remembers:
+
+- Silence and retransmissions are no evidence. The link is cut when a detour works and it does not, or after 3 s plus four times the longest recent delay.
+- It does not become impaired.
+- Its probes are small, and a search for a detour backs off after two relays.
+- A survivor does not call the node unreachable, and a witness acquits it.
+
+The queue may be at the node's own port. So it also calls no other link cut, for up to 3 s, until a later ping to anybody has come straight back.
+
+- A port that jams with no warning looks like a server that has gone deaf. So a server whose packets still arrive is given 0.6 s
+  before it is marked `down`, and a deaf one stalls its clients for about 0.9 s. One from which nothing at all arrives for 0.25 s, at any witness, gets no such allowance.
+- A server that dies within 20 s of having a queue is given up after `stall-after` (1 s) if it was killed, and after up to 2.6 s if it was paused or cut off, instead of 0.35 s.
+- A queue that holds back a copy's answers for seconds gets a degraded-write approval, though no verdict. Servers throttled to 1 MiB/s under overload see that.

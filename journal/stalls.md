@@ -142,3 +142,65 @@ A run at a387275 on a Xeon with a slower disk was stopped after 97 of its 340 tr
 196 ms. `server` took 76 ms, `flap-20s` 105, `many-to-many` 147 and `flap-2s` 156 (eight trials). Eight trials of `flap-2m`
 stalled for 3.9 to 6.9 s together, when we started eight more labs at full load on the same disk by mistake. The other two took
 312 and 124 ms. No detour helps with a disk that both copies share.
+
+## Every row at d9ed686
+
+The manual's table summarises this run.
+
+| row | fault | worst ms | median | goal | limit | errors | MiB moved | s on one copy | throughput | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `control` | None | 33 | 21 | | | 0 | 0 | 0.0 | 100% | |
+| `link` | A server cut from a gateway | 73 | 45 | 100 | 250 | 0 | 0 | 0.0 | 100% | met |
+| `server` | A server cut from every gateway, until its units have moved | 185 | 114 | 100 | 250 | 0 | 97 | 0.0 | 100% | **goal missed** |
+| `gateway` | A gateway cut from 4 of 6 servers | 118 | 78 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `many-to-many` | 4 servers cut from 2 gateways | 110 | 99 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `server-to-server` | A server cut from every other | 88 | 58 | 100 | 250 | 0 | 0 | 0.0 | 100% | met |
+| `one-way` | Cut one way | 194 | 74 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `loss-1` | 1% loss | 93 | 75 | 100 | 250 | 0 | 0 | 0.0 | 100% | met |
+| `loss-10` | 10% loss | 160 | 101 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `loss-50` | 50% loss | 125 | 101 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `large-packets` | Packets over 1,400 bytes dropped | 167 | 85 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `resets` | Resets | 105 | 62 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `flap-200ms` | Flapping, period 0.2 s | 141 | 84 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `flap-2s` | Period 2 s | 183 | 104 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `flap-20s` | Period 20 s | 147 | 105 | 100 | 250 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `flap-2m` | Period 2 minutes | 124 | 79 | 100 | 250 | 0 | 96 | 0.0 | 100% | **goal missed** |
+| `gateway-cut-off` | A gateway cut from every server | 121 | 79 | 250 | 1,000 | 0 | 0 | 0.0 | 100% | met |
+| `server-killed` | A server killed | 1,734 | 387 | 500 | 1,000 | 0 | 0 | 7.5 | 100% | **limit missed** |
+| `server-paused` | Paused | 2,219 | 373 | 500 | 1,000 | 0 | 0 | 7.6 | 100% | **limit missed** |
+| `server-isolated` | Isolated | 1,816 | 446 | 500 | 1,000 | 0 | 0 | 7.6 | 100% | **limit missed** |
+| `server-hiccup` | Paused for 50 to 500 ms | 449 | 336 | 500 | 1,000 | 0 | 0 | 2.5 | 99% | met |
+| `rack-killed` | A rack killed | 806 | 506 | 500 | 1,000 | 0 | 0 | 8.1 | 100% | **goal missed** |
+| `rack-paused` | Paused | 681 | 512 | 500 | 1,000 | 0 | 0 | 5.8 | 100% | **goal missed** |
+| `rack-isolated` | Isolated | 577 | 492 | 500 | 1,000 | 0 | 0 | 6.1 | 100% | **goal missed** |
+| `attach-killed` | A gateway killed, client on `attach` | 139 | 99 | 250 | 1,000 | 0 | 0 | 0.0 | 100% | met |
+| `attach-paused` | Paused | 149 | 103 | 250 | 1,000 | 0 | 0 | 0.0 | 100% | met |
+| `attach-isolated` | Isolated from every node | 404 | 244 | 250 | 1,000 | 0 | 0 | 0.0 | 100% | **goal missed** |
+| `leader` | The leader lost | 180 | 75 | no stall | | 0 | 0 | 0.0 | 100% | **above control** |
+| `all-managers` | All managers lost | 139 | 105 | no stall | | 0 | 0 | 0.0 | 100% | **above control** |
+| `server-and-leader` | A server and the leader lost | 1,342 | 1,185 | 2,000 | 5,000 | 0 | 0 | 5.2 | 100% | met |
+| `no-route-steady` | A steady partition, a current copy in reach | 1,655 | 1,606 | 10,000 | 30,000 | 0 | 0 | 17.8 | 100% | met |
+| `no-route-healed` | No route at all: from the heal until served | 200 | 100 | 10,000 | 30,000 | 0 | 0 | 17.8 | 100% | met |
+
+Errors are summed over the trials, and the columns after them show each measure's worst trial. Throughput is the share of the requests due during the fault that were done
+during it, for the client that fared worst. No trial re-sent more than 0.26% of its bytes.
+
+In both `no-route` rows, one gateway's client is cut off from its data for 17 s. It gets EIO at the 15 s deadline (1,280 requests in each row) on a connection that stays open,
+and never hangs. Those requests are not counted above.
+
+A healthy cluster should give no verdict and no degraded write, and re-send under 1% of its bytes. These rows saturate each lab in a closed loop for 10 s, ten times, and show the worst trial.
+`starved` adds eight busy threads on each core.
+
+| row | verdicts | degraded writes | re-sent | longest request, ms | result |
+| --- | --- | --- | --- | --- | --- |
+| `full-load` | 0 | 0 | 0.00% | 1,135 | met |
+| `starved` | 0 | 0 | 0.00% | 1,418 | met |
+
+- **Machine.** Commit `d9ed686`, on a virtual machine with 32 AMD EPYC cores and ext4 on one virtio disk, which ran nothing else. Eight labs ran side by side.
+  Each lab had 3 managers, 6 servers in 3 racks and 3 gateways with default settings, and shared 4 cores with its clients. Every trial had a new lab.
+- **Load.** One plain NBD client on each gateway, with a filled 96 MiB volume of 12 units. 94% of the requests are 4 KiB, zipf 0.99, 70% of them reads; 4.5% are reads of 256 KiB to 4 MiB, and
+  1.5% writes of 256 KiB to 1 MiB. They fell due at random, in an open loop, at **970 a second in each lab** for the rows up to `resets`, and about 1,360 for the rest. That is half of the lab's peak of 206 or 300 MiB/s, measured before each part of the run
+  with all eight saturated at once. The shared disk sets that peak: in a tmpfs it is over twice as high.
+- **A trial** runs from the fault's start, through its verdict, any move and the heal, until there is no verdict, no fence and no detour, and every unit has two copies. Then it reads
+  everything back. Most faults last 5 s, so a lost server returns before the 5 minutes after which its units would move.
+- **Shapes.** The rows from `one-way` to the flaps apply their damage to each of the five shapes above them, twice. The rows for lost managers kill, pause and isolate in turn.

@@ -84,3 +84,25 @@ To see what writing once could give, a throwaway build wrote straight over the o
 
 Of a server's time for 4 KiB writes at depth 32, the commit is now 20%, the checkpoint's write-back 12% and the writes in place 11%. Each checksum is still a `pwrite` of its own, within that 11%.
 Most of the rest is the network. At depth 1 a write is a data write and a flush on each server, and the chain of wake-ups between four processes.
+
+## The store alone
+
+Measured on ext4 on a virtio disk, in a 32-core virtual machine that had other load:
+`go test ./internal/storage/store -run '^$' -bench .`
+
+| | |
+| --- | --- |
+| Empty store | 3.5 MiB of disk, 9 KiB of RAM, 25 file descriptors (for any number of units) |
+| RAM for each TiB of full chunks | 16 MiB |
+| RAM for each million chunks that have holes | 112 MiB |
+| Checksum cache | at most 64 MiB, for 64 GiB of data; a miss adds one read |
+| Opening an index of 12 TiB, from the page cache | 1.0 s |
+| Replaying 128 MiB of 4 KiB writes | 0.3 s |
+| 4 KiB write, depth 1 | 91 µs at p50, 185 µs at p99 |
+| 4 KiB random write, depth 64 | 62,000 a second, 12 µs of CPU each |
+| 256 KiB write, depth 8 | 740 MB/s, 0.9 ms of CPU a MiB |
+| 1 MiB write, depth 8 | 2,300 MB/s, 0.2 ms of CPU each |
+| 4 KiB cached read | 1.9 µs, one system call |
+| 1 MiB read | 0.23 ms cached; 0.37 ms of CPU from the disk |
+
+The write figures date from before `c32f3e1`, which began to hold small overwrites in RAM. The CPU figures count the server's process, and not the kernel's own threads.

@@ -50,3 +50,15 @@ the cause of those peaks. The pacing stays for slower disks, where it is unmeasu
 
 Anything short of a whole chunk is written twice: 256 KiB writes cost 0.9 ms of CPU a MiB and reach 740
 MB/s. Those that land on holes are [now written once](wide-loads.md#writing-first-writes-once), and [overwrites are not](store-cost-of-a-write.md#overwrites-of-part-of-a-chunk-are-still-written-twice).
+
+## The rules for writes
+
+- A **whole chunk** goes once, by direct synchronous I/O, to a free slot. The journal then takes its
+  slot and checksums, and the old slot becomes free.
+- A write of **256 KiB or more onto holes** goes once too, in the same way, to its chunk's own slot.
+- Any **other write** goes into the journal, with others in one synchronous write. It is then copied
+  into its slot, which the next checkpoint syncs in the background. An overwrite of up to 32 KiB first waits in RAM
+  for up to a second, so that many are copied together. That takes at most 8 MiB.
+
+Units that are waiting share the disk evenly, by bytes, so a busy one delays a quiet one by about one batch.
+The store alone cannot see a disk that drops the journal's last batch after acknowledging it, or that drops both a small write and its checksum.

@@ -103,3 +103,46 @@ Forcing that memory back holds a processor for 84 ms a GiB, long enough to start
 - **`nbdcopy` into a 1 TiB volume** took 15 s for 1 GiB of data on the EPYC. The same commit takes 1.8 s on the Xeon, so we could not find out why. We guessed that its 8,432 write-zeroes, each a durable
   record, went one at a time. They do not: against nbdkit with 5 ms added to every request the copy takes 1.2 s. The set now also times `nbdcopy` reading the image alone, to tell its cost from ours.
 - **Large reads are slower in all than at the baseline**, by a tenth on the EPYC. Adding processors at 40% instead of 85% gave 3,790 MiB/s against 3,500 in one run, for 9% more CPU a byte. We left it.
+
+## The loads, measured
+
+`causeway bench wide --duration 2s`, on the EPYC, with every answer checked. These are single runs of commit `56209a6`, except that rows with a range
+are three runs of `215187f`. Loads are on each of three gateways: large requests at depth 8 (32 MiB at 2), small ones at depth 32. "Video" is 256 KiB to 4 MiB at any 4 KiB boundary.
+
+| size | read MiB/s | per core | p99 ms | overwrite MiB/s | per core | p99 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 64 KiB | 1,233 | 344 | 2.2 | 225 | 75 | 14 |
+| 256 KiB | 1,714 | 400 | 6.1 | 311 | 89 | 37 |
+| 1 MiB | 2,246 | 437 | 24 | 974 | 226 | 47 |
+| 4 MiB | 2,921 | 402 | 76 | 1,333 | 248 | 147 |
+| 32 MiB | 2,503 | 467 | 172 | 1,210 | 250 | 268 |
+| Video | 3,465 | 366 | 46 | 1,017 | 190 | 134 |
+
+An overwrite of less than a whole aligned MiB is [written twice](../docs/disk-format.md#writes), and is the largest gap left.
+
+| load | result |
+| --- | --- |
+| 512 bytes | 130,700 reads or 25,800 writes a second |
+| Writes at any byte | 20,600 a second of 4 KiB; 479 MiB/s of 1 MiB |
+| First writes to thin space | 4 KiB: 17,500 a second. 256 KiB: 363 MiB/s, 121 a core. 1 MiB: 863 MiB/s, 215 a core. |
+| Cold reads | 4 KiB: 40,600 a second, 0.52 ms at depth 1. 256 KiB: 836 MiB/s. 1 MiB: 1,410. Video: 2,173. |
+| Writes for 12 s | 4 KiB: 20,400 a second, 65% of that in the slowest second, longest 27 ms. Video: 633 MiB/s, 82%, 590 ms. |
+| Quiet volumes' p99, sharing a gateway with a hot one | Alone 2.3–2.4 ms. Beside 32,000 IOPS, 5–8. Beside 1.9 GiB/s of video reads, 19–22. Beside 700 MiB/s of video writes, 36–40. |
+| 75 clients of 100 IOPS on one gateway | 4 KiB: p99 2.7–3.0 ms, 0.6–0.7 gateway cores. Editing mix (771 MiB/s): p99 14–17 ms, 1.3–1.6 gateway cores. |
+| Resync of one 1 GiB unit, from its server's return | 132 MiB/s; 169 with no cap on the rate. That counts about 2 s before the copy starts. |
+| Move of one 1 GiB unit | 175 MiB/s, against the default cap of 200; 284 with none |
+| `nbdcopy` of a 1 TiB image with 1 GiB of data (`90e19a4`) | In: 14.7 s, where `nbdcopy` takes 12.7 s just to read that image. Out: 3.1 s. |
+| Trim of a whole 2 TiB volume with 65,536 scattered blocks, a GiB at a time | 4.2 s |
+| Serving again after SIGKILL, with 1 GiB a server | One server: 0.35 s. Every node: 1.6 s. |
+
+Cold reads stand in for data larger than memory. The benchmark drops the servers' data files from the page cache every 100 ms, and 86 to 100% of the bytes came from the
+disk. The servers' checksum caches stayed warm, and the host may cache the virtual disk.
+
+| one gateway and one unit, on the Xeon | 4 KiB read at depth 1, p50 ms | 4 KiB mix, IOPS | 1 MiB read, MiB/s | 1 MiB write, MiB/s |
+| --- | --- | --- | --- | --- |
+| Direct | 0.17 | 41,300 | 1,093 | 709 |
+| Through `attach` | 0.30 | 37,200 | 1,139 | 745 |
+| Through a detour | 0.27 | 39,000 | 987 | 737 |
+| Degraded | 0.17 | 53,000 | 1,875 | 1,302 |
+
+So one stream from one server falls short of 2 GB/s. A gateway served 1.9 GiB/s of video reads that were spread over servers.

@@ -153,7 +153,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The credential of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#renew-and-revoke-credentials
+          runbook: docs/operations.md#renew-and-revoke-credentials
       - alert: CausewayMovesHeldBack
         expr: >-
           max(causeway_cluster_maintenance) > 0 or max(causeway_cluster_moves_paused) > 0
@@ -162,4 +162,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Maintenance or a pause has kept units from being rebuilt for four hours."
-          runbook: docs/runbook.md#reboot-a-server
+          runbook: docs/operations.md#reboot-a-server

@@ -119,7 +119,7 @@ func (a *app) managersRestore() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Write a backup into one stopped manager's empty folder",
 		Long: "Write a backup into one stopped manager's empty folder. Run it on that manager's machine, as its user.\n" +
-			"It is for the day when most managers have lost their disks; docs/runbook.md has the steps.",
+			"It is for the day when most managers have lost their disks; docs/managers.md has the steps.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			settings, err := config.LoadNode(path, cluster.Manager)

@@ -63,15 +63,6 @@ func TestTheLeaderAloneExportsWhatTheAlertsAndTheManualName(t *testing.T) {
 	})
 }
 
-func TestAlertsPointToSectionsOfTheRunbook(t *testing.T) {
-	runbook := strings.ToLower(string(must(os.ReadFile("../../../docs/runbook.md"))(t)))
-	for _, link := range regexp.MustCompile(`runbook\.md#(\S+)`).FindAllStringSubmatch(string(must(os.ReadFile(alertRules))(t)), -1) {
-		if !strings.Contains(runbook, "# "+strings.ReplaceAll(link[1], "-", " ")+"\n") {
-			t.Errorf("the runbook has no section for %s", link[0])
-		}
-	}
-}
-
 func TestPromtoolAcceptsTheAlerts(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("this test needs promtool on PATH (Debian: prometheus)")

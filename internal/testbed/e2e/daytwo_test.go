@@ -12,7 +12,7 @@ import (
 	"causeway/internal/control/admin"
 )
 
-// These tests follow docs/runbook.md, command for command.
+// These tests follow docs/operations.md, runbook.md and managers.md, command for command.
 
 func (r *rig) do(line string) string {
 	r.Helper()

@@ -20,8 +20,8 @@ classify *nodes* as up or down, so a cut between one client and one server has n
 - **It can say that it does not know.** A many-to-many cut gets a hold, which fences and moves nothing.
 
 From Ceph it takes the split between changing roles soon and moving data late, the brakes on mass reactions, and the
-rule that a rack does not evacuate by itself. [Verdicts](verdicts.md) compares the classifier with a Ceph-style count of
-reporters, and [performance](performance.md) has Ceph's throughput on the same machine.
+rule that a rack does not evacuate by itself. [Verdicts](../docs/verdicts.md) compares the classifier with a Ceph-style count of
+reporters, and [performance](../docs/performance.md) has Ceph's throughput on the same machine.
 
 ## Sources
 
