@@ -2,12 +2,12 @@
 
 ## The problem
 
-Four things that are no failure of a disk were treated as one. All were seen on labs of real processes.
+Four things that are no failure of a disk were treated as one.
 
 - Idle connections to the health port took a server's last descriptors. A checkpoint could not open a file, and the store stopped for good.
 - A loop device failed some writes and was then mended. On ext4 and on XFS the server needed 9 starts, one for each data file and one more.
 - Another program filled a secondary's 320 MiB file system (tmpfs, ext4 and XFS). Every overwrite gave `ENOSPC`, and the
-  next large write put the unit on one copy, the full one, until a resync. A trim that ended inside a hole failed too.
+  next large write put the unit on one copy, the full one, until a resync. In simulation, a trim that ended inside a hole failed too.
 - A bare mount point looks like a new disk, so the cluster refilled it.
 
 ## What was chosen
@@ -24,7 +24,7 @@ program that took every free byte each 10 ms, on tmpfs with 1 MiB of ballast:
 
 | checkpoint | result |
 | --- | --- |
-| As released | No overwrite succeeds. |
+| Before | No overwrite succeeds. |
 | The manifest swaps with a spare, the index grows by 64 KiB, the ballast is cut by 128 KiB | `ENOSPC` after about 29,000 overwrites: each rewrite of the index gave its old file away. |
 | The old index file is also kept and reused | 56,000 overwrites, no error, and the ballast stays at 896 KiB. |
 

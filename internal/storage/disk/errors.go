@@ -21,7 +21,8 @@ func syncFailure(err error) error {
 // file descriptors or memory. The disk is sound, and the call may be repeated.
 //
 // A failed sync never passes. Linux reports it once, and may drop the data, so
-// a second sync would succeed without having written anything.
+// a second sync would succeed without having written anything. A WriteSync may
+// be repeated, since that writes all of its data again.
 func Passing(err error) bool {
 	if _, failed := errors.AsType[syncError](err); failed {
 		return false
