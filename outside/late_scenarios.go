@@ -67,6 +67,9 @@ func lateWriteOnOneOfTwo(t *trial) {
 	t.up(3, 2)
 	v := t.create("v", 1, mib, "--shared")
 	one, two := v.own(alice, "g1"), v.own(alice, "g1")
+	if !one.MultiConn { // otherwise the gateway has told the client that it may do this
+		t.limit = "on a shared volume, two connections that are open together are two writers (docs/nbd.md)"
+	}
 	held := one.holdWrite()
 	two.works("on its other connection")
 	held.arrive()

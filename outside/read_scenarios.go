@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -96,7 +97,7 @@ func unreadableOnlyCopy(t *trial, rebuiltElsewhere bool) {
 	t.spoil(only)
 	if rebuiltElsewhere {
 		t.do("settings", "set", "rebuild-after=1s")
-		t.sleep(retrying + 4*time.Second)
+		t.await("the rebuild", func() bool { return !slices.Contains(v.units()[0].Copies, stale) })
 	}
 	t.inflict("start", stale)
 	t.sleep(retrying)

@@ -26,7 +26,7 @@ const (
 
 const (
 	optionGo, replyAck, replyInfo = 7, 1, 3
-	flagReadOnly                  = 1 << 1
+	flagReadOnly, flagMultiConn   = 1 << 1, 1 << 8
 	requestMagic, replyMagic      = 0x25609513, 0x67446698
 	handshakeWait                 = 20 * time.Second
 )
@@ -41,8 +41,8 @@ type Reply struct {
 
 // Conn is an open export. Its methods may be called at the same time.
 type Conn struct {
-	Size     int64
-	ReadOnly bool
+	Size                int64
+	ReadOnly, MultiConn bool
 
 	socket  net.Conn
 	sending sync.Mutex
@@ -99,7 +99,8 @@ func (c *Conn) handshake(export string) error {
 		case kind>>31 != 0:
 			return fmt.Errorf("the export was refused: %s", body)
 		case kind == replyInfo && len(body) == 12 && be.Uint16(body) == 0:
-			c.Size, c.ReadOnly = int64(be.Uint64(body[2:])), be.Uint16(body[10:])&flagReadOnly != 0
+			flags := be.Uint16(body[10:])
+			c.Size, c.ReadOnly, c.MultiConn = int64(be.Uint64(body[2:])), flags&flagReadOnly != 0, flags&flagMultiConn != 0
 		}
 	}
 }
