@@ -38,3 +38,27 @@ func TestLatePieceCannotChangeAnotherChunk(t *testing.T) {
 		t.Fatal("a chunk was accepted without one of its pieces")
 	}
 }
+
+func TestChunksOverlapAndAbandonedOnesAreForgotten(t *testing.T) {
+	var b Buffer
+	all := store.Span(0, store.ChunkBlocks)
+	ahead := func(round uint64) {
+		b.Add(wire.Marshal(wire.Chunk{Blocks: all, Round: round}), buf.Buf{B: bytes.Repeat([]byte{byte(round)}, cluster.ChunkSize)})
+	}
+	complete := func(round uint64) bool {
+		c, data := b.Complete(wire.Marshal(wire.Chunk{Blocks: all, Ahead: all, Round: round}), buf.Buf{})
+		return c != nil && bytes.Count(data.B, []byte{byte(round)}) == cluster.ChunkSize
+	}
+	for _, round := range []uint64{2, 1, 3, 2, 4} {
+		ahead(round)
+	}
+	if !complete(1) || !complete(3) || complete(2) || b.size != cluster.ChunkSize {
+		t.Fatalf("rounds 1 and 3 should complete, and leave only round 4: %d bytes are held", b.size)
+	}
+	for round := range uint64(100) {
+		ahead(5 + round)
+	}
+	if b.size > maxBuffered || complete(4) || !complete(104) || b.size != 0 {
+		t.Fatalf("only the latest rounds should be kept: %d bytes are held", b.size)
+	}
+}

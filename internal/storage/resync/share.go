@@ -1,6 +1,7 @@
 package resync
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -62,7 +63,10 @@ func (w *Window) claim(now time.Time, trip time.Duration, share float64) {
 	if w.restoring == 0 || now.Sub(w.claimedAt) < shareSpan+trip {
 		return
 	}
-	const gain = 0.5
-	w.floor += int(float64(w.floor) * gain * max(1-share/guaranteedShare, -1))
+	if share < guaranteedShare {
+		w.floor = max(w.floor, w.size) // even that was too little
+	}
+	// The root halves each step, since a share is a noisy measure.
+	w.floor = int(float64(w.floor) * min(math.Sqrt(guaranteedShare/share), 2))
 	w.floor, w.claimedAt = min(max(w.floor, leastFloor), maxInFlight), now
 }

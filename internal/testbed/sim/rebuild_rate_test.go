@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/simnet"
+)
+
+// narrowLink is in bytes a second.
+const narrowLink = 16 << 20
+
+// heavyLoad keeps eight large requests under way over the start of a volume, until stop is called.
+type heavyLoad struct {
+	bytes, slowest atomic.Int64
+	stop           func()
+}
+
+func startHeavyLoad(s *story, span int64, do func(p []byte, offset int64) error) *heavyLoad {
+	const size, depth = 256 << 10, 8
+	ctx, cancel := context.WithCancel(s.Context())
+	var workers sync.WaitGroup
+	var next atomic.Int64
+	f := &heavyLoad{stop: func() { cancel(); workers.Wait() }}
+	for range depth {
+		workers.Go(func() {
+			for p := make([]byte, size); ctx.Err() == nil; time.Sleep(depth * size * time.Second / (4 * narrowLink)) {
+				n, began := next.Add(1), time.Now()
+				p[0] = byte(n)
+				if err := do(p, n*7*size%span); err != nil {
+					s.Error(err)
+					return
+				}
+				f.bytes.Add(size)
+				f.slowest.Store(max(f.slowest.Load(), int64(time.Since(began))))
+			}
+		})
+	}
+	return f
+}
+
+// copied returns what a server has sent to learners.
+func (s *story) copied(server string) int64 {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(s.Server(server).Collector())
+	families, err := registry.Gather()
+	s.must(err)
+	for _, f := range families {
+		if f.GetName() == "causeway_server_copied_bytes_total" {
+			return int64(f.Metric[0].GetCounter().GetValue())
+		}
+	}
+	s.Fatal("no metric counts the bytes copied")
+	return 0
+}
+
+// awaitCopying returns once the first unit's primary has sent a learner something new.
+func (s *story) awaitCopying() {
+	before := s.copied(s.a)
+	s.await("the copy to begin", func() bool { return s.copied(s.a) > before })
+}
+
+// fallBehind rewrites the volume while its secondary is away, and lets that return over a narrow link.
+func (s *story) fallBehind(c *nbdclient.Client, size int) {
+	s.must(s.Stop(s.b, false))
+	s.must(c.Write(bytes.Repeat([]byte{1}, size), 0))
+	s.Net.Throttle(s.b, narrowLink)
+	s.must(s.Start(s.b))
+	s.awaitCopying()
+}
+
+func TestResyncEndsThoughWritersOutrunTheLink(t *testing.T) {
+	const size = 24 << 20
+	tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.fallBehind(c, size)
+		writers := startHeavyLoad(s, size, c.Write)
+		time.Sleep(size * time.Second / (narrowLink / 6))
+		degraded := s.unit().Degraded
+		if writers.stop(); degraded {
+			s.Fatal("the resync did not get even a sixth of the link")
+		}
+		if slowest := time.Duration(writers.slowest.Load()); slowest > time.Second {
+			s.Errorf("a write waited for %v", slowest)
+		}
+		s.whole()
+	})
+}
+
+func TestThrottledWritersDoNotWaitForALearnerThatHasGone(t *testing.T) {
+	const size = 24 << 20
+	tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.fallBehind(c, size)
+		writers := startHeavyLoad(s, 2<<20, c.Write)
+		time.Sleep(time.Second)
+		if !s.unit().Degraded || writers.bytes.Load() > 2*narrowLink {
+			s.Errorf("the writers are not being throttled: they wrote %d bytes", writers.bytes.Load())
+		}
+		s.must(s.Stop(s.b, true))
+		time.Sleep(1500 * time.Millisecond)
+		writers.stop()
+		if slowest := time.Duration(writers.slowest.Load()); slowest > 600*time.Millisecond {
+			s.Errorf("a write waited for %v", slowest)
+		}
+	})
+}
+
+func TestOnALinkThatClientsFillARebuildGetsAQuarterAndAMoveGivesWay(t *testing.T) {
+	const size, span = 32 << 20, 2 * time.Second
+	for name, want := range map[string]struct{ least, most float64 }{"rebuild": {0.2, 0.33}, "move": {0, 0.2}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *story) {
+				c := s.connect("w1", "g1")
+				if name == "rebuild" {
+					s.fallBehind(c, size)
+					s.Net.Throttle(s.b, 0)
+					s.Net.Throttle(s.a, narrowLink)
+				} else {
+					s.must(c.Write(bytes.Repeat([]byte{1}, size), 0))
+					s.Net.Throttle(s.a, narrowLink)
+					_, err := s.Admin().Drain(s.Context(), s.b, true)
+					s.must(err)
+					s.awaitCopying()
+				}
+				for _, gateway := range s.Fleet().Gateways {
+					defer startHeavyLoad(s, size, s.connect("w2", gateway).Read).stop()
+				}
+				time.Sleep(span / 2)
+				before := s.copied(s.a)
+				time.Sleep(span)
+				share := float64(s.copied(s.a)-before) / span.Seconds() / narrowLink
+				if share < want.least || share > want.most {
+					s.Errorf("the copy had %.0f%% of the link", 100*share)
+				}
+			})
+		})
+	}
+}
+
+// writeScattered writes the first block of each of the first chunks.
+func (s *story) writeScattered(c *nbdclient.Client, chunks int64, b byte) {
+	done := make(chan error, chunks)
+	for chunk := range chunks {
+		s.must(c.Start(&nbdclient.Request{Command: load.Write, Offset: chunk * cluster.ChunkSize, Data: blockOf(b), Done: func(err error) { done <- err }}))
+	}
+	for range chunks {
+		s.must(<-done)
+	}
+}
+
+func TestSparseChunksShareRoundTrips(t *testing.T) {
+	const chunks, trip = 1000, 4 * time.Millisecond
+	tell(t, admin.NewVolume{Size: chunks << 20, UnitSize: chunks << 20}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.must(s.Stop(s.b, false))
+		s.writeScattered(c, chunks, '1')
+		far := simnet.DefaultConditions()
+		far.Latency = trip / 2
+		s.Net.SetConditions(far)
+		s.must(s.Start(s.b))
+		s.awaitCopying()
+		time.Sleep(chunks / 10 * trip)
+		if sent := s.copied(s.a) / cluster.BlockSize; sent < chunks {
+			s.Errorf("%d chunks were sent in %d round trips", sent, chunks/10)
+		}
+		s.whole()
+	})
+}
+
+func TestATrimAddsOnlyItsOwnChunksToAResync(t *testing.T) {
+	const chunks = 16
+	tell(t, admin.NewVolume{Size: chunks << 20, UnitSize: chunks << 20}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.must(c.Write(bytes.Repeat([]byte{1}, chunks<<20), 0))
+		s.must(s.Stop(s.b, false))
+		s.write(c, '2') // in flight at the approval, so its chunk may go whole
+		s.writeScattered(c, 12, '3')
+		// Chunk 11 is written before the trim, and 12 while that is not yet durable. Neither may keep its old blocks.
+		trimmed := make(chan error, 1)
+		s.must(c.Start(&nbdclient.Request{Command: load.Trim, Offset: 11 << 20, Length: 3 << 20, Done: func(err error) { trimmed <- err }}))
+		s.must(c.Write(blockOf('4'), 12<<20))
+		s.must(<-trimmed)
+		s.must(c.Write(blockOf('5'), 11<<20+cluster.BlockSize))
+		s.must(s.Start(s.b))
+		s.whole()
+		if sent := s.status().BytesResynced; sent > 1<<20+12*cluster.BlockSize {
+			s.Errorf("resynced %d bytes for 13 changed blocks", sent)
+		}
+	})
+}
