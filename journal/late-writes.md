@@ -74,3 +74,11 @@ to a read-only answer and try again, and would then have written from a stale ca
 - A program that returns cannot be told from another of the same identity, except behind `attach`.
 - An idle owner that has been asked five times, and then closes while the network holds its close, passes for alive. Its return gets a read-only export. No data is at risk.
 - On a shared volume: a client that writes on several connections and gives one up, and a proxy that answers for a client that has gone.
+
+## Multi-conn on shared volumes
+
+It was first kept there, since several writers are allowed anyway. The outside check then lost a write: two connections of one
+client had both written, one was given up with a write in the network, and that write landed on the other's newer one. Linux does
+exactly this after a time-out. The old proof before each overlapping write stopped it on one gateway, at about 300 lines, and
+never across two. So gateways no longer offer multi-conn on a writable export, and a client that wants it uses `attach`, which
+numbers writes before they enter the network. Two connections that a client opens regardless are two writers.

@@ -116,7 +116,9 @@ type Volume struct {
 // Description is what a server keeps on disk about a volume.
 type Description struct {
 	Volume
-	InTrash bool `cbor:",omitempty"`
+	InTrash bool     `cbor:",omitempty"`
+	Owner   *Writer  `cbor:",omitempty"`
+	Barred  []string `cbor:",omitempty"`
 }
 
 // Units returns how many units the volume has.

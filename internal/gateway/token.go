@@ -74,8 +74,13 @@ func (t *tokens) load() ([]token, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot read %s (%w): unmount the volume here, then remove that file", t.file.Path, err)
-	} else if stored.tokenScope != t.scope {
+	} else if stored.Boot != t.scope.Boot {
 		return nil, nil
+	} else if stored.tokenScope != t.scope { // the name is now another volume's, and those programs have cached the old one
+		stored.Tokens = slices.DeleteFunc(stored.Tokens, func(k token) bool { return k.Process == "" })
+		for i, k := range stored.Tokens {
+			stored.Tokens[i] = token{Process: k.Process, Token: k.Token, Outdated: true}
+		}
 	}
 	return stored.Tokens, nil
 }

@@ -23,14 +23,14 @@ type changed struct {
 	epoch                       cluster.Epoch
 	settings, managers, revoked bool
 	nodes                       []cluster.NodeID
-	volumes, fences             []cluster.VolumeID
+	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID
 	// byServer has the units that each server held before or after.
 	byServer map[cluster.NodeID][]cluster.UnitID
 }
 
 func (c *changed) weight() int {
-	return 8 + len(c.nodes) + len(c.volumes) + len(c.fences) + len(c.units)
+	return 8 + len(c.nodes) + len(c.volumes) + len(c.fences) + len(c.owners) + len(c.units)
 }
 
 func (h *history) add(c *changed) {
@@ -86,6 +86,11 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 			described = append(described, id)
 		}
 	}
+	for _, id := range distinct(c.owners) {
+		if s.holdsPartOf(n.ID, id) {
+			described = append(described, id)
+		}
+	}
 	for _, id := range c.fences {
 		if fence := s.Ownership(id).Fence; fence.Horizon != 0 {
 			if d.Fences == nil {
@@ -104,7 +109,8 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		}
 	}
 	for _, id := range distinct(described) {
-		d.Described = append(d.Described, cluster.Description{Volume: *s.Volume(id), InTrash: s.inTrash(id)})
+		o := s.Ownership(id)
+		d.Described = append(d.Described, cluster.Description{Volume: *s.Volume(id), InTrash: s.inTrash(id), Owner: o.Owner, Barred: o.Barred})
 	}
 	return d, d.Leap > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
 }
@@ -132,7 +138,7 @@ func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed
 		all.nodes = append(all.nodes, c.nodes...)
 		all.volumes = append(all.volumes, c.volumes...)
 		if server {
-			all.fences = append(all.fences, c.fences...)
+			all.fences, all.owners = append(all.fences, c.fences...), append(all.owners, c.owners...)
 			all.units = append(all.units, c.byServer[id]...)
 		} else {
 			all.units = append(all.units, c.units...)

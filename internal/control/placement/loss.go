@@ -30,15 +30,15 @@ type Copies map[cluster.NodeID]map[cluster.UnitID]wire.Holding
 
 // incomplete reports whether a copy lacks data from any time, and not only the
 // latest writes. A copy has a head only once it has been filled. One with no
-// head and no chunks is whole only if nothing shows that the unit was ever written.
-func (u *Unit) incomplete(h wire.Holding) bool {
-	return h.Head == cluster.Head{} && (!h.Empty || u.Floor != cluster.Head{} || u.Accepted != 0 || u.Lost || u.Lacking)
+// head and no chunks is whole only if it is current, and nothing shows that the unit was ever written.
+func (u *Unit) incomplete(server cluster.NodeID, h wire.Holding) bool {
+	return h.Head == cluster.Head{} && (!h.Empty || !u.Current(server) || u.Floor != cluster.Head{} || u.Accepted != 0 || u.Lost || u.Lacking)
 }
 
 // lacks says what an incomplete copy holds, or is nil if the copy is whole or was not asked about.
 func (s *State) lacks(u *Unit, server cluster.NodeID, copies Copies) *fact.Fact {
 	switch h, asked := copies[server][u.ID]; {
-	case !asked || !u.incomplete(h):
+	case !asked || !u.incomplete(server, h):
 		return nil
 	case h.Empty:
 		return &fact.Fact{Kind: fact.CopyEmpty, Name: s.Name(server)}
@@ -76,11 +76,13 @@ func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		if u == nil || s.acceptable(u, server) != nil {
 			continue
 		}
-		_, asked := copies[server][id] // it was not in formats 1 and 2, whose decisions keep their words
+		h, asked := copies[server][id] // it was not in formats 1 and 2, whose decisions keep their words
 		loss := fact.Fact{Name: s.Name(server), Other: s.Name(u.Other(server)), Cause: s.lacks(u, server, copies)}
 		switch {
 		case loss.Cause != nil:
 			loss.Kind = fact.RisksIncomplete
+		case asked && u.Current(server) && h.Head.Compare(u.Floor) < 0:
+			loss.Kind = fact.RisksKnownWrites
 		case s.doubt(u, server) != "":
 			loss.Kind = s.doubt(u, server)
 		case u.AsideOn(server) != nil:
@@ -161,7 +163,7 @@ func (t *txn) accept(a *Accept) error {
 				if aside := u.AsideOn(n.ID); aside != nil {
 					incomplete = aside.Incomplete
 				}
-				incomplete = incomplete || u.incomplete(h)
+				incomplete = incomplete || u.incomplete(n.ID, h)
 				t.setAsideFor(u, n, allocator)
 				u.Incomplete = incomplete
 			case n.ID == u.Primary || n.ID == u.Secondary:

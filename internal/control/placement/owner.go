@@ -218,14 +218,15 @@ func (t *txn) raiseFence(v *volume, required bool) {
 	}
 }
 
-// disown frees a volume, and fences all of its writers.
-func (t *txn) disown(v *volume) {
-	v.Ownership.Owner, v.Ownership.Writers = nil, nil
+// fenceAll ends all of a volume's writers. Its owner stays, as after a lost connection.
+func (t *txn) fenceAll(v *volume) {
+	v.Ownership.Writers = nil
 	t.raiseFence(v, true)
 }
 
 func (t *txn) decideOwner(v *volume, action Action, f fact.Fact) {
-	t.epoch()
+	c := t.epoch()
+	c.owners = append(c.owners, v.ID) // for the catalogs of its servers
 	f.Name = v.Name
 	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Fact: f})
 }
@@ -250,7 +251,8 @@ func (t *txn) release(c *Release) error {
 	if owner := o.ownerName(); cmp.Or(c.Owner, owner) != owner {
 		return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
 	}
-	t.disown(v)
+	o.Owner = nil
+	t.fenceAll(v)
 	if !c.NoBar {
 		o.Barred = distinct(slices.Concat(o.Barred, from))
 	}

@@ -182,7 +182,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	if c.Catalog != nil {
 		r.restoreRules()
 		for _, v := range t.p.Volumes {
-			t.disown(v) // the backup's owners are out of date
+			t.fenceAll(v) // the lost log may have had writers that nothing remembers
 		}
 	}
 	t.decide(Decision{Action: ActionRestore, Servers: t.Names(gone), Details: r.notes,

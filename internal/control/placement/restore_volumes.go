@@ -62,7 +62,7 @@ func (r *restoration) restoreVolumes() {
 	}
 	if r.catalog != nil {
 		for _, d := range r.catalog.Volumes {
-			if known(d.ID) {
+			if known(d.ID) || !r.before.Knows(d.At) { // an old log may since have emptied it from the trash
 				r.restoreDescribed(d, reach[d.ID] != nil && reach[d.ID].stored)
 			}
 		}
@@ -123,7 +123,7 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 }
 
 func (r *restoration) describe(v *volume, d wire.Described) {
-	v.Volume = d.Volume
+	v.Volume, v.Ownership.Owner, v.Ownership.Barred = d.Volume, d.Owner, d.Barred
 	r.extend(v, d.Size)
 	if !d.InTrash {
 		v.Trash = nil

@@ -128,8 +128,7 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 		return t.deleteVolume(c.Name)
 	}
 	// The owner stays, as after a lost connection: its file system may still be mounted when the volume returns.
-	v.Ownership.Writers = nil
-	t.raiseFence(v, true)
+	t.fenceAll(v)
 	t.withdraw(v)
 	v.Trash = &trashed{Epoch: t.epoch().epoch, Wall: t.cmd.Stamp.Wall, Until: t.p.Clock.Now + t.p.Settings.TrashFor}
 	t.enter(v)

@@ -36,9 +36,9 @@ type savedCatalog struct {
 }
 
 // catalog keeps on disk what the log has told this server, so that managers who
-// have lost the log can learn what happened after their backup. Nothing else
-// reads it, and no request waits for it: what it misses in its last moments, a
-// restore takes from other disks or leaves to an operator.
+// have lost the log, or its end, can notice that and learn what happened since.
+// No request waits for it: what it misses in its last moments, a restore takes
+// from other disks or leaves to an operator.
 type catalog struct {
 	// found is the file as this process found it, or nil.
 	found *savedCatalog

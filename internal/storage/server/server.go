@@ -136,6 +136,9 @@ func (s *Server) join(cfg Config) error {
 		return err
 	}
 	written, seen := s.written()
+	if found := s.catalog.found; found != nil { // owners, bars and the trash change without a write
+		seen = max(seen, found.Epoch)
+	}
 	m, err := member.Join(s.ctx, member.Config{
 		Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers, Log: cfg.Log,
 		Join: wire.Join{

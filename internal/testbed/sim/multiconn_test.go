@@ -33,7 +33,7 @@ func TestMultiConnIsOfferedOnlyWhereItIsSafe(t *testing.T) {
 				attached, detach := s.attach("w2")
 				defer detach()
 				s.write(plain, '1')
-				if got := []bool{plain.Info().MultiConn, attached.Info().MultiConn, s.connect("w3", "g1").Info().MultiConn}; !slices.Equal(got, []bool{shared, true, true}) {
+				if got := []bool{plain.Info().MultiConn, attached.Info().MultiConn, s.connect("w3", "g1").Info().MultiConn}; !slices.Equal(got, []bool{false, true, !shared}) {
 					s.Errorf("a plain writer, an attach and a second client are offered multi-conn: %v", got)
 				}
 			})

@@ -259,6 +259,7 @@ func TestARestoreRemembersAnAcceptedLoss(t *testing.T) {
 		restore(true)
 		s.finishRestore()
 		s.expectIn("v", map[int64]byte{0: '2', 15 * mib: failing})
+		s.release(true) // the restore kept its owner
 		s.must(s.useAside(s.a))
 		s.expectIn("v", map[int64]byte{0: '1', 15 * mib: '1'})
 	})

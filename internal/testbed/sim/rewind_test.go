@@ -44,7 +44,9 @@ func (s *story) acceptLoss(server string) {
 
 // The log loses nothing but the generations that it gave out, which no epoch shows.
 func TestRewoundLogGivesNoGenerationTwice(t *testing.T) {
-	tell(t, admin.NewVolume{}, func(s *story) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) { // since taking ownership takes an epoch
+		s.write(s.connect("w3", "g3"), '0')
+		time.Sleep(3 * time.Second)
 		rewind := s.copyDisks(s.named("m")...)
 		s.write(s.connect("w1", "g1"), '1')
 		rewind()
@@ -95,6 +97,7 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 				s.expect(c, '1') // the operator's choice stands, and the other copy is still set aside
 				aside, err := s.Admin().Aside(s.Context(), s.a)
 				s.must(err)
+				s.release(true)
 				_, err = s.Admin().UseAside(s.Context(), s.a, aside)
 				s.must(err)
 				s.expect(c, '2')
