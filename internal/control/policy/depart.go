@@ -35,7 +35,7 @@ func (p *plan) depart(d *departure) {
 	for _, u := range units {
 		// A move that runs is left to finish, unless it would not end the unit's time on one copy and this one would.
 		restores := u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.DiskLost || p.stalled(u, d.ID))
-		if u.Target == d.ID || p.taken[u.ID] || u.Target != 0 && !u.Paused && !restores {
+		if u.Target == d.ID || p.taken[u.ID] || u.Target != 0 && !u.Paused && !restores && p.sends(u) {
 			continue
 		}
 		if p.setbacks[copyID{u.ID, u.Target}].stalled && !slices.Contains(o.stalled, u.Target) {

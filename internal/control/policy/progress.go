@@ -134,6 +134,7 @@ func (b *Brain) hung(id cluster.NodeID) bool { return b.said(b.state.Node(id)).D
 
 // sends reports whether the unit's primary is there to copy it.
 func (b *Brain) sends(u *placement.Unit) bool {
+	p := b.state.Node(u.Primary)
 	return !u.Lost && !u.Lacking && !u.Contested() && !b.progress.untrusted[u.ID] &&
-		!b.state.Node(u.Primary).Down && b.matrix.Fresh(u.Primary) && !b.hung(u.Primary)
+		!p.Down && !p.DiskLost && b.matrix.Fresh(p.ID) && !b.hung(p.ID)
 }
