@@ -17,10 +17,11 @@ func labChaosCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "chaos",
 		Short: "Inflict random faults on a throwaway lab under load, and check every promise",
-		Long: "Starts a lab of its own, so it never touches the one in --dir. Draws cuts, kills, pauses, empty and old disks and drains\n" +
+		Long: "Starts a lab of its own, so it never touches the one in --dir. Draws cuts, kills, pauses, empty, old and failed disks and drains\n" +
 			"from the seed, and inflicts them while seven clients read and write skewed blocks, three of them the same ones.\n" +
 			"After every 3 minutes of faults it checks each answer, the time to recover, service under a cut that stays, the\n" +
-			"decision log and the servers' disks, and goes on with the next seed. It exits 0 only if every promise was kept.\n" +
+			"return of redundancy under a fault that stays, the decision log and the servers' disks, and goes on with the next\n" +
+			"seed. It exits 0 only if every promise was kept. " +
 			"A seed fixes the faults, but not the timing of real processes.",
 		Example: "  causeway lab chaos --seed 7 --duration 30m",
 		Args:    cobra.ExactArgs(0),

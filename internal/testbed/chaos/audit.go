@@ -44,7 +44,7 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 			if was := before[c.ID]; was.Degraded && c.Copies[0] != was.Copies[0] && c.Finished == "" && d.Action != string(placement.ActionAccept) {
 				fail("P2: the stale copy on %s was promoted", c.Copies[0])
 			}
-			automatic := c.Started == string(placement.MoveEvacuate) || c.Started == string(placement.MoveRebuild)
+			automatic := placement.MoveCause(c.Started).Automatic()
 			if last, ok := moved[c.ID]; ok && automatic && d.Time.Sub(last) < cluster.DefaultSettings().Cooldown {
 				fail("P5: moved again after %v", d.Time.Sub(last))
 			}

@@ -34,6 +34,8 @@ type Target interface {
 	CopyDisk(node string) (restore func() error, err error)
 	// BreakDisk begins or ends a HangDisk, FailDisk or FullDisk.
 	BreakDisk(node string, kind Kind, on bool) error
+	// Throttle caps the bytes a second that a node sends, and that it receives. Zero lifts the cap.
+	Throttle(node string, rate int64) error
 }
 
 // GreyTarget is a Target whose Fleet has GreyCuts.

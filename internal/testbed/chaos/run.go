@@ -28,7 +28,9 @@ type Config struct {
 	// Standing, if set, is a Cut that is made once the cluster is whole again,
 	// and stays until service has returned under it.
 	Standing *Fault
-	Seed     uint64
+	// Lasting, if set, comes last.
+	Lasting *Lasting
+	Seed    uint64
 	// VolumeSize and UnitSize shape each of the run's volumes.
 	VolumeSize, UnitSize int64
 	// Rate is each client's requests a second.
@@ -118,6 +120,9 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 		if broken = checkStanding(ctx, target, stations, cfg); broken == nil {
 			broken = AwaitWhole(ctx, target)
 		}
+	}
+	if broken == nil && cfg.Lasting != nil {
+		broken = checkLasting(ctx, target, record, cfg)
 	}
 	if broken == nil && cfg.Recovered != nil {
 		broken = cfg.Recovered()

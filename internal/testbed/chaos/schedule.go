@@ -30,7 +30,8 @@ const (
 	HangDisk  Kind = "hang-disk" // syncs wait
 	FailDisk  Kind = "fail-disk" // syncs fail; at the end, restart
 	FullDisk  Kind = "full-disk"
-	Drain     Kind = "drain" // an operator moves the server's units away, then relents
+	SlowLink  Kind = "slow-link" // only as a Lasting fault
+	Drain     Kind = "drain"     // an operator moves the server's units away, then relents
 )
 
 // Fault is one entry of a schedule.
@@ -83,8 +84,11 @@ type Fleet struct {
 	Racks                       [][]string
 	// Workstations are the clients' hosts, where the target can cut those too.
 	Workstations []string
-	// DiskFaults says whether the target can hang, fail and fill disks.
-	DiskFaults bool
+	// DiskFaults lists what the target can do to the disks of Breakable. A kind that is listed twice is drawn twice as often.
+	DiskFaults []Kind
+	Breakable  []string
+	// SlowLinks says whether the target can throttle a node.
+	SlowLinks bool
 	// GreyCuts says whether the target is a GreyTarget.
 	GreyCuts bool
 }
@@ -171,8 +175,8 @@ func (d *drawer) fault() Fault {
 		f.Kind, f.Nodes = []Kind{Kill, PowerLoss, PowerLoss, Pause}[d.IntN(4)], d.victims()
 	case roll < 84:
 		f.Kind, f.Nodes = []Kind{Wipe, OldDisk, OldDisk}[d.IntN(3)], d.one(d.unlucky)
-	case roll < 93 && d.DiskFaults:
-		f.Kind, f.Nodes = []Kind{HangDisk, HangDisk, FailDisk, FullDisk}[d.IntN(4)], d.one(slices.Concat(d.Servers, d.Managers))
+	case roll < 93 && len(d.DiskFaults) > 0:
+		f.Kind, f.Nodes = d.DiskFaults[d.IntN(len(d.DiskFaults))], d.one(d.Breakable)
 		if f.Kind == FullDisk {
 			f.Nodes = d.some(d.Servers)
 		}

@@ -86,13 +86,15 @@ func newCutter(c *bench.Cluster) (*Target, error) {
 
 func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, rate float64, out io.Writer) Round {
 	schedule, standing := chaos.Draw(seed, t.fleet, length), chaos.DrawStanding(seed, t.fleet)
+	lasting := chaos.DrawLasting(seed, t.fleet)
 	round := Round{Seed: seed, Faults: []string{}}
 	for _, f := range schedule {
 		round.Faults = append(round.Faults, f.String())
 	}
-	_, _ = fmt.Fprintf(out, "\nSeed %d, from %s:\n%v   then a cut that stays: %v x %v\n", seed, time.Now().Format(time.TimeOnly), schedule, standing.Nodes, standing.Others)
+	_, _ = fmt.Fprintf(out, "\nSeed %d, from %s:\n%v   then a cut that stays: %v x %v\n   then a fault that stays: %v\n",
+		seed, time.Now().Format(time.TimeOnly), schedule, standing.Nodes, standing.Others, lasting)
 	result, err := chaos.Run(ctx, t, chaos.Config{
-		Schedule: schedule, Standing: standing, Seed: seed, Prefix: fmt.Sprint("seed", seed, "-"),
+		Schedule: schedule, Standing: standing, Lasting: lasting, Seed: seed, Prefix: fmt.Sprint("seed", seed, "-"),
 		VolumeSize: 16 << 20, UnitSize: 4 << 20, Rate: rate, CopyRate: chaos.DrawCopyRate(seed),
 		Recovered: func() error { return t.CompareCopies(ctx) },
 	})
@@ -107,7 +109,7 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 	if err != nil {
 		round.Violation = err.Error()
 	} else {
-		_, _ = fmt.Fprintln(out, "Every answer was right, service came back in time, and the copies on the disks are equal.")
+		_, _ = fmt.Fprintln(out, "Every answer was right, service came back in time, redundancy returned or status said why not, and the copies on the disks are equal.")
 	}
 	return round
 }

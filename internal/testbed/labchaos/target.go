@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
@@ -23,7 +25,8 @@ import (
 )
 
 // Target is a chaos.Target. A lab's nodes share one kernel, so a power loss is
-// only a kill here, and disks do not hang, fail or fill.
+// only a kill here. They share a file system too, and only root could freeze or
+// fill one for a single node, so disks fail but do not hang or fill.
 type Target struct {
 	cluster *bench.Cluster
 	lab     *lab.Lab
@@ -61,7 +64,13 @@ func New(c *bench.Cluster) (*Target, error) {
 			t.fleet.Gateways = append(t.fleet.Gateways, n.Name)
 		}
 	}
-	return t, nil
+	t.fleet.DiskFaults, t.fleet.Breakable = []chaos.Kind{chaos.FailDisk}, t.fleet.Servers
+	// The kernel may lack the modules for shaping traffic.
+	t.fleet.SlowLinks = t.Throttle(t.fleet.Servers[0], 1<<30) == nil
+	if t.fleet.SlowLinks {
+		err = t.Throttle(t.fleet.Servers[0], 0)
+	}
+	return t, err
 }
 
 // Fleet implements chaos.Target.
@@ -141,7 +150,28 @@ func (t *Target) Pause(node string, on bool) error {
 // Wipe implements chaos.Target.
 func (t *Target) Wipe(node string) error { return t.lab.Wipe(node) }
 
-// BreakDisk implements chaos.Target. Fleet says that it cannot be done.
-func (t *Target) BreakDisk(node string, kind chaos.Kind, _ bool) error {
-	return fmt.Errorf("a lab cannot inflict %s on %s: use the simulation", kind, node)
+// Throttle implements chaos.Target.
+func (t *Target) Throttle(node string, rate int64) error { return t.lab.Throttle(node, rate) }
+
+// BreakDisk implements chaos.Target. A limit of zero on the size of files makes
+// each of the process's writes fail, and ends with the process.
+func (t *Target) BreakDisk(node string, kind chaos.Kind, on bool) error {
+	if kind != chaos.FailDisk {
+		return fmt.Errorf("a lab cannot inflict %s on %s: use the simulation", kind, node)
+	}
+	nodes, err := t.lab.Select(node)
+	if err != nil || nodes[0].PID == 0 {
+		return err
+	}
+	var limit unix.Rlimit
+	if err = unix.Prlimit(nodes[0].PID, unix.RLIMIT_FSIZE, nil, &limit); err == nil {
+		if limit.Cur = limit.Max; on {
+			limit.Cur = 0
+		}
+		err = unix.Prlimit(nodes[0].PID, unix.RLIMIT_FSIZE, &limit, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("fail the disk of %s: %w", node, err)
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
@@ -15,7 +16,8 @@ const plenty = 1 << 50
 
 // Fleet implements chaos.Target.
 func (c *Cluster) Fleet() chaos.Fleet {
-	f := chaos.Fleet{Racks: make([][]string, c.shape.Racks), DiskFaults: true}
+	f := chaos.Fleet{Racks: make([][]string, c.shape.Racks), SlowLinks: true,
+		DiskFaults: []chaos.Kind{chaos.HangDisk, chaos.HangDisk, chaos.FailDisk, chaos.FullDisk}}
 	for _, name := range c.names {
 		switch c.nodes[name].Role {
 		case cluster.Manager:
@@ -27,6 +29,7 @@ func (c *Cluster) Fleet() chaos.Fleet {
 			f.Gateways = append(f.Gateways, name)
 		}
 	}
+	f.Breakable = slices.Concat(f.Servers, f.Managers)
 	for i := range 7 {
 		f.Workstations = append(f.Workstations, fmt.Sprintf("w%d", i+1))
 	}
@@ -42,6 +45,12 @@ func (c *Cluster) Cut(pairs [][2]string, on bool) error {
 			c.Net.Heal(p[0], p[1])
 		}
 	}
+	return nil
+}
+
+// Throttle implements chaos.Target.
+func (c *Cluster) Throttle(name string, rate int64) error {
+	c.Net.Throttle(name, rate)
 	return nil
 }
 
