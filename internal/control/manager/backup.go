@@ -51,8 +51,8 @@ func Restore(fs disk.FS, managers []cluster.Address, backup []byte) error {
 // Restoring says what an unfinished restore waits for, or is empty if there is none.
 func (m *Manager) Restoring() (sentence string) {
 	var heard []placement.Inventory
-	if o := m.office.Load(); o != nil {
-		heard = o.inventoriesHeard()
+	if l := m.leader.Load(); l != nil {
+		heard = l.inventoriesHeard()
 	}
 	m.View(func(s *placement.State) {
 		if !s.Restoring() {
@@ -71,11 +71,11 @@ func (m *Manager) Restoring() (sentence string) {
 // It is refused while a server is unheard, unless gone names it: the writes
 // that only such a server has are lost. Only the leader can.
 func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, operator string, gone []string) (placement.Result, error) {
-	o := m.office.Load()
-	if o == nil {
+	l := m.leader.Load()
+	if l == nil {
 		return placement.Result{}, ErrNotLeader
 	}
-	r := &placement.Rebuild{Servers: o.inventoriesHeard(), Gone: gone}
+	r := &placement.Rebuild{Servers: l.inventoriesHeard(), Gone: gone}
 	m.View(func(s *placement.State) { r.Catalog = s.MergeCatalogs(r.Servers) })
 	for i := range r.Servers {
 		if in := &r.Servers[i]; in.Catalog != nil {
@@ -85,24 +85,24 @@ func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, oper
 	return m.Propose(ctx, &placement.Command{Request: request, Operator: operator, Rebuild: r})
 }
 
-func (o *office) inventoriesHeard() []placement.Inventory {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return slices.SortedFunc(maps.Values(o.inventories), func(a, b placement.Inventory) int { return strings.Compare(a.From.Name, b.From.Name) })
+func (l *leader) inventoriesHeard() []placement.Inventory {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.SortedFunc(maps.Values(l.inventories), func(a, b placement.Inventory) int { return strings.Compare(a.From.Name, b.From.Name) })
 }
 
 // inventory keeps a server's holdings for FinishRestore, and the server waiting until then.
-func (o *office) inventory(ctx context.Context, from cluster.Identity, q wire.Inventory) (struct{}, error) {
+func (l *leader) inventory(ctx context.Context, from cluster.Identity, q wire.Inventory) (struct{}, error) {
 	q.Join.Written = nil // Holdings says the same
-	for next := o.announced.next(); o.restoring(); next = o.announced.next() {
-		o.mu.Lock()
-		o.inventories[from.Name] = placement.Inventory{From: from, Inventory: q}
-		o.mu.Unlock()
+	for next := l.announced.next(); l.restoring(); next = l.announced.next() {
+		l.mu.Lock()
+		l.inventories[from.Name] = placement.Inventory{From: from, Inventory: q}
+		l.mu.Unlock()
 		select {
 		case <-next:
 		case <-ctx.Done():
 			return struct{}{}, ctx.Err()
-		case <-o.ctx.Done():
+		case <-l.ctx.Done():
 			return struct{}{}, ErrNotLeader
 		}
 	}

@@ -26,15 +26,15 @@ type request struct {
 	partnerDown bool
 }
 
-func (o *office) change(ctx context.Context, from cluster.Identity, q wire.Change) (wire.Changed, error) {
-	r, err := o.check(from, q)
+func (l *leader) change(ctx context.Context, from cluster.Identity, q wire.Change) (wire.Changed, error) {
+	r, err := l.check(from, q)
 	switch {
 	case err != nil:
 		return wire.Changed{}, err
 	case r.moot != nil:
 		return *r.moot, nil
 	case q.Kind != wire.Degrade || q.Cause == wire.Differs:
-	case !o.hears(ctx, from.Name):
+	case !l.hears(ctx, from.Name):
 		return wire.Changed{}, wire.Busy
 	case r.partnerDown:
 		r.Evidence = []string{"The log already has the other copy's server down."}
@@ -43,16 +43,16 @@ func (o *office) change(ctx context.Context, from cluster.Identity, q wire.Chang
 		// keep, its own request gets a head start.
 		var better cluster.NodeID
 		var why string
-		o.judge(func(*placement.State) { better, why = o.brain.Prefer(r.From, q.Partner) })
+		l.withEvidence(func(*placement.State) { better, why = l.brain.Prefer(r.From, q.Partner) })
 		if better == r.From {
 			r.Evidence = []string{why}
 		} else if better == q.Partner && !wait.Sleep(ctx, headStart) {
 			return wire.Changed{}, ctx.Err()
 		}
 	default:
-		return o.witnessed(ctx, r.Change)
+		return l.witnessed(ctx, r.Change)
 	}
-	result, err := o.propose(ctx, &placement.Command{Changes: []placement.Change{r.Change}})
+	result, err := l.propose(ctx, &placement.Command{Changes: []placement.Change{r.Change}})
 	if err != nil {
 		return wire.Changed{}, err
 	} else if result.Err != nil {
@@ -66,17 +66,17 @@ const headStart = 250 * time.Millisecond
 // hears reports whether a server hears this manager, by any route. A request can
 // come over a link that works one way only. Its sender would never learn that it
 // had the only current copy, and the other copy could not serve either.
-func (o *office) hears(ctx context.Context, server string) bool {
-	ctx, cancel := context.WithTimeout(ctx, o.cfg.Link.Patience(time.Second))
+func (l *leader) hears(ctx context.Context, server string) bool {
+	ctx, cancel := context.WithTimeout(ctx, l.cfg.Link.Patience(time.Second))
 	defer cancel()
-	peer := o.cfg.Link.Peer(server, link.Main)
+	peer := l.cfg.Link.Peer(server, link.Main)
 	return peer.Trickling() || peer.Reach(ctx) || peer.Trickling()
 }
 
-func (o *office) check(from cluster.Identity, q wire.Change) (r request, err error) {
-	o.stateMu.RLock()
-	defer o.stateMu.RUnlock()
-	s := o.state
+func (l *leader) check(from cluster.Identity, q wire.Change) (r request, err error) {
+	l.stateMu.RLock()
+	defer l.stateMu.RUnlock()
+	s := l.state
 	if s.Restoring() {
 		return r, wire.Busy
 	}

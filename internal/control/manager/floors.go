@@ -29,14 +29,14 @@ type floorBatch struct {
 
 // takeFloors returns those of a server's floors that the log already has. The leader keeps the rest for its next batch.
 func (m *Manager) takeFloors(s *placement.State, from cluster.NodeID, floors []wire.Floor) (logged []wire.Floor) {
-	o := m.office.Load()
+	l := m.leader.Load()
 	for _, f := range floors {
 		switch u := s.Unit(f.Unit); {
 		case u == nil || s.Restoring() || from != u.Primary && from != u.Secondary:
 		case f.Head().Compare(u.Floor) <= 0:
 			logged = append(logged, f)
-		case o != nil && u.Raises(f.Head()) && s.Knows(f.Epoch):
-			o.floors.add(f)
+		case l != nil && u.Raises(f.Head()) && s.Knows(f.Epoch):
+			l.floors.add(f)
 		}
 	}
 	return logged
@@ -71,21 +71,21 @@ func (b *floorBatch) remove(committed []wire.Floor) {
 }
 
 // logFloors runs for the whole term. It adds no entry while nothing is written.
-func (o *office) logFloors() {
-	for wait.Sleep(o.ctx, floorsEvery) {
-		if err := o.commitFloors(); err != nil {
-			o.cfg.Log.Debug("floors were not committed", "error", err)
+func (l *leader) logFloors() {
+	for wait.Sleep(l.ctx, floorsEvery) {
+		if err := l.commitFloors(); err != nil {
+			l.cfg.Log.Debug("floors were not committed", "error", err)
 		}
 	}
 }
 
 // commitFloors returns once every floor that has been reported to this leader is in the log.
-func (o *office) commitFloors() error {
-	for floors := range slices.Chunk(o.floors.list(), floorsPerEntry) {
-		if _, err := o.propose(o.ctx, &placement.Command{Floors: floors}); err != nil {
+func (l *leader) commitFloors() error {
+	for floors := range slices.Chunk(l.floors.list(), floorsPerEntry) {
+		if _, err := l.propose(l.ctx, &placement.Command{Floors: floors}); err != nil {
 			return err
 		}
-		o.floors.remove(floors)
+		l.floors.remove(floors)
 	}
 	return nil
 }

@@ -110,8 +110,8 @@ func TestAFloorCountsOnlyFromACopyAndWithinItsUnitsEpochs(t *testing.T) {
 func BenchmarkFloorsSecond(b *testing.B) {
 	const servers, volumes, units = 400, 9000, 44
 	m := newManager(Config{})
-	o := &office{Manager: m}
-	m.office.Store(o)
+	l := &leader{Manager: m}
+	m.leader.Store(l)
 	m.state.Apply(&placement.Command{Init: &placement.Init{Cluster: 1}})
 	var records []cluster.Node
 	for i := 1; i <= servers; i++ {
@@ -147,10 +147,10 @@ func BenchmarkFloorsSecond(b *testing.B) {
 						b.Fatal(code)
 					}
 				}
-				for floors := range slices.Chunk(o.floors.list(), floorsPerEntry) {
+				for floors := range slices.Chunk(l.floors.list(), floorsPerEntry) {
 					entry := (&placement.Command{Floors: floors}).Encode()
 					machine{m}.Apply(entry)
-					o.floors.remove(floors)
+					l.floors.remove(floors)
 					logged += len(entry)
 				}
 			}

@@ -6,7 +6,7 @@ import (
 )
 
 // noteGeneration remembers the highest generation that a server reports and the
-// log never issued. It runs within judge, so no two calls overlap.
+// log never issued. It runs within withEvidence, so no two calls overlap.
 func (m *Manager) noteGeneration(s *placement.State, g cluster.Generation) {
 	if s.Unissued(g) && uint64(g) > m.unissued.Load() {
 		m.unissued.Store(uint64(g))
@@ -15,13 +15,13 @@ func (m *Manager) noteGeneration(s *placement.State, g cluster.Generation) {
 
 // checkGeneration has the log overtake a generation that a server holds and it never issued.
 // placement/generation.go says why.
-func (o *office) checkGeneration() error {
-	g, unissued := cluster.Generation(o.unissued.Load()), false
-	o.View(func(s *placement.State) { unissued = s.Unissued(g) && !s.Restoring() })
+func (l *leader) checkGeneration() error {
+	g, unissued := cluster.Generation(l.unissued.Load()), false
+	l.View(func(s *placement.State) { unissued = s.Unissued(g) && !s.Restoring() })
 	if !unissued {
 		return nil
 	}
-	o.cfg.Log.Warn("a server holds a writer's generation that the log never issued; new writers get higher ones", "generation", g)
-	_, err := o.propose(o.ctx, &placement.Command{Overtake: g})
+	l.cfg.Log.Warn("a server holds a writer's generation that the log never issued; new writers get higher ones", "generation", g)
+	_, err := l.propose(l.ctx, &placement.Command{Overtake: g})
 	return err
 }

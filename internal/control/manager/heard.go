@@ -10,16 +10,16 @@ import (
 // noteHeard tells the log of the reports that it waits for: servers' since a
 // leap, and gateways' since a server's process may have been doubled. A report's
 // age does not matter, since no node goes back on an epoch that it has applied.
-func (o *office) noteHeard() error {
+func (l *leader) noteHeard() error {
 	var h placement.Heard
-	o.judge(func(s *placement.State) {
+	l.withEvidence(func(s *placement.State) {
 		if s.Restoring() {
 			return
 		}
 		h.Leap = s.Leap()
 		contest := cluster.Epoch(math.MaxUint64) // the oldest that stands
 		for _, n := range s.Nodes() {
-			if n.Unheard && o.brain.Applied(n) >= max(h.Leap, 1) {
+			if n.Unheard && l.brain.Applied(n) >= max(h.Leap, 1) {
 				h.Servers = append(h.Servers, n.ID)
 			}
 			if n.Contests {
@@ -31,7 +31,7 @@ func (o *office) noteHeard() error {
 		}
 		all := s.Epoch()
 		for _, g := range s.Gateways() {
-			all = min(all, o.brain.Applied(g))
+			all = min(all, l.brain.Applied(g))
 		}
 		if all >= contest {
 			h.Gateways = all
@@ -40,6 +40,6 @@ func (o *office) noteHeard() error {
 	if len(h.Servers) == 0 && h.Gateways == 0 {
 		return nil
 	}
-	_, err := o.propose(o.ctx, &placement.Command{Heard: &h})
+	_, err := l.propose(l.ctx, &placement.Command{Heard: &h})
 	return err
 }

@@ -43,7 +43,7 @@ type Manager struct {
 	started  time.Time     // the origin of the matrix's clock
 	running  chan struct{} // closed once log is set
 	tasks    sync.WaitGroup
-	office   atomic.Pointer[office] // nil unless this manager leads
+	leader   atomic.Pointer[leader] // nil unless this manager leads
 	seen     atomic.Uint64          // see noteSeen
 	unissued atomic.Uint64          // see noteGeneration
 	counts   counts
@@ -56,7 +56,7 @@ type Manager struct {
 	changed   chan struct{}
 	announced broadcast
 
-	// evidenceMu guards the matrix, copiers and the office's brain.
+	// evidenceMu guards the matrix, copiers and the leader's brain.
 	evidenceMu sync.Mutex
 	matrix     *matrix.Matrix
 	copiers    copiers
@@ -123,7 +123,7 @@ func (m *Manager) Err() error {
 // what it waits for, if anything.
 func (m *Manager) Status() consensus.Status {
 	s := *m.log.Status()
-	s.Leading = m.office.Load() != nil
+	s.Leading = m.leader.Load() != nil
 	return s
 }
 
@@ -159,10 +159,10 @@ func (m *Manager) serve() {
 	link.Answer(l, wire.KindWatch, m.watch)
 	link.Answer(l, wire.KindPeer, m.answerPeer)
 	link.Answer(l, wire.KindCheckRack, m.checkRack)
-	answerAsLeader(m, wire.KindJoin, (*office).join)
-	answerAsLeader(m, wire.KindInventory, (*office).inventory)
-	answerAsLeader(m, wire.KindChange, (*office).signedChange)
-	answerAsLeader(m, wire.KindRegister, (*office).register)
-	answerAsLeader(m, wire.KindOwn, (*office).own)
-	answerAsLeader(m, wire.KindLeave, (*office).leave)
+	answerAsLeader(m, wire.KindJoin, (*leader).join)
+	answerAsLeader(m, wire.KindInventory, (*leader).inventory)
+	answerAsLeader(m, wire.KindChange, (*leader).signedChange)
+	answerAsLeader(m, wire.KindRegister, (*leader).register)
+	answerAsLeader(m, wire.KindOwn, (*leader).own)
+	answerAsLeader(m, wire.KindLeave, (*leader).leave)
 }

@@ -25,28 +25,28 @@ func caller(s *placement.State, from cluster.Identity) (*placement.Node, wire.Co
 	}
 }
 
-func (o *office) join(ctx context.Context, from cluster.Identity, q wire.Join) (wire.Joined, error) {
+func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (wire.Joined, error) {
 	// Joining has a server delete the units that the log does not know.
-	o.View(func(s *placement.State) { o.noteSeen(s, from, q.Cluster, q.Seen) })
-	if err := errors.Join(o.checkSeen(), o.checkWritten(from, q)); err != nil {
+	l.View(func(s *placement.State) { l.noteSeen(s, from, q.Cluster, q.Seen) })
+	if err := errors.Join(l.checkSeen(), l.checkWritten(from, q)); err != nil {
 		return wire.Joined{}, err
 	}
-	if restoring := o.restoring(); restoring && from.Role == cluster.Server {
+	if restoring := l.restoring(); restoring && from.Role == cluster.Server {
 		return wire.Joined{}, wire.Stale // asks for its inventory
 	} else if restoring {
 		return wire.Joined{}, wire.Busy
 	}
 	var replace cluster.Epoch
-	o.View(func(s *placement.State) { replace = s.Named(from.Name).Unseats(&q) })
+	l.View(func(s *placement.State) { replace = s.Named(from.Name).Unseats(&q) })
 	if replace != 0 {
 		return wire.Joined{Replace: replace}, nil
 	}
 	// The new process reads its floors once, so its predecessor's last report goes first.
-	if err := o.commitFloors(); err != nil {
+	if err := l.commitFloors(); err != nil {
 		return wire.Joined{}, err
 	}
 	q.Written = nil // too long for the log
-	result, err := o.propose(ctx, &placement.Command{Join: &placement.Join{From: from, Join: q}})
+	result, err := l.propose(ctx, &placement.Command{Join: &placement.Join{From: from, Join: q}})
 	if errors.Is(result.Err, placement.ErrRestoring) {
 		err = wire.Busy
 	}
@@ -66,7 +66,7 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, encoded [
 	if wire.Unmarshal(encoded, &report) != nil {
 		return reply, wire.Invalid
 	}
-	m.judge(func(s *placement.State) {
+	m.withEvidence(func(s *placement.State) {
 		var n *placement.Node
 		if n, code = caller(s, from); code != wire.OK {
 			return

@@ -14,11 +14,11 @@ import (
 // Propose stamps and commits a command. The error is the log's, or the
 // state's refusal (also in Result.Err). Only the leader can propose.
 func (m *Manager) Propose(ctx context.Context, c *placement.Command) (placement.Result, error) {
-	o := m.office.Load()
-	if o == nil {
+	l := m.leader.Load()
+	if l == nil {
 		return placement.Result{}, ErrNotLeader
 	}
-	result, err := o.propose(ctx, c)
+	result, err := l.propose(ctx, c)
 	if err == nil {
 		err = result.Err
 	}
@@ -27,7 +27,7 @@ func (m *Manager) Propose(ctx context.Context, c *placement.Command) (placement.
 
 // Confirm proves that this manager still leads and has applied all that is committed. It writes nothing.
 func (m *Manager) Confirm(ctx context.Context) error {
-	return m.inOffice(func(o *office) error { return m.log.Confirm(ctx, o.term) })
+	return m.asLeader(func(l *leader) error { return m.log.Confirm(ctx, l.term) })
 }
 
 // AddManager makes a running manager a member, and returns once it has caught
@@ -39,17 +39,17 @@ func (m *Manager) AddManager(ctx context.Context, a cluster.Address) error {
 	if taken {
 		return fmt.Errorf("%s is a server or gateway; give the manager another name", a.Name)
 	}
-	return m.inOffice(func(o *office) error { return m.log.Add(ctx, o.term, a) })
+	return m.asLeader(func(l *leader) error { return m.log.Add(ctx, l.term, a) })
 }
 
 // RemoveManager takes a manager out, unless that would cost the quorum. Only the leader can.
 func (m *Manager) RemoveManager(ctx context.Context, name string) error {
-	return m.inOffice(func(o *office) error { return m.log.Remove(ctx, o.term, name) })
+	return m.asLeader(func(l *leader) error { return m.log.Remove(ctx, l.term, name) })
 }
 
-func (m *Manager) inOffice(f func(*office) error) error {
-	if o := m.office.Load(); o != nil {
-		return f(o)
+func (m *Manager) asLeader(f func(*leader) error) error {
+	if l := m.leader.Load(); l != nil {
+		return f(l)
 	}
 	return ErrNotLeader
 }
@@ -66,10 +66,10 @@ type Evidence struct {
 
 // Inspect is like View, but also holds back reports and decisions while f runs.
 func (m *Manager) Inspect(f func(Evidence)) {
-	m.judge(func(s *placement.State) {
+	m.withEvidence(func(s *placement.State) {
 		e := Evidence{State: s, Matrix: m.matrix, Now: m.now()}
-		if o := m.office.Load(); o != nil {
-			e.Brain = o.brain // its steps advance the matrix
+		if l := m.leader.Load(); l != nil {
+			e.Brain = l.brain // its steps advance the matrix
 		} else {
 			m.matrix.Advance(e.Now, s.Settings())
 		}
@@ -77,8 +77,8 @@ func (m *Manager) Inspect(f func(Evidence)) {
 	})
 }
 
-// judge runs f with the state, the matrix and the brain all locked.
-func (m *Manager) judge(f func(*placement.State)) {
+// withEvidence runs f with the state, the matrix and the brain all locked.
+func (m *Manager) withEvidence(f func(*placement.State)) {
 	m.View(func(s *placement.State) {
 		m.evidenceMu.Lock()
 		defer m.evidenceMu.Unlock()

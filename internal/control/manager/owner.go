@@ -9,25 +9,25 @@ import (
 	"causeway/internal/control/placement"
 )
 
-func (o *office) register(ctx context.Context, from cluster.Identity, q wire.Register) (wire.Registered, error) {
-	result, err := o.forWriter(ctx, from, &q.Writer, &placement.Command{Register: &q})
+func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Register) (wire.Registered, error) {
+	result, err := l.forWriter(ctx, from, &q.Writer, &placement.Command{Register: &q})
 	return result.Registered, err
 }
 
-func (o *office) own(ctx context.Context, from cluster.Identity, q wire.Own) (wire.Owning, error) {
-	result, err := o.forWriter(ctx, from, &q.Writer, &placement.Command{Own: &q})
+func (l *leader) own(ctx context.Context, from cluster.Identity, q wire.Own) (wire.Owning, error) {
+	result, err := l.forWriter(ctx, from, &q.Writer, &placement.Command{Own: &q})
 	return result.Owning, err
 }
 
-func (o *office) leave(ctx context.Context, from cluster.Identity, q wire.Leave) (struct{}, error) {
-	_, err := o.forWriter(ctx, from, &cluster.Writer{}, &placement.Command{Leave: &q})
+func (l *leader) leave(ctx context.Context, from cluster.Identity, q wire.Leave) (struct{}, error) {
+	_, err := l.forWriter(ctx, from, &cluster.Writer{}, &placement.Command{Leave: &q})
 	return struct{}{}, err
 }
 
 // forWriter commits a gateway's command about a writer, and first enters that gateway in w.
-func (o *office) forWriter(ctx context.Context, from cluster.Identity, w *cluster.Writer, c *placement.Command) (placement.Result, error) {
+func (l *leader) forWriter(ctx context.Context, from cluster.Identity, w *cluster.Writer, c *placement.Command) (placement.Result, error) {
 	code := wire.Denied
-	o.View(func(s *placement.State) {
+	l.View(func(s *placement.State) {
 		if s.Restoring() { // or each retry would add an entry
 			code = wire.Busy
 		} else if n, known := caller(s, from); known == wire.OK {
@@ -37,7 +37,7 @@ func (o *office) forWriter(ctx context.Context, from cluster.Identity, w *cluste
 	if code != wire.OK {
 		return placement.Result{}, code
 	}
-	result, err := o.propose(ctx, c)
+	result, err := l.propose(ctx, c)
 	if errors.Is(result.Err, placement.ErrRestoring) {
 		err = wire.Busy
 	} else if result.Err != nil {

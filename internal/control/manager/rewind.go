@@ -19,13 +19,13 @@ const followWait = time.Second
 
 // noteProcesses keeps the state's record of the managers' processes. At the
 // start of a term it leaps, unless a majority of the recorded ones follow.
-func (o *office) noteProcesses(starting bool) error {
+func (l *leader) noteProcesses(starting bool) error {
 	var recorded []cluster.Nonce
-	o.View(func(s *placement.State) { recorded = s.Processes() })
+	l.View(func(s *placement.State) { recorded = s.Processes() })
 	for began := time.Now(); ; time.Sleep(followWait / 100) {
-		following, voters, err := o.log.Following(o.ctx)
+		following, voters, err := l.log.Following(l.ctx)
 		known := slices.DeleteFunc(slices.Clone(following), func(p cluster.Nonce) bool { return !slices.Contains(recorded, p) })
-		if err != nil || len(known) == len(following) || o.restoring() {
+		if err != nil || len(known) == len(following) || l.restoring() {
 			return err
 		}
 		r := &placement.Resume{Processes: following}
@@ -34,9 +34,9 @@ func (o *office) noteProcesses(starting bool) error {
 				continue
 			}
 			r.Leap, r.Await = placement.MinLeap+rand.Uint64N(placement.MaxLeap-placement.MinLeap), true
-			o.cfg.Log.Info("most managers have restarted, so the next epoch skips some", "skipped", r.Leap)
+			l.cfg.Log.Info("most managers have restarted, so the next epoch skips some", "skipped", r.Leap)
 		}
-		_, err = o.propose(o.ctx, &placement.Command{Resume: r})
+		_, err = l.propose(l.ctx, &placement.Command{Resume: r})
 		return err
 	}
 }
@@ -57,20 +57,20 @@ func (m *Manager) noteSeen(s *placement.State, from cluster.Identity, of cluster
 
 // checkSeen tells the log if a server seems to be ahead of it. The state judges
 // that when it applies the command, as this manager may merely be slow.
-func (o *office) checkSeen() error {
-	seen, ahead := cluster.Epoch(o.seen.Load()), false
-	o.View(func(s *placement.State) { ahead = !s.Knows(seen) && !s.Restoring() })
+func (l *leader) checkSeen() error {
+	seen, ahead := cluster.Epoch(l.seen.Load()), false
+	l.View(func(s *placement.State) { ahead = !s.Knows(seen) && !s.Restoring() })
 	if !ahead {
 		return nil
 	}
-	_, err := o.propose(o.ctx, &placement.Command{Seen: seen})
+	_, err := l.propose(l.ctx, &placement.Command{Seen: seen})
 	return err
 }
 
 // checkWritten is checkSeen for a joining server's units.
-func (o *office) checkWritten(from cluster.Identity, q wire.Join) (err error) {
+func (l *leader) checkWritten(from cluster.Identity, q wire.Join) (err error) {
 	var c *placement.Command
-	o.View(func(s *placement.State) {
+	l.View(func(s *placement.State) {
 		if from.Role != cluster.Server || q.Cluster != s.Cluster() || s.Restoring() {
 			return
 		}
@@ -81,7 +81,7 @@ func (o *office) checkWritten(from cluster.Identity, q wire.Join) (err error) {
 		}
 	})
 	if c != nil {
-		_, err = o.propose(o.ctx, c)
+		_, err = l.propose(l.ctx, c)
 	}
 	return err
 }

@@ -10,24 +10,24 @@ import (
 )
 
 // drawKey gives a log that has none the key that signs its records.
-func (o *office) drawKey() error {
+func (l *leader) drawKey() error {
 	var key ed25519.PrivateKey
-	if o.View(func(s *placement.State) { key = s.Key() }); key != nil {
+	if l.View(func(s *placement.State) { key = s.Key() }); key != nil {
 		return nil
 	}
 	_, key, err := ed25519.GenerateKey(nil)
 	if err == nil {
-		_, err = o.propose(o.ctx, &placement.Command{Key: key})
+		_, err = l.propose(l.ctx, &placement.Command{Key: key})
 	}
 	return err
 }
 
 // signedChange is change, with an answer that the server can pass on. A process
 // that has been replaced is told nothing: the records are meant for its successor.
-func (o *office) signedChange(ctx context.Context, from cluster.Identity, q wire.Change) (wire.Changed, error) {
-	changed, err := o.change(ctx, from, q)
+func (l *leader) signedChange(ctx context.Context, from cluster.Identity, q wire.Change) (wire.Changed, error) {
+	changed, err := l.change(ctx, from, q)
 	var key ed25519.PrivateKey
-	o.View(func(s *placement.State) {
+	l.View(func(s *placement.State) {
 		if n := s.Named(from.Name); n == nil || n.Joined != q.Joined {
 			changed.Units = nil
 		}

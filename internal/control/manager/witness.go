@@ -38,17 +38,17 @@ type round struct {
 // The asker's word is not enough, because a server that is itself cut off
 // finds every partner unreachable. Its partners are reached, so it is told
 // Busy; they ask about it in turn, and win.
-func (o *office) witnessed(ctx context.Context, c placement.Change) (wire.Changed, error) {
-	o.mu.Lock()
-	r := o.rounds[c.Partner]
+func (l *leader) witnessed(ctx context.Context, c placement.Change) (wire.Changed, error) {
+	l.mu.Lock()
+	r := l.rounds[c.Partner]
 	if r == nil {
 		r = &round{done: make(chan struct{})}
-		o.rounds[c.Partner] = r
-		go o.runRound(r, c.Partner, c.From)
+		l.rounds[c.Partner] = r
+		go l.runRound(r, c.Partner, c.From)
 	}
 	i := len(r.changes)
 	r.changes = append(r.changes, c)
-	o.mu.Unlock()
+	l.mu.Unlock()
 	select {
 	case <-r.done:
 	case <-ctx.Done():
@@ -60,38 +60,38 @@ func (o *office) witnessed(ctx context.Context, c placement.Change) (wire.Change
 	return r.changed[i], nil
 }
 
-func (o *office) runRound(r *round, suspect, asker cluster.NodeID) {
+func (l *leader) runRound(r *round, suspect, asker cluster.NodeID) {
 	defer close(r.done)
-	o.counts.witnessRounds.Add(1)
+	l.counts.witnessRounds.Add(1)
 	began := time.Now()
-	missed, reached := o.question(suspect, o.chooseWitnesses(suspect, asker))
+	missed, reached := l.question(suspect, l.chooseWitnesses(suspect, asker))
 	refused := reached || len(missed) == 0
 	if refused {
 		// Askers try again at once; this spaces the rounds.
-		wait.Sleep(o.ctx, wire.WitnessWait/2-time.Since(began))
+		wait.Sleep(l.ctx, wire.WitnessWait/2-time.Since(began))
 	}
-	o.mu.Lock()
-	delete(o.rounds, suspect)
-	o.mu.Unlock()
+	l.mu.Lock()
+	delete(l.rounds, suspect)
+	l.mu.Unlock()
 	// A round that overran was paused, and its evidence is no longer fresh.
 	if refused || time.Since(began) > 2*roundLimit {
 		r.err = wire.Busy
 		return
 	}
 	c := &placement.Command{Changes: r.changes}
-	o.judge(func(*placement.State) {
+	l.withEvidence(func(*placement.State) {
 		var askers []cluster.NodeID
 		for _, change := range c.Changes {
 			askers = append(askers, change.From)
 		}
 		slices.Sort(askers)
-		down := o.brain.Witnessed(suspect, slices.Compact(askers), missed)
+		down := l.brain.Witnessed(suspect, slices.Compact(askers), missed)
 		c.Reactions = []placement.Reaction{down}
 		for i := range c.Changes {
 			c.Changes[i].Evidence = down.Evidence
 		}
 	})
-	result, err := o.propose(o.ctx, c)
+	result, err := l.propose(l.ctx, c)
 	if r.changed, r.err = result.Changed, err; result.Err != nil {
 		r.err = wire.Busy
 	}
@@ -105,19 +105,19 @@ type witness struct {
 // chooseWitnesses picks a few gateways, and a few servers from racks other
 // than the suspect's. It favours nodes that have reported lately, and spreads
 // over the racks, the asker's last.
-func (o *office) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
-	o.stateMu.RLock()
-	defer o.stateMu.RUnlock()
-	o.evidenceMu.Lock()
-	defer o.evidenceMu.Unlock()
+func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
+	l.stateMu.RLock()
+	defer l.stateMu.RUnlock()
+	l.evidenceMu.Lock()
+	defer l.evidenceMu.Unlock()
 	type candidate struct {
 		*placement.Node
 		rank int
 	}
-	nodes := slices.Clone(o.state.Nodes())
+	nodes := slices.Clone(l.state.Nodes())
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	suspectRack := o.state.Node(suspect).Rack
-	taken := map[string]int{o.state.Node(asker).Rack: 1}
+	suspectRack := l.state.Node(suspect).Rack
+	taken := map[string]int{l.state.Node(asker).Rack: 1}
 	var candidates []candidate
 	for _, n := range nodes {
 		if n.Removed || n.Down || n.ID == asker || n.Role == cluster.Server && n.Rack == suspectRack {
@@ -125,7 +125,7 @@ func (o *office) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
 		}
 		rank := taken[n.Rack]
 		taken[n.Rack]++
-		if !o.matrix.Fresh(n.ID) || n.Fenced != 0 {
+		if !l.matrix.Fresh(n.ID) || n.Fenced != 0 {
 			rank += len(nodes)
 		}
 		candidates = append(candidates, candidate{n, rank})
@@ -144,8 +144,8 @@ func (o *office) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
 
 // question returns the witnesses that tried and failed to reach the suspect,
 // and whether any reached it. A witness that does not answer counts for neither.
-func (o *office) question(suspect cluster.NodeID, witnesses []witness) (missed []cluster.NodeID, reached bool) {
-	ctx, cancel := context.WithTimeout(o.ctx, roundLimit)
+func (l *leader) question(suspect cluster.NodeID, witnesses []witness) (missed []cluster.NodeID, reached bool) {
+	ctx, cancel := context.WithTimeout(l.ctx, roundLimit)
 	defer cancel()
 	type answer struct {
 		wire.Witnessed
@@ -157,15 +157,15 @@ func (o *office) question(suspect cluster.NodeID, witnesses []witness) (missed [
 	// handshake first. It may only acquit: silence towards a manager condemns nobody.
 	acquitted := make(chan struct{})
 	var name string
-	o.View(func(s *placement.State) { name = s.Name(suspect) })
+	l.View(func(s *placement.State) { name = s.Name(suspect) })
 	go func() {
-		if o.cfg.Link.Peer(name, link.Main).Reach(ctx) {
+		if l.cfg.Link.Peer(name, link.Main).Reach(ctx) {
 			close(acquitted)
 		}
 	}()
 	for _, w := range witnesses {
 		go func() {
-			a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, o.cfg.Link.Peer(w.name, link.Main), wire.KindWitness, wire.Witness{Node: suspect})
+			a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, l.cfg.Link.Peer(w.name, link.Main), wire.KindWitness, wire.Witness{Node: suspect})
 			answers <- answer{a, w.id, err}
 		}()
 	}

@@ -18,14 +18,14 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// office is one term as leader. It begins only after this manager has applied
+// leader is one term as leader. It begins only after this manager has applied
 // every earlier entry, holds all the leader's timers and open questions, and
 // is thrown away with the term. Its proposals enter the log in that term or not at all.
-type office struct {
+type leader struct {
 	*Manager
 	ctx   context.Context // ends with the term
 	term  consensus.Term
-	brain *policy.Brain // used only within judge
+	brain *policy.Brain // used only within withEvidence
 
 	floors floorBatch
 
@@ -36,44 +36,44 @@ type office struct {
 
 func (m *Manager) lead(ctx context.Context, term consensus.Term) {
 	<-m.running
-	o := &office{Manager: m, ctx: ctx, term: term, rounds: map[cluster.NodeID]*round{}, inventories: map[string]placement.Inventory{}}
-	m.judge(func(s *placement.State) { o.brain = policy.New(s, m.matrix, uint64(term), m.now()) })
-	for o.begin() != nil {
+	l := &leader{Manager: m, ctx: ctx, term: term, rounds: map[cluster.NodeID]*round{}, inventories: map[string]placement.Inventory{}}
+	m.withEvidence(func(s *placement.State) { l.brain = policy.New(s, m.matrix, uint64(term), m.now()) })
+	for l.begin() != nil {
 		if !wait.Sleep(ctx, policy.Tick) {
 			return
 		}
 	}
-	// An office that is slow to start or end must not displace a later one.
-	for old := m.office.Load(); old == nil || old.term < term; old = m.office.Load() {
-		m.office.CompareAndSwap(old, o)
+	// A leader that is slow to start or end must not displace a later one.
+	for old := m.leader.Load(); old == nil || old.term < term; old = m.leader.Load() {
+		m.leader.CompareAndSwap(old, l)
 	}
-	defer m.office.CompareAndSwap(o, nil)
+	defer m.leader.CompareAndSwap(l, nil)
 	m.cfg.Log.Info("leading", "term", term)
 	var logging sync.WaitGroup
 	defer logging.Wait()
-	logging.Go(o.logFloors)
-	logging.Go(o.measure)
-	o.askForReports()
+	logging.Go(l.logFloors)
+	logging.Go(l.measure)
+	l.askForReports()
 	for wait.Sleep(ctx, policy.Tick) {
-		if err := errors.Join(o.checkSeen(), o.checkGeneration(), o.syncManagers(), o.noteProcesses(false), o.noteHeard(), o.think()); err != nil {
+		if err := errors.Join(l.checkSeen(), l.checkGeneration(), l.syncManagers(), l.noteProcesses(false), l.noteHeard(), l.plan()); err != nil {
 			m.cfg.Log.Debug("a decision was not committed", "error", err)
 		}
 	}
 }
 
 // begin commits what must come before anything else in the term.
-func (o *office) begin() error {
-	if err := o.noteProcesses(true); err != nil {
+func (l *leader) begin() error {
+	if err := l.noteProcesses(true); err != nil {
 		return err
 	}
-	return errors.Join(o.checkSeen(), o.syncManagers(), o.drawKey())
+	return errors.Join(l.checkSeen(), l.syncManagers(), l.drawKey())
 }
 
 // syncManagers begins the state if need be, and keeps the list that nodes are
 // given equal to the log's voters.
-func (o *office) syncManagers() error {
+func (l *leader) syncManagers() error {
 	var voters []cluster.Address
-	for _, member := range o.log.Status().Members {
+	for _, member := range l.log.Status().Members {
 		if !member.Learner {
 			voters = append(voters, member.Address)
 		}
@@ -81,7 +81,7 @@ func (o *office) syncManagers() error {
 	byName := func(a, b cluster.Address) int { return strings.Compare(a.Name, b.Name) }
 	slices.SortFunc(voters, byName)
 	var c *placement.Command
-	o.View(func(s *placement.State) {
+	l.View(func(s *placement.State) {
 		if s.Cluster() == 0 {
 			c = &placement.Command{Init: &placement.Init{Cluster: cluster.NewNonce(), Managers: voters}}
 		} else if !slices.Equal(slices.SortedFunc(slices.Values(s.Managers()), byName), voters) {
@@ -91,33 +91,33 @@ func (o *office) syncManagers() error {
 	if c == nil {
 		return nil
 	}
-	_, err := o.propose(o.ctx, c)
+	_, err := l.propose(l.ctx, c)
 	return err
 }
 
 // propose commits a command. A refusal by the state is in the result.
-func (o *office) propose(ctx context.Context, c *placement.Command) (placement.Result, error) {
+func (l *leader) propose(ctx context.Context, c *placement.Command) (placement.Result, error) {
 	stamped := *c
-	o.judge(func(*placement.State) { o.brain.Prepare(o.now(), time.Now(), &stamped) })
-	o.counts.proposals.Add(1)
-	applied, err := o.log.Propose(ctx, o.term, stamped.Encode())
+	l.withEvidence(func(*placement.State) { l.brain.Prepare(l.now(), time.Now(), &stamped) })
+	l.counts.proposals.Add(1)
+	applied, err := l.log.Propose(ctx, l.term, stamped.Encode())
 	if err != nil {
 		return placement.Result{}, err
 	}
 	result := applied.(placement.Result)
 	for _, d := range result.Decisions {
-		o.cfg.Log.Info("decided", "epoch", d.Epoch, "action", d.Action, "verdict", d.Verdict, "reason", wording.Reason(d))
+		l.cfg.Log.Info("decided", "epoch", d.Epoch, "action", d.Action, "verdict", d.Verdict, "reason", wording.Reason(d))
 	}
 	return result, nil
 }
 
 // answerAsLeader serves a call that only the leader can. An error from f that
 // is not a wire.Code sends the caller to look for the leader again.
-func answerAsLeader[Q, A any](m *Manager, kind wire.Kind, f func(*office, context.Context, cluster.Identity, Q) (A, error)) {
+func answerAsLeader[Q, A any](m *Manager, kind wire.Kind, f func(*leader, context.Context, cluster.Identity, Q) (A, error)) {
 	link.Answer(m.cfg.Link, kind, func(ctx context.Context, from cluster.Identity, q Q) (any, wire.Code) {
 		var answer A
-		err := m.inOffice(func(o *office) (err error) {
-			answer, err = f(o, ctx, from, q)
+		err := m.asLeader(func(l *leader) (err error) {
+			answer, err = f(l, ctx, from, q)
 			return err
 		})
 		if code, ok := errors.AsType[wire.Code](err); ok || err == nil {

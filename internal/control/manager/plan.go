@@ -11,34 +11,34 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// think gives the brain one step and commits what it calls for.
-func (o *office) think() error {
+// plan gives the brain one step and commits what it calls for.
+func (l *leader) plan() error {
 	var c *placement.Command
 	var judged time.Duration
-	o.judge(func(s *placement.State) {
+	l.withEvidence(func(s *placement.State) {
 		if s.Restoring() {
 			return
 		}
-		judged = o.now()
-		c = o.brain.Step(judged)
-		for id, nodes := range o.brain.Sweeps() {
-			o.sweep(s.Name(id), nodes)
+		judged = l.now()
+		c = l.brain.Step(judged)
+		for id, nodes := range l.brain.Sweeps() {
+			l.sweep(s.Name(id), nodes)
 		}
 	})
 	// After a pause the evidence is old. The next step decides afresh.
-	if c == nil || o.now()-judged > 10*policy.Tick {
+	if c == nil || l.now()-judged > 10*policy.Tick {
 		return nil
 	}
-	_, err := o.propose(o.ctx, c)
+	_, err := l.propose(l.ctx, c)
 	return err
 }
 
 // askForReports has every node report now, for a new leader's first window.
-func (o *office) askForReports() {
-	o.View(func(s *placement.State) {
+func (l *leader) askForReports() {
+	l.View(func(s *placement.State) {
 		for _, n := range s.Nodes() {
 			if !n.Removed {
-				o.sweep(n.Name, nil)
+				l.sweep(n.Name, nil)
 			}
 		}
 	})
@@ -46,8 +46,8 @@ func (o *office) askForReports() {
 
 // sweep asks a node to probe some of its links. A call that has not got
 // through in a second is dropped, so none pile up for a silent node.
-func (o *office) sweep(name string, nodes []cluster.NodeID) {
-	p := o.cfg.Link.Peer(name, link.Main)
+func (l *leader) sweep(name string, nodes []cluster.NodeID) {
+	p := l.cfg.Link.Peer(name, link.Main)
 	id := p.Call(wire.KindSweep, wire.Marshal(wire.Sweep{Nodes: nodes}), buf.Buf{}, nil)
 	time.AfterFunc(time.Second, func() { p.Cancel(id) })
 }
