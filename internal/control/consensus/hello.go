@@ -47,7 +47,7 @@ func (n *Node) greet(p *peer) {
 	}
 	p.greeting = true
 	s := n.recovery.heard[p.name]
-	q := hello{Boot: n.boot, Addr: n.cfg.Self.Addr, Admit: n.recovery.floor == nil && s != nil && s.Leads}
+	q := hello{Boot: n.boot, Addr: n.cfg.Self.Addr, Admit: n.recovery.point == nil && s != nil && s.Leads}
 	n.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(n.ctx, helloTimeout)
 		defer cancel()

@@ -129,7 +129,7 @@ func Start(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
-	store.patience = &patience{ctx: n.ctx, log: cfg.Log}
+	store.retrier = &retrier{ctx: n.ctx, log: cfg.Log}
 	n.publish()
 	n.tasks.Go(func() { n.storing.run(n.ctx) })
 	n.tasks.Go(func() { n.applying.run(n.ctx) })

@@ -16,13 +16,13 @@ import (
 // Raft is safe only if a manager remembers its votes and the entries that it
 // acknowledged. A disk that was wiped, or put back from an old copy, forgets
 // both and cannot tell. So every start is treated as such a one. The manager
-// ignores Raft until it has a floor: a log position that covers every entry
+// ignores Raft until it has a recovery point: a log position that covers every entry
 // committed with its earlier processes' help, and a term that covers their
 // votes. It then follows, but never votes in that term or an earlier one,
-// votes only for logs that reach the floor, and campaigns only once its own
+// votes only for logs that reach the recovery point, and campaigns only once its own
 // does. That is how it would act had it forgotten nothing and been further ahead.
 //
-// There are two ways to get a floor.
+// There are two ways to get a recovery point.
 //
 // Admission. A leader commits an entry after this process asked, and so by a
 // quorum without this manager. Every earlier commit lies before that entry.
@@ -34,7 +34,7 @@ import (
 // from the earlier processes (see forget) and stopped listening to them. Each
 // forgotten vote went to one of them, so the highest term covers the votes.
 // The most up-to-date log holds every committed entry of which any copy is
-// left, so it is the floor. This holds however many disks are old. Asking only
+// left, so it is the recovery point. This holds however many disks are old. Asking only
 // enough members to overlap each quorum would not do: with five, the one left
 // out may be a leader that holds a forgotten acknowledgement and commits on it later.
 //
@@ -44,32 +44,32 @@ type recovery struct {
 	// heard holds answers from members that listen to this process alone. It is
 	// cleared when any of them restarts, as entries may have moved in between.
 	heard map[string]*standing
-	floor *position // nil until known
+	point *position // nil until known
 	// abstain is the last term in which an earlier process may have voted.
 	abstain Term
-	done    bool // the log has reached the floor
+	done    bool // the log has reached the recovery point
 	// damaged is set from the finding of rot on this manager's disk until done.
 	damaged bool
-	// obstacle says why the census gives no floor.
+	// obstacle says why the census gives no recovery point.
 	obstacle string
 	logged   string
 }
 
 func (r *recovery) allows(m *pb.Message) bool {
-	if r.floor == nil {
+	if r.point == nil {
 		return false
 	}
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
 		candidate := position{Term(m.GetLogTerm()), m.GetIndex()}
-		return Term(m.GetTerm()) > r.abstain && (r.done || !candidate.less(*r.floor))
+		return Term(m.GetTerm()) > r.abstain && (r.done || !candidate.less(*r.point))
 	case pb.MsgTimeoutNow:
 		return r.done
 	}
 	return true
 }
 
-// recover asks the others again, until the log has reached the floor.
+// recover asks the others again, until the log has reached the recovery point.
 func (n *Node) recover() {
 	r := &n.recovery
 	if r.done {
@@ -92,26 +92,26 @@ func (n *Node) hear(name string, s *standing) {
 	n.recovery.heard[name] = s
 	if s.Admitted.Index > 0 && (n.logID == 0 || n.logID == s.Log) {
 		n.logID = s.Log
-		n.setFloor(s.Admitted, s.Admitted.Term)
+		n.setPoint(s.Admitted, s.Admitted.Term)
 	}
 	n.takeCensus()
 }
 
-// setFloor records a floor. Each one is safe by itself, so the lowest stands.
-func (n *Node) setFloor(floor position, term Term) {
+// setPoint records a recovery point. Each one is safe by itself, so the lowest stands.
+func (n *Node) setPoint(point position, term Term) {
 	r := &n.recovery
-	if r.floor == nil {
+	if r.point == nil {
 		r.abstain = max(term, n.term())
 		n.raiseTerm(r.abstain)
 	}
-	if r.floor == nil || floor.less(*r.floor) {
-		r.floor = &floor
+	if r.point == nil || point.less(*r.point) {
+		r.point = &point
 	}
 }
 
 func (n *Node) checkRecovered() {
 	r := &n.recovery
-	if r.done || r.floor == nil || n.last.less(*r.floor) {
+	if r.done || r.point == nil || n.last.less(*r.point) {
 		return
 	}
 	r.done = true
@@ -137,9 +137,9 @@ func (n *Node) takeCensus() {
 		r.obstacle = fmt.Sprintf("the settings of %s list other managers; give all the same list", list(c.dissenting))
 	default:
 		r.obstacle = ""
-		first := r.floor == nil
+		first := r.point == nil
 		n.logID = c.log
-		n.setFloor(c.last, c.term)
+		n.setPoint(c.last, c.term)
 		if first && c.log == 0 && len(voters) > 0 && voters[0] == n.cfg.Self.Name {
 			n.found()
 		}
@@ -174,8 +174,8 @@ func (n *Node) waiting() string {
 		return "it waits for a leader to send it the log"
 	case r.done:
 		return ""
-	case r.floor != nil:
-		return fmt.Sprintf("it has %d entries of the log, and waits for a leader to send it those up to %d", n.last.Index, r.floor.Index)
+	case r.point != nil:
+		return fmt.Sprintf("it has %d entries of the log, and waits for a leader to send it those up to %d", n.last.Index, r.point.Index)
 	case r.obstacle != "":
 		return r.obstacle
 	}
@@ -201,7 +201,7 @@ func (n *Node) Release(ctx context.Context) error {
 		}
 		n.cfg.Log.Warn("an operator released this manager", "unheard", c.missing, "damaged", c.damaged)
 		n.logID = c.log
-		n.setFloor(c.last, c.term)
+		n.setPoint(c.last, c.term)
 		return nil
 	})
 	return errors.Join(refusal, err)

@@ -160,7 +160,7 @@ func TestWipedManagerKeepsForgottenPromises(t *testing.T) {
 		g.disks["m1"] = disk.NewMem(1)
 		g.start(g.names...)
 		p := g.process("m1")
-		g.eventually(500*time.Millisecond, "m1 has a floor", func() bool { return strings.Contains(p.Status().Waiting, "entries of the log") })
+		g.eventually(500*time.Millisecond, "m1 has a recovery point", func() bool { return strings.Contains(p.Status().Waiting, "entries of the log") })
 		g.isolate("m1", "m2", "m3")
 
 		term := uint64(before.Term)
@@ -169,11 +169,11 @@ func TestWipedManagerKeepsForgottenPromises(t *testing.T) {
 		}
 		const long = 1000
 		for what, vote := range map[string]string{
-			"a second time in a term":      inject(g, p, "m2", ask(term, long), nil),
-			"for a log below its floor":    inject(g, p, "m2", ask(term+1, before.Applied-1), nil),
-			"when its old self was asked":  inject(g, p, "m2", ask(term+1, long), func(e *envelope) { e.To++ }),
-			"for a process that has ended": inject(g, p, "m2", ask(term+1, long), func(e *envelope) { e.From++ }),
-			"in another cluster":           inject(g, p, "m2", ask(term+1, long), func(e *envelope) { e.Log++ }),
+			"a second time in a term":            inject(g, p, "m2", ask(term, long), nil),
+			"for a log below its recovery point": inject(g, p, "m2", ask(term+1, before.Applied-1), nil),
+			"when its old self was asked":        inject(g, p, "m2", ask(term+1, long), func(e *envelope) { e.To++ }),
+			"for a process that has ended":       inject(g, p, "m2", ask(term+1, long), func(e *envelope) { e.From++ }),
+			"in another cluster":                 inject(g, p, "m2", ask(term+1, long), func(e *envelope) { e.Log++ }),
 		} {
 			if vote != "" {
 				t.Errorf("m1 voted %s", what)

@@ -34,8 +34,8 @@ type store struct {
 	mem     *raft.MemoryStorage
 	hard    *pb.HardState
 	damaged bool
-	// patience is nil while the log is being opened, when any error stops the start.
-	patience *patience
+	// retrier is nil while the log is being opened, when any error stops the start.
+	retrier *retrier
 }
 
 func openStore(folder disk.FS, log *slog.Logger) (*store, error) {
@@ -137,7 +137,7 @@ func (s *store) change(snapshot *pb.Snapshot, entries []*pb.Entry) *pb.Message {
 
 func (s *store) append(m *pb.Message) error {
 	record := encodeRecord(m, s.size, s.synced)
-	err := s.patience.do(func() error {
+	err := s.retrier.do(func() error {
 		_, err := s.file.WriteAt(record, s.size)
 		return err
 	})
@@ -176,7 +176,7 @@ func (s *store) rewrite() error {
 	}
 	record := encodeRecord(s.change(snapshot, entries), 0, 0)
 	var file disk.File
-	err = s.patience.do(func() (err error) {
+	err = s.retrier.do(func() (err error) {
 		if err = disk.WriteFile(s.fs, logFile, record); err == nil {
 			file, err = s.fs.Open(logFile)
 		}
@@ -193,10 +193,10 @@ func (s *store) rewrite() error {
 
 // repaired records that the log is whole again.
 func (s *store) repaired() error {
-	if err := s.patience.do(func() error { return s.fs.Remove(damagedFile) }); err != nil {
+	if err := s.retrier.do(func() error { return s.fs.Remove(damagedFile) }); err != nil {
 		return err
 	}
-	return s.patience.do(s.fs.SyncDir)
+	return s.retrier.do(s.fs.SyncDir)
 }
 
 func (s *store) closeFile() {

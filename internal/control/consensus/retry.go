@@ -12,29 +12,29 @@ import (
 
 const shortageRetry = 100 * time.Millisecond
 
-// patience waits out a lack of room, file descriptors or memory. To Raft that is a
+// retrier waits out a lack of room, file descriptors or memory. To Raft that is a
 // stalled disk: nothing is promised meanwhile, and a leader hands over.
-type patience struct {
+type retrier struct {
 	ctx      context.Context
 	log      *slog.Logger
 	shortage atomic.Pointer[error] // non-nil while a step waits
 }
 
 // do repeats a step for as long as it meets a passing error.
-func (p *patience) do(step func() error) error {
-	if p == nil {
+func (r *retrier) do(step func() error) error {
+	if r == nil {
 		return step()
 	}
-	defer p.shortage.Store(nil)
+	defer r.shortage.Store(nil)
 	for {
 		err := step()
 		if !disk.Passing(err) {
 			return err
 		}
-		if p.shortage.Swap(&err) == nil {
-			p.log.Warn("the managers' log waits until a shortage has passed", "error", err)
+		if r.shortage.Swap(&err) == nil {
+			r.log.Warn("the managers' log waits until a shortage has passed", "error", err)
 		}
-		if !wait.Sleep(p.ctx, shortageRetry) {
+		if !wait.Sleep(r.ctx, shortageRetry) {
 			return err
 		}
 	}
@@ -42,7 +42,7 @@ func (p *patience) do(step func() error) error {
 
 // Shortage returns the passing error that keeps the log from being written now, or nil.
 func (n *Node) Shortage() error {
-	if err := n.store.patience.shortage.Load(); err != nil {
+	if err := n.store.retrier.shortage.Load(); err != nil {
 		return *err
 	}
 	return nil
