@@ -14,7 +14,7 @@ type Classifier struct {
 	// start is when it began to watch without a break, and last its latest round.
 	start, last time.Duration
 	watching    bool
-	pulses      []pulse // by NodeID
+	lives       []liveness // by NodeID
 	records     map[Key]*record
 	// pending holds when each fault without a verdict was first seen.
 	pending map[Key]time.Duration
@@ -46,7 +46,7 @@ type round struct {
 	standing []cluster.Verdict
 	index    map[Key]int // into standing
 
-	witnesses []*matrix.Node // whose reports are not overdue
+	reporters []*matrix.Node // whose reports are not overdue
 	// fading nodes may be about to be down.
 	down, fading nodeSet
 	// afresh nodes are down or just back: their cells' windows start again after this round.
@@ -100,13 +100,13 @@ func (r *round) countHeads() {
 	for _, side := range sides {
 		for i, n := range r.m.Side(side) {
 			present[side].Put(i, !n.Removed)
-			if short := int(n.ID) + 1 - len(r.pulses); short > 0 {
-				r.pulses = append(r.pulses, make([]pulse, short)...)
+			if short := int(n.ID) + 1 - len(r.lives); short > 0 {
+				r.lives = append(r.lives, make([]liveness, short)...)
 			}
 		}
 	}
 	r.down, r.fading = r.newSet(), r.newSet()
-	r.judgePulses()
+	r.judgeLives()
 	r.fleet = newFleet(r.m, present.without(r.down), r.settings)
 }
 

@@ -27,7 +27,7 @@ const (
 // fault has paused, that link comes up, and the checker confirms nothing. If it
 // is wider than the suspect, the checker turns out to miss many itself.
 type inquiry struct {
-	open     spell
+	open     condition
 	checkers []checker
 	// nextAt is when the next sweep is due, and turn where the search for checkers has got to.
 	nextAt time.Duration
@@ -48,7 +48,7 @@ func (r *round) inquire() {
 			if n.Removed {
 				continue
 			}
-			q := &r.pulses[n.ID].inquiry
+			q := &r.lives[n.ID].inquiry
 			_, stands := r.index[keyOf(blameKind[side], n)]
 			if q.open.set(!stands && r.seen.blamed[side].Has(i), r.now); !q.open.on {
 				q.checkers = nil
@@ -92,7 +92,7 @@ func (r *round) appoint(q *inquiry, n *matrix.Node) {
 // Those are confirmed by a calm time of sweeps: a fault that keeps its cells
 // damped cannot have paused for all of it.
 func (r *round) confirmed(n *matrix.Node) bool {
-	q := &r.pulses[n.ID].inquiry
+	q := &r.lives[n.ID].inquiry
 	awaited := func(c checker) bool { return c.sweptAt == 0 || c.At < c.sweptAt+answerTime }
 	return len(q.checkers) > 0 && !slices.ContainsFunc(q.checkers, awaited) || q.open.on && r.now-q.open.since >= r.settings.Calm
 }
@@ -121,7 +121,7 @@ func (r *round) entangled(n *matrix.Node) bool {
 	if n.Side == servers || 2*r.seen.misses[gateways][n.Index] > r.live[servers].Count() {
 		return false
 	}
-	all := r.pulses[n.ID].inquiry.checkers
+	all := r.lives[n.ID].inquiry.checkers
 	if len(all) > 0 && !slices.ContainsFunc(all, func(c checker) bool { return c.Report.Cells.At(n.ID) != cluster.Cut }) {
 		return false
 	}

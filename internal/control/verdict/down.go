@@ -21,24 +21,24 @@ const (
 	lostFor = 500 * time.Millisecond
 )
 
-// spell is a condition, and since when it has held without a break.
-type spell struct {
+// condition says whether something holds, and since when it has held without a break.
+type condition struct {
 	on    bool
 	since time.Duration
 }
 
-func (s *spell) set(on bool, now time.Duration) {
+func (s *condition) set(on bool, now time.Duration) {
 	if !s.on {
 		s.since = now
 	}
 	s.on = on
 }
 
-// pulse is what the classifier remembers of whether a node is alive.
-type pulse struct {
+// liveness is what the classifier remembers of whether a node is alive.
+type liveness struct {
 	// missed: some node misses this one, and it has not reported since.
 	// lost: the panel finds no route to it. back: a down node shows life.
-	missed, lost, back spell
+	missed, lost, back condition
 	// gone is set while this term sees for itself that the node is down, and
 	// wasGone from then until the verdict is lifted.
 	gone, wasGone bool
@@ -55,39 +55,39 @@ type pulse struct {
 	inquiry                    inquiry
 }
 
-// testimony is what the witnesses say of their direct links to one node.
+// testimony is what the reporters say of their direct links to one node.
 type testimony struct{ up, cut int }
 
 func (r *round) silent(n *matrix.Node) bool { return n.Report == nil || r.now-n.At >= overdue }
 
-// accuses reports whether a witness's link to n is bad. A rack's own servers
+// accuses reports whether a reporter's link to n is bad. A rack's own servers
 // may be cut off together, so they don't speak against each other.
-func accuses(witness, n *matrix.Node) bool {
-	cell := witness.Report.Cells.At(n.ID)
-	return (cell == cluster.Cut || cell == cluster.Impaired) && (n.Side != servers || witness.Side != servers || n.Rack != witness.Rack)
+func accuses(reporter, n *matrix.Node) bool {
+	cell := reporter.Report.Cells.At(n.ID)
+	return (cell == cluster.Cut || cell == cluster.Impaired) && (n.Side != servers || reporter.Side != servers || n.Rack != reporter.Rack)
 }
 
 func (r *round) testimony(n *matrix.Node) (t testimony) {
-	for _, witness := range r.witnesses {
-		if witness.Report.Cells.At(n.ID) == cluster.Up {
+	for _, reporter := range r.reporters {
+		if reporter.Report.Cells.At(n.ID) == cluster.Up {
 			t.up++
-		} else if accuses(witness, n) {
+		} else if accuses(reporter, n) {
 			t.cut++
 		}
 	}
 	return t
 }
 
-// hearWitnesses lists the nodes that are reporting, and returns those that anyone misses.
-func (r *round) hearWitnesses() nodeSet {
+// findReporters lists the nodes that are reporting, and returns those that anyone misses.
+func (r *round) findReporters() nodeSet {
 	missed := r.newSet()
 	for _, side := range sides {
-		for _, witness := range r.m.Side(side) {
-			if witness.Removed || r.silent(witness) {
+		for _, reporter := range r.m.Side(side) {
+			if reporter.Removed || r.silent(reporter) {
 				continue
 			}
-			r.witnesses = append(r.witnesses, witness)
-			for _, id := range witness.Report.NoRoute {
+			r.reporters = append(r.reporters, reporter)
+			for _, id := range reporter.Report.NoRoute {
 				if n := r.m.Node(id); n != nil {
 					missed[n.Side].Put(n.Index, true)
 				}
@@ -107,15 +107,15 @@ func (r *round) hearWitnesses() nodeSet {
 
 // pollPanel keeps a node's panel looking for it. It reports whether most of
 // them have no route, and when the newest of those said so.
-func (r *round) pollPanel(n *matrix.Node, p *pulse) (lost bool, at time.Duration) {
+func (r *round) pollPanel(n *matrix.Node, p *liveness) (lost bool, at time.Duration) {
 	p.panel = slices.DeleteFunc(p.panel, func(w *matrix.Node) bool { return w.Removed || r.silent(w) || !accuses(w, n) })
 	ask := len(p.panel)
 	if r.now-p.panelAt >= panelEvery {
 		ask, p.panelAt = 0, r.now
 	}
 	// Each node's search starts elsewhere, to spread the work when a rack is lost.
-	for k := 0; k < len(r.witnesses) && len(p.panel) < panelSize; k++ {
-		if w := r.witnesses[(k+int(n.ID)*panelSize)%len(r.witnesses)]; accuses(w, n) && !slices.Contains(p.panel, w) {
+	for k := 0; k < len(r.reporters) && len(p.panel) < panelSize; k++ {
+		if w := r.reporters[(k+int(n.ID)*panelSize)%len(r.reporters)]; accuses(w, n) && !slices.Contains(p.panel, w) {
 			p.panel = append(p.panel, w)
 		}
 	}
@@ -131,13 +131,13 @@ func (r *round) pollPanel(n *matrix.Node, p *pulse) (lost bool, at time.Duration
 	return 2*noRoute > len(p.panel), at
 }
 
-// judgePulses decides which nodes are down, and which may be about to be.
-func (r *round) judgePulses() {
-	missed := r.hearWitnesses()
+// judgeLives decides which nodes are down, and which may be about to be.
+func (r *round) judgeLives() {
+	missed := r.findReporters()
 	for _, side := range sides {
 		for _, n := range r.m.Side(side) {
 			if !n.Removed {
-				r.judgePulse(n, missed.has(n))
+				r.judgeLiveness(n, missed.has(n))
 			}
 		}
 	}
@@ -147,8 +147,8 @@ func (r *round) judgePulses() {
 // needed too, but alone it proves nothing. While that word is coming in, the
 // node's cells look just like a server or gateway fault, so they are kept from
 // settling anything.
-func (r *round) judgePulse(n *matrix.Node, missed bool) {
-	p := &r.pulses[n.ID]
+func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
+	p := &r.lives[n.ID]
 	if n.Report != nil && n.At > p.missed.since {
 		p.missed.on = false
 	}
@@ -198,7 +198,7 @@ func (r *round) judgePulse(n *matrix.Node, missed bool) {
 	}
 	p.joined = n.Joined
 	isCut := func(w *matrix.Node) bool { return w.Report.Cells.At(n.ID) == cluster.Cut }
-	if r.down.has(n) || missed && r.now < p.excusedUntil && !slices.ContainsFunc(r.witnesses, isCut) {
+	if r.down.has(n) || missed && r.now < p.excusedUntil && !slices.ContainsFunc(r.reporters, isCut) {
 		r.afresh = append(r.afresh, n)
 	}
 }

@@ -23,7 +23,7 @@ func (r *round) list(ids []cluster.NodeID) string {
 // reporting says how complete the matrix is.
 func (r *round) reporting() string {
 	var fresh [2]int
-	for _, n := range r.witnesses {
+	for _, n := range r.reporters {
 		if r.live.has(n) {
 			fresh[n.Side]++
 		}

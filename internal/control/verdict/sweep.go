@@ -46,7 +46,7 @@ func (r *round) seekSilent(troubled nodeSet) {
 	for _, side := range sides {
 		for i := range r.live[side].All() {
 			n := r.nodes[side][i]
-			p := &r.pulses[n.ID]
+			p := &r.lives[n.ID]
 			if !r.silent(n) {
 				p.seekEvery = 0
 				continue
@@ -61,9 +61,9 @@ func (r *round) seekSilent(troubled nodeSet) {
 				continue
 			}
 			p.soughtAt, p.seekEvery = r.now, min(max(2*p.seekEvery, seekFirst), seekLast)
-			for _, witness := range r.witnesses {
-				if witness.Report.Cells.At(n.ID) == cluster.Up {
-					r.ask(witness, n)
+			for _, reporter := range r.reporters {
+				if reporter.Report.Cells.At(n.ID) == cluster.Up {
+					r.ask(reporter, n)
 				}
 			}
 		}
@@ -79,9 +79,9 @@ func (r *round) widen() {
 		}
 		asked := false
 		for _, id := range []cluster.NodeID{p.Servers[0], p.Gateways[0]} {
-			if n, pulse := r.m.Node(id), &r.pulses[id]; r.now >= pulse.widenAt && !r.silent(n) && !r.seen.heavy.has(n) {
+			if n, liveness := r.m.Node(id), &r.lives[id]; r.now >= liveness.widenAt && !r.silent(n) && !r.seen.heavy.has(n) {
 				r.askAll(n)
-				pulse.widenAt, asked = r.now+widenEvery, true
+				liveness.widenAt, asked = r.now+widenEvery, true
 			}
 		}
 		if asked {
@@ -100,9 +100,9 @@ func (r *round) retest() {
 		}
 		ends := [2]*matrix.Node{r.m.Node(p.Servers[0]), r.m.Node(p.Gateways[0])}
 		for k, n := range ends {
-			if pulse := &r.pulses[n.ID]; asked < retestsAtOnce && r.now >= pulse.retestAt && !r.silent(n) && accuses(n, ends[1-k]) {
+			if liveness := &r.lives[n.ID]; asked < retestsAtOnce && r.now >= liveness.retestAt && !r.silent(n) && accuses(n, ends[1-k]) {
 				r.ask(n, ends[1-k])
-				pulse.retestAt, asked = r.now+askEvery, asked+1
+				liveness.retestAt, asked = r.now+askEvery, asked+1
 			}
 		}
 	}
@@ -117,9 +117,9 @@ func (r *round) hurry() {
 			continue
 		}
 		n := r.m.Node(p.Servers[0])
-		if pulse := &r.pulses[n.ID]; asked < retestsAtOnce && !r.silent(n) && p.Left <= n.Report.Lead && r.now >= pulse.hurryAt && r.Sweeps[n.ID] == nil {
+		if liveness := &r.lives[n.ID]; asked < retestsAtOnce && !r.silent(n) && p.Left <= n.Report.Lead && r.now >= liveness.hurryAt && r.Sweeps[n.ID] == nil {
 			r.ask(n)
-			pulse.hurryAt, asked = r.now+r.settings.Window, asked+1
+			liveness.hurryAt, asked = r.now+r.settings.Window, asked+1
 		}
 	}
 }
@@ -140,7 +140,7 @@ func (r *round) askFarEnds() nodeSet {
 	troubled := r.newSet()
 	due := r.live.where(func(side matrix.Side, i int) bool {
 		n := r.nodes[side][i]
-		return !r.silent(n) && r.now-r.pulses[n.ID].askedAt >= askEvery
+		return !r.silent(n) && r.now-r.lives[n.ID].askedAt >= askEvery
 	})
 	allowed := askBurst - int(max(0, r.asksPaidAt-r.now)/askCost)
 	check := func(asked, target *matrix.Node) {
@@ -149,7 +149,7 @@ func (r *round) askFarEnds() nodeSet {
 			return
 		}
 		r.ask(asked, target)
-		r.pulses[asked.ID].askedAt = r.now
+		r.lives[asked.ID].askedAt = r.now
 		due[asked.Side].Put(asked.Index, len(r.Sweeps[asked.ID]) < askFor)
 	}
 	rows, doubted := r.m.Rows(), nodeSet{matrix.NewBits(len(r.nodes[gateways])), matrix.NewBits(len(r.nodes[gateways]))}
