@@ -89,7 +89,7 @@ func TestLostPartsAreRefused(t *testing.T) {
 	}
 	refused("a lost batch", func(m *disk.Mem) { change(t, m, journalName(0), overwrite(root.replay.off, make([]byte, 4096))) })
 	refused("a journal of garbage", func(m *disk.Mem) {
-		change(t, m, journalName(0), overwrite(0, bytes.Repeat([]byte{0xa5}, journalFloor)))
+		change(t, m, journalName(0), overwrite(0, bytes.Repeat([]byte{0xa5}, minJournalSize)))
 	})
 }
 

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// journalFloor is the room that each journal file always owns. It holds a
+	// minJournalSize is the room that each journal file always owns. It holds a
 	// batch of any kind of write, so the journal works on a full file system.
-	journalFloor = 1280 << 10
+	minJournalSize = 1280 << 10
 	// A file grows by its own size, within these steps.
 	minJournalStep = 64 << 10
 	maxJournalStep = 4 << 20
@@ -77,8 +77,8 @@ func (j *journal) append(batch []byte) error {
 
 // shrink gives back the room of a file that holds nothing needed.
 func (f *journalFile) shrink() error {
-	f.size, f.filled = journalFloor, min(f.filled, journalFloor)
-	if err := f.Truncate(journalFloor); err != nil {
+	f.size, f.filled = minJournalSize, min(f.filled, minJournalSize)
+	if err := f.Truncate(minJournalSize); err != nil {
 		return err
 	}
 	return f.Sync()

@@ -87,7 +87,7 @@ func loadManifest(folder disk.FS) (manifest, error) {
 			return m, err
 		}
 		if name == journalName(0) || name == journalName(1) {
-			err = f.Allocate(0, journalFloor)
+			err = f.Allocate(0, minJournalSize)
 		} else if isIndex(name) {
 			err = f.Allocate(0, indexStep)
 		}
@@ -161,10 +161,10 @@ func (c *committer) openFiles() (err error) {
 		f := &c.journal.files[i]
 		f.direct = openDirect(c.fs.OpenLog, journalName(i))
 		f.File, f.size = open(journalName(i))
-		if f.size = f.size / disk.Alignment * disk.Alignment; f.size > journalFloor {
+		if f.size = f.size / disk.Alignment * disk.Alignment; f.size > minJournalSize {
 			f.filled = f.size
 		}
-		if err == nil && (f.size < journalFloor || i == c.manifest.replay.file && f.size < c.manifest.replay.off) {
+		if err == nil && (f.size < minJournalSize || i == c.manifest.replay.file && f.size < c.manifest.replay.off) {
 			err = damaged("%s is cut short", journalName(i))
 		}
 		if err == nil { // what a killed process wrote last must be durable before anyone sees it

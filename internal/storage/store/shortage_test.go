@@ -124,7 +124,7 @@ func TestOrderedWriteMayUseTheFloor(t *testing.T) {
 		m := disk.NewMem(1)
 		m.SetCapacity(64 * mib)
 		s := open(t, m, Options{})
-		m.SetCapacity(m.Used() + 100<<10) // all of it below the floor
+		m.SetCapacity(m.Used() + 100<<10) // all of it below the headroom
 		settle()
 		copied := Op{Kind: SetChunk, Unit: 2, Version: 1, Data: tagged(ChunkBlocks, 2), Blocks: Span(0, 64)}
 		if err := try(s, copied); !errors.Is(err, ErrNoSpace) {

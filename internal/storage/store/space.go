@@ -19,8 +19,8 @@ const (
 	indexShare = 8192
 	// ballastStep is the least that is cut off the ballast at a time.
 	ballastStep = 128 << 10
-	// maxFloor bytes of the file system are given to no data that can be refused.
-	maxFloor = 64 << 20
+	// maxHeadroom bytes of the file system are given to no data that can be refused.
+	maxHeadroom = 64 << 20
 	// lastRoom is kept for the checkpoints of the ops that were accepted.
 	lastRoom = 256 << 10
 	// maxMargin is how long before the first refusal Usage says Full.
@@ -34,7 +34,7 @@ const (
 // space decides whether there is room, on a file system that others share.
 //
 // An op that was accepted has to finish. So Submit refuses data while the
-// file system still has a floor of free room. Someone else may take that too,
+// file system still has some headroom. Someone else may take that too,
 // so the store also owns ballast: a file that it cuts down when a write meets
 // a full disk. With that gone the write waits for room, and nothing is lost.
 //
@@ -70,13 +70,13 @@ func (sp *space) unpromised() int64 {
 	return sp.free.Load() - sp.promised.Load()
 }
 
-// available returns the room above the floor.
+// available returns the room above the headroom.
 func (sp *space) available() int64 {
 	room := sp.unpromised()
-	return room - min(maxFloor, sp.total.Load()/16)
+	return room - min(maxHeadroom, sp.total.Load()/16)
 }
 
-// utmost returns the room that the floor and the ballast would add up to, less lastRoom.
+// utmost returns the room that the headroom and the ballast would add up to, less lastRoom.
 func (sp *space) utmost() int64 { return sp.unpromised() + sp.ballastSize.Load() - lastRoom }
 
 // roomy reports whether the file system has room for what is merely useful.
@@ -85,7 +85,7 @@ func (sp *space) roomy() bool { return sp.available() > min(maxMargin, sp.total.
 // admits reports whether an op may add growth bytes to the data.
 //
 // An ordered op has its place in a unit's order, so another copy may have taken it, and a
-// refusal would leave the two unequal. It may use the floor, and the ballast but for what
+// refusal would leave the two unequal. It may use the headroom, and the ballast but for what
 // keeps overwrites going. Primaries order no more such ops once they hear of Usage.Full.
 func (sp *space) admits(used, growth int64, ordered bool) bool {
 	switch {
