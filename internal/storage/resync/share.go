@@ -7,19 +7,19 @@ import (
 )
 
 // A window that gives way to every queue gets nothing from a link that clients keep full. That suits
-// a move. But a unit on one copy must get its second, so its window has a floor.
+// a move. But a unit on one copy must get its second, so its window has a minimum.
 //
 // Nobody knows a link's capacity. But a link that is full carries just that, so it is enough to compare
 // the copies' bytes with all that the primary's server sends, and with all that the learner's receives.
-// The floor rises while they are under the guaranteed share at either end, and falls otherwise. It counts
+// The minimum rises while they are under the guaranteed share at either end, and falls otherwise. It counts
 // all of a server's copies together, so that many rebuilds at once still leave clients the rest.
 
 const (
 	guaranteedShare = 0.25
 	// shareSpan is the time over which a share is measured.
 	shareSpan = 100 * time.Millisecond
-	// leastFloor is for waits that neither end's bytes explain: for a processor, or in a switch between them.
-	leastFloor = 128 << 10
+	// leastMinimum is for waits that neither end's bytes explain: for a processor, or in a switch between them.
+	leastMinimum = 128 << 10
 )
 
 // shareMeter measures the copies' share of a server's traffic in one direction.
@@ -50,13 +50,13 @@ func (w *Window) guarantee(begins bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if begins {
-		w.restoring, w.floor = w.restoring+1, max(w.floor, leastFloor)
+		w.restoring, w.minimum = w.restoring+1, max(w.minimum, leastMinimum)
 	} else if w.restoring--; w.restoring == 0 {
-		w.size, w.floor = minPiece, 0 // the base may have the floor's own queue in it, and must be found again
+		w.size, w.minimum = minPiece, 0 // the base may have the minimum's own queue in it, and must be found again
 	}
 }
 
-// claim steers the floor by the lesser of the two ends' shares. Each step waits until the last can have shown.
+// claim steers the minimum by the lesser of the two ends' shares. Each step waits until the last can have shown.
 func (w *Window) claim(now time.Time, trip time.Duration, share float64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -64,9 +64,9 @@ func (w *Window) claim(now time.Time, trip time.Duration, share float64) {
 		return
 	}
 	if share < guaranteedShare {
-		w.floor = max(w.floor, w.size) // even that was too little
+		w.minimum = max(w.minimum, w.size) // even that was too little
 	}
 	// The root halves each step, since a share is a noisy measure.
-	w.floor = int(float64(w.floor) * min(math.Sqrt(guaranteedShare/share), 2))
-	w.floor, w.claimedAt = min(max(w.floor, leastFloor), maxInFlight), now
+	w.minimum = int(float64(w.minimum) * min(math.Sqrt(guaranteedShare/share), 2))
+	w.minimum, w.claimedAt = min(max(w.minimum, leastMinimum), maxInFlight), now
 }

@@ -31,7 +31,7 @@ func TestRebuildsTogetherGetAQuarterOfAFullLink(t *testing.T) {
 		for now := began; now.Sub(began) < newPathAfter; {
 			copies := 0
 			for _, w := range windows {
-				copies += max(w.size, w.floor)
+				copies += max(w.size, w.minimum)
 			}
 			queued := copies
 			if now.Sub(began) > 10*delay { // the windows first see the link idle
@@ -43,7 +43,7 @@ func TestRebuildsTogetherGetAQuarterOfAFullLink(t *testing.T) {
 				for range roundPieces {
 					w.observe(now, delays{trip, trip})
 				}
-				w.claim(now, trip, meter.add(now, max(w.size, w.floor)))
+				w.claim(now, trip, meter.add(now, max(w.size, w.minimum)))
 			}
 		}
 		if share < c.least || share > c.most {

@@ -52,9 +52,9 @@ type Window struct {
 	heardAt        time.Time
 	clearAt        time.Time // when the path last had no queue, or the window could shrink
 
-	// While any of its jobs restores a second copy, the window is at least floor: see share.go.
-	restoring, floor int
-	claimedAt        time.Time
+	// While any of its jobs restores a second copy, the window is at least minimum: see share.go.
+	restoring, minimum int
+	claimedAt          time.Time
 }
 
 // delays are a piece's round trip, and its way out alone. The second includes
@@ -74,7 +74,7 @@ func (w *Window) piece() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	share := float64(tolerated) / float64(2*max(w.base.trip, tolerated))
-	return min(max(int(share*float64(max(w.size, w.floor))), minPiece), maxPiece)
+	return min(max(int(share*float64(max(w.size, w.minimum))), minPiece), maxPiece)
 }
 
 // enter waits, in order of arrival, until there is room for a piece.
@@ -108,7 +108,7 @@ func (w *Window) rest() time.Duration {
 func (w *Window) take(size int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.inFlight > 0 && w.inFlight+size > max(w.size, w.floor) {
+	if w.inFlight > 0 && w.inFlight+size > max(w.size, w.minimum) {
 		return false
 	}
 	w.inFlight += size
