@@ -42,20 +42,20 @@ func BenchmarkLoopback(b *testing.B) {
 				b.SetBytes(int64(c.size))
 				b.ReportAllocs()
 				var started atomic.Int64
-				lanes, cpu := make(chan error, c.depth), cpuNanoseconds(b)
+				workers, cpu := make(chan error, c.depth), cpuNanoseconds(b)
 				for range c.depth {
 					r := &nbdclient.Request{Command: command, Data: make([]byte, c.size)}
 					r.Done = func(err error) {
 						if err != nil || started.Add(1) > int64(b.N) {
-							lanes <- err
+							workers <- err
 						} else if err := client.Start(r); err != nil {
-							lanes <- err
+							workers <- err
 						}
 					}
 					r.Done(nil)
 				}
 				for range c.depth {
-					must(b, <-lanes)
+					must(b, <-workers)
 				}
 				b.ReportMetric(float64(cpuNanoseconds(b)-cpu)/float64(b.N), "cpu-ns/op")
 			})

@@ -72,20 +72,20 @@ func (w *wide) blankVolumes(ctx context.Context, prefix string, count int, size 
 	return clients, nil
 }
 
-// lanes keeps so many requests of one size in flight. A lane sends its n-th when its
+// workers keeps so many requests of one size in flight. A worker sends its n-th when its
 // last has ended, until it has sent its limit, or time is up if a duration is given.
-// It returns how many each lane sent.
-func lanes(count int, size int64, limit func(lane int) int64, duration time.Duration, send func(lane int, n int64) error) (load.Stats, []int64, error) {
+// It returns how many each worker sent.
+func workers(count int, size int64, limit func(worker int) int64, duration time.Duration, send func(worker int, n int64) error) (load.Stats, []int64, error) {
 	var group errgroup.Group
 	took, sent, began := make([][]time.Duration, count), make([]int64, count), time.Now()
-	for lane := range count {
+	for worker := range count {
 		group.Go(func() error {
-			for n := int64(0); n < limit(lane) && (duration == 0 || time.Since(began) < duration); n++ {
+			for n := int64(0); n < limit(worker) && (duration == 0 || time.Since(began) < duration); n++ {
 				start := time.Now()
-				if err := send(lane, n); err != nil {
+				if err := send(worker, n); err != nil {
 					return err
 				}
-				took[lane], sent[lane] = append(took[lane], time.Since(start)), n+1
+				took[worker], sent[worker] = append(took[worker], time.Since(start)), n+1
 			}
 			return nil
 		})
@@ -103,7 +103,7 @@ func lanes(count int, size int64, limit func(lane int) int64, duration time.Dura
 
 func upTo(n int64) func(int) int64 { return func(int) int64 { return n } }
 
-// unaligned keeps a copy of each volume in memory. Each lane has a part of it to itself.
+// unaligned keeps a copy of each volume in memory. Each worker has a part of it to itself.
 func (w *wide) unaligned(ctx context.Context) error {
 	size, data := min(w.config.VolumeSize, 256*mib), newNoise()
 	clients, err := w.blankVolumes(ctx, "odd", ioVolumes, size)
@@ -123,7 +123,7 @@ func (w *wide) unaligned(ctx context.Context) error {
 		return expect(clients[v], make([]byte, size), models[v][offset:][:size], offset)
 	}
 	sweep := func(do func(v int, offset, size int64) error) error {
-		_, _, err := lanes(ioVolumes, mib, upTo(size/mib), 0, func(v int, n int64) error { return do(v, n*mib, mib) })
+		_, _, err := workers(ioVolumes, mib, upTo(size/mib), 0, func(v int, n int64) error { return do(v, n*mib, mib) })
 		return err
 	}
 	if err := errors.Join(sweep(write), sweep(read)); err != nil {
@@ -141,8 +141,8 @@ func (w *wide) unaligned(ctx context.Context) error {
 	} {
 		part := size / l.depth
 		err := w.timed(ctx, l.name, func() (load.Stats, error) {
-			stats, _, err := lanes(ioVolumes*int(l.depth), l.size, upTo(1<<62), w.config.Duration, func(lane int, _ int64) error {
-				return l.do(lane%ioVolumes, int64(lane/ioVolumes)*part+rand.Int64N((part-l.size)/l.grain)*l.grain, l.size)
+			stats, _, err := workers(ioVolumes*int(l.depth), l.size, upTo(1<<62), w.config.Duration, func(worker int, _ int64) error {
+				return l.do(worker%ioVolumes, int64(worker/ioVolumes)*part+rand.Int64N((part-l.size)/l.grain)*l.grain, l.size)
 			})
 			return stats, err
 		})
@@ -169,17 +169,17 @@ func everywhere(size, volume int64) func(int64) int64 {
 	return func(i int64) int64 { return i * 2654435761 % (volume / size) * size }
 }
 
-func (s *scattered) request(lane int, n int64) (client *nbdclient.Client, p []byte, offset int64) {
-	v := lane % len(s.clients)
-	offset = s.place(n*int64(s.depth) + int64(lane/len(s.clients)))
+func (s *scattered) request(worker int, n int64) (client *nbdclient.Client, p []byte, offset int64) {
+	v := worker % len(s.clients)
+	offset = s.place(n*int64(s.depth) + int64(worker/len(s.clients)))
 	return s.clients[v], s.data.at(offset+int64(v), s.size), offset
 }
 
 // write sends up to so many bytes to each volume.
 func (s *scattered) write(bytes int64, duration time.Duration) (stats load.Stats, err error) {
 	s.data = newNoise()
-	stats, s.sent, err = lanes(len(s.clients)*s.depth, s.size, upTo(bytes/s.size/int64(s.depth)), duration, func(lane int, n int64) error {
-		client, p, offset := s.request(lane, n)
+	stats, s.sent, err = workers(len(s.clients)*s.depth, s.size, upTo(bytes/s.size/int64(s.depth)), duration, func(worker int, n int64) error {
+		client, p, offset := s.request(worker, n)
 		return client.Write(p, offset)
 	})
 	return stats, err
@@ -188,9 +188,9 @@ func (s *scattered) write(bytes int64, duration time.Duration) (stats load.Stats
 // check reads back all that was written.
 func (s *scattered) check() error {
 	rooms := make([]byte, int64(len(s.sent))*s.size)
-	_, _, err := lanes(len(s.sent), s.size, func(lane int) int64 { return s.sent[lane] }, 0, func(lane int, n int64) error {
-		client, p, offset := s.request(lane, n)
-		return expect(client, rooms[int64(lane)*s.size:], p, offset)
+	_, _, err := workers(len(s.sent), s.size, func(worker int) int64 { return s.sent[worker] }, 0, func(worker int, n int64) error {
+		client, p, offset := s.request(worker, n)
+		return expect(client, rooms[int64(worker)*s.size:], p, offset)
 	})
 	return err
 }
@@ -230,7 +230,7 @@ func (w *wide) trim(ctx context.Context) (err error) {
 		return err
 	}
 	err = w.timed(ctx, "trim-2t", func() (load.Stats, error) {
-		stats, _, err := lanes(1, 0, upTo(volume/gib), 0, func(_ int, n int64) error {
+		stats, _, err := workers(1, 0, upTo(volume/gib), 0, func(_ int, n int64) error {
 			return s.clients[0].Do(&nbdclient.Request{Command: proto.CmdTrim, Offset: n * gib, Length: gib})
 		})
 		return stats, err

@@ -47,7 +47,7 @@ type request struct {
 type blockState struct {
 	open     uint32 // writes that may yet land on top of a new one
 	group    seq    // the first write of the latest group
-	floor    seq    // no read that begins now may return an earlier write
+	oldest   seq    // no read that begins now may return an earlier write
 	lastZero seq
 }
 
@@ -104,7 +104,7 @@ type Op struct {
 	volume *Volume
 	index  int // in Volume.requests
 	data   []byte
-	floors []seq
+	oldest []seq
 	values []seq
 }
 
@@ -129,7 +129,7 @@ func (v *Volume) begin(op *Op, kind opKind, w Writer, offset, length int64) {
 	if offset%blockSize != 0 || length%blockSize != 0 {
 		panic(fmt.Sprintf("history: %d bytes at %d are not whole blocks", length, offset))
 	}
-	op.volume, op.floors = v, op.floors[:0]
+	op.volume, op.oldest = v, op.oldest[:0]
 	op.request = request{kind: kind, writer: w, first: offset / blockSize, blocks: uint32(length / blockSize)}
 
 	v.mu.Lock()
@@ -143,7 +143,7 @@ func (v *Volume) begin(op *Op, kind opKind, w Writer, offset, length int64) {
 	}
 	v.eachBlock(op, func(_ int, s *blockState) {
 		if kind == opRead {
-			op.floors = append(op.floors, s.floor)
+			op.oldest = append(op.oldest, s.oldest)
 			return
 		}
 		if s.open++; s.open == 1 {
@@ -238,20 +238,20 @@ func (v *Volume) endWrite(op *Op) {
 	v.eachBlock(op, func(_ int, s *blockState) {
 		s.open--
 		if settles {
-			s.floor = s.group
+			s.oldest = s.group
 		}
 	})
 }
 
 func (v *Volume) endRead(op *Op) {
 	v.eachBlock(op, func(i int, s *blockState) {
-		switch block, value, floor := op.first+int64(i), op.values[i], op.floors[i]; {
+		switch block, value, oldest := op.first+int64(i), op.values[i], op.oldest[i]; {
 		case value > v.seq:
 			v.reportNow(Invented, block, "it holds write %d, but only %d were sent", value, v.seq)
-		case value == 0 && s.lastZero < floor:
-			v.reportNow(Stale, block, "it holds zeros, after write %d or a later one was acknowledged", floor)
-		case value != 0 && value < floor:
-			v.reportNow(Stale, block, "it holds write %d, after write %d or a later one was acknowledged", value, floor)
+		case value == 0 && s.lastZero < oldest:
+			v.reportNow(Stale, block, "it holds zeros, after write %d or a later one was acknowledged", oldest)
+		case value != 0 && value < oldest:
+			v.reportNow(Stale, block, "it holds write %d, after write %d or a later one was acknowledged", value, oldest)
 		}
 	})
 }

@@ -50,12 +50,12 @@ func (c *Client) sweep(ctx context.Context, op Op) error {
 	sweeping, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	defer context.AfterFunc(sweeping, client.Close)()
-	var lanes errgroup.Group
+	var workers errgroup.Group
 	span, writer := c.span(client.Info().Size), c.Volume.NewWriter()
-	for lane := range int64(sweepDepth) {
-		lanes.Go(func() error {
+	for worker := range int64(sweepDepth) {
+		workers.Go(func() error {
 			var call call
-			for offset := lane * sweepSize; offset < span; offset += sweepDepth * sweepSize {
+			for offset := worker * sweepSize; offset < span; offset += sweepDepth * sweepSize {
 				call.begin(c.Volume, writer, op, offset, min(sweepSize, span-offset))
 				err := client.Do(&call.request)
 				call.end(err)
@@ -67,7 +67,7 @@ func (c *Client) sweep(ctx context.Context, op Op) error {
 			return nil
 		})
 	}
-	if err := lanes.Wait(); err != nil {
+	if err := workers.Wait(); err != nil {
 		return err
 	}
 	client.Disconnect(ctx)
