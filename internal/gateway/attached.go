@@ -72,6 +72,17 @@ func (a *attached) holders(id cluster.VolumeID) (identities []string) {
 	return identities
 }
 
+// all returns every identity and volume that is attached.
+func (a *attached) all() (holders []holder) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expire()
+	for at := range a.beating {
+		holders = append(holders, at.holder)
+	}
+	return holders
+}
+
 // ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.
 func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
 	who, question := holder{q.Writer.Identity, q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token}

@@ -22,8 +22,8 @@ import (
 
 const (
 	surveyEvery = wire.ReportEvery
-	// A unit is stuck after 1/stuckShare of the deadline, and stays so for twice as long after its requests have failed.
-	stuckShare = 5
+	// A unit is stuck after stuckAfter, or half the deadline if that is less. It stays so for stuckLasts after its requests have failed.
+	stuckAfter, stuckLasts = 3 * time.Second, 6 * time.Second
 	// A round tests at most testsPerRound routes. At most testsAtOnce of them
 	// fail, since a search that finds nothing lasts for the whole round.
 	testsPerRound, testsAtOnce = 32, 8
@@ -71,10 +71,14 @@ func (g *Gateway) status() wire.Status {
 	if found := g.surveyed.Load(); found != nil {
 		status.Survey = *found
 	}
+	holders := g.attached.all()
 	for _, e := range g.connections.all() {
-		if len(status.Survey.Readers) < wire.MaxSurveyed && (e.writer == nil || !e.writer.inLog()) {
-			status.Survey.Readers = append(status.Survey.Readers, wire.Reader{Volume: e.volume.ID, Client: crc32.ChecksumIEEE([]byte(e.who.identity()))})
+		if e.writer == nil || !e.writer.inLog() {
+			holders = append(holders, holder{e.who.identity(), e.volume.ID})
 		}
+	}
+	for _, h := range holders[:min(len(holders), wire.MaxSurveyed)] {
+		status.Survey.Users = append(status.Survey.Users, wire.User{Volume: h.volume, Client: crc32.ChecksumIEEE([]byte(h.identity))})
 	}
 	return status
 }
@@ -102,11 +106,11 @@ func (stuck stuckLanes) find(d *dispatcher) (units []cluster.UnitID) {
 		return l.answered || l.movedAt.After(s.seenAt) || now.After(s.until)
 	})
 	for _, p := range d.pieces {
-		l, limit := p.turn.lane, p.patience()/stuckShare
+		l, limit := p.turn.lane, min(stuckAfter, p.patience()/2)
 		_, known := stuck[l]
 		still := !l.answered && now.Sub(l.movedAt) >= limit
 		if known || now.Sub(p.began) >= limit && (still || p.attempt >= manyAttempts) {
-			stuck[l] = stuckLane{p.io.Unit, now, now.Add(2 * limit)}
+			stuck[l] = stuckLane{p.io.Unit, now, now.Add(stuckLasts)}
 		}
 	}
 	d.mu.Unlock()

@@ -2,11 +2,11 @@ package wire
 
 import "causeway/internal/cluster"
 
-// MaxSurveyed bounds Survey.Stuck and Survey.Readers, and so the size of a report.
+// MaxSurveyed bounds Survey.Stuck and Survey.Users, and so the size of a report.
 const MaxSurveyed = 512
 
-// Reader is a client of a volume, by a checksum of its identity.
-type Reader struct {
+// User is a client of a volume, by a checksum of its identity.
+type User struct {
 	_      struct{} `cbor:",toarray"`
 	Volume cluster.VolumeID
 	Client uint32
@@ -14,8 +14,8 @@ type Reader struct {
 
 // Survey is what a gateway cannot serve, and whom it would strand. Only `status` reads it.
 type Survey struct {
-	// Readers are its connections that the log does not list as writers.
-	Readers []Reader `cbor:",omitempty"`
+	// Users are its clients, apart from the connections that the log lists as its writers.
+	Users []User `cbor:",omitempty"`
 	// Stuck units have requests that have waited for seconds with no answer.
 	Stuck []cluster.UnitID `cbor:",omitempty"`
 	// Unreached lists the servers whose direct link is cut, and to which a test has found no detour.

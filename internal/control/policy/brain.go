@@ -56,8 +56,8 @@ type Brain struct {
 	notes   []string
 	movesIn map[cluster.NodeID]time.Duration
 	volumes volumeCache
-	// stranded has, for each gateway that is down, its readers that have not been seen at another.
-	stranded map[cluster.NodeID][]wire.Reader
+	// stranded has, for each gateway that has fallen silent, its clients that have not been seen at another.
+	stranded map[cluster.NodeID][]wire.User
 }
 
 // New returns the brain of a leader that took office in term no later than
@@ -125,6 +125,7 @@ func (b *Brain) Step(now time.Duration) *placement.Command {
 	b.result = b.classifier.Classify(now, b.matrix, b.state.Settings(), verdicts)
 	b.review(standing)
 	b.watchRoutes()
+	b.watchStranded()
 	b.watchProgress()
 	if len(standing) > 0 || b.state.Counts().Degraded > 0 {
 		b.troubled = now

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -62,7 +61,7 @@ func (b *Brain) gatherEvidence(waits []Wait) *serviceEvidence {
 		switch said, fresh := b.report(n); {
 		case n.Failed || said.DiskFailed || said.DiskHung:
 			e.copies[n.ID] = badDisks
-		case !fresh && n.Down:
+		case b.gone(n):
 			e.copies[n.ID] = noRoute
 		case !fresh:
 			e.copies[n.ID] = silentServers
@@ -86,7 +85,7 @@ func (b *Brain) gatherEvidence(waits []Wait) *serviceEvidence {
 			e.units[id] = waiting
 		}
 	}
-	b.findStranded(e, surveys)
+	b.findStranded(e)
 	for _, v := range b.state.Volumes() {
 		if v.SizesUnknown {
 			e.volumes[v.ID] = waiting
@@ -103,9 +102,9 @@ func (b *Brain) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
 	for _, g := range b.nodes(cluster.Gateway) {
 		e.gateways[noGateway] = append(e.gateways[noGateway], g.ID)
 		last, _ := b.matrix.Latest(g.ID)
-		switch fresh := b.matrix.Fresh(g.ID); {
-		case !fresh && g.Down:
-		case !fresh:
+		switch {
+		case b.gone(g):
+		case !b.matrix.Fresh(g.ID):
 			if silent = append(silent, g.ID); last == nil || last.Status.Clients > 0 {
 				e.everywhere = silentGateways
 			}
@@ -156,43 +155,4 @@ func (e *serviceEvidence) findRoutes(surveys map[cluster.NodeID]wire.Survey) {
 			e.gateways[doubtfulRoute] = append(e.gateways[doubtfulRoute], g)
 		}
 	}
-}
-
-// findStranded finds the volumes with a client on a gateway that is down. That gateway
-// may be dead, or may be cut off with its clients and giving them errors.
-func (b *Brain) findStranded(e *serviceEvidence, surveys map[cluster.NodeID]wire.Survey) {
-	earlier := b.stranded
-	b.stranded = map[cluster.NodeID][]wire.Reader{}
-	for _, g := range b.nodes(cluster.Gateway) {
-		if last, _ := b.matrix.Latest(g.ID); g.Down && !b.matrix.Fresh(g.ID) {
-			readers, known := earlier[g.ID]
-			if !known && last != nil {
-				readers = slices.Clone(last.Status.Survey.Readers)
-			}
-			b.stranded[g.ID] = readers
-		}
-	}
-	if len(b.stranded) == 0 {
-		return
-	}
-	elsewhere, gateways := map[wire.Reader]bool{}, map[cluster.NodeID]bool{}
-	for _, survey := range surveys {
-		for _, r := range survey.Readers {
-			elsewhere[r] = true
-		}
-	}
-	for g, readers := range b.stranded {
-		b.stranded[g] = slices.DeleteFunc(readers, func(r wire.Reader) bool { return elsewhere[r] })
-		for _, r := range b.stranded[g] {
-			e.volumes[r.Volume], gateways[g] = strandedClient, true
-		}
-	}
-	for _, v := range b.state.Volumes() {
-		for _, w := range b.state.Ownership(v.ID).Writers {
-			if _, down := b.stranded[w.Gateway]; down && !w.Attach && b.state.Node(w.Gateway).Joined == w.Joined {
-				e.volumes[v.ID], gateways[w.Gateway] = strandedClient, true
-			}
-		}
-	}
-	e.gateways[strandedClient] = slices.Collect(maps.Keys(gateways))
 }

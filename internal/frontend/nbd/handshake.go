@@ -151,6 +151,7 @@ func (h *handshake) answer(ctx context.Context, data []byte) error {
 			h.reply(proto.RepServer, proto.AppendString(nil, name))
 		}
 		h.reply(proto.RepAck, nil)
+		return ctx.Err() // a backend that hung up has not listed its exports
 	case h.option == proto.OptStructuredReply:
 		h.structured = true
 		h.reply(proto.RepAck, nil)

@@ -187,6 +187,9 @@ func (s *story) holdSteady(g graph, delay time.Duration, clients []*steadyClient
 			}
 		}
 	})
+	s.compareCounts(g, clients, func(c *steadyClient) bool { // the managers cannot know of a new client on a gateway that they have lost
+		return delay == 0 && !allowed[c] && (!c.isNew || g.reachesMostManagers(c.gateways[0]))
+	})
 	running.Wait()
 
 	var served int

@@ -47,9 +47,6 @@ func TestUnavailableCountsAUnitWithNoWorkingDisk(t *testing.T) {
 				startWrite(s, c, '2')
 				time.Sleep(6 * time.Second)
 				s.expectCounted(1, 0, "")
-				if kind == chaos.HangDisk {
-					return
-				}
 				time.Sleep(time.Minute) // the client has given up
 				s.expectCounted(1, 0, "disk")
 			})
@@ -66,6 +63,8 @@ func TestUnavailableCountsIdleUnits(t *testing.T) {
 	}{
 		"a link with a detour":        {func(s *story, on bool) { s.cutBetween(on, []string{"g1"}, []string{s.a}) }, 0, 0, ""},
 		"a fenced gateway":            {func(s *story, on bool) { s.cutBetween(on, []string{"g1"}, s.named("s")) }, 0, 0, ""},
+		"one disk hung":               {func(s *story, on bool) { s.Disk(s.a).HangSyncs(on) }, 0, 0, ""},
+		"both disks hung":             {func(s *story, on bool) { s.Disk(s.a).HangSyncs(on); s.Disk(s.b).HangSyncs(on) }, 1, 0, "disk"},
 		"one copy gone":               {func(s *story, on bool) { s.isolate(on, s.a) }, 0, 0, ""},
 		"one gateway gone":            {func(s *story, on bool) { s.isolate(on, "g1") }, 0, 0, ""},
 		"every gateway gone":          {func(s *story, on bool) { s.isolate(on, s.named("g")...) }, 1, -1, "g1-3"},
@@ -75,7 +74,7 @@ func TestUnavailableCountsIdleUnits(t *testing.T) {
 			tell(t, admin.NewVolume{}, func(s *story) {
 				c.cut(s, true)
 				if c.unavailable > 0 {
-					time.Sleep(8 * time.Second)
+					time.Sleep(20 * time.Second)
 				}
 				if c.unknown < 0 { // whether they are down depends on the verdict
 					c.unknown = s.status().Units.Unknown
@@ -125,4 +124,20 @@ func TestUnavailableIsUnknownWithoutALeader(t *testing.T) {
 			s.Errorf("the status is stale: %v, and the counts are %+v", status.Stale, status.Units)
 		}
 	})
+}
+
+// compareCounts holds the counts of unavailable units against a steady pattern. A client
+// that the graph shuts out must show in them, and nothing may if every node reaches every other.
+func (s *story) compareCounts(g graph, clients []*steadyClient, shutOut func(*steadyClient) bool) {
+	volumes, err := s.Admin().Volumes(s.Context())
+	s.must(err)
+	connected := len(g.reached(g.nodes[0])) == len(g.nodes)
+	for _, v := range volumes {
+		c := clients[slices.IndexFunc(clients, func(c *steadyClient) bool { return c.volume == v.Name })]
+		if shutOut(c) && v.Units.Unavailable == 0 {
+			s.Errorf("%s has no unit unavailable, and cannot be served through %v", v.Name, c.gateways)
+		} else if connected && v.Units.Unavailable > 0 {
+			s.Errorf("the counts of %s are %+v, though every node reaches every other: %+v", v.Name, v.Units, s.status().Outages)
+		}
+	}
 }

@@ -1,0 +1,68 @@
+package policy
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+func TestServiceFollowsTheGatewaysSurveys(t *testing.T) {
+	w := newWorld(t, 1, 2, 2, 3)
+	w.volume("a", 4) // s1 and s2 lead two each
+	s1, s2, g2, first := w.servers[0], w.servers[1], w.gateways[1], cluster.UnitOf(w.state.VolumeNamed("a").ID, 0)
+	cut := func(servers ...cluster.NodeID) wire.Survey { return wire.Survey{Unreached: servers} }
+	for name, c := range map[string]struct {
+		surveys              [3]wire.Survey
+		unavailable, unknown int
+	}{
+		"all is well":                      {},
+		"a request is stuck":               {[3]wire.Survey{{Stuck: []cluster.UnitID{first, 1 << 60}}}, 1, 0},
+		"one reaches only the secondaries": {[3]wire.Survey{cut(s1)}, 2, 2},
+		"but another gateway serves it":    {[3]wire.Survey{{Unreached: []cluster.NodeID{s1}, Via: []cluster.NodeID{g2}}}, 0, 0},
+		"which is cut off as well":         {[3]wire.Survey{{Unreached: []cluster.NodeID{s1}, Via: []cluster.NodeID{g2}}, cut(s1)}, 2, 2},
+		"none reaches any server":          {[3]wire.Survey{cut(s1, s2), cut(s1, s2), cut(s1, s2)}, 4, 0},
+		"a fenced one reaches no other":    {[3]wire.Survey{{Fenced: true}}, 4, 4},
+		"a survey names unknown nodes":     {[3]wire.Survey{{Unreached: []cluster.NodeID{999}, Via: []cluster.NodeID{999}}}, 0, 0},
+	} {
+		for i, g := range w.gateways {
+			w.nodes[g].status.Survey = c.surveys[i]
+		}
+		w.run(2 * time.Second)
+		if got := w.brain.Status().Service; got.Unavailable != c.unavailable || got.Unknown != c.unknown {
+			t.Errorf("%s: %d unavailable and %d unknown, want %d and %d: %+v", name, got.Unavailable, got.Unknown, c.unavailable, c.unknown, got.Outages)
+		}
+	}
+}
+
+// BenchmarkService times the count of unavailable units at 400 × 120 with 9,000 volumes and 396,000 units.
+func BenchmarkService(b *testing.B) {
+	w := newWorld(b, 1, 20, 400, 120)
+	for i := range 9000 {
+		w.volume(fmt.Sprint("v", i), 44)
+	}
+	count := func(b *testing.B) {
+		w.run(2 * time.Second)
+		for b.Loop() {
+			w.brain.service(nil)
+		}
+		b.ReportMetric(float64(len(wire.Marshal(w.report(w.gateways[0])))), "B/report")
+	}
+	for i, g := range w.gateways {
+		for j := range 75 {
+			users := &w.nodes[g].status.Survey.Users
+			*users = append(*users, wire.User{Volume: cluster.VolumeID(1 + 75*i + j), Client: 1 << 31})
+		}
+	}
+	b.Run("calm", count)
+	for _, g := range w.gateways {
+		survey := &w.nodes[g].status.Survey
+		survey.Unreached, survey.Via = w.servers, w.gateways[:8]
+		for i := range wire.MaxSurveyed {
+			survey.Stuck = append(survey.Stuck, cluster.UnitOf(cluster.VolumeID(int(g)*17), i%44))
+		}
+	}
+	b.Run("every survey full", count)
+}

@@ -1,0 +1,82 @@
+package policy
+
+import (
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+)
+
+// A gateway that is down may be dead, or may be cut off with its clients and giving
+// them errors. So nobody knows that they are served until they turn up at another.
+// The log lists its plain writers, and its last report the other clients.
+
+// late reports whether a node has missed a report.
+func (b *Brain) late(n *placement.Node) bool {
+	last, at := b.matrix.Latest(n.ID)
+	return last == nil || b.now-at > wire.ReportEvery*3/2
+}
+
+// gone reports whether a node is down, and has not been heard from since. The
+// verdict can come before its last report is stale, and outlasts its return.
+func (b *Brain) gone(n *placement.Node) bool { return n.Down && b.late(n) }
+
+// watchStranded follows the clients of the gateways that have fallen silent.
+func (b *Brain) watchStranded() {
+	earlier, sought := b.stranded, map[wire.User]bool{}
+	b.stranded = map[cluster.NodeID][]wire.User{}
+	var reporting [][]wire.User
+	for _, g := range b.nodes(cluster.Gateway) {
+		last, _ := b.matrix.Latest(g.ID)
+		if !b.late(g) {
+			reporting = append(reporting, last.Status.Survey.Users)
+			continue
+		}
+		users, known := earlier[g.ID]
+		if !known && last != nil {
+			users = slices.Clone(last.Status.Survey.Users)
+		}
+		b.stranded[g.ID] = users
+		for _, u := range users {
+			sought[u] = true
+		}
+	}
+	if len(sought) == 0 {
+		return
+	}
+	for _, users := range reporting {
+		for _, u := range users {
+			delete(sought, u)
+		}
+	}
+	for g, users := range b.stranded {
+		b.stranded[g] = slices.DeleteFunc(users, func(u wire.User) bool { return !sought[u] })
+	}
+}
+
+// findStranded finds the volumes with a client on a gateway that is gone.
+func (b *Brain) findStranded(e *serviceEvidence) {
+	gone, named := map[cluster.NodeID]*placement.Node{}, map[cluster.NodeID]bool{}
+	for _, g := range b.nodes(cluster.Gateway) {
+		if !b.gone(g) {
+			continue
+		}
+		gone[g.ID] = g
+		for _, u := range b.stranded[g.ID] {
+			e.volumes[u.Volume], named[g.ID] = strandedClient, true
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
+	for _, v := range b.state.Volumes() {
+		for _, w := range b.state.Ownership(v.ID).Writers {
+			if g := gone[w.Gateway]; g != nil && !w.Attach && g.Joined == w.Joined {
+				e.volumes[v.ID], named[g.ID] = strandedClient, true
+			}
+		}
+	}
+	e.gateways[strandedClient] = slices.Collect(maps.Keys(named))
+}
