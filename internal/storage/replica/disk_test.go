@@ -1,0 +1,125 @@
+package replica_test
+
+import (
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/store"
+)
+
+// The test unit has two chunks, and only the first few blocks of each are used. They are numbered through.
+const chunks, perChunk, blocks = 2, 3, chunks * perChunk
+
+func offsetOf(block int) int64 {
+	return int64(block/perChunk)*cluster.ChunkSize + int64(block%perChunk)*cluster.BlockSize
+}
+
+func blockAt(offset int64) int { return int(offset/cluster.ChunkSize)*perChunk + store.BlockIn(offset) }
+
+// value is the first bytes of a block. The rest are zeros.
+type value uint16
+
+func (v value) data() []byte {
+	data := make([]byte, cluster.BlockSize)
+	data[0], data[1] = byte(v), byte(v>>8)
+	return data
+}
+
+func valueIn(data []byte) value { return value(data[0]) | value(data[1])<<8 }
+
+// content is what a disk holds durably.
+type content struct {
+	head, reached cluster.Head
+	writers       writers.Table
+	versions      [chunks]store.Version
+	values        map[int]value // holes are absent
+	bad           [blocks]bool
+}
+
+func (c content) clone() content {
+	c.writers, c.values = c.writers.Clone(), maps.Clone(c.values)
+	return c
+}
+
+// disk is a replica.Store whose ops become durable when the test says so.
+type disk struct {
+	content
+	pending []store.Op
+	usage   store.Usage
+}
+
+func (d *disk) Submit(op store.Op) wire.Code {
+	if d.usage.Spent && len(op.Data.B) > 0 {
+		return wire.NoSpace
+	}
+	d.pending = append(d.pending, op)
+	return wire.OK
+}
+
+// sync makes the oldest op durable.
+func (d *disk) sync() store.Op {
+	op := d.pending[0]
+	d.pending = d.pending[1:]
+	if d.values == nil {
+		d.values = map[int]value{}
+	}
+	chunk := int(op.Offset / cluster.ChunkSize)
+	switch op.Kind {
+	case store.Write, store.Repair:
+		if len(op.Data.B) > 0 {
+			d.values[blockAt(op.Offset)], d.bad[blockAt(op.Offset)] = valueIn(op.Data.B), false
+			if op.Kind == store.Write {
+				d.versions[chunk] = op.Version
+			}
+		}
+	case store.Zero:
+		for b := range blocks {
+			if op.Offset <= offsetOf(b) && offsetOf(b) < op.Offset+op.Length {
+				delete(d.values, b)
+				d.bad[b] = false
+			}
+		}
+		if op.Length == cluster.ChunkSize {
+			d.versions[chunk] = 0
+		} else if d.versions[chunk] != 0 {
+			d.versions[chunk] = op.Version
+		}
+	case store.SetChunk:
+		d.versions[chunk] = op.Version
+		for i, data := 0, op.Data.B; i < perChunk; i++ {
+			b := chunk*perChunk + i
+			if op.Patch && !op.Changed.Has(i) {
+				continue
+			}
+			delete(d.values, b)
+			if d.bad[b] = op.Bad.Has(i); op.Blocks.Has(i) {
+				d.values[b], data = valueIn(data), data[cluster.BlockSize:]
+			}
+		}
+	}
+	if op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState {
+		d.head, d.reached = op.Head, cluster.MaxHead(d.reached, op.Head)
+		if d.writers.Record(op.Writer); op.Writers != nil {
+			d.writers = *op.Writers
+		}
+	}
+	return op
+}
+
+func (d *disk) Usage() store.Usage                                 { return d.usage }
+func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table) { return d.head, d.writers.Clone() }
+func (d *disk) Reached(cluster.UnitID) cluster.Head                { return d.reached }
+func (d *disk) Shortfall(cluster.UnitID) store.Shortfall           { return store.Shortfall{} }
+func (d *disk) Versions(cluster.UnitID, int64) []store.Version     { return slices.Clone(d.versions[:]) }
+
+func (d *disk) Chunk(_ cluster.UnitID, chunk int64) (version store.Version, stored store.Mask, _ error) {
+	for i := range perChunk {
+		if _, ok := d.values[int(chunk)*perChunk+i]; ok {
+			stored.Set(i)
+		}
+	}
+	return d.versions[chunk], stored, nil
+}

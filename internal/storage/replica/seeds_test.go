@@ -1,0 +1,303 @@
+package replica_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/replica"
+)
+
+var (
+	seeds = flag.Int("seeds", 200, "how many seeds TestSeeds runs for each number of copies")
+	steps = flag.Int("steps", 4000, "how many random steps each has")
+)
+
+// TestSeeds runs a unit under random faults. Messages arrive in any order, late or twice.
+// After every step it checks P1, and after every read P2. Then it ends the faults, and
+// requires that every write is acknowledged and that all copies are current and equal.
+//
+// To see all that a seed does: go test -v -run 'TestSeeds/3_copies/seed_17$'
+func TestSeeds(t *testing.T) {
+	for copies := 2; copies <= 3; copies++ {
+		t.Run(fmt.Sprint(copies, " copies"), func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seeds {
+				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+					r := newRun(t, copies, uint64(seed))
+					r.verbose = testing.Verbose()
+					defer func() {
+						if testing.Verbose() {
+							t.Log(r.out.String())
+						}
+					}()
+					r.play()
+				})
+			}
+		})
+	}
+}
+
+// A failure is worth little unless its seed gives the same run again. Nor is a run in which nothing happens.
+func TestSeedsReplayExactlyAndMeetEveryChange(t *testing.T) {
+	var all strings.Builder
+	for seed := range uint64(20) {
+		var traces [2]string
+		for i := range traces {
+			r := newRun(t, 2+int(seed%2), seed)
+			r.verbose = true
+			r.play()
+			traces[i] = r.out.String()
+		}
+		if traces[0] != traces[1] {
+			t.Fatalf("seed %d gave two different runs", seed)
+		}
+		all.WriteString(traces[0])
+	}
+	for _, event := range []string{"is unreachable", "has stalled", "cannot go on", "has caught up", "replaces", "renews", "too late", "hand over", "deletes its copy", "old disk", "duplicate"} {
+		if !strings.Contains(all.String(), event) {
+			t.Errorf("no run has %q", event)
+		}
+	}
+}
+
+// run is a world with one writer and any number of readers. Each block's values rise, one write at a time.
+type run struct {
+	*world
+	t      *testing.T
+	rand   *rand.Rand
+	copies int
+
+	seq     uint64
+	writing [blocks]*write
+	// issued is the last value sent, and least the highest that a client has been told of.
+	issued, least [blocks]value
+	reads         int
+
+	saved [servers + 1]*content
+	// old is a server whose disk has been put back, until the log has dropped its copy.
+	old cluster.NodeID
+}
+
+type write struct {
+	value value
+	seq   uint64
+}
+
+func newRun(t *testing.T, copies int, seed uint64) *run {
+	r := &run{world: newWorld(copies), t: t, rand: rand.New(rand.NewPCG(seed, uint64(copies))), copies: copies}
+	r.settings.SuspectAfter, r.settings.StallAfter = 60*time.Millisecond, 200*time.Millisecond
+	return r
+}
+
+func (r *run) play() {
+	faultEvery := 20 << r.rand.IntN(4)
+	for range *steps {
+		if r.rand.IntN(faultEvery) == 0 {
+			r.fault()
+		} else {
+			r.step()
+		}
+		r.checkCopies()
+	}
+	r.recover()
+}
+
+func (r *run) anyServer() *server { return r.servers[1+r.rand.IntN(servers)] }
+
+// anyRecord is what a gateway may believe: usually the newest record.
+func (r *run) anyRecord() *replica.Record {
+	history := r.log.history
+	if r.rand.IntN(3) > 0 {
+		return history[len(history)-1]
+	}
+	return history[max(len(history)-2-r.rand.IntN(2), 0)]
+}
+
+func (r *run) step() {
+	switch n := r.rand.IntN(100); {
+	case n < 60: // mostly an old message, so that things get done
+		r.deliver(r.rand.IntN(1 + r.rand.IntN(len(r.messages)+1)))
+	case n < 82:
+		r.anyServer().sync()
+	case n < 86:
+		r.write(r.rand.IntN(blocks), r.anyRecord())
+	case n < 90:
+		r.read(r.rand.IntN(blocks), r.anyRecord())
+	case n < 91 && len(r.calls) > 0:
+		r.messages = append(r.messages, &r.calls[r.rand.IntN(len(r.calls))].message)
+	case n < 93:
+		if p := r.anyServer().process; p != nil {
+			r.hint(p, r.rand.IntN(4) == 0)
+		}
+	default:
+		r.tick()
+	}
+}
+
+func (r *run) fault() {
+	s, rec := r.anyServer(), r.log.record
+	switch n := r.rand.IntN(20); {
+	case s.process == nil:
+		if saved := r.saved[s.id]; saved != nil && r.old == 0 && rec.Current(s.id) && !rec.Alone() {
+			r.printf("%s starts on an old disk", names[s.id])
+			s.disk.content, r.old = saved.clone(), s.id
+		}
+		s.start()
+	case n < 2:
+		for range r.rand.IntN(len(s.disk.pending) + 1) {
+			s.disk.sync() // the op is durable, but nobody hears of it
+		}
+		r.printf("%s crashes", names[s.id])
+		s.crash()
+	case n < 5:
+		r.cut(s.id, cluster.NodeID(1+r.rand.IntN(int(theLog))))
+	case n < 6:
+		for other := cluster.NodeID(1); other <= theLog; other++ {
+			if other != gateway {
+				r.cut(s.id, other)
+			}
+		}
+	case n < 7:
+		s.hung = true
+	case n < 9 && rec.Current(s.id) && s.id != rec.Primary:
+		r.log.commit("swap", func(rec *replica.Record) { lead(rec, s.id) })
+	case n < 10 && !rec.Holds(s.id) && rec.Target == 0:
+		holders := slices.Concat(rec.InSync, rec.Stale)
+		r.log.commit("move", func(rec *replica.Record) { rec.Target, rec.Leaving = s.id, holders[r.rand.IntN(len(holders))] })
+	case n < 11:
+		r.saved[s.id] = new(s.disk.clone())
+	case n < 12:
+		r.log.takeFloors()
+	default:
+		r.heal()
+	}
+}
+
+func (r *run) heal() {
+	clear(r.cuts)
+	for _, s := range r.servers[1:] {
+		if s.hung = false; s.process == nil && r.rand.IntN(2) == 0 {
+			s.start()
+		}
+	}
+}
+
+// write sends a block's next write, or the one that is unacknowledged again.
+func (r *run) write(block int, rec *replica.Record) {
+	if r.writing[block] == nil {
+		r.seq++
+		r.issued[block]++
+		r.writing[block] = &write{r.issued[block], r.seq}
+	}
+	w := r.writing[block]
+	stamp := writers.Stamp{Generation: 1, Seq: w.seq, Floor: w.seq}
+	for _, other := range r.writing {
+		if other != nil {
+			stamp.Floor = min(stamp.Floor, other.seq)
+		}
+	}
+	io, data := wire.IO{Op: wire.Write, Epoch: rec.Epoch, Offset: offsetOf(block), Length: cluster.BlockSize, Writer: stamp}, w.value.data()
+	if w.seq%4 == 0 {
+		io.Length, data = 2, data[:2]
+	}
+	r.request(rec.Primary, io, data, func(q *request) {
+		r.tracef("write %d=%d on %s: %s%s", block, w.value, names[rec.Primary], codeText(q.Code), unless(!q.Duplicate, ", a duplicate"))
+		if q.Code == wire.OK && r.writing[block] == w {
+			r.writing[block], r.least[block] = nil, max(r.least[block], w.value)
+		}
+	})
+}
+
+func (r *run) read(block int, rec *replica.Record) {
+	io, least := wire.IO{Op: wire.Read, Epoch: rec.Epoch, Offset: offsetOf(block), Length: cluster.BlockSize}, r.least[block]
+	if len(rec.InSync) > 1 && r.rand.IntN(2) == 0 {
+		io.Op = wire.ReadBeside
+	}
+	r.request(rec.Primary, io, nil, func(q *request) {
+		if q.Code != wire.OK || q.Session != (wire.Session{}) && !r.vouches(rec.InSync[1], q.Session) {
+			return
+		}
+		r.tracef("read %d on %s: %d", block, names[rec.Primary], q.read)
+		if q.read < least || q.read > r.issued[block] {
+			r.t.Fatalf("P2: %s read %d from block %d, which held %d before the read began", names[rec.Primary], q.read, block, least)
+		}
+		r.least[block] = max(r.least[block], q.read)
+		r.reads++
+	})
+}
+
+func (r *run) vouches(id cluster.NodeID, session wire.Session) bool {
+	if p := r.servers[id].process; p != nil && p.replica != nil {
+		following, _ := p.replica.Following()
+		return following == session
+	}
+	return false
+}
+
+// checkCopies checks that every current copy has on disk all that clients have been told
+// of, and that equal heads mean equal copies. Only a disk that was put back is excused.
+func (r *run) checkCopies() {
+	rec := r.log.record
+	if !rec.Current(r.old) {
+		r.old = 0
+	}
+	for i, id := range rec.InSync {
+		disk := &r.servers[id].disk
+		for block, least := range r.least {
+			if id != r.old && disk.values[block] < least {
+				r.t.Fatalf("P1: %s is current with %d in block %d, but a client was told of %d", names[id], disk.values[block], block, least)
+			}
+		}
+		for _, other := range rec.InSync[:i] {
+			if o := &r.servers[other].disk; o.head == disk.head && !maps.Equal(o.values, disk.values) {
+				r.t.Fatalf("%s has %v and %s has %v, at the same head", names[id], disk.values, names[other], o.values)
+			}
+		}
+	}
+}
+
+// recover ends the faults, and gives the unit ten seconds to be whole again.
+func (r *run) recover() {
+	for slices.ContainsFunc(r.servers[1:], func(s *server) bool { return s.process == nil || s.hung }) || len(r.cuts) > 0 {
+		r.heal()
+	}
+	for range 10 * time.Second / replica.TickEvery {
+		r.tick()
+		r.settle()
+		for block, w := range r.writing {
+			if w != nil {
+				r.write(block, r.log.record)
+			}
+		}
+		r.settle()
+		r.checkCopies()
+	}
+	rec := r.log.record
+	if len(rec.InSync) != r.copies || rec.Target != 0 || r.writing != [blocks]*write{} {
+		r.t.Fatalf("no recovery: current%s, stale%s, target %s, unacknowledged %v", listText(rec.InSync), listText(rec.Stale), names[rec.Target], r.writing)
+	}
+	r.reads = 0
+	for block := range blocks {
+		r.read(block, rec)
+		r.settle()
+	}
+	if r.reads != blocks {
+		r.t.Fatalf("only %d of %d blocks can be read", r.reads, blocks)
+	}
+	first := r.servers[rec.Primary].disk.content
+	for _, id := range rec.InSync[1:] {
+		if c := r.servers[id].disk.content; c.head != first.head || c.versions != first.versions || !maps.Equal(c.values, first.values) || !reflect.DeepEqual(c.writers.Clone(), first.writers.Clone()) {
+			r.t.Fatalf("the copies differ: %+v on %s, and %+v on %s", first, names[rec.Primary], c, names[id])
+		}
+	}
+}

@@ -1,0 +1,364 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
+)
+
+// server is a machine: a disk, and a process unless it has crashed.
+type server struct {
+	w         *world
+	id        cluster.NodeID
+	disk      disk
+	process   *process
+	crashedAt time.Time
+	hung      bool // its disk finishes nothing
+	paused    bool // its background tasks wait
+	synced    uint32
+	pauses    replica.Pauses
+}
+
+func (s *server) sync() bool {
+	if s.hung || len(s.disk.pending) == 0 {
+		return false
+	}
+	if op := s.disk.sync(); op.Kind != store.Barrier {
+		s.w.tracef("%s syncs, head %s", names[s.id], headText(s.disk.head))
+	}
+	s.synced++
+	s.process.do((*replica.Replica).Durable)
+	return true
+}
+
+// crash loses the ops that are not durable. Other servers will send their calls again.
+func (s *server) crash() {
+	w := s.w
+	s.process.replica, s.process, s.disk.pending, s.crashedAt = nil, nil, nil, w.now
+	w.giveUp(func(c *call) bool { return c.from == s.id })
+	for _, c := range w.calls {
+		if c.to == s.id && !slices.Contains(w.messages, &c.message) {
+			w.messages = append(w.messages, &c.message)
+		}
+	}
+}
+
+func (s *server) start() {
+	m := &s.w.log
+	m.epoch++
+	m.changeNode(s.id, func(n *cluster.Node) { n.Joined, n.Down = m.epoch, false })
+	s.process = &process{server: s, joined: m.epoch, fence: m.fence, heard: m.record.Epoch - 1}
+	if !m.record.Holds(s.id) {
+		s.disk.content = content{}
+	}
+	s.process.adopt(m.record)
+}
+
+// process is what package server does for a replica, with the world's messages for links. It is a replica.Host.
+type process struct {
+	*server
+	joined    cluster.Epoch
+	replica   *replica.Replica // nil if it holds no copy, or has crashed
+	heard     cluster.Epoch    // of the newest record
+	fence     cluster.Fence
+	wantsTick bool
+	space     [servers + 1]spaceNews
+}
+
+type spaceNews struct {
+	usage store.Usage
+	at    time.Time
+}
+
+func (p *process) Settings() *cluster.Settings          { return &p.w.settings }
+func (p *process) Node(id cluster.NodeID) *cluster.Node { return p.w.log.nodes[id] }
+func (p *process) Named(name string) *cluster.Node {
+	return p.Node(cluster.NodeID(slices.Index(names, name)))
+}
+func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
+func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
+func (p *process) DiskStalled() bool                     { return p.hung && len(p.disk.pending) > 0 }
+func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }
+func (p *process) NewVersion() store.Version             { p.w.versions++; return p.w.versions + 1 }
+
+type peer struct {
+	from *process
+	to   *server
+}
+
+func (p peer) Silent() time.Duration {
+	if since, out := p.to.w.outage(p.from.id, p.to.id); out {
+		return p.to.w.now.Sub(since)
+	}
+	return 0
+}
+
+func (p peer) BulkSilent() time.Duration  { return p.Silent() }
+func (p peer) Trickling() bool            { return false }
+func (p peer) Progress() (uint64, uint32) { return uint64(p.to.synced), 0 }
+func (p peer) Pauses() *replica.Pauses    { return &p.to.pauses }
+
+func (p peer) Space() replica.Space {
+	news := p.from.space[p.to.id]
+	return replica.Space{Full: news.usage.Full, Spent: news.usage.Spent, Recent: p.to.w.now.Sub(news.at) < 200*time.Millisecond}
+}
+
+func (p *process) adopt(rec *replica.Record) {
+	if rec == nil {
+		return
+	}
+	if p.replica == nil && rec.Holds(p.id) && rec.Epoch > p.heard {
+		p.replica = replica.New(replica.Config{Self: p.id, Joined: p.joined, Host: p, Store: &p.disk}, rec)
+	}
+	p.heard = max(p.heard, rec.Epoch)
+	p.do(func(r *replica.Replica) { r.Adopt(p.w.now, rec) })
+}
+
+// do gives the replica an event and carries out its outputs. It reports whether there is a replica.
+func (p *process) do(event func(*replica.Replica)) bool {
+	r := p.replica
+	if r == nil {
+		return false
+	}
+	event(r)
+	for out := r.Next(); out != nil; out = r.Next() {
+		p.perform(r, out)
+	}
+	return true
+}
+
+// later runs a background task, unless the replica has gone by then.
+func (p *process) later(task func(*replica.Replica)) {
+	r := p.replica
+	p.w.send(p.id, p.id, "", func() {
+		if p.replica == r {
+			p.do(task)
+		}
+	})
+}
+
+// call makes a call in a session. The other server answers NoSession if it has no copy.
+func (p *process) call(to cluster.NodeID, session wire.Session, text string, handle func(*process, *call) bool, done func(*replica.Replica, wire.Code, *wire.Opened)) {
+	p.w.call(p.id, to, text, func(callee *process, c *call) {
+		if !handle(callee, c) {
+			p.w.reply(c, wire.NoSession, &wire.Opened{})
+		}
+	}, func(code wire.Code, opened *wire.Opened) {
+		p.space[to] = spaceNews{p.w.servers[to].disk.usage, p.w.now}
+		p.do(func(r *replica.Replica) { done(r, code, opened) })
+	}).session = session
+}
+
+func (p *process) open(out replica.Open, done func(*replica.Replica, wire.Code, *wire.Opened)) {
+	text := fmt.Sprintf("open at head %s%s", headText(out.Msg.Head), unless(out.Msg.Trusted, ", untrusted"))
+	p.call(out.To, out.Msg.Session, text, func(callee *process, c *call) bool {
+		callee.adopt(p.w.log.signed[out.Msg.Record])
+		return callee.do(func(r *replica.Replica) { r.Open(p.Node(p.id), &out.Msg, c) })
+	}, done)
+}
+
+// ifFollows makes a call that succeeds if the other server follows the session, and then runs there.
+func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string, there func(*process), done func(*replica.Replica)) {
+	p.call(to, session, text, func(callee *process, c *call) bool {
+		if callee.replica == nil || !callee.replica.Follows(names[p.id], session) {
+			return false
+		}
+		there(callee)
+		p.w.reply(c, wire.OK, nil)
+		return true
+	}, func(r *replica.Replica, code wire.Code, _ *wire.Opened) {
+		if code == wire.OK {
+			done(r)
+		} else {
+			r.Refused(p.w.now, session, code)
+		}
+	})
+}
+
+func (p *process) send(out replica.Send) {
+	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplySeal: "seal", wire.ApplyFence: "fence"}[out.Msg.Op]
+	p.call(out.To, out.Msg.Session, fmt.Sprintf("%s #%d", op, out.Msg.Index), func(callee *process, c *call) bool {
+		change := replica.Change{Apply: out.Msg, From: names[p.id], Data: out.Data, Call: c}
+		if out.Msg.Op == wire.ApplyChunk {
+			_ = wire.Unmarshal(out.Msg.Detail, &change.Chunk)
+		}
+		return callee.do(func(r *replica.Replica) { r.Apply(&change) })
+	}, func(r *replica.Replica, code wire.Code, _ *wire.Opened) {
+		if code == wire.OK {
+			r.Acked(out.Msg.Session, out.Msg.Index)
+		} else {
+			r.Refused(p.w.now, out.Msg.Session, code)
+		}
+	})
+}
+
+func (p *process) perform(r *replica.Replica, out replica.Output) {
+	w := p.w
+	switch out := out.(type) {
+	case replica.Answer:
+		q := out.Call.(*request)
+		if q.answers++; q.answers > 1 {
+			panic("a request was answered twice")
+		}
+		w.send(p.id, gateway, "", func() {
+			if q.Receipt.Head.Compare(w.receipt.Head) > 0 {
+				w.receipt = q.Receipt
+			}
+			q.done(q)
+		})
+	case replica.Read:
+		p.later(func(r *replica.Replica) { p.read(r, out.Call.(*request)) })
+	case replica.Open:
+		p.open(out, func(r *replica.Replica, code wire.Code, reply *wire.Opened) {
+			r.Opened(w.now, out.Msg.Session, code, reply, w.log.signed[reply.Record])
+		})
+	case replica.Fill:
+		(&filler{process: p, to: out.To, session: out.Msg.Session}).begin(out)
+	case *replica.Send:
+		p.send(*out)
+	case *replica.Confirm:
+		c := *out
+		p.ifFollows(c.To, c.Session, "confirm", func(*process) {}, func(r *replica.Replica) { r.Confirmed(c.Session, c.UpTo) })
+	case replica.HandOver:
+		w.send(p.id, out.To, "hand over", func() {
+			w.servers[out.To].process.do(func(r *replica.Replica) {
+				if r.Follows(names[p.id], out.Msg.Session) {
+					r.HandedOver(w.now, w.log.signed[out.Msg.Record])
+				}
+			})
+		})
+	case replica.Closed:
+		w.giveUp(func(c *call) bool { return c.session == out.Session })
+	case *replica.OpenReply:
+		w.reply(out.Call.(*call), out.Code, &out.Msg)
+	case *replica.Ack:
+		w.reply(out.Call.(*call), out.Code, nil)
+	case replica.Propose:
+		p.propose(r, out)
+	case replica.AskGateways:
+		w.send(gateway, p.id, "receipts", func() {
+			if p.replica == r {
+				p.do(func(r *replica.Replica) { r.Receipt(w.now, w.receipt) })
+				p.do(func(r *replica.Replica) { r.GatewaysHeard(w.now, out.Round) })
+			}
+		})
+	case replica.WantTick:
+		p.wantsTick = true
+	case replica.WantStep:
+		r.Step(w.now)
+	case replica.Wake:
+		p.later(out.Waiter.(func(*replica.Replica)))
+	case replica.OldDisk:
+		w.printf("%s finds that it lacks acknowledged writes", names[p.id])
+	case replica.Delete:
+		w.printf("%s deletes its copy", names[p.id])
+		p.replica, p.heard, p.disk.content, p.disk.pending = nil, max(p.heard, r.Record().Epoch), content{}, nil
+	}
+}
+
+func (p *process) read(r *replica.Replica, q *request) {
+	block := blockAt(q.IO.Offset)
+	switch q.read = p.disk.values[block]; {
+	case p.disk.bad[block]:
+		r.ReadDone(&q.Request, wire.Corrupt)
+	case q.IO.Op.Writes():
+		r.Merge(&q.Request, buf.Buf{B: q.read.data()})
+	default:
+		r.ReadDone(&q.Request, wire.OK)
+	}
+}
+
+func (p *process) propose(r *replica.Replica, out replica.Propose) {
+	w := p.w
+	w.send(p.id, theLog, "", func() {
+		w.log.decide(p, out)
+		answer := w.log.record
+		w.send(theLog, p.id, "", func() {
+			if p.replica == r {
+				p.adopt(answer)
+				p.do(func(r *replica.Replica) { r.Proposed(w.now, out.Kind, out.Claim.Epoch) })
+			}
+		})
+	})
+}
+
+// filler is what package resync does, one background task at a time.
+type filler struct {
+	*process
+	to      cluster.NodeID
+	session wire.Session
+}
+
+// step wraps a task so that it runs only while the session lasts.
+func (f *filler) step(task func(*replica.Replica, *replica.Learner)) func(*replica.Replica) {
+	return func(r *replica.Replica) {
+		if l := r.Learner(f.session); l != nil {
+			task(r, l)
+		}
+	}
+}
+
+func (f *filler) begin(out replica.Fill) {
+	f.open(replica.Open(out), func(r *replica.Replica, code wire.Code, reply *wire.Opened) {
+		if code != wire.OK {
+			r.Refused(f.w.now, f.session, code)
+		} else if l := r.Learner(f.session); l != nil {
+			l.Begin(reply, f.step(f.compare))
+		}
+	})
+}
+
+func (f *filler) compare(*replica.Replica, *replica.Learner) {
+	var theirs [chunks]store.Version
+	ours := f.disk.versions
+	f.ifFollows(f.to, f.session, "versions", func(learner *process) { theirs = learner.disk.versions }, f.step(func(r *replica.Replica, l *replica.Learner) {
+		for chunk, version := range ours {
+			if version != theirs[chunk] {
+				l.Differ(uint32(chunk), theirs[chunk])
+			}
+		}
+		f.next(r, l)
+	}))
+}
+
+func (f *filler) next(r *replica.Replica, l *replica.Learner) {
+	chunk, found := l.Next(0)
+	if !found {
+		f.later(f.step(func(r *replica.Replica, l *replica.Learner) {
+			if !l.Seal() {
+				f.next(r, l)
+			}
+		}))
+		return
+	}
+	var hold *replica.Hold
+	hold = r.Hold(int64(chunk)*cluster.ChunkSize, int64(chunk+1)*cluster.ChunkSize, func(r *replica.Replica) {
+		if l := r.Learner(f.session); l != nil {
+			l.Send(f.snapshot(l, chunk), f.step(f.next))
+		}
+		r.Release(hold)
+	})
+}
+
+func (f *filler) snapshot(l *replica.Learner, chunk uint32) *replica.Chunk {
+	version, stored, _ := f.disk.Chunk(unitID, int64(chunk))
+	c := &replica.Chunk{Index: chunk, Version: version}
+	if changed, known := l.Changed(chunk); known && version != 0 {
+		c.Detail.Patch, c.Detail.Changed, stored = true, changed, stored.And(changed)
+	}
+	for i := range perChunk {
+		if block := int(chunk)*perChunk + i; stored.Has(i) {
+			c.Body.B = append(c.Body.B, f.disk.values[block].data()...)
+		} else if f.disk.bad[block] {
+			(*store.Mask)(&c.Detail.Bad).Set(i)
+		}
+	}
+	c.Detail.Blocks, c.Bytes = stored, len(c.Body.B)
+	return c
+}

@@ -1,0 +1,265 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
+)
+
+// TestTranscripts runs the scripts in testdata. Use -rewrite to regenerate them.
+//
+// A `do` block has one command a line, and prints what clients and the log see. A `trace` block
+// also prints each message and sync. After each command, all that can happen without time does.
+// Commands on one line, with semicolons between them, happen at the same instant.
+//
+//	create N                     a unit with N copies, on A, B and C
+//	write|zero|read S BLOCK ...  a gateway's request to a server: see request
+//	wait DURATION                lets time pass
+//	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
+//	crash S, start S             a crash loses what is not durable
+//	save S, restore S            puts a disk back while its server is down
+//	exchange S                   swaps the disk with the saved one
+//	hang S, pause S, resume S    stops a disk, or background tasks
+//	disk S roomy|full|spent      how much room it has
+//	hint S [stalled]             a gateway's complaint to a secondary
+//	forget, remember             a gateway with no receipt takes over, and then the first is back
+//	log ...                      the managers' own decisions: see decide
+//	forge X Y EPOCH              X asks Y to follow it, with no record to show
+//	show                         each copy
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &script{t: t}
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
+			for line := range strings.Lines(d.Input) {
+				for command := range strings.SplitSeq(line, ";") {
+					s.do(strings.Fields(command), d.Cmd == "trace")
+				}
+				s.settle()
+			}
+			defer s.out.Reset()
+			return s.out.String()
+		})
+	})
+}
+
+type script struct {
+	*world
+	t         *testing.T
+	saved     [servers + 1]content
+	seq       uint64
+	forgotten wire.Receipt
+}
+
+func (s *script) number(word string) int {
+	n, err := strconv.Atoi(word)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return n
+}
+
+func (s *script) node(name string) cluster.NodeID {
+	id := slices.Index(names, name)
+	if id < 0 {
+		s.t.Fatalf("no node %q", name)
+	}
+	return cluster.NodeID(id)
+}
+
+func (s *script) do(words []string, verbose bool) {
+	if words[0] == "create" {
+		s.world, s.seq = newWorld(s.number(words[1])), 0
+	}
+	s.verbose = verbose
+	server := func() *server { return s.servers[s.node(words[1])] }
+	switch words[0] {
+	case "create":
+	case "write", "zero", "read":
+		s.request(words)
+	case "wait":
+		d, err := time.ParseDuration(words[1])
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		for range d / replica.TickEvery {
+			s.tick()
+			s.settle()
+		}
+	case "cut":
+		for _, other := range words[2:] {
+			s.cut(s.node(words[1]), s.node(other))
+		}
+	case "heal":
+		if len(words) == 1 {
+			clear(s.cuts)
+		} else {
+			delete(s.cuts, pair(s.node(words[1]), s.node(words[2])))
+		}
+	case "crash":
+		server().crash()
+	case "start":
+		server().start()
+	case "save":
+		s.saved[server().id] = server().disk.clone()
+	case "restore":
+		server().disk.content = s.saved[server().id].clone()
+	case "exchange":
+		server().disk.content, s.saved[server().id] = s.saved[server().id], server().disk.content
+	case "hang":
+		server().hung = true
+	case "pause":
+		server().paused = true
+	case "resume":
+		server().hung, server().paused = false, false
+	case "disk":
+		server().disk.usage = store.Usage{Full: words[2] != "roomy", Spent: words[2] == "spent"}
+	case "hint":
+		s.hint(server().process, len(words) > 2)
+	case "forget":
+		s.forgotten, s.receipt = s.receipt, wire.Receipt{}
+	case "remember":
+		s.receipt = s.forgotten
+	case "log":
+		s.decide(words[1:])
+	case "forge":
+		open := wire.Open{Session: wire.Session{Unit: unitID, Joined: 1, Count: 1 << 20}, Epoch: cluster.Epoch(s.number(words[3])), Trusted: true}
+		s.call(server().id, s.node(words[2]), "open", func(callee *process, c *call) {
+			callee.do(func(r *replica.Replica) { r.Open(callee.Node(server().id), &open, c) })
+		}, func(code wire.Code, _ *wire.Opened) { s.printf("%s: %s", strings.Join(words, " "), codeText(code)) })
+	case "show":
+		s.show()
+	default:
+		s.t.Fatalf("no command %q", words[0])
+	}
+}
+
+// request sends `write S BLOCK VALUE`, `zero S CHUNK` or `read S BLOCK`. The options are epoch=N (the log's
+// by default), writer=N (1), seq=N (the next), floor=N, fence=N, joined=N, partial (only the
+// block's second byte) and beside (the gateway offers to confirm the read).
+func (s *script) request(words []string) {
+	block := s.number(words[2])
+	io := wire.IO{Op: wire.Read, Epoch: s.log.record.Epoch, Offset: offsetOf(block), Length: cluster.BlockSize}
+	var data []byte
+	if words[0] != "read" {
+		s.seq++
+		io.Op, io.Writer = wire.Write, writers.Stamp{Generation: 1, Seq: s.seq}
+	}
+	if words[0] == "zero" {
+		io.Op, io.Offset, io.Length = wire.Zero, int64(block)*cluster.ChunkSize, cluster.ChunkSize
+	} else if words[0] == "write" {
+		data = value(s.number(words[3])).data()
+	}
+	for _, option := range words[3:] {
+		switch key, n, _ := strings.Cut(option, "="); key {
+		case "epoch":
+			io.Epoch = cluster.Epoch(s.number(n))
+		case "joined":
+			io.Joined = cluster.Epoch(s.number(n))
+		case "writer":
+			io.Writer.Generation = cluster.Generation(s.number(n))
+		case "fence":
+			io.Fence = cluster.Generation(s.number(n))
+		case "seq":
+			io.Writer.Seq = uint64(s.number(n))
+		case "floor":
+			io.Writer.Floor = uint64(s.number(n))
+		case "partial":
+			io.Offset, io.Length, data = io.Offset+1, 1, data[:1]
+		case "beside":
+			io.Op = wire.ReadBeside
+		}
+	}
+	s.world.request(s.node(words[1]), io, data, func(q *request) {
+		result := codeText(q.Code)
+		if q.Code == wire.OK && !io.Op.Writes() {
+			result = fmt.Sprint(q.read, unless(q.Session.Count == 0, ", if the secondary vouches"))
+		}
+		s.printf("%s: %s%s%s", strings.Join(words, " "), result, unless(!q.Duplicate, ", a duplicate"), unless(!q.Alone, ", on one copy"))
+	})
+}
+
+// hint passes on a gateway's complaint, and makes the check that the secondary asks for.
+func (w *world) hint(p *process, stalled bool) {
+	p.do(func(r *replica.Replica) {
+		primary := r.Hint(w.now, stalled)
+		if primary == 0 {
+			return
+		}
+		p.later(func(r *replica.Replica) {
+			_, out := w.outage(p.id, primary)
+			other := w.servers[primary].process
+			r.Checked(w.now, primary, out || other.replica == nil || !other.replica.Serving() || other.DiskStalled())
+		})
+	})
+}
+
+func (s *script) decide(words []string) {
+	m, why := &s.log, strings.Join(words, " ")
+	switch words[0] {
+	case "swap": // to a new primary
+		if !m.record.Current(s.node(words[1])) {
+			s.t.Fatalf("%s: that copy is not current", why)
+		}
+		m.commit(why, func(r *replica.Record) { lead(r, s.node(words[1])) })
+	case "move": // from one server to another
+		m.commit(why, func(r *replica.Record) { r.Leaving, r.Target = s.node(words[1]), s.node(words[2]) })
+	case "accept": // a copy, at an operator's word, perhaps as incomplete
+		m.commit(why, func(r *replica.Record) {
+			id := s.node(words[1])
+			r.InSync, r.Stale = []cluster.NodeID{id}, without(slices.Concat(r.InSync, r.Stale), id)
+			r.Accepted, r.Floor, r.Lacking, r.Incomplete = m.epoch+1, cluster.Head{}, false, len(words) > 2
+		})
+	case "contested", "uncontested":
+		m.commit(why, func(r *replica.Record) {
+			if r.Rival = 0; words[0] == "contested" {
+				r.Rival = m.epoch
+			}
+		})
+	case "down":
+		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.Down = true })
+	case "fence-gateway":
+		m.changeNode(gateway, func(n *cluster.Node) { n.Fenced = m.epoch })
+	case "fence-writers": // up to a generation
+		m.fence.Horizon = cluster.Generation(s.number(words[1]))
+		m.tell()
+	case "floors":
+		m.takeFloors()
+	default:
+		s.t.Fatalf("no decision %q", words[0])
+	}
+}
+
+func (s *script) show() {
+	for _, server := range s.servers[1:] {
+		if !s.log.record.Holds(server.id) {
+			continue
+		}
+		var values []string
+		for b := range blocks {
+			text := "-"
+			if v, ok := server.disk.values[b]; ok {
+				text = fmt.Sprint(v)
+			} else if server.disk.bad[b] {
+				text = "x"
+			}
+			values = append(values, text)
+		}
+		state := "down"
+		if p := server.process; p != nil && p.replica != nil {
+			_, follows := p.replica.Following()
+			state = unless(!p.replica.Serving(), "serves") + unless(!follows, "follows") + unless(follows || p.replica.Serving(), "waits") + unless(!p.replica.InDoubt(), ", untrusted")
+		}
+		s.printf("%s: head %s, blocks %s, %s", names[server.id], headText(server.disk.head), strings.Join(values, " "), state)
+	}
+}
