@@ -309,7 +309,7 @@ func (f *filler) begin(out replica.Fill) {
 		if code != wire.OK {
 			r.Refused(f.w.now, f.session, code)
 		} else if l := r.Learner(f.session); l != nil {
-			l.Begin(reply, f.step(f.compare))
+			_ = l.Begin(reply, f.step(f.compare)) // the disk refuses no barrier
 		}
 	})
 }

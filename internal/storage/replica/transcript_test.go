@@ -155,9 +155,10 @@ func (s *script) request(words []string) {
 		s.seq++
 		io.Op, io.Writer = wire.Write, writers.Stamp{Generation: 1, Seq: s.seq}
 	}
-	if words[0] == "zero" {
+	switch words[0] {
+	case "zero":
 		io.Op, io.Offset, io.Length = wire.Zero, int64(block)*cluster.ChunkSize, cluster.ChunkSize
-	} else if words[0] == "write" {
+	case "write":
 		data = value(s.number(words[3])).data()
 	}
 	for _, option := range words[3:] {
