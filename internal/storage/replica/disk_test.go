@@ -10,7 +10,7 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// The test unit has two chunks, and only the first few blocks of each are used. They are numbered through.
+// Only the first few blocks of the test unit's first two chunks are used. They are numbered through.
 const chunks, perChunk, blocks = 2, 3, chunks * perChunk
 
 func offsetOf(block int) int64 {
@@ -82,8 +82,8 @@ func (d *disk) sync() store.Op {
 				d.bad[b] = false
 			}
 		}
-		if op.Length == cluster.ChunkSize {
-			d.versions[chunk] = 0
+		if op.Length >= cluster.ChunkSize {
+			clear(d.versions[chunk:min(chunk+int(op.Length/cluster.ChunkSize), chunks)])
 		} else if d.versions[chunk] != 0 {
 			d.versions[chunk] = op.Version
 		}

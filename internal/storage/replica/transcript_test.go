@@ -146,7 +146,8 @@ func (s *script) do(words []string, verbose bool) {
 
 // request sends `write S BLOCK VALUE`, `zero S CHUNK` or `read S BLOCK`. The options are epoch=N (the log's
 // by default), writer=N (1), seq=N (the next), floor=N, fence=N, joined=N, partial (only the
-// block's second byte) and beside (the gateway offers to confirm the read).
+// block's second byte), large (a write with a chunk's worth of data), chunks=N (a longer zero)
+// and beside (the gateway offers to confirm the read).
 func (s *script) request(words []string) {
 	block := s.number(words[2])
 	io := wire.IO{Op: wire.Read, Epoch: s.log.record.Epoch, Offset: offsetOf(block), Length: cluster.BlockSize}
@@ -177,6 +178,11 @@ func (s *script) request(words []string) {
 			io.Writer.Floor = uint64(s.number(n))
 		case "partial":
 			io.Offset, io.Length, data = io.Offset+1, 1, data[:1]
+		case "large":
+			data = append(data, make([]byte, cluster.ChunkSize-len(data))...)
+			io.Length = cluster.ChunkSize
+		case "chunks":
+			io.Length = int64(s.number(n)) * cluster.ChunkSize
 		case "beside":
 			io.Op = wire.ReadBeside
 		}

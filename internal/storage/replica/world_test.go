@@ -71,7 +71,7 @@ func newWorld(copies int) *world {
 		w.servers[id] = &server{w: w, id: id}
 		w.servers[id].process = &process{server: w.servers[id], joined: 1}
 	}
-	w.log.record = &replica.Record{Unit: cluster.Unit{ID: unitID, Size: chunks * cluster.ChunkSize, Born: 2}}
+	w.log.record = &replica.Record{Unit: cluster.Unit{ID: unitID, Size: (chunks + 1) * cluster.ChunkSize, Born: 2}}
 	w.log.commit("created", func(r *replica.Record) { r.InSync = []cluster.NodeID{1, 2, 3}[:copies] })
 	return w
 }
