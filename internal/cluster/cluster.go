@@ -160,8 +160,8 @@ type Unit struct {
 	// Lacking is set while Primary, the only current copy, has said that its
 	// disk lacks writes. It serves nothing until it has had this cleared.
 	Lacking bool
-	// Accepted is the epoch at which an operator last told Primary to serve
-	// what it has, whatever the witnesses say.
+	// Accepted is the epoch at which an operator last told Primary to serve what it has,
+	// whatever writes the floor and the gateways' receipts show it to lack.
 	Accepted Epoch
 	// Incomplete is set once an operator has accepted a copy that was empty or
 	// partly filled. A chunk that the unit does not have is then an error, not zeros.
@@ -172,8 +172,8 @@ type Unit struct {
 	// Sources have left the unit, but keep their copies: those may have blocks that
 	// could not be read for the copies that replaced them.
 	Sources []NodeID `cbor:",omitempty"`
-	// Rival is the epoch at which a current copy's server joined while its last process
-	// may still have been running elsewhere, until every gateway has heard of that.
+	// Rival is set when a current copy's server joins while its last process may still be running elsewhere.
+	// It is the epoch of that join, and is cleared once every gateway has heard of it.
 	Rival Epoch `cbor:",omitempty"`
 	// Target is receiving the unit in order to replace Leaving, which is
 	// Primary or Secondary. Target is not a current copy.

@@ -10,15 +10,16 @@ func MaxHead(a, b Head) Head {
 	return a
 }
 
-// Counts reports whether word that the unit's copies once reached a head can be held
-// against them. A head from before an accepted loss cannot, nor one from a later epoch than the record.
+// Counts reports whether a copy that is below this head must be on an old disk, given that the unit once reached
+// it. That does not follow for a head from before an accepted loss, nor from a later epoch than the record's.
 func (u *Unit) Counts(h Head) bool { return h.Epoch >= u.Accepted && h.Epoch <= u.Epoch }
 
 // Raises reports whether such a head counts, and is above Floor.
 func (u *Unit) Raises(h Head) bool { return u.Counts(h) && h.Compare(u.Floor) > 0 }
 
-// ForkedFloor returns a Floor that no disk reaches. It is for copies that were put back and
-// took writes before they were found out, so that only an operator can choose what to lose.
+// ForkedFloor returns a Floor that no disk reaches, so that the unit waits for an operator. It is for copies that
+// were put back to an old state and then took new writes: either history lacks some, and only a person can
+// choose.
 func (u *Unit) ForkedFloor() Head { return Head{Epoch: u.Epoch, Seq: math.MaxUint64} }
 
 // Forked reports whether the unit has such a Floor.

@@ -21,8 +21,8 @@ type Writer struct {
 // Is reports whether two records are of one writer, whatever its generation and gateway.
 func (w *Writer) Is(o Writer) bool { return w.Identity == o.Identity && w.Token == o.Token }
 
-// Fence says which of a volume's writers may never write again. Of two fences
-// of one volume, the one with the higher Horizon shuts out all that the other does.
+// Fence says which of a volume's writers may never write again. Of two fences of one volume, the
+// one with the higher Horizon refuses every writer that the other does.
 type Fence struct {
 	// Horizon is the highest generation that is shut out, unless it is Spared.
 	Horizon Generation

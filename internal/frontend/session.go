@@ -12,8 +12,9 @@ type Session interface {
 	// Closed reports whether the client has closed the connection, even if
 	// requests that it sent before that are still unread.
 	Closed() bool
-	// Probe finds out whether the client still has the connection open. Without
-	// prove it may take a closed connection for alive, but it never costs a goodbye.
+	// Probe finds out whether the client still has the connection open. With prove it is sure, but may
+	// reset a closed connection before the client's last disconnect request has arrived. Without, it
+	// never does that, but may take a closed connection for alive.
 	Probe(ctx context.Context, prove bool) Life
 }
 

@@ -83,7 +83,7 @@ func (g *Gateway) List(client frontend.ClientInfo) (names []string) {
 	return names
 }
 
-// Info implements frontend.Backend. It takes nothing, and so does not tell whether another owns the volume.
+// Info implements frontend.Backend. It registers no writer, and so does not tell whether another owns the volume.
 func (g *Gateway) Info(_ context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
 	v, readOnly, err := g.lookUp(name, callerOf(client))
 	if err != nil {

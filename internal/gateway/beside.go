@@ -21,10 +21,9 @@ const (
 // primary reads it. That saves a round trip, and the question shares a packet
 // with the gateway's other calls to that server.
 //
-// It is as safe as the primary's own asking. The secondary closes its session
-// before any other primary can serve. So if it still follows the session that
-// the primary names, at a moment after the read began, nothing newer than the
-// primary's data had been acknowledged by then.
+// It is as safe as when the primary asks. The secondary closes its session before any other primary can
+// serve. So if it still follows the session that the primary names, at a moment after the read began,
+// nothing newer than the primary's data had been acknowledged by then.
 type beside struct {
 	// unaided is set once an attempt has failed. The primary then confirms.
 	unaided bool

@@ -26,8 +26,8 @@ func (w *writer) submit(j *job) {
 
 // start submits a write's pieces, or fails it. The caller holds w.mu, and releases the job afterwards.
 //
-// A client that closes one connection may repeat its writes on another, and go on to newer
-// ones. A write that is numbered while its connection is still open comes before those.
+// A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones.
+// So a write is started only while its connection is still open, which numbers it before those.
 func (w *writer) start(j *job, began time.Time) {
 	switch {
 	case w.refusal != 0:
@@ -138,10 +138,10 @@ func (w *writer) refuse(why wire.Refusal) {
 
 // finished takes note of a write's end. It reports whether the write has been queued again instead.
 //
-// A plain connection that is fenced stays so. An attach may only have been cut off for a while:
-// it asks the log for a new generation, which it gets if nobody else has owned the volume
-// since. For the same reason it may repeat the write. On a shared volume it may not, since
-// the first attempt may have landed, and another client may have written there after it.
+// A plain connection that is fenced stays so. An attach may only have been cut off for a while, so it
+// asks the log for a new generation. It gets one if nobody else has owned the volume since, and then it
+// is also safe to repeat the write. On a shared volume it is not: the first attempt may have landed,
+// and another client may have written there after it.
 func (w *writer) finished(j *job, code wire.Code) (again bool) {
 	if code != wire.OK && j.numbers != nil {
 		w.doubtful.Store(true)

@@ -67,8 +67,8 @@ type router interface {
 	// answered learns from a reply. It reports whether the piece, if it was
 	// refused, now has a better place to go and need not pause first.
 	answered(p *piece, code wire.Code, header []byte) (again bool)
-	// working returns until when to trust that a slow piece is only waiting its
-	// turn. Its peer has been heard from, and has not refused it, for the time held.
+	// working returns the time until which a slow piece counts as queued at a working peer, and so must not time out.
+	// held is how long that peer has had the piece, while answering pings and not refusing it.
 	working(p *piece, held time.Duration, now time.Time) time.Time
 	// waiting is told, now and then, of all the pieces that are slow.
 	waiting(slow []*piece, now time.Time)
@@ -192,7 +192,7 @@ func (d *dispatcher) replied(p *piece, attempt int, code wire.Code, header []byt
 	return code, false
 }
 
-// recall gives up the attempt in flight. It may still take effect.
+// recall cancels the attempt in flight. It may still take effect.
 func (d *dispatcher) recall(p *piece) {
 	if p.to.peer != nil {
 		p.to.peer.Cancel(p.call)
@@ -237,7 +237,8 @@ func (d *dispatcher) run(ctx context.Context) {
 	d.review(true)
 }
 
-// review re-routes and expires the slow pieces, or all of them after news.
+// review re-routes and expires the slow pieces. With news, which means that
+// the placement has changed, it re-routes them all.
 func (d *dispatcher) review(news bool) {
 	type ending struct {
 		p    *piece

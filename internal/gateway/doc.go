@@ -1,4 +1,4 @@
-// Package gateway turns NBD requests into calls on the units' primaries.
+// Package gateway turns a front end's requests into calls on the units' primaries.
 //
 // An export cuts each request into pieces that lie within one chunk. A writer
 // registers with the log, claims the volume, and has the pieces that write numbered.

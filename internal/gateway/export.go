@@ -38,9 +38,8 @@ func (p *pipeline) newExport(v cluster.Volume, w *writer, s frontend.Session, jo
 	return &export{pipeline: p, volume: v, info: describe(&v, w == nil, joinable), session: s, writer: w}
 }
 
-// describe offers multi-conn only where a second connection cannot write, or is the same
-// writer (joinable). On a shared volume it would be another writer, and nothing could keep a
-// write that was given up on one connection from landing on a newer one from the other.
+// describe offers multi-conn only where a second connection would not be refused as a
+// second writer. joinable means that it would count as the same writer.
 func describe(v *cluster.Volume, readOnly, joinable bool) frontend.Info {
 	return frontend.Info{Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || joinable}
 }

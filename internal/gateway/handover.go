@@ -60,8 +60,9 @@ func (h *handover) pick() *link.Peer {
 	return h.current
 }
 
-// route leaves a piece with the gateway that has it for as long as that answers. But one that is cut
-// off with a deposed primary answers too, and keeps the piece for a deadline. So the piece follows its lane.
+// route leaves a piece with its gateway for as long as that answers. There is one exception. A gateway that is
+// cut off together with a deposed primary also answers, and would keep the piece until its deadline. So a piece
+// moves once the current gateway has been answering others of its flow for leftBehindAfter.
 func (h *handover) route(p *piece) (hop, wire.Code) {
 	leftBehind := p.to.peer != h.current && p.overtakenFor() >= leftBehindAfter
 	if p.to.kind == wire.KindForward && !p.adrift() && !leftBehind {

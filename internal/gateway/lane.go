@@ -19,7 +19,7 @@ const (
 	sweepEvery  = time.Minute
 	// After this many attempts a piece is looking for a route, and not waiting its turn.
 	manyAttempts = 8
-	// An answer shows that its lane has been moving for at most this long.
+	// answerSpans is the most time of movement that one answer is credited with.
 	answerSpans = 500 * time.Millisecond
 )
 
@@ -38,18 +38,19 @@ type lane struct {
 	answered bool
 	// until is when the deadlines of the lane's pieces may pass, at the earliest.
 	until time.Time
-	// earned takes its place for pieces that have had manyAttempts, and is never later. It gains
-	// twice the time that the lane moves, so a route that returns for an instant starts no deadline afresh.
+	// earned replaces until for a piece that has had manyAttempts, and is never later. Such a piece is
+	// looking for a route, and one that works for an instant must not restart its whole deadline. So
+	// earned advances only by twice the time for which answers came.
 	earned, movedAt time.Time
 }
 
-// turn is a piece's part in its lane.
+// turn is what the reviews have seen of one piece.
 type turn struct {
 	lane *lane
 	// When a review first saw the piece under way, and first saw this attempt.
 	since, attemptSince time.Time
 	attempt             int
-	// taken is how long in all a primary that was heard from has held the piece, as of the review at seenAt.
+	// taken is the total time that the piece has spent with a primary that answers pings, as of the review at seenAt.
 	taken  time.Duration
 	seenAt time.Time
 }
@@ -115,7 +116,8 @@ func (l *lane) pop() *piece {
 	return p
 }
 
-// overdue reviews a slow piece that is under way.
+// overdue reports whether a slow piece that is under way must now fail. Under overload it waits for as
+// long as its flow keeps moving, and fails one deadline after the flow stops.
 func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 	w, l, patience := &p.turn, p.turn.lane, p.patience()
 	if w.since.IsZero() {
@@ -166,7 +168,8 @@ func (l *lane) expire(now time.Time, all bool) (ended []*piece) {
 	return ended
 }
 
-// leave gives a piece's room to those that wait. One that cannot be routed is left for the next review to end.
+// leave takes a finished piece out of its flow, and starts those that were queued behind
+// it. One that cannot be routed is left for the next review to end.
 func (d *dispatcher) leave(p *piece) {
 	l := p.turn.lane
 	for l.count(p, -1); len(l.queue) > 0 && !l.full(); {

@@ -14,8 +14,8 @@ import (
 // endedKept is how many writers that have ended an attach still answers for.
 const endedKept = 16
 
-// program is one local process's writer. On a shared volume all of them have the same one.
-// It is its writer's keeper, and its fields belong to whichever of those calls is running.
+// program is the writer of one local process. On a shared volume, all processes have the same one. It
+// implements keeper, whose methods never run at the same time, so its fields need no lock.
 type program struct {
 	*writer
 	a       *Attachment
@@ -141,9 +141,9 @@ func (p *program) owns() error {
 	return err
 }
 
-// ends keeps the token while a file system may still be mounted: if the program wrote and
-// said no goodbye, or if it is the attach that stops. A goodbye from a program that only
-// looked, under another's token, frees nothing.
+// ends decides what the close of the last connection means. The token is kept while a file system may still be
+// mounted: if the program wrote and did not disconnect in order, or if it is the attach that stops. A program
+// that only read, under a token inherited from another, does not free the volume when it disconnects.
 func (p *program) ends(orderly bool) (tell, frees bool) {
 	frees = orderly && !p.inherited
 	interrupted := !orderly && (p.a.stopping.Load() || p.unopened)

@@ -154,10 +154,13 @@ func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 	return false
 }
 
-// working relies on the primary's watchdog, which refuses all of a unit's requests
-// soon after either copy's disk has stopped. A disk that is far behind can look
-// stopped again and again, so old requests that still get answered count too.
-// Such a disk still has a piece for much of the time. One that has mostly been refused or adrift has another trouble.
+// working gives a slow piece more time while its primary seems to be at work on it.
+//
+// The primary's watchdog refuses all of a unit's requests soon after either copy's disk has stopped. So a piece
+// that is held for longer than that is in a queue that moves. A disk that is far behind can look stopped again
+// and again, so it also counts if the primary has lately answered an old request. But that holds only for a piece
+// that has spent a third of its time there: one that has mostly been refused, or had no route, has another
+// trouble.
 func (r *routes) working(p *piece, held time.Duration, now time.Time) time.Time {
 	unit := r.units[p.io.Unit]
 	switch {

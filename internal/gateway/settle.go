@@ -24,8 +24,9 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	return g.settleEarlier(ctx, q, granted)
 }
 
-// settleEarlier has each earlier writer of the client's identity show life, or fences it. A wrong
-// guess costs that writer its connection, and no data. It returns the log's last answer, even with an error.
+// settleEarlier asks whether each earlier writer of the client's identity is still connected,
+// and fences those that are not. A wrong guess costs that writer its connection, and no data.
+// It returns the log's last answer, even with an error.
 func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.Registered) (wire.Registered, error) {
 	settled := map[cluster.Generation]bool{}
 	for {

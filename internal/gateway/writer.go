@@ -27,7 +27,8 @@ type registry interface {
 	Leave(context.Context, wire.Leave) error
 }
 
-// keeper is what an attach adds to a writer: a token that outlasts its generations.
+// keeper is what an attach adds to a writer: a stored token, by which it can
+// get a new generation after a restart or a fence.
 type keeper interface {
 	// register gets a generation in place of the token's last. A refusal is an error.
 	register(context.Context) (wire.Registered, error)
@@ -148,7 +149,7 @@ func (w *writer) awaitLeave() {
 	}
 }
 
-// life finds out whether the writer's client is still there. It is unsure if ctx ends first.
+// life finds out whether the writer's client is still there. It returns Unsure if ctx ends first.
 func (w *writer) life(ctx context.Context, prove bool) wire.Life {
 	waiting, cancel := context.WithTimeout(ctx, frontend.SilentAfter)
 	defer cancel()
@@ -184,11 +185,11 @@ func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool)
 		switch life := s.Probe(ctx, prove); {
 		case life == frontend.Unsure:
 			return wire.Unsure, true
-		case life == frontend.Alive, life != frontend.Ended && w.keeper != nil: // no network hides a close from an attach
+		case life == frontend.Alive, life != frontend.Ended && w.keeper != nil: // an attach's clients are local, so it would have seen a close
 			return wire.Alive, true
 		case life == frontend.Stalled && (!prove || w.volume.Shared && w.unfinished.Load() == 0):
 			return wire.Alive, true
-		case life == frontend.Stalled: // too little to fence it on, or to refuse its return
+		case life == frontend.Stalled: // too little evidence either to fence it or to refuse the new connection
 			return wire.Unsure, true
 		case life == frontend.Silent:
 			if prove && w.volume.Shared { // it will be fenced, and can only reconnect

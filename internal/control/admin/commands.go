@@ -13,7 +13,7 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// The log checks each command against its own state. This file only words them for it.
+// The log checks each command against its own state. This file only turns the API's calls into those commands.
 func (s *Service) handleCommands() {
 	type cmd = placement.Command
 	flip := func(t toggle) *placement.Switch { return &placement.Switch{Name: t.Name, On: t.On} }
@@ -69,7 +69,7 @@ func changeVolume[Args any](s *Service, o op[Args, Volume], word func(Args) plac
 }
 
 func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (placement.Result, error) {
-	// A name or list left empty would word a command that does nothing and succeeds.
+	// A name or list left empty would make a command that does nothing and succeeds.
 	if bytes.Equal(cmd.Encode(), (&placement.Command{Confirmed: cmd.Confirmed}).Encode()) {
 		return placement.Result{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
 	}

@@ -192,7 +192,7 @@ func (c *Client) PauseMoves(ctx context.Context, on bool) (Done, error) {
 	return do(ctx, c, opPauseMoves, toggle{On: on})
 }
 
-// ApproveRack gives or withdraws the leave for a whole rack to evacuate.
+// ApproveRack gives or withdraws permission for a whole rack to evacuate.
 func (c *Client) ApproveRack(ctx context.Context, rack string, on bool) (Done, error) {
 	return do(ctx, c, opApproveRack, toggle{rack, on})
 }

@@ -98,7 +98,7 @@ func (s *Service) viaLeader(ctx context.Context, c Call) Reply {
 	if leader == "" || leader == s.name {
 		return s.asLeader(ctx, c)
 	}
-	// A link re-sends for ever, so stop when the call's addressee is out of office.
+	// A link re-sends for ever, so stop when the manager that was called no longer leads.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

@@ -8,7 +8,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-// census sums up the standings of this manager and those that it has heard.
+// census sums up the answers to hello: what this manager and those that it has heard from hold.
 type census struct {
 	log    cluster.Nonce
 	roster roster // the newest
@@ -33,7 +33,8 @@ func (n *Node) census() census {
 	}
 	members := c.roster.Members
 	if len(members) == 1 {
-		// A disk from before others were added has nobody else to ask but these.
+		// A log with one member may be an old disk from before the others were
+		// added, so ask the managers in the settings too.
 		members = append(rosterOf(0, n.cfg.Managers).without(members[0].Name), members[0])
 	}
 	for _, m := range members {

@@ -14,7 +14,7 @@ import (
 
 const helloTimeout = time.Second
 
-// hello asks another manager for its standing.
+// hello asks another manager for its term, the end of its log and its membership.
 type hello struct {
 	Boot cluster.Nonce
 	Addr string

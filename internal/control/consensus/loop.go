@@ -94,7 +94,8 @@ func (n *Node) tick() {
 	case n.recovery.done && !stalled:
 		n.raft.Tick()
 	case n.timers.quiet > electionTicks:
-		// Without ticks Raft never campaigns, but it would also stay loyal to a dead leader.
+		// Without ticks Raft never campaigns. But it would also never forget a
+		// dead leader, and so refuse to vote for another.
 		_ = n.raft.ForgetLeader()
 	}
 	if n.timers.all%heartbeatTicks == 0 {

@@ -13,14 +13,12 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// Raft is safe only if a manager remembers its votes and the entries that it
-// acknowledged. A disk that was wiped, or put back from an old copy, forgets
-// both and cannot tell. So every start is treated as such a one. The manager
-// ignores Raft until it has a recovery point: a log position that covers every entry
-// committed with its earlier processes' help, and a term that covers their
-// votes. It then follows, but never votes in that term or an earlier one,
-// votes only for logs that reach the recovery point, and campaigns only once its own
-// does. That is how it would act had it forgotten nothing and been further ahead.
+// Raft is safe only if a manager remembers its votes and the entries that it acknowledged. A disk that was wiped,
+// or put back from an old copy, forgets both and cannot tell. So every start is treated as if the disk had
+// forgotten something. The manager ignores Raft until it has a recovery point: a log position that covers every
+// entry committed with its earlier processes' help, and a term that covers their votes. It then follows, but
+// never votes in that term or an earlier one, votes only for logs that reach the recovery point, and campaigns
+// only once its own does. That is how it would act had it forgotten nothing and been further ahead.
 //
 // There are two ways to get a recovery point.
 //

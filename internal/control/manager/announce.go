@@ -63,7 +63,7 @@ func (m *Manager) updateDirectory(old directory) (d directory) {
 	return d
 }
 
-// broadcast wakes all who wait for it. Take next before looking at what it guards.
+// broadcast wakes all who wait for it. Call next before reading the state, or a change in between is missed.
 type broadcast struct {
 	mu sync.Mutex
 	c  chan struct{}

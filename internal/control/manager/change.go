@@ -21,7 +21,7 @@ import (
 // request is a Change that the leader has checked against the state.
 type request struct {
 	placement.Change
-	// moot answers a request in which no claim can be granted any more.
+	// moot, if set, is the answer: the request is out of date, and no claim in it can be granted.
 	moot        *wire.Changed
 	partnerDown bool
 }

@@ -13,8 +13,8 @@ func (m *Manager) noteGeneration(s *placement.State, g cluster.Generation) {
 	}
 }
 
-// checkGeneration has the log overtake a generation that a server holds and it never issued.
-// placement/generation.go says why.
+// checkGeneration raises the log's counter past any generation that a server holds
+// and the log never issued. placement/generation.go says why.
 func (l *leader) checkGeneration() error {
 	g, unissued := cluster.Generation(l.unissued.Load()), false
 	l.View(func(s *placement.State) { unissued = s.Unissued(g) && !s.Restoring() })

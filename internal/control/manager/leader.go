@@ -18,9 +18,9 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// leader is one term as leader. It begins only after this manager has applied
-// every earlier entry, holds all the leader's timers and open questions, and
-// is thrown away with the term. Its proposals enter the log in that term or not at all.
+// leader is this manager during one term as leader. It begins only after every earlier entry has
+// been applied. It holds all the leader's timers and open questions, and is thrown away with the
+// term. Its proposals enter the log in that term or not at all.
 type leader struct {
 	*Manager
 	ctx   context.Context // ends with the term

@@ -47,7 +47,8 @@ func (m *Manager) noteSeen(s *placement.State, from cluster.Identity, of cluster
 		return
 	}
 	for {
-		// An epoch that is merely ahead of this manager may yet become known. One in a gap never will.
+		// Keep the epoch that is likeliest to prove a loss. One that is merely ahead of this
+		// manager may yet become known, but one in a gap never will.
 		old := cluster.Epoch(m.seen.Load())
 		if !s.Knows(old) && (old <= s.Epoch() || e > s.Epoch() && e <= old) || m.seen.CompareAndSwap(uint64(old), uint64(e)) {
 			return

@@ -35,9 +35,9 @@ type round struct {
 
 // witnessed commits a request to write alone if no witness reaches the partner.
 //
-// The asker's word is not enough, because a server that is itself cut off
-// finds every partner unreachable. Its partners are reached, so it is told
-// Busy; they ask about it in turn, and win.
+// The asker's word is not enough, because a server that is itself cut off finds every
+// partner unreachable. The witnesses do reach those partners, so it is told Busy. When the
+// partners ask about it in turn, their requests are granted.
 func (l *leader) witnessed(ctx context.Context, c placement.Change) (wire.Changed, error) {
 	l.mu.Lock()
 	r := l.rounds[c.Partner]
@@ -153,8 +153,8 @@ func (l *leader) question(suspect cluster.NodeID, witnesses []witness) (missed [
 		err  error
 	}
 	answers := make(chan answer, len(witnesses))
-	// The leader has a connection to the suspect, where most witnesses need a
-	// handshake first. It may only acquit: silence towards a manager condemns nobody.
+	// The leader probes too, since it has a connection to the suspect where most witnesses need a handshake first.
+	// Only its success counts: a server that is cut from a manager may be serving well.
 	acquitted := make(chan struct{})
 	var name string
 	l.View(func(s *placement.State) { name = s.Name(suspect) })

@@ -15,7 +15,7 @@ import (
 // MaxAge is how long a report counts as evidence.
 const MaxAge = 3 * wire.ReportEvery
 
-// maxLead is the most of a window that a node may claim has passed before its report.
+// maxLead caps wire.Report.Lead, so that no node can shorten a window by much.
 const maxLead = 500 * time.Millisecond
 
 // Side is the matrix's rows or its columns.

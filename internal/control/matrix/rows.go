@@ -13,10 +13,9 @@ type Row struct {
 	Bad Bits
 	// Damped cells are Bad, or were within the calm time.
 	Damped Bits
-	// Settled cells are Damped, and were still Bad in a report that arrived a
-	// whole window after their trouble began, which is the report's Lead before
-	// they first were. So a blip never settles, even if its reporter then falls
-	// silent, and a flapping cell settles and stays so.
+	// Settled cells are Damped, and have been in trouble for a whole window: a report that arrived that late still
+	// showed them Bad. The window starts the report's Lead before the cell was first Bad. So a blip never settles,
+	// even if its reporter then falls silent, and a flapping cell settles and stays so.
 	Settled Bits
 	// Unknown cells are in no fresh report.
 	Unknown Bits

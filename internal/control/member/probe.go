@@ -20,13 +20,14 @@ func (m *Member) witness(ctx context.Context, _ cluster.Identity, q wire.Witness
 	start, wait := time.Now(), m.cfg.Link.Patience(wire.WitnessWait)
 	probe, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	// Whoever is asking has heard nothing for SuspectAfter, so bytes since then are news.
+	// The asker has heard nothing for SuspectAfter, so anything heard from
+	// the node within that time shows it to be alive.
 	peer := m.peer(n.Name)
 	jammed := peer.WatchForJam(m.View().Settings.SuspectAfter)
 	if peer.Reach(probe) || peer.Trickling() || jammed() {
 		return wire.Witnessed{Reached: true}, wire.OK
 	}
-	// A witness that overslept was itself paused or starved, and saw nothing.
+	// If the wait took much too long, this node was itself paused or starved, and the silence proves nothing.
 	if ctx.Err() != nil || time.Since(start) > wait+wire.WitnessWait/2 || m.cfg.Link.Patience(wire.WitnessWait) > wait {
 		return wire.Witnessed{}, wire.Busy
 	}

@@ -103,19 +103,20 @@ func (a *Allocator) pair() (primary, secondary cluster.NodeID) {
 	return first, second
 }
 
-// Partner chooses a server, in another rack and among those that suit, to hold
-// a copy beside the one on stays. It counts the copy, or returns zero.
+// Partner chooses a server, in another rack and among those that suit, to pair with the
+// copy on the server stays. It counts the copy, or returns zero.
 func (a *Allocator) Partner(stays cluster.NodeID, suits func(*Node) bool) cluster.NodeID {
 	rack, shared := a.state.Node(stays).Rack, a.state.index.server(stays).partners
-	// Strangers who have partners enough are a last resort, but better than a server in trouble.
+	// A server that would gain a new partner, and has enough already, is a last
+	// resort. It is still better than one in trouble.
 	rank := func(c *candidate) int {
 		if shared[c.ID] == 0 && (len(shared) >= Partnerships || len(a.state.index.server(c.ID).partners) >= Partnerships+2) {
 			return 2*c.trouble + 1
 		}
 		return 2 * c.trouble
 	}
-	// Units already shared count a little against a server, or else servers
-	// that fill in step would pair off for good, and each have one partner.
+	// Units already shared count a little against a server. Otherwise servers that fill in step
+	// would always choose each other, and each have only one partner.
 	weight := func(c *candidate) int { return 4*(c.copies+1) + shared[c.ID] }
 	var best *candidate
 	consider := func(c *candidate) {

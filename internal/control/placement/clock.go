@@ -7,12 +7,12 @@ import (
 	"causeway/internal/cluster"
 )
 
-// clock runs cooldowns down. It never runs ahead of real time, which is P5:
+// clock runs cooldowns down. It never runs ahead of real time, so no cooldown ends early:
 //
 //   - Within a term it advances by what that leader's monotonic clock measured.
-//   - A new term adds only the time since its leader took office. Every earlier
-//     term's entry was stamped before that, so nothing is counted twice, and the
-//     time between the last entry and the election is not counted at all.
+//   - A new term adds only the time since its leader was elected. Every earlier term's entry was stamped before
+//     that, so nothing is counted twice, and the time between the last entry and the election is not counted at
+//     all.
 //   - An entry may commit long after it was stamped. So a move's cooldown
 //     starts not at its own stamp, but at the first stamp taken after the move
 //     was applied: its mark.
@@ -47,8 +47,7 @@ func (c *clock) advance(st Stamp) {
 	if now, later := c.at(st); later {
 		c.Now, c.Term, c.Elapsed = now, st.Term, st.Elapsed
 	}
-	// A stamp of an older term may have been read after a newer leader took
-	// office, at a time that Now does not cover.
+	// A stamp of an older term may have been read after a newer leader was elected, at a time that Now does not cover.
 	if st.Term == c.Term && c.unmarked() && st.Seen > c.marked() {
 		c.Marks = append(c.Marks, mark{st.Seen, c.Now})
 	}

@@ -81,7 +81,7 @@ type Command struct {
 // Stamp is the proposing leader's reading of its clocks.
 type Stamp struct {
 	Term uint64
-	// Elapsed is the monotonic time since the leader took office in Term.
+	// Elapsed is the monotonic time since the leader was elected in Term.
 	Elapsed time.Duration
 	// Seen is an epoch that had been applied when the clocks were read.
 	Seen cluster.Epoch

@@ -129,7 +129,7 @@ func (s *State) record(d *Decision) {
 	s.p.Decisions = append(s.p.Decisions, d)
 	s.decisionUnits += len(d.Units)
 	for len(s.p.Decisions) > keptDecisions || s.decisionUnits > keptDecisionUnits && len(s.p.Decisions) > 1 {
-		// Mounts and unmounts are many, so they give way first, but only in the older half.
+		// Mounts and unmounts are many, so those in the older half are forgotten first.
 		at := 0
 		if len(s.p.Decisions) > keptDecisions {
 			at = max(0, slices.IndexFunc(s.p.Decisions[:keptDecisions/2], func(d *Decision) bool { return d.Action == ActionOwn || d.Action == ActionFree }))

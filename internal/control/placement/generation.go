@@ -16,11 +16,10 @@ func (t *txn) generation(v cluster.VolumeID) error {
 	return nil
 }
 
-// A workstation that runs `causeway attach` stamps its own writes, so it can
-// make a generation up, and a unit would then refuse every writer below that one.
-// To check each with the log would make changing gateways need the managers.
-// Instead the servers report the highest that they hold, and the counter overtakes
-// it. Gateways refuse one above the Ceiling, so the counter cannot be run out.
+// A workstation that runs `causeway attach` stamps its own writes, so it can make a generation up. A unit would
+// then refuse every writer below that one. Checking each generation with the log would make a change of gateway
+// depend on the managers. Instead the servers report the highest that they hold, and the log raises its counter
+// past it. Gateways refuse one above the Ceiling, so the counter cannot be exhausted.
 
 // headroom is how far above the counter, as a gateway last heard it, a workstation's generation may be.
 const headroom = 2 * MaxLeap

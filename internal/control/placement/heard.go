@@ -18,8 +18,8 @@ import (
 // first, and names the second in its requests, which the first refuses. Only
 // then does the second ask the gateways for writes that it lacks.
 //
-// A copy of a pair needs its partner's consent, which the partner gives to one
-// process at a time. So a pair is contested only if both servers were doubled.
+// A copy of a pair needs its partner's consent, which the partner gives to one process at a
+// time. So a pair is contested only if both servers may have two processes.
 
 // Heard is what the leader has learnt from the nodes' reports.
 type Heard struct {

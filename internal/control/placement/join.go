@@ -77,7 +77,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 	case n.Role != j.From.Role:
 		return nil, fmt.Errorf("%s is already the name of a %s: remove that one, or choose another name", name, n.Role)
 	case slices.Contains(n.Over, j.Boot):
-		// Taken at its word, a late Join would look like an old disk, and shut out the process that runs.
+		// A Join that arrives late would look like an old disk, and shut out the process that runs.
 		return nil, fmt.Errorf("%s has been started again since this process began: stop one of the two", name)
 	}
 	if server && j.Rack != n.Rack {
@@ -144,7 +144,7 @@ func (t *txn) boot(n *Node, j *Join) {
 		case (u.Lost || u.Lacking) && u.Primary == n.ID && slices.Contains(j.Earlier, u.LostBoot):
 			// The starts since then served nothing, so it does not matter that this disk missed them.
 			if u.Lost {
-				// It may still be a snapshot from that start, so it must first satisfy the witnesses.
+				// It may still be a snapshot from that start, so it must first reach the floor and the gateways' receipts.
 				t.edit(u, func() { u.Lost, u.Lacking = false, true })
 				found++
 			}
@@ -177,9 +177,9 @@ func (t *txn) boot(n *Node, j *Join) {
 	t.decide(d)
 }
 
-// loseCopy stops counting a server's copy, whose data was last seen in the
-// process boot, and reports whether that lost the unit. Even a stale copy or a
-// target takes a new epoch, so that no word of its having caught up can commit.
+// loseCopy stops counting a server's copy, whose data was last seen in the process boot, and
+// reports whether that lost the unit. Even a stale copy or a target takes a new epoch, so that
+// no Rejoin or FinishMove that is on its way can commit.
 func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost bool) {
 	t.edit(u, func() {
 		switch {

@@ -13,12 +13,12 @@ import (
 
 // Ownership is who may write to a volume.
 //
-// Two mounts of one file system each trust their own cache, so a volume that is
-// not shared has one owner at a time, and nobody may write on the strength of
-// what it read before another wrote. Both follow from one rule: whenever a
-// writer in Writers ends, the fence rises above every generation issued so far.
-// Only a generation above the fence can become the owner, so only a writer that
-// registered after the last one had ended.
+// Two mounts of one file system each trust their own cache. So a volume that is not shared has one owner at a
+// time, and a client that opened it before another wrote may not write: its cache is out of date.
+//
+// Both follow from one rule: whenever a writer in Writers ends, the fence rises above every
+// generation issued so far. Only a generation above the fence can become the owner, and so
+// only a writer that registered after the last one had ended.
 //
 // The log does not judge whether a writer is alive. A gateway that guesses
 // wrong costs that writer its connection, and never lets two write.

@@ -12,10 +12,9 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Copies are kept apart by the names of racks, so one rack under two names, or
-// one machine in two racks, can hold both copies of a unit. A server that would
-// bring either about is refused. What the log has recorded already is let be,
-// since its data must be served, and RackWarnings tells of it.
+// Copies are kept apart by the names of racks, so one rack under two names, or one machine in two racks, can hold
+// both copies of a unit. A server that would bring either about is refused. One that the log has already recorded
+// is still admitted, since its data must be served, and RackWarnings reports it.
 
 var rackPart = regexp.MustCompile(`[0-9]+|[^0-9]+`)
 

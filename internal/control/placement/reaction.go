@@ -42,8 +42,8 @@ func (t *txn) editMoves(refs []Ref, applies func(*Unit) bool, change func(*Unit)
 	}
 }
 
-// startMove is where P5 is kept: a move inside the cooldown starts only if the
-// log itself shows the lost disk or the operator's request that excuses it.
+// startMove enforces the cooldown. A move inside it starts only if the log itself shows
+// the lost disk, or the operator's request, that excuses it.
 func (t *txn) startMove(m Move) {
 	u := t.at(m.Ref)
 	if u == nil || t.p.Switches.MovesPaused || !t.Movable(u, m.Leaving, m.Target) {
@@ -159,7 +159,7 @@ func (t *txn) followVerdicts() {
 		}
 	}
 
-	// Some gateway that is not down always stays open: the one accused last.
+	// Never fence every gateway that is up: the one with the newest verdict stays open.
 	open := 0
 	for _, n := range t.p.Nodes {
 		if n.Role == cluster.Gateway && !n.Removed && !want[n.ID].down {

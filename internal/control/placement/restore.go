@@ -131,7 +131,7 @@ func (s *State) leftOut(j *Join) bool {
 // restoration is the work of one Rebuild.
 type restoration struct {
 	*txn
-	// before is the state as the backup had it. Only its counters are its own.
+	// before is the state as the backup had it. It is a shallow copy, so only its counters keep their old values.
 	before  *State
 	catalog *wire.Catalog
 	anyGone bool

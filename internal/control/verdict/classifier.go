@@ -18,7 +18,7 @@ type Classifier struct {
 	records     map[Key]*record
 	// pending holds when each fault without a verdict was first seen.
 	pending map[Key]time.Duration
-	// asksPaidAt is when the sweeps asked for so far will have been paid for.
+	// asksPaidAt rate-limits sweeps: each one pushes it askCost further into the future.
 	asksPaidAt time.Duration
 	// ended holds the verdicts that ended or let nodes go within the last window.
 	ended  []ending
@@ -30,12 +30,13 @@ func New(now time.Duration) *Classifier { return &Classifier{last: now} }
 
 // round is one classification.
 //
-// It applies the table of verdicts to three readings of the matrix. In sure,
-// only settled cells are cut. In seen, so are those still within their windows.
-// In possible, so are the unknown ones. A node or link is blamed only if sure
-// and possible agree, so blame holds however the young and unknown cells turn
-// out, and a cell that cannot change a verdict cannot delay it. A verdict is
-// lifted only when even possible does not bear it out.
+// The matrix is never complete: some cuts are too new to trust, and some cells are in no report. So a
+// round looks for faults in three readings of it. In sure, only settled cells count as cut. In seen, so do
+// those still within their windows. In possible, so do the unknown ones.
+//
+// A node or link is blamed only if sure and possible agree. So blame holds however the new and
+// unknown cells turn out, and a cell that cannot change a verdict cannot delay it. A verdict is
+// lifted only when even possible no longer shows its fault.
 type round struct {
 	*Classifier
 	*fleet
@@ -47,7 +48,7 @@ type round struct {
 	index    map[Key]int // into standing
 
 	reporters []*matrix.Node // whose reports are not overdue
-	// fading nodes may be about to be down.
+	// fading nodes are silent and missed, but not yet judged down.
 	down, fading nodeSet
 	// afresh nodes are down or just back: their cells' windows start again after this round.
 	afresh []*matrix.Node
@@ -62,7 +63,7 @@ type round struct {
 
 // Classify advances the matrix to now and judges it. Call it about every 100 ms.
 func (c *Classifier) Classify(now time.Duration, m *matrix.Matrix, s cluster.Settings, standing []cluster.Verdict) Result {
-	// A leader that was paused knows as little of the gap as a new one.
+	// A leader that was paused saw nothing meanwhile, so it starts again like a new one.
 	if !c.watching || now-c.last > max(s.Window, overdue) {
 		*c = Classifier{start: now, watching: true, records: map[Key]*record{}}
 		for _, n := range m.Side(servers) {
@@ -136,12 +137,12 @@ func (r *round) read() {
 // doubts returns the nodes that might escape blame if only some of the unknown
 // cells are cut, even though they are blamed when all or none are.
 func (r *round) doubts() nodeSet {
-	// More nodes may then stand alone than the brake allows.
+	// More nodes may turn out to be at fault by themselves than the brake allows.
 	own := r.possible.count(r.live.without(r.seen.heavy))
 	crowded := r.overBrakes(r.live.where(func(side matrix.Side, i int) bool {
 		return r.alone(side, own[side][i], r.seen.shared[side][i])
 	}))
-	// Or a neighbour may be at the edge of a block.
+	// Or a node that it misses may turn out to be at the edge of a block, and draw it in.
 	seen, possible := r.seen, r.possible
 	sureOwn := seen.count(r.live.without(possible.heavy))
 	unsure := possible.count(possible.heavy.where(func(side matrix.Side, i int) bool {

@@ -19,13 +19,14 @@ const (
 
 // inquiry tests a suspect before it is blamed.
 //
-// Blame rests on the nodes that it misses being otherwise well connected, and
-// on idle links that knowledge may be older than the fault. Nor is it enough to
-// probe them afresh: if a whole block flaps, the probes may fall between two
-// outages, while the suspect's cells still show the last one. So each checker
-// probes its link to the suspect in the same sweep as its other links. If the
-// fault has paused, that link comes up, and the checker confirms nothing. If it
-// is wider than the suspect, the checker turns out to miss many itself.
+// A node is blamed because the nodes that it misses are otherwise well connected. But idle
+// links are probed slowly, so that knowledge may be older than the fault. A few of those
+// nodes, the checkers, therefore probe all their links again.
+//
+// Each must probe its link to the suspect in the same sweep. Otherwise, if a whole block flaps, the
+// probes could fall between two outages while the suspect's cells still showed the last one. As it is,
+// if the fault has paused, that link comes up and the checker confirms nothing. If the fault is wider
+// than the suspect, the checker turns out to miss many itself.
 type inquiry struct {
 	open     condition
 	checkers []checker
@@ -36,8 +37,7 @@ type inquiry struct {
 
 type checker struct {
 	*matrix.Node
-	// sweptAt is when it was first asked to sweep since it last had no
-	// complaint of the suspect, or zero.
+	// sweptAt is when it was first asked to sweep. It returns to zero whenever its link to the suspect is good.
 	sweptAt time.Duration
 }
 
@@ -69,7 +69,7 @@ func (r *round) inquire() {
 	}
 }
 
-// appoint replaces the checkers that can no longer speak for a well-connected node.
+// appoint replaces each checker that has fallen silent, reaches the suspect again, or misses many itself.
 func (r *round) appoint(q *inquiry, n *matrix.Node) {
 	unfit := func(far *matrix.Node) bool { return !r.seen.cut(n, far) || r.silent(far) || r.seen.heavy.has(far) }
 	q.checkers = slices.DeleteFunc(q.checkers, func(c checker) bool { return unfit(c.Node) })
@@ -87,19 +87,18 @@ func (r *round) appoint(q *inquiry, n *matrix.Node) {
 	}
 }
 
-// confirmed reports whether a suspect's checkers have all swept, and found only
-// it. Some faults show at one end only, such as a rule against new connections.
-// Those are confirmed by a calm time of sweeps: a fault that keeps its cells
-// damped cannot have paused for all of it.
+// confirmed reports whether a suspect's checkers have all swept, and found only it. Some faults show at one end
+// only, such as a firewall rule against new connections, so no checker sees them. Those are confirmed once the
+// inquiry has lasted for Settings.Calm: if the fault had paused for that long, its cells would have cleared.
 func (r *round) confirmed(n *matrix.Node) bool {
 	q := &r.lives[n.ID].inquiry
 	awaited := func(c checker) bool { return c.sweptAt == 0 || c.At < c.sweptAt+answerTime }
 	return len(q.checkers) > 0 && !slices.ContainsFunc(q.checkers, awaited) || q.open.on && r.now-q.open.since >= r.settings.Calm
 }
 
-// ripe reports whether many of a gateway's cuts were first reported a whole
-// window ago. A fence gets no credit for the time that they took to notice, so
-// a rule that is spreading has that long to reach a second gateway.
+// ripe reports whether many of a gateway's cuts were first reported a whole window ago. Unlike for
+// other verdicts, the time that they took to notice does not count. So a fault that is spreading has a
+// full window to reach a second gateway before the first is fenced.
 func (r *round) ripe(n *matrix.Node) bool {
 	if n.Side == servers {
 		return true
@@ -113,10 +112,10 @@ func (r *round) ripe(n *matrix.Node) bool {
 	return count >= r.many[gateways]
 }
 
-// entangled reports whether a gateway may be only the best-seen part of a block.
-// Busy links feel outages that are too brief for a sweep to find, and stay
-// impaired in between. So unless the checkers find a plain cut, or the gateway
-// misses most servers, few of its servers may have trouble with anyone else.
+// entangled reports whether a gateway may be just the most visible part of a block. A busy gateway
+// notices outages that are too brief for a sweep to find, and its links stay impaired between them. So
+// it is blamed only if the checkers find a plain cut, or it misses most servers, or few of the servers
+// that it misses have trouble with any other gateway.
 func (r *round) entangled(n *matrix.Node) bool {
 	if n.Side == servers || 2*r.seen.misses[gateways][n.Index] > r.live[servers].Count() {
 		return false

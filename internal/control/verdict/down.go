@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// overdue is the age at which a report has missed its successor.
+	// overdue is the age of a node's last report at which the next is late.
 	overdue = wire.ReportEvery * 5 / 4
-	// panelSize is how many witnesses look for a detour to a silent node. An
-	// idle link has no reason to, and all of them doing so would be a storm.
+	// panelSize is how many witnesses are asked to look for a detour to a silent node. An idle link
+	// would not look by itself, and asking every node would cause a storm.
 	panelSize = 5
 	// panelEvery is how often they are asked. It is less than a link's probe lasts.
 	panelEvery = time.Second
@@ -143,10 +143,9 @@ func (r *round) judgeLives() {
 	}
 }
 
-// A node is down only on others' word: its silence towards this manager is
-// needed too, but alone it proves nothing. While that word is coming in, the
-// node's cells look just like a server or gateway fault, so they are kept from
-// settling anything.
+// judgeLiveness decides whether one node is down. It must have stopped reporting, but that alone proves
+// nothing: other nodes must also fail to reach it. Until they have said so, its cells look just like a
+// server or gateway fault, so they are kept from settling any verdict.
 func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	p := &r.lives[n.ID]
 	if n.Report != nil && n.At > p.missed.since {
@@ -161,7 +160,7 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	}
 	unseen := suspect && t.up == 0 && t.cut > 0
 	due := p.missed.since + r.settings.Window
-	// Once the panel has spoken it can rest: the node will report if it returns.
+	// Once the node is judged down, the panel stops looking: the node will report if it returns.
 	if p.gone = p.gone && unseen; suspect && !p.gone {
 		lost, at := r.pollPanel(n, p)
 		p.lost.set(lost, r.now)
@@ -192,7 +191,7 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	}
 	r.down[n.Side].Put(n.Index, committed || p.gone)
 
-	// Links that failed twice go on calling themselves impaired for a while.
+	// After an absence or a restart, a node's links report themselves impaired for a while. That is no new fault.
 	if committed || p.joined != 0 && p.joined != n.Joined {
 		p.excusedUntil = r.now + r.settings.Calm
 	}

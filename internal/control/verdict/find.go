@@ -69,7 +69,7 @@ func (r *round) remnant(v cluster.Verdict) bool {
 	return slices.ContainsFunc(r.ended, func(e ending) bool { return absorbs(e.Verdict, v) })
 }
 
-// weighed reports whether it is known if a node misses many.
+// weighed reports whether enough cells are known to say whether a node misses many.
 func (r *round) weighed(n *matrix.Node) bool { return r.sure.heavy.has(n) == r.possible.heavy.has(n) }
 
 // stands returns the position of a committed verdict that this round has not ended.
@@ -125,7 +125,8 @@ func (r *round) findBlame(n *matrix.Node, wait func(cluster.Verdict)) bool {
 		return stands
 	}
 	v := r.blame(r.seen, n)
-	// Count for the node only what is certain, and against that all that is possible.
+	// Take the reading that is kindest to the node: count only its certain cuts to
+	// well-connected nodes, but every possible cut to others.
 	settled := r.sure.blamed.has(n) && r.possible.blamed.has(n) && !r.doubtful.has(n) && (stands || r.confirmed(n) && r.ripe(n) && !r.entangled(n)) &&
 		r.alone(n.Side, r.activeCuts(n, r.live.without(r.possible.heavy)), r.possible.shared[n.Side][n.Index]) && !r.remnant(v)
 	switch {
@@ -148,10 +149,9 @@ func (r *round) bad(a, b *matrix.Node) bool {
 	return r.live.has(a) && r.live.has(b) && r.m.Rows()[a.Index].Bad.Has(b.Index)
 }
 
-// revise returns what a committed verdict should now name, and whether to
-// restate it. It gains nodes at most twice a window. It loses a node only when
-// that has been out of even the possible reading for a calm time. So a storm's
-// verdict changes seldom, and missing reports release nobody.
+// revise returns the nodes that a committed verdict should now name, and whether to commit it again. It gains
+// nodes at most twice a window, so a storm adds few entries to the log. It loses a node only once even the
+// possible reading has left that out for Settings.Calm, so missing reports release nobody.
 func (r *round) revise(v, sure, seen, possible cluster.Verdict) (cluster.Verdict, bool) {
 	rec := r.records[KeyOf(v)]
 	shrink := r.now-rec.wholeAt >= r.settings.Calm

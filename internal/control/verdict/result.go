@@ -1,5 +1,13 @@
-// Package verdict names the faults that the matrix shows. It is pure: the
-// matrix, the committed verdicts and the time go in, and a Result comes out.
+// Package verdict names the faults that the matrix shows. It is pure: the matrix, the
+// committed verdicts and the time go in, and a Result comes out.
+//
+// A node "misses" another when their direct link is cut or impaired. One bad cell is a link fault. A row
+// or column with many is the fault of that server or gateway. Many rows crossing many columns are a
+// "block": no single node explains it, so it gets the ambiguous verdict, which "holds" its nodes and
+// blames none. A node that nobody reaches, even by a detour, is down.
+//
+// shape.go finds those patterns, classifier.go allows for cells that are new or unknown, confirm.go tests a
+// suspect, down.go judges who is down, review.go lifts verdicts, and sweep.go asks for probes.
 package verdict
 
 import (
@@ -45,7 +53,7 @@ type State uint8
 
 // The states.
 const (
-	// Unproven: the fault is not seen now, but there is no evidence to lift it. Start nothing dear.
+	// Unproven: the fault is not seen now, but there is no evidence to lift it. Start no costly reaction.
 	Unproven State = iota
 	// Holds: this leader sees the fault too.
 	Holds

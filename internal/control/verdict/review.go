@@ -11,9 +11,9 @@ import (
 	"causeway/internal/control/matrix"
 )
 
-// lingerPerLink is how much longer a link verdict stands for each other one, up
-// to maxLinger calm times. One link is lifted as soon as it is calm, while
-// hundreds that flap slowly do not fill the log with their comings and goings.
+// A link verdict is lifted lingerPerLink later for each other link verdict that stands, up
+// to maxLinger times Settings.Calm. So a single link is cleared as soon as it is calm,
+// while hundreds that flap slowly do not fill the log.
 const (
 	lingerPerLink = 100 * time.Millisecond
 	maxLinger     = 4
@@ -24,9 +24,9 @@ type record struct {
 	verdict cluster.Verdict
 	// changedAt is when it was first seen as it is now.
 	changedAt time.Duration
-	// possibleAt is when the fault last may have been there. doubtAt is when
-	// that last rested on young or unknown cells, which bring no calm time of
-	// their own.
+	// possibleAt is when the fault last may have been there, and doubtAt when that last
+	// rested on new or unknown cells. A settled cell clears only after a calm time, but
+	// those clear at once, so the calm time runs from doubtAt.
 	possibleAt, doubtAt time.Duration
 	// wholeAt is when all the nodes that it names were last still part of it.
 	wholeAt time.Duration
@@ -101,7 +101,7 @@ func (r *round) review() {
 	}
 }
 
-// bears reports whether a reading bears a verdict out, or has a wider one in its place.
+// bears reports whether a reading still shows a verdict's fault, or a wider one that includes it.
 func (r *round) bears(s *shape, v cluster.Verdict, server, gateway *matrix.Node) bool {
 	switch {
 	case server != nil && gateway != nil:

@@ -36,7 +36,8 @@ func newFleet(m *matrix.Matrix, live nodeSet, s cluster.Settings) *fleet {
 	return f
 }
 
-// shape is the table of verdicts applied to one graph, with no regard to time.
+// shape is the faults that one set of cuts shows, with no regard to
+// time. docs/verdicts.md has the rules as a table.
 type shape struct {
 	*graph
 	// misses counts each node's cuts, and shared those whose far end is heavy.
@@ -47,9 +48,9 @@ type shape struct {
 	blamed nodeSet
 	// braked nodes would be blamed, if there were fewer of them.
 	braked nodeSet
-	// block nodes are heavy, and neither stand alone nor are explained by one that does.
+	// block nodes miss many, but no single node's fault explains it: neither their own nor another's.
 	block nodeSet
-	// core nodes are deep in a block.
+	// core nodes miss many within their block and few outside it. The rest of the block is its edge.
 	core nodeSet
 	// held nodes, the block and those that it draws in, are the ambiguous verdict.
 	held nodeSet
@@ -75,7 +76,8 @@ func (f *fleet) shapeOf(g *graph) *shape {
 	s.braked = f.overBrakes(alone)
 	alone = alone.without(s.braked)
 
-	// One row may cross one column by chance. More are the first strokes of a block.
+	// One faulty server and one faulty gateway may coincide by chance. A node
+	// that misses more such nodes is the start of a block.
 	toAlone := g.count(alone)
 	alone = alone.where(func(side matrix.Side, i int) bool { return toAlone[side][i] <= 1 })
 	// The other heavy nodes are in a block, unless they miss many only by
@@ -83,9 +85,9 @@ func (f *fleet) shapeOf(g *graph) *shape {
 	s.block = s.heavy.without(alone).where(func(side matrix.Side, i int) bool {
 		return s.misses[side][i] > f.many[side] || toAlone[side][i] != 1
 	})
-	// A node deep in a block may have a few other cuts, which stay faults of their
-	// own. One at its edge may be all that has been seen of it so far: it brings
-	// in all that it misses, even a node that seemed to be alone, and so does that.
+	// A node in a block's core may have a few other cuts, which stay faults of their own. But a node at its edge may
+	// be all that has been seen so far of a larger block. So every node that it misses is held too, even one that
+	// seemed to be at fault by itself, and so is every node which that one misses.
 	toBlock := g.count(s.block)
 	edge := s.block.where(func(side matrix.Side, i int) bool {
 		return toBlock[side][i] < f.many[side] || own(side, i) >= f.many[side]

@@ -11,8 +11,8 @@ import (
 const (
 	// askEvery is the least time between two requests to check a node's new cuts.
 	askEvery = 500 * time.Millisecond
-	// Each node asked is a reply for the leader to take. New cuts are checked
-	// only while the asks stay within one per askCost, after a burst of askBurst.
+	// Every node that is asked sends the leader a reply, so the checks of new cuts are
+	// rate-limited: one per askCost, after a burst of askBurst.
 	askCost  = 5 * time.Millisecond
 	askBurst = 600
 	// askFor is how many cuts such a request names. Finding one makes the node

@@ -12,7 +12,8 @@ import (
 	"causeway/internal/frontend/nbd/proto"
 )
 
-// A server cannot ask an NBD client anything, but it can ask the client's TCP, in two ways.
+// NBD has no ping, so a server cannot ask whether its client is still
+// there. It can ask the client's TCP, in two ways.
 //
 // An open socket acknowledges new bytes. One that was closed or shut down, or whose
 // host has restarted, answers them with a reset (RFC 9293, 3.6.1). That is proof. The
@@ -99,7 +100,7 @@ func (c *conn) ask(ctx context.Context, prove bool) frontend.Life {
 		case !prove:
 			return frontend.Alive
 		default:
-			// The order matters: a request either is counted here, or finds the debt.
+			// The order matters: a request either is counted here, or finds owesProof set.
 			if c.session.owesProof.Store(true); c.holding().requests == 0 {
 				return frontend.Alive
 			}
@@ -117,14 +118,14 @@ func pause(ctx context.Context, began time.Time) bool {
 	return wait.Sleep(ctx, min(firstLook+time.Since(began)/4, slowest))
 }
 
-// catchUp waits until all that the client has sent has been read, in case it ends with a goodbye.
-// It reports whether the connection goes on. A client that never lets up is taken to.
+// catchUp waits until all that the client has sent has been read, in case it ends with a goodbye. It
+// reports whether the connection goes on. It does for a client that never stops sending.
 func (c *conn) catchUp(ctx context.Context) bool {
 	for began, wasIdle := time.Now(), false; ; {
 		idle := c.idle.Load() && !proto.Unread(c.socket)
 		if c.over.Load() || proto.Ended(c.socket) {
 			return false
-		} else if idle && wasIdle || time.Since(began) >= catchUpWait || !pause(ctx, began) { // twice, since the reader may have had a header in its hands
+		} else if idle && wasIdle || time.Since(began) >= catchUpWait || !pause(ctx, began) { // twice, since the reader may have read a header and not yet acted on it
 			return true
 		}
 		wasIdle = idle

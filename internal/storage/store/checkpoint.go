@@ -40,9 +40,9 @@ func (c *committer) startCheckpoint() {
 	}()
 }
 
-// brake holds a batch back while a slow checkpoint runs, the longer the further
-// the journal is past its turn, from 0 to 1. At 1 every write stops until the
-// checkpoint ends, which partners would take for a hung disk.
+// brake slows writes down gradually while a slow checkpoint runs. Otherwise the journal would fill and
+// every write would stop until the checkpoint ended, which partners would take for a hung disk. past is
+// how far the journal is beyond its usual size: at 1 it is full.
 func (c *committer) brake(past float64, size int64) {
 	if past <= 0 || c.checkpointed == nil {
 		return

@@ -8,9 +8,8 @@ import (
 	"causeway/internal/storage/disk"
 )
 
-// A journal file takes its turn for a sixteenth of the data stored, within
-// these limits, and for twice that if the checkpoint is slow. Longer turns
-// make fewer checkpoints and longer restarts.
+// The two journal files take turns. One is written until it holds a sixteenth of the data stored, within these
+// limits, or twice that if the checkpoint is slow. Longer turns make fewer checkpoints and longer restarts.
 const (
 	minTurn = 4 << 20
 	maxTurn = 128 << 20

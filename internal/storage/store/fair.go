@@ -6,11 +6,11 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Units share the disk evenly, by bytes. In order of arrival, a quiet volume
-// would wait for a busy one's whole backlog; and under overload a primary could
-// hear nothing from a working secondary for so long that it went on without it.
+// Units share the disk evenly, by bytes, through fair queueing. In order of arrival, a quiet volume
+// would wait for a busy one's whole backlog. Under overload, a primary could also hear nothing from
+// a working secondary for so long that it went on without it.
 
-// rank is a time on a clock that runs in bytes served to each waiting unit.
+// rank is fair queueing's virtual time. It advances by the bytes served to each waiting unit.
 type rank uint64
 
 // fairness gives each task the rank at which it would end if the units shared the disk evenly.

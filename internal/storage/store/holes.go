@@ -15,9 +15,12 @@ func (r *record) worthStaging() bool {
 	return r.Kind == Write && r.Length >= minStaged && !r.whole() && (r.Offset|r.Length)%int64(os.Getpagesize()) == 0
 }
 
-// holesFor reports whether t's blocks, which are holes in its chunk c, stay
-// untouched until t's turn, in a slot that is known now. If the chunk will
-// still be absent then, placed is false and t needs a place of its own.
+// holesFor reports whether task t may be written straight into its slot. Its blocks are holes in its chunk c
+// now, so it may if no earlier task will touch them, and the slot is already known. If the chunk will still
+// be absent at t's turn, placed is false and t needs a place of its own.
+//
+// The caller must have held the queue's lock since it looked c up. Then every task that c
+// does not reflect is still in the queue, and is looked at here.
 //
 // It needs the queue's lock, held since c was looked up. So any task that c
 // does not reflect is among those that are looked at here.
@@ -55,7 +58,7 @@ func (s stagedRuns) note(n int, r *record, e effect) {
 	}
 }
 
-// spare takes the blocks that were staged later out of the n-th record and its effect.
+// spare keeps the n-th record of a replay, and its effect, away from the blocks that a later record staged.
 func (s stagedRuns) spare(n int, r *record, e *effect) {
 	var later Mask
 	for _, run := range s[e.slot] {

@@ -27,8 +27,8 @@ const (
 	indexStep = 64 << 10
 )
 
-// manifest is the root of the store. It is replaced atomically, after all that
-// it names is durable, so whatever differs from it is damage and never a torn write.
+// manifest is the root of the store. It is replaced atomically, after all that it names is durable,
+// so a file that does not match it shows damage, and never a torn write.
 type manifest struct {
 	// generation names the index file. It is zero while the store is being made.
 	generation uint64

@@ -19,7 +19,7 @@ const (
 	indexShare = 8192
 	// ballastStep is the least that is cut off the ballast at a time.
 	ballastStep = 128 << 10
-	// maxHeadroom bytes of the file system are given to no data that can be refused.
+	// maxHeadroom bounds the free room that is kept back: new data is refused before it would use that.
 	maxHeadroom = 64 << 20
 	// lastRoom is kept for the checkpoints of the ops that were accepted.
 	lastRoom = 256 << 10
@@ -76,13 +76,16 @@ func (sp *space) available() int64 {
 	return room - min(maxHeadroom, sp.total.Load()/16)
 }
 
-// utmost returns the room that the headroom and the ballast would add up to, less lastRoom.
+// utmost returns all the room that could be had, by using the headroom and the ballast too, less lastRoom.
 func (sp *space) utmost() int64 { return sp.unpromised() + sp.ballastSize.Load() - lastRoom }
 
-// roomy reports whether the file system has room for what is merely useful.
+// roomy reports whether the file system has so much room that some may be spent on speed.
 func (sp *space) roomy() bool { return sp.available() > min(maxMargin, sp.total.Load()/8) }
 
-// admits reports whether an op may add growth bytes to the data.
+// admits reports whether an op may add growth bytes to the data. An ordered op is one that a primary has
+// already put in a unit's order. The other copy may have applied it, so a refusal would leave the two
+// unequal. It may therefore use the headroom, and all the ballast that overwrites do not need. Primaries
+// order no more such ops once they hear of Usage.Full.
 //
 // An ordered op has its place in a unit's order, so another copy may have taken it, and a
 // refusal would leave the two unequal. It may use the headroom, and the ballast but for what
