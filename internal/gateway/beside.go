@@ -94,7 +94,7 @@ func (d *dispatcher) half(p *piece, attempt int, note func()) {
 	defer data.Release()
 	agreed, receipt := b.primary == b.secondary, d.receipts[p.io.Unit]
 	if p.to = (hop{}); agreed {
-		p.turn.lane.answered = true
+		p.turn.flow.answered = true
 		d.remove(p)
 	} else {
 		b.unaided = true

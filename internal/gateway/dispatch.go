@@ -81,7 +81,7 @@ type dispatcher struct {
 
 	mu                      sync.Mutex
 	pieces                  []*piece // under way
-	lanes                   lanes
+	flows                   flows
 	receipts                receipts
 	asleep                  bool
 	stopped                 bool
@@ -89,7 +89,7 @@ type dispatcher struct {
 }
 
 func newDispatcher(r router) *dispatcher {
-	return &dispatcher{router: r, receipts: receipts{}, wake: make(chan struct{}, 1), lanes: lanes{units: map[cluster.UnitID]*[2]lane{}}}
+	return &dispatcher{router: r, receipts: receipts{}, wake: make(chan struct{}, 1), flows: flows{units: map[cluster.UnitID]*[2]flow{}}}
 }
 
 // retriable sorts the codes by the gateway's next move.
@@ -99,7 +99,7 @@ func retriable(code wire.Code) bool {
 
 func (d *dispatcher) submit(p *piece) {
 	d.mu.Lock()
-	if !d.lanes.enter(p) {
+	if !d.flows.enter(p) {
 		d.mu.Unlock()
 		return
 	}
@@ -174,7 +174,7 @@ func (d *dispatcher) replied(p *piece, attempt int, code wire.Code, header []byt
 	again := d.router.answered(p, code, header)
 	p.to.peer = nil // it has answered
 	if !retriable(code) {
-		p.turn.lane.answered = true
+		p.turn.flow.answered = true
 		d.remove(p)
 		return code, true
 	}
@@ -252,13 +252,13 @@ func (d *dispatcher) review(news bool) {
 		d.sparedUntil = now.Add(reprieve)
 	}
 	d.reviewedAt = now
-	d.lanes.sweep(now)
+	d.flows.sweep(now)
 	for i := len(d.pieces) - 1; i >= 0; i-- { // backwards, since remove moves the last
 		p, code := d.pieces[i], wire.OK
 		isSlow := now.Sub(p.began) >= reviewEvery
 		switch {
 		case d.stopped, isSlow && d.overdue(p, now) && now.After(d.sparedUntil):
-			for _, queued := range p.turn.lane.expire(now, d.stopped) {
+			for _, queued := range p.turn.flow.expire(now, d.stopped) {
 				ended = append(ended, ending{queued, wire.TimedOut})
 			}
 			d.remove(p)

@@ -13,7 +13,7 @@ const (
 	leaveAfter = 60 * time.Millisecond
 	// stayAtLeast keeps a burst of refusals from skipping over good gateways.
 	stayAtLeast = 20 * time.Millisecond
-	// leftBehindAfter is how long a piece stays with a former gateway while others of its lane are answered.
+	// leftBehindAfter is how long a piece stays with a former gateway while others of its flow are answered.
 	leftBehindAfter = time.Second
 )
 

@@ -37,7 +37,7 @@ func TestHandoverSharesVolumesOutEvenly(t *testing.T) {
 	}
 }
 
-func TestAPieceLeavesAFormerGatewayOnceItsLaneIsServedElsewhere(t *testing.T) {
+func TestAPieceLeavesAFormerGatewayOnceItsFlowIsServedElsewhere(t *testing.T) {
 	self := cluster.Identity{Name: "g0", Role: cluster.Gateway}
 	links := link.New(link.Config{Self: self, Network: simnet.New(1).Host(self.Name), Security: simnet.Security{Identity: self}})
 	defer links.Close()
@@ -46,7 +46,7 @@ func TestAPieceLeavesAFormerGatewayOnceItsLaneIsServedElsewhere(t *testing.T) {
 	for answeredAfter, want := range map[time.Duration]*link.Peer{-time.Second: former, leftBehindAfter / 2: former, leftBehindAfter: current} {
 		p := &piece{
 			to:   hop{peer: former, kind: wire.KindForward},
-			turn: turn{lane: &lane{movedAt: began.Add(answeredAfter)}, since: began, attemptSince: began},
+			turn: turn{flow: &flow{movedAt: began.Add(answeredAfter)}, since: began, attemptSince: began},
 		}
 		if to, _ := h.route(p); to.peer != want {
 			t.Errorf("with an answer to its lane after %v, the piece stayed: %v", answeredAfter, to.peer == former)

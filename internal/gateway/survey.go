@@ -35,7 +35,7 @@ const (
 
 // survey keeps the gateway's wire.Survey up to date until ctx ends.
 func (g *Gateway) survey(ctx context.Context) {
-	stuck, tests := stuckLanes{}, routeTests{}
+	stuck, tests := stuckFlows{}, routeTests{}
 	for next := time.Now().Add(surveyEvery); wait.Sleep(ctx, time.Until(next)); {
 		next = time.Now().Add(surveyEvery)
 		view, self := g.member.View(), g.self()
@@ -89,28 +89,28 @@ func (w *writer) inLog() bool {
 	return w.listed
 }
 
-// stuckLanes remembers the lanes that stand still, so that one whose client
+// stuckFlows remembers the flows that stand still, so that one whose client
 // tries again after an error does not seem to have recovered.
-type stuckLanes map[*lane]stuckLane
+type stuckFlows map[*flow]stuckFlow
 
-type stuckLane struct {
+type stuckFlow struct {
 	unit          cluster.UnitID
 	seenAt, until time.Time
 }
 
-// find returns the units that are stuck. A piece that waits its turn in a lane which moves is not.
-func (stuck stuckLanes) find(d *dispatcher) (units []cluster.UnitID) {
+// find returns the units that are stuck. A piece that waits its turn in a flow which moves is not.
+func (stuck stuckFlows) find(d *dispatcher) (units []cluster.UnitID) {
 	d.mu.Lock()
 	now := time.Now()
-	maps.DeleteFunc(stuck, func(l *lane, s stuckLane) bool {
-		return l.answered || l.movedAt.After(s.seenAt) || now.After(s.until)
+	maps.DeleteFunc(stuck, func(f *flow, s stuckFlow) bool {
+		return f.answered || f.movedAt.After(s.seenAt) || now.After(s.until)
 	})
 	for _, p := range d.pieces {
-		l, limit := p.turn.lane, min(stuckAfter, p.patience()/2)
-		_, known := stuck[l]
-		still := !l.answered && now.Sub(l.movedAt) >= limit
+		f, limit := p.turn.flow, min(stuckAfter, p.patience()/2)
+		_, known := stuck[f]
+		still := !f.answered && now.Sub(f.movedAt) >= limit
 		if known || now.Sub(p.began) >= limit && (still || p.attempt >= manyAttempts) {
-			stuck[l] = stuckLane{p.io.Unit, now, now.Add(stuckLasts)}
+			stuck[f] = stuckFlow{p.io.Unit, now, now.Add(stuckLasts)}
 		}
 	}
 	d.mu.Unlock()

@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// A lane has at most this much under way. The rest waits in the gateway, where
+	// A flow has at most this much under way. The rest waits in the gateway, where
 	// it is in nobody's way: links are in order of arrival, and a primary compares
 	// each request with all of the unit's others.
-	lanePieces, laneBytes = 256, 8 << 20
+	flowPieces, flowBytes = 256, 8 << 20
 	// longestWait, after its deadline, ends a piece that is under way however
-	// well its lane moves. One read can hang on a disk that serves all others.
+	// well its flow moves. One read can hang on a disk that serves all others.
 	longestWait = 105 * time.Second
 	sweepEvery  = time.Minute
 	// After this many attempts a piece is looking for a route, and not waiting its turn.
@@ -23,20 +23,20 @@ const (
 	answerSpans = 500 * time.Millisecond
 )
 
-// lane is one unit's reads, or its writes. The dispatcher's lock guards it.
+// flow is one unit's reads, or its writes. The dispatcher's lock guards it.
 //
 // A deadline is for requests that have no route, and not for those that wait
-// their turn. So it runs only while the lane stands still. A lane moves when one
+// their turn. So it runs only while the flow stands still. A flow moves when one
 // of its pieces is answered, and while a primary is at work on one.
-type lane struct {
+type flow struct {
 	pieces int
 	bytes  int64
 	queue  []*piece // in order of arrival; empty unless pieces > 0
-	// forwarded pieces are not among those. They never queue, so they could keep the lane full for ever.
+	// forwarded pieces are not among those. They never queue, so they could keep the flow full for ever.
 	forwarded int
 	// answered is set by an answer. A review, which has the time, turns it into until.
 	answered bool
-	// until is when the deadlines of the lane's pieces may pass, at the earliest.
+	// until is when the deadlines of the flow's pieces may pass, at the earliest.
 	until time.Time
 	// earned replaces until for a piece that has had manyAttempts, and is never later. Such a piece is
 	// looking for a route, and one that works for an instant must not restart its whole deadline. So
@@ -46,7 +46,7 @@ type lane struct {
 
 // turn is what the reviews have seen of one piece.
 type turn struct {
-	lane *lane
+	flow *flow
 	// When a review first saw the piece under way, and first saw this attempt.
 	since, attemptSince time.Time
 	attempt             int
@@ -55,9 +55,9 @@ type turn struct {
 	seenAt time.Time
 }
 
-// lanes holds those that have been used lately.
-type lanes struct {
-	units   map[cluster.UnitID]*[2]lane
+// flows holds those that have been used lately.
+type flows struct {
+	units   map[cluster.UnitID]*[2]flow
 	sweptAt time.Time
 }
 
@@ -70,56 +70,56 @@ func (p *piece) size() int64 {
 
 func (p *piece) patience() time.Duration { return p.deadline.Sub(p.began) }
 
-// overtakenFor returns how long after this attempt began the lane was last answered.
+// overtakenFor returns how long after this attempt began the flow was last answered.
 func (p *piece) overtakenFor() time.Duration {
 	if w := &p.turn; !w.since.IsZero() && w.attempt == p.attempt {
-		return w.lane.movedAt.Sub(w.attemptSince)
+		return w.flow.movedAt.Sub(w.attemptSince)
 	}
 	return 0
 }
 
-func (l *lane) full() bool { return l.pieces >= lanePieces || l.bytes >= laneBytes }
+func (f *flow) full() bool { return f.pieces >= flowPieces || f.bytes >= flowBytes }
 
-func (l *lane) count(p *piece, n int) {
+func (f *flow) count(p *piece, n int) {
 	if p.forwarded {
-		l.forwarded += n
+		f.forwarded += n
 		return
 	}
-	l.pieces += n
-	l.bytes += int64(n) * p.size()
+	f.pieces += n
+	f.bytes += int64(n) * p.size()
 }
 
 // enter reports whether the piece may go now. If not, it has been queued.
-// A forwarded piece has had its turn in its sender's lane.
-func (ls *lanes) enter(p *piece) bool {
-	pair := ls.units[p.io.Unit]
+// A forwarded piece has had its turn in its sender's flow.
+func (fs *flows) enter(p *piece) bool {
+	pair := fs.units[p.io.Unit]
 	if pair == nil {
-		pair = new([2]lane)
-		ls.units[p.io.Unit] = pair
+		pair = new([2]flow)
+		fs.units[p.io.Unit] = pair
 	}
-	l := &pair[0]
+	f := &pair[0]
 	if p.io.Op.Writes() {
-		l = &pair[1]
+		f = &pair[1]
 	}
-	p.turn.lane = l
-	if !l.full() || p.forwarded {
-		l.count(p, 1)
+	p.turn.flow = f
+	if !f.full() || p.forwarded {
+		f.count(p, 1)
 		return true
 	}
-	l.queue = append(l.queue, p)
+	f.queue = append(f.queue, p)
 	return false
 }
 
-func (l *lane) pop() *piece {
-	p := l.queue[0]
-	l.queue[0], l.queue = nil, l.queue[1:]
+func (f *flow) pop() *piece {
+	p := f.queue[0]
+	f.queue[0], f.queue = nil, f.queue[1:]
 	return p
 }
 
 // overdue reports whether a slow piece that is under way must now fail. Under overload it waits for as
 // long as its flow keeps moving, and fails one deadline after the flow stops.
 func (d *dispatcher) overdue(p *piece, now time.Time) bool {
-	w, l, patience := &p.turn, p.turn.lane, p.patience()
+	w, f, patience := &p.turn, p.turn.flow, p.patience()
 	if w.since.IsZero() {
 		w.since, w.attemptSince = now, now
 	}
@@ -130,27 +130,27 @@ func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 	if p.to.kind == wire.KindIO {
 		w.taken += min(held, now.Sub(w.seenAt))
 	}
-	if w.seenAt = now; l.answered {
-		l.moved(now, patience)
+	if w.seenAt = now; f.answered {
+		f.moved(now, patience)
 	}
 	working := d.router.working(p, held, now)
-	l.until, l.earned = later(l.until, working), later(l.earned, working)
+	f.until, f.earned = later(f.until, working), later(f.earned, working)
 	switch {
 	case now.Sub(w.since) > patience+longestWait:
 		return true
 	case p.to.kind == wire.KindForward && held >= patience*9/10:
 		return false // that gateway knows better, and gives the piece back if its own deadline passes
 	case p.attempt >= manyAttempts:
-		return now.After(p.deadline) && now.After(l.earned)
+		return now.After(p.deadline) && now.After(f.earned)
 	}
-	return now.After(p.deadline) && now.After(l.until)
+	return now.After(p.deadline) && now.After(f.until)
 }
 
 // moved takes note of the answers since the last review.
-func (l *lane) moved(now time.Time, patience time.Duration) {
-	inHand := max(l.earned.Sub(now), 0) + 2*min(now.Sub(l.movedAt), answerSpans)
-	l.answered, l.movedAt, l.until = false, now, now.Add(patience)
-	l.earned = now.Add(min(inHand, patience))
+func (f *flow) moved(now time.Time, patience time.Duration) {
+	inHand := max(f.earned.Sub(now), 0) + 2*min(now.Sub(f.movedAt), answerSpans)
+	f.answered, f.movedAt, f.until = false, now, now.Add(patience)
+	f.earned = now.Add(min(inHand, patience))
 }
 
 func later(a, b time.Time) time.Time {
@@ -161,9 +161,9 @@ func later(a, b time.Time) time.Time {
 }
 
 // expire takes the overdue pieces out of the queue, or all of them.
-func (l *lane) expire(now time.Time, all bool) (ended []*piece) {
-	for len(l.queue) > 0 && (all || now.After(l.earned) && now.After(l.queue[0].deadline)) {
-		ended = append(ended, l.pop())
+func (f *flow) expire(now time.Time, all bool) (ended []*piece) {
+	for len(f.queue) > 0 && (all || now.After(f.earned) && now.After(f.queue[0].deadline)) {
+		ended = append(ended, f.pop())
 	}
 	return ended
 }
@@ -171,10 +171,10 @@ func (l *lane) expire(now time.Time, all bool) (ended []*piece) {
 // leave takes a finished piece out of its flow, and starts those that were queued behind
 // it. One that cannot be routed is left for the next review to end.
 func (d *dispatcher) leave(p *piece) {
-	l := p.turn.lane
-	for l.count(p, -1); len(l.queue) > 0 && !l.full(); {
-		next := l.pop()
-		l.count(next, 1)
+	f := p.turn.flow
+	for f.count(p, -1); len(f.queue) > 0 && !f.full(); {
+		next := f.pop()
+		f.count(next, 1)
 		next.at, d.pieces = len(d.pieces), append(d.pieces, next)
 		if to, code := d.router.route(next); code == wire.OK {
 			d.send(next, to)
@@ -182,20 +182,20 @@ func (d *dispatcher) leave(p *piece) {
 	}
 }
 
-// sweep now and then forgets the lanes that are idle. One that has just been
+// sweep now and then forgets the flows that are idle. One that has just been
 // answered stays, since its writer may be about to release writes that it held.
-func (ls *lanes) sweep(now time.Time) {
-	if now.Sub(ls.sweptAt) < sweepEvery {
+func (fs *flows) sweep(now time.Time) {
+	if now.Sub(fs.sweptAt) < sweepEvery {
 		return
 	}
-	ls.sweptAt = now
-	maps.DeleteFunc(ls.units, func(_ cluster.UnitID, pair *[2]lane) bool {
+	fs.sweptAt = now
+	maps.DeleteFunc(fs.units, func(_ cluster.UnitID, pair *[2]flow) bool {
 		idle := true
 		for i := range pair {
-			if l := &pair[i]; l.pieces+l.forwarded > 0 || now.Before(l.until) {
+			if f := &pair[i]; f.pieces+f.forwarded > 0 || now.Before(f.until) {
 				idle = false
-			} else if l.answered {
-				idle, l.answered, l.until = false, false, now.Add(time.Second)
+			} else if f.answered {
+				idle, f.answered, f.until = false, false, now.Add(time.Second)
 			}
 		}
 		return idle

@@ -16,7 +16,7 @@ func TestForwardedPiecesTakeNoRoomFromTheGatewaysOwn(t *testing.T) {
 		d.submit(p)
 		return p
 	}
-	const window = laneBytes / cluster.ChunkSize
+	const window = flowBytes / cluster.ChunkSize
 	for range 2 * window {
 		read(true)
 	}
@@ -27,12 +27,12 @@ func TestForwardedPiecesTakeNoRoomFromTheGatewaysOwn(t *testing.T) {
 	if len(d.pieces) != 3*window {
 		t.Fatalf("%d pieces are under way, want %d", len(d.pieces), 3*window)
 	}
-	if d.remove(first); len(first.turn.lane.queue) > 0 {
+	if d.remove(first); len(first.turn.flow.queue) > 0 {
 		t.Error("the room that a piece left went to nobody")
 	}
 }
 
-// The piece is turned away all along, while others of its lane are answered for a time.
+// The piece is turned away all along, while others of its flow are answered for a time.
 func TestAnInstantOfServiceStartsNoDeadlineAfresh(t *testing.T) {
 	const deadline = 15 * time.Second
 	for _, c := range []struct{ answersFrom, answersUntil, fails time.Duration }{
@@ -44,7 +44,7 @@ func TestAnInstantOfServiceStartsNoDeadlineAfresh(t *testing.T) {
 		d.submit(p)
 		var age time.Duration
 		for ; !d.overdue(p, began.Add(age)); age += reviewEvery {
-			p.turn.lane.answered = c.answersFrom <= age && age < c.answersUntil
+			p.turn.flow.answered = c.answersFrom <= age && age < c.answersUntil
 		}
 		if age < c.fails || age > c.fails+2*reviewEvery {
 			t.Errorf("%+v: the piece failed at %v", c, age)
