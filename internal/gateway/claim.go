@@ -34,7 +34,7 @@ func (w *writer) start(j *job, began time.Time) {
 		j.fail(wire.Denied)
 	case w.numbers == nil:
 		j.fail(wire.TimedOut)
-	case j.req.Failed(), w.company && j.e.session.Closed():
+	case j.req.Failed(), w.multiConn && j.e.session.Closed():
 		j.fail(wire.Superseded)
 	default:
 		j.numbers = w.numbers
@@ -46,7 +46,7 @@ func (w *writer) start(j *job, began time.Time) {
 func (w *writer) claim() {
 	for more := true; more; {
 		w.mu.Lock()
-		deadline := w.waiting[0].began.Add(w.waiting[0].patience)
+		deadline := w.waiting[0].began.Add(w.waiting[0].timeout)
 		w.mu.Unlock()
 		ctx, cancel := context.WithDeadline(w.ctx, deadline)
 		err := w.own(ctx)
@@ -57,7 +57,7 @@ func (w *writer) claim() {
 		w.waiting = w.waiting[len(ending):]
 		more = len(w.waiting) > 0
 		for _, j := range ending { // none has tried a route yet
-			w.start(j, later(j.began, time.Now().Add(min(reprieve-j.patience, 0))))
+			w.start(j, later(j.began, time.Now().Add(min(grace-j.timeout, 0))))
 		}
 		w.mu.Unlock()
 		for _, j := range ending {
@@ -75,7 +75,7 @@ func (w *writer) claimed(err error) (n int) {
 	case errors.As(err, &refusal):
 		w.refuse(refusal)
 	case errors.Is(err, context.DeadlineExceeded):
-		for n < len(w.waiting) && time.Since(w.waiting[n].began) >= w.waiting[n].patience {
+		for n < len(w.waiting) && time.Since(w.waiting[n].began) >= w.waiting[n].timeout {
 			n++
 		}
 		return n

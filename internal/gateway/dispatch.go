@@ -15,8 +15,8 @@ const (
 	// reviewEvery is how often the pieces that are still waiting are looked at.
 	reviewEvery = 10 * time.Millisecond
 	// A gap of pauseAfter between reviews means that this process was paused, and
-	// tried no route meanwhile. Its pieces then get reprieve, whatever their deadlines.
-	pauseAfter, reprieve = time.Second, 3 * time.Second
+	// tried no route meanwhile. Its pieces then get grace, whatever their deadlines.
+	pauseAfter, grace = time.Second, 3 * time.Second
 	// maxBackoff bounds the pause before a refused piece is sent again.
 	maxBackoff = 100 * time.Millisecond
 )
@@ -249,7 +249,7 @@ func (d *dispatcher) review(news bool) {
 	d.mu.Lock()
 	now := time.Now()
 	if len(d.pieces) > 0 && now.Sub(d.reviewedAt) >= pauseAfter {
-		d.sparedUntil = now.Add(reprieve)
+		d.sparedUntil = now.Add(grace)
 	}
 	d.reviewedAt = now
 	d.flows.sweep(now)

@@ -19,7 +19,7 @@ func (nowhere) waiting([]*piece, time.Time)                        {}
 
 func TestDeadlineIsNotSpentByTheGatewaysOwnPause(t *testing.T) {
 	const deadline = 15 * time.Second
-	for pause, want := range map[time.Duration]time.Duration{0: deadline, 5 * time.Second: deadline, time.Minute: time.Minute + reprieve} {
+	for pause, want := range map[time.Duration]time.Duration{0: deadline, 5 * time.Second: deadline, time.Minute: time.Minute + grace} {
 		synctest.Test(t, func(t *testing.T) {
 			d, began := newDispatcher(nowhere{}), time.Now()
 			var took time.Duration

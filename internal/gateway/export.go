@@ -57,7 +57,7 @@ func (e *export) Close(orderly bool) {
 
 // Submit implements frontend.Export.
 func (e *export) Submit(req *frontend.Request) {
-	j := &job{e: e, req: req, began: time.Now(), patience: e.deadline()}
+	j := &job{e: e, req: req, began: time.Now(), timeout: e.deadline()}
 	j.left.Store(1)
 	if j.writes() {
 		e.writer.writes.Add(1)

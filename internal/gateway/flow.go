@@ -68,7 +68,7 @@ func (p *piece) size() int64 {
 	return int64(len(p.body.B))
 }
 
-func (p *piece) patience() time.Duration { return p.deadline.Sub(p.began) }
+func (p *piece) timeout() time.Duration { return p.deadline.Sub(p.began) }
 
 // overtakenFor returns how long after this attempt began the flow was last answered.
 func (p *piece) overtakenFor() time.Duration {
@@ -119,7 +119,7 @@ func (f *flow) pop() *piece {
 // overdue reports whether a slow piece that is under way must now fail. Under overload it waits for as
 // long as its flow keeps moving, and fails one deadline after the flow stops.
 func (d *dispatcher) overdue(p *piece, now time.Time) bool {
-	w, f, patience := &p.turn, p.turn.flow, p.patience()
+	w, f, timeout := &p.turn, p.turn.flow, p.timeout()
 	if w.since.IsZero() {
 		w.since, w.attemptSince = now, now
 	}
@@ -131,14 +131,14 @@ func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 		w.taken += min(held, now.Sub(w.seenAt))
 	}
 	if w.seenAt = now; f.answered {
-		f.moved(now, patience)
+		f.moved(now, timeout)
 	}
 	working := d.router.working(p, held, now)
 	f.until, f.earned = later(f.until, working), later(f.earned, working)
 	switch {
-	case now.Sub(w.since) > patience+longestWait:
+	case now.Sub(w.since) > timeout+longestWait:
 		return true
-	case p.to.kind == wire.KindForward && held >= patience*9/10:
+	case p.to.kind == wire.KindForward && held >= timeout*9/10:
 		return false // that gateway knows better, and gives the piece back if its own deadline passes
 	case p.attempt >= manyAttempts:
 		return now.After(p.deadline) && now.After(f.earned)
@@ -147,10 +147,10 @@ func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 }
 
 // moved takes note of the answers since the last review.
-func (f *flow) moved(now time.Time, patience time.Duration) {
+func (f *flow) moved(now time.Time, timeout time.Duration) {
 	inHand := max(f.earned.Sub(now), 0) + 2*min(now.Sub(f.movedAt), answerSpans)
-	f.answered, f.movedAt, f.until = false, now, now.Add(patience)
-	f.earned = now.Add(min(inHand, patience))
+	f.answered, f.movedAt, f.until = false, now, now.Add(timeout)
+	f.earned = now.Add(min(inHand, timeout))
 }
 
 func later(a, b time.Time) time.Time {

@@ -65,7 +65,7 @@ func (h *handover) pick() *link.Peer {
 // moves once the current gateway has been answering others of its flow for leftBehindAfter.
 func (h *handover) route(p *piece) (hop, wire.Code) {
 	leftBehind := p.to.peer != h.current && p.overtakenFor() >= leftBehindAfter
-	if p.to.kind == wire.KindForward && !p.adrift() && !leftBehind {
+	if p.to.kind == wire.KindForward && !p.unrouted() && !leftBehind {
 		return p.to, wire.OK
 	}
 	if p.to.peer != nil && p.to.peer == h.current {
@@ -83,8 +83,8 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) bool {
 	return p.to.peer != h.current
 }
 
-// adrift reports whether no gateway or server that answers has the piece.
-func (p *piece) adrift() bool { return p.to.peer == nil || p.to.peer.Silent() >= leaveAfter }
+// unrouted reports whether no gateway or server that answers has the piece.
+func (p *piece) unrouted() bool { return p.to.peer == nil || p.to.peer.Silent() >= leaveAfter }
 
 func (h *handover) working(*piece, time.Duration, time.Time) time.Time { return time.Time{} }
 

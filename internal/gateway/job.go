@@ -15,7 +15,7 @@ type job struct {
 	e        *export
 	req      *frontend.Request
 	began    time.Time
-	patience time.Duration
+	timeout  time.Duration
 	left     atomic.Int32
 	failure  atomic.Uint32 // a wire.Code
 	parts    []buf.Buf
@@ -32,7 +32,7 @@ func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 
 // start submits the pieces, whose deadline runs from began.
 func (j *job) start(began time.Time) {
-	e, req, patience := j.e, j.req, j.patience
+	e, req, timeout := j.e, j.req, j.timeout
 	if req.Op == frontend.OpRead {
 		j.parts = j.part[:]
 		if n := j.count(); n > 1 {
@@ -41,7 +41,7 @@ func (j *job) start(began time.Time) {
 	}
 	for at, i := int64(0), 0; at < req.Length; i++ {
 		p := j.cut(at)
-		p.began, p.deadline = began, began.Add(patience)
+		p.began, p.deadline = began, began.Add(timeout)
 		p.done = func(code wire.Code, header []byte, body buf.Buf) { j.finished(i, p, code, header, body) }
 		j.left.Add(1)
 		at += p.io.Length

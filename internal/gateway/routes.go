@@ -16,8 +16,8 @@ const (
 	// twoHopsAfter is how long a primary may be out of this gateway's reach before
 	// other gateways are tried. A dead one has mostly been replaced by then.
 	twoHopsAfter = 400 * time.Millisecond
-	// fenceRumour is how long a server's word that this gateway is fenced holds without the log's.
-	fenceRumour = 500 * time.Millisecond
+	// unconfirmedFence is how long a server's word that this gateway is fenced holds without the log's.
+	unconfirmedFence = 500 * time.Millisecond
 )
 
 // route is a gateway's record of a unit.
@@ -84,7 +84,7 @@ func (r *routes) route(p *piece) (hop, wire.Code) {
 	switch {
 	case unit == nil:
 		return hop{}, wire.NotFound
-	case p.forwarded && r.handingOver() && (!p.insisted || p.adrift() && time.Since(p.began) >= twoHopsAfter):
+	case p.forwarded && r.handingOver() && (!p.insisted || p.unrouted() && time.Since(p.began) >= twoHopsAfter):
 		return hop{}, wire.Fenced
 	case r.handingOver():
 		return r.handovers.of(p).route(p)
@@ -143,7 +143,7 @@ func (r *routes) answered(p *piece, code wire.Code, header []byte) bool {
 			r.peer(unit.secondary).Probe() // so that route can tell whether it is in reach
 		}
 	case code == wire.Fenced:
-		r.fencedUntil = time.Now().Add(fenceRumour)
+		r.fencedUntil = time.Now().Add(unconfirmedFence)
 		return true
 	case code == wire.Stale && unit != nil:
 		if newer, ok := r.view.Newer(header, p.io.Unit, unit.epoch); ok {
@@ -167,13 +167,13 @@ func (r *routes) working(p *piece, held time.Duration, now time.Time) time.Time 
 	case unit == nil:
 		return time.Time{}
 	case p.to.kind == wire.KindIO && held >= cluster.StallsAtMost*r.view.Settings.StallAfter+time.Second:
-		return now.Add(p.patience())
+		return now.Add(p.timeout())
 	case p.to.peer != nil && p.to.kind == wire.KindIO && p.to.peer.Congested() && p.to.peer.Silent() < r.view.Settings.StallAfter:
-		return now.Add(p.patience() / 3) // its turn on the link may be a long way off
-	case p.to.kind == wire.KindIO && held >= p.patience()*3/4: // a short deadline waits for the watchdog's word
-		return now.Add(p.patience() / 10)
+		return now.Add(p.timeout() / 3) // its turn on the link may be a long way off
+	case p.to.kind == wire.KindIO && held >= p.timeout()*3/4: // a short deadline waits for the watchdog's word
+		return now.Add(p.timeout() / 10)
 	case now.Before(p.deadline) || p.turn.taken < now.Sub(p.turn.since)/3:
 		return time.Time{}
 	}
-	return r.behind[unit.primary].Add(p.patience() / 3)
+	return r.behind[unit.primary].Add(p.timeout() / 3)
 }

@@ -106,7 +106,7 @@ func (stuck stuckFlows) find(d *dispatcher) (units []cluster.UnitID) {
 		return f.answered || f.movedAt.After(s.seenAt) || now.After(s.until)
 	})
 	for _, p := range d.pieces {
-		f, limit := p.turn.flow, min(stuckAfter, p.patience()/2)
+		f, limit := p.turn.flow, min(stuckAfter, p.timeout()/2)
 		_, known := stuck[f]
 		still := !f.answered && now.Sub(f.movedAt) >= limit
 		if known || now.Sub(p.began) >= limit && (still || p.attempt >= manyAttempts) {

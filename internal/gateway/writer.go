@@ -61,16 +61,16 @@ type writer struct {
 	// orderly is set before ended closes, and frees before drained does.
 	orderly, frees bool
 
-	mu       sync.Mutex
-	record   cluster.Writer
-	sessions []frontend.Session
-	company  bool // it has had more than one connection
-	listed   bool // the log may list it, and so must hear of its end
-	unopened bool // its handshake failed, or gave a read-only export
-	fenced   bool
-	refusal  wire.Refusal
-	numbers  *numbering // nil until it may write
-	waiting  []*job     // for the claim, in order
+	mu        sync.Mutex
+	record    cluster.Writer
+	sessions  []frontend.Session
+	multiConn bool // it has had more than one connection
+	listed    bool // the log may list it, and so must hear of its end
+	unopened  bool // its handshake failed, or gave a read-only export
+	fenced    bool
+	refusal   wire.Refusal
+	numbers   *numbering // nil until it may write
+	waiting   []*job     // for the claim, in order
 }
 
 func (p *pipeline) newWriter(v cluster.Volume, record cluster.Writer, r registry, first frontend.Session) *writer {
@@ -106,7 +106,7 @@ func (w *writer) join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 	if len(w.sessions) == 0 || w.refusal != 0 {
 		return false, w.refusal
 	}
-	w.sessions, w.company = append(w.sessions, s), true
+	w.sessions, w.multiConn = append(w.sessions, s), true
 	return true, 0
 }
 
