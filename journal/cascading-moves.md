@@ -153,9 +153,6 @@ At 400 × 120 with about 100,000 units, on a shared 32-core Xeon
 
 ## Left open
 
-A thin unit's size on disk is not known until its move begins. The space reserved on the target is the
-sender's average, and a move that outgrows it pauses when the target reaches 85%.
-
 The window sees queues in the network and in the two processes, and none in the disks. Those are protected
 only by the byte budget and the limit of eight chunks in flight, and no run had a slow disk.
 

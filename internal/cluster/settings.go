@@ -140,7 +140,7 @@ func (s *Settings) fields() []field {
 		number("many-max", &s.ManyMax, 2, 10000, "this many nodes always count as many"),
 		duration("steady", &s.Steady, 100*ms, time.Hour, "how long a gateway must have no route to a primary before roles change"),
 		duration("evacuate-after", &s.EvacuateAfter, 0, 30*day, "how long a server verdict must stand before units move"),
-		duration("rebuild-after", &s.RebuildAfter, 0, 30*day, "how long a server must be down before its units move"),
+		duration("rebuild-after", &s.RebuildAfter, 0, 30*day, "how long a server must be down, or a copy make no progress, before units move"),
 		duration("cooldown", &s.Cooldown, time.Second, MaxCooldown, "the least time between moves of one unit"),
 		duration("suspect-after", &s.SuspectAfter, 10*ms, time.Minute, "how long a copy finds no route to its partner before it asks to write alone"),
 		duration("stall-after", &s.StallAfter, 10*ms, time.Hour, "the same for a partner that answers but makes no progress"),

@@ -294,6 +294,9 @@ func (s *State) Moves() []*Unit { return s.index.moves.sorted() }
 // Degraded returns the units with at most one current copy, in the order of their IDs.
 func (s *State) Degraded() []*Unit { return s.index.degraded.sorted() }
 
+// EachDegraded is Degraded in no order, which is much quicker when a rack is down.
+func (s *State) EachDegraded() iter.Seq[*Unit] { return maps.Values(s.index.degraded) }
+
 // Load returns what is placed on a server.
 func (s *State) Load(id cluster.NodeID) Load { return s.index.server(id).Load }
 

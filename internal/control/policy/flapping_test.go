@@ -161,10 +161,12 @@ func TestRandomFaultsKeepCapsAndHeal(t *testing.T) {
 	}
 }
 
-// BenchmarkStep times one Step at 400 × 120 with 100,000 units, with its planning.
+// BenchmarkStep times one Step at 400 × 120 with 400,000 units, with its planning.
 func BenchmarkStep(b *testing.B) {
 	w := newWorld(b, 1, 20, 400, 120)
-	w.volume("a", 100_000)
+	for i := range 4 {
+		w.volume(fmt.Sprint("v", i), 100_000)
+	}
 	w.run(3 * time.Second)
 	step := func(b *testing.B) {
 		for b.Loop() {
@@ -188,6 +190,17 @@ func BenchmarkStep(b *testing.B) {
 	b.Run("status", func(b *testing.B) {
 		for b.Loop() {
 			w.brain.Status()
+		}
+	})
+	for _, id := range w.ids("r2") {
+		w.nodes[id].dead = true
+	}
+	w.run(5 * time.Second)
+	b.Run("with another rack dead", step)
+	b.Run("reading its progress", func(b *testing.B) {
+		for b.Loop() {
+			w.brain.progress.watched = 0
+			w.brain.watchProgress()
 		}
 	})
 }

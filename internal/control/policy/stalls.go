@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ import (
 // The brakes count these servers beside those that are down or blamed. They do not
 // count against those in turn: one full disk must not stop a dead server's rebuild.
 func (b *Brain) stalls(handled map[cluster.NodeID]bool) []*departure {
-	servers, behind, longest := b.nodes(cluster.Server), b.copiesBehind(), map[cluster.NodeID]time.Duration{}
+	servers, behind, longest := b.nodes(cluster.Server), b.copiesBehind(handled), map[cluster.NodeID]time.Duration{}
 	for id, units := range behind {
 		for _, u := range units {
 			longest[id] = max(longest[id], b.idle(u, id))
@@ -62,19 +63,23 @@ func (b *Brain) stalls(handled map[cluster.NodeID]bool) []*departure {
 	return all
 }
 
-// copiesBehind returns, by server, the units whose copy there is behind. It
-// leaves out, and notes, those that no other copy could be made of.
-func (b *Brain) copiesBehind() map[cluster.NodeID][]*placement.Unit {
+// copiesBehind returns, by server, the units whose copy there is behind. It leaves
+// out the stale copies on handled servers. It also leaves out, and notes, those that no other copy could be made of.
+func (b *Brain) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.NodeID][]*placement.Unit {
 	behind, unsent := map[cluster.NodeID][]*placement.Unit{}, map[cluster.NodeID]int{}
-	for _, u := range b.state.Degraded() {
-		switch p := b.state.Node(u.Primary); {
-		case !u.Lost && !p.Down && (b.hung(p.ID) || !b.matrix.Fresh(p.ID) && b.result.Ready):
-			unsent[p.ID]++
-		case !b.hung(u.Secondary):
+	mute := make([]bool, len(b.state.Nodes())+1)
+	for _, n := range b.nodes(cluster.Server) {
+		mute[n.ID] = !n.Down && (b.hung(n.ID) || !b.matrix.Fresh(n.ID) && b.result.Ready)
+	}
+	for u := range b.state.EachDegraded() {
+		if !u.Lost && mute[u.Primary] {
+			unsent[u.Primary]++
+		} else if !handled[u.Secondary] {
 			behind[u.Secondary] = append(behind[u.Secondary], u)
 		}
 	}
 	for _, n := range b.nodes(cluster.Server) {
+		slices.SortFunc(behind[n.ID], func(x, y *placement.Unit) int { return cmp.Compare(x.ID, y.ID) })
 		why := "it does not report to the leader"
 		if b.hung(n.ID) {
 			why = "its disk has hung"
