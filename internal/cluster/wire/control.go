@@ -91,6 +91,8 @@ type CopyProgress struct {
 	To         cluster.NodeID
 	Move       bool
 	Sent, Left int64 // bytes
+	// Compared is set once every difference has been found, so that Left is all there is.
+	Compared bool `cbor:",omitempty"`
 }
 
 // Wait names a current copy that may not serve yet.

@@ -64,7 +64,7 @@ func (b *Brain) watchProgress() {
 			b.progress.hungFor[n.ID] = old.hungFor[n.ID] + elapsed
 		}
 		for _, c := range said.Copies {
-			if c.Sent > 0 && leads(c.Unit) { // until it sends, it may not have found every difference
+			if c.Compared && leads(c.Unit) {
 				left[copyID{c.Unit, c.To}] = c.Left
 			}
 		}

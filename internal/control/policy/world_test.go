@@ -261,6 +261,7 @@ func (w *world) copying(from cluster.NodeID) (copies []wire.CopyProgress) {
 				c.Sent = int64(w.nodes[from].seq%3) << 20
 				c.Left += 8<<20 - c.Sent
 			}
+			c.Compared = c.Sent > 0
 			copies = append(copies, c)
 		}
 	}

@@ -26,8 +26,8 @@ const (
 //
 // Once the copies have been compared, each chunk is either needed, or will be equal
 // on both when the session's changes so far have been applied. The seal gives the
-// learner the primary's head and writer table. From then on it is required, and only
-// then is the log asked to count it.
+// learner the primary's head, writer table and terms. From then on it is required, and
+// only then is the log asked to count it.
 type Learner struct {
 	p *primary
 	f *follower
@@ -247,5 +247,6 @@ func (l *Learner) stillThere() bool {
 
 func (l *Learner) progress() wire.CopyProgress {
 	rec := l.p.rec
-	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Move: l.f.id == rec.Target, Sent: l.sent, Left: int64(l.need.GetCardinality()) * cluster.ChunkSize}
+	left := int64(l.need.GetCardinality()) * cluster.ChunkSize
+	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Move: l.f.id == rec.Target, Sent: l.sent, Left: left, Compared: l.compared}
 }
