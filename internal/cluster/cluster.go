@@ -226,8 +226,8 @@ type Delta struct {
 	// Cluster is drawn at random when the log begins.
 	Cluster Nonce
 	Epoch   Epoch
-	// Leap is the epoch that followed the log's last leap, or zero.
-	Leap Epoch `cbor:",omitempty"`
+	// GapEnd is the epoch that followed the log's last gap, or zero.
+	GapEnd Epoch `cbor:"Leap,omitempty"`
 	// Key checks the log's signatures. Only a server gets Signatures, which are of Units.
 	Key        []byte   `cbor:",omitempty"`
 	Signatures [][]byte `cbor:",omitempty"`

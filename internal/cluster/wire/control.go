@@ -16,7 +16,7 @@ type Join struct {
 	// that the log knows is not among them, the disk is old or empty.
 	Earlier []cluster.Nonce
 	// Replaces is the Joined epoch of the node's last process, as a Joined has
-	// told this one. So a Join that outlives its process cannot unseat a later one.
+	// told this one. So a Join that outlives its process cannot replace a later one.
 	Replaces cluster.Epoch `cbor:",omitempty"`
 	// Folder stands for a server's machine and its folder there. Stopped is the last start whose end the disk recorded.
 	Folder  uint64        `cbor:",omitempty"`
@@ -161,7 +161,7 @@ type Claim struct {
 // whether or not the change was granted.
 type Changed struct {
 	Units []cluster.Unit
-	// Leap and Signatures are as in a cluster.Delta.
-	Leap       cluster.Epoch `cbor:",omitempty"`
+	// GapEnd and Signatures are as in a cluster.Delta.
+	GapEnd     cluster.Epoch `cbor:"Leap,omitempty"`
 	Signatures [][]byte      `cbor:",omitempty"`
 }

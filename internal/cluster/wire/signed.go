@@ -21,29 +21,29 @@ const signedTogether = 16
 // Signed is some records of the log, with the proof of that.
 type Signed struct {
 	Units []cluster.Unit
-	// Leap is the log's cluster.Delta.Leap when they were signed.
-	Leap      cluster.Epoch
+	// GapEnd is the log's cluster.Delta.GapEnd when they were signed.
+	GapEnd    cluster.Epoch `cbor:"Leap"`
 	Signature []byte
 }
 
-func (s *Signed) message() []byte { return Marshal(Signed{Units: s.Units, Leap: s.Leap}) }
+func (s *Signed) message() []byte { return Marshal(Signed{Units: s.Units, GapEnd: s.GapEnd}) }
 
 // Sign returns the signatures that Records takes. Without a key there are none.
-func Sign(key ed25519.PrivateKey, leap cluster.Epoch, units []cluster.Unit) (signatures [][]byte) {
+func Sign(key ed25519.PrivateKey, gapEnd cluster.Epoch, units []cluster.Unit) (signatures [][]byte) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil
 	}
 	for batch := range slices.Chunk(units, signedTogether) {
-		signatures = append(signatures, ed25519.Sign(key, (&Signed{Units: batch, Leap: leap}).message()))
+		signatures = append(signatures, ed25519.Sign(key, (&Signed{Units: batch, GapEnd: gapEnd}).message()))
 	}
 	return signatures
 }
 
 // Records yields each of a manager's records, with what proves it to another node.
-func Records(units []cluster.Unit, leap cluster.Epoch, signatures [][]byte) iter.Seq2[cluster.Unit, *Signed] {
+func Records(units []cluster.Unit, gapEnd cluster.Epoch, signatures [][]byte) iter.Seq2[cluster.Unit, *Signed] {
 	return func(yield func(cluster.Unit, *Signed) bool) {
 		for batch := range slices.Chunk(units, signedTogether) {
-			signed := &Signed{Units: slices.Clone(batch), Leap: leap} // a clone, so that it keeps no other batch alive
+			signed := &Signed{Units: slices.Clone(batch), GapEnd: gapEnd} // a clone, so that it keeps no other batch alive
 			if len(signatures) > 0 {
 				signed.Signature, signatures = signatures[0], signatures[1:]
 			}

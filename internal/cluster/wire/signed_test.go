@@ -21,7 +21,7 @@ func TestOnlyRecordsAsSignedAreBelieved(t *testing.T) {
 		for name, change := range map[string]func(*Signed){
 			"":                func(*Signed) {},
 			"another primary": func(s *Signed) { s.Units[rec.ID.Index()%signedTogether].Primary++ },
-			"another leap":    func(s *Signed) { s.Leap++ },
+			"another gap":     func(s *Signed) { s.GapEnd++ },
 			"no signature":    func(s *Signed) { s.Signature = nil },
 		} {
 			var passed Signed

@@ -7,7 +7,7 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// noteHeard tells the log of the reports that it waits for: servers' since a leap, and gateways'
+// noteHeard tells the log of the reports that it waits for: servers' since a gap, and gateways'
 // since a server joined while its last process may still have been running. A report's age does not
 // matter, since no node goes back on an epoch that it has applied.
 func (l *leader) noteHeard() error {
@@ -16,10 +16,10 @@ func (l *leader) noteHeard() error {
 		if s.Restoring() {
 			return
 		}
-		h.Leap = s.Leap()
+		h.GapEnd = s.GapEnd()
 		contest := cluster.Epoch(math.MaxUint64) // the oldest that stands
 		for _, n := range s.Nodes() {
-			if n.Unheard && l.brain.Applied(n) >= max(h.Leap, 1) {
+			if n.Unheard && l.brain.Applied(n) >= max(h.GapEnd, 1) {
 				h.Servers = append(h.Servers, n.ID)
 			}
 			if n.Contests {

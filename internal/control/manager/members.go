@@ -37,7 +37,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 		return wire.Joined{}, wire.Busy
 	}
 	var replace cluster.Epoch
-	l.View(func(s *placement.State) { replace = s.Named(from.Name).Unseats(&q) })
+	l.View(func(s *placement.State) { replace = s.Named(from.Name).WouldReplace(&q) })
 	if replace != 0 {
 		return wire.Joined{Replace: replace}, nil
 	}

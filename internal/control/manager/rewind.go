@@ -11,14 +11,14 @@ import (
 )
 
 // A log that has lost its end shows only in the servers, which have seen epochs
-// that it lacks. placement/leap.go says why they always can show it, and
+// that it lacks. placement/gap.go says why they always can show it, and
 // placement/restore.go what follows.
 
-// followWait is how long a new leader waits for more followers, if that could spare a leap.
+// followWait is how long a new leader waits for more followers, if that could spare a gap.
 const followWait = time.Second
 
 // noteProcesses keeps the state's record of the managers' processes. At the
-// start of a term it leaps, unless a majority of the recorded ones follow.
+// start of a term it leaves a gap in the epochs, unless a majority of the recorded ones follow.
 func (l *leader) noteProcesses(starting bool) error {
 	var recorded []cluster.Nonce
 	l.View(func(s *placement.State) { recorded = s.Processes() })
@@ -33,8 +33,8 @@ func (l *leader) noteProcesses(starting bool) error {
 			if len(known)+voters-len(following) > voters/2 && time.Since(began) < followWait {
 				continue
 			}
-			r.Leap, r.Await = placement.MinLeap+rand.Uint64N(placement.MaxLeap-placement.MinLeap), true
-			l.cfg.Log.Info("most managers have restarted, so the next epoch skips some", "skipped", r.Leap)
+			r.Skip, r.Await = placement.MinSkip+rand.Uint64N(placement.MaxSkip-placement.MinSkip), true
+			l.cfg.Log.Info("most managers have restarted, so the next epoch skips some", "skipped", r.Skip)
 		}
 		_, err = l.propose(l.ctx, &placement.Command{Resume: r})
 		return err

@@ -31,8 +31,8 @@ func (l *leader) signedChange(ctx context.Context, from cluster.Identity, q wire
 		if n := s.Named(from.Name); n == nil || n.Joined != q.Joined {
 			changed.Units = nil
 		}
-		key, changed.Leap = s.Key(), s.Leap()
+		key, changed.GapEnd = s.Key(), s.GapEnd()
 	})
-	changed.Signatures = wire.Sign(key, changed.Leap, changed.Units)
+	changed.Signatures = wire.Sign(key, changed.GapEnd, changed.Units)
 	return changed, err
 }

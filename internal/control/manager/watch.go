@@ -75,7 +75,7 @@ func (m *Manager) news(n *cluster.Node, q *wire.Watch) *cluster.Delta {
 	})
 	if news {
 		if n.Role == cluster.Server {
-			delta.Signatures = wire.Sign(key, delta.Leap, delta.Units)
+			delta.Signatures = wire.Sign(key, delta.GapEnd, delta.Units)
 		}
 		return delta
 	}

@@ -7,9 +7,9 @@ import (
 
 // A server also gets records outside its deltas: in the leader's answers, and
 // from its partners. If the log has lost its end, those may be all that is left
-// of it, and a record from after the log's leap would take their place. So a
-// server crosses a leap only by a delta, and only by one whose manager was shown
-// the newest epoch that the server has seen (placement/leap.go).
+// of it, and a record from after the log's gap would take their place. So a
+// server crosses a gap only by a delta, and only by one whose manager was shown
+// the newest epoch that the server has seen (placement/gap.go).
 
 // Newer returns the record in a server's wire.Stale reply, if the log signed it
 // and it is of a later epoch than known.
@@ -25,8 +25,8 @@ func (v *View) Newer(reply []byte, id cluster.UnitID, known cluster.Epoch) (clus
 // may act on it and it is of a later epoch than known.
 func (m *Member) FromPartner(signed *wire.Signed, id cluster.UnitID, known cluster.Epoch) (cluster.Unit, bool) {
 	v := m.View()
-	// A record from before this server's last leap that it does not have is from the lost end.
-	if signed == nil || signed.Leap != v.leap {
+	// A record from before this server's last gap that it does not have is from the lost end.
+	if signed == nil || signed.GapEnd != v.gapEnd {
 		return cluster.Unit{}, false
 	}
 	rec, ok := signed.Newer(v.key, id, known)
@@ -36,7 +36,7 @@ func (m *Member) FromPartner(signed *wire.Signed, id cluster.UnitID, known clust
 
 // fromLeader returns as much of the leader's answer as this server may act on.
 func (m *Member) fromLeader(changed wire.Changed) wire.Changed {
-	if changed.Leap != m.View().leap {
+	if changed.GapEnd != m.View().gapEnd {
 		return wire.Changed{}
 	}
 	for _, rec := range changed.Units {
@@ -45,9 +45,9 @@ func (m *Member) fromLeader(changed wire.Changed) wire.Changed {
 	return changed
 }
 
-// mayCross reports whether a delta crosses no leap, or answers a watch that showed all that the node has seen.
+// mayCross reports whether a delta crosses no gap, or answers a watch that showed all that the node has seen.
 func (m *Member) mayCross(o offer) bool {
-	return m.cfg.Self.Role != cluster.Server || o.delta.Leap == m.View().leap || uint64(o.shown) == m.seen.Load()
+	return m.cfg.Self.Role != cluster.Server || o.delta.GapEnd == m.View().gapEnd || uint64(o.shown) == m.seen.Load()
 }
 
 func (m *Member) see(e cluster.Epoch) { raise(&m.seen, uint64(e)) }

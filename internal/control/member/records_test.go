@@ -8,8 +8,8 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-func TestServerCrossesALeapOnlyByADeltaThatKnewItsEpochs(t *testing.T) {
-	const leap, lost = 2 << 20, 12
+func TestServerCrossesAGapOnlyByADeltaThatKnewItsEpochs(t *testing.T) {
+	const gapEnd, lost = 2 << 20, 12
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		t.Fatal(err)
@@ -17,28 +17,28 @@ func TestServerCrossesALeapOnlyByADeltaThatKnewItsEpochs(t *testing.T) {
 	m := &Member{cfg: Config{Self: cluster.Identity{Role: cluster.Server}}}
 	m.view.Store(&View{Epoch: 10, key: public})
 	m.see(10)
-	takes := func(epoch, leap cluster.Epoch) bool {
+	takes := func(epoch, gapEnd cluster.Epoch) bool {
 		units := []cluster.Unit{{ID: 1, Epoch: epoch}}
-		_, ok := m.FromPartner(&wire.Signed{Units: units, Leap: leap, Signature: wire.Sign(key, leap, units)[0]}, 1, 10)
+		_, ok := m.FromPartner(&wire.Signed{Units: units, GapEnd: gapEnd, Signature: wire.Sign(key, gapEnd, units)[0]}, 1, 10)
 		return ok
 	}
 
 	if !takes(lost, 0) {
-		t.Error("a partner's record from before the leap was refused")
+		t.Error("a partner's record from before the gap was refused")
 	}
-	if takes(leap+1, leap) {
-		t.Error("a partner's record from after the leap was taken")
+	if takes(gapEnd+1, gapEnd) {
+		t.Error("a partner's record from after the gap was taken")
 	}
-	if changed := m.fromLeader(wire.Changed{Units: []cluster.Unit{{ID: 1, Epoch: leap + 1}}, Leap: leap}); len(changed.Units) > 0 {
-		t.Error("the leader's answer from after the leap was taken")
+	if changed := m.fromLeader(wire.Changed{Units: []cluster.Unit{{ID: 1, Epoch: gapEnd + 1}}, GapEnd: gapEnd}); len(changed.Units) > 0 {
+		t.Error("the leader's answer from after the gap was taken")
 	}
-	delta := &cluster.Delta{Epoch: leap, Leap: leap, Key: public}
+	delta := &cluster.Delta{Epoch: gapEnd, GapEnd: gapEnd, Key: public}
 	if m.mayCross(offer{delta: delta, shown: 10}) || !m.mayCross(offer{delta: delta, shown: lost}) {
-		t.Error("only a delta whose manager was shown the partner's epoch may cross the leap")
+		t.Error("only a delta whose manager was shown the partner's epoch may cross the gap")
 	}
 
 	m.view.Store(m.View().after(delta))
-	if takes(lost+1, 0) || !takes(leap+1, leap) {
-		t.Error("after the leap, only a partner's record from after it may be taken")
+	if takes(lost+1, 0) || !takes(gapEnd+1, gapEnd) {
+		t.Error("after the gap, only a partner's record from after it may be taken")
 	}
 }

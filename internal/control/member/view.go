@@ -14,7 +14,7 @@ type View struct {
 	Revoked  cluster.Revocations
 	Managers []cluster.Address
 
-	leap   cluster.Epoch
+	gapEnd cluster.Epoch
 	key    []byte
 	nodes  []*cluster.Node // in order of ID
 	byID   []*cluster.Node
@@ -38,7 +38,7 @@ func (v *View) Nodes() []*cluster.Node { return v.nodes }
 // after returns the view that a delta leads to.
 func (v *View) after(d *cluster.Delta) *View {
 	next := *v
-	next.Epoch, next.leap, next.key = d.Epoch, d.Leap, d.Key
+	next.Epoch, next.gapEnd, next.key = d.Epoch, d.GapEnd, d.Key
 	if d.Settings != nil {
 		next.Settings = *d.Settings
 	}

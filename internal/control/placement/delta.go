@@ -52,7 +52,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	if since >= s.p.Epoch {
 		return d, false
 	}
-	d.Leap, d.Key = s.Leap(), s.publicKey()
+	d.GapEnd, d.Key = s.GapEnd(), s.publicKey()
 	n := s.Node(id)
 	server := n != nil && n.Role == cluster.Server
 	var c changed
@@ -112,7 +112,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		o := s.Ownership(id)
 		d.Described = append(d.Described, cluster.Description{Volume: *s.Volume(id), InTrash: s.inTrash(id), Owner: o.Owner, Barred: o.Barred})
 	}
-	return d, d.Leap > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
+	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
 }
 
 // holdsPartOf looks through the volume's units or the server's, whichever are fewer.

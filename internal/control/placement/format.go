@@ -7,7 +7,7 @@ import (
 )
 
 // Format is the version of the commands and snapshots that are written. Earlier
-// ones are read as they are: 2 added leaps and Overtake, and 3 owners and the trash.
+// ones are read as they are: 2 added gaps and Overtake, and 3 owners and the trash.
 const Format = 3
 
 func encode(v any) []byte { return append([]byte{Format}, wire.Marshal(v)...) }

@@ -22,7 +22,7 @@ func (t *txn) generation(v cluster.VolumeID) error {
 // past it. Gateways refuse one above the Ceiling, so the counter cannot be exhausted.
 
 // headroom is how far above the counter, as a gateway last heard it, a workstation's generation may be.
-const headroom = 2 * MaxLeap
+const headroom = 2 * MaxSkip
 
 // Ceiling returns the highest generation that a workstation may use.
 func (s *State) Ceiling() cluster.Generation { return s.p.Generation + headroom }
@@ -34,7 +34,7 @@ func (s *State) Unissued(g cluster.Generation) bool {
 
 func (t *txn) overtake(g cluster.Generation) error {
 	if t.Unissued(g) {
-		t.p.Generation = g + MinLeap // past any that a lost history gave to writers which have yet to write
+		t.p.Generation = g + MinSkip // past any that a lost history gave to writers which have yet to write
 		for _, v := range t.p.Volumes {
 			if v.Shared && v.Ownership.Fence.Horizon != 0 { // made-up writers may have filled its units' tables
 				t.raiseFence(v, false)

@@ -23,16 +23,16 @@ import (
 
 // Heard is what the leader has learnt from the nodes' reports.
 type Heard struct {
-	// Servers have applied the epoch Leap, and so hold nothing from a lost end of the log.
+	// Servers have applied the epoch GapEnd, and so hold nothing from a lost end of the log.
 	Servers []cluster.NodeID `cbor:",omitempty"`
-	Leap    cluster.Epoch    `cbor:",omitempty"`
+	GapEnd  cluster.Epoch    `cbor:"Leap,omitempty"`
 	// Gateways is an epoch that every gateway has applied.
 	Gateways cluster.Epoch `cbor:",omitempty"`
 }
 
 func (t *txn) heard(h *Heard) error {
 	for _, id := range h.Servers {
-		if n := t.Node(id); n != nil && h.Leap == t.Leap() {
+		if n := t.Node(id); n != nil && h.GapEnd == t.GapEnd() {
 			n.Unheard = false
 		}
 	}

@@ -29,7 +29,7 @@ func (t *txn) join(j *Join) error {
 		return err
 	}
 	// The leader has checked this, but another Join may have committed since.
-	if replace := n.Unseats(&j.Join); replace != 0 && j.Replaces != 0 {
+	if replace := n.WouldReplace(&j.Join); replace != 0 && j.Replaces != 0 {
 		t.result.Joined = wire.Joined{Replace: replace}
 		return nil
 	}
@@ -46,9 +46,9 @@ func (t *txn) join(j *Join) error {
 	return nil
 }
 
-// Unseats returns the epoch of the process that a Join would replace without
+// WouldReplace returns the epoch of the process that a Join would replace without
 // naming it, or zero. Only a living process can learn that epoch and ask again.
-func (n *Node) Unseats(j *wire.Join) cluster.Epoch {
+func (n *Node) WouldReplace(j *wire.Join) cluster.Epoch {
 	if n == nil || n.Boot == j.Boot || n.Joined == j.Replaces {
 		return 0
 	}

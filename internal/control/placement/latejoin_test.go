@@ -18,7 +18,7 @@ func TestLateJoinCannotUnseatItsSuccessor(t *testing.T) {
 			return s.Apply(&Command{Join: &Join{From: from, Join: wire.Join{Rack: "r1", Boot: boot, Replaces: replaces}}}).Joined
 		}
 		first := join(1, 0).Epoch
-		if got := s.Named("n1").Unseats(&wire.Join{Boot: 2}); got != first {
+		if got := s.Named("n1").WouldReplace(&wire.Join{Boot: 2}); got != first {
 			t.Fatalf("%s: a new process is told to replace %d, want %d", role, got, first)
 		}
 		live := join(3, first).Epoch

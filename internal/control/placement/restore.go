@@ -27,12 +27,12 @@ import (
 //     A unit whose newest copy is known to lack writes waits for an operator.
 //   - Units that nothing describes get a volume, so that none is deleted. It is not
 //     served until an operator has stated its sizes.
-//   - Epochs, generations and volume IDs leap past any that the lost log gave out.
+//   - Epochs, generations and volume IDs skip past any that the lost log gave out.
 //   - A server that sent no inventory may have newer data than the rest, so its
 //     disk is turned away afterwards rather than cleared.
 const (
-	restoreLeap = 1 << 32
-	volumeLeap  = 1 << 20
+	restoreSkip = 1 << 32
+	volumeSkip  = 1 << 20
 )
 
 // ErrRestoring refuses commands between BeginRestore and Rebuild.
@@ -170,7 +170,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 			t.p.LastVolume = max(t.p.LastVolume, v.ID)
 		}
 	}
-	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreLeap, t.p.Generation+restoreLeap, t.p.LastVolume+volumeLeap
+	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreSkip, t.p.Generation+restoreSkip, t.p.LastVolume+volumeSkip
 	t.p.Restoring, t.p.Restored, t.p.Verdicts = false, t.p.Epoch, nil
 	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 

@@ -11,7 +11,7 @@ import (
 func TestRestoreMixesNoVolumesThatShareAnID(t *testing.T) {
 	f := newFixture(t, 2, 4, 0)
 	lost := f.Epoch() + 1
-	f.must(Command{Resume: &Resume{Leap: MinLeap}})
+	f.must(Command{Resume: &Resume{Skip: MinSkip}})
 	v := f.must(create("second", 1)).Volume
 	f.must(Command{Seen: lost})
 

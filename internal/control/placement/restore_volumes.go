@@ -128,8 +128,8 @@ func (r *restoration) describe(v *volume, d wire.Described) {
 	if !d.InTrash {
 		v.Trash = nil
 	} else if v.Trash == nil {
-		// A deletion is known by its epoch, so each gets its own among those that the restore leaps over.
-		v.Trash = &trashed{Epoch: r.p.Epoch - restoreLeap + cluster.Epoch(v.ID), Wall: r.cmd.Stamp.Wall}
+		// A deletion is known by its epoch, so each gets its own among those that the restore skips.
+		v.Trash = &trashed{Epoch: r.p.Epoch - restoreSkip + cluster.Epoch(v.ID), Wall: r.cmd.Stamp.Wall}
 		r.note(fact.Fact{Kind: fact.StaysInTrash, Name: v.Name})
 	}
 }

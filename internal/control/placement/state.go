@@ -36,7 +36,7 @@ type Node struct {
 	Folder uint64 `cbor:",omitempty"`
 	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
 	Overlap cluster.Epoch `cbor:",omitempty"`
-	// Unheard is set from a leap until the server has shown the managers its epochs.
+	// Unheard is set from a gap until the server has shown the managers its epochs.
 	// Contests is set until every gateway has heard of an Overlap that held units back.
 	Unheard, Contests bool `cbor:",omitempty"`
 	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.
@@ -145,7 +145,7 @@ type persistent struct {
 	// Restoring is set from BeginRestore until Rebuild, whose epoch Restored then holds.
 	Restoring bool          `cbor:",omitempty"`
 	Restored  cluster.Epoch `cbor:",omitempty"`
-	// Processes, Skip, Gaps and Forked are explained in leap.go.
+	// Processes, Skip, Gaps and Forked are explained in gap.go.
 	Processes []cluster.Nonce `cbor:",omitempty"`
 	Skip      cluster.Epoch   `cbor:",omitempty"`
 	Gaps      []gap           `cbor:",omitempty"`

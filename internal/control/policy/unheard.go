@@ -15,7 +15,7 @@ func (b *Brain) Applied(n *placement.Node) cluster.Epoch {
 	return 0
 }
 
-// waitsForUnheard adds the pairs that would go on without a server, had it been heard since the last leap.
+// waitsForUnheard adds the pairs that would go on without a server, had it been heard since the last gap.
 func (b *Brain) waitsForUnheard(groups waitGroups, n *placement.Node, out func(cluster.NodeID) bool) {
 	if !n.Unheard {
 		return

@@ -24,7 +24,7 @@ func (s *Server) apply(m *member.Member, d *cluster.Delta) {
 		return
 	}
 	s.learnFences(d)
-	for rec, signed := range wire.Records(d.Units, d.Leap, d.Signatures) {
+	for rec, signed := range wire.Records(d.Units, d.GapEnd, d.Signatures) {
 		s.adopt(replica.RecordOf(rec, signed))
 	}
 	s.catalog.note(m.View(), d)
@@ -77,7 +77,7 @@ func (s *Server) retire(successor string) {
 
 // adoptAnswer takes the records in the leader's answer to a request.
 func (s *Server) adoptAnswer(changed wire.Changed) {
-	for rec, signed := range wire.Records(changed.Units, changed.Leap, changed.Signatures) {
+	for rec, signed := range wire.Records(changed.Units, changed.GapEnd, changed.Signatures) {
 		s.adopt(replica.RecordOf(rec, signed))
 	}
 }

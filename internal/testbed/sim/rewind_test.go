@@ -106,7 +106,7 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 	}
 }
 
-func TestEpochsLeapOnlyAfterMostManagersRestart(t *testing.T) {
+func TestEpochsSkipOnlyAfterMostManagersRestart(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		c := s.connect("w1", "g1")
 		time.Sleep(time.Second) // for the log to record every manager's process
@@ -123,7 +123,7 @@ func TestEpochsLeapOnlyAfterMostManagersRestart(t *testing.T) {
 		s.restart(s.names...)
 		s.expect(s.connect("w1", "g1"), '1')
 		if s.status().Epoch < 1<<21 || s.decided("restore") != 0 {
-			s.Errorf("epoch %d and %d restores, want two leaps and none", s.status().Epoch, s.decided("restore"))
+			s.Errorf("epoch %d and %d restores, want two gaps and none", s.status().Epoch, s.decided("restore"))
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // The managers lose power, and a server dies before they are back. Their disks are whole, but they cannot know that.
-func TestCopyWaitsForAPartnerThatIsUnheardSinceALeap(t *testing.T) {
+func TestCopyWaitsForAPartnerThatIsUnheardSinceAGap(t *testing.T) {
 	for name, release := range map[string]func(s *story){
 		"until it returns":          func(s *story) { s.must(s.Start(s.a)) },
 		"until it is given up":      func(s *story) { s.diskLost(s.a) },
@@ -53,7 +53,7 @@ func TestCopiesThatWentSeparateWaysWaitForAnOperator(t *testing.T) {
 		}
 		rewind()
 		s.restart(others...)
-		_, err := s.Admin().Drain(s.Context(), s.b, true) // so that the unit takes an epoch after the leap
+		_, err := s.Admin().Drain(s.Context(), s.b, true) // so that the unit takes an epoch after the gap
 		s.must(err)
 		time.Sleep(10 * time.Second)
 		s.write(s.connect("w2", "g2"), '3')

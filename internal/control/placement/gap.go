@@ -13,26 +13,26 @@ import (
 //
 // The end can be lost only if no majority of the managers' processes has run
 // throughout. So the state records those processes, and a leader that is not
-// followed by a majority of them leaps before anything else: both counters skip
+// followed by a majority of them first leaves a gap: both counters skip
 // a random number of values. The skipped epochs are remembered, so whoever
 // shows one of them, however much later, has it from a history that is lost.
-// The lost history may have leapt from the same place, but not as far.
+// The lost history may have a gap that starts at the same place, but not one as long.
 //
-// Until a server has been heard after a leap, it may hold decisions and writes
+// Until a server has been heard after a gap, it may hold decisions and writes
 // from the lost end. So the log lets no partner go on without it. Nor is its copy
-// overwritten or deleted: it takes no record from after the leap until a manager
+// overwritten or deleted: it takes no record from after the gap until a manager
 // has checked its epochs (member/records.go), which is what being heard means.
 const (
-	// MinLeap and MaxLeap bound a leap.
-	MinLeap, MaxLeap = 1 << 20, 1 << 25
+	// MinSkip and MaxSkip bound a gap.
+	MinSkip, MaxSkip = 1 << 20, 1 << 25
 	keptGaps         = 1024
 )
 
 // Resume records the managers' running processes.
 type Resume struct {
 	Processes []cluster.Nonce
-	Leap      uint64 `cbor:",omitempty"`
-	// Await makes the leap at once, and marks every server as unheard. Entries before format 3 lack it.
+	Skip      uint64 `cbor:"Leap,omitempty"`
+	// Await makes the gap at once, and marks every server as unheard. Entries before format 3 lack it.
 	Await bool `cbor:",omitempty"`
 }
 
@@ -41,11 +41,11 @@ type gap struct{ After, Before cluster.Epoch }
 
 func (t *txn) resume(r *Resume) error {
 	t.p.Processes = r.Processes
-	if r.Leap != 0 {
-		t.p.Skip = cluster.Epoch(r.Leap)
-		t.p.Generation += cluster.Generation(r.Leap)
+	if r.Skip != 0 {
+		t.p.Skip = cluster.Epoch(r.Skip)
+		t.p.Generation += cluster.Generation(r.Skip)
 	}
-	if r.Leap == 0 || !r.Await || t.p.Cluster == 0 {
+	if r.Skip == 0 || !r.Await || t.p.Cluster == 0 {
 		return nil
 	}
 	for _, n := range t.p.Nodes {
@@ -56,8 +56,8 @@ func (t *txn) resume(r *Resume) error {
 	return nil
 }
 
-// Leap returns the epoch that followed the last leap, or zero.
-func (s *State) Leap() cluster.Epoch {
+// GapEnd returns the epoch that followed the last gap, or zero.
+func (s *State) GapEnd() cluster.Epoch {
 	if len(s.p.Gaps) == 0 {
 		return 0
 	}
