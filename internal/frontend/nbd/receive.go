@@ -1,0 +1,212 @@
+package nbd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/frontend"
+	"causeway/internal/frontend/nbd/proto"
+)
+
+// receive returns nil when the client says goodbye.
+func (c *conn) receive(ctx context.Context) error {
+	var raw [proto.HeaderSize]byte
+	for {
+		c.idle.Store(true)
+		_, err := io.ReadFull(c.in, raw[:])
+		if c.idle.Store(false); err != nil {
+			return err
+		}
+		h, ok := proto.ParseHeader(&raw)
+		switch {
+		case !ok:
+			return errors.New("a request has the wrong magic number")
+		case h.Command == proto.CmdDisconnect:
+			c.endEarlyReply(ctx, h)
+			return nil
+		}
+		if err := c.start(ctx, h); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *conn) start(ctx context.Context, h proto.Header) error {
+	length := int64(h.Length)
+	if errno := c.check(h); errno != OK || length == 0 || h.Command == proto.CmdFlush {
+		return c.answerAtOnce(ctx, h, errno)
+	}
+	op, cost := frontend.OpZero, int64(0)
+	switch {
+	case h.Command == proto.CmdRead:
+		op, cost = frontend.OpRead, length
+	case h.Command == proto.CmdWrite:
+		op, cost = frontend.OpWrite, max(int64(1)<<bits.Len64(uint64(length-1)), preferredBlock) // as buf.Get rounds it
+	case h.Command == proto.CmdBlockStatus:
+		op, cost = frontend.OpStatus, 8*maxExtents
+	case h.Flags&proto.FlagNoHole != 0:
+		return c.writeZeros(ctx, h)
+	}
+	r, err := c.admit(ctx, h, cost)
+	if err != nil {
+		return err
+	}
+	r.Op, r.Offset, r.Length = op, int64(h.Offset), length
+	if op == frontend.OpWrite {
+		r.Data = buf.Get(int(length))
+		if err := c.readPayload(r.Data.B); err != nil {
+			r.answer(EIO)
+			return fmt.Errorf("a write was cut short: %v", err)
+		}
+	}
+	return c.submit(ctx, r)
+}
+
+func (c *conn) submit(ctx context.Context, r *request) error {
+	if err := c.payProof(ctx); err != nil {
+		r.answer(EIO)
+		return err
+	}
+	c.export.Submit(&r.Request)
+	return nil
+}
+
+// check gives the errors of the specification's section "Error values".
+func (c *conn) check(h proto.Header) Errno {
+	allowed, writes, pastEnd := proto.FlagFUA, false, EINVAL
+	switch h.Command {
+	case proto.CmdRead:
+		if c.structured {
+			allowed |= proto.FlagDF // a read is always one chunk
+		}
+	case proto.CmdWrite:
+		writes, pastEnd = true, ENOSPC
+	case proto.CmdFlush:
+	case proto.CmdTrim:
+		writes = true
+	case proto.CmdWriteZeroes:
+		allowed |= proto.FlagNoHole | proto.FlagFastZero
+		writes, pastEnd = true, ENOSPC
+	case proto.CmdBlockStatus:
+		if !c.status || h.Length == 0 {
+			return EINVAL
+		}
+		allowed |= proto.FlagReqOne
+	default:
+		return EINVAL
+	}
+	const slowButFast = proto.FlagNoHole | proto.FlagFastZero
+	size := uint64(c.info.Size)
+	switch {
+	case h.Flags&^allowed != 0:
+		return EINVAL
+	case writes && c.info.ReadOnly:
+		return EPERM
+	case h.Length > MaxPayload && (h.Command == proto.CmdRead || h.Command == proto.CmdWrite):
+		return EINVAL
+	case h.Offset > size || uint64(h.Length) > size-h.Offset:
+		return pastEnd
+	case h.Flags&slowButFast == slowButFast:
+		return ENOTSUP
+	}
+	return OK
+}
+
+// answerAtOnce answers a request that the export need not see. That includes
+// a flush, since every write that has been answered is already durable.
+func (c *conn) answerAtOnce(ctx context.Context, h proto.Header, errno Errno) error {
+	if h.Command == proto.CmdWrite {
+		if _, err := io.CopyN(io.Discard, c.in, int64(h.Length)); err != nil {
+			return err
+		}
+	}
+	r, err := c.admit(ctx, h, 0)
+	if err != nil {
+		return err
+	}
+	r.answer(errno)
+	return nil
+}
+
+// writeZeros serves a write-zeroes that forbids holes, as a run of writes.
+func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
+	at, end := int64(h.Offset), int64(h.Offset)+int64(h.Length)
+	whole := &series{unfinished: end - at}
+	for at < end {
+		r, err := c.admit(ctx, h, proto.Step)
+		if err != nil {
+			return err
+		}
+		// Pieces end on round offsets, so that no block is split between two.
+		length := min(end-at, proto.Step-at%proto.Step)
+		r.Op, r.Offset, r.Length, r.series = frontend.OpWrite, at, length, whole
+		r.Data = buf.Get(int(length))
+		clear(r.Data.B)
+		if err := c.submit(ctx, r); err != nil {
+			return err
+		}
+		at += length
+	}
+	return nil
+}
+
+// admit waits until the connection may hold another request of this cost.
+//
+// The wait can be long, and meanwhile nothing is read, so the client's end goes
+// unnoticed. It may have given up, connected again and written the same blocks.
+// What it left unread here must then not be submitted on top of those writes.
+func (c *conn) admit(ctx context.Context, h proto.Header, cost int64) (*request, error) {
+	cost = max(cost, minCost)
+	// Only this goroutine adds to held, so what it sees errs on the safe side.
+	taken := c.memory.try(c.holding(), cost)
+	if taken.requests == 0 {
+		var err error
+		if taken, err = c.await(ctx, cost); err != nil {
+			return nil, err
+		}
+		if ctx.Err() != nil || proto.Broken(c.socket) {
+			c.memory.give(taken)
+			return nil, errors.New("the client left while its requests waited for room")
+		}
+	}
+	c.mu.Lock()
+	c.held = c.held.plus(taken)
+	c.mu.Unlock()
+	r := requests.Get().(*request)
+	r.Reply, r.conn, r.header, r.charge = r, c, h, taken
+	return r, nil
+}
+
+// await waits for the connection's own requests to make room, and queues behind
+// other connections only when it has none.
+func (c *conn) await(ctx context.Context, cost int64) (charge, error) {
+	for held := c.holding(); held.requests > 0; held = c.holding() {
+		if taken := c.memory.try(held, cost); taken.requests > 0 {
+			return taken, nil
+		}
+		select {
+		case <-c.freed:
+		case <-ctx.Done():
+			return charge{}, ctx.Err()
+		}
+	}
+	if taken := c.memory.try(charge{}, cost); taken.requests > 0 {
+		return taken, nil
+	}
+	return c.memory.queue(ctx, cost)
+}
+
+func (c *conn) readPayload(p []byte) error {
+	defer c.receivingSince.Store(0)
+	for at := 0; at < len(p); at += proto.Step {
+		c.receivingSince.Store(c.memory.now())
+		if _, err := io.ReadFull(c.in, p[at:min(at+proto.Step, len(p))]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
