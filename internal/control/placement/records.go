@@ -1,0 +1,111 @@
+package placement
+
+import (
+	"causeway/internal/cluster"
+)
+
+// Node is a server or gateway, with what only the managers keep.
+type Node struct {
+	cluster.Node
+	Capacity int64
+	// Maintenance is set while an operator wants the server's absence to move nothing.
+	Maintenance bool
+	// DiskLost is set from a disk's failure, or an operator's word, until the server next joins.
+	DiskLost bool
+	// Reracked is set once a server has changed its rack, which the others on its machine must then follow.
+	Reracked bool `cbor:",omitempty"`
+	// Boot is the running process. Over lists processes known to have ended.
+	Boot cluster.Nonce
+	Over []cluster.Nonce
+	// Folder is the running process's wire.Join.Folder.
+	Folder uint64 `cbor:",omitempty"`
+	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
+	Overlap cluster.Epoch `cbor:",omitempty"`
+	// Unheard is set from a gap until the server has shown the managers its epochs.
+	// Contests is set until every gateway has heard of an Overlap that held units back.
+	Unheard, Contests bool `cbor:",omitempty"`
+	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.
+	Blamed, Held bool
+}
+
+// Takes reports whether the node is a server that may be given new copies.
+func (n *Node) Takes() bool {
+	return n.Role == cluster.Server && !n.Removed && !n.Down && !n.Draining && !n.Maintenance && !n.DiskLost && !n.Blamed
+}
+
+// Unit is a unit, with what only the managers keep.
+type Unit struct {
+	cluster.Unit
+	// Cause is why Target was chosen.
+	Cause MoveCause `cbor:",omitempty"`
+	// Moved is the epoch at which a move last started or ended, or zero.
+	Moved cluster.Epoch `cbor:",omitempty"`
+	// LostBoot, while Lost or Lacking, is the process of Primary's that had the data.
+	LostBoot cluster.Nonce `cbor:",omitempty"`
+}
+
+// Ref names the unit as it is now.
+func (u *Unit) Ref() Ref { return Ref{u.ID, u.Epoch} }
+
+// Other returns the one of Primary and Secondary that is not id.
+func (u *Unit) Other(id cluster.NodeID) cluster.NodeID {
+	if id == u.Primary {
+		return u.Secondary
+	}
+	return u.Primary
+}
+
+// Movable reports whether the copy on leaving can be replaced by one on target, keeping two racks.
+func (s *State) Movable(u *Unit, leaving, target cluster.NodeID) bool {
+	t := s.Node(target)
+	return !u.Lost && (leaving == u.Primary || leaving == u.Secondary) &&
+		t != nil && t.Takes() && target != leaving && u.AsideOn(target) == nil && t.Rack != s.Node(u.Other(leaving)).Rack
+}
+
+// Standing is a verdict that has been committed and not lifted.
+type Standing struct {
+	cluster.Verdict
+	Epoch  cluster.Epoch
+	Wall   int64 // Unix nanoseconds
+	Reason string
+}
+
+// Switches are the operator's cluster-wide choices.
+type Switches struct {
+	Maintenance, MovesPaused, Rebalancing bool
+	// ApprovedRacks may evacuate, beyond the brakes.
+	ApprovedRacks []string
+}
+
+// Totals count since the log began.
+type Totals struct {
+	BytesMoved, BytesResynced int64
+	Moves                     int64 // finished
+}
+
+// Counts are the sizes of the cluster's sets of units.
+type Counts struct {
+	Volumes, Units, Degraded, Lost int
+	// Moving counts moves that run, and Paused those that do not.
+	Moving, Paused int
+}
+
+// Load is what the log has placed on one server.
+type Load struct {
+	// Copies and Bytes (as provisioned) count moves' targets too.
+	Copies, Primaries int
+	Bytes             int64
+}
+
+// Surplus is how many more of its copies the server leads than it follows.
+func (l Load) Surplus() int { return 2*l.Primaries - l.Copies }
+
+type volume struct {
+	cluster.Volume
+	Records   []*Unit
+	Ownership Ownership
+	// Trash is set while the volume is in the trash.
+	Trash *trashed `cbor:",omitempty"`
+	// Written is set while SizesUnknown.
+	Written *written `cbor:",omitempty"`
+}
