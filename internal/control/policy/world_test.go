@@ -234,10 +234,10 @@ func (w *world) report(id cluster.NodeID) wire.Report {
 
 // stored returns how much of a unit a server has.
 func (w *world) stored(id cluster.UnitID, on cluster.NodeID) int64 {
-	switch u := w.state.Unit(id); {
-	case on == u.Primary || on == u.Secondary:
+	switch u := w.state.Unit(id); on {
+	case u.Primary, u.Secondary:
 		return w.sizes[id]
-	case on == u.Target:
+	case u.Target:
 		return w.sent(job{id, on})
 	}
 	return 0

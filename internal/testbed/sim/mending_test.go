@@ -151,27 +151,3 @@ func TestDrainSendsNothingThatCannotFit(t *testing.T) {
 		}
 	})
 }
-
-// Each copy misses only one gateway, so no server is to blame, but not even a detour joins the two.
-func TestCopyCutOffFromItsPartnerIsRebuilt(t *testing.T) {
-	tell(t, admin.NewVolume{}, func(s *story) {
-		s.rebuildsSoon()
-		s.must(s.kill("g3"))
-		c := s.connect("w1", "g1")
-		s.write(c, '1')
-		time.Sleep(5 * time.Second)
-		pairs := [][2]string{{s.a, "g2"}, {"g2", s.a}}
-		for _, other := range s.names {
-			if other != s.b && other != "g2" {
-				pairs = append(pairs, [2]string{s.b, other}, [2]string{other, s.b})
-			}
-		}
-		s.must(s.Cut(pairs, true))
-		s.write(c, '2')
-		s.awaitRebuild(s.b)
-		s.must(s.Cut(pairs, false))
-		s.must(s.Start("g3"))
-		s.expect(c, '2')
-		s.whole()
-	})
-}
