@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,7 +23,6 @@ import (
 	"causeway/internal/gateway"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
-	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
 )
@@ -247,96 +244,4 @@ func (c *Cluster) setDisk(name string, d *disk.Mem) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.nodes[name].disk = d
-}
-
-// Server returns a running server that has joined, or nil.
-func (c *Cluster) Server(name string) *server.Server {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if p := c.nodes[name].running; p != nil {
-		return p.server
-	}
-	return nil
-}
-
-func (c *Cluster) runningManagers() (running []process) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, a := range c.managers {
-		if p := c.nodes[a.Name].running; p != nil && p.manager != nil {
-			running = append(running, *p)
-		}
-	}
-	return running
-}
-
-// Admin returns a client of the managers that are running now.
-func (c *Cluster) Admin() *admin.Client {
-	var endpoints []admin.Endpoint
-	for _, p := range c.runningManagers() {
-		endpoints = append(endpoints, p.service)
-	}
-	return admin.NewClient(endpoints...)
-}
-
-// View shows f the state of the running manager that has applied the most.
-// It reports false if there is none.
-func (c *Cluster) View(f func(*placement.State)) bool {
-	var newest *manager.Manager
-	var epoch cluster.Epoch
-	for _, p := range c.runningManagers() {
-		p.manager.View(func(s *placement.State) {
-			if s.Epoch() > epoch {
-				newest, epoch = p.manager, s.Epoch()
-			}
-		})
-	}
-	if newest != nil {
-		newest.View(f)
-	}
-	return newest != nil
-}
-
-// Leader returns the name of a manager that believes that it leads, or "".
-func (c *Cluster) Leader() string {
-	for _, a := range c.managers {
-		c.mu.Lock()
-		var m *manager.Manager
-		if p := c.nodes[a.Name].running; p != nil {
-			m = p.manager
-		}
-		c.mu.Unlock()
-		if m != nil && m.Status().Leader == a.Name {
-			return a.Name
-		}
-	}
-	return ""
-}
-
-// Dial returns a way for a workstation to reach a gateway's NBD port.
-func (c *Cluster) Dial(workstation, gateway string) load.Dialer {
-	return func(ctx context.Context) (net.Conn, error) { return c.Net.Host(workstation).Dial(ctx, gateway+":nbd") }
-}
-
-// Attach runs `causeway attach` on a workstation until ctx ends, and returns a way to its socket.
-// A name like "w1+b" is a second attach with the credential of w1.
-func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
-	host, log := c.Net.Host(workstation), c.log.With("node", workstation)
-	identity, _, _ := strings.Cut(workstation, "+")
-	links := c.link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
-	tokens := gateway.TokenFile{FS: c.tokens, Name: workstation + "." + volume, Path: "the token file"}
-	a, err := gateway.Attach(ctx, gateway.AttachConfig{Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Log: log})
-	if err != nil {
-		links.Close()
-		return nil, err
-	}
-	socket := host.Listen(workstation + ":nbd")
-	c.tasks.Go(func() {
-		defer links.Close()
-		defer a.Close()
-		if err := a.Serve(ctx, func(ctx context.Context) error { return (&nbd.Server{Backend: a, Log: log}).Serve(ctx, socket) }); err != nil && ctx.Err() == nil {
-			log.Error("exited", "error", err)
-		}
-	})
-	return c.Dial(workstation, workstation), nil
 }
