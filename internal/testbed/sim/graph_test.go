@@ -18,8 +18,13 @@ func (c *Cluster) wholeGraph() graph {
 }
 
 // drawGraph cuts between 55% and 90% of the links, and a fifth of those one way only.
+// A wide cluster needs 85% to 96% cut before a route is hard to find.
 func (c *Cluster) drawGraph(random *rand.Rand) graph {
-	g, share := c.wholeGraph(), 0.55+0.35*random.Float64()
+	least, span := 0.55, 0.35
+	if len(c.names) > 20 {
+		least, span = 0.85, 0.11
+	}
+	g, share := c.wholeGraph(), least+span*random.Float64()
 	for i, a := range g.nodes {
 		for _, b := range g.nodes[:i] {
 			if random.Float64() < share {

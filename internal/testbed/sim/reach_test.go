@@ -19,7 +19,10 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-var patterns = flag.Uint64("patterns", 4, "how many steady patterns to draw")
+var (
+	patterns = flag.Uint64("patterns", 4, "how many steady patterns to draw")
+	wide     = flag.Bool("wide", false, "draw the patterns on 40 nodes, which takes 15 times as long")
+)
 
 const (
 	// recovery is P4's limit. Service must then be faultless for probation.
@@ -50,7 +53,11 @@ func eachPattern(t *testing.T, test func(*story, *rand.Rand, []*steadyClient)) {
 	for seed := *firstSeed; seed < *firstSeed+*patterns; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			simulate(t, seed, shapes[seed%uint64(len(shapes))], func(t *testing.T, c *Cluster) {
+			shape := shapes[seed%uint64(len(shapes))]
+			if *wide {
+				shape = Shape{Managers: 3, Racks: 5, Servers: 30, Gateways: 7}
+			}
+			simulate(t, seed, shape, func(t *testing.T, c *Cluster) {
 				s, random := &story{T: t, Cluster: c}, rand.New(rand.NewPCG(seed, 2))
 				ctx, detach := context.WithCancel(t.Context())
 				defer detach()

@@ -14,7 +14,8 @@ const (
 	// clusterGuesses a second, shared among all nodes.
 	guessBurst     = 64
 	clusterGuesses = 1500
-	clusterSeeks   = 100
+	// clusterQuestions is the same for the frames of seeks.
+	clusterQuestions = 50_000
 	// A node with more than besetBy links in trouble looks at those without calls
 	// together, every besetTick, and gives TCP besetPatience to revive each one's connection.
 	besetBy       = 32
@@ -94,9 +95,14 @@ func (n *Node) idleRoom(spend bool) bool {
 	return n.idleHandshakes.take(n.now(), rate, 1, IdleBurst)
 }
 
-// maySeek shares clusterSeeks among the nodes, since each seek sets hundreds of them probing.
-func (n *Node) maySeek() bool {
-	return !n.starved() && n.seeks.take(n.now(), min(1, clusterSeeks/float64(n.size())), 1, 4)
+// maySeek takes the budget for asking every node, each of which then probes. Scouts leave half of it to the others.
+func (n *Node) maySeek(scouting bool) bool {
+	size := float64(n.size())
+	burst := max(4*size, clusterQuestions/size)
+	if scouting {
+		burst /= 2
+	}
+	return !n.starved() && n.seeks.take(n.now(), clusterQuestions/size, size, burst)
 }
 
 // detourTime is the time between a race's attempts that the node's recent

@@ -1,14 +1,16 @@
 package link
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"causeway/internal/cluster"
 )
 
 // A relay is dialled by whatever route this node has to it. If that is a detour,
-// the new detour is one relay longer. A search that cannot reach a relay has this
-// node look for a route to that relay too. So the known routes grow outwards a
+// the new detour is one relay longer. While a search finds nothing, this node also
+// looks for routes to the relays that it cannot reach. So the known routes grow outwards a
 // step at a time, until they cover every node to which any path leads.
 //
 // The dialling end names each step, and a relay dials only the next one, directly.
@@ -37,21 +39,52 @@ func (p *Peer) chainTo(relay cluster.Address) chain {
 }
 
 // open asks each relay in turn to pass the socket on, the last of them to target.
-// It reports whether that last one answered, even with a refusal.
-func (c chain) open(n *Node, sock *socket, target string) (answered bool, err error) {
+func (c chain) open(n *Node, sock *socket, target string) error {
 	onward := append(c.names()[1:], target)
 	for i, relay := range c {
-		greeted, err := n.introduce(sock, relay.Identity, forRelay, onward[i], smallProbe)
-		if err != nil {
-			return greeted != nil && i == len(c)-1, err
+		if _, err := n.introduce(sock, relay.Identity, forRelay, onward[i], smallProbe); err != nil {
+			return err
 		}
 	}
-	return true, nil
+	return nil
+}
+
+// explore scouts every node whose direct link is cut, once in each seekFor at most. A node
+// with few working links left scouts all, to find those that it has never needed.
+func (n *Node) explore() {
+	last, now := n.exploredAt.Load(), n.now()
+	if now-time.Duration(last) < seekFor || !n.exploredAt.CompareAndSwap(last, int64(now)) {
+		return
+	}
+	n.spawn(func() {
+		var up, cut int
+		for _, p := range n.peersWhere(func(string) bool { return true }) {
+			p.mu.Lock()
+			if p.monitored && p.Cell() == cluster.Cut {
+				cut++
+			} else if p.monitored {
+				up++
+			}
+			p.mu.Unlock()
+		}
+		n.mu.RLock()
+		everyone := slices.Collect(maps.Values(n.directory))
+		n.mu.RUnlock()
+		for _, a := range everyone {
+			if !isNode(a.Role) || a.Name == n.self.Name {
+				continue
+			}
+			if p := n.Peer(a.Name, Main); p.Cell() == cluster.Cut || up <= min(cut, sprint) {
+				p.scout()
+			}
+		}
+	})
 }
 
 // scout looks for a route to a peer that is wanted only as a relay.
 func (p *Peer) scout() { p.update(p.keepProbing) }
 
-// scouting reports whether nothing but scout wants the peer. Such a search starts
-// no further scouts, or two dead nodes would keep each other's searches going for ever.
+// scouting reports whether nothing but scout wants the peer. Such a search spends no
+// handshake on a guess: it only asks the nodes in reach. And it starts no further
+// scouts, or two dead nodes would keep each other's searches going for ever.
 func (p *Peer) scouting() bool { return p.calls.first == nil && p.clock >= p.askedUntil }

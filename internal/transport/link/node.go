@@ -73,6 +73,7 @@ type Node struct {
 
 	guesses, seeks, detours, idleHandshakes budget
 	steppedAt                               atomic.Int64 // when an attempt at a detour last got a step further
+	detouredAt, exploredAt                  atomic.Int64 // when one last succeeded, and when explore last ran
 	detourTimes                             peak         // guarded by mu
 
 	mu        sync.RWMutex

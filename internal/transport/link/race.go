@@ -36,6 +36,7 @@ type race struct {
 
 	queue     []cluster.Address // yet to be tried in this round
 	offers    []cluster.Address
+	free      int // offers that may be tried even if guesses have used up the budget
 	rounds    int
 	started   int
 	running   map[string]bool // by relay: one attempt each
@@ -45,6 +46,7 @@ type race struct {
 	seekAt    time.Duration
 	firstDial bool // the race began for want of a connection, not for a stall
 	roomy     bool // there are more relays than the sprint tries
+	scouting  bool // see Peer.scouting
 	gentle    bool // the peer is a manager: everybody misses it at once, and no I/O waits for it
 	finished  bool
 }
@@ -62,7 +64,7 @@ func (p *Peer) runRace() time.Duration {
 	if !isNode(p.node.self.Role) {
 		return never
 	}
-	if p.race == nil || p.stalled && !p.race.urgent {
+	if p.race == nil || p.stalled && !p.race.urgent || p.race.scouting != p.scouting() {
 		p.beginRace()
 	}
 	r := p.race
@@ -70,16 +72,28 @@ func (p *Peer) runRace() time.Duration {
 		r.began = p.clock + headStart
 		r.nextAt, r.seekAt = r.began, r.began+seekAfter
 	}
-	for len(r.offers) > 0 && p.node.mayGuess(firstGuess) {
+	for len(r.offers) > 0 && (r.free > 0 || p.node.mayGuess(firstGuess)) {
+		r.free = max(r.free-1, 0)
 		p.tryRelay(r, r.offers[0])
 		r.offers = r.offers[1:]
 	}
-	for p.clock >= r.nextAt {
+	for p.clock >= r.nextAt && !r.scouting {
 		r.nextAt = p.clock + p.tryNextRelay(r)
 	}
-	if r.urgent && r.roomy && p.clock >= r.seekAt && (p.clock-r.began > seekFor || !p.seemsSlow()) && p.node.maySeek() {
-		r.seekAt = p.clock + min(max(p.clock-r.began, seekFor), 8*seekFor)
-		p.node.seek(p.name, p.clock-r.began > seekFor)
+	age := p.clock - r.began
+	far := age > seekFor || r.scouting
+	if r.urgent && (r.roomy || far) && p.clock >= r.seekAt && (far || !p.seemsSlow()) && p.node.seek(p.name, far, r.scouting) {
+		if far {
+			r.free = 1
+		}
+		// Each new detour reaches one more node to ask.
+		r.seekAt = p.clock + min(max(min(age, p.readAt-time.Duration(p.node.detouredAt.Load())), seekFor), 8*seekFor)
+	}
+	if r.scouting {
+		return jitter(seekFor / 4)
+	}
+	if r.urgent && far {
+		p.node.explore()
 	}
 	return r.nextAt - p.clock
 }
@@ -106,11 +120,9 @@ func (p *Peer) tryNextRelay(r *race) time.Duration {
 		return wait
 	}
 	leave := float64(longShot)
-	switch {
-	case p.scouting():
-	case r.urgent && r.started == 0:
+	if r.urgent && r.started == 0 {
 		leave = firstGuess
-	case r.sprinting(age):
+	} else if r.sprinting(age) {
 		leave = nextGuess
 	}
 	if len(r.queue) == 0 || !p.node.mayGuess(leave) {
@@ -135,7 +147,7 @@ func (r *race) sprinting(age time.Duration) bool {
 
 func (p *Peer) beginRace() {
 	p.endRace()
-	r := &race{urgent: p.stalled, began: p.clock, running: map[string]bool{}, leads: map[string]time.Duration{}}
+	r := &race{urgent: p.stalled, scouting: p.scouting(), began: p.clock, running: map[string]bool{}, leads: map[string]time.Duration{}}
 	if p.carrier == nil && !p.held() && !p.bad() {
 		r.began, r.firstDial = r.began+headStart, true // nothing is known against the direct link
 	} else if r.urgent {
@@ -144,6 +156,9 @@ func (p *Peer) beginRace() {
 	to, _ := p.node.lookUp(p.name)
 	if r.gentle = to.Role == cluster.Manager && p.node.self.Role != cluster.Manager; r.gentle && p.carrier == nil {
 		r.began += rand.N(managerLeeway) // a reset skips the patience that spreads a time-out's races
+	}
+	if way := p.node.Peer(p.name, Main).detour.Load(); way != nil && p.lane == Bulk {
+		r.offers, r.free = slices.Clone((*way)[len(*way)-1:]), 1 // it works for the other lane
 	}
 	r.nextAt, r.seekAt = r.began, r.began+seekAfter
 	r.ctx, r.cancel = context.WithCancel(p.node.ctx)
@@ -186,10 +201,10 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 	n.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, timeout)
 		defer cancel()
-		var answered, needed bool
-		c, err := n.dial(ctx, relays[0].Addr, func(sock *socket) (_ *conn, err error) {
+		var needed bool
+		c, err := n.dial(ctx, relays[0].Addr, func(sock *socket) (*conn, error) {
 			lead(answeredLead)
-			if answered, err = relays.open(n, sock, p.name); err != nil {
+			if err := relays.open(n, sock, p.name); err != nil {
 				return nil, err
 			}
 			lead(reachedLead)
@@ -197,6 +212,7 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 		})
 		if err == nil {
 			n.steppedAt.Store(int64(n.now()))
+			n.detouredAt.Store(int64(n.now()))
 			n.noteDetour(n.now() - began)
 		}
 		p.update(func() {
@@ -206,9 +222,9 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 				c.relayed, c.relays = true, relays
 				p.relayConnected(r, c)
 			}
-			needed = r.urgent && !r.finished && !p.scouting()
+			needed = err != nil && r.urgent && !r.finished && !r.scouting && p.clock-p.stalledAt >= connectTimeout
 		})
-		if needed && !answered {
+		if needed { // the relay is out of reach, or may lead to another that is not
 			n.Peer(relay.Name, Main).scout()
 		}
 	})

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxRelayed bounds the connections that pass through one node. Each takes six descriptors.
-	maxRelayed = 1024
+	maxRelayed = 4096
 	// connectTimeout ends a dial just before TCP would send its SYN again: by then a newer dial has.
 	connectTimeout = 900 * time.Millisecond
 	// reluctance is the head start that a relay with a bad link to the target gives to the others.

@@ -26,19 +26,27 @@ type seeking struct {
 }
 
 // seek asks every server and gateway that we have a working direct connection
-// with. The few managers are in every sprint. A far search also asks those at the
-// other end of a detour, which would make a longer one.
-func (n *Node) seek(target string, far bool) {
+// with. The few managers are in every sprint. A far search asks them too, and
+// those at the end of a detour. It reports false if the budget does not allow it.
+func (n *Node) seek(target string, far, scouting bool) bool {
+	if !n.maySeek(scouting) {
+		return false
+	}
 	asked := map[string]bool{target: true}
 	for _, c := range n.connsWhere(func(c *conn) bool {
-		return !c.relayed && isNode(c.remote.Role) && c.remote.Role != cluster.Manager || far && c.relays != nil
+		return isNode(c.remote.Role) && (!c.relayed && (far || c.remote.Role != cluster.Manager) || far && c.relays != nil)
 	}) {
-		stuck := c.state.Load() != flushIdle || !c.relayed && c.peer != nil && c.peer.Cell() == cluster.Cut
+		c.mu.Lock()
+		backlog := c.load.unsent
+		c.mu.Unlock()
+		stuck := backlog > inlineLimit || !c.relayed && c.peer != nil && c.peer.Cell() == cluster.Cut
 		if !asked[c.remote.Name] && !stuck {
 			asked[c.remote.Name] = true
 			c.send(frameSeek, []byte(target), buf.Buf{})
 		}
 	}
+	n.seeks.refund(max(n.size()-len(asked), 0))
+	return true
 }
 
 // sought tests the direct link for a neighbour, who gets an offer if it passes.

@@ -146,6 +146,9 @@ func (p *Peer) noteSilence() {
 	if stalled && !p.stalled {
 		p.stalledAt, p.silentSince = p.clock, max(p.clock-p.quiet(p.carrier), p.wantedAt)
 	}
+	if p.scouting() {
+		p.silentSince = p.clock // a scout's search is too slight to show that there is no route
+	}
 	p.stalled = stalled
 	p.late.Store(stalled)
 	p.shaky.Store(stalled || p.carrier != nil && (p.carrier.relayed || p.carrier.limping || p.quiet(p.carrier) >= pingAfter))
