@@ -47,8 +47,8 @@ byte acked, written, restarts, savedValue, savedHead;
 
 #ifdef RECEIPTS
 byte joined[3], since[3], inherited[3], seenHead, seenSince; /* a start counts as half an epoch */
-#define BEGIN_SPELL(s) if :: !leading[s] -> since[s] = (joined[s] > rec[s].epoch * 2 -> joined[s] : rec[s].epoch * 2); inherited[s] = head[s] :: else fi
-#define END_SPELL(s) since[s] = 0; inherited[s] = 0
+#define BEGIN_TERM(s) if :: !leading[s] -> since[s] = (joined[s] > rec[s].epoch * 2 -> joined[s] : rec[s].epoch * 2); inherited[s] = head[s] :: else fi
+#define END_TERM(s) since[s] = 0; inherited[s] = 0
 #define JOIN(s) joined[s] = log.epoch * 2 + 1
 #ifdef NO_SINCE
 #define EARLIER(s) 1
@@ -66,8 +66,8 @@ byte joined[3], since[3], inherited[3], seenHead, seenSince; /* a start counts a
 	:: d_step { trusted[s] && leading[s] && EARLIER(s) && seenHead > inherited[s] && seenHead / 8 <= rec[s].epoch && rec[s].epoch == log.epoch -> assert(0) } \
 	:: d_step { REPORTS(s) && !(REACHED(0, inherited[s]) && REACHED(1, inherited[s]) && REACHED(2, inherited[s])) -> assert(0) }
 #else
-#define BEGIN_SPELL(s) skip
-#define END_SPELL(s) skip
+#define BEGIN_TERM(s) skip
+#define END_TERM(s) skip
 #define JOIN(s) skip
 #define RECEIPT_STEPS(s)
 #endif
@@ -87,7 +87,7 @@ byte joined[3], since[3], inherited[3], seenHead, seenSince; /* a start counts a
 #define LOSE_REQUESTS(s) wantDegrade[s] = 0; wantRenew[s] = 0; wantCount[AT(s, 0)] = 0; wantCount[AT(s, 1)] = 0; wantCount[AT(s, 2)] = 0
 
 inline drop(p, f) { required[AT(p, f)] = 0; open[AT(p, f)] = 0; asked[AT(p, f)] = 0 }
-inline stopLeading(p) { END_SPELL(p); leading[p] = 0; alone[p] = 0; pending[p] = 0; drop(p, 0); drop(p, 1); drop(p, 2) }
+inline stopLeading(p) { END_TERM(p); leading[p] = 0; alone[p] = 0; pending[p] = 0; drop(p, 0); drop(p, 1); drop(p, 2) }
 
 /* lead.go: keep the current secondary and any learner that the log may yet count. */
 inline review(p, f) {
@@ -104,7 +104,7 @@ inline learn(s, from) {
 #ifndef NO_CLOSE
 		follows[s] = NONE;
 #endif
-		BEGIN_SPELL(s); leading[s] = 1; review(s, 0); review(s, 1); review(s, 2);
+		BEGIN_TERM(s); leading[s] = 1; review(s, 0); review(s, 1); review(s, 2);
 		alone[s] = rec[s].degraded;
 		if
 		:: alone[s] && trusted[s] -> head[s] = rec[s].epoch * 8 + head[s] % 8

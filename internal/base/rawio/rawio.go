@@ -1,7 +1,6 @@
-// Package rawio makes the system calls of a busy node, and tells the scheduler
-// the truth about each. One that cannot block is made without telling Go's
-// scheduler. Telling it would wake the runtime's monitor thread, which then
-// polls every 20 µs: more CPU than the calls themselves.
+// Package rawio makes the system calls of a busy node as cheaply as each allows. One that cannot
+// block is made without telling Go's scheduler. Telling it would wake the runtime's monitor thread,
+// which then polls every 20 µs: more CPU than the calls themselves.
 package rawio
 
 import (

@@ -1,6 +1,6 @@
-// Package fact is what the log's state machine records of its own doings. A fact
-// holds names and numbers, and no words, so a sentence can change while every
-// manager still computes the same state. Package wording has the sentences.
+// Package fact is what the log's state machine records of each change that it makes. A fact
+// holds names and numbers, and no words, so a sentence can change while every manager still
+// computes the same state. Package wording has the sentences.
 package fact
 
 import (

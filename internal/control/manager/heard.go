@@ -7,9 +7,9 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// noteHeard tells the log of the reports that it waits for: servers' since a gap, and gateways'
-// since a server joined while its last process may still have been running. A report's age does not
-// matter, since no node goes back on an epoch that it has applied.
+// noteHeard tells the log of the reports that it waits for: servers' since a gap in the epochs, and
+// gateways' since a server joined while its last process may still have been running. A report's age does
+// not matter, since no node goes back on an epoch that it has applied.
 func (l *leader) noteHeard() error {
 	var h placement.Heard
 	l.withEvidence(func(s *placement.State) {

@@ -14,7 +14,7 @@ import (
 // that it lacks. placement/gap.go says why they always can show it, and
 // placement/restore.go what follows.
 
-// followWait is how long a new leader waits for more followers, if that could spare a gap.
+// followWait is how long a new leader waits for more followers, if that could spare it a gap in the epochs.
 const followWait = time.Second
 
 // noteProcesses keeps the state's record of the managers' processes. At the

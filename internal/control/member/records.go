@@ -5,11 +5,10 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// A server also gets records outside its deltas: in the leader's answers, and
-// from its partners. If the log has lost its end, those may be all that is left
-// of it, and a record from after the log's gap would take their place. So a
-// server crosses a gap only by a delta, and only by one whose manager was shown
-// the newest epoch that the server has seen (placement/gap.go).
+// A server also gets records outside its deltas: in the leader's answers, and from its partners. If the log has
+// lost its end, those may be the only evidence of that, and a record from after the log's gap would overwrite
+// them. So a server takes nothing from after a gap until a manager has been shown the newest epoch that the
+// server has seen, and has answered with a delta (placement/gap.go).
 
 // Newer returns the record in a server's wire.Stale reply, if the log signed it
 // and it is of a later epoch than known.

@@ -11,19 +11,17 @@ import (
 // again. A server's epoch would then no longer show the loss, and a new writer's
 // writes would be taken for repeats of an old writer's.
 //
-// The end can be lost only if no majority of the managers' processes has run
-// throughout. So the state records those processes, and a leader that is not
-// followed by a majority of them first leaves a gap: both counters skip
-// a random number of values. The skipped epochs are remembered, so whoever
-// shows one of them, however much later, has it from a history that is lost.
-// The lost history may have a gap that starts at the same place, but not one as long.
+// The end can be lost only if no majority of the managers' processes has run throughout. So the state records
+// those processes, and a leader that is not followed by a majority of them first leaves a gap: both counters skip
+// a random number of values. The gap is remembered, so a server that shows an epoch in it, however much later,
+// has it from a history that is lost. That history may have a gap at the same place, but not of the same length.
 //
 // Until a server has been heard after a gap, it may hold decisions and writes
 // from the lost end. So the log lets no partner go on without it. Nor is its copy
 // overwritten or deleted: it takes no record from after the gap until a manager
 // has checked its epochs (member/records.go), which is what being heard means.
 const (
-	// MinSkip and MaxSkip bound a gap.
+	// MinSkip and MaxSkip bound the length of a gap.
 	MinSkip, MaxSkip = 1 << 20, 1 << 25
 	keptGaps         = 1024
 )

@@ -21,11 +21,11 @@ func (t *txn) generation(v cluster.VolumeID) error {
 // depend on the managers. Instead the servers report the highest that they hold, and the log raises its counter
 // past it. Gateways refuse one above the Ceiling, so the counter cannot be exhausted.
 
-// headroom is how far above the counter, as a gateway last heard it, a workstation's generation may be.
-const headroom = 2 * MaxSkip
+// maxAhead is how far above the counter, as a gateway last heard it, a workstation's generation may be.
+const maxAhead = 2 * MaxSkip
 
 // Ceiling returns the highest generation that a workstation may use.
-func (s *State) Ceiling() cluster.Generation { return s.p.Generation + headroom }
+func (s *State) Ceiling() cluster.Generation { return s.p.Generation + maxAhead }
 
 // Unissued reports whether a generation on a server's disk is one that the counter must overtake.
 func (s *State) Unissued(g cluster.Generation) bool {

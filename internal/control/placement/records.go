@@ -21,7 +21,7 @@ type Node struct {
 	Folder uint64 `cbor:",omitempty"`
 	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
 	Overlap cluster.Epoch `cbor:",omitempty"`
-	// Unheard is set from a gap until the server has shown the managers its epochs.
+	// Unheard is set from a gap in the epochs (gap.go) until the server has shown the managers its epochs.
 	// Contests is set until every gateway has heard of an Overlap that held units back.
 	Unheard, Contests bool `cbor:",omitempty"`
 	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.

@@ -1,8 +1,8 @@
 // Package policy decides what to do about verdicts. It is pure: the log's
 // state, the matrix and the time go in, and commands for the log come out.
 //
-// Nothing here bears on safety, which the log enforces by itself. A wrong
-// reaction costs time or bytes, so the dearer it is, the longer it waits.
+// Nothing here bears on safety, which the log enforces by itself. A wrong reaction
+// costs time or bytes, so the more it costs, the longer it waits.
 package policy
 
 import (
@@ -26,7 +26,7 @@ const replanEvery = 500 * time.Millisecond
 // the matrix, apart from advancing the matrix. The caller guards all three with one lock.
 //
 // Every timer lives here and so dies with the term: a new leader inherits the
-// committed decisions, and none of the old leader's impatience.
+// committed decisions, but starts every wait afresh.
 type Brain struct {
 	state      *placement.State
 	matrix     *matrix.Matrix
@@ -60,8 +60,8 @@ type Brain struct {
 	stranded map[cluster.NodeID][]wire.User
 }
 
-// New returns the brain of a leader that took office in term no later than
-// now, and has applied every entry of earlier terms. Times are on the matrix's clock.
+// New returns the brain of a leader that was elected in term no later than now, and has
+// applied every entry of earlier terms. Times are on the matrix's clock.
 func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Brain {
 	return &Brain{
 		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now, troubled: now,

@@ -72,14 +72,15 @@ func (b *budget) reaches(u *placement.Unit, n *placement.Node) bool {
 	return b.fit(n) && u.AsideOn(n.ID) == nil && !b.matrix.NoRoute(u.Primary, n.ID) && !b.setbacks[copyID{u.ID, n.ID}].stalled
 }
 
-// receives is reaches for a server with room for the unit, beside all that it is being sent.
+// receives reports whether reaches holds, and the server has room for
+// the unit on top of all that it is being sent.
 func (b *budget) receives(u *placement.Unit, n *placement.Node) bool {
 	spare, known := b.spare(n.ID)
 	return known && b.reaches(u, n) && spare > b.reserved[n.ID]+b.toCopy(u, n.ID)
 }
 
-// offered is receives for a new move. A server that the unit has lately filled
-// gets no second try, though dropping that partial copy has made room again.
+// offered reports whether a server may be a new move's target. It is like receives, but a server that the unit
+// has lately filled gets no second try, though dropping that partial copy has made room again.
 func (b *budget) offered(u *placement.Unit, n *placement.Node) bool {
 	_, tried := b.setbacks[copyID{u.ID, n.ID}]
 	return !tried && b.receives(u, n)

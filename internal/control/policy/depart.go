@@ -33,7 +33,8 @@ func (p *plan) depart(d *departure) {
 	}
 	var o obstacles
 	for _, u := range units {
-		// A move that runs is left to finish, unless it would not end the unit's time on one copy and this one would.
+		// A move that runs is left to finish. The exception is a unit on one copy, where
+		// that move would not give it a second and this one would.
 		restores := u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.DiskLost || p.stalled(u, d.ID))
 		if u.Target == d.ID || p.taken[u.ID] || u.Target != 0 && !u.Paused && !restores && p.sends(u) {
 			continue
@@ -74,8 +75,8 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, o *obstacles) clust
 	case !p.sendSlot(u):
 		queue()
 	default:
-		// The target is chosen without regard to the caps, and then waited
-		// for: or else busy partners would scatter units over the whole fleet.
+		// Choose the best target first, and wait if it is at its cap. Taking whichever
+		// server is free would scatter units over the whole fleet.
 		reached := false
 		target := p.allocator.Partner(u.Other(d.ID), func(n *placement.Node) bool {
 			if n.ID == d.ID || !p.reaches(u, n) {

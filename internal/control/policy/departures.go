@@ -33,11 +33,9 @@ func (b *Brain) approved(n *placement.Node) bool {
 	return slices.Contains(b.state.Switches().ApprovedRacks, n.Rack)
 }
 
-// brakes returns a test of whether a failing server must keep its units.
-//
-// The brakes are all or nothing. When more servers fail together than one
-// fault explains, the cause is probably shared, and copying their units would
-// load the network that is failing; so none of them moves, not the first few.
+// brakes returns a test of whether a failing server must keep its units. When more servers fail together than one
+// fault explains, the cause is probably shared, and copying their units would load the network that is failing.
+// So the brakes are all or nothing: none of those servers is evacuated, not even the first few.
 func (b *Brain) brakes(fails func(*placement.Node) bool) func(*placement.Node) bool {
 	servers, failing := b.nodes(cluster.Server), 0
 	inRack, soundInRack := map[string]int{}, map[string]int{}

@@ -70,8 +70,8 @@ func (b *Brain) measurement(server cluster.NodeID) *measurement {
 	return s
 }
 
-// size returns how many bytes a unit holds. Until a current copy's server has
-// said, that is the most that it could hold, so no move waits that fits in any case.
+// size returns how many bytes a unit holds. Until a current copy's server has said, that is the most
+// that it could hold, so a move that fits even then need not wait for the answer.
 func (b *Brain) size(u *placement.Unit) (bytes int64, known bool) {
 	for _, id := range [...]cluster.NodeID{u.Primary, u.Secondary} {
 		if !u.Current(id) {

@@ -142,7 +142,7 @@ func (b *Brain) said(n *placement.Node) wire.Status {
 	return status
 }
 
-// report is said, and also tells silence from a report that says nothing.
+// report is like said, and also says whether there is a fresh report.
 func (b *Brain) report(n *placement.Node) (_ wire.Status, fresh bool) {
 	if r, _ := b.matrix.Latest(n.ID); r != nil && r.Joined == n.Joined && b.matrix.Fresh(n.ID) {
 		return r.Status, true

@@ -78,8 +78,8 @@ func (b *Brain) paySwap(u *placement.Unit) bool {
 	return true
 }
 
-// demote returns the swaps that take the lead from a server, wherever the
-// other copy is better placed. Those in blamed are about to be blamed too.
+// demote returns the swaps that make a server the secondary, wherever the other copy is
+// better placed. The servers in blamed are about to get a verdict too.
 func (b *Brain) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []placement.Ref {
 	if b.state.Load(id).Primaries == 0 {
 		return nil
@@ -97,10 +97,9 @@ func (b *Brain) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []plac
 	return swaps
 }
 
-// restoreService ends a steady cut with the fewest re-roles. A detour serves
-// whoever has one, so only a primary to which some gateway has had no route at
-// all, for Steady, is considered. Each unit is a choice of its own, and swaps
-// only if more gateways then reach it; so no smaller set of swaps serves as many.
+// restoreService swaps as few primaries as will get round a lasting cut. A gateway with a detour is served
+// already, so it considers only a primary to which some gateway has had no route at all for Steady. Each unit is
+// decided by itself, and swaps only if more gateways then reach it. So no smaller set of swaps serves as many.
 func (b *Brain) restoreService() placement.Reaction {
 	r := placement.Reaction{Action: placement.ActionSwap}
 	if !b.result.Ready || len(b.cutOff) == 0 {
@@ -158,8 +157,8 @@ func (b *Brain) verdictOn(server cluster.NodeID) cluster.VerdictKind {
 	return ""
 }
 
-// balanceRoles gives the lead back to servers that lost it to faults or
-// maintenance. Unless exact, it leaves a small imbalance alone.
+// balanceRoles makes servers primary again where faults or maintenance demoted
+// them. Unless exact, it leaves a small imbalance alone.
 func (b *Brain) balanceRoles(exact bool) placement.Reaction {
 	r := placement.Reaction{Action: placement.ActionSwap, Reason: "Some units swap roles, so that each server leads about half of its units."}
 	// lead is each server's Surplus. A swap moves 2 of it.

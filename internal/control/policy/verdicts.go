@@ -10,8 +10,8 @@ import (
 	"causeway/internal/control/verdict"
 )
 
-// Each relapse of a fault adds one Calm to its next lifting, up to maxRelapses.
-// The cap keeps a healed cluster's return to normal inside P4's 30 s.
+// Each time that a fault comes back, it must stay clear for one more Calm before its verdict is lifted, up to
+// maxRelapses. The cap lets a healed cluster return to normal within the promised 30 s.
 const maxRelapses = 3
 
 // fault is this leader's memory of one verdict, kept for a Cooldown after it is lifted.

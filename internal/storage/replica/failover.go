@@ -69,8 +69,8 @@ func (v *failover) causeToDrop(id cluster.NodeID) wire.Cause {
 		stalled = f.stall.stuck >= settings.StallAfter
 	} else if !v.silentUntil.IsZero() {
 		needed = !v.due(v.silentUntil)
-		// The managers refuse Unreachable while anybody reaches the primary, and an
-		// idle primary never asks. So a long silence counts as a stall.
+		// The managers refuse the cause Unreachable while anybody reaches the primary, and an idle primary never
+		// asks to drop this copy. So after a long silence, ask with the cause Stalled.
 		beyondReach := needed && peer.Silent() >= settings.StallAfter
 		stalled = (beyondReach || !v.due(v.stalledUntil)) && v.local.durable == v.local.submitted
 	}

@@ -2,10 +2,10 @@ package replica
 
 import "causeway/internal/cluster/wire"
 
-// A follower that cannot store a write is no longer equal to the primary, and the unit
-// is on one copy until a resync. So the primary refuses a write for which a follower has
-// no room. Every reply says how full its disk is, but another program may have filled
-// that since the last one. After a pause, a write therefore asks first, unless it is small.
+// A follower that cannot store a write is no longer equal to the primary, and the unit is on one copy
+// until a resync. So the primary refuses a write for which a follower has no room. Every reply says how
+// full the follower's disk is, but another program may have filled it since. So if there has been no
+// reply lately, the primary asks before any but a small write.
 
 // unaskedBytes is how much may be on its way to a follower that has not replied lately. Its ballast has that much room.
 const unaskedBytes = 256 << 10

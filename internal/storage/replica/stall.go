@@ -87,9 +87,9 @@ func (f *follower) tick(lastRead ReadNumber, ownDiskWaits bool, limit time.Durat
 	}
 }
 
-// Pauses remembers the longest that a working disk has lately finished nothing for.
-// An overloaded disk pauses for long, and a longer pause is then no sign that it has
-// stopped. To go on without it would only add a resync to its load.
+// Pauses remembers the longest time for which a disk has lately finished nothing and then carried on.
+// An overloaded disk makes long pauses, so one that is a little longer is no sign that it has stopped.
+// To go on without that copy would only add a resync to its load.
 type Pauses struct {
 	longest time.Duration
 	at      time.Time

@@ -6,13 +6,13 @@ import (
 	"time"
 )
 
-// A window that gives way to every queue gets nothing from a link that clients keep full. That suits
-// a move. But a unit on one copy must get its second, so its window has a minimum.
+// A window that shrinks at every queue gets nothing from a link that clients keep full. That suits a move. But a
+// unit on one copy must get its second, so its window has a minimum that guarantees it a share of the link.
 //
-// Nobody knows a link's capacity. But a link that is full carries just that, so it is enough to compare
-// the copies' bytes with all that the primary's server sends, and with all that the learner's receives.
-// The minimum rises while they are under the guaranteed share at either end, and falls otherwise. It counts
-// all of a server's copies together, so that many rebuilds at once still leave clients the rest.
+// Nobody knows a link's capacity. But a full link carries exactly its capacity, so it is enough to compare the
+// copies' bytes with all that the primary's server sends, and with all that the learner's receives. The minimum
+// rises while they are under the guaranteed share at either end, and falls otherwise. It counts all of a server's
+// copies together, so that many rebuilds at once still leave clients the rest.
 
 const (
 	guaranteedShare = 0.25

@@ -24,8 +24,8 @@ const (
 	// roundPieces is how many round trips are looked at together. Only the
 	// quickest counts: a queue delays them all, and a busy CPU only some.
 	roundPieces = 4
-	// Where clients make no queues, even the smallest windows of several senders do.
-	// So after one a sender rests for drainFor, and for waryFor grows only every growEvery.
+	// Where clients make no queues, several senders can make one even with their smallest windows. So after a
+	// queue a sender rests for drainFor, and then for waryFor grows only every growEvery.
 	drainFor, waryFor, growEvery = 10 * time.Millisecond, time.Second, 50 * time.Millisecond
 	// newPathAfter is how long the smallest window must go on seeing a delay
 	// before that is taken for the path's own, as after a detour.
@@ -68,8 +68,8 @@ func NewWindow() *Window {
 	return &Window{turn: semaphore.NewWeighted(1), eased: make(chan struct{}, 1), size: minPiece}
 }
 
-// piece returns how many bytes to send at a time: at the window's rate, too few
-// to pass for a queue themselves.
+// piece returns how many bytes to send at a time: so few that sending them
+// at the window's rate does not look like a queue.
 func (w *Window) piece() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -148,7 +148,7 @@ func (w *Window) observe(now time.Time, d delays) {
 		w.base.out = w.least.out
 	}
 	limit := min(max(tolerated, w.usual/usualShare), maxTolerated)
-	// A base that falls had a queue in it, perhaps the window's own, and may have still.
+	// If the base falls, it was measured with a queue, perhaps the window's own, and may still include one.
 	queued := w.least.trip < w.base.trip-tolerated/8 || w.least.trip > w.base.trip+limit && w.least.out > w.base.out+limit
 	w.base = w.base.min(w.least)
 	if !queued || w.size > minPiece {

@@ -66,7 +66,7 @@ func (p *partner) heard(reply []byte) {
 	}
 }
 
-// flags is what this server says of its disk, for a partner to have heard.
+// flags is what this server tells its partners of its disk, at the start of each reply.
 func (s *Server) flags() byte {
 	switch usage := s.store.Usage(); {
 	case usage.Spent:

@@ -21,9 +21,6 @@ func (r *record) worthStaging() bool {
 //
 // The caller must have held the queue's lock since it looked c up. Then every task that c
 // does not reflect is still in the queue, and is looked at here.
-//
-// It needs the queue's lock, held since c was looked up. So any task that c
-// does not reflect is among those that are looked at here.
 func (q *queue) holesFor(t *task, c chunk) (p place, placed, ok bool) {
 	p, placed = c.place, c.version != 0
 	for _, tasks := range [][]*task{q.taken, q.tasks} {

@@ -86,10 +86,6 @@ func (sp *space) roomy() bool { return sp.available() > min(maxMargin, sp.total.
 // already put in a unit's order. The other copy may have applied it, so a refusal would leave the two
 // unequal. It may therefore use the headroom, and all the ballast that overwrites do not need. Primaries
 // order no more such ops once they hear of Usage.Full.
-//
-// An ordered op has its place in a unit's order, so another copy may have taken it, and a
-// refusal would leave the two unequal. It may use the headroom, and the ballast but for what
-// keeps overwrites going. Primaries order no more such ops once they hear of Usage.Full.
 func (sp *space) admits(used, growth int64, ordered bool) bool {
 	switch {
 	case growth == 0:
