@@ -51,7 +51,8 @@ type Settings struct {
 	MovesServer, MovesRack, MovesCluster int
 }
 
-// StallsAtMost, times StallAfter, is how long a disk that has been slow may finish nothing before it counts as stopped.
+// A disk that has lately been slow counts as stopped only once it has
+// finished nothing for StallsAtMost times StallAfter.
 const StallsAtMost = 3
 
 // DefaultSettings returns the settings of a new cluster.

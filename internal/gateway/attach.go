@@ -29,7 +29,7 @@ type AttachConfig struct {
 	Log      *slog.Logger
 }
 
-// Attachment serves one volume through whichever gateway works. It is an
+// Attachment serves one volume through whichever gateway works. It is a
 // frontend.Backend, whose exports are the volume's name and the empty name.
 type Attachment struct {
 	cfg      AttachConfig
@@ -49,8 +49,8 @@ type Attachment struct {
 	deadline atomic.Int64  // as of that epoch
 }
 
-// attachRouter always hands over, and insists once it has tried every gateway in vain.
-// It ends every piece at once while the volume is deleted.
+// attachRouter sends every piece through a gateway. Once it has tried them all in vain, it sets wire.KindInsist,
+// so that even a fenced one passes the piece on. It ends every piece at once while the volume is deleted.
 type attachRouter struct {
 	handover
 	deleted atomic.Bool
@@ -67,7 +67,8 @@ func (r *attachRouter) route(p *piece) (hop, wire.Code) {
 	return to, code
 }
 
-// Attach returns once a gateway has vouched for the volume. The attachment runs until Close.
+// Attach returns once a gateway has confirmed that this client may use
+// the volume. The attachment runs until Close.
 func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("there are no gateways to attach through")
@@ -149,7 +150,7 @@ func (a *Attachment) lookUp(ctx context.Context, name string) (wire.Attached, er
 	return found, err
 }
 
-// Info implements frontend.Backend. It takes nothing, and so does not tell whether another owns the volume.
+// Info implements frontend.Backend. It registers no writer, and so does not tell whether another owns the volume.
 func (a *Attachment) Info(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
 	found, err := a.lookUp(ctx, name)
 	return describe(&found.Volume, found.ReadOnly, client.Process != ""), err

@@ -52,7 +52,7 @@ type Report struct {
 	Applied cluster.Epoch
 	// Cells has the direct links to the other side, and to a server's partners.
 	Cells cluster.Cells
-	// Lead is the least time for which a link has been in trouble when Cells first shows it.
+	// Lead is how long a link must be in trouble before Cells shows it. The managers count that towards its window.
 	Lead time.Duration `cbor:",omitempty"`
 	// NoRoute lists the nodes that not even a detour reaches.
 	NoRoute []cluster.NodeID
@@ -98,8 +98,8 @@ type CopyProgress struct {
 // Wait names a current copy that may not serve yet.
 type Wait struct {
 	Unit cluster.UnitID
-	// For is the partner that it must first compare itself with. Zero means
-	// that it is the only copy, and a witness has seen writes that it lacks.
+	// For is the partner that it must first compare itself with. Zero means that it is the only
+	// copy, and the floor or a gateway's receipt shows writes that it lacks.
 	For cluster.NodeID
 }
 
@@ -119,7 +119,7 @@ const (
 	// still on its way can no longer commit. It raises Floor to the claim's Head.
 	// With the cause Differs it sets Lacking, and otherwise clears it.
 	Renew
-	// Advance raised Floor to the claim's Head. Logs of formats 1 and 2 have it. Status.Floors does that now.
+	// Advance is only in logs of formats 1 and 2, where it raised Floor to the claim's Head.
 	Advance
 	// ReleaseSource, from the primary, takes Partner out of the unit's Sources.
 	ReleaseSource
