@@ -74,8 +74,8 @@ func (n *Node) strain() float64 { return 1 + float64(n.lateness())/float64(pingA
 // Patience stretches a time-out by how late this process has lately been. What starves it may starve its peers too.
 func (n *Node) Patience(d time.Duration) time.Duration { return d + 4*max(n.lateness()-stallAfter, 0) }
 
-// Beset reports whether the node is in a wide fault. It then tends its idle links less eagerly.
-func (n *Node) Beset() bool { return n.counts.troubled.Load() > besetBy }
+// InWideFault reports whether the node is in a wide fault. It then tends its idle links less eagerly.
+func (n *Node) InWideFault() bool { return n.counts.troubled.Load() > besetBy }
 
 func (n *Node) starved() bool { return n.lateness() >= stallAfter }
 

@@ -88,7 +88,7 @@ func (n *Node) lateness() time.Duration {
 // plan arranges for decide to run again after wait.
 func (p *Peer) plan(wait time.Duration) {
 	armed := p.planned != tick && p.planned != never
-	if !p.wanted && p.successor == nil && wait < never && p.node.Beset() {
+	if !p.wanted && p.successor == nil && wait < never && p.node.InWideFault() {
 		wait = max(wait, tick)
 		wait += besetTick - (p.readAt+wait)%besetTick
 	}

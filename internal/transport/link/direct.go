@@ -81,7 +81,7 @@ func (p *Peer) onProbation() bool {
 // held reports whether a detour is preferred to the direct link. A node that is
 // beset probes each link too seldom for a calm spell to mean that it has healed.
 func (p *Peer) held() bool {
-	return isNode(p.node.self.Role) && !p.cornered() && (p.avoid || p.impaired || p.onProbation() || p.strikes > 0 && p.node.Beset())
+	return isNode(p.node.self.Role) && !p.cornered() && (p.avoid || p.impaired || p.onProbation() || p.strikes > 0 && p.node.InWideFault())
 }
 
 // watchDirect keeps a direct connection, tests it, and returns when to look again.

@@ -80,7 +80,7 @@ func (p *Peer) detourFailed(c *conn) {
 	self, _ := p.node.lookUp(p.node.self.Name)
 	target, _ := p.node.lookUp(p.name)
 	p.failedClasses, p.failedAt = p.failedClasses|1<<relayClass(relay, self, target), p.clock
-	if bits.OnesCount8(p.failedClasses) < corneredBy || p.queued() || p.cornered() || p.node.Beset() {
+	if bits.OnesCount8(p.failedClasses) < corneredBy || p.queued() || p.cornered() || p.node.InWideFault() {
 		return
 	}
 	p.corneredUntil = p.clock + corneredFor

@@ -37,7 +37,7 @@ func (p *Peer) redial(to cluster.Address) {
 		o.firstDialAt = p.clock
 	}
 	gap := min(50*time.Millisecond<<min(o.dialled, 4), 600*time.Millisecond)
-	if !p.stalled && (o.dialled > 1 || p.Cell() == cluster.Cut || n.Beset()) {
+	if !p.stalled && (o.dialled > 1 || p.Cell() == cluster.Cut || n.InWideFault()) {
 		gap = max(gap, n.troubleGap())
 	}
 	o.dialled++
@@ -134,7 +134,7 @@ func (p *Peer) dialConnected(o *outage, a *dialAttempt, sock *socket) bool {
 		o.connected, o.connectedAt = true, p.clock
 	}
 	w := p.witness()
-	if !p.stalled && w != nil && p.node.Beset() && p.clock-o.began < besetPatience {
+	if !p.stalled && w != nil && p.node.InWideFault() && p.clock-o.began < besetPatience {
 		return false
 	}
 	proceed := true
