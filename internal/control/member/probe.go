@@ -23,7 +23,7 @@ func (m *Member) witness(ctx context.Context, _ cluster.Identity, q wire.Witness
 	// The asker has heard nothing for SuspectAfter, so anything heard from
 	// the node within that time shows it to be alive.
 	peer := m.peer(n.Name)
-	jammed := peer.WatchForJam(m.View().Settings.SuspectAfter)
+	jammed := peer.WatchForQueue(m.View().Settings.SuspectAfter)
 	if peer.Reach(probe) || peer.Trickling() || jammed() {
 		return wire.Witnessed{Reached: true}, wire.OK
 	}
