@@ -120,7 +120,7 @@ func (r *routes) route(p *piece) (hop, wire.Code) {
 // that has lost many links at once cannot afford a detour for each, so it waits less.
 func (r *routes) outOfReach(primary cluster.NodeID) bool {
 	silent := r.silent(primary)
-	return silent >= twoHopsAfter && silent >= r.link.Patience(twoHopsAfter) && !r.peer(primary).Trickling() || r.link.InWideFault() && silent >= r.link.Patience(leaveAfter)
+	return silent >= twoHopsAfter && silent >= r.link.Stretch(twoHopsAfter) && !r.peer(primary).Trickling() || r.link.InWideFault() && silent >= r.link.Stretch(leaveAfter)
 }
 
 func (r *routes) silent(id cluster.NodeID) time.Duration {

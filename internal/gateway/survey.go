@@ -157,7 +157,7 @@ func (tests routeTests) run(ctx context.Context, links *link.Node, needed []*clu
 	for _, n := range due[:min(len(due), testsPerRound)] {
 		running.Go(func() error {
 			if starting.Err() == nil {
-				testing, cancel := context.WithTimeout(ctx, links.Patience(surveyEvery))
+				testing, cancel := context.WithTimeout(ctx, links.Stretch(surveyEvery))
 				defer cancel()
 				t := tests[n.ID]
 				t.reached = links.Peer(n.Name, link.Main).Reach(testing)

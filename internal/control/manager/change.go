@@ -67,7 +67,7 @@ const headStart = 250 * time.Millisecond
 // come over a link that works one way only. Its sender would never learn that it
 // had the only current copy, and the other copy could not serve either.
 func (l *leader) hears(ctx context.Context, server string) bool {
-	ctx, cancel := context.WithTimeout(ctx, l.cfg.Link.Patience(time.Second))
+	ctx, cancel := context.WithTimeout(ctx, l.cfg.Link.Stretch(time.Second))
 	defer cancel()
 	peer := l.cfg.Link.Peer(server, link.Main)
 	return peer.Trickling() || peer.Reach(ctx) || peer.Trickling()

@@ -17,7 +17,7 @@ func (m *Member) witness(ctx context.Context, _ cluster.Identity, q wire.Witness
 	if n.ID == m.joined.ID || m.peer(n.Name).Trickling() {
 		return wire.Witnessed{Reached: true}, wire.OK
 	}
-	start, wait := time.Now(), m.cfg.Link.Patience(wire.WitnessWait)
+	start, wait := time.Now(), m.cfg.Link.Stretch(wire.WitnessWait)
 	probe, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	// The asker has heard nothing for SuspectAfter, so anything heard from
@@ -28,7 +28,7 @@ func (m *Member) witness(ctx context.Context, _ cluster.Identity, q wire.Witness
 		return wire.Witnessed{Reached: true}, wire.OK
 	}
 	// If the wait took much too long, this node was itself paused or starved, and the silence proves nothing.
-	if ctx.Err() != nil || time.Since(start) > wait+wire.WitnessWait/2 || m.cfg.Link.Patience(wire.WitnessWait) > wait {
+	if ctx.Err() != nil || time.Since(start) > wait+wire.WitnessWait/2 || m.cfg.Link.Stretch(wire.WitnessWait) > wait {
 		return wire.Witnessed{}, wire.Busy
 	}
 	return wire.Witnessed{}, wire.OK

@@ -71,8 +71,8 @@ func (n *Node) size() int {
 // timers. It divides every budget: the less CPU there is, the less goes on doubts.
 func (n *Node) strain() float64 { return 1 + float64(n.lateness())/float64(pingAfter) }
 
-// Patience stretches a time-out by how late this process has lately been. What starves it may starve its peers too.
-func (n *Node) Patience(d time.Duration) time.Duration { return d + 4*max(n.lateness()-stallAfter, 0) }
+// Stretch lengthens a time-out by how late this process has lately been. What starves it may starve its peers too.
+func (n *Node) Stretch(d time.Duration) time.Duration { return d + 4*max(n.lateness()-stallAfter, 0) }
 
 // InWideFault reports whether the node is in a wide fault. It then tends its idle links less eagerly.
 func (n *Node) InWideFault() bool { return n.counts.troubled.Load() > besetBy }
