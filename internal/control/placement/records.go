@@ -97,7 +97,7 @@ type Load struct {
 	Bytes             int64
 }
 
-// Surplus is how many more of its copies the server leads than it follows.
+// Surplus is how many more of its copies are primaries than are not.
 func (l Load) Surplus() int { return 2*l.Primaries - l.Copies }
 
 type volume struct {
