@@ -131,6 +131,7 @@ func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question)
 
 func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wire.Attach) (wire.Attached, wire.Code) {
 	a := wire.Attached{Cluster: g.member.Joined().Cluster, Epoch: cluster.Epoch(g.applied.Load()), Deadline: g.pipeline.deadline()}
+	a.Joined = g.member.Joined().Epoch
 	v := g.volume(q.ID)
 	if q.ID == 0 {
 		v = g.volumeNamed(q.Volume)
@@ -145,6 +146,9 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wir
 		return a, wire.Denied
 	}
 	a.Volume, a.ReadOnly, a.Questions = *v, !write, g.attached.heard(holder{from.Name, v.ID}, &q)
+	if write { // as in admitForward
+		g.takeDeposit(v, q.Receipts)
+	}
 
 	// The volume and the identity are the ones that were checked, whatever the call says.
 	ctx, cancel := context.WithTimeout(ctx, openWait)

@@ -34,6 +34,7 @@ type Gateway struct {
 	connections connections
 	attached    *attached
 	stop        context.CancelFunc
+	started     time.Time
 	applied     atomic.Uint64 // the epoch that volumes is as of
 	surveyed    atomic.Pointer[wire.Survey]
 
@@ -70,6 +71,7 @@ func Start(ctx context.Context, cfg Config) (*Gateway, error) {
 		g.stop()
 		return nil, fmt.Errorf("join the cluster: %w", err)
 	}
+	g.started = time.Now()
 	g.pipeline.tasks.Go(func() { g.dispatcher.run(ctx) })
 	g.pipeline.tasks.Go(func() { g.survey(ctx) })
 	cfg.Link.Handle(wire.KindForward, func(call *link.Request) { g.handleForward(call, false) })

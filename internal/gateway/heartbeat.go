@@ -14,7 +14,7 @@ import (
 // These are an attach's calls to gateways, other than I/O.
 
 const (
-	// beatEvery is how often an attach calls a gateway, for news and for questions.
+	// beatEvery is how often an attach calls a gateway, for news and questions, and to leave receipts.
 	beatEvery = 400 * time.Millisecond
 	// askNextAfter is how long one gateway has to answer before another is asked as well.
 	askNextAfter = 100 * time.Millisecond
@@ -28,11 +28,16 @@ const (
 // beat keeps the attach known to a gateway until ctx ends.
 func (a *Attachment) beat(ctx context.Context) {
 	recorded, recordedAt := a.homeName(), time.Time{}
-	for wait.Sleep(ctx, beatEvery) {
+	var deposited deposit
+	for pause := beatEvery; wait.Sleep(ctx, pause); {
 		a.followRequests()
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		found, from, err := a.askAny(asking, wire.Attach{})
+		owed := deposited.owed(a.pipeline.dispatcher)
+		found, from, err := a.askAny(asking, wire.Attach{Receipts: owed})
 		cancel()
+		if pause = beatEvery; err == nil && deposited.taken(found.Joined, owed) {
+			pause = 0
+		}
 		if deleted := errors.Is(err, wire.NotFound); (deleted || err == nil) && a.router.deleted.Swap(deleted) != deleted && deleted {
 			a.cfg.Log.Warn("the volume has been deleted: every request fails unless `causeway volume undelete` brings it back", "volume", a.cfg.Volume)
 		}

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -13,11 +15,14 @@ type receipts map[cluster.UnitID]wire.Receipt
 
 // keep takes the header of a good reply.
 func (rs receipts) keep(io *wire.IO, header []byte) {
-	if !io.Op.HasReceipt() {
-		return
+	if io.Op.HasReceipt() {
+		rs.raise(io.Unit, wire.ParseReceipt(header))
 	}
-	if r := wire.ParseReceipt(header); r.Head.Compare(rs[io.Unit].Head) > 0 {
-		rs[io.Unit] = r
+}
+
+func (rs receipts) raise(id cluster.UnitID, r wire.Receipt) {
+	if r.Head.Compare(rs[id].Head) > 0 {
+		rs[id] = r
 	}
 }
 
@@ -29,7 +34,10 @@ func (rs receipts) show(p *piece) {
 	}
 }
 
-func (g *Gateway) answerSeen(_ context.Context, _ cluster.Identity, q wire.Seen) (receipts, wire.Code) {
+func (g *Gateway) answerSeen(ctx context.Context, _ cluster.Identity, q wire.Seen) (receipts, wire.Code) {
+	if young := depositsWait - time.Since(g.started); young > 0 && !wait.Sleep(ctx, young) {
+		return nil, wire.Busy
+	}
 	found := receipts{}
 	g.dispatcher.mu.Lock()
 	defer g.dispatcher.mu.Unlock()

@@ -37,12 +37,15 @@ type Attach struct {
 	Own      *Own      `cbor:",omitempty"`
 	Leave    *Leave    `cbor:",omitempty"`
 	Answer   *Question `cbor:",omitempty"`
+	// Receipts are for the gateway to keep, as if it had been given them itself.
+	Receipts map[cluster.UnitID]Receipt `cbor:",omitempty"`
 }
 
 // Attached answers Attach.
 type Attached struct {
 	Cluster  cluster.Nonce
 	Epoch    cluster.Epoch
+	Joined   cluster.Epoch // names the gateway's process
 	Volume   cluster.Volume
 	ReadOnly bool
 	Deadline time.Duration

@@ -73,12 +73,12 @@ func (s *Server) askGateways(doubted map[*unit]int) {
 	}
 }
 
-// askGateway returns once the gateway has answered, or has started again and so forgotten.
+// askGateway returns once the gateway has answered. One that has started again may have an attach's receipts.
 // After patience has ended, it makes no call while the log has the gateway down.
 func (s *Server) askGateway(patience context.Context, id cluster.NodeID, q *wire.Seen) {
 	for pause := firstReceiptsPause; ; pause = min(2*pause, lastReceiptsPause) {
 		gateway := s.member.View().Node(id)
-		if gateway == nil || gateway.Removed || gateway.Joined > s.joined {
+		if gateway == nil || gateway.Removed {
 			return
 		}
 		if !gateway.Down || patience.Err() == nil {
