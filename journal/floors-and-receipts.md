@@ -58,7 +58,25 @@ A copy that is found out after it has acknowledged new writes has forked. Its fl
 A workstation that may only read is not believed, since a made-up receipt could stop a unit.
 The model checks that receipts raise no false alarm, over four epochs once and three in the suite. It does not put both disks back: the stories in `sim` do.
 
-What still escapes is a receipt that is first shown after the old copies have been written again and have then restarted or changed primary.
+## Receipts that come late, or not at all
+
+The outside check found two more ways to old data. A receipt was held only against the present term, so it passed once the old copies
+had been written and restarted. And an idle `attach` was never asked, so a restart of the gateways left its receipt unheard.
+
+| option, for the first | why not |
+| --- | --- |
+| Report each term to the log | The receipt matters just when the log has not heard. |
+| A write of its own for each term | It changes every stream, and copies with equal heads could list different terms. |
+| **Each copy lists its last 32 terms, each stored with the term's first write** | Chosen. A receipt is held against the head that the next term inherited. |
+
+| option, for the second | why not |
+| --- | --- |
+| The gateway puts the server's question in its answers to heartbeats | It misses an `attach` that finds the gateway later. |
+| `attach` reads each unit again when its gateway changes | Another client's read may come first. |
+| **Heartbeats leave receipts with the gateway, which shows the new ones to the primary** | Chosen. A gateway answers servers only 1.2 s after it starts, so that attaches find it first. |
+
+Only the chosen ones were built. The 1.2 s delays the units of servers that start together with a gateway. A receipt that is older than
+all 32 terms is held against the oldest, so it may pass but raises no false alarm. The model does not have the list of terms.
 
 ## Wrong guesses
 

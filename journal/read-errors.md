@@ -25,12 +25,27 @@ Rot with no other copy is treated like an I/O error, except that it is not waite
 | --- | --- |
 | Fail the copy job until the source reads | One dead sector keeps 2 TB on one copy. |
 | Count the copy, but hold the move | When the source is dead, its rebuild is the move. Holding that leaves one copy. |
-| Prove a stale block by its checksum | The checksum file is on the same failing disk. |
-| Prove it by the chunk's version | A write to any other block of the chunk ends the proof. |
+| Prove a stale block only by its checksum | The checksum file is on the same failing disk. |
+| Prove it only by the chunk's version | A write to any other block of the chunk ends the proof. |
 | Have the source record what it owes | It needs writes to a failing disk, and a second list to clean up. |
 
-The price of the head: a chunk has only one, so blocks that go missing at different times take the later. A stale copy is then
-not used for the earlier ones. Nor is it for blocks that were missing before an accepted loss. Both give errors, never old data.
+## One proof was not enough
+
+At first the head was the only proof. The outside check wrote one block alone, made the only copy unreadable and let the unit be rebuilt.
+The stale copy had the other 1,023 blocks, and supplied none, since one write anywhere leaves it below the head. Now any of three proofs will do:
+
+| proof | holds when | fails when |
+| --- | --- | --- |
+| It reached the head | It fell behind after the blocks went missing | It fell behind before |
+| Its chunk has the same version, now or as when the blocks went missing | The chunk was not written without it | Any block of the chunk was |
+| The block fits the checksum of an up-to-date copy that cannot read it | The block was not written without it | That copy or its checksums are gone |
+
+Checksums are not carried to the new copy, since its journal has no record for a checksum without data. So if the unreadable server
+dies before the stale one returns, a chunk that was written in between stays missing as a whole.
+
+The same check could not finish its rebuild with `rebuild-after=1s`. The job tried its reads for 10 s, the managers paused it after
+10 s without progress, and each new job began the wait again. They also saw no progress until a byte was sent, and missing blocks are
+no bytes. A job now waits for half of `rebuild-after` at most, and every chunk counts.
 
 ## Figures
 

@@ -8,7 +8,7 @@ import "causeway/internal/cluster"
 // exposes copies that have since been put back to an earlier state.
 type Receipt struct {
 	Head cluster.Head
-	// Since names the primary's spell of leading the unit. A later spell, on any server, has a higher one.
+	// Since names the primary's cluster.Term.
 	Since cluster.Epoch
 }
 

@@ -57,6 +57,8 @@ type Open struct {
 	Epoch  cluster.Epoch
 	Record *Signed
 	Head   cluster.Head
+	// Term names the primary's term.
+	Term cluster.Epoch
 	// Trusted says that the sender knows its copy to hold every acknowledged write.
 	Trusted bool
 }
@@ -86,7 +88,7 @@ const (
 	ApplyZero
 	// ApplyChunk replaces a chunk. Detail is a Chunk.
 	ApplyChunk
-	// ApplySeal ends a copy: it sets the head. Detail is the writers.Table.
+	// ApplySeal ends a copy: it sets the head. Detail is a Seal.
 	ApplySeal
 	// ApplyRepair rewrites rotten blocks.
 	ApplyRepair
@@ -145,6 +147,12 @@ func (m *Apply) Parse(b []byte) Code {
 	return OK
 }
 
+// Seal is the state that a learner takes over with the primary's head.
+type Seal struct {
+	Writers writers.Table
+	Terms   cluster.Terms
+}
+
 // BlockMask has one bit for each block of a chunk.
 type BlockMask = [cluster.ChunkSize / cluster.BlockSize / 64]uint64
 
@@ -179,8 +187,8 @@ const (
 	InspectChunk
 	// InspectBlocks is the same, but reads only as much as Want needs.
 	InspectBlocks
-	// InspectSince is InspectBlocks for a copy in no session, which answers if it once reached Since.
-	InspectSince
+	// InspectFormer is InspectBlocks for a copy in no session, which also says what the Proofs show.
+	InspectFormer
 	// InspectMissing lists some chunks with missing blocks, and a digest of all
 	// those blocks. A Session with only its Unit asks a copy in no session.
 	InspectMissing
@@ -192,17 +200,30 @@ type Inspect struct {
 	Op      InspectOp
 	Index   int64
 	Want    BlockMask
+	Proofs  []Proof `cbor:",omitempty"`
+}
+
+// Proof says which copies have the present content of some blocks of a chunk: any
+// that once reached Since, and any whose chunk is at Version. Zero names none.
+type Proof struct {
+	Blocks  BlockMask
 	Since   cluster.Head
+	Version uint64
 }
 
 // Inspected answers Inspect.
 type Inspected struct {
 	Regions  map[int64]uint64
 	Versions []uint64
-	// Failed, Lost and Missing are parts of Bad, as the store tells them apart. Since goes with Missing.
-	Bad, Failed, Lost, Missing BlockMask
-	Since                      cluster.Head
-	Data                       []byte
-	Chunks                     []int64
-	Digest                     uint64
+	// Failed and Lost are parts of Bad, as the store tells them apart.
+	Bad, Failed, Lost BlockMask
+	// Missing is the part that the copy was never given.
+	Missing Proof
+	// Sums has the checksums that the copy knows for Bad blocks.
+	Sums *[cluster.ChunkSize / cluster.BlockSize]uint32 `cbor:",omitempty"`
+	// Proven are the blocks that an InspectFormer's Proofs show to be up to date. The others may be old.
+	Proven BlockMask
+	Data   []byte
+	Chunks []int64
+	Digest uint64
 }

@@ -34,6 +34,7 @@ func valueIn(data []byte) value { return value(data[0]) | value(data[1])<<8 }
 type content struct {
 	head, reached cluster.Head
 	writers       writers.Table
+	terms         cluster.Terms
 	versions      [chunks]store.Version
 	values        map[int]value // holes are absent
 	bad           [blocks]bool
@@ -105,12 +106,16 @@ func (d *disk) sync() store.Op {
 		if d.writers.Record(op.Writer); op.Writers != nil {
 			d.writers = *op.Writers
 		}
+		if op.Terms != nil {
+			d.terms = *op.Terms
+		}
 	}
 	return op
 }
 
 func (d *disk) Usage() store.Usage                                 { return d.usage }
 func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table) { return d.head, d.writers.Clone() }
+func (d *disk) Terms(cluster.UnitID) cluster.Terms                 { return d.terms }
 func (d *disk) Reached(cluster.UnitID) cluster.Head                { return d.reached }
 func (d *disk) Shortfall(cluster.UnitID) store.Shortfall           { return store.Shortfall{} }
 func (d *disk) Versions(cluster.UnitID, int64) []store.Version     { return slices.Clone(d.versions[:]) }

@@ -71,6 +71,7 @@ type Store interface {
 
 	Usage() store.Usage
 	State(cluster.UnitID) (cluster.Head, writers.Table)
+	Terms(cluster.UnitID) cluster.Terms
 	Reached(cluster.UnitID) cluster.Head
 	Shortfall(cluster.UnitID) store.Shortfall
 	Chunk(id cluster.UnitID, index int64) (store.Version, store.Mask, error)

@@ -98,7 +98,7 @@ func (f *follower) close() {
 func (p *primary) open(f *follower) Open {
 	f.state, f.sent = opening, 0
 	f.session = wire.Session{Unit: p.rec.ID, Joined: p.Joined, Count: p.Host.NewSession()}
-	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Trusted: p.trust.trusted}}
+	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Term: p.since, Trusted: p.trust.trusted}}
 }
 
 // keepOpen opens a session with a secondary that has none. Nothing is ordered

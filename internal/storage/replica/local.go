@@ -14,11 +14,14 @@ type opNumber uint64
 // local is the state of this server's copy, and the ops on their way to its disk.
 type local struct {
 	*env
-	// head and writers include every op submitted. durableHead includes those up to durable.
+	// head, writers and terms include every op submitted. durableHead includes those up to durable.
 	head, durableHead  cluster.Head
 	writers            writers.Table
+	terms              cluster.Terms
 	submitted, durable opNumber
 	pending            fifo.Queue[pendingOp]
+	// writingTerm is the term whose writes the copy takes, as primary or follower.
+	writingTerm cluster.Epoch
 	// horizonAt is the op that last changed the writer table's horizon.
 	horizonAt opNumber
 	// setChunks has the last SetChunk of each chunk of an Incomplete unit, at least until the store shows it.
@@ -49,12 +52,23 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		table = op.Writers.Clone() // the store keeps the original
 	}
 	op.Unit = l.rec.ID
+	setsHead := op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState
+	if setsHead && op.Terms == nil && op.Head.Compare(l.head) > 0 {
+		// A term is stored with its first write, so copies with the same writes list the same terms.
+		term := cluster.Term{Since: l.writingTerm, Inherited: l.head, Wrote: op.Length > 0 || len(op.Data.B) > 0}
+		if terms := l.terms.With(term); terms != nil {
+			op.Terms = new(terms)
+		}
+	}
 	if code := l.Store.Submit(*op); code != wire.OK {
 		return code
 	}
 	l.submitted++
-	if op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState {
+	if setsHead {
 		l.head = op.Head
+	}
+	if op.Terms != nil {
+		l.terms = *op.Terms
 	}
 	l.pending.Push(pendingOp{l.head, after})
 	l.noteSetChunk(op)

@@ -54,6 +54,7 @@ type primary struct {
 func (p *primary) begin() {
 	p.leading, p.ready = true, p.local.submitted
 	p.since, p.inherited = max(p.Joined, p.rec.Epoch), p.local.head
+	p.local.writingTerm = p.since
 }
 
 // handOver tells the followers that no more writes will come, so that a new primary need not wait.

@@ -92,10 +92,10 @@ func (r *Replica) Open(from *cluster.Node, msg *wire.Open, call any) {
 // begin replaces the open session. A current copy follows the new one only if the heads are equal.
 func (v *receiver) begin(from *cluster.Node, msg *wire.Open, op *store.Op) {
 	v.close()
-	v.lastEpoch, v.lastSession = msg.Epoch, msg.Session
+	v.lastEpoch, v.lastSession, v.local.writingTerm = msg.Epoch, msg.Session, msg.Term
 	if !v.rec.Current(v.Self) {
 		// Until it is sealed this copy is a mixture, so it forgets its head and loses every comparison.
-		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}}
+		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}, Terms: new(cluster.Terms)}
 		v.trust.trusted = false
 	} else if !v.trust.compare(from.ID, msg.Head, msg.Trusted) {
 		return
@@ -187,11 +187,11 @@ func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
 	case wire.ApplyZero:
 		op.Kind = store.Zero
 	case wire.ApplySeal:
-		table := &writers.Table{}
-		if wire.Unmarshal(c.Detail, table) != nil || !table.Valid() {
+		var seal wire.Seal
+		if wire.Unmarshal(c.Detail, &seal) != nil || !seal.Writers.Valid() || len(seal.Terms) > cluster.MaxTerms {
 			return wire.Invalid
 		}
-		op.Kind, op.Writers = store.SetState, table
+		op.Kind, op.Writers, op.Terms = store.SetState, &seal.Writers, &seal.Terms
 	case wire.ApplyFence:
 		var fence cluster.Fence
 		if wire.Unmarshal(c.Detail, &fence) != nil || len(fence.Spared) > writers.MaxShared {

@@ -26,7 +26,7 @@ type Donors struct {
 	// Learners may be behind, so a block of theirs counts only if it fits the primary's checksum.
 	// They must be asked all the same: a resync is about to overwrite what may be the last good copy.
 	Learners []wire.Session
-	// Former copies are in no session. They can supply missing blocks: see HasReached.
+	// Former copies are in no session. A block of theirs counts if it fits a checksum, or if it is Proven.
 	Former []cluster.NodeID
 }
 
@@ -69,14 +69,29 @@ func (r *Replica) Repair(from *Donors, repairs []Repair, waiter any) wire.Code {
 	return p.local.barrier(then{out: Wake{waiter}})
 }
 
-// HasReached reports whether this copy was once whole at or after a head. It then has the
+// Proven returns the blocks of a chunk that some proof shows this copy to have up to date, whatever
+// else it lacks. The caller asks before and after it reads them, and trusts those in both answers.
+//
+// A chunk's version names the last write to it, so equal versions mean equal content. The
+// store shows a new version before the new blocks, so that counts only while no op is pending.
+func (r *Replica) Proven(chunk int64, proofs []wire.Proof) (blocks store.Mask) {
+	l := &r.local
+	version, _, err := l.Store.Chunk(l.rec.ID, chunk)
+	if l.dropped || err != nil {
+		return blocks
+	}
+	for _, p := range proofs {
+		if l.hasReached(p.Since) || version != 0 && uint64(version) == p.Version && l.durable == l.submitted {
+			blocks = blocks.Or(p.Blocks)
+		}
+	}
+	return blocks
+}
+
+// hasReached reports whether this copy was once whole at or after a head. It then has the
 // content of each block that has not been written since: a resync only ever replaces a block
 // with its later content, or makes it unreadable. An old disk has not reached the head.
 // Accepting a loss starts another history, so a head from before that proves nothing.
-func (r *Replica) HasReached(head cluster.Head) bool {
-	return !r.env.dropped && r.local.hasReached(head)
-}
-
 func (l *local) hasReached(head cluster.Head) bool {
 	return head != cluster.Head{} && head.Epoch >= l.rec.Accepted && l.Store.Reached(l.rec.ID).Compare(head) >= 0
 }

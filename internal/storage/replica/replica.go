@@ -41,7 +41,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.log = proposer{env: e}
 	r.local = local{env: e}
 	r.local.head, r.local.writers = cfg.Store.State(rec.ID)
-	r.local.durableHead = r.local.head
+	r.local.durableHead, r.local.terms = r.local.head, cfg.Store.Terms(rec.ID)
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust}
 	r.primary = primary{env: e, log: &r.log, local: &r.local, trust: &r.trust}

@@ -144,25 +144,35 @@ func (t *trust) needed() cluster.Head {
 
 // weigh takes a receipt as evidence, and reports whether it shows that a primary lacks writes.
 //
-// A receipt can come late, when the primary already serves and its own writes have
-// carried its head past the lost ones. So one from an earlier term is held against
-// the head that this term inherited. If the term has acknowledged writes, the history
-// has forked: no disk has both branches, and only an operator can choose. The same goes
-// if the head has passed the receipt's, since no floor could then tell the disks apart.
+// A receipt can come late, when new writes have carried the head past the lost ones. So it
+// is held against the head that the next term inherited, be that the present term or one in
+// the copy's list. If writes have been acknowledged since, the history has forked: no disk has
+// both branches, and only an operator can choose. The same goes if the head has passed the
+// receipt's, since no floor could then tell the disks apart.
 func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
 	switch {
-	case t.trusted && (!term.leading || receipt.Since >= term.since || receipt.Head.Compare(term.inherited) <= 0):
+	case t.trusted && (!term.leading || receipt.Since >= term.since) || !t.rec.Counts(receipt.Head):
 		return false
-	case !t.rec.Counts(receipt.Head):
-		return false
-	case t.trusted:
-		if term.acknowledged.Compare(term.inherited) > 0 || t.local.head.Compare(receipt.Head) >= 0 {
-			receipt.Head = t.rec.ForkedFloor()
-		}
-		t.trusted, t.level, refuted = false, level{found: true, vouched: true}, true
+	case receipt.Head.Compare(t.shown) <= 0 && t.local.head.Compare(t.shown) < 0 && !t.trusted:
+		return false // it is known to lack more
+	}
+	var lacking, wrote bool
+	switch later := t.local.terms.After(receipt.Since); {
+	case t.trusted && (len(later) == 0 || later[0].Since == term.since):
+		lacking, wrote = receipt.Head.Compare(term.inherited) > 0, term.acknowledged.Compare(term.inherited) > 0
+	case len(later) > 0:
+		lacking, wrote = receipt.Head.Compare(later[0].Inherited) > 0, later.Wrote()
+	}
+	if lacking && (wrote || t.local.head.Compare(receipt.Head) >= 0) {
+		receipt.Head = t.rec.ForkedFloor()
+	}
+	if lacking || !t.trusted {
+		t.shown = cluster.MaxHead(t.shown, receipt.Head)
+	}
+	if refuted = lacking && t.trusted; refuted {
+		t.trusted, t.level = false, level{found: true, vouched: true}
 		t.out.push(OldDisk{})
 	}
-	t.shown = cluster.MaxHead(t.shown, receipt.Head)
 	return refuted
 }
 

@@ -91,4 +91,9 @@ func (c *copySource) Read(offset int64, size int) (buf.Buf, store.CorruptError, 
 	return c.u.readMended(offset, size)
 }
 
-func (c *copySource) Retry() (time.Duration, bool) { return c.retries.next(c.u.s.settings()) }
+// Retry ends well within RebuildAfter. The managers give up on a copy that makes
+// no progress for that long, and its successor would begin the same wait again.
+func (c *copySource) Retry() (time.Duration, bool) {
+	settings := c.u.s.settings()
+	return c.retries.next(min(retryFor(settings), settings.RebuildAfter/2))
+}

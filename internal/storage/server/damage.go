@@ -30,7 +30,7 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity}
 	st, err := store.Open(cfg.FS, options)
 	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO); {
-		if pause, again := attempts.next(&settings); !again || !wait.Sleep(ctx, pause) {
+		if pause, again := attempts.next(retryFor(&settings)); !again || !wait.Sleep(ctx, pause) {
 			return nil, fmt.Errorf("%w: check the disk and start again, or start on an empty folder to be refilled from the other copies", err)
 		}
 		st, err = store.Open(cfg.FS, options)

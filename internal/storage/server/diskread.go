@@ -97,12 +97,14 @@ func (s *Server) readPromptly(id cluster.UnitID, offset int64, size int) (buf.Bu
 // controller's reset or a busy array can cause with the data unharmed.
 type retries struct{ began time.Time }
 
-// next returns the pause before another attempt, unless the errors have lasted
-// for most of a request's deadline.
-func (r *retries) next(settings *cluster.Settings) (pause time.Duration, again bool) {
+// retryFor is how long to go on trying: most of a request's deadline.
+func retryFor(settings *cluster.Settings) time.Duration { return settings.Deadline * 2 / 3 }
+
+// next returns the pause before another attempt, unless the errors have lasted for limit.
+func (r *retries) next(limit time.Duration) (pause time.Duration, again bool) {
 	if r.began.IsZero() {
 		r.began = time.Now()
 	}
 	lasted := time.Since(r.began)
-	return min(max(lasted, 10*time.Millisecond), time.Second), lasted < settings.Deadline*2/3
+	return min(max(lasted, 10*time.Millisecond), time.Second), lasted < limit
 }

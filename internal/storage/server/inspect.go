@@ -25,8 +25,8 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 		}
 	case wire.InspectChunk, wire.InspectBlocks:
 		a, code = s.inspectBlocks(&q)
-	case wire.InspectSince:
-		return s.inspectSince(from, &q)
+	case wire.InspectFormer:
+		return s.inspectFormer(from, &q)
 	case wire.InspectMissing:
 		a.Chunks, a.Digest = s.store.MissingChunks(id, passChunks), s.store.Shortfall(id).Digest
 		if q.Session == (wire.Session{Unit: id}) && s.ledBy(from, id) != nil {
@@ -47,8 +47,7 @@ func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Cod
 	if q.Op != wire.InspectChunk {
 		first, end = store.Mask(q.Want).Bounds()
 	}
-	missing := s.store.Missing(q.Session.Unit, q.Index)
-	a.Missing, a.Since = missing.Blocks, missing.Since
+	a.Missing = s.missing(q.Session.Unit, q.Index)
 	data, bad, err := s.readPromptly(q.Session.Unit, q.Index*cluster.ChunkSize+int64(first)*cluster.BlockSize, (end-first)*cluster.BlockSize)
 	if errors.Is(err, errReadHangs) && q.Op != wire.InspectChunk {
 		a.Bad, a.Failed = q.Want, q.Want
@@ -57,27 +56,30 @@ func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Cod
 		return a, wire.Busy
 	}
 	defer data.Release()
-	a.Bad, a.Failed, a.Lost = bad.Blocks, bad.Failed, bad.Lost
+	a.Bad, a.Failed, a.Lost, a.Sums = bad.Blocks, bad.Failed, bad.Lost, (*[store.ChunkBlocks]uint32)(bad.Sums)
 	for at, n := range store.Mask(q.Want).Without(bad.Blocks).Runs() {
 		a.Data = append(a.Data, data.B[(at-first)*cluster.BlockSize:][:n*cluster.BlockSize]...)
 	}
 	return a, wire.OK
 }
 
-// inspectSince gives blocks that have not been written since a head, if this
-// copy ever reached that head. It need not be current, or in any session.
-func (s *Server) inspectSince(from cluster.Identity, q *wire.Inspect) (wire.Inspected, wire.Code) {
+// missing returns the blocks that a chunk is missing here, and which copies have them.
+func (s *Server) missing(id cluster.UnitID, chunk int64) wire.Proof {
+	m := s.store.Missing(id, chunk)
+	return wire.Proof{Blocks: m.Blocks, Since: m.Since, Version: uint64(m.Version)}
+}
+
+// inspectFormer gives blocks of a copy that need not be current, or in any session.
+func (s *Server) inspectFormer(from cluster.Identity, q *wire.Inspect) (wire.Inspected, wire.Code) {
 	u := s.ledBy(from, q.Session.Unit)
 	if u == nil { // it may not have heard of the new primary yet
 		return wire.Inspected{}, wire.Busy
 	}
-	reached := func(r *replica.Replica) bool { return r.HasReached(q.Since) }
-	if get(u, reached) {
-		if a, code := s.inspectBlocks(q); get(u, reached) { // a copy that was deleted meanwhile reads as zeros
-			return a, code
-		}
-	}
-	return wire.Inspected{Bad: q.Want}, wire.OK
+	proven := func(r *replica.Replica) store.Mask { return r.Proven(q.Index, q.Proofs) }
+	before := get(u, proven)
+	a, code := s.inspectBlocks(q)
+	a.Proven = before.And(get(u, proven)) // a copy that was deleted meanwhile reads as zeros
+	return a, code
 }
 
 // ledBy returns a unit, if the caller is its primary as far as this server knows.

@@ -49,7 +49,7 @@ func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 			return data, err
 		}
 		data.Release()
-		if pause, again := attempts.next(u.s.settings()); bad.Failed.Empty() || !again || !wait.Sleep(u.s.ctx, pause) {
+		if pause, again := attempts.next(retryFor(u.s.settings())); bad.Failed.Empty() || !again || !wait.Sleep(u.s.ctx, pause) {
 			u.s.log.Error("no copy can supply some blocks", "unit", u.id, "offset", offset, "error", &bad)
 			u.s.counts.unreadable.Add(uint64(bad.Blocks.Count()))
 			return buf.Buf{}, &bad
@@ -91,9 +91,18 @@ type mending struct {
 	// bad is what p still lacks. Failed has the blocks that some copy may yet
 	// read, and Lost those that every current copy has given up.
 	bad store.CorruptError
+	// sums has what the copies that are up to date know of the bad blocks' checksums.
+	// unproven has the blocks that came from any others, and waits for a checksum that fits.
+	sums     []*store.Sums
+	unproven []unprovenBlock
 	// fetched counts the blocks that a copy was missing and has been given. Rewriting one
 	// that merely failed to read is no progress: a failing disk would take that for ever.
 	fetched int
+}
+
+type unprovenBlock struct {
+	number int
+	data   []byte
 }
 
 func (u *unit) newMending(offset int64) (*mending, error) {
@@ -117,7 +126,7 @@ func (u *unit) newMending(offset int64) (*mending, error) {
 // the secondary's bad blocks are repaired too. It returns the blocks that p still lacks.
 func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.CorruptError, err error) {
 	s := m.u.s
-	m.p, m.bad = p, bad
+	m.p, m.bad, m.sums = p, bad, []*store.Sums{bad.Sums}
 	var theirs wire.Inspected
 	if op := wire.InspectBlocks; m.secondary != nil {
 		if both {
@@ -136,10 +145,9 @@ func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.Cor
 			m.bad.Failed = m.bad.Blocks
 		}
 	}
-	missing := s.store.Missing(m.u.id, m.chunk())
+	missing := s.missing(m.u.id, m.chunk())
 	for _, id := range m.donors.Former {
-		m.askFormer(id, missing)
-		m.askFormer(id, store.Missing{Blocks: theirs.Missing, Since: theirs.Since})
+		m.askFormer(id, missing, theirs.Missing)
 	}
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
 	var there store.Mask
@@ -147,7 +155,7 @@ func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.Cor
 		there = store.Mask(theirs.Bad).Without(m.bad.Blocks)
 	}
 	here := bad.Blocks.Without(m.bad.Blocks)
-	m.fetched = here.And(missing.Blocks).Or(there.And(theirs.Missing)).Count()
+	m.fetched = here.And(missing.Blocks).Or(there.And(theirs.Missing.Blocks)).Count()
 	return m.bad, m.repair(here, there)
 }
 
@@ -162,43 +170,65 @@ func (m *mending) askFollower(ctx context.Context, with *stream, op wire.Inspect
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(with.ctx, cancel)()
-	return m.ask(ctx, with.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with != m.secondary)
+	return m.ask(ctx, with.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with == m.secondary)
 }
 
-func (m *mending) askFormer(id cluster.NodeID, missing store.Missing) {
-	s, want := m.u.s, missing.Blocks.And(m.bad.Blocks)
-	if node := s.member.View().Node(id); want.Empty() || node == nil || node.Down {
+// askFormer asks a copy that is in no session. It is told what this copy and the secondary are missing.
+// A stale copy is asked only for those: it is either out of reach, or was asked as a learner.
+func (m *mending) askFormer(id cluster.NodeID, here, there wire.Proof) {
+	s, want := m.u.s, m.bad.Blocks
+	if !slices.Contains(m.u.record().Sources, id) {
+		want = want.And(store.Mask(here.Blocks).Or(there.Blocks))
+	}
+	version, _, err := s.store.Chunk(m.u.id, m.chunk())
+	if node := s.member.View().Node(id); want.Empty() || err != nil || node == nil || node.Down {
 		return
 	}
-	q := wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectSince, Want: want, Since: missing.Since}
-	if _, err := m.ask(s.ctx, s.partner(id), q, false); err != nil {
+	proofs := []wire.Proof{here, there, {Blocks: want, Version: uint64(version)}}
+	if _, err := m.ask(s.ctx, s.partner(id), wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectFormer, Want: want, Proofs: proofs}, false); err != nil {
 		m.bad.Failed = m.bad.Failed.Or(want)
 	}
 }
 
-// ask puts into p what another copy has of q.Want. With verify, only blocks that fit this copy's checksums count.
-func (m *mending) ask(ctx context.Context, peer *partner, q wire.Inspect, verify bool) (wire.Inspected, error) {
+// ask puts into p what another copy has of q.Want. Unless that copy is current, a block counts only
+// if it is proven, or fits the checksum that an up-to-date copy keeps of a block that it cannot read.
+// So a stale copy loses only the blocks that have been written without it.
+func (m *mending) ask(ctx context.Context, peer *partner, q wire.Inspect, current bool) (wire.Inspected, error) {
 	q.Index = m.chunk()
 	theirs, err := m.u.s.inspectPromptly(ctx, peer, q)
-	given := store.Mask(q.Want).Without(theirs.Bad)
+	given, proven := store.Mask(q.Want).Without(theirs.Bad), store.Mask(theirs.Proven)
 	if err != nil {
 		return theirs, err
 	} else if len(theirs.Data) != given.Count()*cluster.BlockSize {
 		return theirs, wire.Invalid
+	} else if current {
+		proven = q.Want
 	}
-	var got store.Mask
+	sums := &store.Sums{}
 	for i, n := 0, 0; i < store.ChunkBlocks; i++ {
-		if !given.Has(i) {
-			continue
+		switch {
+		case given.Has(i) && proven.Has(i):
+			m.take(i, store.Block(theirs.Data, n))
+			n++
+		case given.Has(i):
+			m.unproven = append(m.unproven, unprovenBlock{i, store.Block(theirs.Data, n)})
+			n++
+		case proven.Has(i) && theirs.Sums != nil:
+			sums[i] = theirs.Sums[i]
 		}
-		if data := store.Block(theirs.Data, n); !verify || m.u.s.store.Matches(m.u.id, m.chunk()*cluster.ChunkSize+int64(i)*cluster.BlockSize, data) {
-			copy(m.blocks(i, 1), data)
-			got.Set(i)
-		}
-		n++
 	}
-	m.bad.Blocks, m.bad.Failed = m.bad.Blocks.Without(got), m.bad.Failed.Or(theirs.Failed)
+	m.sums, m.bad.Failed = append(m.sums, sums), m.bad.Failed.Or(theirs.Failed)
+	for _, b := range m.unproven {
+		if m.bad.Blocks.Has(b.number) && slices.ContainsFunc(m.sums, func(s *store.Sums) bool { return s.Match(b.number, b.data) }) {
+			m.take(b.number, b.data)
+		}
+	}
 	return theirs, nil
+}
+
+func (m *mending) take(block int, data []byte) {
+	copy(m.blocks(block, 1), data)
+	m.bad.Blocks = m.bad.Blocks.Without(store.Span(block, 1))
 }
 
 // inspectPromptly allows for a read that the other server gives up, and no more.

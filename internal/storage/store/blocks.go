@@ -122,7 +122,8 @@ func (b *blockFiles) readFiles(c chunk, key sumKey, first int, p []byte, wait bo
 			return
 		}
 		for i := from; i < to; i = stored.next(i + 1) {
-			switch block, sum := part(i, 1), le.Uint32(sums[i*sumSize:]); {
+			sum := le.Uint32(sums[i*sumSize:])
+			switch block := part(i, 1); {
 			case sum == 0:
 				bad.Lost.Set(i)
 			case !whole && !readAt(file, block, c.slot.offset(i), true):
@@ -132,7 +133,12 @@ func (b *blockFiles) readFiles(c chunk, key sumKey, first int, p []byte, wait bo
 			default: // the cached checksum may be the one that was misread
 				b.sums.forget(c.slot)
 			}
-			bad.Blocks.Set(i)
+			if bad.Blocks.Set(i); sum != 0 {
+				if bad.Sums == nil {
+					bad.Sums = &Sums{}
+				}
+				bad.Sums[i] = key.plain(i, sum)
+			}
 		}
 	}
 	for block, n := range asked.Without(stored).Or(bad.Blocks.And(asked)).Runs() {

@@ -60,6 +60,14 @@ func appendTable(b []byte, t *writers.Table) []byte {
 	return b
 }
 
+func appendTerms(b []byte, terms cluster.Terms) []byte {
+	b = appendNumbers(b, uint64(len(terms)))
+	for _, t := range terms {
+		b = appendNumbers(b, uint64(t.Since), uint64(t.Inherited.Epoch), t.Inherited.Seq, bit(t.Wrote))
+	}
+	return b
+}
+
 // decoder reads what the append functions wrote. After a mistake it returns zeros.
 type decoder struct {
 	rest []byte
@@ -114,6 +122,13 @@ func (d *decoder) mask() (m Mask) {
 
 func (d *decoder) head() cluster.Head {
 	return cluster.Head{Epoch: cluster.Epoch(d.number()), Seq: d.number()}
+}
+
+func (d *decoder) terms() (terms cluster.Terms) {
+	for range d.count() {
+		terms = append(terms, cluster.Term{Since: cluster.Epoch(d.number()), Inherited: d.head(), Wrote: d.bit()})
+	}
+	return terms
 }
 
 func (d *decoder) table() writers.Table {

@@ -22,6 +22,7 @@ type index struct {
 type unit struct {
 	head    cluster.Head
 	writers writers.Table
+	terms   cluster.Terms
 	regions map[int64]*region // none is empty
 	missing missingChunks
 	// reached is the highest that head has been. A resync sets head to zero, but not this.
@@ -90,6 +91,9 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		if u.setHead(r.Head); r.Writers != nil {
 			u.writers = *r.Writers
 		}
+	}
+	if r.Terms != nil {
+		x.touch(r.Unit).terms = *r.Terms
 	}
 	if r.removes() {
 		x.remove(x.touch(r.Unit), r.chunk(), r.chunk()+r.Length/chunkSize, free)

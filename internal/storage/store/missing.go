@@ -13,6 +13,9 @@ type Missing struct {
 	// Since is a head after which none of the blocks has been written. So a
 	// copy that once reached it has their content, however stale it is otherwise.
 	Since cluster.Head
+	// Version is one that the chunk has had since the blocks were last written. So
+	// a copy whose chunk is at that version has their content too.
+	Version Version
 }
 
 // Shortfall sums up the blocks that a copy is missing.
@@ -60,7 +63,7 @@ func (m *missingChunks) apply(r *record) {
 		if now.Blocks.Empty() || r.Head.Compare(now.Since) > 0 {
 			now.Since = r.Head
 		}
-		now.Blocks = now.Blocks.Or(r.Bad)
+		now.Blocks, now.Version = now.Blocks.Or(r.Bad), r.Version
 	}
 	m.set(r.chunk(), now)
 }

@@ -64,6 +64,8 @@ type CorruptError struct {
 	Failed Mask
 	// Lost are those that were made Bad with no Head: no copy has them.
 	Lost Mask
+	// Sums has the checksums that are known for Blocks. It is nil if none is.
+	Sums *Sums
 }
 
 func (e *CorruptError) Error() string {
@@ -86,7 +88,7 @@ const (
 	// Data is a whole chunk, or just Blocks end to end if those lie within
 	// Changed and outside Bad. Blocks take Data, Bad become
 	// unreadable and the rest become holes. With Patch, blocks outside Changed
-	// keep their content. Unless Head is zero, Bad are Missing since Head.
+	// keep their content. Unless Head is zero, Bad are Missing as of Head and Version.
 	SetChunk
 	// SetState sets Head and, unless Writers is nil, the writer table.
 	SetState
@@ -115,6 +117,8 @@ type Op struct {
 
 	// Writers belongs to the store once submitted.
 	Writers *writers.Table
+	// Terms, unless nil, replaces the unit's in a Write, Zero or SetState.
+	Terms *cluster.Terms
 
 	// Done, if not nil, runs once the op is durable and visible, or with
 	// ErrFailed. A unit's run in submission order. It must not block.

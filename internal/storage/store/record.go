@@ -51,6 +51,8 @@ func (r *record) check() error {
 	}
 	var changed, blocks, bad Mask
 	switch {
+	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState:
+		return r.invalid("cannot set terms")
 	case !inUnit(r.Offset, r.Length):
 		return r.invalid("is not whole blocks within a unit")
 	case r.Length == 0, r.removes():
@@ -118,7 +120,11 @@ func (r *record) data() iter.Seq2[int, []byte] {
 
 // size estimates the record's bytes in the journal.
 func (r *record) size() int {
-	const fields, perWriter = 256, 64
+	const perWriter, perTerm = 64, 32
+	fields := 256
+	if r.Terms != nil {
+		fields += perTerm * len(*r.Terms)
+	}
 	switch {
 	case r.staged():
 		return fields + len(r.sums)
@@ -128,11 +134,20 @@ func (r *record) size() int {
 	return fields + r.Blocks.Count()*blockSize
 }
 
+// The flags of a record in the journal. Format 1 has only the first.
+const (
+	stagedFlag = 1 << iota
+	termsFlag
+)
+
 func (r *record) appendTo(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.Floor, bit(r.Writer.Shared),
-		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged()))
+		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag)
+	if r.Terms != nil {
+		b = appendTerms(b, *r.Terms)
+	}
 	switch r.Kind {
 	case SetChunk:
 		b = appendMask(appendMask(appendMask(b, r.Changed), r.Blocks), r.Bad)
@@ -162,7 +177,10 @@ func (d *decoder) record() *record {
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), Floor: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
-	staged := d.bit()
+	flags := d.atMost(stagedFlag | termsFlag)
+	if flags&termsFlag != 0 {
+		r.Terms = new(d.terms())
+	}
 	switch r.Kind {
 	case SetChunk:
 		r.Patch, r.Changed, r.Blocks, r.Bad = true, d.mask(), d.mask(), d.mask()
@@ -174,7 +192,7 @@ func (d *decoder) record() *record {
 	if d.require(r.check() == nil); d.bad {
 		return nil
 	}
-	if staged {
+	if flags&stagedFlag != 0 {
 		d.require(r.creates() && (r.whole() || r.Kind == Write))
 		r.sums = d.bytes(r.Blocks.Count() * sumSize)
 	} else {

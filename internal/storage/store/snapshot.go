@@ -22,6 +22,7 @@ type unitSnapshot struct {
 	fate    fate
 	head    cluster.Head
 	writers writers.Table
+	terms   cluster.Terms
 	regions map[int64]*region // nil for one that was removed
 	reached cluster.Head
 	missing map[int64]Missing // nil if the items before say it all
@@ -48,7 +49,7 @@ func (x *index) snapshot(whole bool) snapshot {
 			s.units = append(s.units, unitSnapshot{id: id, fate: removed})
 			continue
 		}
-		us := unitSnapshot{id: id, head: u.head, writers: u.writers.Clone(), regions: map[int64]*region{}}
+		us := unitSnapshot{id: id, head: u.head, writers: u.writers.Clone(), terms: u.terms, regions: map[int64]*region{}}
 		us.reached, us.missing = u.reached, u.missing.snapshot(whole || u.fresh)
 		numbers := maps.Keys(u.changed)
 		if whole || u.fresh {
@@ -87,6 +88,8 @@ const (
 	// completeItem forgets a unit's missing blocks. A missingItem for each chunk that has some follows.
 	completeItem
 	missingItem
+	// termsItem has the terms, if there are any.
+	termsItem
 )
 
 // sparseFlag on an entry's index says that a mask follows.
@@ -102,6 +105,9 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			if u.reached != u.head {
 				b = appendNumbers(b, reachedItem, uint64(u.id), uint64(u.reached.Epoch), u.reached.Seq)
 			}
+			if len(u.terms) > 0 {
+				b = appendTerms(appendNumbers(b, termsItem, uint64(u.id)), u.terms)
+			}
 			if u.missing != nil && u.fate == amended {
 				b = appendNumbers(b, completeItem, uint64(u.id))
 			}
@@ -110,7 +116,7 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			}
 			for _, n := range slices.Sorted(maps.Keys(u.missing)) {
 				m := u.missing[n]
-				b = appendNumbers(b[:0], missingItem, uint64(u.id), uint64(n), uint64(m.Since.Epoch), m.Since.Seq)
+				b = appendNumbers(b[:0], missingItem, uint64(u.id), uint64(n), uint64(m.Since.Epoch), m.Since.Seq, uint64(m.Version))
 				if b = appendMask(b, m.Blocks); !yield(b) {
 					return
 				}
@@ -177,7 +183,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(missingItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(termsItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -186,7 +192,7 @@ func (x *index) load(items []byte) error {
 			if f != removed {
 				u := x.touch(id)
 				u.setHead(head)
-				u.writers = table
+				u.writers, u.terms = table, nil
 			}
 		case regionItem:
 			u, n := x.touch(id), int64(d.atMost(cluster.MaxUnitSize/chunkSize/RegionChunks-1))
@@ -205,7 +211,9 @@ func (x *index) load(items []byte) error {
 		case completeItem:
 			x.touch(id).missing = missingChunks{}
 		case missingItem:
-			x.touch(id).missing.set(int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Blocks: d.mask()})
+			x.touch(id).missing.set(int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Version: Version(d.number()), Blocks: d.mask()})
+		case termsItem:
+			x.touch(id).terms = d.terms()
 		}
 	}
 	if d.bad {

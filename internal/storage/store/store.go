@@ -12,7 +12,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -173,6 +172,12 @@ func (s *Store) State(id cluster.UnitID) (cluster.Head, writers.Table) {
 	return cluster.Head{}, writers.Table{}
 }
 
+// Terms returns the terms that a unit was last given.
+func (s *Store) Terms(id cluster.UnitID) (terms cluster.Terms) {
+	s.index.inspect(id, func(u *unit) { terms = u.terms })
+	return terms
+}
+
 // Units lists the units, in order.
 func (s *Store) Units() []cluster.UnitID {
 	s.index.mu.RLock()
@@ -206,17 +211,4 @@ func (s *Store) Versions(id cluster.UnitID, region int64) []Version {
 		versions[e.index] = e.version
 	}
 	return versions
-}
-
-// Matches reports whether data is what the block at off held before it went
-// bad, going by the block's checksum. No op on that block may be unfinished.
-func (s *Store) Matches(u cluster.UnitID, off int64, data []byte) bool {
-	number, block := off/chunkSize, int(off%chunkSize/blockSize)
-	c := s.index.lookup(u, number)
-	if held := make([]byte, blockSize); !s.blocks.held.read(c.slot, Span(block, 1).And(c.blocks), block, held).Empty() {
-		return bytes.Equal(held, data[:blockSize])
-	}
-	var sum [sumSize]byte
-	return c.blocks.Has(block) && s.blocks.sums.read(c.slot, block, sum[:], true) &&
-		keyOf(u, number, c.place).sum(block, data) == le.Uint32(sum[:])
 }

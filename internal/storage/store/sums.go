@@ -27,7 +27,25 @@ func keyOf(id cluster.UnitID, number int64, p place) sumKey {
 
 // sum is never zero, which marks a block that is known to be bad.
 func (k sumKey) sum(block int, data []byte) uint32 {
-	return max(1, checksum(uint32(mix(uint64(k)+uint64(block))), data[:blockSize]))
+	return max(1, checksum(k.seed(block), data[:blockSize]))
+}
+
+func (k sumKey) seed(block int) uint32 { return uint32(mix(uint64(k) + uint64(block))) }
+
+// Sums has a plain CRC-32C for blocks of one chunk, which is the same on every copy. Zero means unknown.
+type Sums [ChunkBlocks]uint32
+
+// Match reports whether data is what a block is known to have held.
+func (s *Sums) Match(block int, data []byte) bool {
+	return s != nil && s[block] != 0 && s[block] == checksum(0, data[:blockSize])
+}
+
+var zeroBlock [blockSize]byte
+
+// plain takes the key out of a block's checksum. A CRC is linear, so a seed changes
+// it by the same bits whatever the data, and a block of zeros shows which.
+func (k sumKey) plain(block int, sum uint32) uint32 {
+	return sum ^ checksum(k.seed(block), zeroBlock[:]) ^ checksum(0, zeroBlock[:])
 }
 
 // appendSums adds the checksums of data, whose first block is given.

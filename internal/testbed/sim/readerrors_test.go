@@ -173,9 +173,14 @@ func TestSourceThatFellBehindStillSupplies(t *testing.T) {
 
 func TestSourceOnAnOldDiskSuppliesNothing(t *testing.T) {
 	tellFilled(t, func(s *story, c *nbdclient.Client) {
-		s.must(c.Write(chunkOf(9), cluster.ChunkSize))
+		for i := range int64(filledChunks) {
+			s.must(c.Write(chunkOf(9), i*cluster.ChunkSize))
+		}
 		old := s.Disk(s.a).Crash()
-		s.must(c.Write(chunkOf(1), cluster.ChunkSize))
+		for i := range int64(filledChunks) {
+			s.must(c.Write(chunkOf(i), i*cluster.ChunkSize))
+		}
+		time.Sleep(5 * time.Second) // until nothing is in RAM
 		s.loseSecondary(c)
 		s.Disk(s.a).FailReads(syscall.EIO)
 		s.drainAway(s.a)
