@@ -25,7 +25,7 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// Gateway is a running gateway. It is an frontend.Backend.
+// Gateway is a running gateway. It is a frontend.Backend.
 type Gateway struct {
 	member      *member.Member
 	routes      routes

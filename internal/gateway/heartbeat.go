@@ -18,8 +18,8 @@ const (
 	beatEvery = 400 * time.Millisecond
 	// askNextAfter is how long one gateway has to answer before another is asked as well.
 	askNextAfter = 100 * time.Millisecond
-	// leaderWait takes its place for a call to the leader, unless the gateway is silent.
-	// It halves with each gateway, since many may be cut off from the leader together.
+	// leaderWait replaces askNextAfter for a call that must reach the leader, unless the gateway is silent. It
+	// halves with each gateway, since many may be cut off from the leader together.
 	leaderWait = 3 * time.Second
 	// recordEvery bounds how often the log is told of a change of gateway.
 	recordEvery = 10 * time.Second

@@ -8,7 +8,7 @@ import "causeway/internal/cluster"
 // exposes copies that have since been put back to an earlier state.
 type Receipt struct {
 	Head cluster.Head
-	// Since names the primary's cluster.Term.
+	// Since names the term in which this copy has been primary. A later term, on any server, has a higher one.
 	Since cluster.Epoch
 }
 

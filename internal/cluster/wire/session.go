@@ -31,7 +31,8 @@ const (
 	FlagsWork = 31 << 3
 )
 
-// Work returns a count as FlagsWork. Batches of a steady size would hide behind a power of two.
+// Work encodes a count as FlagsWork. The modulus is prime, since with a power of two,
+// batches of a steady size could leave the bits unchanged.
 func Work(finished uint64) byte { return byte(finished%31) << 3 }
 
 // Compare orders the sessions of one primary.

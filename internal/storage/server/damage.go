@@ -25,7 +25,8 @@ const damagedPrefix = "damaged-"
 
 func isDamaged(name string) bool { return strings.HasPrefix(name, damagedPrefix) }
 
-// openStore takes only what it has read for damage. An I/O error is tried again, and in the end stops the start.
+// openStore treats a store as damaged only if what it has read is wrong. An I/O
+// error is tried again, and in the end stops the start.
 func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity}
 	st, err := store.Open(cfg.FS, options)

@@ -9,8 +9,8 @@ import (
 	"causeway/internal/cluster/writers"
 )
 
-// record is an op as the journal holds it. Whatever the Kind, Changed is the
-// blocks of one chunk that it replaces, and Blocks and Bad are disjoint parts of that.
+// record is an op as the journal holds it. For every Kind, Changed is the blocks of one chunk
+// that it replaces, and Blocks and Bad are disjoint parts of that.
 type record struct {
 	Op
 	// place is where the chunk goes if it is staged, or absent until now.
