@@ -19,7 +19,7 @@ Xeon that was also doing other work. They are good to about a tenth. Current fig
 | [The gateway confirms reads](confirming-reads.md) | System calls are 55% of a gateway, most of that waking the receiver | 37,000 |
 | The number of processors follows the load | A saturated gateway takes a second processor: 20 µs a read instead of 14, for half as much throughput again | 28,000–35,000 |
 
-One processor is not enough for 2 GB/s, so it cannot be a fixed setting. At first `tempo` doubled the processors after two looks, 20 ms apart, above 85%,
+One processor is not enough for 2 GB/s, so it cannot be a fixed setting. At first `procs` doubled the processors after two looks, 20 ms apart, above 85%,
 and gave them back after half a second. Managers are left alone, since a long step would hold up their heartbeats.
 
 **Congestion control.** The machine's default was BBR, whose pacing runs on timers. With Reno between nodes, 1 MiB reads went from

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"causeway/internal/base/tempo"
+	"causeway/internal/base/procs"
 	"causeway/internal/base/unixsock"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
@@ -52,12 +52,13 @@ func Attach(parent context.Context, o AttachOptions) error {
 	if err != nil {
 		return err
 	}
-	l := link.New(link.Config{Self: credentials.Identity(), Network: link.TCP{}, Security: link.TLS(credentials), Log: o.Log})
+	governor := new(procs.Governor)
+	l := link.New(link.Config{Self: credentials.Identity(), Network: link.TCP{}, Security: link.TLS(credentials), Procs: governor, Log: o.Log})
 	defer l.Close()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	go followRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log)
-	if err := tempo.Govern(ctx); err != nil {
+	if err := governor.Start(ctx); err != nil {
 		return err
 	}
 	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{
@@ -73,7 +74,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	}
 	defer func() { _ = listener.Close() }()
 	o.Ready()
-	server := &nbd.Server{Backend: attachment, Log: o.Log}
+	server := &nbd.Server{Backend: attachment, Procs: governor, Log: o.Log}
 	if err := attachment.Serve(ctx, func(ctx context.Context) error { return server.Serve(ctx, listener) }); ctx.Err() == nil {
 		return err
 	}

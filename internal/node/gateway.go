@@ -22,7 +22,7 @@ func (p *process) runGateway(ctx context.Context) error {
 		return p.settings.Blame("nbd.listen", err)
 	}
 	backend := newJoining(ctx)
-	s := &nbd.Server{Backend: backend, Log: p.log}
+	s := &nbd.Server{Backend: backend, Procs: &p.procs, Log: p.log}
 	if p.settings.NBD.TLS {
 		s.TLS = workstationsOnly(p.settings.Credentials.ServerTLS())
 	}

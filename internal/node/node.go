@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"causeway/internal/base/tempo"
+	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/transport/link"
@@ -22,6 +22,7 @@ type process struct {
 	settings *config.Node
 	log      *slog.Logger
 	link     *link.Node
+	procs    procs.Governor
 	managers []cluster.Address
 	health   *health
 	// tasks end with the process. The first that fails ends it.
@@ -37,14 +38,15 @@ func Run(ctx context.Context, settings *config.Node, version string, out io.Writ
 		handler = slog.NewJSONHandler(out, options)
 	}
 	p := &process{settings: settings, log: slog.New(handler).With("node", settings.Self.Name), managers: config.Addresses(cluster.Manager, settings.Managers)}
-	p.link = link.New(link.Config{Self: settings.Self.Identity, Network: link.TCP{Source: settings.SourceIP}, Security: link.TLS(settings.Credentials), Log: p.log})
+	p.link = link.New(link.Config{Self: settings.Self.Identity, Network: link.TCP{Source: settings.SourceIP}, Security: link.TLS(settings.Credentials),
+		Procs: &p.procs, Log: p.log})
 	defer p.link.Close()
 	defer p.closeListeners()
 	p.health = newHealth(settings, p.link, version)
 	var running context.Context
 	p.tasks, running = errgroup.WithContext(ctx)
 	if settings.Self.Role != cluster.Manager { // a manager's long steps must not hold up its heartbeats
-		if err := tempo.Govern(running); err != nil {
+		if err := p.procs.Start(running); err != nil {
 			return err
 		}
 	}

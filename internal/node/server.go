@@ -9,7 +9,7 @@ import (
 
 func (p *process) runServer(ctx context.Context) error {
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
-		FS: disk.OS(p.settings.Dir), Folder: nameFolder(p.settings.Dir), Capacity: p.settings.CapacityBytes, Log: p.log})
+		FS: disk.OS(p.settings.Dir), Folder: nameFolder(p.settings.Dir), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/base/tempo"
+	"causeway/internal/base/procs"
 	"causeway/internal/base/wait"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
@@ -27,6 +27,7 @@ type conn struct {
 	hangUp     func()
 	session    *session
 	memory     *memory
+	procs      *procs.Governor
 	name       string
 	export     frontend.Export
 	info       frontend.Info
@@ -58,6 +59,7 @@ func newConn(socket net.Conn, h *handshake, m *memory, hangUp func()) *conn {
 		hangUp:     hangUp,
 		session:    h.session,
 		memory:     m,
+		procs:      h.server.Procs,
 		name:       h.name,
 		export:     h.export,
 		info:       h.export.Info(),
@@ -119,7 +121,7 @@ func (c *conn) send() {
 	batch, to := new(proto.Batch), proto.NewWriter(c.conn)
 	step := func() { c.sendingSince.Store(c.memory.now()) }
 	for range c.replied {
-		tempo.Yield()
+		c.procs.Yield()
 		c.mu.Lock()
 		if c.out == nil {
 			c.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"causeway/internal/base/connlimit"
+	"causeway/internal/base/procs"
 
 	"causeway/internal/frontend"
 )
@@ -33,6 +34,8 @@ type Server struct {
 	TLS *tls.Config
 	// Admit, if set, says which addresses may connect. Others are hung up on.
 	Admit func(netip.Addr) bool
+	// Procs, if set, says when to wait for a fuller batch.
+	Procs *procs.Governor
 	// Log may be nil.
 	Log *slog.Logger
 

@@ -28,7 +28,7 @@ func isDamaged(name string) bool { return strings.HasPrefix(name, damagedPrefix)
 // openStore treats a store as damaged only if what it has read is wrong. An I/O
 // error is tried again, and in the end stops the start.
 func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
-	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity}
+	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs}
 	st, err := store.Open(cfg.FS, options)
 	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO); {
 		if pause, again := attempts.next(retryFor(&settings)); !again || !wait.Sleep(ctx, pause) {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/member"
@@ -32,7 +33,9 @@ type Config struct {
 	Folder string
 	// Capacity limits the bytes stored. Zero means whatever the file system holds.
 	Capacity int64
-	Log      *slog.Logger
+	// Procs is for the store, and may be nil.
+	Procs *procs.Governor
+	Log   *slog.Logger
 }
 
 // Server is a running storage server.

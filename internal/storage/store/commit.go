@@ -3,7 +3,7 @@ package store
 import (
 	"errors"
 
-	"causeway/internal/base/tempo"
+	"causeway/internal/base/procs"
 	"causeway/internal/base/wait"
 	"causeway/internal/storage/disk"
 )
@@ -18,6 +18,7 @@ const (
 // committer is the one goroutine that writes the journal and changes the index.
 type committer struct {
 	*Store
+	procs    *procs.Governor
 	journal  *journal
 	manifest manifest // durable
 	// checkpointed is non-nil while a checkpoint runs, and gives the manifest that stands after it.
@@ -43,7 +44,7 @@ func (c *committer) run() {
 		}
 		select {
 		case <-c.work:
-			tempo.Yield()
+			c.procs.Yield()
 		case <-c.blocks.held.due:
 			_, err := c.writeHeld()
 			c.fail(err)

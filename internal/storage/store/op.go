@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
 )
@@ -36,6 +37,8 @@ var (
 // Options configures a store.
 type Options struct {
 	Log *slog.Logger
+	// Procs, if set, says when to wait for a fuller batch.
+	Procs *procs.Governor
 	// Capacity limits the bytes of data. Zero means whatever the file system holds.
 	Capacity int64
 }

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/base/tempo"
+	"causeway/internal/base/procs"
 	"causeway/internal/base/wait"
 )
 
@@ -25,6 +25,7 @@ const (
 // made by a handler is written with no goroutine woken, together with the
 // others that the same read caused. With no cork in, one goroutine is woken for all.
 type outbox struct {
+	procs *procs.Governor
 	corks atomic.Int32
 	kick  chan struct{}
 
@@ -47,7 +48,7 @@ func (o *outbox) cork() { o.corks.Add(1) }
 // uncork flushes, unless other readers may be waiting for the same processor.
 // Their frames then leave in the same writes.
 func (o *outbox) uncork() {
-	if o.corks.Add(-1); tempo.Single() {
+	if o.corks.Add(-1); o.procs.Single() {
 		wait.Signal(o.kick)
 	} else {
 		o.flush()
@@ -81,8 +82,8 @@ func (o *outbox) run(stop <-chan struct{}) {
 	for {
 		select {
 		case <-o.kick:
-			tempo.Yield()
-			tempo.Rest(o.flush())
+			o.procs.Yield()
+			o.procs.Rest(o.flush())
 		case <-stop:
 			return
 		}

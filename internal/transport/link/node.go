@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 )
 
@@ -30,7 +31,9 @@ type Config struct {
 	Self     cluster.Identity
 	Network  Network
 	Security Security
-	Log      *slog.Logger
+	// Procs, if set, says when to wait for a fuller batch.
+	Procs *procs.Governor
+	Log   *slog.Logger
 }
 
 // Lane picks one of the connections to a peer.
@@ -99,7 +102,7 @@ func New(c Config) *Node {
 		n.log = slog.New(slog.DiscardHandler)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.outbox.kick = make(chan struct{}, 1)
+	n.outbox.procs, n.outbox.kick = c.Procs, make(chan struct{}, 1)
 	n.monitor.kick = make(chan struct{}, 1)
 	n.ticker.timer = time.NewTimer(never)
 	n.spawn(func() { n.outbox.run(n.ctx.Done()) })

@@ -1,4 +1,4 @@
-package tempo
+package procs
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 )
 
 func TestProcessorsFollowTheLoad(t *testing.T) {
-	g := governor{most: 12, processors: 12}
+	g := sizer{most: 12, processors: 12}
 	for _, step := range []struct {
 		demand  float64 // cores
 		batches bool    // the load keeps any number of processors busy, and never waits long

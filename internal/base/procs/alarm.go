@@ -1,4 +1,4 @@
-package tempo
+package procs
 
 import (
 	"os"
