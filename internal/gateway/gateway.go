@@ -49,7 +49,7 @@ func Start(ctx context.Context, cfg Config) (*Gateway, error) {
 	g := &Gateway{
 		routes: routes{
 			link:  cfg.Link,
-			units: map[cluster.UnitID]*route{}, nudges: map[cluster.NodeID]*nudging{},
+			units: map[cluster.UnitID]*route{}, hints: map[cluster.NodeID]*sentHint{},
 			behind: map[cluster.NodeID]time.Time{},
 		},
 		connections: connections{open: map[*guarded]struct{}{}, writers: map[cluster.Nonce]*writer{}},

@@ -35,7 +35,7 @@ type routes struct {
 	fenced      bool
 	fencedUntil time.Time
 	handovers   handovers
-	nudges      map[cluster.NodeID]*nudging
+	hints       map[cluster.NodeID]*sentHint
 	// behind has when each server last finished a piece that had been under way for StallAfter.
 	behind map[cluster.NodeID]time.Time
 }
@@ -89,14 +89,14 @@ func (r *routes) route(p *piece) (hop, wire.Code) {
 	case r.handingOver():
 		return r.handovers.of(p).route(p)
 	case p.forwarded && p.to.peer != nil && p.to.peer.Silent() >= giveBackAfter &&
-		(unit.secondary == 0 || r.silent(unit.secondary) >= giveBackAfter-nudgeAfter):
+		(unit.secondary == 0 || r.silent(unit.secondary) >= giveBackAfter-hintAfter):
 		return hop{}, wire.NoRoute
 	case p.forwarded && p.busyIn == unit.epoch && r.silent(unit.secondary) >= giveBackAfter:
 		return hop{}, wire.NoRoute // the secondary may have taken over, where another gateway reaches it
 	case r.outOfReach(unit.primary) && !r.view.Node(unit.primary).Down:
 		r.peer(unit.primary).Probe() // or the silence would be forgotten
 		if p.forwarded && time.Since(p.began) < 3*reviewEvery {
-			break // it waits just long enough for the secondary to be nudged
+			break // it waits just long enough for the secondary to get a hint
 		} else if p.forwarded {
 			return hop{}, wire.NoRoute
 		}

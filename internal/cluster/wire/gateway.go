@@ -6,9 +6,9 @@ import (
 	"causeway/internal/cluster"
 )
 
-// Nudge tells a secondary that requests are waiting on its units' primaries.
+// FailoverHint tells a secondary that requests are waiting on its units' primaries.
 // It is only a hint to look: the secondary and the managers judge.
-type Nudge struct {
+type FailoverHint struct {
 	// Silent units' primaries do not answer the gateway.
 	Silent []cluster.UnitID
 	// Stalled units' primaries answer, but have served nothing for StallAfter.

@@ -45,20 +45,20 @@ const (
 
 // Calls on the data path.
 const (
-	KindIO      Kind = 32 // gateway to primary
-	KindNudge   Kind = 33 // gateway to secondary: the primary does not answer
-	KindSeen    Kind = 34 // restarted server to gateway
-	KindForward Kind = 35 // workstation or gateway to gateway
-	KindAttach  Kind = 36 // workstation to gateway
-	KindVouch   Kind = 37 // gateway to secondary: see ReadBeside
-	KindInsist  Kind = 38 // KindForward from a workstation that has tried every gateway: a fenced one hands it on
-	KindLife    Kind = 39 // gateway to gateway: is this writer's client still there?
-	KindOpen    Kind = 40 // the rest are between a unit's copies
-	KindApply   Kind = 41
-	KindConfirm Kind = 42
-	KindClose   Kind = 43
-	KindInspect Kind = 44
-	KindServes  Kind = 45 // secondary to primary: which of these units do you serve?
+	KindIO           Kind = 32 // gateway to primary
+	KindFailoverHint Kind = 33 // gateway to secondary: the primary does not answer
+	KindSeen         Kind = 34 // restarted server to gateway
+	KindForward      Kind = 35 // workstation or gateway to gateway
+	KindAttach       Kind = 36 // workstation to gateway
+	KindVouch        Kind = 37 // gateway to secondary: see ReadBeside
+	KindInsist       Kind = 38 // KindForward from a workstation that has tried every gateway: a fenced one hands it on
+	KindLife         Kind = 39 // gateway to gateway: is this writer's client still there?
+	KindOpen         Kind = 40 // the rest are between a unit's copies
+	KindApply        Kind = 41
+	KindConfirm      Kind = 42
+	KindClose        Kind = 43
+	KindInspect      Kind = 44
+	KindServes       Kind = 45 // secondary to primary: which of these units do you serve?
 )
 
 var (
@@ -76,7 +76,7 @@ var (
 		KindJoin: members, KindReport: members, KindWatch: members,
 		KindChange: servers, KindInventory: servers, KindSeen: servers,
 		KindOpen: servers, KindApply: servers, KindConfirm: servers, KindClose: servers, KindInspect: servers, KindServes: servers,
-		KindIO: gateways, KindVouch: gateways, KindNudge: gateways,
+		KindIO: gateways, KindVouch: gateways, KindFailoverHint: gateways,
 		KindRegister: gateways, KindOwn: gateways, KindLeave: gateways, KindLife: gateways,
 		KindForward: senders, KindAttach: senders, KindInsist: clients,
 	}

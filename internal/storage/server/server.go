@@ -113,7 +113,7 @@ func Start(ctx context.Context, cfg Config) (*Server, error) {
 	link.Answer(s.link, wire.KindClose, s.answerClose)
 	link.Answer(s.link, wire.KindInspect, s.answerInspect)
 	link.Answer(s.link, wire.KindHolding, s.answerHolding)
-	link.Answer(s.link, wire.KindNudge, s.answerNudge)
+	link.Answer(s.link, wire.KindFailoverHint, s.answerHint)
 	link.Answer(s.link, wire.KindServes, s.answerServes)
 	link.Answer(s.link, wire.KindUsage, s.answerUsage)
 	s.spawn(s.watch)

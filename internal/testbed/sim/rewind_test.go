@@ -212,8 +212,8 @@ func TestAGatewaysWordAloneGivesUpNoCopy(t *testing.T) {
 		s.write(s.connect("w1", "g1"), '1')
 		g := s.impersonate("g3")
 		for range 50 {
-			_, err := link.Ask[wire.Nudge, struct{}](s.Context(), g.links.Peer(s.b, link.Main), wire.KindNudge,
-				wire.Nudge{Silent: []cluster.UnitID{g.io.Unit}, Stalled: []cluster.UnitID{g.io.Unit}})
+			_, err := link.Ask[wire.FailoverHint, struct{}](s.Context(), g.links.Peer(s.b, link.Main), wire.KindFailoverHint,
+				wire.FailoverHint{Silent: []cluster.UnitID{g.io.Unit}, Stalled: []cluster.UnitID{g.io.Unit}})
 			s.must(err)
 			time.Sleep(100 * time.Millisecond)
 		}

@@ -33,7 +33,7 @@ func TestBadCallsAreRefusedAndHarmNoOther(t *testing.T) {
 		}{
 			{"another role's kind", wire.KindApply, []byte("x"), buf.Buf{}, wire.Denied},
 			{"an unknown kind", 200, nil, buf.Buf{}, wire.Denied},
-			{"no handler", wire.KindNudge, nil, buf.Buf{}, wire.Busy},
+			{"no handler", wire.KindFailoverHint, nil, buf.Buf{}, wire.Busy},
 			{"a long body", wire.KindIO, nil, huge, wire.Invalid},
 			{"a long header", wire.KindIO, make([]byte, 4<<20+1), buf.Buf{}, wire.Invalid},
 			{"a long reply", wire.KindReport, nil, buf.Buf{}, wire.Invalid},
@@ -51,13 +51,13 @@ func TestBadCallsAreRefusedAndHarmNoOther(t *testing.T) {
 
 func TestAskWaitsForTheAddressAndDecodesAnyCode(t *testing.T) {
 	simulate(t, 1, 1, func(t *testing.T, f *fleet) {
-		link.Answer(f.nodes["s1"], wire.KindNudge, func(_ context.Context, from cluster.Identity, q string) (string, wire.Code) {
+		link.Answer(f.nodes["s1"], wire.KindFailoverHint, func(_ context.Context, from cluster.Identity, q string) (string, wire.Code) {
 			return from.Name + q, wire.Stale
 		})
 		f.nodes["g1"].Forget("s1")
 		time.AfterFunc(time.Second, func() { f.nodes["g1"].Learn(f.addresses...) })
 		began := time.Now()
-		got, err := link.Ask[string, string](t.Context(), f.peer("g1", "s1"), wire.KindNudge, "?")
+		got, err := link.Ask[string, string](t.Context(), f.peer("g1", "s1"), wire.KindFailoverHint, "?")
 		if took := time.Since(began); got != "g1?" || !errors.Is(err, wire.Stale) || took < time.Second || took > 1010*ms {
 			t.Fatalf("got %q, %v after %v", got, err, took)
 		}
@@ -67,9 +67,9 @@ func TestAskWaitsForTheAddressAndDecodesAnyCode(t *testing.T) {
 func TestCancelledCallIsNotSentAgain(t *testing.T) {
 	simulate(t, 1, 1, func(t *testing.T, f *fleet) {
 		var arrived atomic.Int32
-		f.nodes["s1"].Handle(wire.KindNudge, func(*link.Request) { arrived.Add(1) })
+		f.nodes["s1"].Handle(wire.KindFailoverHint, func(*link.Request) { arrived.Add(1) })
 		p := f.peer("g1", "s1")
-		id := p.Call(wire.KindNudge, nil, buf.Buf{}, func(wire.Code, []byte, buf.Buf) { t.Error("done ran") })
+		id := p.Call(wire.KindFailoverHint, nil, buf.Buf{}, func(wire.Code, []byte, buf.Buf) { t.Error("done ran") })
 		time.Sleep(time.Second)
 		if !p.Cancel(id) || p.Cancel(id) {
 			t.Fatal("Cancel must succeed exactly once")

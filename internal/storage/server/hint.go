@@ -12,12 +12,12 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// answerNudge passes on a gateway's hints that some units' primaries are silent or stalled.
-func (s *Server) answerNudge(_ context.Context, _ cluster.Identity, nudge wire.Nudge) (struct{}, wire.Code) {
+// answerHint passes on a gateway's hints that some units' primaries are silent or stalled.
+func (s *Server) answerHint(_ context.Context, _ cluster.Identity, hint wire.FailoverHint) (struct{}, wire.Code) {
 	toCheck := map[cluster.NodeID][]cluster.UnitID{}
-	for i, id := range append(nudge.Silent, nudge.Stalled...) {
+	for i, id := range append(hint.Silent, hint.Stalled...) {
 		s.withUnit(id, func(r *replica.Replica) {
-			if primary := r.Hint(time.Now(), i >= len(nudge.Silent)); primary != 0 {
+			if primary := r.Hint(time.Now(), i >= len(hint.Silent)); primary != 0 {
 				toCheck[primary] = append(toCheck[primary], id)
 			}
 		})

@@ -10,22 +10,22 @@ import (
 )
 
 const (
-	// nudgeAfter is how long a primary may be silent before its secondary is told.
-	nudgeAfter = 40 * time.Millisecond
-	nudgeEvery = 100 * time.Millisecond
+	// hintAfter is how long a primary may be silent before its secondary is told.
+	hintAfter = 40 * time.Millisecond
+	hintEvery = 100 * time.Millisecond
 )
 
-// nudging is the last nudge to one secondary.
-type nudging struct {
+// sentHint is the last hint to one secondary.
+type sentHint struct {
 	at    time.Time
 	units int
 	call  link.CallID
 }
 
-// waiting nudges the secondaries of units whose primaries are silent or stuck.
+// waiting sends hints to the secondaries of units whose primaries are silent or stuck.
 // A secondary has no other way to learn that it is needed.
 func (r *routes) waiting(slow []*piece, now time.Time) {
-	nudges := map[cluster.NodeID]*wire.Nudge{}
+	hints := map[cluster.NodeID]*wire.FailoverHint{}
 	named := map[cluster.UnitID]bool{}
 	for _, p := range slow {
 		unit := r.units[p.io.Unit]
@@ -36,13 +36,13 @@ func (r *routes) waiting(slow []*piece, now time.Time) {
 			peer.Probe() // so that, if this gateway is the one cut off, both copies fall silent together
 		}
 		stalled := p.busyIn == unit.epoch && p.busyAt.Sub(p.stampedAt) >= r.view.Settings.StallAfter
-		if !stalled && r.silent(unit.primary) < nudgeAfter {
+		if !stalled && r.silent(unit.primary) < hintAfter {
 			continue
 		}
-		n := nudges[unit.secondary]
+		n := hints[unit.secondary]
 		if n == nil {
-			n = &wire.Nudge{}
-			nudges[unit.secondary] = n
+			n = &wire.FailoverHint{}
+			hints[unit.secondary] = n
 		}
 		if named[p.io.Unit] = true; stalled {
 			n.Stalled = append(n.Stalled, p.io.Unit)
@@ -50,16 +50,16 @@ func (r *routes) waiting(slow []*piece, now time.Time) {
 			n.Silent = append(n.Silent, p.io.Unit)
 		}
 	}
-	for id, n := range nudges {
-		peer, last := r.peer(id), r.nudges[id]
+	for id, n := range hints {
+		peer, last := r.peer(id), r.hints[id]
 		units := len(n.Silent) + 2*len(n.Stalled)
-		if peer == nil || last != nil && now.Sub(last.at) < nudgeEvery && units <= last.units {
+		if peer == nil || last != nil && now.Sub(last.at) < hintEvery && units <= last.units {
 			continue
 		}
-		call := peer.Call(wire.KindNudge, wire.Marshal(n), buf.Buf{}, nil)
+		call := peer.Call(wire.KindFailoverHint, wire.Marshal(n), buf.Buf{}, nil)
 		if last != nil {
 			peer.Cancel(last.call)
 		}
-		r.nudges[id] = &nudging{at: now, units: units, call: call}
+		r.hints[id] = &sentHint{at: now, units: units, call: call}
 	}
 }
