@@ -61,8 +61,8 @@ A connection's handshake asks a server whether its writer has been displaced, an
 answered after a sibling's raise, the answer is yes. The new connection then made a writer of its own, and the client's other eleven got EPERM.
 
 Our first guess was a race inside the gateway, but about 100 rounds of twelve connections on an idle lab never showed it, nor did a simulation of the same. What does
-show it, every time, is a lost answer and the question sent again by a detour. Overload may cause that, though we did not trace the original failure. The gateway now
-asks again if the generation has moved, and `TestAWriterIsNotDisplacedByItself` fails without that.
+show it, every time, is a lost answer and the question sent again by a detour. Overload may cause that, though we did not trace the original failure. The gateway then
+asked again if the generation had moved. [Owners](owners.md) have since replaced the joining of connections, and this with it.
 
 ## Writing first writes once
 
