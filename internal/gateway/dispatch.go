@@ -39,7 +39,7 @@ type piece struct {
 	attempt  int
 	refusals int
 	retryAt  time.Time
-	beside   beside
+	parallel parallel
 	turn     turn
 
 	// When the piece took its epoch, and when and in which epoch a primary last said Busy.
@@ -143,7 +143,7 @@ func (d *dispatcher) send(p *piece, to hop) {
 	}
 	d.receipts.show(p)
 	if p.to = to; to.confirmer != nil {
-		d.sendBeside(p)
+		d.sendParallel(p)
 		return
 	}
 	attempt, kind := p.attempt, to.kind
@@ -198,10 +198,10 @@ func (d *dispatcher) recall(p *piece) {
 		p.to.peer.Cancel(p.call)
 	}
 	if p.to.confirmer != nil {
-		p.to.confirmer.Cancel(p.beside.call)
+		p.to.confirmer.Cancel(p.parallel.call)
 	}
-	p.beside.data.Release()
-	p.to, p.beside = hop{}, beside{unaided: p.beside.unaided}
+	p.parallel.data.Release()
+	p.to, p.parallel = hop{}, parallel{unaided: p.parallel.unaided}
 	p.attempt++
 }
 

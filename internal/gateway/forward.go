@@ -40,7 +40,7 @@ func (g *Gateway) admitForward(from cluster.Identity, io *wire.IO, now time.Time
 	if v == nil || io.Unit.Index() >= v.Units() {
 		return wire.NoRoute // deleted, or this gateway is behind
 	}
-	if io.Op == wire.ReadBeside { // only this gateway could confirm it
+	if io.Op == wire.ReadParallel { // only this gateway could confirm it
 		return wire.Invalid
 	}
 	if from.Role != cluster.Client {

@@ -25,11 +25,11 @@ const (
 	Zero
 	// Map returns a prefix of the range as []Extent, in the reply's header.
 	Map
-	// ReadBeside is a Read that the gateway confirms with the secondary itself.
+	// ReadParallel is a Read that the gateway confirms with the secondary itself.
 	// If the reply's header has a Session before its Receipt, the data is good
 	// only if the secondary, asked after the read began, names that same one.
 	// KindVouch asks: its header is the UnitID, and its reply's is a Session or empty.
-	ReadBeside
+	ReadParallel
 )
 
 // Writes reports whether the operation changes the unit.
@@ -96,7 +96,7 @@ func (m *IO) Valid(body int, size int64) bool {
 	}
 	oneChunk := m.Offset%cluster.ChunkSize+m.Length <= cluster.ChunkSize
 	switch m.Op {
-	case Read, ReadBeside:
+	case Read, ReadParallel:
 		return oneChunk && m.Length > 0
 	case Write:
 		return oneChunk && int64(body) == m.Length

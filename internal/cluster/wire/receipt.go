@@ -3,7 +3,7 @@ package wire
 import "causeway/internal/cluster"
 
 // Receipt is a primary's word that every current copy has reached a head. It ends
-// the header of each good reply to a Read, ReadBeside, Write or Zero. The sender
+// the header of each good reply to a Read, ReadParallel, Write or Zero. The sender
 // keeps the highest for each unit, and shows it with its later requests, which
 // exposes copies that have since been put back to an earlier state.
 type Receipt struct {
@@ -30,7 +30,7 @@ func ParseReceipt(b []byte) Receipt {
 }
 
 // HasReceipt reports whether a good reply to the operation carries a Receipt.
-func (op IOOp) HasReceipt() bool { return op.Writes() || op == Read || op == ReadBeside }
+func (op IOOp) HasReceipt() bool { return op.Writes() || op == Read || op == ReadParallel }
 
 // Floor is a head that every current copy of a unit has reached. A busy fleet
 // reports and logs thousands a second, so it is encoded without field names.

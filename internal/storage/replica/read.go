@@ -6,7 +6,7 @@ import "causeway/internal/cluster/wire"
 // may do the asking instead if one secondary is the only required follower, since it knows of no other.
 func (c *clients) startRead(q *Request) {
 	switch n, f := c.primary.required(); {
-	case n == 1 && f.learner == nil && q.IO.Op == wire.ReadBeside:
+	case n == 1 && f.learner == nil && q.IO.Op == wire.ReadParallel:
 		q.Session = f.session
 	case n > 0:
 		q.number = c.primary.confirmRead()

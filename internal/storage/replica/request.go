@@ -36,7 +36,7 @@ type Result struct {
 	Code wire.Code
 	// Receipt goes with a read or write that succeeded.
 	Receipt wire.Receipt
-	// Session, unless zero, is what the gateway must find the secondary following. See wire.ReadBeside.
+	// Session, unless zero, is what the gateway must find the secondary following. See wire.ReadParallel.
 	Session wire.Session
 	// Extents answer a wire.Map.
 	Extents []wire.Extent

@@ -221,7 +221,7 @@ func (r *run) write(block int, rec *replica.Record) {
 func (r *run) read(block int, rec *replica.Record) {
 	io, least := wire.IO{Op: wire.Read, Epoch: rec.Epoch, Offset: offsetOf(block), Length: cluster.BlockSize}, r.least[block]
 	if len(rec.InSync) > 1 && r.rand.IntN(2) == 0 {
-		io.Op = wire.ReadBeside
+		io.Op = wire.ReadParallel
 	}
 	r.request(rec.Primary, io, nil, func(q *request) {
 		if q.Code != wire.OK || q.Session != (wire.Session{}) && !r.vouches(rec.InSync[1], q.Session) {

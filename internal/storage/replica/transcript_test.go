@@ -184,7 +184,7 @@ func (s *script) request(words []string) {
 		case "chunks":
 			io.Length = int64(s.number(n)) * cluster.ChunkSize
 		case "beside":
-			io.Op = wire.ReadBeside
+			io.Op = wire.ReadParallel
 		}
 	}
 	s.world.request(s.node(words[1]), io, data, func(q *request) {

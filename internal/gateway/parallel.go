@@ -10,21 +10,21 @@ import (
 )
 
 const (
-	// besideLimit is the longest read that the gateway confirms itself. A longer
+	// parallelLimit is the longest read that the gateway confirms itself. A longer
 	// one gains little, and would cost more to read again.
-	besideLimit = 64 << 10
-	// besidePatience is how long a secondary may be silent before the primary is left to confirm.
-	besidePatience = 5 * time.Millisecond
+	parallelLimit = 64 << 10
+	// parallelWait is how long a secondary may be silent before the primary is left to confirm.
+	parallelWait = 5 * time.Millisecond
 )
 
-// beside is a read that the gateway confirms with the secondary while the
+// parallel is a read that the gateway confirms with the secondary while the
 // primary reads it. That saves a round trip, and the question shares a packet
 // with the gateway's other calls to that server.
 //
 // It is as safe as when the primary asks. The secondary closes its session before any other primary can
 // serve. So if it still follows the session that the primary names, at a moment after the read began,
 // nothing newer than the primary's data had been acknowledged by then.
-type beside struct {
+type parallel struct {
 	// unaided is set once an attempt has failed. The primary then confirms.
 	unaided bool
 	call    link.CallID
@@ -37,27 +37,27 @@ type beside struct {
 
 // confirmer returns the secondary that should confirm the piece, or nil.
 func (r *routes) confirmer(p *piece, unit *route) *link.Peer {
-	if p.io.Op != wire.Read || p.io.Length > besideLimit || p.beside.unaided || unit.secondary == 0 {
+	if p.io.Op != wire.Read || p.io.Length > parallelLimit || p.parallel.unaided || unit.secondary == 0 {
 		return nil
 	}
 	if asked := p.to.confirmer; p.to.peer != nil && p.to.peer == r.peer(unit.primary) {
 		// An attempt that is under way keeps its form, unless it is the secondary that holds it up.
-		if asked != nil && asked.Silent() >= besidePatience && p.beside.secondary == (wire.Session{}) {
-			p.beside.unaided = true
+		if asked != nil && asked.Silent() >= parallelWait && p.parallel.secondary == (wire.Session{}) {
+			p.parallel.unaided = true
 			return nil
 		}
 		return asked
 	}
-	if peer := r.peer(unit.secondary); peer != nil && peer.Cell() == cluster.Up && peer.Silent() < besidePatience {
+	if peer := r.peer(unit.secondary); peer != nil && peer.Cell() == cluster.Up && peer.Silent() < parallelWait {
 		return peer
 	}
 	return nil
 }
 
-// sendBeside makes both calls of an attempt.
-func (d *dispatcher) sendBeside(p *piece) {
+// sendParallel makes both calls of an attempt.
+func (d *dispatcher) sendParallel(p *piece) {
 	attempt, io := p.attempt, p.io
-	io.Op = wire.ReadBeside
+	io.Op = wire.ReadParallel
 	var header [wire.IOSize]byte
 	p.call = p.to.peer.Call(wire.KindIO, io.Append(header[:0]), buf.Buf{}, func(code wire.Code, header []byte, body buf.Buf) {
 		if code != wire.OK || len(header) != wire.SessionSize+wire.ReceiptSize { // refused, or confirmed by the primary after all
@@ -65,14 +65,14 @@ func (d *dispatcher) sendBeside(p *piece) {
 			return
 		}
 		d.half(p, attempt, func() {
-			p.beside.primary, p.beside.data = wire.ParseSession(header), body.Retain()
+			p.parallel.primary, p.parallel.data = wire.ParseSession(header), body.Retain()
 			d.receipts.keep(&p.io, header)
 		})
 	})
-	p.beside.call = p.to.confirmer.Call(wire.KindVouch, wire.AppendUnit(header[:0], io.Unit), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
+	p.parallel.call = p.to.confirmer.Call(wire.KindVouch, wire.AppendUnit(header[:0], io.Unit), buf.Buf{}, func(code wire.Code, header []byte, _ buf.Buf) {
 		d.half(p, attempt, func() {
 			if code == wire.OK && len(header) == wire.SessionSize {
-				p.beside.secondary = wire.ParseSession(header)
+				p.parallel.secondary = wire.ParseSession(header)
 			}
 		})
 	})
@@ -81,7 +81,7 @@ func (d *dispatcher) sendBeside(p *piece) {
 // half notes one of the two answers. The second finishes the read, or starts it again.
 func (d *dispatcher) half(p *piece, attempt int, note func()) {
 	d.mu.Lock()
-	b := &p.beside
+	b := &p.parallel
 	if p.attempt == attempt {
 		note()
 		b.halves++
