@@ -16,7 +16,7 @@ import (
 // A write that has failed may still be on its way to the primary. It must not
 // land on top of a later write. So a failure sets a barrier: later writes to
 // that unit wait until all earlier ones have been answered or given up. They
-// then carry a floor above the earlier ones, which the unit refuses from then on.
+// then carry a low-water mark above the earlier ones, which the unit refuses from then on.
 //
 // A program behind attach may give one of its connections up, and carry on with
 // the others. So a write also waits for any earlier one to the same bytes that
@@ -88,7 +88,7 @@ func (n *numbering) number(s *sequence, p write) {
 	}
 	s.last++
 	s.open = append(s.open, opened{s.last, p.io.Offset, p.io.Offset + p.io.Length, p.by})
-	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, Floor: s.open[0].seq, Shared: n.shared}
+	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].seq, Shared: n.shared}
 	done := p.done
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		released := n.finish(s, p.piece, code)

@@ -11,7 +11,7 @@ import (
 // FuzzMessages checks that no bytes crash a parser, that what parses survives
 // a round trip, and that a valid request stays inside its unit.
 func FuzzMessages(f *testing.F) {
-	stamp := writers.Stamp{Generation: 1, Seq: 2, Floor: 1}
+	stamp := writers.Stamp{Generation: 1, Seq: 2, LowWater: 1}
 	f.Add((&IO{Op: Zero, Unit: 1 << 32, Epoch: 3, Offset: 4096, Length: 8192, Writer: stamp}).Append(nil))
 	f.Add((&Apply{Session: Session{1, 2, 3}, Index: 1, Op: ApplyChunk, Writer: stamp, Detail: Marshal(Chunk{})}).Append(nil))
 	f.Add(Marshal(Open{Record: &Signed{Units: []cluster.Unit{{ID: 1, Primary: 2}}}}))

@@ -123,7 +123,7 @@ const stampSize = 25
 func appendStamp(b []byte, s writers.Stamp) []byte {
 	b = le.AppendUint64(b, uint64(s.Generation))
 	b = le.AppendUint64(b, s.Seq)
-	b = le.AppendUint64(b, s.Floor)
+	b = le.AppendUint64(b, s.LowWater)
 	if s.Shared {
 		return append(b, 1)
 	}
@@ -134,7 +134,7 @@ func parseStamp(b []byte) writers.Stamp {
 	return writers.Stamp{
 		Generation: cluster.Generation(le.Uint64(b)),
 		Seq:        le.Uint64(b[8:]),
-		Floor:      le.Uint64(b[16:]),
+		LowWater:   le.Uint64(b[16:]),
 		Shared:     b[24] != 0,
 	}
 }

@@ -7,7 +7,7 @@
 //
 //   - A write that is re-sent, by any route, is found in the table and takes
 //     effect once.
-//   - A write that was given up is below the floor that any later write
+//   - A write that was given up is below the low-water mark that any later write
 //     carries, so it cannot land on top of one.
 //   - A write from an older generation cannot land on top of a newer one's,
 //     unless the volume is shared.
@@ -24,7 +24,7 @@ import (
 // MaxShared is how many writers a shared volume may have at once.
 const MaxShared = 4096
 
-// Window bounds how far a write's number may be above its floor, and with that
+// Window bounds how far a write's number may be above its low-water mark, and with that
 // the numbers that a Table keeps for one writer.
 const Window = 1 << 14
 
@@ -39,14 +39,14 @@ func Overtakable(g cluster.Generation) bool { return g < MaxGeneration/2 }
 type Stamp struct {
 	Generation cluster.Generation
 	Seq        uint64
-	// Floor is at most Seq, and less than Window below it. All lower numbers were answered or given up.
-	Floor  uint64
-	Shared bool
+	// LowWater is at most Seq, and less than Window below it. All lower numbers were answered or given up.
+	LowWater uint64
+	Shared   bool
 }
 
 // Valid reports whether a write may carry the stamp.
 func (s Stamp) Valid() bool {
-	return s.Generation != 0 && s.Generation < MaxGeneration && s.Floor <= s.Seq && s.Seq-s.Floor < Window
+	return s.Generation != 0 && s.Generation < MaxGeneration && s.LowWater <= s.Seq && s.Seq-s.LowWater < Window
 }
 
 // Ruling is a Table's answer about a write.
@@ -71,8 +71,8 @@ type Table struct {
 
 // Writer is what a Table knows of one generation.
 type Writer struct {
-	Floor    uint64
-	Applied  []uint64 // sorted; none below Floor
+	LowWater uint64   `cbor:"Floor"`
+	Applied  []uint64 // sorted; none below LowWater
 	LastUsed uint64
 }
 
@@ -84,7 +84,7 @@ func (t *Table) Rule(s Stamp) Ruling {
 		return Displaced
 	case w == nil:
 		return Fresh
-	case s.Seq < w.Floor:
+	case s.Seq < w.LowWater:
 		return Superseded
 	}
 	if _, found := slices.BinarySearch(w.Applied, s.Seq); found {
@@ -105,8 +105,8 @@ func (t *Table) Record(s Stamp) {
 	}
 	t.Clock++
 	w.LastUsed = t.Clock
-	w.Floor = max(w.Floor, s.Floor)
-	passed, _ := slices.BinarySearch(w.Applied, w.Floor)
+	w.LowWater = max(w.LowWater, s.LowWater)
+	passed, _ := slices.BinarySearch(w.Applied, w.LowWater)
 	w.Applied = slices.Delete(w.Applied, 0, passed)
 	if at, found := slices.BinarySearch(w.Applied, s.Seq); !found {
 		w.Applied = slices.Insert(w.Applied, at, s.Seq)
@@ -167,7 +167,7 @@ func (t *Table) Highest() cluster.Generation {
 func (t *Table) Clone() Table {
 	c := Table{Horizon: t.Horizon, Clock: t.Clock, Writers: maps.Clone(t.Writers)}
 	for g, w := range c.Writers {
-		c.Writers[g] = &Writer{Floor: w.Floor, Applied: slices.Clone(w.Applied), LastUsed: w.LastUsed}
+		c.Writers[g] = &Writer{LowWater: w.LowWater, Applied: slices.Clone(w.Applied), LastUsed: w.LastUsed}
 	}
 	return c
 }

@@ -21,7 +21,7 @@ func TestWritesTakeEffectOnceAndInOrder(t *testing.T) {
 		for range 100 {
 			s := Stamp{Generation: cluster.Generation(rapid.IntRange(1, 3).Draw(t, "generation")), Shared: shared}
 			s.Seq = rapid.Uint64Range(1, 20).Draw(t, "seq")
-			s.Floor = rapid.Uint64Range(1, s.Seq).Draw(t, "floor")
+			s.LowWater = rapid.Uint64Range(1, s.Seq).Draw(t, "floor")
 			key, want := [2]uint64{uint64(s.Generation), s.Seq}, Fresh
 			switch {
 			case !shared && s.Generation < newest:
@@ -40,7 +40,7 @@ func TestWritesTakeEffectOnceAndInOrder(t *testing.T) {
 				if before.Record(s); !reflect.DeepEqual(before, table) {
 					t.Fatal("a clone recorded the same write differently")
 				}
-				landed[key], newest, floors[s.Generation] = true, max(newest, s.Generation), max(floors[s.Generation], s.Floor)
+				landed[key], newest, floors[s.Generation] = true, max(newest, s.Generation), max(floors[s.Generation], s.LowWater)
 			}
 		}
 	})
@@ -49,7 +49,7 @@ func TestWritesTakeEffectOnceAndInOrder(t *testing.T) {
 // However many writers have come and gone, one that is still connected may write, and no other.
 func TestFenceForgetsOnlyEndedWriters(t *testing.T) {
 	var table Table
-	write := func(g cluster.Generation) Stamp { return Stamp{Generation: g, Seq: 1, Floor: 1, Shared: true} }
+	write := func(g cluster.Generation) Stamp { return Stamp{Generation: g, Seq: 1, LowWater: 1, Shared: true} }
 	table.Record(write(1))
 	for g := cluster.Generation(3); g < 3*MaxShared; g++ {
 		if table.Crowds(g) {
@@ -69,11 +69,11 @@ func TestFenceForgetsOnlyEndedWriters(t *testing.T) {
 func TestForgottenSharedWriterIsDisplaced(t *testing.T) {
 	var table Table
 	for g := range cluster.Generation(MaxShared + 1) {
-		table.Record(Stamp{Generation: 1, Seq: uint64(g) + 1, Floor: uint64(g) + 1, Shared: true})
-		table.Record(Stamp{Generation: g + 2, Seq: 1, Floor: 1, Shared: true})
+		table.Record(Stamp{Generation: 1, Seq: uint64(g) + 1, LowWater: uint64(g) + 1, Shared: true})
+		table.Record(Stamp{Generation: g + 2, Seq: 1, LowWater: 1, Shared: true})
 	}
 	for generation, want := range map[cluster.Generation]Ruling{1: Superseded, 2: Displaced, MaxShared: Duplicate} {
-		if got := table.Rule(Stamp{Generation: generation, Seq: 1, Floor: 1, Shared: true}); got != want {
+		if got := table.Rule(Stamp{Generation: generation, Seq: 1, LowWater: 1, Shared: true}); got != want {
 			t.Errorf("generation %d: ruled %d, want %d", generation, got, want)
 		}
 	}

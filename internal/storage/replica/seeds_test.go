@@ -200,10 +200,10 @@ func (r *run) write(block int, rec *replica.Record) {
 		r.writing[block] = &write{r.issued[block], r.seq}
 	}
 	w := r.writing[block]
-	stamp := writers.Stamp{Generation: 1, Seq: w.seq, Floor: w.seq}
+	stamp := writers.Stamp{Generation: 1, Seq: w.seq, LowWater: w.seq}
 	for _, other := range r.writing {
 		if other != nil {
-			stamp.Floor = min(stamp.Floor, other.seq)
+			stamp.LowWater = min(stamp.LowWater, other.seq)
 		}
 	}
 	io, data := wire.IO{Op: wire.Write, Epoch: rec.Epoch, Offset: offsetOf(block), Length: cluster.BlockSize, Writer: stamp}, w.value.data()

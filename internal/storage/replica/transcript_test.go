@@ -175,7 +175,7 @@ func (s *script) request(words []string) {
 		case "seq":
 			io.Writer.Seq = uint64(s.number(n))
 		case "floor":
-			io.Writer.Floor = uint64(s.number(n))
+			io.Writer.LowWater = uint64(s.number(n))
 		case "partial":
 			io.Offset, io.Length, data = io.Offset+1, 1, data[:1]
 		case "large":

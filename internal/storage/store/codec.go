@@ -54,7 +54,7 @@ func appendTable(b []byte, t *writers.Table) []byte {
 	b = appendNumbers(b, uint64(t.Horizon), t.Clock, uint64(len(t.Writers)))
 	for _, g := range slices.Sorted(maps.Keys(t.Writers)) {
 		w := t.Writers[g]
-		b = appendNumbers(b, uint64(g), w.Floor, w.LastUsed, uint64(len(w.Applied)))
+		b = appendNumbers(b, uint64(g), w.LowWater, w.LastUsed, uint64(len(w.Applied)))
 		b = appendNumbers(b, w.Applied...)
 	}
 	return b
@@ -135,7 +135,7 @@ func (d *decoder) table() writers.Table {
 	t := writers.Table{Horizon: cluster.Generation(d.number()), Clock: d.number()}
 	for range d.count() {
 		g := cluster.Generation(d.number())
-		w := &writers.Writer{Floor: d.number(), LastUsed: d.number()}
+		w := &writers.Writer{LowWater: d.number(), LastUsed: d.number()}
 		for range d.count() {
 			w.Applied = append(w.Applied, d.number())
 		}

@@ -143,7 +143,7 @@ const (
 func (r *record) appendTo(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
-		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.Floor, bit(r.Writer.Shared),
+		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
@@ -174,7 +174,7 @@ func (d *decoder) record() *record {
 		Length:  int64(d.number()),
 		Version: Version(d.number()),
 		Head:    d.head(),
-		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), Floor: d.number(), Shared: d.bit()},
+		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
 	flags := d.atMost(stagedFlag | termsFlag)

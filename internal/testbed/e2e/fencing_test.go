@@ -97,7 +97,7 @@ func (g *stubborn) write(server string, epoch cluster.Epoch, label string, block
 	g.seq++
 	request := wire.IO{
 		Op: wire.Write, Unit: g.unit, Epoch: epoch, Offset: int64(block) * cluster.BlockSize, Length: cluster.BlockSize,
-		Writer: writers.Stamp{Generation: 1 << 30, Seq: g.seq, Floor: g.seq},
+		Writer: writers.Stamp{Generation: 1 << 30, Seq: g.seq, LowWater: g.seq},
 	}
 	g.until("an answer from "+server, func() bool {
 		answer := make(chan wire.Code, 1)

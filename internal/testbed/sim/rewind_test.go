@@ -186,11 +186,11 @@ func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 					links.Peer("g1", link.Main).Call(wire.KindForward, io.Append(nil), buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
 					return <-answer
 				}
-				if send(writers.Stamp{Generation: writers.MaxGeneration - 1, Seq: 1, Floor: 1}) == wire.OK {
+				if send(writers.Stamp{Generation: writers.MaxGeneration - 1, Seq: 1, LowWater: 1}) == wire.OK {
 					s.Error("a generation that the log can never reach was taken")
 				}
 				for i := range cluster.Generation(writers.MaxShared + 1) { // enough to fill a shared unit's table
-					if code := send(writers.Stamp{Generation: 1<<24 + i, Seq: 1, Floor: 1}); code != wire.OK && (!shared || i == 0 || code != wire.Displaced) {
+					if code := send(writers.Stamp{Generation: 1<<24 + i, Seq: 1, LowWater: 1}); code != wire.OK && (!shared || i == 0 || code != wire.Displaced) {
 						s.Fatal(code)
 					}
 				}
