@@ -88,7 +88,7 @@ func (c *copySource) Hold(chunk uint32, f func() error) error {
 }
 
 func (c *copySource) Read(offset int64, size int) (buf.Buf, store.CorruptError, error) {
-	return c.u.readMended(offset, size)
+	return c.u.readRepaired(offset, size)
 }
 
 // Retry ends well within RebuildAfter. The managers give up on a copy that makes

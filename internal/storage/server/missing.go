@@ -33,7 +33,7 @@ func (u *unit) fetchMissing() {
 
 // fetchPass tries some of the chunks that either copy lacks blocks of, and reports whether it got any.
 func (u *unit) fetchPass() (gained bool) {
-	m, err := u.newMending(0)
+	m, err := u.newReadRepair(0)
 	if err != nil {
 		return false
 	}
@@ -67,7 +67,7 @@ func (u *unit) fetchPass() (gained bool) {
 // releaseSources is called when both current copies are missing the same blocks, which
 // have this digest. It asks the log to let go of each source that has none of them. The
 // request names the epoch in which the copies were looked at, and a new copy takes a new epoch.
-func (u *unit) releaseSources(m *mending, digest uint64) {
+func (u *unit) releaseSources(m *readRepair, digest uint64) {
 	s := u.s
 	for _, id := range m.donors.Former {
 		if digest != 0 {

@@ -73,7 +73,7 @@ func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
 	}
 	from := chunk * cluster.ChunkSize
 	err = u.holding(u.s.ctx, chunk, func() error {
-		m, err := u.newMending(from) // before the read, since what is read may be written to the secondary
+		m, err := u.newReadRepair(from) // before the read, since what is read may be written to the secondary
 		if err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
 			return err
 		}
 		defer data.Release()
-		bad, err = m.mend(data.B, bad, true)
+		bad, err = m.restore(data.B, bad, true)
 		fetched, unreadable = m.fetched, bad.Blocks.Count()
 		return err
 	})

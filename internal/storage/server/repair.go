@@ -20,10 +20,10 @@ const (
 	maxHedges = 16
 )
 
-// readMended reads blocks on the primary, and takes any that are bad or late
+// readRepaired reads blocks on the primary, and takes any that are bad or late
 // from other copies. The caller holds the range, and unless there is an error,
 // releases the data. bad lists what no copy gave.
-func (u *unit) readMended(offset int64, size int) (data buf.Buf, bad store.CorruptError, err error) {
+func (u *unit) readRepaired(offset int64, size int) (data buf.Buf, bad store.CorruptError, err error) {
 	own := u.s.beginRead(u.id, offset, size)
 	if !own.endsWithin(u.s.settings().StallAfter / hedgeShare) {
 		if data, ok := u.readElsewhere(own.running, offset, size); ok {
@@ -33,18 +33,18 @@ func (u *unit) readMended(offset int64, size int) (data buf.Buf, bad store.Corru
 	if data, bad, err = u.s.result(own); err != nil || bad.Blocks.Empty() {
 		return data, bad, err
 	}
-	m, err := u.newMending(offset)
+	m, err := u.newReadRepair(offset)
 	if err == nil {
-		bad, err = m.mend(data.B, bad, false)
+		bad, err = m.restore(data.B, bad, false)
 	}
 	return data, bad, err
 }
 
-// readPatiently is readMended for a client. It tries again through I/O errors, and
+// readPatiently is readRepaired for a client. It tries again through I/O errors, and
 // returns a *store.CorruptError if some blocks stay unreadable.
 func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 	for attempts := (retries{}); ; {
-		data, bad, err := u.readMended(offset, size)
+		data, bad, err := u.readRepaired(offset, size)
 		if err != nil || bad.Blocks.Empty() {
 			return data, err
 		}
@@ -63,7 +63,7 @@ func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.B
 		return buf.Buf{}, false
 	}
 	defer u.s.hedges.Release(1)
-	m, err := u.newMending(offset)
+	m, err := u.newReadRepair(offset)
 	if err != nil || m.secondary == nil {
 		return buf.Buf{}, false
 	}
@@ -77,9 +77,9 @@ func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.B
 	return data, true
 }
 
-// mending is one attempt of the primary's to get blocks of one chunk from other copies.
+// readRepair is one attempt of the primary's to get blocks of one chunk from other copies.
 // Its caller holds the blocks' range, so no write to them is in flight.
-type mending struct {
+type readRepair struct {
 	u      *unit
 	donors replica.Donors
 	// The donors' streams. secondary is nil if the primary is alone.
@@ -105,14 +105,14 @@ type unprovenBlock struct {
 	data   []byte
 }
 
-func (u *unit) newMending(offset int64) (*mending, error) {
+func (u *unit) newReadRepair(offset int64) (*readRepair, error) {
 	u.mu.Lock()
 	defer u.unlock()
 	donors, ok := u.replica.Donors()
 	if !ok {
 		return nil, wire.Busy
 	}
-	m := &mending{u: u, donors: donors, offset: offset}
+	m := &readRepair{u: u, donors: donors, offset: offset}
 	if len(donors.Secondaries) > 0 {
 		m.secondary = u.stream(donors.Secondaries[0])
 	}
@@ -122,9 +122,9 @@ func (u *unit) newMending(offset int64) (*mending, error) {
 	return m, nil
 }
 
-// mend fills p's bad blocks and repairs them on disk. With both, p is a whole chunk, and
+// restore fills p's bad blocks and repairs them on disk. With both, p is a whole chunk, and
 // the secondary's bad blocks are repaired too. It returns the blocks that p still lacks.
-func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.CorruptError, err error) {
+func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ store.CorruptError, err error) {
 	s := m.u.s
 	m.p, m.bad, m.sums = p, bad, []*store.Sums{bad.Sums}
 	var theirs wire.Inspected
@@ -159,14 +159,14 @@ func (m *mending) mend(p []byte, bad store.CorruptError, both bool) (_ store.Cor
 	return m.bad, m.repair(here, there)
 }
 
-func (m *mending) chunk() int64 { return m.offset / cluster.ChunkSize }
+func (m *readRepair) chunk() int64 { return m.offset / cluster.ChunkSize }
 
 // blocks returns p's part of a run of the chunk's blocks.
-func (m *mending) blocks(first, n int) []byte {
+func (m *readRepair) blocks(first, n int) []byte {
 	return m.p[(first-store.BlockIn(m.offset))*cluster.BlockSize:][:n*cluster.BlockSize]
 }
 
-func (m *mending) askFollower(ctx context.Context, with *stream, op wire.InspectOp) (wire.Inspected, error) {
+func (m *readRepair) askFollower(ctx context.Context, with *stream, op wire.InspectOp) (wire.Inspected, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(with.ctx, cancel)()
@@ -175,7 +175,7 @@ func (m *mending) askFollower(ctx context.Context, with *stream, op wire.Inspect
 
 // askFormer asks a copy that is in no session. It is told what this copy and the secondary are missing.
 // A stale copy is asked only for those: it is either out of reach, or was asked as a learner.
-func (m *mending) askFormer(id cluster.NodeID, here, there wire.Proof) {
+func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) {
 	s, want := m.u.s, m.bad.Blocks
 	if !slices.Contains(m.u.record().Sources, id) {
 		want = want.And(store.Mask(here.Blocks).Or(there.Blocks))
@@ -193,7 +193,7 @@ func (m *mending) askFormer(id cluster.NodeID, here, there wire.Proof) {
 // ask puts into p what another copy has of q.Want. Unless that copy is current, a block counts only
 // if it is proven, or fits the checksum that an up-to-date copy keeps of a block that it cannot read.
 // So a stale copy loses only the blocks that have been written without it.
-func (m *mending) ask(ctx context.Context, peer *partner, q wire.Inspect, current bool) (wire.Inspected, error) {
+func (m *readRepair) ask(ctx context.Context, peer *partner, q wire.Inspect, current bool) (wire.Inspected, error) {
 	q.Index = m.chunk()
 	theirs, err := m.u.s.inspectPromptly(ctx, peer, q)
 	given, proven := store.Mask(q.Want).Without(theirs.Bad), store.Mask(theirs.Proven)
@@ -226,7 +226,7 @@ func (m *mending) ask(ctx context.Context, peer *partner, q wire.Inspect, curren
 	return theirs, nil
 }
 
-func (m *mending) take(block int, data []byte) {
+func (m *readRepair) take(block int, data []byte) {
 	copy(m.blocks(block, 1), data)
 	m.bad.Blocks = m.bad.Blocks.Without(store.Span(block, 1))
 }
@@ -240,7 +240,7 @@ func (s *Server) inspectPromptly(ctx context.Context, peer *partner, q wire.Insp
 
 // repair writes blocks of p to this copy and to the secondary. It waits for this
 // copy's, since a read of a block that is being repaired could find it bad.
-func (m *mending) repair(here, there store.Mask) error {
+func (m *readRepair) repair(here, there store.Mask) error {
 	if here.Empty() && there.Empty() {
 		return nil
 	}
@@ -253,7 +253,7 @@ func (m *mending) repair(here, there store.Mask) error {
 }
 
 // runs returns a repair for each run of adjacent blocks.
-func (m *mending) runs(on wire.Session, blocks store.Mask) (repairs []replica.Repair) {
+func (m *readRepair) runs(on wire.Session, blocks store.Mask) (repairs []replica.Repair) {
 	for first, n := range blocks.Runs() {
 		offset := m.chunk()*cluster.ChunkSize + int64(first)*cluster.BlockSize
 		repairs = append(repairs, replica.Repair{On: on, Offset: offset, Data: buf.Buf{B: slices.Clone(m.blocks(first, n))}})
