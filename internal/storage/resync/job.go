@@ -21,6 +21,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 	"causeway/internal/transport/link"
 )
@@ -52,19 +53,7 @@ type Source interface {
 	// Retry says whether to read again after an I/O error, and how much later. Calls do not overlap.
 	Retry() (pause time.Duration, again bool)
 	// Send gives a chunk its place in the session. The channel is closed when the learner has it on disk.
-	Send(Chunk) (<-chan struct{}, error)
-}
-
-// Chunk is a chunk that is ready to take its place in the session.
-type Chunk struct {
-	Index   uint32
-	Version store.Version
-	Detail  wire.Chunk
-	// Body has the blocks that did not go ahead. Bytes counts those that did too.
-	Body  buf.Buf
-	Bytes int
-	// Recoverable means that some copy may still have some of the Bad blocks.
-	Recoverable bool
+	Send(replica.Chunk) (<-chan struct{}, error)
 }
 
 // Job makes one learner equal to the primary.

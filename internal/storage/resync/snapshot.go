@@ -13,7 +13,7 @@ type snapshot struct {
 	version     store.Version
 	detail      wire.Chunk
 	packed           // detail's Blocks
-	recoverable bool // as in Chunk
+	recoverable bool // as in replica.Chunk
 }
 
 var errRetryLater = errors.New("a chunk cannot be read yet")

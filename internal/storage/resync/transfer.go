@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"causeway/internal/cluster"
+	"causeway/internal/storage/replica"
 )
 
 // transfer is one chunk on its way to the learner. A job's transfers read and wait at the same
@@ -117,7 +118,7 @@ func (t *transfer) sendRest(early *snapshot) (landed <-chan struct{}, size int, 
 		}
 		ahead = now.same(early.packed)
 	}
-	c := Chunk{Index: t.chunk, Version: now.version, Detail: now.detail, Recoverable: now.recoverable}
+	c := replica.Chunk{Index: t.chunk, Version: now.version, Detail: now.detail, Recoverable: now.recoverable}
 	c.Detail.Round, c.Detail.Ahead = t.round, ahead
 	c.Body = gather(now.blocks.Without(ahead), now.packed)
 	defer c.Body.Release()

@@ -73,11 +73,11 @@ func (c *copySource) Changed(chunk uint32) (blocks store.Mask, known bool) {
 	return blocks, known
 }
 
-func (c *copySource) Send(chunk resync.Chunk) (<-chan struct{}, error) {
+func (c *copySource) Send(chunk replica.Chunk) (<-chan struct{}, error) {
 	landed := make(chan struct{})
 	return landed, c.with(func(l *replica.Learner) {
 		c.u.s.counts.copiedBytes.Add(uint64(chunk.Bytes))
-		l.Send((*replica.Chunk)(&chunk), landed)
+		l.Send(&chunk, landed)
 	})
 }
 
