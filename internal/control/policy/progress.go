@@ -125,9 +125,9 @@ func (b *Brain) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
 	return max(b.progress.lags[copyID{u.ID, on}].idle, b.progress.hungFor[on])
 }
 
-// stalled reports whether patience with a copy has run out.
+// stalled reports whether patience with a copy has run out. One that is set aside never catches up, so it gets none.
 func (b *Brain) stalled(u *placement.Unit, on cluster.NodeID) bool {
-	return b.idle(u, on) >= b.patience()
+	return u.AsideOn(on) != nil && b.sends(u) || b.idle(u, on) >= b.patience()
 }
 
 func (b *Brain) hung(id cluster.NodeID) bool { return b.said(b.state.Node(id)).DiskHung }

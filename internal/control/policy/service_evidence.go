@@ -86,7 +86,7 @@ func (b *Brain) gatherEvidence(waits []Wait) *serviceEvidence {
 		}
 	}
 	b.findStranded(e)
-	for _, v := range b.state.Volumes() {
+	for v := range b.state.EachVolume() {
 		if v.SizesUnknown {
 			e.volumes[v.ID] = waiting
 		}

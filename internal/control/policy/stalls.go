@@ -45,6 +45,9 @@ func (b *Brain) stalls(handled map[cluster.NodeID]bool) []*departure {
 		default:
 			d := &departure{Node: n, cause: placement.MoveStalled, why: fmt.Sprintf("%s for %s", b.trouble(n, behind[n.ID]), b.patience())}
 			d.units = slices.DeleteFunc(slices.Clone(behind[n.ID]), func(u *placement.Unit) bool { return !b.stalled(u, n.ID) })
+			if len(d.units) > 0 && longest[n.ID] < b.patience() {
+				d.why = "its copies are set aside"
+			}
 			if d.due = len(d.units) > 0; noticed && !d.due {
 				b.note("%s gives %s no second copy, because %s for %s: unless that ends, its copies are rebuilt elsewhere in %s.", n.Name,
 					words.Count(len(behind[n.ID]), "unit"), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), (b.patience() - longest[n.ID]).Round(time.Second))

@@ -71,7 +71,7 @@ func (b *Brain) findStranded(e *serviceEvidence) {
 	if len(gone) == 0 {
 		return
 	}
-	for _, v := range b.state.Volumes() {
+	for v := range b.state.EachVolume() {
 		for _, w := range b.state.Ownership(v.ID).Writers {
 			if g := gone[w.Gateway]; g != nil && !w.Attach && g.Joined == w.Joined {
 				e.volumes[v.ID], named[g.ID] = strandedClient, true

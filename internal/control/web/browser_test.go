@@ -14,6 +14,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+
+	"causeway/internal/control/admin"
 )
 
 var screenshots = flag.String("screenshots", "", "save pictures of the page in this folder")
@@ -166,4 +168,20 @@ func TestPageFitsTheWholeFleet(t *testing.T) {
 	b.screenshot("fleet")
 	b.clickMatrix(0.06, 0.02)
 	b.shows("selected", "2,400 links: s1, s21, s41 and 17 more")
+}
+
+func TestPageSaysWhenServiceIsUnknown(t *testing.T) {
+	f := newFake(3, 6, 3)
+	f.status.Units.Unavailable, f.status.Units.Unknown = 7, 7
+	f.status.Outages = []admin.Outage{{Units: 7, Unknown: true, Reason: "The leader has no reports from s1."}}
+	b := open(t, f.serve(t).URL)
+	b.shows("tiles", "unknown")
+	b.shows("headline", "service unknown for 7 units")
+	b.shows("waits", "no reports from s1")
+
+	f.mu.Lock()
+	f.status.Units.Unavailable = 9
+	f.mu.Unlock()
+	b.shows("tiles", "≥ 2")
+	b.shows("headline", "2 units unavailable")
 }

@@ -44,6 +44,17 @@ func TestPowerCutHasOneWayOut(t *testing.T) {
 			_, err := s.Admin().Remove(s.Context(), s.a)
 			s.must(err)
 		},
+		"it returns at once with its disk": func(s *story) {
+			s.must(s.Start(s.a))
+			time.Sleep(time.Minute)
+			if units := s.status().Units; units.Degraded > 0 {
+				s.Fatalf("the units are %+v, though other servers could take their copies: %q", units, s.status().Notes)
+			}
+			copies, err := s.Admin().Aside(s.Context(), s.a)
+			s.must(err)
+			_, err = s.Admin().DiscardAside(s.Context(), s.a, copies)
+			s.must(err)
+		},
 		"it returns on an empty disk": func(s *story) {
 			s.must(s.Wipe(s.a))
 			s.must(s.Start(s.a))
