@@ -11,9 +11,8 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// stalls returns a departure for each server whose copies are behind and may be
-// rebuilt elsewhere, and notes what holds the rest back. handled has the servers
-// for whose copies a verdict or an operator already answers.
+// stalls returns a departure for each server whose copies are behind and may be rebuilt elsewhere, and notes what
+// holds the rest back. handled has the servers that a verdict or an operator is already dealing with.
 //
 // The brakes count these servers beside those that are down or blamed. They do not
 // count against those in turn: one full disk must not stop a dead server's rebuild.
