@@ -77,7 +77,7 @@ func (s *Service) handleLosses() {
 type offer func(manager.Evidence, cluster.NodeID) []cluster.UnitID
 
 func stuck(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
-	return e.Brain.Stuck(server, 0)
+	return e.Planner.Stuck(server, 0)
 }
 
 func setAside(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
@@ -87,7 +87,7 @@ func setAside(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
 func (s *Service) absent(server string) (absent bool) {
 	s.manager.Inspect(func(e manager.Evidence) {
 		n := e.State.Named(server)
-		absent = n != nil && e.Brain != nil && e.Brain.Absent(n)
+		absent = n != nil && e.Planner != nil && e.Planner.Absent(n)
 	})
 	return absent
 }
@@ -96,7 +96,7 @@ func (s *Service) absent(server string) (absent bool) {
 func (s *Service) aboutServer(c Call, server string, f func(manager.Evidence, cluster.NodeID)) (err error) {
 	s.manager.Inspect(func(e manager.Evidence) {
 		var id cluster.NodeID
-		if e.Brain == nil || c.stale {
+		if e.Planner == nil || c.stale {
 			err = manager.ErrNotLeader
 		} else if id, err = findServer(e.State, server); err == nil {
 			f(e, id)

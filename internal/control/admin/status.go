@@ -75,8 +75,8 @@ func (s *Service) summarise(stale bool) (status Status) {
 
 // judgement returns the leader's view, or as much of it as the log alone tells.
 func (e evidence) judgement() policy.Status {
-	if e.Brain != nil && !e.stale {
-		return e.Brain.Status()
+	if e.Planner != nil && !e.stale {
+		return e.Planner.Status()
 	}
 	return policy.Status{Units: e.State.Counts(), Service: policy.ServiceWithoutLeader(e.State),
 		Verdicts: each(e.State.Verdicts(), func(v placement.Standing) policy.Verdict { return policy.Verdict{Standing: v} })}

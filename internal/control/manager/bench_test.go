@@ -66,7 +66,7 @@ func BenchmarkStormSecond(b *testing.B) {
 		records = append(records, n.Node)
 	}
 	m.matrix.SetNodes(records)
-	brain := policy.New(m.state, m.matrix, 1, 0)
+	planner := policy.New(m.state, m.matrix, 1, 0)
 	var now time.Duration
 	var seq uint64
 	for b.Loop() {
@@ -88,8 +88,8 @@ func BenchmarkStormSecond(b *testing.B) {
 					b.Fatal(code)
 				}
 			}
-			if c := brain.Step(now); c != nil {
-				brain.Prepare(now, time.Time{}, c)
+			if c := planner.Step(now); c != nil {
+				planner.Prepare(now, time.Time{}, c)
 				m.state.Apply(c)
 			}
 		}

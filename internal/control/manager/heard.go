@@ -19,7 +19,7 @@ func (l *leader) noteHeard() error {
 		h.GapEnd = s.GapEnd()
 		contest := cluster.Epoch(math.MaxUint64) // the oldest that stands
 		for _, n := range s.Nodes() {
-			if n.Unheard && l.brain.Applied(n) >= max(h.GapEnd, 1) {
+			if n.Unheard && l.planner.Applied(n) >= max(h.GapEnd, 1) {
 				h.Servers = append(h.Servers, n.ID)
 			}
 			if n.Contests {
@@ -31,7 +31,7 @@ func (l *leader) noteHeard() error {
 		}
 		all := s.Epoch()
 		for _, g := range s.Gateways() {
-			all = min(all, l.brain.Applied(g))
+			all = min(all, l.planner.Applied(g))
 		}
 		if all >= contest {
 			h.Gateways = all

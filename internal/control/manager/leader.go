@@ -23,9 +23,9 @@ import (
 // term. Its proposals enter the log in that term or not at all.
 type leader struct {
 	*Manager
-	ctx   context.Context // ends with the term
-	term  consensus.Term
-	brain *policy.Brain // used only within withEvidence
+	ctx     context.Context // ends with the term
+	term    consensus.Term
+	planner *policy.Planner // used only within withEvidence
 
 	floors floorBatch
 
@@ -37,7 +37,7 @@ type leader struct {
 func (m *Manager) lead(ctx context.Context, term consensus.Term) {
 	<-m.running
 	l := &leader{Manager: m, ctx: ctx, term: term, rounds: map[cluster.NodeID]*round{}, inventories: map[string]placement.Inventory{}}
-	m.withEvidence(func(s *placement.State) { l.brain = policy.New(s, m.matrix, uint64(term), m.now()) })
+	m.withEvidence(func(s *placement.State) { l.planner = policy.New(s, m.matrix, uint64(term), m.now()) })
 	for l.begin() != nil {
 		if !wait.Sleep(ctx, policy.Tick) {
 			return
@@ -98,7 +98,7 @@ func (l *leader) syncManagers() error {
 // propose commits a command. A refusal by the state is in the result.
 func (l *leader) propose(ctx context.Context, c *placement.Command) (placement.Result, error) {
 	stamped := *c
-	l.withEvidence(func(*placement.State) { l.brain.Prepare(l.now(), time.Now(), &stamped) })
+	l.withEvidence(func(*placement.State) { l.planner.Prepare(l.now(), time.Now(), &stamped) })
 	l.counts.proposals.Add(1)
 	applied, err := l.log.Propose(ctx, l.term, stamped.Encode())
 	if err != nil {

@@ -56,7 +56,7 @@ type Manager struct {
 	changed   chan struct{}
 	announced broadcast
 
-	// evidenceMu guards the matrix, copiers and the leader's brain.
+	// evidenceMu guards the matrix, copiers and the leader's planner.
 	evidenceMu sync.Mutex
 	matrix     *matrix.Matrix
 	copiers    copiers

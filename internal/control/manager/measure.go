@@ -8,17 +8,17 @@ import (
 	"causeway/internal/control/policy"
 )
 
-// measure asks servers for the sizes of units whenever the brain wants them, until the term ends.
+// measure asks servers for the sizes of units whenever the planner wants them, until the term ends.
 func (l *leader) measure() {
 	for wait.Sleep(l.ctx, policy.Tick) {
 		questions, ids := map[string]wire.Usage{}, map[string]cluster.NodeID{}
 		l.withEvidence(func(s *placement.State) {
-			for id, units := range l.brain.ToMeasure() {
+			for id, units := range l.planner.ToMeasure() {
 				questions[s.Name(id)], ids[s.Name(id)] = wire.Usage{Units: units}, id
 			}
 		})
 		for name, bytes := range askEach[wire.Usage, []int64](l.ctx, l.Manager, wire.KindUsage, questions) {
-			l.withEvidence(func(*placement.State) { l.brain.Measured(ids[name], questions[name].Units, bytes) })
+			l.withEvidence(func(*placement.State) { l.planner.Measured(ids[name], questions[name].Units, bytes) })
 		}
 	}
 }

@@ -58,8 +58,8 @@ func (m *Manager) asLeader(f func(*leader) error) error {
 type Evidence struct {
 	State  *placement.State
 	Matrix *matrix.Matrix
-	// Brain is nil unless this manager leads. Use only its Status and Stuck.
-	Brain *policy.Brain
+	// Planner is nil unless this manager leads. Use only its Status and Stuck.
+	Planner *policy.Planner
 	// Now is the time on the matrix's clock.
 	Now time.Duration
 }
@@ -69,7 +69,7 @@ func (m *Manager) Inspect(f func(Evidence)) {
 	m.withEvidence(func(s *placement.State) {
 		e := Evidence{State: s, Matrix: m.matrix, Now: m.now()}
 		if l := m.leader.Load(); l != nil {
-			e.Brain = l.brain // its steps advance the matrix
+			e.Planner = l.planner // its steps advance the matrix
 		} else {
 			m.matrix.Advance(e.Now, s.Settings())
 		}
@@ -77,7 +77,7 @@ func (m *Manager) Inspect(f func(Evidence)) {
 	})
 }
 
-// withEvidence runs f with the state, the matrix and the brain all locked.
+// withEvidence runs f with the state, the matrix and the planner all locked.
 func (m *Manager) withEvidence(f func(*placement.State)) {
 	m.View(func(s *placement.State) {
 		m.evidenceMu.Lock()

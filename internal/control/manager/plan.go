@@ -11,7 +11,7 @@ import (
 	"causeway/internal/transport/link"
 )
 
-// plan gives the brain one step and commits what it calls for.
+// plan gives the planner one step and commits what it calls for.
 func (l *leader) plan() error {
 	var c *placement.Command
 	var judged time.Duration
@@ -20,8 +20,8 @@ func (l *leader) plan() error {
 			return
 		}
 		judged = l.now()
-		c = l.brain.Step(judged)
-		for id, nodes := range l.brain.Sweeps() {
+		c = l.planner.Step(judged)
+		for id, nodes := range l.planner.Sweeps() {
 			l.sweep(s.Name(id), nodes)
 		}
 	})

@@ -85,7 +85,7 @@ func (l *leader) runRound(r *round, suspect, asker cluster.NodeID) {
 			askers = append(askers, change.From)
 		}
 		slices.Sort(askers)
-		down := l.brain.Witnessed(suspect, slices.Compact(askers), missed)
+		down := l.planner.Witnessed(suspect, slices.Compact(askers), missed)
 		c.Reactions = []placement.Reaction{down}
 		for i := range c.Changes {
 			c.Changes[i].Evidence = down.Evidence

@@ -67,7 +67,7 @@ func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
 	return risks
 }
 
-// Risks is the dry run of Accept. policy.Brain.Stuck chooses the units, or
+// Risks is the dry run of Accept. policy.Planner.Stuck chooses the units, or
 // SetAside does. copies has what the server holds of them.
 func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copies) []Risk {
 	var risks []Risk

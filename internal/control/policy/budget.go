@@ -11,7 +11,7 @@ import (
 // budget counts what the moves that run, and those being planned, take of the
 // caps and of their targets' space.
 type budget struct {
-	*Brain
+	*Planner
 	settings           cluster.Settings
 	running            int
 	sending, receiving map[cluster.NodeID]int
@@ -19,9 +19,9 @@ type budget struct {
 	reserved           map[cluster.NodeID]int64
 }
 
-func (b *Brain) newBudget() *budget {
+func (b *Planner) newBudget() *budget {
 	return &budget{
-		Brain: b, settings: b.state.Settings(),
+		Planner: b, settings: b.state.Settings(),
 		sending: map[cluster.NodeID]int{}, receiving: map[cluster.NodeID]int{},
 		rackOut: map[string]int{}, rackIn: map[string]int{},
 		reserved: map[cluster.NodeID]int64{},
@@ -99,6 +99,6 @@ func (b *budget) setBack(u *placement.Unit, stalled bool) {
 	b.setbacks[copyID{u.ID, u.Target}] = setback{stalled, b.now + 3*max(b.settings.Cooldown, b.patience()), b.state.Node(u.Target).Joined}
 }
 
-func (b *Brain) forgetSetbacks() {
+func (b *Planner) forgetSetbacks() {
 	maps.DeleteFunc(b.setbacks, func(id copyID, s setback) bool { return b.now >= s.until || b.state.Node(id.on).Joined != s.joined })
 }

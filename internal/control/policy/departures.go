@@ -29,14 +29,14 @@ var urgency = []placement.MoveCause{placement.MoveLost, placement.MoveRebuild, p
 
 func blamed(n *placement.Node) bool { return n.Down || n.Blamed }
 
-func (b *Brain) approved(n *placement.Node) bool {
+func (b *Planner) approved(n *placement.Node) bool {
 	return slices.Contains(b.state.Switches().ApprovedRacks, n.Rack)
 }
 
 // brakes returns a test of whether a failing server must keep its units. When more servers fail together than one
 // fault explains, the cause is probably shared, and copying their units would load the network that is failing.
 // So the brakes are all or nothing: none of those servers is evacuated, not even the first few.
-func (b *Brain) brakes(fails func(*placement.Node) bool) func(*placement.Node) bool {
+func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node) bool {
 	servers, failing := b.nodes(cluster.Server), 0
 	inRack, soundInRack := map[string]int{}, map[string]int{}
 	for _, n := range servers {
@@ -54,7 +54,7 @@ func (b *Brain) brakes(fails func(*placement.Node) bool) func(*placement.Node) b
 }
 
 // departures applies the brakes, and returns the servers that should give up units, most urgent first.
-func (b *Brain) departures() []*departure {
+func (b *Planner) departures() []*departure {
 	settings, switches := b.state.Settings(), b.state.Switches()
 	servers, approved, holds := b.nodes(cluster.Server), b.approved, b.brakes(blamed)
 	var all []*departure
@@ -117,6 +117,6 @@ func (b *Brain) departures() []*departure {
 	return all
 }
 
-func (b *Brain) note(format string, args ...any) {
+func (b *Planner) note(format string, args ...any) {
 	b.notes = append(b.notes, fmt.Sprintf(format, args...))
 }

@@ -69,7 +69,7 @@ func failovers(t *testing.T, trials uint64, guess cluster.Cell) harm {
 		right := inflict(w, int(seed%7))
 		w.run(w.upTo([]time.Duration{3 * time.Second, 40 * time.Second}[w.rand.IntN(2)]))
 
-		w.brain = nil
+		w.planner = nil
 		w.run(w.upTo(2 * time.Second))
 		w.elect()
 		share := w.rand.Float64()

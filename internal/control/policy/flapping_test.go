@@ -149,7 +149,7 @@ func TestRandomFaultsKeepCapsAndHeal(t *testing.T) {
 			}
 		}
 		w.run(3 * time.Minute)
-		st := w.brain.Status()
+		st := w.planner.Status()
 		if len(st.Verdicts) > 0 || st.Units.Degraded+st.Units.Moving+st.Unavailable > 0 || w.state.Switches().Rebalancing || most == 0 {
 			t.Errorf("seed %d: after at most %d moves at once it ends as %+v", seed, most, st)
 		}
@@ -170,8 +170,8 @@ func BenchmarkStep(b *testing.B) {
 	w.run(3 * time.Second)
 	step := func(b *testing.B) {
 		for b.Loop() {
-			w.brain.plannedEpoch = 0
-			w.brain.Step(w.now)
+			w.planner.plannedEpoch = 0
+			w.planner.Step(w.now)
 		}
 	}
 	b.Run("idle", step)
@@ -189,7 +189,7 @@ func BenchmarkStep(b *testing.B) {
 	b.Run("draining a rack", step)
 	b.Run("status", func(b *testing.B) {
 		for b.Loop() {
-			w.brain.Status()
+			w.planner.Status()
 		}
 	})
 	for _, id := range w.ids("r2") {
@@ -199,8 +199,8 @@ func BenchmarkStep(b *testing.B) {
 	b.Run("with another rack dead", step)
 	b.Run("reading its progress", func(b *testing.B) {
 		for b.Loop() {
-			w.brain.progress.watched = 0
-			w.brain.watchProgress()
+			w.planner.progress.watched = 0
+			w.planner.watchProgress()
 		}
 	})
 }

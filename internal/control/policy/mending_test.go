@@ -43,7 +43,7 @@ func TestLastingFaultsAreMendedOrExplained(t *testing.T) {
 			}
 		}
 		w.run(25 * time.Minute)
-		st := w.brain.Status()
+		st := w.planner.Status()
 		if st.Units.Degraded > 0 && st.Units.Moving+len(st.Notes)+len(st.Waits) == 0 {
 			t.Errorf("seed %d, faults %q: units stay on one copy, and status is %+v", seed, faults, st)
 		}

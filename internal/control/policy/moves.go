@@ -23,7 +23,7 @@ type plan struct {
 	reactions []placement.Reaction
 }
 
-func (b *Brain) moves() []placement.Reaction {
+func (b *Planner) moves() []placement.Reaction {
 	b.notes = nil
 	departures := b.departures()
 	switches := b.state.Switches()

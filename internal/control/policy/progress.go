@@ -46,10 +46,10 @@ type progress struct {
 }
 
 // patience is how long a copy may make no progress.
-func (b *Brain) patience() time.Duration { return max(noticeAfter, b.state.Settings().RebuildAfter) }
+func (b *Planner) patience() time.Duration { return max(noticeAfter, b.state.Settings().RebuildAfter) }
 
 // watchProgress reads the servers' reports, about once each.
-func (b *Brain) watchProgress() {
+func (b *Planner) watchProgress() {
 	old := b.progress
 	if b.now-old.watched < wire.ReportEvery {
 		return
@@ -113,12 +113,12 @@ func (b *Brain) watchProgress() {
 }
 
 // behind reports whether a server's copy of a unit gives no redundancy: it is stale, or its disk has hung.
-func (b *Brain) behind(u *placement.Unit, on cluster.NodeID) bool {
+func (b *Planner) behind(u *placement.Unit, on cluster.NodeID) bool {
 	return u.Degraded && u.Secondary == on || b.hung(on)
 }
 
 // idle returns how long a copy has been behind without progress.
-func (b *Brain) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
+func (b *Planner) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
 	if u.Current(on) {
 		return b.progress.hungFor[on]
 	}
@@ -126,14 +126,14 @@ func (b *Brain) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
 }
 
 // stalled reports whether patience with a copy has run out. One that is set aside never catches up, so it gets none.
-func (b *Brain) stalled(u *placement.Unit, on cluster.NodeID) bool {
+func (b *Planner) stalled(u *placement.Unit, on cluster.NodeID) bool {
 	return u.AsideOn(on) != nil && b.sends(u) || b.idle(u, on) >= b.patience()
 }
 
-func (b *Brain) hung(id cluster.NodeID) bool { return b.said(b.state.Node(id)).DiskHung }
+func (b *Planner) hung(id cluster.NodeID) bool { return b.said(b.state.Node(id)).DiskHung }
 
 // sends reports whether the unit's primary is there to copy it.
-func (b *Brain) sends(u *placement.Unit) bool {
+func (b *Planner) sends(u *placement.Unit) bool {
 	p := b.state.Node(u.Primary)
 	return !u.Lost && !u.Lacking && !u.Contested() && !b.progress.untrusted[u.ID] &&
 		!p.Down && !p.DiskLost && b.matrix.Fresh(p.ID) && !b.hung(p.ID)

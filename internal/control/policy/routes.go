@@ -11,7 +11,7 @@ import (
 )
 
 // openGateways returns the gateways that may do I/O and whose reports are fresh.
-func (b *Brain) openGateways() []*placement.Node {
+func (b *Planner) openGateways() []*placement.Node {
 	var open []*placement.Node
 	for _, n := range b.state.Nodes() {
 		if n.Role == cluster.Gateway && !n.Removed && !n.Down && n.Fenced == 0 && b.matrix.Fresh(n.ID) {
@@ -23,7 +23,7 @@ func (b *Brain) openGateways() []*placement.Node {
 
 // watchRoutes times each gateway's lack of a route to each server. Every pair
 // has its own timer, so a flapping one does not hold up a steady one.
-func (b *Brain) watchRoutes() {
+func (b *Planner) watchRoutes() {
 	old := b.cutOff
 	b.cutOff = map[cluster.NodeID]map[cluster.NodeID]time.Duration{}
 	for _, g := range b.openGateways() {
@@ -45,7 +45,7 @@ func (b *Brain) watchRoutes() {
 }
 
 // reach counts the gateways that are known to have some route to a server.
-func (b *Brain) reach(server cluster.NodeID, gateways []*placement.Node) (routed int) {
+func (b *Planner) reach(server cluster.NodeID, gateways []*placement.Node) (routed int) {
 	for _, g := range gateways {
 		if b.matrix.Cell(server, g.ID) != cluster.Unknown && !b.matrix.NoRoute(g.ID, server) {
 			routed++
@@ -59,7 +59,7 @@ func (b *Brain) reach(server cluster.NodeID, gateways []*placement.Node) (routed
 //
 // The choice matters because it is final: the loser's copy is stale until the
 // two meet again, so only gateways that reach the winner are served.
-func (b *Brain) Prefer(x, y cluster.NodeID) (cluster.NodeID, string) {
+func (b *Planner) Prefer(x, y cluster.NodeID) (cluster.NodeID, string) {
 	if b.state.Node(x) == nil || b.state.Node(y) == nil {
 		return 0, ""
 	}

@@ -104,7 +104,7 @@ func (s *Service) Of(u *placement.Unit) (unavailable, unknown bool) {
 	return c != served, c.unknown()
 }
 
-func (b *Brain) service(waits []Wait) Service {
+func (b *Planner) service(waits []Wait) Service {
 	if b.state.Restoring() {
 		return everyUnit(b.state, restoring)
 	}

@@ -53,7 +53,7 @@ func firstCause(all ...cause) (first cause) {
 	return first
 }
 
-func (b *Brain) gatherEvidence(waits []Wait) *serviceEvidence {
+func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	size := len(b.state.Nodes()) + 1
 	e := &serviceEvidence{copies: make([]cause, size), routes: make([]cause, size),
 		units: map[cluster.UnitID]cause{}, volumes: map[cluster.VolumeID]cause{}}
@@ -96,7 +96,7 @@ func (b *Brain) gatherEvidence(waits []Wait) *serviceEvidence {
 }
 
 // surveys returns those of the gateways that take clients or have some, and notes what it means that any are missing.
-func (b *Brain) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
+func (b *Planner) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
 	surveys, silent := map[cluster.NodeID]wire.Survey{}, []cluster.NodeID(nil)
 	open := false
 	for _, g := range b.nodes(cluster.Gateway) {

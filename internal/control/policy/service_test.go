@@ -31,7 +31,7 @@ func TestServiceFollowsTheGatewaysSurveys(t *testing.T) {
 			w.nodes[g].status.Survey = c.surveys[i]
 		}
 		w.run(2 * time.Second)
-		if got := w.brain.Status().Service; got.Unavailable != c.unavailable || got.Unknown != c.unknown {
+		if got := w.planner.Status().Service; got.Unavailable != c.unavailable || got.Unknown != c.unknown {
 			t.Errorf("%s: %d unavailable and %d unknown, want %d and %d: %+v", name, got.Unavailable, got.Unknown, c.unavailable, c.unknown, got.Outages)
 		}
 	}
@@ -46,7 +46,7 @@ func BenchmarkService(b *testing.B) {
 	count := func(b *testing.B) {
 		w.run(2 * time.Second)
 		for b.Loop() {
-			w.brain.service(nil)
+			w.planner.service(nil)
 		}
 		b.ReportMetric(float64(len(wire.Marshal(w.report(w.gateways[0])))), "B/report")
 	}

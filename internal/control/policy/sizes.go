@@ -28,7 +28,7 @@ type measurement struct {
 
 // ToMeasure returns the sizes that the plans want: send each key a wire.Usage
 // of its value, and pass the answer to Measured.
-func (b *Brain) ToMeasure() map[cluster.NodeID][]cluster.UnitID {
+func (b *Planner) ToMeasure() map[cluster.NodeID][]cluster.UnitID {
 	questions := map[cluster.NodeID][]cluster.UnitID{}
 	for _, n := range b.state.Nodes() {
 		switch s := b.measures[n.ID]; {
@@ -46,7 +46,7 @@ func (b *Brain) ToMeasure() map[cluster.NodeID][]cluster.UnitID {
 }
 
 // Measured takes a server's answer: how many bytes it stores of each of the units.
-func (b *Brain) Measured(server cluster.NodeID, units []cluster.UnitID, bytes []int64) {
+func (b *Planner) Measured(server cluster.NodeID, units []cluster.UnitID, bytes []int64) {
 	s := b.measures[server]
 	if s == nil || s.due == 0 || len(bytes) != len(units) { // zero: asked before it was wanted afresh
 		return
@@ -60,7 +60,7 @@ func (b *Brain) Measured(server cluster.NodeID, units []cluster.UnitID, bytes []
 }
 
 // measurement returns what is known of a server's sizes, and has it asked for them.
-func (b *Brain) measurement(server cluster.NodeID) *measurement {
+func (b *Planner) measurement(server cluster.NodeID) *measurement {
 	s := b.measures[server]
 	if s == nil {
 		s = &measurement{}
@@ -72,7 +72,7 @@ func (b *Brain) measurement(server cluster.NodeID) *measurement {
 
 // size returns how many bytes a unit holds. Until a current copy's server has said, that is the most
 // that it could hold, so a move that fits even then need not wait for the answer.
-func (b *Brain) size(u *placement.Unit) (bytes int64, known bool) {
+func (b *Planner) size(u *placement.Unit) (bytes int64, known bool) {
 	for _, id := range [...]cluster.NodeID{u.Primary, u.Secondary} {
 		if !u.Current(id) {
 			continue
@@ -89,13 +89,13 @@ func (b *Brain) size(u *placement.Unit) (bytes int64, known bool) {
 }
 
 // awaitsSizes reports whether it is too early to say that a unit does not fit its move's target.
-func (b *Brain) awaitsSizes(u *placement.Unit) bool {
+func (b *Planner) awaitsSizes(u *placement.Unit) bool {
 	_, known := b.size(u)
 	return !known || b.measurement(u.Target).bytes == nil
 }
 
 // toCopy returns how many more bytes a server needs to hold all of a unit.
-func (b *Brain) toCopy(u *placement.Unit, target cluster.NodeID) int64 {
+func (b *Planner) toCopy(u *placement.Unit, target cluster.NodeID) int64 {
 	size, _ := b.size(u)
 	if u.Holds(target) {
 		size -= b.measurement(target).bytes[u.ID]

@@ -16,7 +16,7 @@ import (
 //
 // The brakes count these servers beside those that are down or blamed. They do not
 // count against those in turn: one full disk must not stop a dead server's rebuild.
-func (b *Brain) stalls(handled map[cluster.NodeID]bool) []*departure {
+func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 	servers, behind, longest := b.nodes(cluster.Server), b.copiesBehind(handled), map[cluster.NodeID]time.Duration{}
 	for id, units := range behind {
 		for _, u := range units {
@@ -67,7 +67,7 @@ func (b *Brain) stalls(handled map[cluster.NodeID]bool) []*departure {
 
 // copiesBehind returns, by server, the units whose copy there is behind. It leaves
 // out the stale copies on handled servers. It also leaves out, and notes, those that no other copy could be made of.
-func (b *Brain) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.NodeID][]*placement.Unit {
+func (b *Planner) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.NodeID][]*placement.Unit {
 	behind, unsent := map[cluster.NodeID][]*placement.Unit{}, map[cluster.NodeID]int{}
 	mute := make([]bool, len(b.state.Nodes())+1)
 	for _, n := range b.nodes(cluster.Server) {
@@ -95,7 +95,7 @@ func (b *Brain) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.NodeID
 }
 
 // trouble words the likely reason why a server's copies of these units stay behind.
-func (b *Brain) trouble(n *placement.Node, units []*placement.Unit) string {
+func (b *Planner) trouble(n *placement.Node, units []*placement.Unit) string {
 	const stuck = "its stale copies have made no progress"
 	switch said := b.said(n); {
 	case said.DiskHung:

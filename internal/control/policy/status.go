@@ -54,7 +54,7 @@ type Move struct {
 }
 
 // Status describes the cluster: the log as it is, and the evidence as of the last Step.
-func (b *Brain) Status() Status {
+func (b *Planner) Status() Status {
 	st := Status{Ready: b.result.Ready, Pending: b.result.Pending, Units: b.state.Counts(),
 		Fences: b.fences(), Moves: b.copying(), Waits: b.waits(), Notes: slices.Clone(b.notes)}
 	for _, standing := range b.state.Verdicts() {
@@ -92,7 +92,7 @@ func (c *volumeCache) touched(s *placement.State, v placement.Standing) []string
 	return c.names[v.Epoch]
 }
 
-func (b *Brain) fences() []Fence {
+func (b *Planner) fences() []Fence {
 	var fences []Fence
 	for _, g := range b.nodes(cluster.Gateway) {
 		if g.Fenced == 0 {
@@ -114,7 +114,7 @@ func (b *Brain) fences() []Fence {
 	return fences
 }
 
-func (b *Brain) copying() []Move {
+func (b *Planner) copying() []Move {
 	var moves, resyncs []Move
 	progress := map[cluster.UnitID]wire.CopyProgress{}
 	for _, n := range b.nodes(cluster.Server) {
@@ -137,13 +137,13 @@ func (b *Brain) copying() []Move {
 }
 
 // said returns what a node's running process says of itself, if that is fresh.
-func (b *Brain) said(n *placement.Node) wire.Status {
+func (b *Planner) said(n *placement.Node) wire.Status {
 	status, _ := b.report(n)
 	return status
 }
 
 // report is like said, and also says whether there is a fresh report.
-func (b *Brain) report(n *placement.Node) (_ wire.Status, fresh bool) {
+func (b *Planner) report(n *placement.Node) (_ wire.Status, fresh bool) {
 	if r, _ := b.matrix.Latest(n.ID); r != nil && r.Joined == n.Joined && b.matrix.Fresh(n.ID) {
 		return r.Status, true
 	}

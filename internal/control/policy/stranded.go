@@ -14,17 +14,17 @@ import (
 // The log lists its plain writers, and its last report the other clients.
 
 // late reports whether a node has missed a report.
-func (b *Brain) late(n *placement.Node) bool {
+func (b *Planner) late(n *placement.Node) bool {
 	last, at := b.matrix.Latest(n.ID)
 	return last == nil || b.now-at > wire.ReportEvery*3/2
 }
 
 // gone reports whether a node is down, and has not been heard from since. The
 // verdict can come before its last report is stale, and outlasts its return.
-func (b *Brain) gone(n *placement.Node) bool { return n.Down && b.late(n) }
+func (b *Planner) gone(n *placement.Node) bool { return n.Down && b.late(n) }
 
 // watchStranded follows the clients of the gateways that have fallen silent.
-func (b *Brain) watchStranded() {
+func (b *Planner) watchStranded() {
 	earlier, sought := b.stranded, map[wire.User]bool{}
 	b.stranded = map[cluster.NodeID][]wire.User{}
 	var reporting [][]wire.User
@@ -57,7 +57,7 @@ func (b *Brain) watchStranded() {
 }
 
 // findStranded finds the volumes with a client on a gateway that is gone.
-func (b *Brain) findStranded(e *serviceEvidence) {
+func (b *Planner) findStranded(e *serviceEvidence) {
 	gone, named := map[cluster.NodeID]*placement.Node{}, map[cluster.NodeID]bool{}
 	for _, g := range b.nodes(cluster.Gateway) {
 		if !b.gone(g) {

@@ -22,7 +22,7 @@ const (
 )
 
 // swaps returns the role changes that are due, the most pressing kind first.
-func (b *Brain) swaps() []placement.Reaction {
+func (b *Planner) swaps() []placement.Reaction {
 	maps.DeleteFunc(b.swapDebt, func(_ cluster.UnitID, paid time.Duration) bool { return paid <= b.now })
 	if r := b.restoreService(); len(r.Swap) > 0 {
 		return []placement.Reaction{r}
@@ -56,20 +56,20 @@ func (b *Brain) swaps() []placement.Reaction {
 	return reactions
 }
 
-func (b *Brain) holds(key verdict.Key) bool {
+func (b *Planner) holds(key verdict.Key) bool {
 	f := b.standing(key)
 	return f != nil && f.State == verdict.Holds
 }
 
 // swappable reports whether the secondary is known to be able to take over.
 // If the two cannot reach each other, it is for one of them to ask to write alone.
-func (b *Brain) swappable(u *placement.Unit) bool {
+func (b *Planner) swappable(u *placement.Unit) bool {
 	return !u.Degraded && !b.state.Node(u.Secondary).Down && b.matrix.Fresh(u.Secondary) && !b.hung(u.Secondary) &&
 		!b.matrix.NoRoute(u.Primary, u.Secondary) && !b.matrix.NoRoute(u.Secondary, u.Primary)
 }
 
 // paySwap charges a unit for a swap, and reports false if it has swapped too often.
-func (b *Brain) paySwap(u *placement.Unit) bool {
+func (b *Planner) paySwap(u *placement.Unit) bool {
 	paid := max(b.swapDebt[u.ID], b.now) + swapEvery
 	if paid-b.now > swapBurst*swapEvery {
 		return false
@@ -80,7 +80,7 @@ func (b *Brain) paySwap(u *placement.Unit) bool {
 
 // demote returns the swaps that make a server the secondary, wherever the other copy is
 // better placed. The servers in blamed are about to get a verdict too.
-func (b *Brain) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []placement.Ref {
+func (b *Planner) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []placement.Ref {
 	if b.state.Load(id).Primaries == 0 {
 		return nil
 	}
@@ -100,7 +100,7 @@ func (b *Brain) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []plac
 // restoreService swaps as few primaries as will get round a lasting cut. A gateway with a detour is served
 // already, so it considers only a primary to which some gateway has had no route at all for Steady. Each unit is
 // decided by itself, and swaps only if more gateways then reach it. So no smaller set of swaps serves as many.
-func (b *Brain) restoreService() placement.Reaction {
+func (b *Planner) restoreService() placement.Reaction {
 	r := placement.Reaction{Action: placement.ActionSwap}
 	if !b.result.Ready || len(b.cutOff) == 0 {
 		return r
@@ -148,7 +148,7 @@ func (b *Brain) restoreService() placement.Reaction {
 }
 
 // verdictOn returns the kind of the newest verdict that names a server, or "".
-func (b *Brain) verdictOn(server cluster.NodeID) cluster.VerdictKind {
+func (b *Planner) verdictOn(server cluster.NodeID) cluster.VerdictKind {
 	for _, v := range slices.Backward(b.state.Verdicts()) {
 		if slices.Contains(v.Servers, server) {
 			return v.Kind
@@ -159,7 +159,7 @@ func (b *Brain) verdictOn(server cluster.NodeID) cluster.VerdictKind {
 
 // balanceRoles makes servers primary again where faults or maintenance demoted
 // them. Unless exact, it leaves a small imbalance alone.
-func (b *Brain) balanceRoles(exact bool) placement.Reaction {
+func (b *Planner) balanceRoles(exact bool) placement.Reaction {
 	r := placement.Reaction{Action: placement.ActionSwap, Reason: "Some units swap roles, so that each server leads about half of its units."}
 	// lead is each server's Surplus. A swap moves 2 of it.
 	lead := map[cluster.NodeID]int{}

@@ -142,7 +142,7 @@ func (s *script) do(t *testing.T, words []string) {
 		operate(placement.Command{Set: map[string]string{words[1]: words[2]}})
 	case "accept":
 		a, id := &placement.Accept{Server: words[1]}, s.ids(words[1])[0]
-		for _, r := range s.state.Risks(id, s.brain.Stuck(id, 0), nil) {
+		for _, r := range s.state.Risks(id, s.planner.Stuck(id, 0), nil) {
 			s.printf("risk: %s, %d bytes at %d: %s", r.Volume, r.Length, r.Offset, wording.Sentence(r.Loss))
 			a.Units = append(a.Units, r.Ref)
 		}
@@ -176,7 +176,7 @@ func (s *script) printDecisions() {
 }
 
 func (s *script) printStatus() {
-	st := s.brain.Status()
+	st := s.planner.Status()
 	s.printf("units: %d degraded, %d moving, %d paused, %d unavailable; %d moved",
 		st.Units.Degraded, st.Units.Moving, st.Units.Paused, st.Unavailable, s.state.Totals().Moves)
 	for _, v := range st.Verdicts {

@@ -8,7 +8,7 @@ import (
 
 // Applied returns the last epoch that a node's process has reported applying.
 // It is zero if there is no such report, or the epoch is not of this log.
-func (b *Brain) Applied(n *placement.Node) cluster.Epoch {
+func (b *Planner) Applied(n *placement.Node) cluster.Epoch {
 	if r, _ := b.matrix.Latest(n.ID); r != nil && r.Joined == n.Joined && b.state.Knows(r.Applied) {
 		return r.Applied
 	}
@@ -16,7 +16,7 @@ func (b *Brain) Applied(n *placement.Node) cluster.Epoch {
 }
 
 // waitsForUnheard adds the pairs that would go on without a server, had it been heard since the last gap.
-func (b *Brain) waitsForUnheard(groups waitGroups, n *placement.Node, out func(cluster.NodeID) bool) {
+func (b *Planner) waitsForUnheard(groups waitGroups, n *placement.Node, out func(cluster.NodeID) bool) {
 	if !n.Unheard {
 		return
 	}
@@ -31,7 +31,7 @@ func (b *Brain) waitsForUnheard(groups waitGroups, n *placement.Node, out func(c
 }
 
 // waitsForGateways adds the units that a server's earlier process may still be serving.
-func (b *Brain) waitsForGateways(groups waitGroups, n *placement.Node) {
+func (b *Planner) waitsForGateways(groups waitGroups, n *placement.Node) {
 	if !n.Contests {
 		return
 	}

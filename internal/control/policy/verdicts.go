@@ -25,7 +25,7 @@ type fault struct {
 }
 
 // review brings the faults up to date with the log and the classifier.
-func (b *Brain) review(standing []placement.Standing) {
+func (b *Planner) review(standing []placement.Standing) {
 	for i, v := range standing {
 		key := verdict.KeyOf(v.Verdict)
 		f := b.faults[key]
@@ -54,7 +54,7 @@ func (b *Brain) review(standing []placement.Standing) {
 }
 
 // standing returns the fault with that key, or nil if no such verdict stands.
-func (b *Brain) standing(key verdict.Key) *fault {
+func (b *Planner) standing(key verdict.Key) *fault {
 	if f := b.faults[key]; f != nil && f.stands {
 		return f
 	}
@@ -70,7 +70,7 @@ var settleActions = map[cluster.VerdictKind]placement.Action{
 }
 
 // settle commits the new verdicts, each with its immediate reaction.
-func (b *Brain) settle(standing []placement.Standing) []placement.Reaction {
+func (b *Planner) settle(standing []placement.Standing) []placement.Reaction {
 	blamed := map[cluster.NodeID]bool{}
 	for _, f := range b.result.New {
 		if f.Kind == cluster.VerdictServer {
@@ -92,7 +92,7 @@ func (b *Brain) settle(standing []placement.Standing) []placement.Reaction {
 }
 
 // lift ends the verdicts that have cleared. One that keeps coming back must stay clear for longer.
-func (b *Brain) lift(standing []placement.Standing) []placement.Reaction {
+func (b *Planner) lift(standing []placement.Standing) []placement.Reaction {
 	var reactions []placement.Reaction
 	for i, v := range standing {
 		review := b.result.Standing[i]
@@ -122,7 +122,7 @@ func (b *Brain) lift(standing []placement.Standing) []placement.Reaction {
 }
 
 // someGatewayServes reports whether an unfenced gateway is known to reach every server that is not down.
-func (b *Brain) someGatewayServes() bool {
+func (b *Planner) someGatewayServes() bool {
 	for _, g := range b.openGateways() {
 		r, _ := b.matrix.Latest(g.ID)
 		serves := !g.Draining
@@ -138,7 +138,7 @@ func (b *Brain) someGatewayServes() bool {
 	return false
 }
 
-func (b *Brain) failedDisks() []placement.Reaction {
+func (b *Planner) failedDisks() []placement.Reaction {
 	var reactions []placement.Reaction
 	for _, n := range b.state.Nodes() {
 		r, _ := b.matrix.Latest(n.ID)
@@ -154,7 +154,7 @@ func (b *Brain) failedDisks() []placement.Reaction {
 
 // Witnessed returns the reaction to put in a command with the survivors'
 // Changes, once witnesses have failed to reach a node. It does nothing if the node is already down.
-func (b *Brain) Witnessed(down cluster.NodeID, askers, witnesses []cluster.NodeID) placement.Reaction {
+func (b *Planner) Witnessed(down cluster.NodeID, askers, witnesses []cluster.NodeID) placement.Reaction {
 	v := &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{down}}
 	name := b.state.Name(down)
 	return placement.Reaction{

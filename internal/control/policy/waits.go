@@ -35,11 +35,11 @@ func (g waitGroups) add(u *placement.Unit, w Wait, format string, args ...any) {
 }
 
 // Absent reports whether a server cannot compare its copies with its partners': it is silent, or its disk has failed.
-func (b *Brain) Absent(n *placement.Node) bool { return !b.matrix.Fresh(n.ID) || n.Failed }
+func (b *Planner) Absent(n *placement.Node) bool { return !b.matrix.Fresh(n.ID) || n.Failed }
 
 // addForAbsent puts all that wait for a server which is absent into one group, as one command releases them.
 // It reports false if that server is not.
-func (b *Brain) addForAbsent(g waitGroups, u *placement.Unit, absent *placement.Node) bool {
+func (b *Planner) addForAbsent(g waitGroups, u *placement.Unit, absent *placement.Node) bool {
 	if !b.Absent(absent) {
 		return false
 	}
@@ -50,7 +50,7 @@ func (b *Brain) addForAbsent(g waitGroups, u *placement.Unit, absent *placement.
 }
 
 // waits groups the units that cannot be served by what they wait for.
-func (b *Brain) waits() []Wait {
+func (b *Planner) waits() []Wait {
 	groups, name := waitGroups{}, b.state.Name
 	open := len(b.openGateways())
 	out := func(id cluster.NodeID) bool { return b.state.Node(id).Down || open > 0 && len(b.cutOff[id]) >= open }
@@ -127,7 +127,7 @@ func (b *Brain) waits() []Wait {
 
 // Stuck returns the units, of one volume or with zero of all, that cannot be
 // served until an operator accepts this server's copy. Pass them to State.Risks.
-func (b *Brain) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluster.UnitID {
+func (b *Planner) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluster.UnitID {
 	var units []cluster.UnitID
 	for _, w := range b.waits() {
 		for _, id := range w.Units {

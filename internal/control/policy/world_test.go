@@ -22,17 +22,17 @@ const (
 	copyRate = 1 << 30
 )
 
-// world is a model of a cluster around the real brain, classifier, matrix and
+// world is a model of a cluster around the real planner, classifier, matrix and
 // log. Its nodes report the links as they are, and its servers ask for the
 // changes that real ones would.
 type world struct {
-	t      testing.TB
-	rand   *rand.Rand
-	state  *placement.State
-	matrix *matrix.Matrix
-	brain  *Brain // nil during an election
-	term   uint64
-	now    time.Duration
+	t       testing.TB
+	rand    *rand.Rand
+	state   *placement.State
+	matrix  *matrix.Matrix
+	planner *Planner // nil during an election
+	term    uint64
+	now     time.Duration
 
 	servers, gateways []cluster.NodeID
 	nodes             []*modelNode // by ID
@@ -120,7 +120,7 @@ func (w *world) elect() {
 	}
 	w.state, w.matrix, w.mail = restored, matrix.New(), nil
 	w.term++
-	w.brain = New(w.state, w.matrix, w.term, w.now)
+	w.planner = New(w.state, w.matrix, w.term, w.now)
 	w.setNodes()
 }
 
@@ -133,7 +133,7 @@ func (w *world) setNodes() {
 }
 
 func (w *world) propose(c *placement.Command) placement.Result {
-	w.brain.Prepare(w.now, time.Unix(0, int64(w.now)), c)
+	w.planner.Prepare(w.now, time.Unix(0, int64(w.now)), c)
 	decoded, err := placement.Decode(c.Encode())
 	if err != nil {
 		w.t.Fatal(err)
@@ -274,13 +274,13 @@ func (w *world) learns(u *placement.Unit, id cluster.NodeID) bool {
 
 // measure answers the leader's questions about sizes.
 func (w *world) measure() {
-	for server, units := range w.brain.ToMeasure() {
+	for server, units := range w.planner.ToMeasure() {
 		var bytes []int64
 		for _, id := range units {
 			bytes = append(bytes, w.stored(id, server))
 		}
 		if n := w.nodes[server]; !n.dead && !n.muted {
-			w.brain.Measured(server, units, bytes)
+			w.planner.Measured(server, units, bytes)
 		}
 	}
 }
@@ -301,7 +301,7 @@ func (w *world) tick() {
 			}
 		}
 	}
-	if w.brain == nil {
+	if w.planner == nil {
 		return
 	}
 	late := w.mail[:0]
@@ -316,7 +316,7 @@ func (w *world) tick() {
 	if w.guess != nil {
 		w.fillIn()
 	}
-	if c := w.brain.Step(w.now); c != nil {
+	if c := w.planner.Step(w.now); c != nil {
 		w.propose(c)
 	}
 	w.measure()
@@ -369,7 +369,7 @@ func (w *world) serve() {
 		case !u.Degraded && w.state.Node(u.Secondary).Failed:
 			ask(u.Primary, u.Secondary, wire.Degrade, u)
 		case !u.Degraded && !w.route(u.Primary, u.Secondary):
-			winner, _ := w.brain.Prefer(u.Primary, u.Secondary)
+			winner, _ := w.planner.Prefer(u.Primary, u.Secondary)
 			if winner == 0 || w.nodes[winner].dead {
 				winner = u.Primary
 			}

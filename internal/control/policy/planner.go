@@ -22,12 +22,12 @@ const Tick = 100 * time.Millisecond
 // also considered whenever the log has changed.
 const replanEvery = 500 * time.Millisecond
 
-// Brain is one leader's judgement for one term. It only reads the state and
+// Planner is one leader's judgement for one term. It only reads the state and
 // the matrix, apart from advancing the matrix. The caller guards all three with one lock.
 //
 // Every timer lives here and so dies with the term: a new leader inherits the
 // committed decisions, but starts every wait afresh.
-type Brain struct {
+type Planner struct {
 	state      *placement.State
 	matrix     *matrix.Matrix
 	classifier *verdict.Classifier
@@ -60,10 +60,10 @@ type Brain struct {
 	stranded map[cluster.NodeID][]wire.User
 }
 
-// New returns the brain of a leader that was elected in term no later than now, and has
+// New returns the planner of a leader that was elected in term no later than now, and has
 // applied every entry of earlier terms. Times are on the matrix's clock.
-func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Brain {
-	return &Brain{
+func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Planner {
+	return &Planner{
 		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now, troubled: now,
 		faults:   map[verdict.Key]*fault{},
 		swapDebt: map[cluster.UnitID]time.Duration{},
@@ -76,7 +76,7 @@ func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *
 
 // Prepare fills in a command's Stamp and Hints. Every command passes through
 // it just before it is proposed, those of Step too.
-func (b *Brain) Prepare(now time.Duration, wall time.Time, c *placement.Command) {
+func (b *Planner) Prepare(now time.Duration, wall time.Time, c *placement.Command) {
 	c.Stamp = b.stamp(now)
 	c.Stamp.Wall = wall.UnixNano()
 	if c.CreateVolume != nil || c.ResizeVolume != nil {
@@ -84,11 +84,11 @@ func (b *Brain) Prepare(now time.Duration, wall time.Time, c *placement.Command)
 	}
 }
 
-func (b *Brain) stamp(now time.Duration) placement.Stamp {
+func (b *Planner) stamp(now time.Duration) placement.Stamp {
 	return placement.Stamp{Term: b.term, Elapsed: now - b.start, Seen: b.state.Epoch()}
 }
 
-func (b *Brain) hints() *placement.Hints {
+func (b *Planner) hints() *placement.Hints {
 	nodes := b.state.Nodes()
 	h := &placement.Hints{Fullness: make([]byte, len(nodes)+1)}
 	for _, n := range nodes {
@@ -115,7 +115,7 @@ func (b *Brain) hints() *placement.Hints {
 
 // Step returns the command that the evidence calls for, or nil. It repeats
 // itself until that is applied, so wait for one command's outcome before the next Step.
-func (b *Brain) Step(now time.Duration) *placement.Command {
+func (b *Planner) Step(now time.Duration) *placement.Command {
 	b.now = now
 	standing := b.state.Verdicts()
 	verdicts := make([]cluster.Verdict, len(standing))
@@ -149,10 +149,10 @@ func (b *Brain) Step(now time.Duration) *placement.Command {
 }
 
 // Sweeps returns the links that the last Step wants probed: send each key a wire.Sweep of its value.
-func (b *Brain) Sweeps() map[cluster.NodeID][]cluster.NodeID { return b.result.Sweeps }
+func (b *Planner) Sweeps() map[cluster.NodeID][]cluster.NodeID { return b.result.Sweeps }
 
 // nodes returns the nodes of a role that are not removed.
-func (b *Brain) nodes(role cluster.Role) []*placement.Node {
+func (b *Planner) nodes(role cluster.Role) []*placement.Node {
 	var nodes []*placement.Node
 	for _, n := range b.state.Nodes() {
 		if n.Role == role && !n.Removed {
