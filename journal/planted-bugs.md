@@ -80,6 +80,8 @@ That did not work at first, and showed the real fault. `status` offered only the
 overwritten the one that had every acknowledged write. Now it offers the stale copy, and allows either.
 `TestApprovalThatOutlivesItsServer` finds the moment by bisection. Hanging the managers' disks, tried first, did not produce it.
 
+The bugs that live in the replica protocol were planted again when that became [a pure core](replica-core.md#planted-bugs).
+
 ## What is still not covered
 
 No instrument makes clocks jump. Rot is only in scripted tests. In the simulation a pause stops a node's network but not its

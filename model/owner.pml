@@ -1,6 +1,6 @@
 /*
  * One volume's owner and fence: the log, connections of two identities, and one
- * unit on two servers. It follows placement/owner.go, server/fence.go and
+ * unit on two servers. It follows placement/owner.go, replica/fence.go and
  * writers.Table. Define SHARED for a shared volume.
  *
  * Every step may be delayed for ever. A connection's claim, reads and writes

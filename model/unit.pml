@@ -1,6 +1,6 @@
 /*
  * One unit on three servers: epochs, degraded-write approvals, rejoins, role
- * swaps, moves, restarts and one old disk. It follows internal/storage/server.
+ * swaps, moves, restarts and one old disk. It follows internal/storage/replica.
  *
  * A copy holds one block, whose values are written in rising order. Every step
  * may be delayed for ever, which covers cuts, pauses and lost messages. Servers
