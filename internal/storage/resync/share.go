@@ -20,6 +20,8 @@ const (
 	shareSpan = 100 * time.Millisecond
 	// leastMinimum is for waits that neither end's bytes explain: for a processor, or in a switch between them.
 	leastMinimum = 128 << 10
+	// A minimum that is too low starts from the size of the window, up to mostHeadStart. A larger one is left from an idle link.
+	mostHeadStart = 1 << 20
 )
 
 // shareMeter measures the copies' share of a server's traffic in one direction.
@@ -64,7 +66,7 @@ func (w *Window) claim(now time.Time, trip time.Duration, share float64) {
 		return
 	}
 	if share < guaranteedShare {
-		w.minimum = max(w.minimum, w.size) // even that was too little
+		w.minimum = max(w.minimum, min(w.size, mostHeadStart))
 	}
 	// The root halves each step, since a share is a noisy measure.
 	w.minimum = int(float64(w.minimum) * min(math.Sqrt(guaranteedShare/share), 2))
