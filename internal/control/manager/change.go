@@ -34,7 +34,8 @@ func (l *leader) change(ctx context.Context, from cluster.Identity, q wire.Chang
 	case r.moot != nil:
 		return *r.moot, nil
 	case q.Kind != wire.Degrade || q.Cause == wire.Differs:
-	case !l.hears(ctx, from.Name):
+	case !l.hears(ctx, from.Name), l.log.Confirm(ctx, l.term) != nil:
+		// Without a quorum the entry would lie uncommitted, and might take effect under a later cut that it does not suit.
 		return wire.Changed{}, wire.Busy
 	case r.partnerDown:
 		r.Evidence = []string{"The log already has the other copy's server down."}

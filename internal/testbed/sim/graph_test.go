@@ -98,8 +98,13 @@ func (g graph) String() string {
 	var links []string
 	for i, a := range g.nodes {
 		for _, b := range g.nodes[i+1:] {
-			if g.linked(a, b) {
+			switch {
+			case g.linked(a, b):
 				links = append(links, fmt.Sprintf("%s-%s", a, b))
+			case !g.cut[[2]string{a, b}]:
+				links = append(links, fmt.Sprintf("%s>%s", a, b))
+			case !g.cut[[2]string{b, a}]:
+				links = append(links, fmt.Sprintf("%s>%s", b, a))
 			}
 		}
 	}

@@ -136,3 +136,27 @@ func TestAttachFindsTheOneGatewayOnTheManagersSide(t *testing.T) {
 		})
 	}
 }
+
+// A leader that has just lost its quorum must not log an approval. The entry would
+// lie there uncommitted, and take effect under a later cut that it does not suit.
+func TestALeaderWithoutAQuorumLeavesNoApprovalBehind(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		near, far := s.connect("w1", "g1"), s.connect("w2", "g2")
+		s.write(near, '1')
+		s.write(far, '1')
+		leader := s.Leader()
+		others, g := s.besides("m", leader), s.wholeGraph()
+		g.sever(s.b)
+		g.sever(others[0])
+		g.sever(others[1])
+		s.become(g)
+		startWrite(s, far, '2')
+		time.Sleep(5 * time.Second)
+
+		g = s.wholeGraph()
+		g.sever(s.a)
+		g.sever(others[1])
+		s.become(g)
+		s.write(near, '3') // g2's write is still open, and may land before or after it
+	})
+}

@@ -29,6 +29,8 @@ const (
 	recovery, probation = 30 * time.Second, 3 * time.Second
 	// A request is served if it succeeds within prompt.
 	prompt = time.Second
+	// An approval that the leader is weighing when the pattern changes commits within deciding.
+	deciding = 400 * time.Millisecond
 )
 
 // TestSteadyPatterns cuts most links at random and for good, and compares what
@@ -177,6 +179,9 @@ func (s *story) holdSteady(g graph, delay time.Duration, clients []*steadyClient
 	}
 	time.Sleep(delay)
 	s.become(g)
+	if delay > 0 {
+		time.Sleep(deciding)
+	}
 	leader, allowed := s.Leader(), map[*steadyClient]bool{}
 	for _, c := range clients {
 		c.copies = s.currentHolders(c.volume)
@@ -184,7 +189,7 @@ func (s *story) holdSteady(g graph, delay time.Duration, clients []*steadyClient
 			return g.allows(gateway, c.copies, c.isNew) && (delay == 0 || g.reachesMostManagers(gateway))
 		})
 	}
-	time.Sleep(recovery)
+	time.Sleep(time.Until(cut) + recovery)
 	s.View(func(state *placement.State) {
 		for _, n := range state.Nodes() {
 			for _, u := range state.Held(n.ID) {
@@ -206,7 +211,8 @@ func (s *story) holdSteady(g graph, delay time.Duration, clients []*steadyClient
 		case !allowed[c] && c.served > 0 && delay == 0:
 			s.Errorf("%s was served through %v from %v, which the graph does not allow", c.volume, c.gateways, c.copies)
 		case allowed[c] && c.servedFrom > recovery:
-			s.Errorf("P4: %s was not served through %v from %v until %v: %v", c.volume, c.gateways, c.copies, c.servedFrom, c.failure)
+			s.Errorf("P4: %s was not served through %v from %v until %v: %v; the current copies are now %v",
+				c.volume, c.gateways, c.copies, c.servedFrom, c.failure, s.currentHolders(c.volume))
 		case allowed[c]:
 			served, slowest = served+1, max(slowest, c.servedFrom-c.idle)
 		}
