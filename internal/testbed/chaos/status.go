@@ -19,6 +19,9 @@ import (
 // noticing is how long the managers may take to count a unit that has stopped being served.
 const noticing = 8 * time.Second
 
+// inARow is how many answers of 0, a second apart, are more than an instant.
+const inARow = 3
+
 // statusWatch asks every second what the managers count as unavailable, as an operator's script would.
 type statusWatch struct {
 	cancel   context.CancelFunc
@@ -56,18 +59,24 @@ func (w *statusWatch) stop() {
 }
 
 // check compares the answers with what the clients saw. A request that ends in EIO has waited
-// for a whole deadline, and late in that wait its volume must never have had 0 units unavailable.
+// for a whole deadline, and late in that wait its volume must not have had 0 units unavailable. A copy that
+// returns for an instant may bring the count to 0 and still save no request, so it takes several answers in a row.
 func (w *statusWatch) check(run *load.Run, stations []workstation, schedule Schedule, began time.Time) (broken error) {
 	w.stop()
 	late := cluster.DefaultSettings().Deadline - noticing
 	for _, station := range stations {
+		zeros := 0
 		for _, a := range w.answers {
+			i := slices.IndexFunc(a.volumes, func(v admin.Volume) bool { return v.Name == station.Volume.Name() })
+			if zeros++; i < 0 || a.volumes[i].Units.Unavailable > 0 {
+				zeros = 0
+			}
 			s := run.Window(a.answered.Add(time.Second), a.asked.Add(late), station.Group)
 			at := a.asked.Sub(began)
 			if a.answered.Sub(a.asked) > time.Second || !errors.Is(s.LastError, nbd.EIO) || station.cutOff(schedule, at) || w.forgotten(station, a, schedule, at) {
 				continue
 			}
-			if i := slices.IndexFunc(a.volumes, func(v admin.Volume) bool { return v.Name == station.Volume.Name() }); i >= 0 && a.volumes[i].Units.Unavailable == 0 {
+			if zeros >= inARow {
 				broken = errors.Join(broken, fmt.Errorf("at %v no unit of %s was counted as unavailable, while %s waited for an EIO", at, station.Volume.Name(), station.Group))
 				break
 			}
