@@ -35,7 +35,7 @@ every test of the code.
 Real processes caught no missing sync, as expected, since a kill leaves the page cache whole. Skipping the epoch or fence
 check never gave a wrong answer in a seed. That agrees with the design, where sessions keep the data right and epochs only
 route; it also means that P3 is held by its own tests alone. The seeds do not judge verdicts, so a half-built matrix is
-caught only where the brain is tested.
+caught only where the planner is tested.
 
 ## What we changed, and the second pass, at 15ad59a
 

@@ -47,7 +47,7 @@ No lost or wrong data was found. The faults were hangs, stalls and needless erro
 
 | fault | shown by | fix |
 | --- | --- | --- |
-| Forwarded pieces skipped a lane's queue but counted towards its window. Two busy workstations that attach could keep a plain client of the same unit waiting for ever, with no error. | A unit test | They are counted apart. |
+| Forwarded pieces skipped a flow's queue but counted towards its window. Two busy workstations that attach could keep a plain client of the same unit waiting for ever, with no error. | A unit test | They are counted apart. |
 | A cut of over 15 s while the gateway [asked a client's TCP](late-writes.md) gave `EIO`. That reply queues behind the question, so it could never arrive before the proof. | A story | The question lasts as long as the connection. |
 | That fix turned another needless error into a deadlock: a client that sends everything before it reads cannot acknowledge, and the gateway had stopped reading. | The independent check had seen the error | Writes wait in a backlog, and the connection is read on. |
 | Each write waited 1 s behind a dead connection's question: 10 writes took 10 s. | A story | The second belongs to the one that is waited for, and is spent once. |
@@ -66,8 +66,8 @@ No lost or wrong data was found. The faults were hangs, stalls and needless erro
 | Held overwrites | Checkpoints, replay, trims, staged writes, freed slots, repairs, the checksum cache, a full disk and a failed write |
 | The asynchronous journal | The request's layout, completion only after the sync, pinning, an eventfd that is never read, the systemd units |
 | Reply bytes sent early | NBD frames a byte stream, and allows a structured reply to any command. QEMU and libnbd bear it, with and without TLS. The kernel's client waits for a whole header, going by its source; it was not run. |
-| Lanes | First in, first out; every piece ends at a stop |
-| Leaps and floors | Raft's progress records, and heads across swaps and rejoins |
+| Flows | First in, first out; every piece ends at a stop |
+| Gaps and floors | Raft's progress records, and heads across swaps and rejoins |
 | The timerfd alarm | Edge-triggered polling loses no expiry |
 
 ## The race detector

@@ -24,19 +24,19 @@ The key is part of the log's state, so every manager signs alike, and a backup c
 A server's credential can still harm the units of which the log makes it a current copy, since it can ask to be the only one.
 Its list of holdings is also believed in a restore, which an operator must finish.
 
-## A partner that is unheard since a leap
+## A partner that is unheard since a gap in the epochs
 
 Managers that were all put back cannot tell that from a power cut. They used to let a stale copy go on alone while the only
-server that knew better was out of reach. Now a leap marks every server unheard, and no partner goes on without one until
-it has applied the leap, which a manager allows only after checking its epochs.
+server that knew better was out of reach. Now a gap marks every server unheard, and no partner goes on without one until
+it has applied the gap, which a manager allows only after checking its epochs.
 
 The price is the same case after a real power cut: if most managers and one copy fail together, the other copy waits for the
 first or for an operator. No evidence separates the two cases.
 
 The first plan also forbade resyncs and the ends of moves in the log. That would have left units on one copy for as long as a
-server stayed dead. It is enough that the unheard server itself takes no record from after the leap. Working that out showed two ways in which a lost epoch
+server stayed dead. It is enough that the unheard server itself takes no record from after the gap. Working that out showed two ways in which a lost epoch
 could be hidden: it had come from the leader's answer and not from a delta, or a watch from before the managers' restart was sent again with an older epoch.
-So a watch shows the newest epoch from any source, and only such a watch carries a server across a leap.
+So a watch shows the newest epoch from any source, and only such a watch carries a server across a gap.
 
 A unit that already had one copy at the point to which the log went back is served as before. Holding those too would need an
 operator after every power cut that finds a server down.

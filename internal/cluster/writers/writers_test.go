@@ -10,23 +10,23 @@ import (
 )
 
 // However writes are repeated and reordered, none takes effect twice, none
-// lands below a floor that has been recorded, and none lands after a newer generation's.
+// lands below a low-water mark that has been recorded, and none lands after a newer generation's.
 func TestWritesTakeEffectOnceAndInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		shared := rapid.Bool().Draw(t, "shared")
 		var table Table
 		var newest cluster.Generation
 		landed := map[[2]uint64]bool{}
-		floors := map[cluster.Generation]uint64{}
+		marks := map[cluster.Generation]uint64{}
 		for range 100 {
 			s := Stamp{Generation: cluster.Generation(rapid.IntRange(1, 3).Draw(t, "generation")), Shared: shared}
 			s.Seq = rapid.Uint64Range(1, 20).Draw(t, "seq")
-			s.LowWater = rapid.Uint64Range(1, s.Seq).Draw(t, "floor")
+			s.LowWater = rapid.Uint64Range(1, s.Seq).Draw(t, "low water")
 			key, want := [2]uint64{uint64(s.Generation), s.Seq}, Fresh
 			switch {
 			case !shared && s.Generation < newest:
 				want = Displaced
-			case s.Seq < floors[s.Generation]:
+			case s.Seq < marks[s.Generation]:
 				want = Superseded
 			case landed[key]:
 				want = Duplicate
@@ -40,7 +40,7 @@ func TestWritesTakeEffectOnceAndInOrder(t *testing.T) {
 				if before.Record(s); !reflect.DeepEqual(before, table) {
 					t.Fatal("a clone recorded the same write differently")
 				}
-				landed[key], newest, floors[s.Generation] = true, max(newest, s.Generation), max(floors[s.Generation], s.LowWater)
+				landed[key], newest, marks[s.Generation] = true, max(newest, s.Generation), max(marks[s.Generation], s.LowWater)
 			}
 		}
 	})
