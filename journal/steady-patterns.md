@@ -27,7 +27,7 @@ How the routes are found took two tries. The figures are from the simulation.
 | --- | --- | --- |
 | 40 nodes, 85% to 96% cut: patterns that failed | 14 of 36 | 0 of 36 |
 | 80 × 24, a line of four relays | over 30 s | 3.5 s |
-| 400 × 120, only the secondary in reach | over 30 s | about 2 s |
+| 400 × 120, only the secondary in reach | over 30 s | 3.4 s |
 | 400 × 120, the leader behind two followers | over 30 s | 6.8 s |
 
 Guesses are paid for in handshakes, of which a node in the full fleet earns three a second. A question is one frame.
