@@ -16,7 +16,7 @@ var sentences = map[fact.Kind]string{
 	fact.RisksEarlierProcess:   "Nothing is lost if {{.Name}}'s earlier process has ended and this disk has all its writes. Any that it took since, or still takes, are lost.",
 	fact.RisksOldManagers:      "Nothing is lost unless the managers' disks or {{.Name}}'s were put back to an earlier state; then later writes, which only {{.Other}} has, are hidden or lost.",
 	fact.Joined:                "The {{.Other}} {{.Name}} joined the cluster.",
-	fact.BackWithDisk:          `{{.Name}} is back with the disk that had the only current copy of {{count .Count "unit"}}, which it serves if no witness saw later writes.`,
+	fact.BackWithDisk:          `{{.Name}} is back with the disk that had the only current copy of {{count .Count "unit"}}, which it serves unless a gateway or the log knows of later writes.`,
 	fact.OldDiskLostUnits:      `{{.Name}} came back with an old or empty disk, and {{count .Count "unit"}} with no other current copy will wait for the right disk or an operator.`,
 	fact.OtherDisk:             `{{.Name}} came back with another disk, and has the only current copy of {{count .Count "unit"}}, which it serves only if that disk has every write.`,
 	fact.OldDisk:               "{{.Name}} came back with an old or empty disk, so its partners write alone until they have refilled it.",

@@ -16,18 +16,17 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-var fleetVolumes = flag.Int("volumes", 0, "run TestFloorsInAFleet with so many volumes")
+var fleetVolumes = flag.Int("volumes", 60, "how many volumes TestFloorsInAFleet writes")
 
-// TestFloorsInAFleet has 400 servers and 120 gateways, and writes each volume about once a second,
+// TestFloorsInAFleet has 400 servers and 120 gateways for 9,000 volumes, and writes each about once a second,
 // through an election. The window is the longest that the log lacked an acknowledged
-// write while it had a leader. It takes minutes and several GiB:
+// write while it had a leader. At that size it takes minutes and several GiB:
 //
 //	go test ./internal/testbed/sim -run FloorsInAFleet -v -timeout 0 -volumes 9000
 func TestFloorsInAFleet(t *testing.T) {
-	if *fleetVolumes == 0 {
-		t.Skip("needs -volumes")
-	}
-	simulate(t, 1, Shape{Managers: 3, Racks: 10, Servers: 400, Gateways: 120}, func(t *testing.T, c *Cluster) {
+	t.Parallel()
+	gateways := max(3, *fleetVolumes/75)
+	simulate(t, 1, Shape{Managers: 3, Racks: 10, Servers: gateways * 10 / 3, Gateways: gateways}, func(t *testing.T, c *Cluster) {
 		s := &story{T: t, Cluster: c}
 		var mu sync.Mutex
 		var tasks sync.WaitGroup
@@ -41,7 +40,7 @@ func TestFloorsInAFleet(t *testing.T) {
 				s.must(err)
 				var id cluster.UnitID
 				c.View(func(st *placement.State) { id = cluster.UnitOf(st.VolumeNamed(name).ID, 0) })
-				conn, err := c.Dial(fmt.Sprint("w", i%120), fmt.Sprint("g", i%120+1))(t.Context())
+				conn, err := c.Dial(fmt.Sprint("w", i%gateways), fmt.Sprint("g", i%gateways+1))(t.Context())
 				s.must(err)
 				client, err := nbdclient.Connect(t.Context(), conn, name, nbdclient.Options{})
 				s.must(err)
