@@ -52,6 +52,14 @@ func (t *trial) restart(nodes ...string) {
 	t.inflict("start", nodes...)
 }
 
+// between inflicts a fault, and returns what undoes it.
+func (t *trial) between(verb, undo string, nodes ...string) func() {
+	t.inflict(verb, nodes...)
+	return func() { t.inflict(undo, nodes...) }
+}
+
+func (t *trial) heal() { t.do("lab", "heal") }
+
 // isolate cuts some nodes off together.
 func (t *trial) isolate(nodes ...string) {
 	rest := slices.DeleteFunc(t.named(""), func(n string) bool { return slices.Contains(nodes, n) })

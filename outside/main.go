@@ -23,7 +23,8 @@ type scenario struct {
 }
 
 // The longest come first, so that they run beside the rest.
-var scenarios = slices.Concat(randomScenarios, cutScenarios, diskScenarios, logScenarios, lossScenarios, readScenarios, ownerScenarios, attachScenarios, lateScenarios, operatorScenarios)
+var scenarios = slices.Concat(randomScenarios, steadyScenarios, mendingScenarios, cutScenarios, powerScenarios,
+	diskScenarios, logScenarios, lossScenarios, readScenarios, ownerScenarios, attachScenarios, lateScenarios, operatorScenarios)
 
 type options struct {
 	binary  string

@@ -68,12 +68,15 @@ func underLoad(t *trial, mishaps ...mishap) {
 }
 
 // auditEachCopy reads everything with each server gone in turn, which shows P1's second copy.
-func auditEachCopy(t *trial) {
+func auditEachCopy(t *trial, mirrors ...*mirror) {
 	for _, server := range t.named("server") {
 		t.awaitWhole()
 		t.inflict("kill", server)
 		for _, v := range t.volumes {
 			v.audit("g1")
+		}
+		for _, m := range mirrors {
+			m.audit()
 		}
 		t.inflict("start", server)
 	}
@@ -86,13 +89,6 @@ func (s stage) some() (nodes []string) {
 	}
 	return nodes
 }
-
-func (s stage) between(verb, undo string, nodes ...string) func() {
-	s.inflict(verb, nodes...)
-	return func() { s.inflict(undo, nodes...) }
-}
-
-func (s stage) heal() { s.do("lab", "heal") }
 
 func killSome(s stage) func()  { return s.between("kill", "start", s.some()...) }
 func killAll(s stage) func()   { return s.between("kill", "start", "all") }

@@ -30,10 +30,14 @@ type Unit struct {
 
 // Status is part of `status`.
 type Status struct {
-	Leader   string
-	Verdicts []struct{ Kind string }
-	Units    struct{ Degraded, Moving, Unavailable int }
-	Moved    int64 `json:"bytes_moved"`
+	Leader     string
+	AnsweredBy string `json:"answered_by"`
+	Verdicts   []struct{ Kind string }
+	Units      struct{ Degraded, Moving, Unavailable int }
+	Waits      []struct{ Reason, Command string }
+	Notes      []string
+	Moved      int64 `json:"bytes_moved"`
+	Resynced   int64 `json:"bytes_resynced"`
 }
 
 // Run runs a command, and returns all that it printed.
