@@ -42,11 +42,13 @@ func maintained(args []string) (name, label string) {
 // recoveryProgress is done once it is safe to stop another server.
 func recoveryProgress(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error) {
 	s, err := c.Status(ctx)
+	weak := s.Units.Degraded + s.Units.Unavailable - s.Units.Unknown // doubt about a gateway's clients endangers no copy
 	for _, n := range s.Attention {
 		if !n.Reporting && (n.Name == server || server == "" && n.Copies > 0) {
 			return n.Name + " is not reporting yet", false, err
+		} else if !n.Reporting && n.Copies > 0 {
+			weak = s.Units.Degraded + s.Units.Unavailable
 		}
 	}
-	weak := s.Units.Degraded + s.Units.Unavailable
 	return words.Count(weak, "unit") + " still without two current copies", weak == 0 && !s.Stale, err
 }

@@ -95,6 +95,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	a.pipeline = newPipeline(running, newDispatcher(&a.router), func() time.Duration { return time.Duration(a.deadline.Load()) }, cfg.Log)
 	a.pipeline.tasks.Go(func() { a.pipeline.dispatcher.run(running) })
 	a.pipeline.tasks.Go(func() { a.beat(running) })
+	a.pipeline.tasks.Go(func() { a.reportStuck(running) })
 	return a, nil
 }
 

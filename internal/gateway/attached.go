@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ type attached struct {
 	requested map[string]time.Time // by credential's name
 	beating   map[attachment]time.Time
 	questions map[holder]map[wire.Question]chan wire.Life
+	stuck     map[cluster.UnitID]time.Time // when an attach last said so
 }
 
 // holder is an identity that has a volume open.
@@ -37,7 +39,8 @@ type attachment struct {
 }
 
 func newAttached() *attached {
-	return &attached{requested: map[string]time.Time{}, beating: map[attachment]time.Time{}, questions: map[holder]map[wire.Question]chan wire.Life{}}
+	return &attached{requested: map[string]time.Time{}, beating: map[attachment]time.Time{},
+		questions: map[holder]map[wire.Question]chan wire.Life{}, stuck: map[cluster.UnitID]time.Time{}}
 }
 
 func (a *attached) note(name string, now time.Time) {
@@ -49,6 +52,26 @@ func (a *attached) note(name string, now time.Time) {
 func (a *attached) expire() {
 	maps.DeleteFunc(a.requested, func(_ string, last time.Time) bool { return time.Since(last) > attachedFor })
 	maps.DeleteFunc(a.beating, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
+	maps.DeleteFunc(a.stuck, func(_ cluster.UnitID, last time.Time) bool { return time.Since(last) > stuckLasts })
+}
+
+// noteStuck takes an attach's word for units of its own volume. Its requests go from gateway to
+// gateway, and outlive their processes, so none of those need see one wait for long.
+func (a *attached) noteStuck(v *cluster.Volume, units []cluster.UnitID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, id := range units {
+		if id.Volume() == v.ID && id.Index() < v.Units() {
+			a.stuck[id] = time.Now()
+		}
+	}
+}
+
+func (a *attached) stuckUnits() []cluster.UnitID {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expire()
+	return slices.Collect(maps.Keys(a.stuck))
 }
 
 // count returns how many send their requests through this gateway.
@@ -146,6 +169,7 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wir
 		return a, wire.Denied
 	}
 	a.Volume, a.ReadOnly, a.Questions = *v, !write, g.attached.heard(holder{from.Name, v.ID}, &q)
+	g.attached.noteStuck(v, q.Stuck)
 	if write { // as in admitForward
 		g.takeDeposit(v, q.Receipts)
 	}

@@ -21,6 +21,8 @@ const (
 	// leaderWait replaces askNextAfter for a call that must reach the leader, unless the gateway is silent. It
 	// halves with each gateway, since many may be cut off from the leader together.
 	leaderWait = 3 * time.Second
+	// toldAtOnce is how many gateways hear of stuck units at each beat.
+	toldAtOnce = 2
 	// recordEvery bounds how often the log is told of a change of gateway.
 	recordEvery = 10 * time.Second
 )
@@ -49,6 +51,23 @@ func (a *Attachment) beat(ctx context.Context) {
 		if err == nil && from != recorded && time.Since(recordedAt) >= recordEvery {
 			recorded, recordedAt = from, time.Now()
 			a.pipeline.tasks.Go(func() { a.recordGateway(ctx) })
+		}
+	}
+}
+
+// reportStuck tells the gateways of units that stand still, until ctx ends. It tells each in turn,
+// since the managers may not hear the one that has the requests.
+func (a *Attachment) reportStuck(ctx context.Context) {
+	stuck := stuckFlows{}
+	for turn := 0; wait.Sleep(ctx, beatEvery); {
+		units := stuck.find(a.pipeline.dispatcher)
+		for i := 0; i < min(toldAtOnce, len(a.cfg.Gateways)) && len(units) > 0; i, turn = i+1, turn+1 {
+			gateway := a.cfg.Gateways[turn%len(a.cfg.Gateways)].Name
+			a.pipeline.tasks.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, time.Second)
+				defer cancel()
+				_, _ = a.call(ctx, gateway, wire.Attach{Stuck: units})
+			})
 		}
 	}
 }

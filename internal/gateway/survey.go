@@ -71,6 +71,7 @@ func (g *Gateway) status() wire.Status {
 	if found := g.surveyed.Load(); found != nil {
 		status.Survey = *found
 	}
+	status.Survey.Stuck = forSurvey(append(g.attached.stuckUnits(), status.Survey.Stuck...))
 	holders := g.attached.all()
 	for _, e := range g.connections.all() {
 		if e.writer == nil || !e.writer.inLog() {
@@ -117,6 +118,11 @@ func (stuck stuckFlows) find(d *dispatcher) (units []cluster.UnitID) {
 	for _, s := range stuck {
 		units = append(units, s.unit)
 	}
+	return forSurvey(units)
+}
+
+// forSurvey sorts the units in place, and returns as many different ones as a survey holds.
+func forSurvey(units []cluster.UnitID) []cluster.UnitID {
 	slices.Sort(units)
 	units = slices.Compact(units)
 	return units[:min(len(units), wire.MaxSurveyed)]

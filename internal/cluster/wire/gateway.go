@@ -39,6 +39,8 @@ type Attach struct {
 	Answer   *Question `cbor:",omitempty"`
 	// Receipts are for the gateway to keep, as if it had been given them itself.
 	Receipts map[cluster.UnitID]Receipt `cbor:",omitempty"`
+	// Stuck is for the gateway to add to its Survey.
+	Stuck []cluster.UnitID `cbor:",omitempty"`
 }
 
 // Attached answers Attach.

@@ -51,20 +51,22 @@ const (
 	silentGateways
 	doubtfulRoute
 	strandedClient
+	forgottenGateway
 	causes
 )
 
 // Each sentence takes the nodes that the cause names.
 var causeSentences = [causes]string{
-	badDisks:       "No current copy has a disk that works: see %s.",
-	noGateway:      "No gateway is in service: see %s.",
-	noRoute:        "No gateway has a route to %s.",
-	stuck:          "Requests through %s have waited for seconds with no answer.",
-	noLeader:       "No leader is in reach. Clients that are connected may still be served, but none that writes can connect.",
-	silentServers:  "The leader has no reports from %s.",
-	silentGateways: "The leader has no reports from %s, which may have clients.",
-	doubtfulRoute:  "No route to the copy that serves has been found from %s.",
-	strandedClient: "Clients were connected to %s, which nobody reaches, and have not come back through another gateway: reconnect them, or bring that gateway back or remove it.",
+	badDisks:         "No current copy has a disk that works: see %s.",
+	noGateway:        "No gateway is in service: see %s.",
+	noRoute:          "No gateway has a route to %s.",
+	stuck:            "Requests through %s have waited for seconds with no answer.",
+	noLeader:         "No leader is in reach. Clients that are connected may still be served, but none that writes can connect.",
+	silentServers:    "The leader has no reports from %s.",
+	silentGateways:   "The leader has no reports from %s, which may have clients.",
+	doubtfulRoute:    "No route to the copy that serves has been found from %s.",
+	strandedClient:   "Clients were connected to %s, which nobody reaches, and have not come back through another gateway: reconnect them, or bring that gateway back or remove it.",
+	forgottenGateway: "Since it restarted, the leader has had no report from %s, which is down and may have clients: bring that gateway back, or drain or remove it.",
 }
 
 func (c cause) unknown() bool { return c >= noLeader }

@@ -11,7 +11,8 @@ import (
 
 // A gateway that is down may be dead, or may be cut off with its clients and giving
 // them errors. So nobody knows that they are served until they turn up at another.
-// The log lists its plain writers, and its last report the other clients.
+// The log lists its plain writers, and its last report the other clients. A manager that has
+// restarted since has no such report, and so cannot tell which volumes are concerned.
 
 // late reports whether a node has missed a report.
 func (b *Planner) late(n *placement.Node) bool {
@@ -64,6 +65,10 @@ func (b *Planner) findStranded(e *serviceEvidence) {
 			continue
 		}
 		gone[g.ID] = g
+		if last, _ := b.matrix.Latest(g.ID); last == nil && !g.Draining {
+			e.everywhere = firstCause(e.everywhere, forgottenGateway)
+			e.gateways[forgottenGateway] = append(e.gateways[forgottenGateway], g.ID)
+		}
 		for _, u := range b.stranded[g.ID] {
 			e.volumes[u.Volume], named[g.ID] = strandedClient, true
 		}

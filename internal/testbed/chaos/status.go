@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,25 +18,20 @@ import (
 // noticing is how long the managers may take to count a unit that has stopped being served.
 const noticing = 8 * time.Second
 
-// inARow is how many answers of 0, a second apart, are more than an instant.
-const inARow = 3
-
 // statusWatch asks every second what the managers count as unavailable, as an operator's script would.
 type statusWatch struct {
 	cancel   context.CancelFunc
 	watching sync.WaitGroup
 	answers  []statusAnswer
-	managers []string
 }
 
 type statusAnswer struct {
 	asked, answered time.Time
 	volumes         []admin.Volume
-	nodes           []admin.Node
 }
 
 func watchStatus(ctx context.Context, target Target) *statusWatch {
-	w := &statusWatch{managers: target.Fleet().Managers}
+	w := &statusWatch{}
 	ctx, w.cancel = context.WithCancel(ctx)
 	w.watching.Go(func() {
 		for wait.Sleep(ctx, time.Second) {
@@ -46,8 +40,7 @@ func watchStatus(ctx context.Context, target Target) *statusWatch {
 			if err != nil { // a failure misleads nobody
 				continue
 			}
-			nodes, _ := target.Admin().Nodes(ctx)
-			w.answers = append(w.answers, statusAnswer{asked, time.Now(), volumes, nodes})
+			w.answers = append(w.answers, statusAnswer{asked, time.Now(), volumes})
 		}
 	})
 	return w
@@ -59,24 +52,18 @@ func (w *statusWatch) stop() {
 }
 
 // check compares the answers with what the clients saw. A request that ends in EIO has waited
-// for a whole deadline, and late in that wait its volume must not have had 0 units unavailable. A copy that
-// returns for an instant may bring the count to 0 and still save no request, so it takes several answers in a row.
+// for a whole deadline, and late in that wait its volume must never have had 0 units unavailable.
 func (w *statusWatch) check(run *load.Run, stations []workstation, schedule Schedule, began time.Time) (broken error) {
 	w.stop()
 	late := cluster.DefaultSettings().Deadline - noticing
 	for _, station := range stations {
-		zeros := 0
 		for _, a := range w.answers {
-			i := slices.IndexFunc(a.volumes, func(v admin.Volume) bool { return v.Name == station.Volume.Name() })
-			if zeros++; i < 0 || a.volumes[i].Units.Unavailable > 0 {
-				zeros = 0
-			}
 			s := run.Window(a.answered.Add(time.Second), a.asked.Add(late), station.Group)
 			at := a.asked.Sub(began)
-			if a.answered.Sub(a.asked) > time.Second || !errors.Is(s.LastError, nbd.EIO) || station.cutOff(schedule, at) || w.forgotten(station, a, schedule, at) {
+			if a.answered.Sub(a.asked) > time.Second || !errors.Is(s.LastError, nbd.EIO) || station.cutOff(schedule, at) {
 				continue
 			}
-			if zeros >= inARow {
+			if i := slices.IndexFunc(a.volumes, func(v admin.Volume) bool { return v.Name == station.Volume.Name() }); i >= 0 && a.volumes[i].Units.Unavailable == 0 {
 				broken = errors.Join(broken, fmt.Errorf("at %v no unit of %s was counted as unavailable, while %s waited for an EIO", at, station.Volume.Name(), station.Group))
 				break
 			}
@@ -90,14 +77,4 @@ func (w workstation) cutOff(schedule Schedule, at time.Duration) bool {
 	return slices.ContainsFunc(schedule, func(f Fault) bool {
 		return at >= f.At-aftermath && at <= f.At+f.For+aftermath && slices.Contains(slices.Concat(f.Nodes, f.Others), w.Group)
 	})
-}
-
-// forgotten reports whether the workstation only reads, through a gateway that is down, and a
-// manager has restarted. The log lists no readers, so that manager cannot know of this one.
-func (w *statusWatch) forgotten(station workstation, a statusAnswer, schedule Schedule, at time.Duration) bool {
-	down := func(n admin.Node) bool { return n.Name == station.gateway && strings.Contains(n.State, "down") }
-	restart := func(f Fault) bool {
-		return f.At < at && f.Others == nil && f.Kind != Pause && slices.ContainsFunc(f.Nodes, func(n string) bool { return slices.Contains(w.managers, n) })
-	}
-	return station.Depth == readerDepth && slices.ContainsFunc(a.nodes, down) && slices.ContainsFunc(schedule, restart)
 }

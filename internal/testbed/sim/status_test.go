@@ -116,6 +116,39 @@ func TestUnavailableCountsAClientOfALostGateway(t *testing.T) {
 	}
 }
 
+// The log lists no readers, and managers that have restarted have lost the gateway's last report.
+func TestUnavailableIsUnknownIfNoManagerRemembersALostGateway(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.isolate(true, "g1")
+		s.restart(s.named("m")...)
+		s.expectUnavailable(c)
+		s.expectCounted(1, 1, "g1, which is down")
+		s.isolate(false, "g1")
+		time.Sleep(8 * time.Second)
+		s.expectCounted(0, 0, "")
+	})
+}
+
+// The primary and the gateways still get their reports out, but no approval can reach them. Each
+// gateway gives the write back at once, so only the attach knows how long it has waited.
+func TestUnavailableCountsARequestThatIsStuckInAnAttach(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '1')
+		time.Sleep(2 * time.Second)
+		deaf := append(s.named("g"), s.a)
+		s.isolate(true, deaf...)
+		for _, name := range deaf {
+			s.eachManager(func(m string) error { return s.Cut([][2]string{{name, m}}, false) })
+		}
+		startWrite(s, c, '2')
+		time.Sleep(8 * time.Second)
+		s.expectCounted(1, 0, "have waited")
+	})
+}
+
 func TestUnavailableIsUnknownWithoutALeader(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		s.must(s.Stop("m3", true))
