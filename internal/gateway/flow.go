@@ -38,9 +38,9 @@ type flow struct {
 	answered bool
 	// until is when the deadlines of the flow's pieces may pass, at the earliest.
 	until time.Time
-	// earned replaces until for a piece that has had manyAttempts, and is never later. Such a piece is
-	// looking for a route, and one that works for an instant must not restart its whole deadline. So
-	// earned advances only by twice the time for which answers came.
+	// earned replaces until for a piece that has had manyAttempts, or whose peer has long been silent, and is
+	// never later. Such a piece has no route, and one that works for an instant must not restart its whole
+	// deadline. So earned advances only by twice the time for which answers came.
 	earned, movedAt time.Time
 }
 
@@ -140,7 +140,7 @@ func (d *dispatcher) overdue(p *piece, now time.Time) bool {
 		return true
 	case p.to.kind == wire.KindForward && held >= timeout*9/10:
 		return false // that gateway knows better, and gives the piece back if its own deadline passes
-	case p.attempt >= manyAttempts:
+	case p.attempt >= manyAttempts, p.to.peer != nil && p.to.peer.Silent() >= timeout/3:
 		return now.After(p.deadline) && now.After(f.earned)
 	}
 	return now.After(p.deadline) && now.After(f.until)
