@@ -43,6 +43,7 @@ relays. Hours of flapping take seconds only for the policy, against modelled nod
 Since [overload](overload.md), any answer to a unit started its waiting requests' deadlines afresh. Under flapping faults a route returns for an instant,
 serves some requests and misses one that is pausing between tries. The 24 seeds of the ordinary tests never showed it. Now a request that is turned away
 again and again gains only twice the time for which answers came.
+So does one whose server has been silent for a third of the deadline: in seed 50757, an answer that had lain in a cut link came after its server's death, and gave the others 15 s more.
 
 One seed still failed, through the rule that a primary which is finishing old requests earns its others some time: there they were old because of a cut.
 
