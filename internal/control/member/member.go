@@ -76,6 +76,8 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
 	m.leader.Store(new(string))
 	cfg.Link.Learn(cfg.Managers...)
+	stopBorrowing := m.borrowDirectory()
+	defer stopBorrowing()
 
 	joined, err := m.askToJoin(ctx)
 	for errors.Is(err, wire.Stale) && cfg.Inventory != nil {
@@ -102,11 +104,14 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("fetch the placement: %w", err)
 	}
+	borrowed := stopBorrowing()
 	m.apply(first)
+	m.forgetUnlisted(borrowed)
 	link.Answer(cfg.Link, wire.KindWitness, m.witness)
 	link.Answer(cfg.Link, wire.KindSweep, m.sweep)
 	m.tasks.Go(m.follow)
 	m.tasks.Go(m.report)
+	m.tasks.Go(m.knock)
 	return m, nil
 }
 

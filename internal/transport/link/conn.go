@@ -130,6 +130,8 @@ func (c *conn) readFrames() error {
 			err = c.readCall(f)
 		case f.typ == frameReply && !c.accepted:
 			err = c.readReply(f)
+		case f.typ == frameDirectory:
+			err = c.readDirectory(f)
 		default:
 			err = c.readControl(f)
 		}
@@ -179,6 +181,8 @@ func (c *conn) readControl(f prefix) error {
 		if p := c.node.relayPeer(c.remote, name); p != nil {
 			p.sought(c)
 		}
+	case frameWho:
+		c.sendDirectory()
 	case frameOffer:
 		c.node.offered(c.remote, name)
 	default:

@@ -33,6 +33,9 @@ const (
 	frameAck     frameType = 7 // the accepting end is getting bytes, or is holding them back on purpose
 	frameSeek    frameType = 8 // header: a name. Do you reach that node?
 	frameOffer   frameType = 9 // header: a name. I do.
+
+	frameWho       frameType = 10 // Which servers and gateways do you know?
+	frameDirectory frameType = 11 // header: their addresses, in CBOR
 )
 
 const (

@@ -23,7 +23,7 @@ func (r replay) Write(p []byte) (int, error) { return len(p), nil }
 // FuzzFrames feeds each end of a connection whatever a holder of a valid certificate might send.
 func FuzzFrames(f *testing.F) {
 	var all batch
-	for typ := frameHello; typ <= frameOffer+1; typ++ {
+	for typ := frameHello; typ <= frameDirectory+1; typ++ {
 		var one batch
 		one.add(typ, uint8(wire.KindIO), 1, []byte("s1"), padding(5))
 		f.Add(one.plain, true)

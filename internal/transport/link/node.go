@@ -74,6 +74,8 @@ type Node struct {
 	haste    haste
 	warnings *rate.Limiter
 
+	directories chan []byte // an answer for AskAround
+
 	guesses, seeks, detours, idleHandshakes budget
 	steppedAt                               atomic.Int64 // when an attempt at a detour last got a step further
 	detouredAt, exploredAt                  atomic.Int64 // when one last succeeded, and when explore last ran
@@ -103,6 +105,7 @@ func New(c Config) *Node {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.outbox.procs, n.outbox.kick = c.Procs, make(chan struct{}, 1)
+	n.directories = make(chan []byte, 1)
 	n.monitor.kick = make(chan struct{}, 1)
 	n.ticker.timer = time.NewTimer(never)
 	n.spawn(func() { n.outbox.run(n.ctx.Done()) })

@@ -61,9 +61,12 @@ func (p *Peer) sought(by *conn) {
 		if len(p.seekers) < maxSeekers && !slices.Contains(p.seekers, by) {
 			p.seekers = append(p.seekers, by)
 		}
-		p.seekUntil, p.check = p.clock+seekFor, true
+		p.testDirect()
 	})
 }
+
+// testDirect probes the direct link, and dials it for up to seekFor if need be.
+func (p *Peer) testDirect() { p.seekUntil, p.check = p.clock+seekFor, true }
 
 func (p *Peer) makeOffers() {
 	if p.clock < p.seekUntil {
