@@ -40,6 +40,24 @@ Guesses are paid for in handshakes, of which a node in the full fleet earns thre
 - A leader that had just lost its quorum logged an approval. It lay uncommitted for 12 s, and took effect under the next cut, which
   had that copy out of reach. The leader now confirms its quorum first. `TestOnePatternAfterAnother` found this in 1 of 1,008.
 
+## Starting under a cut
+
+The patterns above were all laid over running nodes. The outside check restarted a gateway that was cut from the managers, and it never
+joined: it knew only their addresses, so it had no relay to try.
+
+- **Store the addresses.** Not built. A gateway has no disk, and a stored list goes stale.
+- **Take a node that dials in as a relay.** Not built. That gives one relay, and nothing to a node whose only neighbour is a follower.
+- **Borrow a neighbour's whole directory**, over any connection, after 1 s without joining. Built, with two frames. The node then finds routes as a running one does.
+
+Borrowing alone failed where the only neighbour has the same role and the node had been away for 10 s: nobody dialled it. So nodes also
+knock at those of their own role that are down, at most eight every 2 s.
+
+Without borrowing, 21 of 40 patterns of `TestRestartsUnderSteadyPatterns` failed. With it none of 500 did, and the slowest join took 12.5 s.
+On a lab a join took 1.1 to 2.4 s, and in a simulated 120 × 24 fleet 1.1 to 2.3 s.
+
+The test at first restarted managers under any pattern, and 3 of 40 failed. In each, too few managers were left running to lead and another was out of reach,
+so the restarted ones rightly would not vote. It now restarts managers only where paths join them all.
+
 ## Wrong guesses
 
 Asking at first made 40 nodes worse, up to 25 failures of 36, and three rounds of changes to budgets and to whom a node looks for did not
@@ -48,6 +66,8 @@ Those three changes were kept, and not measured one by one afterwards.
 
 ## What is not promised
 
+- Nobody can dial a node whose address the log lacks, so a new or moved node must reach some manager directly.
+- Managers do not borrow. One knows only the relays in the part of its log that it knows to be committed, and with an empty disk none.
 - After an earlier pattern, a gateway that cannot reach the managers acts on what it last heard: it may be fenced, or not know
   which copy is current. The test of two patterns does not judge it.
 - An approval that is being weighed when the network changes may suit only the old pattern. That test gives it 400 ms to commit
