@@ -49,6 +49,9 @@ func (a *app) printUnits(units []admin.Unit, all bool) {
 
 func unitState(u admin.Unit) string {
 	var states []string
+	if u.Unavailable && !u.Unknown { // with no leader all are unknown, which would bury the units in known trouble
+		states = append(states, "unavailable")
+	}
 	switch {
 	case u.Lost:
 		states = append(states, "no current copy")

@@ -19,7 +19,7 @@ func (s *Service) handleQuestions() {
 	inspect(s, opVolumes, listVolumes)
 	inspect(s, opVolume, showVolume)
 	handle(s, opUsage, s.usage)
-	view(s, opPlacement, listUnits)
+	inspect(s, opPlacement, listUnits)
 	view(s, opDecisions, listDecisions)
 	view(s, opExplain, explain)
 	view(s, opSettings, listSettings)
@@ -99,7 +99,8 @@ func describeVolume(state *placement.State, v cluster.Volume, service policy.Ser
 		Readers: list(v.Readers), Writers: list(v.Writers), Units: counts, Ownership: describeOwnership(state, v.ID)}
 }
 
-func listUnits(state *placement.State, n named) ([]Unit, error) {
+func listUnits(e evidence, n named) ([]Unit, error) {
+	state, service := e.State, e.judgement().Service
 	volumes, total := state.Volumes(), state.Counts().Units
 	if n.Name != "" {
 		v, err := findVolume(state, n.Name)
@@ -111,7 +112,9 @@ func listUnits(state *placement.State, n named) ([]Unit, error) {
 	units := make([]Unit, 0, total)
 	for _, v := range volumes {
 		for _, u := range state.UnitsOf(v.ID) {
-			units = append(units, describeUnit(state, &u.Unit))
+			unit := describeUnit(state, &u.Unit)
+			unit.Unavailable, unit.Unknown = service.Of(u)
+			units = append(units, unit)
 		}
 	}
 	return units, nil

@@ -211,6 +211,9 @@ type Unit struct {
 	// Leaving is the one of Copies that MovingTo will replace.
 	Leaving string `json:"leaving,omitempty"`
 	Paused  bool   `json:"paused,omitempty"`
+	// Unavailable and Unknown say how UnitCounts counts the unit now. A decision's changes leave them out.
+	Unavailable bool `json:"unavailable,omitempty"`
+	Unknown     bool `json:"unknown,omitempty"`
 }
 
 // Decision is one epoch of the log.

@@ -32,6 +32,9 @@ func TestPowerCutWithMachinesThatStayAway(t *testing.T) {
 	s = r.await("one way out", func(s admin.Status) bool {
 		return len(s.Waits) == 1 && s.Waits[0].For == dead && s.Waits[0].Units == s.Units.Unavailable && len(s.Verdicts) > 0
 	})
+	if listed := strings.Count(string(r.causeway("placement")), "unavailable"); listed != s.Waits[0].Units {
+		t.Errorf("placement lists %d units as unavailable, but %d wait", listed, s.Waits[0].Units)
+	}
 	r.do(strings.TrimPrefix(s.Waits[0].Command, "causeway ") + " --yes")
 	r.must(r.connect(0, "a").Read(make([]byte, 16<<20), 0))
 	r.await("two copies of every unit", func(s admin.Status) bool { return !s.Stale && s.Units.Unavailable+s.Units.Degraded == 0 })
