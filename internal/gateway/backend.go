@@ -110,6 +110,7 @@ func (g *Gateway) Open(ctx context.Context, name string, client frontend.ClientI
 	}
 	e := &guarded{export: g.pipeline.newExport(*v, w, client.Session, false), g: g, who: who}
 	g.connections.change(func() { g.connections.open[e] = struct{}{} })
+	g.member.Report() // or a cut within the second would strand this client unseen
 	return e, nil
 }
 

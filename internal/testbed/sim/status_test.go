@@ -116,6 +116,17 @@ func TestUnavailableCountsAClientOfALostGateway(t *testing.T) {
 	}
 }
 
+func TestUnavailableCountsAReaderThatConnectedJustBeforeTheCut(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		time.Sleep(2 * time.Second)
+		c := s.connect("w1", "g1")
+		time.Sleep(20 * time.Millisecond)
+		s.isolate(true, "g1")
+		s.expectUnavailable(c)
+		s.expectCounted(1, 1, "connected to g1")
+	})
+}
+
 // The log lists no readers, and managers that have restarted have lost the gateway's last report.
 func TestUnavailableIsUnknownIfNoManagerRemembersALostGateway(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
