@@ -89,6 +89,33 @@ This time every machine ran a probe of its own pauses, its neighbours' datagrams
 - **After everything restarted, one gateway had most of the clients.** `bench load` takes the first gateway that accepts, and stays. That one sent
   twice its former packets and another a tenth, and some clients fell 23 s behind. Nothing moves a plain NBD client to an idler gateway.
 
+## After store format 2, catalogs and owners
+
+These had met power loss only in the simulation. We deployed `dfbefa1` on 13 one-core machines (3 managers, 6 servers in 3 racks, 2 gateways and
+2 workstations), upgraded it to `82554ea`, and made the last run at `847dfc7`. `bench load --mix hostile --check full` sent 366,000 requests at 560 a second.
+A separate NBD client logged 214,000 more against its own model of each block, half of them through `attach`, while `status` was sampled every second.
+**No acknowledged write was lost, and no answer was wrong.** As before, these machines keep direct writes through a loss. Each row was run once.
+
+| test | result |
+| --- | --- |
+| The changelog's upgrade, with 960 MiB written. All servers lost power three times in their first 7 s, on disks slowed to 60 operations a second. | Every byte read back. Writes were served 13 s after the stop began, copies and losses included, and within a second of the last start. On the two servers that we examined, one loss came before `boots` was rewritten, and one left a `catalog.tmp`. |
+| Power loss under load: one server 6 times, a rack 4, all servers 9, everything 5. Some came during recovery, and the last 8 on disks slowed to 600 operations a second. | No operator was needed. The only failed requests were on connections to gateways that lost power. `attach` failed none, and went on 3 to 5 s after everything had started. |
+| A rival workstation tried two owned volumes 217 times during those losses. | It always got a read-only export, and `EPERM`. |
+| An owner lost power while cut from its gateway, so its connections stayed open in silence. | The rival stayed read-only. The owner could write after 2.0 s, by plain NBD or a fresh `attach`, and at once through an `attach` that still had its writer file. |
+| Everything lost power, and one server was destroyed. | `status` named only `node disk-lost`, for 76 of 228 units. It counted 8 in each of the logging client's volumes, and exactly those gave `EIO`. The command released them in about a second, and the rebuild took 6 s. `unavailable` fell to 4 at once, and to 0 after 6 s. |
+| Only the other managers could reach the leader, for 75 s. Meanwhile a server lost power. | The leader stayed. `status`, a new volume, a new owner and the rebuild of 98 units all worked, and the longest stall was 0.37 s. |
+| One disk was capped at 10 operations and 1 MiB a second, with `rebuild-after` at 45 s. | No request failed, but see below. |
+
+- **A crawling disk halved throughput for 30 s before anything went round it.** It kept finishing syncs, so it was not hung. Requests took up to 3.5 s, and
+  `bench load` fell 30 s behind. `status` counted up to 6 units as unavailable, but blamed no server. Then it stalled, its partners went on alone, and the backlog
+  cleared in 5 s. We did not change this.
+- **The same disk then went in and out of `disk-hung`,** for 2 to 24 s at a time. Each finished sync restarts the wait for `rebuild-after`, so its stale copies were rebuilt on time
+  or waited for their cooldown, as `status` said, but 39 idle units kept their current copies there. When they were read, the server was marked down for 2 s; we did not find out why.
+  `node drain` moved the last 21 in 2 s. The runbook now says to drain such a disk. A wait that decays instead of restarting would do it unasked; we did not try one, since those copies were whole.
+- **`volume show` counted 8 unavailable units, and listed all of them as `ok`.** It and `placement` now mark them (847dfc7).
+- **Our own client hung for good when its gateway lost power.** All its requests had been received, so it sent nothing that could draw a reset, and it had no TCP keep-alive.
+  It stayed the owner, and could write when it was started again. The deployment guide now warns of this.
+
 ## The runs in full
 
 The machines are virtual, with AMD EPYC cores on shared hosts. Their speeds differ by up to a factor of 2, and vary
