@@ -63,7 +63,7 @@ type Planner struct {
 // New returns the planner of a leader that was elected in term no later than now, and has
 // applied every entry of earlier terms. Times are on the matrix's clock.
 func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Planner {
-	return &Planner{
+	b := &Planner{
 		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now, troubled: now,
 		faults:   map[verdict.Key]*fault{},
 		swapDebt: map[cluster.UnitID]time.Duration{},
@@ -72,6 +72,8 @@ func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *
 		measures: map[cluster.NodeID]*measurement{},
 		balance:  balance{moved: map[cluster.UnitID]int{}},
 	}
+	b.watchStranded() // Status may come before the first Step
+	return b
 }
 
 // Prepare fills in a command's Stamp and Hints. Every command passes through

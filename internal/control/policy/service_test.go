@@ -37,6 +37,19 @@ func TestServiceFollowsTheGatewaysSurveys(t *testing.T) {
 	}
 }
 
+func TestANewLeaderCountsStrandedClientsBeforeItsFirstStep(t *testing.T) {
+	w := newWorld(t, 1, 2, 2, 3)
+	w.volume("a", 4)
+	g := w.nodes[w.gateways[0]]
+	g.status.Survey.Users = []wire.User{{Volume: w.state.VolumeNamed("a").ID, Client: 1}}
+	w.run(2 * time.Second)
+	g.dead = true
+	w.run(10 * time.Second)
+	if got := New(w.state, w.matrix, w.term+1, w.now).Status().Service; got.Unknown != 4 {
+		t.Errorf("%d units are unknown, want 4: %+v", got.Unknown, got.Outages)
+	}
+}
+
 // BenchmarkService times the count of unavailable units at 400 × 120 with 9,000 volumes and 396,000 units.
 func BenchmarkService(b *testing.B) {
 	w := newWorld(b, 1, 20, 400, 120)
