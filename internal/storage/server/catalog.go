@@ -134,14 +134,13 @@ func (s *Server) saveCatalog(fsys disk.FS) {
 	for pause := catalogPause; ; wait.Sleep(s.ctx, pause) {
 		select {
 		case <-s.ctx.Done():
+			if len(s.catalog.dirty) > 0 {
+				_ = s.writeCatalog(fsys) // a failure loses no more than a crash would
+			}
 			return
 		case <-s.catalog.dirty:
 		}
-		saved := s.catalog.snapshot(s)
-		if s.ctx.Err() != nil { // a server that has retired lists no units
-			return
-		}
-		err := disk.WriteFile(fsys, catalogFile, seal(saved))
+		err := s.writeCatalog(fsys)
 		if err == nil {
 			pause = catalogPause
 			continue
@@ -152,6 +151,14 @@ func (s *Server) saveCatalog(fsys disk.FS) {
 		pause = min(2*pause, time.Minute)
 		wait.Signal(s.catalog.dirty)
 	}
+}
+
+func (s *Server) writeCatalog(fsys disk.FS) error {
+	saved := s.catalog.snapshot(s)
+	if s.replaced.Load() { // a server that has retired lists no units
+		return nil
+	}
+	return disk.WriteFile(fsys, catalogFile, seal(saved))
 }
 
 // inventory lists what the disk holds, for managers that have lost their log.

@@ -73,8 +73,10 @@ func TestUnavailableCountsIdleUnits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tell(t, admin.NewVolume{}, func(s *story) {
 				c.cut(s, true)
-				if c.unavailable > 0 {
+				if c.because == "disk" { // an idle disk is found hung only by its next probe
 					time.Sleep(20 * time.Second)
+				} else if c.unavailable > 0 {
+					time.Sleep(8 * time.Second)
 				}
 				if c.unknown < 0 { // whether they are down depends on the verdict
 					c.unknown = s.status().Units.Unknown
