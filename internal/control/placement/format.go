@@ -7,8 +7,9 @@ import (
 )
 
 // Format is the version of the commands and snapshots that are written. Earlier
-// ones are read as they are: 2 added gaps and Overtake, and 3 owners and the trash.
-const Format = 3
+// ones are read as they are: 2 added gaps and Overtake, 3 owners and the trash,
+// and 4 tags, outdated clients and the rule that a move keeps the last good copy.
+const Format = 4
 
 func encode(v any) []byte { return append([]byte{Format}, wire.Marshal(v)...) }
 
