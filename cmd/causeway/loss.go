@@ -18,6 +18,8 @@ type copyChoice struct {
 	act        func(*admin.Client, context.Context, string, []admin.Risk) (admin.Done, error)
 	// Each sentence takes the server's name, and the last two a description of the units as well.
 	none, warning, done string
+	// advice, if set, comes before the risks.
+	advice string
 	// quiet leaves out what serving the copies would lose.
 	quiet bool
 }
@@ -36,8 +38,11 @@ func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
 			return fmt.Errorf(choice.none, name)
 		}
 		var details []string
+		if choice.advice != "" {
+			details = append(details, choice.advice)
+		}
 		if !choice.quiet {
-			details = riskLines(risks)
+			details = append(details, riskLines(risks)...)
 		}
 		if err := a.confirm(ctx, yes, fmt.Sprintf(choice.warning, name, describeRisks(risks)), details...); err != nil {
 			return err
@@ -67,6 +72,7 @@ func (a *app) nodeUseAside() *cobra.Command {
 		list: (*admin.Client).Aside, act: (*admin.Client).UseAside,
 		none:    noneAside,
 		warning: "this takes %[2]s back to what %[1]s set aside",
+		advice:  "Other units stay as they are. To look without changing the mix, shut out writers first: see docs/runbook.md#compare-a-copy-that-was-set-aside",
 		done:    "%s now serves its copies of %s. Those that served until now are set aside: see `causeway status`.",
 	})
 }

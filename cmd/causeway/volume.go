@@ -131,22 +131,3 @@ func (a *app) volumeResize() *cobra.Command {
 	sizeFlag(cmd, &size, "size", "the new size")
 	return cmd
 }
-
-func (a *app) volumeAccess() *cobra.Command {
-	var readers, writers []string
-	var open bool
-	cmd := a.operate("access NAME", "Replace both lists of who may read and who may write a volume", cobra.ExactArgs(1),
-		func(ctx context.Context, c *admin.Client, args []string) error {
-			if open == (len(readers)+len(writers) > 0) {
-				return errors.New("say who may use the volume: give --writers and --readers, or else --open for every admitted client")
-			}
-			v, err := c.SetAccess(ctx, args[0], readers, writers)
-			if err != nil {
-				return err
-			}
-			return a.emit(v, func() { a.printf("Access to %s: %s.\n", v.Name, describeAccess(v)) })
-		})
-	accessFlags(cmd, &readers, &writers)
-	cmd.Flags().BoolVar(&open, "open", false, "empty both lists, so that every client that a gateway admits may write")
-	return cmd
-}

@@ -11,7 +11,7 @@ import (
 )
 
 func (a *app) volumeRelease() *cobra.Command {
-	var yes, noBar bool
+	var yes, noBar, force bool
 	cmd := a.operate("release NAME", "Take a volume from its owner, and bar that identity from writing to it", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			v, err := c.Volume(ctx, args[0])
@@ -19,7 +19,10 @@ func (a *app) volumeRelease() *cobra.Command {
 				return err
 			}
 			from := some(writersOf(v))
-			if from == "" {
+			if from == "" { // an earlier release may not have reached every server
+				if err := a.checkFence(ctx, c, v.Name, force); err != nil {
+					return err
+				}
 				return a.emit(v, func() { a.printf("Nobody owns %s, so there was nothing to release.\n", v.Name) })
 			}
 			loss := fmt.Sprintf("this takes volume %s from %s: if it is still mounted there, what has not been written yet is lost", v.Name, from)
@@ -30,8 +33,13 @@ func (a *app) volumeRelease() *cobra.Command {
 			if err := a.confirm(ctx, yes, loss, details...); err != nil {
 				return err
 			}
-			if v, err = c.ReleaseVolume(ctx, v, noBar); err != nil {
+			if v, err = c.ReleaseVolume(ctx, v, admin.Releasing{NoBar: noBar, Force: force}); err != nil {
 				return err
+			}
+			if force {
+				if err := a.checkFence(ctx, c, v.Name, force); err != nil {
+					return err
+				}
 			}
 			return a.emit(v, func() {
 				a.printf("Released %s from %s.\n", v.Name, from)
@@ -39,7 +47,22 @@ func (a *app) volumeRelease() *cobra.Command {
 			})
 		})
 	cmd.Flags().BoolVar(&noBar, "no-bar", false, "let the old owner write again; only if it is known to have unmounted the volume")
+	cmd.Flags().BoolVar(&force, "force", false, "go ahead though some servers are out of reach, and may go on taking the old owner's writes")
 	return yesFlag(cmd, &yes)
+}
+
+// checkFence fails, or with force warns, while a server may still take the writes of a volume's earlier writers.
+func (a *app) checkFence(ctx context.Context, c *admin.Client, volume string, force bool) error {
+	servers, err := c.Unfenced(ctx, volume)
+	if err != nil || len(servers) == 0 {
+		return err
+	}
+	risk := fmt.Sprintf("%s may still take writes to %s from an earlier owner", some(servers), volume)
+	if !force {
+		return fmt.Errorf("%s: bring those servers back in reach, or stop that workstation and add --force", risk)
+	}
+	a.notef("Warning: %s. Stop that workstation before another mounts the volume.\n", risk)
+	return nil
 }
 
 func (a *app) volumeReadmit() *cobra.Command {

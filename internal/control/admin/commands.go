@@ -25,8 +25,12 @@ func (s *Service) handleCommands() {
 	changeVolume(s, opResizeVolume, func(r resize) cmd {
 		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
 	})
-	changeVolume(s, opSetAccess, func(a access) cmd {
-		return cmd{SetAccess: &placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers}}
+	changeVolume(s, opSetAccess, func(a Access) cmd {
+		return cmd{SetAccess: &placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers, Careful: !a.Force}}
+	})
+	changeVolume(s, opEditAccess, func(e AccessEdit) cmd {
+		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove}
+		return cmd{SetAccess: &placement.SetAccess{Name: e.Name, Edit: edit, Careful: !e.Force}}
 	})
 
 	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
@@ -57,15 +61,19 @@ func commit[Args any](s *Service, o op[Args, Done], word func(Args) placement.Co
 }
 
 func changeVolume[Args any](s *Service, o op[Args, Volume], word func(Args) placement.Command) {
-	handle(s, o, func(ctx context.Context, c Call, args Args) (v Volume, err error) {
-		result, err := s.commitForGateways(ctx, c, word(args))
-		if err == nil {
-			s.manager.Inspect(func(e manager.Evidence) {
-				v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.judgement().Service)
-			})
-		}
-		return v, err
+	handle(s, o, func(ctx context.Context, c Call, args Args) (Volume, error) {
+		return s.commitVolume(ctx, c, word(args))
 	})
+}
+
+func (s *Service) commitVolume(ctx context.Context, c Call, cmd placement.Command) (v Volume, err error) {
+	result, err := s.commitForGateways(ctx, c, cmd)
+	if err == nil {
+		s.manager.Inspect(func(e manager.Evidence) {
+			v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.judgement().Service)
+		})
+	}
+	return v, err
 }
 
 func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (placement.Result, error) {

@@ -37,7 +37,8 @@ var (
 
 	opCreateVolume    = op[NewVolume, Volume]{"create-volume", command}
 	opResizeVolume    = op[resize, Volume]{"resize-volume", command}
-	opSetAccess       = op[access, Volume]{"set-access", command}
+	opSetAccess       = op[Access, Volume]{"set-access", command}
+	opEditAccess      = op[AccessEdit, Volume]{"edit-access", command}
 	opDrain           = op[toggle, Done]{"drain", command}
 	opRemove          = op[named, Done]{"remove", command}
 	opMaintenance     = op[toggle, Done]{"maintenance", command}
@@ -66,11 +67,6 @@ type (
 	resize struct {
 		Name string `json:"name"`
 		Size int64  `json:"size"`
-	}
-	access struct {
-		Name    string   `json:"name"`
-		Readers []string `json:"readers"`
-		Writers []string `json:"writers"`
 	}
 	restoration struct {
 		Gone []string `json:"gone"`
@@ -160,11 +156,6 @@ func (c *Client) CreateVolume(ctx context.Context, v NewVolume) (Volume, error) 
 // once every reachable gateway knows.
 func (c *Client) ResizeVolume(ctx context.Context, name string, size int64) (Volume, error) {
 	return do(ctx, c, opResizeVolume, resize{name, size})
-}
-
-// SetAccess replaces a volume's lists of who may read and who may write.
-func (c *Client) SetAccess(ctx context.Context, name string, readers, writers []string) (Volume, error) {
-	return do(ctx, c, opSetAccess, access{name, readers, writers})
 }
 
 // Drain starts or stops the draining of a server or gateway. It does not wait for it.

@@ -26,32 +26,12 @@ type Ownership struct {
 	Barred []string `json:"barred"`
 }
 
-type (
-	release struct {
-		Name  string `json:"name"`
-		Owner string `json:"owner"`
-		NoBar bool   `json:"no_bar"`
-	}
-	readmission struct {
-		Name     string `json:"name"`
-		Identity string `json:"identity"`
-	}
-)
-
-var (
-	opReleaseVolume = op[release, Volume]{"release-volume", command}
-	opReadmit       = op[readmission, Volume]{"readmit", command}
-)
-
-// ReleaseVolume takes a volume from its owner, or from all the writers of a
-// shared one, and bars them unless noBar. It is refused if v's owner has changed since.
-func (c *Client) ReleaseVolume(ctx context.Context, v Volume, noBar bool) (Volume, error) {
-	r := release{Name: v.Name, NoBar: noBar}
-	if v.Owner != nil {
-		r.Owner = v.Owner.Identity
-	}
-	return do(ctx, c, opReleaseVolume, r)
+type readmission struct {
+	Name     string `json:"name"`
+	Identity string `json:"identity"`
 }
+
+var opReadmit = op[readmission, Volume]{"readmit", command}
 
 // Readmit lets an identity that a release barred write to the volume again.
 func (c *Client) Readmit(ctx context.Context, volume, identity string) (Volume, error) {
@@ -59,9 +39,8 @@ func (c *Client) Readmit(ctx context.Context, volume, identity string) (Volume, 
 }
 
 func (s *Service) handleOwners() {
-	changeVolume(s, opReleaseVolume, func(r release) placement.Command {
-		return placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar}}
-	})
+	handle(s, opReleaseVolume, s.releaseVolume)
+	handle(s, opUnfenced, s.unfenced)
 	changeVolume(s, opReadmit, func(r readmission) placement.Command {
 		return placement.Command{Readmit: &placement.Readmit{Name: r.Name, Identity: r.Identity}}
 	})

@@ -190,12 +190,6 @@ type ResizeVolume struct {
 	Size int64
 }
 
-// SetAccess replaces a volume's access lists.
-type SetAccess struct {
-	Name             string
-	Readers, Writers []string
-}
-
 // Confirmed is what the operator agreed to lose. A command that would lose anything else is refused.
 type Confirmed struct {
 	Volume cluster.VolumeID // for TrashVolume and DeleteVolume

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
-	"net/netip"
 	"regexp"
 	"slices"
 
@@ -146,36 +145,6 @@ func (t *txn) resizeVolume(c *ResizeVolume) error {
 		return err
 	}
 	t.decideVolume(v, ActionResize, fact.Fact{Kind: fact.Grew})
-	return nil
-}
-
-func checkAccess(lists ...[]string) error {
-	for _, list := range lists {
-		if len(list) > maxAccess {
-			return fmt.Errorf("an access list may have %d entries: name networks instead of single clients", maxAccess)
-		}
-		for _, entry := range list {
-			if _, err := netip.ParseAddr(entry); err == nil {
-				return fmt.Errorf("%q is an address: give it as a network, with /32 or /128", entry)
-			}
-			if _, err := netip.ParsePrefix(entry); err != nil && !clientName.MatchString(entry) {
-				return fmt.Errorf("%q is neither a certificate's name nor a network: give one such as edit-7 or 10.1.0.0/16", entry)
-			}
-		}
-	}
-	return nil
-}
-
-func (t *txn) setAccess(c *SetAccess) error {
-	v, err := t.volume(c.Name)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(v.needsSizes(), checkAccess(c.Readers, c.Writers)); err != nil {
-		return err
-	}
-	v.Readers, v.Writers = c.Readers, c.Writers
-	t.decideVolume(v, ActionAccess, fact.Fact{Kind: fact.AccessSet, Names: v.Writers, Others: v.Readers})
 	return nil
 }
 

@@ -1,7 +1,10 @@
 package server
 
 import (
+	"context"
+
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
@@ -30,6 +33,10 @@ func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
 		return fence.(*cluster.Fence)
 	}
 	return &noFence
+}
+
+func (s *Server) answerFence(_ context.Context, _ cluster.Identity, id cluster.VolumeID) (cluster.Generation, wire.Code) {
+	return host{s}.Fence(id).Horizon, wire.OK
 }
 
 func (s *Server) learnFences(d *cluster.Delta) {

@@ -125,7 +125,7 @@ func TestAReleaseIsRefusedOnceTheVolumeHasChangedHands(t *testing.T) {
 	first.Disconnect(t.Context())
 	second := r.connectFrom(colourist, 0, "v")
 	r.must(second.Write(stamp("colourist", 0), 0))
-	if _, err := r.Admin.ReleaseVolume(t.Context(), confirmed, false); err == nil || !strings.Contains(err.Error(), "changed hands") {
+	if _, err := r.Admin.ReleaseVolume(t.Context(), confirmed, admin.Releasing{}); err == nil || !strings.Contains(err.Error(), "changed hands") {
 		t.Errorf("the release gave %v", err)
 	}
 	r.must(second.Write(stamp("colourist", 1), 0))

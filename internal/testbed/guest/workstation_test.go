@@ -108,8 +108,12 @@ func (d *day) secondMount() {
 	for _, v := range volumes {
 		d.intrude(d.edit2, v, v.device())
 	}
-	d.edit2.sh(d.each("view"), "ls /mnt/masters /mnt/rushes", d.each("disconnect"))
-	d.editing()
+	d.stopEditing()
+	d.edit1.sh(d.each("checkpoint"))
+	d.edit2.sh(d.each("disconnect", "connect", "view"))
+	d.check(d.edit2) // the viewer has every synced file
+	d.edit2.sh(d.each("disconnect"))
+	d.edit(d.edit1)
 
 	for _, v := range volumes {
 		target := "$GATEWAY $OPTIONS"

@@ -49,7 +49,7 @@ func (s *story) volume() admin.Volume {
 
 func (s *story) release(noBar bool) {
 	s.Helper()
-	_, err := s.Admin().ReleaseVolume(s.Context(), s.volume(), noBar)
+	_, err := s.Admin().ReleaseVolume(s.Context(), s.volume(), admin.Releasing{NoBar: noBar})
 	s.must(err)
 	time.Sleep(time.Second)
 }

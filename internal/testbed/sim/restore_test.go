@@ -109,7 +109,7 @@ func TestARestoreBringsVolumesBackExactly(t *testing.T) {
 		blocks := map[int64]byte{0: 'a', 3 * mib: 'b', 7 * mib: 'c'}
 		s.create(admin.NewVolume{Name: "new", Size: 20*mib + 512, UnitSize: 2 * mib, Shared: true})
 		s.create(admin.NewVolume{Name: "unwritten", Size: 5 * mib, Readers: []string{"10.0.0.0/8"}})
-		_, err := api.SetAccess(ctx, "unwritten", []string{"edit1"}, []string{"edit2"})
+		_, err := api.SetAccess(ctx, admin.Access{Name: "unwritten", Readers: []string{"edit1"}, Writers: []string{"edit2"}})
 		s.must(err)
 		_, err = api.ResizeVolume(ctx, "v", 17*mib)
 		s.must(err)
@@ -171,7 +171,7 @@ func TestARestoreServesNothingThatNoDiskDescribes(t *testing.T) {
 		restore(true)
 		s.finishRestore()
 		api, ctx, name := s.Admin(), s.Context(), "recovered-3"
-		if _, err := api.SetAccess(ctx, name, nil, nil); err == nil {
+		if _, err := api.SetAccess(ctx, admin.Access{Name: name}); err == nil {
 			s.Fatal("a volume of unknown sizes was opened to clients")
 		}
 		if _, err := s.tryToOpen(name); err == nil || !slices.ContainsFunc(s.status().Waits, func(w admin.Wait) bool { return strings.Contains(w.Command, "recover "+name) }) {
@@ -184,7 +184,7 @@ func TestARestoreServesNothingThatNoDiskDescribes(t *testing.T) {
 		}
 		_, err = api.RecoverVolume(ctx, admin.Recovery{Name: name, As: "new", Size: 10 * mib, UnitSize: 2 * mib})
 		s.must(err)
-		_, err = api.SetAccess(ctx, "new", nil, nil)
+		_, err = api.SetAccess(ctx, admin.Access{Name: "new"})
 		s.must(err)
 		blocks[9*mib] = 0
 		s.expectIn("new", blocks)

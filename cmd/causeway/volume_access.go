@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"causeway/internal/control/admin"
+)
+
+func (a *app) volumeAccess() *cobra.Command {
+	var lists admin.Access
+	var edit admin.AccessEdit
+	var open, force bool
+	cmd := a.operate("access NAME", "Say who may read and who may write a volume", cobra.ExactArgs(1),
+		func(ctx context.Context, c *admin.Client, args []string) (err error) {
+			lists.Name, lists.Force = args[0], force
+			edit.Name, edit.Force = args[0], force
+			replaces := len(lists.Readers)+len(lists.Writers) > 0
+			edits := len(edit.AddReaders)+len(edit.AddWriters)+len(edit.Remove) > 0
+			var v admin.Volume
+			switch {
+			case edits && !replaces && !open:
+				v, err = c.EditAccess(ctx, edit)
+			case !edits && replaces != open:
+				v, err = c.SetAccess(ctx, lists)
+			default:
+				err = errors.New("say who may use the volume in one way: --writers and --readers replace both lists, " +
+					"--add-writer, --add-reader and --remove change one entry, and --open lets in every admitted client")
+			}
+			if err != nil {
+				return err
+			}
+			return a.emit(v, func() { a.printf("Access to %s: %s.\n", v.Name, describeAccess(v)) })
+		})
+	accessFlags(cmd, &lists.Readers, &lists.Writers)
+	cmd.Flags().StringSliceVar(&edit.AddReaders, "add-reader", nil, "let this `identity` only read, and keep the other entries")
+	cmd.Flags().StringSliceVar(&edit.AddWriters, "add-writer", nil, "let this `identity` read and write, and keep the other entries")
+	cmd.Flags().StringSliceVar(&edit.Remove, "remove", nil, "take this `identity` off its list")
+	cmd.Flags().BoolVar(&open, "open", false, "empty both lists, so that every client that a gateway admits may write")
+	cmd.Flags().BoolVar(&force, "force", false, "go ahead even if that cuts off a connected writer, which loses what it has not yet written")
+	return cmd
+}

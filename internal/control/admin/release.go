@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// An operator releases a volume in order to mount it elsewhere. The old owner may be cut off with
+// some of the volume's servers, which would go on acknowledging its writes. So a release starts only
+// if those servers answer, and succeeds only once each of them has the fence.
+
+// fenceWait is how long the servers have for each of those two steps. It is
+// long enough for the units of a server that has just died to go on without it.
+const fenceWait = 5 * time.Second
+
+// Releasing says how to release a volume.
+type Releasing struct {
+	// NoBar lets the old owner write again.
+	NoBar bool `json:"no_bar"`
+	// Force does not wait for the volume's servers.
+	Force bool `json:"force"`
+}
+
+type release struct {
+	Name  string `json:"name"`
+	Owner string `json:"owner"`
+	Releasing
+}
+
+var (
+	opReleaseVolume = op[release, Volume]{"release-volume", command}
+	opUnfenced      = op[named, []string]{"unfenced", question}
+)
+
+// ReleaseVolume takes a volume from its owner, or from all the writers of a shared one,
+// and returns once no unit takes their writes. It is refused if v's owner has changed since.
+func (c *Client) ReleaseVolume(ctx context.Context, v Volume, how Releasing) (Volume, error) {
+	r := release{Name: v.Name, Releasing: how}
+	if v.Owner != nil {
+		r.Owner = v.Owner.Identity
+	}
+	return do(ctx, c, opReleaseVolume, r)
+}
+
+// Unfenced returns the servers that may still take writes from a volume's earlier writers.
+func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) {
+	return do(ctx, c, opUnfenced, named{volume})
+}
+
+func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
+	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar}}
+	id, before := s.ownership(r.Name)
+	if r.Force || id == 0 {
+		return s.commitVolume(ctx, c, cmd)
+	}
+	// If the writers are gone, this may be the repeat of a call that took effect, and must not say that nothing was done.
+	meant := func(w cluster.Writer) bool { return r.Owner == "" || r.Owner == w.Identity }
+	if before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant) {
+		if away := s.awaitFence(ctx, id, 0); len(away) > 0 {
+			return Volume{}, fmt.Errorf("%s cannot be reached, and could go on taking the old owner's writes to %s, so nothing was done: "+
+				"bring those servers back, or stop that workstation and add --force", someOf(away), r.Name)
+		}
+	}
+	v, err := s.commitVolume(ctx, c, cmd)
+	if err != nil {
+		return Volume{}, err
+	}
+	if behind, _ := s.unfenced(ctx, c, named{r.Name}); len(behind) > 0 {
+		return Volume{}, errorf(Unavailable, "the release of %s has not reached %s, where the old owner may still write: do not mount it elsewhere until this command succeeds",
+			r.Name, someOf(behind))
+	}
+	return v, nil
+}
+
+func (s *Service) unfenced(ctx context.Context, _ Call, n named) ([]string, error) {
+	id, o := s.ownership(n.Name)
+	switch {
+	case id == 0:
+		return nil, errorf(NotFound, "there is no volume %q: `causeway volume list` shows them", n.Name)
+	case o.Required == 0:
+		return []string{}, nil
+	}
+	return list(s.awaitFence(ctx, id, o.Required)), nil
+}
+
+// ownership returns a zero ID if there is no such volume.
+func (s *Service) ownership(volume string) (id cluster.VolumeID, o placement.Ownership) {
+	s.manager.View(func(state *placement.State) {
+		if v := state.VolumeNamed(volume); v != nil {
+			id, o = v.ID, state.Ownership(v.ID)
+		}
+	})
+	return id, o
+}
+
+func (s *Service) awaitFence(ctx context.Context, id cluster.VolumeID, horizon cluster.Generation) []string {
+	ctx, cancel := context.WithTimeout(ctx, fenceWait)
+	defer cancel()
+	return s.manager.AwaitFence(ctx, id, horizon)
+}
+
+func someOf(names []string) string { return words.Some(first(names), len(names)) }

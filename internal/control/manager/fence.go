@@ -1,0 +1,72 @@
+package manager
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// fencePoll is how often AwaitFence looks again.
+const fencePoll = 50 * time.Millisecond
+
+// AwaitFence waits until every server that could acknowledge a write to the volume has said
+// that its fence has reached the horizon. If ctx ends first, it returns those that have not.
+func (m *Manager) AwaitFence(ctx context.Context, id cluster.VolumeID, horizon cluster.Generation) []string {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asked := map[string]bool{}
+	var fenced sync.Map
+	for {
+		var behind []string
+		for _, name := range m.acknowledgers(id) {
+			if !asked[name] {
+				asked[name] = true
+				asking.Go(func() { fenced.Store(name, m.askFence(ctx, name, id, horizon)) })
+			}
+			if has, _ := fenced.Load(name); has != true {
+				behind = append(behind, name)
+			}
+		}
+		if len(behind) == 0 || !wait.Sleep(ctx, fencePoll) {
+			return behind
+		}
+	}
+}
+
+func (m *Manager) askFence(ctx context.Context, server string, id cluster.VolumeID, horizon cluster.Generation) bool {
+	for {
+		has, err := link.Ask[cluster.VolumeID, cluster.Generation](ctx, m.cfg.Link.Peer(server, link.Main), wire.KindFence, id)
+		if err == nil && has >= horizon {
+			return true
+		}
+		if !wait.Sleep(ctx, fencePoll) {
+			return false
+		}
+	}
+}
+
+// acknowledgers returns the servers with a current copy of one of the volume's units, and those
+// that are up and may be getting one. Any other must hear from the log before it can serve.
+func (m *Manager) acknowledgers(id cluster.VolumeID) []string {
+	names := map[string]bool{}
+	m.View(func(s *placement.State) {
+		for _, u := range s.UnitsOf(id) {
+			for _, holder := range []cluster.NodeID{u.Primary, u.Secondary, u.Target} {
+				if n := s.Node(holder); n != nil && (u.Current(holder) || !n.Down) {
+					names[n.Name] = true
+				}
+			}
+		}
+	})
+	return slices.Sorted(maps.Keys(names))
+}
