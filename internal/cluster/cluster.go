@@ -82,6 +82,8 @@ type Node struct {
 	// Joined is the epoch at which the node's running process joined. The log
 	// takes a server's requests only from that process.
 	Joined Epoch
+	// Boot is that process.
+	Boot Nonce
 	// Down is set while a committed verdict says that nobody reaches the node.
 	Down bool
 	// Failed is set from a server's report that its disk has stopped, until it next joins.
@@ -243,6 +245,8 @@ type Delta struct {
 	DeletedVolumes []VolumeID
 	// Described goes only to servers: the volumes of the units that they hold, to keep on disk.
 	Described []Description `cbor:",omitempty"`
+	// Destroyed goes only to servers, to keep on disk, and only if Full. DeletedVolumes adds to it.
+	Destroyed *Destroyed `cbor:",omitempty"`
 	// Fences goes only to servers. One never takes the place of a higher one.
 	Fences map[VolumeID]Fence `cbor:",omitempty"`
 }

@@ -19,9 +19,24 @@ type Catalog struct {
 	Revoked  cluster.Revocations
 	// Servers names all the cluster's servers.
 	Servers []string `cbor:",omitempty"`
-	// Volumes are those of which it holds a unit, or did until they were deleted.
+	// Volumes are those of which it holds a unit.
 	Volumes []Described `cbor:",omitempty"`
+	// Processes and Destroyed are nil in a catalog of version 1, whose Volumes has its latest deletions instead.
+	Processes []Process          `cbor:",omitempty"`
+	Destroyed *cluster.Destroyed `cbor:",omitempty"`
 }
+
+// Process is what the log last said of a server's running process.
+type Process struct {
+	_ struct{} `cbor:",toarray"`
+
+	Server string
+	Boot   cluster.Nonce
+	Down   bool
+}
+
+// ProcessOf returns a server's Process.
+func ProcessOf(n *cluster.Node) Process { return Process{Server: n.Name, Boot: n.Boot, Down: n.Down} }
 
 // Described is a volume as it was at one epoch.
 type Described struct {

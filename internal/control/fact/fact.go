@@ -93,6 +93,7 @@ const (
 	OneCopyFound          Kind = "one-copy-found"
 	DeletedButStored      Kind = "deleted-but-stored"
 	StaysDeleted          Kind = "stays-deleted"
+	OldDiskInRestore      Kind = "old-disk-in-restore"
 	BackAsDescribed       Kind = "back-as-described"
 	GrewAsDescribed       Kind = "grew-as-described"
 	StaysInTrash          Kind = "stays-in-trash"

@@ -19,6 +19,12 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 		ctx := context.Background()
 		a, id := f.create("a", 3).Volume.ID, f.nodes["s1"].Joined().Cluster
 		backup, _ := f.leader().Backup()
+		var starts []cluster.Nonce // so that no disk is old
+		f.leader().View(func(s *placement.State) {
+			for _, n := range s.Nodes() {
+				starts = append(starts, n.Boot)
+			}
+		})
 		f.crashAll()
 		for name := range f.disks {
 			f.disks[name] = disk.NewMem(1)
@@ -44,7 +50,7 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 		var joining sync.WaitGroup
 		for i, held := range holdings {
 			joining.Go(func() {
-				if err := f.join(serverAddress(i), wire.Join{Cluster: id, Seen: 500}, held); err != nil {
+				if err := f.join(serverAddress(i), wire.Join{Cluster: id, Seen: 500, Earlier: starts}, held); err != nil {
 					t.Error(err)
 				}
 			})

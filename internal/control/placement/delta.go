@@ -63,6 +63,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		c = s.history.since(since, id, server)
 	}
 
+	if d.Full && server {
+		d.Destroyed = s.destroyed()
+	}
 	if c.settings {
 		settings := s.p.Settings
 		d.Settings = &settings

@@ -14,8 +14,7 @@ type Node struct {
 	DiskLost bool
 	// Reracked is set once a server has changed its rack, which the others on its machine must then follow.
 	Reracked bool `cbor:",omitempty"`
-	// Boot is the running process. Over lists processes known to have ended.
-	Boot cluster.Nonce
+	// Over lists processes known to have ended.
 	Over []cluster.Nonce
 	// Folder is the running process's wire.Join.Folder.
 	Folder uint64 `cbor:",omitempty"`

@@ -25,6 +25,8 @@ import (
 //   - Each disk has a catalog of what the log last told its server. That says which
 //     servers to wait for, what became of the volumes, and which copies were stale.
 //     A unit whose newest copy is known to lack writes waits for an operator.
+//   - The catalogs also name each server's last start. A disk that lacks it was put back, and may have
+//     been a unit's only copy since. Neither it nor a server that was down then shows that a unit is whole.
 //   - Units that nothing describes get a volume, so that none is deleted. It is not
 //     served until an operator has stated its sizes.
 //   - Epochs, generations and volume IDs skip past any that the lost log gave out.
@@ -106,10 +108,10 @@ func (s *State) Unheard(servers []Inventory) []cluster.NodeID {
 	return ids
 }
 
-// Awaited names the servers whose disks are not among the inventories: those of
-// the backup, and those added since that the catalog, if any, has heard of.
+// Awaited names the servers whose disks are not among the inventories: those of the
+// backup, with the additions and removals that the catalog, if any, has heard of.
 func (s *State) Awaited(servers []Inventory, catalog *wire.Catalog) []string {
-	names := s.Names(s.Unheard(servers))
+	names := slices.DeleteFunc(s.Names(s.Unheard(servers)), func(name string) bool { return s.removedSince(catalog, name) })
 	if catalog == nil || s.Knows(catalog.Epoch) {
 		return names
 	}
@@ -135,11 +137,14 @@ type restoration struct {
 	before  *State
 	catalog *wire.Catalog
 	anyGone bool
+	// anyOld is set if some server's disk was put back to before its last start.
+	anyOld bool
 
 	copies     map[cluster.UnitID][]found
 	hasCatalog map[cluster.NodeID]bool
-	deleted    map[cluster.VolumeID]bool
-	notes      []fact.Fact
+	// deleted has the volumes that the lost log destroyed, and emptied those that only this one did.
+	deleted, emptied map[cluster.VolumeID]bool
+	notes            []fact.Fact
 }
 
 func (r *restoration) note(f fact.Fact) { r.notes = append(r.notes, f) }
@@ -152,9 +157,17 @@ func (t *txn) rebuild(c *Rebuild) error {
 	if err != nil {
 		return err
 	}
-	gone := t.Unheard(servers)
+	var gone []cluster.NodeID
+	for _, id := range t.Unheard(servers) {
+		if n := t.Node(id); t.removedSince(c.Catalog, n.Name) {
+			n.Removed = true
+		} else {
+			gone = append(gone, id)
+		}
+	}
 	r := &restoration{txn: t, before: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
-		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{}, deleted: map[cluster.VolumeID]bool{}}
+		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{},
+		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{}}
 	for _, in := range servers {
 		for _, h := range in.Holdings {
 			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)
@@ -228,9 +241,15 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 		n.Address = cluster.Address{Identity: in.From, Rack: in.Join.Rack, Addr: in.Join.Addr}
 		n.Joined, n.Boot, n.Capacity = r.p.Epoch, in.Join.Boot, max(0, in.Join.Capacity)
 		r.hasCatalog[n.ID] = in.Catalog != nil
+		last := r.lastProcess(n.Name)
+		old := last.Boot != 0 && last.Boot != in.Join.Boot && !slices.Contains(in.Join.Earlier, last.Boot)
+		if old {
+			r.anyOld = true
+			r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
+		}
 		for _, h := range in.Holdings {
 			if h.Head != (cluster.Head{}) || !h.Empty || h.Standing != nil {
-				c := found{server: n.ID, Holding: h}
+				c := found{server: n.ID, Holding: h, outOfTouch: old || last.Down}
 				c.leftOut = leftOut && c.heard() < r.before.p.Restored // or else the server was added since
 				r.copies[h.Unit] = append(r.copies[h.Unit], c)
 			}
@@ -239,6 +258,18 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 	for _, c := range r.copies {
 		slices.SortStableFunc(c, newestFirst)
 	}
+}
+
+// lastProcess returns what the log last said of a server's process, or the zero value.
+func (r *restoration) lastProcess(server string) wire.Process {
+	if r.catalog == nil {
+		return wire.Process{}
+	}
+	i := slices.IndexFunc(r.catalog.Processes, func(p wire.Process) bool { return p.Server == server })
+	if i < 0 {
+		return wire.Process{}
+	}
+	return r.catalog.Processes[i]
 }
 
 // restoreRules takes the settings and revocations that came after the backup.

@@ -15,6 +15,8 @@ type found struct {
 	wire.Holding
 	// leftOut is set if an earlier restore did not see this disk.
 	leftOut bool
+	// outOfTouch is set if the disk was put back or its server was down, so that it may not have heard that it is stale.
+	outOfTouch bool
 }
 
 // current reports whether the copy last heard that it had every write, or cannot say.
@@ -126,7 +128,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
 		if n := r.Node(id); n != nil && u.Current(id) && n.DiskLost {
 			vanished = true
-		} else if n != nil && u.Current(id) {
+		} else if n != nil && u.Current(id) && !n.Removed {
 			here = append(here, id)
 		}
 	}
@@ -135,11 +137,13 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return len(copies) == 0 && vanished && len(here) == 0 || behind && (len(copies) > 0 || vanished)
 	case behind || r.deleted[u.ID.Volume()]:
 		return true
+	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && !c.outOfTouch && c.heard() >= best.heard() }):
+		return true
 	case len(copies) == 0:
-		// It was never written, unless it was on servers that are gone. A disk with
+		// It was never written, unless it was deleted or is on servers that are gone. A disk with
 		// no catalog does not list an unwritten unit, so there the backup's word stands.
 		unlisted := slices.ContainsFunc(here, func(id cluster.NodeID) bool { return !r.hasCatalog[id] })
-		return len(u.Aside) > 0 || r.anyGone && !unlisted
+		return len(u.Aside) > 0 || r.anyGone && !unlisted || r.emptied[u.ID.Volume()]
 	case r.reborn(u) && !r.before.Knows(best.Head.Epoch):
 		return true
 	}
@@ -155,7 +159,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 		choices = append(choices, r.Node(c.server))
 	}
 	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
-		if n := r.Node(id); n != nil && !n.DiskLost {
+		if n := r.Node(id); n != nil && !n.DiskLost && !n.Removed {
 			choices = append(choices, n)
 		}
 	}

@@ -14,26 +14,6 @@ import (
 // recoveredReader keeps a recovered volume closed: its access lists are not known.
 const recoveredReader = "nobody-until-set"
 
-// MergeCatalogs returns the newest of all that the servers' disks remember of this cluster's log.
-func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
-	merged, volumes := &wire.Catalog{}, map[cluster.VolumeID]wire.Described{}
-	for _, in := range servers {
-		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
-			continue
-		}
-		if in.Catalog.Epoch > merged.Epoch {
-			*merged = *in.Catalog
-		}
-		for _, v := range in.Catalog.Volumes {
-			if v.At > volumes[v.ID].At {
-				volumes[v.ID] = v
-			}
-		}
-	}
-	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
-	return merged
-}
-
 // reborn reports whether a unit was made after the log lost its end. The lost
 // history may have given the same ID to a unit of another volume.
 func (r *restoration) reborn(u *Unit) bool {
@@ -63,6 +43,7 @@ func (r *restoration) restoreVolumes() {
 	if r.catalog != nil {
 		for _, d := range r.catalog.Volumes {
 			if known(d.ID) || !r.before.Knows(d.At) { // an old log may since have emptied it from the trash
+				r.emptied[d.ID] = !known(d.ID) && r.catalog.Processes != nil
 				r.restoreDescribed(d, reach[d.ID] != nil && reach[d.ID].stored)
 			}
 		}

@@ -68,6 +68,7 @@ var sentences = map[fact.Kind]string{
 	fact.OneCopyFound:          `Only one copy was found of {{count .Count "unit"}}, in {{some .Names}}. Nothing shows that it lacks a write, but it would if it was out of reach while a server that is now gone wrote alone.`,
 	fact.DeletedButStored:      "Volume {{.Name}} was deleted after the backup, but some of its data is left. It serves nothing: delete it again.",
 	fact.StaysDeleted:          "Volume {{.Name}} was deleted after the backup, and stays deleted.",
+	fact.OldDiskInRestore:      "{{.Name}} has a disk from before its last start, so a unit is served only if another server is known to have a current copy.",
 	fact.BackAsDescribed:       "Volume {{.Name}} was created after the backup, and is back as the servers describe it: {{size .Size}} in units of {{size .UnitSize}}.",
 	fact.GrewAsDescribed:       "Volume {{.Name}} grew after the backup, to {{size .Size}}.",
 	fact.StaysInTrash:          "Volume {{.Name}} was deleted after the backup, and is in the trash.",

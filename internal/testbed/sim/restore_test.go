@@ -264,3 +264,125 @@ func TestARestoreRemembersAnAcceptedLoss(t *testing.T) {
 		s.expectIn("v", map[int64]byte{0: '1', 15 * mib: '1'})
 	})
 }
+
+// One of the volume's servers hears of its end only from a full delta, and the other never does.
+func TestARestoreRevivesNoVolumeThatWasDestroyedInItsServersAbsence(t *testing.T) {
+	for name, written := range map[string]bool{"unwritten": false, "written": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, oneUnit, func(s *story) {
+				if written {
+					s.writeTo("v", map[int64]byte{0: '1'})
+				}
+				restore := s.backUp()
+				s.must(s.kill(s.a))
+				s.must(s.kill(s.b))
+				s.deleteVolume("v", true)
+				s.must(s.Start(s.a))
+				time.Sleep(2 * time.Second)
+				restore(true)
+				s.finishRestore()
+				if written { // b still has data, which only an operator may delete
+					s.expectIn("v", map[int64]byte{0: failing})
+					return
+				}
+				volumes, err := s.Admin().Volumes(s.Context())
+				if s.must(err); len(volumes) > 0 {
+					s.Errorf("%s is back", volumes[0].Name)
+				}
+			})
+		})
+	}
+}
+
+// b dies, and a writes alone. Its disk is then put back to before those writes.
+func TestARestoreRefusesAnOnlyCopysOldDisk(t *testing.T) {
+	for name, backUpFirst := range map[string]bool{"the backup knows its last start": false, "the catalogs do": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{Size: mib, Shared: true}, func(s *story) {
+				restore := s.backUp()
+				s.writeTo("v", map[int64]byte{0: '1'})
+				s.must(s.kill(s.b))
+				s.writeTo("v", map[int64]byte{0: '2'})
+				putBack, err := s.CopyDisk(s.a)
+				s.must(err)
+				s.restart(s.a)
+				time.Sleep(5 * time.Second)
+				if !backUpFirst {
+					restore = s.backUp()
+				}
+				s.writeTo("v", map[int64]byte{0: '3'})
+				s.must(s.Stop(s.a, true))
+				s.must(putBack())
+				restore(true)
+				s.finishRestore()
+				s.expectIn("v", map[int64]byte{0: failing})
+				s.acceptLoss(s.a)
+				s.expectIn("v", map[int64]byte{0: '2'})
+			})
+		})
+	}
+}
+
+// Its partner was in touch to the end, so nothing waits.
+func TestARestoreServesThePartnerOfAnOldDisk(t *testing.T) {
+	tell(t, admin.NewVolume{Size: mib, Shared: true}, func(s *story) {
+		restore := s.backUp()
+		s.writeTo("v", map[int64]byte{0: '1'})
+		putBack, err := s.CopyDisk(s.a)
+		s.must(err)
+		s.restart(s.a)
+		s.writeTo("v", map[int64]byte{0: '2'})
+		s.whole()
+		s.must(s.Stop(s.a, true))
+		s.must(putBack())
+		restore(true)
+		s.finishRestore()
+		s.expectIn("v", map[int64]byte{0: '2'})
+	})
+}
+
+// The disk is of its server's last start, so only the gateway, which has run on, knows better.
+func TestARestoreHeedsAGatewaysReceipt(t *testing.T) {
+	tell(t, admin.NewVolume{Size: mib, Shared: true}, func(s *story) {
+		backup, err := s.Admin().Backup(s.Context())
+		s.must(err)
+		s.must(s.kill(s.b))
+		s.writeTo("v", map[int64]byte{0: '1'})
+		putBack, err := s.CopyDisk(s.a)
+		s.must(err)
+		s.writeTo("v", map[int64]byte{0: '2'})
+		stopped := append(s.named("m"), s.named("s")...)
+		for _, name := range stopped {
+			s.must(s.Stop(name, true))
+		}
+		s.must(putBack())
+		s.eachManager(s.Wipe)
+		s.must(manager.Restore(s.Disk("m1"), s.managers, backup.Data))
+		for _, name := range stopped {
+			s.must(s.Start(name))
+		}
+		time.Sleep(15 * time.Second)
+		s.finishRestore()
+		s.expectIn("v", map[int64]byte{0: failing})
+	})
+}
+
+func TestARestoreDoesNotWaitForAServerThatWasRemoved(t *testing.T) {
+	tell(t, oneUnit, func(s *story) {
+		s.writeTo("v", map[int64]byte{0: '1'})
+		restore := s.backUp()
+		_, err := s.Admin().Drain(s.Context(), s.a, true)
+		s.must(err)
+		s.await("the move", func() bool { return !slices.Contains(s.unit().Copies, s.a) })
+		s.command(placement.Command{Remove: s.a})
+		restore(true, s.a)
+		s.finishRestore()
+		s.whole()
+		s.expectIn("v", map[int64]byte{0: '1'})
+		s.View(func(state *placement.State) {
+			if state.Named(s.a) != nil {
+				s.Errorf("%s is back", s.a)
+			}
+		})
+	})
+}

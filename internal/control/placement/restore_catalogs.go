@@ -1,0 +1,85 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// MergeCatalogs returns the newest of all that the servers' disks remember of this cluster's log.
+func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
+	merged, volumes := &wire.Catalog{}, map[cluster.VolumeID]wire.Described{}
+	ahead := &wire.Catalog{} // the newest of those that know something that this state does not
+	for _, in := range servers {
+		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
+			continue
+		}
+		if in.Catalog.Epoch > merged.Epoch {
+			*merged = *in.Catalog
+		}
+		if in.Catalog.Epoch > ahead.Epoch && in.Catalog.Destroyed != nil && !s.Knows(in.Catalog.Epoch) {
+			ahead = in.Catalog
+		}
+		for _, v := range in.Catalog.Volumes {
+			if v.At > volumes[v.ID].At {
+				volumes[v.ID] = v
+			}
+		}
+	}
+	if ahead.Destroyed != nil {
+		s.markDestroyed(volumes, ahead)
+	}
+	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
+	merged.Destroyed = nil
+	if s.Knows(merged.Epoch) {
+		merged.Processes = nil
+		for _, n := range s.p.Nodes {
+			if n.Role == cluster.Server && !n.Removed {
+				merged.Processes = append(merged.Processes, wire.ProcessOf(&n.Node))
+			}
+		}
+	}
+	return merged
+}
+
+// markDestroyed marks the volumes, of this state's and of those described, that a catalog knows to be gone.
+// Every server hears of every deletion, so one catalog speaks for the whole cluster.
+func (s *State) markDestroyed(volumes map[cluster.VolumeID]wire.Described, c *wire.Catalog) {
+	mark := func(id cluster.VolumeID) {
+		if c.Destroyed.Has(id) && volumes[id].At < c.Epoch {
+			volumes[id] = wire.Described{Description: cluster.Description{Volume: cluster.Volume{ID: id}}, At: c.Epoch, Gone: true}
+		}
+	}
+	for id, v := range volumes {
+		if v.At >= c.Destroyed.Restored {
+			mark(id)
+		}
+	}
+	for _, v := range s.p.Volumes {
+		mark(v.ID)
+	}
+}
+
+// destroyed lists every volume ID that has been given out and is not in use.
+func (s *State) destroyed() *cluster.Destroyed {
+	d, next := &cluster.Destroyed{Restored: s.p.Restored}, cluster.VolumeID(1)
+	for _, v := range s.p.Volumes {
+		if v.ID > next {
+			d.Spans = append(d.Spans, cluster.VolumeSpan{First: next, Last: v.ID - 1})
+		}
+		next = v.ID + 1
+	}
+	if s.p.LastVolume >= next {
+		d.Spans = append(d.Spans, cluster.VolumeSpan{First: next, Last: s.p.LastVolume})
+	}
+	return d
+}
+
+// removedSince reports whether a catalog shows that a server was removed after this state's end.
+// After a fork it cannot: the server may have been given units in the history that the catalog lacks.
+func (s *State) removedSince(c *wire.Catalog, name string) bool {
+	return c != nil && c.Processes != nil && s.p.Forked == 0 && !s.Knows(c.Epoch) && !slices.Contains(c.Servers, name)
+}
