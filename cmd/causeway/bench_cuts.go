@@ -22,20 +22,22 @@ func benchCutsCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cuts",
 		Short: "Measure the longest stall that each kind of fault causes",
-		Long: "Each trial starts a throwaway lab of 3 managers, 6 servers and 3 gateways with default settings, and sends each gateway\n" +
+		Long: "Each trial starts a throwaway lab with default settings, by default of 6 servers and 3 gateways, and sends each gateway\n" +
 			"checked video-sized and small skewed I/O, in an open loop at half the lab's measured peak. It then starts a fault, ends it\n" +
 			"after the verdict and its reactions, and waits until nothing is left of it. Latency counts from when a request was due.\n" +
-			"A row shows the worst of its trials. Labs run side by side, each with its clients on its own share of the cores.\n" +
+			"A row's median is held to its goal, and its worst trial to its limit. A trial within 10 ms of the control with its number\n" +
+			"meets both. Labs run side by side, each with its clients on its own share of the cores.\n" +
 			"It fails on an error, a wrong answer or a lab that does not recover. A missed target is only printed.\n\n" +
 			"Rows: " + strings.Join(bench.CutRows(), ", ") + ".",
-		Example: "  causeway bench cuts --rows control,link,server-killed --trials 3",
-		Args:    cobra.ExactArgs(0),
+		Example: "  causeway bench cuts --rows control,link,server-killed --trials 3 --against ./causeway-old\n" +
+			"  causeway bench cuts --rows control,storm --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --iops 4800",
+		Args: cobra.ExactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			played := 0
-			config.Played = func(row string, t bench.Trial) {
-				played++
-				a.notef("%d/%d %s #%d (%s): %.0f ms at %.2f s; healed at %.1f s, calm at %.1f s %s\n",
-					played, len(config.Rows)*config.Trials, row, t.Number, t.Fault, t.Stall, t.StallAt, t.HealedAt, t.CalmAt, t.Failure)
+			config.Played = func(row, binary string, t bench.Trial) {
+				if binary == config.Against {
+					row += " (other build)"
+				}
+				a.notef("%s #%d (%s): %.0f ms at %.2f s; healed at %.1f s, calm at %.1f s %s\n", row, t.Number, t.Fault, t.Stall, t.StallAt, t.HealedAt, t.CalmAt, t.Failure)
 			}
 			result, err := bench.Cuts(cmd.Context(), config)
 			if err != nil {
@@ -59,9 +61,16 @@ func benchCutsCommand(a *app) *cobra.Command {
 	flags.IntVar(&config.First, "first", 0, "the first trial's `number`, which picks its victims and seeds its load")
 	flags.IntVar(&config.Labs, "labs", max(1, runtime.NumCPU()/coresPerLab), "how many labs run side by side")
 	flags.Float64Var(&config.IOPS, "iops", 0, "each lab's requests a second (default: half the measured peak)")
+	flags.StringVar(&config.Against, "against", "", "another causeway `program`, whose nodes play every trial too")
+	flags.IntVar(&config.Racks, "racks", 3, "racks in each lab")
+	flags.IntVar(&config.Servers, "servers", 6, "servers in each lab")
+	flags.IntVar(&config.Gateways, "gateways", 3, "gateways in each lab, each with one client and its volume")
+	flags.Int64Var(&config.Units, "units", 12, "units in each volume")
+	flags.BoolVar(&config.Small, "small", false, "send only 4 KiB requests")
+	flags.BoolVar(&config.Reuse, "reuse", false, "play all rows of a trial in one lab, in the order given")
 	flags.StringToStringVar(&config.Settings, "set", nil, "cluster settings to change, as `name=value`")
 	flags.StringVar(&config.Logs, "logs", "", "`folder` to keep the nodes' logs in, for each trial that misses its goal")
-	sizeFlag(cmd, &config.VolumeSize, "size", "the size of each of a lab's three volumes")
+	sizeFlag(cmd, &config.VolumeSize, "size", "the size of each volume")
 	scratchFlag(cmd, &config.Scratch)
 	cmd.AddCommand(benchTrialCommand(a), &cobra.Command{
 		Use: "hog", Hidden: true, Args: cobra.ExactArgs(0),
@@ -82,7 +91,7 @@ func benchTrialCommand(a *app) *cobra.Command {
 			if err := json.Unmarshal([]byte(args[0]), &spec); err != nil {
 				return fmt.Errorf("that is no trial (%w): run `causeway bench cuts`", err)
 			}
-			result, err := bench.RunTrial(cmd.Context(), spec)
+			result, err := bench.RunTrials(cmd.Context(), spec)
 			if err != nil {
 				return err
 			}
@@ -98,19 +107,35 @@ func printCuts(a *app, result bench.CutsResult) {
 	}
 	a.printf(".\n\n")
 	w := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintln(w, "FAULT\tWORST ms\tits slowest sync\tmedian\tgoal\tlimit\terrors\tmoved\tone copy s\tthroughput\tdegraded writes\tre-sent\tverdicts\tRESULT")
-	for _, r := range result.Rows {
+	other := func(int) string { return "" }
+	heading := ""
+	if result.Against != nil {
+		heading = "other build\t"
+		other = func(i int) string {
+			r := result.Against[i]
+			if r.Result == bench.Failed {
+				return fmt.Sprintf("%.0f, %.0f %s\t", r.Median, r.Worst.Stall, r.Result)
+			}
+			return fmt.Sprintf("%.0f, %.0f\t", r.Median, r.Worst.Stall)
+		}
+	}
+	_, _ = fmt.Fprintln(w, "FAULT\tMEDIAN, WORST ms\t"+heading+"goal, limit\tslowest sync\terrors\tmoved\tone copy s\tthroughput\tdegraded writes\tre-sent\thandshakes\tverdicts\tRESULT")
+	for i, r := range result.Rows {
 		t := r.Worst
-		targets, kept := fmt.Sprintf("%.0f\t%.0f", r.Goal, r.Limit), fmt.Sprintf("%.0f%%", t.Kept)
+		targets, kept := fmt.Sprintf("%.0f, %.0f", r.Goal, r.Limit), fmt.Sprintf("%.0f%%", t.Kept)
 		if r.Limit == 0 {
-			targets, kept = "-\t-", "-"
+			targets, kept = "-", "-"
 		}
 		errors := fmt.Sprint(t.Errors)
 		if t.Refused > 0 {
 			errors += fmt.Sprintf(" (%d EIO)", t.Refused)
 		}
-		_, _ = fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f\t%s\t%s\t%s\t%.1f\t%s\t%d\t%.2f%%\t%s\t%s\n", r.Name, t.Stall, t.SlowestSync, r.Median, targets, errors,
-			formatSize(t.BytesMoved), t.OneCopy, kept, t.DegradedWrites, t.Resent, strings.Join(t.Verdicts, ","), r.Result)
+		verdicts := strings.Join(t.Verdicts, ",")
+		if t.FalseDowns > 0 {
+			verdicts += fmt.Sprintf(" (%d false)", t.FalseDowns)
+		}
+		_, _ = fmt.Fprintf(w, "%s\t%.0f, %.0f\t%s%s\t%.0f\t%s\t%s\t%.1f\t%s\t%d\t%.2f%%\t%d\t%s\t%s\n", r.Name, r.Median, t.Stall, other(i), targets, t.SlowestSync, errors,
+			formatSize(t.BytesMoved), t.OneCopy, kept, t.DegradedWrites, t.Resent, t.Handshakes, verdicts, r.Result)
 	}
 	_ = w.Flush()
 }

@@ -95,11 +95,14 @@ func (c *Cluster) Await(ctx context.Context, limit time.Duration, what string, o
 		if s, err := c.Admin.Status(ctx); err == nil && !s.Stale && ok(s) {
 			return s, nil
 		}
-		if err := Sleep(ctx, pollEvery); err != nil {
+		if err := Sleep(ctx, c.pollGap()); err != nil {
 			return admin.Status{}, err
 		}
 	}
 }
+
+// pollGap grows with the lab, whose status and metrics cost more to ask for.
+func (c *Cluster) pollGap() time.Duration { return pollEvery * time.Duration(1+len(c.Gateways)/12) }
 
 // Calm reports whether no fault stands, and every unit is at rest with two copies.
 func Calm(s admin.Status) bool {

@@ -25,9 +25,13 @@ type CutsConfig struct {
 	Labs int
 	// IOPS is each lab's load. Zero means half of the measured peak.
 	IOPS float64
+	// Against, if set, is another build, whose nodes play every trial too, in turn with this one's.
+	Against string
+	// Reuse plays all rows of a trial in one lab, which saves starting and filling a large one for each.
+	Reuse bool
 	TrialOptions
-	// Played, if set, is told of each trial as it ends, one at a time.
-	Played func(row string, t Trial)
+	// Played, if set, is told of each trial as it ends, one at a time, and of the build that played it.
+	Played func(row, binary string, t Trial)
 }
 
 // CutsResult is the stall table.
@@ -39,12 +43,14 @@ type CutsResult struct {
 	PeakMiBps float64  `json:"peak_mib_per_s"`
 	IOPS      float64  `json:"iops"`
 	Rows      []CutRow `json:"rows"`
+	// Against has the same rows for the other build.
+	Against []CutRow `json:"against,omitempty"`
 }
 
 // CutRow is one row of the stall table.
 type CutRow struct {
 	Name string `json:"name"`
-	// Goal and Limit are zero where latency is not judged.
+	// Goal is for the median, and Limit for the worst. They are zero where latency is not judged.
 	Goal   float64 `json:"goal_ms"`
 	Limit  float64 `json:"limit_ms"`
 	Median float64 `json:"median_stall_ms"`
@@ -66,39 +72,50 @@ const (
 
 const leastKept, mostResent = 90, 1 // percent
 
-func (r row) judge(t Trial) string {
+// judge holds a trial, or the worst of a row's, to the limit, and the row's median stall to the goal.
+func (r row) judge(t Trial, median float64) string {
 	switch {
 	case t.Failure != "" || t.Errors > 0:
 		return Failed
-	case r.healthy && (len(t.Verdicts) > 0 || t.DegradedWrites > 0 || t.Resent >= mostResent):
+	case t.FalseDowns > 0 || r.healthy && (len(t.Verdicts) > 0 || t.DegradedWrites > 0 || t.Resent >= mostResent):
 		return missed
-	case r.saturate:
+	case r.healthy:
 		return metGoal
 	case t.Stall > milliseconds(r.limit) || t.Kept < leastKept && !r.strands:
 		return missed
-	case t.Stall > milliseconds(r.goal):
+	case median > milliseconds(r.goal):
 		return withinLimit
 	}
 	return metGoal
 }
 
-func (r row) summarize(trials []Trial) CutRow {
+// summarize makes a row of its trials. The controls, if any were played, are in the same order.
+func (r row) summarize(trials, controls []Trial) CutRow {
 	sorted := slices.SortedFunc(slices.Values(trials), func(a, b Trial) int { return cmp.Compare(a.Stall, b.Stall) })
 	w := sorted[len(sorted)-1]
-	w.Errors, w.Refused, w.Verdicts = 0, 0, []string{}
-	for _, t := range trials {
+	w.Errors, w.Refused, w.FalseDowns, w.Verdicts = 0, 0, 0, []string{}
+	felt := make([]float64, len(trials))
+	for i, t := range trials {
 		w.Errors += t.Errors
 		w.Refused += t.Refused
+		w.FalseDowns += t.FalseDowns
 		w.Verdicts = append(w.Verdicts, t.Verdicts...)
 		w.BytesMoved, w.BytesResynced = max(w.BytesMoved, t.BytesMoved), max(w.BytesResynced, t.BytesResynced)
 		w.OneCopy, w.DegradedWrites = max(w.OneCopy, t.OneCopy), max(w.DegradedWrites, t.DegradedWrites)
 		w.Kept, w.Resent, w.Failure = min(w.Kept, t.Kept), max(w.Resent, t.Resent), cmp.Or(w.Failure, t.Failure)
+		w.Handshakes = max(w.Handshakes, t.Handshakes)
+		if controls == nil || t.Stall > controls[i].Stall+milliseconds(nearControl) {
+			felt[i] = t.Stall
+		}
 	}
 	slices.Sort(w.Verdicts)
 	w.Verdicts = slices.Compact(w.Verdicts)
+	slices.Sort(felt)
+	judged := w
+	judged.Stall = felt[len(felt)-1]
 	return CutRow{
 		Name: r.name, Goal: milliseconds(r.goal), Limit: milliseconds(r.limit),
-		Median: sorted[len(sorted)/2].Stall, Worst: w, Result: r.judge(w), Trials: trials,
+		Median: sorted[len(sorted)/2].Stall, Worst: w, Result: r.judge(judged, felt[len(felt)/2]), Trials: trials,
 	}
 }
 
@@ -116,6 +133,9 @@ func (c *CutsConfig) check() (chosen []row, err error) {
 		if err != nil {
 			return nil, err
 		}
+		if slices.ContainsFunc(chosen, func(c row) bool { return c.name == name }) {
+			return nil, fmt.Errorf("row %s is named twice: use --trials to repeat it", name)
+		}
 		chosen = append(chosen, r)
 	}
 	settings := cluster.DefaultSettings()
@@ -131,13 +151,15 @@ func (c *CutsConfig) check() (chosen []row, err error) {
 		return nil, errors.New("give from 1 to 1000 trials, and at least 1 lab")
 	case c.First < 0 || !(c.IOPS >= 0):
 		return nil, errors.New("neither the first trial's number nor the load can be negative")
-	case c.VolumeSize < cutUnits*cluster.ChunkSize:
-		return nil, fmt.Errorf("the volumes are too small to spread over the servers: give at least %dMiB", cutUnits)
+	case c.Racks < 3 || c.Servers < c.Racks || c.Gateways < 3:
+		return nil, errors.New("the lab is too small for the faults: give at least 3 racks, a server for each, and 3 gateways")
+	case c.Units < 1 || c.VolumeSize/cluster.ChunkSize < c.Units:
+		return nil, fmt.Errorf("the volumes are too small to spread over the servers: give at least %dMiB, and at least 1 unit", c.Units)
 	}
 	return chosen, settings.Validate()
 }
 
-// Cuts measures the stall table. Every trial has a new lab and its own process.
+// Cuts measures the stall table. Every lab is new, and has its own process.
 func Cuts(ctx context.Context, config CutsConfig) (result CutsResult, err error) {
 	chosen, err := config.check()
 	if err != nil {
@@ -161,40 +183,62 @@ func Cuts(ctx context.Context, config CutsConfig) (result CutsResult, err error)
 		result.PeakIOPS, result.PeakMiBps, result.IOPS = peak.IOPS, peak.MiBps, peak.IOPS/2
 	}
 
-	// The longest go first, so that the labs finish together.
-	var jobs []job
-	trials := make([][]Trial, len(chosen))
-	for i, r := range chosen {
-		trials[i] = make([]Trial, config.Trials)
-		for n := range config.Trials {
-			jobs = append(jobs, job{r, config.First + n, &trials[i][n]})
-		}
+	builds := []string{config.Binary}
+	if config.Against != "" {
+		builds = append(builds, config.Against)
 	}
-	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Or(cmp.Compare(b.hold, a.hold), a.number-b.number) })
-	if err := config.play(ctx, cores, jobs, result.IOPS); err != nil {
+	played, err := config.play(ctx, cores, config.specs(chosen, builds, result.IOPS))
+	if err != nil {
 		return result, err
 	}
-	for i, r := range chosen {
-		result.Rows = append(result.Rows, r.summarize(trials[i]))
+	table := func(binary string) (rows []CutRow) {
+		for _, r := range chosen {
+			rows = append(rows, r.summarize(played[series{r.name, binary}], played[series{control, binary}]))
+		}
+		return rows
+	}
+	result.Rows = table(config.Binary)
+	if config.Against != "" {
+		result.Against = table(config.Against)
 	}
 	return result, nil
 }
 
+// specs lists the labs to run. The builds take turns, and turns at going first.
+func (c CutsConfig) specs(chosen []row, builds []string, iops float64) (specs []TrialSpec) {
+	groups := [][]string{c.Rows}
+	if !c.Reuse {
+		// The longest go first, so that the labs finish together.
+		groups = nil
+		for _, r := range slices.SortedStableFunc(slices.Values(chosen), func(a, b row) int { return cmp.Compare(b.hold, a.hold) }) {
+			groups = append(groups, []string{r.name})
+		}
+	}
+	for n := c.First; n < c.First+c.Trials; n++ {
+		for _, names := range groups {
+			for i := range builds {
+				spec := TrialSpec{Rows: names, Number: n, IOPS: iops, TrialOptions: c.TrialOptions}
+				spec.Binary = builds[(n+i)%len(builds)]
+				specs = append(specs, spec)
+			}
+		}
+	}
+	return specs
+}
+
 // peak saturates every lab at once, since they share the disk and the memory bus, and returns the median.
 func (c CutsConfig) peak(ctx context.Context, cores []unix.CPUSet) (Trial, error) {
-	full, err := findRow("full-load")
+	const full = "full-load"
+	specs := make([]TrialSpec, len(cores))
+	c.Played, c.Logs = nil, ""
+	for i := range specs {
+		specs[i] = TrialSpec{Rows: []string{full}, Number: i, TrialOptions: c.TrialOptions}
+	}
+	played, err := c.play(ctx, cores, specs)
 	if err != nil {
 		return Trial{}, err
 	}
-	trials := make([]Trial, len(cores))
-	var jobs []job
-	for i := range trials {
-		jobs = append(jobs, job{full, i, &trials[i]})
-	}
-	c.Played, c.Logs = nil, ""
-	if err := c.play(ctx, cores, jobs, 0); err != nil {
-		return Trial{}, err
-	}
+	trials := played[series{full, c.Binary}]
 	slices.SortFunc(trials, func(a, b Trial) int { return cmp.Compare(a.IOPS, b.IOPS) })
 	median := trials[len(trials)/2]
 	if median.IOPS == 0 {
@@ -203,35 +247,42 @@ func (c CutsConfig) peak(ctx context.Context, cores []unix.CPUSet) (Trial, error
 	return median, nil
 }
 
-// job is a trial that waits for a lab.
-type job struct {
-	row
-	number int
-	result *Trial
-}
+// series is one build's trials of one row.
+type series struct{ row, binary string }
 
-func (c CutsConfig) play(ctx context.Context, cores []unix.CPUSet, jobs []job, iops float64) error {
-	queue := make(chan job, len(jobs))
-	for _, j := range jobs {
-		queue <- j
+// play runs the specs, one at a time on each set of cores, and returns each series in the order of its numbers.
+func (c CutsConfig) play(ctx context.Context, cores []unix.CPUSet, specs []TrialSpec) (map[series][]Trial, error) {
+	queue := make(chan TrialSpec, len(specs))
+	for _, spec := range specs {
+		queue <- spec
 	}
 	close(queue)
-	var telling sync.Mutex
+	var mu sync.Mutex
+	played := make(map[series][]Trial)
 	labs, ctx := errgroup.WithContext(ctx)
 	for i := range cores {
-		labs.Go(func() (err error) {
-			for j := range queue {
-				if *j.result, err = runTrialOn(ctx, &cores[i], TrialSpec{j.name, j.number, iops, c.TrialOptions}); err != nil {
+		labs.Go(func() error {
+			for spec := range queue {
+				trials, err := runTrialsOn(ctx, c.Binary, &cores[i], spec)
+				if err != nil {
 					return err
 				}
-				if c.Played != nil {
-					telling.Lock()
-					c.Played(j.name, *j.result)
-					telling.Unlock()
+				mu.Lock()
+				for i, t := range trials {
+					s := series{spec.Rows[i], spec.Binary}
+					played[s] = append(played[s], t)
+					if c.Played != nil {
+						c.Played(s.row, s.binary, t)
+					}
 				}
+				mu.Unlock()
 			}
 			return nil
 		})
 	}
-	return labs.Wait()
+	err := labs.Wait()
+	for _, trials := range played {
+		slices.SortFunc(trials, func(a, b Trial) int { return a.Number - b.Number })
+	}
+	return played, err
 }

@@ -8,6 +8,8 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/lab"
 )
 
 func (t *trial) measureClients(began, healed, end time.Time) {
@@ -36,8 +38,11 @@ func (t *trial) measureClients(began, healed, end time.Time) {
 		r.Stall, r.StallAt = milliseconds(t.servedAgain(healed, end).Sub(healed)), r.HealedAt
 		return
 	}
-	longest := t.run.Window(began, end, routed...).LongestStall
 	at := began
+	if t.returns {
+		at = healed
+	}
+	longest := t.run.Window(at, end, routed...).LongestStall
 	for at.Before(end) && t.run.Window(at, at.Add(ioGrain), routed...).LongestStall < longest {
 		at = at.Add(ioGrain)
 	}
@@ -56,7 +61,7 @@ func (t *trial) servedAgain(healed, end time.Time) time.Time {
 	return last.Add(step)
 }
 
-func (t *trial) measureCluster(ctx context.Context, before admin.Status, counted map[string]float64) error {
+func (t *trial) measureCluster(ctx context.Context, f fault, before admin.Status, counted map[string]float64) error {
 	after, err := t.Admin.Status(ctx)
 	if err != nil {
 		return err
@@ -67,7 +72,19 @@ func (t *trial) measureCluster(ctx context.Context, before admin.Status, counted
 	if err != nil {
 		return err
 	}
+	var lost []lab.Node
+	if f.lost != "" {
+		if lost, err = t.Lab.Select(f.lost); err != nil {
+			return err
+		}
+	}
+	healthy := func(name string) bool {
+		return !slices.ContainsFunc(lost, func(n lab.Node) bool { return n.Name == name })
+	}
 	for _, d := range decisions {
+		if d.Action == string(placement.ActionDown) && slices.ContainsFunc(slices.Concat(d.Servers, d.Gateways), healthy) {
+			r.FalseDowns++
+		}
 		if d.Verdict != "" && !slices.Contains(r.Verdicts, string(d.Verdict)) {
 			r.Verdicts = append(r.Verdicts, string(d.Verdict))
 		}
@@ -75,6 +92,8 @@ func (t *trial) measureCluster(ctx context.Context, before admin.Status, counted
 	now, err := t.sumMetrics(ctx)
 	grown := func(name string) float64 { return max(0, now[name]-counted[name]) } // a restart zeroes a node's counters
 	r.DegradedWrites = int64(grown("causeway_server_degraded_writes_total"))
+	r.Handshakes = int64(grown("causeway_link_handshakes_total") / 2) // both ends count
+	r.Cores = grown("process_cpu_seconds_total") / time.Since(r.Began).Seconds()
 	r.Resent = 100 * grown("causeway_link_resent_bytes_total") / max(1, grown("causeway_link_sent_bytes_total"))
 	return err
 }
@@ -92,7 +111,7 @@ func meanwhile(ctx context.Context, measure func(context.Context) time.Duration)
 
 // timeOnOneCopy returns for how long the leader counted any unit as degraded.
 func (t *trial) timeOnOneCopy(ctx context.Context) (sum time.Duration) {
-	for degraded, last := false, time.Now(); Sleep(ctx, pollEvery) == nil; {
+	for degraded, last := false, time.Now(); Sleep(ctx, t.pollGap()) == nil; {
 		s, err := t.Admin.Status(ctx)
 		if degraded {
 			sum += time.Since(last)

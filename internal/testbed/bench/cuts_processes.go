@@ -91,14 +91,14 @@ func shareCores(sets int) ([]unix.CPUSet, error) {
 	return shares, nil
 }
 
-// runTrialOn plays a trial in a new process, which with its clients and its lab keeps to some cores.
-func runTrialOn(ctx context.Context, cores *unix.CPUSet, spec TrialSpec) (result Trial, err error) {
+// runTrialsOn plays a spec in a new process of a binary, which with its clients and its lab keeps to some cores.
+func runTrialsOn(ctx context.Context, binary string, cores *unix.CPUSet, spec TrialSpec) (result []Trial, err error) {
 	input, err := json.Marshal(spec)
 	if err != nil {
 		return result, err
 	}
 	var stdout, stderr bytes.Buffer
-	cmd := child(ctx, spec.Binary, "bench", "cuts", "trial", string(input))
+	cmd := child(ctx, binary, "bench", "cuts", "trial", string(input))
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	ended := make(chan error)
 	go func() {
@@ -111,7 +111,7 @@ func runTrialOn(ctx context.Context, cores *unix.CPUSet, spec TrialSpec) (result
 		ended <- cmd.Run()
 	}()
 	if err := <-ended; err != nil {
-		return result, fmt.Errorf("trial %d of %s (%w): %s", spec.Number, spec.Row, err, strings.TrimPrefix(strings.TrimSpace(stderr.String()), "causeway: "))
+		return result, fmt.Errorf("trial %d of %s (%w): %s", spec.Number, strings.Join(spec.Rows, ", "), err, strings.TrimPrefix(strings.TrimSpace(stderr.String()), "causeway: "))
 	}
 	return result, json.Unmarshal(stdout.Bytes(), &result)
 }

@@ -9,14 +9,36 @@ import (
 func TestARowIsTheWorstOfItsTrials(t *testing.T) {
 	link, _ := findRow("link")
 	got := link.summarize([]Trial{
-		{Stall: 40, Kept: 95, BytesMoved: 7, Verdicts: []string{"link"}},
-		{Stall: 120, Kept: 100, Fault: "second", Verdicts: []string{"server", "link"}},
-		{Stall: 50, Kept: 99, OneCopy: 2},
-	})
+		{Stall: 20, Kept: 95, BytesMoved: 7, Verdicts: []string{"link"}},
+		{Stall: 39, Kept: 100, Fault: "second", Verdicts: []string{"server", "link"}},
+		{Stall: 30, Kept: 99, OneCopy: 2},
+	}, nil)
 	w := got.Worst
-	if w.Stall != 120 || w.Fault != "second" || w.Kept != 95 || w.BytesMoved != 7 || w.OneCopy != 2 ||
-		!slices.Equal(w.Verdicts, []string{"link", "server"}) || got.Median != 50 || got.Result != withinLimit {
+	if w.Stall != 39 || w.Fault != "second" || w.Kept != 95 || w.BytesMoved != 7 || w.OneCopy != 2 ||
+		!slices.Equal(w.Verdicts, []string{"link", "server"}) || got.Median != 30 || got.Result != withinLimit {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestATrialNearItsOwnControlMeetsItsTarget(t *testing.T) {
+	link, _ := findRow("link")
+	trials := []Trial{{Stall: 60, Kept: 100}, {Stall: 20, Kept: 100}}
+	if got := link.summarize(trials, []Trial{{Stall: 50}, {Stall: 5}}); got.Result != metGoal || got.Worst.Stall != 60 {
+		t.Errorf("got %+v", got)
+	}
+	if got := link.summarize(trials, []Trial{{Stall: 5}, {Stall: 50}}); got.Result != missed {
+		t.Errorf("another trial's control excused it: %+v", got)
+	}
+}
+
+func TestBuildsTakeTurnsAtGoingFirst(t *testing.T) {
+	link, _ := findRow("link")
+	var order []string
+	for _, spec := range (CutsConfig{Trials: 2}).specs([]row{link}, []string{"new", "old"}, 1) {
+		order = append(order, spec.Binary)
+	}
+	if !slices.Equal(order, []string{"new", "old", "old", "new"}) {
+		t.Errorf("got %v", order)
 	}
 }
 
@@ -26,8 +48,9 @@ func TestJudgement(t *testing.T) {
 		trial Trial
 		want  string
 	}{
-		{"link", Trial{Stall: 100, Kept: 90}, metGoal},
-		{"link", Trial{Stall: 251, Kept: 100}, missed},
+		{"link", Trial{Stall: 25, Kept: 90}, metGoal},
+		{"link", Trial{Stall: 41, Kept: 100}, missed},
+		{"link", Trial{Kept: 100, FalseDowns: 1}, missed},
 		{"link", Trial{Kept: 89}, missed},
 		{"link", Trial{Kept: 100, Errors: 1}, Failed},
 		{"link", Trial{Kept: 100, Failure: "a stale read"}, Failed},
@@ -38,7 +61,7 @@ func TestJudgement(t *testing.T) {
 		{"full-load", Trial{Resent: 1}, missed},
 	} {
 		r, _ := findRow(c.row)
-		if got := r.judge(c.trial); got != c.want {
+		if got := r.judge(c.trial, c.trial.Stall); got != c.want {
 			t.Errorf("%s with %+v: got %s, want %s", c.row, c.trial, got, c.want)
 		}
 	}
@@ -51,10 +74,12 @@ func TestCutsRefusesBadSettingsBeforeStarting(t *testing.T) {
 		"from 1 to 1000":      func(c *CutsConfig) { c.Trials = 0 },
 		"can be negative":     func(c *CutsConfig) { c.IOPS = -1 },
 		"at least 12MiB":      func(c *CutsConfig) { c.VolumeSize = 1 },
+		"at least 3 racks":    func(c *CutsConfig) { c.Racks = 2 },
+		"named twice":         func(c *CutsConfig) { c.Rows = []string{"link", "link"} },
 		"a core of their own": func(c *CutsConfig) { c.Labs = 1 << 20 },
 		"there is no setting": func(c *CutsConfig) { c.Settings = map[string]string{"haste": "1"} },
 	} {
-		config := CutsConfig{Rows: CutRows(), Trials: 1, Labs: 1, TrialOptions: TrialOptions{VolumeSize: 1 << 30}}
+		config := CutsConfig{Rows: CutRows(), Trials: 1, Labs: 1, TrialOptions: TrialOptions{Shape: Shape{3, 6, 3}, VolumeSize: 1 << 30, Units: 12}}
 		spoil(&config)
 		if _, err := Cuts(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
