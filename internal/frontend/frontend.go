@@ -58,5 +58,6 @@ type Export interface {
 	// Close is called once, as soon as the client is known to have left, and
 	// after the last Submit. Requests may still be unfinished, and replies are sent while it blocks.
 	// The socket is closed only after it. orderly means that the client said goodbye.
+	// If it did not, its unfinished writes are given up.
 	Close(orderly bool)
 }

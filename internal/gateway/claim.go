@@ -9,37 +9,56 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
+// waiter is a write, or a piece of one, that needs its writer to be the owner.
+type waiter struct {
+	began   time.Time
+	timeout time.Duration
+	job     *job
+	// resume is set in place of job for a piece that is to be repeated.
+	resume func(wire.Code, time.Time)
+}
+
 // submit starts a write, or queues it until the log has made this writer the owner.
-func (w *writer) submit(j *job) {
+func (w *writer) submit(next waiter) {
 	w.mu.Lock()
-	if w.numbers == nil && w.refusal == 0 {
-		if w.waiting = append(w.waiting, j); len(w.waiting) == 1 {
+	if !w.writing && w.refusal == 0 {
+		if w.waiting = append(w.waiting, next); len(w.waiting) == 1 {
 			w.writes.Go(w.claim)
 		}
 		w.mu.Unlock()
 		return
 	}
-	w.start(j, j.began)
+	code := w.start(next)
 	w.mu.Unlock()
-	j.release()
+	next.release(code)
 }
 
-// start submits a write's pieces, or fails it. The caller holds w.mu, and releases the job afterwards.
+// start submits a write's pieces, or says why not. The caller holds w.mu, and releases the waiter afterwards.
 //
 // A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones.
 // So a write is started only while its connection is still open, which numbers it before those.
-func (w *writer) start(j *job, began time.Time) {
-	switch {
+func (w *writer) start(next waiter) wire.Code {
+	switch j := next.job; {
 	case w.refusal != 0:
-		j.fail(wire.Denied)
-	case w.numbers == nil:
-		j.fail(wire.TimedOut)
-	case j.req.Failed(), w.multiConn && j.e.session.Closed():
-		j.fail(wire.Superseded)
+		return wire.Denied
+	case !w.writing:
+		return wire.TimedOut
+	case j == nil:
+	case j.req.Failed(), j.e.ended.Load(), w.multiConn && j.e.session.Closed():
+		return wire.Superseded
 	default:
-		j.numbers = w.numbers
-		j.start(began)
+		j.start(next.began)
 	}
+	return wire.OK
+}
+
+func (next waiter) release(code wire.Code) {
+	if next.job == nil {
+		next.resume(code, next.began)
+		return
+	}
+	next.job.fail(code)
+	next.job.release()
 }
 
 // claim asks the log for the volume, for as long as any write waits.
@@ -56,12 +75,14 @@ func (w *writer) claim() {
 		ending := w.waiting[:w.claimed(err)]
 		w.waiting = w.waiting[len(ending):]
 		more = len(w.waiting) > 0
-		for _, j := range ending { // none has tried a route yet
-			w.start(j, later(j.began, time.Now().Add(min(grace-j.timeout, 0))))
+		codes := make([]wire.Code, len(ending))
+		for i, next := range ending { // none has tried a route yet
+			ending[i].began = later(next.began, time.Now().Add(min(grace-next.timeout, 0)))
+			codes[i] = w.start(ending[i])
 		}
 		w.mu.Unlock()
-		for _, j := range ending {
-			j.release()
+		for i, next := range ending {
+			next.release(codes[i])
 		}
 	}
 }
@@ -126,7 +147,8 @@ func (w *writer) own(ctx context.Context) error {
 }
 
 func (w *writer) beginNumbering() {
-	w.numbers = &numbering{dispatcher: w.dispatcher, generation: w.record.Generation, shared: w.volume.Shared, units: map[cluster.UnitID]*sequence{}}
+	w.writing = true
+	w.numbers.use(w.record.Generation, cluster.Generation(w.fence.Load()))
 }
 
 func (w *writer) refuse(why wire.Refusal) {
@@ -136,35 +158,33 @@ func (w *writer) refuse(why wire.Refusal) {
 	}
 }
 
-// finished takes note of a write's end. It reports whether the write has been queued again instead.
-//
-// A plain connection that is fenced stays so. An attach may only have been cut off for a while, so it
-// asks the log for a new generation. It gets one if nobody else has owned the volume since, and then it
-// is also safe to repeat the write. On a shared volume it is not: the first attempt may have landed,
-// and another client may have written there after it.
-func (w *writer) finished(j *job, code wire.Code) (again bool) {
-	if code != wire.OK && j.numbers != nil {
+// finished takes note of a write's end.
+func (w *writer) finished(j *job, code wire.Code) {
+	if code != wire.OK && j.started {
 		w.doubtful.Store(true)
 	}
-	if code != wire.Displaced {
-		return false
-	}
+}
+
+// displaced takes a piece that a fence has refused.
+//
+// A plain connection that is fenced stays so. An attach may only have been cut off for a while, so it asks
+// the log for a new generation. It gets one if nobody else has owned the volume since, and then it is also
+// safe to repeat the piece: numbering says why. On a shared volume it is not. The first attempt may
+// have landed, and another client may have written there after it.
+func (w *writer) displaced(p *piece, resume func(wire.Code, time.Time)) {
 	w.mu.Lock()
 	if w.keeper == nil {
 		w.refuse(wire.Outdated)
-	} else if w.numbers == j.numbers {
-		w.numbers, w.fenced = nil, true
+	} else if w.writing && w.record.Generation == p.io.Writer.Generation {
+		w.writing, w.fenced = false, true
 	}
 	w.mu.Unlock()
-	if w.keeper == nil || j.repeated {
-		return false
-	} else if w.volume.Shared {
-		j.failure.Store(uint32(wire.Superseded)) // EIO and not EPERM, since its next write may succeed
-		return false
+	switch {
+	case w.keeper == nil:
+		resume(wire.Displaced, p.began)
+	case w.volume.Shared:
+		resume(wire.Superseded, p.began) // EIO and not EPERM, since its next write may succeed
+	default:
+		w.submit(waiter{began: p.began, timeout: p.timeout(), resume: resume})
 	}
-	j.repeated, j.numbers = true, nil
-	j.failure.Store(0)
-	j.left.Store(1)
-	w.submit(j)
-	return true
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/cluster"
@@ -31,6 +32,8 @@ type export struct {
 	info    frontend.Info
 	session frontend.Session
 	writer  *writer // nil if read-only
+	// ended is set once the connection has ended without a goodbye.
+	ended atomic.Bool
 }
 
 func (p *pipeline) newExport(v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
@@ -50,6 +53,9 @@ func (e *export) Info() frontend.Info { return e.info }
 // Close implements frontend.Export.
 func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
+	if e.writer != nil && !orderly && e.writer.unfinished.Load() > 0 {
+		e.dispatcher.giveUp(&e.ended) // so the writer leaves at once, and is fenced if a write may still land
+	}
 	if e.writer != nil && e.writer.part(e.session, orderly) && orderly {
 		e.writer.awaitLeave()
 	}
@@ -62,7 +68,7 @@ func (e *export) Submit(req *frontend.Request) {
 	if j.writes() {
 		e.writer.writes.Add(1)
 		e.writer.unfinished.Add(1)
-		e.writer.submit(j)
+		e.writer.submit(waiter{began: j.began, timeout: j.timeout, job: j})
 		return
 	}
 	j.start(j.began)

@@ -107,7 +107,7 @@ func (a *Attachment) recordGateway(ctx context.Context) {
 	defer cancel()
 	for _, p := range a.allPrograms() {
 		p.mu.Lock()
-		writing := p.numbers != nil && len(p.sessions) > 0
+		writing := p.writing && len(p.sessions) > 0
 		p.mu.Unlock()
 		if writing {
 			_, _ = a.Own(ctx, wire.Own{Writer: p.identity()})

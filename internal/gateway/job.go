@@ -12,17 +12,16 @@ import (
 
 // job is a client's request whose pieces are under way.
 type job struct {
-	e        *export
-	req      *frontend.Request
-	began    time.Time
-	timeout  time.Duration
-	left     atomic.Int32
-	failure  atomic.Uint32 // a wire.Code
-	parts    []buf.Buf
-	part     [1]buf.Buf // backs parts, if that is enough
-	extents  []frontend.Extent
-	numbers  *numbering // set once a write has started
-	repeated bool       // under a new generation
+	e       *export
+	req     *frontend.Request
+	began   time.Time
+	timeout time.Duration
+	left    atomic.Int32
+	failure atomic.Uint32 // a wire.Code
+	parts   []buf.Buf
+	part    [1]buf.Buf // backs parts, if that is enough
+	extents []frontend.Extent
+	started bool
 }
 
 func (j *job) writes() bool { return j.req.Op.Writes() }
@@ -33,6 +32,7 @@ func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 // start submits the pieces, whose deadline runs from began.
 func (j *job) start(began time.Time) {
 	e, req, timeout := j.e, j.req, j.timeout
+	j.started = true
 	if req.Op == frontend.OpRead {
 		j.parts = j.part[:]
 		if n := j.count(); n > 1 {
@@ -46,7 +46,8 @@ func (j *job) start(began time.Time) {
 		j.left.Add(1)
 		at += p.io.Length
 		if p.io.Op.Writes() {
-			j.numbers.submit(write{p, e})
+			p.givenUp = &e.ended
+			e.writer.numbers.submit(p)
 		} else {
 			e.dispatcher.submit(p)
 		}
@@ -131,9 +132,7 @@ func (j *job) release() {
 		return
 	}
 	if j.writes() {
-		if j.e.writer.finished(j, wire.Code(j.failure.Load())) {
-			return
-		}
+		j.e.writer.finished(j, wire.Code(j.failure.Load()))
 		j.e.writer.unfinished.Add(-1)
 		defer j.e.writer.writes.Done()
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
@@ -11,59 +12,60 @@ import (
 	"causeway/internal/cluster/writers"
 )
 
-// numbering numbers the writes of one generation.
+// numbering numbers a writer's writes. The numbers go on from one generation to the next.
 //
 // A write that has failed may still be on its way to the primary. It must not
 // land on top of a later write. So a failure sets a barrier: later writes to
 // that unit wait until all earlier ones have been answered or given up. They
 // then carry a low-water mark above the earlier ones, which the unit refuses from then on.
 //
-// A program behind attach may give one of its connections up, and carry on with
-// the others. So a write also waits for any earlier one to the same bytes that
-// came on another connection.
+// A write also waits for any open write to the same bytes. So a program behind attach may give one of
+// its connections up and carry on with another. And an open write may be repeated under a new
+// generation, although it may have landed under the old one: nothing of this writer's has come between.
 type numbering struct {
 	dispatcher *dispatcher
-	generation cluster.Generation
 	shared     bool
+	// displaced takes a write that a fence has refused, which stays open. It calls resume once: with OK to
+	// have the write repeated as if it had begun at that time, or else with the write's outcome.
+	displaced func(p *piece, resume func(wire.Code, time.Time))
 
-	mu    sync.Mutex
-	units map[cluster.UnitID]*sequence
+	mu                sync.Mutex
+	generation, fence cluster.Generation
+	units             map[cluster.UnitID]*sequence
 }
 
 // sequence is the numbering for one unit.
 type sequence struct {
 	last uint64
 	open []opened // in order
-	only *export  // if set, every open write came on this connection
 	// No write is numbered while one up to barrier is open.
 	barrier uint64
-	held    []write // in order
-}
-
-// write is a piece, and the connection that it came on.
-type write struct {
-	*piece
-	by *export
+	held    []*piece // in order
 }
 
 // opened is a write that is numbered and unfinished.
 type opened struct {
 	seq      uint64
 	from, to int64
-	by       *export
 }
 
 // blocks reports whether a write must wait for open ones.
-func (s *sequence) blocks(p write) bool {
+func (s *sequence) blocks(p *piece) bool {
 	if len(s.open) > 0 && (s.open[0].seq <= s.barrier || s.last+1-s.open[0].seq >= writers.Window) {
 		return true
 	}
-	return s.only != p.by && slices.ContainsFunc(s.open, func(o opened) bool {
-		return o.by != p.by && o.from < p.io.Offset+p.io.Length && p.io.Offset < o.to
-	})
+	from, to := p.io.Offset, p.io.Offset+p.io.Length
+	return slices.ContainsFunc(s.open, func(o opened) bool { return o.from < to && from < o.to })
 }
 
-func (n *numbering) submit(p write) {
+// use sets the generation that writes carry from now on, and the fence that it relies on.
+func (n *numbering) use(generation, fence cluster.Generation) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.generation, n.fence = generation, fence
+}
+
+func (n *numbering) submit(p *piece) {
 	n.mu.Lock()
 	s := n.units[p.io.Unit]
 	if s == nil {
@@ -77,42 +79,56 @@ func (n *numbering) submit(p write) {
 	}
 	n.number(s, p)
 	n.mu.Unlock()
-	n.dispatcher.submit(p.piece)
+	n.dispatcher.submit(p)
 }
 
-func (n *numbering) number(s *sequence, p write) {
-	if len(s.open) == 0 {
-		s.only = p.by
-	} else if s.only != p.by {
-		s.only = nil
-	}
+func (n *numbering) number(s *sequence, p *piece) {
 	s.last++
-	s.open = append(s.open, opened{s.last, p.io.Offset, p.io.Offset + p.io.Length, p.by})
+	s.open = append(s.open, opened{s.last, p.io.Offset, p.io.Offset + p.io.Length})
 	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].seq, Shared: n.shared}
+	p.io.Fence = n.fence
 	done := p.done
-	p.done = func(code wire.Code, header []byte, body buf.Buf) {
-		released := n.finish(s, p.piece, code)
-		done(code, header, body)
-		for _, next := range released {
-			n.dispatcher.submit(next)
+	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
+		if code == wire.Displaced {
+			n.displaced(p, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began) })
+		} else {
+			n.finish(s, p, done, code, header)
 		}
 	}
 }
 
-// finish closes a write's number, and returns the held writes that may now go.
-func (n *numbering) finish(s *sequence, p *piece, code wire.Code) (released []*piece) {
+// resume ends a displaced write, or sends it once more under the present generation.
+func (n *numbering) resume(s *sequence, p *piece, done outcome, code wire.Code, began time.Time) {
+	if code != wire.OK {
+		n.finish(s, p, done, code, nil)
+		return
+	}
+	again := &piece{io: p.io, body: p.body, givenUp: p.givenUp, began: began, deadline: began.Add(p.timeout())}
+	again.done = func(code wire.Code, header []byte, _ buf.Buf) { n.finish(s, p, done, code, header) }
 	n.mu.Lock()
-	defer n.mu.Unlock()
+	again.io.Writer.Generation, again.io.Fence = n.generation, n.fence
+	n.mu.Unlock()
+	n.dispatcher.submit(again)
+}
+
+// finish closes a write's number, reports its outcome, and starts the held writes that may now go.
+func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, header []byte) {
+	n.mu.Lock()
 	if code != wire.OK {
 		s.barrier = s.last
 	}
 	at, _ := slices.BinarySearchFunc(s.open, p.io.Writer.Seq, func(o opened, seq uint64) int { return cmp.Compare(o.seq, seq) })
 	s.open = slices.Delete(s.open, at, at+1)
+	var released []*piece
 	for len(s.held) > 0 && !s.blocks(s.held[0]) {
 		next := s.held[0]
 		s.held = s.held[1:]
 		n.number(s, next)
-		released = append(released, next.piece)
+		released = append(released, next)
 	}
-	return released
+	n.mu.Unlock()
+	done(code, header, buf.Buf{})
+	for _, next := range released {
+		n.dispatcher.submit(next)
+	}
 }

@@ -51,6 +51,7 @@ type writer struct {
 	// have given up a connection that was alive when this one opened.
 	settleAgain func(context.Context) (wire.Registered, error)
 
+	numbers    numbering
 	fence      atomic.Uint64
 	writes     sync.WaitGroup // unfinished, and the claim
 	unfinished atomic.Int64   // the writes among those
@@ -69,16 +70,18 @@ type writer struct {
 	unopened  bool // its handshake failed, or gave a read-only export
 	fenced    bool
 	refusal   wire.Refusal
-	numbers   *numbering // nil until it may write
-	waiting   []*job     // for the claim, in order
+	writing   bool     // the log has let it write under its generation
+	waiting   []waiter // for the claim, in order
 }
 
 func (p *pipeline) newWriter(v cluster.Volume, record cluster.Writer, r registry, first frontend.Session) *writer {
-	return &writer{
+	w := &writer{
 		pipeline: p, volume: v, record: record, registry: r, sessions: []frontend.Session{first},
 		log:    p.log.With("volume", v.Name, "client", record.Identity),
 		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
 	}
+	w.numbers = numbering{dispatcher: p.dispatcher, shared: v.Shared, displaced: w.displaced, units: map[cluster.UnitID]*sequence{}}
+	return w
 }
 
 // registered takes a generation.

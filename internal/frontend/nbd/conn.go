@@ -34,6 +34,9 @@ type conn struct {
 	structured bool
 	status     bool // the client may ask for block status
 
+	// goodbyeAhead is set once the client's stream is known to have a goodbye in it. Only the reader uses it.
+	goodbyeAhead bool
+
 	// When the current wait for the client began, or zero. Waiting for the
 	// next request holds no memory and does not count.
 	receivingSince, sendingSince atomic.Int64

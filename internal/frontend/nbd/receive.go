@@ -1,11 +1,13 @@
 package nbd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/bits"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/frontend"
@@ -51,7 +53,7 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	case h.Flags&proto.FlagNoHole != 0:
 		return c.writeZeros(ctx, h)
 	}
-	r, err := c.admit(ctx, h, cost)
+	r, err := c.admit(ctx, h, cost, payloadOf(h))
 	if err != nil {
 		return err
 	}
@@ -67,7 +69,11 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 }
 
 func (c *conn) submit(ctx context.Context, r *request) error {
-	if err := c.payProof(ctx); err != nil {
+	err := c.payProof(ctx)
+	if err == nil && r.Op.Writes() && c.in.Refilled() { // one look serves all the writes that were read together
+		err = c.checkEnd(0)
+	}
+	if err != nil {
 		r.answer(EIO)
 		return err
 	}
@@ -124,7 +130,7 @@ func (c *conn) answerAtOnce(ctx context.Context, h proto.Header, errno Errno) er
 			return err
 		}
 	}
-	r, err := c.admit(ctx, h, 0)
+	r, err := c.admit(ctx, h, 0, 0)
 	if err != nil {
 		return err
 	}
@@ -137,7 +143,7 @@ func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
 	at, end := int64(h.Offset), int64(h.Offset)+int64(h.Length)
 	whole := &series{unfinished: end - at}
 	for at < end {
-		r, err := c.admit(ctx, h, proto.Step)
+		r, err := c.admit(ctx, h, proto.Step, 0)
 		if err != nil {
 			return err
 		}
@@ -155,22 +161,19 @@ func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
 }
 
 // admit waits until the connection may hold another request of this cost.
-//
-// The wait can be long, and meanwhile nothing is read, so the client's end goes
-// unnoticed. It may have given up, connected again and written the same blocks.
-// What it left unread here must then not be submitted on top of those writes.
-func (c *conn) admit(ctx context.Context, h proto.Header, cost int64) (*request, error) {
+// payload is how much of the request is unread.
+func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (*request, error) {
 	cost = max(cost, minCost)
 	// Only this goroutine adds to held, so what it sees errs on the safe side.
 	taken := c.memory.try(c.holding(), cost)
 	if taken.requests == 0 {
 		var err error
-		if taken, err = c.await(ctx, cost); err != nil {
+		if taken, err = c.await(ctx, cost, payload); err != nil {
 			return nil, err
 		}
-		if ctx.Err() != nil || proto.Broken(c.socket) {
+		if err := cmp.Or(ctx.Err(), c.checkEnd(payload)); err != nil {
 			c.memory.give(taken)
-			return nil, errors.New("the client left while its requests waited for room")
+			return nil, err
 		}
 	}
 	c.mu.Lock()
@@ -183,13 +186,19 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost int64) (*request,
 
 // await waits for the connection's own requests to make room, and queues behind
 // other connections only when it has none.
-func (c *conn) await(ctx context.Context, cost int64) (charge, error) {
+func (c *conn) await(ctx context.Context, cost, payload int64) (charge, error) {
+	look := time.NewTicker(lookForEndEvery)
+	defer look.Stop()
 	for held := c.holding(); held.requests > 0; held = c.holding() {
 		if taken := c.memory.try(held, cost); taken.requests > 0 {
 			return taken, nil
 		}
 		select {
 		case <-c.freed:
+		case <-look.C:
+			if err := c.checkEnd(payload); err != nil {
+				return charge{}, err
+			}
 		case <-ctx.Done():
 			return charge{}, ctx.Err()
 		}

@@ -1,6 +1,7 @@
 package proto
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -28,6 +29,8 @@ type Reader struct {
 	mem    buf.Buf
 	unread []byte // part of mem
 	err    error
+	// refilled is set by each read from conn.
+	refilled bool
 }
 
 // NewReader returns a Reader, which must be released.
@@ -43,6 +46,7 @@ func NewReader(conn net.Conn) *Reader {
 func (r *Reader) Read(p []byte) (int, error) {
 	for len(r.unread) == 0 {
 		r.Release()
+		r.refilled = true
 		switch {
 		case r.err != nil:
 			return 0, r.err
@@ -62,6 +66,21 @@ func (r *Reader) Read(p []byte) (int, error) {
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]
 	return n, nil
+}
+
+// Refilled reports whether anything has been read from the connection since the last call.
+func (r *Reader) Refilled() bool {
+	refilled := r.refilled
+	r.refilled = false
+	return refilled
+}
+
+// ReadAhead returns the rest of a stream whose end has arrived, and leaves it to be read. That is no more than the socket held.
+func (r *Reader) ReadAhead() []byte {
+	rest, err := io.ReadAll(r)
+	r.Release()
+	r.unread, r.err = rest, cmp.Or(err, io.EOF)
+	return rest
 }
 
 func (r *Reader) trySocket(fd uintptr) (done bool) {

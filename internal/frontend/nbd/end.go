@@ -1,0 +1,46 @@
+package nbd
+
+import (
+	"io"
+	"time"
+
+	"causeway/internal/frontend/nbd/proto"
+)
+
+// lookForEndEvery is how often a connection that waits for room, and so reads nothing, looks for its client's end.
+const lookForEndEvery = 20 * time.Millisecond
+
+// checkEnd returns io.EOF if the client has left without a goodbye, even if requests that it sent before that are
+// still unread. Those must not start: the client, or one that took its place, may have written the same blocks since.
+//
+// A client has left if it has reset the connection, or if its stream ends with no goodbye in it. One that says goodbye
+// may close its side at once, and is still served. payload is how much of the present request is unread.
+func (c *conn) checkEnd(payload int64) error {
+	switch {
+	case c.goodbyeAhead || !proto.Ended(c.socket):
+		return nil
+	case !c.session.local && proto.Broken(c.socket), !hasGoodbye(c.in.ReadAhead(), payload):
+		return io.EOF
+	}
+	c.goodbyeAhead = true
+	return nil
+}
+
+// hasGoodbye looks through the requests in a stream, from an offset.
+func hasGoodbye(stream []byte, at int64) bool {
+	for at+proto.HeaderSize <= int64(len(stream)) {
+		h, ok := proto.ParseHeader((*[proto.HeaderSize]byte)(stream[at:]))
+		if !ok || h.Command == proto.CmdDisconnect {
+			return ok
+		}
+		at += proto.HeaderSize + payloadOf(h)
+	}
+	return false
+}
+
+func payloadOf(h proto.Header) int64 {
+	if h.Command == proto.CmdWrite {
+		return int64(h.Length)
+	}
+	return 0
+}
