@@ -29,11 +29,11 @@ type AttachConfig struct {
 	Log      *slog.Logger
 }
 
-// Attachment serves one volume through whichever gateway works. It is a
-// frontend.Backend, whose exports are the volume's name and the empty name.
+// Attachment serves a volume's name through whichever gateway works. If the name passes to another volume,
+// the clients that are connected get errors, and new ones get the new volume. It is a
+// frontend.Backend, whose exports are that name and the empty name.
 type Attachment struct {
 	cfg      AttachConfig
-	id       cluster.VolumeID
 	process  cluster.Nonce
 	router   attachRouter
 	pipeline *pipeline
@@ -45,19 +45,19 @@ type Attachment struct {
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended
 	home     int           // the gateway to ask first
-	epoch    cluster.Epoch // the newest in which a gateway had the volume
+	epoch    cluster.Epoch // the newest that a gateway has answered from
 	deadline atomic.Int64  // as of that epoch
 }
 
 // attachRouter sends every piece through a gateway. Once it has tried them all in vain, it sets wire.KindInsist,
-// so that even a fenced one passes the piece on. It ends every piece at once while the volume is deleted.
+// so that even a fenced one passes the piece on. It ends at once any piece of a volume that has lost the name.
 type attachRouter struct {
 	handover
-	deleted atomic.Bool
+	named atomic.Uint64 // the cluster.VolumeID that has the name as of the attachment's epoch, or zero
 }
 
 func (r *attachRouter) route(p *piece) (hop, wire.Code) {
-	if r.deleted.Load() {
+	if uint64(p.io.Unit.Volume()) != r.named.Load() {
 		return hop{}, wire.NotFound
 	}
 	to, code := r.handover.route(p)
@@ -83,10 +83,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.mu.Lock()
-	a.id = found.Volume.ID
-	a.mu.Unlock()
-	a.tokens.file, a.tokens.scope = cfg.Tokens, tokenScope{Boot: cfg.Tokens.Boot, Cluster: found.Cluster, Volume: a.id}
+	a.tokens.file, a.tokens.scope = cfg.Tokens, tokenScope{Boot: cfg.Tokens.Boot, Cluster: found.Cluster, Volume: found.Volume.ID}
 	if _, err := a.tokens.load(); err != nil {
 		return nil, err
 	}

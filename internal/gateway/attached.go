@@ -153,15 +153,18 @@ func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question)
 }
 
 func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wire.Attach) (wire.Attached, wire.Code) {
-	a := wire.Attached{Cluster: g.member.Joined().Cluster, Epoch: cluster.Epoch(g.applied.Load()), Deadline: g.pipeline.deadline()}
-	a.Joined = g.member.Joined().Epoch
-	v := g.volume(q.ID)
-	if q.ID == 0 {
-		v = g.volumeNamed(q.Volume)
+	a := wire.Attached{Cluster: g.member.Joined().Cluster, Joined: g.member.Joined().Epoch, Deadline: g.pipeline.deadline()}
+	g.mu.RLock()
+	v := g.named[q.Volume]
+	a.Epoch = cluster.Epoch(g.applied.Load())
+	g.mu.RUnlock()
+	if v != nil {
+		a.Volume.ID = v.ID
 	}
-	if v == nil && a.Epoch < q.Since {
+	switch {
+	case a.Volume.ID != q.ID && a.Epoch < q.Since:
 		return a, wire.Busy // it is this gateway that is behind
-	} else if v == nil {
+	case v == nil, q.Register != nil && q.Register.Volume != v.ID, q.Own != nil && q.Own.Volume != v.ID, q.Leave != nil && q.Leave.Volume != v.ID:
 		return a, wire.NotFound
 	}
 	read, write := g.may(caller{name: from.Name}, v)
@@ -174,19 +177,19 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wir
 		g.takeDeposit(v, q.Receipts)
 	}
 
-	// The volume and the identity are the ones that were checked, whatever the call says.
+	// The name and the identity are the ones that were checked, whatever the call says.
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	var err error
 	switch {
 	case q.Register != nil:
-		q.Register.Volume, q.Register.Writer.Identity, q.Register.Writer.Attach = v.ID, from.Name, true
+		q.Register.Name, q.Register.Writer.Identity, q.Register.Writer.Attach = v.Name, from.Name, true
 		a.Registered, err = g.register(ctx, *q.Register)
 	case q.Own != nil:
-		q.Own.Volume, q.Own.Writer.Identity, q.Own.Writer.Attach = v.ID, from.Name, true
+		q.Own.Writer.Identity, q.Own.Writer.Attach = from.Name, true
 		a.Owning, err = g.member.Own(ctx, *q.Own)
 	case q.Leave != nil:
-		q.Leave.Volume, q.Leave.Identity = v.ID, from.Name
+		q.Leave.Identity = from.Name
 		err = g.member.Leave(ctx, *q.Leave)
 	}
 	if errors.Is(err, wire.NotFound) {

@@ -70,7 +70,7 @@ func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, 
 	g.connections.change(func() { g.connections.writers[record.Token] = w })
 	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, record.Token) }) }
 	return w.open(ctx, s, func(ctx context.Context) (wire.Registered, error) {
-		q := wire.Register{Volume: v.ID, Writer: record}
+		q := wire.Register{Volume: v.ID, Name: v.Name, Writer: record}
 		granted, err := g.register(ctx, q)
 		if v.Shared && len(granted.Earlier) > 0 {
 			w.settleAgain = func(ctx context.Context) (wire.Registered, error) { return g.settleEarlier(ctx, q, granted) }

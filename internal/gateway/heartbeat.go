@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 )
@@ -39,9 +40,6 @@ func (a *Attachment) beat(ctx context.Context) {
 		cancel()
 		if pause = beatEvery; err == nil && deposited.taken(found.Joined, owed) {
 			pause = 0
-		}
-		if deleted := errors.Is(err, wire.NotFound); (deleted || err == nil) && a.router.deleted.Swap(deleted) != deleted && deleted {
-			a.cfg.Log.Warn("the volume has been deleted: every request fails unless `causeway volume undelete` brings it back", "volume", a.cfg.Volume)
 		}
 		for _, q := range found.Questions {
 			if p := a.program(q.Token); p != nil {
@@ -110,7 +108,7 @@ func (a *Attachment) recordGateway(ctx context.Context) {
 		writing := p.writing && len(p.sessions) > 0
 		p.mu.Unlock()
 		if writing {
-			_, _ = a.Own(ctx, wire.Own{Writer: p.identity()})
+			_, _ = a.Own(ctx, wire.Own{Volume: p.volume.ID, Writer: p.identity()})
 		}
 	}
 }
@@ -163,7 +161,9 @@ func (a *Attachment) askAny(ctx context.Context, q wire.Attach) (_ wire.Attached
 			select {
 			case got := <-answers:
 				if waiting = false; got.err == nil {
-					a.learn(&got.Attached, got.from)
+					a.mu.Lock()
+					a.home = got.from
+					a.mu.Unlock()
 					return got.Attached, gateways[got.from].Name, nil
 				} else if errors.Is(got.err, wire.Busy) {
 					break
@@ -181,16 +181,24 @@ func (a *Attachment) askAny(ctx context.Context, q wire.Attach) (_ wire.Attached
 
 func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {
 	a.mu.Lock()
-	q.Volume, q.ID, q.Since, q.Process = a.cfg.Volume, a.id, a.epoch, a.process
+	q.Volume, q.ID, q.Since, q.Process = a.cfg.Volume, cluster.VolumeID(a.router.named.Load()), a.epoch, a.process
 	a.mu.Unlock()
-	return link.Ask[wire.Attach, wire.Attached](ctx, a.cfg.Link.Peer(gateway, link.Main), wire.KindAttach, q)
+	found, err := link.Ask[wire.Attach, wire.Attached](ctx, a.cfg.Link.Peer(gateway, link.Main), wire.KindAttach, q)
+	a.learn(&found)
+	return found, err
 }
 
-func (a *Attachment) learn(found *wire.Attached, from int) {
+// learn takes the news in a gateway's answer, unless another gateway knew better.
+func (a *Attachment) learn(found *wire.Attached) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.home = from; found.Epoch >= a.epoch {
-		a.epoch = found.Epoch
-		a.deadline.Store(int64(found.Deadline))
+	if found.Epoch == 0 || found.Epoch < a.epoch {
+		return
+	}
+	a.epoch = found.Epoch
+	a.deadline.Store(int64(found.Deadline))
+	had := a.router.named.Swap(uint64(found.Volume.ID))
+	if had != 0 && had != uint64(found.Volume.ID) {
+		a.cfg.Log.Warn("the volume has been deleted or renamed: clients that have it open get errors, unless `causeway volume undelete` gives it this name again", "volume", a.cfg.Volume)
 	}
 }

@@ -38,7 +38,7 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, client fro
 		process = ""
 	}
 	for {
-		chosen, inherited, err := a.tokens.choose(process)
+		chosen, inherited, err := a.tokens.choose(v.ID, process)
 		if err != nil {
 			return nil, err
 		} else if chosen.Outdated {
@@ -121,13 +121,13 @@ func (p *program) register(ctx context.Context) (wire.Registered, error) {
 		return found.Registered, err
 	}
 	p.token.Generation = found.Registered.Generation
-	return found.Registered, p.a.tokens.change(func(list []token) []token { return withToken(list, p.token) })
+	return found.Registered, p.a.tokens.change(p.volume.ID, func(list []token) []token { return withToken(list, p.token) })
 }
 
 // owns makes the token this process's. The one that wrote before may never write again.
 func (p *program) owns() error {
 	mine := token{Process: p.process, Token: p.token.Token, Generation: p.token.Generation, Wrote: true}
-	err := p.a.tokens.change(func(list []token) []token {
+	err := p.a.tokens.change(p.volume.ID, func(list []token) []token {
 		for i, k := range list {
 			if k.Wrote && k.Process != p.process {
 				list[i] = token{Process: k.Process, Token: cluster.NewNonce(), Outdated: true}
@@ -148,15 +148,16 @@ func (p *program) ends(orderly bool) (tell, frees bool) {
 	frees = orderly && !p.inherited
 	interrupted := !orderly && (p.a.stopping.Load() || p.unopened)
 	if frees || !p.token.Wrote && !interrupted {
-		p.a.dropTokens(func(k token) bool { return k.Token == p.token.Token })
+		p.dropToken()
 	}
 	// A writer that has not written could not return if the log ended it.
 	return p.token.Wrote || !interrupted, frees
 }
 
-func (a *Attachment) dropTokens(which func(token) bool) {
-	if err := a.tokens.change(func(list []token) []token { return slices.DeleteFunc(list, which) }); err != nil {
-		a.pipeline.log.Warn("cannot forget a client that has disconnected", "error", err)
+func (p *program) dropToken() {
+	err := p.a.tokens.change(p.volume.ID, func(list []token) []token { return withoutToken(list, p.token.Token) })
+	if err != nil && !errors.Is(err, wire.NotFound) {
+		p.log.Warn("cannot forget a client that has disconnected", "error", err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
 	"causeway/internal/storage/disk"
 )
@@ -85,10 +86,13 @@ func (t *tokens) load() ([]token, error) {
 	return stored.Tokens, nil
 }
 
-// change replaces the tokens with what f makes of them.
-func (t *tokens) change(f func([]token) []token) error {
+// change replaces the tokens with what f makes of them, unless the name has passed from that volume to another.
+func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if volume != t.scope.Volume {
+		return wire.NotFound
+	}
 	old, err := t.load()
 	if err != nil {
 		return err
@@ -116,9 +120,10 @@ func (t *tokens) change(f func([]token) []token) error {
 // choose returns the token under which a program opens the volume: its own, or else that of the
 // last program to write, or else a new one. It takes over the last writer's because it may be
 // that writer: a kernel device keeps its mount when another process reconnects it.
-func (t *tokens) choose(p frontend.Process) (chosen token, inherited bool, err error) {
+func (t *tokens) choose(volume cluster.VolumeID, p frontend.Process) (chosen token, inherited bool, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.scope.Volume = volume
 	list, err := t.load()
 	if at := slices.IndexFunc(list, func(k token) bool { return p != "" && k.Process == p }); at >= 0 {
 		return list[at], false, nil

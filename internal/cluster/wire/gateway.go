@@ -24,10 +24,10 @@ type Seen struct {
 // Attach is a workstation's call to a gateway about a volume. With none of
 // Register, Own, Leave and Answer, it is a heartbeat.
 type Attach struct {
-	// Volume is the name to look up while ID is zero.
+	// Volume is the name to look up. The code is NotFound if Register, Own or Leave is for another volume than has it.
 	Volume string
-	ID     cluster.VolumeID
-	// Since is an epoch in which the volume existed. A gateway that is behind it says Busy, and not NotFound.
+	// ID is the volume that had the name in the epoch Since, if any. A gateway that is behind that, and disagrees, says Busy.
+	ID    cluster.VolumeID
 	Since cluster.Epoch
 	// Process names this start of the attach, and Stopping is set in its last call.
 	Process  cluster.Nonce
@@ -43,7 +43,7 @@ type Attach struct {
 	Stuck []cluster.UnitID `cbor:",omitempty"`
 }
 
-// Attached answers Attach.
+// Attached answers Attach. Whatever the code, Volume.ID is the volume that had the name in Epoch, or zero.
 type Attached struct {
 	Cluster  cluster.Nonce
 	Epoch    cluster.Epoch

@@ -8,6 +8,8 @@ import "causeway/internal/cluster"
 // Register asks to let a client write. It makes nobody the owner.
 type Register struct {
 	Volume cluster.VolumeID
+	// Name, if set, is the name that the client asked for. A volume that has another by now counts as gone.
+	Name string `cbor:",omitempty"`
 	// Writer needs only its Identity, Token and Attach.
 	Writer cluster.Writer
 	// Since is the generation that a restarted attach had under this Token.

@@ -92,6 +92,9 @@ func (t *txn) register(q *wire.Register) error {
 	if err != nil {
 		return err
 	}
+	if q.Name != "" && q.Name != v.Name { // its gateway has yet to hear of the change
+		return fmt.Errorf("volume %d is no longer called %s", v.ID, q.Name)
+	}
 	o, w := &v.Ownership, q.Writer
 	a := &t.result.Registered
 	switch continues := q.Since != 0 && !v.Shared && !o.ownedBy(w) && o.find(w) < 0; {

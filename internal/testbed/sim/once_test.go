@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -130,5 +131,70 @@ func TestAFencedAttachTakesNoBlockBack(t *testing.T) {
 		if string(seen) != "12" {
 			s.Errorf("the block read %q in turn", seen)
 		}
+	})
+}
+
+// passName renames "v" to "archive" in the only way there is, and makes a new "v".
+func (s *story) passName() {
+	s.Helper()
+	v := s.volume()
+	_, err := s.Admin().DeleteVolume(s.Context(), v, admin.DeleteOptions{Force: true})
+	s.must(err)
+	_, err = s.Admin().UndeleteVolume(s.Context(), admin.Undeletion{Name: "v", As: "archive"})
+	s.must(err)
+	_, err = s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: v.Size, Shared: v.Shared})
+	s.must(err)
+}
+
+func (s *story) expectArchived(b byte) {
+	s.Helper()
+	conn, err := s.Dial("w3", "g3")(s.Context())
+	s.must(err)
+	c, err := nbdclient.Connect(s.Context(), conn, "archive", nbdclient.Options{})
+	s.must(err)
+	defer c.Close()
+	s.expect(c, b)
+}
+
+func TestAnAttachServesWhicheverVolumeHasItsName(t *testing.T) {
+	for name, shared := range map[string]bool{"owned": false, "shared": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{Shared: shared}, func(s *story) {
+				dial, detach := s.socket("w1")
+				defer detach()
+				old := s.open(dial)
+				s.write(old, '1')
+				s.passName()
+				s.expectError("an old client's write", old.Write(blockOf('x'), 0), nbd.EIO)
+				next := s.connect("w1+b", "w1")
+				s.expect(next, 0)
+				s.write(next, '2')
+				s.expectUnavailable(old)
+				s.expectError("an old client's write", old.Write(blockOf('x'), 0), nbd.EIO)
+				old.Disconnect(s.Context())
+				s.write(next, '3')
+				s.expect(s.connect("w2", "g2"), '3')
+				s.expectArchived('1')
+			})
+		})
+	}
+}
+
+// The gateway has not heard that the name has passed when its client asks for it.
+func TestAGatewayThatIsBehindWritesIntoNoRenamedVolume(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		first := s.connect("w2", "g2")
+		s.write(first, '1')
+		first.Disconnect(s.Context())
+		s.isolate(true, "g1")
+		s.passName()
+		time.AfterFunc(time.Second, func() { s.isolate(false, "g1") })
+		conn, err := s.Dial("w1", "g1")(s.Context())
+		s.must(err)
+		if c, err := nbdclient.Connect(s.Context(), conn, "v", nbdclient.Options{}); err == nil {
+			s.write(c, '2')
+			c.Close()
+		}
+		s.expectArchived('1')
 	})
 }
