@@ -82,3 +82,33 @@ client had both written, one was given up with a write in the network, and that 
 exactly this after a time-out. The old proof before each overlapping write stopped it on one gateway, at about 300 lines, and
 never across two. So gateways no longer offer multi-conn on a writable export, and a client that wants it uses `attach`, which
 numbers writes before they enter the network. Two connections that a client opens regardless are two writers.
+
+## Writes of a connection that has ended
+
+A gateway that was cut off kept sending a dead client's writes for a whole deadline, and a paused one started those that it found unread,
+with the close right behind them. On a shared volume no other identity's arrival fences them, so they landed on a successor's. Now an end gives
+them up, in every queue, and the writer leaves at once and is fenced. Before starting the writes of each read from the socket, and every 20 ms
+while it has no room to read, the front end polls for a close. A half-close may follow a goodbye, so it then reads the rest of the stream ahead, which
+is no more than the socket held. Real processes lost an acknowledged write in five such stories, and now in one: a proxy that holds a write and its
+close, and delivers the write first.
+
+## Repeating a write after a fence
+
+An `attach` that was fenced for nothing takes a new generation, and the units have then forgotten its old numbers. It repeated each refused
+request whole, so a piece that had landed, and been overwritten, landed again. Repeating only the refused pieces is not enough: a link sends a call again
+whose answer was lost, so a refused piece may have landed too. The simulation read 1, 2, 1 from one block with single-piece writes.
+
+| option | why not |
+| --- | --- |
+| Repeat nothing | One `EIO` can unmount a file system, for a fence that nobody needed. |
+| Fail a refused piece if another overlapped it | It needs the same search for overlaps, and still gives errors. |
+| **A write waits for any open write to the same bytes, and a refused piece stays open until it is repeated** | Chosen. Nothing can come between the two attempts. It replaces the narrower rule for a program's several connections. |
+
+File systems never have two writes of one block in flight, so they never wait. At first 2,500 writes of one block with no route failed one review
+apart, the last after 40 s. Those that wait behind a write that times out now fail with it.
+
+## A name that passes to another volume
+
+`attach` looked its volume up by ID after the first time, so it followed a renamed volume, and let new clients of the old name write there. It now
+asks by name, believes the answer from the newest epoch, and ends any piece of another volume. A gateway may be behind, so the log checks the name as well
+when a writer registers.

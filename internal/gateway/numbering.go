@@ -119,7 +119,10 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	}
 	at, _ := slices.BinarySearchFunc(s.open, p.io.Writer.Seq, func(o opened, seq uint64) int { return cmp.Compare(o.seq, seq) })
 	s.open = slices.Delete(s.open, at, at+1)
-	var released []*piece
+	var expired, released []*piece
+	for code == wire.TimedOut && len(s.held) > 0 && time.Now().After(s.held[0].deadline) { // they have waited for the same route
+		expired, s.held = append(expired, s.held[0]), s.held[1:]
+	}
 	for len(s.held) > 0 && !s.blocks(s.held[0]) {
 		next := s.held[0]
 		s.held = s.held[1:]
@@ -128,6 +131,9 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	}
 	n.mu.Unlock()
 	done(code, header, buf.Buf{})
+	for _, next := range expired {
+		next.done(wire.TimedOut, nil, buf.Buf{})
+	}
 	for _, next := range released {
 		n.dispatcher.submit(next)
 	}
