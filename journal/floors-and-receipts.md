@@ -78,6 +78,23 @@ had been written and restarted. And an idle `attach` was never asked, so a resta
 Only the chosen ones were built. The 1.2 s delays the units of servers that start together with a gateway. A receipt that is older than
 all 32 terms is held against the oldest, so it may pass but raises no false alarm. The model does not have the list of terms.
 
+## An only copy's last writes
+
+With one copy, a single old disk is "every copy", and the writer's gateway was the only other node that knew of the last second's
+writes. A lab lost 156 acknowledged writes unnoticed when that gateway restarted or was paused, and 49,001 with no leader.
+
+| option | why not |
+| --- | --- |
+| Tell the log, or a second node, before each acknowledgement | It puts another node on the path of a unit that has just lost one. |
+| Wait for every gateway after a restart | It does nothing for a gateway that has restarted, and a dead one would hold the unit. |
+| Have an operator confirm each restart of an only copy | A power cut would then need one. |
+| **The server lodges each receipt with two gateways as it acknowledges, and does not wait** | Chosen. A restarted copy already asks every gateway, so the rules of trust did not change. |
+
+Only the last was built. One message is in flight to each of the two, for all the server's units, so a busy server sends two for each
+round trip and not for each write. The log's word that a gateway is down is no help without a leader, so the server itself moves on from one that
+is silent for 200 ms. It repeats every second what the log has not confirmed, because a gateway can stop after the unit has gone idle.
+A pair lodges nothing: that would tax every write, against a fault that needs two disks put back together.
+
 ## Wrong guesses
 
 - A mutex was held while a batch committed. A join that waited for it stopped virtual time, and the seeds hung.

@@ -20,11 +20,7 @@ func (rs receipts) keep(io *wire.IO, header []byte) {
 	}
 }
 
-func (rs receipts) raise(id cluster.UnitID, r wire.Receipt) {
-	if r.Head.Compare(rs[id].Head) > 0 {
-		rs[id] = r
-	}
-}
+func (rs receipts) raise(id cluster.UnitID, r wire.Receipt) { wire.Receipts(rs).Raise(id, r) }
 
 // show puts the unit's receipt in a piece. A forwarded piece keeps its sender's, since
 // this gateway's may be higher and yet from copies that lack the sender's writes.
@@ -47,4 +43,22 @@ func (g *Gateway) answerSeen(ctx context.Context, _ cluster.Identity, q wire.See
 		}
 	}
 	return found, wire.OK
+}
+
+// answerLodge keeps the receipts of a server's only copies. A made-up one would stop its unit, so a server
+// is believed only about those that it holds. A gateway that is too far behind the log to tell says Busy.
+func (g *Gateway) answerLodge(_ context.Context, from cluster.Identity, lodged wire.Receipts) (struct{}, wire.Code) {
+	code, applied := wire.OK, cluster.Epoch(g.applied.Load())
+	g.dispatcher.mu.Lock()
+	defer g.dispatcher.mu.Unlock()
+	server := g.routes.view.Named(from.Name)
+	for id, r := range lodged {
+		switch unit := g.routes.units[id]; {
+		case unit != nil && server != nil && (server.ID == unit.primary || server.ID == unit.secondary):
+			g.dispatcher.receipts.raise(id, r)
+		case r.Head.Epoch > applied:
+			code = wire.Busy
+		}
+	}
+	return struct{}{}, code
 }

@@ -32,6 +32,16 @@ func ParseReceipt(b []byte) Receipt {
 // HasReceipt reports whether a good reply to the operation carries a Receipt.
 func (op IOOp) HasReceipt() bool { return op.Writes() || op == Read || op == ReadParallel }
 
+// Receipts holds the highest Receipt of each unit.
+type Receipts map[cluster.UnitID]Receipt
+
+// Raise keeps a receipt if it is higher than the unit's.
+func (rs Receipts) Raise(id cluster.UnitID, r Receipt) {
+	if r.Head.Compare(rs[id].Head) > 0 {
+		rs[id] = r
+	}
+}
+
 // Floor is a head that every current copy of a unit has reached. A busy fleet
 // reports and logs thousands a second, so it is encoded without field names.
 type Floor struct {

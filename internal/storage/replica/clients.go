@@ -137,7 +137,7 @@ func (c *clients) answer(q *Request, code wire.Code) {
 		return
 	}
 	if code == wire.OK {
-		q.Receipt = wire.Receipt{Head: c.primary.reached(), Since: c.primary.since}
+		q.Receipt = c.primary.receipt()
 	}
 	q.answered, q.Code = true, code
 	c.out.push(Answer{q})

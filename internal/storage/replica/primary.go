@@ -249,3 +249,5 @@ func (p *primary) reached() cluster.Head {
 	}
 	return p.acknowledged
 }
+
+func (p *primary) receipt() wire.Receipt { return wire.Receipt{Head: p.reached(), Since: p.since} }

@@ -44,7 +44,7 @@ func (r *Replica) Report(status *wire.Status) {
 	if g := r.local.writers.Highest(); writers.Overtakable(g) { // a made-up one would hide the others
 		status.Generation = max(status.Generation, g)
 	}
-	if head := r.primary.reached(); e.rec.Raises(head) && head.Compare(r.logged) > 0 && e.rec.listed(e.Self) {
+	if head := r.primary.reached(); r.unlogged(head) && e.rec.listed(e.Self) {
 		status.Floors = append(status.Floors, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 	}
 	if wait, ok := r.trust.waitsFor(); ok {
@@ -55,6 +55,18 @@ func (r *Replica) Report(status *wire.Status) {
 			status.Copies = append(status.Copies, f.learner.progress())
 		}
 	}
+}
+
+// UnloggedAlone returns an only copy's latest receipt, or the zero Receipt if the log is known to have its head.
+func (r *Replica) UnloggedAlone() wire.Receipt {
+	if receipt := r.primary.receipt(); r.primary.alone && r.unlogged(receipt.Head) {
+		return receipt
+	}
+	return wire.Receipt{}
+}
+
+func (r *Replica) unlogged(head cluster.Head) bool {
+	return r.env.rec.Raises(head) && head.Compare(r.logged) > 0
 }
 
 // Logged takes a manager's word that the log has a floor.

@@ -19,8 +19,8 @@ import (
 //     all that the lower has, so it is whole unless both disks are old.
 //   - The floor in the record. See Report.
 //   - Every receipt that it has been shown. A primary gives a receipt with each answer,
-//     and gateways keep the highest. The copy asks them all, unless a trusted
-//     copy has vouched for it.
+//     and gateways keep the highest. An only copy also lodges its receipts with two
+//     gateways. The copy asks them all, unless a trusted copy has vouched for it.
 //
 // An untrusted copy does not serve, and asks the log to drop only copies that have
 // no more than it. If it ends up alone and still falls short, it tells the log, and

@@ -50,6 +50,9 @@ func (s *Server) answer(q *request) {
 		}
 		header, body = q.Receipt.Append(header), q.read
 	}
+	if q.Alone {
+		s.keepers.owe(q.IO.Unit, q.Receipt)
+	}
 	s.counts.add(q)
 	q.call.Reply(q.Code, header, body)
 	q.read.Release()

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
+	"causeway/internal/transport/link"
+)
+
+// An only copy has no partner to compare its head with after a restart, and the log hears of a
+// write a second later, or not at all without a leader. The writer's gateway alone would know
+// better than a disk that was put back. So the server also lodges each such write's receipt with
+// two gateways, its keepers, which a restarted copy asks like any other.
+//
+// No write waits for a keeper. A receipt is given only for what is on disk, so no power cut makes one false.
+
+const (
+	// keeperWait is how long a keeper has to answer before the next gateway takes its place.
+	keeperWait = 200 * time.Millisecond
+	// lodgeAgain is how often the receipts that the log lacks are repeated, since a keeper may have stopped.
+	lodgeAgain = time.Second
+)
+
+// keepers are the gateways with which a server lodges receipts.
+type keepers struct {
+	mu   sync.Mutex
+	each [2]keeper
+}
+
+type keeper struct {
+	gateway cluster.NodeID // zero if there is none
+	owed    wire.Receipts  // not yet sent
+	wake    chan struct{}
+}
+
+func (ks *keepers) init() {
+	for i := range ks.each {
+		ks.each[i] = keeper{owed: wire.Receipts{}, wake: make(chan struct{}, 1)}
+	}
+}
+
+// owe has a receipt sent to each keeper, at once unless a message is on its way there.
+func (ks *keepers) owe(id cluster.UnitID, receipt wire.Receipt) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	for i := range ks.each {
+		ks.each[i].owed.Raise(id, receipt)
+		wait.Signal(ks.each[i].wake)
+	}
+}
+
+// take returns what a keeper is owed.
+func (ks *keepers) take(k *keeper) (owed wire.Receipts) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	owed, k.owed = k.owed, wire.Receipts{}
+	return owed
+}
+
+// appoint gives a keeper's place to the next gateway that is up and keeps nothing for this
+// server, and returns it or nil. Each server starts at another gateway, to spread the work.
+func (ks *keepers) appoint(k *keeper, self cluster.NodeID, nodes []*cluster.Node) *cluster.Node {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	last := k.gateway
+	k.gateway = 0
+	free := slices.DeleteFunc(slices.Clone(nodes), func(n *cluster.Node) bool {
+		return n.Role != cluster.Gateway || n.Down || n.ID == ks.each[0].gateway || n.ID == ks.each[1].gateway
+	})
+	if len(free) == 0 {
+		return nil
+	}
+	next := int(self) % len(free)
+	if last != 0 {
+		next = max(0, slices.IndexFunc(free, func(n *cluster.Node) bool { return n.ID > last }))
+	}
+	k.gateway = free[next].ID
+	return free[next]
+}
+
+// lodge keeps one keeper up to date, with one message in flight for all the units.
+func (s *Server) lodge(k *keeper) {
+	var gateway *cluster.Node
+	var again <-chan time.Time
+	for {
+		repeat := false
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-k.wake:
+		case <-again:
+			again, repeat = nil, true
+		}
+		receipts := s.keepers.take(k)
+		if repeat {
+			s.addUnlogged(receipts)
+		}
+		for len(receipts) > 0 && s.ctx.Err() == nil {
+			if again == nil {
+				again = time.After(lodgeAgain)
+			}
+			if gateway != nil && s.lodgeWith(gateway, receipts) {
+				break
+			}
+			if gateway = s.keepers.appoint(k, s.id, s.member.View().Nodes()); gateway == nil {
+				wait.Sleep(s.ctx, keeperWait)
+			}
+			receipts = s.keepers.take(k)
+			s.addUnlogged(receipts)
+		}
+	}
+}
+
+// lodgeWith reports whether the gateway took the receipts. A failure always takes keeperWait, which paces the tries.
+func (s *Server) lodgeWith(gateway *cluster.Node, receipts wire.Receipts) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, keeperWait)
+	defer cancel()
+	_, err := link.Ask[wire.Receipts, struct{}](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindLodge, receipts)
+	if err != nil {
+		<-ctx.Done()
+	}
+	return err == nil
+}
+
+// addUnlogged adds the receipt of each only copy whose latest write the log is not known to have.
+func (s *Server) addUnlogged(receipts wire.Receipts) {
+	for _, u := range s.allUnits() {
+		receipts.Raise(u.id, get(u, (*replica.Replica).UnloggedAlone))
+	}
+}
