@@ -42,3 +42,21 @@ epoch, a deletion never removes a volume that still has data, and a unit made si
 
 One case is left with no evidence: a copy that was out of reach while its partner wrote alone, where that partner is then given up. The
 restore serves the copy, and its decision names the volumes.
+
+## A move keeps the last good copy
+
+A unit on one copy was moved. Its target lost its disk while `FinishMove` was on its way to a paused majority, the move committed, and the healthy
+source deleted the data. The log hears of a lost disk only at the next join, so no check at the commit can close that gap.
+
+| option | why not |
+| --- | --- |
+| Ask the target again before the source deletes | It only moves the gap: the target can fail just after it answers, with the unit still on one disk. |
+| Refuse to finish such a move | With one rack up, a failing server could never hand over its clients. |
+| **The target replaces the stale copy, or else the source stays as a spare** | Chosen. The log applies it, so it holds when a unit loses a copy in the middle of a move too. |
+
+It costs a second move, which for an automatic cause waits out the cooldown. An acceptance turns spares into ordinary copies set aside, since the copy
+that then counts may be the older. Entries before format 4 keep the old rule, so released logs replay unchanged.
+
+Two pieces of advice were also wrong. `disk-lost` said that every unit had a current copy elsewhere, even if that copy was lost, lacked writes or was on a failed
+disk; it now lists each unit with no current copy on another working server. And for seconds after a start, while servers compared 120,000 units, `status` offered `accept-loss`.
+It now offers no loss while the awaited node reports and is in reach.

@@ -82,6 +82,9 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 		return fmt.Sprintf("%s still has %s", name, words.Count(n.Clients, "client")), n.Clients == 0, nil
 	}
 	if n.Copies == 0 {
+		if n.Spares > 0 {
+			return fmt.Sprintf("%s keeps a spare of %s until each has two current copies: see `causeway status`", name, words.Count(n.Spares, "unit")), false, nil
+		}
 		kept, err := c.Sources(ctx, name)
 		return fmt.Sprintf("%s keeps %s until it can read the blocks that the new copies are missing: see `causeway status`", name, words.Count(len(kept), "unit")), len(kept) == 0, err
 	}
@@ -133,7 +136,7 @@ func (a *app) nodeDiskLost() *cobra.Command {
 				loss += "; any that are still current are set aside, in case the disk turns up"
 			}
 			if len(risks) > 0 {
-				loss = fmt.Sprintf("this gives up the only current copy of %s", describeRisks(risks))
+				loss = fmt.Sprintf("no other working server has a current copy of %s, so this may give up the last one", describeRisks(risks))
 			}
 			if err := a.confirm(ctx, yes, loss, riskLines(risks)...); err != nil {
 				return err

@@ -190,6 +190,8 @@ type Aside struct {
 	Incomplete bool `cbor:",omitempty"`
 	// Declared is set if it was kept in case the server's disk, which an operator declared lost, turns up.
 	Declared bool `cbor:",omitempty"`
+	// Spare is set if it was the only current copy until a move replaced it. The log frees it once two copies are current.
+	Spare bool `cbor:",omitempty"`
 }
 
 // AsideOn returns the copy that is set aside on a server, or nil.

@@ -231,7 +231,10 @@ func (s *Status) noteLosses(state *placement.State) {
 		return words.Count(len(units), "unit") + " of " + words.Some(first(names), len(names))
 	}
 	for _, n := range state.Nodes() {
-		units := state.SetAside(n.ID)
+		if spares := state.SpareFor(n.ID); len(spares) > 0 {
+			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a spare of %s, which moved while on one copy. It is freed once a server in another rack has a current copy too.", n.Name, of(spares)))
+		}
+		units := slices.DeleteFunc(state.SetAside(n.ID), func(u *placement.Unit) bool { return u.AsideOn(n.ID).Spare })
 		if len(units) == 0 {
 			continue
 		}

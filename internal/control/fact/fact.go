@@ -54,6 +54,7 @@ const (
 	CopyUnknown           Kind = "copy-unknown"
 	CopyStale             Kind = "copy-stale"
 	RisksIncomplete       Kind = "risks-incomplete"
+	RisksLastAtHand       Kind = "risks-last-at-hand"
 	RisksKnownWrites      Kind = "risks-known-writes"
 	RisksGoingBack        Kind = "risks-going-back"
 	RisksOldDisk          Kind = "risks-old-disk"

@@ -122,19 +122,14 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		})
 	case c.Kind == wire.Rejoin && primary && u.Degraded:
 		t.edit(u, func() {
-			u.Degraded = false
+			u.pairUp()
 			raiseFloor()
 		})
 		t.p.Totals.BytesResynced += max(0, claim.Bytes)
 	case c.Kind == wire.FinishMove && primary && u.Target != 0:
 		cause := u.Cause
 		t.edit(u, func() {
-			t.keepSource(u, claim)
-			if u.Leaving == u.Primary {
-				u.Primary = u.Target // a stale secondary stays stale
-			} else {
-				u.Secondary, u.Degraded = u.Target, false
-			}
+			t.replaceLeaving(u, claim.Lacks)
 			raiseFloor()
 			t.endMove(u)
 		}).Finished = cause

@@ -76,6 +76,8 @@ type Command struct {
 
 	// unchecked marks an entry from before format 3, which was applied with no check of racks.
 	unchecked bool
+	// before4 marks an entry from before format 4, which is applied by the rules of its time.
+	before4 bool
 }
 
 // Stamp is the proposing leader's reading of its clocks.
@@ -237,6 +239,6 @@ func (c *Command) Encode() []byte { return encode(c) }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Command, error) {
-	c := &Command{unchecked: len(b) > 0 && b[0] < 3}
+	c := &Command{unchecked: len(b) > 0 && b[0] < 3, before4: len(b) > 0 && b[0] < 4}
 	return c, decode("log entry", b, c)
 }

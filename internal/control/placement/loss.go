@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,24 +48,46 @@ func (s *State) lacks(u *Unit, server cluster.NodeID, copies Copies) *fact.Fact 
 	}
 }
 
-// OnlyCopies is the dry run of DiskLost: the units that would be left with no
-// current copy. copies has what their stale copies hold.
+// OnlyCopies is the dry run of DiskLost: the units of which the server has a copy,
+// and no working server has a current one. copies has what their stale copies hold.
 func (s *State) OnlyCopies(server cluster.NodeID, copies Copies) []Risk {
 	var risks []Risk
 	for _, u := range s.Held(server) {
-		if !u.Degraded || u.Primary != server { // but one that is Lost counts: a failed disk may yet come back
-			continue
+		switch {
+		case u.onlyOn(server):
+			risks = append(risks, s.risk(u, fact.Fact{Kind: fact.RisksOnlyCopy, Name: s.Name(server), Cause: s.staleCopy(u, copies)}))
+		case !s.worksWithout(u, server):
+			risks = append(risks, s.risk(u, s.lastAtHand(u, server)))
 		}
-		other := s.Name(u.Secondary)
-		left := s.lacks(u, u.Secondary, copies)
-		if _, asked := copies[u.Secondary][u.ID]; !asked {
-			left = &fact.Fact{Kind: fact.CopyUnknown, Name: other}
-		} else if left == nil {
-			left = &fact.Fact{Kind: fact.CopyStale, Name: other}
+	}
+	for _, u := range s.SetAside(server) {
+		if !slices.Contains(holdersOf(&u.Unit), server) && !s.worksWithout(u, server) {
+			risks = append(risks, s.risk(u, s.lastAtHand(u, server)))
 		}
-		risks = append(risks, s.risk(u, fact.Fact{Kind: fact.RisksOnlyCopy, Name: s.Name(server), Cause: left}))
 	}
 	return risks
+}
+
+// onlyOn reports whether the server has the only current copy. One that is Lost counts: a failed disk may yet come back.
+func (u *Unit) onlyOn(server cluster.NodeID) bool { return u.Degraded && u.Primary == server }
+
+// worksWithout reports whether another server has a current copy, and nothing is known against it.
+func (s *State) worksWithout(u *Unit, server cluster.NodeID) bool {
+	return !u.Lacking && slices.ContainsFunc([]cluster.NodeID{u.Primary, u.Secondary}, func(id cluster.NodeID) bool {
+		return id != server && u.Current(id) && !s.Node(id).Down && !s.Node(id).DiskLost
+	})
+}
+
+func (s *State) lastAtHand(u *Unit, server cluster.NodeID) fact.Fact {
+	return fact.Fact{Kind: fact.RisksLastAtHand, Name: s.Name(server), Other: s.Name(u.Other(server))}
+}
+
+// staleCopy says what is left of a unit without its primary.
+func (s *State) staleCopy(u *Unit, copies Copies) *fact.Fact {
+	if _, asked := copies[u.Secondary][u.ID]; !asked {
+		return &fact.Fact{Kind: fact.CopyUnknown, Name: s.Name(u.Secondary)}
+	}
+	return cmp.Or(s.lacks(u, u.Secondary, copies), &fact.Fact{Kind: fact.CopyStale, Name: s.Name(u.Secondary)})
 }
 
 // Risks is the dry run of Accept. policy.Planner.Stuck chooses the units, or
@@ -157,6 +180,7 @@ func (t *txn) accept(a *Accept) error {
 	for _, id := range ids {
 		u := t.Unit(id)
 		t.edit(u, func() {
+			u.keepSpares()
 			switch h, asked := held[id]; {
 			case asked:
 				incomplete := u.Incomplete
@@ -190,14 +214,19 @@ func (t *txn) declareDiskLost(name string) error {
 	}
 	d := Decision{Action: ActionDiskLost, Servers: []string{name},
 		Fact: fact.Fact{Kind: fact.DiskDeclaredLost, Name: name}}
-	only := t.OnlyCopies(n.ID, nil)
-	for _, r := range only {
+	only := 0
+	for _, r := range t.OnlyCopies(n.ID, nil) {
+		if t.Unit(r.Unit).onlyOn(n.ID) {
+			only++
+		} else if t.cmd.before4 {
+			continue // its dry run listed no others
+		}
 		if c := t.cmd.Confirmed; c != nil && !slices.Contains(c.Units, r.Ref) {
 			return errChanged(r.Unit)
 		}
 	}
-	if len(only) > 0 {
-		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: len(only)})
+	if only > 0 {
+		d.Details = append(d.Details, fact.Fact{Kind: fact.HadOnlyCopies, Count: only})
 	}
 	if kept := t.loseDisk(n, t.cmd.Confirmed != nil && t.cmd.Confirmed.KeepCopies); kept > 0 {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.KeptAside, Count: kept})

@@ -50,13 +50,17 @@ func (t *txn) startMove(m Move) {
 		return
 	}
 	var allowed bool
-	switch leaving := t.Node(m.Leaving); m.Cause {
+	// A server that has the only current copy has the stale one replaced first.
+	asks := func(asked func(*Node) bool) bool {
+		return asked(t.Node(m.Leaving)) || u.Degraded && asked(t.Node(u.Primary)) && !t.cmd.before4
+	}
+	switch m.Cause {
 	case MoveLost:
-		allowed = leaving.DiskLost
+		allowed = t.Node(m.Leaving).DiskLost
 	case MoveDrain:
-		allowed = leaving.Draining
+		allowed = asks(func(n *Node) bool { return n.Draining })
 	case MoveApproved:
-		allowed = slices.Contains(t.p.Switches.ApprovedRacks, leaving.Rack)
+		allowed = asks(func(n *Node) bool { return slices.Contains(t.p.Switches.ApprovedRacks, n.Rack) })
 	case MoveRebalance:
 		allowed = t.p.Switches.Rebalancing
 	default:

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/wire"
 	"causeway/internal/control/fact"
 )
 
@@ -34,9 +33,9 @@ func (s *State) SourceRisks(id cluster.NodeID, missing func(*Unit) fact.Fact) (r
 }
 
 // keepSource runs inside the edit that finishes a move.
-func (t *txn) keepSource(u *Unit, claim wire.Claim) {
+func (t *txn) keepSource(u *Unit, lacks bool) {
 	u.dropSource(u.Target)
-	if leaving := t.Node(u.Leaving); claim.Lacks && (!leaving.DiskLost || leaving.Failed) { // a disk that failed may come back
+	if leaving := t.Node(u.Leaving); lacks && (!leaving.DiskLost || leaving.Failed) { // a disk that failed may come back
 		u.Sources = append(u.Sources, u.Leaving)
 	}
 }

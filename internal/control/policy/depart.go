@@ -42,15 +42,19 @@ func (p *plan) depart(d *departure) {
 		if p.setbacks[copyID{u.ID, u.Target}].stalled && !slices.Contains(o.stalled, u.Target) {
 			o.stalled = append(o.stalled, u.Target)
 		}
-		target := p.chooseTarget(d, u, &o)
+		leaving := p.firstToLeave(d, u)
+		target := p.chooseTarget(d, u, leaving, &o)
 		if target == 0 {
 			continue
 		}
 		p.spend(u, target)
 		r := p.add(u, placement.ActionStartMove, d.verdict, "Units move off %s, because %s.", d.Name, d.why)
-		r.Start = append(r.Start, placement.Move{Ref: u.Ref(), Target: target, Leaving: d.ID, Cause: d.cause})
+		r.Start = append(r.Start, placement.Move{Ref: u.Ref(), Target: target, Leaving: leaving, Cause: d.cause})
 		r.Evidence = append(r.Evidence, fmt.Sprintf("Unit %d of %s goes from %s to %s, which has room for it.",
 			u.ID.Index(), p.state.Volume(u.ID.Volume()).Name, p.state.Name(u.Primary), p.state.Name(target)))
+		if leaving != d.ID {
+			r.Evidence = append(r.Evidence, fmt.Sprintf("It replaces the stale copy on %s first, so that the only current one is not given up.", p.state.Name(leaving)))
+		}
 		if d.cause.Automatic() {
 			r.Alternatives = []string{"Leaving them: they would depend on a detour or on one copy for as long as the fault lasts."}
 		}
@@ -58,8 +62,20 @@ func (p *plan) depart(d *departure) {
 	p.noteObstacles(d, &o)
 }
 
+// firstToLeave returns the copy that a departure replaces next. A unit on one copy gets a second
+// before it gives up the first, if its stale copy is not catching up and another server can replace that.
+func (p *plan) firstToLeave(d *departure, u *placement.Unit) cluster.NodeID {
+	if !u.Degraded || u.Primary != d.ID || p.reaches(u, p.state.Node(u.Secondary)) && !p.stalled(u, u.Secondary) {
+		return d.ID
+	}
+	if p.allocator.Partner(u.Primary, func(n *placement.Node) bool { return n.ID != u.Secondary && p.offered(u, n) }) == 0 {
+		return d.ID
+	}
+	return u.Secondary
+}
+
 // chooseTarget returns the server that a unit may move to now. Otherwise it counts the obstacle, and returns zero.
-func (p *plan) chooseTarget(d *departure, u *placement.Unit, o *obstacles) cluster.NodeID {
+func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.NodeID, o *obstacles) cluster.NodeID {
 	queue := func() {
 		if u.Degraded {
 			o.queued++
@@ -78,8 +94,8 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, o *obstacles) clust
 		// Choose the best target first, and wait if it is at its cap. Taking whichever
 		// server is free would scatter units over the whole fleet.
 		reached := false
-		target := p.allocator.Partner(u.Other(d.ID), func(n *placement.Node) bool {
-			if n.ID == d.ID || !p.reaches(u, n) {
+		target := p.allocator.Partner(u.Other(leaving), func(n *placement.Node) bool {
+			if n.ID == leaving || !p.reaches(u, n) {
 				return false
 			}
 			reached = true

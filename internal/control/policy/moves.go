@@ -75,6 +75,10 @@ func (p *plan) reasonFor(u *placement.Unit) *departure {
 	switch {
 	case lagging != nil && p.stalled(u, u.Leaving):
 		return lagging
+	case d != nil && d.due:
+		return d
+	case u.Degraded && p.leaving[u.Primary] != nil:
+		return p.leaving[u.Primary] // see firstToLeave
 	case d != nil:
 		return d
 	case u.Cause == placement.MoveRebalance && p.state.Switches().Rebalancing:

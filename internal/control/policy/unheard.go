@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
@@ -22,7 +24,12 @@ func (b *Planner) waitsForUnheard(groups waitGroups, n *placement.Node, out func
 	}
 	for _, u := range b.state.Held(n.ID) {
 		other := u.Other(n.ID)
-		if !u.Degraded && u.Current(n.ID) && !out(other) && (out(n.ID) || b.matrix.NoRoute(other, n.ID)) && !b.addForAbsent(groups, u, n) {
+		switch {
+		case u.Degraded || !u.Current(n.ID) || out(other) || !out(n.ID) && !b.matrix.NoRoute(other, n.ID):
+		case b.addForAbsent(groups, u, n):
+		case b.inTouch(n, other):
+			groups.addWhileHeard(u, b.state.Node(other), n)
+		default:
 			groups.add(u, Wait{Server: other, For: n.ID, Offer: other},
 				"%s may not go on alone, because most managers restarted together and have not heard %s since, which could show that their disks are old: bring %[2]s back, or accept %[1]s's copy.",
 				b.state.Name(other), n.Name)
@@ -45,8 +52,13 @@ func (b *Planner) waitsForGateways(groups waitGroups, n *placement.Node) {
 		return
 	}
 	gateways := words.Some(b.state.Names(behind), len(behind))
+	silent := slices.ContainsFunc(behind, func(id cluster.NodeID) bool { return !b.matrix.Fresh(id) })
 	for _, u := range b.state.Held(n.ID) {
-		if u.Contested() && u.Current(n.ID) {
+		switch {
+		case !u.Contested() || !u.Current(n.ID):
+		case !silent:
+			groups.addWhileHeard(u, n, b.state.Node(behind[0]))
+		default:
 			groups.add(u, Wait{Server: n.ID, For: behind[0], Offer: n.ID},
 				"%s has started in another place, and its earlier process may still answer %s: bring back or remove those gateways, or make sure that the earlier process has ended and accept %[1]s's copy.",
 				n.Name, gateways)

@@ -49,12 +49,33 @@ func (b *Planner) addForAbsent(g waitGroups, u *placement.Unit, absent *placemen
 	return true
 }
 
+// addWhileHeard adds a wait that will end by itself, since what it waits for is reporting. No loss is worth accepting then.
+func (g waitGroups) addWhileHeard(u *placement.Unit, server, awaited *placement.Node) {
+	g.add(u, Wait{Server: server.ID, For: awaited.ID},
+		"After a restart, %s waits for %s, which is running and has yet to answer for every unit: this ends by itself.", server.Name, awaited.Name)
+}
+
+// inTouch reports whether a server is there to compare its copies with a partner's.
+func (b *Planner) inTouch(n *placement.Node, partner cluster.NodeID) bool {
+	return !b.Absent(n) && !b.hung(n.ID) && !b.matrix.NoRoute(partner, n.ID) && !b.matrix.NoRoute(n.ID, partner)
+}
+
 // waits groups the units that cannot be served by what they wait for.
 func (b *Planner) waits() []Wait {
 	groups, name := waitGroups{}, b.state.Name
 	open := len(b.openGateways())
 	out := func(id cluster.NodeID) bool { return b.state.Node(id).Down || open > 0 && len(b.cutOff[id]) >= open }
 	staleCopyServes := func(u *placement.Unit) bool { return !out(u.Secondary) && !b.state.Node(u.Secondary).DiskLost }
+	// A spare is newer than the stale copy, so it is the one to offer. It reports false if none is at hand.
+	addForSpare := func(u *placement.Unit, or cluster.NodeID) bool {
+		spares := slices.DeleteFunc(u.Spares(), func(id cluster.NodeID) bool { return out(id) || b.state.Node(id).DiskLost })
+		if len(spares) > 0 {
+			groups.add(u, Wait{Server: u.Primary, Offer: spares[0], Or: or},
+				"The only current copy moved to %s, which is out of reach or lacks the disk that had it: bring that back, or accept the spare on %s, which lacks only the writes since the move.",
+				name(u.Primary), name(spares[0]))
+		}
+		return len(spares) > 0
+	}
 
 	for _, n := range b.nodes(cluster.Server) {
 		for _, w := range b.said(n).Waits {
@@ -63,6 +84,7 @@ func (b *Planner) waits() []Wait {
 			case w.For == 0 && u.Forked():
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s's disk was put back to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
+			case w.For == 0 && addForSpare(u, n.ID):
 			case w.For == 0 && staleCopyServes(u):
 				groups.add(u, Wait{Server: n.ID, Offer: u.Secondary, Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
@@ -74,6 +96,8 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
 			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(u.Other(n.ID))):
+			case b.inTouch(b.state.Node(u.Other(n.ID)), n.ID):
+				groups.addWhileHeard(u, n, b.state.Node(u.Other(n.ID)))
 			default:
 				groups.add(u, Wait{Server: n.ID, For: w.For, Offer: n.ID},
 					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))
@@ -90,6 +114,7 @@ func (b *Planner) waits() []Wait {
 			case u.Degraded && n.Down && b.matrix.Fresh(n.ID):
 				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
 				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
+			case addForSpare(u, u.Secondary):
 			case u.Degraded && staleCopyServes(u):
 				w.Offer = u.Secondary
 				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", n.Name, name(u.Secondary))
@@ -105,7 +130,7 @@ func (b *Planner) waits() []Wait {
 		for _, u := range b.state.Degraded() {
 			const lost = "The only current copy was on a disk that %s no longer has: start it on that disk, or "
 			switch {
-			case !u.Lost:
+			case !u.Lost, addForSpare(u, u.Secondary):
 			case staleCopyServes(u):
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, lost+"accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", name(u.Primary), name(u.Secondary))
 			case !b.state.Node(u.Secondary).DiskLost:

@@ -37,6 +37,7 @@ var sentences = map[fact.Kind]string{
 	fact.RisksStaleCopy:        "{{.Name}}'s disk is old or empty, and every write that it lacks is lost; {{.Other}}'s stale copy will be overwritten.",
 	fact.RisksEverything:       "All of its data is lost: {{.Name}} starts from whatever it has been sent, or from zeros.",
 	fact.RisksOnlyCopy:         "{{.Name}} has the only current copy; {{word .Cause}}.",
+	fact.RisksLastAtHand:       "{{.Other}} is down, or its disk has failed or lacks writes, so {{.Name}}'s copy may be the best that is left.",
 	fact.RisksUnknown:          "{{.Name}} is not serving, so what its copy holds is not known.",
 	fact.Accepted:              `An operator accepted {{.Name}}'s copy of {{count .Count "unit"}} as the only current one, whatever it lacks.`,
 	fact.RangeAtRisk:           "{{.Name}}, bytes {{.Offset}} to {{add .Offset .Size}}: {{word .Cause}}",

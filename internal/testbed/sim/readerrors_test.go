@@ -105,7 +105,7 @@ func TestDrainDuringReadErrorsLosesNothing(t *testing.T) {
 				if _, err := s.Admin().Remove(s.Context(), s.a); err == nil {
 					s.Fatal("the only server with the data was removed")
 				}
-				if missing := s.status().Missing; lasts > time.Minute && (len(missing) != 1 || !slices.Equal(missing[0].KeptOn, []string{s.a})) {
+				if missing := s.status().Missing; lasts > time.Minute && (len(missing) != 1 || !slices.Equal(missing[0].KeptOn, []string{s.b, s.a})) {
 					s.Fatalf("status shows %+v as missing", missing)
 				}
 				s.Disk(s.a).FailReads(nil)

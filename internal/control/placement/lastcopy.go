@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// Why a move never deletes the last good copy.
+//
+// FinishMove can commit long after it was asked for, and the target may have lost
+// its disk meanwhile. That does no harm if another current copy stays. So when a unit
+// is on one copy, the target takes the stale copy's place, and the primary leaves in a later move.
+//
+// A target in the primary's own rack cannot be its partner. It becomes the only
+// current copy, and the primary's is set aside as a spare until two are current again.
+
+// replaceLeaving gives a move's target its place. It runs inside edit.
+func (t *txn) replaceLeaving(u *Unit, lacks bool) {
+	if u.Degraded && u.Leaving == u.Primary && !t.cmd.before4 {
+		if t.Node(u.Target).Rack == t.Node(u.Primary).Rack {
+			u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Primary, Incomplete: u.Incomplete, Spare: true})
+		} else {
+			u.Leaving = u.Secondary
+		}
+	}
+	t.keepSource(u, lacks)
+	if u.Leaving == u.Primary {
+		u.Primary = u.Target // a stale secondary stays stale
+	} else {
+		u.Secondary = u.Target
+		u.pairUp()
+	}
+}
+
+// pairUp counts the secondary as current, which makes the spares needless.
+func (u *Unit) pairUp() {
+	var rest []cluster.Aside
+	for _, a := range u.Aside {
+		if !a.Spare {
+			rest = append(rest, a)
+		}
+	}
+	u.Degraded, u.Aside = false, rest
+}
+
+// keepSpares leaves the spares to an operator, who has accepted a copy that may lack what they have.
+func (u *Unit) keepSpares() {
+	u.Aside = slices.Clone(u.Aside)
+	for i := range u.Aside {
+		u.Aside[i].Spare = false
+	}
+}
+
+// Spares returns the servers that keep a spare of the unit, the newest first.
+func (u *Unit) Spares() (ids []cluster.NodeID) {
+	for _, a := range slices.Backward(u.Aside) {
+		if a.Spare {
+			ids = append(ids, a.Server)
+		}
+	}
+	return ids
+}
+
+// SpareFor returns the units of which a server keeps a spare, in the order of their IDs.
+func (s *State) SpareFor(id cluster.NodeID) []*Unit {
+	return slices.DeleteFunc(s.SetAside(id), func(u *Unit) bool { return !u.AsideOn(id).Spare })
+}
