@@ -3,14 +3,25 @@ package wire
 import "causeway/internal/cluster"
 
 // Inventory tells managers that were restored from a backup what a server's
-// disk holds. They ask for it by answering its Join with Stale. They answer it,
-// with an empty struct, once the restore is finished; the server then joins.
+// disk holds. They ask for it by answering its Join with Stale.
 type Inventory struct {
 	Join     Join
 	Holdings []Holding
 	// Catalog is nil if the disk has none. Holdings then lacks the units that were never written.
 	Catalog *Catalog `cbor:",omitempty"`
 }
+
+// InventoryPart is a piece of a deflated Inventory, which may be too large for one call. The answer says whether it was
+// taken; if not, the server starts again. The last is answered once the restore is finished, and the server then joins.
+type InventoryPart struct {
+	Boot   cluster.Nonce
+	Offset int
+	Data   []byte
+	Last   bool
+}
+
+// InventoryPartSize is the most Data in a part, and MaxInventory the most in all.
+const InventoryPartSize, MaxInventory = 256 << 10, 64 << 20
 
 // Catalog is what a server's disk remembers of the log, as of Epoch.
 type Catalog struct {

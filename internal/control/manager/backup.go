@@ -92,7 +92,21 @@ func (l *leader) inventoriesHeard() []placement.Inventory {
 }
 
 // inventory keeps a server's holdings for FinishRestore, and the server waiting until then.
-func (l *leader) inventory(ctx context.Context, from cluster.Identity, q wire.Inventory) (struct{}, error) {
+func (l *leader) inventory(ctx context.Context, from cluster.Identity, part wire.InventoryPart) (taken bool, err error) {
+	if part.Offset+len(part.Data) > wire.MaxInventory {
+		return false, wire.Invalid
+	}
+	if !l.restoring() {
+		return true, nil
+	}
+	whole, taken := l.assemble(from.Name, part)
+	if !taken || !part.Last {
+		return taken, nil
+	}
+	var q wire.Inventory
+	if wire.Inflate(whole, &q) != nil {
+		return false, wire.Invalid
+	}
 	q.Join.Written = nil // Holdings says the same
 	for next := l.announced.next(); l.restoring(); next = l.announced.next() {
 		l.mu.Lock()
@@ -101,12 +115,27 @@ func (l *leader) inventory(ctx context.Context, from cluster.Identity, q wire.In
 		select {
 		case <-next:
 		case <-ctx.Done():
-			return struct{}{}, ctx.Err()
+			return false, ctx.Err()
 		case <-l.ctx.Done():
-			return struct{}{}, ErrNotLeader
+			return false, ErrNotLeader
 		}
 	}
-	return struct{}{}, nil
+	return true, nil
+}
+
+// assemble adds a part to those before it, if they are all here. A part may come twice.
+func (l *leader) assemble(server string, part wire.InventoryPart) (sofar []byte, taken bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	have := l.arriving[server]
+	if have.Boot != part.Boot {
+		have = wire.InventoryPart{Boot: part.Boot}
+	}
+	if part.Offset == len(have.Data) {
+		have.Data = append(have.Data, part.Data...)
+		l.arriving[server] = have
+	}
+	return have.Data, part.Offset+len(part.Data) <= len(have.Data)
 }
 
 func (m *Manager) restoring() (restoring bool) {

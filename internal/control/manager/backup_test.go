@@ -18,23 +18,8 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 	simulate(t, func(f *fleet) {
 		ctx := context.Background()
 		a, id := f.create("a", 3).Volume.ID, f.nodes["s1"].Joined().Cluster
-		backup, _ := f.leader().Backup()
-		var starts []cluster.Nonce // so that no disk is old
-		f.leader().View(func(s *placement.State) {
-			for _, n := range s.Nodes() {
-				starts = append(starts, n.Boot)
-			}
-		})
-		f.crashAll()
-		for name := range f.disks {
-			f.disks[name] = disk.NewMem(1)
-		}
-		if err := Restore(f.disks["m2"], f.addresses, backup); err != nil {
-			t.Fatal(err)
-		}
-		for _, address := range f.addresses {
-			f.startManager(address)
-		}
+		starts := f.starts()
+		f.restoreBackup()
 
 		// Since the backup: s7 was added, units moved, a grew, and a volume was created. s6 is gone.
 		moved, partial, grown, created := cluster.UnitOf(a, 0), cluster.UnitOf(a, 1), cluster.UnitOf(a, 5), cluster.UnitOf(a+1, 2)
@@ -85,6 +70,63 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 			t.Errorf("a disk that the restore did not see: %v", err)
 		}
 	})
+}
+
+// Its inventory is larger than a call may be, even when deflated.
+func TestRestoreTakesAServerWithManyUnits(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		const units = 80_000
+		id, starts := f.nodes["s1"].Joined().Cluster, f.starts()
+		f.restoreBackup()
+		var joining sync.WaitGroup
+		for i := 1; i <= 6; i++ {
+			var held []wire.Holding
+			for k := 0; i == 1 && k < units; k++ {
+				head := cluster.Head{Epoch: 400, Seq: uint64(k+1) * 0x9e3779b97f4a7c15 >> 1}
+				held = append(held, wire.Holding{Unit: cluster.UnitOf(1, k), Head: head, Chunks: 1, End: 4096, Standing: &wire.Standing{Epoch: 400, Current: true}})
+			}
+			joining.Go(func() {
+				if err := f.join(serverAddress(i), wire.Join{Cluster: id, Seen: 400, Earlier: starts}, held); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		if _, err := f.leader().FinishRestore(context.Background(), 0, "ops", nil); err != nil {
+			t.Fatal(err)
+		}
+		joining.Wait()
+		f.leader().View(func(s *placement.State) {
+			if got := len(s.UnitsOf(1)); got != units {
+				t.Errorf("%d units are back, of %d", got, units)
+			}
+		})
+	})
+}
+
+// starts lists every node's running process. A disk that remembers them is not old.
+func (f *fleet) starts() (starts []cluster.Nonce) {
+	f.leader().View(func(s *placement.State) {
+		for _, n := range s.Nodes() {
+			starts = append(starts, n.Boot)
+		}
+	})
+	return starts
+}
+
+// restoreBackup stops every node, and starts the managers on a backup.
+func (f *fleet) restoreBackup() {
+	backup, _ := f.leader().Backup()
+	f.crashAll()
+	for name := range f.disks {
+		f.disks[name] = disk.NewMem(1)
+	}
+	if err := Restore(f.disks["m2"], f.addresses, backup); err != nil {
+		f.t.Fatal(err)
+	}
+	for _, address := range f.addresses {
+		f.startManager(address)
+	}
 }
 
 func TestRestoreRefusesBadInput(t *testing.T) {

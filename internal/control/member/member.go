@@ -82,9 +82,8 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	joined, err := m.askToJoin(ctx)
 	for errors.Is(err, wire.Stale) && cfg.Inventory != nil {
 		cfg.Log.Warn("the managers' log is older than this disk; waiting for `causeway managers finish-restore`")
-		inventory := cfg.Inventory()
-		inventory.Join = cfg.Join
-		if _, err = askLeader[struct{}](ctx, m, wire.KindInventory, inventory, patientRetry); err == nil {
+		err = m.sendInventory(ctx)
+		if err == nil {
 			joined, err = m.askToJoin(ctx)
 		}
 	}

@@ -50,6 +50,23 @@ type Rebuild struct {
 	Catalog *wire.Catalog `cbor:",omitempty"`
 }
 
+// plainRebuild has the default encoding, which entries before format 4 use.
+type plainRebuild Rebuild
+
+// MarshalCBOR deflates a Rebuild. The largest cluster's would otherwise not fit in an entry.
+func (r *Rebuild) MarshalCBOR() ([]byte, error) {
+	return wire.Marshal(wire.Deflate((*plainRebuild)(r))), nil
+}
+
+// UnmarshalCBOR reads either encoding.
+func (r *Rebuild) UnmarshalCBOR(b []byte) error {
+	var deflated []byte
+	if wire.Unmarshal(b, &deflated) != nil {
+		return wire.Unmarshal(b, (*plainRebuild)(r))
+	}
+	return wire.Inflate(deflated, (*plainRebuild)(r))
+}
+
 // Inventory is a server's wire.Inventory, with the identity that its certificate proved.
 type Inventory struct {
 	From cluster.Identity

@@ -31,3 +31,10 @@ func TestRestoreMixesNoVolumesThatShareAnID(t *testing.T) {
 		t.Errorf("the volume is %+v, and its unit %+v (%v)", f.Volume(v.ID), f.UnitsOf(v.ID)[0], err)
 	}
 }
+
+func TestARebuildOfAnEarlierFormatIsRead(t *testing.T) {
+	var got Rebuild
+	if err := wire.Unmarshal(wire.Marshal(plainRebuild{Gone: []string{"s1"}}), &got); err != nil || len(got.Gone) != 1 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
