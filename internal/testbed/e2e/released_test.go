@@ -18,22 +18,28 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-// These tests start today's program on a lab that release dfbefa1 stored, and
-// that was killed with writes in its journals and units on one copy.
-// testdata/make-release-data made it. Its folder want/ holds what each volume
+// These tests start today's program on labs that releases stored, and
+// that were killed with writes in their journals and units on one copy.
+// testdata/make-release-data made them. The folder want/ holds what each volume
 // should read as, and what the release's commands printed.
 
-// unpackReleasedLab puts the stored lab in a folder, or the named parts of it.
-func unpackReleasedLab(t *testing.T, dir string, parts ...string) {
-	args := append([]string{"-xzf", "testdata/dfbefa1.tar.gz", "--no-same-owner", "-C", dir}, parts...)
+// release names a stored lab, the volumes in its trash, and those whose owner was connected at the end.
+type release struct {
+	commit       string
+	trash, owned []string
+}
+
+// unpack puts the stored lab in a folder, or the named parts of it.
+func (old release) unpack(t *testing.T, dir string, parts ...string) {
+	args := append([]string{"-xzf", "testdata/" + old.commit + ".tar.gz", "--no-same-owner", "-C", dir}, parts...)
 	if out, err := exec.Command("tar", args...).CombinedOutput(); err != nil {
 		t.Fatalf("unpack the lab: %v\n%s", err, out)
 	}
 }
 
-func openReleasedLab(t *testing.T) *rig {
+func (old release) open(t *testing.T) *rig {
 	dir := t.TempDir()
-	unpackReleasedLab(t, dir)
+	old.unpack(t, dir)
 	r := &rig{T: t, Cluster: &bench.Cluster{}}
 	var err error
 	r.Lab, err = lab.Up(t.Context(), lab.Options{Binary: binary, Dir: dir})
@@ -84,15 +90,15 @@ func (r *rig) expectRecords(was, now []map[string]any, key string, except ...str
 }
 
 // expectReleasedState checks what the managers keep, with the decisions up to an epoch.
-func (r *rig) expectReleasedState(upTo cluster.Epoch) {
+func (r *rig) expectReleasedState(old release, upTo cluster.Epoch) {
 	r.Helper()
 	was, now := r.wantedList("volumes.json", "volume list")
-	r.expectRecords(was, now, "name", "units")
+	r.expectRecords(was, now, "name", "units", "owner")
 	if len(now) != len(was) {
 		r.Errorf("there were %d volumes, and now: %v", len(was), now)
 	}
-	if trash := r.trash(); len(trash) > 0 {
-		r.Errorf("volumes that the release destroyed are in the trash: %v", trash)
+	if trash := r.trash(); len(trash) != len(old.trash) {
+		r.Errorf("the trash holds %v, want %v", trash, old.trash)
 	}
 	was, now = r.wantedList("settings.json", "settings get")
 	r.expectRecords(was, now, "name", "meaning", "default")
@@ -153,23 +159,43 @@ func (r *rig) useReleasedVolumes() {
 	}
 }
 
-// The two share the stored lab's port for links, so they take turns.
-func TestWhatTheReleaseStoredOpensWhole(t *testing.T) {
+func (r *rig) expectReleasedTrash(old release) {
+	r.Helper()
+	for _, volume := range old.trash {
+		r.do("volume undelete " + volume)
+		r.expectImage(0, volume, r.wanted(volume+".img"))
+	}
+}
+
+func TestWhatTheReleasesStoredOpensWhole(t *testing.T) {
 	build(t)
+	for _, old := range []release{{commit: "dfbefa1"}, {"b0dc396", []string{"outtakes"}, []string{"scratch"}}} {
+		t.Run(old.commit, old.opensWhole)
+	}
+}
+
+// The two parts share the stored lab's port for links, so they take turns.
+func (old release) opensWhole(t *testing.T) {
 	t.Run("its disks", func(t *testing.T) {
-		r := openReleasedLab(t)
+		r := old.open(t)
 		var units []admin.Unit
 		if r.decode(r.wanted("placement.json"), &units); !slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded }) {
 			t.Fatal("no stored unit is on one copy")
 		}
-		r.expectReleasedState(1 << 62)
+		for _, volume := range old.owned {
+			if shown := r.do("volume show --json " + volume); !strings.Contains(shown, `"127.0.0.1"`) {
+				t.Errorf("%s has lost its owner: %s", volume, shown)
+			}
+		}
+		r.expectReleasedState(old, 1<<62)
 		r.useReleasedVolumes()
-		r.expectReleasedState(1 << 62)
+		r.expectReleasedState(old, 1<<62)
+		r.expectReleasedTrash(old)
 	})
 	t.Run("its backup", func(t *testing.T) {
-		r := openReleasedLab(t)
+		r := old.open(t)
 		r.do("lab wipe all") // the servers' disks too, which today's program has opened by now
-		unpackReleasedLab(t, r.Lab.Dir(), "./nodes/s1", "./nodes/s2", "./nodes/s3")
+		old.unpack(t, r.Lab.Dir(), "./nodes/s1", "./nodes/s2", "./nodes/s3")
 		r.causeway("managers", "restore", "managers.backup", "--settings", r.node("m1").Settings)
 		r.do("lab start all")
 		r.await("every server's disk", func(s admin.Status) bool {
@@ -179,7 +205,8 @@ func TestWhatTheReleaseStoredOpensWhole(t *testing.T) {
 		r.must(r.Lab.WaitJoined(r.Context(), "servers,gateways"))
 		var backup admin.Done
 		r.decode(r.wanted("backup.json"), &backup)
-		r.expectReleasedState(backup.Epoch)
+		r.expectReleasedState(old, backup.Epoch)
 		r.useReleasedVolumes()
+		r.expectReleasedTrash(old)
 	})
 }
