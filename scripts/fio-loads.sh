@@ -51,7 +51,7 @@ load() {
 measure() {
 	# Depth 32 is two connections, since some servers work on only 16 requests of each.
 	local deep=(3 --bs=4k --iodepth=16 --numjobs=2) large=(3 --bs=1m --iodepth=8)
-	run "${large[@]}" --rw=read >/dev/null # to warm the caches
+	run "${large[@]}" --rw=read --loops=2 >/dev/null # to warm the caches, which may take a range only at its second read
 	printf 'load\tIOPS\tMiB/s\tIOPS/core\tMiB/s/core\tIOPS/server-core\tp50-us\tp99-us\n'
 	load read-1m "${large[@]}" --rw=read
 	load read-depth1 1 --bs=4k --rw=randread

@@ -139,7 +139,8 @@ func (c *Cluster) filledVolumes(ctx context.Context, count int, like admin.NewVo
 	if err := load.Fill(ctx, owners); err != nil {
 		return nil, err
 	}
-	return owners, c.Verify(ctx, owners) // which also warms the caches
+	// A server caches a range at its second read.
+	return owners, errors.Join(load.ReadBack(ctx, owners), c.Verify(ctx, owners))
 }
 
 // clients returns one client for each of the load's connections.

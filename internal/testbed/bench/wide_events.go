@@ -67,8 +67,8 @@ func (w *wide) paths(ctx context.Context) error {
 		{"detour", &owners[0], func() error { return w.Lab.Cut(copies[0], gateway, lab.Fault{}) }},
 		{"degraded", &owners[0], func() error { return errors.Join(w.Lab.HealAll(), w.awaitCalm(ctx), w.degrade(ctx, copies[1])) }},
 	} {
-		// Reading back warms the cache again after the last path's writes.
-		if err := errors.Join(path.enter(), w.Verify(ctx, owners)); err != nil {
+		// Reading back twice warms the cache again after the last path's writes.
+		if err := errors.Join(path.enter(), load.ReadBack(ctx, owners), w.Verify(ctx, owners)); err != nil {
 			return err
 		}
 		if err := w.each(ctx, path.name+"-", []load.Client{*path.owner}, loads...); err != nil {

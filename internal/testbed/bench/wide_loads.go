@@ -63,18 +63,24 @@ func (w *wide) sizes(ctx context.Context) error {
 func (w *wide) cold(ctx context.Context) error {
 	return w.onVolumes(ctx, func(owners []load.Client) error {
 		for _, l := range []ioLoad{named("read-4k"), named("read-depth1"), stream(load.Read, 256*kib), named("read-1m"), video(load.Read)} {
-			if err := w.coldLoad(ctx, l, owners); err != nil {
+			r, _, percent, err := w.measureCold(ctx, l.name, l.clients(owners))
+			if err != nil {
 				return fmt.Errorf("load %s: %w", l.name, err)
 			}
+			w.report(r, map[string]float64{"from_disk_percent": percent})
 		}
 		return nil
 	})
 }
 
-func (w *wide) coldLoad(ctx context.Context, l ioLoad, owners []load.Client) error {
+// measureCold keeps the servers' data out of the page cache, and also returns how much of what was read came from the disk.
+func (w *wide) measureCold(ctx context.Context, name string, clients []load.Client) (r IOResult, run *load.Run, percent float64, err error) {
 	before, err := w.diskBytes()
 	if err != nil {
-		return err
+		return r, nil, 0, err
+	}
+	if err := w.dropCaches(); err != nil {
+		return r, nil, 0, err
 	}
 	dropping, stop := context.WithCancel(ctx)
 	var dropper errgroup.Group
@@ -85,14 +91,13 @@ func (w *wide) coldLoad(ctx context.Context, l ioLoad, owners []load.Client) err
 			}
 		}
 	})
-	r, run, err := w.measureClients(ctx, l.name, l.clients(owners), w.config.Duration)
+	r, run, err = w.measureClients(ctx, name, clients, w.config.Duration)
 	stop()
 	if err := errors.Join(err, dropper.Wait()); err != nil {
-		return err
+		return r, nil, 0, err
 	}
 	after, err := w.diskBytes()
-	w.report(r, map[string]float64{"from_disk_percent": 100 * float64(after.ReadBytes-before.ReadBytes) / float64(run.Total().Bytes)})
-	return err
+	return r, run, 100 * float64(after.ReadBytes-before.ReadBytes) / float64(run.Total().Bytes), err
 }
 
 func (w *wide) dropCaches() error {

@@ -50,6 +50,8 @@ type Workload struct {
 	// random times, whether or not they can be sent, and their latency counts
 	// from then. With zero, a request is due when an earlier one ends.
 	Rate float64
+	// Steady spaces the requests evenly instead, as a film's frames are.
+	Steady bool
 }
 
 // Small is a mix of 4 KiB requests, of which a share are reads.
