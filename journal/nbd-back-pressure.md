@@ -53,6 +53,21 @@ kernel whether the socket was reset, and drops the rest if so. This narrows the
 gap and does not close it: if the reset is itself still on its way, nothing tells
 a dead connection from a live one of a multi-conn client.
 
+## A volume with no route
+
+Nine connections with 64 MiB of reads waiting for a dead volume filled the shared pool. Their clients had not stopped, so nobody was evicted,
+and 8 MiB reads of a healthy volume waited 13 s.
+
+| option | result |
+| --- | --- |
+| A quota for each volume | Rejected on paper. A dead pair of servers has units of many volumes. |
+| Stop charging for requests that have waited long | Rejected on paper. Writes do hold their memory, and reads all claim theirs at the moment of the heal, so the bound would be gone. |
+| Fail the oldest early | It breaks the deadline's promise. |
+| **Keep half of the shared pool for one request of each connection that holds nothing** | Chosen. It needs no timer and no knowledge of routes. 300 waiting connections with reads of 1 MiB delay a read of 32 MiB by 0 s. |
+
+The price is depth: four connections, not eight, can have a full 64 MiB in flight. Eight waiting connections that themselves ask for 32 MiB at a time can
+still hold up other requests of over 4 MiB.
+
 ## The limits
 
 A block status counts as 64 KiB. Half of a gateway's 1 GiB is reserved for each connection's first 4 MiB.

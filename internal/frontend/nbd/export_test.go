@@ -1,16 +1,7 @@
 package nbd
 
-import "log/slog"
-
-// SetMemory replaces the pools, before Serve.
-func (s *Server) SetMemory(reserve, shared int64) {
-	s.memory = newMemory(reserve, shared, slog.New(slog.DiscardHandler))
+// HasAllMemory takes the whole of each pool, if it is free.
+func (s *Server) HasAllMemory() bool {
+	m := s.memory
+	return m.reserve.TryAcquire(reserveBytes) && m.shared.TryAcquire(sharedBytes) && m.lone.TryAcquire(loneBytes)
 }
-
-// HasMemory takes this much from the pools, if they have it.
-func (s *Server) HasMemory(reserve, shared int64) bool {
-	return s.memory.reserve.TryAcquire(reserve) && s.memory.shared.TryAcquire(shared)
-}
-
-// PoolSize is the real size of each pool.
-const PoolSize = reserveBytes

@@ -13,16 +13,16 @@ import (
 // its reply has been written. A connection that cannot be charged is not read
 // from, which pushes back on that client through TCP.
 //
-// A client that stops reading keeps what it was charged, so one pool would let
-// a few of them starve the rest. There are two. A connection's first
-// reserveShare bytes come from the reserve, which it takes 128 stuck clients to
-// empty; anything more comes from the shared pool, if that has room. So while
-// the shared pool is hoarded, everyone else still runs, at a lower depth. Only
-// a request larger than reserveShare must queue for the shared pool, and for as
-// long as anyone queues for either, clients that have stopped are hung up on.
+// A connection keeps what it was charged while its client reads no replies, or its volume has no
+// route. So one pool would let a few connections starve the rest, and there are three. A connection's
+// first reserveShare bytes come from the reserve, which it takes 128 stuck ones to empty. Anything
+// more comes from the shared pool, if that has room. The last pool gives one request, of any size, to a
+// connection that holds nothing. So while the shared pool is hoarded, everyone else still runs, at a
+// lower depth. For as long as anyone must queue, clients that have stopped are hung up on.
 const (
 	reserveBytes = 512 << 20
-	sharedBytes  = 512 << 20
+	sharedBytes  = 256 << 20
+	loneBytes    = 256 << 20
 	reserveShare = 4 << 20
 
 	connBytes    = 2 * MaxPayload
@@ -36,21 +36,21 @@ const (
 )
 
 // charge is what some requests hold.
-type charge struct{ requests, reserve, shared int64 }
+type charge struct{ requests, reserve, shared, lone int64 }
 
 func (c charge) plus(o charge) charge {
-	return charge{c.requests + o.requests, c.reserve + o.reserve, c.shared + o.shared}
+	return charge{c.requests + o.requests, c.reserve + o.reserve, c.shared + o.shared, c.lone + o.lone}
 }
 
 func (c charge) minus(o charge) charge {
-	return charge{c.requests - o.requests, c.reserve - o.reserve, c.shared - o.shared}
+	return charge{c.requests - o.requests, c.reserve - o.reserve, c.shared - o.shared, c.lone - o.lone}
 }
 
 // memory is a server's budget.
 type memory struct {
-	reserve, shared *semaphore.Weighted
-	log             *slog.Logger
-	start           time.Time
+	reserve, shared, lone *semaphore.Weighted
+	log                   *slog.Logger
+	start                 time.Time
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
@@ -58,10 +58,11 @@ type memory struct {
 	evictor *time.Timer // set while queued > 0
 }
 
-func newMemory(reserve, shared int64, log *slog.Logger) *memory {
+func newMemory(log *slog.Logger) *memory {
 	return &memory{
-		reserve: semaphore.NewWeighted(reserve),
-		shared:  semaphore.NewWeighted(shared),
+		reserve: semaphore.NewWeighted(reserveBytes),
+		shared:  semaphore.NewWeighted(sharedBytes),
+		lone:    semaphore.NewWeighted(loneBytes),
 		log:     log,
 		start:   time.Now(),
 		conns:   make(map[*conn]struct{}),
@@ -85,11 +86,13 @@ func (m *memory) track(c *conn) (untrack func()) {
 // try charges one more request to a connection that has held, or returns the zero charge.
 func (m *memory) try(held charge, cost int64) charge {
 	switch {
-	case held.requests >= connRequests || held.reserve+held.shared+cost > connBytes:
+	case held.requests >= connRequests || held.reserve+held.shared+held.lone+cost > connBytes:
 	case held.reserve+cost <= reserveShare && m.reserve.TryAcquire(cost):
 		return charge{requests: 1, reserve: cost}
 	case m.shared.TryAcquire(cost):
 		return charge{requests: 1, shared: cost}
+	case held.requests == 0 && m.lone.TryAcquire(cost):
+		return charge{requests: 1, lone: cost}
 	}
 	return charge{}
 }
@@ -101,13 +104,16 @@ func (m *memory) give(c charge) {
 	if c.shared > 0 {
 		m.shared.Release(c.shared)
 	}
+	if c.lone > 0 {
+		m.lone.Release(c.lone)
+	}
 }
 
 // queue waits its turn to charge a request to a connection that holds nothing.
 func (m *memory) queue(ctx context.Context, cost int64) (charge, error) {
 	pool, taken := m.reserve, charge{requests: 1, reserve: cost}
 	if cost > reserveShare {
-		pool, taken = m.shared, charge{requests: 1, shared: cost}
+		pool, taken = m.lone, charge{requests: 1, lone: cost}
 	}
 	m.mu.Lock()
 	if m.queued++; m.queued == 1 {

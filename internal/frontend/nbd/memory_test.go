@@ -69,7 +69,7 @@ func TestStuckClientsDoNotDelayOthers(t *testing.T) {
 		withRig(t, func(t *testing.T, r *rig) {
 			asked := r.countReads()
 			r.stuck(75, length)
-			if asked.Load() > 2*nbd.PoolSize {
+			if asked.Load() > 1<<30 {
 				t.Errorf("reads of %d hold %d bytes", length, asked.Load())
 			}
 			if took := r.timeReads(100, 4096) + r.timeReads(4, 4<<20); took != 0 {
@@ -83,8 +83,8 @@ func TestStoppedClientsAreEvictedWhenOthersWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		stuck, stuckLength, length int
 	}{
-		"shared pool": {75, 1 << 20, nbd.MaxPayload},
-		"both pools":  {128, 4 << 20, 4096},
+		"large requests": {12, nbd.MaxPayload, nbd.MaxPayload},
+		"every pool":     {192, 4 << 20, 4096},
 	} {
 		withRig(t, func(t *testing.T, r *rig) {
 			r.countReads()
@@ -113,6 +113,26 @@ func TestClientsThatWaitForTheBackendAreNotEvicted(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRequestsWithNoRouteDelayNoOtherVolume(t *testing.T) {
+	for _, c := range []struct{ clients, length int }{{300, 1 << 20}, {150, 4 << 20}, {30, 8 << 20}, {10, nbd.MaxPayload}} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.countReads()
+			r.Backend["ro"].Intercept = func(q *frontend.Request) { time.AfterFunc(15*time.Second, func() { q.Done(frontend.IOError) }) }
+			for range c.clients {
+				waiting := r.greet(proto.FixedNewstyle | proto.NoZeroes)
+				waiting.write(proto.AppendOption(nil, proto.OptExportName, []byte("ro")))
+				waiting.read(10)
+				waiting.write(bytes.Repeat(proto.Header{Command: proto.CmdRead, Length: uint32(c.length)}.Append(nil), 64))
+				synctest.Wait()
+			}
+			if took := r.timeReads(100, 4096) + r.timeReads(4, 8<<20) + r.timeReads(2, nbd.MaxPayload); took != 0 {
+				t.Errorf("%+v delayed a healthy volume by %v", c, took)
+			}
+			t.Cleanup(func() { time.Sleep(time.Hour) }) // for the requests to end
+		})
+	}
 }
 
 func TestRequestsLeftBehindByADeadClientAreDropped(t *testing.T) {

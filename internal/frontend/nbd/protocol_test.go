@@ -55,9 +55,8 @@ func withRig(t *testing.T, f func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{t: t, pipes: nbdtest.NewPipes(), Backend: nbdtest.Backend{"a": {Size: diskSize}, "ro": {Size: diskSize, ReadOnly: true}}}
 		r.server = &nbd.Server{Backend: r}
-		r.server.SetMemory(nbd.PoolSize, nbd.PoolSize)
 		t.Cleanup(func() {
-			if r.open.Load() != 0 || !r.server.HasMemory(nbd.PoolSize, nbd.PoolSize) {
+			if r.open.Load() != 0 || !r.server.HasAllMemory() {
 				t.Errorf("memory leaked, or %d exports were left open", r.open.Load())
 			}
 		})

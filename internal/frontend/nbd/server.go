@@ -52,9 +52,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		if s.Log == nil {
 			s.Log = slog.New(slog.DiscardHandler)
 		}
-		if s.memory == nil {
-			s.memory = newMemory(reserveBytes, sharedBytes, s.Log)
-		}
+		s.memory = newMemory(s.Log)
 	})
 	var conns sync.WaitGroup
 	defer conns.Wait()
