@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,9 @@ func attachCommand(a *app) *cobra.Command {
 			if o.Listen == "" {
 				return errors.New("say where to serve the volume: add --listen unix:PATH")
 			}
+			if cmd.Flags().Changed("deadline") && (o.Deadline < time.Second || o.Deadline > 24*time.Hour) {
+				return errors.New("--deadline must be between 1s and 24h")
+			}
 			if o.Cluster, err = config.LoadCluster(a.dir); err != nil {
 				return err
 			}
@@ -41,5 +45,6 @@ func attachCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().StringVar(&o.Listen, "listen", "", "`unix:PATH`, or a host and port on loopback")
 	cmd.Flags().StringVar(&o.Gateway, "gateway", "", "`name` of the first gateway to try (default: any)")
+	cmd.Flags().DurationVar(&o.Deadline, "deadline", 0, "how long a request waits for a route before it fails (default: the cluster's deadline)")
 	return cmd
 }

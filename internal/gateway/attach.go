@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ type AttachConfig struct {
 	// Gateways are tried in this order.
 	Gateways []cluster.Address
 	Tokens   TokenFile
+	// Deadline, if set, is how long requests wait for a route, in place of the cluster's setting.
+	Deadline time.Duration
 	Log      *slog.Logger
 }
 
@@ -89,7 +92,8 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	}
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	a.stop = stop
-	a.pipeline = newPipeline(running, newDispatcher(&a.router), func() time.Duration { return time.Duration(a.deadline.Load()) }, cfg.Log)
+	a.pipeline = newPipeline(running, newDispatcher(&a.router), func() time.Duration { return cmp.Or(cfg.Deadline, time.Duration(a.deadline.Load())) }, cfg.Log)
+	a.pipeline.failures = &failureLog{log: cfg.Log.With("volume", cfg.Volume), last: map[wire.Code]time.Time{}}
 	a.pipeline.tasks.Go(func() { a.pipeline.dispatcher.run(running) })
 	a.pipeline.tasks.Go(func() { a.beat(running) })
 	a.pipeline.tasks.Go(func() { a.reportStuck(running) })

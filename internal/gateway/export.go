@@ -18,6 +18,7 @@ type pipeline struct {
 	dispatcher *dispatcher
 	deadline   func() time.Duration
 	counts     counters
+	failures   *failureLog // nil on a gateway, which has metrics
 	log        *slog.Logger
 }
 

@@ -57,8 +57,12 @@ func (a *Attachment) beat(ctx context.Context) {
 // since the managers may not hear the one that has the requests.
 func (a *Attachment) reportStuck(ctx context.Context) {
 	stuck := stuckFlows{}
-	for turn := 0; wait.Sleep(ctx, beatEvery); {
+	for turn, wasStuck := 0, false; wait.Sleep(ctx, beatEvery); {
 		units := stuck.find(a.pipeline.dispatcher)
+		if len(units) > 0 && !wasStuck {
+			a.cfg.Log.Warn("requests are waiting for a route: check this host's network, and `causeway status`", "volume", a.cfg.Volume, "deadline", a.pipeline.deadline())
+		}
+		wasStuck = len(units) > 0
 		for i := 0; i < min(toldAtOnce, len(a.cfg.Gateways)) && len(units) > 0; i, turn = i+1, turn+1 {
 			gateway := a.cfg.Gateways[turn%len(a.cfg.Gateways)].Name
 			a.pipeline.tasks.Go(func() {

@@ -138,6 +138,9 @@ func (j *job) release() {
 	}
 	op, code := j.req.Op, wire.Code(j.failure.Load())
 	j.e.counts.finished(j.req, code, time.Since(j.began))
+	if code != wire.OK && j.e.failures != nil && !j.e.ended.Load() {
+		j.e.failures.note(j, code)
+	}
 	switch {
 	case code == wire.OK && op == frontend.OpRead:
 		j.req.DoneRead(j.parts...)

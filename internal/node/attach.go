@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"causeway/internal/base/procs"
 	"causeway/internal/base/unixsock"
@@ -29,7 +30,9 @@ type AttachOptions struct {
 	Listen string
 	// Gateway, if set, is the name of the first one to try.
 	Gateway string
-	Log     *slog.Logger
+	// Deadline, if set, replaces the cluster's for this workstation's requests.
+	Deadline time.Duration
+	Log      *slog.Logger
 	// Ready is called once clients can connect.
 	Ready func()
 }
@@ -62,7 +65,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 		return err
 	}
 	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{
-		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways, Tokens: tokens, Log: o.Log,
+		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways, Tokens: tokens, Deadline: o.Deadline, Log: o.Log,
 	})
 	if err != nil {
 		return err

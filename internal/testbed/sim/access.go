@@ -2,8 +2,10 @@ package sim
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"strings"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
@@ -87,11 +89,15 @@ func (c *Cluster) Dial(workstation, gateway string) load.Dialer {
 // Attach runs `causeway attach` on a workstation until ctx ends, and returns a way to its socket.
 // A name like "w1+b" is a second attach with the credential of w1.
 func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
-	host, log := c.Net.Host(workstation), c.log.With("node", workstation)
+	return c.attachWith(ctx, workstation, volume, 0, c.log.With("node", workstation))
+}
+
+func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, deadline time.Duration, log *slog.Logger) (load.Dialer, error) {
+	host := c.Net.Host(workstation)
 	identity, _, _ := strings.Cut(workstation, "+")
 	links := c.link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
 	tokens := gateway.TokenFile{FS: c.tokens, Name: workstation + "." + volume, Path: "the token file"}
-	a, err := gateway.Attach(ctx, gateway.AttachConfig{Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Log: log})
+	a, err := gateway.Attach(ctx, gateway.AttachConfig{Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Deadline: deadline, Log: log})
 	if err != nil {
 		links.Close()
 		return nil, err
