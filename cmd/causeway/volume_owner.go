@@ -19,6 +19,9 @@ func (a *app) volumeRelease() *cobra.Command {
 				return err
 			}
 			from := some(writersOf(v))
+			if noBar {
+				from = some(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)))
+			}
 			if from == "" { // an earlier release may not have reached every server
 				if err := a.checkFence(ctx, c, v.Name, force); err != nil {
 					return err
@@ -66,14 +69,17 @@ func (a *app) checkFence(ctx context.Context, c *admin.Client, volume string, fo
 }
 
 func (a *app) volumeReadmit() *cobra.Command {
-	return a.operate("readmit NAME IDENTITY", "Let a certificate's name or an address that a release barred write to a volume again", cobra.ExactArgs(2),
+	return a.operate("readmit NAME IDENTITY", "Let an identity that `volume show` lists as barred or outdated write to a volume again", cobra.ExactArgs(2),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			v, err := c.Readmit(ctx, args[0], args[1])
 			if err != nil {
 				return err
 			}
-			a.notef("Warning: unmount %s on %s first, if it is still mounted there: a mount from before the release would write from its outdated cache and destroy the file system.\n", v.Name, args[1])
-			return a.emit(v, func() { a.printf("%s may write to %s again, from its next connection.\n", args[1], v.Name) })
+			a.notef("Warning: unmount %s on %s first, if it is still mounted there: an earlier mount would write from its outdated cache and destroy the file system.\n", v.Name, args[1])
+			return a.emit(v, func() {
+				a.printf("%s may write to %s again, from its next connection.\n", args[1], v.Name)
+				a.printBarred(v)
+			})
 		})
 }
 
@@ -85,8 +91,12 @@ func writersOf(v admin.Volume) (identities []string) {
 	for _, w := range v.Sharers {
 		identities = append(identities, w.Identity)
 	}
-	slices.Sort(identities)
-	return slices.Compact(identities)
+	return distinct(identities)
+}
+
+func distinct(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (a *app) printOwnership(v admin.Volume) {
@@ -101,11 +111,19 @@ func (a *app) printOwnership(v admin.Volume) {
 		a.printf("Owner: %s, not connected (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`.\n",
 			v.Owner.Identity, v.Owner.Gateway, v.Name)
 	}
+	away := slices.DeleteFunc(slices.Clone(v.Away), func(identity string) bool { return v.Owner != nil && identity == v.Owner.Identity })
+	if len(away) > 0 {
+		a.printf("Lost a writable connection, and may write until another client does: %s.\n", some(away))
+	}
 	a.printBarred(v)
 }
 
 func (a *app) printBarred(v admin.Volume) {
 	if len(v.Barred) > 0 {
 		a.printf("Barred from writing: %s. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n", some(v.Barred), v.Name)
+	}
+	if len(v.Outdated) > 0 {
+		a.printf("Outdated, since another wrote after they lost a connection: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",
+			some(v.Outdated), v.Name)
 	}
 }

@@ -1,11 +1,26 @@
 package cluster
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
+
+// Tagged returns the identity of a client that names itself with a tag. certificate is
+// its certificate's name, or empty. No name or address has a slash, so a tag passes for neither.
+func Tagged(certificate, tag string) string { return certificate + "/" + tag }
+
+// Principal returns the certificate's name in a tagged identity, and any other identity as it is.
+func Principal(identity string) string {
+	if certificate, _, _ := strings.Cut(identity, "/"); certificate != "" {
+		return certificate
+	}
+	return identity
+}
 
 // Writer is a client that may write to a volume: one NBD connection, or one
 // program behind `causeway attach`.
 type Writer struct {
-	// Identity is the client's certificate's name, or else its address.
+	// Identity is the client's certificate's name, or else its address, unless it is Tagged.
 	Identity string
 	// Token tells the writer from others of its identity. An attach keeps it across restarts.
 	Token Nonce

@@ -27,6 +27,8 @@ type AttachConfig struct {
 	// Gateways are tried in this order.
 	Gateways []cluster.Address
 	Tokens   TokenFile
+	// Exited reports whether a local process is known to have ended.
+	Exited func(frontend.Process) bool
 	// Deadline, if set, is how long requests wait for a route, in place of the cluster's setting.
 	Deadline time.Duration
 	Log      *slog.Logger
@@ -34,7 +36,7 @@ type AttachConfig struct {
 
 // Attachment serves a volume's name through whichever gateway works. If the name passes to another volume,
 // the clients that are connected get errors, and new ones get the new volume. It is a
-// frontend.Backend, whose exports are that name and the empty name.
+// frontend.Backend, whose exports are that name and the empty name, with or without a tag.
 type Attachment struct {
 	cfg      AttachConfig
 	process  cluster.Nonce
@@ -43,7 +45,6 @@ type Attachment struct {
 	tokens   tokens
 	turn     *semaphore.Weighted // held while a handshake chooses its writer
 	stop     context.CancelFunc
-	stopping atomic.Bool
 
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended
@@ -110,7 +111,6 @@ func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) e
 		for _, p := range a.allPrograms() {
 			p.life(serving, true) // which reads all that its client has sent
 		}
-		a.stopping.Store(true)
 		hangUp()
 	})()
 	err := frontEnd(serving)
@@ -134,7 +134,11 @@ func (a *Attachment) Close() {
 // List implements frontend.Backend.
 func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.Volume} }
 
-func (a *Attachment) lookUp(ctx context.Context, name string) (wire.Attached, error) {
+func (a *Attachment) lookUp(ctx context.Context, export string) (wire.Attached, error) {
+	name, _, err := splitExport(export)
+	if err != nil {
+		return wire.Attached{}, err
+	}
 	if name != "" && name != a.cfg.Volume {
 		return wire.Attached{}, frontend.ErrUnknownExport
 	}
@@ -163,7 +167,8 @@ func (a *Attachment) Open(ctx context.Context, name string, client frontend.Clie
 	found, err := a.lookUp(ctx, name)
 	var w *writer
 	if err == nil && !found.ReadOnly {
-		w, err = a.writerFor(ctx, found.Volume, client)
+		_, tag, _ := splitExport(name)
+		w, err = a.writerFor(ctx, found.Volume, tag, client)
 	}
 	if err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ func (a *attached) all() (holders []holder) {
 
 // ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.
 func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
-	who, question := holder{q.Writer.Identity, q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token}
+	who, question := holder{cluster.Principal(q.Writer.Identity), q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token}
 	answer := make(chan wire.Life, 1)
 	a.mu.Lock()
 	if a.questions[who] == nil {
@@ -183,13 +183,14 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wir
 	var err error
 	switch {
 	case q.Register != nil:
-		q.Register.Name, q.Register.Writer.Identity, q.Register.Writer.Attach = v.Name, from.Name, true
+		q.Register.Name = v.Name
+		q.Register.Writer.Identity, q.Register.Writer.Attach = identityUnder(from.Name, q.Register.Writer.Identity), true
 		a.Registered, err = g.register(ctx, *q.Register)
 	case q.Own != nil:
-		q.Own.Writer.Identity, q.Own.Writer.Attach = from.Name, true
+		q.Own.Writer.Identity, q.Own.Writer.Attach = identityUnder(from.Name, q.Own.Writer.Identity), true
 		a.Owning, err = g.member.Own(ctx, *q.Own)
 	case q.Leave != nil:
-		q.Leave.Identity = from.Name
+		q.Leave.Name, q.Leave.Identity = v.Name, identityUnder(from.Name, q.Leave.Identity)
 		err = g.member.Leave(ctx, *q.Leave)
 	}
 	if errors.Is(err, wire.NotFound) {

@@ -17,6 +17,7 @@ type caller struct {
 	name string
 	addr netip.Addr
 	cert *cluster.Credential
+	tag  string // which access lists do not go by
 }
 
 func callerOf(c frontend.ClientInfo) caller {
@@ -30,7 +31,10 @@ func callerOf(c frontend.ClientInfo) caller {
 
 // identity is what the log knows an owner by.
 func (c caller) identity() string {
-	if c.name != "" {
+	switch {
+	case c.tag != "":
+		return cluster.Tagged(c.name, c.tag)
+	case c.name != "":
 		return c.name
 	}
 	return c.addr.WithZone("").String()
@@ -58,15 +62,21 @@ func (g *Gateway) may(c caller, v *cluster.Volume) (read, write bool) {
 	return write || c.in(v.Readers), write
 }
 
-func (g *Gateway) lookUp(name string, who caller) (v *cluster.Volume, readOnly bool, err error) {
+func (g *Gateway) lookUp(export string, client frontend.ClientInfo) (v *cluster.Volume, who caller, readOnly bool, err error) {
+	name, tag, err := splitExport(export)
+	if err != nil {
+		return nil, who, false, err
+	}
+	who = callerOf(client)
+	who.tag = tag
 	if v = g.volumeNamed(name); v == nil {
-		return nil, false, frontend.ErrUnknownExport
+		return nil, who, false, frontend.ErrUnknownExport
 	}
 	read, write := g.may(who, v)
 	if !read {
-		return nil, false, frontend.ErrDenied
+		return nil, who, false, frontend.ErrDenied
 	}
-	return v, !write, nil
+	return v, who, !write, nil
 }
 
 // List implements frontend.Backend.
@@ -85,7 +95,7 @@ func (g *Gateway) List(client frontend.ClientInfo) (names []string) {
 
 // Info implements frontend.Backend. It registers no writer, and so does not tell whether another owns the volume.
 func (g *Gateway) Info(_ context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
-	v, readOnly, err := g.lookUp(name, callerOf(client))
+	v, _, readOnly, err := g.lookUp(name, client)
 	if err != nil {
 		return frontend.Info{}, err
 	}
@@ -94,8 +104,7 @@ func (g *Gateway) Info(_ context.Context, name string, client frontend.ClientInf
 
 // Open implements frontend.Backend.
 func (g *Gateway) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
-	who := callerOf(client)
-	v, readOnly, err := g.lookUp(name, who)
+	v, who, readOnly, err := g.lookUp(name, client)
 	if err != nil {
 		return nil, err
 	}

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -110,14 +112,12 @@ func (w *writer) claimed(err error) (n int) {
 func (w *writer) own(ctx context.Context) error {
 	w.mu.Lock()
 	fenced := w.fenced
-	w.listed = true
+	w.listed, w.holds = true, true
 	w.mu.Unlock()
 	if fenced {
-		granted, err := w.keeper.register(ctx)
-		if err != nil {
+		if err := w.renew(ctx); err != nil {
 			return err
 		}
-		w.registered(granted)
 	}
 	if w.settleAgain != nil {
 		granted, err := w.settleAgain(ctx)
@@ -131,19 +131,42 @@ func (w *writer) own(ctx context.Context) error {
 	}
 	owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.identity()})
 	switch {
-	case err != nil:
+	case err != nil || owning.Refusal == 0:
 		return err
-	case owning.Refusal == 0 && w.keeper != nil:
-		return w.keeper.owns()
-	case owning.Refusal == 0:
-		return nil
-	case w.keeper != nil && !fenced: // it may only have been fenced, with nobody writing since
+	case !fenced: // it may only have been fenced, with nobody writing since
 		w.mu.Lock()
 		w.fenced = true
 		w.mu.Unlock()
 		return w.own(ctx)
 	}
 	return owning.Refusal
+}
+
+// renew gets a fenced writer a new generation. The log refuses if another has owned the volume since the last.
+//
+// The fence may have come from this very client, which gave the connection up and made another. Its
+// old writes must not land then. So the client must first show that it still has the connection open.
+func (w *writer) renew(ctx context.Context) error {
+	for {
+		life, open := w.probe(ctx, true)
+		if life == wire.Alive {
+			break
+		}
+		if !open {
+			return wire.Outdated
+		}
+		if !wait.Sleep(ctx, askAgainAfter) {
+			return ctx.Err()
+		}
+	}
+	q := w.request
+	q.Since = w.identity().Generation
+	q.Fence = []cluster.Generation{q.Since}
+	granted, err := w.registry.Register(ctx, q)
+	if err = cmp.Or(err, refusalIn(granted)); err == nil {
+		w.registered(granted)
+	}
+	return err
 }
 
 func (w *writer) beginNumbering() {
@@ -167,20 +190,21 @@ func (w *writer) finished(j *job, code wire.Code) {
 
 // displaced takes a piece that a fence has refused.
 //
-// A plain connection that is fenced stays so. An attach may only have been cut off for a while, so it asks
-// the log for a new generation. It gets one if nobody else has owned the volume since, and then it is also
-// safe to repeat the piece: numbering says why. On a shared volume it is not. The first attempt may
-// have landed, and another client may have written there after it.
+// The writer may only have been cut off for a while, and fenced on suspicion. So it asks the log for a new
+// generation. It gets one if nobody else has owned the volume since, and then it is also safe to repeat the
+// piece: numbering says why. On a shared volume it is not. The first attempt may have landed, and another
+// client may have written there after it. There an attach goes on with its next write, and a plain connection stays fenced.
 func (w *writer) displaced(p *piece, resume func(wire.Code, time.Time)) {
+	final := w.volume.Shared && !w.request.Writer.Attach
 	w.mu.Lock()
-	if w.keeper == nil {
+	if final {
 		w.refuse(wire.Outdated)
 	} else if w.writing && w.record.Generation == p.io.Writer.Generation {
 		w.writing, w.fenced = false, true
 	}
 	w.mu.Unlock()
 	switch {
-	case w.keeper == nil:
+	case final:
 		resume(wire.Displaced, p.began)
 	case w.volume.Shared:
 		resume(wire.Superseded, p.began) // EIO and not EPERM, since its next write may succeed

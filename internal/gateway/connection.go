@@ -63,30 +63,45 @@ func (g *Gateway) hangUpRevoked(view *member.View) {
 	}
 }
 
+// direct is the registry as a gateway's own clients reach it.
+type direct struct {
+	*member.Member
+	g *Gateway
+}
+
+// Register implements registry.
+func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
+	return d.g.register(ctx, q)
+}
+
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
 func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session) (*writer, error) {
-	record := cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}
-	w := g.pipeline.newWriter(v, record, g.member, s)
-	g.connections.change(func() { g.connections.writers[record.Token] = w })
-	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, record.Token) }) }
-	return w.open(ctx, s, func(ctx context.Context) (wire.Registered, error) {
-		q := wire.Register{Volume: v.ID, Name: v.Name, Writer: record}
+	q := wire.Register{Volume: v.ID, Name: v.Name, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}, Plain: true}
+	w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
+	g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
+	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
+	return w.open(ctx, s, func(ctx context.Context, q wire.Register) (wire.Registered, error) {
 		granted, err := g.register(ctx, q)
 		if v.Shared && len(granted.Earlier) > 0 {
 			w.settleAgain = func(ctx context.Context) (wire.Registered, error) { return g.settleEarlier(ctx, q, granted) }
 		}
-		return granted, cmp.Or(err, refusalIn(granted))
+		return granted, err
 	})
 }
 
 // open registers a new writer. It returns nil if the log is sure that the client may only
 // read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
-func (w *writer) open(ctx context.Context, s frontend.Session, register func(context.Context) (wire.Registered, error)) (*writer, error) {
+func (w *writer) open(ctx context.Context, s frontend.Session, register func(context.Context, wire.Register) (wire.Registered, error)) (*writer, error) {
 	defer close(w.opened)
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
-	granted, err := register(ctx)
-	if w.registered(granted); err == nil {
+	granted, err := register(ctx, w.request)
+	w.registered(granted)
+	err = cmp.Or(err, refusalIn(granted))
+	if err == nil && s.Closed() { // or the log would count this as a connection that was lost
+		err = errors.New("the client gave its handshake up")
+	}
+	if err == nil {
 		return w, nil
 	}
 	w.unopened = true

@@ -117,13 +117,13 @@ func (a *Attachment) recordGateway(ctx context.Context) {
 	}
 }
 
-// Own implements registry.
+// Own asks the log to make a program the owner.
 func (a *Attachment) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
 	found, err := a.ask(ctx, wire.Attach{Own: &q})
 	return found.Owning, err
 }
 
-// Leave implements registry.
+// Leave tells the log of a program's end.
 func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 	_, err := a.ask(ctx, wire.Attach{Leave: &q})
 	return err

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -14,54 +13,97 @@ import (
 // endedKept is how many writers that have ended an attach still answers for.
 const endedKept = 16
 
-// program is the writer of one local process. On a shared volume, all processes have the same one. It
-// implements keeper, whose methods never run at the same time, so its fields need no lock.
+// program is a writer behind an attach, and its registry.
+//
+// On a Unix socket it is one local process, which is known again when it reconnects, by a stored token. On a
+// shared volume, all processes have the same one. On a port nothing tells who has connected, so each
+// connection is a plain client, as on a gateway, and the log remembers it by its identity.
 type program struct {
 	*writer
 	a       *Attachment
-	process frontend.Process // never changes
-	token   token
-	// inherited means that the token is another process's, and this one has not written yet.
-	inherited bool
+	process frontend.Process
 }
 
 // writerFor returns a new connection's writer, or nil for a client that may only read.
-func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, client frontend.ClientInfo) (*writer, error) {
+func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, tag string, client frontend.ClientInfo) (*writer, error) {
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	if a.turn.Acquire(ctx, 1) != nil {
 		return nil, unsettled(v.Name)
 	}
 	defer a.turn.Release(1)
-	process := client.Process
+	p := &program{a: a, process: client.Process}
+	q := wire.Register{Volume: v.ID, Writer: cluster.Writer{Identity: a.cfg.Identity, Token: cluster.NewNonce(), Attach: true}}
 	if v.Shared {
-		process = ""
+		p.process = ""
+	} else if client.Process == "" {
+		q.Plain, q.Boot = true, a.cfg.Tokens.bootID()
+	}
+	if q.Plain && tag != "" {
+		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, tag)
 	}
 	for {
-		chosen, inherited, err := a.tokens.choose(v.ID, process)
-		if err != nil {
-			return nil, err
-		} else if chosen.Outdated {
-			return a.readOnly(client, wire.Outdated)
+		other, same := a.inTheWay(v.ID, p.process, q.Plain)
+		if other == nil {
+			break
 		}
-		holder := a.program(chosen.Token)
-		if holder == nil || happened(holder.left) {
-			chosen.Wrote = chosen.Wrote || v.Shared
-			return a.openProgram(ctx, v, client.Session, &program{a: a, process: process, token: chosen, inherited: inherited && !v.Shared})
-		}
-		if holder.life(ctx, true) == wire.Alive {
-			if !v.Shared && (process == "" || holder.process != process) {
+		if other.life(ctx, true) == wire.Alive {
+			if !same {
 				return a.readOnly(client, wire.Owned)
-			} else if joined, refusal := holder.join(client.Session); joined {
-				return holder.writer, nil
+			}
+			joined, refusal := other.join(client.Session)
+			if joined {
+				return other.writer, nil
 			} else if refusal != 0 {
 				return a.readOnly(client, refusal)
 			}
 		}
-		if !happens(ctx, holder.left) {
+		if !happens(ctx, other.left) {
 			return nil, unsettled(v.Name)
 		}
 	}
+	if !q.Plain {
+		outdated, err := a.resume(p.process, &q)
+		if err != nil {
+			return nil, err
+		} else if outdated {
+			return a.readOnly(client, wire.Outdated)
+		}
+	}
+	return a.openProgram(ctx, v, client.Session, p, q)
+}
+
+// inTheWay returns a program that a new connection must join, if it is the same, or else yield to while it writes.
+func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plain bool) (other *program, same bool) {
+	for _, p := range a.allPrograms() {
+		if p.volume.ID != v || happened(p.left) {
+			continue
+		}
+		if !plain && !p.request.Plain && p.process == process {
+			return p, true
+		}
+		p.mu.Lock()
+		if p.writing && p.refusal == 0 {
+			other = p
+		}
+		p.mu.Unlock()
+	}
+	return other, false
+}
+
+// resume makes a registration go on from a process's token, if it has one. It also has the
+// log fence the other stored generations that have no program here: those ended with an earlier attach.
+func (a *Attachment) resume(process frontend.Process, q *wire.Register) (outdated bool, err error) {
+	list, err := a.tokens.of(q.Volume)
+	for _, k := range list {
+		if k.Process == process {
+			q.Writer.Token, q.Since, outdated = k.Token, k.Generation, k.Outdated
+		}
+		if k.Process == process || a.program(k.Token) == nil {
+			q.Fence = append(q.Fence, k.Generation)
+		}
+	}
+	return outdated, err
 }
 
 func (a *Attachment) readOnly(client frontend.ClientInfo, why wire.Refusal) (*writer, error) {
@@ -69,19 +111,22 @@ func (a *Attachment) readOnly(client frontend.ClientInfo, why wire.Refusal) (*wr
 	return nil, nil
 }
 
-func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, s frontend.Session, p *program) (*writer, error) {
-	p.writer = a.pipeline.newWriter(v, cluster.Writer{Identity: a.cfg.Identity, Token: p.token.Token, Attach: true}, a, s)
-	p.keeper, p.forget = p, a.forgetPrograms
+func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, s frontend.Session, p *program, q wire.Register) (*writer, error) {
+	p.writer = a.pipeline.newWriter(v, q, p, s)
+	p.forget = a.forgetPrograms
+	if !q.Plain {
+		p.goodbye = p.dropToken
+	}
 	a.mu.Lock()
 	a.programs = append(a.programs, p)
 	a.mu.Unlock()
-	return p.open(ctx, s, p.register)
+	return p.open(ctx, s, p.Register)
 }
 
 // program returns the latest with a token, or nil.
 func (a *Attachment) program(token cluster.Nonce) *program {
 	for _, p := range slices.Backward(a.allPrograms()) {
-		if p.identity().Token == token {
+		if p.request.Writer.Token == token {
 			return p
 		}
 	}
@@ -104,58 +149,36 @@ func (a *Attachment) forgetPrograms() {
 	})
 }
 
-// register fences the token's last generation, since write numbers start again. The log
-// refuses if another has owned the volume since then. The new one is stored before it is used.
-func (p *program) register(ctx context.Context) (wire.Registered, error) {
-	q := wire.Register{Volume: p.volume.ID, Writer: p.identity(), Since: p.token.Generation}
-	if q.Since != 0 {
-		q.Fence = []cluster.Generation{q.Since}
-	}
+// Register implements registry. A new generation is stored before it is used, and
+// stays until its program says goodbye: until then that may rely on what it has read.
+func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	found, err := p.a.ask(ctx, wire.Attach{Register: &q})
-	if err != nil {
-		return wire.Registered{}, err
-	}
-	if err := refusalIn(found.Registered); errors.Is(err, wire.Outdated) && p.inherited {
-		return found.Registered, fmt.Errorf("%w; if nothing has it mounted, remove %s", err, p.a.cfg.Tokens.Path)
-	} else if err != nil {
+	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
-	p.token.Generation = found.Registered.Generation
-	return found.Registered, p.a.tokens.change(p.volume.ID, func(list []token) []token { return withToken(list, p.token) })
-}
-
-// owns makes the token this process's. The one that wrote before may never write again.
-func (p *program) owns() error {
-	mine := token{Process: p.process, Token: p.token.Token, Generation: p.token.Generation, Wrote: true}
-	err := p.a.tokens.change(p.volume.ID, func(list []token) []token {
-		for i, k := range list {
-			if k.Wrote && k.Process != p.process {
-				list[i] = token{Process: k.Process, Token: cluster.NewNonce(), Outdated: true}
-			}
-		}
-		return withToken(list, mine)
+	return found.Registered, p.a.tokens.change(p.volume.ID, func(list []token) []token {
+		list = slices.DeleteFunc(list, func(k token) bool {
+			return k.Process == p.process || p.a.cfg.Exited(k.Process) && !p.a.connected(k.Token)
+		})
+		return append(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
 	})
-	if err == nil {
-		p.token, p.inherited = mine, false
-	}
-	return err
 }
 
-// ends decides what the close of the last connection means. The token is kept while a file system may still be
-// mounted: if the program wrote and did not disconnect in order, or if it is the attach that stops. A program
-// that only read, under a token inherited from another, does not free the volume when it disconnects.
-func (p *program) ends(orderly bool) (tell, frees bool) {
-	frees = orderly && !p.inherited
-	interrupted := !orderly && (p.a.stopping.Load() || p.unopened)
-	if frees || !p.token.Wrote && !interrupted {
-		p.dropToken()
-	}
-	// A writer that has not written could not return if the log ended it.
-	return p.token.Wrote || !interrupted, frees
+// Own implements registry.
+func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) { return p.a.Own(ctx, q) }
+
+// Leave implements registry.
+func (p *program) Leave(ctx context.Context, q wire.Leave) error { return p.a.Leave(ctx, q) }
+
+func (a *Attachment) connected(token cluster.Nonce) bool {
+	p := a.program(token)
+	return p != nil && !happened(p.ended)
 }
 
 func (p *program) dropToken() {
-	err := p.a.tokens.change(p.volume.ID, func(list []token) []token { return withoutToken(list, p.token.Token) })
+	err := p.a.tokens.change(p.volume.ID, func(list []token) []token {
+		return slices.DeleteFunc(list, func(k token) bool { return k.Token == p.request.Writer.Token })
+	})
 	if err != nil && !errors.Is(err, wire.NotFound) {
 		p.log.Warn("cannot forget a client that has disconnected", "error", err)
 	}

@@ -35,18 +35,21 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		var asking sync.WaitGroup
 		for i, w := range earlier {
 			asking.Go(func() {
-				lives[i] = g.settle(ctx, wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity})
+				lives[i] = g.settle(ctx, q.Name, wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity})
 			})
 		}
 		if asking.Wait(); ctx.Err() != nil {
 			return last, ctx.Err()
 		}
-		again := false
+		again := last.Refusal == wire.Interrupted && len(earlier) > 0
 		for i, w := range earlier {
-			if settled[w.Generation] = true; lives[i] == wire.Alive {
+			settled[w.Generation] = true
+			if lives[i] == wire.Alive {
+				q.Alive = append(q.Alive, w.Generation)
 				continue
 			}
-			if again = true; w.Identity == q.Writer.Identity {
+			again = true
+			if w.Identity == q.Writer.Identity {
 				q.Fence = append(q.Fence, w.Generation)
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)
 			}
@@ -62,15 +65,18 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 	}
 }
 
-// settle asks until it is sure, or ctx ends. If the writer has left in order it tells the log,
-// since that writer's own gateway may be unable to.
-func (g *Gateway) settle(ctx context.Context, q wire.AskLife) wire.Life {
+// settle asks until it is sure, or ctx ends. If the writer has left in order, or never
+// began, it tells the log, since that writer's own gateway may be unable to.
+func (g *Gateway) settle(ctx context.Context, volume string, q wire.AskLife) wire.Life {
 	life := g.askLife(ctx, q)
 	for life == wire.Unsure && wait.Sleep(ctx, askAgainAfter) {
 		life = g.askLife(ctx, q)
 	}
-	if life == wire.Left {
-		_ = g.member.Leave(ctx, wire.Leave{Volume: q.Volume, Identity: q.Writer.Identity, Generation: q.Writer.Generation, Orderly: true}) // the next Register fails too
+	if life == wire.Left || life == wire.Unopened { // if this fails, so does the next Register
+		_ = g.member.Leave(ctx, wire.Leave{
+			Volume: q.Volume, Name: volume, Identity: q.Writer.Identity, Token: q.Writer.Token, Generation: q.Writer.Generation,
+			Orderly: life == wire.Left, Unopened: life == wire.Unopened,
+		})
 	}
 	return life
 }
@@ -134,6 +140,11 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	}
 	if w := g.connections.writer(q.Writer.Token); w != nil {
 		return w.life(ctx, q.Prove), wire.OK
+	}
+	// This process keeps each writer until the log knows of its end. If the log
+	// still has it open, that is from a registration which took effect too late.
+	if q.Writer.Joined == g.member.Joined().Epoch {
+		return wire.Unopened, wire.OK
 	}
 	return wire.Lost, wire.OK
 }

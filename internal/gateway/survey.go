@@ -87,7 +87,7 @@ func (g *Gateway) status() wire.Status {
 func (w *writer) inLog() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.listed
+	return w.holds
 }
 
 // stuckFlows remembers the flows that stand still, so that one whose client

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,8 +18,8 @@ import (
 
 const (
 	tokensVersion = 1
-	// maxTokens bounds the programs remembered. fio never disconnects in order, and leaves one each time.
-	maxTokens = 256
+	// maxTokens bounds the running processes that are remembered. At the bound a new one is refused.
+	maxTokens = 4096
 )
 
 // TokenFile is where an attach remembers its writers across its own restarts.
@@ -30,14 +32,18 @@ type TokenFile struct {
 	Boot string
 }
 
+// bootID returns Boot as the log keeps it.
+func (f TokenFile) bootID() cluster.Nonce {
+	sum := sha256.Sum256([]byte(f.Boot))
+	return cluster.Nonce(binary.BigEndian.Uint64(sum[:]))
+}
+
 // token is a program that has had the volume open and may still rely on what it read.
 type token struct {
 	Process    frontend.Process   `json:"process"`
 	Token      cluster.Nonce      `json:"token"`
 	Generation cluster.Generation `json:"generation"`
-	// Wrote is set in one token at most: that of the last program to own the volume.
-	Wrote bool `json:"wrote,omitempty"`
-	// Outdated means that another program has written through this attach since.
+	// Outdated means that what it has read is of another volume.
 	Outdated bool `json:"outdated,omitempty"`
 }
 
@@ -98,10 +104,9 @@ func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error 
 		return err
 	}
 	list := f(slices.Clone(old))
-	if at := slices.IndexFunc(list, func(k token) bool { return k.Outdated }); len(list) > maxTokens && at >= 0 {
-		list = slices.Delete(list, at, at+1)
-	}
 	switch {
+	case len(list) > maxTokens:
+		err = fmt.Errorf("%d running processes have had the volume open and not disconnected: end some", len(old))
 	case slices.Equal(old, list):
 	case len(list) == 0:
 		err = t.file.FS.Remove(t.file.Name)
@@ -117,25 +122,10 @@ func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error 
 	return nil
 }
 
-// choose returns the token under which a program opens the volume: its own, or else that of the
-// last program to write, or else a new one. It takes over the last writer's because it may be
-// that writer: a kernel device keeps its mount when another process reconnects it.
-func (t *tokens) choose(volume cluster.VolumeID, p frontend.Process) (chosen token, inherited bool, err error) {
+// of returns the tokens, as they hold for the volume that now has the name.
+func (t *tokens) of(volume cluster.VolumeID) ([]token, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.scope.Volume = volume
-	list, err := t.load()
-	if at := slices.IndexFunc(list, func(k token) bool { return p != "" && k.Process == p }); at >= 0 {
-		return list[at], false, nil
-	} else if at := slices.IndexFunc(list, func(k token) bool { return k.Wrote }); at >= 0 {
-		return list[at], true, nil
-	}
-	return token{Process: p, Token: cluster.NewNonce()}, false, err
-}
-
-// withToken returns the list with k last, in place of its earlier self.
-func withToken(list []token, k token) []token { return append(withoutToken(list, k.Token), k) }
-
-func withoutToken(list []token, id cluster.Nonce) []token {
-	return slices.DeleteFunc(list, func(k token) bool { return k.Token == id })
+	return t.load()
 }

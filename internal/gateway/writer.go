@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -23,19 +24,10 @@ const (
 
 // registry is the log's record of owners, which a gateway reaches directly and an attach through a gateway.
 type registry interface {
+	// Register also settles the earlier writers.
+	Register(context.Context, wire.Register) (wire.Registered, error)
 	Own(context.Context, wire.Own) (wire.Owning, error)
 	Leave(context.Context, wire.Leave) error
-}
-
-// keeper is what an attach adds to a writer: a stored token, by which it can
-// get a new generation after a restart or a fence.
-type keeper interface {
-	// register gets a generation in place of the token's last. A refusal is an error.
-	register(context.Context) (wire.Registered, error)
-	// owns is called once the writer is the owner, before it writes.
-	owns() error
-	// ends is called when its last connection has. It returns what to tell the log, if anything.
-	ends(orderly bool) (tell, frees bool)
 }
 
 // writer is a client that may write: one NBD connection to a gateway, or one
@@ -44,9 +36,10 @@ type writer struct {
 	*pipeline
 	volume   cluster.Volume
 	registry registry
-	keeper   keeper // nil on a gateway
-	forget   func() // is called once the log knows of its end
-	log      *slog.Logger
+	request  wire.Register // how it first registered
+	// goodbye, if set, is called when its client has disconnected in order. forget is, once the log knows of its end.
+	goodbye, forget func()
+	log             *slog.Logger
 	// settleAgain, if set, runs before the first write to a shared volume. The client may
 	// have given up a connection that was alive when this one opened.
 	settleAgain func(context.Context) (wire.Registered, error)
@@ -59,25 +52,25 @@ type writer struct {
 	// These close in turn: once it has registered or failed to, when its last connection
 	// has ended, when its writes have, and when the log knows.
 	opened, ended, drained, left chan struct{}
-	// orderly is set before ended closes, and frees before drained does.
-	orderly, frees bool
+	// orderly and unopened are set before ended closes. The second means that its client never got a writable export.
+	orderly, unopened bool
 
 	mu        sync.Mutex
 	record    cluster.Writer
 	sessions  []frontend.Session
 	multiConn bool // it has had more than one connection
 	listed    bool // the log may list it, and so must hear of its end
-	unopened  bool // its handshake failed, or gave a read-only export
+	holds     bool // it may be the owner, or a shared volume's writer
 	fenced    bool
 	refusal   wire.Refusal
 	writing   bool     // the log has let it write under its generation
 	waiting   []waiter // for the claim, in order
 }
 
-func (p *pipeline) newWriter(v cluster.Volume, record cluster.Writer, r registry, first frontend.Session) *writer {
+func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, first frontend.Session) *writer {
 	w := &writer{
-		pipeline: p, volume: v, record: record, registry: r, sessions: []frontend.Session{first},
-		log:    p.log.With("volume", v.Name, "client", record.Identity),
+		pipeline: p, volume: v, request: q, record: q.Writer, registry: r, sessions: []frontend.Session{first},
+		log:    p.log.With("volume", v.Name, "client", q.Writer.Identity),
 		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
 	}
 	w.numbers = numbering{dispatcher: p.dispatcher, shared: v.Shared, displaced: w.displaced, units: map[cluster.UnitID]*sequence{}}
@@ -90,7 +83,8 @@ func (w *writer) registered(granted wire.Registered) {
 	defer w.mu.Unlock()
 	w.fence.Store(uint64(granted.Fence))
 	w.record.Generation, w.fenced = granted.Generation, false
-	w.listed = w.listed || granted.Generation != 0 && (w.volume.Shared || granted.Owner != "")
+	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)
+	w.listed = w.listed || w.holds || granted.Generation != 0 && w.request.Plain
 	if w.volume.Shared && w.settleAgain == nil && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
 		w.beginNumbering()
 	}
@@ -129,16 +123,21 @@ func (w *writer) part(s frontend.Session, orderly bool) (last bool) {
 
 // leave tells the log of the writer's end, once its writes have ended.
 func (w *writer) leave() {
-	defer w.forget()
 	defer close(w.left)
 	w.writes.Wait()
-	q, tell := wire.Leave{Volume: w.volume.ID, Identity: w.record.Identity, Generation: w.record.Generation, Drained: !w.doubtful.Load()}, true
-	if w.frees = w.orderly; w.keeper != nil {
-		tell, w.frees = w.keeper.ends(w.orderly)
+	if w.orderly && w.goodbye != nil {
+		w.goodbye()
 	}
 	close(w.drained)
-	if q.Orderly = w.frees; w.listed && tell {
-		_ = w.registry.Leave(w.ctx, q) // it retries until this process stops, or the volume is gone
+	var err error
+	if w.listed { // it retries until this process stops, or the volume is gone
+		err = w.registry.Leave(w.ctx, wire.Leave{
+			Volume: w.volume.ID, Name: w.volume.Name, Identity: w.record.Identity, Token: w.record.Token, Generation: w.record.Generation,
+			Orderly: w.orderly, Unopened: w.unopened, Drained: !w.doubtful.Load(),
+		})
+	}
+	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this
+		w.forget()
 	}
 }
 
@@ -146,6 +145,9 @@ func (w *writer) leave() {
 // socket to close can start the next owner at once.
 func (w *writer) awaitLeave() {
 	<-w.drained
+	if !w.holds {
+		return
+	}
 	select {
 	case <-w.left:
 	case <-time.After(leaveWait):
@@ -173,8 +175,10 @@ func (w *writer) life(ctx context.Context, prove bool) wire.Life {
 	switch {
 	case w.orderly && !happens(waiting, w.drained):
 		return wire.Unsure
-	case w.orderly && w.frees:
+	case w.orderly:
 		return wire.Left
+	case w.unopened:
+		return wire.Unopened
 	}
 	return wire.Lost
 }
@@ -188,7 +192,7 @@ func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool)
 		switch life := s.Probe(ctx, prove); {
 		case life == frontend.Unsure:
 			return wire.Unsure, true
-		case life == frontend.Alive, life != frontend.Ended && w.keeper != nil: // an attach's clients are local, so it would have seen a close
+		case life == frontend.Alive, life != frontend.Ended && w.request.Writer.Attach: // an attach's clients are local, so it would have seen a close
 			return wire.Alive, true
 		case life == frontend.Stalled && (!prove || w.volume.Shared && w.unfinished.Load() == 0):
 			return wire.Alive, true

@@ -65,7 +65,8 @@ func Attach(parent context.Context, o AttachOptions) error {
 		return err
 	}
 	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{
-		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways, Tokens: tokens, Deadline: o.Deadline, Log: o.Log,
+		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways,
+		Tokens: tokens, Exited: nbd.Exited, Deadline: o.Deadline, Log: o.Log,
 	})
 	if err != nil {
 		return err

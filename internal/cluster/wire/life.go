@@ -26,6 +26,8 @@ const (
 	Left Life = 3
 	// Unsure: ask again.
 	Unsure Life = 4
+	// Unopened: its handshake failed, so its client never had the export.
+	Unopened Life = 5
 )
 
 // Question is an AskLife that a gateway passes on to an attach.

@@ -12,10 +12,16 @@ type Register struct {
 	Name string `cbor:",omitempty"`
 	// Writer needs only its Identity, Token and Attach.
 	Writer cluster.Writer
-	// Since is the generation that a restarted attach had under this Token.
+	// Plain means that nothing but its identity will tell this client when it reconnects, so the log must
+	// remember it. Boot names the start of its host, if that is known: a client does not outlast it.
+	Plain bool          `cbor:",omitempty"`
+	Boot  cluster.Nonce `cbor:",omitempty"`
+	// Since is the generation that the writer had under this Token, before a fence or a restart of its attach.
 	Since cluster.Generation `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
 	Fence []cluster.Generation `cbor:",omitempty"`
+	// Alive lists those that have shown life since this client connected, and so are other clients.
+	Alive []cluster.Generation `cbor:",omitempty"`
 }
 
 // Registered answers Register.
@@ -27,9 +33,8 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
-	// Earlier lists the writers to ask for a sign of life: the owner's, or on a
-	// shared volume those of the same identity. If any has ended, register again,
-	// with those of the same identity in Fence.
+	// Earlier lists the writers to ask for a sign of life: the owner's, or those of the same identity.
+	// If any has ended, or the refusal is Interrupted, register again with the findings in Fence and Alive.
 	Earlier []cluster.Writer `cbor:",omitempty"`
 }
 
@@ -44,8 +49,10 @@ const (
 	Barred
 	// Outdated: the writer was fenced, or another has owned the volume since it registered.
 	Outdated
-	// Crowded: a shared volume has as many writers as it may.
+	// Crowded: the volume has as many writers as it may.
 	Crowded
+	// Interrupted: this identity lost a writable connection, and another has written since.
+	Interrupted
 )
 
 func (r Refusal) Error() string {
@@ -58,6 +65,8 @@ func (r Refusal) Error() string {
 		return "another writer has had the volume since this client opened it: unmount it here, and connect again"
 	case Crowded:
 		return "the volume has as many writers as it may: disconnect some, or run `causeway volume release`"
+	case Interrupted:
+		return "this client lost a connection, and another has written to the volume since: unmount it here, then run `causeway volume readmit`"
 	}
 	return "the client may not write"
 }
@@ -82,6 +91,11 @@ type Leave struct {
 	// Identity, if set, must be the writer's. It keeps one attach from ending another's.
 	Identity   string `cbor:",omitempty"`
 	Generation cluster.Generation
+	// Name, which is the volume's, and Token find the writer even if it has been fenced or the volume deleted.
+	Name  string        `cbor:",omitempty"`
+	Token cluster.Nonce `cbor:",omitempty"`
+	// Unopened means that its client never got the export.
+	Unopened bool `cbor:",omitempty"`
 	// Orderly means that the client sent NBD's disconnect. Only that frees the volume.
 	Orderly bool `cbor:",omitempty"`
 	// Drained means that a primary answered each of its writes, so none can still land.

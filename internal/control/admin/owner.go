@@ -9,7 +9,7 @@ import (
 
 // Writer is a client that writes to a volume.
 type Writer struct {
-	// Identity is its certificate's name, or else its address.
+	// Identity is its certificate's name, or else its address. With a tag it is NAME/TAG, or /TAG.
 	Identity string `json:"identity"`
 	// Gateway is the one that it last used, as far as the log knows.
 	Gateway   string `json:"gateway"`
@@ -24,6 +24,10 @@ type Ownership struct {
 	Sharers []Writer `json:"sharers"`
 	// Barred lists the identities that the volume was released from.
 	Barred []string `json:"barred"`
+	// Away lists the identities that lost a writable connection, and may write until another does.
+	// Outdated lists those for which that has happened. They can only read until they are readmitted.
+	Away     []string `json:"away"`
+	Outdated []string `json:"outdated"`
 }
 
 type readmission struct {
@@ -33,7 +37,7 @@ type readmission struct {
 
 var opReadmit = op[readmission, Volume]{"readmit", command}
 
-// Readmit lets an identity that a release barred write to the volume again.
+// Readmit lets an identity that is barred or outdated write to the volume again.
 func (c *Client) Readmit(ctx context.Context, volume, identity string) (Volume, error) {
 	return do(ctx, c, opReadmit, readmission{volume, identity})
 }
@@ -47,18 +51,18 @@ func (s *Service) handleOwners() {
 }
 
 func describeOwnership(state *placement.State, id cluster.VolumeID) Ownership {
-	o := state.Ownership(id)
-	writers := each(o.Writers, func(w cluster.Writer) Writer {
-		return Writer{w.Identity, state.Name(w.Gateway), state.Connected(w)}
-	})
-	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred)}
-	switch {
-	case o.Owner == nil:
-		described.Sharers = writers
-	case len(writers) > 0: // the owner itself, or its identity's return
-		described.Owner = &writers[0]
-	default:
-		described.Owner = &Writer{Identity: o.Owner.Identity, Gateway: state.Name(o.Owner.Gateway)}
+	o, visitors := state.Ownership(id), state.Visitors(id)
+	describe := func(w cluster.Writer) Writer { return Writer{w.Identity, state.Name(w.Gateway), state.Connected(w)} }
+	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
+	if o.Owner == nil {
+		described.Sharers = each(o.Writers, describe)
+		return described
+	}
+	described.Owner = &Writer{Identity: o.Owner.Identity, Gateway: state.Name(o.Owner.Gateway)}
+	for _, w := range state.Writers(id) {
+		if !described.Owner.Connected {
+			*described.Owner = describe(w)
+		}
 	}
 	return described
 }

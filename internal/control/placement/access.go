@@ -93,7 +93,7 @@ func (e *AccessEdit) apply(v cluster.Volume) (cluster.Volume, error) {
 
 // connectedWriters returns the owner's identity, or those of a shared volume's writers, if they are connected.
 func (s *State) connectedWriters(v *volume) (identities []string) {
-	for _, w := range v.Ownership.Writers {
+	for _, w := range s.Writers(v.ID) {
 		if s.Connected(w) && (v.Shared || w.Identity == v.Ownership.ownerName()) {
 			identities = append(identities, w.Identity)
 		}

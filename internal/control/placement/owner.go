@@ -16,25 +16,26 @@ import (
 // Two mounts of one file system each trust their own cache. So a volume that is not shared has one owner at a
 // time, and a client that opened it before another wrote may not write: its cache is out of date.
 //
-// Both follow from one rule: whenever a writer in Writers ends, the fence rises above every
-// generation issued so far. Only a generation above the fence can become the owner, and so
-// only a writer that registered after the last one had ended.
+// Both follow from one rule: whenever the owner's connection ends, the fence rises above every generation issued
+// so far. Only a generation above the fence can become the owner, and so only a client that registered after the
+// last one had ended. Until it writes it is not listed here, so its coming and going changes nothing for others.
+// That covers a client for as long as it keeps its token. The roster covers one that reconnects without it.
 //
-// The log does not judge whether a writer is alive. A gateway that guesses
-// wrong costs that writer its connection, and never lets two write.
+// The log does not judge whether a writer is alive. A gateway that guesses wrong
+// costs that writer a new generation, and never lets two write.
 type Ownership struct {
 	// Owner is the last writer to have written, or nil if the volume is free or
 	// shared. It outlasts a lost connection, which may leave a file system mounted.
 	Owner *cluster.Writer `cbor:",omitempty"`
 	// Writers are those that have not ended, in order of generation. Unless the
-	// volume is shared there is at most one: the owner, or one of its identity
-	// that has connected since. Clients of a free volume are not listed until they write.
+	// volume is shared there is at most one: the owner. (Before format 4 it could
+	// be one of the owner's identity that had yet to write.)
 	Writers []cluster.Writer `cbor:",omitempty"`
 	Fence   cluster.Fence
 	// Required is the fence's horizon as of the last writer to end with writes
 	// that may still land. A unit must have it before it answers a later writer.
 	Required cluster.Generation `cbor:",omitempty"`
-	// Barred lists, in order, the identities that may not write.
+	// Barred lists, in order, the identities that may not write. A certificate's name covers its tags.
 	Barred []string `cbor:",omitempty"`
 }
 
@@ -46,7 +47,7 @@ type Release struct {
 	NoBar bool   `cbor:",omitempty"`
 }
 
-// Readmit lets a barred identity write again.
+// Readmit lets an identity that is barred or outdated write again.
 type Readmit struct{ Name, Identity string }
 
 // Ownership returns who may write to a volume.
@@ -55,6 +56,16 @@ func (s *State) Ownership(id cluster.VolumeID) Ownership {
 		return v.Ownership
 	}
 	return Ownership{}
+}
+
+// Writers returns a shared volume's writers, or the owner's connection. If that was lost,
+// it returns those of its identity that may take its place.
+func (s *State) Writers(id cluster.VolumeID) []cluster.Writer {
+	o := s.Ownership(id)
+	if o.Owner == nil || len(o.Writers) > 0 {
+		return o.Writers
+	}
+	return slices.DeleteFunc(s.Visitors(id).Open, func(w cluster.Writer) bool { return w.Identity != o.Owner.Identity })
 }
 
 // Connected reports whether a writer's gateway still runs. An attach outlives its gateways.
@@ -75,6 +86,15 @@ func (o *Ownership) ownerName() string {
 }
 
 func (o *Ownership) ownedBy(w cluster.Writer) bool { return o.Owner != nil && o.Owner.Is(w) }
+
+func (o *Ownership) bars(identity string) bool {
+	return slices.Contains(o.Barred, cluster.Principal(identity))
+}
+
+// admits reports whether the owner, if there is one, has lost its connection and has this identity.
+func (o *Ownership) admits(identity string) bool {
+	return o.Owner == nil || o.Owner.Identity == identity && len(o.Writers) == 0
+}
 
 func (o *Ownership) find(w cluster.Writer) int {
 	return slices.IndexFunc(o.Writers, func(listed cluster.Writer) bool { return listed.Is(w) })
@@ -97,16 +117,20 @@ func (t *txn) register(q *wire.Register) error {
 	}
 	o, w := &v.Ownership, q.Writer
 	a := &t.result.Registered
-	switch continues := q.Since != 0 && !v.Shared && !o.ownedBy(w) && o.find(w) < 0; {
-	case slices.Contains(o.Barred, w.Identity):
+	switch {
+	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
-	case continues && (q.Since <= o.Fence.Horizon || o.Owner != nil):
+	case t.outdated(v, q):
 		a.Refusal = wire.Outdated
 	default:
 		t.endWriters(v, true, func(old cluster.Writer) bool {
 			return old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation) || v.Shared && !old.Attach && !t.runs(old)
 		})
-		a.Generation, a.Refusal = t.admitWriter(v, w)
+		if q.Plain && !v.Shared {
+			*a = t.admitPlain(v, q)
+		} else {
+			a.Generation, a.Refusal = t.admitWriter(v, q)
+		}
 		for _, other := range o.Writers {
 			if !other.Is(w) && (!v.Shared || other.Identity == w.Identity) {
 				a.Earlier = append(a.Earlier, other)
@@ -118,13 +142,26 @@ func (t *txn) register(q *wire.Register) error {
 	return nil
 }
 
-// admitWriter returns a writer's generation, or why it gets none.
-func (t *txn) admitWriter(v *volume, w cluster.Writer) (cluster.Generation, wire.Refusal) {
+// outdated reports whether another may have written since a writer had the generation that it goes on from.
+// Being listed is no excuse: a late copy of its first registration may have done that.
+func (t *txn) outdated(v *volume, q *wire.Register) bool {
 	o := &v.Ownership
+	switch {
+	case q.Since == 0 || v.Shared || o.ownedBy(q.Writer):
+		return false
+	case t.cmd.before4:
+		return o.find(q.Writer) < 0 && (q.Since <= o.Fence.Horizon || o.Owner != nil)
+	}
+	return q.Since <= o.Fence.Horizon || !o.admits(q.Writer.Identity)
+}
+
+// admitWriter returns a writer's generation, or why it gets none.
+func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire.Refusal) {
+	o, w := &v.Ownership, q.Writer
 	switch at := o.find(w); {
 	case at >= 0:
 		return o.Writers[at].Generation, 0
-	case o.Owner != nil && (o.Owner.Identity != w.Identity || len(o.Writers) > 0):
+	case !o.admits(w.Identity):
 		return 0, wire.Owned
 	case len(o.Writers) >= writers.MaxShared:
 		return 0, wire.Crowded
@@ -132,7 +169,8 @@ func (t *txn) admitWriter(v *volume, w cluster.Writer) (cluster.Generation, wire
 		t.raiseFence(v, false) // so that its units may forget the writers of an earlier release
 	}
 	t.p.Generation++
-	if w.Generation = t.p.Generation; v.Shared || o.Owner != nil {
+	w.Generation = t.p.Generation
+	if v.Shared || q.Since != 0 && o.ownedBy(w) || t.cmd.before4 && o.Owner != nil {
 		o.Writers = append(slices.Clip(o.Writers), w)
 	}
 	return w.Generation, 0
@@ -146,12 +184,12 @@ func (t *txn) own(q *wire.Own) error {
 	o, w := &v.Ownership, q.Writer
 	a := &t.result.Owning
 	switch at := o.find(w); {
-	case slices.Contains(o.Barred, w.Identity):
+	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
 	case at >= 0 && o.Writers[at].Generation == w.Generation:
 		o.Writers = slices.Clone(o.Writers)
 		o.Writers[at] = w
-	case o.Owner != nil:
+	case !o.admits(w.Identity):
 		a.Refusal = wire.Owned
 	case v.Shared || w.Generation <= o.Fence.Horizon || w.Generation > t.p.Generation:
 		a.Refusal = wire.Outdated
@@ -163,23 +201,29 @@ func (t *txn) own(q *wire.Own) error {
 			t.decideOwner(v, ActionOwn, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.Name(w.Gateway)})
 		}
 		o.Owner = &w
+		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w) })
 	}
 	a.Owner = o.ownerName()
 	return nil
 }
 
 func (t *txn) leave(q *wire.Leave) error {
+	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
+	t.editRoster(q.Name, func(r roster) roster {
+		return r.forget(func(v visit) bool { return itself(v.Writer) && (q.Orderly || q.Unopened && !v.Lost) }).lose(itself)
+	})
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err
 	}
 	o := &v.Ownership
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
-		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity
+		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || q.Orderly && itself(w)
 	})
-	if len(ended) > 0 && q.Orderly && o.ownedBy(ended[0]) {
+	// An owner that was fenced on suspicion still frees the volume with its goodbye.
+	if q.Orderly && o.Owner != nil && (len(ended) > 0 && o.ownedBy(ended[0]) || itself(*o.Owner)) {
+		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: o.Owner.Identity})
 		o.Owner = nil
-		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: ended[0].Identity})
 	}
 	t.close()
 	return nil
@@ -248,16 +292,26 @@ func (t *txn) release(c *Release) error {
 	if o.Owner != nil {
 		from = append(from, o.Owner.Identity)
 	}
-	if from = distinct(from); len(from) == 0 {
-		return nil
-	}
-	if owner := o.ownerName(); cmp.Or(c.Owner, owner) != owner {
+	from = distinct(from)
+	if owner := o.ownerName(); len(from) > 0 && cmp.Or(c.Owner, owner) != owner {
 		return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
+	}
+	if c.NoBar {
+		t.editRoster(v.Name, func(r roster) roster {
+			return r.forget(func(v visit) bool { return t.lost(v) || slices.Contains(from, v.Identity) })
+		})
+	}
+	if len(from) == 0 {
+		return nil
 	}
 	o.Owner = nil
 	t.fenceAll(v)
 	if !c.NoBar {
-		o.Barred = distinct(slices.Concat(o.Barred, from))
+		barred := slices.Clone(o.Barred)
+		for _, identity := range from {
+			barred = append(barred, cluster.Principal(identity))
+		}
+		o.Barred = distinct(barred)
 	}
 	t.decideOwner(v, ActionRelease, fact.Fact{Kind: fact.Released, Names: from, On: !c.NoBar})
 	return nil
@@ -270,11 +324,14 @@ func (t *txn) readmit(c *Readmit) error {
 	}
 	o := &v.Ownership
 	t.result.Volume = v.Volume
-	at := slices.Index(o.Barred, c.Identity)
-	if at < 0 {
+	outdated := func(e visit) bool { return e.Identity == c.Identity && e.outdatedOn(v.ID) }
+	if !o.bars(c.Identity) && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
-	o.Barred = slices.Delete(slices.Clone(o.Barred), at, at+1)
+	t.editRoster(v.Name, func(r roster) roster {
+		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) })
+	})
+	o.Barred = slices.DeleteFunc(slices.Clone(o.Barred), func(barred string) bool { return barred == cluster.Principal(c.Identity) })
 	t.decideOwner(v, ActionReadmitWriter, fact.Fact{Kind: fact.Readmitted, Other: c.Identity})
 	return nil
 }

@@ -47,6 +47,7 @@ type persistent struct {
 	Answers   []answer        // oldest first
 
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
+	Rosters      rosters               `cbor:",omitempty"`
 }
 
 // State is the log's state.

@@ -124,11 +124,15 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 	if users := t.Users(v.ID); len(users) > 0 && !c.Force {
 		return InUse(v.Name, users)
 	}
+	if err := t.roomForRoster(v.Name); err != nil {
+		return err
+	}
 	if c.Now {
 		return t.deleteVolume(c.Name)
 	}
 	// The owner stays, as after a lost connection: its file system may still be mounted when the volume returns.
 	t.fenceAll(v)
+	t.endPlainOwner(v)
 	t.withdraw(v)
 	v.Trash = &trashed{Epoch: t.epoch().epoch, Wall: t.cmd.Stamp.Wall, Until: t.p.Clock.Now + t.p.Settings.TrashFor}
 	t.enter(v)
@@ -155,6 +159,7 @@ func (t *txn) undelete(c *Undelete) error {
 	if err := t.checkNewName(name); err != nil {
 		return err
 	}
+	t.returnToRosters(v, name)
 	t.withdraw(v)
 	v.Name, v.Trash = name, nil
 	t.enter(v)

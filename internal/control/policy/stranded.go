@@ -77,7 +77,7 @@ func (b *Planner) findStranded(e *serviceEvidence) {
 		return
 	}
 	for v := range b.state.EachVolume() {
-		for _, w := range b.state.Ownership(v.ID).Writers {
+		for _, w := range b.state.Writers(v.ID) {
 			if g := gone[w.Gateway]; g != nil && !w.Attach && g.Joined == w.Joined {
 				e.volumes[v.ID], named[g.ID] = strandedClient, true
 			}

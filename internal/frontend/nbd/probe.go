@@ -50,7 +50,8 @@ func (s *session) Closed() bool {
 	if s.local {
 		return proto.Broken(s.socket)
 	}
-	return proto.Ended(s.socket)
+	// A script may send its whole session, and close its side, before the handshake is answered.
+	return proto.Ended(s.socket) && (s.conn.Load() != nil || !proto.Unread(s.socket))
 }
 
 // Probe finds out whether the client still has the connection open. Without prove it may take

@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -10,6 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 )
+
+const processFormat, unknownTime = "pid %d, started at tick %s", "unknown"
 
 // processOf returns the process that made a connection to a Unix socket.
 func processOf(socket net.Conn) frontend.Process {
@@ -27,14 +30,25 @@ func processOf(socket net.Conn) frontend.Process {
 	if peer == nil || peer.Pid == 0 { // it is in another PID namespace
 		return ""
 	}
-	return frontend.Process(fmt.Sprintf("pid %d, started at tick %s", peer.Pid, startTime(peer.Pid)))
+	return frontend.Process(fmt.Sprintf(processFormat, peer.Pid, startTime(peer.Pid)))
+}
+
+// Exited reports whether a process that once connected is known to have ended.
+func Exited(p frontend.Process) bool {
+	var pid int32
+	var started string
+	if _, err := fmt.Sscanf(string(p), processFormat, &pid, &started); err != nil {
+		return false
+	}
+	now := startTime(pid)
+	return errors.Is(unix.Kill(int(pid), 0), unix.ESRCH) || now != started && now != unknownTime && started != unknownTime
 }
 
 // startTime tells apart processes that have had the same ID. It is field 22 in proc_pid_stat(5).
-func startTime(pid int32) []byte {
+func startTime(pid int32) string {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if afterName := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(afterName) > 19 {
-		return afterName[19]
+		return string(afterName[19])
 	}
-	return []byte("unknown")
+	return unknownTime
 }

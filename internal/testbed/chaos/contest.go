@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,12 +65,18 @@ func startContest(ctx context.Context, target Target, volume *history.Volume, se
 	c := &contest{volume: volume}
 	c.playing, c.stop = context.WithCancel(ctx)
 	for i, name := range contenders {
-		dialers, random := dialEach(target, name), rand.New(rand.NewPCG(seed, uint64(200+i)))
+		who := &contender{name: name, random: rand.New(rand.NewPCG(seed, uint64(200+i)))}
+		dialers := dialEach(target, name)
 		c.running.Go(func() {
-			for wait.Sleep(c.playing, time.Duration(random.Int64N(int64(contestPause)))) {
-				if v, err := beginVisit(c.playing, dialers[random.IntN(len(dialers))], volume); err == nil {
-					c.play(ctx, name, v, random)
-					v.Close()
+			for wait.Sleep(c.playing, time.Duration(who.random.Int64N(int64(contestPause)))) {
+				v, err := beginVisitTo(c.playing, dialers[who.random.IntN(len(dialers))], volume, volume.Name()+"/"+name)
+				if err != nil {
+					continue
+				}
+				c.play(ctx, who, v)
+				v.Close()
+				if v.Info().ReadOnly {
+					who.seekReadmission(c.playing, target, volume.Name())
 				}
 			}
 		})
@@ -77,10 +84,37 @@ func startContest(ctx context.Context, target Target, volume *history.Volume, se
 	return c
 }
 
-// play reads and writes a few blocks. Then it disconnects in order, or crashes.
-// One that is impatient crashes as soon as a request is slow, and leaves it under way.
-func (c *contest) play(ctx context.Context, name string, v *visit, random *rand.Rand) {
-	changesSeen, patience := c.turns(), patience
+// contender is a guest whose tag is its name.
+type contender struct {
+	name   string
+	random *rand.Rand
+	// mounted means that it has had a writable export and not said goodbye. It has seen so many changes of writer.
+	mounted     bool
+	changesSeen int
+	// pardoned means that a readmission got no answer, and may yet take effect at any time.
+	pardoned bool
+}
+
+// seekReadmission unmounts and calls the operator, if that is why the export was read-only.
+func (who *contender) seekReadmission(ctx context.Context, target Target, volume string) {
+	ctx, cancel := context.WithTimeout(ctx, contestPause)
+	defer cancel()
+	v, _ := target.Admin().Volume(ctx, volume) // it asks again after its next visit
+	for _, identity := range v.Outdated {
+		if strings.HasSuffix(identity, "/"+who.name) {
+			_, err := target.Admin().Readmit(ctx, volume, identity)
+			who.mounted, who.pardoned = false, who.pardoned || err != nil
+		}
+	}
+}
+
+// play reads and writes a few blocks. Then it disconnects in order, or loses its connection.
+// One that is impatient gives it up as soon as a request is slow, and leaves that under way.
+func (c *contest) play(ctx context.Context, who *contender, v *visit) {
+	name, random, patience := who.name, who.random, patience
+	if !v.Info().ReadOnly && (!who.mounted || who.pardoned) {
+		who.mounted, who.changesSeen = true, c.turns()
+	}
 	if random.IntN(2) == 0 {
 		patience = impatience
 	}
@@ -98,7 +132,7 @@ func (c *contest) play(ctx context.Context, name string, v *visit, random *rand.
 			return
 		case op == load.Write && err == nil:
 			cache.blocks[block] = content
-			changesSeen = c.acknowledged(name, changesSeen, cache.outdated)
+			who.changesSeen = c.acknowledged(name, who.changesSeen, cache.outdated)
 		case op == load.Write:
 			cache.doubtful[block] = true
 		case err == nil:
@@ -115,6 +149,7 @@ func (c *contest) play(ctx context.Context, name string, v *visit, random *rand.
 		c.holder = ""
 	}
 	c.mu.Unlock()
+	who.mounted = who.mounted && v.Info().ReadOnly
 	v.leave(ctx)
 }
 
@@ -127,7 +162,7 @@ func (c *contest) acknowledged(name string, changesSeen int, outdated bool) int 
 	case c.holder != "" && c.holder != name:
 		c.broken = fmt.Errorf("ownership: %s wrote to volume %s, though %s had not disconnected in order", name, c.volume.Name(), c.holder)
 	case c.changes != changesSeen:
-		c.broken = fmt.Errorf("ownership: %s wrote to volume %s, though %s had owned it since that connection was made", name, c.volume.Name(), c.last)
+		c.broken = fmt.Errorf("ownership: %s wrote to volume %s, though %s had owned it since that guest mounted it", name, c.volume.Name(), c.last)
 	case outdated:
 		c.broken = fmt.Errorf("ownership: %s wrote to volume %s, though another write had landed on a block since it read it", name, c.volume.Name())
 	}

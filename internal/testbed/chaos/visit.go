@@ -17,13 +17,17 @@ type visit struct {
 }
 
 func beginVisit(ctx context.Context, dial load.Dialer, volume *history.Volume) (*visit, error) {
+	return beginVisitTo(ctx, dial, volume, volume.Name())
+}
+
+func beginVisitTo(ctx context.Context, dial load.Dialer, volume *history.Volume, export string) (*visit, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	conn, err := dial(ctx)
 	if err != nil {
 		return nil, err
 	}
-	client, err := nbdclient.Connect(ctx, conn, volume.Name(), nbdclient.Options{})
+	client, err := nbdclient.Connect(ctx, conn, export, nbdclient.Options{})
 	if err != nil {
 		return nil, err
 	}

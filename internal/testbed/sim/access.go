@@ -11,6 +11,7 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 	"causeway/internal/storage/server"
@@ -97,7 +98,10 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	identity, _, _ := strings.Cut(workstation, "+")
 	links := c.link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
 	tokens := gateway.TokenFile{FS: c.tokens, Name: workstation + "." + volume, Path: "the token file"}
-	a, err := gateway.Attach(ctx, gateway.AttachConfig{Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Deadline: deadline, Log: log})
+	a, err := gateway.Attach(ctx, gateway.AttachConfig{
+		Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Deadline: deadline, Log: log,
+		Exited: func(frontend.Process) bool { return false },
+	})
 	if err != nil {
 		links.Close()
 		return nil, err

@@ -63,7 +63,7 @@ func TestARestartedAttachWritesOnlyIfNobodyCameBetween(t *testing.T) {
 				defer detach()
 				if between {
 					s.expectReadOnly(s.open(dial))
-					s.expectReadOnly(s.connect("w1+b", "w1"))
+					s.write(s.connect("w1+b", "w1"), '3') // a new program has no cache
 					return
 				}
 				c := s.open(dial)

@@ -1,0 +1,233 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+const (
+	// maxVisits bounds one roster. At the bound new clients are refused: to forget one could let it write.
+	maxVisits = 16_384
+	// maxOrphanRosters bounds the rosters whose volumes have been deleted.
+	maxOrphanRosters = 100_000
+)
+
+// roster lists the plain clients that were given a writable export under one volume's name, and have not said goodbye.
+//
+// NBD has no session. A client that reconnects keeps its cache, and looks like a new one. So an identity whose
+// connection was lost may write again only if no other identity has written since that connection began. Every
+// connection is listed before its client can read, and every first write marks those of the other identities.
+// A marked connection that is not known to be lost may be, so it must show life before its identity is let in again.
+//
+// Clients reconnect by name, so a roster outlasts its volume. It is changed in place, and never handed out.
+type roster []visit
+
+// rosters go by a volume's name. None is empty.
+type rosters map[string]roster
+
+var sortingEncoder, _ = cbor.CanonicalEncOptions().EncMode()
+
+// MarshalCBOR sorts the names, so that equal states give equal snapshots.
+func (r rosters) MarshalCBOR() ([]byte, error) {
+	if len(r) == 0 {
+		r = nil
+	}
+	return sortingEncoder.Marshal(map[string]roster(r))
+}
+
+// visit is one connection, or all the lost ones of a client.
+type visit struct {
+	// Writer's Token is zero if the visit stands for several connections. No one goodbye ends it then.
+	cluster.Writer
+	Boot   cluster.Nonce `cbor:",omitempty"`
+	Volume cluster.VolumeID
+	Lost   bool `cbor:",omitempty"`
+	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
+	Outdated bool             `cbor:",omitempty"`
+	Replaced cluster.VolumeID `cbor:",omitempty"`
+}
+
+func (v *visit) outdatedOn(id cluster.VolumeID) bool {
+	return v.Volume == id && v.Outdated || v.Replaced == id
+}
+
+// before reports whether the visit is known to be from another start of its host.
+func (v *visit) before(boot cluster.Nonce) bool { return v.Boot != boot && v.Boot != 0 && boot != 0 }
+
+func (v *visit) outdate(on cluster.VolumeID) {
+	if v.Volume == on {
+		v.Outdated = true
+	} else {
+		v.Replaced = on
+	}
+}
+
+func (r roster) forget(which func(visit) bool) roster { return slices.DeleteFunc(r, which) }
+
+// lose marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
+func (r roster) lose(which func(cluster.Writer) bool) roster {
+	for i := len(r) - 1; i >= 0; i-- {
+		v := r[i]
+		if v.Lost || !which(v.Writer) {
+			continue
+		}
+		at := slices.IndexFunc(r, func(o visit) bool {
+			return o.Lost && o.Identity == v.Identity && o.Boot == v.Boot && o.Volume == v.Volume
+		})
+		if at < 0 {
+			r[i].Lost = true
+			continue
+		}
+		r[at].Token, r[at].Outdated, r[at].Replaced = 0, r[at].Outdated || v.Outdated, max(r[at].Replaced, v.Replaced)
+		r = slices.Delete(r, i, i+1)
+	}
+	return r
+}
+
+// wrote takes note of a new owner. Its own earlier connections are forgotten, since it has taken their place.
+func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
+	for i := range r {
+		if r[i].Identity != owner.Identity {
+			r[i].outdate(id)
+		}
+	}
+	return r.forget(func(v visit) bool { return !v.Is(owner) && !v.outdatedOn(id) })
+}
+
+func (t *txn) editRoster(name string, edit func(roster) roster) {
+	r := edit(t.p.Rosters[name])
+	switch {
+	case len(r) == 0:
+		delete(t.p.Rosters, name)
+	case t.p.Rosters == nil:
+		t.p.Rosters = rosters{name: r}
+	default:
+		t.p.Rosters[name] = r
+	}
+}
+
+// lost reports whether a visit's connection is known to have ended, or to lead to a volume that is gone.
+func (s *State) lost(v visit) bool {
+	return v.Lost || !v.Attach && !s.runs(v.Writer) || s.volumes[v.Volume] == nil || s.inTrash(v.Volume)
+}
+
+// admitPlain registers a plain client of a volume that is not shared.
+func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
+	w := q.Writer
+	t.editRoster(v.Name, func(r roster) roster {
+		r = r.lose(func(old cluster.Writer) bool {
+			return old.Identity == w.Identity && !old.Is(w) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.runs(old))
+		})
+		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+		switch {
+		case at >= 0 && q.Since == 0: // the call was repeated
+			a.Generation = r[at].Generation
+			return r
+		case q.Since == 0 && v.Ownership.admits(w.Identity):
+			a = t.vet(r, v.ID, q)
+		}
+		if a.Refusal == 0 {
+			a.Generation, a.Refusal = t.admitWriter(v, q)
+		}
+		if a.Refusal != 0 {
+			return r
+		}
+		w.Generation = a.Generation
+		r = r.forget(func(e visit) bool { return e.Is(w) || e.Identity == w.Identity && e.before(q.Boot) && e.Lost })
+		return append(r, visit{Writer: w, Boot: q.Boot, Volume: v.ID})
+	})
+	return a
+}
+
+// vet refuses a new connection that may be the return of an outdated client. It names those to ask for a sign of life.
+func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Registered) {
+	for _, e := range r {
+		switch {
+		case e.Identity != q.Writer.Identity || !e.outdatedOn(id) || e.before(q.Boot):
+		case t.lost(e):
+			return wire.Registered{Refusal: wire.Interrupted}
+		case !slices.Contains(q.Alive, e.Generation):
+			a.Refusal, a.Earlier = wire.Interrupted, append(a.Earlier, e.Writer)
+		}
+	}
+	if len(r) >= maxVisits {
+		return wire.Registered{Refusal: wire.Crowded}
+	}
+	return a
+}
+
+// endPlainOwner keeps a plain owner's connection from carrying on, as it would after any other fence. Its client may connect again.
+func (t *txn) endPlainOwner(v *volume) {
+	o := &v.Ownership
+	if slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool { return o.ownedBy(e.Writer) }) {
+		owner := *o.Owner
+		owner.Token = 0
+		o.Owner = &owner
+	}
+}
+
+// returnToRosters is called as a volume leaves the trash. It has data that the clients of other volumes of its
+// new name have not seen. And if that is not its old name, its own clients will not learn of further writes.
+func (t *txn) returnToRosters(v *volume, name string) {
+	for i, e := range t.p.Rosters[name] {
+		if e.Volume != v.ID {
+			t.p.Rosters[name][i].outdate(v.ID)
+		}
+	}
+	for i, e := range t.p.Rosters[v.Name] {
+		if e.Volume == v.ID && name != v.Name {
+			t.p.Rosters[v.Name][i].outdate(v.ID)
+		}
+	}
+}
+
+// roomForRoster refuses a deletion that would leave one roster too many.
+func (t *txn) roomForRoster(name string) error {
+	if t.p.Rosters[name] == nil || len(t.p.Rosters) <= maxOrphanRosters {
+		return nil
+	}
+	orphans := 0
+	for other := range t.p.Rosters {
+		if t.volumeNames[other] == nil {
+			orphans++
+		}
+	}
+	if orphans < maxOrphanRosters {
+		return nil
+	}
+	return fmt.Errorf("the log already remembers the clients of %d deleted volumes: make sure that those of %s are gone, and run `causeway volume release --no-bar %[2]s` first", orphans, name)
+}
+
+// Visitors are the plain clients that have had a writable export of a volume's name, and have not said goodbye.
+type Visitors struct {
+	// Open lists the connections that may still become the owner.
+	Open []cluster.Writer
+	// Away lists, in order, the identities that lost a connection, and may write until another does. Outdated
+	// lists those for which that has happened.
+	Away, Outdated []string
+}
+
+// Visitors returns the plain clients of a volume.
+func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
+	v := s.volumes[id]
+	if v == nil || v.Shared || v.Trash != nil {
+		return all
+	}
+	for _, e := range s.p.Rosters[v.Name] {
+		switch {
+		case s.lost(e) && e.outdatedOn(id):
+			all.Outdated = append(all.Outdated, e.Identity)
+		case s.lost(e):
+			all.Away = append(all.Away, e.Identity)
+		case e.Generation > v.Ownership.Fence.Horizon:
+			all.Open = append(all.Open, e.Writer)
+		}
+	}
+	all.Away, all.Outdated = distinct(all.Away), distinct(all.Outdated)
+	return all
+}
