@@ -1,0 +1,48 @@
+package link
+
+import "time"
+
+// muteAfter is just over the 40 ms for which TCP may delay an acknowledgement.
+const muteAfter = 45 * time.Millisecond
+
+// A kernel acknowledges for a process that is slow or paused, and not across a cut. So
+// acknowledgements tell the two apart, and no lateness at either end can make them lie.
+
+// ackWatch follows the other kernel's acknowledgements on one socket.
+type ackWatch struct {
+	waiting bool // for the byte after acked, at every reading from since on
+	acked   uint64
+	since   time.Duration
+}
+
+// read returns for how long, at the least, bytes have waited with none acknowledged.
+func (w *ackWatch) read(s *socket, now time.Duration) time.Duration {
+	acked, waiting := s.acknowledged()
+	if !waiting || !w.waiting || acked != w.acked {
+		*w = ackWatch{waiting, acked, now}
+	}
+	return now - w.since
+}
+
+// muteFor returns for how long a direct connection that owes a pong has had no acknowledgement either.
+func (p *Peer) muteFor(c *conn) time.Duration {
+	if c == nil || c.relayed || p.quiet(c) == 0 {
+		return 0
+	}
+	return c.acks.read(c.sock, p.readAt)
+}
+
+// mute reports whether the carrier's packets, or their acknowledgements, are being lost.
+func (p *Peer) mute() bool { return p.muteFor(p.carrier) >= muteAfter && !p.queued() }
+
+// onlyLate reports whether c owes a pong that the network seems not to hold up: the other kernel
+// has all that we sent, or has lately acknowledged some of it. Large packets may still be lost on the way back.
+func (p *Peer) onlyLate(c *conn) bool {
+	if c == nil || c.relayed || !c.pinged {
+		return false
+	}
+	before := c.acks
+	muteFor := p.muteFor(c)
+	c.delivered = muteFor < muteAfter && p.quiet(c) > 0 && (c.delivered || !c.acks.waiting || before.waiting && before.acked != c.acks.acked)
+	return c.delivered
+}
