@@ -41,7 +41,8 @@ func TestCopiesThatWentSeparateWaysWaitForAnOperator(t *testing.T) {
 		s.must(s.Stop(s.b, true))
 		s.write(c, '1')
 		time.Sleep(3 * time.Second)
-		rewind := s.copyDisks(append(s.named("m"), s.a)...)
+		// The other servers go back too, or their catalogs would give the old log away at once.
+		rewind := s.copyDisks(slices.DeleteFunc(append(s.named("m"), s.named("s")...), func(name string) bool { return name == s.b })...)
 		s.must(s.Start(s.b))
 		s.whole()
 		s.must(s.Stop(s.a, true))
