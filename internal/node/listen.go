@@ -26,6 +26,17 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 	return l, nil
 }
 
+// useReno sets the congestion control that a listener's connections are born with. Where the system's default is BBR,
+// its pacing timers cost a tenth of a large read's CPU. Reno is the one that every kernel lets every process choose.
+func useReno(l net.Listener) {
+	if tcp, ok := l.(*net.TCPListener); ok {
+		raw, _ := tcp.SyscallConn() // fails only for a nil listener
+		_ = raw.Control(func(fd uintptr) {
+			_ = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "reno")
+		})
+	}
+}
+
 func (p *process) closeListeners() {
 	for _, l := range p.listeners {
 		_ = l.Close() // its server may have closed it already
@@ -33,6 +44,12 @@ func (p *process) closeListeners() {
 }
 
 func listenTCP(address string) (net.Listener, error) {
+	l, err := openListener(address)
+	useReno(l)
+	return l, err
+}
+
+func openListener(address string) (net.Listener, error) {
 	if fd, ok := config.Descriptor(address); ok {
 		if listening, err := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_ACCEPTCONN); err != nil || listening == 0 {
 			return nil, fmt.Errorf("this process inherited no listening socket as %s: start a lab's node with `causeway lab start`, or give a host and port", address)

@@ -27,7 +27,8 @@ const (
 // Governor sets the number of processors, and tells the code that writes to sockets and
 // disks when to wait for a fuller batch. One that is nil, or not yet started, never waits.
 type Governor struct {
-	single atomic.Bool
+	processors atomic.Int32
+	gate       atomic.Pointer[gate]
 	// rests is set while the process is busy on one processor.
 	rests atomic.Pointer[alarm]
 }
@@ -45,6 +46,12 @@ func (g *Governor) Start(ctx context.Context) error {
 		return err
 	}
 	context.AfterFunc(ctx, rest.close)
+	gate, err := newGate()
+	if err != nil {
+		return err
+	}
+	g.gate.Store(gate)
+	go gate.run(ctx.Done(), &g.processors)
 	go g.run(look, rest)
 	go release(ctx)
 	return nil
@@ -53,14 +60,16 @@ func (g *Governor) Start(ctx context.Context) error {
 func (g *Governor) run(look, rest *alarm) {
 	s := sizer{most: runtime.GOMAXPROCS(0)}
 	s.processors = s.most
-	g.single.Store(s.most == 1)
+	g.processors.Store(int32(s.most))
 	at, used, wait := time.Now(), rawio.CPUTime(), idleLook
 	for look.sleep(wait) == nil {
 		over, total, before := time.Since(at), rawio.CPUTime(), s.processors
 		cores := float64(total-used) / float64(over)
-		if s.observe(cores, over, over-wait); s.processors != before {
+		// Work that waits at the gate does not delay the look, but wants a processor just as much.
+		s.observe(cores, over, max(over-wait, g.gate.Load().look()))
+		if s.processors != before {
 			runtime.GOMAXPROCS(s.processors)
-			g.single.Store(s.processors == 1)
+			g.processors.Store(int32(s.processors))
 		}
 		if g.rests.Store(nil); s.processors == 1 && cores > restAt {
 			g.rests.Store(rest)
@@ -72,7 +81,7 @@ func (g *Governor) run(look, rest *alarm) {
 }
 
 // Single reports whether the process is being kept to one processor.
-func (g *Governor) Single() bool { return g != nil && g.single.Load() }
+func (g *Governor) Single() bool { return g != nil && g.processors.Load() == 1 }
 
 // Yield lets the rest of the round run first, so that the caller finds a full
 // batch. With several processors there are no rounds, and it does nothing.
