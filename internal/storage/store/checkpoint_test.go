@@ -1,6 +1,9 @@
 package store
 
 import (
+	"maps"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +42,59 @@ func TestASlowCheckpointSlowsWritesWithoutStoppingThem(t *testing.T) {
 		}
 		if all := time.Since(began); longest > maxBrake || all < slowCheckpoint {
 			t.Errorf("the writes took %v, and the longest %v", all, longest)
+		}
+	})
+}
+
+// watched is a disk that notes when checkpoints write.
+type watched struct {
+	*disk.Mem
+	mu         sync.Mutex
+	writeBacks map[time.Time]int
+}
+
+func (d *watched) Open(name string) (disk.File, error) {
+	f, err := d.Mem.Open(name)
+	return watchedFile{f, d}, err
+}
+
+type watchedFile struct {
+	disk.File
+	d *watched
+}
+
+func (f watchedFile) WriteBack(int64, int64) error {
+	f.d.mu.Lock()
+	defer f.d.mu.Unlock()
+	f.d.writeBacks[time.Now()]++
+	return nil
+}
+
+func TestSteadyWritesMeetNoBurstAndNoZeros(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunks, latency = 64, time.Millisecond
+		d := &watched{Mem: disk.NewMem(1), writeBacks: map[time.Time]int{}}
+		s := open(t, d, Options{})
+		for chunk := range int64(chunks) {
+			do(t, s, write(1, chunk*chunkSize, ChunkBlocks, uint64(chunk+1)<<16))
+		}
+		d.SetLatency(latency)
+		slow := 0
+		for i := range int64(3 * minTurn / (2 * blockSize)) {
+			time.Sleep(2 * latency)
+			start := time.Now()
+			do(t, s, write(1, i%chunks*chunkSize+i/chunks*blockSize, 1, uint64(i+chunks+1)<<16))
+			if time.Since(start) > latency {
+				slow++
+			}
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if burst := slices.Max(slices.Collect(maps.Values(d.writeBacks))); burst > 2 || len(d.writeBacks) < 30 {
+			t.Errorf("checkpoints wrote at %d moments, and up to %d runs at once", len(d.writeBacks), burst)
+		}
+		if slow > 1 {
+			t.Errorf("%d commits waited for more than their own sync", slow)
 		}
 	})
 }

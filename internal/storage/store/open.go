@@ -33,7 +33,7 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 		quit:   make(chan struct{}),
 	}
 	s.closers = append(s.closers, lock)
-	c := &committer{Store: s, procs: o.Procs, journal: &journal{}}
+	c := &committer{Store: s, procs: o.Procs, journal: &journal{}, turned: time.Now()}
 	if err := c.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.closeFiles())
 	}
