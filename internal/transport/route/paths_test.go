@@ -1,0 +1,52 @@
+package route_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/transport/route"
+)
+
+// In a fleet of any size, a few nodes hang off the rest by a chain of single links, which need
+// not stand yet, and nobody has noticed the cuts. A node at either end must find the other within P4's 30 s.
+func TestAnyPathIsFound(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		servers := []int{6, 40, 400}[seed%3]
+		names := newNetwork("g1", 3, servers*3/10+1, servers, seed).names
+		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		chain := names[:2+random.IntN(4)] // its last node is one of the rest
+		ends := []string{chain[0], names[len(names)-1]}
+		self, target := ends[seed%2], ends[1-seed%2]
+
+		n := newNetwork(self, 3, servers*3/10+1, servers, seed)
+		n.isCut = func(a, b string) bool {
+			i, j := slices.Index(chain, a), slices.Index(chain, b)
+			hanging := i >= 0 && i < len(chain)-1 || j >= 0 && j < len(chain)-1
+			return hanging && (i < 0 || j < 0 || i-j != 1 && j-i != 1)
+		}
+		path, found := n.search(target, route.Stalled, 25*time.Second)
+		if !found || !n.passes(path, target) {
+			t.Errorf("seed %d: among %d servers, %s did not find %s along %v", seed, servers, self, target, chain)
+		}
+		t.Logf("seed %d: %d servers, %d relays, %v, %d new links", seed, servers, len(path), n.now, n.dials)
+	}
+}
+
+// However many nodes are sought in vain, a node's work has one bound, and it makes no new link between the living.
+func TestSearchesForTheDeadAreCheap(t *testing.T) {
+	n := newNetwork("g1", 3, 120, 400, 1)
+	dead := n.names[len(n.names)-20:]
+	n.isCut = func(a, b string) bool { return slices.Contains(dead, a) || slices.Contains(dead, b) }
+	for _, target := range dead {
+		if _, found := n.search(target, route.Stalled, 2*time.Second); found {
+			t.Fatalf("found %s", target)
+		}
+	}
+	seconds := int(n.now / time.Second)
+	if n.probes > 50*seconds || n.queries > 250*seconds || n.dials > 0 {
+		t.Errorf("%d probes, %d queries and %d new links in %v", n.probes, n.queries, n.dials, n.now)
+	}
+}

@@ -1,0 +1,85 @@
+// Package route chooses the paths by which a node tries to reach another when their direct link fails.
+//
+// A Search guesses: it probes a few short paths over links that the Fleet says
+// should stand, and that finds nearly every detour within a round trip. When
+// guesses have failed, the node's survey asks one node after another for its
+// working links, and that finds any path there is.
+//
+// The package has no locks, clocks or I/O. Each time is a reading of one clock
+// that starts at zero, and the caller sends what is returned.
+package route
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+// Path is the relays between this node and another, nearest first. It is never changed.
+type Path []string
+
+// Link is the state of this node's connection with another.
+type Link uint8
+
+// The states of a link.
+const (
+	Absent   Link = iota
+	Doubtful      // it stands, but is late, lossy or cut
+	Good
+)
+
+// Router is what one node knows about routes. It is not safe for concurrent use.
+type Router struct {
+	self   cluster.Identity
+	link   func(name string) Link
+	random *rand.Rand
+	fleet  *Fleet
+
+	trips  tripLog
+	relays relayLog
+	probes probeLog
+	budget bucket // of probes
+	survey survey
+}
+
+// New returns a Router for a fleet of one. It calls link for the present state of a link.
+func New(self cluster.Identity, link func(name string) Link, random *rand.Rand) *Router {
+	return &Router{self: self, link: link, random: random, fleet: NewFleet(nil), relays: relayLog{}}
+}
+
+// SetFleet replaces the list of nodes.
+func (r *Router) SetFleet(f *Fleet) { r.fleet = f }
+
+// NoteTrip records a round trip over one link, to any peer.
+func (r *Router) NoteTrip(now, trip time.Duration) { r.trips.note(now, trip) }
+
+// Trips returns how long round trips now take.
+func (r *Router) Trips(now time.Duration) Trips { return r.trips.read(now) }
+
+// Failed records that a detour has stalled or ended.
+func (r *Router) Failed(now time.Duration, path Path) { r.relays.failed(now, path[0]) }
+
+func (r *Router) shuffle(names []string) {
+	r.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+}
+
+// bucket is a token bucket that starts full.
+type bucket struct {
+	spent float64
+	at    time.Duration
+}
+
+// take spends one token, unless that would bring the total spent above limit.
+func (b *bucket) take(now time.Duration, perSecond, limit float64) bool {
+	if now > b.at {
+		b.spent, b.at = max(b.spent-(now-b.at).Seconds()*perSecond, 0), now
+	}
+	if b.spent+1 > limit {
+		return false
+	}
+	b.spent++
+	return true
+}
+
+func (b *bucket) refund(tokens int) { b.spent = max(b.spent-float64(tokens), 0) }

@@ -1,0 +1,227 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/transport/timing"
+)
+
+// Need is why a path is wanted, and so how much may be spent on finding it.
+type Need uint8
+
+// The needs.
+const (
+	// Stalled: somebody waits, and the present route is silent.
+	Stalled Need = iota
+	// Late is Stalled, but the peer's kernel has all that we sent. Either its answers
+	// are lost or, more likely, its process is slow and no path leads to it sooner.
+	Late
+	// Routine: the present route is silent, and no I/O waits. The whole fleet may be missing the same peer.
+	Routine
+	// Optional: the present route works, but is lossy or out of favour.
+	Optional
+)
+
+const (
+	// The first waves, of 2, 4 and 8 probes, find nearly every detour. After them
+	// the peer is most likely dead and sought by many, so a wave is the node's share of fleetWave.
+	firstWaves, fleetWave = 3, 1024
+	minWave, maxWave      = 2, 16
+	// A node may waste probeBurst probes at once, and its share of fleetProbes a second.
+	// Those of a search that finds a path are given back.
+	probeBurst, fleetProbes = 256, 20_000
+	maxOffers               = 8
+)
+
+// Probe is to be sent along a path to the search's target, which echoes it.
+type Probe struct {
+	ID   uint64
+	Path Path
+	// Insist tells the relays to pass it on even over links that they doubt.
+	Insist bool
+}
+
+// Search looks for a path to one node. It must be ended.
+type Search struct {
+	router *Router
+	target string
+	need   Need
+
+	began, nextAt time.Duration
+	waves, rounds int
+	guesses       []Path // those left in this round
+	offers        []Path // from the survey
+	sent          int
+}
+
+// Search returns a search whose first wave is due at the time given, or for a Routine need a random while later.
+func (r *Router) Search(at time.Duration, target string, need Need) *Search {
+	if need == Routine {
+		at += time.Duration(r.random.Int64N(int64(r.fleet.Spread())))
+	}
+	return &Search{router: r, target: target, need: need, began: at, nextAt: at}
+}
+
+// Sent returns how many probes the search has made.
+func (s *Search) Sent() int { return s.sent }
+
+// Won gives the search's probes back to the budget, and ends it.
+func (s *Search) Won() {
+	s.router.budget.refund(s.sent)
+	s.End()
+}
+
+// End stops the survey's work for this search.
+func (s *Search) End() { s.router.survey.leave(s) }
+
+// Step returns the probes that are due, and how long the next step may wait.
+func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.Duration) {
+	r := s.router
+	if need < s.need { // it is more pressing now
+		s.began, s.nextAt = min(s.began, now), now
+	}
+	s.need = need
+	for _, path := range s.offers {
+		if r.mayProbe(now, probeBurst) {
+			probes = append(probes, s.probe(now, path, true))
+		}
+	}
+	s.offers = nil
+	if now >= s.nextAt {
+		probes = append(probes, s.wave(now)...)
+		s.nextAt = now + s.gap(now)
+	}
+	wait = s.nextAt - now
+	// A survey is dear in a large fleet, and needless for a peer that turns out to be dead.
+	surveyAt := s.began + 8*timing.Tick + r.fleet.Spread()
+	switch {
+	case need == Late || need == Optional:
+		r.survey.leave(s)
+	case now >= surveyAt:
+		r.survey.join(now, s)
+	default:
+		wait = min(wait, surveyAt-now)
+	}
+	return probes, wait
+}
+
+func (s *Search) wave(now time.Duration) (probes []Probe) {
+	r := s.router
+	size, limit := s.waveSize(), float64(probeBurst)
+	if s.waves >= firstWaves || s.need != Stalled {
+		limit /= 2 // the rest is for likelier guesses
+	}
+	if len(s.guesses) == 0 {
+		s.nextRound(now)
+	}
+	// The budget slows a search and never stops it: a later wave's first probe is free.
+	for len(probes) < size && len(s.guesses) > 0 && (r.mayProbe(now, limit) || len(probes) == 0 && s.waves > 0) {
+		probes = append(probes, s.probe(now, s.guesses[0], s.rounds > 1 && s.need != Optional))
+		s.guesses = s.guesses[1:]
+	}
+	// Everybody reaches the managers, so they would win most searches in a wide fault, and then carry its traffic.
+	if s.waves >= firstWaves && s.need == Stalled && now-s.began >= r.fleet.Spread()/4 {
+		managers := r.ranked(now, slices.Clone(r.fleet.rings[cluster.Manager]), s.target, suspect)
+		if len(managers) > 0 {
+			probes = append(probes, s.probe(now, Path{managers[0]}, true))
+		}
+	}
+	s.waves++
+	return probes
+}
+
+func (s *Search) waveSize() int {
+	share := min(max(fleetWave/s.router.fleet.Size(), minWave), maxWave)
+	switch {
+	case s.need == Routine || s.need == Optional:
+		return minWave
+	case s.waves >= firstWaves:
+		return share
+	case s.need == Late:
+		return min(minWave<<s.waves, share)
+	}
+	return minWave << s.waves
+}
+
+// nextRound lists more guesses. The first round has only likely relays. Each later one has longer paths, and then every relay again.
+func (s *Search) nextRound(now time.Duration) {
+	r := s.router
+	if s.rounds == 0 {
+		s.rounds, s.guesses = 1, r.oneRelay(now, s.target, silent)
+	}
+	if len(s.guesses) == 0 {
+		s.rounds, s.guesses = s.rounds+1, append(r.twoRelays(now, s.target), r.oneRelay(now, s.target, suspect)...)
+	}
+}
+
+// gap is the time from one wave to the next. It grows with the search's age, so a long search costs little more than a short one.
+func (s *Search) gap(now time.Duration) time.Duration {
+	gap := max((now-s.began)/2, s.router.Trips(now).Patience(2))
+	switch s.need {
+	case Routine:
+		return min(max(gap, timing.Routine), 2*timing.Retry)
+	case Optional:
+		return min(2*gap, 2*timing.Retry)
+	}
+	return min(gap, timing.Retry/2)
+}
+
+func (r *Router) mayProbe(now time.Duration, limit float64) bool {
+	return r.budget.take(now, fleetProbes/float64(max(r.fleet.Size(), 40))/r.Trips(now).Crowding(), limit)
+}
+
+func (s *Search) probe(now time.Duration, path Path, insist bool) Probe {
+	s.sent++
+	s.router.relays.probed(now, path[0])
+	return Probe{s.router.probes.add(sentProbe{s, path, now}), path, insist}
+}
+
+// Echo is a probe that has come back.
+type Echo struct {
+	Search *Search // which may have ended
+	Path   Path
+	Trip   time.Duration
+}
+
+// Echoed takes note of an echo, and reports whether it is to a recent probe.
+func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
+	sent, recent := r.probes.find(id)
+	if !recent {
+		return Echo{}, false
+	}
+	trip := now - sent.at
+	r.relays.echoed(now, sent.path[0])
+	if trip < timing.Recent { // a longer one may have waited for a cut to heal
+		r.NoteTrip(now, trip/time.Duration(len(sent.path)+1))
+	}
+	return Echo{sent.search, sent.path, trip}, true
+}
+
+type sentProbe struct {
+	search *Search
+	path   Path
+	at     time.Duration
+}
+
+// probeLog holds the probes of the last timing.Memory, which are numbered in turn.
+type probeLog struct {
+	sent    []sentProbe
+	firstID uint64
+}
+
+func (l *probeLog) add(p sentProbe) (id uint64) {
+	for len(l.sent) > 0 && p.at-l.sent[0].at > timing.Memory {
+		l.sent, l.firstID = l.sent[1:], l.firstID+1
+	}
+	l.sent = append(l.sent, p)
+	return l.firstID + uint64(len(l.sent)) - 1
+}
+
+func (l *probeLog) find(id uint64) (sentProbe, bool) {
+	if id-l.firstID >= uint64(len(l.sent)) {
+		return sentProbe{}, false
+	}
+	return l.sent[id-l.firstID], true
+}

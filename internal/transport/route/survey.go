@@ -1,0 +1,166 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/transport/timing"
+)
+
+const (
+	// A survey sends queryBurst queries at once. After that it asks minQueries nodes a second, and the whole fleet in timing.Survey.
+	queryBurst, minQueries = 16, 40
+	// For Routine needs alone it has only its share of fleetQueries a second.
+	fleetQueries = 2500
+	// MaxRelays bounds a path.
+	MaxRelays = 250
+	// maxUnlisted bounds the nodes that a pass takes from answers although they are not in the Fleet.
+	maxUnlisted = 1024
+)
+
+// Query asks a node for its working links.
+type Query struct {
+	To   string // may be this node
+	Path Path
+	// Missing is the nodes that it should test its links to, and dial if it has none.
+	Missing []string
+}
+
+// survey is a breadth-first search of the working links, which all of a node's long searches share.
+//
+// Each pass starts at this node, and asks each node that an answer names, once, by
+// way of the node that named it. Whoever does not answer is missing in the next pass.
+// Everybody who is asked then tests its link to the missing nodes, so a link that
+// only seemed to work is not named again, and one that was never dialled is. So if any
+// working link leads out of the nodes that a pass reached, a later pass reaches more.
+//
+// That needs every pass to ask every node in reach: a limit may slow the survey, but must not skip a node.
+type survey struct {
+	searches []*Search
+	budget   bucket
+
+	queue    []Query
+	answered map[string]bool // has every node that this pass has queued; nil before the first pass
+	missing  map[string]bool // in the last pass; true if it was asked
+	passes   int             // since a search last joined
+	began    time.Duration   // this pass
+	askedAt  time.Duration
+}
+
+func (v *survey) join(now time.Duration, s *Search) {
+	if slices.Contains(v.searches, s) {
+		return
+	}
+	v.searches, v.passes = append(v.searches, s), 0
+	if now-v.began > 2*timing.Survey { // a slow pass is out of date
+		v.queue, v.answered = nil, nil
+	}
+}
+
+func (v *survey) leave(s *Search) {
+	v.searches = slices.DeleteFunc(v.searches, func(other *Search) bool { return other == s })
+	if len(v.searches) == 0 {
+		*v = survey{budget: v.budget}
+	}
+}
+
+// Surveying reports whether Queries has work to do.
+func (r *Router) Surveying() bool { return len(r.survey.searches) > 0 }
+
+// Queries returns those that are due. While Surveying, call it again after the wait, and after each answer.
+func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration) {
+	v := &r.survey
+	if !r.Surveying() {
+		return nil, timing.Retry
+	}
+	trips := r.Trips(now)
+	if len(v.queue) == 0 {
+		// The pause is for late answers, and for the links that the last pass asked for.
+		pause := max(min(10*timing.Tick<<min(v.passes, 8), timing.Retry), 4*trips.Patience(2))
+		if v.answered != nil && now < v.askedAt+pause {
+			return nil, v.askedAt + pause - now
+		}
+		r.beginPass(now)
+	}
+	rate := r.queryRate() / min(trips.Crowding(), 2)
+	for len(v.queue) > 0 && v.budget.take(now, rate, queryBurst) {
+		queries, v.queue, v.askedAt = append(queries, v.queue[0]), v.queue[1:], now
+	}
+	if len(queries) > 0 {
+		missing := v.stillMissing()
+		for i := range queries {
+			queries[i].Missing = missing
+		}
+	}
+	return queries, max(time.Duration(float64(time.Second)/rate), 4*timing.Tick)
+}
+
+func (r *Router) beginPass(now time.Duration) {
+	v := &r.survey
+	v.missing = map[string]bool{}
+	if v.answered != nil {
+		for _, name := range r.fleet.names {
+			if answered, asked := v.answered[name]; !answered {
+				v.missing[name] = asked
+			}
+		}
+		v.passes++
+	}
+	v.queue, v.answered, v.began = []Query{{To: r.self.Name}}, map[string]bool{r.self.Name: false}, now
+}
+
+func (r *Router) queryRate() float64 {
+	size := float64(r.fleet.Size())
+	rate := minQueries + size/timing.Survey.Seconds()
+	if slices.ContainsFunc(r.survey.searches, func(s *Search) bool { return s.need == Stalled }) {
+		return rate
+	}
+	return min(rate, fleetQueries/size)
+}
+
+// stillMissing returns the targets and the other missing nodes, less those that have answered since.
+// It is enough for one that nobody had named to be named now, or a pass that finds the way to a fleet would set it all dialling.
+func (v *survey) stillMissing() (names []string) {
+	for _, s := range v.searches {
+		names = append(names, s.target)
+	}
+	for name, asked := range v.missing {
+		if _, named := v.answered[name]; asked || !named {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return v.answered[name] })
+}
+
+// Answered takes a node's answer to a query that went along path. It returns the targets whose searches have a new path to probe.
+func (r *Router) Answered(from string, path Path, links []string) (targets []string) {
+	v := &r.survey
+	if v.answered == nil || len(path) >= MaxRelays {
+		return nil
+	}
+	v.answered[from] = true
+	var onward Path
+	if from != r.self.Name {
+		onward = append(slices.Clip(path), from)
+	}
+	for _, s := range v.searches {
+		if len(onward) > 0 && slices.Contains(links, s.target) && !slices.Contains(onward, s.target) && len(s.offers) < maxOffers {
+			s.offers, targets = append(s.offers, onward), append(targets, s.target)
+		}
+	}
+	links = slices.DeleteFunc(slices.Clone(links), func(name string) bool {
+		_, queued := v.answered[name]
+		return queued || slices.Contains(onward, name)
+	})
+	r.shuffle(links)
+	for _, name := range links[:min(len(links), max(r.fleet.Size()+maxUnlisted-len(v.answered), 0))] {
+		v.answered[name] = false
+		at := len(v.queue)
+		if _, missed := v.missing[name]; missed { // the way to the other missing nodes most likely leads through it
+			at = 0
+		}
+		v.queue = slices.Insert(v.queue, at, Query{To: name, Path: onward})
+	}
+	return targets
+}
