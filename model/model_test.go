@@ -20,6 +20,11 @@ func TestReceiptsModel(t *testing.T) {
 	search(t, "unit.pml", "EPOCHS=3", []string{"RECEIPTS"}, []string{"RECEIPTS,NO_SINCE", "RECEIPTS,EARLY_FLOOR"})
 }
 
+// TestRangesModel checks the order of five overlapping requests on one primary.
+func TestRangesModel(t *testing.T) {
+	search(t, "ranges.pml", "REQUESTS=5", []string{"WHOLE"}, []string{"READS_FOLLOW", "NO_HOLD_BACK", "JOIN_WIDER", "SEE_PASS"})
+}
+
 // TestOwnerModel does the same for three connections. It also checks that a
 // return, a handover and a restarted attach can each be reached.
 func TestOwnerModel(t *testing.T) {
