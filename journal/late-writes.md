@@ -101,11 +101,10 @@ whose answer was lost, so a refused piece may have landed too. The simulation re
 | option | why not |
 | --- | --- |
 | Repeat nothing | One `EIO` can unmount a file system, for a fence that nobody needed. |
-| Fail a refused piece if another overlapped it | It needs the same search for overlaps, and still gives errors. |
-| **A write waits for any open write to the same bytes, and a refused piece stays open until it is repeated** | Chosen. Nothing can come between the two attempts. It replaces the narrower rule for a program's several connections. |
+| A write waits for any open write to the same bytes, so that any refused piece may be repeated | Built first (`0b98f3f`). A hot block then cost one sync for each write, and held up the unit's other writes behind it. |
+| **Repeat a refused piece only if no other write to its bytes was open beside it; later ones wait for it** | Chosen. Nothing can come between the two attempts, and nothing waits in health. |
 
-File systems never have two writes of one block in flight, so they never wait. At first 2,500 writes of one block with no route failed one review
-apart, the last after 40 s. Those that wait behind a write that times out now fail with it.
+A piece that was overlapped gets `EIO`. File systems never have two writes of one block in flight, so they never meet that.
 
 ## A name that passes to another volume
 

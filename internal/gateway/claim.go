@@ -191,10 +191,9 @@ func (w *writer) finished(j *job, code wire.Code) {
 // displaced takes a piece that a fence has refused.
 //
 // The writer may only have been cut off for a while, and fenced on suspicion. So it asks the log for a new
-// generation. It gets one if nobody else has owned the volume since, and then it is also safe to repeat the
-// piece: numbering says why. On a shared volume it is not. The first attempt may have landed, and another
-// client may have written there after it. There an attach goes on with its next write, and a plain connection stays fenced.
-func (w *writer) displaced(p *piece, resume func(wire.Code, time.Time)) {
+// generation. It gets one if nobody else has owned the volume since, and then repeats the piece if
+// numbering finds that safe. On a shared volume it never is. There an attach goes on with its next write, and a plain connection stays fenced.
+func (w *writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {
 	final := w.volume.Shared && !w.request.Writer.Attach
 	w.mu.Lock()
 	if final {
@@ -206,7 +205,7 @@ func (w *writer) displaced(p *piece, resume func(wire.Code, time.Time)) {
 	switch {
 	case final:
 		resume(wire.Displaced, p.began)
-	case w.volume.Shared:
+	case !repeatable:
 		resume(wire.Superseded, p.began) // EIO and not EPERM, since its next write may succeed
 	default:
 		w.submit(waiter{began: p.began, timeout: p.timeout(), resume: resume})

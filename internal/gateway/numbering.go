@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -19,15 +20,18 @@ import (
 // that unit wait until all earlier ones have been answered or given up. They
 // then carry a low-water mark above the earlier ones, which the unit refuses from then on.
 //
-// A write also waits for any open write to the same bytes. So a program behind attach may give one of
-// its connections up and carry on with another. And an open write may be repeated under a new
-// generation, although it may have landed under the old one: nothing of this writer's has come between.
+// A program behind attach may give one of its connections up, and carry on with the others.
+// So a write also waits for any earlier one to the same bytes that came on another connection.
+//
+// A write that a fence has refused may have landed all the same, in an attempt whose answer was lost. It is repeated under
+// a new generation only if nothing of this writer's can come between the two: no other write to its
+// bytes was open beside it, and later ones wait for it.
 type numbering struct {
 	dispatcher *dispatcher
 	shared     bool
-	// displaced takes a write that a fence has refused, which stays open. It calls resume once: with OK to
-	// have the write repeated as if it had begun at that time, or else with the write's outcome.
-	displaced func(p *piece, resume func(wire.Code, time.Time))
+	// displaced takes a write that a fence has refused, which stays open. It calls resume once: with OK to have
+	// a repeatable write repeated as if it had begun at that time, or else with the write's outcome.
+	displaced func(p *piece, repeatable bool, resume func(wire.Code, time.Time))
 
 	mu                sync.Mutex
 	generation, fence cluster.Generation
@@ -37,7 +41,10 @@ type numbering struct {
 // sequence is the numbering for one unit.
 type sequence struct {
 	last uint64
-	open []opened // in order
+	open []opened     // in order
+	only *atomic.Bool // if set, every open write came on this connection, and none is displaced
+	// closed has, in order, the finished writes that were open beside one that still is. Their seq is the last number given by then.
+	closed []opened
 	// No write is numbered while one up to barrier is open.
 	barrier uint64
 	held    []*piece // in order
@@ -45,8 +52,33 @@ type sequence struct {
 
 // opened is a write that is numbered and unfinished.
 type opened struct {
-	seq      uint64
-	from, to int64
+	seq       uint64
+	from, to  int64
+	by        *atomic.Bool // names its connection: see piece.givenUp
+	displaced bool         // a fence has refused it
+}
+
+func (o opened) overlaps(p *piece) bool {
+	return o.from < p.io.Offset+p.io.Length && p.io.Offset < o.to
+}
+
+func (s *sequence) find(p *piece) int {
+	at, _ := slices.BinarySearchFunc(s.open, p.io.Writer.Seq, func(o opened, seq uint64) int { return cmp.Compare(o.seq, seq) })
+	return at
+}
+
+func (s *sequence) close(at int) {
+	o := s.open[at]
+	s.open = slices.Delete(s.open, at, at+1)
+	if len(s.open) == 0 {
+		s.closed = s.closed[:0]
+		return
+	}
+	o.seq = s.last
+	s.closed = append(s.closed, o)
+	for s.closed[0].seq < s.open[0].seq {
+		s.closed = s.closed[1:]
+	}
 }
 
 // blocks reports whether a write must wait for open ones.
@@ -54,8 +86,7 @@ func (s *sequence) blocks(p *piece) bool {
 	if len(s.open) > 0 && (s.open[0].seq <= s.barrier || s.last+1-s.open[0].seq >= writers.Window) {
 		return true
 	}
-	from, to := p.io.Offset, p.io.Offset+p.io.Length
-	return slices.ContainsFunc(s.open, func(o opened) bool { return o.from < to && from < o.to })
+	return s.only != p.givenUp && slices.ContainsFunc(s.open, func(o opened) bool { return o.overlaps(p) && (o.by != p.givenUp || o.displaced) })
 }
 
 // use sets the generation that writes carry from now on, and the fence that it relies on.
@@ -84,17 +115,33 @@ func (n *numbering) submit(p *piece) {
 
 func (n *numbering) number(s *sequence, p *piece) {
 	s.last++
-	s.open = append(s.open, opened{s.last, p.io.Offset, p.io.Offset + p.io.Length})
+	if len(s.open) == 0 {
+		s.only = p.givenUp
+	} else if s.only != p.givenUp {
+		s.only = nil
+	}
+	s.open = append(s.open, opened{seq: s.last, from: p.io.Offset, to: p.io.Offset + p.io.Length, by: p.givenUp})
 	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].seq, Shared: n.shared}
 	p.io.Fence = n.fence
 	done := p.done
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
 		if code == wire.Displaced {
-			n.displaced(p, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began) })
+			n.displaced(p, n.setAside(s, p), func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began) })
 		} else {
 			n.finish(s, p, done, code, header)
 		}
 	}
+}
+
+// setAside makes later writes to the same bytes wait for a displaced one, and reports whether it may be repeated.
+func (n *numbering) setAside(s *sequence, p *piece) (repeatable bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s.open[s.find(p)].displaced, s.only = true, nil
+	seq := p.io.Writer.Seq
+	crossed := slices.ContainsFunc(s.open, func(o opened) bool { return o.seq != seq && o.overlaps(p) }) ||
+		slices.ContainsFunc(s.closed, func(o opened) bool { return o.seq >= seq && o.overlaps(p) })
+	return !crossed && !n.shared // on a shared volume another client may have written there since
 }
 
 // resume ends a displaced write, or sends it once more under the present generation.
@@ -117,8 +164,7 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	if code != wire.OK {
 		s.barrier = s.last
 	}
-	at, _ := slices.BinarySearchFunc(s.open, p.io.Writer.Seq, func(o opened, seq uint64) int { return cmp.Compare(o.seq, seq) })
-	s.open = slices.Delete(s.open, at, at+1)
+	s.close(s.find(p))
 	var expired, released []*piece
 	for code == wire.TimedOut && len(s.held) > 0 && time.Now().After(s.held[0].deadline) { // they have waited for the same route
 		expired, s.held = append(expired, s.held[0]), s.held[1:]

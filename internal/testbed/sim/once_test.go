@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -131,6 +132,20 @@ func TestAFencedAttachTakesNoBlockBack(t *testing.T) {
 		if string(seen) != "12" {
 			s.Errorf("the block read %q in turn", seen)
 		}
+	})
+}
+
+func TestAFencedAttachRepeatsAWriteThatNoOtherCrossed(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '0')
+		s.isolate(true, "w1")
+		s.fenceAttach()
+		time.AfterFunc(time.Second, func() { s.isolate(false, "w1") })
+		_, errs := flood(100, func(i int) error { return c.Write(blockOf('1'), int64(i)*4096) })
+		s.must(errors.Join(errs...))
+		s.expect(c, '1')
 	})
 }
 
