@@ -38,23 +38,22 @@ type AttachConfig struct {
 // the clients that are connected get errors, and new ones get the new volume. It is a
 // frontend.Backend, whose exports are that name and the empty name, with or without a tag.
 type Attachment struct {
-	cfg      AttachConfig
-	process  cluster.Nonce
-	router   attachRouter
-	pipeline *pipeline
-	tokens   tokens
-	turn     *semaphore.Weighted // held while a handshake chooses its writer
-	stop     context.CancelFunc
+	cfg        AttachConfig
+	process    cluster.Nonce
+	router     attachRouter
+	dispatcher *dispatcher // its lock guards the router
+	pipeline   *pipeline
+	tokens     tokens
+	turn       *semaphore.Weighted // held while a handshake chooses its writer
+	stop       context.CancelFunc
 
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended
-	home     int           // the gateway to ask first
 	epoch    cluster.Epoch // the newest that a gateway has answered from
 	deadline atomic.Int64  // as of that epoch
 }
 
-// attachRouter sends every piece through a gateway. Once it has tried them all in vain, it sets wire.KindInsist,
-// so that even a fenced one passes the piece on. It ends at once any piece of a volume that has lost the name.
+// attachRouter sends every piece through a gateway. It ends at once any piece of a volume that has lost the name.
 type attachRouter struct {
 	handover
 	named atomic.Uint64 // the cluster.VolumeID that has the name as of the attachment's epoch, or zero
@@ -64,11 +63,7 @@ func (r *attachRouter) route(p *piece) (hop, wire.Code) {
 	if uint64(p.io.Unit.Volume()) != r.named.Load() {
 		return hop{}, wire.NotFound
 	}
-	to, code := r.handover.route(p)
-	if to != p.to {
-		to.insist = r.lastResort
-	}
-	return to, code
+	return r.handover.route(p)
 }
 
 // Attach returns once a gateway has confirmed that this client may use
@@ -79,10 +74,14 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	}
 	a := &Attachment{cfg: cfg, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1)}
 	cfg.Link.Learn(cfg.Gateways...)
-	a.router.link = cfg.Link
+	var names []string
 	for _, g := range cfg.Gateways {
-		a.router.gateways = append(a.router.gateways, g.Name)
+		names = append(names, g.Name)
 	}
+	failures := &failureLog{log: cfg.Log.With("volume", cfg.Volume), last: map[any]time.Time{}}
+	a.router.handover = handover{link: cfg.Link, insists: true, left: failures.left}
+	a.router.offer(names)
+	a.dispatcher = newDispatcher(&a.router)
 	found, err := a.lookUp(ctx, "")
 	if err != nil {
 		return nil, err
@@ -93,9 +92,9 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	}
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	a.stop = stop
-	a.pipeline = newPipeline(running, newDispatcher(&a.router), func() time.Duration { return cmp.Or(cfg.Deadline, time.Duration(a.deadline.Load())) }, cfg.Log)
-	a.pipeline.failures = &failureLog{log: cfg.Log.With("volume", cfg.Volume), last: map[wire.Code]time.Time{}}
-	a.pipeline.tasks.Go(func() { a.pipeline.dispatcher.run(running) })
+	a.pipeline = newPipeline(running, a.dispatcher, func() time.Duration { return cmp.Or(cfg.Deadline, time.Duration(a.deadline.Load())) }, cfg.Log)
+	a.pipeline.failures = failures
+	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })
 	a.pipeline.tasks.Go(func() { a.beat(running) })
 	a.pipeline.tasks.Go(func() { a.reportStuck(running) })
 	return a, nil

@@ -153,7 +153,8 @@ func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question)
 }
 
 func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wire.Attach) (wire.Attached, wire.Code) {
-	a := wire.Attached{Cluster: g.member.Joined().Cluster, Joined: g.member.Joined().Epoch, Deadline: g.pipeline.deadline()}
+	joined, settings := g.member.Joined(), g.member.View().Settings
+	a := wire.Attached{Cluster: joined.Cluster, Joined: joined.Epoch, Deadline: settings.Deadline, StallAfter: settings.StallAfter}
 	g.mu.RLock()
 	v := g.named[q.Volume]
 	a.Epoch = cluster.Epoch(g.applied.Load())

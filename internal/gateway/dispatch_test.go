@@ -12,10 +12,9 @@ import (
 // nowhere is a router that never has a route.
 type nowhere struct{}
 
-func (nowhere) route(*piece) (hop, wire.Code)                      { return hop{}, wire.OK }
-func (nowhere) answered(*piece, wire.Code, []byte) bool            { return false }
-func (nowhere) working(*piece, time.Duration, time.Time) time.Time { return time.Time{} }
-func (nowhere) waiting([]*piece, time.Time)                        {}
+func (nowhere) route(*piece) (hop, wire.Code)           { return hop{}, wire.OK }
+func (nowhere) answered(*piece, wire.Code, []byte) bool { return false }
+func (nowhere) waiting([]*piece, time.Time)             {}
 
 func TestDeadlineIsNotSpentByTheGatewaysOwnPause(t *testing.T) {
 	const deadline = 15 * time.Second

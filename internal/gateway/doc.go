@@ -5,8 +5,8 @@
 // A dispatcher sends each piece where its router says, again and again until it
 // is answered or its deadline passes.
 //
-// There are two routers. A Gateway's follows the placement, and hands over to
-// another gateway while it is fenced or cannot reach a primary. An Attachment,
+// There are two routers. A Gateway's follows the placement, and hands over to another
+// gateway only while it is fenced: going round a cut is the link's work. An Attachment,
 // on a workstation, always hands over. Either way a piece keeps its writer's
 // generation and number, so the primary applies it once however it travels.
 // Nothing in this package bears on whether copies agree: a gateway may be wrong

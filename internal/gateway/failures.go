@@ -8,23 +8,35 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// sameFailureFor is the longest gap between failures that are logged as one.
-const sameFailureFor = time.Minute
-
-// failureLog says why requests fail, once for each run of failures with one cause. NBD tells the client only EIO.
+// failureLog tells a workstation's user what goes wrong, once for each run of failures with one cause. NBD tells the client only EIO.
 type failureLog struct {
 	log  *slog.Logger
 	mu   sync.Mutex
-	last map[wire.Code]time.Time
+	last map[any]time.Time // by a lost gateway's name, or by a request's wire.Code
 }
 
-func (f *failureLog) note(j *job, code wire.Code) {
+// begins reports whether a failure is the first of a run.
+func (f *failureLog) begins(cause any) bool {
 	f.mu.Lock()
-	known := time.Since(f.last[code]) < sameFailureFor
-	f.last[code] = time.Now()
-	f.mu.Unlock()
-	if !known {
+	defer f.mu.Unlock()
+	last := f.last[cause]
+	f.last[cause] = time.Now()
+	return time.Since(last) >= forgetAfter
+}
+
+func (f *failureLog) failed(j *job, code wire.Code) {
+	if f.begins(code) {
 		f.log.Warn("a request failed, and more may for the same reason: check `causeway status`",
 			"reason", code, "write", j.writes(), "offset", j.req.Offset, "waited", time.Since(j.began).Round(time.Millisecond))
+	}
+}
+
+// left implements handover.left. A unit that no gateway can serve makes the attach leave each in turn, which is one run.
+func (f *failureLog) left(gateway string, lost bool) {
+	switch {
+	case lost && f.begins(gateway):
+		f.log.Warn("lost a gateway", "gateway", gateway)
+	case !lost && f.begins(wire.NoRoute):
+		f.log.Warn("left a gateway that cannot serve the volume now", "gateway", gateway)
 	}
 }

@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
-	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -24,30 +24,10 @@ func TestForwardedPiecesTakeNoRoomFromTheGatewaysOwn(t *testing.T) {
 	for range window {
 		read(false)
 	}
-	if len(d.pieces) != 3*window {
-		t.Fatalf("%d pieces are under way, want %d", len(d.pieces), 3*window)
+	if n := len(slices.Collect(d.pieces.all())); n != 3*window {
+		t.Fatalf("%d pieces are under way, want %d", n, 3*window)
 	}
-	if d.remove(first); len(first.turn.flow.queue) > 0 {
+	if d.remove(first); len(first.flow.queue) > 0 {
 		t.Error("the room that a piece left went to nobody")
-	}
-}
-
-// The piece is turned away all along, while others of its flow are answered for a time.
-func TestAnInstantOfServiceStartsNoDeadlineAfresh(t *testing.T) {
-	const deadline = 15 * time.Second
-	for _, c := range []struct{ answersFrom, answersUntil, fails time.Duration }{
-		{12 * time.Second, 12100 * time.Millisecond, deadline},
-		{0, time.Minute, time.Minute + deadline},
-	} {
-		d, began := newDispatcher(nowhere{}), time.Now()
-		p := &piece{began: began, deadline: began.Add(deadline), attempt: manyAttempts}
-		d.submit(p)
-		var age time.Duration
-		for ; !d.overdue(p, began.Add(age)); age += reviewEvery {
-			p.turn.flow.answered = c.answersFrom <= age && age < c.answersUntil
-		}
-		if age < c.fails || age > c.fails+2*reviewEvery {
-			t.Errorf("%+v: the piece failed at %v", c, age)
-		}
 	}
 }

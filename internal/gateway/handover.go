@@ -4,91 +4,173 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 const (
-	// leaveAfter is how long a gateway may be silent before its pieces go to another.
-	leaveAfter = 60 * time.Millisecond
-	// stayAtLeast keeps a burst of refusals from skipping over good gateways.
-	stayAtLeast = 20 * time.Millisecond
-	// leftBehindAfter is how long a piece stays with a former gateway while others of its flow are answered.
-	leftBehindAfter = time.Second
+	// maxNear bounds the gateways that a handover keeps links to: the current one, a spare, and one that is being tried.
+	maxNear = 3
+	// quickTries is how many gateways are tried in quick succession, before the pace of a lap applies.
+	quickTries = 4
 )
 
-// handover routes pieces through other gateways. It is the whole router of an
-// Attachment, and the router of a Gateway that is fenced.
+// handover routes pieces through other gateways. It is the whole router of an Attachment, and the router of a Gateway that is fenced.
+//
+// It sends to one gateway and keeps a link to a spare, so that a change of gateway needs no handshake. It changes only
+// to one that answers. While it has no good spare, it tries the others in turn.
 type handover struct {
-	link     *link.Node
+	link *link.Node
+	// insists lets it say that it has no better gateway. A fenced gateway does not, or two could pass a piece back and forth.
+	insists bool
+	// left, if set, is told of a gateway that has been lost, or left because it gave a piece back.
+	left func(name string, lost bool)
+
 	gateways []string // in the order to try
-	name     string   // of current
-	current  *link.Peer
-	since    time.Time
-	// tried counts the gateways left since the last success. lastResort is set
-	// if that was all of them when current was chosen.
-	tried      int
-	lastResort bool
+	next     int      // the place in gateways to try next
+	pace     *rate.Limiter
+	near     []*candidate // the current one, and then the others from the oldest
+	// When it last tried a gateway, and when it must next ping the spares.
+	triedAt, pingAt time.Time
 }
 
-// offer replaces the gateways to choose from, and keeps the current one if it can.
+// candidate is a gateway that a handover has a link to, or wants one.
+type candidate struct {
+	name string
+	peer *link.Peer
+	// failed is set once it has given a piece back or been left, until its next turn.
+	failed bool
+}
+
+// offer replaces the gateways to choose from, and keeps those in use that it can.
 func (h *handover) offer(gateways []string) {
-	h.gateways = gateways
-	if !slices.Contains(gateways, h.name) {
-		h.name, h.current = "", nil
-	}
-}
-
-func (h *handover) next() {
-	if len(h.gateways) == 0 || h.current != nil && time.Since(h.since) < stayAtLeast {
+	if slices.Equal(gateways, h.gateways) {
 		return
 	}
-	if h.current != nil {
-		h.current.Probe() // a long detour to it takes longer to find than its turn lasted
-		h.tried++
-	}
-	h.lastResort = h.tried >= len(h.gateways)
-	h.name = h.gateways[(slices.Index(h.gateways, h.name)+1)%len(h.gateways)]
-	h.current, h.since = h.link.Peer(h.name, link.Main), time.Now()
+	h.gateways, h.next, h.pingAt = gateways, 0, time.Time{}
+	h.pace = rate.NewLimiter(max(rate.Limit(float64(len(gateways))/timing.Lap.Seconds()), 1), quickTries)
+	h.near = slices.DeleteFunc(h.near, func(c *candidate) bool { return !slices.Contains(gateways, c.name) })
 }
 
-// pick returns the gateway for new work, or nil if there is none.
-func (h *handover) pick() *link.Peer {
-	if h.current == nil || h.current.Silent() >= leaveAfter {
-		h.next()
-	}
-	return h.current
-}
-
-// route leaves a piece with its gateway for as long as that answers. There is one exception. A gateway that is
-// cut off together with a deposed primary also answers, and would keep the piece until its deadline. So a piece
-// moves once the current gateway has been answering others of its flow for leftBehindAfter.
+// route leaves a piece with its gateway while that answers, unless it is there only for want of a better one.
 func (h *handover) route(p *piece) (hop, wire.Code) {
-	leftBehind := p.to.peer != h.current && p.overtakenFor() >= leftBehindAfter
-	if p.to.kind == wire.KindForward && !p.unrouted() && !leftBehind {
-		return p.to, wire.OK
+	if len(h.near) == 0 || h.near[0].failed || suspect(h.near[0].peer) || p.began.After(h.pingAt) {
+		h.tend(time.Now())
 	}
-	if p.to.peer != nil && p.to.peer == h.current {
-		h.next()
+	if len(h.near) == 0 {
+		return hop{}, wire.OK
 	}
-	return hop{peer: h.pick(), kind: wire.KindForward}, wire.OK
+	current := h.near[0]
+	if at := p.to; at.kind == wire.KindForward && (at.peer == current.peer || !suspect(at.peer) && (!at.insist || current.failed)) {
+		return at, wire.OK
+	}
+	return hop{peer: current.peer, kind: wire.KindForward, insist: h.insists && current.failed}, wire.OK
 }
 
-func (h *handover) answered(p *piece, code wire.Code, _ []byte) bool {
-	if retriable(code) && p.to.peer == h.current {
-		h.next()
-	} else if p.to.peer == h.current {
-		h.tried = 0
+func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
+	if !retriable(code) {
+		return false
 	}
-	return p.to.peer != h.current
+	for _, c := range h.near {
+		c.failed = c.failed || c.peer == p.to.peer
+	}
+	h.tend(time.Now())
+	return len(h.near) > 0 && (h.near[0].peer != p.to.peer || h.insists && !p.to.insist)
 }
-
-// unrouted reports whether no gateway or server that answers has the piece.
-func (p *piece) unrouted() bool { return p.to.peer == nil || p.to.peer.Silent() >= leaveAfter }
-
-func (h *handover) working(*piece, time.Duration, time.Time) time.Time { return time.Time{} }
 
 func (h *handover) waiting([]*piece, time.Time) {}
+
+// tend changes gateways if that would help, and sees to it that there is a spare.
+func (h *handover) tend(now time.Time) {
+	if len(h.near) == 0 && !h.tryNext() {
+		return
+	}
+	current := h.near[0]
+	lost, spare := suspect(current.peer), h.spare(false)
+	if lost && spare == nil {
+		spare = h.spare(true)
+	}
+	moves := spare != nil && (lost || current.failed)
+	if h.left != nil && (moves || current.peer.Silent() >= beatEvery) {
+		h.left(current.name, lost)
+	}
+	if moves {
+		current.failed = true
+		current.peer.Probe() // or its silence would be forgotten
+		h.use(spare)
+	}
+	spare = h.spare(false)
+	switch {
+	case spare != nil:
+		h.near, h.next = append(h.near[:1], spare), slices.Index(h.gateways, spare.name)+1
+	case now.Sub(h.triedAt) >= askNextAfter/2 && h.pace.AllowN(now, 1):
+		h.triedAt = now
+		h.tryNext()
+	}
+	if now.After(h.pingAt) || spare == nil && now.Add(beatEvery-reviewEvery).After(h.pingAt) { // a handshake alone is no answer
+		h.pingAt = now.Add(beatEvery)
+		for _, c := range h.near[1:] {
+			c.peer.Probe()
+		}
+	}
+}
+
+// spare returns a gateway other than the current one that answers, or nil.
+func (h *handover) spare(evenFailed bool) *candidate {
+	for _, c := range h.near[1:] {
+		if (!c.failed || evenFailed) && !suspect(c.peer) && h.link.Answered(c.name) < 2*beatEvery {
+			return c
+		}
+	}
+	return nil
+}
+
+// use makes a gateway the current one.
+func (h *handover) use(c *candidate) {
+	h.near = slices.DeleteFunc(h.near, func(other *candidate) bool { return other.name == c.name })
+	h.near = slices.Insert(h.near, 0, c)
+	h.near = h.near[:min(len(h.near), maxNear)]
+}
+
+// tryNext gives the next gateway its turn, unless there is none but the current one.
+func (h *handover) tryNext() bool {
+	for range h.gateways {
+		name := h.gateways[h.next%len(h.gateways)]
+		h.next++
+		if len(h.near) > 0 && name == h.near[0].name {
+			continue
+		}
+		h.near = slices.DeleteFunc(h.near, func(c *candidate) bool { return c.name == name })
+		if len(h.near) == maxNear {
+			h.near = slices.Delete(h.near, 1, 2)
+		}
+		c := h.candidate(name)
+		h.near = append(h.near, c)
+		c.peer.Probe()
+		return true
+	}
+	return false
+}
+
+func (h *handover) candidate(name string) *candidate {
+	return &candidate{name: name, peer: h.link.Peer(name, link.Main)}
+}
+
+// inOrder returns the gateways that it has links to, the current one first, and with all then the rest.
+func (h *handover) inOrder(all bool) (names []string) {
+	for _, c := range h.near {
+		names = append(names, c.name)
+	}
+	for i := 0; all && i < len(h.gateways); i++ {
+		if name := h.gateways[(h.next+i)%len(h.gateways)]; !slices.Contains(names[:len(h.near)], name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 // handovers shares a gateway's volumes out among several others. One alone would
 // have to carry twice its load. Many more would each cost a handshake and a batch.

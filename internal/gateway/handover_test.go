@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -33,23 +32,6 @@ func TestHandoverSharesVolumesOutEvenly(t *testing.T) {
 		}
 		if most != share {
 			t.Errorf("with %d healthy gateways, the busiest took %d of %d volumes, want %d", healthy, most, volumes, share)
-		}
-	}
-}
-
-func TestAPieceLeavesAFormerGatewayOnceItsFlowIsServedElsewhere(t *testing.T) {
-	self := cluster.Identity{Name: "g0", Role: cluster.Gateway}
-	links := link.New(link.Config{Self: self, Network: simnet.New(1).Host(self.Name), Security: simnet.Security{Identity: self}})
-	defer links.Close()
-	h := handover{link: links, gateways: []string{"g2", "g1"}}
-	former, current, began := links.Peer("g1", link.Main), h.pick(), time.Now()
-	for answeredAfter, want := range map[time.Duration]*link.Peer{-time.Second: former, leftBehindAfter / 2: former, leftBehindAfter: current} {
-		p := &piece{
-			to:   hop{peer: former, kind: wire.KindForward},
-			turn: turn{flow: &flow{movedAt: began.Add(answeredAfter)}, since: began, attemptSince: began},
-		}
-		if to, _ := h.route(p); to.peer != want {
-			t.Errorf("with an answer to its lane after %v, the piece stayed: %v", answeredAfter, to.peer == former)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -15,28 +14,21 @@ import (
 // These are an attach's calls to gateways, other than I/O.
 
 const (
-	// beatEvery is how often an attach calls a gateway, for news and questions, and to leave receipts.
-	beatEvery = 400 * time.Millisecond
-	// askNextAfter is how long one gateway has to answer before another is asked as well.
-	askNextAfter = 100 * time.Millisecond
 	// leaderWait replaces askNextAfter for a call that must reach the leader, unless the gateway is silent. It
 	// halves with each gateway, since many may be cut off from the leader together.
-	leaderWait = 3 * time.Second
-	// toldAtOnce is how many gateways hear of stuck units at each beat.
-	toldAtOnce = 2
+	leaderWait = grace
 	// recordEvery bounds how often the log is told of a change of gateway.
-	recordEvery = 10 * time.Second
+	recordEvery = 25 * beatEvery
 )
 
-// beat keeps the attach known to a gateway until ctx ends.
+// beat keeps the attach known to a gateway, and its links ready, until ctx ends.
 func (a *Attachment) beat(ctx context.Context) {
-	recorded, recordedAt := a.homeName(), time.Time{}
+	recorded, recordedAt := a.gateways(false)[0], time.Time{}
 	var deposited deposit
 	for pause := beatEvery; wait.Sleep(ctx, pause); {
-		a.followRequests()
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		owed := deposited.owed(a.pipeline.dispatcher)
-		found, from, err := a.askAny(asking, wire.Attach{Receipts: owed})
+		owed := deposited.owed(a.dispatcher)
+		found, from, err := a.askAny(asking, a.gateways(false), wire.Attach{Receipts: owed})
 		cancel()
 		if pause = beatEvery; err == nil && deposited.taken(found.Joined, owed) {
 			pause = 0
@@ -53,18 +45,28 @@ func (a *Attachment) beat(ctx context.Context) {
 	}
 }
 
-// reportStuck tells the gateways of units that stand still, until ctx ends. It tells each in turn,
-// since the managers may not hear the one that has the requests.
+// gateways returns those to ask, in order: the few that the attach has links to, and with all then the rest.
+func (a *Attachment) gateways(all bool) []string {
+	a.dispatcher.mu.Lock()
+	defer a.dispatcher.mu.Unlock()
+	a.router.tend(time.Now())
+	return a.router.inOrder(all)
+}
+
+// reportStuck tells of units that stand still, until ctx ends. It tells every gateway that it has a link to,
+// since the managers may not hear the one that has the requests. Those change for as long as pieces are given back.
 func (a *Attachment) reportStuck(ctx context.Context) {
 	stuck := stuckFlows{}
-	for turn, wasStuck := 0, false; wait.Sleep(ctx, beatEvery); {
-		units := stuck.find(a.pipeline.dispatcher)
+	for wasStuck := false; wait.Sleep(ctx, beatEvery); {
+		units := stuck.find(a.dispatcher)
 		if len(units) > 0 && !wasStuck {
 			a.cfg.Log.Warn("requests are waiting for a route: check this host's network, and `causeway status`", "volume", a.cfg.Volume, "deadline", a.pipeline.deadline())
 		}
 		wasStuck = len(units) > 0
-		for i := 0; i < min(toldAtOnce, len(a.cfg.Gateways)) && len(units) > 0; i, turn = i+1, turn+1 {
-			gateway := a.cfg.Gateways[turn%len(a.cfg.Gateways)].Name
+		if !wasStuck {
+			continue
+		}
+		for _, gateway := range a.gateways(false) {
 			a.pipeline.tasks.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, time.Second)
 				defer cancel()
@@ -72,25 +74,6 @@ func (a *Attachment) reportStuck(ctx context.Context) {
 			})
 		}
 	}
-}
-
-// followRequests makes the gateway that serves the requests the first to ask.
-func (a *Attachment) followRequests() {
-	d := a.pipeline.dispatcher
-	d.mu.Lock()
-	serving, since := slices.Index(a.router.gateways, a.router.name), a.router.since
-	d.mu.Unlock()
-	if serving >= 0 && time.Since(since) < 2*beatEvery {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.home = serving
-	}
-}
-
-func (a *Attachment) homeName() string {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.cfg.Gateways[a.home].Name
 }
 
 // answer tells a gateway whether a program is alive. It must answer in time, or the program is fenced.
@@ -129,14 +112,21 @@ func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 	return err
 }
 
+// ask may try every gateway. The attach goes on with the one that answers.
 func (a *Attachment) ask(ctx context.Context, q wire.Attach) (wire.Attached, error) {
-	found, _, err := a.askAny(ctx, q)
+	gateways := a.gateways(true)
+	found, from, err := a.askAny(ctx, gateways, q)
+	if err == nil && from != gateways[0] {
+		a.dispatcher.mu.Lock()
+		a.router.use(a.router.candidate(from))
+		a.dispatcher.mu.Unlock()
+	}
 	return found, err
 }
 
 // askAny puts a question to one gateway after another, and takes the first good
 // answer. Since a gateway may be behind, it takes a refusal only from two.
-func (a *Attachment) askAny(ctx context.Context, q wire.Attach) (_ wire.Attached, from string, _ error) {
+func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attach) (_ wire.Attached, from string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -144,15 +134,12 @@ func (a *Attachment) askAny(ctx context.Context, q wire.Attach) (_ wire.Attached
 		from int
 		err  error
 	}
-	answers, gateways := make(chan answer), a.cfg.Gateways
-	a.mu.Lock()
-	first := a.home
-	a.mu.Unlock()
+	answers := make(chan answer)
 	forLeader := q.Register != nil || q.Own != nil || q.Leave != nil
 	for turn, refusals := 0, 0; ; turn++ {
-		at, asked := (first+turn)%len(gateways), time.Now()
+		at, asked := turn%len(gateways), time.Now()
 		go func() {
-			found, err := a.call(ctx, gateways[at].Name, q)
+			found, err := a.call(ctx, gateways[at], q)
 			if errors.Is(err, wire.Busy) && !wait.Sleep(ctx, askNextAfter) {
 				return
 			}
@@ -165,17 +152,14 @@ func (a *Attachment) askAny(ctx context.Context, q wire.Attach) (_ wire.Attached
 			select {
 			case got := <-answers:
 				if waiting = false; got.err == nil {
-					a.mu.Lock()
-					a.home = got.from
-					a.mu.Unlock()
-					return got.Attached, gateways[got.from].Name, nil
+					return got.Attached, gateways[got.from], nil
 				} else if errors.Is(got.err, wire.Busy) {
 					break
 				} else if refusals++; refusals == 2 {
 					return wire.Attached{}, "", got.err
 				}
 			case <-time.After(askNextAfter << min(turn/len(gateways), 4)):
-				waiting = forLeader && time.Since(asked) < leaderWait>>turn && a.cfg.Link.Peer(gateways[at].Name, link.Main).Silent() < leaveAfter
+				waiting = forLeader && time.Since(asked) < leaderWait>>turn && !suspect(a.cfg.Link.Peer(gateways[at], link.Main))
 			case <-ctx.Done():
 				return wire.Attached{}, "", ctx.Err()
 			}
@@ -201,6 +185,9 @@ func (a *Attachment) learn(found *wire.Attached) {
 	}
 	a.epoch = found.Epoch
 	a.deadline.Store(int64(found.Deadline))
+	a.dispatcher.mu.Lock()
+	a.dispatcher.deadlines.stallAfter = found.StallAfter
+	a.dispatcher.mu.Unlock()
 	had := a.router.named.Swap(uint64(found.Volume.ID))
 	if had != 0 && had != uint64(found.Volume.ID) {
 		a.cfg.Log.Warn("the volume has been deleted or renamed: clients that have it open get errors, unless `causeway volume undelete` gives it this name again", "volume", a.cfg.Volume)

@@ -139,7 +139,7 @@ func (j *job) release() {
 	op, code := j.req.Op, wire.Code(j.failure.Load())
 	j.e.counts.finished(j.req, code, time.Since(j.began))
 	if code != wire.OK && j.e.failures != nil && !j.e.ended.Load() {
-		j.e.failures.note(j, code)
+		j.e.failures.failed(j, code)
 	}
 	switch {
 	case code == wire.OK && op == frontend.OpRead:

@@ -50,7 +50,8 @@ type Attached struct {
 	Joined   cluster.Epoch // names the gateway's process
 	Volume   cluster.Volume
 	ReadOnly bool
-	Deadline time.Duration
+	// Deadline and StallAfter are the cluster's settings.
+	Deadline, StallAfter time.Duration
 	// Questions are about writers of the caller's identity, which may be its own.
 	Questions  []Question `cbor:",omitempty"`
 	Registered Registered

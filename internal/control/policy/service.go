@@ -49,7 +49,6 @@ const (
 	noLeader
 	silentServers
 	silentGateways
-	doubtfulRoute
 	strandedClient
 	forgottenGateway
 	causes
@@ -64,7 +63,6 @@ var causeSentences = [causes]string{
 	noLeader:         "No leader is in reach. Clients that are connected may still be served, but none that writes can connect.",
 	silentServers:    "The leader has no reports from %s.",
 	silentGateways:   "The leader has no reports from %s, which may have clients.",
-	doubtfulRoute:    "No route to the copy that serves has been found from %s.",
 	strandedClient:   "Clients were connected to %s, which nobody reaches, and have not come back through another gateway: reconnect them, or bring that gateway back or remove it.",
 	forgottenGateway: "Since it restarted, the leader has had no report from %s, which is down and may have clients: bring that gateway back, or drain or remove it.",
 }

@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"slices"
-
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
@@ -11,8 +9,8 @@ import (
 // serviceEvidence is the reports, arranged so that each unit takes a few look-ups.
 type serviceEvidence struct {
 	troubled bool
-	// copies has, by NodeID, why a server's copies cannot serve, and routes why gateways may not reach it.
-	copies, routes []cause
+	// copies has, by NodeID, why a server's copies cannot serve. A server that reports has a route to every gateway that does, if only through the leader.
+	copies []cause
 	// units and volumes have the causes that concern only them, and everywhere one that concerns all.
 	units      map[cluster.UnitID]cause
 	volumes    map[cluster.VolumeID]cause
@@ -32,12 +30,8 @@ func (e *serviceEvidence) ofCopies(u *placement.Unit) cause {
 		secondary = primary
 	}
 	switch {
-	case primary == served && e.routes[u.Primary] == noRoute && !u.Degraded && secondary == served && e.routes[u.Secondary] != noRoute:
-		return doubtfulRoute // a request may make the secondary take over
-	case primary == served:
-		return e.routes[u.Primary]
-	case secondary == served:
-		return e.routes[u.Secondary]
+	case primary == served || secondary == served:
+		return served
 	case primary == silentServers || secondary == silentServers:
 		return silentServers
 	}
@@ -55,7 +49,7 @@ func firstCause(all ...cause) (first cause) {
 
 func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	size := len(b.state.Nodes()) + 1
-	e := &serviceEvidence{copies: make([]cause, size), routes: make([]cause, size),
+	e := &serviceEvidence{copies: make([]cause, size),
 		units: map[cluster.UnitID]cause{}, volumes: map[cluster.VolumeID]cause{}}
 	for _, n := range b.nodes(cluster.Server) {
 		switch said, fresh := b.report(n); {
@@ -71,7 +65,6 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 		e.troubled = true
 	}
 	surveys := b.surveys(e)
-	e.findRoutes(surveys)
 	for g, survey := range surveys {
 		for _, id := range survey.Stuck {
 			e.units[id] = stuck
@@ -118,41 +111,4 @@ func (b *Planner) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
 		e.everywhere = noGateway
 	}
 	return surveys
-}
-
-// findRoutes finds the servers that some gateway reaches neither by itself nor through another gateway.
-func (e *serviceEvidence) findRoutes(surveys map[cluster.NodeID]wire.Survey) {
-	unreached, open := map[cluster.NodeID][]bool{}, 0 // by gateway, then by server
-	missedBy := make([]int, len(e.routes))
-	for g, survey := range surveys {
-		if survey.Fenced {
-			continue
-		}
-		open++
-		unreached[g] = make([]bool, len(e.routes))
-		for _, id := range survey.Unreached {
-			if int(id) < len(e.routes) && !unreached[g][id] {
-				unreached[g][id] = true
-				missedBy[id]++
-			}
-		}
-	}
-	for g, survey := range surveys {
-		if !survey.Fenced && len(survey.Unreached) == 0 {
-			continue
-		}
-		ways, doubted := append([]cluster.NodeID{g}, survey.Via...), false
-		for id := range e.routes {
-			if slices.ContainsFunc(ways, func(via cluster.NodeID) bool { return unreached[via] != nil && !unreached[via][id] }) {
-				continue
-			}
-			e.routes[id], e.troubled, doubted = doubtfulRoute, true, true
-			if missedBy[id] == open && open > 0 && e.everywhere == served {
-				e.routes[id] = noRoute
-			}
-		}
-		if doubted {
-			e.gateways[doubtfulRoute] = append(e.gateways[doubtfulRoute], g)
-		}
-	}
 }

@@ -11,21 +11,14 @@ import (
 
 func TestServiceFollowsTheGatewaysSurveys(t *testing.T) {
 	w := newWorld(t, 1, 2, 2, 3)
-	w.volume("a", 4) // s1 and s2 lead two each
-	s1, s2, g2, first := w.servers[0], w.servers[1], w.gateways[1], cluster.UnitOf(w.state.VolumeNamed("a").ID, 0)
-	cut := func(servers ...cluster.NodeID) wire.Survey { return wire.Survey{Unreached: servers} }
+	w.volume("a", 4)
+	first := cluster.UnitOf(w.state.VolumeNamed("a").ID, 0)
 	for name, c := range map[string]struct {
 		surveys              [3]wire.Survey
 		unavailable, unknown int
 	}{
-		"all is well":                      {},
-		"a request is stuck":               {[3]wire.Survey{{Stuck: []cluster.UnitID{first, 1 << 60}}}, 1, 0},
-		"one reaches only the secondaries": {[3]wire.Survey{cut(s1)}, 2, 2},
-		"but another gateway serves it":    {[3]wire.Survey{{Unreached: []cluster.NodeID{s1}, Via: []cluster.NodeID{g2}}}, 0, 0},
-		"which is cut off as well":         {[3]wire.Survey{{Unreached: []cluster.NodeID{s1}, Via: []cluster.NodeID{g2}}, cut(s1)}, 2, 2},
-		"none reaches any server":          {[3]wire.Survey{cut(s1, s2), cut(s1, s2), cut(s1, s2)}, 4, 0},
-		"a fenced one reaches no other":    {[3]wire.Survey{{Fenced: true}}, 4, 4},
-		"a survey names unknown nodes":     {[3]wire.Survey{{Unreached: []cluster.NodeID{999}, Via: []cluster.NodeID{999}}}, 0, 0},
+		"all is well":        {},
+		"a request is stuck": {[3]wire.Survey{{Stuck: []cluster.UnitID{first, 1 << 60}}}, 1, 0},
 	} {
 		for i, g := range w.gateways {
 			w.nodes[g].status.Survey = c.surveys[i]
@@ -72,7 +65,6 @@ func BenchmarkService(b *testing.B) {
 	b.Run("calm", count)
 	for _, g := range w.gateways {
 		survey := &w.nodes[g].status.Survey
-		survey.Unreached, survey.Via = w.servers, w.gateways[:8]
 		for i := range wire.MaxSurveyed {
 			survey.Stuck = append(survey.Stuck, cluster.UnitOf(cluster.VolumeID(int(g)*17), i%44))
 		}

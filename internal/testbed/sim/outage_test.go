@@ -80,3 +80,70 @@ func TestAnAttachLogsARunOfErrorsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAttachLeavesALostGatewayWithinAFrame(t *testing.T) {
+	for name, lose := range map[string]func(s *story, gateway string){
+		"killed":   func(s *story, g string) { s.must(s.kill(g)) },
+		"paused":   func(s *story, g string) { s.must(s.Pause(g, true)) },
+		"isolated": func(s *story, g string) { s.isolate(true, g) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				c, log, detach := s.attachWatched(0)
+				defer detach()
+				s.write(c, '1')
+				for _, gateway := range []string{"g1", "g2"} {
+					time.Sleep(3 * time.Second)
+					lose(s, gateway)
+					s.within(42*time.Millisecond, "the write after "+gateway, func() { s.write(c, '2') })
+				}
+				time.Sleep(5 * time.Second)
+				if name != "isolated" {
+					s.expectWarned(log, 2, "lost a gateway")
+				}
+			})
+		})
+	}
+}
+
+// talkedTo counts the gateways that w1 sends anything to while something happens.
+func (s *story) talkedTo(while func()) (n int) {
+	before := map[string]int64{}
+	for _, g := range s.named("g") {
+		before[g] = s.Net.Sent("w1", g)
+	}
+	while()
+	for g, sent := range before {
+		if s.Net.Sent("w1", g) > sent {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAnOutageLinksAnAttachToFewGateways(t *testing.T) {
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 20}, admin.NewVolume{}, func(s *story) {
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '1')
+		s.isolate(true, s.a, s.b)
+		time.AfterFunc(5*time.Second, func() { s.isolate(false, s.a, s.b) })
+		during := s.talkedTo(func() { s.write(c, '2') })
+		time.Sleep(10 * time.Second)
+		after := s.talkedTo(func() { time.Sleep(10 * time.Second) })
+		if during > 12 || after != 2 {
+			s.Errorf("the attach talked to %d gateways during the outage, and to %d after it", during, after)
+		}
+	})
+}
+
+// It tries each in turn, and the one that it reaches comes last.
+func TestAnAttachFindsTheLastOfManyGateways(t *testing.T) {
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 40}, admin.NewVolume{}, func(s *story) {
+		c, _, detach := s.attachWatched(time.Minute)
+		defer detach()
+		s.write(c, '1')
+		s.cutBetween(true, []string{"w1"}, s.besides("g", "g40"))
+		s.within(recovery, "the write", func() { s.write(c, '2') })
+	})
+}

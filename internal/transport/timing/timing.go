@@ -25,3 +25,18 @@ const (
 	// Memory is how long a success or failure counts for or against a link or a relay.
 	Memory = 10 * time.Second
 )
+
+// Gateways and attach. The deadline and stall-after are the cluster's settings.
+const (
+	// Beat is how often an attach calls its gateway, and a spare gateway is pinged. An attach must answer
+	// for a program's life within 2 s, even if some calls are lost.
+	Beat = 400 * time.Millisecond
+	// Lap is how long it takes to try every gateway, within the 30 s that P4 allows. Any faster,
+	// and an outage would have every workstation shake hands with every gateway at once.
+	Lap = 24 * time.Second
+	// Grace is the least time that a request gets to find a route, after a wait in which it could try none: a pause
+	// of its gateway, or its writer's claim. It outlasts a failover, so a unit that stands still for longer is reported as stuck.
+	Grace = 3 * time.Second
+	// LongestWait, after its deadline, ends a request however well others are served. One read can hang on a disk that works.
+	LongestWait = 105 * time.Second
+)

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+)
+
+// piece is one call's worth of a request.
+type piece struct {
+	io       wire.IO
+	body     buf.Buf // borrowed until done
+	began    time.Time
+	deadline time.Time
+	// forwarded pieces came from another gateway or a workstation. A sender insists if it has no better gateway to try.
+	forwarded, insisted bool
+	// givenUp, which only a client's write has, is set once its connection has ended. See giveUp.
+	givenUp *atomic.Bool
+	done    outcome
+
+	// The rest belongs to the dispatcher.
+	before, after *piece // in its pieceList
+	flow          *flow
+	to            hop // zero between attempts
+	call          link.CallID
+	attempt       int
+	refusals      int
+	retryAt       time.Time
+	parallel      parallel
+	watch         watch
+
+	// When the piece took its epoch, and when and in which epoch a primary last said Busy.
+	stampedAt, busyAt time.Time
+	busyIn            cluster.Epoch
+}
+
+// outcome takes a piece's result. It runs once, with no lock held, and borrows header and body.
+type outcome func(code wire.Code, header []byte, body buf.Buf)
+
+// hop is where a piece goes next.
+type hop struct {
+	peer *link.Peer
+	kind wire.Kind
+	// insist sends a KindForward as KindInsist.
+	insist bool
+	// confirmer, if set, is the secondary that confirms a read.
+	confirmer *link.Peer
+	// joined names the primary's process. When it changes, no answer from the last one is taken.
+	joined cluster.Epoch
+}
+
+// pieceList keeps pieces in the order in which they were started, so that a backlog is sent again oldest first.
+type pieceList struct{ first, last *piece }
+
+func (l *pieceList) empty() bool { return l.first == nil }
+
+func (l *pieceList) push(p *piece) {
+	p.before = l.last
+	if l.last == nil {
+		l.first = p
+	} else {
+		l.last.after = p
+	}
+	l.last = p
+}
+
+func (l *pieceList) remove(p *piece) {
+	if p.before == nil {
+		l.first = p.after
+	} else {
+		p.before.after = p.after
+	}
+	if p.after == nil {
+		l.last = p.before
+	} else {
+		p.after.before = p.before
+	}
+	p.before, p.after = nil, nil
+}
+
+// all allows the piece that it yields to be removed, and others to be pushed.
+func (l *pieceList) all() iter.Seq[*piece] {
+	return func(yield func(*piece) bool) {
+		for p := l.first; p != nil; {
+			next := p.after
+			if !yield(p) {
+				return
+			}
+			p = next
+		}
+	}
+}
