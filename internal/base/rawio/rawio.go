@@ -60,3 +60,10 @@ func call(trap, fd uintptr, p unsafe.Pointer, n int, off int64, flags uintptr) (
 		}
 	}
 }
+
+// CacheStat counts a range's pages in the page cache. Unlike ReadCached it starts no read.
+func CacheStat(fd uintptr, off int64, length int) (stat unix.Cachestat_t, errno syscall.Errno) {
+	span := unix.CachestatRange{Off: uint64(off), Len: uint64(length)}
+	_, _, errno = unix.RawSyscall6(unix.SYS_CACHESTAT, fd, uintptr(unsafe.Pointer(&span)), uintptr(unsafe.Pointer(&stat)), 0, 0, 0)
+	return stat, errno
+}

@@ -121,7 +121,7 @@ func (c *conn) linger(ctx context.Context) {
 }
 
 func (c *conn) send() {
-	batch, to := new(proto.Batch), proto.NewWriter(c.conn)
+	batch, to := new(proto.Batch), proto.NewWriter(c.conn, c.procs)
 	step := func() { c.sendingSince.Store(c.memory.now()) }
 	for range c.replied {
 		c.procs.Yield()

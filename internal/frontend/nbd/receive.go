@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
 )
@@ -41,6 +42,9 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	length := int64(h.Length)
 	if errno := c.check(h); errno != OK || length == 0 || h.Command == proto.CmdFlush {
 		return c.answerAtOnce(ctx, h, errno)
+	}
+	if length <= procs.Small {
+		c.procs.NoteSmall()
 	}
 	op, cost := frontend.OpZero, int64(0)
 	switch {
@@ -211,9 +215,14 @@ func (c *conn) await(ctx context.Context, cost, payload int64) (charge, error) {
 
 func (c *conn) readPayload(p []byte) error {
 	defer c.receivingSince.Store(0)
-	for at := 0; at < len(p); at += proto.Step {
-		c.receivingSince.Store(c.memory.now())
-		if _, err := io.ReadFull(c.in, p[at:min(at+proto.Step, len(p))]); err != nil {
+	for at := 0; at < len(p); at += procs.Slice {
+		if len(p) > procs.Small {
+			c.procs.GiveWay()
+		}
+		if at%proto.Step == 0 {
+			c.receivingSince.Store(c.memory.now())
+		}
+		if _, err := io.ReadFull(c.in, p[at:min(at+procs.Slice, len(p))]); err != nil {
 			return err
 		}
 	}

@@ -8,7 +8,10 @@ package disk
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"syscall"
+
+	"causeway/internal/base/procs"
 )
 
 var (
@@ -28,6 +31,8 @@ type FS interface {
 	// OpenLog is OpenDirect for a file that takes many small writes, one at a
 	// time. It waits until the file's last such user has finished writing and is gone.
 	OpenLog(name string) (Direct, error)
+	// NewQueue returns a queue for reads of the folder's files. The governor may be nil.
+	NewQueue(*procs.Governor, *slog.Logger) Queue
 	// WriteEach makes many writes to the folder's files, in order, as WriteAt would.
 	WriteEach(writes []Write) error
 	// Create makes an empty file, or empties an existing one.
@@ -90,6 +95,23 @@ type Direct interface {
 	// WriteSync returns once p is durable at off.
 	WriteSync(p []byte, off int64) error
 	io.Closer
+}
+
+// Queue makes many reads at once, past the cache, with no thread for each.
+type Queue interface {
+	// Open opens an existing file, until the queue is closed. Only one goroutine may call it.
+	Open(name string) (Uncached, error)
+	// Close must not run while a read is unfinished.
+	io.Closer
+}
+
+// Uncached is a file of a Queue's.
+type Uncached interface {
+	// Cached reports whether the cache has all of a range, or changes to it. It starts no read.
+	Cached(off int64, length int) bool
+	// StartRead never blocks. The memory, offset and length must be aligned. On another goroutine, done gets
+	// the bytes that were read. A read may fall short for any reason, and File.ReadAt then tells whether one can succeed.
+	StartRead(p []byte, off int64, done func(n int))
 }
 
 // ReadFile returns a file's whole content.

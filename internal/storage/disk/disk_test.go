@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 
 	"causeway/internal/base/buf"
@@ -140,4 +142,31 @@ func TestWriteEachNamesItsFailure(t *testing.T) {
 		t.Errorf("the file holds %q, and the error is %v", got, err)
 	}
 	must(t, f.Close())
+}
+
+func TestQueueReadsMoreThanItsDepthAtOnce(t *testing.T) {
+	folder := OS(t.TempDir())
+	f, err := folder.Create("a")
+	must(t, err)
+	const blocks = 3 * QueueDepth
+	for i := range blocks {
+		write(t, f, byte(i), i*Alignment, Alignment)
+	}
+	q := folder.NewQueue(nil, slog.Default())
+	uncached, err := q.Open("a")
+	must(t, errors.Join(err, f.Sync(), f.Evict(0, 0), f.Close()))
+	var reads sync.WaitGroup
+	for i := range blocks + 1 {
+		p := buf.Get(Alignment).B
+		reads.Add(1)
+		uncached.StartRead(p, int64(i*Alignment), func(n int) {
+			defer reads.Done()
+			// A file system that is in memory refuses them all.
+			if n > 0 && (i == blocks || !bytes.Equal(p, bytes.Repeat([]byte{byte(i)}, n))) {
+				t.Errorf("block %d gave %d other bytes", i, n)
+			}
+		})
+	}
+	reads.Wait()
+	must(t, q.Close())
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,22 +11,37 @@ import (
 	"causeway/internal/base/rawio"
 )
 
-// Submitting a write can itself wait for the disk, despite RWF_NOWAIT: ext4
-// first logs the file's new time. That wait would hold the node's processor. So
-// writes are asynchronous only while the disk keeps showing that it is quick.
+// Submitting a request can itself wait for the disk, despite RWF_NOWAIT: ext4 first logs a written
+// file's new time, or reads where a range lies. That wait would hold the node's processor.
+// So a submitter keeps its processor only while the disk keeps showing that it is quick.
 const (
-	// quick bounds a write's duration, and the pause since the last one.
+	// quick bounds a call's duration, and the pause since the last one.
 	quick = 50 * time.Millisecond
-	// distrust is how long a slower write counts against the disk.
+	// distrust is how long a slower call counts against the disk.
 	distrust = 5 * time.Second
 )
+
+// quickness has when the last call ended, and when the last one did that was not quick.
+type quickness struct{ ended, slow time.Time }
+
+func (q *quickness) shown(now time.Time) bool {
+	return now.Sub(q.ended) < quick && now.Sub(q.slow) > distrust
+}
+
+// note takes a call that has just ended.
+func (q *quickness) note(began time.Time) {
+	if q.ended = time.Now(); q.ended.Sub(began) > quick {
+		q.slow = q.ended
+	}
+}
 
 // osLog is a Direct for one goroutine.
 type osLog struct {
 	osDirect
-	async *rawio.Async
-	// ended is when the last write did, and slow when the last one did that was not quick.
-	ended, slow time.Time
+	async   *rawio.Async
+	disk    quickness
+	request [1]*rawio.Request
+	writing []byte
 }
 
 func (d osFS) OpenLog(name string) (Direct, error) {
@@ -38,26 +54,33 @@ func (d osFS) OpenLog(name string) (Direct, error) {
 	if err := call(f.File, "flock", func() error { return unix.Flock(int(f.Fd()), unix.LOCK_EX) }); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	async, err := rawio.NewAsync()
+	async, err := rawio.NewAsync(1)
 	if err != nil {
 		err = fmt.Errorf("set up asynchronous I/O for %s: %w: allow that call, or raise the sysctl fs.aio-max-nr", f.Name(), err)
 		return nil, errors.Join(err, f.Close())
 	}
-	return &osLog{osDirect: f, async: async}, nil
+	return &osLog{osDirect: f, async: async, request: [1]*rawio.Request{{}}}, nil
 }
 
 func (f *osLog) WriteSync(p []byte, off int64) error {
 	began := time.Now()
-	err := f.write(p, off, began.Sub(f.ended) < quick && began.Sub(f.slow) > distrust)
-	if f.ended = time.Now(); f.ended.Sub(began) > quick {
-		f.slow = f.ended
+	defer f.disk.note(began)
+	return f.write(p, off, f.disk.shown(began))
+}
+
+func (f *osLog) writeAsync(p []byte, off int64) (int, syscall.Errno) {
+	*f.request[0], f.writing = f.async.Request(0, rawio.OpWrite, f.Fd(), p, off), p
+	defer func() { f.writing = nil }()
+	if _, errno := f.async.Submit(f.request[:], true); errno != 0 {
+		return 0, errno
 	}
-	return err
+	result := f.async.Await()[0].Result
+	return int(max(result, 0)), syscall.Errno(max(-result, 0))
 }
 
 func (f *osLog) write(p []byte, off int64, async bool) error {
 	if async && misalignment(p) == 0 {
-		switch n, errno := f.async.Write(f.Fd(), p, off); errno {
+		switch n, errno := f.writeAsync(p, off); errno {
 		case 0:
 			if n == len(p) {
 				return nil

@@ -157,9 +157,8 @@ func (f *memFile) read(p []byte, off int64) (done int, err error) {
 	return done, err
 }
 
-// TryReadAt misses on a fixed quarter of the offsets, so that both outcomes get tested.
 func (f *memFile) TryReadAt(p []byte, off int64) bool {
-	if off/pageSize%4 == 3 || f.m.interceptor() != nil {
+	if !f.Cached(off, len(p)) {
 		return false
 	}
 	_, err := f.read(p, off)

@@ -58,11 +58,16 @@ func (d osFS) WriteEach(writes []Write) error {
 func (d osFS) OpenDirect(name string) (Direct, error) { return d.openDirect(name) }
 
 func (d osFS) openDirect(name string) (osDirect, error) {
-	f, err := os.OpenFile(d.path(name), os.O_WRONLY|unix.O_DSYNC|unix.O_DIRECT, 0)
-	if errors.Is(err, unix.EINVAL) { // the file system has no O_DIRECT, which is only for speed
-		f, err = os.OpenFile(d.path(name), os.O_WRONLY|unix.O_DSYNC, 0)
-	}
+	f, err := d.openUncached(name, os.O_WRONLY|unix.O_DSYNC)
 	return osDirect{f}, err
+}
+
+func (d osFS) openUncached(name string, flags int) (*os.File, error) {
+	f, err := os.OpenFile(d.path(name), flags|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) { // the file system has no O_DIRECT, which is only for speed
+		return os.OpenFile(d.path(name), flags, 0)
+	}
+	return f, err
 }
 
 type osDirect struct{ *os.File }

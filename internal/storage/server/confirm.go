@@ -82,6 +82,7 @@ func (s *Server) handleConfirm(call *link.Request) {
 
 // handleVouch tells a gateway which session this copy follows at this moment.
 func (s *Server) handleVouch(call *link.Request) {
+	s.procs.NoteSmall() // only small reads ask
 	var space [wire.SessionSize]byte
 	reply := space[:0]
 	if u := s.unit(wire.ParseUnit(call.Header)); u != nil {

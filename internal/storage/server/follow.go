@@ -45,6 +45,7 @@ func (s *Server) handleApply(call *link.Request) {
 		call.Reply(code, nil, buf.Buf{})
 		return
 	}
+	s.noteSize(int64(len(call.Body.B)))
 	u := s.unit(change.Session.Unit)
 	if u == nil {
 		call.Reply(wire.NoSession, nil, buf.Buf{})

@@ -4,59 +4,79 @@ import (
 	"errors"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
 
-const (
-	// inlineRead is the most that is read on the link's goroutine, if it is cached.
-	inlineRead = 64 << 10
-	// mapChunks bounds the stored chunks that one Map looks into.
-	mapChunks = 64
-)
+// mapChunks bounds the stored chunks that one Map looks into.
+const mapChunks = 64
 
 // read carries out a replica.Read: at once if the blocks are few and cached, and otherwise in the background.
 func (u *unit) read(q *request) {
+	s := u.s
 	from, to := q.Range()
 	size := int(to - from)
-	if q.IO.Op != wire.Map && !q.IO.Op.Writes() && size <= inlineRead {
-		blocks := buf.Get(size)
-		if u.s.store.TryRead(u.id, from, blocks.B) {
-			u.haveBlocks(q, blocks)
-			return
-		}
-		blocks.Release()
-	}
-	if !q.IO.Op.Writes() {
-		u.watch() // the disk may hang
-	}
-	if q.IO.Op == wire.Map {
-		u.s.spawn(func() {
+	switch {
+	case q.IO.Op.Writes():
+		s.spawn(func() { u.readCarefully(q, from, size) })
+	case q.IO.Op == wire.Map:
+		u.watch()
+		s.spawn(func() {
 			extents, err := u.extents(q.IO.Offset, q.IO.Offset+q.IO.Length)
 			u.do(func(r *replica.Replica) {
 				q.Extents = extents
 				r.ReadDone(&q.Request, readCode(err))
 			})
 		})
-		return
-	}
-	u.s.spawn(func() {
-		blocks, err := u.readPatiently(from, size)
-		u.mu.Lock()
-		defer u.unlock()
-		switch {
-		case err != nil:
-			u.replica.ReadDone(&q.Request, readCode(err))
-		case q.IO.Op.Writes():
-			u.replica.Merge(&q.Request, blocks)
-			u.flush()
-			blocks.Release()
-		default:
+	case u.fetch(q, from, size):
+	case size <= procs.Small:
+		if blocks, cached := u.readCached(from, size); cached {
 			u.haveBlocks(q, blocks)
+			return
 		}
-	})
+		u.watch() // the disk may hang
+		s.spawn(func() { u.readCarefully(q, from, size) })
+	default:
+		u.watch()
+		s.spawn(func() {
+			s.procs.GiveWay()
+			if blocks, cached := u.readCached(from, size); cached {
+				u.do(func(*replica.Replica) { u.haveBlocks(q, blocks) })
+			} else {
+				u.readCarefully(q, from, size)
+			}
+		})
+	}
+}
+
+// readCached needs no lock. The caller releases the blocks.
+func (u *unit) readCached(from int64, size int) (_ buf.Buf, cached bool) {
+	blocks := buf.Get(size)
+	if !u.s.store.TryRead(u.id, from, blocks.B) {
+		blocks.Release()
+		return buf.Buf{}, false
+	}
+	return blocks, true
+}
+
+// readCarefully waits for the disk, repairs what it must, and hands the outcome to the replica.
+func (u *unit) readCarefully(q *request, from int64, size int) {
+	blocks, err := u.readPatiently(from, size)
+	u.mu.Lock()
+	defer u.unlock()
+	switch {
+	case err != nil:
+		u.replica.ReadDone(&q.Request, readCode(err))
+	case q.IO.Op.Writes():
+		u.replica.Merge(&q.Request, blocks)
+		u.flush()
+		blocks.Release()
+	default:
+		u.haveBlocks(q, blocks)
+	}
 }
 
 // haveBlocks takes over the caller's reference.

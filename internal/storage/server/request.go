@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
@@ -29,10 +30,18 @@ func (s *Server) handleIO(call *link.Request) {
 		call.Reply(wire.Busy, nil, buf.Buf{})
 		return
 	}
+	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
 	u.mu.Lock()
 	u.replica.Request(&q.Request)
 	u.unlock()
+}
+
+// noteSize has large work give way while small requests are about.
+func (s *Server) noteSize(bytes int64) {
+	if bytes <= procs.Small {
+		s.procs.NoteSmall()
+	}
 }
 
 func (s *Server) answer(q *request) {

@@ -21,27 +21,34 @@ type fairness struct {
 	last map[cluster.UnitID]rank
 }
 
-// next never gives a task an earlier rank than the last of its unit, nor a barrier than any before it.
-func (f *fairness) next(t *task) rank {
+// next never gives an earlier rank than the unit's last.
+func (f *fairness) next(unit cluster.UnitID, bytes int) rank {
+	if f.last == nil {
+		f.last = map[cluster.UnitID]rank{}
+	}
+	due := max(f.now, f.last[unit]) + rank(blockSize+bytes)
+	f.last[unit], f.latest = due, max(f.latest, due)
+	return due
+}
+
+// nextTask never gives a barrier an earlier rank than any task before it.
+func (f *fairness) nextTask(t *task) rank {
 	if t.Kind == Barrier {
 		f.now = f.latest // so that nothing later passes it either
 		return f.now
 	}
-	if f.last == nil {
-		f.last = map[cluster.UnitID]rank{}
-	}
-	due := max(f.now, f.last[t.Unit]) + rank(1+t.Blocks.Count())*blockSize
-	f.last[t.Unit], f.latest = due, max(f.latest, due)
-	return due
+	return f.next(t.Unit, t.Blocks.Count()*blockSize)
 }
 
-// inRank inserts t after every task that is due no later.
-func inRank(tasks []*task, t *task) []*task {
-	at, _ := slices.BinarySearchFunc(tasks, t.due, func(o *task, due rank) int {
-		if o.due <= due {
+func (t *task) rank() rank { return t.due }
+
+// inRank inserts t after everything that is due no later.
+func inRank[T interface{ rank() rank }](queue []T, t T) []T {
+	at, _ := slices.BinarySearchFunc(queue, t.rank(), func(o T, due rank) int {
+		if o.rank() <= due {
 			return -1
 		}
 		return 1
 	})
-	return slices.Insert(tasks, at, t)
+	return slices.Insert(queue, at, t)
 }

@@ -82,3 +82,11 @@ func (m Mask) Bounds() (first, end int) {
 	}
 	return first, end
 }
+
+// bounds returns the least range that has all the blocks. For none, from is not below to.
+func (m Mask) bounds() (from, to int) {
+	for block, n := range m.Runs() {
+		to = block + n
+	}
+	return m.next(0), to
+}

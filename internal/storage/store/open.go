@@ -25,6 +25,9 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 	}
 	s := &Store{
 		fs:     folder,
+		procs:  o.Procs,
+		small:  fetchClass{most: smallFetches},
+		large:  fetchClass{most: largeFetches},
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		space:  space{fs: folder, capacity: o.Capacity, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
 		blocks: blockFiles{dirty: dirtySlots{}},
@@ -33,7 +36,7 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 		quit:   make(chan struct{}),
 	}
 	s.closers = append(s.closers, lock)
-	c := &committer{Store: s, procs: o.Procs, journal: &journal{}, turned: time.Now()}
+	c := &committer{Store: s, journal: &journal{}, turned: time.Now()}
 	if err := c.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.closeFiles())
 	}
@@ -149,11 +152,21 @@ func (c *committer) openFiles() (err error) {
 		}
 		return f
 	}
+	reads := c.fs.NewQueue(c.procs, c.log)
+	c.closers = append(c.closers, reads)
+	openUncached := func(name string) (f disk.Uncached) {
+		if err == nil {
+			f, err = reads.Open(name)
+		}
+		return f
+	}
 	for stripe := range stripes {
+		c.blocks.uncached[stripe] = openUncached(dataName(stripe))
 		c.blocks.data[stripe], _ = open(dataName(stripe))
 		c.blocks.direct[stripe] = openDirect(c.fs.OpenDirect, dataName(stripe))
 	}
 	c.blocks.sums.File, _ = open(sumsName)
+	c.blocks.sums.uncached = openUncached(sumsName)
 	ballast, size := open(ballastName)
 	c.space.ballast = ballast
 	c.space.ballastSize.Store(size)

@@ -79,7 +79,7 @@ func (s *Store) enqueue(t *task) error {
 		t.Data = buf.Buf{}
 	}
 	t.Data.Retain()
-	t.due = q.fair.next(t)
+	t.due = q.fair.nextTask(t)
 	q.tasks = inRank(q.tasks, t)
 	if !t.staging {
 		wait.Signal(s.work)

@@ -21,6 +21,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"causeway/internal/base/procs"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
@@ -32,6 +33,7 @@ import (
 type Store struct {
 	fs      disk.FS
 	log     *slog.Logger
+	procs   *procs.Governor
 	closers []io.Closer
 	running bool // recovery is over
 
@@ -47,8 +49,9 @@ type Store struct {
 	workers sync.WaitGroup
 	failed  atomic.Pointer[error]
 
-	readers sync.WaitGroup
-	shut    bool // under index.mu: no more readers
+	small, large fetchClass
+	readers      sync.WaitGroup
+	shut         bool // under index.mu: no more readers
 }
 
 // Close finishes the ops that were submitted and unlocks the folder. It
@@ -127,30 +130,36 @@ func (s *Store) TryRead(u cluster.UnitID, off int64, p []byte) bool {
 	return err == nil && bad.Blocks.Empty()
 }
 
-func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (bad CorruptError, err error) {
-	if !inUnit(off, int64(len(p))) || !inChunk(off, int64(len(p))) {
-		return bad, fmt.Errorf("%w: a read of %d bytes at %d is not whole blocks within one chunk", ErrInvalid, len(p), off)
+func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (CorruptError, error) {
+	c, missing, err := s.beginRead(u, off, len(p))
+	if err != nil {
+		return CorruptError{}, err
 	}
-	if err := s.failure(); err != nil {
-		return bad, err
-	}
-	s.index.mu.RLock()
-	if s.shut {
-		s.index.mu.RUnlock()
-		return bad, ErrFailed
-	}
-	s.readers.Add(1)
 	defer s.readers.Done()
-	c := s.index.get(u, off/chunkSize)
-	first, missing := int(off%chunkSize/blockSize), Mask{}
-	if c.version != 0 {
-		missing = s.index.units[u].missing.chunks[off/chunkSize].Blocks.And(Span(first, len(p)/blockSize))
-	}
-	s.index.mu.RUnlock()
 	c.blocks = c.blocks.Without(missing)
-	bad = s.blocks.read(c, keyOf(u, off/chunkSize, c.place), first, p, wait)
+	bad := s.blocks.read(c, keyOf(u, off/chunkSize, c.place), BlockIn(off), p, wait)
 	bad.Blocks = bad.Blocks.Or(missing)
 	return bad, nil
+}
+
+// beginRead returns a range's chunk, and its missing blocks. Unless it fails, the caller is one of readers.
+func (s *Store) beginRead(u cluster.UnitID, off int64, size int) (c chunk, missing Mask, err error) {
+	if !inUnit(off, int64(size)) || !inChunk(off, int64(size)) {
+		return c, missing, fmt.Errorf("%w: a read of %d bytes at %d is not whole blocks within one chunk", ErrInvalid, size, off)
+	}
+	if err := s.failure(); err != nil {
+		return c, missing, err
+	}
+	s.index.mu.RLock()
+	defer s.index.mu.RUnlock()
+	if s.shut {
+		return c, missing, ErrFailed
+	}
+	s.readers.Add(1)
+	if c = s.index.get(u, off/chunkSize); c.version != 0 {
+		missing = s.index.units[u].missing.chunks[off/chunkSize].Blocks.And(Span(BlockIn(off), size/blockSize))
+	}
+	return c, missing, nil
 }
 
 // Chunk returns a chunk's version and the blocks that are not holes, without the disk.

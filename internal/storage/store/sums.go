@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
 )
@@ -59,7 +60,8 @@ func (k sumKey) appendSums(b []byte, first int, data []byte) []byte {
 // sumFile holds every slot's checksums, behind a direct-mapped write-through cache.
 type sumFile struct {
 	disk.File
-	shards [cacheShards]struct {
+	uncached disk.Uncached
+	shards   [cacheShards]struct {
 		sync.Mutex
 		lines map[slot]*cacheLine // by slot modulo cacheLines
 		// writes lets a reader see that what it read may be older than the file.
@@ -101,33 +103,72 @@ func (f *sumFile) forget(s slot) {
 	delete(shard.lines, s%cacheLines)
 }
 
-// read fills sums from a block on, and reports whether it could.
-func (f *sumFile) read(s slot, first int, sums []byte, wait bool) bool {
+// lookup fills sums, from a block on, if the cache has their line.
+func (f *sumFile) lookup(s slot, first int, sums []byte) bool {
 	shard := &f.shards[s%cacheShards]
 	shard.Lock()
-	if line := shard.lines[s%cacheLines]; line != nil && line.slot == s {
+	defer shard.Unlock()
+	line := shard.lines[s%cacheLines]
+	found := line != nil && line.slot == s
+	if found {
 		copy(sums, line.sums[first*sumSize:])
-		shard.Unlock()
-		return true
 	}
-	writes := shard.writes
-	shard.Unlock()
+	return found
+}
 
-	line := &cacheLine{s, new([sumsSize]byte)}
-	if !readAt(f, line.sums[:], s.sumOffset(0), wait) {
-		return false
-	}
-	copy(sums, line.sums[first*sumSize:])
+func (f *sumFile) writeCount(s slot) uint64 {
+	shard := &f.shards[s%cacheShards]
+	shard.Lock()
+	defer shard.Unlock()
+	return shard.writes
+}
 
+// keep caches a line that was read after a writeCount, unless the file may have changed since.
+func (f *sumFile) keep(line *cacheLine, writes uint64) {
+	shard := &f.shards[line.slot%cacheShards]
 	shard.Lock()
 	defer shard.Unlock()
 	if shard.writes == writes {
 		if shard.lines == nil {
 			shard.lines = map[slot]*cacheLine{}
 		}
-		shard.lines[s%cacheLines] = line
+		shard.lines[line.slot%cacheLines] = line
 	}
+}
+
+// read fills sums from a block on, and reports whether it could.
+func (f *sumFile) read(s slot, first int, sums []byte, wait bool) bool {
+	if f.lookup(s, first, sums) {
+		return true
+	}
+	line, writes := &cacheLine{s, new([sumsSize]byte)}, f.writeCount(s)
+	if !readAt(f, line.sums[:], s.sumOffset(0), wait) {
+		return false
+	}
+	copy(sums, line.sums[first*sumSize:])
+	f.keep(line, writes)
 	return true
+}
+
+// inRAM is a read that neither waits for the disk nor starts it.
+func (f *sumFile) inRAM(s slot, first int, sums []byte) bool {
+	return f.lookup(s, first, sums) || f.uncached.Cached(s.sumOffset(0), sumsSize) && f.read(s, first, sums, false)
+}
+
+// fetch is a read past the page cache.
+func (f *sumFile) fetch(s slot, first int, sums []byte, done func(ok bool)) {
+	writes := f.writeCount(s)
+	page, within := buf.Get(disk.Alignment), int(s.sumOffset(0)%disk.Alignment)
+	f.uncached.StartRead(page.B, s.sumOffset(0)-int64(within), func(n int) {
+		defer page.Release()
+		ok := n >= within+sumsSize // the file may end within the page
+		if ok {
+			line := &cacheLine{s, new([sumsSize]byte(page.B[within:]))}
+			copy(sums, line.sums[first*sumSize:])
+			f.keep(line, writes)
+		}
+		done(ok)
+	})
 }
 
 func readAt(f disk.File, p []byte, off int64, wait bool) bool {

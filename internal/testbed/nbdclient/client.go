@@ -179,7 +179,7 @@ func (c *Client) run() {
 }
 
 func (c *Client) send() {
-	to := proto.NewWriter(c.conn)
+	to := proto.NewWriter(c.conn, nil)
 	batch := new(proto.Batch)
 	for range c.queued {
 		c.mu.Lock()

@@ -2,6 +2,7 @@ package proto
 
 import (
 	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
 )
 
 const (
@@ -48,17 +49,24 @@ func (b *Batch) Add(data buf.Buf) {
 		return
 	}
 	b.open = false
-	for at := 0; at < len(data.B); at += Step {
-		b.parts = append(b.parts, data.Slice(at, min(at+Step, len(data.B))).Retain())
+	for at := 0; at < len(data.B); at += procs.Slice {
+		b.parts = append(b.parts, data.Slice(at, min(at+procs.Slice, len(data.B))).Retain())
 	}
 }
 
 // Send writes the batch in steps, and calls step, unless nil, before each.
+// While small requests are about, the steps are short and give way to them.
 func (b *Batch) Send(to *Writer, step func()) error {
 	for rest := b.parts; len(rest) > 0; {
-		n := 0
-		for size := 0; n < min(len(rest), maxVectors) && size < Step; n++ {
-			size += len(rest[n].B)
+		n, most, large := 0, Step, false
+		if to.procs.Mixed() {
+			most = procs.Slice
+		}
+		for size := 0; n < min(len(rest), maxVectors) && size < most; n++ {
+			size, large = size+len(rest[n].B), large || len(rest[n].B) > procs.Small
+		}
+		if large {
+			to.procs.GiveWay()
 		}
 		if step != nil {
 			step()

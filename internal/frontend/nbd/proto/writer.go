@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
 	"causeway/internal/base/rawio"
 )
 
@@ -17,6 +18,7 @@ const maxVectors = 1024
 // Writer sends Batches on a connection.
 type Writer struct {
 	conn   net.Conn
+	procs  *procs.Governor
 	socket syscall.RawConn // nil unless conn is a plain socket
 	try    func(fd uintptr) bool
 
@@ -26,9 +28,9 @@ type Writer struct {
 	err     error
 }
 
-// NewWriter returns a Writer for one goroutine.
-func NewWriter(conn net.Conn) *Writer {
-	w := &Writer{conn: conn}
+// NewWriter returns a Writer for one goroutine. The governor may be nil.
+func NewWriter(conn net.Conn, governor *procs.Governor) *Writer {
+	w := &Writer{conn: conn, procs: governor}
 	if s, ok := conn.(syscall.Conn); ok {
 		w.socket, w.err = s.SyscallConn()
 		w.try = w.trySocket

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"causeway/internal/base/buf"
+)
+
+// fetch is a client's read that missed the cache. It has no goroutine unless it is late. The unit's lock guards it.
+type fetch struct {
+	u    *unit
+	q    *request // nil once this disk or the secondary has answered
+	from int64
+	size int
+	// late starts the hedge, and stopHedge is set once that has happened.
+	late      *time.Timer
+	stopHedge context.CancelFunc
+}
+
+// fetch starts a read past the cache, or returns false if the store would rather use that.
+func (u *unit) fetch(q *request, from int64, size int) bool {
+	miss, missed := u.s.store.Miss(u.id, from, size)
+	if !missed {
+		return false
+	}
+	s, f := u.s, &fetch{u: u, q: q, from: from, size: size}
+	f.late = time.AfterFunc(s.settings().StallAfter/hedgeShare, func() { s.spawn(f.hedge) })
+	s.watchdog.reads.started.Add(1)
+	u.watch() // the disk may hang
+	miss.Fetch(f.ended)
+	return true
+}
+
+func (f *fetch) ended(blocks buf.Buf, ok bool) {
+	u := f.u
+	u.s.watchdog.reads.finished.Add(1)
+	u.mu.Lock()
+	defer u.unlock()
+	f.late.Stop()
+	if f.stopHedge != nil {
+		f.stopHedge()
+	}
+	q := f.q
+	switch f.q = nil; {
+	case q == nil:
+		blocks.Release()
+	case ok:
+		u.haveBlocks(q, blocks)
+	default:
+		u.s.spawn(func() { u.readCarefully(q, f.from, f.size) })
+	}
+}
+
+// hedge asks the secondary. Its blocks count only if the request is still waiting, and so has held their range throughout.
+func (f *fetch) hedge() {
+	u := f.u
+	ctx, stop := context.WithCancel(u.s.ctx)
+	defer stop()
+	u.mu.Lock()
+	waiting := f.q != nil
+	f.stopHedge = stop
+	u.unlock()
+	if !waiting {
+		return
+	}
+	blocks, ok := u.readElsewhere(ctx, f.from, f.size)
+	u.mu.Lock()
+	defer u.unlock()
+	if q := f.q; ok && q != nil {
+		f.q = nil
+		u.haveBlocks(q, blocks)
+	} else {
+		blocks.Release()
+	}
+}

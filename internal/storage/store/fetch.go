@@ -1,0 +1,217 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
+	"causeway/internal/cluster"
+	"causeway/internal/storage/disk"
+)
+
+// A read that misses the cache goes past it, straight into the buffer that will be sent, and no thread
+// waits for it. Only plain successes end here: after an error or a bad checksum the caller uses Read,
+// which finds out what is wrong. A fetch sees what Read would, since Linux refuses it or first writes
+// the range back if the cache has newer pages, and blocks that are held in RAM are not fetched.
+
+// Small and large fetches each have their own share of the disk's queue, so neither waits
+// for the other's backlog. Within each, units take turns by bytes.
+const (
+	largeFetches = disk.QueueDepth / 4
+	smallFetches = disk.QueueDepth - largeFetches
+	// largeBytes bounds what a small read can find ahead of it inside the disk.
+	largeBytes = 8 << 20
+)
+
+type fetch struct {
+	s     *Store
+	class *fetchClass
+	unit  cluster.UnitID
+	due   rank
+	done  func(data buf.Buf, ok bool)
+
+	slot         slot
+	key          sumKey
+	first, count int
+	stored       Mask
+
+	data   buf.Buf
+	sums   []byte
+	left   atomic.Int32 // reads of the disk
+	failed atomic.Bool
+}
+
+func (f *fetch) rank() rank { return f.due }
+func (f *fetch) size() int  { return f.count * blockSize }
+
+// fetchClass is the queue of one size of fetch. One that waits has no buffer yet.
+type fetchClass struct {
+	most int
+
+	mu             sync.Mutex
+	fair           fairness
+	waiting        []*fetch // by due
+	running, bytes int
+}
+
+// Miss returns the way to make a Read of size bytes, unless that is better made through the cache.
+// The caller must then call Fetch.
+func (s *Store) Miss(u cluster.UnitID, off int64, size int) (_ Miss, missed bool) {
+	c, missing, err := s.beginRead(u, off, size)
+	if err != nil {
+		return Miss{}, false
+	}
+	first, count := BlockIn(off), size/blockSize
+	stored := c.blocks.And(Span(first, count))
+	if stored.Empty() || !missing.Empty() || !s.blocks.missed(c.slot, stored) {
+		s.readers.Done()
+		return Miss{}, false
+	}
+	f := &fetch{s: s, class: &s.small, unit: u, slot: c.slot, key: keyOf(u, off/chunkSize, c.place), first: first, count: count, stored: stored}
+	if size > procs.Small {
+		f.class = &s.large
+	}
+	return Miss{f}, true
+}
+
+// Miss is a read of blocks that are only on the disk.
+type Miss struct{ f *fetch }
+
+// Fetch never blocks, and calls done on another goroutine. If ok, done takes over data. If not, call Read.
+func (m Miss) Fetch(done func(data buf.Buf, ok bool)) {
+	m.f.done = done
+	m.f.class.add(m.f)
+}
+
+// missed reports whether some stored blocks are only on the disk, and should stay out of the cache.
+func (b *blockFiles) missed(s slot, stored Mask) bool {
+	from, to := stored.bounds()
+	return !b.held.any(s, stored) && !b.uncached[s%stripes].Cached(s.offset(from), (to-from)*blockSize) && !b.misses.again(s.block(from))
+}
+
+func (c *fetchClass) add(f *fetch) {
+	c.mu.Lock()
+	f.due = c.fair.next(f.unit, f.size())
+	c.waiting = inRank(c.waiting, f)
+	c.mu.Unlock()
+	c.dispatch()
+}
+
+// dispatch starts what there is room for.
+func (c *fetchClass) dispatch() {
+	for f := c.take(); f != nil; f = c.take() {
+		f.start()
+	}
+}
+
+func (c *fetchClass) take() *fetch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waiting) == 0 || c.running == c.most || c.bytes >= largeBytes {
+		return nil
+	}
+	f := c.waiting[0]
+	c.waiting[0], c.running, c.bytes, c.fair.now = nil, c.running+1, c.bytes+f.size(), max(c.fair.now, f.due)
+	if len(c.waiting) > 1 {
+		c.waiting = c.waiting[1:]
+	} else {
+		c.waiting = c.waiting[:0]
+		clear(c.fair.last)
+	}
+	return f
+}
+
+func (c *fetchClass) remove(f *fetch) {
+	c.mu.Lock()
+	c.running, c.bytes = c.running-1, c.bytes-f.size()
+	c.mu.Unlock()
+	c.dispatch()
+}
+
+// start reads the data, with any holes between its runs, and beside it the checksums if they are not in RAM.
+func (f *fetch) start() {
+	b := &f.s.blocks
+	f.data, f.sums = buf.Get(f.size()), make([]byte, f.count*sumSize)
+	f.left.Store(1)
+	if !b.sums.inRAM(f.slot, f.first, f.sums) {
+		f.left.Store(2)
+		b.sums.fetch(f.slot, f.first, f.sums, f.arrived)
+	}
+	from, to := f.stored.bounds()
+	p := f.blocks(from, to-from)
+	b.uncached[f.slot%stripes].StartRead(p, f.slot.offset(from), func(n int) { f.arrived(n == len(p)) })
+}
+
+func (f *fetch) blocks(first, n int) []byte {
+	return f.data.B[(first-f.first)*blockSize:][:n*blockSize]
+}
+
+func (f *fetch) arrived(ok bool) {
+	if !ok {
+		f.failed.Store(true)
+	}
+	if f.left.Add(-1) > 0 {
+		return
+	}
+	f.class.remove(f)
+	if f.size() <= procs.Small {
+		f.finish()
+		return
+	}
+	go func() {
+		f.s.procs.GiveWay()
+		f.finish()
+	}()
+}
+
+func (f *fetch) finish() {
+	defer f.s.readers.Done()
+	if f.failed.Load() || !f.sound() {
+		f.data.Release()
+		f.done(buf.Buf{}, false)
+		return
+	}
+	for block, n := range Span(f.first, f.count).Without(f.stored).Runs() {
+		clear(f.blocks(block, n))
+	}
+	f.done(f.data, true)
+}
+
+func (f *fetch) sound() bool {
+	for i := f.stored.next(0); i < ChunkBlocks; i = f.stored.next(i + 1) {
+		if f.key.sum(i, f.blocks(i, 1)) != le.Uint32(f.sums[(i-f.first)*sumSize:]) {
+			return false
+		}
+	}
+	return true
+}
+
+// missCounts decides what enters the page cache. Most video is read once, so a range enters only at its
+// second miss. If it misses after that, the cache could not keep it, and it is offered only now and then.
+type missCounts struct {
+	mu sync.Mutex
+	// table has a count in each entry's low bits, and part of the range's hash above them. It is made at the first miss.
+	table []uint32
+}
+
+const (
+	missTableSize = 1 << 19
+	offerEvery    = 16
+)
+
+// again counts a miss of the range that begins at a block, and reports whether the cache should take it.
+func (m *missCounts) again(first blockID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.table == nil {
+		m.table = make([]uint32, missTableSize)
+	}
+	hash := mix(uint64(first) + 1)
+	entry, tag, count := &m.table[hash%missTableSize], uint32(hash>>32)&^(offerEvery-1), uint32(1)
+	if *entry&^(offerEvery-1) == tag {
+		count = (*entry + 1) % offerEvery
+	}
+	*entry = tag | count
+	return count == 2
+}
