@@ -10,8 +10,8 @@ import (
 
 // A deadline is for requests that have no route, and not for those that wait their turn.
 //
-// A piece fails at its deadline only if it has been refused, or its peer is silent. Time that its flow, or a peer that is
-// behind, spends on serving requests puts that off by twice as much, up to one deadline from now.
+// A piece fails at its deadline only if it has been refused, has waited behind one that failed, or its peer is silent.
+// Time that its flow, or a peer that is behind, spends on serving requests puts that off by twice as much, up to one deadline from now.
 //
 // Twice, so that steady service builds up a whole deadline in hand, while a route that works for an instant earns only an instant.
 
@@ -79,7 +79,7 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 		return false
 	case now.Sub(w.since) > p.timeout()+timing.LongestWait:
 		return true
-	case heard && p.refusals == 0, now.Before(ds.behind[w.peer].until):
+	case heard && p.refusals == 0 && !p.began.Before(p.flow.failedAt), now.Before(ds.behind[w.peer].until):
 		return false
 	}
 	return p.forwarded || now.After(p.flow.credit.until) // a forwarded piece's sender counts its own flow's credit

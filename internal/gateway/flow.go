@@ -24,6 +24,8 @@ type flow struct {
 	// answers counts them all, and movedAt is the time of the last that a review had seen wait.
 	answers uint64
 	movedAt time.Time
+	// failedAt is when a piece that was not forwarded last timed out.
+	failedAt time.Time
 }
 
 // flows holds those that have been used lately.
