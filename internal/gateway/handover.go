@@ -106,6 +106,7 @@ func (h *handover) tend(now time.Time) {
 	switch {
 	case spare != nil:
 		h.near, h.next = append(h.near[:1], spare), slices.Index(h.gateways, spare.name)+1
+	case slices.ContainsFunc(h.near[1:], func(c *candidate) bool { return !c.failed && !suspect(c.peer) }): // its answer is on the way
 	case now.Sub(h.triedAt) >= askNextAfter/2 && h.pace.AllowN(now, 1):
 		h.triedAt = now
 		h.tryNext()
@@ -121,7 +122,7 @@ func (h *handover) tend(now time.Time) {
 // spare returns a gateway other than the current one that answers, or nil.
 func (h *handover) spare(evenFailed bool) *candidate {
 	for _, c := range h.near[1:] {
-		if (!c.failed || evenFailed) && !suspect(c.peer) && h.link.Answered(c.name) < 2*beatEvery {
+		if (!c.failed || evenFailed) && !suspect(c.peer) && h.link.Answered(c.name) < 3*beatEvery {
 			return c
 		}
 	}
