@@ -9,7 +9,7 @@ import (
 	"causeway/internal/base/wait"
 )
 
-// inlineLimit is the largest batch that a goroutine with other work encrypts and writes itself.
+// inlineLimit is the largest batch that a goroutine with other work encrypts and writes itself. It is well under a burst.
 const inlineLimit = 128 << 10
 
 // The states of a connection's sending side. Whoever moves it from flushIdle
@@ -125,6 +125,9 @@ func (c *conn) take() (b *batch, queued int) {
 	if !c.accepted && c.peer.fill(c, b) {
 		c.state.Store(flushAgain)
 	}
+	if c.carrying.Load() && c.fillCarried(b) {
+		c.state.Store(flushAgain)
+	}
 	return b, queued
 }
 
@@ -136,7 +139,7 @@ func (c *conn) flush() (frames int) {
 		c.node.spawn(func() { c.keepFlushing(c.write(b, queued)) })
 		return 0
 	}
-	frames, err := b.frames, b.each(c.encrypt)
+	frames, err := b.frames, b.encode(c.secured, c.sock)
 	c.wrote(b, queued)
 	switch {
 	case err != nil:
@@ -163,38 +166,16 @@ func (c *conn) keepFlushing(err error) {
 	}
 }
 
-func (c *conn) encrypt(p []byte) error {
-	if len(p) == 0 {
-		return nil
-	}
-	_, err := c.secured.Write(p)
-	return err
-}
-
 // write sends a batch of any size, a burst at a time.
 func (c *conn) write(b *batch, queued int) error {
 	defer c.wrote(b, queued)
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	const slack = 1 << 10 // lets a burst of body share a write with its header
-	room := burst + slack
-	err := b.each(func(p []byte) error {
-		for len(p) > 0 {
-			n := min(len(p), room, burst)
-			if err := c.encrypt(p[:n]); err != nil {
-				return err
-			}
-			if p, room = p[n:], room-n; room <= slack {
-				if err := c.sock.send(); err != nil {
-					return err
-				}
-				room = burst + slack
-			}
-		}
-		return nil
-	})
-	if err != nil {
+	if b.size > inlineLimit {
+		c.sock.procs.GiveWay()
+	}
+	if err := b.encode(c.secured, c.sock); err != nil {
 		return err
 	}
 	return c.sock.send()

@@ -208,7 +208,7 @@ func (p *Peer) tryRelay(r *race, relay cluster.Address) {
 				return nil, err
 			}
 			lead(reachedLead)
-			return n.introduce(sock, target.Identity, forRelayed, n.nonce, pad)
+			return n.introduce(sock, target.Identity, forRelayed, "", pad)
 		})
 		if err == nil {
 			n.steppedAt.Store(int64(n.now()))

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
@@ -46,9 +47,8 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 type Proof = cluster.Credential
 
 // Security authenticates both ends of a connection and protects what follows.
-// A handshake must end when conn is closed. The connection that it returns may
-// touch conn only inside its own Read and Write, since a relayed connection
-// drops it after one exchange and shakes hands again on the same conn.
+// A handshake must end when conn is closed. Large bodies travel on conn between the writes of the
+// connection that it returns. So that one must pass each Write on at once, and read no further than it has to.
 type Security interface {
 	// Client fails unless the other end is want. An empty want.Name accepts any node of the role.
 	Client(conn net.Conn, want cluster.Identity) (net.Conn, Proof, error)
@@ -61,12 +61,35 @@ func TLS(c *pki.Credentials) Security { return mutualTLS{c} }
 type mutualTLS struct{ credentials *pki.Credentials }
 
 func (m mutualTLS) Client(conn net.Conn, want cluster.Identity) (net.Conn, Proof, error) {
-	return shakeHands(tls.Client(conn, forLinks(m.credentials.ClientTLS(want))))
+	return shakeHands(tls.Client(&byRecord{Conn: conn}, forLinks(m.credentials.ClientTLS(want))))
 }
 
 func (m mutualTLS) Server(conn net.Conn) (net.Conn, Proof, error) {
-	return shakeHands(tls.Server(conn, forLinks(m.credentials.ServerTLS())))
+	return shakeHands(tls.Server(&byRecord{Conn: conn}, forLinks(m.credentials.ServerTLS())))
 }
+
+// byRecord ends each read where a TLS record ends, since crypto/tls keeps all that it is given.
+type byRecord struct {
+	net.Conn
+	header [5]byte // the last two bytes are the length of the rest (RFC 8446, section 5.1)
+	read   int     // of the current record
+}
+
+func (r *byRecord) Read(p []byte) (n int, err error) {
+	if r.read < len(r.header) {
+		n, err = r.Conn.Read(p[:min(len(p), len(r.header)-r.read)])
+		copy(r.header[r.read:], p[:n])
+	} else {
+		n, err = r.Conn.Read(p[:min(len(p), r.size()-r.read)])
+	}
+	r.read += n
+	if r.read == r.size() {
+		r.read = 0
+	}
+	return n, err
+}
+
+func (r *byRecord) size() int { return len(r.header) + int(binary.BigEndian.Uint16(r.header[3:])) }
 
 func forLinks(c *tls.Config) *tls.Config {
 	c = c.Clone()

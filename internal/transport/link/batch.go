@@ -1,0 +1,99 @@
+package link
+
+import (
+	"io"
+	"slices"
+	"sync"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/transport/seal"
+)
+
+// batch is a run of frames that wait to be encrypted.
+type batch struct {
+	plain  []byte // all that goes inside the connection's cipher
+	bodies []outside
+	size   int
+	frames int
+}
+
+// outside is a retained body that follows an offset of plain. If it is to be sealed, plain has its key just before.
+type outside struct {
+	at      int
+	placing placing
+	body    buf.Buf
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+// add appends a frame and returns its size.
+func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf.Buf) int {
+	f := prefix{typ, tag, id, uint32(len(header)), uint32(len(body.B))}
+	b.plain = append(f.appendTo(b.plain), header...)
+	switch f.placing() {
+	case inside:
+		b.plain = append(b.plain, body.B...)
+	case sealed:
+		key := seal.NewBodyKey()
+		b.plain = append(b.plain, key[:]...)
+		fallthrough
+	case bare:
+		b.bodies = append(b.bodies, outside{len(b.plain), f.placing(), body.Retain()})
+	}
+	size := prefixSize + len(header) + len(body.B)
+	b.size += size
+	b.frames++
+	return size
+}
+
+// encode puts the batch into a socket, which sends each burst that fills. Each batch may be encoded only once.
+func (b *batch) encode(secured io.Writer, sock *socket) error {
+	from := 0
+	for _, out := range b.bodies {
+		if err := encrypt(b.plain[from:out.at], secured, sock); err != nil {
+			return err
+		}
+		var cipher *seal.Body
+		if out.placing == sealed {
+			cipher = (*seal.BodyKey)(b.plain[out.at-len(seal.BodyKey{}):]).Cipher()
+		}
+		for at := 0; at < len(out.body.B); at += segmentSize {
+			segment := out.body.B[at:min(at+segmentSize, len(out.body.B))]
+			if err := sock.makeRoom(len(segment)); err != nil {
+				return err
+			}
+			sock.collect(func(held []byte) []byte {
+				if cipher == nil {
+					return append(held, segment...)
+				}
+				return cipher.Seal(held, at/segmentSize, segment)
+			})
+		}
+		from = out.at
+	}
+	return encrypt(b.plain[from:], secured, sock)
+}
+
+func encrypt(plain []byte, secured io.Writer, sock *socket) error {
+	for part := range slices.Chunk(plain, 4*segmentSize) {
+		if err := sock.makeRoom(len(part)); err != nil {
+			return err
+		}
+		if _, err := secured.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *batch) free() {
+	for _, out := range b.bodies {
+		out.body.Release()
+	}
+	if cap(b.plain) > 1<<20 {
+		return
+	}
+	clear(b.bodies)
+	*b = batch{plain: b.plain[:0], bodies: b.bodies[:0]}
+	batches.Put(b)
+}

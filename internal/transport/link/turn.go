@@ -1,0 +1,99 @@
+package link
+
+import (
+	"sync"
+
+	"causeway/internal/base/buf"
+)
+
+// A Peer keeps its direct connection while a detour carries its calls, so when a cut heals, TCP delivers
+// calls and replies that are seconds old. Turns keep those from mixing with the ones that replaced them.
+//
+// The caller numbers its choices of a carrier, and announces the number before any call. The other end
+// starts a call only if no higher number has come from that process on that lane, by any connection. It
+// repeats the number, and from then on sends only the replies of that turn. The caller takes none before
+// that. So a connection that is used again is as good as a new one, and no two routes are ever live at once.
+
+// turns is one connection's part in that.
+type turns struct {
+	// At the dialling end, guarded by peer.mu.
+	chosen, announced uint64
+	// heard is the last turn that the other end has named. The reader sets it under conn.mu.
+	heard uint64
+	// newest is nil until a turn is announced to the accepting end. Only the reader uses it.
+	newest *newestTurn
+}
+
+// newestTurn is shared by all the connections of one process on one lane.
+type newestTurn struct {
+	mu   sync.Mutex // held around each handler
+	turn uint64
+}
+
+// caller is the last process of a name to have announced a turn.
+type caller struct {
+	nonce string
+	lanes [Bulk + 1]newestTurn
+}
+
+// beginTurn needs p.mu.
+func (p *Peer) beginTurn(c *conn) {
+	p.lastTurn++
+	c.turns.chosen = p.lastTurn
+}
+
+// announceTurn needs p.mu. It does not wait for a call, so that those cancelled on the last carrier are dropped too.
+func (p *Peer) announceTurn(c *conn, b *batch) {
+	if t := &c.turns; t.announced != t.chosen {
+		t.announced = t.chosen
+		b.add(frameTurn, uint8(p.lane), t.chosen, nil, buf.Buf{})
+	}
+}
+
+// current reports whether a reply that the reader has just read is of the connection's latest turn. It needs peer.mu.
+func (t *turns) current() bool { return t.heard == t.chosen }
+
+func (c *conn) readTurn(f prefix) error {
+	if f.header != 0 || f.body != 0 || Lane(f.tag) > Bulk {
+		return errProtocol
+	}
+	c.mu.Lock()
+	c.turns.heard = f.id
+	if c.accepted {
+		c.queue(frameTurn, f.tag, f.id, nil, buf.Buf{})
+	}
+	c.mu.Unlock()
+	if !c.accepted {
+		return nil
+	}
+	c.wake()
+	if isNode(c.remote.Role) { // a workstation has one connection at a time, and there are too many to remember
+		newest := &c.node.callerOn(c).lanes[f.tag]
+		newest.mu.Lock()
+		newest.turn, c.turns.newest = max(newest.turn, f.id), newest
+		newest.mu.Unlock()
+	}
+	return nil
+}
+
+func (n *Node) callerOn(c *conn) *caller {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if was := n.callers[c.remote.Name]; was == nil || was.nonce != c.nonce {
+		n.callers[c.remote.Name] = &caller{nonce: c.nonce}
+	}
+	return n.callers[c.remote.Name]
+}
+
+// startInTurn runs a handler, unless the caller has moved on and so has sent the call again or given it up.
+func (c *conn) startInTurn(handler func(*Request), r *Request) (started bool) {
+	if newest := c.turns.newest; newest != nil {
+		newest.mu.Lock()
+		defer newest.mu.Unlock()
+		if c.turns.heard < newest.turn {
+			return false
+		}
+	}
+	handler(r)
+	return true
+}

@@ -1,0 +1,52 @@
+package seal
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"encoding/binary"
+)
+
+// BodyKey seals one body, in numbered segments. It travels with the body's length inside the
+// connection's own cipher, and the segments outside it. So only the other end can open them, and a
+// segment that is changed, left out, moved or taken from another body does not open.
+//
+// It is an AES key and the start of each nonce. That start is random too, so that a guess at a key
+// cannot be tried against many bodies at once.
+type BodyKey [keySize + 8]byte
+
+// NewBodyKey draws a key.
+func NewBodyKey() (k BodyKey) {
+	rand.Read(k[:])
+	return k
+}
+
+// Body is the cipher of one body.
+type Body struct {
+	aead  cipher.AEAD
+	nonce [12]byte
+}
+
+// Cipher returns the key's cipher.
+func (k *BodyKey) Cipher() *Body {
+	b := &Body{aead: newGCM(k[:])}
+	copy(b.nonce[:], k[keySize:])
+	return b
+}
+
+// Seal appends a sealed segment to dst. Each number may be sealed only once.
+func (b *Body) Seal(dst []byte, number int, plain []byte) []byte {
+	binary.BigEndian.PutUint32(b.nonce[8:], uint32(number))
+	return b.aead.Seal(dst, b.nonce[:], plain, nil)
+}
+
+// Open fills plain from a segment that is Overhead longer.
+func (b *Body) Open(plain []byte, number int, sealed []byte) error {
+	if len(sealed) != len(plain)+Overhead {
+		return ErrBroken
+	}
+	binary.BigEndian.PutUint32(b.nonce[8:], uint32(number))
+	if _, err := b.aead.Open(plain[:0], b.nonce[:], sealed, nil); err != nil {
+		return ErrBroken
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+// Package seal has every use of a cipher on a link, apart from TLS itself.
+//
+// Two processes that have shaken hands once are paired (pairing.go). From then on either can
+// open a stream to the other through any relays, with no handshake, and the stream's bytes
+// travel in sealed records (records.go). On any connection, a large body is sealed under a key
+// of its own (body.go), so that it need not be encrypted again for each link that it crosses.
+//
+// The primitives are the standard library's HMAC-SHA-256 and AES-128-GCM.
+//
+// # What a relay cannot do
+//
+// A relay is a node with a valid certificate, which has shaken hands with both ends. It may
+// drop, delay, change, repeat or invent any frame. It learns who talks to whom, when and how much.
+//
+// It cannot read or forge. A pairing's secret is made of one half from each process. A half
+// is sent only inside TLS, and only to a holder of the name that it was made for. Every key,
+// ticket and voucher is an HMAC under that secret, of a purpose, a sender and a subject.
+//
+// It cannot replay a stream. A stream's keys depend on the opener's serial number and on the acceptor's
+// salt. The acceptor takes a serial number only if it is above its mark. The salt is drawn
+// with the mark and is forgotten with it, so whatever makes an acceptor lose a mark, such as
+// a restart or a second process of the opener's name, also makes every earlier ticket useless.
+//
+// It cannot replay, drop, swap or reflect within a stream. Each direction has its own key, a record's
+// number is its nonce, and the first record that does not open ends the stream.
+//
+// No nonce is used twice under one key. An opener never repeats a serial number, an acceptor
+// never takes one twice under one salt, and a body's key seals one body.
+//
+// # Limits
+//
+// A pairing lasts until either process ends. Whoever reads a process's memory can therefore open the
+// streams that it had since it started, though not its direct links. Like a connection, a pairing
+// outlasts its certificate's expiry. Package link refuses one whose certificate is revoked.
+package seal
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+const (
+	keySize = 16
+	// Overhead is how much longer sealing makes a record or a segment.
+	Overhead = 16
+)
+
+// derive returns an HMAC of a purpose and its fields. Each has its length in front, so no two lists are read alike.
+func derive(key []byte, purpose string, fields ...[]byte) []byte {
+	message := append([]byte{byte(len(purpose))}, purpose...)
+	for _, field := range fields {
+		message = append(binary.BigEndian.AppendUint32(message, uint32(len(field))), field...)
+	}
+	h := hmac.New(sha256.New, key)
+	h.Write(message)
+	return h.Sum(nil)
+}
+
+func newGCM(key []byte) cipher.AEAD {
+	block, err := aes.NewCipher(key[:keySize])
+	if err != nil {
+		panic(err) // only for a key of another size
+	}
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // only for a cipher other than AES
+	}
+	return aead
+}

@@ -1,0 +1,146 @@
+package seal
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"causeway/internal/cluster"
+)
+
+// Lanes is how many sequences of streams a pairing keeps apart. Within one, a stream cannot open after a later one.
+const Lanes = 2
+
+const (
+	halfSize   = sha256.Size
+	saltSize   = 16
+	serialSize = 8
+	macSize    = 16
+)
+
+// Keyring is one process's pairings.
+type Keyring struct {
+	self   string
+	master [32]byte
+	serial atomic.Uint64 // of the last stream that this process opened, to anybody
+
+	mu       sync.RWMutex
+	pairings map[string]*Pairing
+}
+
+// NewKeyring returns the keyring of a process that has just started.
+func NewKeyring(self string) *Keyring {
+	k := &Keyring{self: self, pairings: map[string]*Pairing{}}
+	rand.Read(k.master[:])
+	return k
+}
+
+// Half returns this process's share of its secret with a peer. It may be sent only to an
+// authenticated holder of that name. It never changes, so handshakes that cross agree on the secret.
+func (k *Keyring) Half(peer string) string { return string(derive(k.master[:], "half", []byte(peer))) }
+
+// Pair takes the half that an authenticated peer has sent, and reports whether it is one.
+// A half from another process of that name replaces the pairing.
+func (k *Keyring) Pair(peer cluster.Credential, half string) bool {
+	if len(half) != halfSize || peer.Name == k.self {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	p := k.pairings[peer.Name]
+	if p == nil || !hmac.Equal([]byte(p.half), []byte(half)) {
+		first, second := k.Half(peer.Name), half
+		if peer.Name < k.self {
+			first, second = second, first
+		}
+		p = &Pairing{keyring: k, peer: peer.Name, half: half, secret: derive([]byte(first+second), "secret")}
+		rand.Read(p.salt[:])
+		k.pairings[peer.Name] = p
+	}
+	p.credential.Store(&peer)
+	return true
+}
+
+// With returns the pairing with the last process of that name to have shaken hands, or nil.
+func (k *Keyring) With(peer string) *Pairing {
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	return k.pairings[peer]
+}
+
+// Pairing is what this process shares with one other. It outlasts their connections.
+type Pairing struct {
+	keyring    *Keyring
+	peer, half string
+	secret     []byte
+	credential atomic.Pointer[cluster.Credential]
+
+	mu sync.Mutex
+	// marks has the highest serial number that was accepted under salt. The two last exactly as long as each other.
+	salt  [saltSize]byte
+	marks [Lanes]uint64
+	// peerSalt comes from the peer's last voucher. Until there is one, the peer refuses our tickets.
+	peerSalt [saltSize]byte
+}
+
+// Credential returns the certificate that the peer last showed.
+func (p *Pairing) Credential() cluster.Credential { return *p.credential.Load() }
+
+// Half returns the peer's half, which tells its process from others of its name. It is secret.
+func (p *Pairing) Half() string { return p.half }
+
+// Vouch returns proof that this process has seen the subject. It also tells the peer our salt.
+func (p *Pairing) Vouch(subject []byte) []byte {
+	return slices.Concat(p.salt[:], p.voucherMAC(p.keyring.self, p.salt[:], subject))
+}
+
+// Believe reports whether the peer made this voucher for this subject. If so, Open can follow.
+func (p *Pairing) Believe(subject, voucher []byte) bool {
+	if len(voucher) != saltSize+macSize || !hmac.Equal(voucher[saltSize:], p.voucherMAC(p.peer, voucher[:saltSize], subject)) {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	copy(p.peerSalt[:], voucher)
+	return true
+}
+
+func (p *Pairing) voucherMAC(maker string, salt, subject []byte) []byte {
+	return derive(p.secret, "voucher", []byte(maker), salt, subject)[:macSize]
+}
+
+// Open returns the keys of a new stream along a path, and the ticket from which the peer gets the same.
+func (p *Pairing) Open(lane uint8, path []byte) (_ Keys, ticket []byte) {
+	serial := binary.BigEndian.AppendUint64(nil, p.keyring.serial.Add(1))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	mac, out, back := p.stream(p.keyring.self, p.peerSalt[:], serial, lane, path)
+	return Keys{send: out, receive: back}, slices.Concat(serial, mac)
+}
+
+// Accept returns the keys of the stream that a ticket opens. It refuses a ticket that the
+// peer did not make for this lane and path, and one that is no newer than the last.
+func (p *Pairing) Accept(lane uint8, path, ticket []byte) (_ Keys, ok bool) {
+	if len(ticket) != serialSize+macSize || lane >= Lanes {
+		return Keys{}, false
+	}
+	mac, out, back := p.stream(p.peer, p.salt[:], ticket[:serialSize], lane, path)
+	serial := binary.BigEndian.Uint64(ticket)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !hmac.Equal(ticket[serialSize:], mac) || serial <= p.marks[lane] {
+		return Keys{}, false
+	}
+	p.marks[lane] = serial
+	return Keys{send: back, receive: out}, true
+}
+
+// stream returns a stream's MAC, and its secrets from the opener and to it.
+func (p *Pairing) stream(opener string, salt, serial []byte, lane uint8, path []byte) (mac, out, back []byte) {
+	root := derive(p.secret, "stream", []byte(opener), salt, serial, []byte{lane}, path)
+	return derive(root, "ticket")[:macSize], derive(root, "out"), derive(root, "back")
+}
