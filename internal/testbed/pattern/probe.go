@@ -55,7 +55,7 @@ func (w *World) monitor(n *node) {
 	if n.roundAt <= w.now {
 		count := n.perRound
 		if n.troubled > link.SampleSize {
-			count = w.pace.Others
+			count = min(count, w.pace.Others)
 		}
 		visit(count, n.roundAt)
 		n.roundAt = max(n.roundAt, w.now-Tick) + link.Round*3/4 + w.upTo(link.Round/2)
@@ -70,14 +70,20 @@ func (w *World) monitor(n *node) {
 		n.sweepWanted, n.sweepAfter = false, w.now+time.Duration(len(n.turns))*link.SweepRest
 		for k, e := range n.turns {
 			if e != nil {
-				e.sweep(w.now + sweepDelay(k))
+				e.sweep(w.now + w.sweepDelay(k))
 			}
 		}
 	}
 }
 
 // sweepDelay is how long a sweep takes to reach its kth link.
-func sweepDelay(k int) time.Duration { return time.Duration(k/link.SweepBatch) * link.SweepPace }
+func (w *World) sweepDelay(k int) (delay time.Duration) {
+	nodes := w.p.Servers + w.p.Gateways + managers
+	for batch := link.SweepBatch(nodes, 0, false); k >= batch; batch = link.SweepBatch(nodes, batch, false) {
+		k, delay = k-batch, delay+link.SweepPace
+	}
+	return delay
+}
 
 // visit probes a link, unless the far end was using it a moment ago.
 func (e *end) visit(at time.Duration) {
@@ -109,7 +115,7 @@ func (n *prober) cellChanged(far cluster.NodeID, now time.Duration) {
 }
 
 // troubleGap is the time between a node's tests of one link in trouble.
-func (w *World) troubleGap(n *node) time.Duration { return w.pace.TroubleGap(n.troubled, 0) }
+func (w *World) troubleGap(n *node) time.Duration { return w.pace.TroubleGap(n.troubled, link.Round) }
 
 // watch moves one end's knowledge of its link on by a Tick.
 func (w *World) watch(n *node, l *pair, e *end) {
@@ -137,6 +143,8 @@ func (w *World) watch(n *node, l *pair, e *end) {
 	if at := e.probeAt; at != 0 && at <= w.now {
 		if e.probeAt = 0; l.truth != cluster.Up && e.silentAt == 0 {
 			e.silentAt = max(at, l.changedAt)
+			e.sentAt, e.resendAt, e.invited = e.silentAt, e.silentAt+leastRTO, false
+			e.failedAs = l.truth
 			e.cutAt = e.silentAt + link.CutAfter + w.upTo(100*time.Millisecond)
 			if n.sampleAt == 0 {
 				n.sampleAt = e.silentAt + 150*time.Millisecond
@@ -145,7 +153,7 @@ func (w *World) watch(n *node, l *pair, e *end) {
 	}
 	switch {
 	case e.silentAt == 0:
-	case l.truth == cluster.Up:
+	case e.resends(w.now) && l.truth == cluster.Up:
 		// A fault too short to be called a cut still counts towards a relapse.
 		if w.now >= e.cutAt-200*time.Millisecond {
 			w.notice(e, cluster.Cut)
@@ -153,16 +161,32 @@ func (w *World) watch(n *node, l *pair, e *end) {
 		}
 		e.silentAt = 0
 	case w.now >= e.cutAt:
-		w.notice(e, l.truth)
-		e.silentAt, e.testAt = 0, w.now+w.upTo(w.redialGap(n))
+		w.notice(e, e.failedAs)
+		e.silentAt, e.testAt = 0, w.now
 	}
 }
 
 func (w *World) redialGap(n *node) time.Duration { return max(600*time.Millisecond, w.troubleGap(n)) }
 
-// redial looks for a heal. Whichever end gets through first shows the other.
+// leastRTO is when TCP first sends an unanswered probe again. Each wait after that is as long as all before it.
+const leastRTO = 207 * time.Millisecond
+
+// resends reports whether TCP has sent the unanswered probe again in the last Tick.
+func (e *end) resends(now time.Duration) bool {
+	if now < e.resendAt {
+		return false
+	}
+	e.resendAt += e.resendAt - e.sentAt
+	return true
+}
+
+// redial looks for a heal, at first only by TCP's retransmissions. An end that gets through with a dial shows the other.
 func (w *World) redial(n *node, l *pair, e *end) {
-	if w.now < e.testAt {
+	if e.resends(w.now) && l.truth == cluster.Up {
+		w.notice(e, cluster.Up)
+		return
+	}
+	if w.now < e.testAt || !e.invited && w.now < e.sentAt+link.KeepFor(n.troubled) {
 		return
 	}
 	if l.truth != cluster.Up {
@@ -170,14 +194,14 @@ func (w *World) redial(n *node, l *pair, e *end) {
 		e.known, e.testAt = l.truth, w.now+gap*3/4+w.upTo(gap/2)
 		return
 	}
-	// Handshakes on idle links wait their turn.
-	if !e.calls && !n.handshakes.AllowN(time.Unix(0, int64(w.now)), 1) {
+	// Calls have a detour by now, so every handshake waits its turn.
+	if !n.handshakes.AllowN(time.Unix(0, int64(w.now)), 1) {
 		e.testAt = w.now + w.upTo(time.Duration(n.troubled+1)*time.Second/link.IdleRate)
 		return
 	}
 	w.notice(e, cluster.Up)
 	for k := range l.ends {
-		l.ends[k].testAt = w.now
+		l.ends[k].testAt, l.ends[k].invited = w.now, true
 	}
 }
 

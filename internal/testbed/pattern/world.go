@@ -80,6 +80,11 @@ type end struct {
 	// probeAt is when its next probe is due. One sent at silentAt is unanswered,
 	// and shows a cut at cutAt. The first two are zero if there is no such probe.
 	probeAt, silentAt, cutAt time.Duration
+	// That probe went at sentAt, into a link that was failedAs, and TCP next sends it at resendAt.
+	// The end waits for that, rather than dial, unless the far end has dialled and so invited it.
+	sentAt, resendAt time.Duration
+	failedAs         cluster.Cell
+	invited          bool
 	// A troubled link is next tested at testAt. It stays so for a while after each of its strikes.
 	troubled               bool
 	testAt, probationUntil time.Duration
@@ -213,7 +218,7 @@ func (w *World) Sweep(sweeps map[cluster.NodeID][]cluster.NodeID) {
 			if e == nil || n.mute {
 				continue
 			}
-			e.sweep(w.now + n.late + sweepDelay(k))
+			e.sweep(w.now + n.late + w.sweepDelay(k))
 			if e.shown != cluster.Up {
 				if w.now >= e.seekUntil {
 					e.seekFrom = w.now + n.late + 200*time.Millisecond

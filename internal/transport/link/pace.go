@@ -15,10 +15,13 @@ const (
 	serverProbes  = 3000
 	upkeep        = 3
 	maxProbes     = 16
+	// To go round a row in fewer than leastRounds would find a cut no sooner than its verdict needs.
+	leastRounds = 3
 	// SampleSize is how many more links are probed when one falls silent.
 	SampleSize = 4
-	// A sweep probes SweepBatch links every SweepPace.
-	SweepBatch = 64
+	// A sweep probes a batch of links every SweepPace. The nodes' least batches add up to leastSwept.
+	leastSwept = 2000
+	maxSwept   = 64
 	SweepPace  = 20 * time.Millisecond
 	// SweepRest, for each link, follows a sweep that the node starts by itself.
 	SweepRest = 5 * time.Millisecond
@@ -26,13 +29,18 @@ const (
 	SweepBurst = 3
 	// Together is how close two links' changes must be to suggest one cause.
 	Together = 3 * time.Second
+
+	// firstKeep is just past TCP's fourth retransmission. MaxKeep is also the wait for a process that is only late.
+	firstKeep, MaxKeep = 1750 * time.Millisecond, 8 * time.Second
+	// Handshakes that nobody waits for: the most in a burst, and in a second. Strangers have a rate of their own.
+	IdleBurst, IdleRate, strangerRate = 8, 50, 2
 )
 
 // Pace is how many monitored links a node probes in a round.
 type Pace struct {
 	// Gateways is for a server's links to gateways. One end's probe tests both
 	// directions, and the server has the shorter row to go round. A server that
-	// is starved, or has more than SampleSize links in trouble, falls back to Others.
+	// has more than SampleSize links in trouble, falls back to Others.
 	Gateways int
 	// Others is for all other links. A server gives its partners half as much.
 	Others int
@@ -41,14 +49,29 @@ type Pace struct {
 // PaceOf returns a node's share of the cluster's budgets.
 func PaceOf(nodes, gateways int) Pace {
 	others := min(clusterProbes/nodes+1, maxProbes)
-	return Pace{Gateways: min(max(serverProbes/max(nodes-gateways, 1)-upkeep, others), maxProbes), Others: others}
+	affordable := min(max(serverProbes/max(nodes-gateways, 1)-upkeep, others), maxProbes)
+	return Pace{Gateways: min(affordable, max((gateways+leastRounds-1)/leastRounds, SampleSize)), Others: others}
 }
 
 // SweepRate is the probes a second that a row which keeps changing may spend on sweeps.
 func (p Pace) SweepRate() float64 { return float64(p.Others) / Round.Seconds() }
 
+// SweepBatch returns how many links a sweep probes next, after a batch of last, or of zero at its start.
+func SweepBatch(nodes, last int, strained bool) int {
+	next := 2 * last
+	if strained {
+		next = last / 2
+	}
+	return min(max(next, leastSwept/nodes, 1), maxSwept)
+}
+
+// KeepFor is how long an idle connection that has fallen silent is left to TCP, when so many links are in trouble.
+func KeepFor(troubled int) time.Duration {
+	return min(firstKeep+time.Duration(max(troubled-1, 0))*Round, MaxKeep)
+}
+
 // TroubleGap is the time between tests of one of so many links in trouble. All
 // of them together get three times the budget of the healthy ones.
-func (p Pace) TroubleGap(troubled int, lateness time.Duration) time.Duration {
-	return time.Duration(troubled) * (Round + 4*lateness) / time.Duration(3*p.Others)
+func (p Pace) TroubleGap(troubled int, round time.Duration) time.Duration {
+	return time.Duration(troubled) * round / time.Duration(3*p.Others)
 }

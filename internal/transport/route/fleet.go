@@ -49,6 +49,9 @@ func NewFleet(nodes []cluster.Identity) *Fleet {
 // Size is the number of nodes, and at least 1.
 func (f *Fleet) Size() int { return max(len(f.names), 1) }
 
+// Names returns a new list of all the nodes.
+func (f *Fleet) Names() []string { return slices.Clone(f.names) }
+
 // Spread is the time over which to spread work that every node may want to start at once.
 func (f *Fleet) Spread() time.Duration { return time.Duration(f.Size()) * timing.PerNode }
 

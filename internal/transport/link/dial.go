@@ -1,0 +1,268 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+// A handshake costs as much CPU as hundreds of calls, and a fault that made every link start one would
+// slow healthy nodes until they looked faulty too. So a link keeps its connection through an outage,
+// and gets a new one only when that can help:
+//
+//   - Never while the peer's kernel acknowledges. Its process is late, and would only be later.
+//   - While no call waits, only once TCP's own retransmissions have had their chance, and in its turn.
+//   - One handshake at a time. Dials may overlap, since one that is not answered costs a packet.
+
+const (
+	// Dials begin firstRedial apart, and back off to lastRedial. TCP's own back-off would find a heal late.
+	firstRedial, lastRedial = 50 * time.Millisecond, 600 * time.Millisecond
+)
+
+var errNotNow = errors.New("no handshake for now")
+
+// dialer makes a new direct connection during one outage.
+type dialer struct {
+	ctx    context.Context // of all its dials; nil before the first
+	cancel context.CancelFunc
+
+	dials       int
+	firstDialAt time.Duration
+	dialAt      time.Duration
+	unhurried   bool // dialAt was set while nobody waited
+	queued      bool // dialAt is its turn for a handshake
+	invited     bool // the peer has dialled us, or moved, so the old connection is not worth waiting for
+
+	connected   bool // the other kernel has accepted a dial, first at connectedAt
+	connectedAt time.Duration
+	handshake   *handshake
+}
+
+type handshake struct {
+	sock   *socket
+	began  time.Duration
+	acks   ackWatch
+	cancel context.CancelFunc
+}
+
+func (d *dialer) end() {
+	if d.cancel != nil {
+		d.cancel()
+	}
+	d.ctx, d.cancel, d.handshake = nil, nil, nil
+}
+
+// hurried reports whether somebody waits for a route. A mere probe waits its turn, like an idle link.
+func (p *Peer) hurried() bool { return p.stalled && (p.calls.first != nil || p.reached != nil) }
+
+// keepsFor returns how much longer the old connection is to be left to recover.
+func (p *Peer) keepsFor() time.Duration {
+	o, w := p.outage, p.witness()
+	lasted := p.clock - o.began
+	switch {
+	case w == nil:
+		return 0
+	case lasted < MaxKeep && p.muteFor(w) < muteAfter:
+		return min(max(lasted/4, muteAfter/2), MaxKeep-lasted)
+	case p.hurried() || o.invited:
+		return 0
+	}
+	return KeepFor(int(p.node.counts.troubled.Load())) - lasted
+}
+
+// redial starts a dial if one is due, and returns when to look again.
+func (p *Peer) redial(to cluster.Address) time.Duration {
+	n, o, hurried := p.node, p.outage, p.hurried()
+	if hurried && o.unhurried {
+		o.began, o.dialAt, o.unhurried, o.queued = min(o.began, p.clock), p.clock, false, false
+	}
+	if p.clock < o.dialAt {
+		return o.dialAt - p.clock
+	}
+	if wait := p.keepsFor(); wait > 0 {
+		return wait
+	}
+	// A dial that will be answered is of no use before its turn for a handshake.
+	likely := o.connected || p.Cell() == cluster.Unknown && !p.stranger()
+	if !hurried && likely && o.handshake == nil && !p.takeHandshakes(0) {
+		p.awaitTurn()
+		return o.dialAt - p.clock
+	}
+	if o.dials == 0 {
+		o.firstDialAt = p.clock
+	}
+	gap := min(firstRedial<<min(o.dials, 4), lastRedial)
+	if !hurried && (o.dials > 0 || p.Cell() == cluster.Cut) {
+		gap = max(gap, n.troubleGap())
+	}
+	o.dials++
+	o.dialAt, o.unhurried, o.queued = p.clock+jitter(gap)+p.leisure(), !hurried, false
+	if !p.handshakeMayFinish() {
+		p.dial(to)
+	}
+	return o.dialAt - p.clock
+}
+
+// leisure is a random wait before a dial that only reports and watches need. When a manager
+// dies or restarts, every node would otherwise dial it at the same moment.
+func (p *Peer) leisure() time.Duration {
+	if !p.routine() {
+		return 0
+	}
+	return rand.N(p.node.fleet().Spread())
+}
+
+// handshakeMayFinish reports whether a handshake is under way, and better left alone than repeated.
+func (p *Peer) handshakeMayFinish() bool {
+	h := p.outage.handshake
+	return h != nil && p.clock-h.began < MaxKeep && h.acks.read(h.sock, p.readAt) < lastRedial
+}
+
+// dialIsPromising reports whether a direct handshake is under way, with no sign
+// of lost packets. A peer that we have never met is given long: when a whole
+// cluster starts, every handshake is slow, and relays would only add to them.
+func (p *Peer) dialIsPromising() bool {
+	if p.outage == nil || p.outage.handshake == nil {
+		return false
+	}
+	h, limit := p.outage.handshake, 3*headStart
+	if p.nonce == "" {
+		limit = 3 * deadAfter
+	}
+	return p.clock-p.outage.connectedAt < limit && h.acks.read(h.sock, p.readAt) < muteAfter
+}
+
+func (p *Peer) dial(to cluster.Address) {
+	n, o := p.node, p.outage
+	if o.ctx == nil {
+		o.ctx, o.cancel = context.WithCancel(n.ctx)
+	}
+	ctx, cancel := context.WithTimeout(o.ctx, handshakeTimeout)
+	h := &handshake{cancel: cancel}
+	why, pad := forMain, p.probeSize()
+	if p.lane == Bulk {
+		why = forBulk
+	}
+	n.spawn(func() {
+		defer cancel()
+		c, err := n.dial(ctx, to.Addr, func(sock *socket) (*conn, error) {
+			var proceed bool
+			h.sock = sock
+			p.update(func() { proceed = o == p.outage && p.beginHandshake(h) })
+			if !proceed {
+				return nil, errNotNow
+			}
+			return n.introduce(sock, to.Identity, why, "", pad)
+		})
+		if worthWarning(err) {
+			n.warn("cannot link to a node: check its address, credentials and release", "peer", p.name, "addr", to.Addr, "err", err)
+		}
+		if h.sock == nil {
+			return
+		}
+		p.update(func() {
+			if o.handshake == h {
+				o.handshake = nil
+			}
+			if err == nil {
+				p.adopt(o, c)
+			}
+		})
+	})
+}
+
+// beginHandshake takes a dial that was answered, and reports whether to go on with it.
+func (p *Peer) beginHandshake(h *handshake) bool {
+	o := p.outage
+	if !o.connected {
+		o.connected, o.connectedAt = true, p.clock
+	}
+	if p.handshakeMayFinish() || p.keepsFor() > 0 {
+		return false
+	}
+	if !p.hurried() && !p.takeHandshakes(1) {
+		p.awaitTurn()
+		return false
+	}
+	if o.handshake != nil {
+		o.handshake.cancel()
+	}
+	h.began, o.handshake = p.clock, h
+	return true
+}
+
+// stranger reports whether the link is wanted only for another node's sake, and has never been made.
+func (p *Peer) stranger() bool { return !p.monitored && !p.buddy && !p.wanted && p.nonce == "" }
+
+// takeHandshakes spends the budget for handshakes that nobody waits for, and reports whether it had room for one.
+func (p *Peer) takeHandshakes(count float64) bool {
+	n := p.node
+	b, rate := &n.idleHandshakes, float64(IdleRate)
+	if p.stranger() {
+		b, rate = &n.strangerHandshakes, strangerRate
+	}
+	return b.take(n.now(), rate/n.strain(), count, IdleBurst-1+count)
+}
+
+// awaitTurn spreads the links that wait for a handshake over the time that they need in all.
+func (p *Peer) awaitTurn() {
+	o := p.outage
+	all := time.Duration(float64(p.node.counts.troubled.Load()+1)*p.node.strain()) * time.Second / IdleRate
+	if p.stranger() {
+		all = max(all, time.Second/strangerRate)
+	}
+	o.dialAt, o.unhurried, o.queued = p.clock+tick+rand.N(all), true, true
+	if p.witness() == nil {
+		o.began = o.dialAt // the wait is ours
+	}
+}
+
+// redialSoon tests the link now: by a probe, or by its next dial, unless that waits its turn.
+func (p *Peer) redialSoon() {
+	p.check = true
+	if o := p.outage; o != nil && !o.queued {
+		o.dialAt = min(o.dialAt, p.clock+p.leisure())
+	}
+}
+
+func (p *Peer) endDials() {
+	if p.outage != nil {
+		p.outage.end()
+	}
+}
+
+// adopt takes a new direct connection, unless the old one has answered meanwhile.
+func (p *Peer) adopt(o *outage, c *conn) {
+	w := p.witness()
+	if o != p.outage || p.node.ctx.Err() != nil || w != nil && !p.overtakes(c, w, stallAfter) {
+		c.close()
+		return
+	}
+	if c.greeting < 2*briskTrip && p.overtakes(c, w, suspectAfter) {
+		p.blame() // the peer is quick, so the old connection lost packets
+	}
+	if p.direct == p.carrier {
+		p.carrierFailed()
+	}
+	p.met(c)
+	p.drop(p.direct)
+	p.direct = c
+	p.own(c)
+	p.directProven()
+	p.answered()
+}
+
+// worthWarning reports whether a dial failed for a reason other than the network or a stopped peer.
+func worthWarning(err error) bool {
+	var handshake *handshakeError
+	var network net.Error
+	if errors.As(err, &handshake) {
+		return !errors.As(err, &network) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF)
+	}
+	return errors.Is(err, errVersion) || errors.Is(err, errRevoked)
+}

@@ -1,0 +1,63 @@
+package link
+
+import (
+	"slices"
+	"time"
+)
+
+// sweeper probes many links in quick batches. In a storm hundreds of nodes sweep at the same
+// moment as their calls need detours. So, like TCP, it starts slowly, doubles its batch while
+// round trips and timers stay as they were, and halves it when they do not.
+type sweeper struct {
+	queue   []*Peer
+	batch   int
+	batchAt time.Duration
+
+	// These are for sweeps of the whole row, which the node starts by itself.
+	lastChanged string
+	changedAt   time.Duration
+	wanted      bool
+	restUntil   time.Duration
+	budget      budget
+}
+
+// enqueue puts the shorter list first, so that a question about one link does not wait for a whole row.
+func (s *sweeper) enqueue(peers []*Peer) {
+	first, then := s.queue, peers
+	if len(then) < len(first) {
+		first, then = then, first
+	}
+	s.queue = slices.Concat(first, without(then, first))
+}
+
+// noteChange takes a change of one link's cell, and reports whether it suggests a wider cause.
+func (s *sweeper) noteChange(name string, now time.Duration, amongMany bool) bool {
+	wider := amongMany || s.lastChanged != "" && s.lastChanged != name && now-s.changedAt < Together
+	s.lastChanged, s.changedAt, s.wanted = name, now, s.wanted || wider
+	return wider
+}
+
+// begin starts a sweep of the row if one is wanted, and the budget allows it.
+func (s *sweeper) begin(now time.Duration, row []*Peer, pace Pace) {
+	links := float64(len(row))
+	if s.wanted && now >= s.restUntil && s.budget.take(now, pace.SweepRate(), links, SweepBurst*links) {
+		s.wanted, s.restUntil = false, now+time.Duration(len(row))*SweepRest
+		s.enqueue(row)
+	}
+}
+
+// nextBatch returns the links to probe now, and when to ask again.
+func (s *sweeper) nextBatch(now time.Duration, nodes int, strain float64) (peers []*Peer, wait time.Duration) {
+	if len(s.queue) > 0 && now >= s.batchAt {
+		if now-s.batchAt > Round {
+			s.batch = 0
+		}
+		s.batch, s.batchAt = SweepBatch(nodes, s.batch, strain >= 2), now+time.Duration(max(strain/2, 1)*float64(SweepPace))
+		count := min(s.batch, len(s.queue))
+		peers, s.queue = s.queue[:count], s.queue[count:]
+	}
+	if len(s.queue) == 0 {
+		return peers, never
+	}
+	return peers, s.batchAt - now
+}
