@@ -20,7 +20,7 @@ func (k *peak) note(now, d time.Duration) {
 // repeated is the second highest of recent durations, so that one pause or outage does not count.
 type repeated struct{ highest, second peak }
 
-func (r *repeated) read(now, halfLife time.Duration) time.Duration {
+func (r repeated) read(now, halfLife time.Duration) time.Duration {
 	return r.second.decayed(now, halfLife)
 }
 
