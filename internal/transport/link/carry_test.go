@@ -9,7 +9,10 @@ import (
 
 func TestCallsPassThroughStreams(t *testing.T) {
 	simulate(t, 2, 2, func(t *testing.T, f *fleet) {
-		f.monitorAll()
+		f.nodes["g1"].Knock("s1") // as monitorAll, but the gateways stay strangers
+		for _, link := range [][2]string{{"g1", "s2"}, {"g2", "s1"}, {"g2", "s2"}} {
+			f.nodes[link[0]].Knock(link[1])
+		}
 		time.Sleep(2 * time.Second)
 		for _, c := range []struct {
 			to         int
