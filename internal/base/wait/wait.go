@@ -1,4 +1,4 @@
-// Package wait has the two ways in which goroutines everywhere pause and wake each other.
+// Package wait has the ways in which goroutines everywhere pause and wake each other.
 package wait
 
 import (

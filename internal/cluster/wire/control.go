@@ -130,7 +130,7 @@ type Cause uint8
 
 // The causes.
 const (
-	// Unreachable: no route to the partner for SuspectAfter, or the log has it down.
+	// Unreachable: the partner is silent by every route, or the log has it down.
 	Unreachable Cause = iota + 1
 	// Stalled: the partner has made no progress for StallAfter, for any reason.
 	Stalled

@@ -15,6 +15,14 @@ type FailoverHint struct {
 	Stalled []cluster.UnitID
 }
 
+// HintHold is the longest that a server keeps a FailoverHint waiting.
+const HintHold = 150 * time.Millisecond
+
+// TakenOver answers a FailoverHint as soon as the server leads any of its units. So the gateway needs no delta to go on.
+type TakenOver struct {
+	Records []*Signed
+}
+
 // Seen asks a gateway for the highest Receipt that it has for each unit.
 // The answer is a map[cluster.UnitID]Receipt.
 type Seen struct {

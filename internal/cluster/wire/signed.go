@@ -56,14 +56,19 @@ func Records(units []cluster.Unit, gapEnd cluster.Epoch, signatures [][]byte) it
 	}
 }
 
+// By reports whether the holder of the key signed the records.
+func (s *Signed) By(key ed25519.PublicKey) bool {
+	return s != nil && len(key) == ed25519.PublicKeySize && ed25519.Verify(key, s.message(), s.Signature)
+}
+
 // Newer returns the unit's record, if it is of a later epoch than known and the
 // holder of the key signed it. Only such a record costs a check of the signature.
 func (s *Signed) Newer(key ed25519.PublicKey, id cluster.UnitID, known cluster.Epoch) (cluster.Unit, bool) {
-	if s == nil || len(key) != ed25519.PublicKeySize {
+	if s == nil {
 		return cluster.Unit{}, false
 	}
 	i := slices.IndexFunc(s.Units, func(u cluster.Unit) bool { return u.ID == id && u.Epoch > known })
-	if i < 0 || !ed25519.Verify(key, s.message(), s.Signature) {
+	if i < 0 || !s.By(key) {
 		return cluster.Unit{}, false
 	}
 	return s.Units[i], true

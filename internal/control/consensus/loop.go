@@ -13,13 +13,15 @@ import (
 // Time is counted in ticks, and a ticker drops the ticks that a starved or
 // paused process misses, so such a process blames nobody for the silence.
 const (
-	tick           = 50 * time.Millisecond
+	tick           = 25 * time.Millisecond
 	heartbeatTicks = 2
-	// A follower campaigns after one to two times this much silence.
-	electionTicks = 12
+	// Raft campaigns after one to two times this much silence. See also election.go.
+	electionTicks = 24
 	// stallTicks is how long a disk may make no progress before its manager
 	// stops leading and campaigning.
-	stallTicks = 20
+	stallTicks = 40
+	// recoverTicks is how often a manager that does not vote yet asks the others.
+	recoverTicks = 4
 	// maxStoreJobs is the backlog at which a follower stops taking entries.
 	maxStoreJobs = 256
 )
@@ -46,6 +48,7 @@ func positionOf(e interface {
 type timers struct {
 	all     int
 	quiet   int // since the leader was last heard
+	turn    int // the value of quiet at which to campaign early, or zero
 	stalled int // with work for the disk and none finished
 }
 
@@ -87,18 +90,18 @@ func (n *Node) tick() {
 	stalled := n.timers.stalled > stallTicks
 	switch {
 	case n.leadership != nil:
+		n.timers.quiet, n.timers.turn = 0, 0
 		n.raft.Tick()
 		if stalled {
 			n.yield()
 		}
 	case n.recovery.done && !stalled:
 		n.raft.Tick()
-	case n.timers.quiet > electionTicks:
-		// Without ticks Raft never campaigns. But it would also never forget a
-		// dead leader, and so refuse to vote for another.
-		_ = n.raft.ForgetLeader()
+		n.replaceSilentLeader(true)
+	default: // without ticks Raft never campaigns
+		n.replaceSilentLeader(false)
 	}
-	if n.timers.all%heartbeatTicks == 0 {
+	if n.timers.all%recoverTicks == 0 {
 		n.recover()
 	}
 }

@@ -135,8 +135,10 @@ func (n *Node) step(p *peer, e envelope, m *pb.Message) {
 		return
 	}
 	switch m.GetType() {
+	case pb.MsgVote: // another's election is under way, and may wait for slow disks
+		n.timers.turn = 0
 	case pb.MsgApp, pb.MsgSnap, pb.MsgHeartbeat:
-		n.logID, n.timers.quiet = e.Log, 0
+		n.logID, n.timers.quiet, n.timers.turn = e.Log, 0, 0
 		if m.GetType() != pb.MsgHeartbeat && n.storing.backlog() >= maxStoreJobs {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
@@ -15,7 +16,7 @@ type acknowledgements struct {
 	mu     sync.Mutex
 	epochs map[cluster.NodeID]cluster.Epoch
 	// One broadcast for each gateway, so that hundreds of waiters do not all wake for every one.
-	rose map[cluster.NodeID]*broadcast
+	rose map[cluster.NodeID]*wait.Broadcast
 }
 
 func (a *acknowledgements) record(id cluster.NodeID, e cluster.Epoch) {
@@ -27,7 +28,7 @@ func (a *acknowledgements) record(id cluster.NodeID, e cluster.Epoch) {
 	if e > a.epochs[id] {
 		a.epochs[id] = e
 		if s := a.rose[id]; s != nil {
-			s.fire()
+			s.Fire()
 		}
 	}
 }
@@ -40,12 +41,12 @@ func (a *acknowledgements) lacks(id cluster.NodeID, e cluster.Epoch) <-chan stru
 		return nil
 	}
 	if a.rose == nil {
-		a.rose = map[cluster.NodeID]*broadcast{}
+		a.rose = map[cluster.NodeID]*wait.Broadcast{}
 	}
 	if a.rose[id] == nil {
-		a.rose[id] = &broadcast{}
+		a.rose[id] = &wait.Broadcast{}
 	}
-	return a.rose[id].next()
+	return a.rose[id].Next()
 }
 
 // AwaitGateways returns once every gateway has applied the epoch, is down, or

@@ -108,7 +108,7 @@ func (l *leader) inventory(ctx context.Context, from cluster.Identity, part wire
 		return false, wire.Invalid
 	}
 	q.Join.Written = nil // Holdings says the same
-	for next := l.announced.next(); l.restoring(); next = l.announced.next() {
+	for next := l.announced.Next(); l.restoring(); next = l.announced.Next() {
 		l.mu.Lock()
 		l.inventories[from.Name] = placement.Inventory{From: from, Inventory: q}
 		l.mu.Unlock()

@@ -17,7 +17,7 @@ import (
 // doubles up to a limit. Writes wait on an urgent call.
 const (
 	firstRetry   = 60 * time.Millisecond
-	urgentRetry  = 120 * time.Millisecond
+	urgentRetry  = firstRetry
 	patientRetry = 750 * time.Millisecond
 )
 

@@ -43,6 +43,11 @@ type Peer interface {
 	// BulkSilent is the same for the connection that fills learners.
 	Silent() time.Duration
 	BulkSilent() time.Duration
+	// Suspect reports whether it has owed an answer for long enough to ask that it be dropped, and for longer than
+	// recent delays explain. Every unit that is shared with it is stepped when that begins, and when it answers.
+	Suspect() bool
+	// Back reports whether it has answered since it was last suspect.
+	Back() bool
 	// Trickling reports whether its answers may merely be in the network's queue.
 	Trickling() bool
 	// Progress returns two counts that change while its disk works: acks as it stores

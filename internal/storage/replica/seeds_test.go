@@ -102,14 +102,25 @@ func newRun(t *testing.T, copies int, seed uint64) *run {
 func (r *run) play() {
 	faultEvery := 20 << r.rand.IntN(4)
 	for range *steps {
-		if r.rand.IntN(faultEvery) == 0 {
+		switch {
+		case r.rand.IntN(faultEvery) == 0:
 			r.fault()
-		} else {
+		case r.rand.IntN(20) == 0 && r.rejoining():
+			r.cut(r.log.record.Primary, theLog)
+			r.cut(r.log.record.Primary, r.log.record.Stale[0])
+		default:
 			r.step()
 		}
 		r.checkCopies()
 	}
 	r.recover()
+}
+
+// rejoining reports whether the primary may be asking the log to count a stale copy.
+// That moment is short, so other faults seldom make the learner fail within it.
+func (r *run) rejoining() bool {
+	rec := r.log.record
+	return len(rec.Stale) > 0 && slices.ContainsFunc(r.messages, func(m *message) bool { return m.from == rec.Primary && m.to == theLog })
 }
 
 func (r *run) anyServer() *server { return r.servers[1+r.rand.IntN(servers)] }

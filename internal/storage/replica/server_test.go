@@ -69,6 +69,8 @@ type process struct {
 	fence     cluster.Fence
 	wantsTick bool
 	space     [servers + 1]spaceNews
+	suspected [servers + 1]bool
+	probedAt  [servers + 1]time.Time
 }
 
 type spaceNews struct {
@@ -99,6 +101,18 @@ func (p peer) Silent() time.Duration {
 	return 0
 }
 
+// Suspect needs work, as a link does: a call that is unanswered, or a probe.
+func (p peer) Suspect() bool {
+	w := p.to.w
+	asked := slices.ContainsFunc(w.calls, func(c *call) bool { return c.from == p.from.id && c.to == p.to.id && !c.over })
+	suspect := (asked || w.now.Sub(p.from.probedAt[p.to.id]) < 2*time.Second) && p.Silent() >= w.settings.SuspectAfter
+	if suspect {
+		p.from.probedAt[p.to.id], p.from.suspected[p.to.id] = w.now, true
+	}
+	return suspect
+}
+
+func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && p.Silent() == 0 }
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }
 func (p peer) Trickling() bool            { return false }
 func (p peer) Progress() (uint64, uint32) { return uint64(p.to.synced), 0 }
@@ -201,6 +215,8 @@ func (p *process) send(out replica.Send) {
 func (p *process) perform(r *replica.Replica, out replica.Output) {
 	w := p.w
 	switch out := out.(type) {
+	case replica.Probe:
+		p.probedAt[out.To] = w.now
 	case replica.Answer:
 		q := out.Call.(*request)
 		if q.answers++; q.answers > 1 {

@@ -79,7 +79,7 @@ func (u *unit) releaseSources(m *readRepair, digest uint64) {
 				continue
 			}
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, askFor)
+		ctx, cancel := context.WithTimeout(s.ctx, wire.ChangeWait)
 		changed, _ := s.member.Change(ctx, wire.Change{Kind: wire.ReleaseSource, Partner: id, Claims: []wire.Claim{{Unit: u.id, Epoch: m.donors.Epoch}}})
 		cancel()
 		s.adoptAnswer(changed) // if there is none, the next pass asks again

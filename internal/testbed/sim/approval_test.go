@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"causeway/internal/testbed/chaos"
 )
@@ -13,7 +12,6 @@ import (
 // request. That takes an operator. At no moment does it lose anything.
 func TestApprovalThatOutlivesItsServer(t *testing.T) {
 	t.Parallel()
-	const ms = time.Millisecond
 	delay, step := 512*ms, 256*ms
 	for try, late := 0, false; !late && !t.Failed(); try, step = try+1, max(step/2, 2*ms) {
 		if try == 60 {
@@ -21,6 +19,9 @@ func TestApprovalThatOutlivesItsServer(t *testing.T) {
 		}
 		simulate(t, 1, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 2}, func(t *testing.T, c *Cluster) {
 			fleet := c.Fleet()
+			for _, m := range fleet.Managers { // the leader drops a request whose asker has gone, so it must be on its way into the log
+				c.Disk(m).SetLatency(100 * ms)
+			}
 			result := runSchedule(t, c, chaos.Config{Seed: 1, Schedule: chaos.Schedule{
 				{At: 500 * ms, For: 500*ms + delay, Kind: chaos.OldDisk, Nodes: []string{"s1"}},
 				{At: 1000 * ms, For: 2000 * ms, Kind: chaos.Cut, Nodes: []string{"s2"}, Others: slices.Concat(fleet.Managers, fleet.Servers, fleet.Gateways)},

@@ -1,0 +1,63 @@
+package manager
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+const (
+	serverWitnesses  = 3
+	gatewayWitnesses = 3
+)
+
+type witness struct {
+	id   cluster.NodeID
+	name string
+}
+
+// chooseWitnesses picks a few gateways, and a few servers from racks other
+// than the suspect's. It favours nodes that have reported lately, and the suspect's
+// partners, who need no handshake with it. It spreads over the racks, the asker's last.
+func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
+	l.stateMu.RLock()
+	defer l.stateMu.RUnlock()
+	l.evidenceMu.Lock()
+	defer l.evidenceMu.Unlock()
+	type candidate struct {
+		*placement.Node
+		rank int
+	}
+	nodes := slices.Clone(l.state.Nodes())
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	suspectRack, partners := l.state.Node(suspect).Rack, l.state.Partners(suspect)
+	taken := map[string]int{l.state.Node(asker).Rack: 1}
+	var candidates []candidate
+	for _, n := range nodes {
+		if n.Removed || n.Down || n.ID == asker || n.Role == cluster.Server && n.Rack == suspectRack {
+			continue
+		}
+		rank := len(nodes)
+		if _, partner := slices.BinarySearch(partners, n.ID); partner || n.Role == cluster.Gateway {
+			rank = taken[n.Rack]
+			taken[n.Rack]++
+		}
+		if !l.matrix.Fresh(n.ID) || n.Fenced != 0 {
+			rank += 2 * len(nodes)
+		}
+		candidates = append(candidates, candidate{n, rank})
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	room := map[cluster.Role]int{cluster.Server: serverWitnesses, cluster.Gateway: gatewayWitnesses}
+	var chosen []witness
+	for _, c := range candidates {
+		if room[c.Role] > 0 {
+			room[c.Role]--
+			chosen = append(chosen, witness{c.ID, c.Name})
+		}
+	}
+	return chosen
+}

@@ -1,0 +1,92 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// A server whose port is full looks dead to a fresh probe, and to a fresh connection. But it is full because the server
+// is answering somebody, who is seldom among six witnesses. So before a conviction every node is asked what it has heard.
+// They only look that up, and one question covers all the suspects of the moment.
+
+// recall asks whether anybody has had an answer from a suspect since a time on the manager's clock.
+type recall struct {
+	suspect cluster.NodeID
+	since   time.Duration
+}
+
+// recallLimit bounds the wait for most nodes' answers.
+const recallLimit = wire.WitnessWait
+
+// askEverybody answers the recalls that wait.
+func (l *leader) askEverybody() {
+	waiting := l.recalls.take()
+	if len(waiting) == 0 {
+		return
+	}
+	var q wire.Recall
+	for _, t := range waiting {
+		q.Nodes = append(q.Nodes, t.request.suspect)
+	}
+	began := l.now()
+	ago := l.gatherRecalls(q)
+	for i, t := range waiting {
+		t.answer <- ago[i] < began-t.request.since
+	}
+}
+
+// gatherRecalls returns how long ago each of the nodes last answered anybody. The dead do not
+// reply, so once most have replied the rest get as long again.
+func (l *leader) gatherRecalls(q wire.Recall) []time.Duration {
+	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
+	defer cancel()
+	began, names, header := l.now(), l.bystanders(q.Nodes), wire.Marshal(q)
+	replies := make(chan wire.Recalled, len(names))
+	for _, name := range names {
+		peer := l.cfg.Link.Peer(name, link.Main)
+		defer peer.Cancel(peer.Call(wire.KindRecall, header, buf.Buf{}, func(_ wire.Code, header []byte, _ buf.Buf) {
+			var a wire.Recalled
+			_ = wire.Unmarshal(header, &a) // a node that cannot say has heard nothing
+			replies <- a
+		}))
+	}
+	ago := slices.Repeat([]time.Duration{time.Hour}, len(q.Nodes))
+	for replied := range names {
+		if replied == len(names)/2+1 {
+			defer time.AfterFunc(max(l.now()-began, wire.WitnessProbe/4), cancel).Stop()
+		}
+		select {
+		case a := <-replies:
+			for i, d := range a.Ago[:min(len(a.Ago), len(ago))] {
+				ago[i] = min(ago[i], d)
+			}
+		case <-ctx.Done():
+			return ago
+		}
+	}
+	return ago
+}
+
+// bystanders returns the nodes whose word may count for some suspects. A rack's
+// servers can be cut off together and still answer each other.
+func (l *leader) bystanders(suspects []cluster.NodeID) (names []string) {
+	l.View(func(s *placement.State) {
+		racks := map[string]bool{}
+		for _, id := range suspects {
+			racks[s.Node(id).Rack] = true
+		}
+		for _, n := range s.Nodes() {
+			if !n.Removed && !n.Down && (n.Role == cluster.Gateway || !racks[n.Rack]) {
+				names = append(names, n.Name)
+			}
+		}
+	})
+	return names
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/simnet"
+)
+
+const ms = time.Millisecond
+
+// busyVolume has units enough for every server to lead some.
+var busyVolume = admin.NewVolume{Size: 48 << 20, UnitSize: 2 << 20, Shared: true}
+
+// underLoad runs a script while every unit is written and read through every gateway. It returns the longest request.
+func (s *story) underLoad(script func()) (longest time.Duration) {
+	ctx, stop := context.WithCancel(s.Context())
+	var clients sync.WaitGroup
+	var mu sync.Mutex
+	for g, gateway := range s.named("g") {
+		c := s.connect("w"+gateway, gateway)
+		s.write(c, 1) // a first write waits for the managers
+		for unit := range busyVolume.Size / busyVolume.UnitSize {
+			offset := unit*busyVolume.UnitSize + int64(g+1)*4096
+			clients.Go(func() {
+				got := make([]byte, 4096)
+				for n := byte(1); wait.Sleep(ctx, rand.N(200*ms)); n++ {
+					began := time.Now()
+					err := c.Write(blockOf(n), offset)
+					wrote := time.Now()
+					if err == nil {
+						err = c.Read(got, offset)
+					}
+					if err != nil || got[0] != n {
+						s.Errorf("wrote %d and read %d, with error %v", n, got[0], err)
+					}
+					mu.Lock()
+					longest = max(longest, wrote.Sub(began), time.Since(wrote))
+					mu.Unlock()
+				}
+			})
+		}
+	}
+	time.Sleep(time.Second)
+	script()
+	stop()
+	clients.Wait()
+	return longest
+}
+
+// deafen has a node hear nothing, while what it sends still arrives.
+func (s *story) deafen(name string) {
+	for _, other := range s.names {
+		s.Net.Cut(other, name)
+	}
+}
+
+func (s *story) pauseFor(name string, d time.Duration) {
+	s.must(s.Pause(name, true))
+	time.Sleep(d)
+	s.must(s.Pause(name, false))
+}
+
+func TestStallOfADeath(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		limit time.Duration
+		fault func(s *story)
+	}{
+		{"killed", 120 * ms, func(s *story) { s.must(s.kill("s1")) }},
+		{"without power", 120 * ms, func(s *story) { s.must(s.Stop("s1", true)) }},
+		{"isolated", 120 * ms, func(s *story) { s.isolate(true, "s1") }},
+		{"deaf", 120 * ms, func(s *story) { s.deafen("s1") }},
+		{"paused", 250 * ms, func(s *story) { s.must(s.Pause("s1", true)) }},
+		{"a rack", 120 * ms, func(s *story) { s.isolate(true, "s1", "s4") }},
+		{"after another's pause", 250 * ms, func(s *story) {
+			s.pauseFor("s2", 650*ms)
+			time.Sleep(600 * ms)
+			s.isolate(true, "s1", "s4")
+		}},
+		{"with the leader", 500 * ms, func(s *story) { s.isolate(true, "s1", s.status().Leader) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			tell(t, busyVolume, func(s *story) {
+				stall := s.underLoad(func() {
+					c.fault(s)
+					time.Sleep(3 * time.Second)
+				})
+				if s.Log("the longest request took", stall); stall > c.limit {
+					s.Errorf("that is over %v", c.limit)
+				}
+			})
+		})
+	}
+}
+
+// A partner that answers again is filled at once, although its verdict stands for a window.
+func TestShortAbsenceEndsSoonOnTwoCopies(t *testing.T) {
+	tell(t, busyVolume, func(s *story) {
+		s.underLoad(func() {
+			s.pauseFor("s1", 500*ms)
+			if s.status().Units.Degraded == 0 {
+				s.Error("no unit went on without the paused server")
+			}
+			time.Sleep(400 * ms)
+			if left := s.status().Units.Degraded; left > 0 {
+				s.Errorf("%d units are still on one copy", left)
+			}
+			time.Sleep(3 * time.Second)
+		})
+		s.whole()
+	})
+}
+
+func TestNoiseIsNoDeath(t *testing.T) {
+	for name, noise := range map[string]func(s *story, server string){
+		"processes stop for up to 140 ms": func(s *story, server string) { s.pauseFor(server, rand.N(140*ms)) },
+		"machines drop out for up to 40 ms": func(s *story, server string) {
+			s.isolate(true, server)
+			time.Sleep(rand.N(40 * ms))
+			s.isolate(false, server)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, busyVolume, func(s *story) {
+				s.Net.SetConditions(simnet.Conditions{Latency: ms / 2, Jitter: 2 * ms, Retransmit: ms, Buffer: 2 << 20})
+				s.underLoad(func() {
+					for range 40 {
+						noise(s, fmt.Sprint("s", 1+rand.N(6)))
+						time.Sleep(300 * ms)
+					}
+				})
+				if down, degraded := s.decided("mark-down"), s.decided("degrade"); down+degraded > 0 {
+					s.Errorf("%d servers were marked down, with %d approvals", down, degraded)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,54 @@
+# How soon a silent server is given up
+
+**The problem.** When a server dies, every request to its units waits until the other copies may go on alone. That was the
+longest stall that a workstation saw: 350 to 500 ms in the lab, about 1 s for a deaf server, 1.5 s for one that died just after
+congestion, and 1.2 s with the leader. On 59 separate machines an isolated rack of five cost 1.2, 4.2 and 9.9 s. In the worst of
+those runs the leader approved units one at a time, and its followers lost it.
+
+Asking sooner is easy. The price is a false approval, which puts a healthy server's units on one disk until they have rejoined. We rank
+that above any stall. [The earlier choice](approval-speed.md) of one fixed wait is what this replaces.
+
+## Where the time went
+
+Traces of a 12-node lab, in ms after the fault:
+
+| step | b0dc396, a rack paused | first prototype, a server isolated |
+| --- | --- | --- |
+| First hint from a gateway | 61 | 23 |
+| First survivor asks | 226 | 48 |
+| Last survivor asks | 295 | 67 |
+| Witnesses done | 353 | 76 |
+| Committed | 354 | 78 |
+| Gateways know | 359 | 83 |
+| Worst request | 513 | 82 |
+
+The log and the deltas cost under 10 ms. The rest was timers in series, each unit's own 20 ms tick among them, and then a drain of up to 160 ms.
+The drain was long partly because every link raced TLS handshakes through relays to the dead server: the lab went from one busy core to four.
+
+## Two prototypes
+
+**The first waited 30 ms, and its witnesses 20.** Over six kinds of death its median was 130 ms against 400, and 98 with the relay races turned off. A deaf
+server cost 127 to 141 ms. In three minutes of full load, starvation and throttling at 12 nodes it blamed nobody, and we took that for evidence. It was not:
+
+| | b0dc396 | first prototype |
+| --- | --- | --- |
+| Healthy servers marked down on 59 machines, in heavy large I/O | 0 | 3, 12, 4 |
+| The same at 400 × 120 on one machine | | 238, 82 |
+
+Of 144 false verdicts in one fill, 89 rested on one witness and 39 on two. Of 2,136 answers of "not reached", 1,219 came from a witness that first needed a handshake with
+the suspect, and 902 from one whose ping the suspect's kernel had already acknowledged. So nearly all were about a machine that was plainly alive.
+
+**The second asked the suspect's kernel, and needed a majority.** A bare TCP connection that is accepted shows a machine that lives, and its process then got 200 ms more.
+That gave no false verdict in five runs at 400 × 120, and three in one. A paused rack took 608 ms, and a killed one 476, since a killed process keeps its sockets for a while.
+
+What else they taught:
+
+- **A refusal must be final.** The asker used to repeat a refused request for 500 ms. With short probes each repeat was a new trial, and one suspicion had five.
+- **Witnesses must not start afresh.** When each round drew new ones, each began its wait again, and a paused rack stalled for 3.5 s.
+- **One pause is not lateness.** A server that had been paused for 650 ms excused others' silence for 375 ms afterwards, so a death just then cost 420.
+- **A refused connection comes too late to be the proof of a kill.** The kernel tears down a process's asynchronous I/O before it closes its sockets, which took 63 to 105 ms. A power loss refuses nothing.
+- **Reads without an approval would not shorten the longest stall,** since writes wait as long. Not built.
+- **Telling everybody delayed the few who mattered.** At 400 × 120 a lost rack made gateways decode 913 deltas with 170,000 records in 0.65 s, though no request waited for any of them.
+  Faster watches made that worse. Fewer probes, cores for the managers and a fleet of half the size each left the stall at 600 to 800 ms. Holding the deltas back gave 101 to 187 in a rested lab.
+- **A starved leader kept itself busy.** Askers gave up after 500 ms and asked again while it still worked on their old requests, which once took 4 s.
+- **A quick approval needs a quick rejoin.** Each approval used to cost 2.1 s on one copy, however short the pause, because the resync waited for the verdict to lift.
