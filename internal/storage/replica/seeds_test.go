@@ -83,6 +83,8 @@ type run struct {
 	issued, least [blocks]value
 	reads         int
 
+	delayed []*message // until the next heal
+
 	saved [servers + 1]*content
 	// old is a server whose disk has been put back, until the log has dropped its copy.
 	old cluster.NodeID
@@ -105,9 +107,7 @@ func (r *run) play() {
 		switch {
 		case r.rand.IntN(faultEvery) == 0:
 			r.fault()
-		case r.rand.IntN(20) == 0 && r.rejoining():
-			r.cut(r.log.record.Primary, theLog)
-			r.cut(r.log.record.Primary, r.log.record.Stale[0])
+		case r.rand.IntN(20) == 0 && r.interruptRejoin():
 		default:
 			r.step()
 		}
@@ -116,11 +116,18 @@ func (r *run) play() {
 	r.recover()
 }
 
-// rejoining reports whether the primary may be asking the log to count a stale copy.
-// That moment is short, so other faults seldom make the learner fail within it.
-func (r *run) rejoining() bool {
+// interruptRejoin delays the primary's request to the log, if a copy is stale, and cuts that copy off.
+// The moment in which a sealed learner can fail is so short that other faults seldom hit it.
+func (r *run) interruptRejoin() bool {
 	rec := r.log.record
-	return len(rec.Stale) > 0 && slices.ContainsFunc(r.messages, func(m *message) bool { return m.from == rec.Primary && m.to == theLog })
+	i := slices.IndexFunc(r.messages, func(m *message) bool { return m.from == rec.Primary && m.to == theLog })
+	if i < 0 || len(rec.Stale) == 0 {
+		return false
+	}
+	r.delayed = append(r.delayed, r.messages[i])
+	r.messages = slices.Delete(r.messages, i, i+1)
+	r.cut(rec.Primary, rec.Stale[0])
+	return true
 }
 
 func (r *run) anyServer() *server { return r.servers[1+r.rand.IntN(servers)] }
@@ -196,6 +203,7 @@ func (r *run) fault() {
 
 func (r *run) heal() {
 	clear(r.cuts)
+	r.messages, r.delayed = append(r.messages, r.delayed...), nil
 	for _, s := range r.servers[1:] {
 		if s.hung = false; s.process == nil && r.rand.IntN(2) == 0 {
 			s.start()
