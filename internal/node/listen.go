@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"causeway/internal/base/connlimit"
+	"causeway/internal/base/rawio"
 	"causeway/internal/cluster/config"
 )
 
@@ -26,17 +27,6 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 	return l, nil
 }
 
-// useReno sets the congestion control that a listener's connections are born with. Where the system's default is BBR,
-// its pacing timers cost a tenth of a large read's CPU. Reno is the one that every kernel lets every process choose.
-func useReno(l net.Listener) {
-	if tcp, ok := l.(*net.TCPListener); ok {
-		raw, _ := tcp.SyscallConn() // fails only for a nil listener
-		_ = raw.Control(func(fd uintptr) {
-			_ = syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, "reno")
-		})
-	}
-}
-
 func (p *process) closeListeners() {
 	for _, l := range p.listeners {
 		_ = l.Close() // its server may have closed it already
@@ -45,7 +35,10 @@ func (p *process) closeListeners() {
 
 func listenTCP(address string) (net.Listener, error) {
 	l, err := openListener(address)
-	useReno(l)
+	if tcp, ok := l.(*net.TCPListener); ok {
+		raw, _ := tcp.SyscallConn() // fails only for a nil listener
+		rawio.UseReno(raw)
+	}
 	return l, err
 }
 

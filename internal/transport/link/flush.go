@@ -117,10 +117,13 @@ func (c *conn) take() (b *batch, queued int) {
 	c.state.Store(flushRunning)
 	c.mu.Lock()
 	b, c.pending = c.pending, nil
-	c.mu.Unlock()
 	if b == nil {
 		b = batches.Get().(*batch)
 	}
+	if c.fillLarge(b) {
+		c.state.Store(flushAgain)
+	}
+	c.mu.Unlock()
 	queued = b.size
 	if !c.accepted && c.peer.fill(c, b) {
 		c.state.Store(flushAgain)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"causeway/internal/base/rawio"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 )
@@ -33,6 +34,7 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		if ctx.Value(hastyKey{}) != nil {
 			hasten(c)
 		}
+		rawio.UseReno(c)
 		// Left to bind, the port must be unique to the address; connect can reuse one, and finds it faster.
 		var set error
 		err := c.Control(func(fd uintptr) {

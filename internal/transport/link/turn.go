@@ -60,6 +60,7 @@ func (c *conn) readTurn(f prefix) error {
 	c.mu.Lock()
 	c.turns.heard = f.id
 	if c.accepted {
+		c.dropLarge()
 		c.queue(frameTurn, f.tag, f.id, nil, buf.Buf{})
 	}
 	c.mu.Unlock()
