@@ -11,6 +11,10 @@ three times in four. Its judge uses only what clients see: who had a write
 acknowledged, and who has begun to disconnect. On the release before owners, seed 1
 broke both checks, the rivals' within its first second.
 
+A contender keeps its cache when it loses a connection, as a guest does, so the judge also
+refuses its write if another has written since it mounted. When that leaves it read-only, it
+unmounts and has itself readmitted. Without that step all three were soon outdated, and the volume stood still.
+
 **A second connection of the owner is tried only in calm.** During a fault it may
 rightly replace a connection that shows no life, and no client can tell whether
 that was so. For the same reason the read-back comes from another identity.

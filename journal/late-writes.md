@@ -44,7 +44,7 @@ NBD has no ping from the server.
 | Keepalives alone | A closed socket acknowledges them while its last write and its close await retransmission. Linux also sends none until a socket has been idle for 1 s. |
 | The first bytes of the next reply alone | Certain, since a closed socket answers data with a reset. But only six are known in advance, and an idle owner can be asked any number of times. |
 | Urgent data, or a socket filter on sequence numbers | Not tried. A proxy can turn an urgent byte into a corrupt stream, and the filter needs the connection's first sequence number. |
-| **Five reply bytes, then keepalives, with the sixth byte kept back** | Chosen. A connection that passed on a keepalive must answer the sixth byte before its next request starts. |
+| **Five reply bytes, then keepalives, with the sixth byte kept back** | Chosen. A connection that passed on a keepalive must answer the sixth byte before its next write starts. |
 
 On loopback, with an idle libnbd owner, the first five rivals got their read-only export in under 25 ms and the next three in 1.01 to 1.05 s.
 A rival of another identity cannot be given the volume whatever the answer, so it uses keepalives only: a reset would destroy a
@@ -54,7 +54,23 @@ A live client with a full receive window was at first fenced as silent: no byte 
 grow to two minutes. It now counts as alive on a shared volume, if it has no write open. As an owner it leaves its rival in doubt.
 
 The old test of a client that turns to a connection which is already open failed on shared volumes when the check was made only in the handshake.
-It is now repeated at the first write. A client that has written on both connections is no longer protected there. The first design did protect it, on one gateway.
+It was then repeated at the first write. A client that has written on both connections is no longer protected there. The first design did protect it, on one gateway.
+
+## Several connections to a shared volume
+
+Asking every earlier connection for proof, twice, used the bytes up. From one host, each handshake after the sixth took a second for a keepalive. A connection
+with a request waiting for a dead unit got no reply that would give it new bytes, so it could neither prove itself nor be fenced, and 14 first writes to a healthy
+unit waited 12 s behind it. Handshakes that their client had abandoned went on fencing one another.
+
+| option | why not |
+| --- | --- |
+| Fence whoever cannot prove itself | Its writes in flight fail, though it is alive. |
+| Take a keepalive for proof | A closed socket answers it, and its write could land on a later one. |
+| **Ask only at the first write, and for proof only where both write to the same unit** | Chosen. |
+
+Only a connection's writes can harm, and its gateway knows them. So that gateway makes the connection's next write wait for the sixth byte, and answers with the units
+where it has writes open or failed. That needs no word from the client. Sixteen handshakes now take 0.1 s together, and those 14 writes under 50 ms.
+What is left: two connections that write to one unit which is out of reach can wait for each other, and neither could be served anyway.
 
 ## `attach`
 

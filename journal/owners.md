@@ -20,13 +20,12 @@ out of reach went on taking the old writer's writes. Shared units forgot writers
 | Own at connection | `nbdinfo` or a backup would take the volume, or be refused it. |
 | **Own at the first write, in the log, and keep it until an orderly disconnect** | Chosen. A first write waits for one log entry. Later writes need no manager. |
 
-One number does two jobs. Whenever a listed writer ends, the fence rises above every generation issued so far. That shuts the old
+One number does two jobs. Whenever the owner's connection ends, the fence rises above every generation issued so far. That shuts the old
 writer out, and also every client that connected while it could still write, so "nobody writes on the strength of an old read"
 needs no state of its own.
 
-A client of the owner's identity that returns is listed at once, but becomes the owner only when it writes. Making it the owner
-at once would let a tool that only looks free a mounted volume by disconnecting. Not listing it would let a second program
-on that host write first, while the editor's reconnected mount sat idle.
+A client of the owner's identity that returns becomes the owner only when it writes. Making it the owner at once would let a tool that only
+looks free a mounted volume by disconnecting. [Clients that return](returning-clients.md) has the rest.
 
 ## How a fence reaches the units
 

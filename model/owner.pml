@@ -1,6 +1,6 @@
 /*
  * One volume's owner and fence: the log, connections of two identities, and one
- * unit on two servers. It follows placement/owner.go, replica/fence.go and
+ * unit on two servers. It follows placement/{owner,roster}.go, replica/fence.go and
  * writers.Table. Define SHARED for a shared volume.
  *
  * Every step may be delayed for ever. A connection's claim, reads and writes
@@ -13,7 +13,10 @@
  *
  * Checked:
  * - Nobody becomes the owner if another has owned the volume, or an operator has
- *   released it, since it connected. That holds across restarts of an attach.
+ *   released it, since it connected. That holds across restarts of an attach,
+ *   and for a connection that carries on after a fence.
+ * - A plain client that reconnects with its cache does not become the owner if
+ *   another identity has been, unless two clients have its identity.
  * - Another identity becomes the owner only after the owning connection's
  *   orderly disconnect, or a release. A barred one never does.
  * - A fenced writer's write never lands once the unit has answered a writer
@@ -23,9 +26,9 @@
  * - The unit refuses no writer that the log has not fenced.
  *
  * Define one of these to take a defence out; each must then find an error:
- * NO_HORIZON, NO_SINCE, FREE_ON_LOSS, FREE_BY_IDENTITY, ALWAYS_DRAINED, NO_BAR,
+ * NO_HORIZON, NO_SINCE, NO_ROSTER, FREE_ON_LOSS, FREE_BY_IDENTITY, ALWAYS_DRAINED, NO_BAR,
  * NO_RELEASE_FENCE, NO_READ_FENCE, NO_COMMIT, and with SHARED, NO_SPARING.
- * SEE_RETURN, SEE_HANDOVER and SEE_RESTART "find" a good outcome, to show that it can happen.
+ * SEE_RETURN, SEE_HANDOVER, SEE_RESTART and SEE_LOOKER "find" a good outcome, to show that it can happen.
  */
 #ifndef CONNS
 #define CONNS 3
@@ -43,6 +46,7 @@
 /* The log. Sets are of connections, or of identities. */
 byte issued, horizon, spared, required;
 byte owner = NONE, listed, barred;
+byte roster, marked;
 bit released;
 
 /* The connections, as their gateways know them. They begin in order. */
@@ -66,6 +70,8 @@ byte shutOut;               /* the same, of all that the unit has answered */
 byte outdated, answered, overwritten;
 byte mounted = NONE;        /* the last owner, until it disconnects in order */
 byte banned;
+byte stale;                 /* another identity has been the owner since its cache began */
+byte seen, twins;           /* identities with a client, and with two */
 
 /* Scratch, which is zero between steps. */
 byte i;
@@ -73,6 +79,7 @@ byte i;
 #define EACH(statement) for (i : 0 .. CONNS - 1) { statement }; i = 0
 #define WHEN(condition, statement) if :: (condition) -> statement :: else fi
 #define OWNED_BY(c) (owner != NONE && token[owner] == token[c])
+#define ADMITS(c) (owner == NONE || identity[owner] == identity[c] && !listed)
 #define REFUSES(h, except, c) (generation[c] <= h && !IN(except, c))
 
 #ifdef NO_SPARING
@@ -99,18 +106,19 @@ inline endWriters(set, mayLand) {
 #ifdef NO_SINCE
 #define SINCE_OUTDATED(c, p) 0
 #else
-#define SINCE_OUTDATED(c, p) (!shared && !OWNED_BY(c) && !IN(listed, p) && (generation[p] <= horizon || owner != NONE))
+#define SINCE_OUTDATED(c, p) (!shared && !OWNED_BY(c) && (generation[p] <= horizon || !ADMITS(c)))
 #endif
 
 /* The next connection registers, and fences some writers of its identity. One that is refused gets a read-only export. */
 inline register(c, dead) {
 	endWriters(dead, 1);
 	if
-	:: owner != NONE && (identity[owner] != identity[c] || listed)
+	:: !ADMITS(c)
 	:: else ->
 		WHEN(shared && horizon == 0, raiseFence(0));
 		issued++; generation[c] = issued; fence[c] = required; fencedBefore[c] = fenced;
-		WHEN(shared || owner != NONE, listed = listed | BIT(c));
+		WHEN(shared || OWNED_BY(c), listed = listed | BIT(c));
+		roster = roster | (!shared) << c;
 		WHEN(shared, assert(!IN(banned, identity[c])); owning = owning | BIT(c));
 		open = open | BIT(c)
 	fi
@@ -118,11 +126,26 @@ inline register(c, dead) {
 
 inline connect(who, dead) {
 	identity[begun] = who; token[begun] = begun;
+	WHEN(!shared, twins = twins | seen & BIT(who); seen = seen | BIT(who));
 	WHEN(!BARRED(begun), register(begun, dead));
 	begun++
 }
 
-/* An attach restarts, and goes on from connection p with its client's cache. */
+#ifdef NO_ROSTER
+#define INTERRUPTED(p) 0
+#else
+#define INTERRUPTED(p) IN(marked, p)
+#endif
+
+/* A plain client gives connection p up, which so shows no life, and makes another. */
+inline reconnect(p) {
+	identity[begun] = identity[p]; token[begun] = begun;
+	stale = stale | IN(stale, p) << begun;
+	WHEN(!BARRED(begun) && !INTERRUPTED(p), register(begun, BIT(p)));
+	begun++
+}
+
+/* An attach restarts, or a connection finds itself fenced. It goes on from connection p with its client's cache. */
 inline resume(p) {
 	identity[begun] = identity[p]; token[begun] = token[p];
 	outdated = outdated | IN(outdated, p) << begun;
@@ -133,15 +156,21 @@ inline resume(p) {
 }
 #define LATEST(p) (p == begun - 1 || (token[begun - 1] != token[p] && (p == begun - 2 || token[begun - 2] != token[p])))
 
+#define NEWEST(p) (p == begun - 1 || (identity[begun - 1] != identity[p] && (p == begun - 2 || identity[begun - 2] != identity[p])))
+
 #ifdef NO_HORIZON
 #define ABOVE_FENCE(c) 1
 #else
 #define ABOVE_FENCE(c) (generation[c] > horizon)
 #endif
-#define MAY_OWN(c) (!BARRED(c) && (IN(listed, c) || (owner == NONE && ABOVE_FENCE(c))))
+#define MAY_OWN(c) (!BARRED(c) && (IN(listed, c) || (ADMITS(c) && ABOVE_FENCE(c))))
 
 inline own(c) {
 	assert(!IN(outdated, c));
+	assert(!IN(stale, c) || IN(twins, identity[c]));
+#ifdef SEE_LOOKER
+	assert(c != 2 || mounted != 0 || identity[1] != identity[0] || !generation[1] || IN(fenced, 1));
+#endif
 	assert(!IN(banned, identity[c]));
 	assert(mounted == NONE || identity[mounted] == identity[c]);
 #ifdef SEE_RETURN
@@ -151,6 +180,11 @@ inline own(c) {
 	assert(mounted == NONE || mounted == c || token[mounted] != token[c]);
 #endif
 	EACH(WHEN(generation[i] && token[i] != token[c], outdated = outdated | BIT(i)));
+	EACH(if
+	:: generation[i] && identity[i] != identity[c] -> stale = stale | BIT(i); marked = marked | roster & BIT(i)
+	:: generation[i] && identity[i] == identity[c] && token[i] != token[c] && !IN(marked, i) -> roster = roster & ~BIT(i)
+	:: else
+	fi);
 	listed = BIT(c); owner = c; owning = owning | BIT(c); mounted = c
 }
 
@@ -254,12 +288,13 @@ inline land(c) {
 		fi } \
 	/* it is lost or disconnects in order, with writes that may still land or with none */ \
 	:: d_step { IN(listed, c) -> leave(c, 0, 0) } \
-	:: d_step { IN(listed, c) -> leave(c, 1, 0) } \
+	:: d_step { IN(listed, c) || owner == c || !shared && generation[c] && !OWNED_BY(c) -> leave(c, 1, 0) } \
 	:: d_step { IN(listed, c) && inFlight != c -> leave(c, 0, 1) } \
 	:: d_step { IN(listed, c) && inFlight != c -> leave(c, 1, 1) } \
 	/* its identity comes back, and takes it for dead */ \
 	:: d_step { begun < CONNS && IN(listed, c) -> connect(identity[c], BIT(c)) } \
-	:: d_step { begun < CONNS && !shared && generation[c] && LATEST(c) -> resume(c) }
+	:: d_step { begun < CONNS && !shared && generation[c] && LATEST(c) -> resume(c) } \
+	:: d_step { begun < CONNS && !shared && generation[c] && NEWEST(c) -> reconnect(c) }
 
 init {
 end:	do

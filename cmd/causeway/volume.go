@@ -15,7 +15,7 @@ import (
 func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("volume", "Create, list, resize and delete volumes, and say who may use them",
-			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(),
+			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeSet(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(),
 			a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash())
 	})
 }
@@ -67,13 +67,13 @@ func (a *app) volumeList() *cobra.Command {
 }
 
 func (a *app) printVolumes(volumes ...admin.Volume) {
-	a.table("NAME\tSIZE\tUNITS\tUNIT SIZE\tSHARED\tON ONE COPY\tUNAVAILABLE\tACCESS", func(row func(...any)) {
+	a.table("NAME\tSIZE\tUNITS\tUNIT SIZE\tSHARED\tON ONE COPY\tUNAVAILABLE\tOWNER\tACCESS", func(row func(...any)) {
 		for _, v := range volumes {
 			var unavailable any = v.Units.Unavailable
 			if known := v.Units.Unavailable - v.Units.Unknown; v.Units.Unknown > 0 && known == 0 {
 				unavailable = "unknown"
 			}
-			row(v.Name, formatSize(v.Size), v.Units.Total, formatSize(v.UnitSize), v.Shared, v.Units.Degraded, unavailable, describeAccess(v))
+			row(v.Name, formatSize(v.Size), v.Units.Total, formatSize(v.UnitSize), v.Shared, v.Units.Degraded, unavailable, describeOwner(v), describeAccess(v))
 		}
 	})
 }

@@ -2,56 +2,137 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
 func (a *app) volumeRelease() *cobra.Command {
-	var yes, noBar, force bool
-	cmd := a.operate("release NAME", "Take a volume from its owner, and bar that identity from writing to it", cobra.ExactArgs(1),
+	var yes bool
+	var owner string
+	var how admin.Releasing
+	cmd := a.operate("release {NAME | --owner IDENTITY}", "Take a volume from its owner, and bar that identity from writing to it", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
+			if (owner == "") == (len(args) == 0) {
+				return errors.New("name either one volume, or with --owner one identity")
+			}
+			if owner != "" {
+				return a.releaseOwned(ctx, c, owner, how, yes)
+			}
 			v, err := c.Volume(ctx, args[0])
 			if err != nil {
 				return err
 			}
-			from := some(writersOf(v))
-			if noBar {
-				from = some(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)))
-			}
+			from := releasedFrom(v, how)
 			if from == "" { // an earlier release may not have reached every server
-				if err := a.checkFence(ctx, c, v.Name, force); err != nil {
+				if err := a.checkFence(ctx, c, v.Name, how.Force); err != nil {
 					return err
 				}
 				return a.emit(v, func() { a.printf("Nobody owns %s, so there was nothing to release.\n", v.Name) })
 			}
-			loss := fmt.Sprintf("this takes volume %s from %s: if it is still mounted there, what has not been written yet is lost", v.Name, from)
-			var details []string
-			if noBar {
-				details = append(details, "With --no-bar, a mount that reconnects may write from its outdated cache and destroy the file system.")
-			}
-			if err := a.confirm(ctx, yes, loss, details...); err != nil {
+			if err := a.confirmRelease(ctx, yes, how, "volume "+v.Name, from); err != nil {
 				return err
 			}
-			if v, err = c.ReleaseVolume(ctx, v, admin.Releasing{NoBar: noBar, Force: force}); err != nil {
+			if v, err = a.release(ctx, c, v, how); err != nil {
 				return err
 			}
-			if force {
-				if err := a.checkFence(ctx, c, v.Name, force); err != nil {
-					return err
-				}
+			return a.emit(v, func() { a.printReleased(v, from) })
+		})
+	cmd.Flags().StringVar(&owner, "owner", "", "release every volume that this `identity` owns; a certificate's name covers its tags")
+	cmd.Flags().BoolVar(&how.NoBar, "no-bar", false, "let the old owner write again, and any client that lost a connection; only if they are known to have unmounted the volume")
+	cmd.Flags().BoolVar(&how.Force, "force", false, "go ahead though some servers are out of reach, and may go on taking the old owner's writes")
+	return yesFlag(cmd, &yes)
+}
+
+// releaseOwned releases one volume after another, and goes on past those that fail.
+func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, how admin.Releasing, yes bool) error {
+	volumes, err := c.Volumes(ctx)
+	if err != nil {
+		return err
+	}
+	volumes = slices.DeleteFunc(volumes, func(v admin.Volume) bool {
+		return v.Owner == nil || v.Owner.Identity != owner && cluster.Principal(v.Owner.Identity) != owner
+	})
+	if len(volumes) == 0 {
+		return a.emit(volumes, func() { a.printf("%s owns no volume, so there was nothing to release.\n", owner) })
+	}
+	var names, from []string
+	for _, v := range volumes {
+		names, from = append(names, v.Name), append(from, releasedFrom(v, how))
+	}
+	if err := a.confirmRelease(ctx, yes, how, some(names), some(distinct(from))); err != nil {
+		return err
+	}
+	var failures []string
+	for i, v := range volumes {
+		if volumes[i], err = a.release(ctx, c, v, how); err != nil {
+			failures = append(failures, fmt.Sprintf("%s: %v", v.Name, err))
+		}
+	}
+	if len(failures) > 0 {
+		return fmt.Errorf("released %d of %d volumes; %s", len(volumes)-len(failures), len(volumes), strings.Join(failures, "; "))
+	}
+	return a.emit(volumes, func() {
+		for _, v := range volumes {
+			a.printReleased(v, owner)
+		}
+	})
+}
+
+func releasedFrom(v admin.Volume, how admin.Releasing) string {
+	if how.NoBar {
+		return some(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)))
+	}
+	return some(writersOf(v))
+}
+
+func (a *app) confirmRelease(ctx context.Context, yes bool, how admin.Releasing, what, from string) error {
+	var details []string
+	if how.NoBar {
+		details = append(details, "With --no-bar, a mount that reconnects may write from its outdated cache and destroy the file system.")
+	}
+	return a.confirm(ctx, yes, fmt.Sprintf("this takes %s from %s: if it is still mounted there, what has not been written yet is lost", what, from), details...)
+}
+
+func (a *app) release(ctx context.Context, c *admin.Client, v admin.Volume, how admin.Releasing) (admin.Volume, error) {
+	v, err := c.ReleaseVolume(ctx, v, how)
+	if err == nil && how.Force {
+		err = a.checkFence(ctx, c, v.Name, true)
+	}
+	return v, err
+}
+
+func (a *app) printReleased(v admin.Volume, from string) {
+	a.printf("Released %s from %s.\n", v.Name, from)
+	a.printBarred(v)
+}
+
+func (a *app) volumeSet() *cobra.Command {
+	var shared bool
+	cmd := a.operate("set NAME --shared[=false]", "Let a volume that is not open have several writers, or one owner again", cobra.ExactArgs(1),
+		func(ctx context.Context, c *admin.Client, args []string) error {
+			v, err := c.SetShared(ctx, args[0], shared)
+			if err != nil {
+				return err
 			}
 			return a.emit(v, func() {
-				a.printf("Released %s from %s.\n", v.Name, from)
-				a.printBarred(v)
+				if v.Shared {
+					a.printf("%s is shared. Nothing stops two machines from mounting it, which destroys an ordinary file system.\n", v.Name)
+				} else {
+					a.printf("%s is not shared. The first client to write owns it.\n", v.Name)
+				}
 			})
 		})
-	cmd.Flags().BoolVar(&noBar, "no-bar", false, "let the old owner write again; only if it is known to have unmounted the volume")
-	cmd.Flags().BoolVar(&force, "force", false, "go ahead though some servers are out of reach, and may go on taking the old owner's writes")
-	return yesFlag(cmd, &yes)
+	cmd.Flags().BoolVar(&shared, "shared", false, "allow several writers at once, as a live migration needs")
+	_ = cmd.MarkFlagRequired("shared") // it fails only for a flag that does not exist
+	return cmd
 }
 
 // checkFence fails, or with force warns, while a server may still take the writes of a volume's earlier writers.
@@ -99,17 +180,31 @@ func distinct(names []string) []string {
 	return slices.Compact(names)
 }
 
+func describeOwner(v admin.Volume) string {
+	switch {
+	case v.Owner == nil:
+		return "-"
+	case v.Owner.Connected:
+		return v.Owner.Identity
+	}
+	return v.Owner.Identity + " (not connected)"
+}
+
 func (a *app) printOwnership(v admin.Volume) {
+	since := ""
+	if v.OwnerSince != nil {
+		since = " since " + v.OwnerSince.Local().Format(time.DateTime)
+	}
 	switch {
 	case v.Shared:
 		a.printf("Shared, so it has no owner. Writers: %s.\n", orNone(some(writersOf(v))))
 	case v.Owner == nil:
 		a.printf("Owner: none. The next client to write takes it.\n")
 	case v.Owner.Connected:
-		a.printf("Owner: %s, connected through %s.\n", v.Owner.Identity, v.Owner.Gateway)
+		a.printf("Owner: %s, connected through %s%s.\n", v.Owner.Identity, v.Owner.Gateway, since)
 	default:
-		a.printf("Owner: %s, not connected (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`.\n",
-			v.Owner.Identity, v.Owner.Gateway, v.Name)
+		a.printf("Owner: %s, not connected%s (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`.\n",
+			v.Owner.Identity, since, v.Owner.Gateway, v.Name)
 	}
 	away := slices.DeleteFunc(slices.Clone(v.Away), func(identity string) bool { return v.Owner != nil && identity == v.Owner.Identity })
 	if len(away) > 0 {

@@ -15,15 +15,13 @@ import (
 var (
 	ErrUnknownExport = errors.New("no such export")
 	ErrDenied        = errors.New("access denied")
-	// ErrUnsettled also ends the session, so that a client which reconnects by itself tries again.
-	ErrUnsettled = errors.New("cannot tell yet who may write")
+	ErrUnsettled     = errors.New("cannot tell yet who may write")
 )
 
 // Backend names the exports and opens them. The contexts end with the
 // handshake, so an Export must not keep one.
 type Backend interface {
 	List(ClientInfo) []string
-	Info(ctx context.Context, name string, client ClientInfo) (Info, error)
 	Open(ctx context.Context, name string, client ClientInfo) (Export, error)
 }
 
@@ -60,4 +58,6 @@ type Export interface {
 	// The socket is closed only after it. orderly means that the client said goodbye.
 	// If it did not, its unfinished writes are given up.
 	Close(orderly bool)
+	// Withdraw is called in place of Close if the client's handshake did not end with this export.
+	Withdraw()
 }

@@ -16,6 +16,11 @@ type Session interface {
 	// reset a closed connection before the client's last disconnect request has arrived. Without, it
 	// never does that, but may take a closed connection for alive.
 	Probe(ctx context.Context, prove bool) Life
+	// Challenge makes the next write wait for proof that the client still has the connection
+	// open. Any write that does not wait has been submitted by the time it returns.
+	Challenge()
+	// Answers reports whether the client's host has answered lately. It sends nothing, and proves nothing.
+	Answers() bool
 }
 
 // SilentAfter is how long a client has to answer a probe.

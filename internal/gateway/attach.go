@@ -117,6 +117,9 @@ func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) e
 	defer cancel()
 	for _, p := range a.allPrograms() {
 		happens(waiting, p.left)
+		if happened(p.drained) && p.orderly && p.holds && !p.told.Load() {
+			p.log.Warn("the managers have not confirmed that the volume is free: any gateway that heard the goodbye will pass it on, and otherwise it needs `causeway volume release`")
+		}
 	}
 	return err
 }
@@ -150,15 +153,9 @@ func (a *Attachment) lookUp(ctx context.Context, export string) (wire.Attached, 
 	case errors.Is(err, wire.NotFound):
 		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", frontend.ErrUnknownExport, a.cfg.Volume)
 	case err != nil:
-		err = fmt.Errorf("no gateway answered for volume %q: check `causeway status`: %w", a.cfg.Volume, err)
+		err = fmt.Errorf("no gateway answered for volume %q: check `causeway status`, and try again: %w", a.cfg.Volume, err)
 	}
 	return found, err
-}
-
-// Info implements frontend.Backend. It registers no writer, and so does not tell whether another owns the volume.
-func (a *Attachment) Info(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
-	found, err := a.lookUp(ctx, name)
-	return describe(&found.Volume, found.ReadOnly, client.Process != ""), err
 }
 
 // Open implements frontend.Backend.

@@ -192,7 +192,7 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wir
 		a.Owning, err = g.member.Own(ctx, *q.Own)
 	case q.Leave != nil:
 		q.Leave.Name, q.Leave.Identity = v.Name, identityUnder(from.Name, q.Leave.Identity)
-		err = g.member.Leave(ctx, *q.Leave)
+		err = g.passOn(ctx, *q.Leave)
 	}
 	if errors.Is(err, wire.NotFound) {
 		return a, wire.NotFound

@@ -93,15 +93,6 @@ func (g *Gateway) List(client frontend.ClientInfo) (names []string) {
 	return names
 }
 
-// Info implements frontend.Backend. It registers no writer, and so does not tell whether another owns the volume.
-func (g *Gateway) Info(_ context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
-	v, _, readOnly, err := g.lookUp(name, client)
-	if err != nil {
-		return frontend.Info{}, err
-	}
-	return describe(v, readOnly, false), nil
-}
-
 // Open implements frontend.Backend.
 func (g *Gateway) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
 	v, who, readOnly, err := g.lookUp(name, client)
@@ -135,9 +126,19 @@ type guarded struct {
 
 // Close implements frontend.Export.
 func (e *guarded) Close(orderly bool) {
+	e.unlist()
+	e.export.Close(orderly)
+}
+
+// Withdraw implements frontend.Export.
+func (e *guarded) Withdraw() {
+	e.unlist()
+	e.export.Withdraw()
+}
+
+func (e *guarded) unlist() {
 	e.g.connections.change(func() { delete(e.g.connections.open, e) })
 	e.g.member.Report() // or its last report might show this client as stranded
-	e.export.Close(orderly)
 }
 
 // Submit implements frontend.Export.

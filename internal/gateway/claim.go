@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -23,7 +23,7 @@ type waiter struct {
 // submit starts a write, or queues it until the log has made this writer the owner.
 func (w *writer) submit(next waiter) {
 	w.mu.Lock()
-	if !w.writing && w.refusal == 0 {
+	if w.holdsBack(next) {
 		if w.waiting = append(w.waiting, next); len(w.waiting) == 1 {
 			w.writes.Go(w.claim)
 		}
@@ -35,6 +35,11 @@ func (w *writer) submit(next waiter) {
 	next.release(code)
 }
 
+// holdsBack reports whether a write can neither start nor be refused yet. The caller holds w.mu.
+func (w *writer) holdsBack(next waiter) bool {
+	return w.refusal == 0 && (!w.writing || w.behindSibling(next.job))
+}
+
 // start submits a write's pieces, or says why not. The caller holds w.mu, and releases the waiter afterwards.
 //
 // A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones.
@@ -43,7 +48,7 @@ func (w *writer) start(next waiter) wire.Code {
 	switch j := next.job; {
 	case w.refusal != 0:
 		return wire.Denied
-	case !w.writing:
+	case w.holdsBack(next):
 		return wire.TimedOut
 	case j == nil:
 	case j.req.Failed(), j.e.ended.Load(), w.multiConn && j.e.session.Closed():
@@ -74,8 +79,7 @@ func (w *writer) claim() {
 		cancel()
 
 		w.mu.Lock()
-		ending := w.waiting[:w.claimed(err)]
-		w.waiting = w.waiting[len(ending):]
+		ending := w.claimed(err)
 		more = len(w.waiting) > 0
 		codes := make([]wire.Code, len(ending))
 		for i, next := range ending { // none has tried a route yet
@@ -89,29 +93,33 @@ func (w *writer) claim() {
 	}
 }
 
-// claimed takes a claim's outcome, and returns how many of the writes need wait no longer.
-func (w *writer) claimed(err error) (n int) {
+// claimed takes a claim's outcome, and removes the writes that need wait no longer.
+func (w *writer) claimed(err error) (ending []waiter) {
 	var refusal wire.Refusal
+	hopeless := false
 	switch {
-	case err == nil:
+	case err == nil && !w.fenced:
 		w.beginNumbering()
 	case errors.As(err, &refusal):
 		w.refuse(refusal)
-	case errors.Is(err, context.DeadlineExceeded):
-		for n < len(w.waiting) && time.Since(w.waiting[n].began) >= w.waiting[n].timeout {
-			n++
-		}
-		return n
-	default:
+	case err != nil && !errors.Is(err, context.DeadlineExceeded):
 		w.log.Warn("cannot claim a volume for a client", "error", err)
+		hopeless = true
 	}
-	return len(w.waiting)
+	w.waiting = slices.DeleteFunc(w.waiting, func(next waiter) bool {
+		ends := hopeless || !w.holdsBack(next) || time.Since(next.began) >= next.timeout
+		if ends {
+			ending = append(ending, next)
+		}
+		return ends
+	})
+	return ending
 }
 
 // own makes the writer the owner. One that was fenced first needs a new generation.
 func (w *writer) own(ctx context.Context) error {
 	w.mu.Lock()
-	fenced := w.fenced
+	fenced, blocked := w.fenced, w.behindSibling(w.waiting[0].job)
 	w.listed, w.holds = true, true
 	w.mu.Unlock()
 	if fenced {
@@ -119,13 +127,8 @@ func (w *writer) own(ctx context.Context) error {
 			return err
 		}
 	}
-	if w.settleAgain != nil {
-		granted, err := w.settleAgain(ctx)
-		outdated := granted.Generation != w.identity().Generation // it was fenced itself, and this write may be why
-		if w.registered(granted); outdated {
-			return wire.Outdated
-		}
-		return err
+	if blocked {
+		return w.passSiblings(ctx, w)
 	} else if w.volume.Shared {
 		return nil
 	}
@@ -163,7 +166,7 @@ func (w *writer) renew(ctx context.Context) error {
 	q.Since = w.identity().Generation
 	q.Fence = []cluster.Generation{q.Since}
 	granted, err := w.registry.Register(ctx, q)
-	if err = cmp.Or(err, refusalIn(granted)); err == nil {
+	if err = refusalOr(err, granted); err == nil {
 		w.registered(granted)
 	}
 	return err
@@ -192,22 +195,17 @@ func (w *writer) finished(j *job, code wire.Code) {
 //
 // The writer may only have been cut off for a while, and fenced on suspicion. So it asks the log for a new
 // generation. It gets one if nobody else has owned the volume since, and then repeats the piece if
-// numbering finds that safe. On a shared volume it never is. There an attach goes on with its next write, and a plain connection stays fenced.
+// numbering finds that safe. On a shared volume it never is.
 func (w *writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {
-	final := w.volume.Shared && !w.request.Writer.Attach
 	w.mu.Lock()
-	if final {
-		w.refuse(wire.Outdated)
-	} else if w.writing && w.record.Generation == p.io.Writer.Generation {
+	if w.writing && w.record.Generation == p.io.Writer.Generation {
 		w.writing, w.fenced = false, true
 	}
 	w.mu.Unlock()
-	switch {
-	case final:
-		resume(wire.Displaced, p.began)
-	case !repeatable:
-		resume(wire.Superseded, p.began) // EIO and not EPERM, since its next write may succeed
-	default:
-		w.submit(waiter{began: p.began, timeout: p.timeout(), resume: resume})
-	}
+	w.submit(waiter{began: p.began, timeout: p.timeout(), resume: func(code wire.Code, began time.Time) {
+		if code == wire.OK && !repeatable {
+			code = wire.Superseded // EIO and not EPERM, since its next write may succeed
+		}
+		resume(code, began)
+	}})
 }

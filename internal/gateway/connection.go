@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,36 +75,35 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
 func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session) (*writer, error) {
-	q := wire.Register{Volume: v.ID, Name: v.Name, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}, Plain: true}
+	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}, Plain: true}
 	w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 	g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
 	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
-	return w.open(ctx, s, func(ctx context.Context, q wire.Register) (wire.Registered, error) {
-		granted, err := g.register(ctx, q)
-		if v.Shared && len(granted.Earlier) > 0 {
-			w.settleAgain = func(ctx context.Context) (wire.Registered, error) { return g.settleEarlier(ctx, q, granted) }
-		}
-		return granted, err
-	})
+	w.passSiblings = g.passSiblings
+	return w.open(ctx, s)
 }
 
 // open registers a new writer. It returns nil if the log is sure that the client may only
 // read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
-func (w *writer) open(ctx context.Context, s frontend.Session, register func(context.Context, wire.Register) (wire.Registered, error)) (*writer, error) {
+func (w *writer) open(ctx context.Context, s frontend.Session) (*writer, error) {
 	defer close(w.opened)
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
-	granted, err := register(ctx, w.request)
+	granted, err := w.registry.Register(ctx, w.request)
+	if w.volume.Shared && w.request.Plain {
+		for _, earlier := range granted.Earlier {
+			w.siblings = append(w.siblings, sibling{Writer: earlier})
+		}
+	}
 	w.registered(granted)
-	err = cmp.Or(err, refusalIn(granted))
+	err = refusalOr(err, granted)
 	if err == nil && s.Closed() { // or the log would count this as a connection that was lost
 		err = errors.New("the client gave its handshake up")
 	}
 	if err == nil {
 		return w, nil
 	}
-	w.unopened = true
-	w.part(s, false)
+	w.withdraw(s)
 	var refusal wire.Refusal
 	switch {
 	case errors.As(err, &refusal) && refusal != wire.Crowded:
@@ -124,9 +122,10 @@ func unsettled(volume string) error {
 	return fmt.Errorf("%w to volume %s: the managers have no leader in reach, or its last writer is still ending; try again", frontend.ErrUnsettled, volume)
 }
 
-func refusalIn(a wire.Registered) error {
-	if a.Generation == 0 {
+// refusalOr returns the error of a registration, or else its refusal, if it has either.
+func refusalOr(err error, a wire.Registered) error {
+	if err == nil && a.Generation == 0 {
 		return a.Refusal
 	}
-	return nil
+	return err
 }

@@ -62,6 +62,14 @@ func (e *export) Close(orderly bool) {
 	}
 }
 
+// Withdraw implements frontend.Export.
+func (e *export) Withdraw() {
+	e.counts.clients.Add(-1)
+	if e.writer != nil {
+		e.writer.withdraw(e.session)
+	}
+}
+
 // Submit implements frontend.Export.
 func (e *export) Submit(req *frontend.Request) {
 	j := &job{e: e, req: req, began: time.Now(), timeout: e.deadline()}

@@ -33,7 +33,7 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, tag string
 	}
 	defer a.turn.Release(1)
 	p := &program{a: a, process: client.Process}
-	q := wire.Register{Volume: v.ID, Writer: cluster.Writer{Identity: a.cfg.Identity, Token: cluster.NewNonce(), Attach: true}}
+	q := wire.Register{Volume: v.ID, Shared: v.Shared, Writer: cluster.Writer{Identity: a.cfg.Identity, Token: cluster.NewNonce(), Attach: true}}
 	if v.Shared {
 		p.process = ""
 	} else if client.Process == "" {
@@ -115,12 +115,12 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, s fronte
 	p.writer = a.pipeline.newWriter(v, q, p, s)
 	p.forget = a.forgetPrograms
 	if !q.Plain {
-		p.goodbye = p.dropToken
+		p.uncached = p.dropToken
 	}
 	a.mu.Lock()
 	a.programs = append(a.programs, p)
 	a.mu.Unlock()
-	return p.open(ctx, s, p.Register)
+	return p.open(ctx, s)
 }
 
 // program returns the latest with a token, or nil.

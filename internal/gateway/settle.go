@@ -13,38 +13,41 @@ import (
 	"causeway/internal/transport/link"
 )
 
-const askAgainAfter = 100 * time.Millisecond
+const (
+	askAgainAfter = 100 * time.Millisecond
+	lookEvery     = 5 * time.Millisecond
+	// listenWait is how long a silent gateway's kernel has to accept a connection. A detour to it may be found meanwhile.
+	listenWait = 60 * time.Millisecond
+)
 
 // register asks the log to let a client write, and settles the earlier writers that the log names.
 func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	granted, err := g.member.Register(ctx, q)
-	if err != nil {
-		return wire.Registered{}, err
+	if err != nil || q.Shared && q.Plain { // siblings.go says when those are settled
+		return granted, err
 	}
 	return g.settleEarlier(ctx, q, granted)
 }
 
 // settleEarlier asks whether each earlier writer of the client's identity is still connected,
-// and fences those that are not. A wrong guess costs that writer its connection, and no data.
+// and fences those that are not. A wrong guess costs that writer a new generation, and no data.
 // It returns the log's last answer, even with an error.
 func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.Registered) (wire.Registered, error) {
 	settled := map[cluster.Generation]bool{}
 	for {
 		earlier := slices.DeleteFunc(slices.Clone(last.Earlier), func(w cluster.Writer) bool { return settled[w.Generation] })
-		lives := make([]wire.Life, len(earlier))
-		var asking sync.WaitGroup
+		questions := make([]wire.AskLife, len(earlier))
 		for i, w := range earlier {
-			asking.Go(func() {
-				lives[i] = g.settle(ctx, q.Name, wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity})
-			})
+			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity}
 		}
-		if asking.Wait(); ctx.Err() != nil {
-			return last, ctx.Err()
+		signs, err := g.settleEach(ctx, q.Name, questions)
+		if err != nil {
+			return last, err
 		}
 		again := last.Refusal == wire.Interrupted && len(earlier) > 0
 		for i, w := range earlier {
 			settled[w.Generation] = true
-			if lives[i] == wire.Alive {
+			if signs[i].Life == wire.Alive {
 				q.Alive = append(q.Alive, w.Generation)
 				continue
 			}
@@ -65,28 +68,38 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 	}
 }
 
+func (g *Gateway) settleEach(ctx context.Context, volume string, questions []wire.AskLife) ([]wire.LifeSign, error) {
+	signs := make([]wire.LifeSign, len(questions))
+	var asking sync.WaitGroup
+	for i, q := range questions {
+		asking.Go(func() { signs[i] = g.settle(ctx, volume, q) })
+	}
+	asking.Wait()
+	return signs, ctx.Err()
+}
+
 // settle asks until it is sure, or ctx ends. If the writer has left in order, or never
 // began, it tells the log, since that writer's own gateway may be unable to.
-func (g *Gateway) settle(ctx context.Context, volume string, q wire.AskLife) wire.Life {
-	life := g.askLife(ctx, q)
-	for life == wire.Unsure && wait.Sleep(ctx, askAgainAfter) {
-		life = g.askLife(ctx, q)
+func (g *Gateway) settle(ctx context.Context, volume string, q wire.AskLife) wire.LifeSign {
+	sign := g.askLife(ctx, q)
+	for sign.Life == wire.Unsure && wait.Sleep(ctx, askAgainAfter) {
+		sign = g.askLife(ctx, q)
 	}
-	if life == wire.Left || life == wire.Unopened { // if this fails, so does the next Register
+	if life := sign.Life; life == wire.Left || life == wire.Unopened { // if this fails, so does the next Register
 		_ = g.member.Leave(ctx, wire.Leave{
 			Volume: q.Volume, Name: volume, Identity: q.Writer.Identity, Token: q.Writer.Token, Generation: q.Writer.Generation,
 			Orderly: life == wire.Left, Unopened: life == wire.Unopened,
 		})
 	}
-	return life
+	return sign
 }
 
 // askLife asks the gateway that has a connection. An attach may be with any, so all are asked.
-func (g *Gateway) askLife(ctx context.Context, q wire.AskLife) wire.Life {
+func (g *Gateway) askLife(ctx context.Context, q wire.AskLife) wire.LifeSign {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	nodes := g.member.View().Nodes()
-	answers, asked := make(chan wire.Life, len(nodes)), 0
+	answers, asked := make(chan wire.LifeSign, len(nodes)), 0
 	for _, n := range nodes {
 		// A gateway that has restarted has lost the connection. This one's view may be older than the writer, though.
 		if n.Role == cluster.Gateway && (q.Writer.Attach || n.ID == q.Writer.Gateway && n.Joined <= q.Writer.Joined) {
@@ -95,56 +108,68 @@ func (g *Gateway) askLife(ctx context.Context, q wire.AskLife) wire.Life {
 		}
 	}
 	if asked == 0 && g.member.View().Node(q.Writer.Gateway) == nil {
-		return wire.Unsure // this gateway has yet to hear of that one
+		return wire.LifeSign{Life: wire.Unsure} // this gateway has yet to hear of that one
 	}
 	for range asked {
-		if life := <-answers; life != wire.Silent {
-			return life
+		if sign := <-answers; sign.Life != wire.Silent {
+			return sign
 		}
 	}
-	return wire.Silent
+	return wire.LifeSign{Life: wire.Silent}
 }
 
-func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLife) wire.Life {
+func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLife) wire.LifeSign {
 	if n.ID == g.member.Joined().ID {
-		life, _ := g.answerLife(ctx, cluster.Identity{}, q)
-		return life
+		sign, _ := g.answerLife(ctx, cluster.Identity{}, q)
+		return sign
 	}
 	peer := g.routes.link.Peer(n.Name, link.Main)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		// A link counts no silence while this process is paused, nor while its peer answers pings by any route.
-		silentFor := func(d time.Duration) bool {
-			for peer.Silent() < d && wait.Sleep(ctx, reviewEvery) {
-			}
-			return ctx.Err() == nil
-		}
-		if !silentFor(link.CutAfter) || n.Down {
-			return
-		}
-		dialing, stop := context.WithTimeout(ctx, link.CutAfter)
-		defer stop()
-		if !g.routes.link.Refused(dialing, n.Addr) { // otherwise its process is gone
-			silentFor(frontend.SilentAfter)
-		}
+		awaitSilence(ctx, peer)
 	}()
-	life, _ := link.Ask[wire.AskLife, wire.Life](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients
-	return life
+	sign, _ := link.Ask[wire.AskLife, wire.LifeSign](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients
+	return sign
 }
 
-func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.AskLife) (wire.Life, wire.Code) {
-	if q.Writer.Attach {
-		return g.attached.ask(ctx, q), wire.OK
+// awaitSilence returns once a gateway that has been asked something seems dead, or when ctx ends.
+//
+// A client that changes gateways waits for this, so it is quick if the machine or the process is gone. If its kernel still
+// accepts connections it is only busy or paused, and its clients may be waiting for it. It then gets as long as they would.
+func awaitSilence(ctx context.Context, peer *link.Peer) {
+	listens := false
+	for wait.Sleep(ctx, lookEvery) {
+		switch evidence := peer.Evidence(); {
+		case !evidence.Suspect():
+		case evidence.Unanswered >= frontend.SilentAfter:
+			return
+		case !listens:
+			dialing, stop := context.WithTimeout(ctx, max(listenWait, evidence.Excuse, evidence.Late))
+			listens = peer.Listens(dialing)
+			stop()
+			if !listens && peer.Evidence().Suspect() {
+				return
+			}
+		}
 	}
-	if w := g.connections.writer(q.Writer.Token); w != nil {
-		return w.life(ctx, q.Prove), wire.OK
+}
+
+func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.AskLife) (wire.LifeSign, wire.Code) {
+	w := g.connections.writer(q.Writer.Token)
+	switch {
+	case q.Writer.Attach:
+		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
+	case w != nil && q.Challenge:
+		return w.challenge(ctx, span{q.First, q.End}), wire.OK
+	case w != nil:
+		return wire.LifeSign{Life: w.life(ctx, q.Prove)}, wire.OK
 	}
 	// This process keeps each writer until the log knows of its end. If the log
 	// still has it open, that is from a registration which took effect too late.
 	if q.Writer.Joined == g.member.Joined().Epoch {
-		return wire.Unopened, wire.OK
+		return wire.LifeSign{Life: wire.Unopened}, wire.OK
 	}
-	return wire.Lost, wire.OK
+	return wire.LifeSign{Life: wire.Lost}, wire.OK
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -28,9 +27,12 @@ func (g *Gateway) status() wire.Status {
 		if e.writer == nil || !e.writer.inLog() {
 			holders = append(holders, holder{e.who.identity(), e.volume.ID})
 		}
+		if e.writer != nil && len(status.Survey.Silent) < wire.MaxSurveyed && !e.session.Answers() {
+			status.Survey.Silent = append(status.Survey.Silent, wire.UserOf(e.volume.ID, e.who.identity()))
+		}
 	}
 	for _, h := range holders[:min(len(holders), wire.MaxSurveyed)] {
-		status.Survey.Users = append(status.Survey.Users, wire.User{Volume: h.volume, Client: crc32.ChecksumIEEE([]byte(h.identity))})
+		status.Survey.Users = append(status.Survey.Users, wire.UserOf(h.volume, h.identity))
 	}
 	return status
 }

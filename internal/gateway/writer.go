@@ -37,17 +37,17 @@ type writer struct {
 	volume   cluster.Volume
 	registry registry
 	request  wire.Register // how it first registered
-	// goodbye, if set, is called when its client has disconnected in order. forget is, once the log knows of its end.
-	goodbye, forget func()
-	log             *slog.Logger
-	// settleAgain, if set, runs before the first write to a shared volume. The client may
-	// have given up a connection that was alive when this one opened.
-	settleAgain func(context.Context) (wire.Registered, error)
+	// uncached, if set, is called if its client ends with no cache of the volume. forget is, once the log knows of its end.
+	uncached, forget func()
+	log              *slog.Logger
+	// passSiblings is nil behind an attach, which settles the earlier writers as it registers.
+	passSiblings func(context.Context, *writer) error
 
 	numbers    numbering
 	fence      atomic.Uint64
 	writes     sync.WaitGroup // unfinished, and the claim
 	unfinished atomic.Int64   // the writes among those
+	told       atomic.Bool    // the log knows of its end
 	doubtful   atomic.Bool    // a write has failed, and so may still land
 	// These close in turn: once it has registered or failed to, when its last connection
 	// has ended, when its writes have, and when the log knows.
@@ -63,8 +63,9 @@ type writer struct {
 	holds     bool // it may be the owner, or a shared volume's writer
 	fenced    bool
 	refusal   wire.Refusal
-	writing   bool     // the log has let it write under its generation
-	waiting   []waiter // for the claim, in order
+	writing   bool      // the log has let it write under its generation
+	siblings  []sibling // replaced, never changed
+	waiting   []waiter  // for the claim, in order
 }
 
 func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, first frontend.Session) *writer {
@@ -85,7 +86,7 @@ func (w *writer) registered(granted wire.Registered) {
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)
 	w.listed = w.listed || w.holds || granted.Generation != 0 && w.request.Plain
-	if w.volume.Shared && w.settleAgain == nil && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
+	if w.volume.Shared && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
 		w.beginNumbering()
 	}
 }
@@ -103,7 +104,7 @@ func (w *writer) join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 	if len(w.sessions) == 0 || w.refusal != 0 {
 		return false, w.refusal
 	}
-	w.sessions, w.multiConn = append(w.sessions, s), true
+	w.sessions, w.multiConn, w.unopened = append(w.sessions, s), true, false
 	return true, 0
 }
 
@@ -121,12 +122,20 @@ func (w *writer) part(s frontend.Session, orderly bool) (last bool) {
 	return last
 }
 
+// withdraw removes a connection whose client never got the export.
+func (w *writer) withdraw(s frontend.Session) {
+	w.mu.Lock()
+	w.unopened = !w.multiConn
+	w.mu.Unlock()
+	w.part(s, false)
+}
+
 // leave tells the log of the writer's end, once its writes have ended.
 func (w *writer) leave() {
 	defer close(w.left)
 	w.writes.Wait()
-	if w.orderly && w.goodbye != nil {
-		w.goodbye()
+	if w.uncached != nil && (w.orderly || w.unopened && w.request.Since == 0) {
+		w.uncached()
 	}
 	close(w.drained)
 	var err error
@@ -137,6 +146,7 @@ func (w *writer) leave() {
 		})
 	}
 	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this
+		w.told.Store(true)
 		w.forget()
 	}
 }
@@ -158,7 +168,7 @@ func (w *writer) awaitLeave() {
 func (w *writer) life(ctx context.Context, prove bool) wire.Life {
 	waiting, cancel := context.WithTimeout(ctx, frontend.SilentAfter)
 	defer cancel()
-	if !w.volume.Shared && !happens(waiting, w.opened) { // on a shared volume, two handshakes could wait for each other
+	if !w.volume.Shared && !happens(waiting, w.opened) { // on a shared volume, two attaches' handshakes could wait for each other
 		return wire.Unsure
 	}
 	for !happened(w.ended) {
@@ -199,9 +209,6 @@ func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool)
 		case life == frontend.Stalled: // too little evidence either to fence it or to refuse the new connection
 			return wire.Unsure, true
 		case life == frontend.Silent:
-			if prove && w.volume.Shared { // it will be fenced, and can only reconnect
-				s.HangUp()
-			}
 			return wire.Silent, true
 		}
 	}

@@ -11,10 +11,10 @@ import (
 // joinWait is how long a client waits for a gateway that has only just started.
 const joinWait = 10 * time.Second
 
-var errNotJoined = fmt.Errorf("%w: this gateway has not reached the managers' leader since it started; see `causeway status`", frontend.ErrUnsettled)
+var errNotJoined = fmt.Errorf("%w: this gateway has not reached the managers' leader since it started; see `causeway status`, and try again", frontend.ErrUnsettled)
 
 // joining is a gateway's frontend.Backend from before it has joined. Until then it
-// knows no volumes, and "no such export" would be untrue, so it ends the session.
+// knows no volumes, and "no such export" would be untrue.
 type joining struct {
 	joined  chan struct{} // closed once backend is set
 	backend frontend.Backend
@@ -48,14 +48,6 @@ func (j *joining) List(client frontend.ClientInfo) []string {
 		return nil
 	}
 	return j.backend.List(client)
-}
-
-// Info implements frontend.Backend.
-func (j *joining) Info(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
-	if !j.await() {
-		return frontend.Info{}, errNotJoined
-	}
-	return j.backend.Info(ctx, name, client)
 }
 
 // Open implements frontend.Backend.

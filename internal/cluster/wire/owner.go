@@ -12,6 +12,8 @@ type Register struct {
 	Name string `cbor:",omitempty"`
 	// Writer needs only its Identity, Token and Attach.
 	Writer cluster.Writer
+	// Shared is what the gateway takes the volume for. If it is wrong, the volume counts as gone.
+	Shared bool `cbor:",omitempty"`
 	// Plain means that nothing but its identity will tell this client when it reconnects, so the log must
 	// remember it. Boot names the start of its host, if that is known: a client does not outlast it.
 	Plain bool          `cbor:",omitempty"`

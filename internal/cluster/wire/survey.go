@@ -1,6 +1,10 @@
 package wire
 
-import "causeway/internal/cluster"
+import (
+	"hash/crc32"
+
+	"causeway/internal/cluster"
+)
 
 // MaxSurveyed bounds Survey.Stuck and Survey.Users, and so the size of a report.
 const MaxSurveyed = 512
@@ -12,10 +16,17 @@ type User struct {
 	Client uint32
 }
 
+// UserOf returns an identity's User.
+func UserOf(v cluster.VolumeID, identity string) User {
+	return User{Volume: v, Client: crc32.ChecksumIEEE([]byte(identity))}
+}
+
 // Survey is what a gateway cannot serve, and whom it would strand. Only `status` reads it.
 type Survey struct {
 	// Users are its clients, apart from the connections that the log lists as its writers.
 	Users []User `cbor:",omitempty"`
+	// Silent are the connections that may write, and whose hosts have stopped answering.
+	Silent []User `cbor:",omitempty"`
 	// Stuck units have requests that have waited for seconds with no answer.
 	Stuck []cluster.UnitID `cbor:",omitempty"`
 }

@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/policy"
 )
 
 // Writer is a client that writes to a volume.
@@ -20,6 +22,8 @@ type Writer struct {
 type Ownership struct {
 	// Owner is nil if the volume is free or shared.
 	Owner *Writer `json:"owner"`
+	// OwnerSince is since when it has been connected, or has not. It is null if that is not known.
+	OwnerSince *time.Time `json:"owner_since"`
 	// Sharers are a shared volume's writers.
 	Sharers []Writer `json:"sharers"`
 	// Barred lists the identities that the volume was released from.
@@ -35,7 +39,35 @@ type readmission struct {
 	Identity string `json:"identity"`
 }
 
-var opReadmit = op[readmission, Volume]{"readmit", command}
+type sharing struct {
+	Name   string `json:"name"`
+	Shared bool   `json:"shared"`
+}
+
+var (
+	opReadmit   = op[readmission, Volume]{"readmit", command}
+	opSetShared = op[sharing, Volume]{"set-shared", command}
+)
+
+// SetShared lets a volume have several writers, or one owner again. It is refused while the volume is open.
+func (c *Client) SetShared(ctx context.Context, volume string, shared bool) (Volume, error) {
+	return do(ctx, c, opSetShared, sharing{volume, shared})
+}
+
+func (s *Service) setShared(ctx context.Context, c Call, q sharing) (Volume, error) {
+	var changing cluster.VolumeID
+	s.manager.View(func(state *placement.State) {
+		if v := state.VolumeNamed(q.Name); v != nil && v.Shared != q.Shared {
+			changing = v.ID
+		}
+	})
+	if changing != 0 {
+		if err := s.awaitClosed(ctx, q.Name, changing, placement.OpenForChange, "try again"); err != nil {
+			return Volume{}, err
+		}
+	}
+	return s.commitVolume(ctx, c, placement.Command{SetShared: &placement.SetShared{Name: q.Name, Shared: q.Shared}})
+}
 
 // Readmit lets an identity that is barred or outdated write to the volume again.
 func (c *Client) Readmit(ctx context.Context, volume, identity string) (Volume, error) {
@@ -44,24 +76,36 @@ func (c *Client) Readmit(ctx context.Context, volume, identity string) (Volume, 
 
 func (s *Service) handleOwners() {
 	handle(s, opReleaseVolume, s.releaseVolume)
+	handle(s, opSetShared, s.setShared)
 	handle(s, opUnfenced, s.unfenced)
 	changeVolume(s, opReadmit, func(r readmission) placement.Command {
 		return placement.Command{Readmit: &placement.Readmit{Name: r.Name, Identity: r.Identity}}
 	})
 }
 
-func describeOwnership(state *placement.State, id cluster.VolumeID) Ownership {
+func describeOwnership(state *placement.State, id cluster.VolumeID, service policy.Service) Ownership {
 	o, visitors := state.Ownership(id), state.Visitors(id)
-	describe := func(w cluster.Writer) Writer { return Writer{w.Identity, state.Name(w.Gateway), state.Connected(w)} }
+	describe := func(w cluster.Writer) Writer {
+		return Writer{w.Identity, state.Name(w.Gateway), state.Connected(w) && service.Absent(id, w) == 0}
+	}
 	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
 	if o.Owner == nil {
 		described.Sharers = each(o.Writers, describe)
 		return described
 	}
 	described.Owner = &Writer{Identity: o.Owner.Identity, Gateway: state.Name(o.Owner.Gateway)}
+	if o.Changed != 0 {
+		described.OwnerSince = new(time.Unix(0, o.Changed).UTC())
+	}
 	for _, w := range state.Writers(id) {
-		if !described.Owner.Connected {
-			*described.Owner = describe(w)
+		*described.Owner = describe(w)
+		if silence := service.Absent(id, w); silence > 0 {
+			described.OwnerSince = new(time.Now().Add(-silence).UTC())
+		} else if !described.Owner.Connected || !w.Is(*o.Owner) {
+			described.OwnerSince = nil
+		}
+		if described.Owner.Connected {
+			break
 		}
 	}
 	return described

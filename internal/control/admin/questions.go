@@ -96,7 +96,7 @@ func describeVolume(state *placement.State, v cluster.Volume, service policy.Ser
 		counts.Unknown += one(unknown)
 	}
 	return Volume{ID: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared,
-		Readers: list(v.Readers), Writers: list(v.Writers), Units: counts, Ownership: describeOwnership(state, v.ID)}
+		Readers: list(v.Readers), Writers: list(v.Writers), Units: counts, Ownership: describeOwnership(state, v.ID, service)}
 }
 
 func listUnits(e evidence, n named) ([]Unit, error) {

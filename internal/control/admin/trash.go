@@ -121,7 +121,7 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 	}
 	// If the name is not that volume's, the log refuses the call, or knows it for a repeat.
 	if !d.Force && id != 0 && id == d.ID {
-		if err := s.awaitClosed(ctx, d.Name, id); err != nil {
+		if err := s.awaitClosed(ctx, d.Name, id, placement.InUse, "try again, or add --force"); err != nil {
 			return Done{}, err
 		}
 	}
@@ -131,8 +131,8 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 }
 
 // awaitClosed fails unless nobody has a volume open. The log checks for owners
-// again as it deletes, but only the gateways know of clients that have not written.
-func (s *Service) awaitClosed(ctx context.Context, name string, id cluster.VolumeID) error {
+// again as it acts, but only the gateways know of clients that have not written.
+func (s *Service) awaitClosed(ctx context.Context, name string, id cluster.VolumeID, inUse func(string, []string) error, advice string) error {
 	const (
 		disconnectWait = time.Second     // for a disconnect that is on its way
 		verdictWait    = 6 * time.Second // for a gateway that has just died to be marked down
@@ -144,9 +144,9 @@ func (s *Service) awaitClosed(ctx context.Context, name string, id cluster.Volum
 		case len(users)+len(silent) == 0:
 			return nil
 		case len(users) > 0 && waited > disconnectWait:
-			return placement.InUse(name, users)
+			return inUse(name, users)
 		case waited > verdictWait:
-			return fmt.Errorf("%s did not say whether volume %s is open there: try again, or add --force", words.And(silent), name)
+			return fmt.Errorf("%s did not say whether volume %s is open there: %s", words.And(silent), name, advice)
 		}
 		if !wait.Sleep(ctx, askEvery) {
 			return ctx.Err()

@@ -116,5 +116,6 @@ const (
 	Undeleted             Kind = "undeleted"
 	Created               Kind = "created"
 	Grew                  Kind = "grew"
+	SharingSet            Kind = "sharing-set"
 	AccessSet             Kind = "access-set"
 )

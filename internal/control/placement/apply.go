@@ -108,6 +108,8 @@ func (t *txn) run() error {
 		return t.resizeVolume(c.ResizeVolume)
 	case c.SetAccess != nil:
 		return t.setAccess(c.SetAccess)
+	case c.SetShared != nil:
+		return t.setShared(c.SetShared)
 	case c.TrashVolume != nil:
 		return t.trashVolume(c.TrashVolume)
 	case c.Undelete != nil:

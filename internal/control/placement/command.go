@@ -49,6 +49,7 @@ type Command struct {
 	CreateVolume *CreateVolume   `cbor:",omitempty"`
 	ResizeVolume *ResizeVolume   `cbor:",omitempty"`
 	SetAccess    *SetAccess      `cbor:",omitempty"`
+	SetShared    *SetShared      `cbor:",omitempty"`
 	TrashVolume  *TrashVolume    `cbor:",omitempty"`
 	Undelete     *Undelete       `cbor:",omitempty"`
 	EmptyTrash   []cluster.Epoch `cbor:",omitempty"` // the epochs of the deletions

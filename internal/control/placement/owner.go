@@ -35,6 +35,10 @@ type Ownership struct {
 	// Required is the fence's horizon as of the last writer to end with writes
 	// that may still land. A unit must have it before it answers a later writer.
 	Required cluster.Generation `cbor:",omitempty"`
+	// Ended is the fence's horizon as of the last release, deletion or the like. No plain connection from before it carries on.
+	Ended cluster.Generation `cbor:",omitempty"`
+	// Changed is the time of day, in Unix nanoseconds, at which the owner's connection last began to write or ended.
+	Changed int64 `cbor:",omitempty"`
 	// Barred lists, in order, the identities that may not write. A certificate's name covers its tags.
 	Barred []string `cbor:",omitempty"`
 }
@@ -115,6 +119,9 @@ func (t *txn) register(q *wire.Register) error {
 	if q.Name != "" && q.Name != v.Name { // its gateway has yet to hear of the change
 		return fmt.Errorf("volume %d is no longer called %s", v.ID, q.Name)
 	}
+	if q.Shared != v.Shared && !t.cmd.before4 {
+		return fmt.Errorf("volume %s is no longer of the kind that was opened", v.Name)
+	}
 	o, w := &v.Ownership, q.Writer
 	a := &t.result.Registered
 	switch {
@@ -147,6 +154,8 @@ func (t *txn) register(q *wire.Register) error {
 func (t *txn) outdated(v *volume, q *wire.Register) bool {
 	o := &v.Ownership
 	switch {
+	case q.Plain && q.Since != 0 && q.Since <= o.Ended:
+		return true
 	case q.Since == 0 || v.Shared || o.ownedBy(q.Writer):
 		return false
 	case t.cmd.before4:
@@ -197,6 +206,9 @@ func (t *txn) own(q *wire.Own) error {
 		o.Writers = []cluster.Writer{w}
 	}
 	if a.Refusal == 0 && !v.Shared {
+		if !o.ownedBy(w) || o.Owner.Generation != w.Generation {
+			t.noteChange(v)
+		}
 		if !o.ownedBy(w) {
 			t.decideOwner(v, ActionOwn, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.Name(w.Gateway)})
 		}
@@ -242,9 +254,16 @@ func (t *txn) endWriters(v *volume, mayLand bool, ends func(cluster.Writer) bool
 	}
 	if len(ended) > 0 {
 		v.Ownership.Writers = left
+		t.noteChange(v)
 		t.raiseFence(v, mayLand)
 	}
 	return ended
+}
+
+func (t *txn) noteChange(v *volume) {
+	if !t.cmd.before4 {
+		v.Ownership.Changed = t.cmd.Stamp.Wall
+	}
 }
 
 // raiseFence shuts out every generation so far but those in Writers. It is one
@@ -269,6 +288,9 @@ func (t *txn) raiseFence(v *volume, required bool) {
 func (t *txn) fenceAll(v *volume) {
 	v.Ownership.Writers = nil
 	t.raiseFence(v, true)
+	if !t.cmd.before4 {
+		v.Ownership.Ended = v.Ownership.Fence.Horizon
+	}
 }
 
 func (t *txn) decideOwner(v *volume, action Action, f fact.Fact) {

@@ -24,7 +24,7 @@ func (f *fixture) client(identity string) *client {
 }
 
 func (c *client) register(fence ...cluster.Generation) wire.Registered {
-	a := c.f.must(Command{Register: &wire.Register{Volume: 1, Writer: c.Writer, Since: c.Generation, Fence: fence}}).Registered
+	a := c.f.must(Command{Register: &wire.Register{Volume: 1, Shared: c.f.Volume(1).Shared, Writer: c.Writer, Since: c.Generation, Fence: fence}}).Registered
 	if a.Generation != 0 {
 		c.Generation = a.Generation
 	}

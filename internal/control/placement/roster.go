@@ -161,16 +161,6 @@ func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Regis
 	return a
 }
 
-// endPlainOwner keeps a plain owner's connection from carrying on, as it would after any other fence. Its client may connect again.
-func (t *txn) endPlainOwner(v *volume) {
-	o := &v.Ownership
-	if slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool { return o.ownedBy(e.Writer) }) {
-		owner := *o.Owner
-		owner.Token = 0
-		o.Owner = &owner
-	}
-}
-
 // returnToRosters is called as a volume leaves the trash. It has data that the clients of other volumes of its
 // new name have not seen. And if that is not its old name, its own clients will not learn of further writes.
 func (t *txn) returnToRosters(v *volume, name string) {

@@ -132,7 +132,6 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 	}
 	// The owner stays, as after a lost connection: its file system may still be mounted when the volume returns.
 	t.fenceAll(v)
-	t.endPlainOwner(v)
 	t.withdraw(v)
 	v.Trash = &trashed{Epoch: t.epoch().epoch, Wall: t.cmd.Stamp.Wall, Until: t.p.Clock.Now + t.p.Settings.TrashFor}
 	t.enter(v)

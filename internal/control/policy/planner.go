@@ -58,6 +58,7 @@ type Planner struct {
 	volumes volumeCache
 	// stranded has, for each gateway that has fallen silent, its clients that have not been seen at another.
 	stranded map[cluster.NodeID][]wire.User
+	absences absences
 }
 
 // New returns the planner of a leader that was elected in term no later than now, and has
@@ -128,6 +129,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	b.review(standing)
 	b.watchRoutes()
 	b.watchStranded()
+	b.watchWriters()
 	b.watchProgress()
 	if len(standing) > 0 || b.state.Counts().Degraded > 0 {
 		b.troubled = now

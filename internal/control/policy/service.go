@@ -25,6 +25,7 @@ type Service struct {
 
 	evidence *serviceEvidence // nil if the same goes for every unit
 	all      cause
+	absences absences
 }
 
 // Outage is some units that are unavailable for one cause.

@@ -73,6 +73,7 @@ func (b *Planner) Status() Status {
 		st.Verdicts = append(st.Verdicts, v)
 	}
 	st.Service = b.service(st.Waits)
+	st.absences = b.absences
 	return st
 }
 

@@ -91,5 +91,6 @@ var sentences = map[fact.Kind]string{
 	fact.Undeleted:             "Volume {{.Name}} was brought back from the trash.",
 	fact.Created:               `Volume {{.Name}} was created with {{size .Size}} in {{count .Count "unit"}}.`,
 	fact.Grew:                  `Volume {{.Name}} grew to {{size .Size}} in {{count .Count "unit"}}.`,
+	fact.SharingSet:            `Volume {{.Name}} {{if .On}}is now shared, and takes several writers at once{{else}}is no longer shared: the next client to write owns it{{end}}.`,
 	fact.AccessSet:             `Volume {{.Name}} may now be written by {{if or .Names .Others}}{{or (join .Names ", ") "nobody"}}, and only read by {{or (join .Others ", ") "nobody"}}{{else}}every admitted client{{end}}.`,
 }

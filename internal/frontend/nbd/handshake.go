@@ -41,9 +41,10 @@ type handshake struct {
 	option proto.Option // the one being answered
 	out    []byte
 
-	// Set once the client has chosen.
+	// The export that the client has last asked about, or chosen.
 	name   string
 	export frontend.Export
+	chosen bool
 }
 
 // run negotiates until an export is open or the session is over.
@@ -56,7 +57,7 @@ func (h *handshake) run(ctx context.Context) error {
 	if err := h.greet(); err != nil {
 		return err
 	}
-	for h.export == nil {
+	for !h.chosen {
 		data, err := h.readOption()
 		if err != nil {
 			return err

@@ -18,6 +18,9 @@ func (h *handshake) answer(ctx context.Context, data []byte) error {
 	if h.option == proto.OptSetMetaContext {
 		h.statusFor = nil // even if the option fails
 	}
+	if h.option != proto.OptGo {
+		h.withdraw()
+	}
 	switch {
 	case h.option == proto.OptAbort:
 		h.reply(proto.RepAck, nil)
@@ -50,7 +53,7 @@ func (h *handshake) answer(ctx context.Context, data []byte) error {
 		h.structured = true
 		h.reply(proto.RepAck, nil)
 	case h.option == proto.OptInfo, h.option == proto.OptGo:
-		return h.infoOrGo(ctx, data)
+		h.infoOrGo(ctx, data)
 	case h.option == proto.OptListMetaContext, h.option == proto.OptSetMetaContext:
 		h.metaContext(data)
 	default:
@@ -85,13 +88,26 @@ func (h *handshake) startTLS(ctx context.Context) error {
 	return nil
 }
 
+// open also serves an option that only asks about an export. The specification wants a
+// choice that follows such a question to succeed with the same flags, so the export is kept until the next option.
 func (h *handshake) open(ctx context.Context, name string) (frontend.Info, error) {
-	export, err := h.server.Backend.Open(ctx, name, h.client)
-	if err != nil {
-		return frontend.Info{}, err
+	if h.export == nil || h.name != name {
+		h.withdraw()
+		export, err := h.server.Backend.Open(ctx, name, h.client)
+		if err != nil {
+			return frontend.Info{}, err
+		}
+		h.name, h.export = name, export
 	}
-	h.name, h.export = name, export
-	return export.Info(), nil
+	h.chosen = h.option != proto.OptInfo
+	return h.export.Info(), nil
+}
+
+func (h *handshake) withdraw() {
+	if h.export != nil {
+		h.export.Withdraw()
+		h.export = nil
+	}
 }
 
 func (h *handshake) exportName(ctx context.Context, name string) error {
@@ -106,25 +122,16 @@ func (h *handshake) exportName(ctx context.Context, name string) error {
 	return nil
 }
 
-func (h *handshake) infoOrGo(ctx context.Context, data []byte) error {
+func (h *handshake) infoOrGo(ctx context.Context, data []byte) {
 	name, rest, ok := cutString(data)
 	if !ok || len(rest) < 2 || len(rest) != 2+2*int(order.Uint16(rest)) {
 		h.refuse(proto.RepErrInvalid, "malformed export name or information requests")
-		return nil
+		return
 	}
-	var info frontend.Info
-	var err error
-	if h.option == proto.OptGo {
-		info, err = h.open(ctx, name)
-	} else {
-		info, err = h.server.Backend.Info(ctx, name, h.client)
-	}
+	info, err := h.open(ctx, name)
 	switch {
 	case errors.Is(err, frontend.ErrDenied):
 		h.refuse(proto.RepErrPolicy, err.Error())
-	case errors.Is(err, frontend.ErrUnsettled):
-		h.refuse(proto.RepErrUnknown, err.Error())
-		return errors.Join(err, h.flush())
 	case err != nil:
 		h.refuse(proto.RepErrUnknown, err.Error())
 	default:
@@ -137,7 +144,6 @@ func (h *handshake) infoOrGo(ctx context.Context, data []byte) error {
 		h.reply(proto.RepInfo, sizes)
 		h.reply(proto.RepAck, nil)
 	}
-	return nil
 }
 
 func (h *handshake) appendExport(b []byte, info frontend.Info) []byte {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,10 +23,13 @@ import (
 //
 // A keepalive costs no byte, but a closed socket acknowledges it too, while the network
 // holds its last writes and its close. So the sixth byte is kept back: a connection that
-// has passed for alive without proof gives that proof before its next request starts.
+// has passed for alive without proof gives that proof before its next write starts.
 const (
 	// catchUpWait bounds the wait for a busy client to be read to its end, or to read.
 	catchUpWait = 250 * time.Millisecond
+
+	// answersWithin is three of the keepalives that Go has every socket send.
+	answersWithin = 45 * time.Second
 
 	replyStartSize     = 6
 	firstLook, slowest = 200 * time.Microsecond, 50 * time.Millisecond
@@ -39,6 +43,8 @@ type session struct {
 	conn   atomic.Pointer[conn] // nil during the handshake
 	// owesProof is set once the connection has passed for alive without proof.
 	owesProof atomic.Bool
+	// submitting is held from a write's look at owesProof until it has been submitted.
+	submitting sync.Mutex
 }
 
 // HangUp ends the connection.
@@ -53,6 +59,16 @@ func (s *session) Closed() bool {
 	// A script may send its whole session, and close its side, before the handshake is answered.
 	return proto.Ended(s.socket) && (s.conn.Load() != nil || !proto.Unread(s.socket))
 }
+
+// Challenge implements frontend.Session.
+func (s *session) Challenge() {
+	s.submitting.Lock()
+	defer s.submitting.Unlock()
+	s.owesProof.Store(true)
+}
+
+// Answers implements frontend.Session.
+func (s *session) Answers() bool { return s.local || proto.HeardWithin(s.socket, answersWithin) }
 
 // Probe finds out whether the client still has the connection open. Without prove it may take
 // a closed connection for alive, but it provokes no reset, which would destroy a goodbye that
@@ -133,12 +149,9 @@ func (c *conn) catchUp(ctx context.Context) bool {
 	}
 }
 
-// payProof holds a request back until a connection that owes proof has given it. That takes a
+// payProof holds a write back until a connection that owes proof has given it. That takes a
 // round trip, however long: a refusal would queue behind the same byte, and arrive no sooner.
 func (c *conn) payProof(ctx context.Context) error {
-	if !c.session.owesProof.Load() {
-		return nil
-	}
 	c.session.owesProof.Store(false)
 	c.receivingSince.Store(c.memory.now())
 	defer c.receivingSince.Store(0)

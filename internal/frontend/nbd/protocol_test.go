@@ -37,6 +37,7 @@ type countedExport struct {
 }
 
 func (e countedExport) Close(bool) { e.open.Add(-1) }
+func (e countedExport) Withdraw()  { e.open.Add(-1) }
 
 func (r *rig) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
 	if name == "secret" {

@@ -73,16 +73,31 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 }
 
 func (c *conn) submit(ctx context.Context, r *request) error {
-	err := c.payProof(ctx)
-	if err == nil && r.Op.Writes() && c.in.Refilled() { // one look serves all the writes that were read together
+	if !r.Op.Writes() {
+		c.export.Submit(&r.Request)
+		return nil
+	}
+	var err error
+	if c.in.Refilled() { // one look serves all the writes that were read together
 		err = c.checkEnd(0)
+	}
+	for err == nil && !c.submitUnlessChallenged(r) {
+		err = c.payProof(ctx)
 	}
 	if err != nil {
 		r.answer(EIO)
-		return err
+	}
+	return err
+}
+
+func (c *conn) submitUnlessChallenged(r *request) (submitted bool) {
+	c.session.submitting.Lock()
+	defer c.session.submitting.Unlock()
+	if c.session.owesProof.Load() {
+		return false
 	}
 	c.export.Submit(&r.Request)
-	return nil
+	return true
 }
 
 // check gives the errors of the specification's section "Error values".

@@ -16,6 +16,7 @@ import (
 	"causeway/internal/base/procs"
 
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/nbd/proto"
 )
 
 const (
@@ -99,13 +100,12 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, negotiated fu
 		return
 	}
 	err := h.run(ctx)
-	if h.export != nil {
+	if err == nil {
 		negotiated()
-		if err == nil {
-			err = newConn(socket, &h, s.memory, hangUp).run(ctx)
-		} else {
-			h.export.Close(false)
-		}
+		proto.Patient(socket)
+		err = newConn(socket, &h, s.memory, hangUp).run(ctx)
+	} else {
+		h.withdraw()
 	}
 	if err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil {
 		s.Log.Info("dropped an NBD client", "client", socket.RemoteAddr(), "error", err)

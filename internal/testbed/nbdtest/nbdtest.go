@@ -21,15 +21,6 @@ type Backend map[string]*Disk
 // List implements frontend.Backend.
 func (b Backend) List(frontend.ClientInfo) []string { return slices.Sorted(maps.Keys(b)) }
 
-// Info implements frontend.Backend.
-func (b Backend) Info(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Info, error) {
-	export, err := b.Open(ctx, name, client)
-	if err != nil {
-		return frontend.Info{}, err
-	}
-	return export.Info(), nil
-}
-
 // Open implements frontend.Backend.
 func (b Backend) Open(_ context.Context, name string, _ frontend.ClientInfo) (frontend.Export, error) {
 	if b[name] == nil {
@@ -56,6 +47,9 @@ func (d *Disk) Info() frontend.Info {
 
 // Close implements frontend.Export. The disk outlives its connections.
 func (d *Disk) Close(bool) {}
+
+// Withdraw implements frontend.Export.
+func (d *Disk) Withdraw() {}
 
 // Submit implements frontend.Export.
 func (d *Disk) Submit(r *frontend.Request) {

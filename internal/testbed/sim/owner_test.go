@@ -140,8 +140,8 @@ func TestTheOwnerReturnsThroughAnyGateway(t *testing.T) {
 	}{
 		"closed":           {func(_ *story, c *nbdclient.Client) { c.Close() }, 100 * time.Millisecond},
 		"host silent":      {func(s *story, _ *nbdclient.Client) { s.Net.Host("w1").Crash() }, 2200 * time.Millisecond},
-		"gateway killed":   {func(s *story, _ *nbdclient.Client) { s.must(s.kill("g1")) }, 500 * time.Millisecond},
-		"gateway cut off":  {func(s *story, _ *nbdclient.Client) { s.isolate(true, "g1") }, 2500 * time.Millisecond},
+		"gateway killed":   {func(s *story, _ *nbdclient.Client) { s.must(s.kill("g1")) }, 100 * time.Millisecond},
+		"gateway cut off":  {func(s *story, _ *nbdclient.Client) { s.isolate(true, "g1") }, 200 * time.Millisecond},
 		"gateway upgraded": {func(s *story, _ *nbdclient.Client) { s.restart("g1") }, 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend/nbd/proto"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -205,4 +207,74 @@ func TestAConnectionThatWasFencedForNothingCarriesOn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGoodbyeOutlastsItsAttach(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, detach := s.attach("w1")
+		s.write(c, '1')
+		s.eachManager(s.kill)
+		c.Disconnect(s.Context())
+		detach()
+		time.Sleep(time.Minute)
+		s.eachManager(s.Start)
+		time.Sleep(15 * time.Second)
+		s.expectOwner("")
+	})
+}
+
+func TestAnOwnerThatFallsSilentIsShownAsNotConnected(t *testing.T) {
+	eitherWay(t, admin.NewVolume{}, func(s *story, dial load.Dialer) {
+		expect := func(connected bool, since time.Time) {
+			s.Helper()
+			time.Sleep(time.Minute)
+			v := s.volume()
+			if v.Owner.Connected != connected || v.OwnerSince == nil || v.OwnerSince.Sub(since).Abs() > 5*time.Second {
+				s.Fatalf("the owner is %+v since %v, want %v since %v", v.Owner, v.OwnerSince, connected, since)
+			}
+		}
+		began := time.Now()
+		c := s.open(dial)
+		s.write(c, '1')
+		expect(true, began)
+		s.isolate(true, "w1")
+		expect(false, time.Now())
+		s.isolate(false, "w1")
+		expect(true, began)
+		c.Close()
+		expect(false, time.Now())
+	})
+}
+
+// A client that asks about an export and then chooses it must be told the same. One that only asks changes nothing.
+func TestAQuestionAboutAnExportIsAnsweredLikeItsChoice(t *testing.T) {
+	eitherWay(t, admin.NewVolume{}, func(s *story, dial load.Dialer) {
+		readOnly := func() bool {
+			s.Helper()
+			conn, err := dial(s.Context())
+			s.must(err)
+			defer func() { _ = conn.Close() }()
+			_, err = io.CopyN(io.Discard, conn, 18)
+			s.must(err)
+			option := proto.Order.AppendUint64(proto.Order.AppendUint32(nil, proto.FixedNewstyle), proto.MagicOption)
+			option = proto.Order.AppendUint32(option, uint32(proto.OptInfo))
+			_, err = conn.Write(proto.AppendString(option, string(append(proto.AppendString(nil, "v"), 0, 0))))
+			s.must(err)
+			reply := make([]byte, 20+12)
+			_, err = io.ReadFull(conn, reply)
+			s.must(err)
+			return proto.Order.Uint16(reply[30:])&proto.ReadOnly != 0
+		}
+		if readOnly() {
+			s.Fatal("a free volume is said to be read-only")
+		}
+		time.Sleep(time.Second)
+		owner := s.connect("w2", "g2")
+		s.write(owner, '1')
+		if !readOnly() {
+			s.Fatal("another's volume is said to be writable")
+		}
+		owner.Disconnect(s.Context())
+		s.write(s.open(dial), '2')
+	})
 }

@@ -56,6 +56,23 @@ func askTCP(fd uintptr) Delivery {
 	}
 }
 
+// sleepAllowed is how long a peer may answer nothing before TCP ends its connection.
+const sleepAllowed = 7 * 24 * time.Hour
+
+// Patient lets a TCP socket's peer sleep or be unplugged for days: the kernel's NBD client cannot reconnect.
+// The option overrides the limits on both keepalives and retransmissions (tcp(7)). A peer that has restarted still resets it.
+func Patient(conn net.Conn) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	if socket, err := tcp.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { // it fails only on a closed socket
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(sleepAllowed.Milliseconds()))
+		})
+	}
+}
+
 // HastenKeepalives has a TCP socket send a keepalive after each second of silence, which is the
 // most that Linux allows, or go back to Go's defaults. One that has been idle for longer sends it at once.
 func HastenKeepalives(conn net.Conn, on bool) {

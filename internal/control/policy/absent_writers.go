@@ -1,0 +1,74 @@
+package policy
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// The log lists a writer until somebody reports its end, and nobody reports a workstation
+// that has died. So the leader notes which of them the gateways' reports no longer vouch for.
+
+// absentAfter allows for an attach's change of gateway, and for a new leader's first reports.
+const absentAfter = 5 * time.Second
+
+// absences has, for each listed writer that no gateway hears, when that began.
+type absences struct {
+	since map[wire.User]time.Duration // replaced, never changed
+	at    time.Duration
+}
+
+func (b *Planner) watchWriters() {
+	if b.now-b.absences.at < wire.ReportEvery {
+		return
+	}
+	attached, silent, reporting := map[wire.User]bool{}, map[wire.User]bool{}, map[cluster.NodeID]*wire.Survey{}
+	for _, g := range b.nodes(cluster.Gateway) {
+		if b.late(g) {
+			continue
+		}
+		last, _ := b.matrix.Latest(g.ID)
+		reporting[g.ID] = &last.Status.Survey
+		for _, u := range last.Status.Survey.Users {
+			attached[u] = true
+		}
+		for _, u := range last.Status.Survey.Silent {
+			silent[u] = true
+		}
+	}
+	next := absences{since: map[wire.User]time.Duration{}, at: b.now}
+	for v := range b.state.EachVolume() {
+		for _, w := range b.state.Writers(v.ID) {
+			who, survey := userOf(v.ID, w), reporting[w.Gateway]
+			heard := survey != nil && b.state.Connected(w) && !silent[who]
+			if w.Attach {
+				heard = attached[who] || survey != nil && len(survey.Users) == wire.MaxSurveyed
+			}
+			since, earlier := b.absences.since[who]
+			if !earlier {
+				since = b.now
+			}
+			if !heard {
+				next.since[who] = since
+			}
+		}
+	}
+	b.absences = next
+}
+
+func userOf(v cluster.VolumeID, w cluster.Writer) wire.User {
+	if w.Attach {
+		return wire.UserOf(v, cluster.Principal(w.Identity))
+	}
+	return wire.UserOf(v, w.Identity)
+}
+
+// Absent returns for how long no gateway has heard a writer, as far as this leader has watched. It is zero if one does.
+func (s Service) Absent(v cluster.VolumeID, w cluster.Writer) time.Duration {
+	since, found := s.absences.since[userOf(v, w)]
+	if !found || s.absences.at-since < absentAfter {
+		return 0
+	}
+	return s.absences.at - since
+}

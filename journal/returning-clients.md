@@ -1,0 +1,63 @@
+# Clients that return
+
+## The problem
+
+A connection that had opened a volume before another wrote could not write. But NBD has no session, so a client that reconnected was a new one, with its old cache.
+Stock QEMUs with default settings showed it:
+
+- A guest opened an image, another identity wrote and left, and the guest's gateway restarted. The guest then overwrote flushed data.
+- A released guest wrote into a new volume that had been given its volume's name.
+- Two guests on one host were one identity. After one killed gateway they corrupted an image in turn.
+
+The opposite fault came from the same root. A connection of the owner's identity took the owner's place as it opened. So `qemu-img info`, run while the owner's
+gateway was paused, left a running guest read-only for good.
+
+## What the log remembers
+
+| option | why not |
+| --- | --- |
+| Refuse every identity that has lost a connection | Each restart of a gateway would need an operator. |
+| Remember it only if it had written | The first guest above had only read. |
+| Have gateways report lost connections | The gateway that dies is the one that knew. |
+| **List each writable connection before it can read, and mark the others at each first write** | Chosen. A goodbye removes the entry. |
+
+The list, `roster`, goes by name and not by volume, because clients reconnect by name. That made deletion free of special cases: nothing is copied to or from the trash.
+An entry notes which volume outdated it, so one machine can run fio, delete, create and run fio again.
+
+A marked connection whose end nobody has reported may be the very client that is returning, so it is asked for life first. A handshake that failed must not count as a lost
+connection, or an outage would outdate clients that never saw the volume. A gateway keeps each connection until the log knows of its end, so it can disown an entry that it does not know.
+
+The price is a log entry at the end of each writable connection, and that a tool which never says goodbye, like fio, needs `readmit` once another identity has written.
+
+## Tags
+
+Nothing can tell two plain clients of one identity apart, so they must name themselves. The export's name is the only thing that every client can set.
+The slash stays in the identity even without a certificate, so that a tag never passes for a certificate's name. An empty tag is refused, since it is most likely an unset variable.
+
+## `attach`
+
+It used to pass the last writer's token on to any new process, in case that was a kernel device being reconnected. It did not record who had read under a borrowed token,
+so such a program could return after another had written. And a new guest inherited an old one's guilt: it stayed read-only after `readmit`, until someone removed a file.
+
+Recording the borrowers would have mended the first only. Borrowing protected a kernel device only after an operator had released the volume, which bars it anyway. So each process now has its own
+token, and two flags and their rules are gone. A client on a port has no process to go by, and is left to the roster. Keeping processes in the log too would have removed the file,
+but each crashed host would have left entries that nobody could safely clear.
+
+A copy of a first registration, delayed by a paused gateway, could list a token afresh, and being listed excused it from the check. Now only being the owner does.
+
+## A connection that only looks
+
+A returning client was listed as the writer at once, so that no second program could write first while its mount sat idle. That is also how a backup took a guest's place.
+Now only a write lists it, and tags protect the idle mount. A fence that was raised on suspicion is harmless, because a plain connection takes a new generation as `attach` always could.
+It must first prove that its client still has it open: the fence may have come from that client's own next connection.
+
+That made it cheap to guess wrong, and so allowed a quick guess. A client whose gateway had lost power waited 2 s for that gateway's answer. Now the wait ends when the link
+finds the silence unexplained and the gateway's kernel accepts no connection within 60 ms. A gateway that is only paused still gets 2 s, since its clients are waiting for it.
+
+`INFO` must give the flags that `GO` will. Any answer that does not register can be overtaken, so `INFO` opens the export, and keeps it until the next option. It now needs a leader.
+
+## Whether an owner is connected
+
+Nobody reports the end of a workstation that dies. Asking every gateway at `volume show` would cost a second whenever one is cut off, and could not say since when.
+Their reports already list the attached workstations, and now also the plain connections whose keepalives go unanswered. The leader notes when an owner drops out of them.
+A new leader starts that count again, so the time that it shows can be too recent.
