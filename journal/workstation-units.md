@@ -34,6 +34,29 @@ mounted from fstab or by hand.
 Not built: `attach` could configure the device by netlink itself, and hand the kernel a new socket after a crash. As it is,
 a killed `attach` ends the mount, and systemd mounts the volume again.
 
+## Outages
+
+A cable pulled for 22 s aborted ext4, because the cluster's deadline of 15 s suits a client that can retry, and a file system cannot. The shipped unit now waits an hour.
+
+A workstation that booted before the cluster never mounted: `attach` gave up after 15 s, and systemd does not retry a mount whose dependency has failed.
+Waiting for ever was not enough. The device's unit was ordered before users' sessions, for the sake of the poweroff, so nobody could have logged in meanwhile.
+
+| option | why not |
+| --- | --- |
+| Drop that order | The unmount would race with users' programs, and lose what they write as they stop. |
+| An automount | Every program that looks at the folder would hang. |
+| A timer that retries the mount | It would also mount a volume that a user has just handed over. |
+| **An empty unit that carries the order, and is started once the device is connected** | Chosen. An order holds only between units that are starting or running. |
+
+The wait ends on a refusal, so a mistyped name is still an error. nbd-client has one exit status, so the script goes by its words. The first list of them
+missed "INIT_PASSWD bad", which is how it reports a peer that hangs up at once. The guest test found that.
+
+A sleeping plain client was hung up on after 150 s, by the keepalives that Go turns on. Turning them off would leave dead connections for ever, and Linux allows only 127 probes.
+`TCP_USER_TIMEOUT` overrides that count, so the probes go on every 15 s, which also tells `volume show` who answers, and the limit is a week.
+
+HAProxy acknowledges a gateway's probe itself. No setting of ours can see through it, so its recipe now closes a silent connection after 10 s. The price is that it
+no longer suits a client that cannot reconnect.
+
 ## The test
 
 `internal/testbed/guest` runs the guide's own blocks, so the guide cannot drift from what works. Before volumes had owners it

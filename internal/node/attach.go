@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,8 +15,10 @@ import (
 
 	"causeway/internal/base/procs"
 	"causeway/internal/base/unixsock"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
+	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 	"causeway/internal/storage/disk"
@@ -32,7 +35,9 @@ type AttachOptions struct {
 	Gateway string
 	// Deadline, if set, replaces the cluster's for this workstation's requests.
 	Deadline time.Duration
-	Log      *slog.Logger
+	// Wait makes it keep trying to start while no gateway answers.
+	Wait bool
+	Log  *slog.Logger
 	// Ready is called once clients can connect.
 	Ready func()
 }
@@ -64,11 +69,13 @@ func Attach(parent context.Context, o AttachOptions) error {
 	if err := governor.Start(ctx); err != nil {
 		return err
 	}
-	attachment, err := gateway.Attach(ctx, gateway.AttachConfig{
+	attachment, err := o.start(ctx, gateway.AttachConfig{
 		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways,
 		Tokens: tokens, Exited: nbd.Exited, Deadline: o.Deadline, Log: o.Log,
 	})
-	if err != nil {
+	if ctx.Err() != nil && err != nil {
+		return nil // it was stopped while it waited
+	} else if err != nil {
 		return err
 	}
 	defer attachment.Close()
@@ -83,6 +90,21 @@ func Attach(parent context.Context, o AttachOptions) error {
 		return err
 	}
 	return nil
+}
+
+// start attaches. With Wait, only a gateway's refusal ends its attempts.
+func (o AttachOptions) start(ctx context.Context, cfg gateway.AttachConfig) (*gateway.Attachment, error) {
+	for logged := ""; ; {
+		attachment, err := gateway.Attach(ctx, cfg)
+		refused := errors.Is(err, frontend.ErrDenied) || errors.Is(err, frontend.ErrUnknownExport)
+		if err == nil || refused || !o.Wait || !wait.Sleep(ctx, time.Second) {
+			return attachment, err
+		}
+		if err.Error() != logged {
+			o.Log.Warn("waiting to start", "reason", err)
+			logged = err.Error()
+		}
+	}
 }
 
 // tokenFile lies beside a Unix socket, and for a port in the user's cache folder.

@@ -2,6 +2,7 @@ package guest
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"os"
@@ -51,6 +52,9 @@ func newMachine(t *testing.T, name string, from image, forwards string) *machine
 	return m
 }
 
+// id is its /etc/machine-id.
+func (m *machine) id() string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(m.name))) }
+
 // boot returns once a user could log in.
 func (m *machine) boot() {
 	m.t.Helper()
@@ -64,7 +68,7 @@ func (m *machine) switchOn() {
 	m.qemu = exec.Command("qemu-system-x86_64", "-accel", "tcg", "-m", "512", "-nodefaults", "-display", "none", "-no-reboot",
 		"-kernel", m.image.kernel, "-initrd", m.image.initrd,
 		"-append", "root=/dev/vda rw console=ttyS0 panic=-1 quiet net.ifnames=0 mitigations=off cryptomgr.notests no_timer_check "+
-			"systemd.show_status=no systemd.journald.forward_to_console=yes",
+			"systemd.show_status=no systemd.journald.forward_to_console=yes systemd.machine_id="+m.id(),
 		"-drive", "if=virtio,cache=unsafe,format=qcow2,file="+m.image.disk,
 		"-virtfs", "local,mount_tag=job,security_model=none,path="+m.shared,
 		"-nic", "user,model=virtio-net-pci,restrict=on,ipv6=off,net=10.0.0.0/8,host=10.255.0.1,dns=10.255.0.2"+m.forwards,

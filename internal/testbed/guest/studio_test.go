@@ -104,6 +104,9 @@ func (s *studio) block(label string) string {
 	s.Helper()
 	guide, err := os.ReadFile("../../../docs/deployment.md")
 	must(s.T, err)
+	trouble, err := os.ReadFile("../../../docs/workstations.md")
+	must(s.T, err)
+	guide = append(guide, trouble...)
 	found := regexp.MustCompile("(?ms)^```\\w+ " + label + "\n(.*?)\n```").FindSubmatch(guide)
 	if found == nil {
 		s.Fatalf("the guide has no block labelled %q", label)
@@ -181,8 +184,11 @@ func (s *studio) workstation(number int) *workstation {
 	must(s.T, err)
 	w.share("edit1.pem", credential) // the name that the guide uses
 	w.share("footage", footage)
-	if s.way == plain {
-		w.identity = address
+	switch s.way {
+	case tls:
+		w.identity = cluster.Tagged(name, w.id())
+	case plain:
+		w.identity = cluster.Tagged("", w.id())
 	}
 	w.switchOn()
 	return w

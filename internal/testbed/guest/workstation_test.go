@@ -23,11 +23,13 @@ func TestWorkstationKeepsItsFiles(t *testing.T) {
 			}{
 				{"set up", d.setUp},
 				{"cuts", d.cuts},
+				{"pulled cable", d.pulledCable},
+				{"backup", d.backup},
 				{"killed gateway", d.killedGateway},
 				{"killed attach", d.killedAttach},
 				{"second mount", d.secondMount},
 				{"release", d.release},
-				{"pulled plug", d.pulledPlug},
+				{"power cut and early boot", d.powerCut},
 				{"poweroff", d.poweroff},
 			} {
 				start := time.Now()
@@ -60,6 +62,21 @@ func (d *day) cuts() {
 		must(d.T, d.lab.HealAll())
 		d.editing()
 	}
+}
+
+// pulledCable lasts longer than the cluster's deadline and the kernel's time-out, and must only cost that time.
+func (d *day) pulledCable() {
+	d.edit1.sh("ip link set eth0 down", "sleep 35", "ip link set eth0 up")
+	d.editing()
+}
+
+// backup copies a volume that is being edited. Its file system must be whole in the copy.
+func (d *day) backup() {
+	if d.way != attach {
+		return
+	}
+	d.edit1.sh("mkdir /backup", d.block("backup"), "e2fsck -fn /backup/masters.img", "rm -r /backup")
+	d.editing()
 }
 
 // killedGateway goes unnoticed through attach. Otherwise it ends the mount, and the guide says how to get it back.
@@ -162,11 +179,19 @@ func (d *day) release() {
 	d.edit(d.edit1)
 }
 
-// pulledPlug frees nothing. The workstation mounts the volumes at its next boot, with every file that was synced.
-func (d *day) pulledPlug() {
+// powerCut frees nothing. The workstation boots before the cluster, and lets users in. It
+// mounts the volumes once the gateways and then the managers are back, with every file that was synced.
+func (d *day) powerCut() {
 	d.edit1.pullPlug()
 	d.checkOwner(d.edit1)
+	must(d.T, d.lab.Kill("gateways,managers"))
 	d.edit1.boot()
+	d.until("the workstation to say that it waits", func() bool {
+		return strings.Contains(d.edit1.sh("journalctl --boot --unit 'causeway-*'"), "waiting ")
+	})
+	must(d.T, d.lab.Start("gateways"))
+	time.Sleep(12 * time.Second) // long enough for them to refuse it
+	d.restart("managers")
 	d.awaitSystemd()
 	d.check(d.edit1)
 }
@@ -174,6 +199,9 @@ func (d *day) pulledPlug() {
 // poweroff must write out even the files that were not synced, and free the volumes for the next workstation.
 func (d *day) poweroff() {
 	d.saveUnsynced(d.edit1, 3600)
+	for _, v := range volumes {
+		d.edit1.sh("systemctl is-active causeway-hold@" + v.name)
+	}
 	d.checkOwner(d.edit1)
 	d.edit1.poweroff()
 	d.awaitFree()
