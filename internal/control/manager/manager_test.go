@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"causeway/internal/cluster"
@@ -238,5 +239,93 @@ func TestPeersSayWhatWaitsAndReleaseEndsIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.create("a", 1)
+	})
+}
+
+// inFleet is like simulate, with enough nodes for the pace of deltas to show.
+func inFleet(t *testing.T, test func(*fleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 90, 10)
+		defer time.Sleep(time.Minute)
+		defer f.crashAll()
+		time.Sleep(3 * time.Second)
+		test(f)
+	})
+}
+
+func TestVolumesInARowDoNotWaitForThePaceOfWatches(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		began := time.Now()
+		for i := range 20 {
+			f.create(fmt.Sprint("v", i), 1)
+		}
+		if each := time.Since(began) / 20; each > 25*time.Millisecond {
+			t.Errorf("each took %v of virtual time", each)
+		}
+	})
+}
+
+func TestNewsOfAFailoverWaitsUnlessThereIsOther(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.create("a", 90)
+		time.Sleep(time.Second)
+		informed := func() (count int) {
+			epoch := f.leader().state.Epoch()
+			for _, n := range f.nodes {
+				if n.View().Epoch == epoch {
+					count++
+				}
+			}
+			return count
+		}
+		for _, dead := range []string{"s1", "s2"} {
+			partner := f.partnerOf(dead)
+			f.crash(dead)
+			if asked, granted := f.degrade(partner, dead, wire.Unreachable, time.Second); asked == 0 || granted != asked {
+				t.Fatalf("got %d of %d units", granted, asked)
+			}
+			if time.Sleep(30 * time.Millisecond); informed() > 0 {
+				t.Errorf("%d nodes were told at once", informed())
+			}
+			if dead == "s1" {
+				time.Sleep(200 * time.Millisecond)
+			} else if _, err := f.leader().Propose(context.Background(), &placement.Command{Set: map[string]string{"deadline": "20s"}}); err != nil {
+				t.Fatal(err)
+			}
+			if time.Sleep(12 * time.Millisecond); informed() < 98 {
+				t.Errorf("after the death of %s only %d nodes were told", dead, informed())
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+// However many servers ask at once, the log has only a few entries to make, and none for an asker that has given up.
+func TestWaitingChangesShareAnEntryAndAbandonedOnesGetNone(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		f.create("a", 900)
+		time.Sleep(time.Second)
+		for _, d := range f.disks {
+			d.SetLatency(20 * time.Millisecond)
+		}
+		before := f.leader().Status().Applied
+		var askers sync.WaitGroup
+		for i := range 90 {
+			asker := fmt.Sprint("s", i+1)
+			partner := f.partnerOf(asker)
+			askers.Go(func() { f.degrade(asker, partner, wire.Differs, time.Second) })
+		}
+		askers.Wait()
+		if entries := f.leader().Status().Applied - before; entries == 0 || entries > 4 {
+			t.Errorf("90 requests took %d entries", entries)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue[int, int]()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, answered := q.ask(ctx, 1); answered || len(q.take()) > 0 {
+			t.Error("an abandoned request was kept")
+		}
 	})
 }

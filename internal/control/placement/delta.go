@@ -22,6 +22,7 @@ type history struct {
 type changed struct {
 	epoch                       cluster.Epoch
 	settings, managers, revoked bool
+	failover                    bool // see CanWait
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID
@@ -56,7 +57,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	n := s.Node(id)
 	server := n != nil && n.Role == cluster.Server
 	var c changed
-	if since == 0 || since < s.history.after || !s.Knows(since) {
+	if s.needsFull(since) {
 		d.Full = true
 		c = s.everything(id, server)
 	} else {
@@ -118,6 +119,10 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
 }
 
+func (s *State) needsFull(since cluster.Epoch) bool {
+	return since == 0 || since < s.history.after || !s.Knows(since)
+}
+
 // holdsPartOf looks through the volume's units or the server's, whichever are fewer.
 func (s *State) holdsPartOf(server cluster.NodeID, v cluster.VolumeID) bool {
 	units, held := s.UnitsOf(v), s.index.server(server).held
@@ -132,9 +137,13 @@ func (s *State) holdsPartOf(server cluster.NodeID, v cluster.VolumeID) bool {
 	return false
 }
 
+func (h *history) epochsAfter(e cluster.Epoch) []*changed {
+	return h.epochs[sort.Search(len(h.epochs), func(i int) bool { return h.epochs[i].epoch > e }):]
+}
+
 func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed {
 	var all changed
-	for _, c := range h.epochs[sort.Search(len(h.epochs), func(i int) bool { return h.epochs[i].epoch > e }):] {
+	for _, c := range h.epochsAfter(e) {
 		all.settings = all.settings || c.settings
 		all.managers = all.managers || c.managers
 		all.revoked = all.revoked || c.revoked

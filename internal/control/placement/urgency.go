@@ -1,0 +1,44 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// Urgency is how soon a node should be told of some epochs.
+type Urgency int
+
+// The urgencies, in rising order.
+const (
+	NoNews Urgency = iota
+	// CanWait is for the news of a failover. The server that asked has the leader's answer, and passes it on
+	// to gateways in its replies. When a rack dies, telling everybody else at once would only delay those few.
+	CanWait
+	Urgent
+)
+
+// failover reports whether a decision is only about a server's going or coming back.
+func (d *Decision) failover() bool {
+	return d.Action == ActionDegrade || d.Action == ActionRejoin || d.Action == ActionDown || d.Action == ActionLift && d.Verdict == cluster.VerdictDown
+}
+
+// Urgency returns the highest of the epochs after since. It may be above NoNews although the delta is empty.
+func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) {
+	if s.needsFull(since) || since < s.GapEnd() {
+		return Urgent
+	}
+	// A secondary has asked for nothing, and must know whether it is current.
+	follows := func(id cluster.UnitID) bool { u := s.Unit(id); return u == nil || u.Primary != n.ID }
+	for _, c := range s.history.epochsAfter(since) {
+		switch {
+		case c.failover && !slices.Contains(c.nodes, n.ID) && !slices.ContainsFunc(c.byServer[n.ID], follows):
+			highest = CanWait
+		case c.settings || c.managers || c.revoked || len(c.nodes)+len(c.volumes) > 0,
+			n.Role == cluster.Server && len(c.byServer[n.ID])+len(c.fences)+len(c.owners) > 0,
+			n.Role != cluster.Server && len(c.units) > 0:
+			return Urgent
+		}
+	}
+	return highest
+}
