@@ -12,7 +12,7 @@ import (
 // handleForward serves a piece for a workstation or a fenced gateway. It goes
 // out under this gateway's name and epoch, with its own writer's numbers.
 func (g *Gateway) handleForward(call *link.Request, insisted bool) {
-	p := &piece{body: call.Body, forwarded: true, insisted: insisted, began: time.Now()}
+	p := &piece{body: call.Body, forwarded: true, passedOn: true, insisted: insisted, began: time.Now()}
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		if code == wire.TimedOut { // the sender keeps its own deadline, and this gateway may only be stopping
 			code = wire.NoRoute

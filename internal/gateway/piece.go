@@ -19,6 +19,8 @@ type piece struct {
 	deadline time.Time
 	// forwarded pieces came from another gateway or a workstation. A sender insists if it has no better gateway to try.
 	forwarded, insisted bool
+	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.
+	passedOn bool
 	// givenUp, which only a client's write has, is set once its connection has ended. See giveUp.
 	givenUp *atomic.Bool
 	done    outcome

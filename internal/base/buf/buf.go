@@ -28,6 +28,7 @@ type allocation struct {
 	refs atomic.Int32
 	pool *sync.Pool
 	mem  []byte
+	note any
 }
 
 var pools [maxShift + 1]sync.Pool
@@ -52,6 +53,17 @@ func Get(n int) Buf {
 // Slice returns a view of part of b that shares its references.
 func (b Buf) Slice(from, to int) Buf { return Buf{B: b.B[from:to], owner: b.owner} }
 
+// SetNote attaches a value to a buffer from Get, and so to all its views. Only its sole holder may call it.
+func (b Buf) SetNote(note any) { b.owner.note = note }
+
+// Note returns what SetNote attached, or nil.
+func (b Buf) Note() any {
+	if b.owner == nil {
+		return nil
+	}
+	return b.owner.note
+}
+
 // Retain adds a reference and returns b.
 func (b Buf) Retain() Buf {
 	if b.owner != nil {
@@ -67,6 +79,7 @@ func (b Buf) Release() {
 	}
 	switch refs := b.owner.refs.Add(-1); {
 	case refs == 0:
+		b.owner.note = nil
 		b.owner.pool.Put(b.owner)
 	case refs < 0:
 		panic("buf: released twice")

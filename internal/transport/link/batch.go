@@ -30,11 +30,15 @@ var batches = sync.Pool{New: func() any { return new(batch) }}
 func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf.Buf) int {
 	f := prefix{typ, tag, id, uint32(len(header)), uint32(len(body.B))}
 	b.plain = append(f.appendTo(b.plain), header...)
+	u := unopenedNote(body)
 	switch f.placing() {
 	case inside:
 		b.plain = append(b.plain, body.B...)
 	case sealed:
 		key := seal.NewBodyKey()
+		if u != nil {
+			key = u.key
+		}
 		b.plain = append(b.plain, key[:]...)
 		fallthrough
 	case bare:
@@ -53,25 +57,28 @@ func (b *batch) encode(secured io.Writer, sock *socket) error {
 		if err := encrypt(b.plain[from:out.at], secured, sock); err != nil {
 			return err
 		}
-		var cipher *seal.Body
-		if out.placing == sealed {
-			cipher = (*seal.BodyKey)(b.plain[out.at-len(seal.BodyKey{}):]).Cipher()
-		}
+		appendSegment := out.encoder(b.plain)
 		for at := 0; at < len(out.body.B); at += segmentSize {
 			segment := out.body.B[at:min(at+segmentSize, len(out.body.B))]
 			if err := sock.makeRoom(len(segment)); err != nil {
 				return err
 			}
-			sock.collect(func(held []byte) []byte {
-				if cipher == nil {
-					return append(held, segment...)
-				}
-				return cipher.Seal(held, at/segmentSize, segment)
-			})
+			sock.collect(func(held []byte) []byte { return appendSegment(held, at/segmentSize, segment) })
 		}
 		from = out.at
 	}
 	return encrypt(b.plain[from:], secured, sock)
+}
+
+// encoder returns the function that appends the body's segments as they go on the wire.
+func (out outside) encoder(plain []byte) func(dst []byte, number int, segment []byte) []byte {
+	switch u := unopenedNote(out.body); {
+	case out.placing == bare:
+		return func(dst []byte, _ int, segment []byte) []byte { return append(dst, segment...) }
+	case u != nil:
+		return u.appendSegment
+	}
+	return (*seal.BodyKey)(plain[out.at-len(seal.BodyKey{}):]).Cipher().Seal
 }
 
 func encrypt(plain []byte, secured io.Writer, sock *socket) error {
