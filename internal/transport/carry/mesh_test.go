@@ -113,7 +113,7 @@ func (m *mesh) settle() (crossed int) {
 func (m *mesh) pair(a, b string) {
 	for _, ends := range [][2]string{{a, b}, {b, a}} {
 		peer := cluster.Credential{Identity: cluster.Identity{Name: ends[1]}}
-		m.nodes[ends[0]].keys.Pair(peer, m.nodes[ends[1]].keys.Half(ends[0]))
+		m.nodes[ends[0]].keys.Pair(peer, m.nodes[ends[1]].keys.Greeting(cluster.Credential{Identity: cluster.Identity{Name: ends[0]}}))
 	}
 }
 

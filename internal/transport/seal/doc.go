@@ -12,9 +12,10 @@
 // A relay is a node with a valid certificate, which has shaken hands with both ends. It may
 // drop, delay, change, repeat or invent any frame. It learns who talks to whom, when and how much.
 //
-// It cannot read or forge. A pairing's secret is made of one half from each process. A half
-// is sent only inside TLS, and only to a holder of the name that it was made for. Every key,
-// ticket and voucher is an HMAC under that secret, of a purpose, a sender and a subject.
+// It cannot read or forge. A pairing's secret is made of one half from each process. A half is sent
+// only inside TLS, and only to a holder of the certificate that it was made for. So a certificate that has
+// leaked opens nothing once it is replaced. Every key, ticket and voucher is an HMAC under that secret,
+// of a purpose, a sender and a subject.
 //
 // It cannot replay a stream. A stream's keys depend on the opener's serial number and on the acceptor's
 // salt. The acceptor takes a serial number only if it is above its mark. The salt is drawn
@@ -29,7 +30,10 @@
 //
 // # Limits
 //
-// A pairing lasts until either process ends. Whoever reads a process's memory can therefore open the
+// A body's key is only as secret as the cipher around it. A body that is passed on unopened keeps
+// its key, so it is as private as the least private connection that the key crosses.
+//
+// A pairing lasts until either process ends or shows a new certificate. Whoever reads a process's memory can therefore open the
 // streams that it had since it started, though not its direct links. Like a connection, a pairing
 // outlasts its certificate's expiry. Package link refuses one whose certificate is revoked.
 package seal

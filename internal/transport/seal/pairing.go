@@ -16,17 +16,19 @@ import (
 const Lanes = 2
 
 const (
-	halfSize   = sha256.Size
-	saltSize   = 16
-	serialSize = 8
-	macSize    = 16
+	processSize = 8
+	halfSize    = sha256.Size
+	saltSize    = 16
+	serialSize  = 8
+	macSize     = 16
 )
 
 // Keyring is one process's pairings.
 type Keyring struct {
-	self   string
-	master [32]byte
-	serial atomic.Uint64 // of the last stream that this process opened, to anybody
+	self    string
+	process [processSize]byte
+	master  [32]byte
+	serial  atomic.Uint64 // of the last stream that this process opened, to anybody
 
 	mu       sync.RWMutex
 	pairings map[string]*Pairing
@@ -35,33 +37,42 @@ type Keyring struct {
 // NewKeyring returns the keyring of a process that has just started.
 func NewKeyring(self string) *Keyring {
 	k := &Keyring{self: self, pairings: map[string]*Pairing{}}
+	rand.Read(k.process[:])
 	rand.Read(k.master[:])
 	return k
 }
 
-// Half returns this process's share of its secret with a peer. It may be sent only to an
-// authenticated holder of that name. It never changes, so handshakes that cross agree on the secret.
-func (k *Keyring) Half(peer string) string { return string(derive(k.master[:], "half", []byte(peer))) }
+// Greeting returns what to tell an authenticated peer, and nobody else: a name for this process, and its half
+// of their secret. It is the same for every holder of that certificate, so handshakes that cross agree on the secret.
+func (k *Keyring) Greeting(peer cluster.Credential) string {
+	return string(k.process[:]) + k.half(peer)
+}
 
-// Pair takes the half that an authenticated peer has sent, and reports whether it is one.
-// A half from another process of that name replaces the pairing.
-func (k *Keyring) Pair(peer cluster.Credential, half string) bool {
-	if len(half) != halfSize || peer.Name == k.self {
+func (k *Keyring) half(peer cluster.Credential) string {
+	return string(derive(k.master[:], "half", []byte(peer.Name), []byte(peer.Serial)))
+}
+
+// Process returns the part of a greeting that tells its process from others. That is no secret, and outlasts a renewed certificate.
+func Process(greeting string) string { return greeting[:min(len(greeting), processSize)] }
+
+// Pair takes the greeting of an authenticated peer, and reports whether it is one.
+// Another process, or another certificate at either end, replaces the pairing.
+func (k *Keyring) Pair(peer cluster.Credential, greeting string) bool {
+	if len(greeting) != processSize+halfSize || peer.Name == k.self {
 		return false
 	}
+	first, second := k.Greeting(peer), greeting
+	if peer.Name < k.self {
+		first, second = second, first
+	}
+	secret := derive([]byte(first+second), "secret")
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	p := k.pairings[peer.Name]
-	if p == nil || !hmac.Equal([]byte(p.half), []byte(half)) {
-		first, second := k.Half(peer.Name), half
-		if peer.Name < k.self {
-			first, second = second, first
-		}
-		p = &Pairing{keyring: k, peer: peer.Name, half: half, secret: derive([]byte(first+second), "secret")}
+	if p := k.pairings[peer.Name]; p == nil || !hmac.Equal(p.secret, secret) {
+		p = &Pairing{keyring: k, peer: peer, process: Process(greeting), secret: secret}
 		rand.Read(p.salt[:])
 		k.pairings[peer.Name] = p
 	}
-	p.credential.Store(&peer)
 	return true
 }
 
@@ -74,10 +85,10 @@ func (k *Keyring) With(peer string) *Pairing {
 
 // Pairing is what this process shares with one other. It outlasts their connections.
 type Pairing struct {
-	keyring    *Keyring
-	peer, half string
-	secret     []byte
-	credential atomic.Pointer[cluster.Credential]
+	keyring *Keyring
+	peer    cluster.Credential
+	process string
+	secret  []byte
 
 	mu sync.Mutex
 	// marks has the highest serial number that was accepted under salt. The two last exactly as long as each other.
@@ -87,11 +98,11 @@ type Pairing struct {
 	peerSalt [saltSize]byte
 }
 
-// Credential returns the certificate that the peer last showed.
-func (p *Pairing) Credential() cluster.Credential { return *p.credential.Load() }
+// Credential returns the peer's certificate.
+func (p *Pairing) Credential() cluster.Credential { return p.peer }
 
-// Half returns the peer's half, which tells its process from others of its name. It is secret.
-func (p *Pairing) Half() string { return p.half }
+// Process is the Process of the peer's greeting.
+func (p *Pairing) Process() string { return p.process }
 
 // Vouch returns proof that this process has seen the subject. It also tells the peer our salt.
 func (p *Pairing) Vouch(subject []byte) []byte {
@@ -100,7 +111,7 @@ func (p *Pairing) Vouch(subject []byte) []byte {
 
 // Believe reports whether the peer made this voucher for this subject. If so, Open can follow.
 func (p *Pairing) Believe(subject, voucher []byte) bool {
-	if len(voucher) != saltSize+macSize || !hmac.Equal(voucher[saltSize:], p.voucherMAC(p.peer, voucher[:saltSize], subject)) {
+	if len(voucher) != saltSize+macSize || !hmac.Equal(voucher[saltSize:], p.voucherMAC(p.peer.Name, voucher[:saltSize], subject)) {
 		return false
 	}
 	p.mu.Lock()
@@ -128,7 +139,7 @@ func (p *Pairing) Accept(lane uint8, path, ticket []byte) (_ Keys, ok bool) {
 	if len(ticket) != serialSize+macSize || lane >= Lanes {
 		return Keys{}, false
 	}
-	mac, out, back := p.stream(p.peer, p.salt[:], ticket[:serialSize], lane, path)
+	mac, out, back := p.stream(p.peer.Name, p.salt[:], ticket[:serialSize], lane, path)
 	serial := binary.BigEndian.Uint64(ticket)
 	p.mu.Lock()
 	defer p.mu.Unlock()

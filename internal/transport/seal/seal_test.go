@@ -20,7 +20,7 @@ func credential(name string) cluster.Credential {
 // meet is a handshake, followed by an echo each way.
 func meet(t testing.TB, a, b *Keyring) (ab, ba *Pairing) {
 	t.Helper()
-	if !a.Pair(credential(b.self), b.Half(a.self)) || !b.Pair(credential(a.self), a.Half(b.self)) {
+	if !a.Pair(credential(b.self), b.Greeting(credential(a.self))) || !b.Pair(credential(a.self), a.Greeting(credential(b.self))) {
 		t.Fatal("a half was refused")
 	}
 	ab, ba = a.With(b.self), b.With(a.self)
@@ -120,16 +120,33 @@ func TestNoTicketOutlastsItsPairing(t *testing.T) {
 	}
 }
 
-func TestAnotherHandshakeKeepsTheMarkAndRenewsTheCredential(t *testing.T) {
+func TestAnotherHandshakeKeepsThePairing(t *testing.T) {
 	g, s := NewKeyring("g1"), NewKeyring("s1")
 	gs, sg := meet(t, g, s)
 	_, ticket := gs.Open(0, path)
-	sg.Accept(0, path, ticket)
-	renewed := credential("g1")
-	renewed.Serial = "new"
-	s.Pair(renewed, g.Half("s1"))
-	if _, ok := s.With("g1").Accept(0, path, ticket); ok || s.With("g1").Credential() != renewed {
-		t.Errorf("replayed: %v; the credential is %v", ok, s.With("g1").Credential())
+	meet(t, g, s)
+	if _, ok := s.With("g1").Accept(0, path, ticket); !ok || s.With("g1") != sg {
+		t.Error("the pairing was replaced")
+	}
+}
+
+func TestLeakedCertificatesOpenNothingOnceTheyAreRenewed(t *testing.T) {
+	oldG, oldS := credential("g1"), credential("s1")
+	newG, newS := oldG, oldS
+	newG.Serial, newS.Serial = "g1 renewed", "s1 renewed"
+	for _, now := range [][2]cluster.Credential{{newG, newS}, {newG, oldS}, {oldG, newS}} {
+		g, s := NewKeyring("g1"), NewKeyring("s1")
+		leaked, _ := meet(t, g, s) // a holder of both certificates can fetch both halves, and so knows as much
+		g.Pair(now[1], s.Greeting(now[0]))
+		s.Pair(now[0], g.Greeting(now[1]))
+		gs, sg := g.With("s1"), s.With("g1")
+		if leaked.Believe(path, sg.Vouch(path)) || gs.Credential() != now[1] || sg.Credential() != now[0] {
+			t.Errorf("with %v, the old secret or credential is still in use", now)
+		}
+		if !gs.Believe(path, sg.Vouch(path)) || gs.Process() != leaked.Process() {
+			t.Errorf("with %v, the two processes no longer know each other", now)
+		}
+		streamKeys(t, gs, sg)
 	}
 }
 
@@ -158,7 +175,7 @@ func TestANodeThatHasMetBothEndsCannotStandInForEither(t *testing.T) {
 	gs, sg := meet(t, g, s)
 	_, rg := meet(t, g, relay)
 	rs, _ := meet(t, relay, s)
-	if relay.Half("s1") == relay.Half("g1") || g.Half("s1") == g.Half("s2") {
+	if g.half(credential("s1")) == g.half(credential("s2")) {
 		t.Error("two peers were given one half")
 	}
 	if gs.Believe(path, rg.Vouch(path)) || gs.Believe(path, gs.Vouch(path)) || gs.Believe([]byte("another probe"), sg.Vouch(path)) || gs.Believe(path, nil) {
@@ -173,7 +190,7 @@ func TestANodeThatHasMetBothEndsCannotStandInForEither(t *testing.T) {
 
 func TestBadHalvesPairNobody(t *testing.T) {
 	k := NewKeyring("s1")
-	if k.Pair(credential("g1"), "") || k.Pair(credential("g1"), "short") || k.Pair(credential("s1"), k.Half("s1")) || k.With("g1") != nil {
+	if k.Pair(credential("g1"), "") || k.Pair(credential("g1"), "short") || k.Pair(credential("s1"), k.Greeting(credential("s1"))) || k.With("g1") != nil {
 		t.Error("paired")
 	}
 }
