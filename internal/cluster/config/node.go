@@ -19,6 +19,8 @@ import (
 // MinCapacity is the least that leaves a server room for data beside its reserve.
 const MinCapacity = 512 << 20
 
+const minMemory = 64 << 20
+
 // NodeFile is a node's settings as written. docs/settings.md explains each.
 type NodeFile struct {
 	Version    int    `toml:"version"`
@@ -32,6 +34,7 @@ type NodeFile struct {
 	Dir      string     `toml:"dir,omitempty"`
 	Rack     string     `toml:"rack,omitempty"`
 	Capacity string     `toml:"capacity,omitempty"`
+	Memory   string     `toml:"memory,omitempty"`
 	Managers []Endpoint `toml:"managers"`
 	Admin    Admin      `toml:"admin,omitempty"`
 	NBD      NBD        `toml:"nbd,omitempty"`
@@ -86,6 +89,7 @@ type Node struct {
 	Credentials   *pki.Credentials
 	SourceIP      netip.Addr // zero lets the kernel choose
 	CapacityBytes int64      // zero is all of the disk
+	MemoryBytes   int64      // for requests; zero on all but servers
 	Allowed       []netip.Prefix
 	LogLevel      slog.Level
 
@@ -153,7 +157,7 @@ func (n *Node) checkRole() {
 	for _, only := range []struct {
 		key  string
 		role cluster.Role
-	}{{"rack", cluster.Server}, {"capacity", cluster.Server}, {"admin", cluster.Manager}, {"nbd", cluster.Gateway}} {
+	}{{"rack", cluster.Server}, {"capacity", cluster.Server}, {"memory", cluster.Server}, {"admin", cluster.Manager}, {"nbd", cluster.Gateway}} {
 		f.require(role == only.role || !f.has(only.key), only.key, "only a %s has this setting: remove it from a %s's file", only.role, role)
 	}
 	if role == cluster.Gateway {
@@ -186,8 +190,11 @@ func (n *Node) checkServer() {
 	f := n.file
 	f.require(n.Rack != "", "rack", "missing: name this server's rack, so that a unit's copies go to different ones")
 	f.check("rack", pki.CheckName(n.Rack))
+	var err error
+	n.MemoryBytes, err = quantity.ParseSize(cmp.Or(n.Memory, "512MiB"))
+	f.check("memory", err)
+	f.require(n.MemoryBytes >= minMemory, "memory", "%s is too little for a server's requests: give at least 64MiB", n.Memory)
 	if n.Capacity != "" {
-		var err error
 		n.CapacityBytes, err = quantity.ParseSize(n.Capacity)
 		f.check("capacity", err)
 		f.require(n.CapacityBytes >= MinCapacity, "capacity", "%s leaves no room for data: give at least 512MiB, or remove the setting to use all of the disk", n.Capacity)

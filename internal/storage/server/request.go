@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
@@ -29,6 +30,9 @@ func (s *Server) handleIO(call *link.Request) {
 	if u == nil { // one of us is behind, and the managers will soon tell it
 		call.Reply(wire.Busy, nil, buf.Buf{})
 		return
+	}
+	if q.IO.Op == wire.Read {
+		call.Expect(int(min(max(q.IO.Length, 0), cluster.ChunkSize)))
 	}
 	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body

@@ -1,0 +1,40 @@
+package link
+
+import (
+	"sync/atomic"
+
+	"causeway/internal/cluster"
+)
+
+// A node's memory for other nodes' calls is shared as a switch shares its buffers: a connection may hold as much
+// as is still free. So one busy caller gets half, n get a share each, and room is always left for a quiet one.
+//
+// This cannot deadlock. A connection is held up only by its own unanswered calls, since below memoryFloor it
+// always reads. Gateways' calls wait for servers' calls, which wait only for a disk or for calls that were sent
+// before them. And each of the two has a pool of its own, so clients cannot crowd replication out.
+const (
+	memoryFloor = 512 << 10
+	// poolShare leaves half of Config.Memory for the garbage collector, the floors and buffers that are rounded up.
+	poolShare = 4
+)
+
+type memory struct {
+	size              int64 // of each pool; zero means no limit
+	gateways, servers atomic.Int64
+}
+
+// full reports whether the connection should read no more for now. It needs c.mu, and follows every change of the load.
+func (c *conn) full() bool {
+	m := &c.node.memory
+	pool := &m.gateways
+	if c.remote.Role == cluster.Server {
+		pool = &m.servers
+	}
+	if m.size == 0 || !c.accepted || c.remote.Role == cluster.Manager {
+		return c.load.full()
+	}
+	held := c.load.requestBytes + c.load.unsent
+	taken := pool.Add(int64(held - c.load.pooled))
+	c.load.pooled = held
+	return c.load.full() || int64(held) >= max(memoryFloor, m.size-taken)
+}
