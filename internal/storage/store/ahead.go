@@ -9,39 +9,58 @@ import "causeway/internal/storage/disk"
 // aheadStep bounds one write of zeros, which a commit may find ahead of it in the disk's queue.
 const aheadStep = 512 << 10
 
+// filling is a step that is under way. Until it has ended, nothing else writes to its file beyond filled.
+type filling struct {
+	file *journalFile
+	to   int64
+	done chan error // nil if there is no step
+}
+
 // fillAhead starts one step towards twice what this turn has written, if the free file is short of that.
+// A store that has written little gets no more room.
 func (c *committer) fillAhead() {
 	j := c.journal
 	f := j.other()
-	step := min(max(f.filled, minJournalStep), aheadStep)
-	if c.crowded || f.filled >= min(2*j.next.off, c.turnSize()) || !c.space.roomy() {
+	if c.crowded || j.next.off < minJournalSize || f.filled >= min(2*j.next.off, c.turnSize()) || !c.space.roomy() {
 		return
 	}
-	done := make(chan error, 1)
-	c.filling = done
-	go func() { done <- f.zero(f.filled, f.filled+step) }()
+	from, done := f.filled, make(chan error, 1)
+	to := from + min(max(from, minJournalStep), aheadStep)
+	c.filling = filling{f, to, done}
+	go func() { done <- f.zero(from, to) }()
 }
 
 // filled takes the end of a step.
 func (c *committer) filled(err error) {
-	c.filling = nil
-	if c.crowded = disk.Passing(err); !c.crowded {
+	if err == nil {
+		c.filling.file.grew(c.filling.to)
+	} else if disk.Passing(err) {
+		c.crowded = true
+	} else {
 		c.fail(err)
+	}
+	c.filling = filling{}
+}
+
+func (c *committer) awaitFilling() {
+	if c.filling.done != nil {
+		c.filled(<-c.filling.done)
 	}
 }
 
-// awaitFilling gives the free file back to the committer.
-func (c *committer) awaitFilling() {
-	if c.filling != nil {
-		c.filled(<-c.filling)
+// fill readies the current file up to end. A step that began before the turn may be at work there.
+func (c *committer) fill(end int64) error {
+	if f := c.journal.current(); c.filling.file == f && end > f.filled {
+		c.awaitFilling()
 	}
+	if err := c.failure(); err != nil {
+		return err
+	}
+	return c.journal.fill(end)
 }
 
 // readierFile reports whether the journal should turn early, because only the free file has filled room up to end.
 func (c *committer) readierFile(end int64) bool {
-	if end <= c.journal.current().filled || c.checkpointed != nil || !c.otherIsFree() {
-		return false
-	}
-	c.awaitFilling() // which takes no longer than filling this file would
-	return c.journal.other().filled > end
+	j := c.journal
+	return end > max(j.current().filled, minJournalSize) && end < j.other().filled && c.checkpointed == nil && c.otherIsFree()
 }

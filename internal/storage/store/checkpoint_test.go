@@ -84,7 +84,7 @@ func TestSteadyWritesMeetNoBurstAndNoZeros(t *testing.T) {
 			time.Sleep(2 * latency)
 			start := time.Now()
 			do(t, s, write(1, i%chunks*chunkSize+i/chunks*blockSize, 1, uint64(i+chunks+1)<<16))
-			if time.Since(start) > latency {
+			if time.Since(start) > latency && i*2*blockSize > 2*minJournalSize { // a new journal is filled by its first commits
 				slow++
 			}
 		}
@@ -93,7 +93,7 @@ func TestSteadyWritesMeetNoBurstAndNoZeros(t *testing.T) {
 		if burst := slices.Max(slices.Collect(maps.Values(d.writeBacks))); burst > 2 || len(d.writeBacks) < 30 {
 			t.Errorf("checkpoints wrote at %d moments, and up to %d runs at once", len(d.writeBacks), burst)
 		}
-		if slow > 1 {
+		if slow > 0 {
 			t.Errorf("%d commits waited for more than their own sync", slow)
 		}
 	})

@@ -173,6 +173,7 @@ func (c *committer) openFiles() (err error) {
 	for i := range c.journal.files {
 		f := &c.journal.files[i]
 		f.direct = openDirect(c.fs.OpenLog, journalName(i))
+		f.filler = openDirect(c.fs.OpenDirect, journalName(i))
 		f.File, f.size = open(journalName(i))
 		if f.size = f.size / disk.Alignment * disk.Alignment; f.size > minJournalSize {
 			f.filled = f.size

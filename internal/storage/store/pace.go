@@ -7,8 +7,12 @@ import (
 	"causeway/internal/base/wait"
 )
 
-// longestSpread keeps a checkpoint ahead of Linux, which writes pages in one burst once they have been dirty for 30 s.
-const longestSpread = 15 * time.Second
+const (
+	// longestSpread keeps a checkpoint ahead of Linux, which writes pages in one burst once they have been dirty for 30 s.
+	longestSpread = 15 * time.Second
+	// closingSyncs is the time, in syncs, that is left for a checkpoint's last steps.
+	closingSyncs = 8
+)
 
 // pace spreads a checkpoint's writes over time. In one burst they would stand ahead
 // of the journal in the disk's queue, and every commit would wait for them.
