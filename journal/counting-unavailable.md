@@ -19,3 +19,5 @@ Then the attach told only the gateway that had its heartbeat, and pattern 194 st
 
 **Not built.** The log could list readers, which would narrow seed 14 to their volumes, but a reader would then need a leader to connect.
 A lost client could count until its own gateway returns, which would cure seed 50422, but every ordinary reconnection would then leave its volume unknown.
+
+Gateways once tested their routes to idle servers for this count. [They no longer need to](changing-gateways.md#one-way-round-a-cut).

@@ -57,18 +57,25 @@ with everything on 6 cores:
 Narrowing helped only where the processors were the limit. On the disk it cost a fifth of the throughput and gained nothing, so it went. What is left to try is a connection of their own for
 small requests, which would double a fleet's 48,000.
 
-## The rules in full
+## One rule in place of five
 
-A gateway has at most 256 reads or 8 MiB under way to a unit, and as many writes. The rest wait there in order. A request's
-deadline runs only while that queue stands still, so [overload](#measured) makes requests slow and fails none.
+Those findings had grown into five exceptions to the deadline, each with its own fraction of it, which nobody could state. They all say that time spent
+on serving is not time without a route, so they became one balance. A gateway has at most 256 reads or 8 MiB under way to a unit, and as many writes, and the rest wait there in order.
 
-| a request is kept past its deadline | until |
+**A request fails at its deadline only if it has been refused, has waited behind one that failed, or its server is silent. Time that its unit, or a server that is behind,
+spends on serving requests puts that off by twice as much, up to one deadline from now.**
+
+An answer counts for as long as its request was held by a peer that was heard from. So one that lay in the network during a cut earns nothing, and a route that
+works for an instant earns an instant. A server is behind if an answer took over `stall-after`. Holding a request for four times that counts as serving, since a primary
+that had stopped would have refused it.
+
+| simpler still | why not, on paper |
 | --- | --- |
-| While the unit's other reads, or writes, are being answered | `deadline` after the last answer. One that is turned away again and again gains only twice the time for which answers came. |
-| While a primary that is heard from has held one of them for 4 s (three times `stall-after`, and 1 s). One whose disk or partner has stopped refuses them sooner. | `deadline` after that ends |
-| While such a primary has held one for most of a `deadline` that is shorter than that | it answers or refuses |
-| While the link to its primary has had a queue in the last 20 s, and bytes within `stall-after` | a third of `deadline` after that ends |
-| While its primary is finishing other requests that it has had for over `stall-after`, and has held this one for a third of its wait | a third of `deadline` after the last |
+| Any answer restarts the deadline | One late answer then gives `EIO` after 22 s, which a test already forbids. |
+| Stop the clock while a server holds the request | A primary that parks a request for a second and then refuses it, again and again, would hold it for ever. |
+| No credit for the server, only for the unit | That is the rule under which 80 writes failed at 0.8 s a sync. |
+
+The clause about waiting behind a failure came from a test: through `attach`, a request that left the queue at 15 s had never been refused, and failed at 17.
 
 | limit | what happens |
 | --- | --- |

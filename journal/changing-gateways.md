@@ -1,0 +1,49 @@
+# When a request goes through another gateway
+
+## The problem
+
+There were two ways round a cut. The link looked for a detour, and after 400 ms, or 60 ms in a wide fault, the gateway cancelled the calls and handed
+them to another gateway. The cancelling stopped the link's search, which once cost 865 ms at 200 × 60. Each second the gateway also searched for
+routes that no request needed, for `status`.
+
+`attach` has no other way than to change gateways, and was slow at it: 74 to 165 ms on four cores. It waited for 60 ms of silence, and only
+then shook hands with the next gateway, which might be dead too. A gateway that was cut off took 80 ms more to give a piece back. And when no gateway could
+serve, `attach` tried one every 20 ms and kept every link: 20 links to 20 gateways after an outage of 5 s, which is a million in the full fleet.
+
+## One way round a cut
+
+A link may pass through any nodes, gateways among them, so it reaches whatever a handover could. A gateway now hands over only while it is fenced, since
+servers then refuse it by any route. It hands over to its buddies first, whose links already stand. In virtual time no request at a fence, its lifting or a
+swap takes over 6 ms, where a healthy write takes 4.
+
+The same fact ends the tests of routes. A gateway and a server that both report to the leader have a path between them, if only through the leader.
+So `status` needs only the reports' ages and the stuck requests. The steady patterns compare its counts with the graph, and passed unchanged.
+
+## Choosing a gateway for `attach`
+
+| option | result |
+| --- | --- |
+| Send each request to two gateways | Rejected on paper: twice the bytes, for video too. |
+| Move any request that is late | Rejected on paper. A slow disk would get every request twice, just when it is behind. |
+| Let the link go round, through other gateways | Rejected on paper. It cannot help with a gateway that is dead, and costs a handshake through a stream. |
+| **One spare with a standing link, and a change on the link's evidence** | Chosen. It costs a second link and a ping every 400 ms. |
+
+`attach` changes when its gateway is suspect (20 ms, or what its own delays explain) or gives a piece back, and only to a gateway that answers. A gateway gives
+a piece back when neither copy answers. One silent copy is not enough, or each server's death would move every workstation. It asks the secondary as soon
+as the primary owes a ping, and waits only 10 ms for it. Any other piece that is refused or has no route goes back after twice `stall-after`: sooner would lose the
+hint that replaces a stalled primary.
+
+While it has no good spare it tries the others in turn: four quickly, and then at a pace that covers all in 24 s, inside P4's 30. Meanwhile it insists, and the gateway
+keeps the piece and serves it at the heal. Links that it no longer uses close. After the 5 s outage it had 2 links.
+
+FIGURES
+
+## Wrong guesses
+
+- We took a finished handshake for an answer, which the link does not. The new spare was passed over for the gateway that had just been left, and a second loss cost 100 ms.
+- We first waited for the secondary to be suspect too. Its ping leaves 10 ms after the primary's, so that was 43 ms in virtual time, against 33.
+
+## Limits
+
+- A gateway that answers, and reaches only a copy that cannot take over, holds a workstation for 2 s. Among many such, finding a better one can take over 30 s.
+- If one unit has no route anywhere, the workstation keeps changing gateways at the paced rate. Its other units are served meanwhile.
