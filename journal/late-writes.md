@@ -108,6 +108,8 @@ while it has no room to read, the front end polls for a close. A half-close may 
 is no more than the socket held. Real processes lost an acknowledged write in five such stories, and now in one: a proxy that holds a write and its
 close, and delivers the write first.
 
+The poll first went through Go's scheduler, which woke its monitor thread, and a gateway's 4 KiB writes cost about a fifth more CPU. As a raw call it is 4% of the gateway's.
+
 ## Repeating a write after a fence
 
 An `attach` that was fenced for nothing takes a new generation, and the units have then forgotten its old numbers. It repeated each refused

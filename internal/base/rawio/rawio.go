@@ -45,6 +45,17 @@ func Unacknowledged(fd uintptr) (int, syscall.Errno) {
 	return int(n), errno
 }
 
+// Ready reports, without waiting, whether a descriptor has one of poll's events, an error or a hang-up.
+func Ready(fd uintptr, events int16) bool {
+	polled, now := unix.PollFd{Fd: int32(fd), Events: events}, unix.Timespec{}
+	for {
+		_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polled)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+		if errno != unix.EINTR {
+			return polled.Revents != 0
+		}
+	}
+}
+
 // Vector describes p for Writev.
 func Vector(p []byte) unix.Iovec {
 	v := unix.Iovec{Base: unsafe.SliceData(p)}

@@ -130,17 +130,10 @@ func poll(conn net.Conn, events int16) bool {
 	if !ok {
 		return false
 	}
-	var polled [1]unix.PollFd
+	var ready bool
 	socket, err := s.SyscallConn()
 	if err == nil {
-		err = socket.Control(func(fd uintptr) {
-			polled[0] = unix.PollFd{Fd: int32(fd), Events: events}
-			for {
-				if _, err := unix.Poll(polled[:], 0); err != unix.EINTR {
-					return
-				}
-			}
-		})
+		err = socket.Control(func(fd uintptr) { ready = rawio.Ready(fd, events) })
 	}
-	return err != nil || polled[0].Revents != 0
+	return err != nil || ready
 }
