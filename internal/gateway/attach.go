@@ -94,6 +94,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	a.stop = stop
 	a.pipeline = newPipeline(running, a.dispatcher, func() time.Duration { return cmp.Or(cfg.Deadline, time.Duration(a.deadline.Load())) }, cfg.Log)
 	a.pipeline.failures = failures
+	cfg.Link.OnSuspect(func(string) { a.dispatcher.review(false) }) // and not up to a tick later
 	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })
 	a.pipeline.tasks.Go(func() { a.beat(running) })
 	a.pipeline.tasks.Go(func() { a.reportStuck(running) })

@@ -14,7 +14,7 @@ import (
 )
 
 // attachedFor is how long after its last request, or its last heartbeat, a workstation counts.
-const attachedFor = 2 * time.Second
+const attachedFor = 5 * beatEvery
 
 // attached is what a gateway knows of the workstations that run `causeway attach`.
 // They keep links to several gateways, so only their calls tell.

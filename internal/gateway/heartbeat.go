@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 // These are an attach's calls to gateways, other than I/O.
@@ -26,7 +27,7 @@ func (a *Attachment) beat(ctx context.Context) {
 	recorded, recordedAt := a.gateways(false)[0], time.Time{}
 	var deposited deposit
 	for pause := beatEvery; wait.Sleep(ctx, pause); {
-		asking, cancel := context.WithTimeout(ctx, time.Second)
+		asking, cancel := context.WithTimeout(ctx, timing.Retry)
 		owed := deposited.owed(a.dispatcher)
 		found, from, err := a.askAny(asking, a.gateways(false), wire.Attach{Receipts: owed})
 		cancel()
@@ -68,7 +69,7 @@ func (a *Attachment) reportStuck(ctx context.Context) {
 		}
 		for _, gateway := range a.gateways(false) {
 			a.pipeline.tasks.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, time.Second)
+				ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 				defer cancel()
 				_, _ = a.call(ctx, gateway, wire.Attach{Stuck: units})
 			})
@@ -81,7 +82,7 @@ func (a *Attachment) answer(ctx context.Context, gateway string, p *program, q w
 	looking, cancel := context.WithTimeout(ctx, beatEvery)
 	defer cancel()
 	q.Life = p.life(looking, true)
-	ctx, cancel = context.WithTimeout(ctx, time.Second)
+	ctx, cancel = context.WithTimeout(ctx, timing.Retry)
 	defer cancel()
 	_, _ = a.call(ctx, gateway, wire.Attach{Answer: &q}) // the next heartbeat brings the question again
 }
