@@ -44,15 +44,18 @@ const (
 	proven  rank = iota // it has lately returned a probe
 	untried             // nothing is known
 	silent              // it is late with an echo
-	suspect             // our link to it is doubtful, or a detour through it has failed
+	failed              // a detour through it has lately failed
+	suspect             // our link to it is doubtful
 )
 
 func (r *Router) rank(now time.Duration, name string) rank {
 	record := r.relays[name]
 	owed := now - record.probedAt
 	switch {
-	case now < record.failedUntil || r.link(name) == Doubtful:
+	case r.link(name) == Doubtful:
 		return suspect
+	case now < record.failedUntil:
+		return failed
 	case record.owes && owed > r.Trips(now).Patience(2) && owed < timing.Memory:
 		return silent
 	case now < record.echoedUntil:

@@ -150,6 +150,9 @@ func (s *Search) nextRound(now time.Duration) {
 	r := s.router
 	if s.rounds == 0 {
 		s.rounds, s.guesses = 1, r.oneRelay(now, s.target, silent)
+		if len(s.guesses) == 0 {
+			s.guesses = r.oneRelay(now, s.target, failed)
+		}
 	}
 	if len(s.guesses) == 0 {
 		s.rounds, s.guesses = s.rounds+1, append(r.twoRelays(now, s.target), r.oneRelay(now, s.target, suspect)...)
