@@ -20,9 +20,8 @@ func (c linkCollector) Collect(out chan<- prometheus.Metric) {
 	emit("resent_bytes_total", "Bytes sent again on a new connection or a detour.", prometheus.CounterValue, s.BytesResent)
 	emit("relayed_bytes_total", "Bytes carried for other nodes' detours.", prometheus.CounterValue, s.BytesRelayed)
 	emit("received_frames_total", "Messages received from other nodes, pings included.", prometheus.CounterValue, s.Frames)
-	emit("races_total", "Stalls that set off a search for another route.", prometheus.CounterValue, s.Races)
+	emit("races_total", "Silences that set off a search for a detour.", prometheus.CounterValue, s.Searches)
 	emit("detours_total", "Detours taken.", prometheus.CounterValue, s.Detours)
 	emit("handshakes_total", "TLS handshakes made.", prometheus.CounterValue, s.Handshakes)
 	emit("detoured", "Peers now reached by a detour.", prometheus.GaugeValue, uint64(s.Detoured))
-	emit("relaying", "Detours now carried for other nodes.", prometheus.GaugeValue, uint64(s.Relaying))
 }

@@ -92,6 +92,7 @@ func TestLongPollIsCheapAndNotSilent(t *testing.T) {
 		if sent := f.Sent("g1", "s1") - before; sent > 2000 || p.Silent() != 0 || f.handshakes() != 1 {
 			t.Fatalf("%d bytes, silent %v, %d handshakes", sent, p.Silent(), f.handshakes())
 		}
+		f.linkUp()
 		f.cut("g1", "s1")
 		drive(t, p, ms, 0).finish(45 * ms)
 	})
@@ -128,7 +129,7 @@ func TestBackPressureBoundsRequestsAndIsNoCut(t *testing.T) {
 			p.Call(wire.KindIO, nil, body, func(wire.Code, []byte, buf.Buf) { answered.Add(1) })
 		}
 		time.Sleep(5 * time.Second)
-		if len(held) != 128 || p.Silent() != 0 || f.nodes["g1"].Stats().Races != 0 {
+		if len(held) != 128 || p.Silent() != 0 || f.nodes["g1"].Stats().Searches != 0 {
 			t.Fatalf("%d requests held, silent %v, %+v", len(held), p.Silent(), f.nodes["g1"].Stats())
 		}
 		for range calls {

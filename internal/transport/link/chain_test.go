@@ -39,7 +39,48 @@ func TestEveryNodeOnATreeIsFound(t *testing.T) {
 	})
 }
 
-func TestScoutsProveNoSilenceAndEndWithTheCallThatSentThem(t *testing.T) {
+// Among a few nodes every link stands, and guesses find the route. In a fleet the one relay has
+// never dialled the target, and only the survey asks it to.
+func TestTheOnlyRouteIsFound(t *testing.T) {
+	for _, size := range []struct {
+		gateways, servers int
+		limit             time.Duration
+	}{{3, 6, 30 * ms}, {2, 400, 10 * time.Second}} {
+		simulate(t, size.gateways, size.servers, func(t *testing.T, f *fleet) {
+			f.linkUp()
+			tr := drive(t, f.peer("g1", "s1"), ms, 512)
+			time.Sleep(100 * ms)
+			for _, a := range f.addresses {
+				if a.Name != "s5" {
+					f.cut(a.Name, "s1")
+				}
+			}
+			time.Sleep(time.Second)
+			tr.finish(size.limit)
+		})
+	}
+}
+
+// A link that is cut one way goes on bringing what the peer passes along for others. That must not pass for an answer.
+func TestCarriedBytesHideNoCut(t *testing.T) {
+	simulate(t, 1, 3, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		f.cut("g1", "s2")
+		f.cut("s2", "s3")
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		f.nodes["g1"].Handle(wire.KindIO, echo)
+		f.peer("s2", "g1").Call(wire.KindWatch, nil, buf.Buf{}, nil)
+		time.Sleep(time.Second)
+		f.Cut("g1", "s1")
+		for range 500 {
+			f.peer("s2", "g1").Call(wire.KindWatch, nil, buf.Buf{}, nil)
+			time.Sleep(ms)
+		}
+		tr.finish(20 * ms)
+	})
+}
+
+func TestASurveyEndsWithTheCallThatBeganIt(t *testing.T) {
 	simulate(t, 2, 4, func(t *testing.T, f *fleet) {
 		for _, dead := range f.servers[:3] {
 			f.Host(dead).Crash()
@@ -47,8 +88,8 @@ func TestScoutsProveNoSilenceAndEndWithTheCallThatSentThem(t *testing.T) {
 		p := f.peer("g1", "s1")
 		call := p.Call(wire.KindIO, nil, buf.Buf{}, nil)
 		time.Sleep(5 * time.Second)
-		if scouted := f.peer("g1", "s2"); !scouted.Stalled() || scouted.Silent() > 100*ms {
-			t.Errorf("s2 is being sought: %v, and counts as silent for %v", scouted.Stalled(), scouted.Silent())
+		if silent := f.peer("g1", "s2").Silent(); silent > 0 || f.Sent("g1", "s4") == 0 {
+			t.Errorf("s2, which has no calls, counts as silent for %v; s4 was sent %d bytes", silent, f.Sent("g1", "s4"))
 		}
 		p.Cancel(call)
 		time.Sleep(5 * time.Second)

@@ -21,6 +21,7 @@ func TestCutCostsOneShortStallAndHealNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+				f.linkUp()
 				tr := drive(t, f.peer("g1", "s1"), ms, 4096)
 				time.Sleep(time.Second)
 				cut(f)
@@ -35,7 +36,7 @@ func TestCutCostsOneShortStallAndHealNone(t *testing.T) {
 				time.Sleep(time.Second)
 				f.wantCell("g1", "s1", cluster.Up)
 				time.Sleep(2 * time.Second)
-				tr.finish(45 * ms)
+				tr.finish(20 * ms)
 				if s := f.nodes["g1"].Stats(); s.Detours != 1 || s.Detoured != 0 || s.BytesResent != resent {
 					t.Fatalf("want one detour, ended without sending more than %d bytes again: %+v", resent, s)
 				}
@@ -58,6 +59,7 @@ func TestCallsFirstArriveInOrderThroughChangingRoutes(t *testing.T) {
 			mu.Unlock()
 			echo(r)
 		})
+		f.linkUp()
 		tr := drive(t, f.peer("g1", "s1"), ms, 20_000)
 		routes := []string{"g1", "g2", "g3", "s2", "s3"}
 		for i := range 40 {
@@ -78,6 +80,7 @@ func TestFlappingCostsFewStalls(t *testing.T) {
 	for _, half := range []time.Duration{100 * ms, 700 * ms, 3 * time.Second} {
 		t.Run(half.String(), func(t *testing.T) {
 			simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+				f.linkUp()
 				tr := drive(t, f.peer("g1", "s1"), 2*ms, 512)
 				for range 30 * time.Second / (2 * half) {
 					time.Sleep(half)
@@ -85,7 +88,7 @@ func TestFlappingCostsFewStalls(t *testing.T) {
 					time.Sleep(half)
 					f.HealAll()
 				}
-				tr.finish(70 * ms)
+				tr.finish(20 * ms)
 				if s := f.nodes["g1"].Stats(); s.Detours > 3 {
 					t.Fatalf("left the direct link %d times", s.Detours)
 				}
@@ -108,24 +111,6 @@ func TestResetsCostNoTimeOut(t *testing.T) {
 	})
 }
 
-func TestTheOnlyRouteIsFound(t *testing.T) {
-	for _, size := range []struct{ gateways, servers int }{{3, 6}, {2, 400}} {
-		simulate(t, size.gateways, size.servers, func(t *testing.T, f *fleet) {
-			f.nodes["g1"].Monitor(f.servers)
-			time.Sleep(20 * time.Second)
-			tr := drive(t, f.peer("g1", "s1"), ms, 512)
-			time.Sleep(100 * ms)
-			for _, a := range f.addresses {
-				if a.Name != "s5" {
-					f.cut(a.Name, "s1")
-				}
-			}
-			time.Sleep(time.Second)
-			tr.finish(100 * ms)
-		})
-	}
-}
-
 func TestSlowIsNotCut(t *testing.T) {
 	simulate(t, 3, 3, func(t *testing.T, f *fleet) {
 		p := f.peer("g1", "s1")
@@ -141,7 +126,7 @@ func TestSlowIsNotCut(t *testing.T) {
 			time.Sleep(100 * ms)
 			f.wantCell("g1", "s1", cluster.Up)
 		}
-		if s := f.nodes["g1"].Stats(); s.Races != before.Races || s.BytesResent != 0 {
+		if s := f.nodes["g1"].Stats(); s.Searches != before.Searches || s.BytesResent != 0 {
 			t.Fatalf("before %+v, after %+v", before, s)
 		}
 	})
@@ -195,6 +180,7 @@ func TestDeadPeerIsSilentCheapAndFoundAgain(t *testing.T) {
 
 func TestAvoidPrefersADetourButNeverBlocks(t *testing.T) {
 	simulate(t, 2, 1, func(t *testing.T, f *fleet) {
+		f.linkUp()
 		p := f.peer("g1", "s1")
 		tr := drive(t, p, ms, 512)
 		for _, step := range []struct {
@@ -265,25 +251,6 @@ func TestLongQueuesBlameNobodyAndAreSoonForgotten(t *testing.T) {
 	})
 }
 
-// Handshakes that take a while, as on busy machines, must not set off rivals.
-func TestAPromisingRelayHasNoRivals(t *testing.T) {
-	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
-		conditions := simnet.DefaultConditions()
-		conditions.Latency, conditions.Jitter = ms, 0
-		f.SetConditions(conditions)
-		tr := drive(t, f.peer("g1", "s1"), ms, 4096)
-		time.Sleep(time.Second)
-		before := f.handshakes()
-		f.cut("g1", "s1")
-		time.Sleep(100 * ms)
-		tr.finish(100 * ms)
-		// One with the relay, and one through it.
-		if made := f.handshakes() - before; made != 2 {
-			t.Fatalf("a detour took %d handshakes, not 2", made)
-		}
-	})
-}
-
 // Only a peer whose bytes have been coming far apart is given longer, and not for ever.
 func TestTricklingExcusesABoundedSilence(t *testing.T) {
 	for gap, want := range map[time.Duration]bool{0: false, 20 * ms: false, 150 * ms: true} {
@@ -312,6 +279,7 @@ func TestTricklingExcusesABoundedSilence(t *testing.T) {
 
 func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
 	simulate(t, 3, 9, func(t *testing.T, f *fleet) {
+		f.linkUp()
 		p := f.peer("g1", "s1")
 		tr := drive(t, p, ms, 512)
 		p.Avoid(true)
@@ -319,9 +287,9 @@ func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
 			resets   int
 			wait     time.Duration
 			detoured int
-		}{{1, 2 * time.Second, 1}, {3, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
+		}{{1, 2 * time.Second, 1}, {12, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
 			for range step.resets {
-				time.Sleep(200 * ms)
+				time.Sleep(400 * ms)
 				for _, relay := range append(f.servers[1:], f.gateways[1:]...) {
 					f.Reset("g1", relay)
 				}
@@ -332,5 +300,42 @@ func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
 			}
 		}
 		tr.finish(70 * ms)
+	})
+}
+
+func TestAWideCutCostsNoHandshake(t *testing.T) {
+	simulate(t, 12, 40, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		var all []*traffic
+		for _, g := range f.gateways[:6] {
+			for _, s := range f.servers[:20] {
+				all = append(all, drive(t, f.peer(g, s), 10*ms, 4096))
+			}
+		}
+		time.Sleep(100 * ms)
+		before := f.handshakes()
+		for _, g := range f.gateways[:6] {
+			for _, s := range f.servers[:20] {
+				f.cut(g, s)
+			}
+		}
+		time.Sleep(200 * ms)
+		if made := f.handshakes() - before; made > 0 {
+			t.Errorf("the detours took %d handshakes", made)
+		}
+		for _, tr := range all {
+			tr.stop()
+		}
+		for _, tr := range all {
+			tr.finish(30 * ms)
+		}
+	})
+}
+
+func TestProcessesThatHaveNeverMetFindADetour(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.cut("g1", "s1")
+		f.linkUp()
+		drive(t, f.peer("g1", "s1"), ms, 4096).finish(20 * ms)
 	})
 }

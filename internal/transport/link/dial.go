@@ -69,7 +69,7 @@ func (p *Peer) keepsFor() time.Duration {
 		return 0
 	case lasted < MaxKeep && p.muteFor(w) < muteAfter:
 		return min(max(lasted/4, muteAfter/2), MaxKeep-lasted)
-	case p.hurried() || o.invited:
+	case p.hurried() || o.invited || p.clock < p.testUntil:
 		return 0
 	}
 	return KeepFor(int(p.node.counts.troubled.Load())) - lasted
@@ -157,7 +157,7 @@ func (p *Peer) dial(to cluster.Address) {
 			if !proceed {
 				return nil, errNotNow
 			}
-			return n.introduce(sock, to.Identity, why, "", pad)
+			return n.introduce(sock, to.Identity, why, pad)
 		})
 		if worthWarning(err) {
 			n.warn("cannot link to a node: check its address, credentials and release", "peer", p.name, "addr", to.Addr, "err", err)

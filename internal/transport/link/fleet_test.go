@@ -82,6 +82,12 @@ func (f *fleet) monitorAll() {
 	}
 }
 
+// linkUp makes the links that stand in a running cluster.
+func (f *fleet) linkUp() {
+	f.monitorAll()
+	time.Sleep(3*time.Second + time.Duration(len(f.addresses))*40*ms)
+}
+
 func (f *fleet) handshakes() (total uint64) {
 	for _, n := range f.nodes {
 		total += n.Stats().Handshakes

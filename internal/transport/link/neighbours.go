@@ -19,10 +19,7 @@ const askedAtOnce = 3
 // AskAround returns the servers and gateways in some neighbour's directory, or
 // nothing if none answers before ctx ends. The neighbour may be out of date.
 func (n *Node) AskAround(ctx context.Context) (addresses []cluster.Address) {
-	conns := n.connsWhere(func(c *conn) bool {
-		passesThrough := c.relayed && !c.accepted && c.relays == nil
-		return isNode(c.remote.Role) && !passesThrough
-	})
+	conns := n.connsWhere(func(c *conn) bool { return isNode(c.remote.Role) })
 	for _, i := range rand.Perm(len(conns))[:min(len(conns), askedAtOnce)] {
 		conns[i].send(frameWho, nil, buf.Buf{})
 	}

@@ -15,7 +15,8 @@ type router struct {
 	mu   sync.Mutex
 	core *route.Router
 
-	fleet atomic.Pointer[route.Fleet] // nil once the directory has changed
+	survey chan struct{}               // wakes runSurvey
+	fleet  atomic.Pointer[route.Fleet] // nil once the directory has changed
 }
 
 func (n *Node) newRouter() *route.Router {
@@ -74,19 +75,24 @@ func (p *Peer) shareTrip(c *conn) {
 	}
 }
 
-// mainPeer returns the Peer on the Main lane, or nil if there has been no need of one.
-func (n *Node) mainPeer(name string) *Peer {
+// knownPeer returns nil if there has been no need of the Peer.
+func (n *Node) knownPeer(name string, lane Lane) *Peer {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	return n.peers[peerKey{name, Main}]
+	return n.peers[peerKey{name, lane}]
 }
 
 func (n *Node) linkState(name string) route.Link {
-	switch p := n.mainPeer(name); {
-	case p == nil:
+	switch p := n.knownPeer(name, Main); {
+	case p == nil || p.standing() == nil:
 		return route.Absent
 	case p.poorRelay():
 		return route.Doubtful
 	}
 	return route.Good
+}
+
+// isNode reports whether the role may use, be and be reached through a relay.
+func isNode(r cluster.Role) bool {
+	return r == cluster.Manager || r == cluster.Server || r == cluster.Gateway
 }

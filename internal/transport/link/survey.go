@@ -1,0 +1,109 @@
+package link
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/route"
+)
+
+// A query's body and an answer's are lists of names, in CBOR. Nothing vouches for
+// either, and nothing rests on them: they suggest paths, which a probe then tests.
+
+// runSurvey sends the router's queries.
+func (n *Node) runSurvey() {
+	timer := time.NewTimer(never)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-n.router.survey:
+		case <-n.ctx.Done():
+			return
+		}
+		var queries []route.Query
+		n.routing(func(r *route.Router, now time.Duration) {
+			var next time.Duration
+			queries, next = r.Queries(now)
+			if r.Surveying() {
+				timer.Reset(next)
+			}
+		})
+		n.outbox.cork()
+		for _, q := range queries {
+			if q.To == n.self.Name {
+				n.testLinks(q.Missing)
+				n.learnLinks(q.To, nil, n.workingLinks())
+			} else {
+				n.sendQuery(q.To, q.Path, encodeNames(q.Missing))
+			}
+		}
+		n.outbox.uncork()
+	}
+}
+
+// queried answers another node's survey.
+func (n *Node) queried(_ string, body []byte) (answer []byte) {
+	n.testLinks(decodeNames(body))
+	return encodeNames(n.workingLinks())
+}
+
+// surveyed takes an answer to our own.
+func (n *Node) surveyed(from string, relays []string, answer []byte) {
+	n.learnLinks(from, relays, decodeNames(answer))
+}
+
+func (n *Node) learnLinks(from string, path route.Path, links []string) {
+	var targets []string
+	n.routing(func(r *route.Router, _ time.Duration) { targets = r.Answered(from, path, links) })
+	for _, name := range targets {
+		for _, lane := range []Lane{Main, Bulk} {
+			if p := n.knownPeer(name, lane); p != nil {
+				p.update(func() {})
+			}
+		}
+	}
+	wait.Signal(n.router.survey)
+}
+
+func (n *Node) testLinks(names []string) {
+	for _, name := range names {
+		if to, known := n.lookUp(name); known && isNode(to.Role) && name != n.self.Name {
+			n.Knock(name)
+		}
+	}
+}
+
+func (n *Node) workingLinks() (names []string) {
+	for _, p := range n.peersWhere(func(string) bool { return true }) {
+		if p.lane == Main && p.standing() != nil && p.Cell() != cluster.Cut {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+// maxNames is the most bytes in a query or an answer.
+const maxNames = 60 << 10
+
+// encodeNames leaves out a random part of a list that is too long. A later pass has another part.
+func encodeNames(names []string) []byte {
+	encoded := wire.Marshal(names)
+	for len(encoded) > maxNames {
+		names = slices.DeleteFunc(slices.Clone(names), func(string) bool { return rand.N(4) == 0 })
+		encoded = wire.Marshal(names)
+	}
+	return encoded
+}
+
+// decodeNames takes a malformed list as empty.
+func decodeNames(encoded []byte) (names []string) {
+	if wire.Unmarshal(encoded, &names) != nil {
+		return nil
+	}
+	return names
+}
