@@ -287,9 +287,9 @@ func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
 			resets   int
 			wait     time.Duration
 			detoured int
-		}{{1, 2 * time.Second, 1}, {12, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
+		}{{1, 2 * time.Second, 1}, {20, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
 			for range step.resets {
-				time.Sleep(400 * ms)
+				time.Sleep(60 * ms)
 				for _, relay := range append(f.servers[1:], f.gateways[1:]...) {
 					f.Reset("g1", relay)
 				}

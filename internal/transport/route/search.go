@@ -54,6 +54,7 @@ type Search struct {
 	guesses       []Path // those left in this round
 	offers        []Path // from the survey
 	sent          int
+	echoed        bool
 }
 
 // Search returns a search whose first wave is due at the time given, or for a Routine need a random while later.
@@ -196,9 +197,11 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 	}
 	trip := now - sent.at
 	r.relays.echoed(now, sent.path[0])
-	if trip < timing.Recent { // a longer one may have waited for a cut to heal
+	// When a cut heals, all the probes that it held come back together. Their trips say nothing of crowding.
+	if trip < timing.Recent && !sent.search.echoed {
 		r.NoteTrip(now, trip/time.Duration(len(sent.path)+1))
 	}
+	sent.search.echoed = true
 	return Echo{sent.search, sent.path, trip}, true
 }
 
