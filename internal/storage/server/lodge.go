@@ -110,6 +110,8 @@ func (s *Server) lodge(k *keeper) {
 			}
 			if gateway = s.keepers.appoint(k, s.id, s.member.View().Nodes()); gateway == nil {
 				wait.Sleep(s.ctx, keeperWait)
+			} else {
+				s.link.Peer(gateway.Name, link.Main).Probe() // so that the next receipt does not wait for a handshake
 			}
 			receipts = s.keepers.take(k)
 			s.addUnlogged(receipts)

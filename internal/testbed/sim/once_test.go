@@ -30,6 +30,8 @@ func TestWritesOfAnEndedConnectionAreNotSentAgain(t *testing.T) {
 					old.Close()
 					time.Sleep(5 * time.Second)
 					s.write(next, '2')
+					// A kernel discards what an aborted connection holds. This network would deliver it, in a race with the fence.
+					s.Net.Reset(front, s.a)
 					s.isolate(false, front)
 					time.Sleep(20 * time.Second)
 					s.expect(next, '2')
