@@ -52,6 +52,7 @@ func (k sumKey) plain(block int, sum uint32) uint32 {
 // appendSums adds the checksums of data, whose first block is given.
 func (k sumKey) appendSums(b []byte, first int, data []byte) []byte {
 	for i := range len(data) / blockSize {
+		warm(Block(data, i))
 		b = le.AppendUint32(b, k.sum(first+i, data[i*blockSize:]))
 	}
 	return b
@@ -177,4 +178,16 @@ func readAt(f disk.File, p []byte, off int64, wait bool) bool {
 	}
 	n, _ := f.ReadAt(p, off)
 	return n == len(p)
+}
+
+// warm brings a block into the processor's cache. The CRC reads three places of it at once, which
+// the processor does not foresee, so on memory that a disk has just filled it would wait for each line.
+//
+//go:noinline
+func warm(block []byte) (touched byte) {
+	const line = 64
+	for i := 0; i < len(block); i += line {
+		touched |= block[i]
+	}
+	return touched
 }
