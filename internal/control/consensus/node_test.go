@@ -40,10 +40,24 @@ func TestDeadLeaderIsReplaced(t *testing.T) {
 			g.start(leader.name)
 		}
 		t.Logf("mean failover %v", total/trials)
-		if total/trials > 1100*time.Millisecond {
+		if total/trials > 350*time.Millisecond {
 			t.Errorf("a failover takes %v of virtual time on average", total/trials)
 		}
 	})
+}
+
+// The early tries must not keep interrupting an election whose votes take longer than they do.
+func TestSlowDisksStillElect(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		simulate(t, size, 1, func(g *group) {
+			leader := g.converge()
+			for _, d := range g.disks {
+				d.SetLatency(400 * time.Millisecond)
+			}
+			g.cutPower(leader.name)
+			g.eventually(5*time.Second, "a new leader", func() bool { return g.leader() != nil })
+		})
+	}
 }
 
 func TestLeaderIsUndisturbed(t *testing.T) {

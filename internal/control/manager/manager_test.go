@@ -329,3 +329,31 @@ func TestWaitingChangesShareAnEntryAndAbandonedOnesGetNone(t *testing.T) {
 		}
 	})
 }
+
+// A server whose port is full answers no fresh probe, but does answer those who fill it.
+func TestServerThatAnswersAnybodyIsNotDown(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 48)
+		time.Sleep(time.Second)
+		asker := f.partnerOf("s1") // who is never a witness
+		for name, n := range f.nodes {
+			if name != asker {
+				link.Answer(n.link, wire.KindWitness, func(context.Context, cluster.Identity, wire.Witness) (wire.Witnessed, wire.Code) {
+					time.Sleep(wire.WitnessProbe)
+					return wire.Witnessed{}, wire.OK
+				})
+			}
+		}
+		// The leader's own probes get no further, by any route, but the asker says that it is being answered.
+		f.crash("s1")
+		for _, ago := range []time.Duration{5 * time.Millisecond, time.Second} {
+			link.Answer(f.nodes[asker].link, wire.KindRecall, func(context.Context, cluster.Identity, wire.Recall) (wire.Recalled, wire.Code) {
+				return wire.Recalled{Ago: []time.Duration{ago}}, wire.OK
+			})
+			time.Sleep(100 * time.Millisecond)
+			if _, granted := f.degrade(asker, "s1", wire.Unreachable, time.Second); (granted > 0) != (ago == time.Second) {
+				t.Errorf("with an answer %v ago, %d units were granted", ago, granted)
+			}
+		}
+	})
+}

@@ -16,16 +16,21 @@ import (
 // is answering somebody, who is seldom among six witnesses. So before a conviction every node is asked what it has heard.
 // They only look that up, and one question covers all the suspects of the moment.
 
-// recall asks whether anybody has had an answer from a suspect since a time on the manager's clock.
-type recall struct {
-	suspect cluster.NodeID
-	since   time.Duration
-}
-
 // recallLimit bounds the wait for most nodes' answers.
 const recallLimit = wire.WitnessWait
 
-// askEverybody answers the recalls that wait.
+// recall returns a channel that gets how long ago the suspect last answered anybody, unless ctx ends first.
+func (l *leader) recall(ctx context.Context, suspect cluster.NodeID) <-chan time.Duration {
+	answer := make(chan time.Duration, 1)
+	go func() {
+		if ago, answered := l.recalls.ask(ctx, suspect); answered {
+			answer <- ago
+		}
+	}()
+	return answer
+}
+
+// askEverybody finds how long ago each suspect in the queue last answered anybody.
 func (l *leader) askEverybody() {
 	waiting := l.recalls.take()
 	if len(waiting) == 0 {
@@ -33,12 +38,10 @@ func (l *leader) askEverybody() {
 	}
 	var q wire.Recall
 	for _, t := range waiting {
-		q.Nodes = append(q.Nodes, t.request.suspect)
+		q.Nodes = append(q.Nodes, t.request)
 	}
-	began := l.now()
-	ago := l.gatherRecalls(q)
-	for i, t := range waiting {
-		t.answer <- ago[i] < began-t.request.since
+	for i, ago := range l.gatherRecalls(q) {
+		waiting[i].answer <- ago
 	}
 }
 

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// livePatience is how long witnesses must miss a server whose machine accepts their connections. Its process may be
-	// paused for good, but is far more often just late. One whose machine does not answer either has one probe's time.
-	livePatience = wire.WitnessWait
 	// minorityPatience is added if most witnesses have not missed it. They may be dead, or as late as the suspect.
 	minorityPatience = 2 * wire.WitnessWait
 	// maxHiccup is the longest silence that is taken for the fleet's noise, and not for a fault that ended.
@@ -23,8 +20,11 @@ const (
 
 // testimony is what a round's witnesses have said so far.
 type testimony struct {
-	panel     int // how many were asked
-	witnesses map[cluster.NodeID]account
+	panel int // how many were asked
+	// livePatience is how long they must miss a server whose machine accepts their connections. Its process may be
+	// paused for good, but is far more often just late. One whose machine does not answer either has one probe's time.
+	livePatience time.Duration
+	witnesses    map[cluster.NodeID]account
 	// leaderConnects is set while the suspect's machine accepts the leader's connections.
 	leaderConnects bool
 }
@@ -59,7 +59,7 @@ func (t *testimony) convicts(noise time.Duration) bool {
 	}
 	patience := wire.WitnessProbe
 	if t.machineLives() {
-		patience = livePatience
+		patience = max(patience, t.livePatience)
 	}
 	patience = max(patience, min(2*noise, maxHiccup))
 	return 2*t.count(func(a account) bool { return a.missedFor >= patience }) > t.panel ||

@@ -143,3 +143,21 @@ func TestNoiseIsNoDeath(t *testing.T) {
 		})
 	}
 }
+
+// The first long dropout cannot be told from a death. It teaches the leader to wait for the next ones.
+func TestDropoutsAsAMatterOfCourseEarnPatience(t *testing.T) {
+	tell(t, busyVolume, func(s *story) {
+		s.Net.SetConditions(simnet.Conditions{Latency: ms / 2, Jitter: 2 * ms, Retransmit: ms, Buffer: 2 << 20})
+		s.underLoad(func() {
+			for _, server := range s.named("s") {
+				s.isolate(true, server)
+				time.Sleep(140 * ms)
+				s.isolate(false, server)
+				time.Sleep(3 * time.Second)
+			}
+		})
+		if down := s.decided("mark-down"); down != 1 {
+			s.Errorf("%d of six servers were marked down, want only the first", down)
+		}
+	})
+}

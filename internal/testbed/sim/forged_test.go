@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"context"
 	"crypto/ed25519"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,6 +120,26 @@ func TestGatewayLearnsNoMadeUpRecord(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		startWrite(s, c, '1')
 		time.Sleep(200 * time.Millisecond)
+		m.links.Close()
+		s.expect(c, '1')
+	})
+}
+
+// The same record comes as the answer to a hint, while the primary is paused for a moment.
+func TestGatewayLearnsNoMadeUpTakeover(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		m, hinted := s.standIn(s.b), atomic.Bool{}
+		link.Answer(m.links, wire.KindFailoverHint, func(context.Context, cluster.Identity, wire.FailoverHint) (wire.TakenOver, wire.Code) {
+			hinted.Store(true)
+			record := m.record(func(u *cluster.Unit) { u.Primary, u.Secondary, u.Degraded = u.Secondary, u.Primary, true })
+			return wire.TakenOver{Records: []*wire.Signed{nil, record}}, wire.OK
+		})
+		s.must(s.Pause(s.a, true))
+		startWrite(s, c, '1')
+		s.await("a hint", hinted.Load)
+		s.must(s.Pause(s.a, false))
 		m.links.Close()
 		s.expect(c, '1')
 	})

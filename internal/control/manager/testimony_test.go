@@ -1,0 +1,51 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+func TestHowManyProbesConvict(t *testing.T) {
+	const never = 0
+	var (
+		missed  = wire.Witnessed{}
+		accepts = wire.Witnessed{Machine: wire.MachineAccepts}
+		refuses = wire.Witnessed{Machine: wire.MachineRefuses}
+		late    = wire.Witnessed{Late: true}
+		excused = wire.Witnessed{Excused: true}
+	)
+	type says = []wire.Witnessed // one for each probe, and the last again and again
+	for name, c := range map[string]struct {
+		panel  []says // of five; the rest do not answer
+		noise  time.Duration
+		probes int
+	}{
+		"a dead machine":                {[]says{{missed}, {missed}, {missed}}, 0, 1},
+		"a process that has gone":       {[]says{{refuses}, {refuses}, {refuses}}, 0, 1},
+		"a process that is still going": {[]says{{accepts, accepts, refuses}, {missed}, {missed}}, 0, 3},
+		"one connection gets through":   {[]says{{accepts, missed}, {missed}, {missed}}, 0, 6},
+		"a minority":                    {[]says{{missed}, {missed}}, 0, 13},
+		"most are late themselves":      {[]says{{missed}, {late}, {late}, {late, late, missed}, {missed}}, 0, 3},
+		"all are late":                  {[]says{{late}, {late}, {late}}, 0, never},
+		"one knows that it is slow":     {[]says{{missed}, {missed}, {missed}, {excused, excused, excused, missed}}, 0, 4},
+		"a noisy fleet":                 {[]says{{missed}, {missed}, {missed}}, 60 * time.Millisecond, 6},
+		"a very noisy fleet":            {[]says{{missed}, {missed}, {missed}}, maxHiccup, 13},
+	} {
+		said := testimony{panel: 5, livePatience: wire.WitnessWait, witnesses: map[cluster.NodeID]account{}}
+		probes := never
+		for probe := 1; probe < 100 && probes == never; probe++ {
+			for i, answers := range c.panel {
+				said.add(cluster.NodeID(i+1), answers[min(probe, len(answers))-1])
+			}
+			if said.convicts(c.noise) {
+				probes = probe
+			}
+		}
+		if probes != c.probes {
+			t.Errorf("%s: convicted after %d probes, want %d", name, probes, c.probes)
+		}
+	}
+}
