@@ -1,0 +1,118 @@
+package link_test
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+)
+
+// settled starts the monitors, waits for their links, and returns a count of the handshakes since.
+func (f *fleet) settled() (handshakesSince func() uint64) {
+	f.monitorAll()
+	time.Sleep(10 * time.Second)
+	before := f.handshakes()
+	return func() uint64 { return f.handshakes() - before }
+}
+
+func TestAPausedPeerGetsNoHandshake(t *testing.T) {
+	simulate(t, 6, 6, func(t *testing.T, f *fleet) {
+		handshakes := f.settled()
+		for _, g := range f.gateways {
+			drive(t, f.peer(g, "s1"), 10*ms, 512)
+		}
+		f.Host("s1").Pause()
+		time.Sleep(5 * time.Second)
+		f.wantCell("g1", "s1", cluster.Cut)
+		f.Host("s1").Resume()
+		time.Sleep(100 * ms)
+		f.wantCell("g1", "s1", cluster.Up)
+		if n := handshakes(); n != 0 {
+			t.Errorf("%d handshakes", n)
+		}
+	})
+}
+
+func TestAShortCutCostsNoHandshake(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		handshakes := f.settled()
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		f.cut("g1", "s1")
+		f.cut("g2", "s2")
+		time.Sleep(time.Second)
+		f.wantCell("g1", "s1", cluster.Cut)
+		f.wantCell("s2", "g2", cluster.Cut)
+		f.HealAll()
+		time.Sleep(300 * ms)
+		f.wantCell("g1", "s1", cluster.Up)
+		f.wantCell("s2", "g2", cluster.Up)
+		tr.finish(45 * ms)
+		if n := handshakes(); n != 0 {
+			t.Errorf("%d handshakes", n)
+		}
+	})
+}
+
+func TestPartnersBuddiesAndManagersDialAheadOfNeed(t *testing.T) {
+	simulate(t, 2, 20, func(t *testing.T, f *fleet) {
+		manager := f.outsider(cluster.Identity{Name: "m1", Role: cluster.Manager})
+		f.monitorAll()
+		for _, name := range f.servers {
+			f.nodes[name].Monitor(append([]string{"s1"}, f.gateways...))
+		}
+		f.nodes["s1"].Monitor(append(f.servers[1:], f.gateways...))
+		time.Sleep(10 * time.Second)
+		before := f.handshakes()
+		peers := []*link.Peer{f.peer("s1", "s2"), f.peer("s2", "s1"), f.peer("g1", "s3"), manager.Peer("s4", link.Main), manager.Peer("g2", link.Main)}
+		for _, buddy := range f.nodes["s5"].Buddies() {
+			peers = append(peers, f.peer("s5", buddy))
+		}
+		for _, p := range peers {
+			p.Reach(t.Context())
+		}
+		if n := f.handshakes() - before; n != 0 {
+			t.Errorf("%d first calls needed a handshake", n)
+		}
+	})
+}
+
+func TestHandshakesWithStrangersAreRationed(t *testing.T) {
+	simulate(t, 0, 60, func(t *testing.T, f *fleet) {
+		knock := func(seconds int) {
+			for range seconds {
+				for _, name := range f.servers[1:] {
+					f.nodes["s1"].Knock(name)
+				}
+				time.Sleep(time.Second)
+			}
+		}
+		knock(2)
+		if n := f.handshakes(); n < 8 || n > 14 {
+			t.Errorf("%d handshakes in 2 s", n)
+		}
+		knock(40)
+		if n := f.handshakes(); n != 59 {
+			t.Errorf("%d links in the end, of 59", n)
+		}
+	})
+}
+
+func TestAnIdleWorkstationHangsUp(t *testing.T) {
+	simulate(t, 1, 1, func(t *testing.T, f *fleet) {
+		n := f.outsider(cluster.Identity{Name: "w", Role: cluster.Client})
+		for i, step := range []struct {
+			idle       time.Duration
+			handshakes uint64
+		}{{0, 1}, {time.Second, 1}, {3 * time.Second, 2}} {
+			time.Sleep(step.idle)
+			n.Peer("g1", link.Main).Call(wire.KindAttach, nil, buf.Buf{}, nil)
+			time.Sleep(10 * ms)
+			if got := n.Stats().Handshakes; got != step.handshakes {
+				t.Errorf("step %d: %d handshakes, want %d", i, got, step.handshakes)
+			}
+		}
+	})
+}
