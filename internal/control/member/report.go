@@ -10,6 +10,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 // row is the peers that this node reports on.
@@ -81,7 +82,7 @@ func (m *Member) refresh(r *row) {
 // observe makes a report, and says whether anything in it is amiss.
 func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool) {
 	// Applied is read first, so that the rest is at least that new.
-	report = &wire.Report{Joined: m.joined.Epoch, Seq: seq, Lead: link.CutAfter, Applied: cluster.Epoch(m.applied.Load())}
+	report = &wire.Report{Joined: m.joined.Epoch, Seq: seq, Lead: timing.Cut, Applied: cluster.Epoch(m.applied.Load())}
 	report.Status = m.cfg.Status()
 	v := m.View()
 	for i, p := range r.peers {

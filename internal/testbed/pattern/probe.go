@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 // prober models a node's link monitor: its rotation, samples and sweeps.
@@ -36,7 +37,7 @@ func (w *World) arrange(id cluster.NodeID, ends []*end) {
 	if id < w.p.Gateway(0) {
 		links, n.perRound = w.p.Gateways, w.pace.Gateways
 	}
-	n.turns, n.roundAt = make([]*end, links), w.upTo(link.Round)
+	n.turns, n.roundAt = make([]*end, links), w.upTo(timing.Round)
 	n.sweeps = rate.NewLimiter(rate.Limit(w.pace.SweepRate()), link.SweepBurst*links)
 	copy(n.turns, ends)
 	w.rand.Shuffle(links, func(i, j int) { n.turns[i], n.turns[j] = n.turns[j], n.turns[i] })
@@ -58,7 +59,7 @@ func (w *World) monitor(n *node) {
 			count = min(count, w.pace.Others)
 		}
 		visit(count, n.roundAt)
-		n.roundAt = max(n.roundAt, w.now-Tick) + link.Round*3/4 + w.upTo(link.Round/2)
+		n.roundAt = max(n.roundAt, w.now-Tick) + timing.Round*3/4 + w.upTo(timing.Round/2)
 	}
 	if at := n.sampleAt; at != 0 && at <= w.now {
 		if n.sampleAt = 0; at >= n.sampleAfter {
@@ -87,7 +88,7 @@ func (w *World) sweepDelay(k int) (delay time.Duration) {
 
 // visit probes a link, unless the far end was using it a moment ago.
 func (e *end) visit(at time.Duration) {
-	if !e.serves || at-e.visitedAt >= 2*link.Round || e.heardAt <= e.visitedAt {
+	if !e.serves || at-e.visitedAt >= 2*timing.Round || e.heardAt <= e.visitedAt {
 		e.probe(at)
 	}
 	e.visitedAt = at
@@ -115,7 +116,7 @@ func (n *prober) cellChanged(far cluster.NodeID, now time.Duration) {
 }
 
 // troubleGap is the time between a node's tests of one link in trouble.
-func (w *World) troubleGap(n *node) time.Duration { return w.pace.TroubleGap(n.troubled, link.Round) }
+func (w *World) troubleGap(n *node) time.Duration { return w.pace.TroubleGap(n.troubled, timing.Round) }
 
 // watch moves one end's knowledge of its link on by a Tick.
 func (w *World) watch(n *node, l *pair, e *end) {
@@ -145,7 +146,7 @@ func (w *World) watch(n *node, l *pair, e *end) {
 			e.silentAt = max(at, l.changedAt)
 			e.sentAt, e.resendAt, e.invited = e.silentAt, e.silentAt+leastRTO, false
 			e.failedAs = l.truth
-			e.cutAt = e.silentAt + link.CutAfter + w.upTo(100*time.Millisecond)
+			e.cutAt = e.silentAt + timing.Cut + w.upTo(100*time.Millisecond)
 			if n.sampleAt == 0 {
 				n.sampleAt = e.silentAt + 150*time.Millisecond
 			}

@@ -12,6 +12,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
 )
 
 // Tick is the time between a World's steps.
@@ -317,6 +318,6 @@ func (w *World) report(n *node) {
 	}
 	n.seq++
 	if !n.mute && w.rand.Float64() >= w.p.Lost {
-		n.mail = append(n.mail, letter{w.now + n.late, wire.Report{Joined: 1, Seq: n.seq, Cells: n.cells, NoRoute: n.noRoute, Lead: link.CutAfter}})
+		n.mail = append(n.mail, letter{w.now + n.late, wire.Report{Joined: 1, Seq: n.seq, Cells: n.cells, NoRoute: n.noRoute, Lead: timing.Cut}})
 	}
 }

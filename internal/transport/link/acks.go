@@ -1,9 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
 
-// muteAfter is just over the 40 ms for which TCP may delay an acknowledgement.
-const muteAfter = 45 * time.Millisecond
+	"causeway/internal/transport/timing"
+)
 
 // A kernel acknowledges for a process that is slow or paused, and not across a cut. So
 // acknowledgements tell the two apart, and no lateness at either end can make them lie.
@@ -33,7 +34,7 @@ func (p *Peer) muteFor(c *conn) time.Duration {
 }
 
 // mute reports whether the carrier's packets, or their acknowledgements, are being lost.
-func (p *Peer) mute() bool { return p.muteFor(p.carrier) >= muteAfter && !p.queued() }
+func (p *Peer) mute() bool { return p.muteFor(p.carrier) >= timing.DelayedAck && !p.queued() }
 
 // onlyLate reports whether c owes a pong that the network seems not to hold up: the other kernel
 // has all that we sent, or has lately acknowledged some of it. Large packets may still be lost on the way back.
@@ -43,6 +44,6 @@ func (p *Peer) onlyLate(c *conn) bool {
 	}
 	before := c.acks
 	muteFor := p.muteFor(c)
-	c.delivered = muteFor < muteAfter && p.quiet(c) > 0 && (c.delivered || !c.acks.waiting || before.waiting && before.acked != c.acks.acked)
+	c.delivered = muteFor < timing.DelayedAck && p.quiet(c) > 0 && (c.delivered || !c.acks.waiting || before.waiting && before.acked != c.acks.acked)
 	return c.delivered
 }

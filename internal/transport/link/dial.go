@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/transport/timing"
 )
 
 // A handshake costs as much CPU as hundreds of calls, and a fault that made every link start one would
@@ -19,10 +20,8 @@ import (
 //   - While no call waits, only once TCP's own retransmissions have had their chance, and in its turn.
 //   - One handshake at a time. Dials may overlap, since one that is not answered costs a packet.
 
-const (
-	// Dials begin firstRedial apart, and back off to lastRedial. TCP's own back-off would find a heal late.
-	firstRedial, lastRedial = 50 * time.Millisecond, 600 * time.Millisecond
-)
+// Dials begin firstRedial apart, and back off to lastRedial. TCP's own back-off would find a heal late.
+const firstRedial, lastRedial = 10 * timing.Tick, 2 * timing.Cut
 
 var errNotNow = errors.New("no handshake for now")
 
@@ -62,13 +61,13 @@ func (p *Peer) hurried() bool { return p.stalled && (p.calls.first != nil || p.r
 
 // keepsFor returns how much longer the old connection is to be left to recover.
 func (p *Peer) keepsFor() time.Duration {
-	o, w := p.outage, p.witness()
+	o, w := p.outage, p.observed()
 	lasted := p.clock - o.began
 	switch {
 	case w == nil:
 		return 0
-	case lasted < MaxKeep && p.muteFor(w) < muteAfter:
-		return min(max(lasted/4, muteAfter/2), MaxKeep-lasted)
+	case lasted < timing.MaxKeep && p.muteFor(w) < timing.DelayedAck:
+		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
 	case p.hurried() || o.invited || p.clock < p.testUntil:
 		return 0
 	}
@@ -120,7 +119,7 @@ func (p *Peer) leisure() time.Duration {
 // handshakeMayFinish reports whether a handshake is under way, and better left alone than repeated.
 func (p *Peer) handshakeMayFinish() bool {
 	h := p.outage.handshake
-	return h != nil && p.clock-h.began < MaxKeep && h.acks.read(h.sock, p.readAt) < lastRedial
+	return h != nil && p.clock-h.began < timing.MaxKeep && h.acks.read(h.sock, p.readAt) < lastRedial
 }
 
 // dialIsPromising reports whether a direct handshake is under way, with no sign
@@ -134,7 +133,7 @@ func (p *Peer) dialIsPromising() bool {
 	if p.nonce == "" {
 		limit = 3 * deadAfter
 	}
-	return p.clock-p.outage.connectedAt < limit && h.acks.read(h.sock, p.readAt) < muteAfter
+	return p.clock-p.outage.connectedAt < limit && h.acks.read(h.sock, p.readAt) < timing.DelayedAck
 }
 
 func (p *Peer) dial(to cluster.Address) {
@@ -217,7 +216,7 @@ func (p *Peer) awaitTurn() {
 		all = max(all, time.Second/strangerRate)
 	}
 	o.dialAt, o.unhurried, o.queued = p.clock+tick+rand.N(all), true, true
-	if p.witness() == nil {
+	if p.observed() == nil {
 		o.began = o.dialAt // the wait is ours
 	}
 }
@@ -238,8 +237,8 @@ func (p *Peer) endDials() {
 
 // adopt takes a new direct connection, unless the old one has answered meanwhile.
 func (p *Peer) adopt(o *outage, c *conn) {
-	w := p.witness()
-	if o != p.outage || p.node.ctx.Err() != nil || w != nil && !p.overtakes(c, w, stallAfter) {
+	w := p.observed()
+	if o != p.outage || p.node.ctx.Err() != nil || w != nil && !p.overtakes(c, w, timing.Stall) {
 		c.close()
 		return
 	}

@@ -1,12 +1,15 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"causeway/internal/transport/timing"
+)
 
 const (
 	// A link is lossy once lossesToImpair probes have lost packets, each within
-	// lossMemory of the last, at a rate of at least one packet in lossRarity.
+	// timing.Memory of the last, at a rate of at least one packet in lossRarity.
 	lossesToImpair = 3
-	lossMemory     = 10 * time.Second
 	lossRarity     = 400
 	// probeFlushes is the most writes that probes alone cause between two pings.
 	probeFlushes = 4
@@ -44,13 +47,14 @@ func (p *Peer) countLosses(w *conn) {
 		return
 	}
 	p.segments += now.segments - was.segments
-	if now.lost <= was.lost || !was.quiet || p.node.starved() || p.queued() {
+	if now.lost <= was.lost || !was.quiet || p.node.lateness() >= timing.Stall || p.queued() {
 		return
 	}
 	if p.losses == 0 || p.segments > lossRarity*uint32(p.losses+1) {
 		p.lossRecord = lossRecord{}
 	}
 	p.losses++
-	p.lossUntil, p.calmSince, p.calm = p.clock+lossMemory, p.clock, 0
+	p.lossUntil = p.clock + timing.Memory
+	p.disturb(p.clock)
 	p.impaired = p.impaired || p.losses >= lossesToImpair
 }

@@ -1,12 +1,14 @@
 package link
 
-import "time"
+import (
+	"time"
 
-// The monitor's timings. Those that are exported also drive the model of a
+	"causeway/internal/transport/timing"
+)
+
+// The monitor's budgets. Those that are exported also drive the model of a
 // fleet on which the verdicts are scored.
 const (
-	// Round is the time between a node's batches of routine probes.
-	Round = 200 * time.Millisecond
 	// Each round, all the nodes together probe about clusterProbes links. For
 	// their links to gateways, which are the matrix, the servers share
 	// serverProbes instead, less upkeep each: what a node's reports and timers
@@ -22,16 +24,14 @@ const (
 	// A sweep probes a batch of links every SweepPace. The nodes' least batches add up to leastSwept.
 	leastSwept = 2000
 	maxSwept   = 64
-	SweepPace  = 20 * time.Millisecond
+	SweepPace  = timing.Round / 10
 	// SweepRest, for each link, follows a sweep that the node starts by itself.
-	SweepRest = 5 * time.Millisecond
+	SweepRest = timing.Tick
 	// SweepBurst such sweeps may come before SweepRate limits them.
 	SweepBurst = 3
 	// Together is how close two links' changes must be to suggest one cause.
-	Together = 3 * time.Second
+	Together = timing.Calm
 
-	// firstKeep is just past TCP's fourth retransmission. MaxKeep is also the wait for a process that is only late.
-	firstKeep, MaxKeep = 1750 * time.Millisecond, 8 * time.Second
 	// Handshakes that nobody waits for: the most in a burst, and in a second. Strangers have a rate of their own.
 	IdleBurst, IdleRate, strangerRate = 8, 50, 2
 )
@@ -54,7 +54,7 @@ func PaceOf(nodes, gateways int) Pace {
 }
 
 // SweepRate is the probes a second that a row which keeps changing may spend on sweeps.
-func (p Pace) SweepRate() float64 { return float64(p.Others) / Round.Seconds() }
+func (p Pace) SweepRate() float64 { return float64(p.Others) / timing.Round.Seconds() }
 
 // SweepBatch returns how many links a sweep probes next, after a batch of last, or of zero at its start.
 func SweepBatch(nodes, last int, strained bool) int {
@@ -67,7 +67,7 @@ func SweepBatch(nodes, last int, strained bool) int {
 
 // KeepFor is how long an idle connection that has fallen silent is left to TCP, when so many links are in trouble.
 func KeepFor(troubled int) time.Duration {
-	return min(firstKeep+time.Duration(max(troubled-1, 0))*Round, MaxKeep)
+	return min(timing.Keep+time.Duration(max(troubled-1, 0))*timing.Round, timing.MaxKeep)
 }
 
 // TroubleGap is the time between tests of one of so many links in trouble. All

@@ -5,14 +5,11 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/transport/timing"
 )
 
-const (
-	// minQueue is the least round trip that shows a queue. Acknowledgements that TCP delays by 40 ms stay below it.
-	minQueue = 70 * time.Millisecond
-	// queueMemory is how long a queue is expected back. It comes and goes with every large request.
-	queueMemory = 20 * time.Second
-)
+// queueMemory is how long a queue is expected back. It comes and goes with every large request.
+const queueMemory = 2 * timing.Memory
 
 // queueRecord remembers that the direct link has delivered packets late rather than not at all.
 //
@@ -45,7 +42,7 @@ func (p *Peer) sight(c *conn) {
 		return
 	}
 	waited := p.clock - c.pingedAt
-	if waited < minQueue || c.sock.roundTrip(waited-minQueue/2) < minQueue {
+	if waited < timing.Queue || c.sock.roundTrip(waited-timing.Queue/2) < timing.Queue {
 		return
 	}
 	last := p.queue.Load()
@@ -66,7 +63,7 @@ func (p *Peer) sight(c *conn) {
 // follows the reports of every segment that was only late and so arrived twice.
 func (p *Peer) noteQueue(c *conn) {
 	trip := p.clock - c.pingedAt
-	if trip >= minQueue {
+	if trip >= timing.Queue {
 		p.sight(c)
 		p.check = p.check || p.doubted == c && !c.rechecked
 		c.rechecked = true
@@ -82,38 +79,31 @@ func (p *Peer) noteQueue(c *conn) {
 	}
 }
 
-func (p *Peer) queued() bool { return p.queuedAt(p.readAt) }
-
-// queuedAt takes a time on the node's clock, and needs no lock.
-func (p *Peer) queuedAt(now time.Duration) bool {
+func (p *Peer) queued() bool {
 	s := p.queue.Load()
-	return s != nil && now < s.until
+	return s != nil && p.readAt < s.until
 }
 
 // mayBeQueued reports whether a queue could explain the outage so far.
 func (p *Peer) mayBeQueued() bool {
-	p.sight(p.witness())
+	p.sight(p.observed())
 	lasted, port := p.clock-p.outage.began, &p.node.port
-	if c := p.carrier; c != nil && c.relayed && c.heardAt-p.outage.began >= CutAfter+slackTrips*c.lastTrip+p.slack(c) {
+	if c := p.carrier; c != nil && c.relayed && c.heardAt-p.outage.began >= timing.Cut+slackTrips*c.lastTrip+p.slack(c) {
 		return false
 	}
 	if p.queued() {
 		return lasted < 2*deadAfter+slackTrips*p.queue.Load().longest
 	}
 	// A queue on another link may be at our own port, until a later ping gets through that.
-	return int64(p.readAt) < port.queuedUntil.Load() && port.clearAt.Load() < int64(p.readAt-lasted+minQueue) && lasted < 2*deadAfter
+	return int64(p.readAt) < port.queuedUntil.Load() && port.clearAt.Load() < int64(p.readAt-lasted+timing.Queue) && lasted < 2*deadAfter
 }
 
-// Trickling reports whether the peer's present silence is no more than its recent
-// delays explain, in a queue or in its process. A fresh probe would time out, although it is alive.
+// Trickling reports whether the peer's answers may be in a queue, in the network or in its process, so that their lateness proves nothing.
 func (p *Peer) Trickling() (yes bool) {
 	p.update(func() {
-		p.sight(p.witness())
-		gap := max(p.gap.read(p.clock), p.slack(p.carrier))
-		yes = p.queued() && p.Cell() != cluster.Cut || gap >= minGap && p.clock-p.bytesAt < min(5*gap, maxTrickle)
+		p.sight(p.observed())
+		slow := max(p.delay(), p.slack(p.carrier)) >= timing.Queue
+		yes = p.queued() && p.Cell() != cluster.Cut || slow && !p.suspect
 	})
 	return yes
 }
-
-// Congested reports whether the direct link has lately had a queue.
-func (p *Peer) Congested() bool { return p.queuedAt(p.node.now()) }

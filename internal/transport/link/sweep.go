@@ -3,6 +3,8 @@ package link
 import (
 	"slices"
 	"time"
+
+	"causeway/internal/transport/timing"
 )
 
 // sweeper probes many links in quick batches. In a storm hundreds of nodes sweep at the same
@@ -49,7 +51,7 @@ func (s *sweeper) begin(now time.Duration, row []*Peer, pace Pace) {
 // nextBatch returns the links to probe now, and when to ask again.
 func (s *sweeper) nextBatch(now time.Duration, nodes int, strain float64) (peers []*Peer, wait time.Duration) {
 	if len(s.queue) > 0 && now >= s.batchAt {
-		if now-s.batchAt > Round {
+		if now-s.batchAt > timing.Round {
 			s.batch = 0
 		}
 		s.batch, s.batchAt = SweepBatch(nodes, s.batch, strain >= 2), now+time.Duration(max(strain/2, 1)*float64(SweepPace))

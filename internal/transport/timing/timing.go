@@ -26,6 +26,26 @@ const (
 	Memory = 10 * time.Second
 )
 
+// Judging a link.
+const (
+	// Stall is the least silence that counts against a peer. A busy process can be late by less.
+	Stall = 20 * time.Millisecond
+	// DelayedAck is just over the 40 ms for which TCP may hold back an acknowledgement. Any longer, and packets are being lost.
+	DelayedAck = 45 * time.Millisecond
+	// Queue is the least round trip that shows a queue. A run of delayed acknowledgements stays below it.
+	Queue = 70 * time.Millisecond
+	// Round is the time between a node's batches of routine probes.
+	Round = 200 * time.Millisecond
+	// Cut is how long a link must lose packets to be reported. TCP repairs a single loss within 200 ms.
+	Cut = 300 * time.Millisecond
+	// Keep is how long an idle connection that has fallen silent is left to TCP: until just after its fourth retransmission.
+	Keep = 1750 * time.Millisecond
+	// Calm is how long a link that flaps or loses packets must pass its probes to count as healed. It is longer than a verdict's window.
+	Calm = 3 * time.Second
+	// MaxKeep is the most that Keep grows to in a wide fault, and the wait for a process that is only late.
+	MaxKeep = 8 * time.Second
+)
+
 // Gateways and attach. The deadline and stall-after are the cluster's settings.
 const (
 	// Beat is how often an attach calls its gateway, and a spare gateway is pinged. An attach must answer

@@ -1,0 +1,67 @@
+package link
+
+import (
+	"time"
+
+	"causeway/internal/transport/timing"
+)
+
+const (
+	// Calls go back to a link once it has been calm for firstHold, four times
+	// longer for each strike, up to maxHold. Strikes are forgotten after forgiveAfter.
+	firstHold    = timing.Retry
+	maxHold      = 16 * firstHold
+	forgiveAfter = 6 * timing.Memory
+)
+
+// history is a direct link's recent faults. It damps a link that flaps: each fault keeps calls off
+// it for longer, and a second within timing.Memory makes it impaired until it has been calm for timing.Calm.
+type history struct {
+	strikes   int // recent outages that held up calls or were the link's fault
+	struckAt  time.Duration
+	calmSince time.Duration
+	calm      time.Duration // how long probes have passed since calmSince
+	impaired  bool
+	relapseBy time.Duration // a fault before this time makes the link impaired
+}
+
+// onProbation reports whether the link has yet to be calm for long enough, and so much longer.
+func (h *history) onProbation(longer time.Duration) bool {
+	return h.strikes > 0 && h.calm < min(firstHold<<(2*min(h.strikes-1, 4)), maxHold)+longer
+}
+
+// addStrike keeps calls off the link for longer.
+func (h *history) addStrike(now time.Duration) {
+	h.strikes++
+	h.struckAt = now
+	h.disturb(now)
+}
+
+// disturb starts the calm again.
+func (h *history) disturb(now time.Duration) { h.calm, h.calmSince = 0, now }
+
+// recover notes the end of an outage.
+func (h *history) recover(now time.Duration, o *outage) {
+	if o.blamed && !o.restart {
+		h.relapseBy = now + timing.Memory
+	}
+	if o.struck {
+		h.struckAt = now
+		h.disturb(now)
+	}
+}
+
+// pass notes that a probe has passed both ways.
+func (h *history) pass(now time.Duration) {
+	h.calm = now - h.calmSince
+	h.impaired = h.impaired && h.calm < timing.Calm
+}
+
+func (h *history) forgive(now time.Duration) {
+	if now-h.struckAt > forgiveAfter {
+		h.strikes = 0
+	}
+}
+
+// restarted forgives nearly all, since a restart of the peer explains its silence.
+func (h *history) restarted() { h.impaired, h.relapseBy, h.strikes = false, 0, min(h.strikes, 1) }
