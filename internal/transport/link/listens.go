@@ -1,19 +1,6 @@
 package link
 
-import (
-	"context"
-	"errors"
-	"syscall"
-)
-
-// Refused reports whether a host answers that nothing listens at an address.
-func (n *Node) Refused(ctx context.Context, addr string) bool {
-	conn, err := n.network.Dial(ctx, addr)
-	if err == nil {
-		_ = conn.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
-}
+import "context"
 
 // Listens reports whether the peer's kernel accepts a connection on the direct link. It does so at once for
 // a process that is slow or paused. For one that has ended it refuses at once, and a dead machine says nothing.
