@@ -18,7 +18,7 @@ const (
 	upkeep        = 3
 	maxProbes     = 16
 	// To go round a row in fewer than leastRounds would find a cut no sooner than its verdict needs.
-	leastRounds = 3
+	leastRounds = 2
 	// SampleSize is how many more links are probed when one falls silent.
 	SampleSize = 4
 	// A sweep probes a batch of links every SweepPace. The nodes' least batches add up to leastSwept.
