@@ -54,10 +54,20 @@ It must first prove that its client still has it open: the fence may have come f
 That made it cheap to guess wrong, and so allowed a quick guess. A client whose gateway had lost power waited 2 s for that gateway's answer. Now the wait ends when the link
 finds the silence unexplained and the gateway's kernel accepts no connection within 60 ms. A gateway that is only paused still gets 2 s, since its clients are waiting for it.
 
+From the new connection to its first write's answer, on a lab of real processes, three times each for an owned and a shared volume:
+
+| the old gateway | before | now |
+| --- | --- | --- |
+| Cut off from every node | 2,021 to 2,051 ms | 97 to 114 ms |
+| Killed | 310 to 320 ms | 32 to 38 ms |
+| Paused | 2,030 to 2,107 ms | 2,029 to 2,169 ms |
+
+The price: under a cut that leaves two gateways no quick path, a second client with the owner's own identity gets a writable export sooner than it did.
+
 `INFO` must give the flags that `GO` will. Any answer that does not register can be overtaken, so `INFO` opens the export, and keeps it until the next option. It now needs a leader.
 
 ## Whether an owner is connected
 
 Nobody reports the end of a workstation that dies. Asking every gateway at `volume show` would cost a second whenever one is cut off, and could not say since when.
-Their reports already list the attached workstations, and now also the plain connections whose keepalives go unanswered. The leader notes when an owner drops out of them.
+Their reports already list the attached workstations, and now also the plain connections whose keepalives go unanswered. The leader notes when an owner drops out of them, or its `attach` has no writable client.
 A new leader starts that count again, so the time that it shows can be too recent.

@@ -36,6 +36,7 @@ type holder struct {
 type attachment struct {
 	holder
 	process cluster.Nonce
+	idle    bool
 }
 
 func newAttached() *attached {
@@ -95,15 +96,12 @@ func (a *attached) holders(id cluster.VolumeID) (identities []string) {
 	return identities
 }
 
-// all returns every identity and volume that is attached.
-func (a *attached) all() (holders []holder) {
+// all returns every attach that is heard here.
+func (a *attached) all() []attachment {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.expire()
-	for at := range a.beating {
-		holders = append(holders, at.holder)
-	}
-	return holders
+	return slices.Collect(maps.Keys(a.beating))
 }
 
 // ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.
@@ -136,8 +134,10 @@ func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
 func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.beating[attachment{who, q.Process}] = time.Now(); q.Stopping {
-		delete(a.beating, attachment{who, q.Process})
+	delete(a.beating, attachment{who, q.Process, !q.Idle})
+	a.beating[attachment{who, q.Process, q.Idle}] = time.Now()
+	if q.Stopping {
+		delete(a.beating, attachment{who, q.Process, q.Idle})
 	}
 	if q.Answer != nil {
 		question := wire.Question{ID: q.Answer.ID, Token: q.Answer.Token}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -171,6 +172,7 @@ func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attac
 func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {
 	a.mu.Lock()
 	q.Volume, q.ID, q.Since, q.Process = a.cfg.Volume, cluster.VolumeID(a.router.named.Load()), a.epoch, a.process
+	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !happened(p.ended) })
 	a.mu.Unlock()
 	found, err := link.Ask[wire.Attach, wire.Attached](ctx, a.cfg.Link.Peer(gateway, link.Main), wire.KindAttach, q)
 	a.learn(&found)

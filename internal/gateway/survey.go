@@ -22,17 +22,20 @@ const (
 func (g *Gateway) status() wire.Status {
 	status := wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.count()}
 	status.Survey.Stuck = forSurvey(append(g.attached.stuckUnits(), g.stuck.find(g.dispatcher)...))
-	holders := g.attached.all()
-	for _, e := range g.connections.all() {
-		if e.writer == nil || !e.writer.inLog() {
-			holders = append(holders, holder{e.who.identity(), e.volume.ID})
-		}
-		if e.writer != nil && len(status.Survey.Silent) < wire.MaxSurveyed && !e.session.Answers() {
-			status.Survey.Silent = append(status.Survey.Silent, wire.UserOf(e.volume.ID, e.who.identity()))
+	survey := &status.Survey
+	note := func(list *[]wire.User, h holder, listed bool) {
+		if listed && len(*list) < wire.MaxSurveyed {
+			*list = append(*list, wire.UserOf(h.volume, h.identity))
 		}
 	}
-	for _, h := range holders[:min(len(holders), wire.MaxSurveyed)] {
-		status.Survey.Users = append(status.Survey.Users, wire.UserOf(h.volume, h.identity))
+	for _, at := range g.attached.all() {
+		note(&survey.Users, at.holder, true)
+		note(&survey.Silent, at.holder, at.idle)
+	}
+	for _, e := range g.connections.all() {
+		h := holder{e.who.identity(), e.volume.ID}
+		note(&survey.Users, h, e.writer == nil || !e.writer.inLog())
+		note(&survey.Silent, h, e.writer != nil && !e.session.Answers())
 	}
 	return status
 }

@@ -25,7 +25,7 @@ func UserOf(v cluster.VolumeID, identity string) User {
 type Survey struct {
 	// Users are its clients, apart from the connections that the log lists as its writers.
 	Users []User `cbor:",omitempty"`
-	// Silent are the connections that may write, and whose hosts have stopped answering.
+	// Silent are the connections that may write, and whose hosts have stopped answering, and the idle attaches among Users.
 	Silent []User `cbor:",omitempty"`
 	// Stuck units have requests that have waited for seconds with no answer.
 	Stuck []cluster.UnitID `cbor:",omitempty"`

@@ -89,14 +89,20 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 	return r
 }
 
-// wrote takes note of a new owner. Its own earlier connections are forgotten, since it has taken their place.
+// wrote takes note of a new owner. It has taken the place of its identity's other
+// connections, which are forgotten unless they are outdated and may still return.
 func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
+	var boot cluster.Nonce
 	for i := range r {
 		if r[i].Identity != owner.Identity {
 			r[i].outdate(id)
+		} else if r[i].Is(owner) {
+			boot = r[i].Boot
 		}
 	}
-	return r.forget(func(v visit) bool { return !v.Is(owner) && !v.outdatedOn(id) })
+	return r.forget(func(v visit) bool {
+		return v.Identity == owner.Identity && !v.Is(owner) && (!v.outdatedOn(id) || v.before(boot))
+	})
 }
 
 func (t *txn) editRoster(name string, edit func(roster) roster) {
@@ -138,7 +144,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		r = r.forget(func(e visit) bool { return e.Is(w) || e.Identity == w.Identity && e.before(q.Boot) && e.Lost })
+		r = r.forget(func(e visit) bool { return e.Is(w) })
 		return append(r, visit{Writer: w, Boot: q.Boot, Volume: v.ID})
 	})
 	return a

@@ -137,7 +137,12 @@ func TestARestartOfItsHostEndsAClient(t *testing.T) {
 	f.connectAfter(1, "a").end(false)
 	f.expect("another's turn", f.session("b"), 0)
 	f.expect("a return", f.connectAfter(1, "a").answer.Refusal, wire.Interrupted)
+	f.connectAfter(2, "a").end(true) // which may be a late call from the start before
+	f.expect("a return after that", f.connectAfter(1, "a").answer.Refusal, wire.Interrupted)
 	f.expect("a client after a restart", f.connectAfter(2, "a").write(), 0)
+	if outdated := f.Visitors(1).Outdated; len(outdated) > 0 {
+		t.Fatalf("the outdated are %q", outdated)
+	}
 }
 
 func TestAReleaseBarsACertificateWithItsTagsOrATagAlone(t *testing.T) {

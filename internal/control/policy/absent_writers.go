@@ -23,7 +23,7 @@ func (b *Planner) watchWriters() {
 	if b.now-b.absences.at < wire.ReportEvery {
 		return
 	}
-	attached, silent, reporting := map[wire.User]bool{}, map[wire.User]bool{}, map[cluster.NodeID]*wire.Survey{}
+	attached, silent, reporting := map[wire.User]int{}, map[wire.User]int{}, map[cluster.NodeID]*wire.Survey{}
 	for _, g := range b.nodes(cluster.Gateway) {
 		if b.late(g) {
 			continue
@@ -31,19 +31,19 @@ func (b *Planner) watchWriters() {
 		last, _ := b.matrix.Latest(g.ID)
 		reporting[g.ID] = &last.Status.Survey
 		for _, u := range last.Status.Survey.Users {
-			attached[u] = true
+			attached[u]++
 		}
 		for _, u := range last.Status.Survey.Silent {
-			silent[u] = true
+			silent[u]++
 		}
 	}
 	next := absences{since: map[wire.User]time.Duration{}, at: b.now}
 	for v := range b.state.EachVolume() {
 		for _, w := range b.state.Writers(v.ID) {
 			who, survey := userOf(v.ID, w), reporting[w.Gateway]
-			heard := survey != nil && b.state.Connected(w) && !silent[who]
+			heard := survey != nil && b.state.Connected(w) && silent[who] == 0
 			if w.Attach {
-				heard = attached[who] || survey != nil && len(survey.Users) == wire.MaxSurveyed
+				heard = attached[who] > silent[who] || survey != nil && len(survey.Users) == wire.MaxSurveyed
 			}
 			since, earlier := b.absences.since[who]
 			if !earlier {

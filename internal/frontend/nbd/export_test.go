@@ -5,3 +5,5 @@ func (s *Server) HasAllMemory() bool {
 	m := s.memory
 	return m.reserve.TryAcquire(reserveBytes) && m.shared.TryAcquire(sharedBytes) && m.lone.TryAcquire(loneBytes)
 }
+
+var ProcessWithID = processWithID

@@ -39,10 +39,6 @@ type watchedExport struct {
 
 func (e watchedExport) Close(orderly bool) { e.closed <- orderly }
 
-func (w *watched) Info(context.Context, string, frontend.ClientInfo) (frontend.Info, error) {
-	return w.Disk.Info(), nil
-}
-
 func (w *watched) Open(_ context.Context, _ string, client frontend.ClientInfo) (frontend.Export, error) {
 	w.opened <- client
 	return watchedExport{w.Disk, w.closed}, nil

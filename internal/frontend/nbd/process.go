@@ -30,7 +30,11 @@ func processOf(socket net.Conn) frontend.Process {
 	if peer == nil || peer.Pid == 0 { // it is in another PID namespace
 		return ""
 	}
-	return frontend.Process(fmt.Sprintf(processFormat, peer.Pid, startTime(peer.Pid)))
+	return processWithID(peer.Pid)
+}
+
+func processWithID(pid int32) frontend.Process {
+	return frontend.Process(fmt.Sprintf(processFormat, pid, startTime(pid)))
 }
 
 // Exited reports whether a process that once connected is known to have ended.

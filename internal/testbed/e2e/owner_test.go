@@ -149,3 +149,21 @@ func TestReleasingASharedVolumeBarsAllItsWriters(t *testing.T) {
 	}
 	r.expectBlock("v", stamp("newcomer", 0))
 }
+
+func TestAllOfOneIdentitysVolumesAreReleased(t *testing.T) {
+	r := newRig(t)
+	for volume, owner := range map[string]string{"v": editor, "w": editor, "x": colourist} {
+		r.do("volume create " + volume + " --size 1MiB")
+		r.must(r.connectFrom(owner, 0, volume).Write(stamp(owner, 0), 0))
+	}
+	r.refused("volume release --yes", "either one volume")
+	r.refused("volume release v --yes --owner "+editor, "either one volume")
+	r.refused("volume release --owner "+editor, "--yes")
+	r.refused("volume set v --shared", "in use by "+editor)
+	r.refused("volume set v", "shared")
+	r.expectSaid("volume release --yes --owner "+editor, "Released w from "+editor)
+	if list := r.do("volume list"); strings.Contains(list, editor) || !strings.Contains(list, colourist) {
+		t.Fatalf("the volumes are:\n%s", list)
+	}
+	r.expectSaid("volume release --yes --owner "+editor, "nothing to release")
+}

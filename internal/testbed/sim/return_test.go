@@ -278,3 +278,17 @@ func TestAQuestionAboutAnExportIsAnsweredLikeItsChoice(t *testing.T) {
 		s.write(s.open(dial), '2')
 	})
 }
+
+func TestAnAttachWhoseOwnerHasNotReturnedIsNotShownAsConnected(t *testing.T) {
+	everyWay(t, func(s *story, dial load.Dialer, restart func()) {
+		s.write(s.open(dial), '1')
+		restart()
+		for _, connected := range []bool{false, true} {
+			time.Sleep(10 * time.Second)
+			if owner := s.volume().Owner; owner.Connected != connected {
+				s.Fatalf("the owner is %+v", owner)
+			}
+			s.open(dial)
+		}
+	})
+}
