@@ -42,8 +42,12 @@ FIGURES
 
 - We took a finished handshake for an answer, which the link does not. The new spare was passed over for the gateway that had just been left, and a second loss cost 100 ms.
 - We first waited for the secondary to be suspect too. Its ping leaves 10 ms after the primary's, so that was 43 ms in virtual time, against 33.
+- We expected a larger send buffer on `attach`'s Unix socket to save wake-ups. With 1 MiB in place of 208 KiB, 1 MiB reads gave 533 to 581 MiB/s against 538 to 607. The profile
+  of a gateway under `attach` was 46% AES and most of the rest the kernel, with no copy of the gateway's own, so the gain lay in passing replies on unopened.
 
 ## Limits
 
 - A gateway that answers, and reaches only a copy that cannot take over, holds a workstation for 2 s. Among many such, finding a better one can take over 30 s.
+- A call that needs the leader, such as a first write's, goes to one more gateway every 100 ms once the first few have had their time. So after 17 s with no
+  leader, such a workstation has a link to each of 120 gateways, until 2 s after the answer.
 - If one unit has no route anywhere, the workstation keeps changing gateways at the paced rate. Its other units are served meanwhile.
