@@ -36,7 +36,17 @@ hint that replaces a stalled primary.
 While it has no good spare it tries the others in turn: four quickly, and then at a pace that covers all in 24 s, inside P4's 30. Meanwhile it insists, and the gateway
 keeps the piece and serves it at the heal. Links that it no longer uses close. After the 5 s outage it had 2 links.
 
-FIGURES
+The longest request in ms, one value for each trial of `bench cuts`: 12 nodes on four cores of a busy machine, 800 requests a second with video.
+
+| fault | before | a spare | and sealed detours, with their earlier pings |
+| --- | --- | --- | --- |
+| none | 23, 17 | | 17, 12, 46 |
+| `attach`'s gateway killed | 74, 94 | 45, 32 | 30, 30, 43 |
+| paused | 98, 99 | 41, 47 | 30, 48, 53 |
+| isolated | 165, 123 | 44, 52 | 36, 43, 64 |
+| a gateway cut from every server | 50, 78 | | 28, 20, 24 |
+
+About 30 ms of each change is waiting: up to 9 for the ping and 20 for the suspicion. The rest is sending again what was in flight, which may be frames of 4 MiB.
 
 ## Wrong guesses
 
