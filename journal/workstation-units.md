@@ -49,7 +49,8 @@ Waiting for ever was not enough. The device's unit was ordered before users' ses
 | **An empty unit that carries the order, and is started once the device is connected** | Chosen. An order holds only between units that are starting or running. |
 
 The wait ends on a refusal, so a mistyped name is still an error. nbd-client has one exit status, so the script goes by its words. The first list of them
-missed "INIT_PASSWD bad", which is how it reports a peer that hangs up at once. The guest test found that.
+missed "INIT_PASSWD bad", which is how it reports a peer that hangs up at once. The second looked for "try again" at the end of a refusal, which nbd-client cuts off.
+The guest test found both.
 
 A sleeping plain client was hung up on after 150 s, by the keepalives that Go turns on. Turning them off would leave dead connections for ever, and Linux allows only 127 probes.
 `TCP_USER_TIMEOUT` overrides that count, so the probes go on every 15 s, which also tells `volume show` who answers, and the limit is a week.
