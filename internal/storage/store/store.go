@@ -50,6 +50,7 @@ type Store struct {
 	failed  atomic.Pointer[error]
 
 	small, large fetchClass
+	hits         atomic.Int32 // of TryRead, since the last miss
 	readers      sync.WaitGroup
 	shut         bool // under index.mu: no more readers
 }
@@ -127,7 +128,13 @@ func (s *Store) Read(u cluster.UnitID, off int64, p []byte) error {
 // TryRead is a Read that does not wait for the disk. If it returns false, call Read.
 func (s *Store) TryRead(u cluster.UnitID, off int64, p []byte) bool {
 	bad, err := s.read(u, off, p, false)
-	return err == nil && bad.Blocks.Empty()
+	hit := err == nil && bad.Blocks.Empty()
+	if !hit {
+		s.hits.Store(0)
+	} else if s.hits.Load() < trustedHits {
+		s.hits.Add(1)
+	}
+	return hit
 }
 
 func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (CorruptError, error) {

@@ -47,6 +47,7 @@ func videoRows() []videoRow {
 		{"stream", one, oneStream(false)},
 		{"stream-attach", one, oneStream(true)},
 		{"beside-reads", quiet("5"), beside(load.Read)},
+		{"beside-writes", quiet("8"), beside(load.Write)},
 		{"disk-4k", fromDisk("IOPS"), uncached(named("read-4k"))},
 		{"disk-256k", fromDisk("MiB/s"), uncached(stream(load.Read, 256*kib))},
 		{"disk-1m", fromDisk("MiB/s"), uncached(stream(load.Read, mib))},
@@ -54,7 +55,6 @@ func videoRows() []videoRow {
 		{"frames", frames, playFrames(false)},
 		{"frames-cut", frames, playFrames(true)},
 		{"write-1m", rates("MiB/s", "1.4 times"), plain(named("write-1m"))},
-		{"beside-writes", quiet("8"), beside(load.Write)},
 		{"write-4k", rates("IOPS", "1 time"), plain(named("write-4k"))},
 	}
 }
