@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
@@ -16,13 +17,18 @@ import (
 // is answering somebody, who is seldom among six witnesses. So before a conviction every node is asked what it has heard.
 // They only look that up, and one question covers all the suspects of the moment.
 
-// recallLimit bounds the wait for most nodes' answers.
-const recallLimit = wire.WitnessWait
+const (
+	// leastSilence is how long a server must have answered nobody. At 2 MiB/s its largest packets come 31 ms apart.
+	leastSilence = 50 * time.Millisecond
+	// recallLimit bounds the wait for most nodes' answers.
+	recallLimit = wire.WitnessWait
+)
 
-// recall returns a channel that gets how long ago the suspect last answered anybody, unless ctx ends first.
-func (l *leader) recall(ctx context.Context, suspect cluster.NodeID) <-chan time.Duration {
+// recall asks, at a time on the manager's clock, how long ago the suspect last answered anybody. No answer comes if ctx ends first.
+func (l *leader) recall(ctx context.Context, suspect cluster.NodeID, at time.Duration) <-chan time.Duration {
 	answer := make(chan time.Duration, 1)
 	go func() {
+		wait.Sleep(ctx, at-l.now())
 		if ago, answered := l.recalls.ask(ctx, suspect); answered {
 			answer <- ago
 		}
