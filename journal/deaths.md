@@ -52,3 +52,35 @@ What else they taught:
   Faster watches made that worse. Fewer probes, cores for the managers and a fleet of half the size each left the stall at 600 to 800 ms. Holding the deltas back gave 101 to 187 in a rested lab.
 - **A starved leader kept itself busy.** Askers gave up after 500 ms and asked again while it still worked on their old requests, which once took 4 s.
 - **A quick approval needs a quick rejoin.** Each approval used to cost 2.1 s on one copy, however short the pause, because the resync waited for the verdict to lift.
+
+## What was built
+
+| step | rule | why |
+| --- | --- | --- |
+| Hint | A gateway tells the secondary once the primary has owed a pong for 10 ms. | It costs one ping. |
+| Suspicion | After 20 ms, or three times the link's recent delays, a server asks for all that it shares with the partner. | One request for a pair, and no unit waits for its own tick. |
+| Witnesses | Six probe for 20 ms at a time, and open a bare connection. Most must miss: once if no connection is accepted, six times if one is. | A kernel answers for a late process. Time is counted in their probes, so a late leader adds none. |
+| Recall | Before a conviction, every node is asked when the suspect last answered it. That must be 50 ms ago. | See below. |
+| Noise | The leader remembers the longest silence that a suspect has come back from, and waits twice that, up to 250 ms. | See below. |
+| Commit | One confirmation and one entry for all requests that still have an asker. | The log's work does not grow with the number of askers. |
+| Outcome | The survivor answers the hint with the signed records. | No request waits for a delta, so deltas can wait. |
+| Rejoin | A partner is filled as soon as it answers. | The verdict was never part of a rejoin's proof. |
+
+Only the moment of asking has changed. An approval is still a compare-and-swap on the unit's epoch by a trusted, current copy, which is safe at any time.
+The leader never degrades a unit by itself, since only the survivor knows that it is trusted.
+
+**The recall is new.** Asking the kernel tells a late process from a dead machine, but not a full port from one: the connection waits in the same queue as the probe. A port
+is full because the server is answering somebody, and among 520 nodes that one is seldom a witness. The old defence was a 20 s memory of queues and a 0.6 s allowance for any
+server whose packets still arrived, which is what made a deaf server and a death after congestion so slow. The recall counts only answers, which a deaf server cannot give.
+It costs a message to every node, but only when the witnesses have already convicted, and one covers all the suspects of the moment.
+
+**So is the memory of noise.** On separate machines we have seen the network go silent for 0.25 s. No evidence tells the first such dropout from a death, but the second is no surprise.
+Hiccups of whole machines and of processes are remembered apart, so a starved fleet still gives up a dead machine quickly.
+
+**Deltas have an urgency instead of a switch.** The prototype held all deltas back for 3 s after any death, in fleets of over 64 nodes, which also delayed fences and new volumes by up to 2 s. Now each epoch
+says whether it is only about a failover. Those wait up to 2 ms for each node in the fleet, and any other epoch takes them along at once. The exception is a server that has become, or stopped being, a current secondary.
+
+**The election keeps Raft's time-out, and adds an early try.** Simply shortening the time-out to 200 ms would have meant that no election finishes where a sync takes longer than that. Instead followers forget
+a leader after 200 ms and campaign once each, 50 ms apart. The pre-vote makes that harmless while most of them still hear it.
+
+We did not build the prototype's other two rules for returns, staggered resyncs and deltas that cause no report.
