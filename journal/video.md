@@ -31,3 +31,37 @@ A miss takes 482 through the page cache, and 108 with `O_DIRECT`.
 | More processors as soon as requests are large | One stream gained a tenth in all, and three lost a tenth for each core | |
 | A copy in place of AES, as a bound | 1.6 to 1.7 from cache | Ciphers stay the standard library's. |
 | No CRC, as a bound | 1.18 on writes | Carrying checksums end to end could save half of that. |
+
+## One queue for misses
+
+A miss now goes by `O_DIRECT` into the buffer that is sent. One goroutine submits a batch each round and one collects, and a read that waits has no buffer yet.
+Only plain successes end there. An error or a bad checksum sends the read down the old path, which repairs, and which is now bounded at 256 threads. So the queue needed no logic for damage.
+
+| question | answer, and what was rejected |
+| --- | --- |
+| Is it cached? | `cachestat`. A read with `RWF_NOWAIT` would say so too, but starts a second read into the cache. Asking cost cached 4 KiB reads 5% of all CPU, so after 64 hits in a row a store stops asking until it misses. |
+| What is cached, if misses never are? | A range at its second miss, and after that at every sixteenth, since a range that misses again is one that the cache cannot keep. That read takes the old path. |
+| How deep? | 64, set up at the first miss. The prototype had 256, but 400 servers on one machine would then exceed the default `fs.aio-max-nr`. |
+| Small reads first? | They have 48 places and large ones 16, or 8 MiB. Strict priority would let a flood of small reads stop video. |
+| And a hedge? | A timer for each read. Only one that fires gets a goroutine. |
+| `io_uring`? | It would also serve reads into the cache with no thread, but many sandboxes forbid it, and the journal already uses `io_submit`. |
+
+The first profile then showed the CRC at 12% of a large read, three times its cost on warm memory. It reads three places of a block at once, which the processor does not foresee.
+Touching each block's lines in order first took it to under 5%. Five alternating pairs of runs gave 1.15, 0.87, 1.15, 1.12 and 1.04 times the MiB for each core.
+
+Staged writes still take a thread each, sixteen at most. The call and the runtime's monitor that it wakes are a tenth of a large write's CPU. But `RWF_NOWAIT` refuses
+a write that must allocate, which is every first write, so we left them.
+
+## One budget for a server
+
+A server held up to 144 MiB for each connection, and did not count the replies to reads at all. Each connection may now hold as much as is still free, as in a switch's
+shared buffer, and always 512 KiB. Gateways and partners have separate pools.
+
+| option | why not |
+| --- | --- |
+| One semaphore for all | Clients' writes could take it all and wait for replication, which would wait for the semaphore. A quiet gateway would queue behind busy ones. |
+| An equal share for each gateway | At 120 gateways that is 1 MiB, which starves the one stream that is busy. |
+| Refuse with `Busy` | The body has been read by then, and comes again. |
+
+With eight gateways each offering a GiB of writes, a server peaked at 303 MiB, against 191 with one. With the budget cut to 4 MiB, the simulation's slow-disk floods still failed no request
+and degraded no unit, and their longest wait rose from about 28 s to 36. A connection that is held back also holds its small requests, and whatever it carries for a detour.
