@@ -37,7 +37,8 @@ func benchCutsCommand(a *app) *cobra.Command {
 				if binary == config.Against {
 					row += " (other build)"
 				}
-				a.notef("%s #%d (%s): %.0f ms at %.2f s; healed at %.1f s, calm at %.1f s %s\n", row, t.Number, t.Fault, t.Stall, t.StallAt, t.HealedAt, t.CalmAt, t.Failure)
+				a.notef("%s #%d (%s): %.0f ms at %.2f s; calm at %.1f s; %.1f cores, %d handshakes, %d degraded, %d false downs %v %s\n",
+					row, t.Number, t.Fault, t.Stall, t.StallAt, t.CalmAt, t.Cores, t.Handshakes, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.Failure)
 			}
 			result, err := bench.Cuts(cmd.Context(), config)
 			if err != nil {
@@ -91,11 +92,7 @@ func benchTrialCommand(a *app) *cobra.Command {
 			if err := json.Unmarshal([]byte(args[0]), &spec); err != nil {
 				return fmt.Errorf("that is no trial (%w): run `causeway bench cuts`", err)
 			}
-			result, err := bench.RunTrials(cmd.Context(), spec)
-			if err != nil {
-				return err
-			}
-			return json.NewEncoder(a.stdout).Encode(result)
+			return bench.RunTrials(cmd.Context(), spec, func(t bench.Trial) error { return json.NewEncoder(a.stdout).Encode(t) })
 		},
 	}
 }

@@ -263,19 +263,18 @@ func (c CutsConfig) play(ctx context.Context, cores []unix.CPUSet, specs []Trial
 	for i := range cores {
 		labs.Go(func() error {
 			for spec := range queue {
-				trials, err := runTrialsOn(ctx, c.Binary, &cores[i], spec)
+				err := runTrialsOn(ctx, c.Binary, &cores[i], spec, func(row string, t Trial) {
+					mu.Lock()
+					defer mu.Unlock()
+					s := series{row, spec.Binary}
+					played[s] = append(played[s], t)
+					if c.Played != nil {
+						c.Played(row, spec.Binary, t)
+					}
+				})
 				if err != nil {
 					return err
 				}
-				mu.Lock()
-				for i, t := range trials {
-					s := series{spec.Rows[i], spec.Binary}
-					played[s] = append(played[s], t)
-					if c.Played != nil {
-						c.Played(s.row, s.binary, t)
-					}
-				}
-				mu.Unlock()
 			}
 			return nil
 		})

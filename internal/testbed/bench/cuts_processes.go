@@ -3,9 +3,11 @@ package bench
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -92,26 +94,35 @@ func shareCores(sets int) ([]unix.CPUSet, error) {
 }
 
 // runTrialsOn plays a spec in a new process of a binary, which with its clients and its lab keeps to some cores.
-func runTrialsOn(ctx context.Context, binary string, cores *unix.CPUSet, spec TrialSpec) (result []Trial, err error) {
+func runTrialsOn(ctx context.Context, binary string, cores *unix.CPUSet, spec TrialSpec, played func(row string, t Trial)) error {
 	input, err := json.Marshal(spec)
 	if err != nil {
-		return result, err
+		return err
 	}
-	var stdout, stderr bytes.Buffer
+	var stderr bytes.Buffer
+	results, stdout := io.Pipe()
 	cmd := child(ctx, binary, "bench", "cuts", "trial", string(input))
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	ended := make(chan error)
+	cmd.Stdout, cmd.Stderr = stdout, &stderr
 	go func() {
 		// A child inherits the cores of the thread that starts it. The thread stays locked, so it ends with this goroutine.
 		runtime.LockOSThread()
-		if err := unix.SchedSetaffinity(0, cores); err != nil {
-			ended <- os.NewSyscallError("sched_setaffinity", err)
-			return
+		err := os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, cores))
+		if err == nil {
+			err = cmd.Run()
 		}
-		ended <- cmd.Run()
+		_ = stdout.CloseWithError(err)
 	}()
-	if err := <-ended; err != nil {
-		return result, fmt.Errorf("trial %d of %s (%w): %s", spec.Number, strings.Join(spec.Rows, ", "), err, strings.TrimPrefix(strings.TrimSpace(stderr.String()), "causeway: "))
+	decoder := json.NewDecoder(results)
+	for _, row := range spec.Rows {
+		var t Trial
+		if err = decoder.Decode(&t); err != nil {
+			break
+		}
+		played(row, t)
 	}
-	return result, json.Unmarshal(stdout.Bytes(), &result)
+	if _, ended := io.Copy(io.Discard, results); ended != nil || err != nil {
+		said := strings.TrimPrefix(strings.TrimSpace(stderr.String()), "causeway: ")
+		return fmt.Errorf("trial %d of %s (%w): %s", spec.Number, strings.Join(spec.Rows, ", "), cmp.Or(ended, err), said)
+	}
+	return nil
 }
