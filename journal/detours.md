@@ -3,7 +3,10 @@
 **The problem.** When a cut starts, TCP waits 200 ms and then doubles. The goal is a 100 ms stall, for
 grey cuts too, without paying for it on every healthy request.
 
-## What a detour is
+This page is about the first detours, which copied bytes between new connections. [Detours over standing links](standing-links.md) replaced them.
+The choice of a time-out over hedging, and the hold-down, still stand.
+
+## What a detour was
 
 A relay copies raw bytes between two sockets, and the ends run their own TLS through it. So a detour is
 only another way to dial: nothing above the link knows about it, and a relay can neither read nor forge.

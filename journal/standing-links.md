@@ -54,3 +54,42 @@ An earlier build had failed `TestSteadyPatterns` and `TestOnePatternAfterAnother
 failed like that, in 3 runs of 6. **The gateway's link to a manager was cut one way, and the manager went on passing other nodes' probes along it.** Any bytes on a connection
 had always counted as proof that both directions work, because the other end sent little but answers. So the link went from cut to up twice a second, and each time the
 search for that manager ended as answered. Bytes that a connection carries for others now prove nothing about it.
+
+## The design
+
+`transport/route` chooses paths, with no locks, clocks or I/O, so its transcripts show every probe of a search at 12 nodes and at 523.
+
+**Guesses first.** Every gateway has a link to every server. Each node also keeps links to eight buddies of its own role, chosen by a hash that every node can compute.
+So a relay for a gateway and a server is any buddy of either. Waves of 2, 4 and 8 probes take the two sides in turn, since nothing says yet at which end the fault is.
+With half of a fleet's links cut in one block, a buddy works 29% of the time, so all 14 fail for under 1% of the links. Paths of two relays follow.
+
+**Then a survey.** The older search for long paths had four parts: a question to the neighbours, their offers, scouts for nodes that might serve as relays, and a rule that reached a
+relay by whatever detour led to it. Each had its own budget, and a search for each target. One breadth-first search replaces them, and a node's searches all share it.
+It asks a node for its working links, by way of the node that named it. Relays keep nothing.
+
+| option | why not |
+| --- | --- |
+| Flood a route request, as ad hoc networks do | One search would cross all 50,000 links, and hundreds of nodes search for each dead server. |
+| Gossip an interest in the target | It crosses a lone link between two large parts only by chance. |
+| Let a node that has lost most links dial everybody | It costs nothing for a dead node, but misses a lone link between two large parts. The survey does it anyway, since it starts at its own node. |
+
+These were weighed, and not built.
+
+**The price is a lone route in a large fleet.** b0dc396 found one among 400 servers in 53 ms of simulated time, by asking all 400 to dial the target at once. A dead server looks the same, and
+is far more common. The survey now starts after 40 ms and 2 ms for each node, and takes 3 s to ask everybody. In the core's model of 523 nodes, a lone link that stands is found in about 3 s, one
+that was never dialled in about 5 s, and a chain of four such links in 14 s. In a cluster of eight, a path through every node takes 68 ms.
+
+**No rule switches at a size.** The prototype had seven that began at 16 or 64 nodes, where the simulation seldom goes. Each is now a share of something that the whole fleet may spend:
+probes in a late wave, probes a second, queries a second for reports and watches, and the waits before a manager relays and before a survey starts.
+
+## What went wrong on the way
+
+- **Probes that a cut had held came back together when it healed**, and their round trips raised the node's patience to 250 ms just as the next cut began. A search now gives one sample.
+- **A detour had to win by twice its echo's trip**, so that a slow peer could answer first. An echo that had waited 154 ms for a heal then cost 154 more. The wait is now bounded by the node's patience.
+- **"No clean route" was three failed detours of different classes, each within a second of the last.** Counting six of any kind instead, routes that changed every 300 ms set it off, and it added 120 ms to each stall.
+  Loss ends a detour in tens of milliseconds, so the six must now come within one second.
+- **A link that has just healed is still in TCP's back-off**, and byte relays had never minded, because they dialled afresh. With a lone route that moved every 300 ms, stalls were 400 to 800 ms.
+  The three changes above, and a fresh dial when a survey asks about a young outage, brought that to 160 to 220.
+- **The first survey set a whole fleet dialling.** A node that had reached nobody listed everybody as missing, and went on doing so after it had found a way out. A node now leaves the list as soon as an answer names it.
+- **Keeping the direct connection keeps its cancelled writes**, and the kernel delivers them at the heal. Fences make that safe, but it is needless. Cancelling a call with data now aborts a connection that gets no acknowledgements.
+- **An only copy's first receipt had been reaching its keeper by luck.** The old searches for the dead partner happened to dial every gateway. A server now dials a keeper as it appoints it.

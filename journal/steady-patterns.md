@@ -21,7 +21,7 @@ With one relay, 84 of 120 patterns failed.
 - **Longer detours.** A relay is dialled by whatever route the node already has to it. Relays and the wire do not change, and every
   layer above sees the graph's connected parts. Built. It needs no election, swap or degraded write for either pattern.
 
-How the routes are found took two tries. The figures are from the simulation.
+A [survey](standing-links.md#the-design) now finds these routes. Before that, it took two tries. The figures are from the simulation.
 
 | | guess a relay at each step | ask the nodes in reach |
 | --- | --- | --- |
@@ -72,5 +72,5 @@ Those three changes were kept, and not measured one by one afterwards.
   which copy is current. The test of two patterns does not judge it.
 - An approval that is being weighed when the network changes may suit only the old pattern. That test gives it 400 ms to commit
   before it reads which copies are current. It was added after one such failure in 1,008.
-- A long detour is not shortened while it works and the direct link stays cut. Finding one takes about a second for each relay,
+- A long detour is not shortened while it works and the direct link stays cut. Finding one can take seconds,
   so copies that only such a route joins may first drop one of the two, and then catch it up.

@@ -57,7 +57,7 @@ func (d *dialer) end() {
 }
 
 // hurried reports whether somebody waits for a route. A mere probe waits its turn, like an idle link.
-func (p *Peer) hurried() bool { return p.stalled && (p.calls.first != nil || p.reached != nil) }
+func (p *Peer) hurried() bool { return p.stalled && p.awaited() }
 
 // keepsFor returns how much longer the old connection is to be left to recover.
 func (p *Peer) keepsFor() time.Duration {
@@ -246,7 +246,7 @@ func (p *Peer) adopt(o *outage, c *conn) {
 		p.blame() // the peer is quick, so the old connection lost packets
 	}
 	if p.direct == p.carrier {
-		p.carrierFailed()
+		p.steering.carrierFailed()
 	}
 	p.met(c)
 	p.drop(p.direct)

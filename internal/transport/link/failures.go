@@ -11,8 +11,8 @@ import (
 const (
 	// Once maxFailures detours have failed within timing.Retry, every path is taken to be lossy.
 	maxFailures = 6
-	// corneredLeeway is the extra patience then. A change of route starts large requests again, and buys little.
-	corneredLeeway = timing.Routine / 2
+	// lossyLeeway is the extra patience then. A change of route starts large requests again, and buys little.
+	lossyLeeway = timing.Routine / 2
 )
 
 // detourFailures tells when a peer has no clean route.
@@ -31,16 +31,25 @@ func (f *detourFailures) note(now time.Duration) bool {
 	return f.count >= maxFailures
 }
 
+// pause is how long a new search waits. Without it, a path that echoes and then resets would be tried as fast as it can.
+func (f *detourFailures) pause(now time.Duration) time.Duration {
+	if now-f.since > timing.Retry {
+		return 0
+	}
+	return time.Duration(max(f.count-maxFailures/2, 0)) * timing.Tick
+}
+
 // detourFailed holds a failure against the relay. When one detour after another fails, the loss is
 // at one of the two ends, and calls do best on a direct connection that repairs losses quickly.
 // If the direct link is cut, it is rather the relays' links that fail.
-func (p *Peer) detourFailed(c *conn) {
+func (s *steering) detourFailed(c *conn) {
+	p := s.peer
 	p.node.routing(func(r *route.Router, now time.Duration) { r.Failed(now, c.relays) })
-	tooMany := p.failures.note(p.clock)
-	if !tooMany || p.queued() || p.cornered() || p.Cell() == cluster.Cut {
+	tooMany := s.failures.note(p.clock)
+	if !tooMany || p.queued() || s.allLossy() || p.Cell() == cluster.Cut {
 		return
 	}
-	p.failures.until = p.clock + timing.Memory
+	s.failures.until = p.clock + timing.Memory
 	p.node.haste.begin()
 	if p.direct != nil && !p.direct.sock.hasty() {
 		p.drop(p.direct)
@@ -48,5 +57,5 @@ func (p *Peer) detourFailed(c *conn) {
 	p.redialSoon()
 }
 
-// cornered reports whether every route to the peer seems to be lossy.
-func (p *Peer) cornered() bool { return p.clock < p.failures.until }
+// allLossy reports whether every route to the peer seems to be lossy.
+func (s *steering) allLossy() bool { return s.peer.clock < s.failures.until }

@@ -1,0 +1,116 @@
+package link
+
+import (
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/transport/route"
+	"causeway/internal/transport/timing"
+)
+
+// A carrier that has work and brings no bytes is pinged. If it still brings none it is overdue,
+// and the search for a detour begins. Each wait is a tick, or longer when the node's round trips are.
+
+// pingCarrier pings a carrier that has work and has gone quiet.
+func (s *steering) pingCarrier() time.Duration {
+	p := s.peer
+	c := p.carrier
+	if !p.wanted {
+		return never
+	}
+	if c != nil && p.probing {
+		p.ping(c, padding(smallProbe))
+	}
+	if c == nil || c.pinged {
+		return s.silentWait()
+	}
+	gap := p.calls.pingGap(p.clock)
+	if p.clock-c.heardAt >= gap {
+		gap = max(gap, min(p.node.patience(1), timing.Stall)) // a crowded node pings less
+	}
+	wait := c.heardAt + gap - p.clock
+	if wait <= 0 {
+		p.ping(c, buf.Buf{})
+	}
+	if gap <= timing.Stall {
+		return tick
+	}
+	return wait
+}
+
+// silentWait is how long to leave a carrier that owes an answer. An answer is acted on as it arrives, so a long silence needs few looks.
+func (s *steering) silentWait() time.Duration {
+	p := s.peer
+	const longest = 10 * tick
+	if p.carrier != nil && p.routine() {
+		return longest
+	}
+	wait := min(time.Duration(p.unanswered.Load())/16, longest)
+	if wait < 2*tick {
+		return tick
+	}
+	return wait
+}
+
+// need says whether to search for a detour, and why.
+func (s *steering) need() (need route.Need, needed bool) {
+	p := s.peer
+	c := p.carrier
+	if !isNode(p.node.self.Role) || s.successor != nil {
+		return 0, false
+	}
+	if !p.wanted || !s.overdue() || s.search == nil && c.unread() {
+		return route.Optional, s.outOfFavour()
+	}
+	if c == nil && s.search == nil && !p.held() && !p.bad() && (p.clock-p.stalledAt < 2*tick || p.dialIsPromising()) {
+		return 0, false // nothing is known against the direct link
+	}
+	late := p.onlyLate(c) && p.Cell() != cluster.Cut
+	switch {
+	case p.routine():
+		return route.Routine, !late // the whole fleet would look for a paused manager
+	case late:
+		return route.Late, true
+	case p.down && !p.awaited():
+		return route.Routine, true
+	}
+	return route.Stalled, true
+}
+
+// outOfFavour reports whether the carrier is in use, and had better be left although it answers.
+func (s *steering) outOfFavour() bool {
+	p := s.peer
+	c := p.carrier
+	return c != nil && !c.relayed && (c.limping || s.avoid || p.impaired) && p.clock < p.usedUntil && !s.allLossy()
+}
+
+// overdue reports whether the carrier is missing, or has owed a pong for long enough to probe other paths.
+// That is long before it counts as stalled: a probe is cheap, and proves nothing against the peer.
+func (s *steering) overdue() bool {
+	p := s.peer
+	c := p.carrier
+	if c == nil {
+		return true
+	}
+	quiet := p.quiet(c)
+	switch {
+	case quiet < timing.MinPatience:
+		return false
+	case s.allLossy() && !c.relayed, c.remote.Role == cluster.Manager && p.node.self.Role != cluster.Manager:
+		return quiet >= max(p.patience(), p.node.patience(4))
+	case p.mute():
+		return true // no crowding explains that
+	}
+	// What one link remembers of delays may be out of date, so it counts only up to a limit.
+	own := min(2*c.usualTrip, timing.Stall)
+	if p.queued() {
+		own = min(2*c.usualTrip+p.slack(c), timing.DelayedAck)
+	}
+	return quiet >= max(p.node.patience(len(c.relays)+1), own)
+}
+
+// unread reports whether bytes have arrived on c, which may be nil, that its Peer has yet to notice.
+func (c *conn) unread() bool {
+	return c != nil && (c.working.Load() || c.sock.waiting() || c.reads.Load() != c.seenReads)
+}
