@@ -12,6 +12,10 @@ import (
 // A carrier that has work and brings no bytes is pinged. If it still brings none it is overdue,
 // and the search for a detour begins. Each wait is a tick, or longer when the node's round trips are.
 
+// Where disks take longer than a tick, each call on a quiet link would cost a ping and a pong. So a node may have
+// one needless ping for every callsPerPing calls, and pingRate more a second. Beyond that its pings wait a tick longer.
+const callsPerPing, pingRate, pingBurst = 32, 4, 16
+
 // pingCarrier pings a carrier that has work and has gone quiet.
 func (s *steering) pingCarrier() time.Duration {
 	p := s.peer
@@ -27,7 +31,7 @@ func (s *steering) pingCarrier() time.Duration {
 	}
 	gap := p.calls.pingGap(p.clock)
 	if p.clock-c.heardAt >= gap {
-		gap = max(gap, min(p.node.patience(1), timing.Stall)) // a crowded node pings less
+		gap = max(gap, s.leastPingGap())
 	}
 	wait := c.heardAt + gap - p.clock
 	if wait <= 0 {
@@ -37,6 +41,18 @@ func (s *steering) pingCarrier() time.Duration {
 		return tick
 	}
 	return wait
+}
+
+// leastPingGap is longer on a crowded node, and on one whose pings keep finding that the peer was only busy with the call.
+func (s *steering) leastPingGap() time.Duration {
+	p, n := s.peer, s.peer.node
+	n.needlessPings.earn(float64(p.calls.lastID-s.counted) / callsPerPing)
+	s.counted = p.calls.lastID
+	gap := min(n.patience(1), timing.Stall)
+	if !n.needlessPings.take(p.readAt, pingRate, 0, pingBurst-1) {
+		gap = max(gap, timing.MinPatience+tick)
+	}
+	return gap
 }
 
 // silentWait is how long to leave a carrier that owes an answer. An answer is acted on as it arrives, so a long silence needs few looks.
