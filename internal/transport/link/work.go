@@ -21,7 +21,7 @@ type work struct {
 	reached    chan struct{} // closed for them when the peer is heard from; may be nil
 }
 
-func (w *work) note(now time.Duration, hasCalls bool) {
+func (w *work) noteWork(now time.Duration, hasCalls bool) {
 	w.probing = w.probing && (now < w.probeUntil || w.waiters > 0)
 	wanted := hasCalls || w.probing
 	if wanted || w.wanted {
