@@ -30,6 +30,8 @@ const (
 
 	// answersWithin is three of the keepalives that Go has every socket send.
 	answersWithin = 45 * time.Second
+	// answerKept spares a system call for each connection at each report, of which a storm of connections makes many.
+	answerKept = 2 * time.Second
 
 	replyStartSize     = 6
 	firstLook, slowest = 200 * time.Microsecond, 50 * time.Millisecond
@@ -45,6 +47,7 @@ type session struct {
 	owesProof atomic.Bool
 	// submitting is held from a write's look at owesProof until it has been submitted.
 	submitting sync.Mutex
+	answered   atomic.Pointer[time.Time] // when Answers last found that it does
 }
 
 // HangUp ends the connection.
@@ -68,7 +71,16 @@ func (s *session) Challenge() {
 }
 
 // Answers implements frontend.Session.
-func (s *session) Answers() bool { return s.local || proto.HeardWithin(s.socket, answersWithin) }
+func (s *session) Answers() bool {
+	if at := s.answered.Load(); s.local || at != nil && time.Since(*at) < answerKept {
+		return true
+	}
+	heard := proto.HeardWithin(s.socket, answersWithin)
+	if heard {
+		s.answered.Store(new(time.Now()))
+	}
+	return heard
+}
 
 // Probe finds out whether the client still has the connection open. Without prove it may take
 // a closed connection for alive, but it provokes no reset, which would destroy a goodbye that
