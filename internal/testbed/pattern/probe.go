@@ -116,7 +116,7 @@ func (n *prober) cellChanged(far cluster.NodeID, now time.Duration) {
 }
 
 // troubleGap is the time between a node's tests of one link in trouble.
-func (w *World) troubleGap(n *node) time.Duration { return w.pace.TroubleGap(n.troubled, timing.Round) }
+func (w *World) troubleGap(n *node) time.Duration { return w.pace.TroubleGap(n.troubled) }
 
 // watch moves one end's knowledge of its link on by a Tick.
 func (w *World) watch(n *node, l *pair, e *end) {

@@ -51,6 +51,9 @@ func (n *Node) repeatedLateness() time.Duration {
 	return n.pauses.read().repeated.read(n.now(), pauseHalfLife)
 }
 
+// yield is by how much to slow the probes of idle links. A little strain costs them nothing, since verdicts wait for them.
+func (n *Node) yield() float64 { return max(n.strain()/2, 1) }
+
 // strain is 1 on a machine that keeps up, and grows with its round trips and the
 // lateness of its timers. It divides the budgets for all work that no call waits for.
 func (n *Node) strain() float64 { return n.crowding() + float64(n.lateness())/float64(2*timing.Tick) }

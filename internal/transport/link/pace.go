@@ -70,8 +70,9 @@ func KeepFor(troubled int) time.Duration {
 	return min(timing.Keep+time.Duration(max(troubled-1, 0))*timing.Round, timing.MaxKeep)
 }
 
-// TroubleGap is the time between tests of one of so many links in trouble. All
-// of them together get three times the budget of the healthy ones.
-func (p Pace) TroubleGap(troubled int, round time.Duration) time.Duration {
-	return time.Duration(troubled) * round / time.Duration(3*p.Others)
+// TroubleGap is the time between tests of one of so many links in trouble. They share the tests that one would
+// get, until each has one a second, which shows a flap. All together get at most three times the budget of the healthy ones.
+func (p Pace) TroubleGap(troubled int) time.Duration {
+	links := time.Duration(troubled)
+	return max(min(links*trialEvery, timing.Retry), links*timing.Round/time.Duration(3*p.Others))
 }

@@ -40,21 +40,21 @@ func (s *sweeper) noteChange(name string, now time.Duration, amongMany bool) boo
 }
 
 // begin starts a sweep of the row if one is wanted, and the budget allows it.
-func (s *sweeper) begin(now time.Duration, row []*Peer, pace Pace) {
+func (s *sweeper) begin(now time.Duration, row []*Peer, rate float64) {
 	links := float64(len(row))
-	if s.wanted && now >= s.restUntil && s.budget.take(now, pace.SweepRate(), links, SweepBurst*links) {
+	if s.wanted && now >= s.restUntil && s.budget.take(now, rate, links, SweepBurst*links) {
 		s.wanted, s.restUntil = false, now+time.Duration(len(row))*SweepRest
 		s.enqueue(row)
 	}
 }
 
 // nextBatch returns the links to probe now, and when to ask again.
-func (s *sweeper) nextBatch(now time.Duration, nodes int, strain float64) (peers []*Peer, wait time.Duration) {
+func (s *sweeper) nextBatch(now time.Duration, nodes int, yield float64) (peers []*Peer, wait time.Duration) {
 	if len(s.queue) > 0 && now >= s.batchAt {
 		if now-s.batchAt > timing.Round {
 			s.batch = 0
 		}
-		s.batch, s.batchAt = SweepBatch(nodes, s.batch, strain >= 2), now+time.Duration(max(strain/2, 1)*float64(SweepPace))
+		s.batch, s.batchAt = SweepBatch(nodes, s.batch, yield > 1), now+time.Duration(yield*float64(SweepPace))
 		count := min(s.batch, len(s.queue))
 		peers, s.queue = s.queue[:count], s.queue[count:]
 	}

@@ -19,7 +19,7 @@ func TestASweepYieldsToStrainAndRecoversFromIt(t *testing.T) {
 			now += wait
 		}
 	}
-	calm, crowded := func(time.Duration) float64 { return 1 }, func(time.Duration) float64 { return 4 }
+	calm, crowded := func(time.Duration) float64 { return 1 }, func(time.Duration) float64 { return 2 }
 	passing := func(now time.Duration) float64 {
 		if now < time.Second {
 			return crowded(now)
