@@ -43,6 +43,8 @@ type candidate struct {
 	peer *link.Peer
 	// failed is set once it has given a piece back or been left, until its next turn.
 	failed bool
+	// partial is set if it has served other pieces since, so that the trouble is a unit's and not its own.
+	partial bool
 }
 
 // offer replaces the gateways to choose from, and keeps those in use that it can.
@@ -71,11 +73,17 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 }
 
 func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
+	for _, c := range h.near {
+		switch {
+		case c.peer != p.to.peer:
+		case retriable(code):
+			c.failed = true
+		case c.failed:
+			c.partial = true
+		}
+	}
 	if !retriable(code) {
 		return false
-	}
-	for _, c := range h.near {
-		c.failed = c.failed || c.peer == p.to.peer
 	}
 	h.tend(time.Now())
 	return len(h.near) > 0 && (h.near[0].peer != p.to.peer || h.insists && !p.to.insist)
@@ -89,9 +97,9 @@ func (h *handover) tend(now time.Time) {
 		return
 	}
 	current := h.near[0]
-	lost, spare := suspect(current.peer), h.spare(false)
-	if lost && spare == nil {
-		spare = h.spare(true)
+	lost, spare := suspect(current.peer), h.spare(untried)
+	if spare == nil {
+		spare = h.spare(func(c *candidate) bool { return lost || c.partial && !current.partial })
 	}
 	moves := spare != nil && (lost || current.failed)
 	if h.left != nil && (moves || current.peer.Silent() >= beatEvery) {
@@ -102,7 +110,7 @@ func (h *handover) tend(now time.Time) {
 		current.peer.Probe() // or its silence would be forgotten
 		h.use(spare)
 	}
-	spare = h.spare(false)
+	spare = h.spare(untried)
 	switch {
 	case spare != nil:
 		h.near, h.next = append(h.near[:1], spare), slices.Index(h.gateways, spare.name)+1
@@ -119,15 +127,17 @@ func (h *handover) tend(now time.Time) {
 	}
 }
 
-// spare returns a gateway other than the current one that answers, or nil.
-func (h *handover) spare(evenFailed bool) *candidate {
+// spare returns a gateway other than the current one that answers and suits, or nil.
+func (h *handover) spare(suits func(*candidate) bool) *candidate {
 	for _, c := range h.near[1:] {
-		if (!c.failed || evenFailed) && !suspect(c.peer) && h.link.Answered(c.name) < 3*beatEvery {
+		if suits(c) && !suspect(c.peer) && h.link.Answered(c.name) < 3*beatEvery {
 			return c
 		}
 	}
 	return nil
 }
+
+func untried(c *candidate) bool { return !c.failed }
 
 // use makes a gateway the current one.
 func (h *handover) use(c *candidate) {

@@ -3,12 +3,14 @@ package sim
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -145,5 +147,27 @@ func TestAnAttachFindsTheLastOfManyGateways(t *testing.T) {
 		s.write(c, '1')
 		s.cutBetween(true, []string{"w1"}, s.besides("g", "g40"))
 		s.within(recovery, "the write", func() { s.write(c, '2') })
+	})
+}
+
+// The dead unit makes the attach try one gateway after another, and one of them can serve nothing at all.
+func TestADeadUnitDoesNotStallAnAttachsOtherUnits(t *testing.T) {
+	const unit = 1 << 20
+	tell(t, admin.NewVolume{Size: 16 * unit, UnitSize: unit}, func(s *story) {
+		units, err := s.Admin().Placement(s.Context(), "v")
+		s.must(err)
+		dead := slices.IndexFunc(units, func(u admin.Unit) bool { return !slices.Contains(u.Copies, s.a) && !slices.Contains(u.Copies, s.b) })
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '1')
+		s.isolate(true, "g3")
+		for _, name := range units[dead].Copies {
+			s.must(s.kill(name))
+		}
+		s.must(c.Start(&nbdclient.Request{Command: load.Read, Offset: int64(dead) * unit, Data: blockOf(0), Done: func(error) {}}))
+		for range 1000 {
+			s.within(100*time.Millisecond, "a write to a healthy unit", func() { s.write(c, '2') })
+			time.Sleep(10 * time.Millisecond)
+		}
 	})
 }
