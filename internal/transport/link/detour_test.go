@@ -341,3 +341,48 @@ func TestProcessesThatHaveNeverMetFindADetour(t *testing.T) {
 		drive(t, f.peer("g1", "s1"), ms, 4096).finish(20 * ms)
 	})
 }
+
+func TestAnIdleDetourClosesAndItsPathIsRemembered(t *testing.T) {
+	simulate(t, 2, 40, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		path := []string{"g1", "s7", "s30", "s1"}
+		for i, node := range path[:len(path)-1] {
+			for _, a := range f.addresses {
+				if a.Name != path[i+1] && a.Name != path[max(i-1, 0)] {
+					f.cut(node, a.Name)
+				}
+			}
+		}
+		if !f.peer("g1", "s1").Reach(t.Context()) {
+			t.Fatal("not reached")
+		}
+		time.Sleep(11 * time.Second)
+		if s := f.nodes["g1"].Stats(); s.Detoured != 0 {
+			t.Fatalf("an idle detour is still open: %+v", s)
+		}
+		drive(t, f.peer("g1", "s1"), ms, 512).finish(10 * ms)
+	})
+}
+
+// The peer's answers on the direct link are late, and those by a relay nearly as late.
+func TestASlowEchoAloneWinsNothing(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		conditions := simnet.DefaultConditions()
+		conditions.Retransmit, conditions.Jitter = 0, 0
+		f.SetConditions(conditions)
+		time.Sleep(time.Second)
+		f.Host("s1").Pause()
+		f.Cut("s1", "g1")
+		time.Sleep(100 * ms)
+		f.Host("s1").Resume()
+		time.Sleep(350 * time.Microsecond)
+		f.HealAll()
+		time.Sleep(time.Second)
+		tr.finish(110 * ms)
+		if s := f.nodes["g1"].Stats(); s.Detours != 0 {
+			t.Fatalf("a detour won by a nose: %+v", s)
+		}
+	})
+}

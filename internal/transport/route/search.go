@@ -52,7 +52,7 @@ type Search struct {
 	began, nextAt time.Duration
 	waves, rounds int
 	guesses       []Path // those left in this round
-	offers        []Path // from the survey
+	offers        []Path
 	sent          int
 	echoed        bool
 }
@@ -67,6 +67,13 @@ func (r *Router) Search(at time.Duration, target string, need Need) *Search {
 
 // Sent returns how many probes the search has made.
 func (s *Search) Sent() int { return s.sent }
+
+// Offer has a path probed in the next step.
+func (s *Search) Offer(path Path) {
+	if len(s.offers) < maxOffers {
+		s.offers = append(s.offers, path)
+	}
+}
 
 // Won gives the search's probes back to the budget, and ends it.
 func (s *Search) Won() {
@@ -179,7 +186,7 @@ func (r *Router) mayProbe(now time.Duration, limit float64) bool {
 func (s *Search) probe(now time.Duration, path Path, insist bool) Probe {
 	s.sent++
 	s.router.relays.probed(now, path[0])
-	return Probe{s.router.probes.add(sentProbe{s, path, now}), path, insist}
+	return Probe{s.router.probes.add(sentProbe{s, path, now, s.echoed}), path, insist}
 }
 
 // Echo is a probe that has come back.
@@ -187,6 +194,8 @@ type Echo struct {
 	Search *Search // which may have ended
 	Path   Path
 	Trip   time.Duration
+	// First is set for the search's first echo, and Confirms for one whose probe left after that had come.
+	First, Confirms bool
 }
 
 // Echoed takes note of an echo, and reports whether it is to a recent probe.
@@ -201,14 +210,16 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 	if trip < timing.Recent && !sent.search.echoed {
 		r.NoteTrip(now, trip/time.Duration(len(sent.path)+1))
 	}
+	first := !sent.search.echoed
 	sent.search.echoed = true
-	return Echo{sent.search, sent.path, trip}, true
+	return Echo{Search: sent.search, Path: sent.path, Trip: trip, First: first, Confirms: sent.afterEcho}, true
 }
 
 type sentProbe struct {
-	search *Search
-	path   Path
-	at     time.Duration
+	search    *Search
+	path      Path
+	at        time.Duration
+	afterEcho bool
 }
 
 // probeLog holds the probes of the last timing.Memory, which are numbered in turn.

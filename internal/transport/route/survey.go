@@ -145,8 +145,9 @@ func (r *Router) Answered(from string, path Path, links []string) (targets []str
 		onward = append(slices.Clip(path), from)
 	}
 	for _, s := range v.searches {
-		if len(onward) > 0 && slices.Contains(links, s.target) && !slices.Contains(onward, s.target) && len(s.offers) < maxOffers {
-			s.offers, targets = append(s.offers, onward), append(targets, s.target)
+		if len(onward) > 0 && slices.Contains(links, s.target) && !slices.Contains(onward, s.target) {
+			s.Offer(onward)
+			targets = append(targets, s.target)
 		}
 	}
 	links = slices.DeleteFunc(slices.Clone(links), func(name string) bool {
