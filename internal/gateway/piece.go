@@ -30,6 +30,7 @@ type piece struct {
 	flow          *flow
 	to            hop // zero between attempts
 	call          link.CallID
+	lane          *link.Peer // has the call: to.peer, or another lane to its node
 	attempt       int
 	refusals      int
 	retryAt       time.Time

@@ -103,6 +103,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, negotiated fu
 	if err == nil {
 		negotiated()
 		proto.Patient(socket)
+		proto.Widen(socket)
 		err = newConn(socket, &h, s.memory, hangUp).run(ctx)
 	} else {
 		h.withdraw()

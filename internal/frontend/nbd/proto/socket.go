@@ -73,6 +73,14 @@ func Patient(conn net.Conn) {
 	}
 }
 
+// Widen lets a Unix socket hold a few large replies. Unlike TCP's, its buffer does not grow by itself, and at the
+// usual 208 KiB its two ends mostly wait for each other. Linux doubles the figure, after capping it at net.core.wmem_max.
+func Widen(conn net.Conn) {
+	if local, ok := conn.(*net.UnixConn); ok {
+		_ = local.SetWriteBuffer(2 << 20) // it fails only on a closed socket
+	}
+}
+
 // HastenKeepalives has a TCP socket send a keepalive after each second of silence, which is the
 // most that Linux allows, or go back to Go's defaults. One that has been idle for longer sends it at once.
 func HastenKeepalives(conn net.Conn, on bool) {
