@@ -151,3 +151,32 @@ func TestNothingThatACutHeldUpIsTakenAfterItsHeal(t *testing.T) {
 		})
 	}
 }
+
+// The first copies of the calls are answered slowly, all through the return to the direct connection.
+func TestNoReplyOfAnEarlierTurnIsTaken(t *testing.T) {
+	simulate(t, 2, 1, func(t *testing.T, f *fleet) {
+		const calls = 4000
+		f.SetConditions(simnet.Conditions{Latency: ms, Buffer: 2 << 20})
+		f.linkUp()
+		p, first := f.peer("g1", "s1"), make(chan *link.Request, calls)
+		f.nodes["s1"].Handle(wire.KindIO, func(r *link.Request) { first <- r })
+		for range calls {
+			p.Call(wire.KindIO, nil, buf.Buf{}, func(wire.Code, []byte, buf.Buf) { t.Error("an old reply was taken") })
+		}
+		time.Sleep(10 * ms)
+		f.nodes["s1"].Handle(wire.KindIO, func(*link.Request) {})
+		p.Avoid(true)
+		time.Sleep(200 * ms)
+		if f.nodes["g1"].Stats().Detoured != 1 {
+			t.Fatal("no detour was taken")
+		}
+		p.Avoid(false)
+		for range calls {
+			(<-first).Reply(wire.OK, nil, buf.Buf{})
+			time.Sleep(ms / 2)
+		}
+		if f.nodes["g1"].Stats().Detoured != 0 {
+			t.Error("the calls did not go back")
+		}
+	})
+}
