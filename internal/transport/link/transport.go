@@ -80,11 +80,13 @@ type byRecord struct {
 func (r *byRecord) Read(p []byte) (n int, err error) {
 	if r.read < len(r.header) {
 		n, err = r.Conn.Read(p[:min(len(p), len(r.header)-r.read)])
-		copy(r.header[r.read:], p[:n])
-	} else {
-		n, err = r.Conn.Read(p[:min(len(p), r.size()-r.read)])
+		r.read += copy(r.header[r.read:], p[:n])
 	}
-	r.read += n
+	if rest := min(len(p)-n, r.size()-r.read); r.read >= len(r.header) && rest > 0 && err == nil {
+		var more int
+		more, err = r.Conn.Read(p[n:][:rest])
+		n, r.read = n+more, r.read+more
+	}
 	if r.read == r.size() {
 		r.read = 0
 	}
