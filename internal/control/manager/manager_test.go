@@ -357,3 +357,24 @@ func TestServerThatAnswersAnybodyIsNotDown(t *testing.T) {
 		}
 	})
 }
+
+func TestStarvedFleetDoesNotDropASilentPartnerAsStalled(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		f.create("a", 48)
+		time.Sleep(time.Second)
+		asker := f.partnerOf("s1")
+		for _, c := range []struct {
+			cause wire.Cause
+			pause time.Duration
+		}{{wire.Unreachable, 100 * time.Millisecond}, {wire.Unreachable, 250 * time.Millisecond}, {wire.Stalled, 450 * time.Millisecond}} {
+			f.net.Host("s1").Pause()
+			time.AfterFunc(c.pause, f.net.Host("s1").Resume)
+			if asked, granted := f.degrade(asker, "s1", c.cause, time.Second); asked == 0 || granted > 0 {
+				t.Fatalf("in a pause of %v, %d of %d units were granted", c.pause, granted, asked)
+			}
+		}
+		if asked, granted := f.degrade(asker, "s1", wire.Stalled, time.Second); granted != asked {
+			t.Errorf("when it answers and is still stalled, %d of %d units were granted", granted, asked)
+		}
+	})
+}

@@ -9,14 +9,8 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-const (
-	// minorityPatience is added if most witnesses have not missed it. They may be dead, or as late as the suspect.
-	minorityPatience = 2 * wire.WitnessWait
-	// maxHiccup is the longest silence that is taken for the fleet's noise, and not for a fault that ended.
-	maxHiccup = 250 * time.Millisecond
-	// hiccupHalfLife is how fast that noise is forgotten.
-	hiccupHalfLife = 30 * time.Second
-)
+// minorityPatience is added if most witnesses have not missed the suspect. They may be dead, or as late as it is.
+const minorityPatience = 2 * wire.WitnessWait
 
 // testimony is what a round's witnesses have said so far.
 type testimony struct {
@@ -52,16 +46,15 @@ func (t *testimony) machineLives() bool {
 	return t.leaderConnects || t.count(func(a account) bool { return a.connects }) > 0
 }
 
-// convicts reports whether the suspect has been missed for long enough. noise is the length of recent hiccups like this silence.
-func (t *testimony) convicts(noise time.Duration) bool {
+// convicts reports whether the suspect has been missed for long enough, and for no less than least.
+func (t *testimony) convicts(least time.Duration) bool {
 	if t.count(func(a account) bool { return a.excuses }) > 0 {
 		return false
 	}
-	patience := wire.WitnessProbe
+	patience := max(wire.WitnessProbe, least)
 	if t.machineLives() {
 		patience = max(patience, t.livePatience)
 	}
-	patience = max(patience, min(2*noise, maxHiccup))
 	return 2*t.count(func(a account) bool { return a.missedFor >= patience }) > t.panel ||
 		t.count(func(a account) bool { return a.missedFor >= patience+minorityPatience }) > 0
 }
@@ -78,26 +71,4 @@ func (t *testimony) count(says func(account) bool) (n int) {
 // missedBy returns the witnesses that tried and failed to reach the suspect.
 func (t *testimony) missedBy() []cluster.NodeID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.witnesses)), func(id cluster.NodeID) bool { return t.witnesses[id].missedFor == 0 })
-}
-
-// longestMiss is how long the silence is known to have lasted.
-func (t *testimony) longestMiss() (d time.Duration) {
-	for _, a := range t.witnesses {
-		d = max(d, a.missedFor)
-	}
-	return d
-}
-
-// hiccups remembers the longest silence that a suspect has lately come back from. Where machines or networks
-// drop out for moments as a matter of course, the short dropouts thus earn patience for the longer ones.
-type hiccups struct{ longest, at time.Duration }
-
-func (h *hiccups) read(now time.Duration) time.Duration {
-	return h.longest >> ((now - h.at) / hiccupHalfLife)
-}
-
-func (h *hiccups) note(now, silence time.Duration) {
-	if silence <= maxHiccup && silence >= h.read(now) {
-		h.longest, h.at = silence, now
-	}
 }

@@ -31,8 +31,7 @@ func TestHowManyProbesConvict(t *testing.T) {
 		"most are late themselves":      {[]says{{missed}, {late}, {late}, {late, late, missed}, {missed}}, 0, 3},
 		"all are late":                  {[]says{{late}, {late}, {late}}, 0, never},
 		"one knows that it is slow":     {[]says{{missed}, {missed}, {missed}, {excused, excused, excused, missed}}, 0, 4},
-		"a noisy fleet":                 {[]says{{missed}, {missed}, {missed}}, 60 * time.Millisecond, 6},
-		"a very noisy fleet":            {[]says{{missed}, {missed}, {missed}}, maxHiccup, 13},
+		"a noisy fleet":                 {[]says{{missed}, {missed}, {missed}}, 120 * time.Millisecond, 6},
 	} {
 		said := testimony{panel: 5, livePatience: wire.WitnessWait, witnesses: map[cluster.NodeID]account{}}
 		probes := never
@@ -46,6 +45,28 @@ func TestHowManyProbesConvict(t *testing.T) {
 		}
 		if probes != c.probes {
 			t.Errorf("%s: convicted after %d probes, want %d", name, probes, c.probes)
+		}
+	}
+}
+
+func TestHiccupsEarnPatienceAndFaultsDoNot(t *testing.T) {
+	const ms = time.Millisecond
+	h, now := processHiccups, time.Duration(0)
+	for _, step := range []struct {
+		after, silence time.Duration
+		convicted      bool
+		patience       time.Duration
+	}{
+		{0, 650 * ms, true, 0},
+		{0, 100 * ms, false, 300 * ms},
+		{0, 30 * ms, false, 300 * ms},
+		{0, 500 * ms, true, 1500 * ms},
+		{0, 1400 * ms, false, 2000 * ms},
+		{15 * time.Second, 0, false, 525 * ms},
+	} {
+		now += step.after
+		if h.note(now, step.silence, step.convicted); h.patience(now) != step.patience {
+			t.Fatalf("after %+v the patience is %v", step, h.patience(now))
 		}
 	}
 }

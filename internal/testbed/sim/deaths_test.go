@@ -161,3 +161,24 @@ func TestDropoutsAsAMatterOfCourseEarnPatience(t *testing.T) {
 		}
 	})
 }
+
+// As a fleet is starved, its processes stop for longer and longer. Each silence that ends excuses the next.
+func TestGrowingStarvationIsNoDeath(t *testing.T) {
+	tell(t, busyVolume, func(s *story) {
+		s.underLoad(func() {
+			for i, pause := range []time.Duration{110 * ms, 220 * ms, 450 * ms, 900 * ms, 900 * ms} {
+				s.pauseFor(fmt.Sprint("s", i+1), pause)
+				time.Sleep(200 * ms)
+			}
+		})
+		if down, degraded := s.decided("mark-down"), s.decided("degrade"); down+degraded > 0 {
+			s.Errorf("%d servers were marked down, with %d approvals", down, degraded)
+		}
+		if stall := s.underLoad(func() {
+			s.isolate(true, "s1")
+			time.Sleep(time.Second)
+		}); stall > 250*ms {
+			s.Errorf("a dead machine just afterwards cost %v", stall)
+		}
+	})
+}
