@@ -56,7 +56,10 @@ type Report struct {
 	Lead time.Duration `cbor:",omitempty"`
 	// NoRoute lists the nodes that not even a detour reaches.
 	NoRoute []cluster.NodeID
-	Status  Status
+	// Late lists nodes whose machines answer while their processes do not. It counts against
+	// one only if it has also stopped reporting, since it shows nothing about a link.
+	Late   []cluster.NodeID `cbor:",omitempty"`
+	Status Status
 }
 
 // Status is what a server or gateway says of itself.

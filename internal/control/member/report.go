@@ -91,7 +91,11 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 		if silent > 0 && silent >= v.Settings.SuspectAfter {
 			report.NoRoute = append(report.NoRoute, id)
 		}
-		if n := v.Node(id); n != nil && !n.Down && (cell == cluster.Cut || cell == cluster.Impaired) {
+		late := p.Late()
+		if late {
+			report.Late = append(report.Late, id)
+		}
+		if n := v.Node(id); n != nil && !n.Down && (late || cell == cluster.Cut || cell == cluster.Impaired) {
 			troubled = true
 		}
 	}

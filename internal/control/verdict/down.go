@@ -60,18 +60,27 @@ type testimony struct{ up, cut int }
 
 func (r *round) silent(n *matrix.Node) bool { return n.Report == nil || r.now-n.At >= overdue }
 
-// accuses reports whether a reporter's link to n is bad. A rack's own servers
-// may be cut off together, so they don't speak against each other.
+// accuses reports whether a reporter's link to n is bad.
 func accuses(reporter, n *matrix.Node) bool {
 	cell := reporter.Report.Cells.At(n.ID)
-	return (cell == cluster.Cut || cell == cluster.Impaired) && (n.Side != servers || reporter.Side != servers || n.Rack != reporter.Rack)
+	return (cell == cluster.Cut || cell == cluster.Impaired) && independent(reporter, n)
+}
+
+// misses reports whether a reporter gets no answer from n, be it for the link or for n's process.
+func misses(reporter, n *matrix.Node) bool {
+	return accuses(reporter, n) || slices.Contains(reporter.Report.Late, n.ID) && independent(reporter, n)
+}
+
+// independent is false for a rack's own servers. They may be cut off together, so they don't speak against each other.
+func independent(reporter, n *matrix.Node) bool {
+	return n.Side != servers || reporter.Side != servers || n.Rack != reporter.Rack
 }
 
 func (r *round) testimony(n *matrix.Node) (t testimony) {
 	for _, reporter := range r.reporters {
 		if reporter.Report.Cells.At(n.ID) == cluster.Up {
 			t.up++
-		} else if accuses(reporter, n) {
+		} else if misses(reporter, n) {
 			t.cut++
 		}
 	}
@@ -87,7 +96,7 @@ func (r *round) findReporters() nodeSet {
 				continue
 			}
 			r.reporters = append(r.reporters, reporter)
-			for _, id := range reporter.Report.NoRoute {
+			for _, id := range slices.Concat(reporter.Report.NoRoute, reporter.Report.Late) {
 				if n := r.m.Node(id); n != nil {
 					missed[n.Side].Put(n.Index, true)
 				}
@@ -108,14 +117,14 @@ func (r *round) findReporters() nodeSet {
 // pollPanel keeps a node's panel looking for it. It reports whether most of
 // them have no route, and when the newest of those said so.
 func (r *round) pollPanel(n *matrix.Node, p *liveness) (lost bool, at time.Duration) {
-	p.panel = slices.DeleteFunc(p.panel, func(w *matrix.Node) bool { return w.Removed || r.silent(w) || !accuses(w, n) })
+	p.panel = slices.DeleteFunc(p.panel, func(w *matrix.Node) bool { return w.Removed || r.silent(w) || !misses(w, n) })
 	ask := len(p.panel)
 	if r.now-p.panelAt >= panelEvery {
 		ask, p.panelAt = 0, r.now
 	}
 	// Each node's search starts elsewhere, to spread the work when a rack is lost.
 	for k := 0; k < len(r.reporters) && len(p.panel) < panelSize; k++ {
-		if w := r.reporters[(k+int(n.ID)*panelSize)%len(r.reporters)]; accuses(w, n) && !slices.Contains(p.panel, w) {
+		if w := r.reporters[(k+int(n.ID)*panelSize)%len(r.reporters)]; misses(w, n) && !slices.Contains(p.panel, w) {
 			p.panel = append(p.panel, w)
 		}
 	}

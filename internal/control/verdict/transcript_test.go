@@ -26,6 +26,7 @@ import (
 //	blind A B                       A goes on reporting its links to B as up
 //	heal                            end all cuts
 //	kill A, revive A                nobody reaches A
+//	starve A                        A is late for everybody, though it reports
 //	mute A, unmute A                A's reports are lost
 //	remove A                        the log removes A
 //	commit KIND A [B]               a verdict is committed from outside
@@ -66,6 +67,7 @@ type bench struct {
 	nodes      []cluster.Node
 	cuts       map[[2]cluster.NodeID]flap // both ways round
 	dead, mute map[cluster.NodeID]bool
+	starved    []cluster.NodeID
 	now        time.Duration
 	m          *matrix.Matrix
 	c          *verdict.Classifier
@@ -133,6 +135,8 @@ func (b *bench) do(t *testing.T, out *strings.Builder, verb string, args []strin
 		for _, id := range b.ids(args[0]) {
 			b.dead[id] = verb == "kill"
 		}
+	case "starve":
+		b.starved = b.ids(args[0])
 	case "mute", "unmute":
 		for _, id := range b.ids(args[0]) {
 			b.mute[id] = verb == "mute"
@@ -187,6 +191,9 @@ func (b *bench) report(n *cluster.Node) wire.Report {
 		}
 		if b.dead[far.ID] {
 			cell, r.NoRoute = cluster.Cut, append(r.NoRoute, far.ID)
+		}
+		if slices.Contains(b.starved, far.ID) {
+			cell, r.Late, r.NoRoute = cluster.Unknown, append(r.Late, far.ID), append(r.NoRoute, far.ID)
 		}
 		r.Cells.Set(far.ID, cell)
 	}

@@ -131,7 +131,7 @@ func (p *Peer) dialIsPromising() bool {
 	}
 	h, limit := p.outage.handshake, 3*headStart
 	if p.nonce == "" {
-		limit = 3 * deadAfter
+		limit = 3 * lateAfter
 	}
 	return p.clock-p.outage.connectedAt < limit && h.acks.read(h.sock, p.readAt) < timing.DelayedAck
 }

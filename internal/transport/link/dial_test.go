@@ -26,7 +26,10 @@ func TestAPausedPeerGetsNoHandshake(t *testing.T) {
 		}
 		f.Host("s1").Pause()
 		time.Sleep(5 * time.Second)
-		f.wantCell("g1", "s1", cluster.Cut)
+		f.wantCell("g1", "s1", cluster.Unknown)
+		if !f.peer("g1", "s1").Late() {
+			t.Error("it is not reported as late")
+		}
 		f.Host("s1").Resume()
 		time.Sleep(100 * ms)
 		f.wantCell("g1", "s1", cluster.Up)

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/transport/timing"
@@ -13,8 +14,8 @@ const (
 	suspectAfter = timing.Cut / 2
 	// lostAfter with no acknowledgement is proof that packets are lost.
 	lostAfter = timing.Cut / 3
-	// deadAfter is when a link is cut although the other kernel answers, because its process does not.
-	deadAfter = 5 * timing.Cut
+	// lateAfter is when a peer is reported as late.
+	lateAfter = 5 * timing.Cut
 )
 
 // outage lasts from when the direct link fails to answer until it does.
@@ -23,6 +24,7 @@ type outage struct {
 	echo    bool // it may be only the last outage, seen on a connection that has not recovered
 	struck  bool
 	blamed  bool
+	doubted bool // the peer has been told
 	restart bool // the peer has restarted meanwhile
 	dialer
 }
@@ -50,33 +52,79 @@ func (p *Peer) pursue() time.Duration {
 	if p.Cell() == cluster.Cut {
 		return wait
 	}
-	if p.judge() {
+	lasted := p.clock - p.outage.began
+	switch p.judge() {
+	case cut:
 		p.blame()
+		p.setLate(false)
 		p.setCell(cluster.Cut)
 		return wait
+	case late:
+		p.setLate(true)
+		p.setCell(cluster.Unknown)
+	case undecided:
 	}
-	lasted := p.clock - p.outage.began
 	return min(wait, max(timing.Cut-lasted, lasted/8))
 }
 
-// judge reports whether the link is cut. It tells a cut from a slow peer by what a slow process
-// cannot cause: its kernel ignoring our packets, or its answering on a detour all the while.
+// finding is what an outage has shown so far.
+type finding uint8
+
+const (
+	undecided finding = iota
+	late              // the peer's kernel answers, and its process does not
+	cut
+)
+
+// judge tells a cut from a slow peer by what a slow process cannot cause: its kernel ignoring our packets.
 // Such an outage counts against the link even if it is too short to be called a cut.
-func (p *Peer) judge() (cut bool) {
+//
+// Nothing else is proof. A starved process can leave one connection unread for seconds while it
+// serves others, detours included. If large packets are lost only on the way back, its end has the proof.
+func (p *Peer) judge() finding {
 	o, w := p.outage, p.observed()
-	lasted, late := p.clock-o.began, p.node.lateness()+(p.slack(w)+p.slack(p.carrier))/4
-	lost, triedAt := p.muteFor(w) >= lostAfter+4*late, o.began
-	if w == nil {
-		lost, triedAt = !o.connected && o.dials > 0 && p.clock-o.firstDialAt >= suspectAfter+4*late, o.connectedAt
+	lasted, allowance := p.clock-o.began, p.node.lateness()+(p.slack(w)+p.slack(p.carrier))/4
+	lost := p.muteFor(w) >= lostAfter+4*allowance
+	switch h := o.handshake; {
+	case w != nil && !o.doubted && lasted >= suspectAfter && p.onlyLate(w):
+		o.doubted = true
+		w.send(frameDoubt, nil, buf.Buf{})
+	case w == nil && h != nil:
+		lost = h.acks.read(h.sock, p.readAt) >= timing.Cut+4*allowance
+	case w == nil:
+		lost = !o.connected && o.dials > 0 && p.clock-o.firstDialAt >= suspectAfter+4*allowance
 	}
 	if p.mayBeQueued() {
-		return false
+		return undecided
 	}
 	if lost && w != nil {
 		p.blame()
 	}
-	overtaken := (w != nil || o.connected) && p.carrier != nil && p.carrier.relayed && p.carrier.heardAt-triedAt >= 2*timing.Cut+16*late
-	return lasted >= timing.Cut+2*late && (lost || overtaken || lasted >= deadAfter+32*late)
+	switch {
+	case lost && lasted >= timing.Cut+2*allowance, lasted >= timing.MaxKeep+32*allowance:
+		return cut
+	case lasted >= lateAfter+32*allowance:
+		return late
+	}
+	return undecided
+}
+
+// answerDoubt takes the peer's word that our pong is overdue. If it has not arrived, a probe will show the link to be cut.
+func (p *Peer) answerDoubt(c *conn) {
+	if _, owed := c.sock.acknowledged(); owed {
+		p.update(func() { p.check = true })
+	}
+}
+
+// Late reports whether the peer's process has left the direct link unanswered for long, although its machine answers.
+// It may be paused or starved, and nothing is known of the link.
+func (p *Peer) Late() bool { return p.late.Load() }
+
+func (p *Peer) setLate(late bool) {
+	if p.late.Load() != late {
+		p.late.Store(late)
+		wait.Signal(p.node.changed)
+	}
 }
 
 // strike lengthens the time for which calls keep off the link, once per outage.
@@ -102,6 +150,7 @@ func (p *Peer) directHeard() {
 	if o := p.outage; o != nil {
 		p.recover(p.clock, o)
 		p.endDials()
+		p.setLate(false)
 		p.outage = nil
 	}
 	p.showAnswering()

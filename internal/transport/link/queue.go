@@ -92,10 +92,10 @@ func (p *Peer) mayBeQueued() bool {
 		return false
 	}
 	if p.queued() {
-		return lasted < 2*deadAfter+slackTrips*p.queue.Load().longest
+		return lasted < 2*lateAfter+slackTrips*p.queue.Load().longest
 	}
 	// A queue on another link may be at our own port, until a later ping gets through that.
-	return int64(p.readAt) < port.queuedUntil.Load() && port.clearAt.Load() < int64(p.readAt-lasted+timing.Queue) && lasted < 2*deadAfter
+	return int64(p.readAt) < port.queuedUntil.Load() && port.clearAt.Load() < int64(p.readAt-lasted+timing.Queue) && lasted < 2*lateAfter
 }
 
 // Trickling reports whether the peer's answers may be in a queue, in the network or in its process, so that their lateness proves nothing.

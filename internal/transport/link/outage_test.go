@@ -1,0 +1,58 @@
+package link_test
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+// narrow is a listener whose connections, once it is on, lose a large write and so all that follows it.
+type narrow struct {
+	net.Listener
+	on atomic.Bool
+}
+
+type narrowConn struct {
+	net.Conn
+	on   *atomic.Bool
+	lost atomic.Uint64
+}
+
+func (l *narrow) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return &narrowConn{Conn: c, on: &l.on}, err
+}
+
+func (c *narrowConn) Write(b []byte) (int, error) {
+	if c.lost.Load() > 0 || c.on.Load() && len(b) > 2000 {
+		c.lost.Add(uint64(len(b)))
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+func (c *narrowConn) Delivered() (sent, acknowledged uint64) {
+	sent, acknowledged = c.Conn.(interface{ Delivered() (uint64, uint64) }).Delivered()
+	return sent + c.lost.Load(), acknowledged
+}
+
+// To the end that probes, this looks like a slow process. The other end has too long a row to find it soon by itself.
+func TestLargePacketsLostOnTheWayBackShowAtTheOtherEnd(t *testing.T) {
+	simulate(t, 200, 1, func(t *testing.T, f *fleet) {
+		f.Host("s1").Kill()
+		self := f.addresses[len(f.addresses)-1]
+		listener := &narrow{Listener: f.Host("s1").Listen(self.Addr)}
+		f.nodes["s1"] = f.outsider(self.Identity)
+		f.nodes["s1"].Serve(listener)
+		f.nodes["g1"].Monitor(f.servers)
+		f.nodes["s1"].Monitor(f.gateways)
+		time.Sleep(2 * time.Second)
+		listener.on.Store(true)
+		f.nodes["g1"].Sweep("s1")
+		time.Sleep(550 * ms)
+		f.wantCell("s1", "g1", cluster.Cut)
+	})
+}
