@@ -52,7 +52,7 @@ About 30 ms of each change is waiting: up to 9 for the ping and 20 for the suspi
 
 - We took a finished handshake for an answer, which the link does not. The new spare was passed over for the gateway that had just been left, and a second loss cost 100 ms.
 - With one dead unit, the turn came round to a gateway that was cut off, and the healthy units then waited there for the next turn, 1 s in every 3.
-  `attach` now goes back to a gateway that gave one piece back but served others.
+  Going back to a gateway that had served others since it gave a piece back mended 4 runs in 5. Now a piece avoids only the gateways that gave its own unit back.
 - We first waited for the secondary to be suspect too. Its ping leaves 10 ms after the primary's, so that was 43 ms in virtual time, against 33.
 - We expected a larger send buffer on `attach`'s Unix socket to save wake-ups. With 1 MiB in place of 208 KiB, 1 MiB reads gave 533 to 581 MiB/s against 538 to 607. The profile
   of a gateway under `attach` was 46% AES and most of the rest the kernel, with no copy of the gateway's own, so the gain lay in passing replies on unopened.

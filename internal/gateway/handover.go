@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
@@ -43,8 +45,8 @@ type candidate struct {
 	peer *link.Peer
 	// failed is set once it has given a piece back or been left, until its next turn.
 	failed bool
-	// partial is set if it has served other pieces since, so that the trouble is a unit's and not its own.
-	partial bool
+	// gaveBack has the units of those pieces. It may serve all others, if the trouble is theirs and not its own.
+	gaveBack map[cluster.UnitID]bool
 }
 
 // offer replaces the gateways to choose from, and keeps those in use that it can.
@@ -65,28 +67,35 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 	if len(h.near) == 0 {
 		return hop{}, wire.OK
 	}
-	current := h.near[0]
-	if at := p.to; at.kind == wire.KindForward && (at.peer == current.peer || !suspect(at.peer) && (!at.insist || current.failed)) {
+	best, untried := h.best(p.io.Unit)
+	if at := p.to; at.kind == wire.KindForward && (at.peer == best.peer || !suspect(at.peer) && (!at.insist || !untried)) {
 		return at, wire.OK
 	}
-	return hop{peer: current.peer, kind: wire.KindForward, insist: h.insists && current.failed}, wire.OK
+	return hop{peer: best.peer, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK
+}
+
+// best returns the current gateway, unless that has given the unit back and another that answers has not.
+func (h *handover) best(unit cluster.UnitID) (_ *candidate, untried bool) {
+	current := h.near[0]
+	if !current.gaveBack[unit] {
+		return current, true
+	}
+	spare := h.spare(func(c *candidate) bool { return !c.gaveBack[unit] })
+	return cmp.Or(spare, current), spare != nil
 }
 
 func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
-	for _, c := range h.near {
-		switch {
-		case c.peer != p.to.peer:
-		case retriable(code):
-			c.failed = true
-		case c.failed:
-			c.partial = true
-		}
-	}
-	if !retriable(code) {
+	if !retriable(code) || len(h.near) == 0 {
 		return false
 	}
+	for _, c := range h.near {
+		if c.peer == p.to.peer {
+			c.failed, c.gaveBack[p.io.Unit] = true, true
+		}
+	}
 	h.tend(time.Now())
-	return len(h.near) > 0 && (h.near[0].peer != p.to.peer || h.insists && !p.to.insist)
+	_, untried := h.best(p.io.Unit)
+	return untried || h.insists && !p.to.insist
 }
 
 func (h *handover) waiting([]*piece, time.Time) {}
@@ -97,9 +106,9 @@ func (h *handover) tend(now time.Time) {
 		return
 	}
 	current := h.near[0]
-	lost, spare := suspect(current.peer), h.spare(untried)
-	if spare == nil {
-		spare = h.spare(func(c *candidate) bool { return lost || c.partial && !current.partial })
+	lost, spare := suspect(current.peer), h.spare(fresh)
+	if lost && spare == nil {
+		spare = h.spare(func(*candidate) bool { return true })
 	}
 	moves := spare != nil && (lost || current.failed)
 	if h.left != nil && (moves || current.peer.Silent() >= beatEvery) {
@@ -110,7 +119,7 @@ func (h *handover) tend(now time.Time) {
 		current.peer.Probe() // or its silence would be forgotten
 		h.use(spare)
 	}
-	spare = h.spare(untried)
+	spare = h.spare(fresh)
 	switch {
 	case spare != nil:
 		h.near, h.next = append(h.near[:1], spare), slices.Index(h.gateways, spare.name)+1
@@ -137,7 +146,7 @@ func (h *handover) spare(suits func(*candidate) bool) *candidate {
 	return nil
 }
 
-func untried(c *candidate) bool { return !c.failed }
+func fresh(c *candidate) bool { return !c.failed }
 
 // use makes a gateway the current one.
 func (h *handover) use(c *candidate) {
@@ -167,7 +176,7 @@ func (h *handover) tryNext() bool {
 }
 
 func (h *handover) candidate(name string) *candidate {
-	return &candidate{name: name, peer: h.link.Peer(name, link.Main)}
+	return &candidate{name: name, peer: h.link.Peer(name, link.Main), gaveBack: map[cluster.UnitID]bool{}}
 }
 
 // inOrder returns the gateways that it has links to, the current one first, and with all then the rest.
