@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "{{ $value }} servers have a disk that finishes nothing."
           runbook: docs/runbook.md#replace-a-disk
+      - alert: CausewayServerSlow
+        expr: max(causeway_cluster_nodes_in_state{state="slow"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers have a disk or link that is far slower than their partners'."
+          runbook: docs/runbook.md#slow
       - alert: CausewayDiskFull
         expr: max(causeway_cluster_nodes_in_state{state="full"}) > 0
         for: 1m

@@ -86,6 +86,8 @@ type Node struct {
 	Boot Nonce
 	// Down is set while a committed verdict says that nobody reaches the node.
 	Down bool
+	// Slow is set while a committed verdict says that the server is far slower than its partners.
+	Slow bool `cbor:",omitempty"`
 	// Failed is set from a server's report that its disk has stopped, until it next joins.
 	Failed bool
 	// Fenced is the epoch that fenced this gateway, or zero. Servers refuse a

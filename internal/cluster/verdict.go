@@ -10,11 +10,12 @@ const (
 	VerdictGateway   VerdictKind = "gateway"
 	VerdictAmbiguous VerdictKind = "ambiguous"
 	VerdictDown      VerdictKind = "down"
+	VerdictSlow      VerdictKind = "slow"
 )
 
 // Verdict is a settled judgement of one fault. The IDs are sorted. A server
 // verdict names one server and the gateways that miss it, a gateway verdict
-// the reverse, and a down verdict one node.
+// the reverse, a down verdict one node, and a slow verdict one server.
 type Verdict struct {
 	Kind     VerdictKind
 	Servers  []NodeID

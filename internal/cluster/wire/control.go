@@ -76,6 +76,8 @@ type Status struct {
 	Margin int64 `cbor:",omitempty"`
 	// DiskHung is set while the disk has work, and has finished none for seconds.
 	DiskHung bool `cbor:",omitempty"`
+	// Slow is set from a server's finding that it is slow, until it has passed a burst of work.
+	Slow *Slowness `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
@@ -139,6 +141,8 @@ const (
 	Stalled
 	// Differs: the copies compared themselves, and the asker's is the one to keep.
 	Differs
+	// Slow: the partner has found itself far slower than its own partners, or has the verdict.
+	Slow
 )
 
 // Change asks the log to change some units that the asker shares with Partner.

@@ -31,9 +31,9 @@ const (
 	FlagsWork = 31 << 3
 )
 
-// Work encodes a count as FlagsWork. The modulus is prime, since with a power of two,
+// WorkFlags encodes a count as FlagsWork. The modulus is prime, since with a power of two,
 // batches of a steady size could leave the bits unchanged.
-func Work(finished uint64) byte { return byte(finished%31) << 3 }
+func WorkFlags(finished uint64) byte { return byte(finished%31) << 3 }
 
 // Compare orders the sessions of one primary.
 func (s Session) Compare(o Session) int {

@@ -11,7 +11,7 @@ import (
 )
 
 var verdictKinds = []cluster.VerdictKind{
-	cluster.VerdictLink, cluster.VerdictServer, cluster.VerdictGateway, cluster.VerdictAmbiguous, cluster.VerdictDown,
+	cluster.VerdictLink, cluster.VerdictServer, cluster.VerdictGateway, cluster.VerdictAmbiguous, cluster.VerdictDown, cluster.VerdictSlow,
 }
 
 // Collector returns the cluster's metrics. Only the leader has any, so that

@@ -24,6 +24,9 @@ var nodeStates = []struct {
 	{"fenced", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Fenced != 0 }},
 	{"disk-failed", func(n *placement.Node, said wire.Status, _ bool) bool { return n.DiskLost || said.DiskFailed }},
 	{"disk-hung", func(_ *placement.Node, said wire.Status, reporting bool) bool { return reporting && said.DiskHung }},
+	{"slow", func(n *placement.Node, said wire.Status, reporting bool) bool {
+		return (n.Slow || reporting && said.Slow != nil) && !said.DiskHung
+	}},
 	{"full", func(_ *placement.Node, said wire.Status, _ bool) bool { return said.Full }},
 	{"draining", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Draining }},
 	{"maintenance", func(n *placement.Node, _ wire.Status, _ bool) bool { return n.Maintenance }},

@@ -183,7 +183,7 @@ type Node struct {
 	Rack string       `json:"rack,omitempty"`
 	Addr string       `json:"addr"`
 	// State is "up", or a comma list of: down, silent, fenced, disk-failed,
-	// disk-hung, full, draining, maintenance.
+	// disk-hung, slow, full, draining, maintenance.
 	State     string `json:"state"`
 	Reporting bool   `json:"reporting"`
 	Draining  bool   `json:"draining"`

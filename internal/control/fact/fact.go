@@ -33,6 +33,7 @@ const (
 	AsideDiscarded        Kind = "aside-discarded"
 	AloneSinceUnreachable Kind = "alone-since-unreachable"
 	AloneSinceStalled     Kind = "alone-since-stalled"
+	AloneSinceSlow        Kind = "alone-since-slow"
 	AloneSinceBehind      Kind = "alone-since-behind"
 	Rejoined              Kind = "rejoined"
 	Moved                 Kind = "moved"

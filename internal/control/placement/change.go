@@ -68,6 +68,8 @@ func (t *txn) changeGroup(group []*Change) {
 					blame = cluster.VerdictServer
 				} else if c.Kind == wire.FinishMove && u.Cause == MoveRebuild {
 					blame = cluster.VerdictDown
+				} else if c.Kind == wire.FinishMove && u.Cause == MoveSlow {
+					blame = cluster.VerdictSlow
 				}
 				t.change(c, u, claim)
 			}
@@ -86,6 +88,8 @@ func (t *txn) changeGroup(group []*Change) {
 		d.Fact.Other, d.Servers = p.Name, append(d.Servers, p.Name)
 		if p.Down && c.Kind == wire.Degrade {
 			d.Verdict = cluster.VerdictDown
+		} else if p.Slow && c.Kind == wire.Degrade {
+			d.Verdict = cluster.VerdictSlow
 		} else if p.Held && c.Kind == wire.Degrade {
 			d.Verdict = cluster.VerdictAmbiguous
 		}
@@ -96,6 +100,8 @@ func (t *txn) changeGroup(group []*Change) {
 		switch c.Cause {
 		case wire.Stalled:
 			d.Fact.Kind = fact.AloneSinceStalled
+		case wire.Slow:
+			d.Fact.Kind = fact.AloneSinceSlow
 		case wire.Differs:
 			d.Fact.Kind = fact.AloneSinceBehind
 		}

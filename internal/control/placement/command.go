@@ -134,6 +134,7 @@ type MoveCause string
 const (
 	MoveEvacuate  MoveCause = "evacuate"  // a server verdict has stood
 	MoveRebuild   MoveCause = "rebuild"   // a down verdict has stood
+	MoveSlow      MoveCause = "slow"      // the leaving server has a slow verdict
 	MoveStalled   MoveCause = "stalled"   // the leaving copy has stayed behind, or its disk has hung
 	MoveLost      MoveCause = "lost"      // the leaving copy's disk is lost
 	MoveDrain     MoveCause = "drain"     // an operator drains the leaving server
@@ -142,7 +143,9 @@ const (
 )
 
 // Automatic reports whether the cause rests on the leader's judgement alone, so that the cooldown applies.
-func (c MoveCause) Automatic() bool { return c == MoveEvacuate || c == MoveRebuild || c == MoveStalled }
+func (c MoveCause) Automatic() bool {
+	return c == MoveEvacuate || c == MoveRebuild || c == MoveSlow || c == MoveStalled
+}
 
 // Move starts a move, in place of any that the unit has.
 type Move struct {

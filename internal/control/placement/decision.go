@@ -19,6 +19,7 @@ const (
 	ActionFence         Action = "fence"
 	ActionHold          Action = "hold"
 	ActionDown          Action = "mark-down"
+	ActionSideline      Action = "sideline"
 	ActionLift          Action = "lift"
 	ActionReadmit       Action = "readmit"
 	ActionSwap          Action = "swap"

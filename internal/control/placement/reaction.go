@@ -128,7 +128,7 @@ func (s *State) wellFormed(v cluster.Verdict) bool {
 		return false
 	}
 	switch v.Kind {
-	case cluster.VerdictServer:
+	case cluster.VerdictServer, cluster.VerdictSlow:
 		return len(v.Servers) == 1
 	case cluster.VerdictGateway:
 		return len(v.Gateways) == 1
@@ -141,8 +141,8 @@ func (s *State) wellFormed(v cluster.Verdict) bool {
 // followVerdicts sets the nodes' flags from the verdicts that stand.
 func (t *txn) followVerdicts() {
 	type flags struct {
-		down, blamed, held, fenced bool
-		avoid                      []cluster.NodeID
+		down, slow, blamed, held, fenced bool
+		avoid                            []cluster.NodeID
 	}
 	want := make([]flags, len(t.p.Nodes)+1)
 	var accused []cluster.NodeID
@@ -158,6 +158,8 @@ func (t *txn) followVerdicts() {
 			}
 		case cluster.VerdictServer:
 			want[v.Servers[0]].blamed = true
+		case cluster.VerdictSlow:
+			want[v.Servers[0]].slow = true
 		case cluster.VerdictGateway:
 			accused = append(accused, v.Gateways[0])
 		}
@@ -183,11 +185,11 @@ func (t *txn) followVerdicts() {
 		w := want[n.ID]
 		w.avoid = distinct(w.avoid)
 		n.Blamed, n.Held = w.blamed, w.held
-		if n.Down == w.down && (n.Fenced != 0) == w.fenced && slices.Equal(n.Avoid, w.avoid) {
+		if n.Down == w.down && n.Slow == w.slow && (n.Fenced != 0) == w.fenced && slices.Equal(n.Avoid, w.avoid) {
 			continue
 		}
 		t.touchNode(n)
-		n.Down, n.Avoid = w.down, w.avoid
+		n.Down, n.Slow, n.Avoid = w.down, w.slow, w.avoid
 		if !w.fenced {
 			n.Fenced = 0
 		} else if n.Fenced == 0 {

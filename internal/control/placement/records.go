@@ -29,7 +29,7 @@ type Node struct {
 
 // Takes reports whether the node is a server that may be given new copies.
 func (n *Node) Takes() bool {
-	return n.Role == cluster.Server && !n.Removed && !n.Down && !n.Draining && !n.Maintenance && !n.DiskLost && !n.Blamed
+	return n.Role == cluster.Server && !n.Removed && !n.Down && !n.Slow && !n.Draining && !n.Maintenance && !n.DiskLost && !n.Blamed
 }
 
 // Unit is a unit, with what only the managers keep.

@@ -246,7 +246,7 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 // enrol records the servers' running processes, and lists each unit's copies, newest first.
 func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 	for _, n := range r.p.Nodes {
-		n.Down, n.Fenced, n.Avoid, n.DiskLost = false, 0, nil, slices.Contains(gone, n.ID)
+		n.Down, n.Slow, n.Fenced, n.Avoid, n.DiskLost = false, false, 0, nil, slices.Contains(gone, n.ID)
 	}
 	for _, in := range servers {
 		leftOut := r.catalog != nil && r.before.leftOut(&Join{From: in.From, Join: in.Join})

@@ -35,7 +35,7 @@ func (p *plan) depart(d *departure) {
 	for _, u := range units {
 		// A move that runs is left to finish. The exception is a unit on one copy, where
 		// that move would not give it a second and this one would.
-		restores := u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.DiskLost || p.stalled(u, d.ID))
+		restores := u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.Slow || d.DiskLost || p.stalled(u, d.ID))
 		if u.Target == d.ID || p.taken[u.ID] || u.Target != 0 && !u.Paused && !restores && p.sends(u) {
 			continue
 		}

@@ -25,9 +25,11 @@ type departure struct {
 }
 
 // urgency orders the causes: missing redundancy comes first.
-var urgency = []placement.MoveCause{placement.MoveLost, placement.MoveRebuild, placement.MoveStalled, placement.MoveApproved, placement.MoveEvacuate, placement.MoveDrain}
+var urgency = []placement.MoveCause{placement.MoveLost, placement.MoveRebuild, placement.MoveSlow, placement.MoveStalled, placement.MoveApproved, placement.MoveEvacuate, placement.MoveDrain}
 
 func blamed(n *placement.Node) bool { return n.Down || n.Blamed }
+
+func blamedOrSlow(n *placement.Node) bool { return blamed(n) || n.Slow }
 
 func (b *Planner) approved(n *placement.Node) bool {
 	return slices.Contains(b.state.Switches().ApprovedRacks, n.Rack)
@@ -57,6 +59,8 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 func (b *Planner) departures() []*departure {
 	settings, switches := b.state.Settings(), b.state.Switches()
 	servers, approved, holds := b.nodes(cluster.Server), b.approved, b.brakes(blamed)
+	// A slow server waits for the others, but does not hold back a dead one's rebuild.
+	holdsSlow := b.brakes(blamedOrSlow)
 	var all []*departure
 	var braked, doubted []cluster.NodeID
 	handled := map[cluster.NodeID]bool{}
@@ -80,6 +84,9 @@ func (b *Planner) departures() []*departure {
 				wait = settings.RebuildAfter
 			}
 			d.why = fmt.Sprintf("nobody has reached it for %s", wait)
+		case n.Slow && (!n.Held || approved(n)):
+			d.cause, key.Kind = placement.MoveSlow, cluster.VerdictSlow
+			d.why = fmt.Sprintf("it has been far slower than its partners for %s", wait)
 		case n.Blamed && (!n.Held || approved(n)):
 			d.cause, key.Kind = placement.MoveEvacuate, cluster.VerdictServer
 			d.why = fmt.Sprintf("many gateways have not reached it for %s", wait)
@@ -92,7 +99,7 @@ func (b *Planner) departures() []*departure {
 			f := b.standing(key)
 			if approved(n) {
 				d.cause, d.why = placement.MoveApproved, "an operator approved the evacuation of rack "+n.Rack
-			} else if holds(n) {
+			} else if holds(n) || key.Kind == cluster.VerdictSlow && holdsSlow(n) {
 				braked, handled[n.ID] = append(braked, n.ID), true
 				continue
 			}
@@ -106,6 +113,9 @@ func (b *Planner) departures() []*departure {
 	}
 	if len(braked) > 0 {
 		b.note("Nothing moves off %s, because a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway moves approve-rack RACK`.", b.state.List(braked))
+	}
+	if slow := b.result.SlowBeyondBrake; len(slow) > 0 {
+		b.note("Clients wait for %s, which keep their copies because too many servers are slow at once: mend the shared cause, or run `causeway node drain SERVER`.", b.state.List(slow))
 	}
 	if len(doubted) > 0 {
 		b.note("Nothing moves off %s until the nodes' reports show again that nobody reaches it.", b.state.List(doubted))

@@ -104,7 +104,7 @@ func (b *Planner) hints() *placement.Hints {
 		} else if st.Capacity > 0 {
 			h.Fullness[n.ID] = byte(min(100, max(0, 100*float64(st.Used)/float64(st.Capacity))))
 		}
-		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed || r.Status.DiskHung) {
+		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed || r.Status.DiskHung || r.Status.Slow != nil) {
 			h.Shun = append(h.Shun, n.ID)
 		}
 	}

@@ -24,7 +24,7 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 		}
 	}
 	holds := b.brakes(func(n *placement.Node) bool {
-		return blamed(n) && b.state.Load(n.ID).Copies > 0 || longest[n.ID] >= noticeAfter
+		return blamedOrSlow(n) && b.state.Load(n.ID).Copies > 0 || longest[n.ID] >= noticeAfter
 	})
 
 	var all []*departure

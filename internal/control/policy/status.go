@@ -67,7 +67,7 @@ func (b *Planner) Status() Status {
 			if g := b.state.Node(v.Gateways[0]); g.Fenced == 0 && !g.Down {
 				st.Notes = append(st.Notes, fmt.Sprintf("%s is not fenced, because that would leave no gateway: it goes on by detours.", g.Name))
 			}
-		case len(v.Servers) == 1 && (v.Kind == cluster.VerdictServer || v.Kind == cluster.VerdictDown):
+		case len(v.Servers) == 1 && (v.Kind == cluster.VerdictServer || v.Kind == cluster.VerdictDown || v.Kind == cluster.VerdictSlow):
 			v.MovesIn = b.movesIn[v.Servers[0]]
 		}
 		st.Verdicts = append(st.Verdicts, v)

@@ -64,7 +64,7 @@ func (b *Planner) holds(key verdict.Key) bool {
 // swappable reports whether the secondary is known to be able to take over.
 // If the two cannot reach each other, it is for one of them to ask to write alone.
 func (b *Planner) swappable(u *placement.Unit) bool {
-	return !u.Degraded && !b.state.Node(u.Secondary).Down && b.matrix.Fresh(u.Secondary) && !b.hung(u.Secondary) &&
+	return !u.Degraded && !b.state.Node(u.Secondary).Down && !b.state.Node(u.Secondary).Slow && b.matrix.Fresh(u.Secondary) && !b.hung(u.Secondary) &&
 		!b.matrix.NoRoute(u.Primary, u.Secondary) && !b.matrix.NoRoute(u.Secondary, u.Primary)
 }
 

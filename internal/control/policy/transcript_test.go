@@ -105,6 +105,8 @@ func (s *script) do(t *testing.T, words []string) {
 		})
 	case "hang-disk":
 		each(func(_ cluster.NodeID, n *modelNode) { n.status.DiskHung = on })
+	case "slow":
+		each(func(_ cluster.NodeID, n *modelNode) { n.status.Slow = map[bool]*wire.Slowness{true: {}}[on] })
 	case "refuse":
 		each(func(_ cluster.NodeID, n *modelNode) { n.refuses = on })
 	case "used":

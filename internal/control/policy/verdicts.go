@@ -67,6 +67,7 @@ var settleActions = map[cluster.VerdictKind]placement.Action{
 	cluster.VerdictGateway:   placement.ActionFence,
 	cluster.VerdictAmbiguous: placement.ActionHold,
 	cluster.VerdictDown:      placement.ActionDown,
+	cluster.VerdictSlow:      placement.ActionSideline,
 }
 
 // settle commits the new verdicts, each with its immediate reaction.

@@ -82,6 +82,7 @@ func (c *Classifier) Classify(now time.Duration, m *matrix.Matrix, s cluster.Set
 	r.countHeads()
 	r.read()
 	r.review()
+	r.judgeSpeeds()
 	r.inquire()
 	r.find()
 	r.sweep()

@@ -39,6 +39,8 @@ type liveness struct {
 	// missed: some node misses this one, and it has not reported since.
 	// lost: the panel finds no route to it. back: a down node shows life.
 	missed, lost, back condition
+	// slow and quick are what a server reports of its speed.
+	slow, quick condition
 	// gone is set while this term sees for itself that the node is down, and
 	// wasGone from then until the verdict is lifted.
 	gone, wasGone bool

@@ -199,7 +199,7 @@ func names(sorted []cluster.NodeID, id cluster.NodeID) bool {
 func absorbs(wide, narrow cluster.Verdict) bool {
 	w, n := KeyOf(wide), KeyOf(narrow)
 	switch {
-	case n.Kind == cluster.VerdictDown || n.Kind == cluster.VerdictAmbiguous:
+	case n.Kind == cluster.VerdictDown || n.Kind == cluster.VerdictSlow || n.Kind == cluster.VerdictAmbiguous:
 		return false
 	case w.Kind == cluster.VerdictAmbiguous:
 		return (n.Server == 0 || names(wide.Servers, n.Server)) && (n.Gateway == 0 || names(wide.Gateways, n.Gateway))

@@ -7,7 +7,7 @@
 // blames none. A node that nobody reaches, even by a detour, is down.
 //
 // shape.go finds those patterns, classifier.go allows for cells that are new or unknown, confirm.go tests a
-// suspect, down.go judges who is down, review.go lifts verdicts, and sweep.go asks for probes.
+// suspect, down.go judges who is down, slow.go who is slow, review.go lifts verdicts, and sweep.go asks for probes.
 package verdict
 
 import (
@@ -28,6 +28,8 @@ type Result struct {
 	Standing []Review
 	// Pending lists the faults that have no verdict yet.
 	Pending []Pending
+	// SlowBeyondBrake lists the slow servers that get no verdict, because too many are slow.
+	SlowBeyondBrake []cluster.NodeID
 	// Sweeps lists the links to have probed, because idle links are probed too
 	// slowly to trust within one window. Send each key a wire.Sweep of its
 	// value. They are already rate-limited, and not repeated.

@@ -50,7 +50,7 @@ func (r *round) record(key Key, v cluster.Verdict) *record {
 	return rec
 }
 
-// review says what has become of each committed verdict that is not a down verdict.
+// review says what has become of each committed verdict that is about cuts.
 func (r *round) review() {
 	maps.DeleteFunc(r.records, func(k Key, _ *record) bool { _, ok := r.index[k]; return !ok })
 	links := 0
@@ -68,7 +68,7 @@ func (r *round) review() {
 			}
 			continue
 		}
-		if v.Kind == cluster.VerdictDown {
+		if v.Kind == cluster.VerdictDown || v.Kind == cluster.VerdictSlow {
 			continue
 		}
 		rec, review := r.record(key, v), &r.Standing[i]

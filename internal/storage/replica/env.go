@@ -30,6 +30,13 @@ type Host interface {
 	Peer(cluster.NodeID) Peer
 	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
 	DiskStalled() bool
+	// Slow reports whether this server has found itself far slower than its partners.
+	Slow() bool
+	// Patience is how long a follower may finish nothing: StallAfter, or more where long waits have
+	// lately been usual. NotePause tells of such a wait that has ended, and NoteLate of a change that is late.
+	Patience() time.Duration
+	NotePause(time.Duration)
+	NoteLate()
 
 	// NewSession returns a number above all that it has returned in this process.
 	NewSession() uint64
@@ -53,8 +60,8 @@ type Peer interface {
 	// Progress returns two counts that change while its disk works: acks as it stores
 	// this server's changes, and work as it says that it has stored anyone's.
 	Progress() (acks uint64, work uint32)
-	// Pauses is the history of its disk. Only Tick uses it.
-	Pauses() *Pauses
+	// SaysSlow reports whether it has just found itself slow. The log's verdict takes over from that.
+	SaysSlow() bool
 	// Space is what it last said of its room.
 	Space() Space
 }
@@ -97,6 +104,9 @@ type env struct {
 }
 
 func (e *env) isPrimary() bool { return e.rec.Primary == e.Self }
+
+// slow reports whether a server that the log has told of is known to be far slower than its partners.
+func (e *env) slow(node *cluster.Node) bool { return node.Slow || e.Host.Peer(node.ID).SaysSlow() }
 
 // wantTick has the rules looked at again soon.
 func (e *env) wantTick() {

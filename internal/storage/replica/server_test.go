@@ -22,7 +22,7 @@ type server struct {
 	hung      bool // its disk finishes nothing
 	paused    bool // its background tasks wait
 	synced    uint32
-	pauses    replica.Pauses
+	slow      bool // it has found itself slow, and has said so
 }
 
 func (s *server) sync() bool {
@@ -86,6 +86,10 @@ func (p *process) Named(name string) *cluster.Node {
 func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
 func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
 func (p *process) DiskStalled() bool                     { return p.hung && len(p.disk.pending) > 0 }
+func (p *process) Slow() bool                            { return p.slow }
+func (p *process) Patience() time.Duration               { return p.w.settings.StallAfter }
+func (p *process) NotePause(time.Duration)               {}
+func (p *process) NoteLate()                             {}
 func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }
 func (p *process) NewVersion() store.Version             { p.w.versions++; return p.w.versions + 1 }
 
@@ -116,7 +120,7 @@ func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && 
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }
 func (p peer) Trickling() bool            { return false }
 func (p peer) Progress() (uint64, uint32) { return uint64(p.to.synced), 0 }
-func (p peer) Pauses() *replica.Pauses    { return &p.to.pauses }
+func (p peer) SaysSlow() bool             { return p.to.slow }
 
 func (p peer) Space() replica.Space {
 	news := p.from.space[p.to.id]

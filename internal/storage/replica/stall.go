@@ -10,8 +10,8 @@ const (
 	// TickEvery is the time that one Tick stands for. Waits are counted in ticks and not by the
 	// clock, so a server that was itself paused or starved does not blame the others for the gap.
 	TickEvery = 20 * time.Millisecond
-	// pausesLast is how long a slow disk's pause is remembered.
-	pausesLast = 10 * time.Second
+	// lateAfter is how long a change is unanswered before the server is told.
+	lateAfter = 3 * TickEvery
 	// askWorkEvery is how often a late follower is asked whether its disk finishes anything.
 	askWorkEvery = 5 * TickEvery
 )
@@ -21,7 +21,8 @@ const (
 func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 	e, p, c := &r.env, &r.primary, &r.clients
 	e.now, e.ticking = now, false
-	limit := e.Host.Settings().StallAfter
+	// Requests are refused sooner than a copy may be dropped, so that a gateway can tell a unit that is stuck from a long queue.
+	limit := min(e.Host.Patience(), cluster.StallsAtMost*e.Host.Settings().StallAfter)
 	p.stalled = p.leading && e.Host.DiskStalled()
 	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0
 	for _, f := range p.followers {
@@ -33,7 +34,7 @@ func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 		c.parkedFor += TickEvery
 	}
 	r.Step(now)
-	if p.stalled || c.parkedFor >= limit {
+	if p.stalled || c.parkedFor >= e.Host.Settings().StallAfter {
 		c.shed()
 	}
 	if waiting || p.stalled {
@@ -41,16 +42,19 @@ func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 	}
 }
 
-// stallTimer tells a follower that has stopped from one that is only slow.
+// stallTimer tells a follower that has stopped from one that is only slow. That one is for its own server to find.
 type stallTimer struct {
-	// stuck is how long it has owed answers and its server has given none, less the allowances for being slow.
+	// stuck is how long it has owed answers and its server has given none, less the allowances.
 	stuck time.Duration
-	// waited is how much of that wait its server was heard from, with no allowances.
-	waited time.Duration
+	// excused is the time for which its answers may have been in the network's queue.
+	excused time.Duration
 	// What the last tick saw.
 	acks      uint64
 	work      uint32
 	confirmed ReadNumber
+	// The change awaited has been unanswered for awaitedFor.
+	awaited    uint64
+	awaitedFor time.Duration
 }
 
 // tick counts how long the follower has owed answers while its disk finished nothing.
@@ -60,52 +64,38 @@ func (f *follower) tick(lastRead ReadNumber, ownDiskWaits bool, limit time.Durat
 	t := &f.stall
 	acks, work := f.peer.Progress()
 	writing := f.required && f.state == streaming && f.unacked.Len() > 0
+	f.timeChange(writing)
 	worked := acks != t.acks || writing && work != t.work
 	confirmed := f.state != opening && f.unacked.Len() == 0 && f.confirmed != t.confirmed
 	t.acks, t.work, t.confirmed = acks, work, f.confirmed
-	if worked {
-		f.peer.Pauses().Note(f.now, t.waited)
+	if (worked || confirmed) && f.required && t.stuck > 0 {
+		f.Host.NotePause(t.stuck)
 	}
 	if worked || confirmed || !f.owes(lastRead) {
-		t.stuck, t.waited = 0, 0
+		t.stuck, t.excused = 0, 0
 		return
 	}
-	if writing && f.peer.Silent() < TickEvery { // so it is the disk that takes the time
-		if t.waited%askWorkEvery == 0 {
-			f.confirm(lastRead)
-		}
-		if t.waited += TickEvery; t.waited <= f.peer.Pauses().Grace(f.now, t.waited, limit) {
-			return
-		}
+	if writing && f.peer.Silent() < TickEvery && t.stuck%askWorkEvery == 0 {
+		f.confirm(lastRead)
 	}
-	if t.stuck+TickEvery >= limit && t.waited < (cluster.StallsAtMost-1)*limit && f.peer.Silent() < limit*3/4 && f.peer.Trickling() {
-		t.waited += TickEvery // the answers may be in the network's queue
-		return
-	}
-	if !ownDiskWaits { // two disks that stop together are no reason to choose one
+	most := cluster.StallsAtMost * f.Host.Settings().StallAfter
+	switch {
+	case t.stuck+TickEvery >= limit && limit+t.excused < most && f.peer.Silent() < limit*3/4 && f.peer.Trickling():
+		t.excused += TickEvery
+	case !ownDiskWaits: // two disks that stop together are no reason to choose one
 		t.stuck += TickEvery
 	}
 }
 
-// Pauses remembers the longest time for which a disk has lately finished nothing and then carried on.
-// An overloaded disk makes long pauses, so one that is a little longer is no sign that it has stopped.
-// To go on without that copy would only add a resync to its load.
-type Pauses struct {
-	longest time.Duration
-	at      time.Time
-}
-
-// Note takes a pause that has ended.
-func (p *Pauses) Note(now time.Time, pause time.Duration) {
-	if pause > 0 && (pause >= p.longest || now.Sub(p.at) > pausesLast) {
-		p.longest, p.at = pause, now
+// timeChange follows one change at a time. If it is late, the cause may be this server's own link.
+func (f *follower) timeChange(writing bool) {
+	t := &f.stall
+	if !writing || f.unacked.Peek().index > t.awaited {
+		t.awaited, t.awaitedFor = f.sent, 0
+		return
 	}
-}
-
-// Grace returns what to add to the limit, for a pause that has lasted so long.
-func (p *Pauses) Grace(now time.Time, waited, limit time.Duration) time.Duration {
-	if now.Sub(p.at)-waited > pausesLast {
-		return 0
+	t.awaitedFor += TickEvery
+	if t.awaitedFor >= lateAfter {
+		f.Host.NoteLate()
 	}
-	return min(4*p.longest, (cluster.StallsAtMost-1)*limit)
 }

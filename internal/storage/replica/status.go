@@ -17,6 +17,11 @@ func (r *Replica) Stopped() bool { return r.env.dropped }
 // Serving reports whether requests may start.
 func (r *Replica) Serving() bool { return r.primary.serving() }
 
+// Backlog returns how many of the copy's ops wait for a disk, here or on a follower.
+func (r *Replica) Backlog() int {
+	return int(r.local.submitted-r.local.durable) + r.clients.writes.Len()
+}
+
 // Partners lists the unit's other copies, current or stale, if this is one.
 func (r *Replica) Partners() []cluster.NodeID {
 	e := &r.env

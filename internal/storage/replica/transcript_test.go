@@ -31,6 +31,7 @@ import (
 //	save S, restore S            puts a disk back while its server is down
 //	exchange S                   swaps the disk with the saved one
 //	hang S, pause S, resume S    stops a disk, or background tasks
+//	slow S..., quick S...        what a server says of its speed
 //	disk S roomy|full|spent      how much room it has
 //	hint S [stalled]             a gateway's complaint to a secondary
 //	forget, remember             a gateway with no receipt takes over, and then the first is back
@@ -122,6 +123,15 @@ func (s *script) do(words []string, verbose bool) {
 		server().paused = true
 	case "resume":
 		server().hung, server().paused = false, false
+	case "slow", "quick":
+		for _, name := range words[1:] {
+			s.servers[s.node(name)].slow = words[0] == "slow"
+		}
+		for _, other := range s.servers[1:] {
+			if other.process != nil {
+				other.process.do(func(r *replica.Replica) { r.Step(s.now) })
+			}
+		}
 	case "disk":
 		server().disk.usage = store.Usage{Full: words[2] != "roomy", Spent: words[2] == "spent"}
 	case "hint":

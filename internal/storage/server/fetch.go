@@ -9,10 +9,11 @@ import (
 
 // fetch is a client's read that missed the cache. It has no goroutine unless it is late. The unit's lock guards it.
 type fetch struct {
-	u    *unit
-	q    *request // nil once this disk or the secondary has answered
-	from int64
-	size int
+	u     *unit
+	q     *request // nil once this disk or the secondary has answered
+	from  int64
+	size  int
+	began time.Time
 	// late starts the hedge, and stopHedge is set once that has happened.
 	late      *time.Timer
 	stopHedge context.CancelFunc
@@ -26,7 +27,7 @@ func (u *unit) fetch(q *request, from int64, size int) bool {
 	}
 	s, f := u.s, &fetch{u: u, q: q, from: from, size: size}
 	f.late = time.AfterFunc(s.settings().StallAfter/hedgeShare, func() { s.spawn(f.hedge) })
-	s.watchdog.reads.started.Add(1)
+	f.began = s.watchdog.beginRead()
 	u.watch() // the disk may hang
 	miss.Fetch(f.ended)
 	return true
@@ -34,7 +35,7 @@ func (u *unit) fetch(q *request, from int64, size int) bool {
 
 func (f *fetch) ended(blocks buf.Buf, ok bool) {
 	u := f.u
-	u.s.watchdog.reads.finished.Add(1)
+	u.s.watchdog.endRead(f.began, f.size)
 	u.mu.Lock()
 	defer u.unlock()
 	f.late.Stop()

@@ -3,6 +3,9 @@ package server
 import (
 	"context"
 
+	"time"
+
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -16,6 +19,10 @@ func (h host) Settings() *cluster.Settings          { return h.s.settings() }
 func (h host) Node(id cluster.NodeID) *cluster.Node { return h.s.member.View().Node(id) }
 func (h host) Named(name string) *cluster.Node      { return h.s.member.View().Named(name) }
 func (h host) DiskStalled() bool                    { return h.s.watchdog.diskStalled.Load() }
+func (h host) Slow() bool                           { return h.s.speed.finding.Load() != nil }
+func (h host) Patience() time.Duration              { return h.s.patience() }
+func (h host) NotePause(pause time.Duration)        { h.s.watchdog.followerPauses.note(pause) }
+func (h host) NoteLate()                            { wait.Signal(h.s.speed.linkDoubt) }
 func (h host) NewSession() uint64                   { return h.s.sessions.Add(1) }
 func (h host) NewVersion() store.Version            { return store.Version(h.s.versions.Add(1)) }
 

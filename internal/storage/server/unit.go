@@ -172,7 +172,7 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 	case err != nil:
 		return wire.Busy
 	}
-	st.s.watchdog.syncs.started.Add(1)
+	st.s.watchdog.beginWrite()
 	if op.Kind == store.Repair {
 		st.s.counts.repaired.Add(uint64(len(op.Data.B) / cluster.BlockSize))
 	}

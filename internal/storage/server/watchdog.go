@@ -6,19 +6,30 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 )
 
+// cachedRead is the longest that a read is taken to have come from memory, and so to be no work for the disk.
+const cachedRead = time.Millisecond
+
 // watchdog ticks the units that are waiting for something, and notices when this
-// server's disk stops. It sleeps while no unit waits.
+// server's disk stops or falls behind. It sleeps while no unit waits and the disk is idle.
 type watchdog struct {
 	syncs, reads meter
-	diskStalled  atomic.Bool
-	wake         chan struct{}
+	// ops and bytes count the disk's reads since the last tick.
+	ops, bytes  atomic.Int64
+	diskStalled atomic.Bool
+	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
+	late, diskPauses, followerPauses pauses
+
+	awake atomic.Bool
+	wake  chan struct{}
 
 	mu    sync.Mutex
 	units []*unit
+	lag   lag
 }
 
 // watch has the unit ticked once.
@@ -29,24 +40,55 @@ func (u *unit) watch() {
 	u.watched = true
 	w := &u.s.watchdog
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.units = append(w.units, u); len(w.units) == 1 {
+	w.units = append(w.units, u)
+	w.mu.Unlock()
+	w.rouse()
+}
+
+// rouse asks for one more tick.
+func (w *watchdog) rouse() {
+	if !w.awake.Load() && !w.awake.Swap(true) {
 		wait.Signal(w.wake)
+	}
+}
+
+func (w *watchdog) beginWrite() {
+	w.syncs.started.Add(1)
+	w.rouse()
+}
+
+func (w *watchdog) beginRead() time.Time {
+	w.reads.started.Add(1)
+	return time.Now()
+}
+
+func (w *watchdog) endRead(began time.Time, size int) {
+	w.reads.finished.Add(1)
+	if time.Since(began) > cachedRead {
+		w.ops.Add(1)
+		w.bytes.Add(int64(size))
 	}
 }
 
 func (s *Server) watch() {
 	w := &s.watchdog
-	for {
+	for last := time.Now(); ; {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-w.wake:
 		}
+		began := time.Now()
 		time.Sleep(replica.TickEvery)
-		limit := s.settings().StallAfter
-		syncWaits, syncsStopped := w.syncs.tick(limit)
-		readWaits, readsStopped := w.reads.tick(limit)
+		now := time.Now()
+		w.late.note(now.Sub(began) - replica.TickEvery)
+		w.awake.Store(false)
+		s.weighDisk(now.Sub(last))
+		last = now
+
+		limit := min(s.patience(), cluster.StallsAtMost*s.settings().StallAfter)
+		syncWaits, syncsStopped := w.syncs.tick(&w.diskPauses, limit)
+		readWaits, readsStopped := w.reads.tick(&w.diskPauses, limit)
 		w.diskStalled.Store(syncsStopped || readsStopped || s.store.Usage().Failed)
 		w.mu.Lock()
 		units := w.units
@@ -61,24 +103,63 @@ func (s *Server) watch() {
 	}
 }
 
+// weighDisk gives the lag a tick, and has a disk that is far behind compared with its partners'.
+func (s *Server) weighDisk(passed time.Duration) {
+	w, stallAfter := &s.watchdog, s.settings().StallAfter
+	syncs, ops, bytes := s.store.TakeWork()
+	done := wire.Work{Steps: syncs, Ops: ops + w.ops.Swap(0), Bytes: bytes + w.bytes.Swap(0)}
+	busy := w.syncs.busy() && !s.store.Usage().Failed
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lag.tick(done, passed, busy, stallAfter)
+	if busy {
+		w.rouse()
+	}
+	if busy && w.lag.doubtful(stallAfter) {
+		wait.Signal(s.speed.diskDoubt)
+	}
+}
+
+func (w *watchdog) diskLag() lag {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lag
+}
+
+func (w *watchdog) forgetLag() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lag = lag{}
+}
+
+// patience is how long another copy may finish nothing before this one asks to drop it. That too is a
+// comparison: where everything is late, a wait that is a little longer is no reason to go on with one copy.
+func (s *Server) patience() time.Duration {
+	w, settings := &s.watchdog, s.settings()
+	usual := max(w.late.worst(), w.diskPauses.worst(), w.followerPauses.worst())
+	most := max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter)
+	return min(max(wire.SlowTimes*usual, settings.StallAfter), most)
+}
+
 // work returns this server's wire.FlagsWork.
-func (w *watchdog) work() byte { return wire.Work(w.syncs.finished.Load()) }
+func (w *watchdog) work() byte { return wire.WorkFlags(w.syncs.finished.Load()) }
 
 // meter tells a slow disk, which finishes something now and then, from one that has stopped.
 type meter struct {
 	started, finished atomic.Uint64
 	seen              uint64
 	waited            time.Duration
-	pauses            replica.Pauses
 }
 
+func (m *meter) busy() bool { return m.finished.Load() < m.started.Load() }
+
 // tick reports whether the disk has work and has finished none since the last tick, and whether it has stopped.
-func (m *meter) tick(limit time.Duration) (waits, stopped bool) {
-	if finished := m.finished.Load(); finished != m.seen || finished >= m.started.Load() {
-		m.pauses.Note(time.Now(), m.waited)
+func (m *meter) tick(ended *pauses, limit time.Duration) (waits, stopped bool) {
+	if finished := m.finished.Load(); finished != m.seen || !m.busy() {
+		ended.note(m.waited)
 		m.seen, m.waited = finished, 0
 		return false, false
 	}
 	m.waited += replica.TickEvery
-	return true, m.waited >= limit+m.pauses.Grace(time.Now(), m.waited, limit)
+	return true, m.waited >= limit
 }

@@ -42,6 +42,7 @@ type Store struct {
 	blocks blockFiles
 	slots  allocator
 	space  space
+	done   workDone
 
 	work    chan struct{} // wakes the committer
 	freed   chan struct{} // wakes the reclaimer

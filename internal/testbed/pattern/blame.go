@@ -33,7 +33,9 @@ func newBlame(p *Pattern, s cluster.Settings) *blame {
 	for _, l := range p.Labels {
 		key := verdict.KeyOf(l.Verdict)
 		b.labelled[key] = true
-		b.nodes[culprit(key)] = nil
+		if l.Kind != cluster.VerdictSlow { // which excuses no other verdict
+			b.nodes[culprit(key)] = nil
+		}
 	}
 	b.nodes[0] = nil
 	return b
@@ -51,7 +53,7 @@ func culprit(k verdict.Key) cluster.NodeID {
 func (b *blame) see(now time.Duration, keys iter.Seq[verdict.Key]) {
 	for k := range keys {
 		a := b.nodes[culprit(k)]
-		if a == nil {
+		if a == nil || b.labelled[k] {
 			continue
 		}
 		if !a.blamed || now-a.to > b.settings.Window {

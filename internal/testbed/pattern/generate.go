@@ -69,6 +69,9 @@ func Generate(seed uint64) Pattern {
 	if b.chance(0.25) {
 		b.spoilReports()
 	}
+	if b.chance(0.25) {
+		b.slow()
+	}
 	return b.Pattern
 }
 
@@ -288,4 +291,25 @@ func (b *builder) spoilReports() {
 	all := b.shuffled(b.Servers+b.Gateways, b.Server)
 	from := b.between(0, b.start+2*time.Second)
 	b.Mute = append(b.Mute, Outage{Span{from, from + b.between(0, 15*time.Second)}, take(&all, b.some(0, len(all)/3))})
+}
+
+// slow adds slow servers to any pattern: one for good, one that pauses again and again for less
+// than a window, or more at once than could be rebuilt. Only the first deserves a verdict.
+func (b *builder) slow() {
+	dead := func(id cluster.NodeID) bool {
+		return slices.ContainsFunc(b.Dead, func(o Outage) bool { return slices.Contains(o.Nodes, id) })
+	}
+	live := slices.DeleteFunc(b.shuffled(b.Servers, b.Server), dead)
+	s := cluster.DefaultSettings()
+	switch b.IntN(4) {
+	case 0:
+		for from := b.start; from < b.Heal-5*time.Second; from += b.between(5*time.Second, 10*time.Second) {
+			b.Slow = append(b.Slow, Outage{Span{from, from + b.between(100*time.Millisecond, 800*time.Millisecond)}, live[:1]})
+		}
+	case 1:
+		b.Slow = append(b.Slow, Outage{Span{b.start, b.Heal}, live[:b.some(verdict.Brake(b.Servers, s)+1, len(live)/2)]})
+	default:
+		b.Slow = append(b.Slow, Outage{Span{b.start, b.Heal}, live[:1]})
+		b.label(cluster.VerdictSlow, live[:1], nil)
+	}
 }

@@ -70,6 +70,8 @@ type Pattern struct {
 	// Dead nodes are reached by nobody. Mute nodes work, but neither reach the
 	// managers nor hear from them.
 	Dead, Mute []Outage
+	// Slow servers have found themselves far slower than their partners, and report it.
+	Slow []Outage
 	// Busy is the share of links with live I/O, whose ends see a fault at once.
 	Busy float64
 	// Late is the most that a report is delayed, and Lost the share that vanish.

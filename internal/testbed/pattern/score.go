@@ -13,7 +13,7 @@ import (
 
 // Kinds are the rows and columns of the confusion matrix.
 var Kinds = []cluster.VerdictKind{
-	cluster.VerdictLink, cluster.VerdictServer, cluster.VerdictGateway, cluster.VerdictAmbiguous, cluster.VerdictDown, None,
+	cluster.VerdictLink, cluster.VerdictServer, cluster.VerdictGateway, cluster.VerdictAmbiguous, cluster.VerdictDown, cluster.VerdictSlow, None,
 }
 
 // Score sums up many patterns.

@@ -46,8 +46,10 @@ type node struct {
 	// ends are the node's ends of the links that ever fail.
 	ends       map[cluster.NodeID]*end
 	dead, mute bool
-	bad        int
-	noRoute    []cluster.NodeID
+	// slow is what the server has found, and saidSlow what it last reported.
+	slow, saidSlow bool
+	bad            int
+	noRoute        []cluster.NodeID
 	prober
 	seq               uint64
 	limit, handshakes *rate.Limiter
@@ -174,10 +176,11 @@ func (w *World) upTo(d time.Duration) time.Duration {
 func (w *World) Step(deliver func(now time.Duration, from cluster.NodeID, r wire.Report)) time.Duration {
 	w.now += Tick
 	for i := range w.nodes {
-		w.nodes[i].dead, w.nodes[i].mute = false, false
+		w.nodes[i].dead, w.nodes[i].mute, w.nodes[i].slow = false, false, false
 	}
 	w.during(w.p.Dead, func(n *node) { n.dead = true })
 	w.during(w.p.Mute, func(n *node) { n.mute = true })
+	w.during(w.p.Slow, func(n *node) { n.slow = true })
 	for i := range w.nodes {
 		if n := &w.nodes[i]; len(n.turns) > 0 && !n.dead {
 			w.monitor(n)
@@ -233,7 +236,7 @@ func (w *World) Sweep(sweeps map[cluster.NodeID][]cluster.NodeID) {
 // Felt reports whether a link with live I/O lies within a verdict's fault.
 func (w *World) Felt(v cluster.Verdict) bool {
 	in := func(ids []cluster.NodeID, id cluster.NodeID) bool { return len(ids) == 0 || slices.Contains(ids, id) }
-	return slices.ContainsFunc(w.pairs, func(l *pair) bool {
+	return v.Kind == cluster.VerdictSlow || slices.ContainsFunc(w.pairs, func(l *pair) bool {
 		return l.busy && in(v.Servers, l.ends[0].self) && in(v.Gateways, l.ends[1].self)
 	})
 }
@@ -309,7 +312,7 @@ func (w *World) show(n *node, e *end, cell cluster.Cell) {
 
 // report keeps to a member's pace.
 func (w *World) report(n *node) {
-	if n.dead || !n.changed && w.now < n.reportAt || !n.limit.AllowN(time.Unix(0, int64(w.now)), 1) {
+	if n.dead || !n.changed && n.slow == n.saidSlow && w.now < n.reportAt || !n.limit.AllowN(time.Unix(0, int64(w.now)), 1) {
 		return
 	}
 	n.changed, n.shared, n.reportAt = false, true, w.now+wire.ReportEvery
@@ -317,7 +320,12 @@ func (w *World) report(n *node) {
 		n.reportAt = w.now + w.troubledEvery
 	}
 	n.seq++
+	n.saidSlow = n.slow
 	if !n.mute && w.rand.Float64() >= w.p.Lost {
-		n.mail = append(n.mail, letter{w.now + n.late, wire.Report{Joined: 1, Seq: n.seq, Cells: n.cells, NoRoute: n.noRoute, Lead: timing.Cut}})
+		r := wire.Report{Joined: 1, Seq: n.seq, Cells: n.cells, NoRoute: n.noRoute, Lead: timing.Cut}
+		if n.slow {
+			r.Status.Slow = &wire.Slowness{}
+		}
+		n.mail = append(n.mail, letter{w.now + n.late, r})
 	}
 }

@@ -1,0 +1,69 @@
+package verdict
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/matrix"
+)
+
+// judgeSpeeds gives and lifts the slow verdicts. The comparison is the servers' own: each tests itself against
+// its partners, and reports that it is slow until it passes a burst. What is added here is the window, and the brake.
+// More slow servers than that share a cause, or are a slower kind of machine, and could not all be rebuilt.
+func (r *round) judgeSpeeds() {
+	var slow []*matrix.Node
+	for _, n := range r.nodes[servers] {
+		p := &r.lives[n.ID]
+		known := r.live.has(n) && r.m.Fresh(n.ID) && n.Report.Joined == n.Joined
+		says := known && n.Report.Status.Slow != nil
+		p.slow.set(says, r.now)
+		p.quick.set(known && !says, r.now)
+		if says {
+			slow = append(slow, n)
+		}
+		switch at, committed := r.index[keyOf(cluster.VerdictSlow, n)]; {
+		case committed && says:
+			r.Standing[at].State = Holds
+		case committed && r.Ready && p.quick.on && n.At-p.quick.since >= r.settings.Window/2:
+			r.Standing[at] = Review{State: Cleared, Reason: n.Name + " has passed a burst of work as quickly as its partners."}
+		}
+	}
+	for _, n := range slow {
+		_, committed := r.index[keyOf(cluster.VerdictSlow, n)]
+		switch left := r.lives[n.ID].slow.since + r.settings.Window - r.now; {
+		case committed:
+		case len(slow) > r.brake[servers]:
+			r.SlowBeyondBrake = append(r.SlowBeyondBrake, n.ID)
+		case left > 0 || !r.Ready || r.silent(n) || n.At <= r.lives[n.ID].slow.since+r.settings.Window/4:
+			r.Pending = append(r.Pending, Pending{verdictOn(cluster.VerdictSlow, n), max(0, left)})
+		default:
+			r.New = append(r.New, r.explainSlow(n, len(slow)))
+		}
+	}
+}
+
+func (r *round) explainSlow(n *matrix.Node, slow int) Finding {
+	found := n.Report.Status.Slow
+	part, step := "disk", "sync"
+	if found.Link {
+		part, step = "network link", "round trip"
+	}
+	f := Finding{
+		Verdict: verdictOn(cluster.VerdictSlow, n),
+		Reason:  fmt.Sprintf("%s's %s has been far slower than its partners' for at least %v, so they write without it.", n.Name, part, r.settings.Window),
+		Rejected: []string{
+			"Not overload: its partners were shown to do ten times as much in the same time.",
+			fmt.Sprintf("Not a shared cause: with %s slow, the brake is at %d.", words.Count(slow, "server"), r.brake[servers]),
+		},
+	}
+	if len(found.Quicker) > 0 {
+		f.Evidence = []string{fmt.Sprintf("Kept busy for %v, it finished %s and %s. %s passed a trial at ten times that rate.",
+			found.Took.Round(time.Millisecond), words.Count(int(found.Steps), step), humanize.IBytes(uint64(found.Bytes)), r.list(found.Quicker))}
+	}
+	f.Evidence = append(f.Evidence, "It has not passed a burst of work since.")
+	return f
+}

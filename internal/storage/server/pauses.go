@@ -1,0 +1,39 @@
+package server
+
+import (
+	"sync"
+	"time"
+)
+
+// pausesLast is the least time for which a pause is remembered. The most is twice that.
+const pausesLast = 5 * time.Second
+
+// pauses remembers the longest of some recent waits that came to an end.
+type pauses struct {
+	mu            sync.Mutex
+	since         time.Time
+	longest, last time.Duration // since then, and in the period before
+}
+
+func (p *pauses) note(pause time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.age()
+	p.longest = max(p.longest, pause)
+}
+
+func (p *pauses) worst() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.age()
+	return max(p.longest, p.last)
+}
+
+func (p *pauses) age() {
+	switch age := time.Since(p.since); {
+	case age >= 2*pausesLast:
+		p.since, p.longest, p.last = time.Now(), 0, 0
+	case age >= pausesLast:
+		p.since, p.longest, p.last = p.since.Add(pausesLast), 0, p.longest
+	}
+}

@@ -1,0 +1,172 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/disk"
+	"causeway/internal/storage/replica"
+	"causeway/internal/transport/link"
+)
+
+// Partners are tested, not asked how quick they have been. A disk or link with a cap
+// looks infinitely quick below it, and the busiest server of an even cluster reaches it first.
+
+const (
+	// panelSize is how many servers a doubtful one is compared with.
+	panelSize = 3
+	// A witness must take no longer than StallAfter/witnessShare for a step, however little the doubtful server did.
+	witnessShare = 2 * stepShare
+	// answerWait is how much longer than its trial a server is waited for.
+	answerWait = time.Second
+)
+
+// panel returns the servers to compare with: first those that share the writes which
+// are waiting now, the busiest ahead, then other partners, and then any. It leaves one out.
+func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
+	shared := map[cluster.NodeID]int{}
+	for _, u := range s.allUnits() {
+		u.do(func(r *replica.Replica) {
+			for _, id := range r.Partners() {
+				shared[id] = max(shared[id], 1) + r.Backlog()
+			}
+		})
+	}
+	servers := slices.DeleteFunc(slices.Clone(s.member.View().Nodes()), func(n *cluster.Node) bool {
+		return n.Role != cluster.Server || n.ID == s.id || n.ID == except || n.Down || n.Slow || n.Failed
+	})
+	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	slices.SortStableFunc(servers, func(a, b *cluster.Node) int { return cmp.Compare(shared[b.ID], shared[a.ID]) })
+	return servers[:min(len(servers), panelSize)]
+}
+
+// compare returns the finding, with its witnesses, if it is borne out. Most of the panel must pass. The first must
+// not fail: it has the same writes, so if it is behind too, the cause is a hot volume. A process that has lately
+// been kept waiting for a processor is no judge, neither of itself nor of another.
+func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff) *wire.Slowness {
+	trial := trialOf(found.Work, wire.SlowTimes, min(wire.TrialSteps*s.settings().StallAfter/witnessShare, wire.MaxTrialTime))
+	trial.Link, trial.Calm = found.Link, found.Took/wire.SlowTimes
+	defer b.rest()
+	if s.watchdog.late.worst() > trial.Calm {
+		return nil
+	}
+	passed, failed := s.try(panel, trial)
+	if 2*len(passed) <= len(panel) || slices.Contains(failed, panel[0].ID) {
+		return nil
+	}
+	found.Quicker = passed
+	return &found
+}
+
+// passesBurst reports whether the disk or the link is quick, or else no longer far slower than the partners'.
+func (s *Server) passesBurst(ofLink bool) bool {
+	stallAfter := s.settings().StallAfter
+	if _, doubtful := s.diskWork(); doubtful && !ofLink {
+		return false
+	}
+	work, err := s.burst(s.ctx, wire.Trial{Link: ofLink, Size: wire.MaxTrialSize, Within: min(stallAfter, wire.MaxTrialTime)}, 0)
+	if err != nil {
+		return false
+	}
+	if work.Steps == wire.TrialSteps && work.Took <= stallAfter/burstShare {
+		return true
+	}
+	// The partners get the time in which they would do a whole burst at returnTimes this rate.
+	within := work.Took * wire.TrialSteps / time.Duration(returnTimes*max(work.Steps, 1))
+	passed, failed := s.try(s.panel(0), wire.Trial{Link: ofLink, Size: wire.MaxTrialSize, Within: min(within, wire.MaxTrialTime)})
+	return len(failed) > len(passed)
+}
+
+// try gives each server the trial. One that cannot tell, or does not answer, is in neither list.
+func (s *Server) try(panel []*cluster.Node, trial wire.Trial) (passed, failed []cluster.NodeID) {
+	ctx, cancel := context.WithTimeout(s.ctx, trial.Within+answerWait)
+	defer cancel()
+	type answer struct {
+		from   cluster.NodeID
+		passed bool
+		err    error
+	}
+	answers := make(chan answer, len(panel))
+	for _, n := range panel {
+		go func() {
+			ok, err := link.Ask[wire.Trial, bool](ctx, s.link.Peer(n.Name, link.Bulk), wire.KindTrial, trial)
+			answers <- answer{n.ID, ok, err}
+		}()
+	}
+	for range panel {
+		switch a := <-answers; {
+		case a.err != nil:
+		case a.passed:
+			passed = append(passed, a.from)
+		default:
+			failed = append(failed, a.from)
+		}
+		if 2*len(passed) > len(panel) && slices.Contains(passed, panel[0].ID) {
+			break
+		}
+	}
+	return passed, failed
+}
+
+func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial wire.Trial) (bool, wire.Code) {
+	w, asker := &s.watchdog, s.member.View().Named(from.Name)
+	switch {
+	case trial.Size < 0 || trial.Size > wire.MaxTrialSize || trial.Within > wire.MaxTrialTime:
+		return false, wire.Invalid
+	case asker == nil || s.speed.finding.Load() != nil:
+		return false, wire.Busy
+	case trial.Calm > 0 && max(w.late.worst(), w.diskPauses.worst(), w.diskLag().behind) > trial.Calm:
+		return false, wire.OK
+	}
+	work, err := s.burst(ctx, trial, asker.ID)
+	if err != nil {
+		return false, wire.Busy
+	}
+	return work.Steps == wire.TrialSteps && work.Took <= trial.Within, wire.OK
+}
+
+// burst does a trial's steps, until it is clearly too late. A link's go to any server but the one named.
+func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.NodeID) (work wire.Work, err error) {
+	if s.speed.bursting.Swap(true) {
+		return work, wire.Busy
+	}
+	defer s.speed.bursting.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, trial.Within+answerWait)
+	defer cancel()
+	data := buf.Buf{B: make([]byte, max(trial.Size&^(disk.Alignment-1), disk.Alignment))}
+	var step func() error
+	if trial.Link {
+		step, err = s.echoes(ctx, data, except)
+	} else {
+		var f disk.File
+		if f, err = s.speed.fs.Create(burstFile); err != nil {
+			return work, err
+		}
+		defer func() { _, _ = f.Close(), s.speed.fs.Remove(burstFile) }()
+		step = func() error { return writeAndSync(f, data.B) }
+	}
+	if err == nil {
+		err = step() // the first also makes the file, or the connection
+	}
+	const slack = wire.TrialSteps / 4
+	for began := time.Now(); err == nil && work.Steps < wire.TrialSteps && work.Took*(wire.TrialSteps+slack) <= trial.Within*time.Duration(work.Steps+slack); work.Steps++ {
+		err = cmp.Or(step(), ctx.Err())
+		work.Took = time.Since(began)
+	}
+	return work, err
+}
+
+const burstFile = "burst"
+
+func writeAndSync(f disk.File, p []byte) error {
+	if _, err := f.WriteAt(p, 0); err != nil {
+		return err
+	}
+	return f.Sync()
+}

@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/nbdclient"
+)
+
+// spread has units on every server.
+var spread = admin.NewVolume{Size: 24 << 20, UnitSize: 1 << 20}
+
+// steadyWrites writes to some of a volume's units in turn, whether or not the last write has been answered.
+type steadyWrites struct {
+	longest atomic.Int64
+	stop    func()
+}
+
+func (s *story) writeSteadily(c *nbdclient.Client, units int64, size int, every time.Duration) *steadyWrites {
+	s.write(c, '1')
+	ctx, cancel := context.WithCancel(s.Context())
+	var writes sync.WaitGroup
+	w := &steadyWrites{stop: func() { cancel(); writes.Wait() }}
+	data := make([]byte, size)
+	writes.Go(func() {
+		for n := int64(0); ctx.Err() == nil; n++ {
+			writes.Go(func() {
+				began := time.Now()
+				if err := c.Write(data, n%units<<20+(1+n/units%7)<<17); err != nil {
+					s.Error(err)
+				}
+				w.longest.Store(max(w.longest.Load(), int64(time.Since(began))))
+			})
+			time.Sleep(every)
+		}
+	})
+	return w
+}
+
+// takeLongest returns the longest wait since its last call.
+func (w *steadyWrites) takeLongest() time.Duration { return time.Duration(w.longest.Swap(0)) }
+
+// namedSlow lists the servers with a slow verdict.
+func (s *story) namedSlow() (names []string) {
+	for _, v := range s.status().Verdicts {
+		if v.Kind == cluster.VerdictSlow {
+			names = append(names, v.Servers...)
+		}
+	}
+	return names
+}
+
+// copiesOn counts a server's copies of the volume, and those of them that are current.
+func (s *story) copiesOn(server string) (all, current int) {
+	units, err := s.Admin().Placement(s.Context(), "v")
+	s.must(err)
+	for _, u := range units {
+		if at := slices.Index(u.Copies, server); at == 0 || at > 0 && !u.Degraded {
+			all, current = all+1, current+1
+		} else if at > 0 {
+			all++
+		}
+	}
+	return all, current
+}
+
+func (s *story) blamesNobody() {
+	s.Helper()
+	if slow, degrades := s.decided("sideline"), s.decided("degrade"); slow+degrades > 0 {
+		s.Errorf("there were %d slow verdicts and %d degraded-write approvals", slow, degrades)
+	}
+}
+
+var slowParts = map[string]struct {
+	slow func(s *story, on bool)
+	size int
+	// worst is the longest that a write may take.
+	worst time.Duration
+}{
+	"disk": {func(s *story, on bool) {
+		s.Disk(s.a).SetLatency(map[bool]time.Duration{true: 300 * time.Millisecond, false: syncTime}[on])
+	}, 4 << 10, 700 * time.Millisecond},
+	"link": {func(s *story, on bool) { s.must(s.Throttle(s.a, map[bool]int64{true: 1 << 20}[on])) }, 64 << 10, 3 * time.Second},
+}
+
+func TestASlowServerIsDroppedAndStaysOutUntilItIsQuick(t *testing.T) {
+	for name, part := range slowParts {
+		t.Run(name, func(t *testing.T) {
+			tell(t, spread, func(s *story) {
+				_, err := s.Admin().Set(s.Context(), map[string]string{"evacuate-after": "1h"})
+				s.must(err)
+				w := s.writeSteadily(s.connect("w1", "g1"), 20, part.size, 10*time.Millisecond)
+				defer w.stop()
+				time.Sleep(2 * time.Second)
+				healthy := w.takeLongest()
+				part.slow(s, true)
+				time.Sleep(8 * time.Second)
+				if named, longest := s.namedSlow(), w.takeLongest(); !slices.Equal(named, []string{s.a}) || longest > part.worst {
+					s.Fatalf("%v are named slow, want %s, and a write took %v", named, s.a, longest)
+				}
+				time.Sleep(15 * time.Second)
+				s.must(s.kill(s.a))
+				s.must(s.Start(s.a))
+				part.slow(s, true) // a start mends the disk
+				time.Sleep(10 * time.Second)
+				if _, current := s.copiesOn(s.a); current > 0 || s.decided("rejoin") > 0 || s.stateOf(s.a) != "slow" {
+					s.Errorf("%s is %s, with %d current copies after %d rejoins", s.a, s.stateOf(s.a), current, s.decided("rejoin"))
+				}
+				if longest := w.takeLongest(); longest > 2*healthy {
+					s.Errorf("a write took %v without the slow server, and %v before", longest, healthy)
+				}
+				part.slow(s, false)
+				time.Sleep(20 * time.Second)
+				if w.stop(); len(s.namedSlow()) > 0 || s.status().Units.Degraded > 0 || s.decided("start-move") > 0 {
+					s.Errorf("the server is not back as it was: %+v", s.status())
+				}
+				s.whole()
+			})
+		})
+	}
+}
+
+func TestASlowServersUnitsAreRebuilt(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		w := s.writeSteadily(s.connect("w1", "g1"), 20, 4096, 10*time.Millisecond)
+		slowParts["disk"].slow(s, true)
+		time.Sleep(5 * time.Second)
+		w.stop()
+		time.Sleep(45 * time.Second)
+		if all, _ := s.copiesOn(s.a); all > 0 || s.status().Units.Degraded > 0 {
+			s.Errorf("%s still has %d copies, and %d units have one", s.a, all, s.status().Units.Degraded)
+		}
+		slowParts["disk"].slow(s, false)
+		s.whole()
+	})
+}
+
+// No client has met the hung disk, and none then waits for it.
+func TestAHungDiskIsDroppedFromAllItsUnits(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		s.Disk(s.a).HangSyncs(true)
+		s.await("the disk to be found", func() bool { return s.stateOf(s.a) == "disk-hung" })
+		time.Sleep(time.Second)
+		w := s.writeSteadily(c, 24, 4096, 10*time.Millisecond)
+		time.Sleep(time.Second)
+		if w.stop(); w.takeLongest() > 50*time.Millisecond {
+			s.Error("a write waited for the hung disk")
+		}
+		s.Disk(s.a).HangSyncs(false)
+		s.whole()
+	})
+}
+
+func TestABriefHangGetsNoVerdict(t *testing.T) {
+	for hang, dropped := range map[time.Duration]bool{300 * time.Millisecond: false, 900 * time.Millisecond: true} {
+		t.Run(hang.String(), func(t *testing.T) {
+			tell(t, spread, func(s *story) {
+				w := s.writeSteadily(s.connect("w1", "g1"), 24, 4096, 10*time.Millisecond)
+				s.Disk(s.a).HangSyncs(true)
+				time.Sleep(hang)
+				s.Disk(s.a).HangSyncs(false)
+				time.Sleep(time.Second)
+				if degraded := s.status().Units.Degraded; degraded > 0 || dropped != (s.decided("degrade") > 0) {
+					s.Errorf("%d units have one copy, after %d approvals", degraded, s.decided("degrade"))
+				}
+				time.Sleep(3 * time.Second)
+				if w.stop(); s.decided("sideline") > 0 {
+					s.Error("it got a verdict")
+				}
+			})
+		})
+	}
+}
+
+// With one unit, two servers are far behind while the rest are idle.
+func TestEvenlySlowServersBlameNobody(t *testing.T) {
+	for name, slow := range map[string]func(s *story, server string){
+		"syncs of 20 ms":  func(s *story, server string) { s.Disk(server).SetLatency(20 * time.Millisecond) },
+		"syncs of 200 ms": func(s *story, server string) { s.Disk(server).SetLatency(200 * time.Millisecond) },
+		"narrow links":    func(s *story, server string) { s.must(s.Throttle(server, 1<<20)) },
+	} {
+		for load, units := range map[string]int64{"one unit": 1, "all units": 24} {
+			t.Run(name+", "+load, func(t *testing.T) {
+				tell(t, spread, func(s *story) {
+					w := s.writeSteadily(s.connect("w1", "g1"), units, 64<<10, 20*time.Millisecond)
+					for _, server := range s.named("s") {
+						slow(s, server)
+					}
+					time.Sleep(6 * time.Second)
+					w.stop()
+					s.blamesNobody()
+				})
+			})
+		}
+	}
+}
+
+// Two of six are more than the brake allows, so they would never be rebuilt. Slow copies are better than none.
+func TestTooManySlowServersKeepTheirCopies(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		units, err := s.Admin().Placement(s.Context(), "v")
+		s.must(err)
+		w := s.writeSteadily(s.connect("w1", "g1"), int64(len(units)), 4096, 10*time.Millisecond)
+		defer w.stop()
+		for _, server := range s.sameRack(s.a) {
+			s.Disk(server).SetLatency(150 * time.Millisecond)
+		}
+		s.awaitNote("too many servers are slow")
+		time.Sleep(30 * time.Second)
+		if st := s.status(); st.Units.Degraded > 0 || len(st.Verdicts) > 0 || s.decided("start-move") > 0 {
+			s.Errorf("status is %+v", st)
+		}
+	})
+}
+
+func (s *story) sameRack(server string) []string {
+	return slices.DeleteFunc(s.named("s"), func(name string) bool { return s.nodes[name].Rack != s.nodes[server].Rack })
+}
