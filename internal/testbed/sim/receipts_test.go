@@ -133,10 +133,13 @@ func TestALateGatewayExposesCopiesThatWerePutBack(t *testing.T) {
 				putBack := s.snapshot(servers...)
 				var rightDisks func()
 				s.withoutManagers(func() {
+					s.isolate(true, "g2", "g3") // an only copy would tell one of them
 					s.write(c, '2')
 					rightDisks = s.snapshot(servers...)
 					s.isolate(true, "g1")
 					putBack()
+					s.isolate(false, "g2", "g3")
+					s.isolate(true, "g1")
 				})
 				time.Sleep(10 * time.Second)
 				s.expect(other, '1') // nothing in reach can tell
