@@ -22,8 +22,32 @@ type obstacles struct {
 	stalled []cluster.NodeID
 }
 
-// depart starts moves off one server, as far as the cooldown and the budget allow.
-func (p *plan) depart(d *departure) {
+// departAll starts the moves that are due. Volumes in the trash come last, and
+// wait while any other unit needs a turn, so that they do not take its room.
+func (p *plan) departAll(departures []*departure) {
+	departures = slices.DeleteFunc(slices.Clone(departures), func(d *departure) bool { return !d.due })
+	if len(departures) == 0 {
+		return
+	}
+	p.trash = map[cluster.VolumeID]bool{}
+	for _, v := range p.state.Trash() {
+		p.trash[v.ID] = true
+	}
+	blocked := make([]obstacles, len(departures))
+	for i, d := range departures {
+		p.depart(d, false, &blocked[i])
+	}
+	waiting := slices.ContainsFunc(blocked, func(o obstacles) bool { return o.queued+o.unsized > 0 })
+	for i, d := range departures {
+		if !waiting && len(p.trash) > 0 {
+			p.depart(d, true, &blocked[i])
+		}
+		p.noteObstacles(d, &blocked[i])
+	}
+}
+
+// depart starts moves off one server, of the units in the trash or of the rest, as far as the cooldown and the budget allow.
+func (p *plan) depart(d *departure, trash bool, o *obstacles) {
 	if p.allocator == nil {
 		p.allocator = p.state.NewAllocator(p.hints())
 	}
@@ -31,8 +55,10 @@ func (p *plan) depart(d *departure) {
 	if d.cause != placement.MoveStalled {
 		units = p.state.Held(d.ID)
 	}
-	var o obstacles
 	for _, u := range units {
+		if p.trash[u.ID.Volume()] != trash {
+			continue
+		}
 		// A move that runs is left to finish. The exception is a unit on one copy, where
 		// that move would not give it a second and this one would.
 		restores := u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.Slow || d.DiskLost || p.stalled(u, d.ID))
@@ -43,7 +69,7 @@ func (p *plan) depart(d *departure) {
 			o.stalled = append(o.stalled, u.Target)
 		}
 		leaving := p.firstToLeave(d, u)
-		target := p.chooseTarget(d, u, leaving, &o)
+		target := p.chooseTarget(d, u, leaving, o)
 		if target == 0 {
 			continue
 		}
@@ -59,7 +85,6 @@ func (p *plan) depart(d *departure) {
 			r.Alternatives = []string{"Leaving them: they would depend on a detour or on one copy for as long as the fault lasts."}
 		}
 	}
-	p.noteObstacles(d, &o)
 }
 
 // firstToLeave returns the copy that a departure replaces next. A unit on one copy gets a second
@@ -131,7 +156,11 @@ func (p *plan) noteObstacles(d *departure, o *obstacles) {
 	if o.bytes > 0 {
 		data = " for " + humanize.IBytes(uint64(o.bytes))
 	}
-	note(o.tooBig, ", because no working server in a suitable rack has room%s below %d%%: add one, or free some space.", data, p.settings.FullPercent)
+	free := "free some space"
+	if len(p.trash) > 0 {
+		free = "empty the trash"
+	}
+	note(o.tooBig, ", because no working server in a suitable rack has room%s below %d%%: add one, or %s.", data, p.settings.FullPercent, free)
 	note(o.homeless, ", because no other server in a suitable rack is working and in reach of the data: bring one back, or add one.")
 	note(o.silent, " until a current copy is back to send the data.")
 	note(o.held, " while an ambiguous verdict holds the sender: mend the cut, or run `causeway node drain %s`.", d.Name)

@@ -18,6 +18,7 @@ type plan struct {
 	// leaving has the servers that give up every unit, and lagging those that give up the copies that stall.
 	leaving, lagging map[cluster.NodeID]*departure
 	allocator        *placement.Allocator
+	trash            map[cluster.VolumeID]bool
 	// taken has the units that already have a part in this plan.
 	taken     map[cluster.UnitID]bool
 	reactions []placement.Reaction
@@ -46,11 +47,7 @@ func (b *Planner) moves() []placement.Reaction {
 		}
 	}
 	p.tend()
-	for _, d := range departures {
-		if d.due {
-			p.depart(d)
-		}
-	}
+	p.departAll(departures)
 	if switches.Rebalancing && b.result.Ready {
 		p.rebalance()
 	}

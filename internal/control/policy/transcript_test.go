@@ -124,6 +124,17 @@ func (s *script) do(t *testing.T, words []string) {
 				s.nodes[id].status.Waits = append(s.nodes[id].status.Waits, wire.Wait{Unit: u.ID, For: partner})
 			}
 		}
+	case "volume": // name, units, and the GiB of each
+		unitSize := int64(number(3)) << 30
+		operate(placement.Command{CreateVolume: &placement.CreateVolume{Name: words[1], Size: int64(number(2)) * unitSize, UnitSize: unitSize}})
+	case "trash":
+		operate(placement.Command{TrashVolume: &placement.TrashVolume{Name: words[1]}})
+	case "degraded":
+		counts := map[string]int{}
+		for _, u := range s.state.Degraded() {
+			counts[s.state.Volume(u.ID.Volume()).Name]++
+		}
+		s.printf("degraded: %v", counts)
 	case "elect":
 		s.elect()
 	case "drain":
