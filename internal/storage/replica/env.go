@@ -32,9 +32,10 @@ type Host interface {
 	DiskStalled() bool
 	// Slow reports whether this server has found itself far slower than its partners.
 	Slow() bool
-	// Patience is how long a follower may finish nothing: StallAfter, or more where long waits have
-	// lately been usual. NotePause tells of such a wait that has ended, and NoteLate of a change that is late.
-	Patience() time.Duration
+	// Patience is how long another copy may finish nothing: StallAfter, or more where long waits have lately
+	// been usual. One that is heard from gets more, since its own server would say if it were slow.
+	Patience(heard bool) time.Duration
+	// NotePause tells of such a wait that has ended, and NoteLate of a change that is late.
 	NotePause(time.Duration)
 	NoteLate()
 

@@ -87,7 +87,7 @@ func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
 func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
 func (p *process) DiskStalled() bool                     { return p.hung && len(p.disk.pending) > 0 }
 func (p *process) Slow() bool                            { return p.slow }
-func (p *process) Patience() time.Duration               { return p.w.settings.StallAfter }
+func (p *process) Patience(bool) time.Duration           { return p.w.settings.StallAfter }
 func (p *process) NotePause(time.Duration)               {}
 func (p *process) NoteLate()                             {}
 func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }

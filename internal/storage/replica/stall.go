@@ -22,7 +22,7 @@ func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 	e, p, c := &r.env, &r.primary, &r.clients
 	e.now, e.ticking = now, false
 	// Requests are refused sooner than a copy may be dropped, so that a gateway can tell a unit that is stuck from a long queue.
-	limit := min(e.Host.Patience(), cluster.StallsAtMost*e.Host.Settings().StallAfter)
+	limit := min(e.Host.Patience(false), cluster.StallsAtMost*e.Host.Settings().StallAfter)
 	p.stalled = p.leading && e.Host.DiskStalled()
 	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0
 	for _, f := range p.followers {

@@ -20,7 +20,7 @@ func (h host) Node(id cluster.NodeID) *cluster.Node { return h.s.member.View().N
 func (h host) Named(name string) *cluster.Node      { return h.s.member.View().Named(name) }
 func (h host) DiskStalled() bool                    { return h.s.watchdog.diskStalled.Load() }
 func (h host) Slow() bool                           { return h.s.speed.finding.Load() != nil }
-func (h host) Patience() time.Duration              { return h.s.patience() }
+func (h host) Patience(heard bool) time.Duration    { return h.s.patience(heard) }
 func (h host) NotePause(pause time.Duration)        { h.s.watchdog.followerPauses.note(pause) }
 func (h host) NoteLate()                            { wait.Signal(h.s.speed.linkDoubt) }
 func (h host) NewSession() uint64                   { return h.s.sessions.Add(1) }

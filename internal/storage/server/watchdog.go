@@ -86,7 +86,7 @@ func (s *Server) watch() {
 		s.weighDisk(now.Sub(last))
 		last = now
 
-		limit := min(s.patience(), cluster.StallsAtMost*s.settings().StallAfter)
+		limit := min(s.patience(false), cluster.StallsAtMost*s.settings().StallAfter)
 		syncWaits, syncsStopped := w.syncs.tick(&w.diskPauses, limit)
 		readWaits, readsStopped := w.reads.tick(&w.diskPauses, limit)
 		w.diskStalled.Store(syncsStopped || readsStopped || s.store.Usage().Failed)
@@ -134,11 +134,14 @@ func (w *watchdog) forgetLag() {
 
 // patience is how long another copy may finish nothing before this one asks to drop it. That too is a
 // comparison: where everything is late, a wait that is a little longer is no reason to go on with one copy.
-func (s *Server) patience() time.Duration {
+func (s *Server) patience(heard bool) time.Duration {
 	w, settings := &s.watchdog, s.settings()
 	usual := max(w.late.worst(), w.diskPauses.worst(), w.followerPauses.worst())
-	most := max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter)
-	return min(max(wire.SlowTimes*usual, settings.StallAfter), most)
+	patience := max(wire.SlowTimes*usual, settings.StallAfter)
+	if heard {
+		patience *= cluster.StallsAtMost
+	}
+	return min(patience, max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter))
 }
 
 // work returns this server's wire.FlagsWork.
