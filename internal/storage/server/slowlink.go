@@ -2,10 +2,10 @@ package server
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
@@ -14,46 +14,71 @@ import (
 // A slow link between two nodes is gone round. This file is for a server whose every link is slow.
 
 const (
-	// leastRounds is how many slow round trips in a row make a link doubtful. An outage delays only one.
-	leastRounds = 4
+	// A doubt is looked at linkLooks times before the partners are asked.
+	linkLooks = 8
 	// linkCheckEvery is the pause after a check that found the link quick.
 	linkCheckEvery = 200 * time.Millisecond
 )
 
-// checkLink runs when a follower is late. It times round trips to the panel, which need no disk.
+// checkLink runs when a follower is late. At each look it sends the panel an echo, which needs no disk. One quick answer
+// clears the link. An outage delays echoes too. But little arrives during one, and the link is quick by the time that the trial is over.
 func (s *Server) checkLink(b *backoff) *wire.Slowness {
 	stallAfter, panel := s.settings().StallAfter, s.panel(0)
-	before, began := s.link.Stats(), time.Now()
-	var trips []time.Duration
-	for len(trips) < leastRounds || time.Since(began) < doubtAfter(stallAfter) {
-		trip, answered := s.roundTrip(panel, stallAfter)
-		if !answered || trip < stallAfter/stepShare {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	var trips pauses
+	late := func() bool { return s.echoesAreLate(ctx, panel, &trips) }
+
+	began, before := time.Now(), s.link.Stats()
+	last, silentLooks := before, 0
+	for range linkLooks {
+		if !late() {
 			b.until = time.Now().Add(linkCheckEvery)
 			return nil
 		}
-		trips = append(trips, trip)
+		now := s.link.Stats()
+		if now.Frames == last.Frames {
+			silentLooks++
+		}
+		last = now
 	}
-	after, rounds := s.link.Stats(), len(trips)
-	slices.Sort(trips)
-	work := wire.Work{Steps: int64(rounds), Took: trips[(rounds-1)/2] * time.Duration(rounds)}
-	work.Bytes = int64(max(after.BytesSent-before.BytesSent, after.BytesReceived-before.BytesReceived))
-	if work.Took <= allowance(work, stallAfter) {
+	work := wire.Work{Took: time.Since(began), Bytes: int64(max(last.BytesSent-before.BytesSent, last.BytesReceived-before.BytesReceived))}
+	if trip := trips.worst(); trip > 0 {
+		work.Steps = int64(work.Took / trip)
+	}
+	s.watchdog.followerPauses.note(work.Took) // it is this server that is late, so its followers deserve patience
+	if 2*silentLooks > linkLooks || work.Took <= allowance(work, stallAfter) {
 		b.rest()
 		return nil
 	}
-	return s.compare(wire.Slowness{Link: true, Work: work}, panel, b)
+	if found := s.compare(wire.Slowness{Link: true, Work: work}, panel, b); found != nil && late() && late() {
+		return found
+	}
+	return nil
 }
 
-// roundTrip returns how long the quickest of the panel takes to answer.
-func (s *Server) roundTrip(panel []*cluster.Node, limit time.Duration) (trip time.Duration, answered bool) {
-	ctx, cancel := context.WithTimeout(s.ctx, limit)
-	defer cancel()
-	began, answers := time.Now(), make(chan error, len(panel))
+// echoesAreLate is one look. It notes the round trips, also those that end after it.
+func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, trips *pauses) bool {
+	stallAfter, sent := s.settings().StallAfter, time.Now()
+	quick := make(chan struct{}, 1)
 	for _, n := range panel {
-		go func() { answers <- echo(ctx, s.link.Peer(n.Name, link.Bulk), buf.Buf{}) }()
+		go func() {
+			if echo(ctx, s.link.Peer(n.Name, link.Main), buf.Buf{}) != nil {
+				return
+			}
+			trip := time.Since(sent)
+			trips.note(trip)
+			if trip < stallAfter/stepShare {
+				wait.Signal(quick)
+			}
+		}()
 	}
-	answered = len(panel) > 0 && <-answers == nil
-	return time.Since(began), answered
+	select {
+	case <-quick:
+		return false
+	case <-time.After(doubtAfter(stallAfter) / linkLooks):
+		return len(panel) > 0
+	}
 }
 
 // echoes returns the step of a link's burst.

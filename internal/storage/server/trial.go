@@ -24,7 +24,7 @@ const (
 	// A witness must take no longer than StallAfter/witnessShare for a step, however little the doubtful server did.
 	witnessShare = 2 * stepShare
 	// answerWait is how much longer than its trial a server is waited for.
-	answerWait = time.Second
+	answerWait = 3 * time.Second
 )
 
 // panel returns the servers to compare with: first those that share the writes which
@@ -95,7 +95,7 @@ func (s *Server) try(panel []*cluster.Node, trial wire.Trial) (passed, failed []
 	answers := make(chan answer, len(panel))
 	for _, n := range panel {
 		go func() {
-			ok, err := link.Ask[wire.Trial, bool](ctx, s.link.Peer(n.Name, link.Bulk), wire.KindTrial, trial)
+			ok, err := link.Ask[wire.Trial, bool](ctx, s.link.Peer(n.Name, link.Main), wire.KindTrial, trial)
 			answers <- answer{n.ID, ok, err}
 		}()
 	}
@@ -137,7 +137,7 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 		return work, wire.Busy
 	}
 	defer s.speed.bursting.Store(false)
-	ctx, cancel := context.WithTimeout(ctx, trial.Within+answerWait)
+	ctx, cancel := context.WithTimeout(ctx, trial.Within+answerWait/3)
 	defer cancel()
 	data := buf.Buf{B: make([]byte, max(trial.Size&^(disk.Alignment-1), disk.Alignment))}
 	var step func() error

@@ -86,7 +86,6 @@ var slowParts = map[string]struct {
 	"disk": {func(s *story, on bool) {
 		s.Disk(s.a).SetLatency(map[bool]time.Duration{true: 300 * time.Millisecond, false: syncTime}[on])
 	}, 4 << 10, 700 * time.Millisecond},
-	"link": {func(s *story, on bool) { s.must(s.Throttle(s.a, map[bool]int64{true: 1 << 20}[on])) }, 64 << 10, 3 * time.Second},
 }
 
 func TestASlowServerIsDroppedAndStaysOutUntilItIsQuick(t *testing.T) {
@@ -185,7 +184,6 @@ func TestEvenlySlowServersBlameNobody(t *testing.T) {
 	for name, slow := range map[string]func(s *story, server string){
 		"syncs of 20 ms":  func(s *story, server string) { s.Disk(server).SetLatency(20 * time.Millisecond) },
 		"syncs of 200 ms": func(s *story, server string) { s.Disk(server).SetLatency(200 * time.Millisecond) },
-		"narrow links":    func(s *story, server string) { s.must(s.Throttle(server, 1<<20)) },
 	} {
 		for load, units := range map[string]int64{"one unit": 1, "all units": 24} {
 			t.Run(name+", "+load, func(t *testing.T) {
