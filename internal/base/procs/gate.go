@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,8 +29,8 @@ type gate struct {
 	turns chan struct{}
 	// mixed counts down the looks since the last small request.
 	mixed atomic.Int32
-	// passed counts the slices since the last look, and waited is their time at the gate.
-	passed, waited atomic.Int64
+	// passed counts the slices since the last look.
+	passed atomic.Int64
 }
 
 func newGate() (*gate, error) {
@@ -67,12 +66,12 @@ func (g *gate) run(stop <-chan struct{}, processors *atomic.Int32) {
 	})
 }
 
-// look returns how long a slice has waited on average since the last look.
-func (g *gate) look() time.Duration {
+// look returns how many slices have passed since the last look.
+func (g *gate) look() int64 {
 	if left := g.mixed.Load(); left > 0 {
 		g.mixed.CompareAndSwap(left, left-1)
 	}
-	return time.Duration(g.waited.Swap(0) / max(g.passed.Swap(0), 1))
+	return g.passed.Swap(0)
 }
 
 // NoteSmall says that a small request has come, so that large work gives way for a while.
@@ -100,8 +99,7 @@ func (g *Governor) GiveWay() {
 	if !g.Mixed() {
 		return
 	}
-	gate, began := g.gate.Load(), time.Now()
+	gate := g.gate.Load()
 	<-gate.turns
-	gate.waited.Add(int64(time.Since(began)))
 	gate.passed.Add(1)
 }

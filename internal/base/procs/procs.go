@@ -65,8 +65,8 @@ func (g *Governor) run(look, rest *alarm) {
 	for look.sleep(wait) == nil {
 		over, total, before := time.Since(at), rawio.CPUTime(), s.processors
 		cores := float64(total-used) / float64(over)
-		// Work that waits at the gate does not delay the look, but wants a processor just as much.
-		s.observe(cores, over, max(over-wait, g.gate.Load().look()))
+		s.observe(cores, over, over-wait)
+		s.spare(cores, over, g.gate.Load().look())
 		if s.processors != before {
 			runtime.GOMAXPROCS(s.processors)
 			g.processors.Store(int32(s.processors))

@@ -19,6 +19,8 @@ const (
 	// Small requests keep any number of processors busy, so only trying shows that
 	// fewer would do. Each time that more were needed, the next try comes later.
 	mostPatience = 10 * time.Second
+	// busySlices a second, which is 64 MiB, make the gate busy.
+	busySlices = 256
 )
 
 // sizer chooses the number of processors from the load that it is shown.
@@ -54,4 +56,12 @@ func (s *sizer) observe(cores float64, over, late time.Duration) {
 		s.processors = min(s.processors, int(s.used/s.span.Seconds()/shrinkAt)+1)
 	}
 	s.span, s.used = 0, 0
+}
+
+// spare keeps the processors under half busy while much large work gives way to small requests. The gate lets
+// work through only as fast as processors fall idle, so that work would otherwise wait with none looking short.
+func (s *sizer) spare(cores float64, over time.Duration, slices int64) {
+	if float64(slices) >= busySlices*over.Seconds() {
+		s.processors = max(s.processors, min(int(2*cores)+2, s.most))
+	}
 }

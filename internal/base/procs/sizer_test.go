@@ -40,3 +40,19 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyGateGetsSpareProcessorsWhileItLasts(t *testing.T) {
+	g := sizer{most: 12, processors: 1}
+	for _, step := range []struct {
+		slices int64 // at each look
+		want   int
+	}{{1, 1}, {100, 3}, {1, 1}} {
+		for range 2 * time.Second / busyLook {
+			g.observe(0.6, busyLook, 0)
+			g.spare(0.6, busyLook, step.slices)
+		}
+		if g.processors != step.want {
+			t.Fatalf("%+v: %d processors", step, g.processors)
+		}
+	}
+}
