@@ -86,6 +86,8 @@ func (s *steering) need() (need route.Need, needed bool) {
 	switch {
 	case p.routine():
 		return route.Routine, !late // the whole fleet would look for a paused manager
+	case c != nil && p.queued() && max(p.slack(c), c.longestGap) >= timing.Queue:
+		return route.Routine, true // a wave of probes would take a narrow port as long as a large call
 	case late:
 		return route.Late, true
 	case p.down && !p.awaited():
@@ -110,6 +112,9 @@ func (s *steering) overdue() bool {
 		return true
 	}
 	quiet := p.quiet(c)
+	if quiet >= timing.DelayedAck {
+		p.sight(c)
+	}
 	switch {
 	case quiet < timing.MinPatience:
 		return false
@@ -118,11 +123,13 @@ func (s *steering) overdue() bool {
 	case p.mute():
 		return true // no crowding explains that
 	}
-	// What one link remembers of delays may be out of date, so it counts only up to a limit.
+	// What one link remembers of a slow process may be out of date, so it counts only up to a limit.
+	// A queue counts in full: every path crosses the same two ports, and probes would only fill them more.
 	own := min(2*c.usualTrip, timing.Stall)
-	if p.queued() {
-		own = min(2*c.usualTrip+p.slack(c), timing.DelayedAck)
+	if p.queued() || c.relayed {
+		own += p.slack(c)
 	}
+	own = max(own, 2*c.longestGap) // its ping may be behind megabytes, and it has resumed after this long already
 	return quiet >= max(p.node.patience(len(c.relays)+1), own)
 }
 

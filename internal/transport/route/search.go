@@ -18,7 +18,7 @@ const (
 	// Late is Stalled, but the peer's kernel has all that we sent. Either its answers
 	// are lost or, more likely, its process is slow and no path leads to it sooner.
 	Late
-	// Routine: the present route is silent, and no I/O waits. The whole fleet may be missing the same peer.
+	// Routine: the present route is silent, and no I/O waits, so the whole fleet may be missing the same peer. Or it has a queue.
 	Routine
 	// Optional: the present route works, but is lossy or out of favour.
 	Optional
@@ -211,6 +211,9 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 		r.NoteTrip(now, trip/time.Duration(len(sent.path)+1))
 	}
 	first := !sent.search.echoed
+	if first { // more waves would only queue behind a slow one
+		sent.search.nextAt = max(sent.search.nextAt, now+min(trip, timing.Retry/2))
+	}
 	sent.search.echoed = true
 	return Echo{Search: sent.search, Path: sent.path, Trip: trip, First: first, Confirms: sent.afterEcho}, true
 }
