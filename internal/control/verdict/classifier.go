@@ -20,6 +20,8 @@ type Classifier struct {
 	pending map[Key]time.Duration
 	// asksPaidAt rate-limits sweeps: each one pushes it askCost further into the future.
 	asksPaidAt time.Duration
+	// starvedUntil is how long to allow for starved processes.
+	starvedUntil time.Duration
 	// ended holds the verdicts that ended or let nodes go within the last window.
 	ended  []ending
 	graphs [4]graph // kept for their memory

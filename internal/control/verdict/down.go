@@ -19,6 +19,8 @@ const (
 	panelEvery = time.Second
 	// lostFor is how long they must find none, since a detour takes time to find.
 	lostFor = 500 * time.Millisecond
+	// For starvedMemory after a sign of starvation, a node that is only late gets starvedPatience more.
+	starvedMemory, starvedPatience = time.Minute, 6 * time.Second
 )
 
 // condition says whether something holds, and since when it has held without a break.
@@ -58,7 +60,10 @@ type liveness struct {
 }
 
 // testimony is what the reporters say of their direct links to one node.
-type testimony struct{ up, cut int }
+type testimony struct {
+	up, cut int
+	late    int // those of cut that only find its process late
+}
 
 func (r *round) silent(n *matrix.Node) bool { return n.Report == nil || r.now-n.At >= overdue }
 
@@ -84,6 +89,9 @@ func (r *round) testimony(n *matrix.Node) (t testimony) {
 			t.up++
 		} else if misses(reporter, n) {
 			t.cut++
+			if !accuses(reporter, n) {
+				t.late++
+			}
 		}
 	}
 	return t
@@ -98,6 +106,7 @@ func (r *round) findReporters() nodeSet {
 				continue
 			}
 			r.reporters = append(r.reporters, reporter)
+			r.noteStarved(reporter)
 			for _, id := range slices.Concat(reporter.Report.NoRoute, reporter.Report.Late) {
 				if n := r.m.Node(id); n != nil {
 					missed[n.Side].Put(n.Index, true)
@@ -114,6 +123,15 @@ func (r *round) findReporters() nodeSet {
 		}
 	}
 	return missed
+}
+
+// noteStarved looks for a node that a reporter finds late, though it still reports and was not just down.
+func (r *round) noteStarved(reporter *matrix.Node) {
+	for _, id := range reporter.Report.Late {
+		if n := r.m.Node(id); n != nil && !r.silent(n) && r.now >= r.lives[id].excusedUntil {
+			r.starvedUntil = r.now + starvedMemory
+		}
+	}
 }
 
 // pollPanel keeps a node's panel looking for it. It reports whether most of
@@ -171,6 +189,10 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	}
 	unseen := suspect && t.up == 0 && t.cut > 0
 	due := p.missed.since + r.settings.Window
+	// A starved process looks like a paused one. But where one has lately been late and yet alive, so may the next be.
+	if 2*t.late > t.cut && r.now < r.starvedUntil {
+		due += starvedPatience
+	}
 	// Once the node is judged down, the panel stops looking: the node will report if it returns.
 	if p.gone = p.gone && unseen; suspect && !p.gone {
 		lost, at := r.pollPanel(n, p)
