@@ -71,3 +71,12 @@ The price: under a cut that leaves two gateways no quick path, a second client w
 Nobody reports the end of a workstation that dies. Asking every gateway at `volume show` would cost a second whenever one is cut off, and could not say since when.
 Their reports already list the attached workstations, and now also the plain connections whose keepalives go unanswered. The leader notes when an owner drops out of them, or its `attach` has no writable client.
 A new leader starts that count again, so the time that it shows can be too recent.
+
+## Many first writes at once
+
+Each first write waits for the log. When 900 clients wrote together, each to a volume of its own, the slowest waited 102 to 171 ms on a lab that had three cores for its twelve nodes.
+Before volumes had owners it was 52 to 81 ms. The time was processor time, not the log's sync: a call, an entry and a decision for each, and after 60 ms a second call to every other manager.
+
+Writing before the log answers is not safe, since the claim may be refused. So a gateway now sends the claims that arrive during one call together in the next, as one entry.
+Taken in turn on a busier machine, the leader's processor time for the burst fell from 77–112 ms to 32–71 ms, and the slowest write from 182–264 ms to 131–223 ms. In another three pairs of runs it
+was 186–246 ms against 164–222 ms. That is a fifth at best, and still about twice the time without owners. What remains is each claim's decision, and its note in two servers' catalogs.

@@ -75,6 +75,7 @@ func (r Refusal) Error() string {
 
 // Own asks to make a writer the owner, before its first write to a volume that
 // is not shared. From the owner, or on a shared volume, it records the writer's gateway.
+// A call to the leader carries a list of them, and its answer one Owning for each.
 type Own struct {
 	Volume cluster.VolumeID
 	// Writer needs only its Identity, Token, Generation and Attach.
@@ -85,6 +86,8 @@ type Own struct {
 type Owning struct {
 	Refusal Refusal `cbor:",omitempty"`
 	Owner   string  `cbor:",omitempty"`
+	// Gone stands for the code NotFound.
+	Gone bool `cbor:",omitempty"`
 }
 
 // Leave ends a writer. The answer is an empty struct.

@@ -10,28 +10,38 @@ import (
 )
 
 func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Register) (wire.Registered, error) {
-	result, err := l.forWriter(ctx, from, &q.Writer, &placement.Command{Register: &q})
+	result, err := l.forWriter(ctx, from, &placement.Command{Register: &q}, &q.Writer)
 	return result.Registered, err
 }
 
-func (l *leader) own(ctx context.Context, from cluster.Identity, q wire.Own) (wire.Owning, error) {
-	result, err := l.forWriter(ctx, from, &q.Writer, &placement.Command{Own: &q})
-	return result.Owning, err
+func (l *leader) own(ctx context.Context, from cluster.Identity, q []wire.Own) ([]wire.Owning, error) {
+	if len(q) == 0 {
+		return nil, wire.Invalid
+	}
+	writers := make([]*cluster.Writer, len(q))
+	for i := range q {
+		writers[i] = &q[i].Writer
+	}
+	result, err := l.forWriter(ctx, from, &placement.Command{Owns: q}, writers...)
+	return result.Ownings, err
 }
 
 func (l *leader) leave(ctx context.Context, from cluster.Identity, q wire.Leave) (struct{}, error) {
-	_, err := l.forWriter(ctx, from, &cluster.Writer{}, &placement.Command{Leave: &q})
+	_, err := l.forWriter(ctx, from, &placement.Command{Leave: &q})
 	return struct{}{}, err
 }
 
-// forWriter commits a gateway's command about a writer, and first enters that gateway in w.
-func (l *leader) forWriter(ctx context.Context, from cluster.Identity, w *cluster.Writer, c *placement.Command) (placement.Result, error) {
+// forWriter commits a gateway's command about writers, and first enters that gateway in their records.
+func (l *leader) forWriter(ctx context.Context, from cluster.Identity, c *placement.Command, writers ...*cluster.Writer) (placement.Result, error) {
 	code := wire.Denied
 	l.View(func(s *placement.State) {
 		if s.Restoring() { // or each retry would add an entry
 			code = wire.Busy
 		} else if n, known := caller(s, from); known == wire.OK {
-			w.Gateway, w.Joined, code = n.ID, n.Joined, wire.OK
+			code = wire.OK
+			for _, w := range writers {
+				w.Gateway, w.Joined = n.ID, n.Joined
+			}
 		}
 	})
 	if code != wire.OK {

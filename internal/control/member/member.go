@@ -58,6 +58,7 @@ type Member struct {
 	ceiling atomic.Uint64
 	deltas  chan offer
 	wake    chan struct{} // asks for a report
+	claims  claims
 
 	mu       sync.Mutex
 	managers map[string]*manager

@@ -15,11 +15,6 @@ func (m *Member) Register(ctx context.Context, q wire.Register) (wire.Registered
 	return a, err
 }
 
-// Own asks the leader to make a writer its volume's owner. A write waits for the answer.
-func (m *Member) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
-	return askLeader[wire.Owning](ctx, m, wire.KindOwn, q, urgentRetry)
-}
-
 // Leave tells the leader that a writer has ended.
 func (m *Member) Leave(ctx context.Context, q wire.Leave) error {
 	_, err := askLeader[struct{}](ctx, m, wire.KindLeave, q, patientRetry)

@@ -95,7 +95,9 @@ func (t *txn) run() error {
 	case c.Register != nil:
 		return t.register(c.Register)
 	case c.Own != nil:
-		return t.own(c.Own)
+		return t.ownEach(*c.Own)
+	case len(c.Owns) > 0:
+		return t.ownEach(c.Owns...)
 	case c.Leave != nil:
 		return t.leave(c.Leave)
 	case c.Release != nil:

@@ -25,7 +25,8 @@ type Command struct {
 
 	// Register, Own and Leave are a gateway's calls for its writers.
 	Register *wire.Register `cbor:",omitempty"`
-	Own      *wire.Own      `cbor:",omitempty"`
+	Owns     []wire.Own     `cbor:",omitempty"`
+	Own      *wire.Own      `cbor:",omitempty"` // only logs before format 4 have it
 	Leave    *wire.Leave    `cbor:",omitempty"`
 	// Seen is an epoch that a server has seen, and that the leader has not.
 	// With SeenOn, that unit took a write in it.
@@ -233,7 +234,7 @@ type Result struct {
 	Changed    []wire.Changed
 	Generation cluster.Generation
 	Registered wire.Registered
-	Owning     wire.Owning
+	Ownings    []wire.Owning
 	// Volume is the volume that was created or changed.
 	Volume cluster.Volume
 }

@@ -185,13 +185,19 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	return w.Generation, 0
 }
 
-func (t *txn) own(q *wire.Own) error {
+func (t *txn) ownEach(claims ...wire.Own) error {
+	for _, q := range claims {
+		t.result.Ownings = append(t.result.Ownings, t.own(q))
+	}
+	return nil
+}
+
+func (t *txn) own(q wire.Own) (a wire.Owning) {
 	v, err := t.writable(q.Volume)
 	if err != nil {
-		return err
+		return wire.Owning{Gone: true}
 	}
 	o, w := &v.Ownership, q.Writer
-	a := &t.result.Owning
 	switch at := o.find(w); {
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
@@ -216,7 +222,7 @@ func (t *txn) own(q *wire.Own) error {
 		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w) })
 	}
 	a.Owner = o.ownerName()
-	return nil
+	return a
 }
 
 func (t *txn) leave(q *wire.Leave) error {

@@ -32,7 +32,7 @@ func (c *client) register(fence ...cluster.Generation) wire.Registered {
 }
 
 func (c *client) own() wire.Refusal {
-	return c.f.must(Command{Own: &wire.Own{Volume: 1, Writer: c.Writer}}).Owning.Refusal
+	return c.f.must(Command{Owns: []wire.Own{{Volume: 1, Writer: c.Writer}}}).Ownings[0].Refusal
 }
 
 func (c *client) leave(orderly, drained bool) {

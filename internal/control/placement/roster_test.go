@@ -45,7 +45,7 @@ func (c *plain) write() wire.Refusal {
 	if c.answer.Refusal != 0 {
 		return c.answer.Refusal
 	}
-	return c.f.must(Command{Own: &wire.Own{Volume: c.Volume, Writer: c.Writer}}).Owning.Refusal
+	return c.f.must(Command{Owns: []wire.Own{{Volume: c.Volume, Writer: c.Writer}}}).Ownings[0].Refusal
 }
 
 func (c *plain) end(orderly bool) {
