@@ -38,15 +38,17 @@ keeps the piece and serves it at the heal. Links that it no longer uses close. A
 
 The longest request in ms, one value for each trial of `bench cuts`: 12 nodes on four cores of a busy machine, 800 requests a second with video.
 
-| fault | before | a spare | and sealed detours, with their earlier pings |
-| --- | --- | --- | --- |
-| none | 23, 17 | | 17, 12, 46 |
-| `attach`'s gateway killed | 74, 94 | 45, 32 | 30, 30, 43 |
-| paused | 98, 99 | 41, 47 | 30, 48, 53 |
-| isolated | 165, 123 | 44, 52 | 36, 43, 64 |
-| a gateway cut from every server | 50, 78 | | 28, 20, 24 |
+| fault | `b0dc396` | now, in turn with that | a spare alone, before sealed detours and their earlier pings | now, at 40 × 12 with small requests |
+| --- | --- | --- | --- | --- |
+| none | 17, 16, 18 | 17, 17, 33 | | |
+| `attach`'s gateway killed | 97, 95, 87 | 29, 42, 35 | 45, 32 | 31, 37 |
+| paused | 105, 110, 87 | 40, 42, 72 | 41, 47 | 30, 30 |
+| isolated | 113, 226, 186 | 39, 38, 41 | 44, 52 | 36, 36 |
+| a gateway cut from every server | 58, 64, 61 | 26, 25, 28 | | 21, 15 |
 
-About 30 ms of each change is waiting: up to 9 for the ping and 20 for the suspicion. The rest is sending again what was in flight, which may be frames of 4 MiB.
+An earlier set gave 30, 48 and 53 for a pause, and 36, 43 and 64 for isolation. So with video those two are at the goal of 40 ms, or a little over. About 30 ms is
+waiting: up to 9 for the ping and 20 for the suspicion. The rest is sending again what was in flight, which may be frames of 4 MiB. The 72 came at the gateway's
+resumption, and was not traced. Leaving after 10 ms would close the gap, and was not tried: each hiccup of a gateway would then move all its workstations.
 
 ## Wrong guesses
 
@@ -54,7 +56,7 @@ About 30 ms of each change is waiting: up to 9 for the ping and 20 for the suspi
 - With one dead unit, the turn came round to a gateway that was cut off, and the healthy units then waited there for the next turn, 1 s in every 3.
   Going back to a gateway that had served others since it gave a piece back mended 4 runs in 5. Now a piece avoids only the gateways that gave its own unit back.
 - We first waited for the secondary to be suspect too. Its ping leaves 10 ms after the primary's, so that was 43 ms in virtual time, against 33.
-- We expected a larger send buffer on `attach`'s Unix socket to save wake-ups. With 1 MiB in place of 208 KiB, 1 MiB reads gave 533 to 581 MiB/s against 538 to 607. The profile
+- We expected a larger send buffer on `attach`'s Unix socket to save wake-ups. With 1 MiB in place of 208 KiB, 1 MiB reads gave 533 to 581 MiB/s against 538 to 607 on four busy cores. It paid only on idle cores, once a stream had two connections. The profile
   of a gateway under `attach` was 46% AES and most of the rest the kernel, with no copy of the gateway's own, so the gain lay in passing replies on unopened.
 
 ## Limits
