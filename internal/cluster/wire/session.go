@@ -26,8 +26,6 @@ const (
 	FlagFull = 1
 	// FlagSpent says that it has none for overwrites either.
 	FlagSpent = 2
-	// FlagSlow says what KindSlow does, for a slow link. That call waits behind the sender's own writes, and a reply does not.
-	FlagSlow = 4
 	// FlagsWork are the bits of a count that changes as the follower's disk finishes
 	// anyone's writes. They are optional: a follower that leaves them zero only says less.
 	FlagsWork = 31 << 3

@@ -68,7 +68,7 @@ func (u *unit) open(open replica.Open) {
 }
 
 func (st *stream) send(change *replica.Send) {
-	peer, to, index := st.peer.main, change.To, change.Msg.Index
+	peer, index := st.peer.main, change.Msg.Index
 	if change.Bulk {
 		peer = st.peer.bulk
 	}
@@ -83,9 +83,6 @@ func (st *stream) send(change *replica.Send) {
 			u.replica.Refused(time.Now(), st.session, code)
 		default:
 			st.peer.heard(reply)
-			if st.peer.flags.Load()&wire.FlagSlow != 0 && !st.peer.SaysSlow() {
-				u.s.takeWord(to, true)
-			}
 			st.answered(index)
 			u.replica.Acked(st.session, index)
 		}
