@@ -37,6 +37,6 @@ type Trial struct {
 	Link   bool
 	Size   int
 	Within time.Duration
-	// Calm, unless zero, fails a server whose own disk or process has lately paused for longer.
+	// Calm fails a server whose own disk or process has lately paused for longer. It is zero if the asker is slow already.
 	Calm time.Duration
 }

@@ -27,12 +27,10 @@ func (s *Server) checkLink(b *backoff) *wire.Slowness {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	var trips pauses
-	late := func() bool { return s.echoesAreLate(ctx, panel, &trips) }
-
 	began, before := time.Now(), s.link.Stats()
 	last, silentLooks := before, 0
 	for range linkLooks {
-		if !late() {
+		if !s.echoesAreLate(ctx, panel, &trips) {
 			b.until = time.Now().Add(linkCheckEvery)
 			return nil
 		}
@@ -51,10 +49,21 @@ func (s *Server) checkLink(b *backoff) *wire.Slowness {
 		b.rest()
 		return nil
 	}
-	if found := s.compare(wire.Slowness{Link: true, Work: work}, panel, b); found != nil && late() && late() {
-		return found
+	return s.compare(wire.Slowness{Link: true, Work: work}, panel, b)
+}
+
+// witnessSlowLink follows a trial that this server has passed, and reports whether the asker's link is still late.
+// If so, it does not wait for the asker's word, which may be seconds away in the queue of a full port.
+func (s *Server) witnessSlowLink(ctx context.Context, asker *cluster.Node) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for range linkLooks / 4 {
+		if !s.echoesAreLate(ctx, []*cluster.Node{asker}, new(pauses)) {
+			return false
+		}
 	}
-	return nil
+	s.takeWord(asker.ID, true)
+	return true
 }
 
 // echoesAreLate is one look. It notes the round trips, also those that end after it.
@@ -74,6 +83,8 @@ func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, trips
 		}()
 	}
 	select {
+	case <-ctx.Done():
+		return false
 	case <-quick:
 		return false
 	case <-time.After(doubtAfter(stallAfter) / linkLooks):

@@ -46,8 +46,8 @@ func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
 	return servers[:min(len(servers), panelSize)]
 }
 
-// compare returns the finding, with its witnesses, if it is borne out. Most of the panel must pass. The first must
-// not fail: it has the same writes, so if it is behind too, the cause is a hot volume. A process that has lately
+// compare returns the finding, with its witnesses, if it is borne out. Most of the panel must pass. For a disk the first
+// must not fail: it has the same writes, so if it is behind too, the cause is a hot volume. A process that has lately
 // been kept waiting for a processor is no judge, neither of itself nor of another.
 func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff) *wire.Slowness {
 	trial := trialOf(found.Work, wire.SlowTimes, min(wire.TrialSteps*s.settings().StallAfter/witnessShare, wire.MaxTrialTime))
@@ -57,7 +57,7 @@ func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff)
 		return nil
 	}
 	passed, failed := s.try(panel, trial)
-	if 2*len(passed) <= len(panel) || slices.Contains(failed, panel[0].ID) {
+	if 2*len(passed) <= len(panel) || !found.Link && slices.Contains(failed, panel[0].ID) {
 		return nil
 	}
 	found.Quicker = passed
@@ -107,7 +107,7 @@ func (s *Server) try(panel []*cluster.Node, trial wire.Trial) (passed, failed []
 		default:
 			failed = append(failed, a.from)
 		}
-		if 2*len(passed) > len(panel) && slices.Contains(passed, panel[0].ID) {
+		if 2*len(passed) > len(panel) && (trial.Link || slices.Contains(passed, panel[0].ID)) {
 			break
 		}
 	}
@@ -128,7 +128,11 @@ func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial w
 	if err != nil {
 		return false, wire.Busy
 	}
-	return work.Steps == wire.TrialSteps && work.Took <= trial.Within, wire.OK
+	passed := work.Steps == wire.TrialSteps && work.Took <= trial.Within
+	if passed && trial.Link && trial.Calm > 0 {
+		return s.witnessSlowLink(ctx, asker), wire.OK
+	}
+	return passed, wire.OK
 }
 
 // burst does a trial's steps, until it is clearly too late. A link's go to any server but the one named.
