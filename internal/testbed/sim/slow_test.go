@@ -79,13 +79,13 @@ func (s *story) blamesNobody() {
 
 var slowParts = map[string]struct {
 	slow func(s *story, on bool)
-	size int
 	// worst is the longest that a write may take.
 	worst time.Duration
 }{
 	"disk": {func(s *story, on bool) {
 		s.Disk(s.a).SetLatency(map[bool]time.Duration{true: 300 * time.Millisecond, false: syncTime}[on])
-	}, 4 << 10, 700 * time.Millisecond},
+	}, 700 * time.Millisecond},
+	"link": {func(s *story, on bool) { s.Net.Delay(s.a, map[bool]time.Duration{true: 40 * time.Millisecond}[on]) }, 700 * time.Millisecond},
 }
 
 func TestASlowServerIsDroppedAndStaysOutUntilItIsQuick(t *testing.T) {
@@ -94,12 +94,12 @@ func TestASlowServerIsDroppedAndStaysOutUntilItIsQuick(t *testing.T) {
 			tell(t, spread, func(s *story) {
 				_, err := s.Admin().Set(s.Context(), map[string]string{"evacuate-after": "1h"})
 				s.must(err)
-				w := s.writeSteadily(s.connect("w1", "g1"), 20, part.size, 10*time.Millisecond)
+				w := s.writeSteadily(s.connect("w1", "g1"), 20, 4096, 10*time.Millisecond)
 				defer w.stop()
 				time.Sleep(2 * time.Second)
 				healthy := w.takeLongest()
 				part.slow(s, true)
-				time.Sleep(8 * time.Second)
+				time.Sleep(10 * time.Second)
 				if named, longest := s.namedSlow(), w.takeLongest(); !slices.Equal(named, []string{s.a}) || longest > part.worst {
 					s.Fatalf("%v are named slow, want %s, and a write took %v", named, s.a, longest)
 				}
@@ -184,6 +184,7 @@ func TestEvenlySlowServersBlameNobody(t *testing.T) {
 	for name, slow := range map[string]func(s *story, server string){
 		"syncs of 20 ms":  func(s *story, server string) { s.Disk(server).SetLatency(20 * time.Millisecond) },
 		"syncs of 200 ms": func(s *story, server string) { s.Disk(server).SetLatency(200 * time.Millisecond) },
+		"long links":      func(s *story, server string) { s.Net.Delay(server, 30*time.Millisecond) },
 	} {
 		for load, units := range map[string]int64{"one unit": 1, "all units": 24} {
 			t.Run(name+", "+load, func(t *testing.T) {

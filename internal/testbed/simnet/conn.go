@@ -40,7 +40,7 @@ func (p *pipe) send(s segment) {
 		return
 	}
 	if !p.net.cut[p.route] {
-		s.delay = p.net.delay() + max(0, time.Until(p.clearAt))
+		s.delay = p.net.delay() + p.net.delays[p.route.from] + p.net.delays[p.route.to] + max(0, time.Until(p.clearAt))
 		s.due = time.Now().Add(s.delay)
 	}
 	p.segments = append(p.segments, s)

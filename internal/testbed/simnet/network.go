@@ -50,6 +50,7 @@ type Network struct {
 	pipes      map[route][]*pipe // those whose reader is open
 	sent       map[route]int64
 	ports      map[route]*port // of throttled hosts; each key names one end
+	delays     map[string]time.Duration
 }
 
 // New returns an empty network whose delays are drawn from the seed.
@@ -63,6 +64,7 @@ func New(seed uint64) *Network {
 		pipes:      map[route][]*pipe{},
 		sent:       map[route]int64{},
 		ports:      map[route]*port{},
+		delays:     map[string]time.Duration{},
 	}
 }
 

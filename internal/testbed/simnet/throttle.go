@@ -22,6 +22,13 @@ func (n *Network) Throttle(host string, rate int64) {
 	}
 }
 
+// Delay adds to the time that bytes take to and from a host. Zero ends that.
+func (n *Network) Delay(host string, d time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delays[host] = d
+}
+
 // narrowest returns the port that sets a route's pace, or nil.
 func (n *Network) narrowest(r route) *port {
 	out, in := n.ports[route{from: r.from}], n.ports[route{to: r.to}]
