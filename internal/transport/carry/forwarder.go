@@ -57,12 +57,12 @@ func NewForwarder(self string, host Host) *Forwarder {
 func (r *Forwarder) Relayed() uint64 { return r.relayed.Load() }
 
 // Probe asks a node for an echo, through relays that are given nearest first. It reports whether the first link took the probe.
-func (r *Forwarder) Probe(to string, relays []string, lane uint8, id uint64, insist bool) bool {
+func (r *Forwarder) Probe(to string, relays []string, lane uint8, id uint64, insist bool, size uint32) bool {
 	first, h := r.start(to, relays, lane)
 	if insist {
 		h.flags = flagInsist
 	}
-	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:]}))
+	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
 }
 
 // Query asks a node a question, as Probe does with insist. The body must not change afterwards.

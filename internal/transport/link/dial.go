@@ -16,7 +16,7 @@ import (
 // slow healthy nodes until they looked faulty too. So a link keeps its connection through an outage,
 // and gets a new one only when that can help:
 //
-//   - Never while the peer's kernel acknowledges. Its process is late, and would only be later.
+//   - Never while the peer's kernel acknowledges. Its process is late, and would only be later. The same goes for a queue.
 //   - While no call waits, only once TCP's own retransmissions have had their chance, and in its turn.
 //   - One handshake at a time. Dials may overlap, since one that is not answered costs a packet.
 
@@ -66,7 +66,7 @@ func (p *Peer) keepsFor() time.Duration {
 	switch {
 	case w == nil:
 		return 0
-	case lasted < timing.MaxKeep && p.muteFor(w) < timing.DelayedAck:
+	case lasted < timing.MaxKeep && (p.muteFor(w) < timing.DelayedAck || p.mayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
 	case p.hurried() || o.invited || p.clock < p.testUntil:
 		return 0

@@ -24,7 +24,7 @@ func (s *steering) pingCarrier() time.Duration {
 		return never
 	}
 	if c != nil && p.probing {
-		p.ping(c, padding(smallProbe))
+		p.ping(c, padding(min(p.probeSize(), smallProbe)))
 	}
 	if c == nil || c.pinged {
 		return s.silentWait()
@@ -86,8 +86,8 @@ func (s *steering) need() (need route.Need, needed bool) {
 	switch {
 	case p.routine():
 		return route.Routine, !late // the whole fleet would look for a paused manager
-	case c != nil && p.queued() && max(p.slack(c), c.longestGap) >= timing.Queue:
-		return route.Routine, true // a wave of probes would take a narrow port as long as a large call
+	case p.congested():
+		return route.Routine, true // its answers are most likely on their way
 	case late:
 		return route.Late, true
 	case p.down && !p.awaited():

@@ -84,6 +84,12 @@ func (p *Peer) queued() bool {
 	return s != nil && p.readAt < s.until
 }
 
+// congested reports whether the queue is still there: either lane has met it within about its own length.
+func (p *Peer) congested() bool {
+	s, c := p.queue.Load(), p.carrier
+	return p.queued() && (p.readAt < s.until-queueMemory+timing.Retry+s.longest || c != nil && max(p.slack(c), c.longestGap) >= timing.Queue)
+}
+
 // mayBeQueued reports whether a queue could explain the outage so far.
 func (p *Peer) mayBeQueued() bool {
 	p.sight(p.observed())
