@@ -3,7 +3,7 @@
 ## The problem
 
 A detour used to be a new TCP connection through a relay, with a TLS handshake to the relay and another through it. A wide cut at
-80 servers and 24 gateways made about 10,000 handshakes, and those were most of its stall. [Detours](detours.md) now run over links
+80 servers and 24 gateways made about 10,000 handshakes, and those were most of its stall. [Detours](standing-links.md) now run over links
 that already stand. But those links end at the relay, which would then see every call, and could make up calls in a gateway's name.
 So a detour needs its own protection, at no cost in round trips.
 
@@ -60,7 +60,7 @@ takes is to hand `crypto/tls` one record at a time. The same rule holds inside a
 
 A small detoured call costs up to 1.8 times what it did: it is sealed for the stream, and a short batch is encrypted again for each link.
 
-The first version cost 1.4 to 1.6 times for a MiB, and 2.3 to 2.9 for 4 KiB. The profile showed copies and system calls, and we first meant to remove a copy. The cause was that a stream's reader
+The first version cost 1.2 to 1.6 times for a MiB, and 2.3 to 3.3 for 4 KiB. The profile showed copies and system calls, and we first meant to remove a copy. The cause was that a stream's reader
 flushed after every frame, so batches fell apart and never formed again. It now takes all waiting frames as one read.
 
 A key of its own costs a body about as much as it saves at 32 KiB, and at 12 KiB it lost a tenth. The limit lies between.
