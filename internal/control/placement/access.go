@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
@@ -106,7 +105,7 @@ func (s *State) connectedWriters(v *volume) (identities []string) {
 // The log has a writer's address only if that is its identity. Any other writer may have been
 // let in by any of the networks, so it is safe only if it is listed by name, or if all of them stay covered.
 func mayShutOut(identity string, before, after *cluster.Volume) bool {
-	name, _, _ := strings.Cut(identity, "/") // access lists know no tags
+	name := cluster.Principal(identity) // access lists know no tags
 	if slices.Contains(after.Writers, name) {
 		return false
 	}
