@@ -52,6 +52,29 @@ Touching each block's lines in order first took it to under 5%. Five alternating
 Staged writes still take a thread each, sixteen at most. The call and the runtime's monitor that it wakes are a tenth of a large write's CPU. But `RWF_NOWAIT` refuses
 a write that must allocate, which is every first write, so we left them.
 
+With the checksums out of RAM too, as in an archive, a 4 KiB read at depth 1 took 293, 358 and 375 µs at the median, against 322, 395 and 473 at `b0dc396`. We had no disk for more than the
+64 GiB that the checksum cache covers, so the servers were restarted with their files dropped from the page cache.
+
+## Giving way
+
+Go polls sockets only when nothing else can run, or after 10 ms, so a small request waited behind every runnable MiB. Large work now waits at a gate before each 256 KiB, and the gate
+lets each processor through once for each poll. It does so only within half a second of a small request.
+
+Our first governor counted the wait at the gate as lateness, and kept its rule that processors must also be 85% busy. They seldom are, since work passes only as they fall idle.
+Three runs of 2 s each, on 32 quiet cores:
+
+| beside 1 MiB requests at depth 32 | reads: quiet p99 ms | hot stream keeps | writes: quiet p99 ms | hot stream keeps |
+| --- | --- | --- | --- | --- |
+| The gate, and the old rule | 13, 13, 10 | 51 to 66% | 25, 25, 21 | 70 to 95% |
+| One more processor when work waits 250 µs and they are 55% busy | 4.5, 6.8, 6.8 | 73 to 86% | 14, 19, 17 | over 100% |
+| Four processors while the gate is busy | 4.4, 4.2, 4.1 | 77 to 81% | 13, 13, 12 | over 100% |
+| Four processors, and no gate | 10, 11, 10 | 92 to 100% | 11, 11, 11 | over 100% |
+
+We took the third, with the number following the load: twice the cores in use, and two. The gate is what helps beside reads, and it costs the hot stream a fifth. Beside writes only the processors help.
+
+The price is CPU under a mixed load. With 75 editing workstations on four busy cores, a core moved 229, 235 and 191 MiB/s, against 261, 268 and 229 at `b0dc396`. Without the spare processors it was 232 and 234.
+The profile shows no single cause, and the new links are in that difference too.
+
 ## One budget for a server
 
 A server held up to 144 MiB for each connection, and did not count the replies to reads at all. Each connection may now hold as much as is still free, as in a switch's
@@ -65,3 +88,23 @@ shared buffer, and always 512 KiB. Gateways and partners have separate pools.
 
 With eight gateways each offering a GiB of writes, a server peaked at 303 MiB, against 191 with one. With the budget cut to 4 MiB, the simulation's slow-disk floods still failed no request
 and degraded no unit, and their longest wait rose from about 28 s to 36. A connection that is held back also holds its small requests, and whatever it carries for a detour.
+
+## Where it ended
+
+`causeway bench video` against `b0dc396`, as ratios of the medians of three runs of about 2 s. The first column is `8e10ee7` on 32 quiet cores, and the second `8b91d20` on four cores of a busy machine.
+
+| for each core | quiet | busy | target | what is left, by the profile |
+| --- | --- | --- | --- | --- |
+| 1 MiB from disk | 1.44 | 1.57 | 2 | AES 31%, the kernel clearing socket pages 14 to 17%, its socket copies 11%, CRC 5%, submitting 3% |
+| 256 KiB; 4 MiB from disk | 1.26; not run | 1.24; 1.61 | 2 | Not profiled apart |
+| 4 KiB from disk | 1.17 | 1.17 | 2 | Submitting is 15%, and the store and server about 12%. The rest is messages and wake-ups, which a hit pays too. |
+| 1 MiB from cache | 1.14 | 1.03 | 1.3 | Not profiled apart. It keeps the copy from the page cache. |
+| 1 MiB writes | 1.16 | 1.26 | 1.4 | AES 36%, sockets 31%, staging 10%, the runtime's monitor 5% |
+| 4 KiB from cache | 0.90, later 0.95 | 0.99 | 1 | The first figure still asked the cache before each read. |
+| 4 KiB writes | 0.87, later 0.97 | 0.88 | 1 | Not found. In all they were 0.93 to 1.07 times. A checkpoint is 5% of the profile. |
+
+The benchmark reads its 3 GiB again and again, so some of its misses are second ones, which go through the cache at the old price. With fio, a first pass of 4 KiB reads gave 1.5 and 1.6
+times, and a pass with many second misses 1.1.
+
+At 70% of each build's own peak, on the four cores, 10 films played with no late frame, where `b0dc396` played 6 with 0.3 to 0.6% late. Through a cut, 0 to 1.3% of frames were late,
+and the slowest took 29 to 76 ms. A frame takes over 30 ms at worst with no fault, which leaves too little for a detour.
