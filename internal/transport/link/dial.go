@@ -35,7 +35,7 @@ type dialer struct {
 	dialAt      time.Duration
 	unhurried   bool // dialAt was set while nobody waited
 	queued      bool // dialAt is its turn for a handshake
-	invited     bool // the peer has dialled us, or moved, so the old connection is not worth waiting for
+	invited     bool // the peer has dialled us, or a survey needs the link, so the old connection is not worth waiting for
 
 	connected   bool // the other kernel has accepted a dial, first at connectedAt
 	connectedAt time.Duration
@@ -68,7 +68,7 @@ func (p *Peer) keepsFor() time.Duration {
 		return 0
 	case lasted < timing.MaxKeep && (p.muteFor(w) < timing.DelayedAck || p.mayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
-	case p.hurried() || o.invited || p.clock < p.testUntil:
+	case p.hurried() || o.invited:
 		return 0
 	}
 	return KeepFor(int(p.node.counts.troubled.Load())) - lasted

@@ -103,7 +103,8 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 	}
 	wait = s.nextAt - now
 	// A survey is dear in a large fleet, and needless for a peer that turns out to be dead.
-	surveyAt := s.began + 8*timing.Tick + r.fleet.Spread()
+	// In a crowded fleet the echoes may merely be late, and a survey would crowd it more.
+	surveyAt := s.began + 10*r.Trips(now).Patience(2) + r.fleet.Spread()
 	switch {
 	case need == Late || need == Optional:
 		r.survey.leave(s)
