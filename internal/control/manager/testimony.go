@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -19,15 +20,14 @@ type testimony struct {
 	// paused for good, but is far more often just late. One whose machine does not answer either has one probe's time.
 	livePatience time.Duration
 	witnesses    map[cluster.NodeID]account
-	// leaderConnects is set while the suspect's machine accepts the leader's connections.
-	leaderConnects bool
+	leader       wire.Machine // as in an account, for the leader's own connections
 }
 
 // account is what one witness has said. Its time is counted in probes, so a leader that oversleeps adds none.
 type account struct {
 	missedFor time.Duration
-	connects  bool // the machine has accepted a connection, and refused none since
-	excuses   bool // by its last word, the suspect's recent delays explain the silence
+	machine   wire.Machine // its last answer. Packets get lost, so silence changes nothing.
+	excuses   bool         // by its last word, the suspect's recent delays explain the silence
 }
 
 // add takes the answer of a witness that did not reach the suspect.
@@ -36,14 +36,18 @@ func (t *testimony) add(from cluster.NodeID, w wire.Witnessed) {
 	if !w.Late {
 		a.missedFor += wire.WitnessProbe
 	}
-	a.connects = w.Machine.Lives(a.connects)
+	a.machine = cmp.Or(w.Machine, a.machine)
 	a.excuses = w.Excused
 	t.witnesses[from] = a
 }
 
-// machineLives reports whether anybody finds the suspect's kernel at work, with its process still there.
-func (t *testimony) machineLives() bool {
-	return t.leaderConnects || t.count(func(a account) bool { return a.connects }) > 0
+// machine returns the best that anybody has found of the suspect's machine.
+func (t *testimony) machine() wire.Machine {
+	best := t.leader
+	for _, a := range t.witnesses {
+		best = max(best, a.machine)
+	}
+	return best
 }
 
 // convicts reports whether the suspect has been missed for long enough, and for no less than least.
@@ -52,7 +56,7 @@ func (t *testimony) convicts(least time.Duration) bool {
 		return false
 	}
 	patience := max(wire.WitnessProbe, least)
-	if t.machineLives() {
+	if t.machine() == wire.MachineAccepts {
 		patience = max(patience, t.livePatience)
 	}
 	return 2*t.count(func(a account) bool { return a.missedFor >= patience }) > t.panel ||

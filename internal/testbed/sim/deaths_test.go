@@ -166,7 +166,7 @@ func TestDropoutsAsAMatterOfCourseEarnPatience(t *testing.T) {
 func TestGrowingStarvationIsNoDeath(t *testing.T) {
 	tell(t, busyVolume, func(s *story) {
 		s.underLoad(func() {
-			for i, pause := range []time.Duration{110 * ms, 220 * ms, 450 * ms, 900 * ms, 900 * ms} {
+			for i, pause := range []time.Duration{100 * ms, 130 * ms, 200 * ms, 330 * ms, 550 * ms, 900 * ms} {
 				s.pauseFor(fmt.Sprint("s", i+1), pause)
 				time.Sleep(200 * ms)
 			}

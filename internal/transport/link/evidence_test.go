@@ -89,3 +89,19 @@ func TestAPausedPeerListensAndADeadOneDoesNot(t *testing.T) {
 		}
 	})
 }
+
+// s1 asks nothing of g1, so only g1's own large calls can show that it lives. Small ones show nothing.
+func TestLargeCallsThroughAFullPortAreASignOfLife(t *testing.T) {
+	for size, heard := range map[int]bool{512: false, 1 << 20: true} {
+		simulate(t, 1, 1, func(t *testing.T, f *fleet) {
+			p := f.peer("g1", "s1")
+			p.Reach(t.Context())
+			f.Throttle("g1", 2<<20)
+			drive(t, p, 100*ms, size)
+			time.Sleep(time.Second)
+			if ago := f.nodes["s1"].Answered("g1"); (ago < 50*ms) != heard {
+				t.Errorf("with calls of %d bytes, g1 was last heard %v ago", size, ago)
+			}
+		})
+	}
+}
