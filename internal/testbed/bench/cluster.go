@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -99,6 +100,18 @@ func (c *Cluster) Await(ctx context.Context, limit time.Duration, what string, o
 			return admin.Status{}, err
 		}
 	}
+}
+
+// AwaitLinks waits until every link is known to be up, so that every pair has its connection.
+func (c *Cluster) AwaitLinks(ctx context.Context) (admin.Status, error) {
+	return c.Await(ctx, 3*time.Minute, "every link to be up", func(s admin.Status) bool {
+		m, err := c.Admin.Matrix(ctx)
+		if err == nil && Calm(s) && strings.Trim(strings.Join(m.Rows, ""), ".") == "" {
+			return true
+		}
+		_ = Sleep(ctx, 250*time.Millisecond) // Await sees the end of ctx
+		return false
+	})
 }
 
 // pollGap grows with the lab, whose status and metrics cost more to ask for.

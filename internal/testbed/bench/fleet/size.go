@@ -26,7 +26,7 @@ const (
 func (t *trial) idle(ctx context.Context) error {
 	t.record("processes", float64(len(t.nodes)), "")
 	t.atMost(60, "serving after", t.startUp.Seconds(), "s")
-	if _, err := t.probed(ctx); err != nil {
+	if _, err := t.AwaitLinks(ctx); err != nil {
 		return err
 	}
 	if err := t.atRest(ctx, "at rest"); err != nil {
@@ -35,18 +35,6 @@ func (t *trial) idle(ctx context.Context) error {
 	decisions, err := t.decisions(ctx, 0)
 	t.none("verdicts", t.count(decisions, givesVerdict))
 	return err
-}
-
-// probed waits until every link is known to be up, so that every pair has its connection.
-func (t *trial) probed(ctx context.Context) (admin.Status, error) {
-	return t.Await(ctx, 3*time.Minute, "every link to be up", func(s admin.Status) bool {
-		m, err := t.Admin.Matrix(ctx)
-		if err == nil && bench.Calm(s) && strings.Trim(strings.Join(m.Rows, ""), ".") == "" {
-			return true
-		}
-		_ = bench.Sleep(ctx, 250*time.Millisecond) // Await sees the end of ctx
-		return false
-	})
 }
 
 // atRest records what the whole fleet uses. Resident memory counts the program's shared pages once for each process.
@@ -77,7 +65,7 @@ func (t *trial) atRest(ctx context.Context, when string) error {
 
 // clients connects every workstation at once, and has each read and write its own volume.
 func (t *trial) clients(ctx context.Context) error {
-	if _, err := t.probed(ctx); err != nil {
+	if _, err := t.AwaitLinks(ctx); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -122,7 +110,7 @@ func (t *trial) clients(ctx context.Context) error {
 
 // thin provisions the archive in large units, deletes it, and provisions it again in small ones.
 func (t *trial) thin(ctx context.Context) error {
-	before, err := t.probed(ctx)
+	before, err := t.AwaitLinks(ctx)
 	if err != nil {
 		return err
 	}

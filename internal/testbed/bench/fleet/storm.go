@@ -30,7 +30,7 @@ func (t *trial) storm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	status, err := t.probed(ctx)
+	status, err := t.AwaitLinks(ctx)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (t *trial) storm(ctx context.Context) error {
 	t.record("client p99", ms(stormy.P99), "ms")
 	t.record("client p99 in the second half", ms(later.P99), "ms")
 
-	if _, err := t.probed(ctx); err != nil {
+	if _, err := t.AwaitLinks(ctx); err != nil {
 		return err
 	}
 	t.atMost(30, "every link up and no verdict after the heal", time.Since(healed).Seconds(), "s")
