@@ -118,7 +118,7 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 
 func (s *Search) wave(now time.Duration) (probes []Probe) {
 	r := s.router
-	size, limit := s.waveSize(), float64(probeBurst)
+	size, limit := s.waveSize(now), float64(probeBurst)
 	if s.waves >= firstWaves || s.need != Stalled {
 		limit /= 2 // the rest is for likelier guesses
 	}
@@ -141,10 +141,12 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 	return probes
 }
 
-func (s *Search) waveSize() int {
+func (s *Search) waveSize(now time.Duration) int {
 	share := min(max(fleetWave/s.router.fleet.Size(), minWave), maxWave)
 	switch {
 	case s.need == Routine || s.need == Optional:
+		return minWave
+	case s.need == Late && s.router.Trips(now).Crowding() > 1: // every probe adds to the late process's work
 		return minWave
 	case s.waves >= firstWaves:
 		return share
@@ -176,6 +178,8 @@ func (s *Search) gap(now time.Duration) time.Duration {
 		return min(max(gap, timing.Routine), 2*timing.Retry)
 	case Optional:
 		return min(2*gap, 2*timing.Retry)
+	case Late:
+		return time.Duration(float64(min(gap, timing.Retry/2)) * s.router.Trips(now).Crowding())
 	}
 	return min(gap, timing.Retry/2)
 }
