@@ -99,6 +99,9 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 	if !hurried && (o.dials > 0 || p.Cell() == cluster.Cut) {
 		gap = max(gap, n.troubleGap())
 	}
+	if p.down && p.bystander() {
+		gap = max(gap, min(2*n.fleet().Spread(), testFor)) // the whole fleet is dialling it
+	}
 	o.dials++
 	o.dialAt, o.unhurried, o.queued = p.clock+jitter(gap)+p.leisure(), !hurried, false
 	if !p.handshakeMayFinish() {
@@ -181,7 +184,7 @@ func (p *Peer) beginHandshake(h *handshake) bool {
 	if !o.connected {
 		o.connected, o.connectedAt = true, p.clock
 	}
-	if p.handshakeMayFinish() || p.keepsFor() > 0 {
+	if p.handshakeMayFinish() || p.keepsFor() > 0 || !p.mayMeet() {
 		return false
 	}
 	if !p.hurried() && !p.takeHandshakes(1) {
@@ -195,8 +198,24 @@ func (p *Peer) beginHandshake(h *handshake) bool {
 	return true
 }
 
-// stranger reports whether the link is wanted only for another node's sake, and has never been made.
-func (p *Peer) stranger() bool { return !p.monitored && !p.buddy && !p.wanted && p.nonce == "" }
+// bystander reports whether the link is wanted only for another node's sake.
+func (p *Peer) bystander() bool { return !p.monitored && !p.buddy && !p.wanted }
+
+// stranger reports whether it has also never been made.
+func (p *Peer) stranger() bool { return p.bystander() && p.nonce == "" }
+
+// mayMeet holds back a bystander's handshake with a node that is down. The whole fleet knocks at such a
+// node, in case it has only one link left. When it returns with all of them, it is soon up and needs none of these.
+func (p *Peer) mayMeet() bool {
+	if !p.down || !p.bystander() {
+		return true
+	}
+	if p.meetAt == 0 {
+		wait := 4 * p.node.fleet().Spread()
+		p.meetAt = p.clock + wait + rand.N(wait)
+	}
+	return p.clock >= p.meetAt
+}
 
 // takeHandshakes spends the budget for handshakes that nobody waits for, and reports whether it had room for one.
 func (p *Peer) takeHandshakes(count float64) bool {

@@ -103,6 +103,33 @@ func TestHandshakesWithStrangersAreRationed(t *testing.T) {
 	})
 }
 
+// Every server knocks at one that is down. Only if it stays down, though it answers, do they shake hands with it.
+func TestBystandersLeaveAReturningNodeAlone(t *testing.T) {
+	for lifted, want := range map[bool]uint64{true: 0, false: 199} {
+		simulate(t, 0, 200, func(t *testing.T, f *fleet) {
+			each := func(do func(n *link.Node)) {
+				for _, name := range f.servers[1:] {
+					do(f.nodes[name])
+				}
+			}
+			f.Host("s1").Crash()
+			each(func(n *link.Node) { n.Peer("s1", link.Main).SetDown(true) })
+			each(func(n *link.Node) { n.Knock("s1") })
+			time.Sleep(time.Second)
+			f.start("s1")
+			for i := 0; i == 0 || !lifted && i < 6; i++ {
+				each(func(n *link.Node) { n.Knock("s1") })
+				time.Sleep(time.Second)
+			}
+			each(func(n *link.Node) { n.Peer("s1", link.Main).SetDown(false) })
+			time.Sleep(5 * time.Second)
+			if got := f.handshakes(); got != want {
+				t.Errorf("lifted %v: %d handshakes, want %d", lifted, got, want)
+			}
+		})
+	}
+}
+
 func TestAnIdleWorkstationHangsUp(t *testing.T) {
 	simulate(t, 1, 1, func(t *testing.T, f *fleet) {
 		n := f.outsider(cluster.Identity{Name: "w", Role: cluster.Client})

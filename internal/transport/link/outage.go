@@ -177,7 +177,9 @@ func (p *Peer) setCell(cell cluster.Cell) {
 		return
 	}
 	p.cell.Store(uint32(cell))
-	wait.Signal(p.node.changed)
+	if p.monitored {
+		wait.Signal(p.node.changed)
+	}
 	if p.monitored && !p.down && was != cluster.Unknown {
 		p.node.monitor.cellChanged(p.name, p.node.now(), p.node.counts.troubled.Load() > SampleSize)
 	}
