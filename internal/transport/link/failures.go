@@ -3,55 +3,66 @@ package link
 import (
 	"time"
 
-	"causeway/internal/cluster"
 	"causeway/internal/transport/route"
 	"causeway/internal/transport/timing"
 )
 
+// When one detour after another fails, the loss is at one of the two ends. Every standing link to that
+// end then waits for TCP's long time-out, and calls do best on a new direct connection with a short one.
+
 const (
-	// Once maxFailures detours have failed within timing.Retry, every path is taken to be lossy.
-	maxFailures = 6
+	// Loss ends a detour in tens of milliseconds. Cuts that come and go are slower than failureWindow.
+	failureWindow = timing.Retry / 2
+	// Every path is taken to be lossy after manyFailures, or after severalFailures if no path then echoes.
+	// A lossy block also fails several detours, but it leaves clean paths that echo at once.
+	severalFailures, manyFailures = 3, 6
 	// lossyLeeway is the extra patience then. A change of route starts large requests again, and buys little.
 	lossyLeeway = timing.Routine / 2
 )
 
-// detourFailures tells when a peer has no clean route.
+// detourFailures counts a peer's detours that have lately stalled or ended.
 type detourFailures struct {
 	count int
 	since time.Duration
 	until time.Duration // the peer has no clean route until then
 }
 
-// note records a failure, and reports whether it is one too many.
-func (f *detourFailures) note(now time.Duration) bool {
-	if now-f.since > timing.Retry {
+func (f *detourFailures) recent(now time.Duration) int {
+	if now-f.since > failureWindow {
+		return 0
+	}
+	return f.count
+}
+
+func (f *detourFailures) note(now time.Duration) {
+	if f.recent(now) == 0 {
 		f.count, f.since = 0, now
 	}
 	f.count++
-	return f.count >= maxFailures
 }
 
 // pause is how long a new search waits. Without it, a path that echoes and then resets would be tried as fast as it can.
 func (f *detourFailures) pause(now time.Duration) time.Duration {
-	if now-f.since > timing.Retry {
-		return 0
-	}
-	return time.Duration(max(f.count-maxFailures/2, 0)) * timing.Tick
+	return time.Duration(max(f.recent(now)-severalFailures, 0)) * timing.Tick
 }
 
-// detourFailed holds a failure against the relay. When one detour after another fails, the loss is
-// at one of the two ends, and calls do best on a direct connection that repairs losses quickly.
-// If the direct link is cut, it is rather the relays' links that fail.
+// detourFailed holds a failure against the relay.
 func (s *steering) detourFailed(c *conn) {
+	s.peer.node.routing(func(r *route.Router, now time.Duration) { r.Failed(now, c.relays) })
+	s.failures.note(s.peer.clock)
+}
+
+// checkFailures gives up on detours for a while if none is any good.
+func (s *steering) checkFailures() {
 	p := s.peer
-	p.node.routing(func(r *route.Router, now time.Duration) { r.Failed(now, c.relays) })
-	tooMany := s.failures.note(p.clock)
-	if !tooMany || p.queued() || s.allLossy() || p.Cell() == cluster.Cut {
+	count := s.failures.recent(p.clock)
+	noEcho := s.search != nil && p.quiet(p.carrier) >= timing.Stall+2*timing.Tick
+	if count < severalFailures || count < manyFailures && !noEcho || p.queued() || s.allLossy() {
 		return
 	}
 	s.failures.until = p.clock + timing.Memory
-	p.node.haste.begin()
-	if p.direct != nil && !p.direct.sock.hasty() {
+	p.node.rto.shorten()
+	if p.direct != nil && !p.direct.sock.hasShortRTO() {
 		p.drop(p.direct)
 	}
 	p.redialSoon()

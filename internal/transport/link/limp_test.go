@@ -34,7 +34,7 @@ func TestOnlyFrequentLossesMakeALimp(t *testing.T) {
 	}
 }
 
-func TestHasteMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
+func TestAShortRTOMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
 	n := New(Config{Self: cluster.Identity{Name: "s1", Role: cluster.Server}, Network: TCP{}})
 	defer n.Close()
 	var plain net.ListenConfig
@@ -46,11 +46,11 @@ func TestHasteMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer func() { _ = l.Close() }()
-		n.haste.govern(l)
+		n.rto.govern(l)
 		listeners[i] = l
 	}
 	l := listeners[0]
-	for i, step := range []func(){func() {}, n.haste.begin, n.haste.end} {
+	for i, step := range []func(){func() {}, n.rto.shorten, n.rto.restore} {
 		step()
 		dialled, err := n.connect(t.Context(), l.Addr().String())
 		if err != nil {
@@ -61,8 +61,8 @@ func TestHasteMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, c := range []net.Conn{dialled, accepted} {
-			if got := newSocket(c).hasty(); got != (i == 1) {
-				t.Errorf("step %d: hasty is %v", i, got)
+			if got := newSocket(c).hasShortRTO(); got != (i == 1) {
+				t.Errorf("step %d: the short time-out is %v", i, got)
 			}
 			abort(c)
 		}

@@ -31,8 +31,8 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		d.LocalAddr = &net.TCPAddr{IP: t.Source.AsSlice()}
 	}
 	d.Control = func(_, _ string, c syscall.RawConn) error {
-		if ctx.Value(hastyKey{}) != nil {
-			hasten(c)
+		if ctx.Value(shortRTOKey{}) != nil {
+			shortenRTO(c)
 		}
 		rawio.UseReno(c)
 		// Left to bind, the port must be unique to the address; connect can reuse one, and finds it faster.
