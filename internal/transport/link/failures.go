@@ -15,7 +15,9 @@ const (
 	failureWindow = timing.Retry / 2
 	// Every path is taken to be lossy after manyFailures, or after severalFailures if no path then echoes.
 	// A lossy block also fails several detours, but it leaves clean paths that echo at once.
-	severalFailures, manyFailures = 3, 6
+	severalFailures, manyFailures = 2, 6
+	// With more than maxTroubled links in trouble, it is rather the relays' links that fail.
+	maxTroubled = 32
 	// lossyLeeway is the extra patience then. A change of route starts large requests again, and buys little.
 	lossyLeeway = timing.Routine / 2
 )
@@ -43,7 +45,7 @@ func (f *detourFailures) note(now time.Duration) {
 
 // pause is how long a new search waits. Without it, a path that echoes and then resets would be tried as fast as it can.
 func (f *detourFailures) pause(now time.Duration) time.Duration {
-	return time.Duration(max(f.recent(now)-severalFailures, 0)) * timing.Tick
+	return time.Duration(max(f.recent(now)-manyFailures/2, 0)) * timing.Tick
 }
 
 // detourFailed holds a failure against the relay.
@@ -57,7 +59,10 @@ func (s *steering) checkFailures() {
 	p := s.peer
 	count := s.failures.recent(p.clock)
 	noEcho := s.search != nil && p.quiet(p.carrier) >= timing.Stall+2*timing.Tick
-	if count < severalFailures || count < manyFailures && !noEcho || p.queued() || s.allLossy() {
+	if count < severalFailures || count < manyFailures && !noEcho {
+		return
+	}
+	if s.allLossy() || p.queued() || p.node.counts.troubled.Load() > maxTroubled {
 		return
 	}
 	s.failures.until = p.clock + timing.Memory
@@ -70,3 +75,6 @@ func (s *steering) checkFailures() {
 
 // allLossy reports whether every route to the peer seems to be lossy.
 func (s *steering) allLossy() bool { return s.peer.clock < s.failures.until }
+
+// waitsForRepairs reports whether the carrier, which must not be nil, repairs its losses sooner than a change of route would pay.
+func (s *steering) waitsForRepairs() bool { return s.allLossy() && s.peer.carrier.sock.hasShortRTO() }
