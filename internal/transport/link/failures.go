@@ -18,8 +18,8 @@ const (
 	severalFailures, manyFailures = 2, 6
 	// With more than maxTroubled links in trouble, it is rather the relays' links that fail.
 	maxTroubled = 32
-	// lossyLeeway is the extra patience then. A change of route starts large requests again, and buys little.
-	lossyLeeway = timing.Routine / 2
+	// lossyLeeway is the extra patience then. A change of route starts large requests again, behind their first copies.
+	lossyLeeway = timing.Cut
 )
 
 // detourFailures counts a peer's detours that have lately stalled or ended.
