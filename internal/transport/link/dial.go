@@ -66,6 +66,8 @@ func (p *Peer) keepsFor() time.Duration {
 	switch {
 	case w == nil:
 		return 0
+	case p.steering.allLossy() && p.hurried(): // the peer's answers are in TCP's back-off, which a new connection ends
+		return 0
 	case lasted < timing.MaxKeep && (p.muteFor(w) < timing.DelayedAck || p.mayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
 	case p.hurried() || o.invited:

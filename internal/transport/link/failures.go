@@ -19,7 +19,7 @@ const (
 	// With more than maxTroubled links in trouble, it is rather the relays' links that fail.
 	maxTroubled = 32
 	// lossyLeeway is the extra patience then. A change of route starts large requests again, behind their first copies.
-	lossyLeeway = timing.Cut
+	lossyLeeway = timing.Routine / 2
 )
 
 // detourFailures counts a peer's detours that have lately stalled or ended.

@@ -118,7 +118,9 @@ func (s *steering) overdue() bool {
 	switch {
 	case quiet < timing.MinPatience:
 		return false
-	case s.waitsForRepairs(), c.remote.Role == cluster.Manager && p.node.self.Role != cluster.Manager:
+	case s.waitsForRepairs():
+		return quiet >= timing.Cut // by then a new direct connection has had its chance
+	case c.remote.Role == cluster.Manager && p.node.self.Role != cluster.Manager:
 		return quiet >= max(p.patience(), p.node.patience(4))
 	case p.mute():
 		return true // no crowding explains that
