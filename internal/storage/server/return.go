@@ -1,0 +1,61 @@
+package server
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/member"
+	"causeway/internal/transport/timing"
+)
+
+// A server that returns must first shake hands with every gateway, and once a copy is filled clients wait
+// for it. So its partners let it do that, and each starts at a moment of its own. The spread grows with the
+// fleet and with the number of servers that are down, and is a few milliseconds in a small cluster.
+
+// returnDelay is how long a partner's next copies wait.
+type returnDelay struct {
+	mu    sync.Mutex
+	next  time.Duration // counts from the first copy after its return
+	until time.Time
+}
+
+// planReturns draws a delay for each partner that is down.
+func (s *Server) planReturns(v *member.View) {
+	var down []cluster.NodeID
+	for _, n := range v.Nodes() {
+		if n.Down && n.Role == cluster.Server {
+			down = append(down, n.ID)
+		}
+	}
+	// A learner is given up after ten times StallAfter.
+	spread := min(time.Duration(len(down)*len(v.Nodes()))*timing.PerNode, 3*time.Second, 3*v.Settings.StallAfter)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, id := range down {
+		if p := s.partners[id]; p != nil {
+			p.returning.plan(spread)
+		}
+	}
+}
+
+// plan keeps a delay that was drawn from as wide a spread, since verdicts are lifted one by one.
+func (d *returnDelay) plan(spread time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.next < spread/4 {
+		d.next = spread - rand.N(spread*3/4+1)
+	}
+}
+
+// left returns how long a copy that starts now must wait.
+func (d *returnDelay) left() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.next > 0 && time.Now().After(d.until) {
+		d.until = time.Now().Add(d.next)
+	}
+	d.next = 0
+	return time.Until(d.until)
+}
