@@ -35,7 +35,7 @@ type dialer struct {
 	dialAt      time.Duration
 	unhurried   bool // dialAt was set while nobody waited
 	queued      bool // dialAt is its turn for a handshake
-	invited     bool // the peer has dialled us, or a survey needs the link, so the old connection is not worth waiting for
+	invited     bool // the peer has dialled us or is back, or a survey needs the link, so the old connection is not worth waiting for
 
 	connected   bool // the other kernel has accepted a dial, first at connectedAt
 	connectedAt time.Duration

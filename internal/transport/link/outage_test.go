@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/testbed/simnet"
 )
 
 // narrow is a listener whose connections, once it is on, lose a large write and so all that follows it.
@@ -54,5 +55,23 @@ func TestLargePacketsLostOnTheWayBackShowAtTheOtherEnd(t *testing.T) {
 		f.nodes["g1"].Sweep("s1")
 		time.Sleep(550 * ms)
 		f.wantCell("s1", "g1", cluster.Cut)
+	})
+}
+
+// After a long cut, the gateway's own handshakes take 8 s. Its row must not look bad for that long.
+func TestAHealedRowShowsAsSoonAsTheOtherEndsHaveDialled(t *testing.T) {
+	simulate(t, 1, 400, func(t *testing.T, f *fleet) {
+		f.SetConditions(simnet.Conditions{Latency: ms / 10, Retransmit: time.Minute, Buffer: 1 << 20})
+		f.monitorAll()
+		time.Sleep(15 * time.Second)
+		for _, s := range f.servers {
+			f.cut("g1", s)
+		}
+		time.Sleep(10 * time.Second)
+		f.HealAll()
+		time.Sleep(1500 * ms)
+		for _, s := range f.servers {
+			f.wantCell("g1", s, cluster.Up)
+		}
 	})
 }
