@@ -11,17 +11,22 @@ import (
 
 // ackWatch follows the other kernel's acknowledgements on one socket.
 type ackWatch struct {
-	waiting bool // for the byte after acked, at every reading from since on
-	acked   uint64
-	since   time.Duration
+	waiting     bool // for the byte after acked, at every reading from since until last
+	acked       uint64
+	since, last time.Duration
 }
 
-// read returns for how long, at the least, bytes have waited with none acknowledged.
+// read returns for how long, at the least, bytes have waited with none acknowledged. A reading is a system call,
+// and many rules ask at each look. So it is taken once for them all, and less often the longer the wait has been.
 func (w *ackWatch) read(s *socket, now time.Duration) time.Duration {
+	if now-w.last < max(tick/2, (w.last-w.since)/8) {
+		return w.last - w.since
+	}
 	acked, waiting := s.acknowledged()
 	if !waiting || !w.waiting || acked != w.acked {
-		*w = ackWatch{waiting, acked, now}
+		*w = ackWatch{waiting: waiting, acked: acked, since: now}
 	}
+	w.last = now
 	return now - w.since
 }
 

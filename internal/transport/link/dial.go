@@ -101,8 +101,8 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 	if !hurried && (o.dials > 0 || p.Cell() == cluster.Cut) {
 		gap = max(gap, n.troubleGap())
 	}
-	if p.down && p.bystander() {
-		gap = max(gap, min(2*n.fleet().Spread(), testFor)) // the whole fleet is dialling it
+	if p.down && !hurried {
+		gap = max(gap, min(2*n.fleet().Spread(), testFor)) // the whole fleet is dialling it, and the log will tell of its return
 	}
 	o.dials++
 	o.dialAt, o.unhurried, o.queued = p.clock+jitter(gap)+p.leisure(), !hurried, false

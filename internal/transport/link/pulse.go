@@ -26,6 +26,8 @@ type pulse struct {
 	longestGap      time.Duration // between bytes, since that ping
 	lostAtLastTrip  int32
 	lostBeforeQueue int32
+	sightedAt       time.Duration // when the kernel was last asked for signs of a queue
+	sightedReads    uint64
 	rechecked       bool // the last pong was late, and another has been asked for
 	queueing        peak // the shorter of the last two trips, so that one outage does not count
 
@@ -98,7 +100,7 @@ func (p *Peer) slack(c *conn) time.Duration {
 
 func (p *Peer) ping(c *conn, pad buf.Buf) {
 	if !c.pinged {
-		c.pinged, c.pingedAt, c.delivered = true, p.clock, false
+		c.pinged, c.pingedAt, c.delivered, c.acks = true, p.clock, false, ackWatch{}
 		p.watchGait(c)
 		c.send(framePing, nil, pad)
 	}

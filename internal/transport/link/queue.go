@@ -42,7 +42,11 @@ func (p *Peer) sight(c *conn) {
 		return
 	}
 	waited := p.clock - c.pingedAt
-	if waited < timing.Queue || c.sock.roundTrip(waited-timing.Queue/2) < timing.Queue {
+	if waited < timing.Queue || c.reads.Load() == c.sightedReads && p.clock-c.sightedAt < waited/8 {
+		return
+	}
+	c.sightedAt, c.sightedReads = p.clock, c.reads.Load() // so that a long silence costs few system calls
+	if c.sock.roundTrip(waited-timing.Queue/2) < timing.Queue {
 		return
 	}
 	last := p.queue.Load()
