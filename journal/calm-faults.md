@@ -38,3 +38,51 @@ The simulated network now tells a link what has been acknowledged, so virtual ti
 
 We first meant to take a retransmission time-out as the proof. But a lone packet is first sent again as a tail probe, which the kernel does not count, so by our reading
 the proof would come after 0.4 s instead of 0.3. Two readings of the acknowledged bytes, 0.1 s apart, need no such knowledge.
+
+## What we got wrong, and how we found it
+
+These are from labs of 60 × 18 or 80 × 24 on four cores, which is far too few, and so a good test. Each figure is one run unless it says otherwise.
+
+**Probing the links in trouble was a load of its own.** They had three times the healthy budget, and stay on probation for up to 16 s after a heal. At 60 × 18 the lab used 1.45 cores in health,
+and 2.5 for those 16 s. A node's links in trouble now share the 20 probes a second that one would get, down to one a second each. A gateway then sent 3 MB a second after the heal instead of 7.
+
+**A late process was still called a cut link.** A starved fill at 400 × 120 gave 125 `link` verdicts and 3 fences with no cut. We suspected that starved kernels acknowledge late. So we logged the kernel's counters at each cut,
+in a fill at 80 × 24. In a random 40 of its 250, not one byte was owed. Two old rules had done it: a silence of 1.5 s, and a detour that answers meanwhile. A starved process can leave one connection unread for seconds while it serves others and reports.
+Those rules existed for one fault, large packets lost only on the way back. But there the other end has the proof, since its pong is never acknowledged. So the prober now tells it that the pong is overdue, and it looks.
+A late process is reported apart from the cells, and counts only towards `down`. The same fill then gave no verdict, and 82 handshakes instead of 1,314; changes to the stall rule and to the leader's patience landed between the two runs.
+
+**Surveys fed themselves.** One storm with a paused leader stalled for 13 s, and the cores were still full 4 s after the heal. Of 1,100 handshakes, 900 were made for surveys. Searches that were only slow had started them; late answers made every node
+missing; and each query had its taker probe and dial all the missing. Now a survey starts later when round trips are long, and a strained node tests each link less often. Two more runs made 46 and 53 handshakes at the gateways, against 566, and recovered with the heal.
+
+**Probes filled a narrow port.** With every server at 1 MiB/s, 18 MiB of writes took a minute in simulation, in the last release too, and now sometimes failed. We counted frames: 42 MB of writes, and over 500 MB of padding.
+
+| change | time |
+| --- | --- |
+| none | 56 to 72 s |
+| no padding in the monitor's probes of a link that has had a queue | 36 to 60 s |
+| nor in a search's | 36 to 52 s |
+| no handshake into a queue (they fell from about 580 to 114) | 53 to 78 s |
+| a queue counts as present for both lanes, for about its own length after it was last seen | 12 to 16 s, in 12 runs |
+
+The first three looked right and did nearly nothing, because each connection judged the queue by its own last pings, which it forgets within seconds. The price is that for 20 s after a queue an idle link is not tested for large packets.
+
+**A node that was down cost the whole fleet.** Every server knocked at it, and a change in even an unreported link caused a report. On its return hundreds shook hands with it for nothing.
+Now such a bystander dials it every 2 s at fleet size, and shakes hands only if it stays down for a few seconds more.
+
+**A short row needs two rounds, not three.** To save idle CPU we had a server go round its gateways in 0.6 s. An idle cut then sometimes took over 0.9 s to show. Two rounds keep the old worst case at 24 gateways, with a quarter fewer probes.
+
+## Verdicts
+
+The model of the monitor now has the slow start, TCP's retransmissions and the wait before a dial. It still starves no process, so it cannot show a sweep that yields.
+
+On real processes, an idle 12 × 4 lab, in seconds from the fault. One trial each.
+
+| fault | last release | now |
+| --- | --- | --- |
+| a link | 2.3 | 2.3 |
+| large packets, one way; the other way | 2.6, 2.3 | 2.5, 2.4 |
+| a server from all gateways | 2.3 | 2.3 |
+| a gateway from all servers, with resets | 2.6 | 2.4 |
+| a link that loses 10% | 4.4 | 5.6 |
+| a block that flaps, 0.33 s in every 1.83 | 4.2 | 4.0 |
+| a paused server; a paused gateway | 3.8, 3.7 | 3.8, 3.6 |
