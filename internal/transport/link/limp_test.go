@@ -3,9 +3,36 @@ package link
 import (
 	"net"
 	"testing"
+	"time"
 
 	"causeway/internal/cluster"
 )
+
+func TestOnlyFrequentLossesMakeALimp(t *testing.T) {
+	for name, c := range map[string]struct {
+		step  repairs
+		every time.Duration
+		want  bool
+	}{
+		"no loss":                 {repairs{segments: 10}, 20 * time.Millisecond, false},
+		"a tenth of ours":         {repairs{segments: 10, lost: 1}, 20 * time.Millisecond, true},
+		"a tenth of theirs":       {repairs{segments: 10, disordered: 1}, 20 * time.Millisecond, true},
+		"one in a thousand":       {repairs{segments: 1000, lost: 1}, 20 * time.Millisecond, false},
+		"one hole, many after it": {repairs{segments: 1000, disordered: 500}, 20 * time.Millisecond, false},
+		"far apart":               {repairs{segments: 10, lost: 1}, 2 * time.Second, false},
+	} {
+		var g gait
+		var now repairs
+		limps := false
+		for i := range time.Duration(20) {
+			now = repairs{now.segments + c.step.segments, now.lost + c.step.lost, now.disordered + c.step.disordered}
+			limps = g.note(now, (i+1)*c.every) || limps
+		}
+		if limps != c.want {
+			t.Errorf("%s: limps is %v", name, limps)
+		}
+	}
+}
 
 func TestAShortRTOMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
 	n := New(Config{Self: cluster.Identity{Name: "s1", Role: cluster.Server}, Network: TCP{}})

@@ -132,7 +132,6 @@ func (p *Peer) strike() {
 	if !p.outage.struck {
 		p.outage.struck = true
 		p.addStrike(p.clock)
-		p.node.rto.shorten()
 	}
 }
 

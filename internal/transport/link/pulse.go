@@ -34,6 +34,8 @@ type pulse struct {
 	acks      ackWatch
 	delivered bool // see onlyLate
 
+	gait
+
 	flushesAtVisit uint64
 	atLastProbe    sendCount
 }
@@ -99,6 +101,7 @@ func (p *Peer) slack(c *conn) time.Duration {
 func (p *Peer) ping(c *conn, pad buf.Buf) {
 	if !c.pinged {
 		c.pinged, c.pingedAt, c.delivered, c.acks = true, p.clock, false, ackWatch{}
+		p.watchGait(c)
 		c.send(framePing, nil, pad)
 	}
 }
