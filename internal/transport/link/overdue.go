@@ -100,7 +100,7 @@ func (s *steering) need() (need route.Need, needed bool) {
 func (s *steering) outOfFavour() bool {
 	p := s.peer
 	c := p.carrier
-	return c != nil && !c.relayed && (c.limping || s.avoid || p.impaired) && p.clock < p.usedUntil && !s.allLossy()
+	return c != nil && !c.relayed && (c.lossy || s.avoid || p.impaired) && p.clock < p.usedUntil && !s.allLossy()
 }
 
 // overdue reports whether the carrier is missing, or has owed a pong for long enough to probe other paths.

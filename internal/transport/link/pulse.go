@@ -34,7 +34,7 @@ type pulse struct {
 	acks      ackWatch
 	delivered bool // see onlyLate
 
-	gait
+	repairCount
 
 	flushesAtVisit uint64
 	atLastProbe    sendCount
@@ -101,7 +101,7 @@ func (p *Peer) slack(c *conn) time.Duration {
 func (p *Peer) ping(c *conn, pad buf.Buf) {
 	if !c.pinged {
 		c.pinged, c.pingedAt, c.delivered, c.acks = true, p.clock, false, ackWatch{}
-		p.watchGait(c)
+		p.countRepairs(c)
 		c.send(framePing, nil, pad)
 	}
 }

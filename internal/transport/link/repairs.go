@@ -7,54 +7,56 @@ import (
 )
 
 const (
-	// A carrier limps when it has lost limpLosses packets within limpWithin, and at least one in limpRarity.
-	limpLosses = 3
-	limpWithin = time.Second
-	limpRarity = 50
+	// A carrier is lossy when it has lost lossyAfter packets within lossyWithin, and at least one in lossyRarity.
+	lossyAfter  = 3
+	lossyWithin = timing.Retry
+	lossyRarity = 50
 )
 
-// gait is how a carrier has been getting on. TCP repairs most losses in less
+// repairCount counts the losses that TCP has repaired on a carrier. TCP repairs most losses in less
 // time than makes a stall, but a large request meets many of them. So a
 // carrier that keeps losing packets is left before it stalls.
-type gait struct {
+type repairCount struct {
 	reading repairs
 	clean   repairs // the last reading before the losses
 	cleanAt time.Duration
 	holes   int32 // readings since then that found bytes arriving out of order
-	limping bool  // until a limpWithin passes without enough losses
+	lossy   bool  // until a lossyWithin passes without enough losses
 	losing  bool  // the present silence is not for a slow peer to explain
 }
 
-func newGait(now repairs, at time.Duration) gait { return gait{reading: now, clean: now, cleanAt: at} }
+func newRepairCount(now repairs, at time.Duration) repairCount {
+	return repairCount{reading: now, clean: now, cleanAt: at}
+}
 
-// note takes a reading, and reports whether the losses since the clean one make a limp.
-func (g *gait) note(now repairs, at time.Duration) bool {
+// note takes a reading, and reports whether the losses since the clean one make it lossy.
+func (g *repairCount) note(now repairs, at time.Duration) bool {
 	if now.disordered != g.reading.disordered {
 		g.holes++
 	}
 	g.reading = now
 	losses := now.lost - g.clean.lost + g.holes
-	if losses >= limpLosses && now.segments-g.clean.segments <= limpRarity*uint32(losses) {
+	if losses >= lossyAfter && now.segments-g.clean.segments <= lossyRarity*uint32(losses) {
 		g.clean, g.cleanAt, g.holes = now, at, 0
 		return true
 	}
-	if at-g.cleanAt > limpWithin || losses <= 0 && !g.limping {
-		*g = newGait(now, at)
+	if at-g.cleanAt > lossyWithin || losses <= 0 && !g.lossy {
+		*g = newRepairCount(now, at)
 	}
 	return false
 }
 
-// watchGait is called at pings and pongs, so it costs nothing while bytes flow freely.
-func (p *Peer) watchGait(c *conn) {
-	if c == p.carrier && p.wanted && c.note(c.sock.repairs(), p.clock) && !c.limping && !p.queued() {
-		c.limping = true
-		p.limped(c)
+// countRepairs is called at pings and pongs, so it costs nothing while bytes flow freely.
+func (p *Peer) countRepairs(c *conn) {
+	if c == p.carrier && p.wanted && c.note(c.sock.repairs(), p.clock) && !c.lossy && !p.queued() {
+		c.lossy = true
+		p.turnedLossy(c)
 	}
 }
 
-// limped keeps calls off the route for a while. It blames nobody: the loss may be the calls' own
+// turnedLossy keeps calls off the route for a while. It blames nobody: the loss may be the calls' own
 // congestion, and the probes that follow on the idle link will tell.
-func (p *Peer) limped(c *conn) {
+func (p *Peer) turnedLossy(c *conn) {
 	p.node.rto.shorten()
 	p.addStrike(p.clock)
 }

@@ -8,7 +8,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-func TestOnlyFrequentLossesMakeALimp(t *testing.T) {
+func TestOnlyFrequentLossesMakeACarrierLossy(t *testing.T) {
 	for name, c := range map[string]struct {
 		step  repairs
 		every time.Duration
@@ -21,15 +21,15 @@ func TestOnlyFrequentLossesMakeALimp(t *testing.T) {
 		"one hole, many after it": {repairs{segments: 1000, disordered: 500}, 20 * time.Millisecond, false},
 		"far apart":               {repairs{segments: 10, lost: 1}, 2 * time.Second, false},
 	} {
-		var g gait
+		var g repairCount
 		var now repairs
-		limps := false
+		lossy := false
 		for i := range time.Duration(20) {
 			now = repairs{now.segments + c.step.segments, now.lost + c.step.lost, now.disordered + c.step.disordered}
-			limps = g.note(now, (i+1)*c.every) || limps
+			lossy = g.note(now, (i+1)*c.every) || lossy
 		}
-		if limps != c.want {
-			t.Errorf("%s: limps is %v", name, limps)
+		if lossy != c.want {
+			t.Errorf("%s: lossy is %v", name, lossy)
 		}
 	}
 }
