@@ -90,10 +90,12 @@ func (s *steering) need() (need route.Need, needed bool) {
 		return route.Routine, true // its answers are most likely on their way
 	case late:
 		return route.Late, true
-	case p.down && !p.awaited():
+	case p.awaited():
+		return route.Stalled, true
+	case p.down:
 		return route.Routine, true
 	}
-	return route.Stalled, true
+	return route.Probing, true
 }
 
 // outOfFavour reports whether the carrier is in use, and had better be left although it answers.

@@ -50,3 +50,20 @@ func TestSearchesForTheDeadAreCheap(t *testing.T) {
 		t.Errorf("%d probes, %d queries and %d new links in %v", n.probes, n.queries, n.dials, n.now)
 	}
 }
+
+// A link that is out of favour has had a slow search for a while, when it is cut.
+func TestASlowSearchStartsAgainWhenCallsStall(t *testing.T) {
+	n := newNetwork("g1", 3, 120, 400, 1)
+	s := n.router.Search(0, "s1", route.Optional)
+	for now := time.Duration(0); now < 5*time.Second; now += time.Millisecond {
+		s.Step(now, route.Optional)
+	}
+	var sent int
+	for now := 5 * time.Second; now < 5*time.Second+10*time.Millisecond; now += time.Millisecond {
+		probes, _ := s.Step(now, route.Stalled)
+		sent += len(probes)
+	}
+	if sent != 14 || n.router.Surveying() {
+		t.Errorf("%d probes in 10 ms, want the first three waves; surveying: %v", sent, n.router.Surveying())
+	}
+}

@@ -15,6 +15,8 @@ type Need uint8
 const (
 	// Stalled: somebody waits, and the present route is silent.
 	Stalled Need = iota
+	// Probing is Stalled, but nobody waits just now. That is how a search for a dead peer ends, on hundreds of nodes at once.
+	Probing
 	// Late is Stalled, but the peer's kernel has all that we sent. Either its answers
 	// are lost or, more likely, its process is slow and no path leads to it sooner.
 	Late
@@ -49,12 +51,12 @@ type Search struct {
 	target string
 	need   Need
 
-	began, nextAt time.Duration
-	waves, rounds int
-	guesses       []Path // those left in this round
-	offers        []Path
-	sent          int
-	echoed        bool
+	began, wavesBegan, nextAt time.Duration
+	waves, rounds             int
+	guesses                   []Path // those left in this round
+	offers                    []Path
+	sent                      int
+	echoed                    bool
 }
 
 // Search returns a search whose first wave is due at the time given, or for a Routine need a random while later.
@@ -62,7 +64,7 @@ func (r *Router) Search(at time.Duration, target string, need Need) *Search {
 	if need == Routine {
 		at += time.Duration(r.random.Int64N(int64(r.fleet.Spread())))
 	}
-	return &Search{router: r, target: target, need: need, began: at, nextAt: at}
+	return &Search{router: r, target: target, need: need, began: at, wavesBegan: at, nextAt: at}
 }
 
 // Sent returns how many probes the search has made.
@@ -87,8 +89,11 @@ func (s *Search) End() { s.router.survey.leave(s) }
 // Step returns the probes that are due, and how long the next step may wait.
 func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.Duration) {
 	r := s.router
-	if need < s.need { // it is more pressing now
-		s.began, s.nextAt = min(s.began, now), now
+	if s.need >= Routine && need < s.need { // a slow search's waves say nothing of the present trouble
+		s.wavesBegan, s.nextAt, s.waves, s.rounds, s.guesses, s.echoed = now, now, 0, 0, nil, false
+		if s.need == Optional || now < s.began {
+			s.began = now
+		}
 	}
 	s.need = need
 	for _, path := range s.offers {
@@ -119,7 +124,7 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 func (s *Search) wave(now time.Duration) (probes []Probe) {
 	r := s.router
 	size, limit := s.waveSize(now), float64(probeBurst)
-	if s.waves >= firstWaves || s.need != Stalled {
+	if s.waves >= firstWaves || s.need > Probing {
 		limit /= 2 // the rest is for likelier guesses
 	}
 	if len(s.guesses) == 0 {
@@ -131,7 +136,7 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 		s.guesses = s.guesses[1:]
 	}
 	// Everybody reaches the managers, so they would win most searches in a wide fault, and then carry its traffic.
-	if s.waves >= firstWaves && s.need == Stalled && now-s.began >= r.fleet.Spread()/4 {
+	if s.waves >= firstWaves && s.need <= Probing && now-s.wavesBegan >= r.fleet.Spread()/4 {
 		managers := r.ranked(now, slices.Clone(r.fleet.rings[cluster.Manager]), s.target, suspect)
 		if len(managers) > 0 {
 			probes = append(probes, s.probe(now, Path{managers[0]}, true))
@@ -172,7 +177,7 @@ func (s *Search) nextRound(now time.Duration) {
 
 // gap is the time from one wave to the next. It grows with the search's age, so a long search costs little more than a short one.
 func (s *Search) gap(now time.Duration) time.Duration {
-	gap := max((now-s.began)/2, s.router.Trips(now).Patience(2))
+	gap := max((now-s.wavesBegan)/2, s.router.Trips(now).Patience(2))
 	switch s.need {
 	case Routine:
 		return min(max(gap, timing.Routine), 2*timing.Retry)

@@ -10,7 +10,7 @@ import (
 const (
 	// A survey sends queryBurst queries at once. After that it asks minQueries nodes a second, and the whole fleet in timing.Survey.
 	queryBurst, minQueries = 16, 40
-	// For Routine needs alone it has only its share of fleetQueries a second.
+	// While nobody waits for any of its searches, it has only its share of fleetQueries a second.
 	fleetQueries = 2500
 	// MaxRelays bounds a path.
 	MaxRelays = 250
