@@ -90,10 +90,10 @@ func (s *steering) need() (need route.Need, needed bool) {
 		return route.Routine, true // its answers are most likely on their way
 	case late:
 		return route.Late, true
-	case p.awaited():
-		return route.Stalled, true
-	case p.down:
+	case p.down && !p.awaited():
 		return route.Routine, true
+	case p.awaited() && (!p.down || p.node.self.Role == cluster.Manager): // if a peer that is down has a route, the leader will find it and say so
+		return route.Stalled, true
 	}
 	return route.Probing, true
 }

@@ -39,11 +39,36 @@ func (n *Node) runSurvey() {
 				n.testLinks(q.Missing)
 				n.learnLinks(q.To, nil, n.workingLinks())
 			} else {
-				n.sendQuery(q.To, q.Path, encodeNames(q.Missing))
+				n.sendQuery(q.To, q.Path, encodeNames(n.fewDown(q.Missing)))
 			}
 		}
 		n.outbox.uncork()
 	}
+}
+
+// maxDown is how many nodes that the log has down a query may list as missing.
+const maxDown = 2
+
+// fewDown keeps only a random few of the nodes that are down, or a lost rack would have the whole fleet
+// dialling it. One that lives dials all the others itself, when its own survey finds them missing.
+func (n *Node) fewDown(missing []string) (names []string) {
+	var down int
+	for _, i := range rand.Perm(len(missing)) {
+		if p := n.knownPeer(missing[i], Main); p != nil && p.isDown() {
+			down++
+			if down > maxDown {
+				continue
+			}
+		}
+		names = append(names, missing[i])
+	}
+	return names
+}
+
+func (p *Peer) isDown() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.down
 }
 
 // queried answers another node's survey.

@@ -15,7 +15,7 @@ type Need uint8
 const (
 	// Stalled: somebody waits, and the present route is silent.
 	Stalled Need = iota
-	// Probing is Stalled, but nobody waits just now. That is how a search for a dead peer ends, on hundreds of nodes at once.
+	// Probing is Stalled, but nobody waits just now, or the log has the peer down. Hundreds of nodes may be looking for it.
 	Probing
 	// Late is Stalled, but the peer's kernel has all that we sent. Either its answers
 	// are lost or, more likely, its process is slow and no path leads to it sooner.
@@ -109,7 +109,7 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 	wait = s.nextAt - now
 	// A survey is dear in a large fleet, and needless for a peer that turns out to be dead.
 	// In a crowded fleet the echoes may merely be late, and a survey would crowd it more.
-	surveyAt := s.began + 10*r.Trips(now).Patience(2) + r.fleet.Spread()
+	surveyAt := s.began + 10*r.Trips(now).Patience(2) + 2*r.fleet.Spread()
 	switch {
 	case need == Late || need == Optional:
 		r.survey.leave(s)

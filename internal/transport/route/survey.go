@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A survey sends queryBurst queries at once. After that it asks minQueries nodes a second, and the whole fleet in timing.Survey.
+	// A survey sends up to queryBurst queries at once. After that it asks minQueries nodes a second, and the whole fleet in timing.Survey.
 	queryBurst, minQueries = 16, 40
 	// While nobody waits for any of its searches, it has only its share of fleetQueries a second.
-	fleetQueries = 2500
+	fleetQueries = 1500
 	// MaxRelays bounds a path.
 	MaxRelays = 250
 	// maxUnlisted bounds the nodes that a pass takes from answers although they are not in the Fleet.
@@ -83,7 +83,7 @@ func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration
 		r.beginPass(now)
 	}
 	rate := r.queryRate() / min(trips.Crowding(), 2)
-	for len(v.queue) > 0 && v.budget.take(now, rate, queryBurst) {
+	for len(v.queue) > 0 && v.budget.take(now, rate, min(1+rate, queryBurst)) {
 		queries, v.queue, v.askedAt = append(queries, v.queue[0]), v.queue[1:], now
 	}
 	if len(queries) > 0 {
