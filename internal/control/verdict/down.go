@@ -19,6 +19,8 @@ const (
 	panelEvery = time.Second
 	// lostFor is how long they must find none, since a detour takes time to find.
 	lostFor = 500 * time.Millisecond
+	// staleFor is how long most of a busy fleet may go on reporting idle links to a dead node as up.
+	staleFor = 10 * time.Second
 	// For starvedMemory after a sign of starvation, a node that is only late gets starvedPatience more.
 	starvedMemory, starvedPatience = time.Minute, 6 * time.Second
 )
@@ -205,8 +207,11 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	// reports still look well, so signs of life must then outlast those reports.
 	p.wasGone = p.gone || p.wasGone && committed
 	p.back.set(committed && (!r.silent(n) || t.up > t.cut), r.now)
-	back := !r.silent(n) && (p.wasGone || n.Side == gateways) ||
-		p.back.on && r.now-p.back.since >= max(r.settings.Window, overdue+lostFor)
+	outlast := max(r.settings.Window, overdue+lostFor)
+	if r.silent(n) && !p.wasGone {
+		outlast = max(outlast, staleFor)
+	}
+	back := !r.silent(n) && (p.wasGone || n.Side == gateways) || p.back.on && r.now-p.back.since >= outlast
 
 	switch {
 	case committed && p.gone:
