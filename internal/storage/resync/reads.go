@@ -6,15 +6,17 @@ import (
 )
 
 const (
-	// leastRead is what a read costs however small it is, in blocks. So a gap of up to that is read through.
-	leastRead = 4
+	// leastRead is what a read is charged however small it is, in blocks.
+	leastRead = 16
+	// smallGap is the most blocks that are read through, rather than start another read.
+	smallGap = 4
 	// mostReads bounds a chunk's reads, which come one after another while writes to it are held back.
 	mostReads = 32
 )
 
 // toRead returns the blocks to read, a run at a time, in order to have the needed ones.
 func toRead(needed store.Mask) store.Mask {
-	for gap := leastRead; ; gap *= 2 {
+	for gap := smallGap; ; gap *= 2 {
 		blocks, reads, end := needed, 0, 0
 		for first, n := range needed.Runs() {
 			if reads > 0 && first-end <= gap {

@@ -21,7 +21,7 @@ func TestAChunkPaysForFewReadsThatCoverItsChanges(t *testing.T) {
 		if !needed.Without(read).Empty() || reads > mostReads || costOf(needed) < sizeOf(read) {
 			t.Errorf("%x is read as %x, in %d reads, at a cost of %d", needed, read, reads, costOf(needed))
 		}
-		if changes <= mostReads && read.Count() > changes*(1+leastRead) {
+		if changes <= mostReads && read.Count() > changes*(1+smallGap) {
 			t.Errorf("%d blocks are read for %d", read.Count(), changes)
 		}
 	}
