@@ -16,6 +16,7 @@ import (
 // More slow servers than that share a cause, or are a slower kind of machine, and could not all be rebuilt.
 func (r *round) judgeSpeeds() {
 	var slow []*matrix.Node
+	unknown := 0 // as with cuts, a verdict must hold however these turn out
 	for _, n := range r.nodes[servers] {
 		p := &r.lives[n.ID]
 		known := r.live.has(n) && r.m.Fresh(n.ID) && n.Report.Joined == n.Joined
@@ -24,6 +25,8 @@ func (r *round) judgeSpeeds() {
 		p.quick.set(known && !says, r.now)
 		if says {
 			slow = append(slow, n)
+		} else if !known && r.live.has(n) {
+			unknown++
 		}
 		switch at, committed := r.index[keyOf(cluster.VerdictSlow, n)]; {
 		case committed && says:
@@ -38,7 +41,7 @@ func (r *round) judgeSpeeds() {
 		case committed:
 		case len(slow) > r.brake[servers]:
 			r.SlowBeyondBrake = append(r.SlowBeyondBrake, n.ID)
-		case left > 0 || !r.Ready || r.silent(n) || n.At <= r.lives[n.ID].slow.since+r.settings.Window/4:
+		case left > 0 || len(slow)+unknown > r.brake[servers] || !r.Ready || r.silent(n) || n.At <= r.lives[n.ID].slow.since+r.settings.Window/4:
 			r.Pending = append(r.Pending, Pending{verdictOn(cluster.VerdictSlow, n), max(0, left)})
 		default:
 			r.New = append(r.New, r.explainSlow(n, len(slow)))
