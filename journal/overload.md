@@ -40,6 +40,8 @@ so the follower keeps no state, and older servers, which send zeros, are judged 
 
 A disk that goes from 2 ms to over a second of silence in one step still counts as hung. Nothing tells the two apart, so the test slows its disks over a few seconds.
 
+[Slow servers](slow-servers.md#the-old-rule) has how these waits have since become comparisons.
+
 ## Quiet neighbours
 
 We hoped that the window would also keep a hot volume's frames out of a quiet one's way. At 8 MiB it makes no difference that we could measure. Quiet volumes' p99 beside video writes, in 2 s runs

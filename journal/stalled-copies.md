@@ -64,5 +64,5 @@ At 400 × 120 with 400,000 units, on a busy shared 32-core EPYC (`go test -run '
 
 ## Left open
 
-A copy that crawls still makes progress, and is kept. A leader's clocks die with its term, so leaders that change more often than `rebuild-after` never rebuild, as with a server that is down.
+A copy that crawls still makes progress, and is left to the [slow verdict](slow-servers.md). A leader's clocks die with its term, so leaders that change more often than `rebuild-after` never rebuild, as with a server that is down.
 A lab cannot hang or fill one node's disk without root, so only the simulation draws those faults.
