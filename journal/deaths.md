@@ -61,17 +61,17 @@ What else they taught:
 | Suspicion | After 20 ms, or three times the link's recent delays, a server asks for all that it shares with the partner. | One request for a pair, and no unit waits for its own tick. |
 | Witnesses | Six probe for 20 ms at a time, and open a bare connection. Most must miss: once if no connection is accepted, six times if one is. | A kernel answers for a late process. Time is counted in their probes, so a late leader adds none. |
 | Recall | Before a conviction, every node is asked when the suspect last answered it. That must be 50 ms ago. | See below. |
-| Noise | The leader remembers the longest silence that a suspect has come back from, and waits twice that, up to 250 ms. | See below. |
+| Noise | The leader remembers the longest silence that a suspect has come back from, and waits two or three times that. | See below. |
 | Commit | One confirmation and one entry for all requests that still have an asker. | The log's work does not grow with the number of askers. |
 | Outcome | The survivor answers the hint with the signed records. | No request waits for a delta, so deltas can wait. |
-| Rejoin | A partner is filled as soon as it answers. | The verdict was never part of a rejoin's proof. |
+| Rejoin | A partner is filled as soon as it answers, or in a fleet at a moment drawn for each pair. | The verdict was never part of a rejoin's proof. |
 
 Only the moment of asking has changed. An approval is still a compare-and-swap on the unit's epoch by a trusted, current copy, which is safe at any time.
 The leader never degrades a unit by itself, since only the survivor knows that it is trusted.
 
 **The recall is new.** Asking the kernel tells a late process from a dead machine, but not a full port from one: the connection waits in the same queue as the probe. A port
 is full because the server is answering somebody, and among 520 nodes that one is seldom a witness. The old defence was a 20 s memory of queues and a 0.6 s allowance for any
-server whose packets still arrived, which is what made a deaf server and a death after congestion so slow. The recall counts only answers, which a deaf server cannot give.
+server whose packets still arrived, which is what made a deaf server and a death after congestion so slow. The recall counts only answers and large frames, which a deaf server soon stops sending.
 It costs a message to every node, but only when the witnesses have already convicted, and one covers all the suspects of the moment.
 
 **So is the memory of noise.** On separate machines we have seen the network go silent for 0.25 s. No evidence tells the first such dropout from a death, but the second is no surprise.
@@ -80,7 +80,43 @@ Hiccups of whole machines and of processes are remembered apart, so a starved fl
 **Deltas have an urgency instead of a switch.** The prototype held all deltas back for 3 s after any death, in fleets of over 64 nodes, which also delayed fences and new volumes by up to 2 s. Now each epoch
 says whether it is only about a failover. Those wait up to 2 ms for each node in the fleet, and any other epoch takes them along at once. The exception is a server that has become, or stopped being, a current secondary.
 
-**The election keeps Raft's time-out, and adds an early try.** Simply shortening the time-out to 200 ms would have meant that no election finishes where a sync takes longer than that. Instead followers forget
+**The election keeps Raft's time-out, and adds an early try.** We did not try simply shortening it to 200 ms, since no election could then finish where a sync takes longer than that. Instead followers forget
 a leader after 200 ms and campaign once each, 50 ms apart. The pre-vote makes that harmless while most of them still hear it.
 
-We did not build the prototype's other two rules for returns, staggered resyncs and deltas that cause no report.
+## Both sides of the trade-off
+
+One server of six is paused, or cut from everything, in the simulation under load. Each cell is one run: the longest request in ms, and then the ms for which any unit was on one copy.
+`suspect-after=50ms` is in effect the first prototype, which did not wait for a late process.
+
+| absence | b0dc396 | default, process paused | default, machine cut off | `suspect-after=50ms`, paused |
+| --- | --- | --- | --- | --- |
+| 40 ms | 41, 0 | 37, 0 | 77, 0 | 41, 0 |
+| 70 ms | 72, 0 | 71, 0 | 52, 95 | 53, 95 |
+| 100 ms | 98, 0 | 94, 0 | 56, 106 | 59, 106 |
+| 140 ms | 141, 0 | 143, 0 | 63, 190 | 64, 158 |
+| 200 ms | 203, 0 | 165, 106 | 52, 265 | 53, 233 |
+| 400 ms | 304, 2,121 | 156, 328 | 62, 466 | 57, 433 |
+| 2 s | 278, 3,794 | 152, 2,140 | 51, 2,234 | 55, 2,214 |
+| On one copy, the six short ones together | 2,121 | 434 | 1,122 | 1,025 |
+
+b0dc396's figures for a cut were within 20 ms of those for a pause. So a run of mixed hiccups spends less time on one copy than it did, but **a single pause of 160 to 280 ms, or a first dropout of 50 to 280 ms,
+now costs 0.1 to 0.3 s on one copy where it cost none.** We kept the 150 ms for a live machine, and so miss the 100 ms goal for a paused process, because starvation is common and a process that stops for good is rare.
+None of this has run on separate machines, where the first prototype failed.
+
+## What went wrong on the way
+
+- **We capped the memory of noise at 250 ms,** the old wait, thinking that nothing longer was noise. In a fill at 400 × 120 on an oversubscribed machine, silences of a second ended by themselves, and 22 healthy
+  servers were marked down. For a late process the cap is now 2 s. While that memory is high, a partner that does not answer the leader either needs witnesses even after `stall-after`.
+- **A witness that overslept abstained.** On busy cores most probes were then thrown away, and three servers of a lost rack were still unjudged after 450 ms. It now gives its readers time to catch up, and then testifies.
+- **The recall first counted only answers.** One server was throttled to 1 or 2 MiB/s in the middle of 800 MiB/s of load. Its port filled with its own writes to its partners, and it was marked down in 6 labs of 6, against 0 of 4 for b0dc396.
+  Counting large frames, and giving 750 ms to a server that has just shown life behind a queue, brought that to 5 of 8. **That is still a miss**, and at 4 MiB/s it was 3 of 3. Where we traced it, nobody had an answer or a large frame
+  from the server for 50 ms, or in two cases for 900. The old rule, that any packet at all earns 0.6 s, would cover the first kind, and would put a deaf server back at 0.9 s. At 12 MiB/s, or with all servers throttled
+  to 4 or 12 MiB/s, 8 labs gave no verdict and no approval.
+- **Survivors probed their dead partner for 4 s, to refill it sooner.** A probe that somebody waits for is a full search, which ends in a survey of the fleet. A rack of 20 made about a thousand. They now only listen.
+- **The classifier lifted 19 of a lost rack's 20 verdicts after 2 s,** because most idle links to it were still reported up. A verdict on a server that stays silent now needs 10 s of that.
+- **The leader sent its sweeps while holding the lock that witnesses are chosen under.** On saturated cores no witness was heard for seconds at a time. We moved the sweeps, but did not prove that they were the cause.
+
+## Misses
+
+- **A killed process costs 150 to 190 ms.** Its kernel goes on accepting connections while it tears the process down, so the witnesses were first refused about 100 ms after the signal.
+- **The backlog takes longer than we allowed.** In a 12-node lab with video on four shared cores, the approval came 70 to 100 ms after an isolation, and the last request 15 to 70 ms after that. Most of the last were large reads.
