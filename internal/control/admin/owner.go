@@ -22,8 +22,8 @@ type Writer struct {
 type Ownership struct {
 	// Owner is nil if the volume is free or shared.
 	Owner *Writer `json:"owner"`
-	// OwnerSince is since when it has been connected, or has not. It is null if that is not known.
-	OwnerSince *time.Time `json:"owner_since"`
+	// OwnerSince is since when it has been connected, or has not. It is left out if that is not known.
+	OwnerSince *time.Time `json:"owner_since,omitempty"`
 	// Sharers are a shared volume's writers.
 	Sharers []Writer `json:"sharers"`
 	// Barred lists the identities that the volume was released from.

@@ -183,7 +183,7 @@ func TestABriefHangGetsNoVerdict(t *testing.T) {
 func TestEvenlySlowServersBlameNobody(t *testing.T) {
 	for name, slow := range map[string]func(s *story, server string){
 		"syncs of 20 ms":  func(s *story, server string) { s.Disk(server).SetLatency(20 * time.Millisecond) },
-		"narrow links":    func(s *story, server string) { s.Throttle(server, 1<<20) },
+		"narrow links":    func(s *story, server string) { s.Net.Throttle(server, 1<<20) },
 		"syncs of 200 ms": func(s *story, server string) { s.Disk(server).SetLatency(200 * time.Millisecond) },
 		"long links":      func(s *story, server string) { s.Net.Delay(server, 30*time.Millisecond) },
 	} {
