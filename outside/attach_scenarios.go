@@ -13,6 +13,8 @@ var attachScenarios = []scenario{
 	{"attach-another-owner-between", attachAnotherOwnerBetween},
 	{"attach-sleeps-through-a-takeover", attachSleepsThroughATakeover},
 	{"attach-volume-made-again", attachVolumeMadeAgain},
+	{"attach-name-passes-on", attachNamePassesOn},
+	{"attach-waits-out-an-outage", attachWaitsOutAnOutage},
 }
 
 func attachChangesGateways(t *trial) {
@@ -126,5 +128,38 @@ func attachVolumeMadeAgain(t *trial) {
 	if c, err := p.dial(); err == nil {
 		c.shutOut("to a new volume of the same name, from the old one's cache")
 	}
+	v.audit("g2")
+}
+
+func attachNamePassesOn(t *trial) {
+	t.up(3, 2)
+	renamed := t.create("v", 1, mib)
+	w := renamed.workstation("editor")
+	old := w.program().own()
+	t.do("volume", "delete", "v", "--yes", "--force")
+	renamed.name = "renamed"
+	t.do("volume", "undelete", "v", "--as", renamed.name)
+	w.v = t.create("v", 1, mib)
+	t.sleep(time.Second)
+	old.shutOut("after its volume's name had passed to another")
+	old.Drop()
+	w.program().connect().works("to the volume that has the socket's name now")
+	renamed.audit("g2")
+	w.v.audit("g2")
+}
+
+func attachWaitsOutAnOutage(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 4, mib)
+	w := v.workstation("editor")
+	w.stop(syscall.SIGTERM)
+	w.startWith("--deadline", "1h")
+	l := w.program().loadWith(habits{writes: true, patience: 3 * recovery})
+	t.expectService("at the start", l)
+	t.inflict("kill", "all")
+	t.sleep(patience)
+	t.inflict("start", "all")
+	t.expectService("after the outage", l)
+	t.finish(false, l)
 	v.audit("g2")
 }

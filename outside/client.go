@@ -48,8 +48,8 @@ type client struct {
 }
 
 // handshake opens the volume for a writer, which may have had connections before.
-func (v *volume) handshake(socket net.Conn, w *history.Writer) (*client, error) {
-	conn, err := nbd.Open(socket, v.name)
+func (v *volume) handshake(socket net.Conn, export string, w *history.Writer) (*client, error) {
+	conn, err := nbd.Open(socket, export)
 	if err != nil {
 		return nil, err
 	}

@@ -85,6 +85,11 @@ type rollback struct {
 
 func newRollback(t *trial, oneCopy bool) *rollback {
 	t.up(3, 2)
+	return rollbackIn(t, oneCopy)
+}
+
+// rollbackIn is newRollback for a lab that is up.
+func rollbackIn(t *trial, oneCopy bool) *rollback {
 	r := &rollback{trial: t, v: t.create("v", 1, mib, "--shared")}
 	r.c = r.v.own(alice, "g1")
 	primary, secondary := r.v.copies()

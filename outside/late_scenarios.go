@@ -7,6 +7,8 @@ var lateScenarios = []scenario{
 	{"late-write", func(t *trial) { lateWrites(t) }},
 	{"late-write-shared", func(t *trial) { lateWrites(t, "--shared") }},
 	{"late-write-two-connections", lateWriteOnOneOfTwo},
+	{"late-write-ended-connection", func(t *trial) { lateWriteOfAnEndedConnection(t, false) }},
+	{"late-write-ended-behind-attach", func(t *trial) { lateWriteOfAnEndedConnection(t, true) }},
 	{"late-write-proxy", func(t *trial) { lateWriteInAProxy(t) }},
 	{"late-write-proxy-shared", func(t *trial) {
 		t.limit = "on a shared volume, a proxy answers for a client that has gone (docs/nbd.md)"
@@ -83,4 +85,33 @@ func lateWriteInAProxy(t *trial, flags ...string) {
 	held.end(false)
 	t.note("the write after the return: %v", v.connect(alice, "g1").write(0, 1))
 	held.arrive()
+}
+
+// The gateway is cut off when it sees the connection end. Another machine then takes over the work on a shared volume.
+func lateWriteOfAnEndedConnection(t *trial, attached bool) {
+	t.up(3, 2)
+	for _, name := range []string{"brief", "long"} {
+		v := t.create(name, 1, mib, "--shared")
+		var old *client
+		if attached {
+			old = v.workstation(name).program().own()
+		} else {
+			old = v.own(alice, "g1")
+		}
+		heir := v.own(bob, "g2")
+		heir.writer.Client = old.writer.Client
+		t.isolate("g1")
+		held := old.post(0, 1)
+		if held.send(); name == "long" {
+			t.sleep(2 * time.Second)
+		}
+		old.Drop()
+		held.end(false)
+		t.sleep(time.Second)
+		heir.works("after the other had gone")
+		held.send = t.heal
+		held.arrive()
+		t.sleep(4 * time.Second) // for TCP to send again whatever it still holds
+		v.audit("g2")
+	}
 }

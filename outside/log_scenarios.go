@@ -16,6 +16,8 @@ var logScenarios = []scenario{
 	{"old-log-keeps-revocations", func(t *trial) { revocationOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
 	{"restore-after-a-handover", func(t *trial) { handoverOutlasts(t, t.backUp, func() { t.restore() }) }},
 	{"old-log-after-a-handover", func(t *trial) { handoverOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
+	{"restore-after-a-destruction", restoreAfterADestruction},
+	{"restore-only-copy-is-old", restoreOnlyCopyIsOld},
 	{"restore-keeps-the-owner", restoreKeepsTheOwner},
 	{"restore-keeps-the-bar", func(t *trial) { barOutlasts(t, t.backUp, func() { t.restore() }) }},
 	{"old-log-keeps-the-bar", func(t *trial) { barOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
@@ -248,4 +250,33 @@ func oldLogEmptiesTheTrash(t *trial) {
 	t.finishIfAsked()
 	_, _ = t.try("volume", "undelete", "v")
 	v.audit("g2")
+}
+
+// The backup has a volume whose data has since been destroyed. It must not return as zeros.
+func restoreAfterADestruction(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 2, mib)
+	v.own(alice, "g1").goodbye()
+	t.backUp()
+	t.do("volume", "delete", "v", "--yes")
+	t.do("volume", "empty-trash", "--yes")
+	t.sleep(floorWindow)
+	t.restore()
+	_, _ = t.try("volume", "undelete", "v")
+	t.sleep(time.Second)
+	v.look("g2")
+}
+
+// The only copy's disk is from before its server's last start, and the partner's copy is stale.
+func restoreOnlyCopyIsOld(t *trial) {
+	r := newRollback(t, true)
+	t.snapshot("old", r.servers...)
+	t.restart(r.servers...)
+	r.c.put(0)
+	t.sleep(floorWindow)
+	t.backUp()
+	t.inflict("kill", r.servers...)
+	t.putBack("old", r.servers...)
+	t.restore()
+	r.v.look("g2")
 }

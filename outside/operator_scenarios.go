@@ -11,6 +11,7 @@ var operatorScenarios = []scenario{
 	{"trash-keeps-data-through-faults", trashKeepsData},
 	{"trash-forced-and-undone", trashForcedAndUndone},
 	{"revoke-after-renewal", revokeAfterRenewal},
+	{"access-spares-a-live-owner", accessSparesALiveOwner},
 	{"rack-in-capitals", rackInCapitals},
 }
 
@@ -96,4 +97,14 @@ func rackInCapitals(t *trial) {
 	for _, u := range t.create("v", 24, mib).units() {
 		t.expect(t.node(u.Copies[0]).Rack != t.node(u.Copies[1]).Rack, "unit %d is on %v, which share a rack", u.Index, u.Copies)
 	}
+}
+
+func accessSparesALiveOwner(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib)
+	owner := v.own(alice, "g1")
+	t.refused("it cuts off the owner", "volume", "access", "v", "--readers", bob)
+	owner.works("after a change of access was refused")
+	t.do("volume", "access", "v", "--readers", bob, "--force")
+	t.expect(t.within(glance, func() bool { return owner.write(0, 1) != nil }), "the owner still writes after a forced change of access")
 }

@@ -16,6 +16,7 @@ var ownerScenarios = []scenario{
 	{"owner-without-a-leader", ownerWithoutALeader},
 	{"owner-released-and-barred", func(t *trial) { releasedAndBarred(t) }},
 	{"sharers-released-and-barred", func(t *trial) { releasedAndBarred(t, "--shared") }},
+	{"owner-release-waits", releaseWaits},
 	{"fence-without-the-log", func(t *trial) { fenceWithoutTheLog(t, false) }},
 	{"fence-outlasts-restarts", func(t *trial) { fenceWithoutTheLog(t, true) }},
 }
@@ -205,5 +206,23 @@ func fenceWithoutTheLog(t *trial, restart bool) {
 	t.sleep(time.Second)
 	next.look()
 	t.inflict("start", "all")
+	v.audit("g2")
+}
+
+// The owner's gateway and both copies of a unit are cut off together, and go on working.
+func releaseWaits(t *trial) {
+	t.up(4, 2)
+	v := t.create("v", 1, mib)
+	old := v.own(alice, "g1")
+	primary, secondary := v.copies()
+	t.isolate("g1", primary, secondary)
+	t.expect(v.release(alice) != nil, "a release returned while a unit was cut off with the owner")
+	t.note("the owner's write: %v", old.briefly().write(0, 1))
+	t.heal()
+	t.expect(t.within(recovery, func() bool { return v.owner() == "" || v.release(alice) == nil }), "no release after the heal")
+	t.isolate("g1", primary, secondary)
+	old.shutOut("after a release")
+	t.heal()
+	v.own(bob, "g2")
 	v.audit("g2")
 }

@@ -60,10 +60,7 @@ func underLoad(t *trial, mishaps ...mishap) {
 		undo()
 		t.expectService("after the fault ended", loads...)
 	}
-	for _, l := range slices.Concat(loads, rivals) {
-		l.stop()
-		t.note("%s: %d served, %d failed", l.name, l.served.Load(), l.failures.Load())
-	}
+	t.finish(true, slices.Concat(loads, rivals)...)
 	auditEachCopy(t)
 }
 

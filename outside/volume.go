@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -81,6 +82,8 @@ func (v *volume) release(barred string) error {
 	args, start := []string{"volume", "release", v.name, "--yes"}, v.t.now()
 	if barred == "" {
 		args = append(args, "--no-bar")
+	} else if !v.record.Shared {
+		args = append(args, "--owner", barred)
 	}
 	_, err := v.t.try(args...)
 	v.change(func(h *history.History) {
@@ -116,13 +119,17 @@ func dialFrom(source, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}).Dial("tcp", address)
 }
 
-// dial makes one attempt at a plain connection.
+// dial makes one attempt at a plain connection. The identity is an address, or ADDRESS/TAG.
 func (v *volume) dial(identity, gateway string) (*client, error) {
-	socket, err := dialFrom(identity, v.t.node(gateway).NBD)
+	source, tag, tagged := strings.Cut(identity, "/")
+	socket, err := dialFrom(source, v.t.node(gateway).NBD)
 	if err != nil {
 		return nil, err
 	}
-	return v.handshake(socket, v.newWriter(identity, gateway))
+	if tagged {
+		return v.handshake(socket, v.name+"/"+tag, v.newWriter("/"+tag, gateway))
+	}
+	return v.handshake(socket, v.name, v.newWriter(identity, gateway))
 }
 
 // connect insists on a plain connection.

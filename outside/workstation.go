@@ -44,12 +44,14 @@ func (v *volume) workstationWith(identity string) *workstation {
 
 func (w *workstation) socket() string { return filepath.Join(w.dir, "nbd") }
 
-func (w *workstation) start() {
+func (w *workstation) start() { w.startWith() }
+
+func (w *workstation) startWith(flags ...string) {
 	t := w.v.t
 	log, err := os.OpenFile(filepath.Join(w.dir, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	t.must(err)
 	cmd := exec.Command(t.binary, "--dir", w.dir, "attach", w.v.name, "--listen", "unix:"+w.socket(), "--gateway", "g1")
-	cmd.Stderr = log
+	cmd.Args, cmd.Stderr = append(cmd.Args, flags...), log
 	t.must(errors.Join(cmd.Start(), log.Close()))
 	w.attach = cmd
 	t.await(w.identity+"'s attach", func() bool {
@@ -142,7 +144,7 @@ func (p *program) dial() (*client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.w.v.handshake(socket, p.mount)
+	return p.w.v.handshake(socket, p.w.v.name, p.mount)
 }
 
 func (p *program) connect() *client { return p.w.v.t.insist(p.dial) }

@@ -4,6 +4,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -20,6 +21,8 @@ type Writer struct {
 	ReadOnly bool
 	// Goodbye is when it began an orderly disconnect, or Never.
 	Goodbye time.Duration
+	// Mount, if set, is the connection that filled the cache which this one still trusts.
+	Mount *Writer
 }
 
 // Value names what a block holds. Each write has its own, and a new block has Zeros.
@@ -67,7 +70,7 @@ type History struct {
 	Shared     bool
 	UnitBlocks int64
 	Ops        []*Op
-	// Releases are the runs of `volume release`.
+	// Releases are the runs of `volume release`. One that failed has no end.
 	Releases []Span
 	Bars     []Bar
 }
@@ -76,8 +79,9 @@ type History struct {
 func (h *History) Check() (faults []string) {
 	owners := h.owners()
 	faults = append(h.checkBlocks(owners), h.checkRefusals()...)
+	faults = append(faults, h.checkReleases(owners)...)
 	if !h.Shared {
-		faults = append(faults, h.checkOwners(owners)...)
+		faults = slices.Concat(faults, h.checkOwners(owners), h.checkCaches(owners))
 	}
 	return faults
 }

@@ -33,6 +33,9 @@ func TestPlantedHistories(t *testing.T) {
 	a, leaves := writer("a", "A", 0, Never), writer("a", "A", 0, 9)
 	back, b, early := writer("a again", "A", 10, Never), writer("b", "B", 10, Never), writer("early", "B", 0, Never)
 	viewer := &Writer{Name: "viewer", ReadOnly: true, Goodbye: Never}
+	resumes := writer("a resumes", "A", 20, Never)
+	resumes.Mount = a
+	visitor := writer("visitor", "B", 10, 15)
 	release := []Span{{7, 8}}
 	for name, c := range map[string]struct {
 		History
@@ -54,7 +57,12 @@ func TestPlantedHistories(t *testing.T) {
 		"theft":             {History{Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12)}}, "no goodbye"},
 		"outdated read":     {History{Ops: []*Op{write(leaves, 1, 1, 2), write(early, 2, 11, 12)}}, "both wrote"},
 		"past a fence":      {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(1, write(a, 3, 13, 14))}}, "unit 0 acknowledged"},
-		"on another unit":   {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, ""},
+		"on another unit":   {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, ""},
+		"past a release":    {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, "been released"},
+		"failed release":    {History{Releases: []Span{{7, Never}}, Ops: []*Op{write(a, 1, 1, 2), write(a, 3, 13, 14)}}, ""},
+		"good cache":        {History{Ops: []*Op{write(a, 1, 1, 2), write(resumes, 2, 21, 22)}}, ""},
+		"outdated cache":    {History{Ops: []*Op{read(a, 0, 1, 2), write(visitor, 1, 11, 12), write(resumes, 2, 21, 22)}}, "from a cache"},
+		"outdated unawares": {History{Ops: []*Op{givenUp(visitor, 1, 11, 12), read(viewer, 1, 13, 14), write(resumes, 2, 21, 22)}}, "from a cache"},
 		"read-only writes":  {History{Ops: []*Op{write(viewer, 1, 1, 2)}}, "read-only"},
 		"refused, lands":    {History{Ops: []*Op{givenUp(viewer, 1, 1, 2), read(a, 1, 3, 4)}}, "read-only"},
 		"barred":            {History{Bars: []Bar{{"A", Span{8, Never}}}, Ops: []*Op{write(back, 1, 11, 12)}}, "barred"},

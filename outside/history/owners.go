@@ -102,3 +102,48 @@ func (h *History) checkFences(order []*tenure, owners map[*Writer]*tenure) (faul
 	slices.Sort(faults)
 	return faults
 }
+
+// checkReleases finds writes that any unit took from a writer after a release of it had returned.
+func (h *History) checkReleases(owners map[*Writer]*tenure) (faults []string) {
+	blamed := map[*Writer]bool{}
+	for _, o := range h.Ops {
+		t := owners[o.By]
+		if !o.Write || !o.OK || t == nil || blamed[o.By] {
+			continue
+		}
+		if slices.ContainsFunc(h.Releases, func(r Span) bool { return t.owned < r.Start && r.End < o.Start }) {
+			blamed[o.By] = true
+			faults = append(faults, fmt.Sprintf("%v was acknowledged after its writer had been released", o))
+		}
+	}
+	return faults
+}
+
+// checkCaches finds connections that wrote from a cache which another's write had outdated before they were opened.
+func (h *History) checkCaches(owners map[*Writer]*tenure) (faults []string) {
+	read := map[Value]bool{}
+	for _, o := range h.Ops {
+		if !o.Write {
+			read[o.Value] = true
+		}
+	}
+	lastLanded := map[*Writer]*Op{}
+	for _, o := range h.Ops {
+		if last := lastLanded[o.By]; o.Write && (o.OK || read[o.Value]) && (last == nil || o.Start > last.Start) {
+			lastLanded[o.By] = o
+		}
+	}
+	for w, write := range lastLanded {
+		if w.Mount == nil || owners[w] == nil {
+			continue
+		}
+		for other, between := range lastLanded {
+			if other != w.Mount && other.Mount != w.Mount && other.Opened < w.Opened && between.Start > w.Mount.Opened {
+				faults = append(faults, fmt.Sprintf("%v came from a cache of %.3f s, which lacks %v", write, w.Mount.Opened.Seconds(), between))
+				break
+			}
+		}
+	}
+	slices.Sort(faults)
+	return faults
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+var lastCopyScenarios = []scenario{
+	{"old-copy-gateway-restarted", func(t *trial) { onlyCopyPutBack(t, func(*rollback) {}, "kill") }},
+	{"old-copy-gateway-paused", func(t *trial) { onlyCopyPutBack(t, func(*rollback) {}, "pause") }},
+	{"old-copy-witnesses-restarted-before", func(t *trial) {
+		onlyCopyPutBack(t, func(*rollback) { t.restart("g2", "g3", "g4"); t.sleep(time.Second) }, "kill")
+	}},
+	{"old-copy-witnesses-dead-before", func(t *trial) {
+		onlyCopyPutBack(t, func(r *rollback) {
+			t.inflict("kill", "g3", "g4")
+			for range 10 { // the server finds them silent
+				r.c.put(0)
+				t.sleep(100 * time.Millisecond)
+			}
+		}, "kill")
+	}},
+	{"last-copy-restarts-under-load", onlyCopyRestartsUnderLoad},
+	{"last-copy-move-loses-targets", moveLosesTargets},
+	{"last-copy-move-within-a-rack", moveWithinARack},
+}
+
+// The log has not heard of the last writes, and the gateway that carried them cannot tell.
+func onlyCopyPutBack(t *trial, before func(*rollback), silence string) {
+	t.up(3, 4)
+	r := rollbackIn(t, true)
+	before(r)
+	r.writeUnlogged()
+	t.inflict(silence, "g1")
+	r.swapDisks()
+	t.sleep(3 * time.Second)
+	r.v.look("g2")
+	t.restart("g1")
+	r.v.look("g1")
+	r.mend()
+}
+
+// Receipts must never hold up the right disk, whatever was in flight when its server died.
+func onlyCopyRestartsUnderLoad(t *trial) {
+	t.up(2, 3)
+	r := rollbackIn(t, true)
+	loads := []*load{r.v.plainLoad(bob, habits{writes: true}, "g1"), r.v.plainLoad(carol, habits{writes: true}, "g2")}
+	for range 6 {
+		t.expectService("on one copy", loads...)
+		t.restart(r.servers[0], t.pick(t.named("gateway")))
+	}
+	t.expectService("on one copy", loads...)
+	t.finish(true, loads...)
+	r.v.audit("g3")
+}
+
+// An only copy is drained, and the servers that receive it lose their disks for as long as it is listed.
+func moveLosesTargets(t *trial) {
+	t.up(6, 1)
+	v := t.create("v", 1, 8*mib)
+	source, stale := v.copies()
+	t.inflict("kill", stale)
+	v.connect(alice, "g1").fill()
+	t.do("settings", "set", "copy-rate-server=8MiB")
+	t.do("node", "drain", source, "--no-wait")
+	for wipes := 0; wipes < 5 && slices.Contains(v.units()[0].Copies, source); wipes++ {
+		others := slices.DeleteFunc(t.named("server"), func(n string) bool { return n == source || n == stale })
+		t.inflict("pause", source) // so that the move cannot end between the look and the wipe
+		t.sleep(100 * time.Millisecond)
+		if slices.Contains(v.units()[0].Copies, source) {
+			t.between("wipe", "start", t.pick(others))()
+		}
+		t.inflict("resume", source)
+		t.sleep(time.Duration(t.random.Int64N(int64(2 * time.Second))))
+	}
+	t.await("the move", func() bool { return !slices.Contains(v.units()[0].Copies, source) })
+	t.expect(!v.units()[0].Degraded, "the only copy has left, and the unit is on one copy: %v", v.units()[0])
+	t.inflict("wipe", source, v.units()[0].Copies[0])
+	v.audit("g1")
+}
+
+// No other rack is up, so the old server keeps a spare. Then the new copy is lost.
+func moveWithinARack(t *trial) {
+	t.up(4, 1) // s1 and s4 share a rack
+	t.do("node", "drain", "s3")
+	t.do("node", "drain", "s4")
+	v := t.create("v", 1, 4*mib)
+	t.do("node", "undrain", "s4")
+	t.inflict("kill", "s2", "s3")
+	c := v.connect(alice, "g1")
+	c.fill()
+	c.goodbye()
+	t.do("node", "drain", "s1", "--no-wait")
+	t.await("the move", func() bool { return slices.Contains(v.units()[0].Copies, "s4") })
+	t.sleep(3 * time.Second) // for s1 to delete its copy, if it would
+	t.between("wipe", "start", "s4")()
+	v.look("g1")
+	v.goBack("s1")
+}
