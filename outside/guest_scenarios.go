@@ -129,12 +129,6 @@ func guestsUnder(t *trial, mishaps ...mishap) {
 	for _, name := range []string{"a", "b", "c", "d"} {
 		loads = append(loads, v.guestLoad(name))
 	}
-	release := func() {
-		var shown struct{ Owner struct{ Identity string } }
-		if t.lab.Ask(&shown, "volume", "show", v.name) == nil && shown.Owner.Identity != "" {
-			_ = v.release(shown.Owner.Identity) // it may find a unit out of reach, or another owner
-		}
-	}
 	served := func() (n int64) {
 		for _, l := range loads {
 			n += l.served.Load()
@@ -146,8 +140,11 @@ func guestsUnder(t *trial, mishaps ...mishap) {
 		t.sleep(time.Duration(t.random.Int64N(int64(2 * time.Second))))
 		undo()
 		before := served()
-		t.expect(t.within(recovery, func() bool { release(); return served() > before+20 }), "no guest could write for %v", recovery)
-		t.sleep(time.Second)
+		t.expect(t.within(recovery, func() bool {
+			_ = v.release("whoever owns it") // it may find a unit out of reach
+			t.sleep(time.Second)
+			return served() > before+20
+		}), "no guest could write for %v", recovery)
 	}
 	t.finish(true, loads...)
 	auditEachCopy(t)

@@ -103,8 +103,8 @@ func accessSparesALiveOwner(t *trial) {
 	t.up(3, 2)
 	v := t.create("v", 1, mib)
 	owner := v.own(alice, "g1")
-	t.refused("it cuts off the owner", "volume", "access", "v", "--readers", bob)
+	t.refused("it cuts off the owner", "volume", "access", "v", "--readers", bob+"/32")
 	owner.works("after a change of access was refused")
-	t.do("volume", "access", "v", "--readers", bob, "--force")
+	t.do("volume", "access", "v", "--readers", bob+"/32", "--force")
 	t.expect(t.within(glance, func() bool { return owner.write(0, 1) != nil }), "the owner still writes after a forced change of access")
 }

@@ -82,8 +82,6 @@ func (v *volume) release(barred string) error {
 	args, start := []string{"volume", "release", v.name, "--yes"}, v.t.now()
 	if barred == "" {
 		args = append(args, "--no-bar")
-	} else if !v.record.Shared {
-		args = append(args, "--owner", barred)
 	}
 	_, err := v.t.try(args...)
 	v.change(func(h *history.History) {
