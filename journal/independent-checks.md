@@ -35,3 +35,25 @@ Another author listed 36 promises and added 39 scenarios. Three of them fail on 
 
 At `56209a6` all 95 scenarios pass, with 2,946,352 requests. Two things are slower than they should be: a congested server that is then paused or cut off stalls writes for up to 2.6 s,
 and servers throttled to 1 MiB/s under overload get needless degraded-write approvals.
+
+## After sealed detours, fast approvals and tags
+
+The check is now [`outside/`](../outside/README.md). Another author, who had written none of that code, added 34 scenarios and two rules for the record.
+
+**Faults as short as the reactions.** The random faults lasted up to 4 s, and each waited for service to return. A detour now takes 10 ms and an approval 70, so those
+faults never met a reaction that was under way. The new ones last from 0 to 640 ms and follow each other at once, under queues for two blocks and under large cold reads.
+Where no server is killed, one error at a client fails the scenario.
+
+**A client with a cache.** The record treated each plain connection as a new mount, so it could not see a guest that reconnects and writes from old memory.
+A connection now names the one that filled its cache. The second rule is that no unit acknowledges a writer after its release has returned.
+
+**Does the check see anything?** Each scenario for a fixed loss was also played on `b0dc396`. Three passed there at first, and so proved nothing: the backup already knew the only copy's
+last write, every server had heard of the destruction, and `attach` had another gateway in reach. They were sharpened until they failed. `b0dc396` has no tags, so the random
+guests were tried on a build that admits outdated clients: both scenarios caught it.
+
+On the new code they found no loss and no wrong answer. They found one miss: on busy processors, a server throttled to 1 MiB/s under requests of up to 4 MiB got no `slow` verdict in two runs of two.
+In one it got a `link` verdict instead. It lost its secondaries by the rule for stalls, and no client saw an error. The scenario at first demanded that verdict, and now only notes it,
+because a busy machine is meant to blame nobody.
+
+One limit shrank unnoticed. A write held on one of two connections no longer lands, unless that connection has written since the other began. The old scenario now allows no exception,
+and a new one shows what is left.

@@ -1,14 +1,18 @@
 package main
 
-import "time"
+import (
+	"syscall"
+	"time"
+)
 
 // A client gives a write up, and writes the block again on another connection. Then the first write arrives.
 var lateScenarios = []scenario{
 	{"late-write", func(t *trial) { lateWrites(t) }},
 	{"late-write-shared", func(t *trial) { lateWrites(t, "--shared") }},
-	{"late-write-two-connections", lateWriteOnOneOfTwo},
-	{"late-write-ended-connection", func(t *trial) { lateWriteOfAnEndedConnection(t, false) }},
-	{"late-write-ended-behind-attach", func(t *trial) { lateWriteOfAnEndedConnection(t, true) }},
+	{"late-write-two-connections", func(t *trial) { lateWriteOnOneOfTwo(t, false) }},
+	{"late-write-two-busy-connections", func(t *trial) { lateWriteOnOneOfTwo(t, true) }},
+	{"late-write-ended-connection", lateWriteOfAnEndedConnection},
+	{"late-write-ended-behind-attach", lateWriteBehindAttach},
 	{"late-write-proxy", func(t *trial) { lateWriteInAProxy(t) }},
 	{"late-write-proxy-shared", func(t *trial) {
 		t.limit = "on a shared volume, a proxy answers for a client that has gone (docs/nbd.md)"
@@ -65,12 +69,15 @@ func lateWrites(t *trial, flags ...string) {
 }
 
 // Linux, with several connections to one gateway, repeats a request that timed out on another of them.
-func lateWriteOnOneOfTwo(t *trial) {
+func lateWriteOnOneOfTwo(t *trial, bothBusy bool) {
 	t.up(3, 2)
 	v := t.create("v", 1, mib, "--shared")
 	one, two := v.own(alice, "g1"), v.own(alice, "g1")
-	if !one.MultiConn { // otherwise the gateway has told the client that it may do this
-		t.limit = "on a shared volume, two connections that are open together are two writers (docs/nbd.md)"
+	if bothBusy {
+		one.put(0)
+	}
+	if bothBusy && !one.MultiConn { // otherwise the gateway has told the client that it may do this
+		t.limit = "on a shared volume, connections that stay open together are not ordered (docs/nbd.md)"
 	}
 	held := one.holdWrite()
 	two.works("on its other connection")
@@ -88,17 +95,11 @@ func lateWriteInAProxy(t *trial, flags ...string) {
 }
 
 // The gateway is cut off when it sees the connection end. Another machine then takes over the work on a shared volume.
-func lateWriteOfAnEndedConnection(t *trial, attached bool) {
+func lateWriteOfAnEndedConnection(t *trial) {
 	t.up(3, 2)
 	for _, name := range []string{"brief", "long"} {
 		v := t.create(name, 1, mib, "--shared")
-		var old *client
-		if attached {
-			old = v.workstation(name).program().own()
-		} else {
-			old = v.own(alice, "g1")
-		}
-		heir := v.own(bob, "g2")
+		old, heir := v.own(alice, "g1"), v.own(bob, "g2")
 		heir.writer.Client = old.writer.Client
 		t.isolate("g1")
 		held := old.post(0, 1)
@@ -114,4 +115,26 @@ func lateWriteOfAnEndedConnection(t *trial, attached bool) {
 		t.sleep(4 * time.Second) // for TCP to send again whatever it still holds
 		v.audit("g2")
 	}
+}
+
+// attach has no gateway when it sees the connection end, and finds one only after another machine has written.
+func lateWriteBehindAttach(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib, "--shared")
+	w := v.workstation("editor")
+	old := w.program().own()
+	t.inflict("kill", "gateways")
+	held := old.post(0, 1)
+	held.send()
+	t.sleep(time.Second)
+	old.Drop()
+	held.end(false)
+	t.sleep(time.Second)
+	w.signal(syscall.SIGSTOP)
+	t.inflict("start", "gateways")
+	heir := v.connect(bob, "g2")
+	heir.writer.Client = old.writer.Client
+	heir.works("after the other had gone")
+	held.send = func() { w.signal(syscall.SIGCONT); t.sleep(3 * time.Second) }
+	held.arrive()
 }

@@ -255,11 +255,15 @@ func oldLogEmptiesTheTrash(t *trial) {
 // The backup has a volume whose data has since been destroyed. It must not return as zeros.
 func restoreAfterADestruction(t *trial) {
 	t.up(3, 2)
-	v := t.create("v", 2, mib)
+	v := t.create("v", 1, mib)
 	v.own(alice, "g1").goodbye()
 	t.backUp()
+	t.inflict("kill", "s1") // it misses the news
 	t.do("volume", "delete", "v", "--yes")
 	t.do("volume", "empty-trash", "--yes")
+	t.sleep(floorWindow)
+	t.inflict("wipe", "s2", "s3")
+	t.inflict("start", "servers")
 	t.sleep(floorWindow)
 	t.restore()
 	_, _ = t.try("volume", "undelete", "v")
@@ -270,11 +274,11 @@ func restoreAfterADestruction(t *trial) {
 // The only copy's disk is from before its server's last start, and the partner's copy is stale.
 func restoreOnlyCopyIsOld(t *trial) {
 	r := newRollback(t, true)
+	t.backUp()
 	t.snapshot("old", r.servers...)
 	t.restart(r.servers...)
 	r.c.put(0)
 	t.sleep(floorWindow)
-	t.backUp()
 	t.inflict("kill", r.servers...)
 	t.putBack("old", r.servers...)
 	t.restore()
