@@ -76,8 +76,8 @@ It asks a node for its working links, by way of the node that named it. Relays k
 These were weighed, and not built.
 
 **The price is a lone route in a large fleet.** b0dc396 found one among 400 servers in 53 ms of simulated time, by asking all 400 to dial the target at once. A dead server looks the same, and
-is far more common. The survey now starts after 40 ms and 2 ms for each node, and takes 3 s to ask everybody. In the core's model of 523 nodes, a lone link that stands is found in about 3 s, one
-that was never dialled in about 5 s, and a chain of four such links in 14 s. In a cluster of eight, a path through every node takes 68 ms.
+is far more common. The survey now starts after 40 ms and 4 ms for each node, and takes 3 s to ask everybody. In the core's model of 523 nodes, a lone link
+is found in 4 to 5 s, and a chain of four that were never dialled in 15 s. In a cluster of seven, a path through every node takes 83 ms.
 
 **No rule switches at a size.** The prototype had seven that began at 16 or 64 nodes, where the simulation seldom goes. Each is now a share of something that the whole fleet may spend:
 probes in a late wave, probes a second, queries a second for reports and watches, and the waits before a manager relays and before a survey starts.
@@ -85,11 +85,65 @@ probes in a late wave, probes a second, queries a second for reports and watches
 ## What went wrong on the way
 
 - **Probes that a cut had held came back together when it healed**, and their round trips raised the node's patience to 250 ms just as the next cut began. A search now gives one sample.
-- **A detour had to win by twice its echo's trip**, so that a slow peer could answer first. An echo that had waited 154 ms for a heal then cost 154 more. The wait is now bounded by the node's patience.
-- **"No clean route" was three failed detours of different classes, each within a second of the last.** Counting six of any kind instead, routes that changed every 300 ms set it off, and it added 120 ms to each stall.
-  Loss ends a detour in tens of milliseconds, so the six must now come within one second.
+- **A detour had to win by twice its echo's trip**, so that a slow peer could answer first. An echo that had waited 154 ms for a heal then cost 154 more. We bounded that wait, and a starved fleet
+  took 4,300 detours round peers that were only late. Now only a quick first echo wins by itself. Any other is confirmed by a second probe, which is quick after a heal and slow from a starved peer.
+- **The rule for "no clean route" fired on routes that changed every 300 ms**, and added 120 ms to each stall. Its extra patience now applies only to a connection that has TCP's short time-out.
 - **A link that has just healed is still in TCP's back-off**, and byte relays had never minded, because they dialled afresh. With a lone route that moved every 300 ms, stalls were 400 to 800 ms.
-  The three changes above, and a fresh dial when a survey asks about a young outage, brought that to 160 to 220.
+  The three changes above, and a fresh dial when a survey asks about a young outage, brought that to 170 to 230. Most of that is the simulated back-off, of up to 200 ms.
 - **The first survey set a whole fleet dialling.** A node that had reached nobody listed everybody as missing, and went on doing so after it had found a way out. A node now leaves the list as soon as an answer names it.
 - **Keeping the direct connection keeps its cancelled writes**, and the kernel delivers them at the heal. Fences make that safe, but it is needless. Cancelling a call with data now aborts a connection that gets no acknowledgements.
 - **An only copy's first receipt had been reaching its keeper by luck.** The old searches for the dead partner happened to dial every gateway. A server now dials a keeper as it appoints it.
+- **Idle detours stayed open for minutes**, because calls were held off the direct link for longer than it was probed. The two now end together, and a detour with no work for 10 s closes. Its path is tried first next time.
+- **A search for a better route kept its long gaps when the link was then cut**, which cost 120 ms. It now starts afresh.
+
+### Full ports
+
+With every server throttled to 1 MiB/s, b0dc396 served an overload with no error, and the new detours gave hundreds of `EIO`. Every path to a server crosses its port. Each gap between two answers began
+a search, whose 9 KiB probes took 9 ms of the port each, and a detour that won sent megabytes again. The prototype had capped a queue's allowance at 45 ms, and had never been tried on a narrow link.
+
+| 9 MiB to one such server, in simulation | one sender | three |
+| --- | --- | --- |
+| b0dc396 | 9.3 s | 7.8 s |
+| the first new detours | over 30 s | over 30 s |
+| a queue counts in full, and a slow echo raises the bar | 17 s | 23 s and more |
+| and a link that has resumed waits twice that long, and a queued one probes slowly (kept) | 10.2 s | 12.6 s |
+
+The rest is probably the first searches, before any queue has been seen, and the probes of buddies. We did not separate them. The price is that a cut just after real congestion is found late, as it was before.
+
+### Surveys for the dead
+
+At 400 × 120, the isolation of a rack kept the machine saturated, and a third of the nodes' CPU went on surveys for its 20 servers and the dials that they asked for. A failover cancels its calls,
+but a search outlives them by 2 s, so hundreds of nodes each surveyed at full pace. Now a survey starts after 2.1 s at that size, and runs at full pace only while somebody waits for a peer that is not
+down, or a manager does. Otherwise all nodes share 1,500 queries a second. A query names at most two nodes that are down.
+
+This leaves one slow case. With no leader in reach, a node that the log has down, and that only a lone route leads to, takes minutes to find among 500 nodes. Among 50 it takes seconds.
+
+### The cost in health
+
+In a fleet most calls have their link to themselves, so each that takes over a tick could cost a ping. These are the frames beyond the replies, for 2,000 calls in simulation.
+
+| round trip | disk | pings after the node's patience | and rationed (kept) |
+| --- | --- | --- | --- |
+| 0.2 to 0.4 ms | up to 1 ms | about 20 | 16 to 22 |
+| 2 to 5 ms | up to 1 ms | about 35 | 26 to 65 |
+| 0.2 to 0.4 ms | up to 8 ms | about 730 | 182 to 190 |
+
+A ping is about two frames. Jitter needs no ration, since the pongs raise the node's patience. A slow disk does not, because its pongs are quick. So a node may have one needless ping for 32 calls, and
+beyond that its pings wait a tick longer. On such disks a cut is found 5 ms later.
+
+## Misses
+
+**Loss on every route is no better, and perhaps worse.** One server lost 30% of its packets to everybody for 5 s, under the editing mix at 600 requests a second, on five busy cores. These are the longest stalls, in seconds.
+
+| | runs |
+| --- | --- |
+| b0dc396 | 0.9 to 3.0 in 19 runs, median 1.5 |
+| the first new detours | 1.9, 2.1 |
+| back to a direct connection after two failed detours and no echo | 1.7 to 3.3 in 9 runs, median 2.7 |
+| and 300 ms of patience there | 1.2 to 4.0 in 6 runs, median 2.9 |
+| and that connection is replaced when it stalls, although its kernel acknowledges (kept) | 0.7, 1.6, 1.7, 1.8, 1.9, 2.2 |
+
+Standing links have TCP's usual time-out, so they all stick within half a second, and no detour helps. The answers then sit in the back-off of the server's end, which only a new connection ends.
+
+**A storm at 400 × 120 on one machine missed its 100 ms.** In a run on 24 cores the searches were not the cause: of 2,182 by gateways, half took 1 ms and nine in ten 9 ms or less, and 83% won with their first two probes.
+The worst request, 406 ms, came just after the first heal, when round trips between healthy nodes rose from 2 ms to 180. We take it that the machine was full, as 10,000 connections resumed and the leader's sweeps ran.
