@@ -72,7 +72,7 @@ func (d *day) pulledCable() {
 
 // backup copies a volume that is being edited. Its file system must be whole in the copy.
 func (d *day) backup() {
-	if d.way != attach {
+	if d.way != plain { // the recipe is the same in every way, and emulated ciphers are slow
 		return
 	}
 	d.edit1.sh("mkdir /backup", d.block("backup"), "e2fsck -fn /backup/masters.img", "rm -r /backup")
