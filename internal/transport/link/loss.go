@@ -32,6 +32,13 @@ type sendCount struct {
 	suspected, lost int32
 }
 
+// forgetLosses leaves out what TCP has sent again so far. An outage that has been counted as one must not come back as
+// light loss: in a wide fault the readings that would show that are many seconds after the heal.
+func (c *conn) forgetLosses() {
+	segments, lost := c.sock.segments()
+	c.atLastProbe = sendCount{flushes: c.flushes.Load(), segments: segments, suspected: lost, lost: lost}
+}
+
 // countLosses looks at what TCP had to repair since w was last probed. It
 // ignores a spell in which w carried calls: those may congest a healthy link.
 func (p *Peer) countLosses(w *conn) {

@@ -149,6 +149,9 @@ func (p *Peer) blame() {
 func (p *Peer) directHeard() {
 	if o := p.outage; o != nil {
 		p.recover(p.clock, o)
+		if w := p.observed(); w != nil && o.struck {
+			w.forgetLosses()
+		}
 		p.endDials()
 		p.setLate(false)
 		p.outage = nil
