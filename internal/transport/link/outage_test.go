@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/simnet"
 )
 
 // narrow is a listener whose connections, once it is on, lose a large write and so all that follows it.
 type narrow struct {
 	net.Listener
-	on atomic.Bool
+	on     atomic.Bool
+	spares atomic.Bool // the connections that it accepts from now on
 }
 
 type narrowConn struct {
@@ -24,6 +26,9 @@ type narrowConn struct {
 
 func (l *narrow) Accept() (net.Conn, error) {
 	c, err := l.Listener.Accept()
+	if l.spares.Load() {
+		return c, err
+	}
 	return &narrowConn{Conn: c, on: &l.on}, err
 }
 
@@ -73,5 +78,29 @@ func TestAHealedRowShowsAsSoonAsTheOtherEndsHaveDialled(t *testing.T) {
 		for _, s := range f.servers {
 			f.wantCell("g1", s, cluster.Up)
 		}
+	})
+}
+
+// The peer has an idle link's ping, and its pong is held up. A call must not wait for a share of that silence.
+func TestAnOldSilenceDoesNotDelayADetour(t *testing.T) {
+	simulate(t, 3, 3, func(t *testing.T, f *fleet) {
+		f.Host("s1").Kill()
+		self := f.addresses[3]
+		listener := &narrow{Listener: f.Host("s1").Listen(self.Addr)}
+		f.nodes["s1"] = f.outsider(self.Identity)
+		f.nodes["s1"].Handle(wire.KindIO, echo)
+		f.nodes["s1"].Serve(listener)
+		f.nodes["g1"].Monitor(f.servers)
+		time.Sleep(2 * time.Second)
+		listener.spares.Store(true)
+		for _, name := range []string{"g2", "g3", "s2", "s3"} {
+			f.nodes[name].Knock("s1")
+		}
+		time.Sleep(time.Second)
+		listener.on.Store(true)
+		time.Sleep(time.Second)
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		time.Sleep(100 * ms)
+		tr.finish(45 * ms)
 	})
 }

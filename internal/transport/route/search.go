@@ -183,10 +183,12 @@ func (s *Search) gap(now time.Duration) time.Duration {
 		return min(max(gap, timing.Routine), 2*timing.Retry)
 	case Optional:
 		return min(2*gap, 2*timing.Retry)
-	case Late:
-		return time.Duration(float64(min(gap, timing.Retry/2)) * s.router.Trips(now).Crowding())
 	}
-	return min(gap, timing.Retry/2)
+	gap = min(gap, timing.Retry/2)
+	if s.need == Late && s.waves >= firstWaves {
+		return time.Duration(float64(gap) * s.router.Trips(now).Crowding())
+	}
+	return gap
 }
 
 func (r *Router) mayProbe(now time.Duration, limit float64) bool {
