@@ -114,7 +114,9 @@ None of this has run on separate machines, where the first prototype failed.
   to 4 or 12 MiB/s, 8 labs gave no verdict and no approval.
 - **Survivors probed their dead partner for 4 s, to refill it sooner.** A probe that somebody waits for is a full search, which ends in a survey of the fleet. A rack of 20 made about a thousand. They now only listen.
 - **The classifier lifted 19 of a lost rack's 20 verdicts after 2 s,** because most idle links to it were still reported up. A verdict on a server that stays silent now needs 10 s of that.
-- **The leader sent its sweeps while holding the lock that witnesses are chosen under.** On saturated cores no witness was heard for seconds at a time. We moved the sweeps, but did not prove that they were the cause.
+- **On saturated cores the leader heard no witness for seconds at a time.** We blamed the sweeps that it sent while holding a lock, and moved them, which changed nothing. A dump of its goroutines showed
+  no lock held, but 246 handshakes that it had begun and nobody had answered. The machine then had 1.46 million sockets, against 130,000 in health. We did not find whose they were, but each
+  round was opening up to 350 connections a second to a starved server. Probes now lengthen with the round's age, so a round of 3 s has under 20 where it had 150.
 
 ## Misses
 

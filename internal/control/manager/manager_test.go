@@ -378,3 +378,15 @@ func TestStarvedFleetDoesNotDropASilentPartnerAsStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestALongRoundTakesFewProbes(t *testing.T) {
+	probes := 0
+	for age := time.Duration(0); age < roundLimit; age += probeLength(age) {
+		if probes++; age < wire.WitnessWait && probeLength(age) != wire.WitnessProbe {
+			t.Errorf("a probe at %v lasts %v, which would delay a verdict", age, probeLength(age))
+		}
+	}
+	if probes > 20 {
+		t.Errorf("a round takes %d probes", probes)
+	}
+}

@@ -31,10 +31,10 @@ type account struct {
 }
 
 // add takes the answer of a witness that did not reach the suspect.
-func (t *testimony) add(from cluster.NodeID, w wire.Witnessed) {
+func (t *testimony) add(from cluster.NodeID, w wire.Witnessed, probed time.Duration) {
 	a := t.witnesses[from]
 	if !w.Late {
-		a.missedFor += wire.WitnessProbe
+		a.missedFor += probed
 	}
 	a.machine = cmp.Or(w.Machine, a.machine)
 	a.excuses = w.Excused

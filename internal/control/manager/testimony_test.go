@@ -37,7 +37,7 @@ func TestHowManyProbesConvict(t *testing.T) {
 		probes := never
 		for probe := 1; probe < 100 && probes == never; probe++ {
 			for i, answers := range c.panel {
-				said.add(cluster.NodeID(i+1), answers[min(probe, len(answers))-1])
+				said.add(cluster.NodeID(i+1), answers[min(probe, len(answers))-1], wire.WitnessProbe)
 			}
 			if said.convicts(c.noise) {
 				probes = probe
