@@ -147,3 +147,7 @@ Standing links have TCP's usual time-out, so they all stick within half a second
 
 **A storm at 400 × 120 on one machine missed its 100 ms.** In a run on 24 cores the searches were not the cause: of 2,182 by gateways, half took 1 ms and nine in ten 9 ms or less, and 83% won with their first two probes.
 The worst request, 406 ms, came just after the first heal, when round trips between healthy nodes rose from 2 ms to 180. We take it that the machine was full, as 10,000 connections resumed and the leader's sweeps ran.
+
+**In that fleet the heal costs more than the cut.** In one run each, on 24 cores of a machine that had other work, a cut of 100 servers from 30 gateways began with round trips
+under 40 ms, and all of an isolated rack was marked down within 1 s. The worst requests, 2.5 and 3.8 s, came within 1.3 s of the heals. After the first, round trips between healthy nodes were 300 to 780 ms for 2.5 s, and the run made 5,004 handshakes, since a cut of 9 s outlasts
+the time for which a silent connection is kept. We took no profile, so the handshakes are a suspect and not a measured cause.
