@@ -152,6 +152,8 @@ func (m *Apply) Parse(b []byte) Code {
 type Seal struct {
 	Writers writers.Table
 	Terms   cluster.Terms
+	// Fence is the newest that the primary knows. It may be ahead of Writers.
+	Fence cluster.Fence
 }
 
 // BlockMask has one bit for each block of a chunk.

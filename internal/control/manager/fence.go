@@ -56,7 +56,7 @@ func (m *Manager) askFence(ctx context.Context, server string, id cluster.Volume
 }
 
 // acknowledgers returns the servers with a current copy of one of the volume's units, and those
-// that are up and may be getting one. Any other must hear from the log before it can serve.
+// that are up and may be getting one. Any other gets the fence with its seal.
 func (m *Manager) acknowledgers(id cluster.VolumeID) []string {
 	names := map[string]bool{}
 	m.View(func(s *placement.State) {

@@ -95,6 +95,8 @@ type Store interface {
 type env struct {
 	Config
 	rec *Record // the newest that has arrived
+	// sealedWith is the newest fence that a primary has passed on. See fence.go.
+	sealedWith cluster.Fence
 	// dropped is set once the copy has no further part in the unit.
 	dropped bool
 	// now is the time of the last event that came with one.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -17,9 +19,22 @@ import (
 // copy. It takes its place in the unit's order like a write. So a fenced writer's
 // write is either before it, where the later writer sees it, or refused, whichever
 // copy is primary by then. Units that nobody touches cost nothing.
+//
+// A release waits until the servers of the current copies have heard the first way. Another copy can
+// become current, and then the primary, with no word from a manager. So its seal carries the fence too.
 
-// fence returns the newest fence that the log has sent.
-func (e *env) fence() *cluster.Fence { return e.Host.Fence(e.rec.ID.Volume()) }
+// fence returns the newest fence that the log has sent, to this server or to one that filled this copy.
+func (e *env) fence() *cluster.Fence {
+	if sent := e.Host.Fence(e.rec.ID.Volume()); sent.Horizon >= e.sealedWith.Horizon {
+		return sent
+	}
+	return &e.sealedWith
+}
+
+// Sealing reports whether a learner has been given its seal, and may yet be counted. That seal may lack the newest fence.
+func (r *Replica) Sealing() bool {
+	return slices.ContainsFunc(r.primary.followers, func(f *follower) bool { return f.required && f.learner != nil })
+}
 
 // passFence reports whether an admitted request may go on now. If not, it has been refused or parked.
 func (c *clients) passFence(q *Request) bool {

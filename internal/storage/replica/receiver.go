@@ -188,8 +188,11 @@ func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
 		op.Kind = store.Zero
 	case wire.ApplySeal:
 		var seal wire.Seal
-		if wire.Unmarshal(c.Detail, &seal) != nil || !seal.Writers.Valid() || len(seal.Terms) > cluster.MaxTerms {
+		if wire.Unmarshal(c.Detail, &seal) != nil || !seal.Writers.Valid() || len(seal.Terms) > cluster.MaxTerms || len(seal.Fence.Spared) > writers.MaxShared {
 			return wire.Invalid
+		}
+		if seal.Fence.Horizon > v.sealedWith.Horizon {
+			v.sealedWith = seal.Fence
 		}
 		op.Kind, op.Writers, op.Terms = store.SetState, &seal.Writers, &seal.Terms
 	case wire.ApplyFence:

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-
 	"time"
 
 	"causeway/internal/base/wait"
@@ -42,8 +41,16 @@ func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
 	return &noFence
 }
 
+// answerFence speaks for this server, and for every copy that it seals from now on. One that
+// is sealed already must first be counted or dropped, so that the asker knows whether to ask there too.
 func (s *Server) answerFence(_ context.Context, _ cluster.Identity, id cluster.VolumeID) (cluster.Generation, wire.Code) {
-	return host{s}.Fence(id).Horizon, wire.OK
+	horizon := host{s}.Fence(id).Horizon
+	for _, u := range s.allUnits() {
+		if u.id.Volume() == id && get(u, (*replica.Replica).Sealing) {
+			return 0, wire.Busy
+		}
+	}
+	return horizon, wire.OK
 }
 
 func (s *Server) learnFences(d *cluster.Delta) {
