@@ -184,7 +184,7 @@ func TestP3FencedGatewayNeverWrites(t *testing.T) {
 	u := r.units("v")[0]
 	for _, server := range u.Copies {
 		if code := g.write(server, u.Epoch, "fenced", 0); code != wire.Fenced {
-			t.Errorf("%s answered a fenced gateway's write with %q", server, code)
+			t.Fatalf("%s answered a fenced gateway's write with %q", server, code) // a secondary would only go on saying "busy"
 		}
 	}
 	r.expectBlocks(slices.Concat(stamp("client", 0), stamp("client", 1)))

@@ -159,6 +159,18 @@ func (r *rig) useReleasedVolumes() {
 	}
 }
 
+// expectReleasedOwners holds until the test itself writes.
+func (r *rig) expectReleasedOwners(old release) {
+	r.Helper()
+	_, volumes := r.wantedList("volumes.json", "volume list")
+	for _, v := range volumes {
+		owner, _ := v["owner"].(map[string]any)
+		if owned := slices.Contains(old.owned, v["name"].(string)); owned != (owner != nil) || owned && owner["identity"] != "127.0.0.1" {
+			r.Errorf("the owner of %s is %v", v["name"], owner)
+		}
+	}
+}
+
 func (r *rig) expectReleasedTrash(old release) {
 	r.Helper()
 	for _, volume := range old.trash {
@@ -182,11 +194,7 @@ func (old release) opensWhole(t *testing.T) {
 		if r.decode(r.wanted("placement.json"), &units); !slices.ContainsFunc(units, func(u admin.Unit) bool { return u.Degraded }) {
 			t.Fatal("no stored unit is on one copy")
 		}
-		for _, volume := range old.owned {
-			if shown := r.do("volume show --json " + volume); !strings.Contains(shown, `"127.0.0.1"`) {
-				t.Errorf("%s has lost its owner: %s", volume, shown)
-			}
-		}
+		r.expectReleasedOwners(old)
 		r.expectReleasedState(old, 1<<62)
 		r.useReleasedVolumes()
 		r.expectReleasedState(old, 1<<62)

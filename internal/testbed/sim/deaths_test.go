@@ -164,9 +164,14 @@ func TestDropoutsAsAMatterOfCourseEarnPatience(t *testing.T) {
 
 // As a fleet is starved, its processes stop for longer and longer. Each silence that ends excuses the next.
 func TestGrowingStarvationIsNoDeath(t *testing.T) {
+	t.Run("slowly", func(t *testing.T) { starve(t, 100*ms, 130*ms, 200*ms, 330*ms, 550*ms, 900*ms) })
+	t.Run("doubling", func(t *testing.T) { starve(t, 110*ms, 220*ms, 450*ms, 900*ms, 900*ms) })
+}
+
+func starve(t *testing.T, pauses ...time.Duration) {
 	tell(t, busyVolume, func(s *story) {
 		s.underLoad(func() {
-			for i, pause := range []time.Duration{100 * ms, 130 * ms, 200 * ms, 330 * ms, 550 * ms, 900 * ms} {
+			for i, pause := range pauses {
 				s.pauseFor(fmt.Sprint("s", i+1), pause)
 				time.Sleep(200 * ms)
 			}

@@ -50,6 +50,8 @@ func runSchedule(t *testing.T, c *Cluster, cfg chaos.Config) chaos.Result {
 	cfg.VolumeSize, cfg.UnitSize, cfg.Rate, cfg.Recovered = 4<<20, 2<<20, 25, c.CompareCopies
 	result, err := chaos.Run(t.Context(), c, cfg)
 	if err != nil {
+		// A subtest's log is held back until all the seeds have run, and is lost if the process ends first.
+		fmt.Fprintf(os.Stderr, "%s broke a promise: %v\n", t.Name(), err)
 		t.Errorf("seed %d on %+v broke a promise:\n%v\nIts faults:\n%v", cfg.Seed, c.shape, err, cfg.Schedule)
 	}
 	t.Logf("%v; %d decisions", result.Stats, result.Decisions)

@@ -3,6 +3,7 @@ package link_test
 import (
 	"context"
 	"errors"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
 )
 
@@ -157,6 +159,38 @@ func TestRevokedNodeIsHungUpOnByEveryRoute(t *testing.T) {
 		}
 		if !f.peer("g2", "s1").Reach(t.Context()) {
 			t.Fatal("another gateway was refused")
+		}
+	})
+}
+
+// firstDial is a Network that keeps its first connection.
+type firstDial struct {
+	link.Network
+	conn atomic.Pointer[net.Conn]
+}
+
+func (n *firstDial) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	c, err := n.Network.Dial(ctx, addr)
+	n.conn.CompareAndSwap(nil, &c)
+	return c, err
+}
+
+// The direct connection outlasts a cut, so its kernel would deliver the call's data at the heal.
+func TestCancellingDataThatACutHoldsEndsTheConnection(t *testing.T) {
+	simulate(t, 0, 1, func(t *testing.T, f *fleet) {
+		self, network := cluster.Identity{Name: "g1", Role: cluster.Gateway}, &firstDial{Network: f.Host("g1")}
+		n := link.New(link.Config{Self: self, Network: network, Security: simnet.Security{Identity: self}})
+		defer n.Close()
+		n.Learn(f.addresses...)
+		p, body := n.Peer("s1", link.Main), buf.Buf{B: make([]byte, 4096)}
+		call(p, wire.KindIO, nil, body)
+		open := func() bool { return (*network.conn.Load()).SetWriteDeadline(time.Time{}) == nil }
+		f.cut("g1", "s1")
+		id := p.Call(wire.KindIO, nil, body, nil)
+		time.Sleep(500 * ms)
+		before := open()
+		if p.Cancel(id); !before || open() {
+			t.Errorf("the connection is open: %v before the call is cancelled, and %v after", before, open())
 		}
 	})
 }
