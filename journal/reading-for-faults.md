@@ -70,6 +70,54 @@ No lost or wrong data was found. The faults were hangs, stalls and needless erro
 | Gaps and floors | Raft's progress records, and heads across swaps and rejoins |
 | The timerfd alarm | Edge-triggered polling loses no expiry |
 
+## A third reading, of the changes after `b0dc396`
+
+One wrong answer was found, and no lost write or stale read.
+
+| fault | why the instruments missed it | fix |
+| --- | --- | --- |
+| `volume release` asks the servers of the current copies for the fence. It took any other copy to need a word from the managers before it could serve. But a copy is filled, counted and made primary on records that its partner passes on. One that had missed the fence then acknowledged the old owner's writes, until its own delta or a later writer came. | A delta nearly always arrives first, and no judge of random faults looks at what follows a release. | A seal carries the primary's newest fence. A server does not confirm a fence while a copy that it sealed earlier may yet be counted. |
+
+Writing the fence into the unit before each seal would have done too. It costs a sync at most rejoins, and could hold up the drain of a
+full disk. Memory is enough, since a server that restarts gets every fence before it serves.
+
+| checked, and found sound | why |
+| --- | --- |
+| Batches on hot blocks | A read passes only writes that wait for an earlier read, so none of them is ordered. A hold outlives all that point to it. |
+| Rejoins before the verdict is lifted | The seal's epoch and its confirmation are as they were. |
+| Reads past the cache | The range is held throughout, and held blocks are not fetched. Linux writes dirty pages first, or refuses. A slot that was reused fails its checksum. A late read keeps its buffer until the disk has done with it. |
+| The paced checkpoint, and the journal filled ahead | Every sync still comes before the manifest, and no free slot waits for one. Zeros go only beyond the filled part of a file that no replay needs. |
+| The server's memory budget | A connection waits only for its own calls, pieces of a chunk are answered at once, and an ended connection gives all back. |
+| Repeats after a fence, and ended connections | No write to the same bytes can come between two attempts. A given-up write sets the barrier, in a queue or under way. |
+| Hints that bring records | They are signed, and only a higher epoch is taken. |
+| Reads on a second connection, and replies passed on unopened | Each call is cancelled on the lane that has it. A sealed body reaches only `Reply`, and whole. |
+| Turns | A `Peer` is never made afresh, so its turns only rise. Large replies are dropped before the next turn is announced. Sessions and writers' numbers are right without them. |
+| Batched entries, and deltas that wait | Each claim names its epoch, so of two rivals in one entry only the first counts. A fence for writers is never delayed by itself. |
+| The shorter election | It begins with a pre-vote, and no read rests on a lease. |
+| The last good copy, restores, and old logs | Each changed rule is either behind `before4`, or needs a field that old entries lack. |
+
+One thing may cost time, and was not reproduced. A connection that is out of memory reads nothing, not even the frames that it carries for others.
+A detour through it then falls silent, and must be sought again.
+
+### Tests that had changed
+
+Every test that the changes touched was compared with its old form, and the doubtful ones were run in that form.
+
+| test | finding |
+| --- | --- |
+| `TestTheOnlyRouteIsFound`, 402 nodes | Loosened from 100 ms to 10 s, and the product takes 5 to 6. That is the price of not having a whole fleet dial each silent server. |
+| `TestCallsGoBackWhenEveryDetourFails` | Loosened. Three failures 200 ms apart no longer send calls back. It takes two to six within half a second. |
+| `TestTricklingExcusesABoundedSilence` | Loosened. One earlier delay no longer excuses a silence, and two do. |
+| `TestASlowServerIsDropped…` | Its throttled port was replaced by a long delay, so no story shows one full port getting the verdict. |
+| `TestGrowingStarvationIsNoDeath` | Its pauses had been made gentler. The steeper ones pass, and are back. |
+| The transcript of a paused process | A rewrite had left it expecting nothing. It expects `down` again. |
+| `TestWritesOfAnEndedConnectionAreNotSentAgain` | It resets a link by hand, so nothing showed that the product does. A test of the link now does. |
+| The released labs | Owners were left out of the comparison, and are now checked for every volume. |
+| The replica's seeds | They have one more kind of fault. The old schedules still keep every promise. |
+
+With the check for a fenced gateway taken out, `TestP3FencedGatewayNeverWrites` saw the fault at once, and then asked a secondary for two
+minutes. It now stops at the first wrong answer. A failing seed's message was held until all seeds had run, and is now printed at once too.
+
 ## The race detector
 
 Under `-race` on many cores, Go 1.26's runtime crashed in its own timer code inside a `synctest` bubble

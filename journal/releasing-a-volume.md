@@ -14,6 +14,7 @@ while the next owner wrote to the other units. The block promises held, and the 
   each repeat until the fence has arrived.
 
 Every server with a current copy counts, because a secondary can take over. A dead one stops counting once its units go on without it, so one dead server does not need `--force`.
+When it returns it gets the fence with its seal, as [a later reading](reading-for-faults.md) found that it must.
 
 ## Access lists
 
