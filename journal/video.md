@@ -108,3 +108,32 @@ times, and a pass with many second misses 1.1.
 
 At 70% of each build's own peak, on the four cores, 10 films played with no late frame, where `b0dc396` played 6 with 0.3 to 0.6% late. Through a cut, 0 to 1.3% of frames were late,
 and the slowest took 29 to 76 ms. A frame takes over 30 ms at worst with no fault, which leaves too little for a detour.
+
+## The whole table on a quiet machine
+
+The manual's figures are `9bfc292` against `b0dc396`, alternating, in three runs of 6 s. We wanted 10 s and fio, but had time only for this, with the benchmark's own clients.
+The machine had 32 EPYC cores, Linux 6.18, ext4 on a virtio disk, and BBR as its default, so the ratios include the gain from Reno. The rows ran in three pairs of new labs:
+cache, streams and neighbours; disk and writes; frames. No request failed and no answer was wrong, and every disk row read 100% of its bytes from disk.
+
+| load | ratio for each core | ratio in all | in all | in all at `b0dc396` |
+| --- | --- | --- | --- | --- |
+| 256 KiB from disk, MiB/s | **1.50** | 1.51 | 1,572 (1,419–1,595) | 1,044 (1,033–1,069) |
+| 1 MiB from disk | **1.47** | 1.39 | 2,115 (2,041–2,193) | 1,522 (1,514–1,548) |
+| 4 MiB from disk | **1.53** | 1.20 | 2,270 (2,250–2,272) | 1,890 (1,880–2,017) |
+| 1 MiB from cache | **1.13** | 1.03 | 2,207 (2,164–2,401) | 2,153 (2,025–2,259) |
+| 1 MiB writes | **1.11** | 1.27 | 907 (628–984) | 715 (448–979) |
+| 4 KiB from disk, a second | **1.18** | 1.26 | 56,370 (47,796–65,598) | 44,751 (43,724–45,945) |
+| 4 KiB from cache | **0.92** | 0.95 | 115,076 (115,064–116,098) | 121,377 (119,654–126,130) |
+| 4 KiB writes | **0.94** | 1.02 | 21,974 (18,537–24,295) | 21,570 (19,781–22,797) |
+| One stream, MiB/s | | **1.66** | 2,233 (2,129–2,239) | 1,341 (1,308–1,356) |
+| One stream through `attach` | | 2.24 | 2,078 (2,042–2,195) | 926 (888–983) |
+| Hot reads beside a quiet volume | | 1.10 | 1,632 (1,609–1,645) | 1,483 (1,474–1,527) |
+| Hot writes beside a quiet volume | | 1.35 | 1,060 (1,032–1,064) | 788 (766–788) |
+
+Every target for each core is missed. These runs were not profiled, so the causes above are all that we know.
+
+- The loss on cached 4 KiB reads is real: no run for each core reached the slowest of `b0dc396`. The ranges of 4 KiB writes overlap, and so do those of 4 KiB from disk for each core, and of 1 MiB writes in all.
+- Beside hot reads, the quiet p99 was 6.5 ms (6.2–7.0) against 13 (12–15), and the stream kept 96%. The trial of the gate had given 4.2 ms and kept 77 to 81%. We did not find which later change moved that balance.
+- Beside hot writes it was 12 ms against 13, which is no gain. The writes ran a third faster than alone, probably because small requests bring spare processors.
+- With no fault, 18 films had no late frame, and the slowest took 33 to 38 ms. `b0dc396` played 12 to 14, with 0.1 to 0.5% late.
+- Through a cut, 16 or 17 films had slowest frames of 31, 41 and 47 ms. So one run had a late frame, though its share prints as 0.0%. `b0dc396` played 13 to 15, with 0.1 to 0.6% late and the slowest at 75 to 101 ms.
