@@ -10,11 +10,14 @@ import (
 // maxInflated is several times what the largest cluster's inventories take together.
 const maxInflated = 512 << 20
 
-// Deflate is Marshal and then compression, for a message that lists every unit.
-func Deflate(v any) []byte {
+// Deflate is Marshal and then Compress, for a message that lists every unit.
+func Deflate(v any) []byte { return Compress(Marshal(v)) }
+
+// Compress returns data in the DEFLATE format.
+func Compress(data []byte) []byte {
 	var b bytes.Buffer
 	w, _ := flate.NewWriter(&b, flate.BestSpeed) // the level is valid, and a buffer takes all
-	_, _ = w.Write(Marshal(v))
+	_, _ = w.Write(data)
 	_ = w.Close()
 	return b.Bytes()
 }

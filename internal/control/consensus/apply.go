@@ -27,15 +27,6 @@ type image struct {
 	State []byte
 }
 
-func deflate(state []byte) []byte {
-	// With a valid level and a buffer to write to, none of these can fail.
-	var b bytes.Buffer
-	w, _ := flate.NewWriter(&b, flate.BestSpeed)
-	_, _ = w.Write(state)
-	_ = w.Close()
-	return b.Bytes()
-}
-
 func (im image) snapshot(at position) *pb.Snapshot {
 	return &pb.Snapshot{
 		Data:     wire.Marshal(im),
@@ -98,7 +89,7 @@ func (a *applier) apply(entries []*pb.Entry) (progress, error) {
 	// log as snapshot keeps the cost of snapshots in proportion to the log's.
 	if len(p.changes) > 0 || a.logSize > max(cmp.Or(a.snapshotBytes, 4<<20), a.snapshotSize) {
 		state := a.machine.Snapshot()
-		p.snapshot = image{a.logID, a.roster, deflate(state)}.snapshot(a.at)
+		p.snapshot = image{a.logID, a.roster, wire.Compress(state)}.snapshot(a.at)
 		a.logSize, a.snapshotSize = 0, len(state)
 	}
 	return p, nil

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
 )
@@ -155,7 +156,7 @@ func (n *Node) found() {
 }
 
 func genesis(log cluster.Nonce, managers []cluster.Address, state []byte) *pb.Snapshot {
-	return image{log, rosterOf(1, managers), deflate(state)}.snapshot(position{Term: 1, Index: 1})
+	return image{log, rosterOf(1, managers), wire.Compress(state)}.snapshot(position{Term: 1, Index: 1})
 }
 
 // Seed writes a new log that begins with the given state into an empty folder.
