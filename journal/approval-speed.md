@@ -1,5 +1,7 @@
 # How fast to approve degraded writes
 
+This page is about the first rule, one fixed wait. [How soon a silent server is given up](deaths.md) replaced it.
+
 **The problem.** When a server falls silent, every request to its units waits until the other copies
 may write alone. Asking sooner shortens that stall. It also turns more brief pauses into approvals, and
 each approval leaves units on one copy. The setting is `suspect-after`: the silence after which a copy

@@ -1,5 +1,7 @@
 # Slow is not cut
 
+The races of handshakes on this page are gone. [Detours over standing links](standing-links.md) and [a fault must not start other work](calm-faults.md) have what replaced them.
+
 **The problem.** A 30 ms time-out also fires on a busy peer or a full queue, and the answer to it, a race
 of TLS handshakes, adds to both. The first guess was that a fair race is defence enough: a slow peer
 answers its old connection in half a round trip and a new one in three, so no false detour wins. That was
