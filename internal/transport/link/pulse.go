@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// timing.Round trips longer than briskTrip stretch time-outs slackTrips times as much.
+	// Round trips longer than briskTrip stretch time-outs slackTrips times as much.
 	briskTrip  = 3 * timing.Tick
 	slackTrips = 4
 	maxSlack   = timing.MaxKeep / 2
@@ -90,7 +90,7 @@ func (p *Peer) noteTrip(c *conn) {
 
 // slack is how much longer every time-out on c is because its pings have been
 // slow. Behind a full queue a connection can hear nothing for several round
-// trips, and racing it or sending its calls again would only fill the queue more.
+// trips, and probing round it or sending its calls again would only fill the queue more.
 func (p *Peer) slack(c *conn) time.Duration {
 	if c == nil {
 		return 0

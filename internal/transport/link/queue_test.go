@@ -8,8 +8,8 @@ import (
 	"causeway/internal/testbed/simnet"
 )
 
-// jam delays all that is sent for a while by as much again, as a large request does on a slow port.
-func (f *fleet) jam(d time.Duration, meanwhile func()) {
+// congest delays all that is sent for a while by as much again, as a large request does on a slow port.
+func (f *fleet) congest(d time.Duration, meanwhile func()) {
 	jammed := simnet.DefaultConditions()
 	jammed.Latency = d / 2
 	f.SetConditions(jammed)
@@ -27,9 +27,9 @@ func TestAQueueThatComesAndGoesIsNoCut(t *testing.T) {
 		f.monitorAll()
 		tr := drive(t, f.peer("g1", "s1"), 5*ms, 512)
 		time.Sleep(3 * time.Second)
-		f.jam(600*ms, func() {}) // nothing tells the first from a cut
+		f.congest(600*ms, func() {}) // nothing tells the first from a cut
 		for _, d := range []time.Duration{2 * time.Second, 500 * ms, 3 * time.Second} {
-			f.jam(d, func() {
+			f.congest(d, func() {
 				f.wantCell("g1", "s1", cluster.Up)
 				f.wantCell("s2", "g2", cluster.Up)
 				if !f.peer("g1", "s1").Trickling() {
@@ -45,7 +45,7 @@ func TestCutsAreFoundOnLinksThatHadAQueue(t *testing.T) {
 	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
 		f.monitorAll()
 		time.Sleep(3 * time.Second)
-		f.jam(600*ms, func() {})
+		f.congest(600*ms, func() {})
 		tr := drive(t, f.peer("g1", "s1"), ms, 512)
 		time.Sleep(100 * ms)
 		f.cut("g1", "s1")
