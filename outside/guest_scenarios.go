@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"causeway/outside/history"
@@ -17,6 +18,7 @@ var guestScenarios = []scenario{
 		t.limit = "two plain NBD clients have one identity, and the owner loses its gateway (docs/guarantees.md)"
 		twins(t, alice, alice)
 	}},
+	{"guest-twins-behind-attach", twinsBehindAttach},
 	{"guest-tag-at-a-new-address", tagAtANewAddress},
 	{"guest-random-processes", func(t *trial) { guestsUnder(t, killSome, pauseSome, killAll) }},
 	{"guest-random-cuts", func(t *trial) { guestsUnder(t, cutSome, isolateSome, pauseGateways) }},
@@ -103,6 +105,28 @@ func twins(t *trial, one, two string) {
 	c.shutOut("in place of the owner")
 	c.Drop()
 	owner.connect("g2").works("after its gateway had died")
+	v.audit("g2")
+}
+
+// Both have attach's certificate. It is killed, and later one of them writes while the other is away.
+func twinsBehindAttach(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib)
+	w := v.workstation("host")
+	w.moveToAPort()
+	restart := func() { w.stop(syscall.SIGKILL); w.start() }
+	owner, twin := &guest{v: v, identity: alice + "/one"}, &guest{v: v, identity: alice + "/two"}
+	twin.connect("host").look()
+	owner.connect("host").put(0)
+	restart()
+	twin.connect("host").shutOut("in place of the owner")
+	back := owner.connect("host")
+	back.works("after its attach had restarted")
+	back.goodbye()
+	twin.connect("host").shutOut("from an outdated cache")
+	restart()
+	twin.connect("host").shutOut("from an outdated cache, after another restart")
+	v.connect(alice+"/three", "host").works("with a new tag")
 	v.audit("g2")
 }
 

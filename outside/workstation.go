@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"causeway/outside/history"
+	"causeway/outside/lab"
 )
 
 // workstation is a credential of its own, and one `causeway attach`.
@@ -17,6 +18,8 @@ type workstation struct {
 	v             *volume
 	identity, dir string
 	attach        *exec.Cmd
+	// port, if set, is the loopback address that it serves in place of its socket.
+	port string
 }
 
 // workstation issues a credential, and attaches the volume with it.
@@ -50,14 +53,30 @@ func (w *workstation) startWith(flags ...string) {
 	t := w.v.t
 	log, err := os.OpenFile(filepath.Join(w.dir, "log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	t.must(err)
-	cmd := exec.Command(t.binary, "--dir", w.dir, "attach", w.v.name, "--listen", "unix:"+w.socket(), "--gateway", "g1")
+	network, address, listen := "unix", w.socket(), "unix:"+w.socket()
+	if w.port != "" {
+		network, address, listen = "tcp", w.port, w.port
+	}
+	cmd := exec.Command(t.binary, "--dir", w.dir, "attach", w.v.name, "--listen", listen, "--gateway", "g1")
 	cmd.Args, cmd.Stderr = append(cmd.Args, flags...), log
 	t.must(errors.Join(cmd.Start(), log.Close()))
 	w.attach = cmd
 	t.await(w.identity+"'s attach", func() bool {
-		socket, err := net.Dial("unix", w.socket())
+		socket, err := net.Dial(network, address)
 		return err == nil && socket.Close() == nil
 	})
+}
+
+// moveToAPort restarts the attach on a free port, which the trial then takes for a gateway of the workstation's name.
+func (w *workstation) moveToAPort() {
+	t := w.v.t
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	t.must(err)
+	w.port = free.Addr().String()
+	w.stop(syscall.SIGTERM)
+	t.must(free.Close())
+	w.start()
+	t.nodes = append(t.nodes, lab.Node{Name: w.identity, NBD: w.port})
 }
 
 func (w *workstation) signal(s syscall.Signal) {
