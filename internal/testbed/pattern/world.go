@@ -118,11 +118,12 @@ func NewWorld(p *Pattern) *World {
 		gateways = append(gateways, p.Gateway(j))
 		toGateways.Set(p.Gateway(j), cluster.Up)
 	}
+	redials, burst := link.RedialRate(p.Servers+p.Gateways+managers, 0)
 	for _, id := range slices.Concat(servers, gateways) {
 		w.nodes[id] = node{
 			cells: toGateways, shared: true, ends: map[cluster.NodeID]*end{},
 			limit:      rate.NewLimiter(rate.Limit(share), wire.Burst),
-			handshakes: rate.NewLimiter(link.IdleRate, link.IdleBurst),
+			handshakes: rate.NewLimiter(rate.Limit(redials), int(burst)),
 			reportAt:   w.upTo(wire.ReportEvery), late: w.upTo(p.Late),
 		}
 		if id >= p.Gateway(0) {

@@ -219,22 +219,32 @@ func (p *Peer) mayMeet() bool {
 	return p.clock >= p.meetAt
 }
 
-// takeHandshakes spends the budget for handshakes that nobody waits for, and reports whether it had room for one.
-func (p *Peer) takeHandshakes(count float64) bool {
+// handshakeBudget returns the budget for a handshake that nobody waits for, with its rate and burst.
+func (p *Peer) handshakeBudget() (b *budget, rate, burst float64) {
 	n := p.node
-	b, rate := &n.idleHandshakes, float64(IdleRate)
-	if p.stranger() {
-		b, rate = &n.strangerHandshakes, strangerRate
+	switch {
+	case p.stranger():
+		return &n.strangerHandshakes, strangerRate / n.strain(), idleBurst
+	case p.nonce == "":
+		return &n.firstHandshakes, IdleRate / n.strain(), idleBurst
 	}
-	return b.take(n.now(), rate/n.strain(), count, IdleBurst-1+count)
+	rate, burst = RedialRate(n.size(), int(n.counts.troubled.Load()))
+	return &n.idleHandshakes, rate / n.strain(), burst
 }
 
-// awaitTurn spreads the links that wait for a handshake over the time that they need in all.
+// takeHandshakes spends that budget, and reports whether it had room for one.
+func (p *Peer) takeHandshakes(count float64) bool {
+	b, rate, burst := p.handshakeBudget()
+	return b.take(p.node.now(), rate, count, burst-1+count)
+}
+
+// awaitTurn spreads the links that wait for a handshake over the least time that they need in all.
 func (p *Peer) awaitTurn() {
-	o := p.outage
-	all := time.Duration(float64(p.node.counts.troubled.Load()+1)*p.node.strain()) * time.Second / IdleRate
-	if p.stranger() {
-		all = max(all, time.Second/strangerRate)
+	o, n := p.outage, p.node
+	links := float64(n.counts.troubled.Load() + 1)
+	all := time.Duration(links * n.strain() * float64(time.Second) / IdleRate)
+	if _, rate, _ := p.handshakeBudget(); p.nonce != "" || p.stranger() {
+		all = max(all, time.Duration(float64(time.Second)/rate))
 	}
 	o.dialAt, o.unhurried, o.queued = p.clock+tick+rand.N(all), true, true
 	if p.observed() == nil {

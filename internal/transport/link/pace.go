@@ -33,7 +33,9 @@ const (
 	Together = timing.Calm
 
 	// Handshakes that nobody waits for: the most in a burst, and in a second. Strangers have a rate of their own.
-	IdleBurst, IdleRate, strangerRate = 8, 50, 2
+	idleBurst, IdleRate, strangerRate = 8, 50, 2
+	// All nodes together replace about fleetRedials connections a second, and none takes longer than redialAll over its own.
+	fleetRedials, redialAll = 4000, 2 * timing.MaxKeep
 )
 
 // Pace is how many monitored links a node probes in a round.
@@ -63,6 +65,13 @@ func SweepBatch(nodes, last int, strained bool) int {
 		next = last / 2
 	}
 	return min(max(next, leastSwept/nodes, 1), maxSwept)
+}
+
+// RedialRate is how many old connections a node may replace in a second, and at once, while nobody waits for them.
+// When a long and wide cut heals, hundreds of nodes have dozens each.
+func RedialRate(nodes, troubled int) (rate, burst float64) {
+	rate = min(max(fleetRedials/float64(nodes), float64(troubled)/redialAll.Seconds()), IdleRate)
+	return rate, max(idleBurst*rate/IdleRate, 2)
 }
 
 // KeepFor is how long an idle connection that has fallen silent is left to TCP, when so many links are in trouble.
