@@ -259,7 +259,7 @@ func TestReportsAndWitnessesTellACutFromADeath(t *testing.T) {
 		check := func(when string, cell cluster.Cell, reached bool) {
 			r.Helper()
 			g1 := r.links["m1"].Peer("g1", link.Main)
-			if _, err := link.Ask[wire.Sweep, struct{}](r.ctx, g1, wire.KindSweep, wire.Sweep{Nodes: []cluster.NodeID{s1, 999}}); err != nil {
+			if _, err := link.Ask[wire.Sweep, struct{}](r.ctx, g1, wire.KindSweep, wire.Sweep{Nodes: []cluster.NodeID{s1, 999}, Silent: []cluster.NodeID{s1}}); err != nil {
 				r.Fatal(err)
 			}
 			time.Sleep(time.Second)
