@@ -201,6 +201,7 @@ func (w *World) redial(n *node, l *pair, e *end) {
 		return
 	}
 	w.notice(e, cluster.Up)
+	n.cellChanged(e.far, w.now)
 	for k := range l.ends {
 		l.ends[k].testAt, l.ends[k].invited = w.now, true
 	}

@@ -303,7 +303,9 @@ func (w *World) show(n *node, e *end, cell cluster.Cell) {
 	} else if e.shown == cluster.Up {
 		n.bad++
 	}
-	n.cellChanged(e.far, w.now)
+	if e.shown == cluster.Up || cell == cluster.Cut {
+		n.cellChanged(e.far, w.now)
+	}
 	if n.shared {
 		n.cells, n.shared = slices.Clone(n.cells), false
 	}

@@ -149,6 +149,9 @@ func (p *Peer) blame() {
 func (p *Peer) directHeard() {
 	if o := p.outage; o != nil {
 		p.recover(p.clock, o)
+		if o.dials > 0 && p.Cell() == cluster.Cut { // if TCP found this heal by itself, it will find the others
+			p.suggestSweep()
+		}
 		if w := p.observed(); w != nil && o.struck {
 			w.forgetLosses()
 		}
@@ -174,6 +177,13 @@ func (p *Peer) directProven() {
 	p.showAnswering()
 }
 
+// suggestSweep tells the monitor of a change that the node's other links may share.
+func (p *Peer) suggestSweep() {
+	if p.monitored && !p.down {
+		p.node.monitor.cellChanged(p.name, p.node.now(), p.node.counts.troubled.Load() > SampleSize)
+	}
+}
+
 func (p *Peer) setCell(cell cluster.Cell) {
 	was := p.Cell()
 	if cell == was {
@@ -183,8 +193,8 @@ func (p *Peer) setCell(cell cluster.Cell) {
 	if p.monitored {
 		wait.Signal(p.node.changed)
 	}
-	if p.monitored && !p.down && was != cluster.Unknown {
-		p.node.monitor.cellChanged(p.name, p.node.now(), p.node.counts.troubled.Load() > SampleSize)
+	if was == cluster.Up || was == cluster.Impaired && cell == cluster.Cut {
+		p.suggestSweep()
 	}
 	p.node.log.Debug("direct link changed", "peer", p.name, "was", was, "is", cell)
 }
