@@ -117,7 +117,7 @@ func (c *conn) ask(ctx context.Context, prove bool) frontend.Life {
 			return frontend.Ended
 		case d.Acknowledged > sent:
 			return frontend.Alive
-		case d.Full && time.Since(began) >= catchUpWait:
+		case stalled(d, began):
 			return frontend.Stalled
 		case asked:
 		case prove && c.sendEarly(replyStartSize-1):
@@ -142,6 +142,11 @@ func (c *conn) ask(ctx context.Context, prove bool) frontend.Life {
 	}
 }
 
+// stalled reports whether the client still has no room for a reply, after a wait for it to read.
+func stalled(d proto.Delivery, began time.Time) bool {
+	return d.Full && time.Since(began) >= catchUpWait
+}
+
 // pause is the wait between looks at a socket, which has no event for an acknowledgement.
 func pause(ctx context.Context, began time.Time) bool {
 	return wait.Sleep(ctx, min(firstLook+time.Since(began)/4, slowest))
@@ -163,6 +168,7 @@ func (c *conn) catchUp(ctx context.Context) bool {
 
 // payProof holds a write back until a connection that owes proof has given it. That takes a
 // round trip, however long: a refusal would queue behind the same byte, and arrive no sooner.
+// A client that sends all before it reads can give none, and needs none: see frontend.Stalled.
 func (c *conn) payProof(ctx context.Context) error {
 	c.session.owesProof.Store(false)
 	c.receivingSince.Store(c.memory.now())
@@ -171,7 +177,7 @@ func (c *conn) payProof(ctx context.Context) error {
 	for asked := false; ; {
 		if d := proto.Delivered(c.socket); !d.Open {
 			return errors.New("a request came from a connection that its client had closed")
-		} else if d.Acknowledged > sent {
+		} else if d.Acknowledged > sent || stalled(d, began) {
 			return nil
 		}
 		asked = asked || c.sendEarly(replyStartSize)
