@@ -9,6 +9,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/lab"
 	"causeway/internal/testbed/load"
@@ -162,7 +163,8 @@ func TestP5NoUnitMovesTwiceForAFlappingLink(t *testing.T) {
 }
 
 // Large requests make the throttled server's queue come and go, at times for over a second.
-func TestACongestedServerGetsNoVerdict(t *testing.T) {
+// It may be called slow, which it is. It is neither cut nor dead, and nobody else is to blame.
+func TestACongestedServerIsOnlySlow(t *testing.T) {
 	r := newRig(t)
 	r.needCuts()
 	v := r.create(admin.NewVolume{Name: "v", Size: 24 << 20, UnitSize: 2 << 20, Shared: true})
@@ -181,7 +183,8 @@ func TestACongestedServerGetsNoVerdict(t *testing.T) {
 	time.Sleep(20 * time.Second)
 	run.Stop()
 	for _, d := range r.decisions() {
-		if d.Verdict != "" {
+		blamesAnother := d.Action == string(placement.ActionSideline) && !slices.Equal(d.Servers, []string{"s1"})
+		if d.Verdict != "" && d.Verdict != cluster.VerdictSlow || blamesAnother {
 			t.Errorf("%s: %s", d.Verdict, d.Reason)
 		}
 	}
