@@ -83,6 +83,23 @@ says whether it is only about a failover. Those wait up to 2 ms for each node in
 **The election keeps Raft's time-out, and adds an early try.** We did not try simply shortening it to 200 ms, since no election could then finish where a sync takes longer than that. Instead followers forget
 a leader after 200 ms and campaign once each, 50 ms apart. The pre-vote makes that harmless while most of them still hear it.
 
+## Results
+
+`causeway bench cuts --against` b0dc396 at 73a3e08: 12 nodes on four cores of a quiet EPYC, in a tmpfs, 1,200 requests a second with video, every answer checked. Longest request in ms, three trials.
+
+| fault | b0dc396 | now |
+| --- | --- | --- |
+| A server isolated | 536, 402, 430 | 122, 77, 77 |
+| A server deaf | 625, 880, 1,042 | 136, 96, 81 |
+| A server killed | 440, 332, 377 | 130, 142, 135 |
+| A server paused | 573, 352, 412 | 216, 192, 192 |
+| Killed, paused and isolated, just after congestion | 1,372, 1,213, 1,264 | 132, 189, **390** |
+| A rack isolated | 503, 512, 437 | 106, 89, 105 |
+| The same, just after another server's pause | 5,720, 5,376, 5,137 | 94, 91, 91 |
+| A server and the leader: killed, paused, isolated | 1,210, 1,000, 1,127 | 317, 450, 320 |
+
+In the row after a pause, b0dc396 still had units on one copy when the rack went, and they waited for it to return. So the quick rejoin is worth more than the seconds that it saves.
+
 ## Both sides of the trade-off
 
 One server of six is paused, or cut from everything, in the simulation under load. Each cell is one run: the longest request in ms, and then the ms for which any unit was on one copy.
@@ -120,5 +137,7 @@ None of this has run on separate machines, where the first prototype failed.
 
 ## Misses
 
-- **A killed process costs 150 to 190 ms.** Its kernel goes on accepting connections while it tears the process down, so the witnesses were first refused about 100 ms after the signal.
+- **A killed process costs 130 to 190 ms.** Its kernel goes on accepting connections while it tears the process down, so the witnesses were first refused about 100 ms after the signal.
+- **A paused process costs about 200 ms,** by choice.
+- **An isolation just after congestion cost 390 ms.** That fits the 250 ms that the congestion had earned as noise; we did not trace it.
 - **The backlog takes longer than we allowed.** In a 12-node lab with video on four shared cores, the approval came 70 to 100 ms after an isolation, and the last request 15 to 70 ms after that. Most of the last were large reads.

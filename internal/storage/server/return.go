@@ -30,7 +30,7 @@ func (s *Server) planReturns(v *member.View) {
 		}
 	}
 	// A learner is given up after ten times StallAfter.
-	spread := min(time.Duration(len(down)*len(v.Nodes()))*timing.PerNode, 3*time.Second, 3*v.Settings.StallAfter)
+	spread := min(time.Duration(len(down)*len(v.Nodes()))*timing.PerNode, 8*time.Second, 8*v.Settings.StallAfter)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, id := range down {
