@@ -140,4 +140,8 @@ None of this has run on separate machines, where the first prototype failed.
 - **A killed process costs 130 to 190 ms.** Its kernel goes on accepting connections while it tears the process down, so the witnesses were first refused about 100 ms after the signal.
 - **A paused process costs about 200 ms,** by choice.
 - **An isolation just after congestion cost 390 ms.** That fits the 250 ms that the congestion had earned as noise; we did not trace it.
+- **A rack of 20 at 400 × 120 misses its 250 ms, and its return misses by more.** All 523 nodes shared 24 cores. In one trace the 20 convictions came 70 to 330 ms after the first hint. Each recall of 500 nodes took
+  15 to 40 ms there, and they run one after another. The longest request was at the return. With refills spread over 3 s it took 3,848 ms, and three healthy copies were dropped. With 8 s it took 839 ms and none was,
+  for 13.9 s on one copy instead of about 10. Those are single runs. The 839 began before any refill, among 3,500 handshakes, and both runs predate the fleet's shared limit on replacing connections.
+- **Creating a volume was not timed at 400 × 120.** The pace of watches allows one each 0.09 s there. At 100 simulated nodes, twenty in a row take under 25 ms each.
 - **The backlog takes longer than we allowed.** In a 12-node lab with video on four shared cores, the approval came 70 to 100 ms after an isolation, and the last request 15 to 70 ms after that. Most of the last were large reads.
