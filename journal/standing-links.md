@@ -146,8 +146,11 @@ beyond that its pings wait a tick longer. On such disks a cut is found 5 ms late
 Standing links have TCP's usual time-out, so they all stick within half a second, and no detour helps. The answers then sit in the back-off of the server's end, which only a new connection ends.
 
 **A storm at 400 × 120 on one machine missed its 100 ms.** In a run on 24 cores the searches were not the cause: of 2,182 by gateways, half took 1 ms and nine in ten 9 ms or less, and 83% won with their first two probes.
-The worst request, 406 ms, came just after the first heal, when round trips between healthy nodes rose from 2 ms to 180. We take it that the machine was full, as 10,000 connections resumed and the leader's sweeps ran.
+The worst request, 406 ms, came just after the first heal, when round trips between healthy nodes rose from 2 ms to 180. Part of it was our own rule: a search for a late peer waited half of the silence so far,
+and that counted a ping from before the call. With that mended, and fewer handshakes at the heal, a storm took 210 ms, and 84 with the leader paused.
 
-**In that fleet the heal costs more than the cut.** In one run each, on 24 cores of a machine that had other work, a cut of 100 servers from 30 gateways began with round trips
+**In that fleet the heal cost more than the cut.** In one run each, on 24 cores of a machine that had other work, a cut of 100 servers from 30 gateways began with round trips
 under 40 ms, and all of an isolated rack was marked down within 1 s. The worst requests, 2.5 and 3.8 s, came within 1.3 s of the heals. After the first, round trips between healthy nodes were 300 to 780 ms for 2.5 s, and the run made 5,004 handshakes, since a cut of 9 s outlasts
-the time for which a silent connection is kept. We took no profile, so the handshakes are a suspect and not a measured cause.
+the time for which a silent connection is kept. With those handshakes limited to 4,000 a second for the whole fleet, the same two rows took 68 ms and 1.2 s, again in one run each.
+
+**`link.Peer` is still large.** The choice of paths, the search, the steering and the record of work are now types of their own, but the direct link's judging and dialling are still methods of the peer, which has about 100, as before.
