@@ -38,7 +38,7 @@ and servers throttled to 1 MiB/s under overload get needless degraded-write appr
 
 ## After sealed detours, fast approvals and tags
 
-The check is now [`outside/`](../outside/README.md). Another author, who had written none of that code, added 35 scenarios and two rules for the record.
+The check is now [`outside/`](../outside/README.md). Another author, who had written none of that code, added 34 scenarios and two rules for the record.
 
 **Faults as short as the reactions.** The random faults lasted up to 4 s, and each waited for service to return. A detour now takes 10 ms and an approval 70, so those
 faults never met a reaction that was under way. The new ones last from 0 to 640 ms and follow each other at once, under queues for two blocks and under large cold reads.
