@@ -26,7 +26,7 @@ another's sake only by chance, which lost the one route that a hard pattern leav
    0.2 s longer for each other link in trouble, up to 8 s. A dial from the other end cancels that wait.
 2. **The kernel is the witness.** Bytes that stay unacknowledged are the proof of a cut, in place of a dial that nobody answers. A peer whose kernel
    acknowledges is only late, and gets no dial for 8 s.
-3. **One handshake at a time** for each link. Those that nobody waits for share 50 a second, or 2 a second if the two nodes have never needed each other. A dial that is not answered is not rationed.
+3. **One handshake at a time** for each link. Those that nobody waits for share 50 a second for new links, or 2 if the two nodes have never needed each other. Replacements share 4,000 a second in the whole fleet. A dial that is not answered is not rationed.
 4. **Links are dialled before they are needed:** gateways to servers, partners, buddies, and managers to everybody.
 5. **A manager is redialled at leisure** when only reports and watches wait: at a random time within 2 ms for each node of the fleet.
 6. **Work that no call waits for yields.** A node's strain grows with its round trips and the lateness of its timers, and divides every such budget.
@@ -71,9 +71,57 @@ Now such a bystander dials it every 2 s at fleet size, and shakes hands only if 
 
 **A short row needs two rounds, not three.** To save idle CPU we had a server go round its gateways in 0.6 s. An idle cut then sometimes took over 0.9 s to show. Two rounds keep the old worst case at 24 gateways, with a quarter fewer probes.
 
+**We could not delete the count of a carrier's losses.** Probes now go out after a few milliseconds of silence, so we expected it to be needless (3d6baf4, undone by 00caae6). Under 10% loss, four trials took 27, 102, 51 and 34 ms
+without it, and 21, 39, 55 and 35 with it. That is too few to tell, so it stayed. The files that judge and dial links grew from 1,680 lines to 2,220, although three measures of delay became one.
+
+## At 400 × 120
+
+One lab on 24 cores, with 4,800 small requests a second, on a machine that had other work. 10,065 pairs flap for 5 s. Each figure is the longest request of one trial, in ms, with the trial's handshakes in brackets.
+No trial had an error, a degraded write or a false `down`. The goal is 100 ms. The last release took 2.8 s on 32 quiet cores.
+
+| build | storm | leader killed | leader paused |
+| --- | --- | --- | --- |
+| c9d84eb | 406 (819) | 459 (1,253) | |
+| 4a09d47: the first two changes below | 427 (667) | | 912 (547) |
+| 121315d: all five | **210** (91), 52 (13) | **551** (650) | 84 (14) |
+
+We had expected the cuts to be the hard part. Their searches took 1 to 3 ms. Every trial's worst request came within 0.4 s after a heal.
+
+1. **An old silence delayed a new call.** A server's pong can wait in TCP's back-off after the heal. The peer then looks late, and a detour round a late peer waited for half of the silence so far, which began at an idle probe.
+   The logs had searches of 206 and 240 ms whose echo took under 1 ms. Only the calls' own wait counts now. We took this for the whole cause, and the next run was no better.
+2. **An outage came back as light loss.** Keeping the connection keeps its count of retransmissions, and the next probes came seconds later. So links were impaired again 11 to 16 s after the heal, and dozens got verdicts. With those counts
+   left out, two did, and none in the four later trials. The simulation has no such counters, so only the labs show this.
+3. **The leader's checks made detours.** A node that was asked about a cut link also searched for a route, which only the verdict `down` needs. Some 350 idle detours came in 0.2 s, as round trips rose from 2 to 20 ms or more.
+   Now it searches only for a node that has stopped reporting.
+4. **Each heal started sweeps.** If TCP found one heal by itself it will find the others, so only a heal that a dial found starts one.
+5. **A long cut's heal was 5,000 handshakes in two seconds**, at 50 a second for each of 130 nodes. With the fleet's shared rate, a cut of 100 servers from 30 gateways went from 2,505 ms to 68, and a rack's return from 3,848 to 1,217.
+
+**The misses.**
+
+- The 210 ms came 0.18 s after the first heal. Round trips were under 15 ms and no search took long, so it was not crowding. It is about one TCP time-out, but we did not find which connection waited.
+- The 551 ms came as the killed leader started again, at the heal. That trial had about 640 more handshakes than a plain storm. A new process must meet every node, and the leisure of rule 5 spreads that over only a second. We kept no logs, so the cause is not proven.
+- The last calls leave their detours 30 to 65 s after a storm. A link with three strikes must be calm for 16 s, and a gateway with 183 such links probes each only every 6 s.
+- A rack that returned was held as `ambiguous` for 15 s, since its links came back more slowly than a verdict's window. Nobody was blamed and nothing moved.
+
+**Overload ends with its cause.** At 60 × 18 on four cores, 200 busy loops ran for 6 s. Requests took up to 445 ms, and 5 ms in the second after. There was no handshake at a gateway, and no verdict.
+Under a closed loop with busy loops besides, 40 × 12 stalled for 10.5 s against the last release's 0.9, and kept making a few needless detours a second. One server stood still while thousands of probes waited for it. Searches for a late peer now slow down
+in a crowded fleet; we did not run that case again.
+
+**Health.** At 60 × 18 with 720 requests a second, the last release used 1.9 to 2.0 cores in one run, and builds of this work 1.0 to 1.8 in seven. The machine's other load moves that figure as much as the code does.
+
 ## Verdicts
 
-The model of the monitor now has the slow start, TCP's retransmissions and the wait before a dial. It still starves no process, so it cannot show a sweep that yields.
+The model of the monitor now has the slow start, TCP's retransmissions and the wait before a dial. It still starves no process, so it cannot show a sweep that yields. These are the same 10,000 seeds, some of whose patterns with no fault now have a slow server.
+
+| | last release | 121315d |
+| --- | --- | --- |
+| within 3 s: under I/O, on idle links, all others | 100%, 95.8%, 74.0% | 100%, 96.1%, 74.7% |
+| patterns with any mistake | 7 | 8 |
+| needless `link` verdicts | 9 | **59** |
+| blocks not named whole | 0 | **4** |
+| healthy gateways fenced, or servers evacuated | 0 | 0 |
+
+The two that got worse move no data. We think that they come from rule 1, by which a short outage is seen to end later, but did not trace them.
 
 On real processes, an idle 12 × 4 lab, in seconds from the fault. One trial each.
 
