@@ -183,7 +183,7 @@ func TestCancellingDataThatACutHoldsEndsTheConnection(t *testing.T) {
 		defer n.Close()
 		n.Learn(f.addresses...)
 		p, body := n.Peer("s1", link.Main), buf.Buf{B: make([]byte, 4096)}
-		call(p, wire.KindIO, nil, body)
+		_ = call(p, wire.KindIO, nil, body)
 		open := func() bool { return (*network.conn.Load()).SetWriteDeadline(time.Time{}) == nil }
 		f.cut("g1", "s1")
 		id := p.Call(wire.KindIO, nil, body, nil)
