@@ -14,24 +14,26 @@ import (
 
 // A client of a shared volume dies with writes unanswered, and another identity takes its place.
 func TestWritesOfAnEndedConnectionAreNotSentAgain(t *testing.T) {
-	for name, writes := range map[string]int{"one": 1, "more than a unit takes at once": 400} {
+	for name, c := range map[string]struct {
+		writes   int
+		patience time.Duration
+	}{"one": {1, time.Second}, "a hasty one": {1, 2 * ms}, "more than a unit takes at once": {400, time.Second}} {
 		for _, front := range []string{"g1", "w1"} {
 			t.Run(name+" through "+front, func(t *testing.T) {
 				tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+					s.Net.HonourAborts()
 					_, detach := s.socket("w1")
 					defer detach()
 					old, next := s.connect("w1", front), s.connect("w2", "g2")
 					s.write(old, '1')
 					s.isolate(true, front)
-					for i := range writes {
-						s.must(old.Start(&nbdclient.Request{Command: load.Write, Offset: int64(writes-1-i) * 4096, Data: blockOf('x'), Done: func(error) {}}))
+					for i := range c.writes {
+						s.must(old.Start(&nbdclient.Request{Command: load.Write, Offset: int64(c.writes-1-i) * 4096, Data: blockOf('x'), Done: func(error) {}}))
 					}
-					time.Sleep(time.Second)
+					time.Sleep(c.patience)
 					old.Close()
 					time.Sleep(5 * time.Second)
 					s.write(next, '2')
-					// A kernel discards what an aborted connection holds. This network would deliver it, in a race with the fence.
-					s.Net.Reset(front, s.a)
 					s.isolate(false, front)
 					time.Sleep(20 * time.Second)
 					s.expect(next, '2')

@@ -307,6 +307,15 @@ func (c *conn) Close() error {
 	})
 }
 
+// SetLinger, with zero, comes just before a Close that is to discard what a cut holds. See Network.HonourAborts.
+func (c *conn) SetLinger(seconds int) error {
+	return c.change(func() {
+		if seconds == 0 && c.host.net.aborts {
+			c.out.dropHeld()
+		}
+	})
+}
+
 func (c *conn) SetDeadline(t time.Time) error {
 	return c.change(func() { c.readDeadline, c.writeDeadline = t, t })
 }

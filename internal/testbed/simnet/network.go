@@ -51,6 +51,7 @@ type Network struct {
 	sent       map[route]int64
 	ports      map[route]*port // of throttled hosts; each key names one end
 	delays     map[string]time.Duration
+	aborts     bool
 }
 
 // New returns an empty network whose delays are drawn from the seed.
@@ -156,4 +157,12 @@ func sortedRoutes[V any](m map[route]V) []route {
 	return slices.SortedFunc(maps.Keys(m), func(a, b route) int {
 		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to))
 	})
+}
+
+// HonourAborts has an aborted connection discard what a cut holds, as a kernel does.
+// Otherwise that arrives at the heal, which is the harder case for the protocols.
+func (n *Network) HonourAborts() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.aborts = true
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -177,20 +178,33 @@ func (n *firstDial) Dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // The direct connection outlasts a cut, so its kernel would deliver the call's data at the heal.
 func TestCancellingDataThatACutHoldsEndsTheConnection(t *testing.T) {
-	simulate(t, 0, 1, func(t *testing.T, f *fleet) {
-		self, network := cluster.Identity{Name: "g1", Role: cluster.Gateway}, &firstDial{Network: f.Host("g1")}
-		n := link.New(link.Config{Self: self, Network: network, Security: simnet.Security{Identity: self}})
-		defer n.Close()
-		n.Learn(f.addresses...)
-		p, body := n.Peer("s1", link.Main), buf.Buf{B: make([]byte, 4096)}
-		_ = call(p, wire.KindIO, nil, body)
-		open := func() bool { return (*network.conn.Load()).SetWriteDeadline(time.Time{}) == nil }
-		f.cut("g1", "s1")
-		id := p.Call(wire.KindIO, nil, body, nil)
-		time.Sleep(500 * ms)
-		before := open()
-		if p.Cancel(id); !before || open() {
-			t.Errorf("the connection is open: %v before the call is cancelled, and %v after", before, open())
-		}
-	})
+	for _, c := range []struct {
+		role  cluster.Role
+		cut   bool
+		after time.Duration
+	}{{cluster.Gateway, false, 0}, {cluster.Gateway, true, 500 * ms}, {cluster.Gateway, true, ms}, {cluster.Gateway, true, 15 * ms}, {cluster.Client, true, 15 * ms}} {
+		simulate(t, 0, 1, func(t *testing.T, f *fleet) {
+			self, network := cluster.Identity{Name: "g1", Role: c.role}, &firstDial{Network: f.Host("g1")}
+			n := link.New(link.Config{Self: self, Network: network, Security: simnet.Security{Identity: self}})
+			defer n.Close()
+			n.Learn(f.addresses...)
+			p, body := n.Peer("s1", link.Main), buf.Buf{B: make([]byte, 4096)}
+			if !p.Reach(t.Context()) {
+				t.Fatal("not reached")
+			}
+			open := func() bool { return (*network.conn.Load()).SetWriteDeadline(time.Time{}) == nil }
+			if c.cut {
+				f.cut("g1", "s1")
+			}
+			id := p.Call(wire.KindIO, nil, body, nil)
+			synctest.Wait()
+			time.Sleep(c.after)
+			before := open()
+			p.Cancel(id)
+			time.Sleep(100 * ms)
+			if !before || open() == c.cut {
+				t.Errorf("%+v: the connection is open: %v before the call is cancelled, and %v after", c, before, open())
+			}
+		})
+	}
 }

@@ -34,6 +34,10 @@ type pulse struct {
 	acks      ackWatch
 	delivered bool // see onlyLate
 
+	// forsaken is set while the kernel may hold data of a call that was cancelled at forsakenAt.
+	forsaken   bool
+	forsakenAt time.Duration
+
 	repairCount
 
 	flushesAtVisit uint64

@@ -53,6 +53,13 @@ func (p *Peer) announceTurn(c *conn, b *batch) {
 // current reports whether a reply that the reader has just read is of the connection's latest turn. It needs peer.mu.
 func (t *turns) current() bool { return t.heard == t.chosen }
 
+// turnHeard is current for any goroutine.
+func (c *conn) turnHeard() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.turns.current()
+}
+
 func (c *conn) readTurn(f prefix) error {
 	if f.header != 0 || f.body != 0 || Lane(f.tag) > Bulk {
 		return errProtocol
