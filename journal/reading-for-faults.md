@@ -72,13 +72,14 @@ No lost or wrong data was found. The faults were hangs, stalls and needless erro
 
 ## A third reading, of the changes after `b0dc396`
 
-One wrong answer was found, and no lost write or stale read.
+Two ways for a write to land late were found, and no lost write or stale read.
 
 | fault | why the instruments missed it | fix |
 | --- | --- | --- |
 | `volume release` asks the servers of the current copies for the fence. It took any other copy to need a word from the managers before it could serve. But a copy is filled, counted and made primary on records that its partner passes on. One that had missed the fence then acknowledged the old owner's writes, until its own delta or a later writer came. | A delta nearly always arrives first, and no judge of random faults looks at what follows a release. | A seal carries the primary's newest fence. A server does not confirm a fence while a copy that it sealed earlier may yet be counted. |
+| The direct connection now outlasts a cut. Cancelling a write aborted it only if its packets were already known to be lost, but `attach` leaves a gateway sooner than that, and so may a client. TCP then delivered the write at the heal, in a race with the fence. | The fence nearly always wins. The story failed 3 runs in 200, and its earlier failures had been put down to the simulated network, which delivers what an aborted connection held. | The connection is watched until it answers a later ping, and aborted if its packets are being lost. The story now has a network that discards as a kernel does, and failed no run in 200. |
 
-Writing the fence into the unit before each seal would have done too. It costs a sync at most rejoins, and could hold up the drain of a
+For the first, writing the fence into the unit before each seal would have done too. It costs a sync at most rejoins, and could hold up the drain of a
 full disk. Memory is enough, since a server that restarts gets every fence before it serves.
 
 | checked, and found sound | why |
@@ -99,6 +100,9 @@ full disk. Memory is enough, since a server that restarts gets every fence befor
 One thing may cost time, and was not reproduced. A connection that is out of memory reads nothing, not even the frames that it carries for others.
 A detour through it then falls silent, and must be sought again.
 
+A client whose window is full passes a challenge without proof. If its reset is lost as well, a write that the gateway had not yet read can land late.
+That is the lost close which `docs/guarantees.md` lists.
+
 ### Tests that had changed
 
 Every test that the changes touched was compared with its old form, and the doubtful ones were run in that form.
@@ -111,7 +115,8 @@ Every test that the changes touched was compared with its old form, and the doub
 | `TestASlowServerIsDropped…` | Its throttled port was replaced by a long delay, so no story shows one full port getting the verdict. |
 | `TestGrowingStarvationIsNoDeath` | Its pauses had been made gentler. The steeper ones pass, and are back. |
 | The transcript of a paused process | A rewrite had left it expecting nothing. It expects `down` again. |
-| `TestWritesOfAnEndedConnectionAreNotSentAgain` | It resets a link by hand, so nothing showed that the product does. A test of the link now does. |
+| `TestWritesOfAnEndedConnectionAreNotSentAgain` | It had been made to reset a link by hand, which was the product's job. It no longer does, and a test of the link shows the abort. |
+| `TestACongestedServerIsOnlySlow` | It used to allow no verdict, and now allows `slow` for the throttled server, which is what that verdict is for. |
 | The released labs | Owners were left out of the comparison, and are now checked for every volume. |
 | The replica's seeds | They have one more kind of fault. The old schedules still keep every promise. |
 
