@@ -77,6 +77,7 @@ that had stopped would have refused it.
 | Stop the clock while a server holds the request | A primary that parks a request for a second and then refuses it, again and again, would hold it for ever. |
 | No credit for the server, only for the unit | That is the rule under which 80 writes failed at 0.8 s a sync. |
 
+A server's first slow answers only start its count. One wait of 3.5 s used to earn 7 s for all its units, so a unit that was being refused got `EIO` after 22 s, in about 1 run in 30 of one seed.
 The clause about waiting behind a failure came from a test: through `attach`, a request that left the queue at 15 s had never been refused, and failed at 17.
 
 | limit | what happens |

@@ -54,6 +54,9 @@ func (ds *deadlines) answered(p *piece) {
 	p.flow.credit.earn(now, served, p.timeout())
 	if served >= ds.stallAfter {
 		c := ds.behind[p.watch.peer]
+		if now.Sub(c.earnedAt) > p.timeout() { // one outage that ends shows no backlog, so its answers only start the count
+			c.earnedAt = now
+		}
 		c.earn(now, served, p.timeout())
 		ds.behind[p.watch.peer] = c
 	}
