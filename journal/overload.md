@@ -78,6 +78,7 @@ that had stopped would have refused it.
 | No credit for the server, only for the unit | That is the rule under which 80 writes failed at 0.8 s a sync. |
 
 A server's first slow answers only start its count. One wait of 3.5 s used to earn 7 s for all its units, so a unit that was being refused got `EIO` after 22 s, in about 1 run in 30 of one seed.
+That seed still failed 1 run in 75. Two slow answers 2 s apart earn 4 s, as the rule says, while the seeds' clients take any wait of 20 s for a hang.
 The clause about waiting behind a failure came from a test: through `attach`, a request that left the queue at 15 s had never been refused, and failed at 17.
 
 | limit | what happens |
