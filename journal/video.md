@@ -137,3 +137,20 @@ Every target for each core is missed. These runs were not profiled, so the cause
 - Beside hot writes it was 12 ms against 13, which is no gain. The writes ran a third faster than alone, probably because small requests bring spare processors.
 - With no fault, 18 films had no late frame, and the slowest took 33 to 38 ms. `b0dc396` played 12 to 14, with 0.1 to 0.5% late.
 - Through a cut, 16 or 17 films had slowest frames of 31, 41 and 47 ms. So one run had a late frame, though its share prints as 0.0%. `b0dc396` played 13 to 15, with 0.1 to 0.6% late and the slowest at 75 to 101 ms.
+
+## The gate in a process that is short of CPU
+
+The stall table's `starved` row, at 40 servers and 12 gateways on 4 cores under a saturating editing mix, stalled for 10 to 14 s where b0dc396 took 0.9 to 2.1.
+It did not recover when the busy loops ended: about five needless detours began each second for as long as the load lasted. The detours got the blame at first,
+and two changes that slowed searches and surveys did not help. Switching one thing off at a time found the cause.
+
+| build | longest stall, ms | calm after, s (the busy loops end at 10) |
+| --- | --- | --- |
+| As it was | 14,356 | 122 |
+| No detour for a peer whose kernel acknowledges | 1,910 | not within 30 |
+| No gate | 855, 882, 1,198 | 13, 13, 14 |
+| The gate stands open for 50 looks after a turn of over 20 ms | 683, 1,740 | 14, 17 |
+
+A link's reader and writer wait at the gate with their large frames, and pings and pongs wait behind them. In a process that gets little CPU a turn takes tens of
+milliseconds, so a healthy peer looks late, and a probe through an idle relay wins. The calls are then sent again, which is more large work. That chain is inferred from
+these runs, not traced. The last rule was kept, since it leaves the gate alone in a process that has the CPU that it needs.

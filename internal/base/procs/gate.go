@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,14 +22,18 @@ const (
 	Slice = 256 << 10
 	// mixedLooks is for how many of the governor's looks a small request keeps the gate in use.
 	mixedLooks = 25
+	// A turn that takes longer than longestTurn shows a process that is short of CPU, and the gate then stands open for
+	// starvedLooks. Otherwise it would hold up the links' pongs with their large frames, and the peers would keep taking detours.
+	longestTurn  = 20 * time.Millisecond
+	starvedLooks = 50
 )
 
 type gate struct {
 	// bell is an eventfd that is never read. Its reader wakes at the first poll after each ring.
 	bell  *os.File
 	turns chan struct{}
-	// mixed counts down the looks since the last small request.
-	mixed atomic.Int32
+	// These count down the looks since the last small request, and since the last long turn.
+	mixed, starved atomic.Int32
 	// passed counts the slices since the last look.
 	passed atomic.Int64
 }
@@ -68,10 +73,18 @@ func (g *gate) run(stop <-chan struct{}, processors *atomic.Int32) {
 
 // look returns how many slices have passed since the last look.
 func (g *gate) look() int64 {
-	if left := g.mixed.Load(); left > 0 {
-		g.mixed.CompareAndSwap(left, left-1)
+	for _, looks := range []*atomic.Int32{&g.mixed, &g.starved} {
+		if left := looks.Load(); left > 0 {
+			looks.CompareAndSwap(left, left-1)
+		}
 	}
 	return g.passed.Swap(0)
+}
+
+func (g *gate) noteWait(turn time.Duration) {
+	if turn > longestTurn {
+		g.starved.Store(starvedLooks)
+	}
 }
 
 // NoteSmall says that a small request has come, so that large work gives way for a while.
@@ -84,13 +97,13 @@ func (g *Governor) NoteSmall() {
 	}
 }
 
-// Mixed reports whether there have lately been small requests, so that GiveWay waits.
+// Mixed reports whether GiveWay waits: there have lately been small requests, and the process is not short of CPU.
 func (g *Governor) Mixed() bool {
 	if g == nil {
 		return false
 	}
 	gate := g.gate.Load()
-	return gate != nil && gate.mixed.Load() > 0
+	return gate != nil && gate.mixed.Load() > 0 && gate.starved.Load() == 0
 }
 
 // GiveWay lets the sockets that are ready be read before the caller does a Slice of large work.
@@ -100,6 +113,8 @@ func (g *Governor) GiveWay() {
 		return
 	}
 	gate := g.gate.Load()
+	began := time.Now()
 	<-gate.turns
 	gate.passed.Add(1)
+	gate.noteWait(time.Since(began))
 }
