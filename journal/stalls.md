@@ -204,3 +204,20 @@ A healthy cluster should give no verdict and no degraded write, and re-send unde
 - **A trial** runs from the fault's start, through its verdict, any move and the heal, until there is no verdict, no fence and no detour, and every unit has two copies. Then it reads
   everything back. Most faults last 5 s, so a lost server returns before the 5 minutes after which its units would move.
 - **Shapes.** The rows from `one-way` to the flaps apply their damage to each of the five shapes above them, twice. The rows for lost managers kill, pause and isolate in turn.
+
+## The table after detours over standing links
+
+- **A build to compare with.** `--against` plays each trial on another build's nodes, in turn. The full table was not taken that way, to save time: the old build had three short runs, and the new one three long ones.
+  That was a mistake. Eight labs share one disk, which slowed as a run went on, and the new build's control came out at 53 ms against 25. Six interleaved pairs then gave 15 to 42 ms against 17 to 42.
+  The control's longest stall follows the slowest sync, so on that disk the table cannot tell whether a cut meets 25 ms. The two longest rows, at 125 ms against 60, were not repeated.
+- **A fleet is played in one lab** (`--reuse`), because starting and filling it takes over a minute. Later faults inherit what earlier ones leave.
+- **Wait for the links.** A new fleet makes its 48,000 links over about a minute. The first runs began before that, and counted 5,000 to 13,000 handshakes a row, with stalls of up to 1.7 s.
+- **A lab's nodes give way to other work** when there are more than 64. Beside builds and tests, a fill at 400 × 120 took 4,300 needless detours and marked 22 healthy nodes down. That made a useful test of starvation, and is no figure.
+
+| miss | cause |
+| --- | --- |
+| A rack at 400 × 120: 487 to 604 ms | It comes 0.6 to 0.8 s after the rack returns, in runs with about 2,400 handshakes. At first it was 3.8 s, and pacing the handshakes and refills brought it down. We have no profile of what is left. |
+| Five healthy nodes marked down, in one of those three runs | Not traced. |
+| A paused server or rack: about 200 ms | Chosen: a process whose kernel answers gets `suspect-after`, so that a starved one is not dropped. |
+| A killed server or rack: 150 to 175 ms | Its kernel accepts connections for about 100 ms while the process is torn down. |
+| A throttled link: 1.7 s | The server's own messages wait in its full port. |
