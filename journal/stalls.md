@@ -209,7 +209,7 @@ A healthy cluster should give no verdict and no degraded write, and re-send unde
 
 - **A build to compare with.** `--against` plays each trial on another build's nodes, in turn. The full table was not taken that way, to save time: the old build had three short runs, and the new one three long ones.
   That was a mistake. Eight labs share one disk, which slowed as a run went on, and the new build's control came out at 53 ms against 25. Six interleaved pairs then gave 15 to 42 ms against 17 to 42.
-  The control's longest stall follows the slowest sync, so on that disk the table cannot tell whether a cut meets 25 ms. The two longest rows, at 125 ms against 60, were not repeated.
+  The control's longest stall follows the slowest sync, so on that disk the table cannot tell whether a cut meets 25 ms. In a tmpfs it does, at 17 to 22 ms beside a control of 13. The two longest rows, at 125 ms against 60, were not repeated.
 - **A fleet is played in one lab** (`--reuse`), because starting and filling it takes over a minute. Later faults inherit what earlier ones leave.
 - **Wait for the links.** A new fleet makes its 48,000 links over about a minute. The first runs began before that, and counted 5,000 to 13,000 handshakes a row, with stalls of up to 1.7 s.
 - **A lab's nodes give way to other work** when there are more than 64. Beside builds and tests, a fill at 400 × 120 took 4,300 needless detours and marked 22 healthy nodes down. That made a useful test of starvation, and is no figure.
