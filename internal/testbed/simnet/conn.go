@@ -1,7 +1,6 @@
 package simnet
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"os"
@@ -9,11 +8,14 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"causeway/internal/base/buf"
 )
 
 // segment is the bytes of one Write, or the end of the stream.
 type segment struct {
 	data  []byte
+	mem   buf.Buf // holds data
 	end   error
 	due   time.Time     // zero while a cut holds it
 	delay time.Duration // without any time for which it was held
@@ -26,6 +28,7 @@ type pipe struct {
 	route              route
 	reader             *conn
 	readable, writable sync.Cond
+	arrival            *time.Timer // signals readable when the first segment is due
 	segments           []segment
 	unread             int           // bytes in segments
 	ended              bool          // the last segment is an end
@@ -45,8 +48,8 @@ func (p *pipe) send(s segment) {
 	}
 	p.segments = append(p.segments, s)
 	p.unread += len(s.data)
-	if len(p.segments) == 1 {
-		p.readable.Broadcast()
+	if len(p.segments) == 1 && !s.due.IsZero() {
+		p.arrival.Reset(s.delay)
 	}
 }
 
@@ -102,6 +105,7 @@ func (p *pipe) take(b []byte, now time.Time) (n int, err error) {
 		k := copy(b[n:], s.data)
 		n, p.lastDelay = n+k, s.delay
 		if s.data = s.data[k:]; len(s.data) == 0 {
+			s.mem.Release()
 			*s = segment{}
 			p.segments = p.segments[1:]
 		}
@@ -131,6 +135,7 @@ func connect(h *Host, l *listener) (near, far *conn) {
 		w, r := ends[0], ends[1]
 		p := &pipe{net: h.net, route: route{w.host.name, r.host.name}, reader: r}
 		p.readable.L, p.writable.L = &h.net.mu, &h.net.mu
+		p.arrival = time.AfterFunc(0, func() { wake(&p.readable) })
 		w.out, r.in = p, p
 		h.net.pipes[p.route] = append(h.net.pipes[p.route], p)
 		w.host.conns = append(w.host.conns, w)
@@ -166,13 +171,10 @@ func (c *conn) Read(b []byte) (int, error) {
 		if n, err := c.in.take(b, now); n > 0 || err != nil || len(b) == 0 {
 			return n, err
 		}
-		next := c.readDeadline
-		if len(c.in.segments) > 0 {
-			if due := c.in.segments[0].due; !due.IsZero() && (next.IsZero() || due.Before(next)) {
-				next = due
-			}
+		if len(c.in.segments) > 0 && !c.in.segments[0].due.IsZero() {
+			c.in.arrival.Reset(c.in.segments[0].due.Sub(now))
 		}
-		waitUntil(&c.in.readable, next)
+		waitUntil(&c.in.readable, c.readDeadline)
 	}
 }
 
@@ -281,7 +283,9 @@ func (c *conn) Write(b []byte) (written int, err error) {
 				k = min(k, piece)
 				c.out.clearAt = port.carry(k)
 			}
-			c.out.send(segment{data: bytes.Clone(b[written : written+k])})
+			mem := buf.Get(k)
+			copy(mem.B, b[written:])
+			c.out.send(segment{data: mem.B, mem: mem})
 			n.sent[c.out.route] += int64(k)
 			written += k
 		}
