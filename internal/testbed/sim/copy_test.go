@@ -50,30 +50,36 @@ func TestWritesAtEveryStepOfACopyReachIt(t *testing.T) {
 	}
 }
 
-// A copy catches up, and dies while the request to count it waits in a slow
-// log. That request may yet commit, so the primary must not go back to writing alone.
-func TestNoWriteAloneWhileARejoinMayCommit(t *testing.T) {
+// tellOfASlowRejoin starts a story with the secondary stopped, and so far behind that it will need 8 s to catch up.
+func tellOfASlowRejoin(t *testing.T, script func(s *story, c *nbdclient.Client)) {
 	tell(t, admin.NewVolume{Size: 8 << 20, UnitSize: 8 << 20}, func(s *story) {
-		hangLog := func(on bool) {
-			for _, name := range s.Fleet().Managers {
-				s.must(s.BreakDisk(name, chaos.HangDisk, on))
-			}
-		}
 		_, err := s.Admin().Set(s.Context(), map[string]string{"copy-rate-server": "1MiB"})
 		s.must(err)
 		c := s.connect("w1", "g1")
 		s.must(s.Stop(s.b, false))
 		s.must(c.Write(make([]byte, 8<<20), 0))
+		script(s, c)
+	})
+}
+
+func (s *story) hangLog(on bool) {
+	s.eachManager(func(name string) error { return s.BreakDisk(name, chaos.HangDisk, on) })
+}
+
+// A copy catches up, and dies while the request to count it waits in a slow
+// log. That request may yet commit, so the primary must not go back to writing alone.
+func TestNoWriteAloneWhileARejoinMayCommit(t *testing.T) {
+	tellOfASlowRejoin(t, func(s *story, c *nbdclient.Client) {
 		s.must(s.Start(s.b))
 		time.Sleep(4 * time.Second)
 		if !s.unit().Degraded {
 			s.Fatal("the resync was over too soon")
 		}
-		hangLog(true)
+		s.hangLog(true)
 		time.Sleep(30 * time.Second)
 		s.must(s.Stop(s.b, false))
 		s.expectError("a write", c.Write(blockOf('1'), 0), nbd.EIO)
-		hangLog(false)
+		s.hangLog(false)
 		s.write(c, '2')
 		s.must(s.Start(s.b))
 		s.whole()

@@ -8,8 +8,8 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/simnet"
 )
 
@@ -119,26 +119,16 @@ func TestNobodyWritesWhileACopyIsCompared(t *testing.T) {
 
 // The rejoining copy's seal may be older than the fence, and the log does not yet say that its server must be asked.
 func TestAFenceIsNotConfirmedWhileARejoinMayCommit(t *testing.T) {
-	tell(t, admin.NewVolume{Size: 8 << 20, UnitSize: 8 << 20}, func(s *story) {
-		hangLog := func(on bool) {
-			for _, name := range s.Fleet().Managers {
-				s.must(s.BreakDisk(name, chaos.HangDisk, on))
-			}
-		}
-		_, err := s.Admin().Set(s.Context(), map[string]string{"copy-rate-server": "1MiB"})
-		s.must(err)
-		c := s.connect("w1", "g1")
-		s.must(s.Stop(s.b, false))
-		s.must(c.Write(make([]byte, 8<<20), 0))
+	tellOfASlowRejoin(t, func(s *story, _ *nbdclient.Client) {
 		s.release(false)
 		s.must(s.Start(s.b))
 		time.Sleep(2 * time.Second)
-		hangLog(true)
+		s.hangLog(true)
 		time.Sleep(30 * time.Second)
 		if behind, err := s.Admin().Unfenced(s.Context(), "v"); !slices.Equal(behind, []string{s.a}) {
 			s.Errorf("the unfenced servers are %q (%v), want %s", behind, err, s.a)
 		}
-		hangLog(false)
+		s.hangLog(false)
 		s.whole()
 		if behind, err := s.Admin().Unfenced(s.Context(), "v"); len(behind) > 0 || err != nil {
 			s.Errorf("after the rejoin, the unfenced servers are %q (%v)", behind, err)
