@@ -44,6 +44,18 @@ the copy's own pieces, whose window took it for a queue. Now writers wait at 4 M
 Holding back the acknowledgement instead would have held the range, and so reads and the copy itself. The price is a new way to stall: up to
 `stall-after` for a learner whose disk hangs, which is what a secondary may cost too.
 
+A learner's death showed late. Its connection's pings wait behind the backlog, slow pings excuse four times as much silence, and a link pings ever less often while its calls are old.
+So writers stood still for up to 400 ms, on top of their turn in the queue. These are simulated runs with eight writers and a link of 16 MiB/s, where the test allows 600 ms:
+
+| writers stop waiting when | longest write, ms | why not |
+| --- | --- | --- |
+| The connection has been silent for `suspect-after`, less its excuses | 550 in 90 runs, and once 610 | |
+| The main connection, which is probed meanwhile, is suspect | 425 in 420 | It was suspect wrongly in 5 runs, and that restarted the resync. |
+| The connection has owed a pong for 60 ms, with no excuse | 557 in 540 | The ping could be 200 ms late. |
+| **The same, and it is pinged at each tick** | 398 in 540, which is the wait for a living learner | |
+
+Writers now go on within 82 ms of the death. Letting them go when acknowledgements pause was rejected on paper: on a slow enough link, the resync would again never end.
+
 ## A quarter of a link whose capacity nobody knows
 
 Only the last option was built. The others were rejected on paper.

@@ -51,6 +51,8 @@ type Peer interface {
 	// BulkSilent is the same for the connection that fills learners.
 	Silent() time.Duration
 	BulkSilent() time.Duration
+	// BulkUnanswered is BulkSilent with nothing taken off for queues.
+	BulkUnanswered() time.Duration
 	// Suspect reports whether it has owed an answer for long enough to ask that it be dropped, and for longer than
 	// recent delays explain. Every unit that is shared with it is stepped when that begins, and when it answers.
 	Suspect() bool

@@ -80,6 +80,8 @@ type (
 	AskGateways struct{ Round int }
 	// Probe gives the link to a server work, so that its silence means something.
 	Probe struct{ To cluster.NodeID }
+	// ProbeBulk pings on the connection that fills learners, which by itself pings ever less often while its calls are old.
+	ProbeBulk struct{ To cluster.NodeID }
 )
 
 // For this server.
@@ -113,6 +115,7 @@ func (Unfollowed) output()  {}
 func (Propose) output()     {}
 func (AskGateways) output() {}
 func (Probe) output()       {}
+func (ProbeBulk) output()   {}
 func (WantTick) output()    {}
 func (WantStep) output()    {}
 func (Wake) output()        {}

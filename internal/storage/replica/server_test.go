@@ -105,6 +105,8 @@ func (p peer) Silent() time.Duration {
 	return 0
 }
 
+func (p peer) BulkUnanswered() time.Duration { return p.Silent() }
+
 // Suspect needs work, as a link does: a call that is unanswered, or a probe.
 func (p peer) Suspect() bool {
 	w := p.to.w

@@ -10,6 +10,10 @@ package replica
 // throttleAt is the backlog at which writers wait. A longer one would only be a queue on the learner's link.
 const throttleAt = 4 << 20
 
+// throttleSilence is the silence of a learner at which writers stop waiting. One that receives bytes sends some back all the time, however long
+// its queue is, so nothing excuses this silence. A wrong guess only lengthens the backlog, and writers then wait until it is short again.
+const throttleSilence = 3 * TickEvery
+
 // throttle starts a write, unless it must wait. Writes start in order of arrival.
 func (c *clients) throttle(q *Request) {
 	if c.throttled.Len() > 0 || c.primary.outrunsLearners() {
@@ -34,15 +38,17 @@ func (p *primary) outrunsLearners() (outruns bool) {
 	if !p.alone || !p.isPrimary() {
 		return false
 	}
-	settings := p.Host.Settings()
 	for _, f := range p.followers {
 		switch {
 		case f.state != streaming:
-		case f.required || f.backlog < throttleAt:
+		case !f.farBehind():
 			return false
-		case f.stall.stuck < settings.StallAfter && f.peer.BulkSilent() < settings.SuspectAfter:
+		case f.stall.stuck < p.Host.Settings().StallAfter && f.peer.BulkUnanswered() < throttleSilence:
 			outruns = true
 		}
 	}
 	return outruns
 }
+
+// farBehind reports whether the follower is a learner that writers may have to wait for.
+func (f *follower) farBehind() bool { return !f.required && f.backlog >= throttleAt }

@@ -83,6 +83,8 @@ func (u *unit) perform(out replica.Output) {
 		wait.Signal(s.doubts)
 	case replica.Probe:
 		s.partner(out.To).main.Probe()
+	case replica.ProbeBulk:
+		s.partner(out.To).bulk.Probe()
 
 	case replica.WantTick:
 		u.watch()

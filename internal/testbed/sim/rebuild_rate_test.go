@@ -104,11 +104,18 @@ func TestThrottledWritersDoNotWaitForALearnerThatHasGone(t *testing.T) {
 		s.fallBehind(c, size)
 		writers := startHeavyLoad(s, 2<<20, c.Write)
 		time.Sleep(time.Second)
-		if !s.unit().Degraded || writers.bytes.Load() > 2*narrowLink {
-			s.Errorf("the writers are not being throttled: they wrote %d bytes", writers.bytes.Load())
+		// The learner has one of the two chunks, and gets that one's writes. They can fill its link and the 4 MiB of backlog, and no more.
+		if slowest := time.Duration(writers.slowest.Load()); !s.unit().Degraded || writers.bytes.Load() > 2*(narrowLink+4<<20) || slowest < 20*time.Millisecond {
+			s.Errorf("the writers are not being throttled: they wrote %d bytes, and waited for at most %v", writers.bytes.Load(), slowest)
 		}
 		s.must(s.Stop(s.b, true))
-		time.Sleep(1500 * time.Millisecond)
+		time.Sleep(20 * time.Millisecond)
+		before := writers.bytes.Load()
+		time.Sleep(130 * time.Millisecond)
+		if writers.bytes.Load() == before {
+			s.Error("150 ms after the learner's death, the writers still wait for it")
+		}
+		time.Sleep(1350 * time.Millisecond)
 		writers.stop()
 		if slowest := time.Duration(writers.slowest.Load()); slowest > 600*time.Millisecond {
 			s.Errorf("a write waited for %v", slowest)
