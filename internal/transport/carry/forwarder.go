@@ -23,6 +23,8 @@ type Host interface {
 	Link(name string) Link
 	// MayPass reports whether to pass a probe or a query on to a node.
 	MayPass(next string, insist bool) bool
+	// Hold is lent a probe that asks for a link which does not stand. It may make that link, and then pass the probe on.
+	Hold(next string, f Frame)
 	// Pairing returns nil unless the node is paired and not revoked.
 	Pairing(name string) *seal.Pairing
 
@@ -63,6 +65,13 @@ func (r *Forwarder) Probe(to string, relays []string, lane uint8, id uint64, ins
 		h.flags = flagInsist
 	}
 	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
+}
+
+// Canvass is a Probe that insists and has no padding. It asks its last relay to dial the node, if they have no link.
+func (r *Forwarder) Canvass(to string, relays []string, lane uint8, id uint64) bool {
+	first, h := r.start(to, relays, lane)
+	h.flags = flagInsist | flagDial
+	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{}))
 }
 
 // Query asks a node a question, as Probe does with insist. The body must not change afterwards.
@@ -123,7 +132,7 @@ func (r *Forwarder) Receive(neighbour string, link Link, f Frame) {
 		r.reachTarget(a, names[0])
 	case next < 0:
 		r.reachOrigin(a, names)
-	case !r.pass(a, next, string(names[next])):
+	case !r.pass(a, next, string(names[next]), next == len(names)-1):
 		a.reset()
 	}
 }
@@ -139,12 +148,15 @@ func (r *Forwarder) expects(names [][]byte, at int, neighbour string, kind Kind)
 	return at < len(names) && before >= 0 && before < len(names) && string(names[before]) == neighbour
 }
 
-func (r *Forwarder) pass(a *arrival, at int, next string) bool {
+func (r *Forwarder) pass(a *arrival, at int, next string, last bool) bool {
 	if (a.Kind == Probe || a.Kind == Query) && !r.host.MayPass(next, a.flags&flagInsist != 0) {
 		return false
 	}
 	a.Header[0] = byte(at)
 	onward := r.host.Link(next)
+	if onward == nil && last && a.Kind == Probe && a.flags&flagDial != 0 {
+		r.host.Hold(next, a.Frame)
+	}
 	if onward == nil || !onward.Carry(a.Frame) {
 		return false
 	}

@@ -1,7 +1,7 @@
 // Package carry passes messages and streams from node to node, over links that already stand.
 //
 // A frame names its whole path, and each node on it hands the frame to the next (forwarder.go). A relay
-// keeps nothing but the frames that wait for a link (queue.go). It dials nobody, never blocks and may drop
+// keeps nothing but the frames that wait for a link (queue.go). It never blocks and may drop
 // any frame. A stream (stream.go) is a pipe of bytes that ends at the first frame lost.
 //
 // Nothing here is trusted. What a stream carries is protected end to end, by package seal or by TLS.
@@ -58,6 +58,7 @@ const (
 	flagInsist = 1 // pass this probe on even over a doubtful link
 	flagOpen   = 2 // the first frame of a stream
 	flagEnd    = 4 // the stream is over
+	flagDial   = 8 // if the last relay has no link to the target, this probe asks for one
 )
 
 // header is, in this order: at, flags, lane and the proof's length in a byte each, number and credit in eight each, the proof, and the path.

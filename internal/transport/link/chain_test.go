@@ -9,6 +9,7 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 // Only the links of a tree are left, so each node has one route, and it is one of many to guess from.
@@ -40,12 +41,12 @@ func TestEveryNodeOnATreeIsFound(t *testing.T) {
 }
 
 // Among a few nodes every link stands, and guesses find the route. In a fleet the one relay has
-// never dialled the target, and only the survey asks it to.
+// never dialled the target, and only a canvass asks it to.
 func TestTheOnlyRouteIsFound(t *testing.T) {
 	for _, size := range []struct {
 		gateways, servers int
 		limit             time.Duration
-	}{{3, 6, 30 * ms}, {2, 400, 10 * time.Second}} {
+	}{{3, 6, 30 * ms}, {2, 400, 100 * ms}} {
 		simulate(t, size.gateways, size.servers, func(t *testing.T, f *fleet) {
 			f.linkUp()
 			tr := drive(t, f.peer("g1", "s1"), ms, 512)
@@ -97,6 +98,59 @@ func TestASurveyEndsWithTheCallThatBeganIt(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if sent := f.Sent("g1", "s4") - before; sent > 0 {
 			t.Errorf("g1 sent %d more bytes to a neighbour, with no call left", sent)
+		}
+	})
+}
+
+// The route leads through two servers that have never dialled each other, and the log has both down, and two dead servers besides.
+func TestARouteToANodeThatIsDownIsFoundWithNoLeader(t *testing.T) {
+	simulate(t, 2, 400, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		for _, n := range f.nodes {
+			n.TrustDown(3 * time.Second)
+			for _, name := range f.servers[:4] {
+				n.Peer(name, link.Main).SetDown(true)
+			}
+		}
+		for _, a := range f.addresses {
+			if a.Name != "s2" {
+				f.cut(a.Name, "s1")
+			}
+			if a.Name != "s1" && a.Name != "s50" {
+				f.cut(a.Name, "s2")
+			}
+			f.cut(a.Name, "s3")
+			f.cut(a.Name, "s4")
+		}
+		drive(t, f.peer("g1", "s1"), time.Second, 512).finish(30 * time.Second)
+	})
+}
+
+// Every gateway canvasses every server for each of a dead rack.
+func TestADeadRackCostsEachNodeFewDials(t *testing.T) {
+	simulate(t, 4, 60, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		dead, living := f.servers[:10], f.servers[10:]
+		for _, name := range dead {
+			f.Host(name).Pause()
+			for _, a := range f.addresses {
+				f.cut(a.Name, name)
+			}
+		}
+		before := f.handshakes()
+		for _, g := range f.gateways {
+			for _, name := range dead {
+				f.peer(g, name).Call(wire.KindIO, nil, buf.Buf{}, nil)
+			}
+		}
+		time.Sleep(150 * ms)
+		f.HealAll()
+		for _, name := range dead {
+			f.Host(name).Resume()
+		}
+		time.Sleep(3 * time.Second)
+		if made := f.handshakes() - before; made > uint64(3*len(living)+2*len(dead)*len(f.gateways)) { // the gateways replace their own links
+			t.Errorf("%d handshakes for a dropout of %d servers, among %d others", made, len(dead), len(living))
 		}
 	})
 }

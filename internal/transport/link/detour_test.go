@@ -251,26 +251,24 @@ func TestLongQueuesBlameNobodyAndAreSoonForgotten(t *testing.T) {
 	})
 }
 
-// Only a peer whose answers have been late more than once is given longer, and not for ever.
+// Only a peer whose answers have been late is given longer, and not for ever.
 func TestTricklingExcusesABoundedSilence(t *testing.T) {
 	for gap, want := range map[time.Duration]bool{0: false, 20 * ms: false, 150 * ms: true} {
 		simulate(t, 3, 6, func(t *testing.T, f *fleet) {
 			p := f.peer("g1", "s1")
 			tr := drive(t, p, ms, 512)
 			time.Sleep(time.Second)
-			for range 2 {
-				f.Host("s1").Pause()
-				time.Sleep(gap)
-				f.Host("s1").Resume()
-				time.Sleep(50 * ms)
-			}
+			f.Host("s1").Pause()
+			time.Sleep(gap)
+			f.Host("s1").Resume()
+			time.Sleep(50 * ms)
 			f.Host("s1").Pause()
 			time.Sleep(300 * ms)
 			if got := p.Trickling(); got != want {
-				t.Errorf("after gaps of %v and a silence of 300ms: trickling is %v", gap, got)
+				t.Errorf("after a gap of %v and a silence of 300ms: trickling is %v", gap, got)
 			}
 			if time.Sleep(700 * ms); p.Trickling() {
-				t.Errorf("after gaps of %v, a silence of a second is still excused", gap)
+				t.Errorf("after a gap of %v, a silence of a second is still excused", gap)
 			}
 			f.Host("s1").Resume()
 			time.Sleep(time.Second)
@@ -289,9 +287,9 @@ func TestCallsGoBackWhenEveryDetourFails(t *testing.T) {
 			resets   int
 			wait     time.Duration
 			detoured int
-		}{{1, 2 * time.Second, 1}, {20, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
+		}{{1, 2 * time.Second, 1}, {3, 2 * time.Second, 0}, {0, 10 * time.Second, 1}} {
 			for range step.resets {
-				time.Sleep(60 * ms)
+				time.Sleep(200 * ms)
 				for _, relay := range append(f.servers[1:], f.gateways[1:]...) {
 					f.Reset("g1", relay)
 				}

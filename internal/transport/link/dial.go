@@ -209,7 +209,7 @@ func (p *Peer) stranger() bool { return p.bystander() && p.nonce == "" }
 // mayMeet holds back a bystander's handshake with a node that is down. The whole fleet knocks at such a
 // node, in case it has only one link left. When it returns with all of them, it is soon up and needs none of these.
 func (p *Peer) mayMeet() bool {
-	if !p.down || !p.bystander() {
+	if !p.down || !p.bystander() || !p.node.trustsDown() {
 		return true
 	}
 	if p.meetAt == 0 {

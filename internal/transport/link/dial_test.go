@@ -113,6 +113,7 @@ func TestBystandersLeaveAReturningNodeAlone(t *testing.T) {
 				}
 			}
 			f.Host("s1").Crash()
+			each(func(n *link.Node) { n.TrustDown(time.Hour) })
 			each(func(n *link.Node) { n.Peer("s1", link.Main).SetDown(true) })
 			each(func(n *link.Node) { n.Knock("s1") })
 			time.Sleep(time.Second)

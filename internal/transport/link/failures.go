@@ -15,6 +15,7 @@ const (
 	failureWindow = timing.Retry / 2
 	// Every path is taken to be lossy after manyFailures, or after severalFailures if no path then echoes.
 	// A lossy block also fails several detours, but it leaves clean paths that echo at once.
+	// A direct link with no fault of its own is taken back after half as many.
 	severalFailures, manyFailures = 2, 6
 	// With more than maxTroubled links in trouble, it is rather the relays' links that fail.
 	maxTroubled = 32
@@ -59,7 +60,8 @@ func (s *steering) checkFailures() {
 	p := s.peer
 	count := s.failures.recent(p.clock)
 	noEcho := s.search != nil && p.quiet(p.carrier) >= timing.Stall+2*timing.Tick
-	if count < severalFailures || count < manyFailures && !noEcho {
+	enough := count >= manyFailures || count >= manyFailures/2 && p.strikes == 0
+	if !enough && (count < severalFailures || !noEcho) {
 		return
 	}
 	if s.allLossy() || p.queued() || p.node.counts.troubled.Load() > maxTroubled {

@@ -92,8 +92,11 @@ func (s *steering) need() (need route.Need, needed bool) {
 		return route.Late, true
 	case p.down && !p.awaited():
 		return route.Routine, true
-	case p.awaited() && (!p.down || p.node.self.Role == cluster.Manager): // if a peer that is down has a route, the leader will find it and say so
+	case p.down && p.node.trustsDown(): // if it has a route, the leader will find that and say so
+	case p.calls.first != nil:
 		return route.Stalled, true
+	case p.awaited():
+		return route.Sought, true
 	}
 	return route.Probing, true
 }

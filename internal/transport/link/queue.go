@@ -112,8 +112,10 @@ func (p *Peer) mayBeQueued() bool {
 func (p *Peer) Trickling() (yes bool) {
 	p.update(func() {
 		p.sight(p.observed())
-		slow := max(p.delay(), p.slack(p.carrier)) >= timing.Queue
-		yes = p.queued() && p.Cell() != cluster.Cut || slow && !p.suspect
+		delay := p.delays.highest.read(p.clock)
+		slow := max(delay, p.slack(p.carrier)) >= timing.Queue
+		excused := !p.suspect || time.Duration(p.unanswered.Load()) < excuseTimes*delay
+		yes = p.queued() && p.Cell() != cluster.Cut || slow && excused
 	})
 	return yes
 }

@@ -65,11 +65,18 @@ func (n *Node) fewDown(missing []string) (names []string) {
 	return names
 }
 
+// isDown reports whether the log has the peer down, and would say so if it were back.
 func (p *Peer) isDown() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.down
+	return p.down && p.node.trustsDown()
 }
+
+// TrustDown says that a leader is in reach, and may be counted on for so long. It looks for the nodes that
+// are down, so this node need not. Without one, a search spends as much on such a node as on any other.
+func (n *Node) TrustDown(lasting time.Duration) { n.downUntil.Store(int64(n.now() + lasting)) }
+
+func (n *Node) trustsDown() bool { return int64(n.now()) < n.downUntil.Load() }
 
 // queried answers another node's survey.
 func (n *Node) queried(_ string, body []byte) (answer []byte) {

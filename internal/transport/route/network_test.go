@@ -98,13 +98,19 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 	step = func() {
 		probes, _ := s.Step(n.now, need)
 		var paths []string
+		var bare int
 		for _, p := range probes {
-			n.probes++
-			paths = append(paths, strings.Join(p.Path, "-"))
+			if p.Bare {
+				n.canvass(p.Path, target)
+				bare++
+			} else {
+				n.probes++
+				paths = append(paths, strings.Join(p.Path, "-"))
+			}
 			if n.passes(p.Path, target) {
 				n.after(time.Duration(len(p.Path)+1)*hopTrip, func() {
 					echo, ours := n.router.Echoed(n.now, p.ID)
-					if ours && !found {
+					if ours && !found && !echo.Bare {
 						path, found = echo.Path, true
 						s.Won()
 					}
@@ -113,6 +119,9 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 		}
 		if len(paths) > 0 {
 			n.log("probe %s", strings.Join(paths, " "))
+		}
+		if bare > 0 {
+			n.log("canvass %d", bare)
 		}
 		n.survey()
 		n.after(tick, step)
@@ -125,6 +134,16 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 	s.End()
 	n.events = nil
 	return path, found
+}
+
+// canvass has the last relay dial the target. A bare probe costs about as much as a query, and counts as one.
+func (n *network) canvass(path route.Path, target string) {
+	n.queries++
+	last := path[len(path)-1]
+	if n.passes(path[:len(path)-1], last) && !n.stands(last, target) && !n.isCut(last, target) {
+		n.dials++
+		n.dialled[pair(last, target)] = true
+	}
 }
 
 func (n *network) survey() {

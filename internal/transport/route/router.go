@@ -2,8 +2,8 @@
 //
 // A Search guesses: it probes a few short paths over links that the Fleet says
 // should stand, and that finds nearly every detour within a round trip. When
-// guesses have failed, the node's survey asks one node after another for its
-// working links, and that finds any path there is.
+// guesses have failed it canvasses all nodes for a link to the target. Last, the node's
+// survey asks one node after another for its working links, and that finds any path there is.
 //
 // The package has no locks, clocks or I/O. Each time is a reading of one clock
 // that starts at zero, and the caller sends what is returned.
@@ -39,8 +39,9 @@ type Router struct {
 	trips  tripLog
 	relays relayLog
 	probes probeLog
-	budget bucket // of probes
-	survey survey
+	// These are the budgets of probes: of guesses, and of canvasses.
+	budget, canvassed Bucket
+	survey            survey
 }
 
 // New returns a Router for a fleet of one. It calls link for the present state of a link.
@@ -63,23 +64,3 @@ func (r *Router) Failed(now time.Duration, path Path) { r.relays.failed(now, pat
 func (r *Router) shuffle(names []string) {
 	r.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 }
-
-// bucket is a token bucket that starts full.
-type bucket struct {
-	spent float64
-	at    time.Duration
-}
-
-// take spends one token, unless that would bring the total spent above limit.
-func (b *bucket) take(now time.Duration, perSecond, limit float64) bool {
-	if now > b.at {
-		b.spent, b.at = max(b.spent-(now-b.at).Seconds()*perSecond, 0), now
-	}
-	if b.spent+1 > limit {
-		return false
-	}
-	b.spent++
-	return true
-}
-
-func (b *bucket) refund(tokens int) { b.spent = max(b.spent-float64(tokens), 0) }

@@ -13,8 +13,10 @@ type Need uint8
 
 // The needs.
 const (
-	// Stalled: somebody waits, and the present route is silent.
+	// Stalled: calls wait, and the present route is silent.
 	Stalled Need = iota
+	// Sought is Stalled, but what waits is only the question whether the peer lives. Most likely it does not.
+	Sought
 	// Probing is Stalled, but nobody waits just now, or the log has the peer down. Hundreds of nodes may be looking for it.
 	Probing
 	// Late is Stalled, but the peer's kernel has all that we sent. Either its answers
@@ -43,6 +45,8 @@ type Probe struct {
 	Path Path
 	// Insist tells the relays to pass it on even over links that they doubt.
 	Insist bool
+	// Bare is set for a canvass. Such a probe has no padding, and its last relay dials the target if need be.
+	Bare bool
 }
 
 // Search looks for a path to one node. It must be ended.
@@ -55,6 +59,7 @@ type Search struct {
 	waves, rounds             int
 	guesses                   []Path // those left in this round
 	offers                    []Path
+	canvass                   canvass
 	sent                      int
 	echoed                    bool
 }
@@ -79,7 +84,7 @@ func (s *Search) Offer(path Path) {
 
 // Won gives the search's probes back to the budget, and ends it.
 func (s *Search) Won() {
-	s.router.budget.refund(s.sent)
+	s.router.budget.Earn(float64(s.sent))
 	s.End()
 }
 
@@ -107,6 +112,10 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 		s.nextAt = now + s.gap(now)
 	}
 	wait = s.nextAt - now
+	if need == Stalled {
+		bare, next := s.canvassStep(now)
+		probes, wait = append(probes, bare...), min(wait, next)
+	}
 	// A survey is dear in a large fleet, and needless for a peer that turns out to be dead.
 	// In a crowded fleet the echoes may merely be late, and a survey would crowd it more.
 	surveyAt := s.began + 10*r.Trips(now).Patience(2) + 2*r.fleet.Spread()
@@ -192,13 +201,13 @@ func (s *Search) gap(now time.Duration) time.Duration {
 }
 
 func (r *Router) mayProbe(now time.Duration, limit float64) bool {
-	return r.budget.take(now, fleetProbes/float64(max(r.fleet.Size(), 40))/r.Trips(now).Crowding(), limit)
+	return r.budget.Take(now, fleetProbes/float64(max(r.fleet.Size(), 40))/r.Trips(now).Crowding(), 1, limit)
 }
 
 func (s *Search) probe(now time.Duration, path Path, insist bool) Probe {
 	s.sent++
 	s.router.relays.probed(now, path[0])
-	return Probe{s.router.probes.add(sentProbe{s, path, now, s.echoed}), path, insist}
+	return Probe{ID: s.router.probes.add(sentProbe{search: s, path: path, at: now, afterEcho: s.echoed}), Path: path, Insist: insist}
 }
 
 // Echo is a probe that has come back.
@@ -208,6 +217,8 @@ type Echo struct {
 	Trip   time.Duration
 	// First is set for the search's first echo, and Confirms for one whose probe left after that had come.
 	First, Confirms bool
+	// Bare says that it proves nothing yet, since the path may drop large packets. The search's next step probes the path in full.
+	Bare bool
 }
 
 // Echoed takes note of an echo, and reports whether it is to a recent probe.
@@ -215,6 +226,10 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 	sent, recent := r.probes.find(id)
 	if !recent {
 		return Echo{}, false
+	}
+	if sent.bare {
+		sent.search.Offer(sent.path)
+		return Echo{Search: sent.search, Path: sent.path, Bare: true}, true
 	}
 	trip := now - sent.at
 	r.relays.echoed(now, sent.path[0])
@@ -231,10 +246,10 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 }
 
 type sentProbe struct {
-	search    *Search
-	path      Path
-	at        time.Duration
-	afterEcho bool
+	search          *Search
+	path            Path
+	at              time.Duration
+	afterEcho, bare bool
 }
 
 // probeLog holds the probes of the last timing.Memory, which are numbered in turn.

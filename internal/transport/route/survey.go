@@ -37,7 +37,7 @@ type Query struct {
 // That needs every pass to ask every node in reach: a limit may slow the survey, but must not skip a node.
 type survey struct {
 	searches []*Search
-	budget   bucket
+	budget   Bucket
 
 	queue    []Query
 	answered map[string]bool // has every node that this pass has queued; nil before the first pass
@@ -83,7 +83,7 @@ func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration
 		r.beginPass(now)
 	}
 	rate := r.queryRate() / min(trips.Crowding(), 2)
-	for len(v.queue) > 0 && v.budget.take(now, rate, min(1+rate, queryBurst)) {
+	for len(v.queue) > 0 && v.budget.Take(now, rate, 1, min(1+rate, queryBurst)) {
 		queries, v.queue, v.askedAt = append(queries, v.queue[0]), v.queue[1:], now
 	}
 	if len(queries) > 0 {
@@ -112,7 +112,7 @@ func (r *Router) beginPass(now time.Duration) {
 func (r *Router) queryRate() float64 {
 	size := float64(r.fleet.Size())
 	rate := minQueries + size/timing.Survey.Seconds()
-	if slices.ContainsFunc(r.survey.searches, func(s *Search) bool { return s.need == Stalled }) {
+	if slices.ContainsFunc(r.survey.searches, func(s *Search) bool { return s.need <= Sought }) {
 		return rate
 	}
 	return min(rate, fleetQueries/size)

@@ -44,7 +44,9 @@ type player struct {
 	out strings.Builder
 }
 
-var needs = map[string]route.Need{"stalled": route.Stalled, "probing": route.Probing, "late": route.Late, "routine": route.Routine, "optional": route.Optional}
+var needs = map[string]route.Need{
+	"stalled": route.Stalled, "sought": route.Sought, "probing": route.Probing, "late": route.Late, "routine": route.Routine, "optional": route.Optional,
+}
 
 func (p *player) do(verb string, args []string) {
 	switch verb {
