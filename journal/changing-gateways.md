@@ -50,6 +50,22 @@ An earlier set gave 30, 48 and 53 for a pause, and 36, 43 and 64 for isolation. 
 waiting: up to 9 for the ping and 20 for the suspicion. The rest is sending again what was in flight, which may be frames of 4 MiB. The 72 came at the gateway's
 resumption, and was not traced. Leaving after 10 ms would close the gap, and was not tried: each hiccup of a gateway would then move all its workstations.
 
+## One good gateway among 120
+
+The lap took 24 s only if each gateway gave a piece back at once. One that reached the secondary kept it for 2 s, in the hope of a failover, so a lap of such gateways
+took four minutes. A first write was worse: its question to the leader started at the same gateway after each deadline, never came to the last 25, and held 96 links.
+
+| option | result |
+| --- | --- |
+| Try ten gateways at once | Rejected on paper: ten copies of each write, and ten links. |
+| A shorter turn for every gateway | Rejected on paper. The one good gateway may need longer, for a failover, and its next turn is 24 s away. |
+| Skip the gateways that the leader hears | Rejected on paper. It would save the handshakes of most outages, but P4 would rest on `down` verdicts. |
+| **A gateway that hears no leader does not wait** | Chosen. No copy goes on alone without the leader, and all the gateways that hear it have paths to the same nodes. |
+
+That was not enough. The good gateway gave the piece back too if it needed a detour, and the lap went on without it. So between turns a piece now waits at the last
+gateway that hears the leader. Questions keep their place in the lap, and drop their calls to silent gateways. In virtual time, with the good gateway last of 120, a write
+is served 24 to 27 s after the cut, with 7 to 12 links at a time. Before, two of three such stories had no service after 30 s, and all had 45 to 96 links.
+
 ## Wrong guesses
 
 - We took a finished handshake for an answer, which the link does not. The new spare was passed over for the gateway that had just been left, and a second loss cost 100 ms.
@@ -61,7 +77,5 @@ resumption, and was not traced. Leaving after 10 ms would close the gap, and was
 
 ## Limits
 
-- A gateway that answers, and reaches only a copy that cannot take over, holds a workstation for 2 s. Among many such, finding a better one can take over 30 s.
-- A call that needs the leader, such as a first write's, goes to one more gateway every 100 ms once the first few have had their time. So after 17 s with no
-  leader, such a workstation has a link to each of 120 gateways, until 2 s after the answer.
+- An outage of 24 s still has each waiting workstation shake hands with every gateway, five a second. It cannot know that none would serve it.
 - If one unit has no route anywhere, the workstation keeps changing gateways at the paced rate. Its other units are served meanwhile.

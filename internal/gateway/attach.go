@@ -46,6 +46,7 @@ type Attachment struct {
 	tokens     tokens
 	turn       *semaphore.Weighted // held while a handshake chooses its writer
 	stop       context.CancelFunc
+	reached    atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
 
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended

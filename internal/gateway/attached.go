@@ -181,6 +181,9 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wir
 	// The name and the identity are the ones that were checked, whatever the call says.
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
+	if !q.Patient && !g.member.HearsLeader() {
+		cancel() // a goodbye is still passed on
+	}
 	var err error
 	switch {
 	case q.Register != nil:

@@ -17,6 +17,9 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code == wire.TimedOut { // the sender keeps its own deadline, and this gateway may only be stopping
 			code = wire.NoRoute
 		}
+		if code == wire.NoRoute && g.member.HearsLeader() { // see handover.home
+			code = wire.Busy
+		}
 		call.Reply(code, header, body)
 	}
 	code := p.io.Parse(call.Header)

@@ -35,6 +35,9 @@ type handover struct {
 	next     int      // the place in gateways to try next
 	pace     *rate.Limiter
 	near     []*candidate // the current one, and then the others from the oldest
+	// home is the last gateway to have given a piece back although it hears the leader. It may only need longer to find a
+	// detour, so pieces wait there, and not at one that hears no leader, until the next gateway's turn.
+	home *candidate
 	// When it last tried a gateway, and when it must next ping the spares.
 	triedAt, pingAt time.Time
 }
@@ -54,7 +57,7 @@ func (h *handover) offer(gateways []string) {
 	if slices.Equal(gateways, h.gateways) {
 		return
 	}
-	h.gateways, h.next, h.pingAt = gateways, 0, time.Time{}
+	h.gateways, h.next, h.pingAt, h.home = gateways, 0, time.Time{}, nil
 	h.pace = rate.NewLimiter(max(rate.Limit(float64(len(gateways))/timing.Lap.Seconds()), 1), quickTries)
 	h.near = slices.DeleteFunc(h.near, func(c *candidate) bool { return !slices.Contains(gateways, c.name) })
 }
@@ -85,17 +88,33 @@ func (h *handover) best(unit cluster.UnitID) (_ *candidate, untried bool) {
 }
 
 func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
+	if home := h.home; code == wire.OK && home != nil && home.peer == p.to.peer && home.gaveBack[p.io.Unit] {
+		delete(home.gaveBack, p.io.Unit)
+		home.failed = len(home.gaveBack) > 0
+	}
 	if !retriable(code) || len(h.near) == 0 {
 		return false
 	}
 	for _, c := range h.near {
 		if c.peer == p.to.peer {
 			c.failed, c.gaveBack[p.io.Unit] = true, true
+			h.noteHome(c, code == wire.Busy)
 		}
+	}
+	if h.home != nil && h.near[0].peer == p.to.peer && h.answers(h.home) {
+		h.use(h.home)
 	}
 	h.tend(time.Now())
 	_, untried := h.best(p.io.Unit)
 	return untried || h.insists && !p.to.insist
+}
+
+func (h *handover) noteHome(c *candidate, hearsLeader bool) {
+	if hearsLeader {
+		h.home = c
+	} else if h.home != nil && h.home.name == c.name {
+		h.home = nil
+	}
 }
 
 func (h *handover) waiting([]*piece, time.Time) {}
@@ -139,11 +158,15 @@ func (h *handover) tend(now time.Time) {
 // spare returns a gateway other than the current one that answers and suits, or nil.
 func (h *handover) spare(suits func(*candidate) bool) *candidate {
 	for _, c := range h.near[1:] {
-		if suits(c) && !suspect(c.peer) && h.link.Answered(c.name) < 3*beatEvery {
+		if suits(c) && h.answers(c) {
 			return c
 		}
 	}
 	return nil
+}
+
+func (h *handover) answers(c *candidate) bool {
+	return !suspect(c.peer) && h.link.Answered(c.name) < 3*beatEvery
 }
 
 func fresh(c *candidate) bool { return !c.failed }
@@ -179,15 +202,10 @@ func (h *handover) candidate(name string) *candidate {
 	return &candidate{name: name, peer: h.link.Peer(name, link.Main), gaveBack: map[cluster.UnitID]bool{}}
 }
 
-// inOrder returns the gateways that it has links to, the current one first, and with all then the rest.
-func (h *handover) inOrder(all bool) (names []string) {
+// linked returns the gateways that it has links to, the current one first.
+func (h *handover) linked() (names []string) {
 	for _, c := range h.near {
 		names = append(names, c.name)
-	}
-	for i := 0; all && i < len(h.gateways); i++ {
-		if name := h.gateways[(h.next+i)%len(h.gateways)]; !slices.Contains(names[:len(h.near)], name) {
-			names = append(names, name)
-		}
 	}
 	return names
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -15,22 +14,17 @@ import (
 
 // These are an attach's calls to gateways, other than I/O.
 
-const (
-	// leaderWait replaces askNextAfter for a call that must reach the leader, unless the gateway is silent. It
-	// halves with each gateway, since many may be cut off from the leader together.
-	leaderWait = grace
-	// recordEvery bounds how often the log is told of a change of gateway.
-	recordEvery = 25 * beatEvery
-)
+// recordEvery bounds how often the log is told of a change of gateway.
+const recordEvery = 25 * beatEvery
 
 // beat keeps the attach known to a gateway, and its links ready, until ctx ends.
 func (a *Attachment) beat(ctx context.Context) {
-	recorded, recordedAt := a.gateways(false)[0], time.Time{}
+	recorded, recordedAt := a.gateways()[0], time.Time{}
 	var deposited deposit
 	for pause := beatEvery; wait.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, timing.Retry)
 		owed := deposited.owed(a.dispatcher)
-		found, from, err := a.askAny(asking, a.gateways(false), wire.Attach{Receipts: owed})
+		found, from, err := a.askAny(asking, a.gateways(), wire.Attach{Receipts: owed})
 		cancel()
 		if pause = beatEvery; err == nil && deposited.taken(found.Joined, owed) {
 			pause = 0
@@ -47,12 +41,12 @@ func (a *Attachment) beat(ctx context.Context) {
 	}
 }
 
-// gateways returns those to ask, in order: the few that the attach has links to, and with all then the rest.
-func (a *Attachment) gateways(all bool) []string {
+// gateways returns the few that the attach has links to, the current one first.
+func (a *Attachment) gateways() []string {
 	a.dispatcher.mu.Lock()
 	defer a.dispatcher.mu.Unlock()
 	a.router.tend(time.Now())
-	return a.router.inOrder(all)
+	return a.router.linked()
 }
 
 // reportStuck tells of units that stand still, until ctx ends. It tells every gateway that it has a link to,
@@ -68,7 +62,7 @@ func (a *Attachment) reportStuck(ctx context.Context) {
 		if !wasStuck {
 			continue
 		}
-		for _, gateway := range a.gateways(false) {
+		for _, gateway := range a.gateways() {
 			a.pipeline.tasks.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 				defer cancel()
@@ -97,7 +91,7 @@ func (a *Attachment) recordGateway(ctx context.Context) {
 		writing := p.writing && len(p.sessions) > 0
 		p.mu.Unlock()
 		if writing {
-			_, _ = a.Own(ctx, wire.Own{Volume: p.volume.ID, Writer: p.identity()})
+			_, _, _ = a.askAny(ctx, a.gateways(), wire.Attach{Own: &wire.Own{Volume: p.volume.ID, Writer: p.identity()}})
 		}
 	}
 }
@@ -112,61 +106,6 @@ func (a *Attachment) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
 func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 	_, err := a.ask(ctx, wire.Attach{Leave: &q})
 	return err
-}
-
-// ask may try every gateway. The attach goes on with the one that answers.
-func (a *Attachment) ask(ctx context.Context, q wire.Attach) (wire.Attached, error) {
-	gateways := a.gateways(true)
-	found, from, err := a.askAny(ctx, gateways, q)
-	if err == nil && from != gateways[0] {
-		a.dispatcher.mu.Lock()
-		a.router.use(a.router.candidate(from))
-		a.dispatcher.mu.Unlock()
-	}
-	return found, err
-}
-
-// askAny puts a question to one gateway after another, and takes the first good
-// answer. Since a gateway may be behind, it takes a refusal only from two.
-func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attach) (_ wire.Attached, from string, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		wire.Attached
-		from int
-		err  error
-	}
-	answers := make(chan answer)
-	forLeader := q.Register != nil || q.Own != nil || q.Leave != nil
-	for turn, refusals := 0, 0; ; turn++ {
-		at, asked := turn%len(gateways), time.Now()
-		go func() {
-			found, err := a.call(ctx, gateways[at], q)
-			if errors.Is(err, wire.Busy) && !wait.Sleep(ctx, askNextAfter) {
-				return
-			}
-			select {
-			case answers <- answer{found, at, err}:
-			case <-ctx.Done():
-			}
-		}()
-		for waiting := true; waiting; {
-			select {
-			case got := <-answers:
-				if waiting = false; got.err == nil {
-					return got.Attached, gateways[got.from], nil
-				} else if errors.Is(got.err, wire.Busy) {
-					break
-				} else if refusals++; refusals == 2 {
-					return wire.Attached{}, "", got.err
-				}
-			case <-time.After(askNextAfter << min(turn/len(gateways), 4)):
-				waiting = forLeader && time.Since(asked) < leaderWait>>turn && !suspect(a.cfg.Link.Peer(gateways[at], link.Main))
-			case <-ctx.Done():
-				return wire.Attached{}, "", ctx.Err()
-			}
-		}
-	}
 }
 
 func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {

@@ -47,6 +47,8 @@ type Attach struct {
 	Own      *Own      `cbor:",omitempty"`
 	Leave    *Leave    `cbor:",omitempty"`
 	Answer   *Question `cbor:",omitempty"`
+	// Patient makes a gateway that hears no leader wait for one, and not say Busy at once.
+	Patient bool `cbor:",omitempty"`
 	// Receipts are for the gateway to keep, as if it had been given them itself.
 	Receipts map[cluster.UnitID]Receipt `cbor:",omitempty"`
 	// Stuck is for the gateway to add to its Survey.

@@ -88,7 +88,7 @@ func askLeader[A any](ctx context.Context, m *Member, kind wire.Kind, q any, max
 					ask(hint.Leader)
 				}
 			case wire.OK:
-				m.leader.Store(&r.from)
+				m.heardLeader(r.from)
 				if err := wire.Unmarshal(r.header, &answer); err != nil {
 					return answer, fmt.Errorf("unreadable answer from %s: %w", r.from, err)
 				}
@@ -99,6 +99,17 @@ func askLeader[A any](ctx context.Context, m *Member, kind wire.Kind, q any, max
 			}
 		}
 	}
+}
+
+func (m *Member) heardLeader(name string) {
+	now := time.Now()
+	m.leader.Store(&name)
+	m.ledAt.Store(&now)
+}
+
+// HearsLeader reports whether a leader has answered lately. An election, or one lost report, is over too soon to count.
+func (m *Member) HearsLeader() bool {
+	return time.Since(*m.ledAt.Load()) < 2*wire.ReportEvery+wire.ReportEvery/4
 }
 
 // meetManagers adds managers that the node's settings lack. Only Join calls it,

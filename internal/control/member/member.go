@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -52,6 +53,8 @@ type Member struct {
 	// seen is the newest epoch of any delta or record.
 	seen   atomic.Uint64
 	leader atomic.Pointer[string] // a guess
+	// ledAt is when the leader last answered.
+	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
 	// ceiling is the highest wire.Reported.Ceiling so far. It is zero while the managers have named none.
@@ -76,6 +79,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	}
 	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
 	m.leader.Store(new(string))
+	m.ledAt.Store(new(time.Time))
 	cfg.Link.Learn(cfg.Managers...)
 	stopBorrowing := m.borrowDirectory()
 	defer stopBorrowing()

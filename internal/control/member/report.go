@@ -130,7 +130,7 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 				m.cfg.Logged(a.Logged)
 			}
 			if err == nil && a.Leader == name {
-				m.leader.Store(&name)
+				m.heardLeader(name)
 				m.granted.Store(a.CopyRate)
 				m.cfg.Link.TrustDown(3 * wire.ReportEvery)
 			}
