@@ -138,11 +138,7 @@ func (a *Attachment) Close() {
 // List implements frontend.Backend.
 func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.Volume} }
 
-func (a *Attachment) lookUp(ctx context.Context, export string) (wire.Attached, error) {
-	name, _, err := splitExport(export)
-	if err != nil {
-		return wire.Attached{}, err
-	}
+func (a *Attachment) lookUp(ctx context.Context, name string) (wire.Attached, error) {
 	if name != "" && name != a.cfg.Volume {
 		return wire.Attached{}, frontend.ErrUnknownExport
 	}
@@ -161,12 +157,15 @@ func (a *Attachment) lookUp(ctx context.Context, export string) (wire.Attached, 
 }
 
 // Open implements frontend.Backend.
-func (a *Attachment) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
-	found, err := a.lookUp(ctx, name)
+func (a *Attachment) Open(ctx context.Context, export string, client frontend.ClientInfo) (frontend.Export, error) {
+	name, err := splitExport(export)
+	if err != nil {
+		return nil, err
+	}
+	found, err := a.lookUp(ctx, name.volume)
 	var w *writer
 	if err == nil && !found.ReadOnly {
-		_, tag, _ := splitExport(name)
-		w, err = a.writerFor(ctx, found.Volume, tag, client)
+		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}
 	if err != nil {
 		return nil, err

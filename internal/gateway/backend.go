@@ -62,14 +62,10 @@ func (g *Gateway) may(c caller, v *cluster.Volume) (read, write bool) {
 	return write || c.in(v.Readers), write
 }
 
-func (g *Gateway) lookUp(export string, client frontend.ClientInfo) (v *cluster.Volume, who caller, readOnly bool, err error) {
-	name, tag, err := splitExport(export)
-	if err != nil {
-		return nil, who, false, err
-	}
+func (g *Gateway) lookUp(name exportName, client frontend.ClientInfo) (v *cluster.Volume, who caller, readOnly bool, err error) {
 	who = callerOf(client)
-	who.tag = tag
-	if v = g.volumeNamed(name); v == nil {
+	who.tag = name.tag
+	if v = g.volumeNamed(name.volume); v == nil {
 		return nil, who, false, frontend.ErrUnknownExport
 	}
 	read, write := g.may(who, v)
@@ -94,7 +90,11 @@ func (g *Gateway) List(client frontend.ClientInfo) (names []string) {
 }
 
 // Open implements frontend.Backend.
-func (g *Gateway) Open(ctx context.Context, name string, client frontend.ClientInfo) (frontend.Export, error) {
+func (g *Gateway) Open(ctx context.Context, export string, client frontend.ClientInfo) (frontend.Export, error) {
+	name, err := splitExport(export)
+	if err != nil {
+		return nil, err
+	}
 	v, who, readOnly, err := g.lookUp(name, client)
 	if err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (g *Gateway) Open(ctx context.Context, name string, client frontend.ClientI
 	}
 	var w *writer
 	if !readOnly {
-		if w, err = g.openWriter(ctx, *v, who, client.Session); err != nil {
+		if w, err = g.openWriter(ctx, *v, who, client.Session, name.own); err != nil {
 			return nil, err
 		}
 	}

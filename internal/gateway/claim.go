@@ -145,6 +145,27 @@ func (w *writer) own(ctx context.Context) error {
 	return owning.Refusal
 }
 
+// claimAtOpen makes a writer the owner in its handshake. To the log that is a first write, so the same rules keep it safe.
+//
+// The claim may take the place of the client's earlier connection in the roster. So from here on, a handshake that
+// fails counts as a lost connection, and the log goes on remembering a client that may have a cache.
+func (w *writer) claimAtOpen(ctx context.Context) error {
+	w.mu.Lock()
+	w.listed, w.holds = true, true
+	w.mu.Unlock()
+	owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.identity()})
+	if err == nil && owning.Refusal != 0 { // the winner may be a handshake that this client gave up, which the next one will fence
+		return unsettled(w.volume.Name)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.claimedAtOpen = true
+	if err == nil {
+		w.beginNumbering()
+	}
+	return err
+}
+
 // renew gets a fenced writer a new generation. The log refuses if another has owned the volume since the last.
 //
 // The fence may have come from this very client, which gave the connection up and made another. Its

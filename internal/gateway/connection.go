@@ -74,18 +74,18 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 }
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
-func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session) (*writer, error) {
+func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, own bool) (*writer, error) {
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}, Plain: true}
 	w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 	g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
 	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
 	w.passSiblings = g.passSiblings
-	return w.open(ctx, s)
+	return w.open(ctx, s, own)
 }
 
 // open registers a new writer. It returns nil if the log is sure that the client may only
 // read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
-func (w *writer) open(ctx context.Context, s frontend.Session) (*writer, error) {
+func (w *writer) open(ctx context.Context, s frontend.Session, own bool) (*writer, error) {
 	defer close(w.opened)
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
@@ -99,6 +99,9 @@ func (w *writer) open(ctx context.Context, s frontend.Session) (*writer, error) 
 	err = refusalOr(err, granted)
 	if err == nil && s.Closed() { // or the log would count this as a connection that was lost
 		err = errors.New("the client gave its handshake up")
+	}
+	if err == nil && own && !w.volume.Shared {
+		err = w.claimAtOpen(ctx)
 	}
 	if err == nil {
 		return w, nil

@@ -25,7 +25,7 @@ type program struct {
 }
 
 // writerFor returns a new connection's writer, or nil for a client that may only read.
-func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, tag string, client frontend.ClientInfo) (*writer, error) {
+func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name exportName, client frontend.ClientInfo) (*writer, error) {
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	if a.turn.Acquire(ctx, 1) != nil {
@@ -39,8 +39,8 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, tag string
 	} else if client.Process == "" {
 		q.Plain, q.Boot = true, a.cfg.Tokens.bootID()
 	}
-	if q.Plain && tag != "" {
-		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, tag)
+	if q.Plain && name.tag != "" {
+		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.tag)
 	}
 	for {
 		other, same := a.inTheWay(v.ID, p.process, q.Plain)
@@ -70,7 +70,8 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, tag string
 			return a.readOnly(client, wire.Outdated)
 		}
 	}
-	return a.openProgram(ctx, v, client.Session, p, q)
+	a.addProgram(v, client.Session, p, q)
+	return p.open(ctx, client.Session, name.own)
 }
 
 // inTheWay returns a program that a new connection must join, if it is the same, or else yield to while it writes.
@@ -111,7 +112,7 @@ func (a *Attachment) readOnly(client frontend.ClientInfo, why wire.Refusal) (*wr
 	return nil, nil
 }
 
-func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, s frontend.Session, p *program, q wire.Register) (*writer, error) {
+func (a *Attachment) addProgram(v cluster.Volume, s frontend.Session, p *program, q wire.Register) {
 	p.writer = a.pipeline.newWriter(v, q, p, s)
 	p.forget = a.forgetPrograms
 	if !q.Plain {
@@ -120,7 +121,6 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, s fronte
 	a.mu.Lock()
 	a.programs = append(a.programs, p)
 	a.mu.Unlock()
-	return p.open(ctx, s)
 }
 
 // program returns the latest with a token, or nil.

@@ -55,17 +55,18 @@ type writer struct {
 	// orderly and unopened are set before ended closes. The second means that its client never got a writable export.
 	orderly, unopened bool
 
-	mu        sync.Mutex
-	record    cluster.Writer
-	sessions  []frontend.Session
-	multiConn bool // it has had more than one connection
-	listed    bool // the log may list it, and so must hear of its end
-	holds     bool // it may be the owner, or a shared volume's writer
-	fenced    bool
-	refusal   wire.Refusal
-	writing   bool      // the log has let it write under its generation
-	siblings  []sibling // replaced, never changed
-	waiting   []waiter  // for the claim, in order
+	mu            sync.Mutex
+	record        cluster.Writer
+	sessions      []frontend.Session
+	multiConn     bool // it has had more than one connection
+	listed        bool // the log may list it, and so must hear of its end
+	holds         bool // it may be the owner, or a shared volume's writer
+	claimedAtOpen bool
+	fenced        bool
+	refusal       wire.Refusal
+	writing       bool      // the log has let it write under its generation
+	siblings      []sibling // replaced, never changed
+	waiting       []waiter  // for the claim, in order
 }
 
 func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, first frontend.Session) *writer {
@@ -125,7 +126,7 @@ func (w *writer) part(s frontend.Session, orderly bool) (last bool) {
 // withdraw removes a connection whose client never got the export.
 func (w *writer) withdraw(s frontend.Session) {
 	w.mu.Lock()
-	w.unopened = !w.multiConn
+	w.unopened = !w.multiConn && !w.claimedAtOpen
 	w.mu.Unlock()
 	w.part(s, false)
 }

@@ -97,19 +97,21 @@ func TestALiveMigrationIsRefusedUnlessTheVolumeIsShared(t *testing.T) {
 	channel := "unix:" + filepath.Join(home, "migration")
 
 	source := s.emulate(home, 0, "")
-	source.expect(`qemu-io disk "write -P 1 0 4k"`, "wrote 4096/")
-	target := s.emulate(home, 1, "-incoming "+channel)
-	target.awaitEnd()
-	if !bytes.Contains(target.said(), []byte("Permission denied")) {
-		t.Fatalf("the target said %s", target.said())
+	source.expect("info status", "running")
+	for _, pattern := range []string{"1", "2"} { // before its first write, and after
+		target := s.emulate(home, 1, "-incoming "+channel)
+		target.awaitEnd()
+		if !bytes.Contains(target.said(), []byte("Permission denied")) {
+			t.Fatalf("the target said %s", target.said())
+		}
+		source.expect(`qemu-io disk "write -P `+pattern+` 0 4k"`, "wrote 4096/")
 	}
-	source.expect(`qemu-io disk "write -P 2 0 8k"`, "wrote 8192/")
 	source.quit()
 
 	s.operate(s.block("share"))
 	source = s.emulate(home, 0, "")
 	source.expect(`qemu-io disk "write -P 3 0 4k"`, "wrote 4096/")
-	target = s.emulate(home, 1, "-incoming "+channel)
+	target := s.emulate(home, 1, "-incoming "+channel)
 	target.expect("info status", "inmigrate")
 	_, err := fmt.Fprintln(source.monitor, "migrate", channel)
 	must(t, err)

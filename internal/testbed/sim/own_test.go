@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
+)
+
+// These are stories of clients that ask to own a volume as they open it.
+
+func (s *story) openToOwn(dial load.Dialer) *nbdclient.Client {
+	s.Helper()
+	c, err := s.openExport(dial, "v/guest/own")
+	s.must(err)
+	return c
+}
+
+func TestAMigrationsTargetIsRefusedBeforeItsSourceHasWritten(t *testing.T) {
+	eitherWay(t, admin.NewVolume{}, func(s *story, dial load.Dialer) {
+		source := s.openToOwn(dial)
+		s.expectReadOnly(s.openToOwn(s.Dial("w2", "g2")))
+		source.Close()
+		source = s.openToOwn(dial) // as after its gateway's restart
+		s.expectReadOnly(s.openToOwn(s.Dial("w2", "g2")))
+		s.write(source, '1')
+		source.Disconnect(s.Context())
+		s.openToOwn(s.Dial("w2", "g2")).Disconnect(s.Context())
+		s.expectOwner("")
+	})
+}
+
+func TestOpeningToOwnTakesNothingFromASharedVolume(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		source, target := s.openToOwn(s.Dial("w1", "g1")), s.openToOwn(s.Dial("w2", "g2"))
+		s.write(source, '1')
+		s.write(target, '2')
+		s.expect(source, '2')
+	})
+}
+
+// The guest gives a handshake up at each moment of it. Wherever that leaves its claim, the log must remember its cache.
+func TestAGuestThatGaveUpAHandshakeIsRemembered(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		guest := s.openToOwn(s.Dial("w1", "g1"))
+		s.write(guest, '1')
+		guest.Close()
+		for after := time.Duration(0); after < 20*time.Millisecond; after += 500 * time.Microsecond {
+			conn, err := s.Dial("w1", "g1")(s.Context())
+			s.must(err)
+			time.AfterFunc(after, func() { _ = conn.Close() })
+			if c, err := nbdclient.Connect(s.Context(), conn, "v/guest/own", nbdclient.Options{}); err == nil {
+				c.Close()
+				break
+			}
+			time.Sleep(100 * time.Millisecond)
+			if away := s.visitors().Away; len(away) != 1 {
+				s.Fatalf("after a handshake of %v, the log remembers %v", after, away)
+			}
+		}
+	})
+}
+
+func (s *story) visitors() (v placement.Visitors) {
+	s.View(func(state *placement.State) { v = state.Visitors(state.VolumeNamed("v").ID) })
+	return v
+}
