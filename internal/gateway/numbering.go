@@ -25,7 +25,7 @@ import (
 //
 // A write that a fence has refused may have landed all the same, in an attempt whose answer was lost. It is repeated under
 // a new generation only if nothing of this writer's can come between the two: no other write to its
-// bytes was open beside it, and later ones wait for it.
+// bytes was open beside it, and later ones wait for it. One that was sent only once has not landed, and needs no such care.
 type numbering struct {
 	dispatcher *dispatcher
 	shared     bool
@@ -141,7 +141,8 @@ func (n *numbering) setAside(s *sequence, p *piece) (repeatable bool) {
 	seq := p.io.Writer.Seq
 	crossed := slices.ContainsFunc(s.open, func(o opened) bool { return o.seq != seq && o.overlaps(p) }) ||
 		slices.ContainsFunc(s.closed, func(o opened) bool { return o.seq >= seq && o.overlaps(p) })
-	return !crossed && !n.shared // on a shared volume another client may have written there since
+	// On a shared volume another client may have written there since, or this one, on the connection that had it fenced.
+	return !n.shared && (!crossed || p.sentOnce())
 }
 
 // resume ends a displaced write, or sends it once more under the present generation.

@@ -36,11 +36,23 @@ type piece struct {
 	retryAt       time.Time
 	parallel      parallel
 	watch         watch
+	sends         int
+	turn          uint64 // of the lane, at the last send
 
 	// When the piece took its epoch, and when and in which epoch a primary last said Busy.
 	stampedAt, busyAt time.Time
 	busyIn            cluster.Epoch
 }
+
+func (p *piece) noteSend() {
+	p.sends, p.turn = p.sends+1, p.lane.Turn()
+	if p.to.kind == wire.KindForward { // that gateway may send it again
+		p.sends++
+	}
+}
+
+// sentOnce reports whether the piece's answer is to the only copy of it that has ever left.
+func (p *piece) sentOnce() bool { return p.sends == 1 && p.lane.Turn() == p.turn }
 
 // outcome takes a piece's result. It runs once, with no lock held, and borrows header and body.
 type outcome func(code wire.Code, header []byte, body buf.Buf)

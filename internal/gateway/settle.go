@@ -18,6 +18,8 @@ const (
 	lookEvery     = 5 * time.Millisecond
 	// listenWait is how long a silent gateway's kernel has to accept a connection. A detour to it may be found meanwhile.
 	listenWait = 60 * time.Millisecond
+	// pauseWait is how long an owner that has come back through another gateway waits for its last one, if that is only busy or paused.
+	pauseWait = 120 * time.Millisecond
 )
 
 // register asks the log to let a client write, and settles the earlier writers that the log names.
@@ -40,7 +42,7 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		for i, w := range earlier {
 			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity}
 		}
-		signs, err := g.settleEach(ctx, q.Name, questions)
+		signs, err := g.settleEach(ctx, q.Name, questions, patienceFor(q, last))
 		if err != nil {
 			return last, err
 		}
@@ -68,11 +70,22 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 	}
 }
 
-func (g *Gateway) settleEach(ctx context.Context, volume string, questions []wire.AskLife) ([]wire.LifeSign, error) {
+// patienceFor returns how long a registration waits for a silent gateway that is still running.
+//
+// That is short only where a wrong guess costs nothing but time: an owner that its own identity has fenced takes a new generation, and
+// repeats its writes. The log still lets only one of the two write. Elsewhere it could cost a live client a read-only export, or on a shared volume an error.
+func patienceFor(q wire.Register, last wire.Registered) time.Duration {
+	if last.Refusal == wire.Owned && last.Owner == q.Writer.Identity && !slices.ContainsFunc(last.Earlier, func(w cluster.Writer) bool { return w.Attach }) {
+		return pauseWait
+	}
+	return frontend.SilentAfter
+}
+
+func (g *Gateway) settleEach(ctx context.Context, volume string, questions []wire.AskLife, patience time.Duration) ([]wire.LifeSign, error) {
 	signs := make([]wire.LifeSign, len(questions))
 	var asking sync.WaitGroup
 	for i, q := range questions {
-		asking.Go(func() { signs[i] = g.settle(ctx, volume, q) })
+		asking.Go(func() { signs[i] = g.settle(ctx, volume, q, patience) })
 	}
 	asking.Wait()
 	return signs, ctx.Err()
@@ -80,10 +93,10 @@ func (g *Gateway) settleEach(ctx context.Context, volume string, questions []wir
 
 // settle asks until it is sure, or ctx ends. If the writer has left in order, or never
 // began, it tells the log, since that writer's own gateway may be unable to.
-func (g *Gateway) settle(ctx context.Context, volume string, q wire.AskLife) wire.LifeSign {
-	sign := g.askLife(ctx, q)
+func (g *Gateway) settle(ctx context.Context, volume string, q wire.AskLife, patience time.Duration) wire.LifeSign {
+	sign := g.askLife(ctx, q, patience)
 	for sign.Life == wire.Unsure && wait.Sleep(ctx, askAgainAfter) {
-		sign = g.askLife(ctx, q)
+		sign = g.askLife(ctx, q, patience)
 	}
 	if life := sign.Life; life == wire.Left || life == wire.Unopened { // if this fails, so does the next Register
 		_ = g.member.Leave(ctx, wire.Leave{
@@ -95,7 +108,7 @@ func (g *Gateway) settle(ctx context.Context, volume string, q wire.AskLife) wir
 }
 
 // askLife asks the gateway that has a connection. An attach may be with any, so all are asked.
-func (g *Gateway) askLife(ctx context.Context, q wire.AskLife) wire.LifeSign {
+func (g *Gateway) askLife(ctx context.Context, q wire.AskLife, patience time.Duration) wire.LifeSign {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	nodes := g.member.View().Nodes()
@@ -104,7 +117,7 @@ func (g *Gateway) askLife(ctx context.Context, q wire.AskLife) wire.LifeSign {
 		// A gateway that has restarted has lost the connection. This one's view may be older than the writer, though.
 		if n.Role == cluster.Gateway && (q.Writer.Attach || n.ID == q.Writer.Gateway && n.Joined <= q.Writer.Joined) {
 			asked++
-			go func() { answers <- g.askGateway(ctx, n, q) }()
+			go func() { answers <- g.askGateway(ctx, n, q, patience) }()
 		}
 	}
 	if asked == 0 && g.member.View().Node(q.Writer.Gateway) == nil {
@@ -118,7 +131,7 @@ func (g *Gateway) askLife(ctx context.Context, q wire.AskLife) wire.LifeSign {
 	return wire.LifeSign{Life: wire.Silent}
 }
 
-func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLife) wire.LifeSign {
+func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLife, patience time.Duration) wire.LifeSign {
 	if n.ID == g.member.Joined().ID {
 		sign, _ := g.answerLife(ctx, cluster.Identity{}, q)
 		return sign
@@ -128,7 +141,7 @@ func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLif
 	defer cancel()
 	go func() {
 		defer cancel()
-		awaitSilence(ctx, peer)
+		awaitSilence(ctx, peer, patience)
 	}()
 	sign, _ := link.Ask[wire.AskLife, wire.LifeSign](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients
 	return sign
@@ -137,13 +150,13 @@ func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLif
 // awaitSilence returns once a gateway that has been asked something seems dead, or when ctx ends.
 //
 // A client that changes gateways waits for this, so it is quick if the machine or the process is gone. If its kernel still
-// accepts connections it is only busy or paused, and its clients may be waiting for it. It then gets as long as they would.
-func awaitSilence(ctx context.Context, peer *link.Peer) {
+// accepts connections it is only busy or paused, and its clients may be waiting for it. It then gets all of patience.
+func awaitSilence(ctx context.Context, peer *link.Peer, patience time.Duration) {
 	listens := false
 	for wait.Sleep(ctx, lookEvery) {
 		switch evidence := peer.Evidence(); {
 		case !evidence.Suspect():
-		case evidence.Unanswered >= frontend.SilentAfter:
+		case evidence.Unanswered >= patience:
 			return
 		case !listens:
 			dialing, stop := context.WithTimeout(ctx, max(listenWait, evidence.Excuse, evidence.Late))

@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend"
 )
 
 // On a shared volume a client may have several connections. It may also give one up, and write the same blocks on a new
@@ -67,7 +68,7 @@ func (g *Gateway) passSiblings(ctx context.Context, w *writer) error {
 		}
 		asked = append(asked, wire.AskLife{Volume: w.volume.ID, Writer: s.Writer, Prove: true, Challenge: true, First: units.first, End: units.end})
 	}
-	signs, err := g.settleEach(ctx, w.volume.Name, asked)
+	signs, err := g.settleEach(ctx, w.volume.Name, asked, frontend.SilentAfter)
 	if err != nil {
 		return err
 	}

@@ -142,6 +142,7 @@ func TestTheOwnerReturnsThroughAnyGateway(t *testing.T) {
 		"host silent":      {func(s *story, _ *nbdclient.Client) { s.Net.Host("w1").Crash() }, 2200 * time.Millisecond},
 		"gateway killed":   {func(s *story, _ *nbdclient.Client) { s.must(s.kill("g1")) }, 100 * time.Millisecond},
 		"gateway cut off":  {func(s *story, _ *nbdclient.Client) { s.isolate(true, "g1") }, 200 * time.Millisecond},
+		"gateway paused":   {func(s *story, _ *nbdclient.Client) { s.must(s.Pause("g1", true)) }, 200 * time.Millisecond},
 		"gateway upgraded": {func(s *story, _ *nbdclient.Client) { s.restart("g1") }, 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {

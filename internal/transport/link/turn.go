@@ -38,9 +38,11 @@ type caller struct {
 
 // beginTurn needs p.mu.
 func (p *Peer) beginTurn(c *conn) {
-	p.lastTurn++
-	c.turns.chosen = p.lastTurn
+	c.turns.chosen = p.lastTurn.Add(1)
 }
+
+// Turn changes whenever unanswered calls may be sent again. A call that was made and answered in one turn was sent once.
+func (p *Peer) Turn() uint64 { return p.lastTurn.Load() }
 
 // announceTurn needs p.mu. It does not wait for a call, so that those cancelled on the last carrier are dropped too.
 func (p *Peer) announceTurn(c *conn, b *batch) {
