@@ -120,3 +120,26 @@ func TestAVolumeIsSharedAndUnsharedOnlyWhileClosed(t *testing.T) {
 		s.expect(reader, '5')
 	})
 }
+
+// A cut that stays leaves one unit without a route, and connections on both gateways keep writing to it in turn.
+func TestFirstWritesAreServedUnderASteadyCut(t *testing.T) {
+	tell(t, admin.NewVolume{Size: 64 << 20, UnitSize: 1 << 20, Shared: true}, func(s *story) {
+		placed, err := s.Admin().Placement(s.Context(), "v")
+		s.must(err)
+		far := slices.IndexFunc(placed, func(u admin.Unit) bool { return !slices.Contains(u.Copies, s.a) && !slices.Contains(u.Copies, s.b) })
+		var connections []*nbdclient.Client
+		for i := range 16 {
+			connections = append(connections, s.connect("w1", s.named("g")[i%2]))
+		}
+		s.isolate(true, s.a, s.b)
+		s.cutBetween(true, []string{"g1"}, []string{"g2"})
+		for i, c := range connections[4:] {
+			s.must(connections[i%4].Start(&nbdclient.Request{Command: load.Write, Data: blockOf('x'), Done: func(error) {}}))
+			time.Sleep(3 * time.Second)
+			s.within(time.Second, "a first write", func() { s.must(c.Write(blockOf('1'), int64(far<<20+i*4096))) })
+		}
+		if listed := len(s.ownership().Writers); listed != len(connections) {
+			s.Errorf("%d of %d live connections are left", listed, len(connections))
+		}
+	})
+}
