@@ -33,7 +33,7 @@ a piece back when neither copy answers. One silent copy is not enough, or each s
 as the primary owes a ping, and waits only 10 ms for it. Any other piece that is refused or has no route goes back after twice `stall-after`: sooner would lose the
 hint that replaces a stalled primary.
 
-While it has no good spare it tries the others in turn: four quickly, and then at a pace that covers all in 24 s, inside P4's 30. Meanwhile it insists, and the gateway
+While it has no good spare it tries the others in turn: four quickly, and then at a pace that covers all in 20 s, inside P4's 30. Meanwhile it insists, and the gateway
 keeps the piece and serves it at the heal. Links that it no longer uses close. After the 5 s outage it had 2 links.
 
 The longest request in ms, one value for each trial of `bench cuts`: 12 nodes on four cores of a busy machine, 800 requests a second with video.
@@ -64,7 +64,7 @@ took four minutes. A first write was worse: its question to the leader started a
 
 That was not enough. The good gateway gave the piece back too if it needed a detour, and the lap went on without it. So between turns a piece now waits at the last
 gateway that hears the leader. Questions keep their place in the lap, and drop their calls to silent gateways. In virtual time, with the good gateway last of 120, a write
-is served 24 to 27 s after the cut, with 7 to 12 links at a time. Before, two of three such stories had no service after 30 s, and all had 45 to 96 links.
+is served 21 to 24 s after the cut, with about a dozen links at a time. That is with a lap of 20 s: at 24, the good gateway's search for a detour sometimes ran past the 30. Before, two of three such stories had no service after 30 s, and all had 45 to 96 links.
 
 ## Wrong guesses
 
@@ -77,5 +77,5 @@ is served 24 to 27 s after the cut, with 7 to 12 links at a time. Before, two of
 
 ## Limits
 
-- An outage of 24 s still has each waiting workstation shake hands with every gateway, five a second. It cannot know that none would serve it.
+- An outage of 20 s still has each waiting workstation shake hands with every gateway, six a second. It cannot know that none would serve it.
 - If one unit has no route anywhere, the workstation keeps changing gateways at the paced rate. Its other units are served meanwhile.
