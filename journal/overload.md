@@ -64,8 +64,8 @@ small requests, which would double a fleet's 48,000.
 Those findings had grown into five exceptions to the deadline, each with its own fraction of it, which nobody could state. They all say that time spent
 on serving is not time without a route, so they became one balance. A gateway has at most 256 reads or 8 MiB under way to a unit, and as many writes, and the rest wait there in order.
 
-**A request fails at its deadline only if it has been refused, has waited behind one that failed, or its server is silent. Time that its unit, or a server that is behind,
-spends on serving requests puts that off by twice as much, up to one deadline from now.**
+**A request fails at its deadline only if it has been refused, has waited behind one that failed, or its server is silent. Even then it waits while its unit, or a server that is behind,
+has credit. That grows while they serve requests, up to one deadline, and shrinks while they do not.**
 
 An answer counts for as long as its request was held by a peer that was heard from. So one that lay in the network during a cut earns nothing, and a route that
 works for an instant earns an instant. A server is behind if an answer took over `stall-after`. Holding a request for four times that counts as serving, since a primary
@@ -77,8 +77,10 @@ that had stopped would have refused it.
 | Stop the clock while a server holds the request | A primary that parks a request for a second and then refuses it, again and again, would hold it for ever. |
 | No credit for the server, only for the unit | That is the rule under which 80 writes failed at 0.8 s a sync. |
 
-A server's first slow answers only start its count. One wait of 3.5 s used to earn 7 s for all its units, so a unit that was being refused got `EIO` after 22 s, in about 1 run in 30 of one seed.
-That seed still failed 1 run in 75. Two slow answers 2 s apart earn 4 s, as the rule says, while the seeds' clients take any wait of 20 s for a hang.
+At first a second of service earned two at once. One wait of 3.5 s then earned 7 s for all of a server's units, and a unit that was being refused got `EIO` after 22 s, in about 1 run in 30 of one seed.
+We let a server's first slow answers only start its count, and that seed still failed 1 run in 75: two slow answers 2 s apart earned 4 s. A unit's own credit had the same fault.
+An overload lasts as long as the waits that it causes, and a fault brings only a few seconds of slow answers. So the balance now starts a third of a deadline in debt, and the exception is gone.
+It takes 10 s of service to put an `EIO` off by 5 s. The six overload stories failed no request in 8 runs each at 0.6, 0.8 and 1 s a sync, before or after.
 The clause about waiting behind a failure came from a test: through `attach`, a request that left the queue at 15 s had never been refused, and failed at 17.
 
 | limit | what happens |
@@ -105,5 +107,4 @@ At `257ccae`, with every server throttled to 4 MiB/s, `nbdcopy` of 192 MiB with 
 | limit | what happens |
 | --- | --- |
 | A disk finishes nothing for `stall-after`, or for three times that if it has been slow | It counts as hung, and its units go to one copy. |
-| `deadline` is 2 s, and syncs take 0.8 s | Up to 155 of 1,024 queued writes failed in the simulation. None does at the default. |
 | Quiet volumes share a gateway with an overloaded one | They are served, but slowly: p99 was 153 and 157 ms in two runs of `257ccae` on 6 Xeon cores, against 29 and 32 beside ordinary video writes. |

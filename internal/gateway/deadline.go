@@ -8,21 +8,28 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A deadline is for requests that have no route, and not for those that wait their turn.
+// A deadline is for requests that have no route, and not for those that wait their turn. So a piece outlives its
+// deadline, by up to timing.LongestWait, while any of these holds:
 //
-// A piece fails at its deadline only if it has been refused, has waited behind one that failed, or its peer is silent.
-// Time that its flow, or a peer that is behind, spends on serving requests puts that off by twice as much, up to one deadline from now.
-//
-// Twice, so that steady service builds up a whole deadline in hand, while a route that works for an instant earns only an instant.
+//   - Its peer is heard from and has never refused it, and no piece of its flow has failed since it began.
+//   - Its flow has credit, for the time that it has spent on serving requests.
+//   - Its peer has credit, for the time that it has spent on serving them slowly.
 
-// credit is the time that service has earned.
+// debtShare is the part of a deadline that service must last before it gives credit. An overload lasts as long as
+// the waits that it causes. A route that comes and goes, or an outage that ends, brings only a few seconds of answers.
+const debtShare = 3
+
+// credit is a balance that grows during service and shrinks at all other times, both at the pace of the clock.
+// It lies between a debt and one whole deadline. It was or will be zero at until.
 type credit struct{ until, earnedAt time.Time }
 
+func (c credit) lasts(now time.Time) bool { return !now.After(c.until) }
+
 // earn takes service that has lasted until now. Service at the same time as other service counts once.
-func (c *credit) earn(now time.Time, served, limit time.Duration) {
-	inHand := max(c.until.Sub(now), 0)
-	c.until = now.Add(max(inHand, min(inHand+2*min(served, now.Sub(c.earnedAt)), limit)))
-	c.earnedAt = now
+func (c *credit) earn(now time.Time, served, deadline time.Duration) {
+	served = min(served, now.Sub(c.earnedAt))
+	before := max(c.until.Sub(now.Add(-served)), -deadline/debtShare)
+	c.until, c.earnedAt = later(c.until, now.Add(min(before+served, deadline))), now
 }
 
 // deadlines applies the rule. The dispatcher's lock guards it.
@@ -54,38 +61,40 @@ func (ds *deadlines) answered(p *piece) {
 	p.flow.credit.earn(now, served, p.timeout())
 	if served >= ds.stallAfter {
 		c := ds.behind[p.watch.peer]
-		if now.Sub(c.earnedAt) > p.timeout() { // one outage that ends shows no backlog, so its answers only start the count
-			c.earnedAt = now
-		}
 		c.earn(now, served, p.timeout())
 		ds.behind[p.watch.peer] = c
 	}
 }
 
-// overdue reports whether a piece that is under way must now fail.
-func (ds *deadlines) overdue(p *piece, now time.Time) bool {
+// follow brings a piece's watch up to date. A peer that has stopped refuses its pieces, so one that holds a piece for longer is serving.
+func (ds *deadlines) follow(p *piece, now time.Time) {
 	w := &p.watch
 	if w.since.IsZero() {
 		w.since = now
 	}
-	heard := p.to.peer != nil && p.to.peer.Silent() < ds.stallAfter
 	switch {
-	case !heard:
+	case p.to.peer == nil || p.to.peer.Silent() >= ds.stallAfter:
 		w.heldSince = time.Time{}
 	case w.heldSince.IsZero():
 		w.peer, w.heldSince = p.to.peer, now
-	case now.Sub(w.heldSince) >= (cluster.StallsAtMost+1)*ds.stallAfter: // one that had stopped would have refused it by now
+	case now.Sub(w.heldSince) >= (cluster.StallsAtMost+1)*ds.stallAfter:
 		p.flow.credit.earn(now, now.Sub(w.heldSince), p.timeout())
 	}
-	switch {
-	case now.Before(p.deadline):
-		return false
-	case now.Sub(w.since) > p.timeout()+timing.LongestWait:
-		return true
-	case heard && p.refusals == 0 && !p.began.Before(p.flow.failedAt), now.Before(ds.behind[w.peer].until):
+}
+
+// overdue reviews a piece that is under way, and reports whether it must now fail.
+func (ds *deadlines) overdue(p *piece, now time.Time) bool {
+	ds.follow(p, now)
+	if now.Before(p.deadline) {
 		return false
 	}
-	return p.forwarded || now.After(p.flow.credit.until) // a forwarded piece's sender counts its own flow's credit
+	return !ds.waitsItsTurn(p, now) || now.Sub(p.watch.since) > p.timeout()+timing.LongestWait
+}
+
+func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {
+	unrefused := !p.watch.heldSince.IsZero() && p.refusals == 0 && !p.began.Before(p.flow.failedAt)
+	flowServes := !p.forwarded && p.flow.credit.lasts(now) // a forwarded piece's sender counts its own flow's credit
+	return unrefused || flowServes || ds.behind[p.watch.peer].lasts(now)
 }
 
 func later(a, b time.Time) time.Time {

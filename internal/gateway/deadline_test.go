@@ -25,9 +25,11 @@ func TestWhenAPieceFails(t *testing.T) {
 		"held in a long queue":                   {heldUntil: 40 * s, fails: 40*s + deadline},
 		"held for ever":                          {heldUntil: time.Hour, fails: deadline + timing.LongestWait},
 		"an instant of service":                  {heldUntil: 10 * ms, from: 12 * s, until: 12100 * ms, took: 10 * ms, fails: deadline},
+		"a slow answer just before the deadline": {heldUntil: 10 * ms, from: 12 * s, until: 14 * s, took: 3500 * ms, fails: deadline},
 		"steady service":                         {heldUntil: 10 * ms, until: 60 * s, took: 10 * ms, fails: 60*s + deadline},
 		"its peer serves others promptly":        {heldUntil: 10 * ms, until: 60 * s, took: 10 * ms, ofAnotherFlow: true, fails: deadline},
 		"its peer was held up once":              {heldUntil: 10 * ms, from: 10 * s, until: 12 * s, took: 4 * s, ofAnotherFlow: true, fails: deadline},
+		"its peer was held up twice":             {heldUntil: 10 * ms, from: 10 * s, until: 14 * s, took: 2 * s, ofAnotherFlow: true, fails: deadline},
 		"its peer is far behind":                 {heldUntil: 10 * ms, until: 60 * s, took: 5 * s, ofAnotherFlow: true, fails: 60*s + deadline},
 	} {
 		synctest.Test(t, func(t *testing.T) {

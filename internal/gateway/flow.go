@@ -83,7 +83,7 @@ func (f *flow) pop() *piece {
 
 // expire takes the overdue pieces out of the queue, or all of them.
 func (f *flow) expire(now time.Time, all bool) (ended []*piece) {
-	for len(f.queue) > 0 && (all || now.After(f.credit.until) && now.After(f.queue[0].deadline)) {
+	for len(f.queue) > 0 && (all || !f.credit.lasts(now) && now.After(f.queue[0].deadline)) {
 		ended = append(ended, f.pop())
 	}
 	return ended
@@ -109,6 +109,6 @@ func (fs *flows) sweep(now time.Time) {
 		return
 	}
 	fs.sweptAt = now
-	idle := func(f *flow) bool { return f.pieces+f.forwarded == 0 && now.After(f.credit.until) }
+	idle := func(f *flow) bool { return f.pieces+f.forwarded == 0 && !f.credit.lasts(now) }
 	maps.DeleteFunc(fs.units, func(_ cluster.UnitID, pair *[2]flow) bool { return idle(&pair[0]) && idle(&pair[1]) })
 }
