@@ -17,7 +17,8 @@ func (h host) Hold(next string, f carry.Frame) {
 	if p == nil || p.isDown() {
 		return
 	}
-	mayDial := func() bool { return n.canvassedDials.take(n.now(), strangerRate/n.strain(), 1, canvassedBurst) }
+	rate := strangerRate / n.strain() // it takes the router's lock, which comes before that of the links
+	mayDial := func() bool { return n.canvassedDials.take(n.now(), rate, 1, canvassedBurst) }
 	if !p.links.hold(f, &n.carried, mayDial) {
 		return
 	}
