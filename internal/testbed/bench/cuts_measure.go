@@ -34,6 +34,8 @@ func (t *trial) measureClients(began, healed, end time.Time) {
 			r.Kept = min(r.Kept, 100*float64(s.Reads+s.Writes)/float64(s.Due))
 		}
 	}
+	r.OnsetStall = milliseconds(t.run.Window(began, healed, routed...).LongestStall)
+	r.HealStall = milliseconds(t.run.Window(healed, end, routed...).LongestStall)
 	if t.resumes {
 		r.Stall, r.StallAt = milliseconds(t.servedAgain(healed, end).Sub(healed)), r.HealedAt
 		return
