@@ -34,7 +34,10 @@ type Query struct {
 // only seemed to work is not named again, and one that was never dialled is. So if any
 // working link leads out of the nodes that a pass reached, a later pass reaches more.
 //
-// That needs every pass to ask every node in reach: a limit may slow the survey, but must not skip a node.
+// A node that the last pass missed is first asked only for its links, and for tests when the rest of the pass has been asked.
+// When an isolated node returns it misses everybody, and each of the first that it reached would otherwise dial the whole fleet.
+//
+// Every pass has to ask every node in reach: a limit may slow the survey, but must not skip a node.
 type survey struct {
 	searches []*Search
 	budget   Bucket
@@ -88,8 +91,10 @@ func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration
 	}
 	if len(queries) > 0 {
 		missing := v.stillMissing()
-		for i := range queries {
-			queries[i].Missing = missing
+		for i, q := range queries {
+			if !v.newlyFound(q.To) {
+				queries[i].Missing = missing
+			}
 		}
 	}
 	return queries, max(time.Duration(float64(time.Second)/rate), 4*timing.Tick)
@@ -118,6 +123,12 @@ func (r *Router) queryRate() float64 {
 	return min(rate, fleetQueries/size)
 }
 
+// newlyFound reports whether the last pass missed a node, and this one has yet to hear from it.
+func (v *survey) newlyFound(name string) bool {
+	_, missed := v.missing[name]
+	return missed && !v.answered[name]
+}
+
 // stillMissing returns the targets and the other missing nodes, less those that have answered since.
 // It is enough for one that nobody had named to be named now, or a pass that finds the way to a fleet would set it all dialling.
 func (v *survey) stillMissing() (names []string) {
@@ -138,6 +149,9 @@ func (r *Router) Answered(from string, path Path, links []string) (targets []str
 	v := &r.survey
 	if v.answered == nil || len(path) >= MaxRelays {
 		return nil
+	}
+	if v.newlyFound(from) {
+		v.queue = append(v.queue, Query{To: from, Path: path})
 	}
 	v.answered[from] = true
 	var onward Path
