@@ -22,7 +22,9 @@ import (
 
 const (
 	// keeperWait is how long a keeper has to answer before the next gateway takes its place.
-	keeperWait = 200 * time.Millisecond
+	// Each change costs a handshake, so where gateways are late for want of CPU, changes would keep them late.
+	// The wait therefore doubles with each, up to longestKeeperWait, until there has been none for keeperCalm.
+	keeperWait, longestKeeperWait, keeperCalm = 200 * time.Millisecond, 6400 * time.Millisecond, 10 * time.Second
 	// lodgeAgain is how often the receipts that the log lacks are repeated, since a keeper may have stopped.
 	lodgeAgain = time.Second
 )
@@ -63,16 +65,14 @@ func (ks *keepers) take(k *keeper) (owed wire.Receipts) {
 	return owed
 }
 
-// appoint gives a keeper's place to the next gateway that is up and keeps nothing for this
+// appoint gives a keeper's place to the next of some gateways that keeps nothing for this
 // server, and returns it or nil. Each server starts at another gateway, to spread the work.
-func (ks *keepers) appoint(k *keeper, self cluster.NodeID, nodes []*cluster.Node) *cluster.Node {
+func (ks *keepers) appoint(k *keeper, self cluster.NodeID, gateways []*cluster.Node) *cluster.Node {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	last := k.gateway
 	k.gateway = 0
-	free := slices.DeleteFunc(slices.Clone(nodes), func(n *cluster.Node) bool {
-		return n.Role != cluster.Gateway || n.Down || n.ID == ks.each[0].gateway || n.ID == ks.each[1].gateway
-	})
+	free := slices.DeleteFunc(gateways, func(n *cluster.Node) bool { return n.ID == ks.each[0].gateway || n.ID == ks.each[1].gateway })
 	if len(free) == 0 {
 		return nil
 	}
@@ -88,6 +88,7 @@ func (ks *keepers) appoint(k *keeper, self cluster.NodeID, nodes []*cluster.Node
 func (s *Server) lodge(k *keeper) {
 	var gateway *cluster.Node
 	var again <-chan time.Time
+	var patience keeperPatience
 	for {
 		repeat := false
 		select {
@@ -105,10 +106,13 @@ func (s *Server) lodge(k *keeper) {
 			if again == nil {
 				again = time.After(lodgeAgain)
 			}
-			if gateway != nil && s.lodgeWith(gateway, receipts) {
-				break
+			if gateway != nil {
+				if s.lodgeWith(gateway, receipts, patience.wait(time.Now())) {
+					break
+				}
+				patience.failed(time.Now())
 			}
-			if gateway = s.keepers.appoint(k, s.id, s.member.View().Nodes()); gateway == nil {
+			if gateway = s.keepers.appoint(k, s.id, s.answeringGateways()); gateway == nil {
 				wait.Sleep(s.ctx, keeperWait)
 			} else {
 				s.link.Peer(gateway.Name, link.Main).Probe() // so that the next receipt does not wait for a handshake
@@ -119,9 +123,44 @@ func (s *Server) lodge(k *keeper) {
 	}
 }
 
-// lodgeWith reports whether the gateway took the receipts. A failure always takes keeperWait, which paces the tries.
-func (s *Server) lodgeWith(gateway *cluster.Node, receipts wire.Receipts) bool {
-	ctx, cancel := context.WithTimeout(s.ctx, keeperWait)
+// keeperPatience is how long one keeper's place waits for an answer.
+type keeperPatience struct {
+	last     time.Duration
+	failedAt time.Time
+}
+
+func (p *keeperPatience) wait(now time.Time) time.Duration {
+	if now.Sub(p.failedAt) > keeperCalm {
+		p.last = keeperWait
+	}
+	return p.last
+}
+
+func (p *keeperPatience) failed(now time.Time) {
+	p.last, p.failedAt = min(2*p.last, longestKeeperWait), now
+}
+
+// answeringGateways lists those that are not down. If enough of their links are up, it leaves out the others.
+func (s *Server) answeringGateways() []*cluster.Node {
+	var all, linked []*cluster.Node
+	for _, n := range s.member.View().Nodes() {
+		if n.Role != cluster.Gateway || n.Down {
+			continue
+		}
+		all = append(all, n)
+		if s.link.Peer(n.Name, link.Main).Cell() == cluster.Up {
+			linked = append(linked, n)
+		}
+	}
+	if len(linked) >= len(s.keepers.each) {
+		return linked
+	}
+	return all
+}
+
+// lodgeWith reports whether the gateway took the receipts. A failure always takes the whole wait, which paces the tries.
+func (s *Server) lodgeWith(gateway *cluster.Node, receipts wire.Receipts, wait time.Duration) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, wait)
 	defer cancel()
 	_, err := link.Ask[wire.Receipts, struct{}](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindLodge, receipts)
 	if err != nil {
