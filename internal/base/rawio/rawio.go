@@ -39,9 +39,14 @@ func TCPInfo(fd uintptr, info *unix.TCPInfo) syscall.Errno {
 }
 
 // Unacknowledged returns how many bytes a TCP socket has taken that its peer has yet to acknowledge.
-func Unacknowledged(fd uintptr) (int, syscall.Errno) {
+func Unacknowledged(fd uintptr) (int, syscall.Errno) { return queued(fd, unix.SIOCOUTQ) }
+
+// Unread returns how many bytes a TCP socket has for its reader.
+func Unread(fd uintptr) (int, syscall.Errno) { return queued(fd, unix.SIOCINQ) }
+
+func queued(fd, queue uintptr) (int, syscall.Errno) {
 	var n int32
-	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&n)))
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, fd, queue, uintptr(unsafe.Pointer(&n)))
 	return int(n), errno
 }
 
