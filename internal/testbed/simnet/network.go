@@ -76,6 +76,18 @@ func (n *Network) SetConditions(c Conditions) {
 	n.conditions = c
 }
 
+// CapRetransmits is TCP_RTO_MAX_MS. It returns the longest wait after a heal, or zero if
+// Conditions.Retransmit is over the limit, which stands for a kernel that lacks the option.
+func (c *conn) CapRetransmits(limit time.Duration) time.Duration {
+	n := c.host.net
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conditions.Retransmit > limit {
+		return 0
+	}
+	return n.conditions.Retransmit
+}
+
 // Cut holds all that one host sends to another, bytes on their way included.
 // The other direction still flows, but no new connection opens either way.
 func (n *Network) Cut(from, to string) {

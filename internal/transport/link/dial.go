@@ -35,7 +35,10 @@ type dialer struct {
 	dialAt      time.Duration
 	unhurried   bool // dialAt was set while nobody waited
 	queued      bool // dialAt is its turn for a handshake
-	invited     bool // the peer has dialled us or is back, or a survey needs the link, so the old connection is not worth waiting for
+	invited     bool // the peer has dialled us or is back, so the cut has most likely healed
+	needed      bool // by a survey, so the old connection is not worth waiting for
+	// resendGap is the longest between TCP's retransmissions on the old connection, or zero if they back off.
+	resendGap time.Duration
 
 	connected   bool // the other kernel has accepted a dial, first at connectedAt
 	connectedAt time.Duration
@@ -70,10 +73,21 @@ func (p *Peer) keepsFor() time.Duration {
 		return 0
 	case lasted < timing.MaxKeep && (p.muteFor(w) < timing.DelayedAck || p.mayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
-	case p.hurried() || o.invited:
+	case p.hurried() || o.needed:
+		return 0
+	case o.connected && o.resendGap > 0: // a dial has got through, and so will the next retransmission
+		return o.connectedAt + o.resendGap*5/4 - p.clock
+	case o.invited:
 		return 0
 	}
 	return KeepFor(int(p.node.counts.troubled.Load())) - lasted
+}
+
+// persist has TCP keep testing the connection of a link that is cut.
+func (p *Peer) persist() {
+	if w := p.observed(); w != nil {
+		p.outage.resendGap = w.sock.persist()
+	}
 }
 
 // redial starts a dial if one is due, and returns when to look again.
@@ -186,7 +200,11 @@ func (p *Peer) beginHandshake(h *handshake) bool {
 	if !o.connected {
 		o.connected, o.connectedAt = true, p.clock
 	}
-	if p.handshakeMayFinish() || p.keepsFor() > 0 || !p.mayMeet() {
+	if wait := p.keepsFor(); wait > 0 {
+		o.dialAt = min(o.dialAt, p.clock+wait)
+		return false
+	}
+	if p.handshakeMayFinish() || !p.mayMeet() {
 		return false
 	}
 	if !p.hurried() && !p.takeHandshakes(1) {

@@ -56,6 +56,7 @@ func (p *Peer) pursue() time.Duration {
 	switch p.judge() {
 	case cut:
 		p.blame()
+		p.persist()
 		p.setLate(false)
 		p.setCell(cluster.Cut)
 		return wait

@@ -16,6 +16,10 @@ const (
 	// tcpRTOMin is TCP_RTO_MIN_US, which kernels before 6.15 refuse.
 	tcpRTOMin = 45
 	shortRTO  = 8 * time.Millisecond
+	// tcpRTOMax is TCP_RTO_MAX_MS, which is as new. It takes nothing under a second.
+	tcpRTOMax = 44
+	// persistFor outlasts a machine's reboot, or a switch's.
+	persistFor = 15 * time.Minute
 )
 
 // rtoPolicy makes a node's new connections repair losses after shortRTO, not TCP's
@@ -49,6 +53,23 @@ func (s *socket) hasShortRTO() (yes bool) {
 		yes = linear != 0
 	})
 	return yes
+}
+
+// persist has TCP go on retransmitting every second, where it would back off for minutes. The connection then
+// outlasts a long cut, and finds the heal with no handshake. It returns the longest gap, or zero if the kernel refuses.
+func (s *socket) persist() (gap time.Duration) {
+	if simulated, ok := s.Conn.(interface {
+		CapRetransmits(time.Duration) time.Duration
+	}); ok {
+		return simulated.CapRetransmits(timing.Retry)
+	}
+	s.inspect(func(fd int) {
+		if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMax, int(timing.Retry.Milliseconds())) == nil {
+			gap = timing.Retry
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(persistFor.Milliseconds())) // or TCP gives up after 15 tries
+		}
+	})
+	return gap
 }
 
 func (h *rtoPolicy) govern(l net.Listener) {
