@@ -74,7 +74,10 @@ func (p *Peer) isDown() bool {
 
 // TrustDown says that a leader is in reach, and may be counted on for so long. It looks for the nodes that
 // are down, so this node need not. Without one, a search spends as much on such a node as on any other.
-func (n *Node) TrustDown(lasting time.Duration) { n.downUntil.Store(int64(n.now() + lasting)) }
+func (n *Node) TrustDown(lasting time.Duration) {
+	n.downUntil.Store(int64(n.now() + lasting))
+	n.routing((*route.Router).NoteLeader)
+}
 
 func (n *Node) trustsDown() bool { return int64(n.now()) < n.downUntil.Load() }
 

@@ -67,3 +67,40 @@ func TestASlowSearchStartsAgainWhenCallsStall(t *testing.T) {
 		t.Errorf("%d probes in 10 ms, want the first three waves; surveying: %v", sent, n.router.Surveying())
 	}
 }
+
+// An isolated node misses everybody. Its links then come back one by one, while it still looks for a node that is dead.
+func TestANodeThatReturnsSetsNobodyDialling(t *testing.T) {
+	for seed := range uint64(5) {
+		n := newNetwork("s1", 3, 120, 400, seed)
+		n.noticed = true
+		var others int // new links between other nodes
+		n.isCut = func(a, b string) bool {
+			backAt := 8*time.Second + time.Duration(slices.Index(n.names, a)+slices.Index(n.names, b))%50*40*time.Millisecond
+			return a == "s2" || b == "s2" || (a == "s1" || b == "s1") && n.now < backAt
+		}
+		n.search("s2", route.Stalled, 12*time.Second)
+		for link := range n.dialled {
+			if link[0][0] == link[1][0] && !slices.Contains(link[:], "s1") && !slices.Contains(link[:], "s2") {
+				others++
+			}
+		}
+		if others > 0 {
+			t.Errorf("seed %d: %d links were dialled between other nodes", seed, others)
+		}
+	}
+}
+
+// The whole fleet misses a dead manager. Only those who miss the leader too have cause to ask everybody.
+func TestNoRoutineSurveyWhileALeaderAnswers(t *testing.T) {
+	n := newNetwork("g1", 3, 120, 400, 1)
+	s := n.router.Search(0, "m1", route.Routine)
+	for now := time.Duration(0); now <= 14*time.Second; now += time.Second {
+		if now <= 10*time.Second {
+			n.router.NoteLeader(now)
+		}
+		s.Step(now, route.Routine)
+		if want := now >= 13*time.Second; n.router.Surveying() != want {
+			t.Errorf("at %v, surveying is %v", now, !want)
+		}
+	}
+}

@@ -42,6 +42,7 @@ type Router struct {
 	// These are the budgets of probes: of guesses, and of canvasses.
 	budget, canvassed Bucket
 	survey            survey
+	ledAt             time.Duration // see NoteLeader
 }
 
 // New returns a Router for a fleet of one. It calls link for the present state of a link.
@@ -57,6 +58,9 @@ func (r *Router) NoteTrip(now, trip time.Duration) { r.trips.note(now, trip) }
 
 // Trips returns how long round trips now take.
 func (r *Router) Trips(now time.Duration) Trips { return r.trips.read(now) }
+
+// NoteLeader records that a leader has just answered this node.
+func (r *Router) NoteLeader(now time.Duration) { r.ledAt = now }
 
 // Failed records that a detour has stalled or ended.
 func (r *Router) Failed(now time.Duration, path Path) { r.relays.failed(now, path[0]) }
