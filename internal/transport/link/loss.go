@@ -34,7 +34,8 @@ type sendCount struct {
 
 // forgetLosses leaves out what TCP has sent again so far. An outage that has been counted as one must not come back as
 // light loss: in a wide fault the readings that would show that are many seconds after the heal.
-func (c *conn) forgetLosses() {
+func (c *conn) forgetLosses(now time.Duration) {
+	c.repairCount = newRepairCount(c.sock.repairs(), now)
 	segments, lost := c.sock.segments()
 	c.atLastProbe = sendCount{flushes: c.flushes.Load(), segments: segments, suspected: lost, lost: lost}
 }

@@ -154,7 +154,7 @@ func (p *Peer) directHeard() {
 			p.suggestSweep()
 		}
 		if w := p.observed(); w != nil && o.struck {
-			w.forgetLosses()
+			w.forgetLosses(p.clock)
 		}
 		p.endDials()
 		p.setLate(false)

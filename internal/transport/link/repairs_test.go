@@ -68,3 +68,16 @@ func TestAShortRTOMarksBothEndsOfNewConnectionsWhileItLasts(t *testing.T) {
 		}
 	}
 }
+
+// What TCP sent again during a cut must not make the connection lossy when it next has work.
+func TestAnOutageIsNoLoss(t *testing.T) {
+	near, far := net.Pipe()
+	defer abort(near)
+	defer abort(far)
+	c := &conn{sock: newSocket(near)}
+	c.repairCount = newRepairCount(repairs{lost: -lossyAfter}, 0) // a pipe's counts are all zero
+	c.forgetLosses(time.Second)
+	if c.note(c.sock.repairs(), 2*time.Second) {
+		t.Error("it is lossy")
+	}
+}
