@@ -300,6 +300,26 @@ func TestNewsOfAFailoverWaitsUnlessThereIsOther(t *testing.T) {
 	})
 }
 
+func TestFollowersDoNotRepeatTheLeadersDeltas(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		time.Sleep(10 * time.Second)
+		toGateways := func(leading bool) (bytes int64) {
+			for name, m := range f.managers {
+				for i := 1; i <= 10 && m.Status().Leading == leading; i++ {
+					bytes += f.net.Sent(name, fmt.Sprint("g", i))
+				}
+			}
+			return bytes
+		}
+		leader, followers := toGateways(true), toGateways(false)
+		f.create("a", 5000)
+		time.Sleep(300 * time.Millisecond)
+		if leader, followers = toGateways(true)-leader, toGateways(false)-followers; followers > leader/4 {
+			t.Errorf("the leader sent %d bytes, and the followers %d", leader, followers)
+		}
+	})
+}
+
 // However many servers ask at once, the log has only a few entries to make, and none for an asker that has given up.
 func TestWaitingChangesShareAnEntryAndAbandonedOnesGetNone(t *testing.T) {
 	inFleet(t, func(f *fleet) {
