@@ -7,6 +7,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
 )
 
@@ -144,6 +145,33 @@ func TestAnIdleWorkstationHangsUp(t *testing.T) {
 			if got := n.Stats().Handshakes; got != step.handshakes {
 				t.Errorf("step %d: %d handshakes, want %d", i, got, step.handshakes)
 			}
+		}
+	})
+}
+
+// A rack is away for longer than connections are left to TCP's back-off. Its return must cost no handshakes.
+func TestConnectionsOutlastALongCut(t *testing.T) {
+	simulate(t, 12, 6, func(t *testing.T, f *fleet) {
+		conditions := simnet.DefaultConditions()
+		conditions.Retransmit = time.Second
+		f.SetConditions(conditions)
+		handshakes := f.settled()
+		for _, g := range f.gateways {
+			f.cut(g, "s1")
+			f.peer(g, "s1").SetDown(true)
+		}
+		time.Sleep(20 * time.Second)
+		f.HealAll()
+		for _, g := range f.gateways {
+			f.peer(g, "s1").SetDown(false)
+		}
+		time.Sleep(2100 * ms) // a ping and its pong may each wait for a retransmission
+		for _, g := range f.gateways {
+			f.wantCell(g, "s1", cluster.Up)
+			f.wantCell("s1", g, cluster.Up)
+		}
+		if n := handshakes(); n != 0 {
+			t.Errorf("%d handshakes", n)
 		}
 	})
 }
