@@ -15,7 +15,27 @@ type Work struct {
 	Took       time.Duration
 }
 
-// Slowness is a server's finding that it is far slower than its partners.
+// Any disk or link may take these shares of StallAfter for its work, whatever its partners take. The values are at its default.
+const (
+	stepShare = 40   // 25 ms, which is more than a hard disk's sync
+	opShare   = 1000 // 1 ms
+	mibShare  = 100  // 10 ms
+)
+
+// Allowance returns the time that some work may take without raising a doubt.
+func Allowance(w Work, stallAfter time.Duration) time.Duration {
+	return time.Duration(float64(stallAfter) * (float64(w.Steps)/stepShare + float64(w.Ops)/opShare + float64(w.Bytes)/(mibShare<<20)))
+}
+
+// Trial returns the trial that takes so many times the rate of the work to pass.
+func (w Work) Trial(times int64, longest time.Duration) Trial {
+	// A write that shares a sync still has to reach its place on the disk later, and a read has to be fetched.
+	const opsInStep = 4
+	steps := max(times*(w.Steps+w.Ops/opsInStep), times*w.Bytes/MaxTrialSize, TrialSteps)
+	return Trial{Size: int(min(times*w.Bytes/steps, MaxTrialSize)), Within: min(w.Took*TrialSteps/time.Duration(steps), longest)}
+}
+
+// Slowness is the finding that a server is far slower than its partners.
 type Slowness struct {
 	// Link is set if it is the server's network that is slow, and not its disk.
 	Link bool `cbor:",omitempty"`
@@ -27,6 +47,8 @@ type Slowness struct {
 const (
 	// SlowTimes is how many times slower than its partners a slow server is.
 	SlowTimes = 10
+	// TrialDepth is how many of a link's steps are under way at once, so that its round trips do not hide its rate.
+	TrialDepth = 4
 	// A Trial has TrialSteps steps of up to MaxTrialSize bytes, and lasts for MaxTrialTime at most.
 	TrialSteps, MaxTrialSize, MaxTrialTime = 64, 256 << 10, 2 * time.Second
 )
@@ -39,4 +61,28 @@ type Trial struct {
 	Within time.Duration
 	// Calm fails a server whose own disk or process has lately paused for longer. It is zero if the asker is slow already.
 	Calm time.Duration
+	// Suspect is the server to compare with, if the leader asks.
+	Suspect cluster.NodeID `cbor:",omitempty"`
+}
+
+// SlowWord tells a server's partners that it is slow, or no longer. Only the leader may name another than itself.
+type SlowWord struct {
+	Server cluster.NodeID
+	Slow   bool
+}
+
+// Meter asks a node to count its traffic with a server for some time.
+type Meter struct {
+	Node cluster.NodeID
+	For  time.Duration
+	// Quick is the time in which a port with no queue accepts a connection.
+	Quick time.Duration
+}
+
+// Metered answers Meter.
+type Metered struct {
+	In, Out int64 // bytes
+	Took    time.Duration
+	// Quick means that the node had traffic, and that a connection was accepted in time.
+	Quick bool
 }

@@ -368,7 +368,7 @@ func TestServerThatAnswersAnybodyIsNotDown(t *testing.T) {
 		f.crash("s1")
 		for _, ago := range []time.Duration{5 * time.Millisecond, time.Second} {
 			link.Answer(f.nodes[asker].link, wire.KindRecall, func(context.Context, cluster.Identity, wire.Recall) (wire.Recalled, wire.Code) {
-				return wire.Recalled{Ago: []time.Duration{ago}}, wire.OK
+				return wire.Recalled{Heard: []wire.Heard{{Answer: ago, Packet: ago}}}, wire.OK
 			})
 			time.Sleep(100 * time.Millisecond)
 			if _, granted := f.degrade(asker, "s1", wire.Unreachable, time.Second); (granted > 0) != (ago == time.Second) {

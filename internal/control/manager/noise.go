@@ -42,9 +42,9 @@ func (h *hiccups) note(now, silence time.Duration, convicted bool) {
 	}
 }
 
-// A server that was heard from while its machine answered no connection has a full port. Anything at
-// all can fill that queue next, so for queueMemory such a silence of that server gets queuePatience.
-const queuePatience, queueMemory = 750 * time.Millisecond, 3 * time.Second
+// A server that was heard from while its machine answered no connection has a full port. Repeats, and other packets
+// that nobody counts, can fill that queue next. So for queueMemory that server must be unheard for queueSilence.
+const queueSilence, queueMemory = 750 * time.Millisecond, 3 * time.Second
 
 // noise is what a leader has learnt from silences that ended.
 type noise struct {
@@ -58,16 +58,14 @@ func newNoise() *noise {
 }
 
 // patience is the least time for which witnesses must miss a server, given what its machine does.
-func (n *noise) patience(now time.Duration, id cluster.NodeID, machine wire.Machine) time.Duration {
+func (n *noise) patience(now time.Duration, machine wire.Machine) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	switch {
-	case machine == wire.MachineAccepts:
+	switch machine {
+	case wire.MachineAccepts:
 		return n.processes.patience(now)
-	case machine == wire.MachineRefuses:
+	case wire.MachineRefuses:
 		return 0
-	case now < n.queuedUntil[id]:
-		return queuePatience
 	}
 	return n.machines.patience(now)
 }
@@ -90,6 +88,12 @@ func (n *noise) noteQueue(now time.Duration, id cluster.NodeID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.queuedUntil[id] = now + queueMemory
+}
+
+func (n *noise) queued(now time.Duration, id cluster.NodeID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return now < n.queuedUntil[id]
 }
 
 // starved reports whether processes have lately been silent for as long as a verdict would take.

@@ -20,13 +20,41 @@ import (
 const (
 	// leastSilence is how long a server must have answered nobody. At 2 MiB/s its largest packets come 31 ms apart.
 	leastSilence = 50 * time.Millisecond
+	// deafAfter is how long a machine that still sends must acknowledge nothing. At 1 MiB/s the largest packets reach it 62 ms apart.
+	deafAfter = 80 * time.Millisecond
 	// recallLimit bounds the wait for most nodes' answers.
 	recallLimit = wire.WitnessWait
 )
 
+// silenceLeft returns how much longer a suspect must stay unheard to be convicted, by a recall made at an age of its round.
+func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, heard wire.Heard, age time.Duration) time.Duration {
+	l.cfg.Log.Debug("recalled", "server", suspect, "heard", heard, "machine", t.machine(), "shut", t.shut())
+	if t.machine() == wire.MachineRefuses {
+		return leastSilence - heard.Answer
+	}
+	if !t.shut() { // a kernel does all that for a paused process too
+		heard.Packet, heard.Acknowledges = heard.Answer, false
+	}
+	// An answer counts if it came well within the round, even from a node that was last heard in the middle of a frame.
+	if 3*heard.Answer < age || heard.Acknowledges {
+		l.noise.noteQueue(l.now(), suspect)
+		go l.examinePort(suspect)
+	}
+	if t.shut() && heard.Packet < age && t.talkedAt == 0 {
+		t.talkedAt = age
+	}
+	switch {
+	case l.noise.queued(l.now(), suspect):
+		return queueSilence - min(heard.Answer, heard.Packet)
+	case t.talkedAt > 0:
+		return max(t.talkedAt+deafAfter-age, leastSilence-heard.Answer)
+	}
+	return leastSilence - min(heard.Answer, heard.Packet)
+}
+
 // recall asks, at a time on the manager's clock, how long ago the suspect last answered anybody. No answer comes if ctx ends first.
-func (l *leader) recall(ctx context.Context, suspect cluster.NodeID, at time.Duration) <-chan time.Duration {
-	answer := make(chan time.Duration, 1)
+func (l *leader) recall(ctx context.Context, suspect cluster.NodeID, at time.Duration) <-chan wire.Heard {
+	answer := make(chan wire.Heard, 1)
 	go func() {
 		wait.Sleep(ctx, at-l.now())
 		if ago, answered := l.recalls.ask(ctx, suspect); answered {
@@ -53,7 +81,7 @@ func (l *leader) askEverybody() {
 
 // gatherRecalls returns how long ago each of the nodes last answered anybody. The dead do not
 // reply, so once most have replied the rest get as long again.
-func (l *leader) gatherRecalls(q wire.Recall) []time.Duration {
+func (l *leader) gatherRecalls(q wire.Recall) []wire.Heard {
 	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
 	defer cancel()
 	began, names, header := l.now(), l.bystanders(q.Nodes), wire.Marshal(q)
@@ -66,15 +94,15 @@ func (l *leader) gatherRecalls(q wire.Recall) []time.Duration {
 			replies <- a
 		}))
 	}
-	ago := slices.Repeat([]time.Duration{time.Hour}, len(q.Nodes))
+	ago := slices.Repeat([]wire.Heard{wire.Unheard}, len(q.Nodes))
 	for replied := range names {
 		if replied == len(names)/2+1 {
 			defer time.AfterFunc(max(l.now()-began, wire.WitnessProbe/4), cancel).Stop()
 		}
 		select {
 		case a := <-replies:
-			for i, d := range a.Ago[:min(len(a.Ago), len(ago))] {
-				ago[i] = min(ago[i], d)
+			for i, d := range a.Heard[:min(len(a.Heard), len(ago))] {
+				ago[i] = ago[i].With(d)
 			}
 		case <-ctx.Done():
 			return ago

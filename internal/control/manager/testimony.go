@@ -21,12 +21,15 @@ type testimony struct {
 	livePatience time.Duration
 	witnesses    map[cluster.NodeID]account
 	leader       wire.Machine // as in an account, for the leader's own connections
+	// talkedAt is the round's age when packets were first found to come from a machine that is shut, or zero.
+	talkedAt time.Duration
 }
 
 // account is what one witness has said. Its time is counted in probes, so a leader that oversleeps adds none.
 type account struct {
 	missedFor time.Duration
 	machine   wire.Machine // its last answer. Packets get lost, so silence changes nothing.
+	shut      bool         // its last connection got no answer
 	excuses   bool         // by its last word, the suspect's recent delays explain the silence
 }
 
@@ -37,7 +40,7 @@ func (t *testimony) add(from cluster.NodeID, w wire.Witnessed, probed time.Durat
 		a.missedFor += probed
 	}
 	a.machine = cmp.Or(w.Machine, a.machine)
-	a.excuses = w.Excused
+	a.shut, a.excuses = w.Machine == wire.MachineSilent, w.Excused
 	t.witnesses[from] = a
 }
 
@@ -48,6 +51,11 @@ func (t *testimony) machine() wire.Machine {
 		best = max(best, a.machine)
 	}
 	return best
+}
+
+// shut reports whether most witnesses' latest connections got no answer. The machine is then dead or deaf, or its port is full.
+func (t *testimony) shut() bool {
+	return 2*t.count(func(a account) bool { return a.shut }) > len(t.witnesses)
 }
 
 // convicts reports whether the suspect has been missed for long enough, and for no less than least.

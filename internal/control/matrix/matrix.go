@@ -39,6 +39,8 @@ type Node struct {
 	// Report is the newest, or nil. It arrived at At.
 	Report *wire.Report
 	At     time.Duration
+	// Slowness, unless nil, is what the leader has found of a server whose reports wait behind its full port.
+	Slowness *wire.Slowness
 
 	// merged is the report's cells as the rows have them.
 	merged cluster.Cells
@@ -129,6 +131,13 @@ func (m *Matrix) Report(now time.Duration, from cluster.NodeID, r wire.Report) b
 	}
 	n.Report, n.At = &r, now
 	return true
+}
+
+// SetSlowness sets a server's Slowness.
+func (m *Matrix) SetSlowness(id cluster.NodeID, found *wire.Slowness) {
+	if n := m.Node(id); n != nil {
+		n.Slowness = found
+	}
 }
 
 // Latest returns a node's newest report, however old, and when it came; or nil.

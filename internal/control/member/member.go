@@ -113,6 +113,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.forgetUnlisted(borrowed)
 	link.Answer(cfg.Link, wire.KindWitness, m.witness)
 	link.Answer(cfg.Link, wire.KindRecall, m.recall)
+	link.Answer(cfg.Link, wire.KindMeter, m.meter)
 	link.Answer(cfg.Link, wire.KindSweep, m.sweep)
 	m.tasks.Go(m.follow)
 	m.tasks.Go(m.report)

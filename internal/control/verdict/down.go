@@ -184,7 +184,7 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	}
 	p.missed.set(missed, r.now)
 	at, committed := r.index[keyOf(cluster.VerdictDown, n)]
-	suspect := missed && r.silent(n)
+	suspect := missed && r.silent(n) && n.Slowness == nil
 	var t testimony
 	if suspect || committed {
 		t = r.testimony(n)
@@ -229,13 +229,13 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	}
 	r.down[n.Side].Put(n.Index, committed || p.gone)
 
-	// After an absence or a restart, a node's links report themselves impaired for a while. That is no new fault.
-	if committed || p.joined != 0 && p.joined != n.Joined {
+	// After an absence, a full port or a restart, a node's links report themselves impaired for a while. That is no new fault.
+	if committed || behindFullPort(n) || p.joined != 0 && p.joined != n.Joined {
 		p.excusedUntil = r.now + r.settings.Calm
 	}
 	p.joined = n.Joined
 	isCut := func(w *matrix.Node) bool { return w.Report.Cells.At(n.ID) == cluster.Cut }
-	if r.down.has(n) || missed && r.now < p.excusedUntil && !slices.ContainsFunc(r.reporters, isCut) {
+	if r.down.has(n) || behindFullPort(n) || missed && r.now < p.excusedUntil && !slices.ContainsFunc(r.reporters, isCut) {
 		r.afresh = append(r.afresh, n)
 	}
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // judgeSpeeds gives and lifts the slow verdicts. The comparison is the servers' own: each tests itself against
-// its partners, and reports that it is slow until it passes a burst. What is added here is the window, and the brake.
+// its partners, and reports that it is slow until it passes a burst. The leader speaks for one
+// whose port is too full for that. What is added here is the window, and the brake.
 // More slow servers than that share a cause, or are a slower kind of machine, and could not all be rebuilt.
 func (r *round) judgeSpeeds() {
 	var slow []*matrix.Node
@@ -20,7 +21,7 @@ func (r *round) judgeSpeeds() {
 	for _, n := range r.nodes[servers] {
 		p := &r.lives[n.ID]
 		known := r.live.has(n) && r.m.Fresh(n.ID) && n.Report.Joined == n.Joined
-		says := known && n.Report.Status.Slow != nil
+		says := known && n.Report.Status.Slow != nil || r.live.has(n) && n.Slowness != nil
 		p.slow.set(says, r.now)
 		p.quick.set(known && !says, r.now)
 		if says {
@@ -37,11 +38,12 @@ func (r *round) judgeSpeeds() {
 	}
 	for _, n := range slow {
 		_, committed := r.index[keyOf(cluster.VerdictSlow, n)]
+		repeated := n.Slowness != nil || !r.silent(n) && n.At > r.lives[n.ID].slow.since+r.settings.Window/4
 		switch left := r.lives[n.ID].slow.since + r.settings.Window - r.now; {
 		case committed:
 		case len(slow) > r.brake[servers]:
 			r.SlowBeyondBrake = append(r.SlowBeyondBrake, n.ID)
-		case left > 0 || len(slow)+unknown > r.brake[servers] || !r.Ready || r.silent(n) || n.At <= r.lives[n.ID].slow.since+r.settings.Window/4:
+		case left > 0 || len(slow)+unknown > r.brake[servers] || !r.Ready || !repeated:
 			r.Pending = append(r.Pending, Pending{verdictOn(cluster.VerdictSlow, n), max(0, left)})
 		default:
 			r.New = append(r.New, r.explainSlow(n, len(slow)))
@@ -50,7 +52,10 @@ func (r *round) judgeSpeeds() {
 }
 
 func (r *round) explainSlow(n *matrix.Node, slow int) Finding {
-	found := n.Report.Status.Slow
+	found := n.Slowness
+	if found == nil {
+		found = n.Report.Status.Slow
+	}
 	part, step := "disk", "sync"
 	if found.Link {
 		part, step = "network link", "round trip"
@@ -69,4 +74,9 @@ func (r *round) explainSlow(n *matrix.Node, slow int) Finding {
 	}
 	f.Evidence = append(f.Evidence, "It has not passed a burst of work since.")
 	return f
+}
+
+// behindFullPort reports whether a server's link has been found slow. Its queue can be seconds long, and then looks like cuts.
+func behindFullPort(n *matrix.Node) bool {
+	return n.Slowness != nil || n.Report != nil && n.Report.Status.Slow != nil && n.Report.Status.Slow.Link
 }

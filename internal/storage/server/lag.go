@@ -10,20 +10,8 @@ import (
 // How long requests wait says little about a disk. In a cluster that is driven flat out, the whole queue
 // gathers at whichever server has a little more to do. So a disk is judged by what it finishes while it is busy.
 
-// These are shares of StallAfter, with their values at its default.
-const (
-	// Any disk or link may take this long for its work, whatever its partners take.
-	stepShare = 40   // 25 ms, which is more than a hard disk's sync
-	opShare   = 1000 // 1 ms
-	mibShare  = 100  // 10 ms
-	// doubtShare is how long it is busy, and half of that behind, before it is compared with them.
-	doubtShare = 2.5 // 400 ms
-)
-
-// allowance returns the time that some work may take without raising a doubt.
-func allowance(w wire.Work, stallAfter time.Duration) time.Duration {
-	return time.Duration(float64(stallAfter) * (float64(w.Steps)/stepShare + float64(w.Ops)/opShare + float64(w.Bytes)/(mibShare<<20)))
-}
+// doubtShare of StallAfter, or 400 ms at its default, is how long a disk or link is busy, and half of that behind, before it is compared with its partners'.
+const doubtShare = 2.5
 
 func doubtAfter(stallAfter time.Duration) time.Duration {
 	return time.Duration(float64(stallAfter) / doubtShare)
@@ -45,11 +33,11 @@ type lag struct {
 // are waiting for it now. However long that time was, the disk is blamed for only one tick.
 func (l *lag) tick(done wire.Work, passed time.Duration, busy bool, stallAfter time.Duration) {
 	if l.behind == 0 || !busy {
-		l.earned = min(max(l.earned+allowance(wire.Work{Bytes: done.Bytes}, stallAfter)-passed, 0), 2*stallAfter)
+		l.earned = min(max(l.earned+wire.Allowance(wire.Work{Bytes: done.Bytes}, stallAfter)-passed, 0), 2*stallAfter)
 	}
 	w := &l.work
 	w.Steps, w.Ops, w.Bytes = w.Steps+done.Steps, w.Ops+done.Ops, w.Bytes+done.Bytes
-	l.behind -= allowance(done, stallAfter)
+	l.behind -= wire.Allowance(done, stallAfter)
 	if busy {
 		l.behind, w.Took = l.behind+replica.TickEvery, w.Took+replica.TickEvery
 		passed -= replica.TickEvery
@@ -66,12 +54,4 @@ func (l *lag) tick(done wire.Work, passed time.Duration, busy bool, stallAfter t
 // doubtful reports whether the disk should be compared with its partners'.
 func (l *lag) doubtful(stallAfter time.Duration) bool {
 	return l.work.Took >= doubtAfter(stallAfter) && l.behind >= doubtAfter(stallAfter)/2+l.earned
-}
-
-// trialOf returns the trial that takes so many times the rate of some work to pass.
-func trialOf(w wire.Work, times int64, longest time.Duration) wire.Trial {
-	// A write that shares a sync still has to reach its place on the disk later, and a read has to be fetched.
-	const opsInStep = 4
-	steps := max(times*(w.Steps+w.Ops/opsInStep), times*w.Bytes/wire.MaxTrialSize, wire.TrialSteps)
-	return wire.Trial{Size: int(min(times*w.Bytes/steps, wire.MaxTrialSize)), Within: min(w.Took*wire.TrialSteps/time.Duration(steps), longest)}
 }

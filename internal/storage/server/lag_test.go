@@ -64,7 +64,7 @@ func TestATrialAsksForTenTimesTheRate(t *testing.T) {
 	for _, w := range []wire.Work{
 		{Took: time.Second}, {Steps: 3, Ops: 50, Bytes: 10481664, Took: 640 * time.Millisecond}, {Steps: 200, Ops: 999, Bytes: 4 << 20, Took: 9 * time.Second},
 	} {
-		trial := trialOf(w, 10, wire.MaxTrialTime)
+		trial := w.Trial(10, wire.MaxTrialTime)
 		steps := wire.TrialSteps * float64(w.Took) / float64(trial.Within)
 		if trial.Size > wire.MaxTrialSize || steps < 10*float64(w.Steps) || steps*float64(trial.Size) < 9.9*float64(w.Bytes) {
 			t.Errorf("%+v gives %+v", w, trial)

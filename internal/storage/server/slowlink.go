@@ -12,6 +12,7 @@ import (
 )
 
 // A slow link between two nodes is gone round. This file is for a server whose every link is slow.
+// If its port has one long queue, it cannot say so in time, and the leader finds that from outside.
 
 const (
 	// A doubt is looked at linkLooks times before the partners are asked.
@@ -27,43 +28,50 @@ func (s *Server) checkLink(b *backoff) *wire.Slowness {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	var trips pauses
-	began, before := time.Now(), s.link.Stats()
-	last, silentLooks := before, 0
-	for range linkLooks {
-		if !s.echoesAreLate(ctx, panel, &trips) {
+	cleared := func() bool {
+		quick := !s.echoesAreLate(ctx, panel, &trips)
+		if quick {
 			b.until = time.Now().Add(linkCheckEvery)
+		}
+		return quick
+	}
+	if cleared() {
+		return nil
+	}
+	var carried link.Traffic
+	began, meter, silentLooks := time.Now(), s.link.Meter(""), 0
+	for range linkLooks - 1 {
+		if cleared() {
 			return nil
 		}
-		now := s.link.Stats()
-		if now.Frames == last.Frames {
+		last := carried
+		if carried = meter(); carried == last {
 			silentLooks++
 		}
-		last = now
 	}
-	work := wire.Work{Took: time.Since(began), Bytes: int64(max(last.BytesSent-before.BytesSent, last.BytesReceived-before.BytesReceived))}
+	work := wire.Work{Took: time.Since(began), Bytes: int64(max(carried.In, carried.Out))}
 	if trip := trips.worst(); trip > 0 {
 		work.Steps = int64(work.Took / trip)
 	}
 	s.watchdog.followerPauses.note(work.Took) // it is this server that is late, so its followers deserve patience
-	if 2*silentLooks > linkLooks || work.Took <= allowance(work, stallAfter) {
+	s.log.Debug("doubted its link", "bytes", work.Bytes, "took", work.Took, "trips", work.Steps, "silent_looks", silentLooks)
+	if 2*silentLooks > linkLooks || work.Took <= wire.Allowance(work, stallAfter) {
 		b.rest()
 		return nil
 	}
-	return s.compare(wire.Slowness{Link: true, Work: work}, panel, b)
+	found := s.compare(wire.Slowness{Link: true, Work: work}, panel, b)
+	if found == nil || cleared() {
+		return nil
+	}
+	return found
 }
 
-// witnessSlowLink follows a trial that this server has passed, and reports whether the asker's link is still late.
-// If so, it does not wait for the asker's word, which may be seconds away in the queue of a full port.
-func (s *Server) witnessSlowLink(ctx context.Context, asker *cluster.Node) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for range linkLooks / 4 {
-		if !s.echoesAreLate(ctx, []*cluster.Node{asker}, new(pauses)) {
-			return false
-		}
+// laneFor returns the lane on which to speak of a doubt. Behind a slow link the main one has a backlog of writes.
+func laneFor(ofLink bool) link.Lane {
+	if ofLink {
+		return link.Bulk
 	}
-	s.takeWord(asker.ID, true)
-	return true
+	return link.Main
 }
 
 // echoesAreLate is one look. It notes the round trips, also those that end after it.
@@ -77,7 +85,7 @@ func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, trips
 			}
 			trip := time.Since(sent)
 			trips.note(trip)
-			if trip < stallAfter/stepShare {
+			if trip < wire.Allowance(wire.Work{Steps: 1}, stallAfter) {
 				wait.Signal(quick)
 			}
 		}()
@@ -99,7 +107,16 @@ func (s *Server) echoes(ctx context.Context, data buf.Buf, except cluster.NodeID
 		return nil, wire.Busy
 	}
 	peer := s.link.Peer(panel[len(panel)-1].Name, link.Bulk)
-	return func() error { return echo(ctx, peer, data) }, nil
+	ended := make(chan error, wire.TrialDepth)
+	underWay, depth := 0, 0
+	return func() error {
+		// The depth grows step by step, so that a slow link is not left with a long queue.
+		for depth = min(depth+1, wire.TrialDepth); underWay < depth; underWay++ {
+			go func() { ended <- echo(ctx, peer, data) }()
+		}
+		underWay--
+		return <-ended
+	}, echo(ctx, peer, buf.Buf{}) // which makes the connection
 }
 
 func echo(ctx context.Context, peer *link.Peer, body buf.Buf) error {

@@ -21,8 +21,6 @@ import (
 const (
 	// panelSize is how many servers a doubtful one is compared with.
 	panelSize = 3
-	// A witness must take no longer than StallAfter/witnessShare for a step, however little the doubtful server did.
-	witnessShare = 2 * stepShare
 	// answerWait is how much longer than its trial a server is waited for.
 	answerWait = 3 * time.Second
 )
@@ -50,7 +48,12 @@ func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
 // must not fail: it has the same writes, so if it is behind too, the cause is a hot volume. A process that has lately
 // been kept waiting for a processor is no judge, neither of itself nor of another.
 func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff) *wire.Slowness {
-	trial := trialOf(found.Work, wire.SlowTimes, min(wire.TrialSteps*s.settings().StallAfter/witnessShare, wire.MaxTrialTime))
+	work := found.Work
+	if found.Link {
+		work.Steps *= wire.TrialDepth
+	}
+	// However little the doubtful server did, a witness has only half the allowance for its steps.
+	trial := work.Trial(wire.SlowTimes, min(wire.Allowance(wire.Work{Steps: wire.TrialSteps / 2}, s.settings().StallAfter), wire.MaxTrialTime))
 	trial.Link, trial.Calm = found.Link, found.Took/wire.SlowTimes
 	defer b.rest()
 	if s.watchdog.late.worst() > trial.Calm {
@@ -95,7 +98,7 @@ func (s *Server) try(panel []*cluster.Node, trial wire.Trial) (passed, failed []
 	answers := make(chan answer, len(panel))
 	for _, n := range panel {
 		go func() {
-			ok, err := link.Ask[wire.Trial, bool](ctx, s.link.Peer(n.Name, link.Main), wire.KindTrial, trial)
+			ok, err := link.Ask[wire.Trial, bool](ctx, s.link.Peer(n.Name, laneFor(trial.Link)), wire.KindTrial, trial)
 			answers <- answer{n.ID, ok, err}
 		}()
 	}
@@ -115,24 +118,21 @@ func (s *Server) try(panel []*cluster.Node, trial wire.Trial) (passed, failed []
 }
 
 func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial wire.Trial) (bool, wire.Code) {
-	w, asker := &s.watchdog, s.member.View().Named(from.Name)
+	w, suspect := &s.watchdog, s.spokenOf(from, trial.Suspect)
 	switch {
 	case trial.Size < 0 || trial.Size > wire.MaxTrialSize || trial.Within > wire.MaxTrialTime:
 		return false, wire.Invalid
-	case asker == nil || s.speed.finding.Load() != nil:
+	case suspect == nil || s.speed.finding.Load() != nil:
 		return false, wire.Busy
 	case trial.Calm > 0 && max(w.late.worst(), w.diskPauses.worst(), w.diskLag().behind) > trial.Calm:
 		return false, wire.OK
 	}
-	work, err := s.burst(ctx, trial, asker.ID)
+	work, err := s.burst(ctx, trial, suspect.ID)
 	if err != nil {
 		return false, wire.Busy
 	}
-	passed := work.Steps == wire.TrialSteps && work.Took <= trial.Within
-	if passed && trial.Link && trial.Calm > 0 {
-		return s.witnessSlowLink(ctx, asker), wire.OK
-	}
-	return passed, wire.OK
+	s.log.Debug("did a trial", "for", suspect.Name, "link", trial.Link, "steps", work.Steps, "size", trial.Size, "took", work.Took, "within", trial.Within)
+	return work.Steps == wire.TrialSteps && work.Took <= trial.Within, wire.OK
 }
 
 // burst does a trial's steps, until it is clearly too late. A link's go to any server but the one named.
@@ -154,9 +154,7 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 		}
 		defer func() { _, _ = f.Close(), s.speed.fs.Remove(burstFile) }()
 		step = func() error { return writeAndSync(f, data.B) }
-	}
-	if err == nil {
-		err = step() // the first also makes the file, or the connection
+		err = step() // the first also gives the file its blocks
 	}
 	const slack = wire.TrialSteps / 4
 	for began := time.Now(); err == nil && work.Steps < wire.TrialSteps && work.Took*(wire.TrialSteps+slack) <= trial.Within*time.Duration(work.Steps+slack); work.Steps++ {

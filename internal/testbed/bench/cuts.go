@@ -81,7 +81,7 @@ func (r row) judge(t Trial, median float64) string {
 		return missed
 	case r.healthy:
 		return metGoal
-	case t.Stall > milliseconds(r.limit) || t.Kept < leastKept && !r.strands:
+	case t.Stall > milliseconds(r.limit) || t.Kept < leastKept && !r.strands || r.named && !t.inTime():
 		return missed
 	case median > milliseconds(r.goal):
 		return withinLimit
@@ -103,6 +103,7 @@ func (r row) summarize(trials, controls []Trial) CutRow {
 		w.BytesMoved, w.BytesResynced = max(w.BytesMoved, t.BytesMoved), max(w.BytesResynced, t.BytesResynced)
 		w.OneCopy, w.DegradedWrites = max(w.OneCopy, t.OneCopy), max(w.DegradedWrites, t.DegradedWrites)
 		w.Kept, w.Resent, w.Failure = min(w.Kept, t.Kept), max(w.Resent, t.Resent), cmp.Or(w.Failure, t.Failure)
+		w.Naming = w.worse(t.Naming)
 		w.Handshakes = max(w.Handshakes, t.Handshakes)
 		if controls == nil || t.Stall > controls[i].Stall+milliseconds(nearControl) {
 			felt[i] = t.Stall

@@ -56,6 +56,7 @@ type fault struct {
 	// throttle names nodes whose links carry only rate bytes a second.
 	throttle string
 	rate     int64
+	way      lab.Way
 	starve   bool
 	// lost names the nodes that deserve a `down` verdict.
 	lost string
@@ -84,7 +85,7 @@ func (f fault) String() string {
 	case f.drain != "":
 		return "drain " + f.drain
 	case f.throttle != "":
-		return "throttle " + f.throttle
+		return fmt.Sprintf("throttle %s to %d MiB/s%s", f.throttle, f.rate>>20, map[lab.Way]string{lab.Sending: " out", lab.Receiving: " in"}[f.way])
 	case len(f.pairs) > 0:
 		return "cut " + short(f.pairs[0][0]) + " " + short(f.pairs[0][1])
 	}
@@ -102,7 +103,7 @@ func (t *trial) start(ctx context.Context, f fault) error {
 		_, err := t.Admin.Drain(ctx, f.drain, true)
 		return err
 	case f.throttle != "":
-		return t.Lab.Throttle(f.throttle, f.rate)
+		return t.Lab.ThrottleWay(f.throttle, f.rate, f.way)
 	case f.starve:
 		return startHog(ctx, t.spec.Binary)
 	case len(f.pairs) > 0:

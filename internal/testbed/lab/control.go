@@ -14,7 +14,7 @@ import (
 )
 
 // controlVersion changes whenever request or response does.
-const controlVersion = 1
+const controlVersion = 2
 
 // controlTimeout is far above what any request takes.
 const controlTimeout = 2 * time.Minute
@@ -46,6 +46,7 @@ type request struct {
 	Pairs   []Pair
 	Fault   Fault
 	Rate    int64
+	Way     Way
 	Role    cluster.Role
 	Rack    string
 }

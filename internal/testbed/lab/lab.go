@@ -167,8 +167,11 @@ func (l *Lab) Start(nodes string) error { return l.do(request{Op: opStart, Nodes
 func (l *Lab) Wipe(nodes string) error { return l.do(request{Op: opWipe, Nodes: nodes}) }
 
 // Throttle caps the bytes a second that each of the nodes exchanges with other nodes. Zero lifts the cap.
-func (l *Lab) Throttle(nodes string, rate int64) error {
-	return l.do(request{Op: opThrottle, Nodes: nodes, Rate: rate})
+func (l *Lab) Throttle(nodes string, rate int64) error { return l.ThrottleWay(nodes, rate, EachWay) }
+
+// ThrottleWay is Throttle for a cap that may hold one way only.
+func (l *Lab) ThrottleWay(nodes string, rate int64, way Way) error {
+	return l.do(request{Op: opThrottle, Nodes: nodes, Rate: rate, Way: way})
 }
 
 // Add makes and starts one more node. A server goes to the given rack, which

@@ -104,7 +104,7 @@ func (s *supervisor) changeNodes(q request) error {
 	case opRemove:
 		return s.remove(members)
 	case opThrottle:
-		return s.ns.configure(func() error { return s.shaper.set(ips, q.Rate) })
+		return s.ns.configure(func() error { return s.shaper.set(ips, q.Rate, q.Way) })
 	}
 	return fmt.Errorf("the lab cannot %q", q.Op)
 }

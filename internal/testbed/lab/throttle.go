@@ -20,6 +20,16 @@ const (
 	senderLink  = "senders"
 )
 
+// Way says which of a node's traffic a cap holds for.
+type Way int
+
+// The ways.
+const (
+	EachWay Way = iota
+	Sending
+	Receiving
+)
+
 // shaper caps nodes' bandwidth. A packet crosses two htb queueing disciplines:
 // on lo, the class of its receiver; then, redirected to an ifb device, that of
 // its sender. Both exist only while some node is capped, since each is one
@@ -31,7 +41,7 @@ type shaper struct {
 
 var shaperRoot = netlink.MakeHandle(1, 0)
 
-func (s *shaper) set(ips []netip.Addr, rate int64) error {
+func (s *shaper) set(ips []netip.Addr, rate int64, way Way) error {
 	if rate != 0 && (rate < minRate || rate > noCap) {
 		return fmt.Errorf("the lab cannot hold a node to %d bytes a second: give 64KiB/s to 4GB/s, or off", rate)
 	}
@@ -41,7 +51,7 @@ func (s *shaper) set(ips []netip.Addr, rate int64) error {
 	}
 	for _, ip := range ips {
 		if err == nil && (rate != 0 || s.rates[ip] != 0) {
-			err = s.cap(ip, rate)
+			err = s.cap(ip, rate, way)
 		}
 	}
 	if s.rates != nil && len(s.rates) == 0 {
@@ -97,7 +107,7 @@ func (s *shaper) uninstall() {
 }
 
 // cap changes a node's classes in place, so that no waiting packet is lost.
-func (s *shaper) cap(ip netip.Addr, rate int64) error {
+func (s *shaper) cap(ip netip.Addr, rate int64, way Way) error {
 	lo, ifb, err := shapedLinks()
 	if err != nil {
 		return err
@@ -107,14 +117,13 @@ func (s *shaper) cap(ip netip.Addr, rate int64) error {
 		number = uint16(len(s.classes) + 1)
 		s.classes[ip] = number
 	}
-	limit := rate
-	if rate == 0 {
-		limit = noCap
-	}
-	burst := uint32(max(2*loopbackMTU, limit/500))
 	const sourceOffset, destinationOffset = 12, 16
 	for link, offset := range map[int]int32{lo.Attrs().Index: destinationOffset, ifb.Attrs().Index: sourceOffset} {
-		class := netlink.MakeHandle(1, number)
+		limit := rate
+		if rate == 0 || way == Sending && offset != sourceOffset || way == Receiving && offset != destinationOffset {
+			limit = noCap
+		}
+		class, burst := netlink.MakeHandle(1, number), uint32(max(2*loopbackMTU, limit/500))
 		err = errors.Join(err, netlink.ClassReplace(netlink.NewHtbClass(
 			netlink.ClassAttrs{LinkIndex: link, Parent: shaperRoot, Handle: class},
 			netlink.HtbClassAttrs{Rate: uint64(limit) * 8, Buffer: burst, Cbuffer: burst, Quantum: loopbackMTU})))

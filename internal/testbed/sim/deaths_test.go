@@ -76,7 +76,7 @@ func TestStallOfADeath(t *testing.T) {
 		{"killed", 120 * ms, func(s *story) { s.must(s.kill("s1")) }},
 		{"without power", 120 * ms, func(s *story) { s.must(s.Stop("s1", true)) }},
 		{"isolated", 120 * ms, func(s *story) { s.isolate(true, "s1") }},
-		{"deaf", 120 * ms, func(s *story) { s.deafen("s1") }},
+		{"deaf", 200 * ms, func(s *story) { s.deafen("s1") }},
 		{"paused", 250 * ms, func(s *story) { s.must(s.Pause("s1", true)) }},
 		{"a rack", 120 * ms, func(s *story) { s.isolate(true, "s1", "s4") }},
 		{"after another's pause", 250 * ms, func(s *story) {

@@ -79,13 +79,17 @@ func (s *story) blamesNobody() {
 
 var slowParts = map[string]struct {
 	slow func(s *story, on bool)
-	// worst is the longest that a write may take.
+	// size is that of the writes, and worst the longest that one may take.
+	size  int
 	worst time.Duration
 }{
 	"disk": {func(s *story, on bool) {
 		s.Disk(s.a).SetLatency(map[bool]time.Duration{true: 300 * time.Millisecond, false: syncTime}[on])
-	}, 700 * time.Millisecond},
-	"link": {func(s *story, on bool) { s.Net.Delay(s.a, map[bool]time.Duration{true: 40 * time.Millisecond}[on]) }, 700 * time.Millisecond},
+	}, 4096, 700 * time.Millisecond},
+	"link":              {func(s *story, on bool) { s.Net.Delay(s.a, map[bool]time.Duration{true: 40 * time.Millisecond}[on]) }, 4096, 700 * time.Millisecond},
+	"throttled port":    {func(s *story, on bool) { s.Net.Throttle(s.a, map[bool]int64{true: 1 << 20}[on]) }, 64 << 10, time.Second},
+	"choked port":       {func(s *story, on bool) { s.Net.Choke(s.a, map[bool]int64{true: 1 << 20}[on]) }, 64 << 10, 600 * time.Millisecond},
+	"choked to a crawl": {func(s *story, on bool) { s.Net.Choke(s.a, map[bool]int64{true: 512 << 10}[on]) }, 64 << 10, 600 * time.Millisecond},
 }
 
 func TestASlowServerIsDroppedAndStaysOutUntilItIsQuick(t *testing.T) {
@@ -94,14 +98,17 @@ func TestASlowServerIsDroppedAndStaysOutUntilItIsQuick(t *testing.T) {
 			tell(t, spread, func(s *story) {
 				_, err := s.Admin().Set(s.Context(), map[string]string{"evacuate-after": "1h"})
 				s.must(err)
-				w := s.writeSteadily(s.connect("w1", "g1"), 20, 4096, 10*time.Millisecond)
+				w := s.writeSteadily(s.connect("w1", "g1"), 20, part.size, 10*time.Millisecond)
 				defer w.stop()
 				time.Sleep(2 * time.Second)
 				healthy := w.takeLongest()
 				part.slow(s, true)
 				time.Sleep(10 * time.Second)
 				if named, longest := s.namedSlow(), w.takeLongest(); !slices.Equal(named, []string{s.a}) || longest > part.worst {
-					s.Fatalf("%v are named slow, want %s, and a write took %v", named, s.a, longest)
+					s.Errorf("%v are named slow, want %s, and a write took %v", named, s.a, longest)
+				}
+				if s.decided("mark-down") > 0 {
+					s.Error("a server was taken for dead")
 				}
 				time.Sleep(15 * time.Second)
 				s.must(s.kill(s.a))
@@ -184,6 +191,7 @@ func TestEvenlySlowServersBlameNobody(t *testing.T) {
 	for name, slow := range map[string]func(s *story, server string){
 		"syncs of 20 ms":  func(s *story, server string) { s.Disk(server).SetLatency(20 * time.Millisecond) },
 		"narrow links":    func(s *story, server string) { s.Net.Throttle(server, 1<<20) },
+		"choked links":    func(s *story, server string) { s.Net.Choke(server, 2<<20) },
 		"syncs of 200 ms": func(s *story, server string) { s.Disk(server).SetLatency(200 * time.Millisecond) },
 		"long links":      func(s *story, server string) { s.Net.Delay(server, 30*time.Millisecond) },
 	} {

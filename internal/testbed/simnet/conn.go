@@ -34,6 +34,7 @@ type pipe struct {
 	ended              bool          // the last segment is an end
 	sent, acknowledged uint64        // bytes; acknowledged is as of the last Delivered
 	lastDelay          time.Duration // of the last segment that was read
+	takenAt            time.Time     // when it was
 	clearAt            time.Time     // when a throttled link has carried what was written
 }
 
@@ -111,7 +112,7 @@ func (p *pipe) take(b []byte, now time.Time) (n int, err error) {
 		}
 	}
 	if n > 0 {
-		p.unread -= n
+		p.unread, p.takenAt = p.unread-n, now
 		p.writable.Broadcast()
 	}
 	return n, err
@@ -198,15 +199,39 @@ func (c *conn) Delivered() (sent, acknowledged uint64) {
 	case p.reader.closed && p.sent > p.acknowledged:
 		c.in.end(syscall.ECONNRESET)
 	case !p.reader.closed:
-		arrived := p.sent
-		if i := slices.IndexFunc(p.segments, func(s segment) bool { return s.due.IsZero() || s.due.After(now) }); i >= 0 {
-			for _, s := range p.segments[i:] {
-				arrived -= uint64(len(s.data))
-			}
-		}
-		p.acknowledged = arrived
+		p.acknowledged = p.arrived(now)
 	}
 	return p.sent, p.acknowledged
+}
+
+// Carried counts the bytes that have arrived at this end, and at the other.
+func (c *conn) Carried() (in, out uint64) {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	return c.in.arrived(time.Now()), c.out.arrived(time.Now())
+}
+
+// LastPacket returns how long ago the other end was last read from, or took bytes and could say so. It also counts those bytes.
+func (c *conn) LastPacket() (ago time.Duration, acknowledged uint64) {
+	_, acknowledged = c.Delivered()
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	last := c.in.takenAt
+	if c.out.takenAt.After(last) && c.host.net.reaches(c.out.route.from, c.out.route.to) {
+		last = c.out.takenAt
+	}
+	return time.Since(last), acknowledged
+}
+
+// arrived counts the bytes that have reached the reader's machine.
+func (p *pipe) arrived(now time.Time) uint64 {
+	arrived := p.sent
+	if i := slices.IndexFunc(p.segments, func(s segment) bool { return s.due.IsZero() || s.due.After(now) }); i >= 0 {
+		for _, s := range p.segments[i:] {
+			arrived -= uint64(len(s.data))
+		}
+	}
+	return arrived
 }
 
 // AnswersKeepalive reports whether the peer's TCP would acknowledge one. A closed socket
@@ -274,12 +299,13 @@ func (c *conn) Write(b []byte) (written int, err error) {
 		if c.out.reader.closed && n.reaches(c.out.route.from, c.out.route.to) {
 			c.in.end(syscall.ECONNRESET)
 		}
-		if time.Until(c.out.clearAt) > 0 {
+		port := n.narrowest(c.out.route)
+		if time.Until(c.out.clearAt) > 0 && (port == nil || !port.shared) {
 			waitUntil(&c.out.writable, c.out.clearAt)
 			continue
 		}
 		if k := min(len(b)-written, n.conditions.Buffer-c.out.unread); k > 0 {
-			if port := n.narrowest(c.out.route); port != nil {
+			if port != nil {
 				k = min(k, piece)
 				c.out.clearAt = port.carry(k)
 			}

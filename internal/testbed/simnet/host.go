@@ -91,6 +91,9 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	h.dials = append(h.dials, d)
 	defer func() { h.dials = slices.DeleteFunc(h.dials, func(o *dialing) bool { return o == d }) }()
 	answered := time.Now().Add(n.delay() + n.delay())
+	if l := n.listeners[addr]; l != nil {
+		answered = answered.Add(n.queue(route{h.name, l.host.name}) + n.queue(route{l.host.name, h.name}))
+	}
 	for {
 		l := n.listeners[addr]
 		switch {

@@ -8,15 +8,21 @@ const piece = 16 << 10
 // port is one direction of a throttled host's link.
 type port struct {
 	rate   int64
+	shared bool // see Choke
 	freeAt time.Time
 }
 
 // Throttle caps the bytes a second that a host sends, and that it receives. Zero lifts the cap.
-func (n *Network) Throttle(host string, rate int64) {
+func (n *Network) Throttle(host string, rate int64) { n.setPorts(host, port{rate: rate}) }
+
+// Choke is Throttle with one long queue each way, as at a switch. All that the host sends or receives waits there in order.
+func (n *Network) Choke(host string, rate int64) { n.setPorts(host, port{rate: rate, shared: true}) }
+
+func (n *Network) setPorts(host string, p port) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, r := range []route{{from: host}, {to: host}} {
-		if n.ports[r] = (&port{rate: rate}); rate == 0 {
+		if n.ports[r] = new(p); p.rate == 0 {
 			delete(n.ports, r)
 		}
 	}
@@ -36,6 +42,14 @@ func (n *Network) narrowest(r route) *port {
 		return in
 	}
 	return out
+}
+
+// queue returns how long a route's next packet has to wait behind those of other connections.
+func (n *Network) queue(r route) time.Duration {
+	if p := n.narrowest(r); p != nil {
+		return max(0, time.Until(p.freeAt))
+	}
+	return 0
 }
 
 // carry queues some bytes, and returns when the last of them has passed.

@@ -99,7 +99,7 @@ func TestLargeCallsThroughAFullPortAreASignOfLife(t *testing.T) {
 			f.Throttle("g1", 2<<20)
 			drive(t, p, 100*ms, size)
 			time.Sleep(time.Second)
-			if ago := f.nodes["s1"].Answered("g1"); (ago < 50*ms) != heard {
+			if ago := f.nodes["s1"].Heard("g1").Answer; (ago < 50*ms) != heard {
 				t.Errorf("with calls of %d bytes, g1 was last heard %v ago", size, ago)
 			}
 		})

@@ -10,6 +10,7 @@ import (
 type inflow struct {
 	at         atomic.Int64 // when a reader last waited for the rest of one, on the node's clock
 	unfinished atomic.Int32
+	taken      atomic.Pointer[taken] // at the last call of Heard
 }
 
 // ago is how long the flow has been still. That counts for less in the middle of a

@@ -1,0 +1,188 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// A server finds for itself that its link is slow. But if its port has one queue for all packets, whatever it says
+// waits there for seconds. So when a suspect turns out to live, and yet its machine is late to accept connections, the
+// leader makes the same comparison from outside. Every node counts what the port carries, and three servers must carry ten times that.
+//
+// As with the server's own word, none of this bears on safety.
+
+const (
+	// portLooks is how many connections in a row must be late before anybody is asked.
+	portLooks = 2
+	// leastMetered is the fewest bytes that show a port to be full. A deaf server sends only a few pings.
+	leastMetered = 32 << 10
+	// leastTrialRate, in bytes a second, is asked of the others however little was counted. A full port also carries repeats, which nobody counts.
+	leastTrialRate = 20 << 20
+	// longestQueue is how long a port is examined, and then how long the leader speaks for its server.
+	longestQueue = time.Minute
+)
+
+// ports lists the servers whose ports are being examined.
+type ports struct {
+	examined sync.Map // by NodeID
+	// comparisons paces a step that costs every node a message. In a fleet that is driven flat out, many ports are full.
+	comparisons *rate.Limiter
+}
+
+func newPorts() *ports { return &ports{comparisons: rate.NewLimiter(rate.Every(time.Second), 3)} }
+
+// examinePort has a server's partners go on without it, if its port stays full and is far slower than theirs.
+func (l *leader) examinePort(id cluster.NodeID) {
+	if _, already := l.ports.examined.LoadOrStore(id, true); already {
+		return
+	}
+	defer l.ports.examined.Delete(id)
+	if found := l.findSlowPort(id); found != nil {
+		l.speakFor(id, found)
+	}
+}
+
+// findSlowPort gives up at the first connection that is accepted quickly, by anybody.
+func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
+	var stallAfter time.Duration
+	l.View(func(s *placement.State) { stallAfter = s.Settings().StallAfter })
+	ctx, acquit := context.WithTimeout(l.ctx, longestQueue)
+	defer acquit()
+	quick, began := wire.Allowance(wire.Work{Steps: 1}, stallAfter), time.Now()
+	go func() {
+		defer acquit()
+		awaitQuickPort(ctx, l.peer(id), quick)
+	}()
+	wait.Sleep(ctx, portLooks*quick)
+	for l.ports.comparisons.Wait(ctx) == nil && !l.isOut(id) {
+		work, acquitted := l.meterPort(ctx, wire.Meter{Node: id, For: 4 * quick, Quick: quick})
+		l.cfg.Log.Debug("metered a full port", "server", id, "bytes", work.Bytes, "took", work.Took, "acquitted", acquitted)
+		if acquitted || work.Took < wire.Allowance(work, stallAfter) {
+			return nil
+		}
+		if work.Bytes < leastMetered {
+			continue
+		}
+		l.noise.noteQueue(l.now(), id)
+		// A hiccup of the network must have had the time to end.
+		quicker := l.tryLinks(ctx, id, work)
+		if quicker != nil && wait.Sleep(ctx, stallAfter/4-time.Since(began)) {
+			return &wire.Slowness{Link: true, Work: work, Quicker: quicker}
+		}
+	}
+	return nil
+}
+
+// awaitQuickPort returns when a machine accepts or refuses a connection in time, or when ctx ends. It looks less often as time passes.
+func awaitQuickPort(ctx context.Context, peer *link.Peer, within time.Duration) {
+	for began, answered := time.Now(), false; !answered && wait.Sleep(ctx, time.Since(began)/8); {
+		due := time.Now().Add(within)
+		look, cancel := context.WithDeadline(ctx, due)
+		answered = peer.Listens(look) || time.Now().Before(due)
+		cancel()
+	}
+}
+
+// speaksFor reports whether the leader has found a server slow, and has yet to hear from it.
+func (l *leader) speaksFor(id cluster.NodeID) bool {
+	l.evidenceMu.Lock()
+	defer l.evidenceMu.Unlock()
+	n := l.matrix.Node(id)
+	return n != nil && n.Slowness != nil
+}
+
+// isOut reports whether the log has a server down or slow already.
+func (l *leader) isOut(id cluster.NodeID) (out bool) {
+	l.View(func(s *placement.State) { out = s.Node(id).Down || s.Node(id).Slow })
+	return out
+}
+
+// meterPort returns what a port has carried in its busier direction. That is nothing unless
+// every node answers, since the one that does not may be the one that keeps the port busy.
+func (l *leader) meterPort(ctx context.Context, q wire.Meter) (work wire.Work, acquitted bool) {
+	ctx, cancel := context.WithTimeout(ctx, q.For+recallLimit)
+	defer cancel()
+	questions := map[string]wire.Meter{}
+	l.View(func(s *placement.State) {
+		for _, n := range s.Nodes() {
+			if n.ID != q.Node && !n.Removed && !n.Down {
+				questions[n.Name] = q
+			}
+		}
+	})
+	answers := askEach[wire.Meter, wire.Metered](ctx, l.Manager, wire.KindMeter, questions)
+	var in, out float64 // bytes in q.For
+	for _, a := range answers {
+		acquitted = acquitted || a.Quick
+		share := float64(q.For) / float64(max(a.Took, q.For))
+		in, out = in+share*float64(a.In), out+share*float64(a.Out)
+	}
+	if acquitted || len(answers) < len(questions) {
+		return wire.Work{}, acquitted
+	}
+	return wire.Work{Bytes: int64(max(in, out)), Took: q.For}, false
+}
+
+// tryLinks returns the servers that can carry SlowTimes some work, or nil unless most of those asked can.
+func (l *leader) tryLinks(ctx context.Context, suspect cluster.NodeID, work wire.Work) (quicker []cluster.NodeID) {
+	work.Bytes = max(work.Bytes, int64(work.Took.Seconds()*leastTrialRate/wire.SlowTimes))
+	trial := work.Trial(wire.SlowTimes, wire.MaxTrialTime)
+	trial.Link, trial.Suspect, trial.Calm = true, suspect, work.Took/2
+	ctx, cancel := context.WithTimeout(ctx, trial.Within+wire.MaxTrialTime)
+	defer cancel()
+	panel := l.chooseWitnesses(suspect, suspect)
+	l.View(func(s *placement.State) {
+		panel = slices.DeleteFunc(panel, func(w witness) bool { return s.Node(w.id).Role != cluster.Server })
+	})
+	passed := make(chan cluster.NodeID, len(panel)) // zero for one that has not
+	for _, w := range panel {
+		go func() {
+			if ok, err := link.Ask[wire.Trial, bool](ctx, l.peer(w.id), wire.KindTrial, trial); err != nil || !ok {
+				w.id = 0
+			}
+			passed <- w.id
+		}()
+	}
+	for range panel {
+		if id := <-passed; id != 0 {
+			quicker = append(quicker, id)
+		}
+		if 2*len(quicker) > len(panel) {
+			return quicker
+		}
+	}
+	return nil
+}
+
+// speakFor gives a finding to a server's partners and to the classifier, until the server has it too and reports it.
+func (l *leader) speakFor(id cluster.NodeID, found *wire.Slowness) {
+	var partners []cluster.NodeID
+	var window time.Duration
+	l.withEvidence(func(s *placement.State) {
+		partners, window = s.Partners(id), s.Settings().Window
+		l.matrix.SetSlowness(id, found)
+		l.cfg.Log.Warn("a server's port is full, and far slower than the others'", "server", s.Name(id), "bytes", found.Bytes, "took", found.Took)
+	})
+	defer l.withEvidence(func(*placement.State) { l.matrix.SetSlowness(id, nil) })
+	l.endRound(id)
+	word := wire.SlowWord{Server: id, Slow: true}
+	for _, partner := range partners {
+		peer := l.peer(partner)
+		call := peer.Call(wire.KindSlow, wire.Marshal(word), buf.Buf{}, nil)
+		time.AfterFunc(window, func() { peer.Cancel(call) })
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, longestQueue)
+	defer cancel()
+	_, _ = link.Ask[*wire.Slowness, struct{}](ctx, l.peer(id), wire.KindFoundSlow, found) // one that never answers is left to the other verdicts
+}

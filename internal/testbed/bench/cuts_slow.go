@@ -1,0 +1,71 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/lab"
+)
+
+// throttled caps the victim's link. The trials take the ways in turn, and then the rates, which are in MiB/s.
+func throttled(rates []int64, ways ...lab.Way) func(stage) fault {
+	return func(s stage) fault {
+		return fault{throttle: s.server, way: ways[s.trial%len(ways)], rate: rates[s.trial/len(ways)%len(rates)] << 20}
+	}
+}
+
+// evenLinks leaves no server slower than another.
+func evenLinks(s stage) fault {
+	return fault{throttle: "servers", rate: []int64{20, 4}[s.trial%2] << 20}
+}
+
+// A slow server is to be named within namedWithin. From then on, p99 is to be within mostP99 times what it was before the fault.
+const namedWithin, mostP99 = 10, 2
+
+// Naming is what followed the verdict `slow`, in the rows that are to get it.
+type Naming struct {
+	// NamedAt counts from the fault's start. It is zero, and Unnamed is set, if the verdict did not come while the fault lasted.
+	NamedAt float64 `json:"named_at_s,omitempty"`
+	Unnamed bool    `json:"unnamed,omitempty"`
+	// P99Times is the p99 from then until the fault ended, divided by that just before the fault.
+	P99Times float64 `json:"p99_times,omitempty"`
+}
+
+func (n Naming) inTime() bool { return !n.Unnamed && n.NamedAt <= namedWithin && n.P99Times <= mostP99 }
+
+func (n Naming) worse(o Naming) Naming {
+	return Naming{max(n.NamedAt, o.NamedAt), n.Unnamed || o.Unnamed, max(n.P99Times, o.P99Times)}
+}
+
+// Summary is to follow a list of verdicts.
+func (n Naming) Summary() string {
+	switch {
+	case n.Unnamed:
+		return " (not named)"
+	case n.NamedAt > 0:
+		return fmt.Sprintf(" (at %.1f s, then p99 × %.1f)", n.NamedAt, n.P99Times)
+	}
+	return ""
+}
+
+func (t *trial) measureNaming(ctx context.Context, before admin.Status, healed time.Time) error {
+	if !t.named {
+		return nil
+	}
+	r := &t.result
+	decisions, err := t.Admin.Decisions(ctx, admin.DecisionFilter{Since: before.Epoch})
+	named := healed
+	for _, d := range decisions {
+		if d.Action == string(placement.ActionSideline) && d.Time.Before(named) {
+			named = d.Time
+		}
+	}
+	if r.Unnamed = named.Equal(healed); !r.Unnamed {
+		healthy := t.run.Window(r.Began.Add(-cutWarmUp*3/4), r.Began).P99
+		r.NamedAt, r.P99Times = named.Sub(r.Began).Seconds(), float64(t.run.Window(named, healed).P99)/float64(max(healthy, 1))
+	}
+	return err
+}
