@@ -35,6 +35,9 @@ func (r *rig) image(name string, seed byte) []byte {
 func (r *rig) downAndUp() {
 	r.causeway("down")
 	r.causeway("up", "--detach")
+	var err error
+	r.Gateways, err = r.Lab.Select("gateways") // another lab may have taken a port meanwhile
+	r.must(err)
 }
 
 func TestQemuThroughEveryGateway(t *testing.T) {

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -61,6 +63,24 @@ func dial(address string) error {
 		err = conn.Close()
 	}
 	return err
+}
+
+// downKeepingPorts stops a lab, and keeps the labs of other tests from choosing its ports. It can still take them back itself.
+func downKeepingPorts(t *testing.T, l *Lab) {
+	t.Helper()
+	info, err := l.Info()
+	check(t, err)
+	addresses := []string{strings.Trim(strings.TrimPrefix(info.Web, "http:"), "/")}
+	for _, n := range info.Nodes {
+		addresses = append(addresses, n.Health, n.Admin, n.NBD, n.Link)
+	}
+	check(t, l.Down())
+	for _, address := range slices.DeleteFunc(addresses, func(a string) bool { return a == "" }) {
+		p, err := tryBind(int(netip.MustParseAddrPort(address).Port()), true)
+		check(t, err)
+		p.refuse()
+		t.Cleanup(func() { check(t, p.file.Close()) })
+	}
 }
 
 func TestSelect(t *testing.T) {
@@ -141,7 +161,7 @@ func TestRestartKeepsShapeAndPorts(t *testing.T) {
 	check(t, l.WaitJoined(t.Context(), added.Name))
 	check(t, l.Remove("g1"))
 	wantError(t, l.Remove("g2"), "no gateway")
-	check(t, l.Down())
+	downKeepingPorts(t, l)
 
 	moved := filepath.Join(t.TempDir(), "moved")
 	check(t, os.Rename(dir, moved))
@@ -159,7 +179,7 @@ func TestTakenPortMovesAlone(t *testing.T) {
 	dir := t.TempDir()
 	l := up(t, Options{Dir: dir})
 	before := one(t, l, "g1")
-	check(t, l.Down())
+	downKeepingPorts(t, l)
 	rival, err := net.Listen("tcp", before.NBD)
 	check(t, err)
 	defer func() { check(t, rival.Close()) }()
