@@ -107,6 +107,7 @@ func TestThousandsOfRequestsWithNoRouteFailAtTheDeadline(t *testing.T) {
 		s.write(c, 1)
 		s.Disk(s.a).HangSyncs(true)
 		s.Disk(s.b).HangSyncs(true)
+		defer time.AfterFunc(2*deadline, c.Close).Stop() // or a gateway that never gave up would hang the test
 		took, errs := flood(5000, func(i int) error {
 			if i%2 == 0 {
 				return c.Write(blockOf(2), 0)
