@@ -107,7 +107,6 @@ func (l *leader) inventory(ctx context.Context, from cluster.Identity, part wire
 	if wire.Inflate(whole, &q) != nil {
 		return false, wire.Invalid
 	}
-	q.Join.Written = nil // Holdings says the same
 	for next := l.announced.Next(); l.restoring(); next = l.announced.Next() {
 		l.mu.Lock()
 		l.inventories[from.Name] = placement.Inventory{From: from, Inventory: q}

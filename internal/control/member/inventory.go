@@ -10,6 +10,7 @@ import (
 func (m *Member) sendInventory(ctx context.Context) error {
 	inventory := m.cfg.Inventory()
 	inventory.Join = m.cfg.Join
+	inventory.Join.Written = nil // Holdings says the same
 	whole := wire.Deflate(inventory)
 	for sent := 0; sent < len(whole); {
 		end := min(sent+wire.InventoryPartSize, len(whole))

@@ -38,9 +38,9 @@ func TestBadCallsAreRefusedAndHarmNoOther(t *testing.T) {
 			{"an unknown kind", 200, nil, buf.Buf{}, wire.Denied},
 			{"no handler", wire.KindFailoverHint, nil, buf.Buf{}, wire.Busy},
 			{"a long body", wire.KindIO, nil, huge, wire.Invalid},
-			{"a long header", wire.KindIO, make([]byte, 4<<20+1), buf.Buf{}, wire.Invalid},
+			{"a long header", wire.KindIO, make([]byte, 64<<20+1), buf.Buf{}, wire.Invalid},
 			{"a long reply", wire.KindReport, nil, buf.Buf{}, wire.Invalid},
-			{"the limits", wire.KindIO, make([]byte, 4<<20), huge.Slice(0, link.MaxBody), wire.OK},
+			{"the limits", wire.KindIO, make([]byte, 64<<20), huge.Slice(0, link.MaxBody), wire.OK},
 		} {
 			if got := call(f.peer("g1", "s1"), c.kind, c.header, c.body); got != c.want {
 				t.Errorf("%s: got %v, want %v", c.name, got, c.want)
