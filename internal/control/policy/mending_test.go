@@ -116,3 +116,22 @@ func TestRebalanceEvensOutBytes(t *testing.T) {
 		}
 	}
 }
+
+// No report shows any of these copies under way, and the last waits for longer than RebuildAfter.
+func TestCopiesThatWaitTheirTurnAreNotRebuilt(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 3)
+	w.volume("a", 600)
+	id := w.servers[0]
+	n, record := w.nodes[id], w.state.Node(id)
+	n.narrow, n.boots = true, nil
+	w.boot(id, record.Identity, record.Rack)
+	w.run(2 * w.planner.patience())
+	if w.state.Counts().Degraded == 0 {
+		t.Fatal("the copies ended too soon for the test to show anything")
+	}
+	for _, d := range w.log {
+		if slices.ContainsFunc(d.Units, func(u placement.Touched) bool { return u.Started != "" }) {
+			t.Fatalf("a move began after %v", time.Duration(d.Wall))
+		}
+	}
+}

@@ -96,7 +96,7 @@ func (b *Planner) watchProgress() {
 		}
 		b.progress.lags[id] = l
 	}
-	for _, u := range b.state.Degraded() {
+	for u := range b.state.EachDegraded() {
 		follow(u, u.Secondary)
 	}
 	for _, u := range b.state.Moves() {
@@ -104,8 +104,15 @@ func (b *Planner) watchProgress() {
 			follow(u, u.Target)
 		}
 	}
+	// A small copy can start and end between two reports. Its end counts for those that have waited no longer than it.
+	ended := map[[2]cluster.NodeID]time.Duration{}
+	for id, l := range old.lags {
+		if u, pair := b.state.Unit(id.unit), [2]cluster.NodeID{l.from, id.on}; u != nil && u.Current(id.on) {
+			ended[pair] = max(ended[pair], l.idle+elapsed)
+		}
+	}
 	for id, l := range b.progress.lags {
-		if advanced[[2]cluster.NodeID{l.from, id.on}] {
+		if pair := [2]cluster.NodeID{l.from, id.on}; advanced[pair] || l.idle <= ended[pair] {
 			l.idle = 0
 			b.progress.lags[id] = l
 		}

@@ -53,6 +53,8 @@ type modelNode struct {
 	dead, muted bool
 	// A server that refuses copies says nothing of it. Its partners send it the same chunks again and again.
 	refuses bool
+	// A server that is narrow takes one copy at a time.
+	narrow bool
 	// behind nodes apply no deltas.
 	behind  bool
 	applied cluster.Epoch
@@ -345,10 +347,12 @@ func (w *world) serve() {
 		changes = append(changes, placement.Change{From: from, Change: wire.Change{Joined: w.state.Node(from).Joined, Kind: kind,
 			Partner: partner, Claims: []wire.Claim{{Unit: u.ID, Epoch: u.Epoch, Bytes: u.Size}}}})
 	}
+	taking := map[cluster.NodeID]bool{}
 	copies := func(u *placement.Unit, to cluster.NodeID) bool {
-		if n := w.state.Node(to); !w.route(u.Primary, to) || n.Down || n.DiskLost {
+		if n := w.state.Node(to); !w.route(u.Primary, to) || n.Down || n.DiskLost || taking[to] {
 			return false
 		}
+		taking[to] = w.nodes[to].narrow
 		j := job{u.ID, to}
 		if n := w.nodes[to]; n.refuses || n.status.DiskHung || w.nodes[u.Primary].status.DiskHung || w.sizes[u.ID] > 0 && w.used(to) >= diskSize {
 			w.copied[j] += 0
