@@ -38,28 +38,36 @@ func (r *Replica) InDoubt() bool {
 	return e.rec.Lost || !r.trust.trusted && e.rec.Target != e.Self && (r.receiver.following == nil || e.rec.Current(e.Self))
 }
 
-// Report adds the copy's part to its server's report to the managers.
+// Report adds the copy's part to its server's report to the managers, and says whether it listed the unit.
 //
 // That includes the floor: a head that every current copy has reached. If all copies
 // are put back to an earlier state and no gateway remembers, only the log can tell.
 // Telling it before each acknowledgement would put the managers on the path of every
 // write. So the floor goes with each report, until a manager answers that the log has it.
-func (r *Replica) Report(status *wire.Status) {
+func (r *Replica) Report(status *wire.Status) (listed bool) {
 	e := &r.env
 	if g := r.local.writers.Highest(); writers.Overtakable(g) { // a made-up one would hide the others
 		status.Generation = max(status.Generation, g)
 	}
 	if head := r.primary.reached(); r.unlogged(head) && e.rec.listed(e.Self) {
 		status.Floors = append(status.Floors, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
+		listed = true
 	}
 	if wait, ok := r.trust.waitsFor(); ok {
 		status.Waits = append(status.Waits, wait)
+		listed = true
+	}
+	if blocks := e.Store.Shortfall(e.rec.ID).Blocks; blocks > 0 {
+		status.Missing = append(status.Missing, wire.Shortfall{Unit: e.rec.ID, Bytes: blocks * cluster.BlockSize})
+		listed = true
 	}
 	for _, f := range r.primary.followers {
-		if !f.required {
+		if !f.required && f.state != opening { // most may be waiting their turn
 			status.Copies = append(status.Copies, f.learner.progress())
+			listed = true
 		}
 	}
+	return listed
 }
 
 // UnloggedAlone returns an only copy's latest receipt, or the zero Receipt if the log is known to have its head.

@@ -97,7 +97,7 @@ func (s *Server) clearDamaged(cfg Config) {
 			return
 		}
 	}
-	for slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return get(u, (*replica.Replica).InDoubt) }) {
+	for slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return look(u, (*replica.Replica).InDoubt) }) {
 		if !wait.Sleep(s.ctx, time.Second) {
 			return
 		}

@@ -46,7 +46,7 @@ func (h host) Fence(id cluster.VolumeID) *cluster.Fence {
 func (s *Server) answerFence(_ context.Context, _ cluster.Identity, id cluster.VolumeID) (cluster.Generation, wire.Code) {
 	horizon := host{s}.Fence(id).Horizon
 	for _, u := range s.allUnits() {
-		if u.id.Volume() == id && get(u, (*replica.Replica).Sealing) {
+		if u.id.Volume() == id && look(u, (*replica.Replica).Sealing) {
 			return 0, wire.Busy
 		}
 	}

@@ -92,5 +92,5 @@ func (s *Server) ledBy(from cluster.Identity, id cluster.UnitID) *unit {
 }
 
 func (u *unit) ledBy(id cluster.NodeID) bool {
-	return get(u, func(r *replica.Replica) bool { return r.Record().Primary == id && !r.Stopped() })
+	return look(u, func(r *replica.Replica) bool { return r.Record().Primary == id && !r.Stopped() })
 }

@@ -171,7 +171,7 @@ func (s *Server) lodgeWith(gateway *cluster.Node, receipts wire.Receipts, wait t
 
 // addUnlogged adds the receipt of each only copy whose latest write the log is not known to have.
 func (s *Server) addUnlogged(receipts wire.Receipts) {
-	for _, u := range s.allUnits() {
+	for _, u := range s.census.activeUnits() {
 		receipts.Raise(u.id, get(u, (*replica.Replica).UnloggedAlone))
 	}
 }

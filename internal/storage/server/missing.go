@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 )
@@ -85,14 +84,4 @@ func (u *unit) releaseSources(m *readRepair, digest uint64) {
 		s.adoptAnswer(changed) // if there is none, the next pass asks again
 		return
 	}
-}
-
-// shortfalls lists the copies here that are missing blocks.
-func (s *Server) shortfalls() (all []wire.Shortfall) {
-	for _, id := range s.store.Units() {
-		if blocks := s.store.Shortfall(id).Blocks; blocks > 0 {
-			all = append(all, wire.Shortfall{Unit: id, Bytes: blocks * cluster.BlockSize})
-		}
-	}
-	return all
 }

@@ -29,10 +29,13 @@ const (
 // are waiting now, the busiest ahead, then other partners, and then any. It leaves one out.
 func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
 	shared := map[cluster.NodeID]int{}
-	for _, u := range s.allUnits() {
+	for _, id := range s.partnerIDs() {
+		shared[id] = 1
+	}
+	for _, u := range s.census.activeUnits() {
 		u.do(func(r *replica.Replica) {
 			for _, id := range r.Partners() {
-				shared[id] = max(shared[id], 1) + r.Backlog()
+				shared[id] += r.Backlog()
 			}
 		})
 	}

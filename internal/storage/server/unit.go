@@ -28,6 +28,7 @@ type unit struct {
 	ahead   resync.Buffer // of the session that it follows
 	watched bool          // it is on the watchdog's list
 	doubt   int           // the round of an AskGateways that has not begun, or zero
+	entry   entry         // in the census
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
@@ -46,6 +47,7 @@ func (u *unit) flush() {
 	for out := u.replica.Next(); out != nil; out = u.replica.Next() {
 		u.perform(out)
 	}
+	u.s.census.note(u)
 }
 
 func (u *unit) perform(out replica.Output) {
@@ -110,14 +112,21 @@ func (u *unit) do(f func(*replica.Replica)) {
 	f(u.replica)
 }
 
-// get asks a unit's replica for one value.
+// look asks a unit's replica something that changes nothing, and so is no event.
+func look[T any](u *unit, f func(*replica.Replica) T) T {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return f(u.replica)
+}
+
+// get gives a unit's replica an event, and returns its answer.
 func get[T any](u *unit, f func(*replica.Replica) T) T {
 	u.mu.Lock()
 	defer u.unlock()
 	return f(u.replica)
 }
 
-func (u *unit) record() *replica.Record { return get(u, (*replica.Replica).Record) }
+func (u *unit) record() *replica.Record { return look(u, (*replica.Replica).Record) }
 
 // await gives the replica an event that takes a waiter. Unless the event fails, it waits for the Wake.
 func (u *unit) await(ctx context.Context, event func(r *replica.Replica, waiter any) wire.Code) error {
