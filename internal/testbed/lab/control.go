@@ -13,8 +13,8 @@ import (
 	"causeway/internal/cluster"
 )
 
-// controlVersion changes whenever request or response does.
-const controlVersion = 2
+// controlVersion changes whenever a field of request or response changes its meaning. An older supervisor ignores new fields.
+const controlVersion = 1
 
 // controlTimeout is far above what any request takes.
 const controlTimeout = 2 * time.Minute
