@@ -23,8 +23,9 @@ type Host interface {
 	Link(name string) Link
 	// MayPass reports whether to pass a probe or a query on to a node.
 	MayPass(next string, insist bool) bool
-	// Hold is lent a probe that asks for a link which does not stand. It may make that link, and then pass the probe on.
-	Hold(next string, f Frame)
+	// CouldDial may call yes, later, if a link to the node could be made. Dial makes one.
+	CouldDial(next string, yes func())
+	Dial(next string)
 	// Pairing returns nil unless the node is paired and not revoked.
 	Pairing(name string) *seal.Pairing
 
@@ -67,11 +68,12 @@ func (r *Forwarder) Probe(to string, relays []string, lane uint8, id uint64, ins
 	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
 }
 
-// Canvass is a Probe that insists and has no padding. It asks its last relay to dial the node, if they have no link.
-func (r *Forwarder) Canvass(to string, relays []string, lane uint8, id uint64) bool {
+// Canvass is a Probe that insists, and whose last relay may have no link to the node. With no padding, that relay
+// then sends the echo itself if it could make one. With padding it makes one, for the next probe.
+func (r *Forwarder) Canvass(to string, relays []string, lane uint8, id uint64, size uint32) bool {
 	first, h := r.start(to, relays, lane)
 	h.flags = flagInsist | flagDial
-	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{}))
+	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
 }
 
 // Query asks a node a question, as Probe does with insist. The body must not change afterwards.
@@ -155,13 +157,22 @@ func (r *Forwarder) pass(a *arrival, at int, next string, last bool) bool {
 	a.Header[0] = byte(at)
 	onward := r.host.Link(next)
 	if onward == nil && last && a.Kind == Probe && a.flags&flagDial != 0 {
-		r.host.Hold(next, a.Frame)
+		r.canvassed(a, next)
 	}
 	if onward == nil || !onward.Carry(a.Frame) {
 		return false
 	}
 	r.relayed.Add(uint64(len(a.Body.B)))
 	return true
+}
+
+func (r *Forwarder) canvassed(a *arrival, target string) {
+	if len(a.Body.B) > 0 {
+		r.host.Dial(target)
+		return
+	}
+	echo, link := header{at: a.at - 1, lane: a.lane, path: a.path}.frame(Echo, a.ID, buf.Buf{}), a.link
+	r.host.CouldDial(target, func() { link.Carry(echo) })
 }
 
 func (r *Forwarder) reachTarget(a *arrival, origin []byte) {

@@ -58,7 +58,7 @@ const (
 	flagInsist = 1 // pass this probe on even over a doubtful link
 	flagOpen   = 2 // the first frame of a stream
 	flagEnd    = 4 // the stream is over
-	flagDial   = 8 // if the last relay has no link to the target, this probe asks for one
+	flagDial   = 8 // see Canvass
 )
 
 // header is, in this order: at, flags, lane and the proof's length in a byte each, number and credit in eight each, the proof, and the path.

@@ -70,7 +70,8 @@ func (n *node) MayPass(_ string, insist bool) bool { return insist || !n.shy }
 func (n *node) Pairing(name string) *seal.Pairing  { return n.keys.With(name) }
 func (n *node) Accept(s *Stream)                   { n.accepted = append(n.accepted, s) }
 
-func (n *node) Hold(next string, _ Frame) { n.events = append(n.events, "hold for "+next) }
+func (n *node) CouldDial(_ string, yes func()) { yes() }
+func (n *node) Dial(next string)               { n.events = append(n.events, "dial "+next) }
 
 func (n *node) Echoed(from string, lane uint8, id uint64, paired bool) {
 	n.events = append(n.events, fmt.Sprint("echo ", from, " ", lane, id, paired))

@@ -2,62 +2,58 @@ package link
 
 import (
 	"context"
+	"sync"
 
-	"causeway/internal/transport/carry"
 	"causeway/internal/transport/timing"
 )
 
-// canvassedBurst is how many nodes this one dials at once for others' canvasses. Most such nodes are dead.
-const canvassedBurst = 2
+const (
+	// canvassedBurst is how many nodes this one dials at once for others' canvasses. Most such nodes are dead.
+	canvassedBurst = 2
+	// maxAskers is how many canvasses one dial answers.
+	maxAskers = 256
+)
 
-// Hold keeps a bare probe for a moment, in case a link can be made for it.
-func (h host) Hold(next string, f carry.Frame) {
+// askers is the canvasses that wait to hear whether this node could dial a peer. One dial serves them all.
+type askers struct {
+	mu      sync.Mutex
+	answers []func()
+}
+
+// CouldDial tries one TCP connection and no handshake, since hundreds of nodes may be asked the same.
+func (h host) CouldDial(next string, yes func()) {
 	n := h.n
 	p := n.knownPeer(next, Main)
 	if p == nil || p.isDown() {
 		return
 	}
-	rate := strangerRate / n.strain() // it takes the router's lock, which comes before that of the links
-	mayDial := func() bool { return n.canvassedDials.take(n.now(), rate, 1, canvassedBurst) }
-	if !p.links.hold(f, &n.carried, mayDial) {
-		return
-	}
-	n.spawn(func() {
-		ctx, cancel := context.WithTimeout(n.ctx, timing.MaxPatience)
-		defer cancel()
-		if p.Listens(ctx) { // one packet, where a knock would keep dialling
-			n.Knock(next)
+	rate, a := strangerRate/n.strain(), &p.askers
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.answers) == 0 {
+		if !n.canvassedDials.take(n.now(), rate, 1, canvassedBurst) {
+			return
 		}
-		<-ctx.Done()
-		p.links.release(nil)
-	})
+		n.spawn(p.answerAskers)
+	}
+	if len(a.answers) < maxAskers {
+		a.answers = append(a.answers, yes)
+	}
 }
 
-// hold keeps a frame until release, and reports whether it is the first. It keeps a first one only if mayStart agrees.
-func (l *standingLinks) hold(f carry.Frame, pool *carry.Pool, mayStart func() bool) (first bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	first = l.held == nil && mayStart()
-	if first {
-		l.held = &carry.Queue{Pool: pool}
+func (p *Peer) answerAskers() {
+	ctx, cancel := context.WithTimeout(p.node.ctx, timing.MaxPatience)
+	defer cancel()
+	listens, a := p.Listens(ctx), &p.askers
+	a.mu.Lock()
+	answers := a.answers
+	a.answers = nil
+	a.mu.Unlock()
+	for _, yes := range answers {
+		if listens {
+			yes()
+		}
 	}
-	if l.held != nil {
-		l.held.Push(f)
-	}
-	return first
 }
 
-// release sends the held frames on c, or drops them if that is nil.
-func (l *standingLinks) release(c *conn) {
-	l.mu.Lock()
-	held := l.held
-	l.held = nil
-	l.mu.Unlock()
-	for more := held != nil; more; {
-		more = held.Take(burst, func(f carry.Frame) {
-			if c != nil {
-				c.Carry(f)
-			}
-		})
-	}
-}
+func (h host) Dial(next string) { h.n.testLinks([]string{next}) }

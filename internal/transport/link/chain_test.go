@@ -126,31 +126,20 @@ func TestARouteToANodeThatIsDownIsFoundWithNoLeader(t *testing.T) {
 	})
 }
 
-// Every gateway canvasses every server for each of a dead rack.
-func TestADeadRackCostsEachNodeFewDials(t *testing.T) {
-	simulate(t, 4, 60, func(t *testing.T, f *fleet) {
+// No guess is echoed, and every server could dial the one that is sought.
+func TestAPausedServerBehindACutGetsFewHandshakes(t *testing.T) {
+	simulate(t, 4, 100, func(t *testing.T, f *fleet) {
 		f.linkUp()
-		dead, living := f.servers[:10], f.servers[10:]
-		for _, name := range dead {
-			f.Host(name).Pause()
-			for _, a := range f.addresses {
-				f.cut(a.Name, name)
-			}
-		}
 		before := f.handshakes()
-		for _, g := range f.gateways {
-			for _, name := range dead {
-				f.peer(g, name).Call(wire.KindIO, nil, buf.Buf{}, nil)
-			}
-		}
-		time.Sleep(150 * ms)
-		f.HealAll()
-		for _, name := range dead {
-			f.Host(name).Resume()
-		}
-		time.Sleep(3 * time.Second)
-		if made := f.handshakes() - before; made > uint64(3*len(living)+2*len(dead)*len(f.gateways)) { // the gateways replace their own links
-			t.Errorf("%d handshakes for a dropout of %d servers, among %d others", made, len(dead), len(living))
+		f.cut("g1", "s1")
+		f.Host("s1").Pause()
+		tr := drive(t, f.peer("g1", "s1"), 10*ms, 512)
+		time.Sleep(200 * ms)
+		f.Host("s1").Resume()
+		time.Sleep(time.Second)
+		tr.finish(220 * ms)
+		if made := f.handshakes() - before; made > 8 {
+			t.Errorf("%d handshakes", made)
 		}
 	})
 }

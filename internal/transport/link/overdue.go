@@ -50,7 +50,7 @@ func (s *steering) leastPingGap() time.Duration {
 	s.counted = p.calls.lastID
 	gap := min(n.patience(1), timing.Stall)
 	if !n.needlessPings.take(p.readAt, pingRate, 0, pingBurst-1) {
-		gap = max(gap, timing.MinPatience+tick)
+		gap = min(gap+tick, timing.Stall)
 	}
 	return gap
 }
@@ -82,7 +82,7 @@ func (s *steering) need() (need route.Need, needed bool) {
 	if c == nil && s.search == nil && !p.held() && !p.bad() && (p.clock-p.stalledAt < 2*tick || p.dialIsPromising()) {
 		return 0, false // nothing is known against the direct link
 	}
-	late := p.onlyLate(c) && p.Cell() != cluster.Cut
+	late := p.onlyLate(c) && p.Cell() != cluster.Cut && !c.gapped()
 	switch {
 	case p.routine():
 		return route.Routine, !late // the whole fleet would look for a paused manager
@@ -139,6 +139,9 @@ func (s *steering) overdue() bool {
 	own = max(own, 2*c.longestGap) // its ping may be behind megabytes, and it has resumed after this long already
 	return quiet >= max(p.node.patience(len(c.relays)+1), own)
 }
+
+// gapped reports whether bytes have arrived behind a gap since the ping. The peer has then answered, and its answer waits for TCP.
+func (c *conn) gapped() bool { return c.sock.repairs().disordered != c.reading.disordered }
 
 // unread reports whether bytes have arrived on c, which may be nil, that its Peer has yet to notice.
 func (c *conn) unread() bool {

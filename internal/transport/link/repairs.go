@@ -67,7 +67,7 @@ func (p *Peer) diagnose(c *conn) {
 	if p.quiet(c) < timing.Stall || p.queued() {
 		c.losing = false
 	} else if !c.losing && !p.stalled {
-		if c.losing = c.sock.overdue(timing.Stall) || c.sock.repairs().disordered != c.reading.disordered; c.losing {
+		if c.losing = c.sock.overdue(timing.Stall) || c.gapped(); c.losing {
 			p.node.rto.shorten()
 		}
 	}

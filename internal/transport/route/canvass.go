@@ -10,19 +10,52 @@ import (
 // firstCanvassed is how many nodes a canvass asks at first. Each later step asks three times as many as all before it, and these.
 const firstCanvassed = 16
 
-// canvass asks every node, once, to pass a bare probe on to the target, and to dial the target if it has no link.
+// canvass asks every node, once, whether it has a link to the target or could make one.
 //
 // It finds a lone link to the target much sooner than a survey. A dead target costs each node a frame and
-// an unanswered dial, and no reply. It starts narrow, so that a target which many could dial is dialled by few.
+// an unanswered dial, and no reply. It stops at the first answer, and then has those that answered make their links
+// one by one. So a target that is only starved, and that everybody could dial, gets few handshakes.
 type canvass struct {
 	paths        []Path // left to try
 	listed, sent int    // listed counts rounds: our neighbours, and then the nodes beyond them
 	nextAt       time.Duration
+
+	answers []Path
+	foundAt time.Duration
+	tries   int
+}
+
+func (c *canvass) found(now time.Duration, path Path) {
+	if len(c.answers) == 0 {
+		c.foundAt, c.nextAt = now, now
+	}
+	if len(c.answers) < maxOffers {
+		c.answers = append(c.answers, path)
+	}
+}
+
+// tryAnswers probes the paths that the canvass has found, one more at every third try.
+func (s *Search) tryAnswers(now time.Duration) (probes []Probe, wait time.Duration) {
+	r, c := s.router, &s.canvass
+	if now >= c.nextAt {
+		for _, path := range c.answers[:min(1+c.tries/3, len(c.answers))] {
+			if r.mayProbe(now, probeBurst) || len(probes) == 0 {
+				probe := s.probe(now, path, true)
+				probe.Kind = Dialling
+				probes = append(probes, probe)
+			}
+		}
+		c.tries, c.nextAt = c.tries+1, now+max(r.Trips(now).Patience(2), (now-c.foundAt)/2)
+	}
+	return probes, c.nextAt - now
 }
 
 // canvassStep returns the probes of the canvass that are due, and how long the next may wait.
 func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Duration) {
 	r, c := s.router, &s.canvass
+	if len(c.answers) > 0 {
+		return s.tryAnswers(now)
+	}
 	patience := r.Trips(now).Patience(2)
 	// The second round costs more, so it waits until a failover has ended the calls to a target that is dead.
 	starts := []time.Duration{10 * patience, 50 * patience}
@@ -43,7 +76,7 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 	// A node that misses a whole rack runs out of this budget, which is enough for one target on both lanes.
 	size := float64(r.fleet.Size())
 	for len(probes) < firstCanvassed+3*c.sent && len(c.paths) > 0 && r.canvassed.Take(now, size/timing.Survey.Seconds(), 1, 2*size) {
-		probes = append(probes, Probe{ID: r.probes.add(sentProbe{search: s, path: c.paths[0], at: now, bare: true}), Path: c.paths[0], Bare: true})
+		probes = append(probes, Probe{ID: r.probes.add(sentProbe{search: s, path: c.paths[0], at: now, bare: true}), Path: c.paths[0], Kind: Bare})
 		c.paths = c.paths[1:]
 	}
 	c.sent, c.nextAt = c.sent+len(probes), now+2*patience

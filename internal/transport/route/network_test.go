@@ -100,14 +100,20 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 		var paths []string
 		var bare int
 		for _, p := range probes {
-			if p.Bare {
-				n.canvass(p.Path, target)
+			passes, last := n.passes(p.Path, target), p.Path[len(p.Path)-1]
+			couldDial := !passes && n.passes(p.Path[:len(p.Path)-1], last) && !n.isCut(last, target)
+			if p.Kind == route.Dialling && couldDial {
+				n.dials++
+				n.dialled[pair(last, target)] = true
+			}
+			if p.Kind == route.Bare { // it costs about as much as a query, and counts as one
+				n.queries++
 				bare++
 			} else {
 				n.probes++
 				paths = append(paths, strings.Join(p.Path, "-"))
 			}
-			if n.passes(p.Path, target) {
+			if passes || p.Kind == route.Bare && couldDial {
 				n.after(time.Duration(len(p.Path)+1)*hopTrip, func() {
 					echo, ours := n.router.Echoed(n.now, p.ID)
 					if ours && !found && !echo.Bare {
@@ -134,16 +140,6 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 	s.End()
 	n.events = nil
 	return path, found
-}
-
-// canvass has the last relay dial the target. A bare probe costs about as much as a query, and counts as one.
-func (n *network) canvass(path route.Path, target string) {
-	n.queries++
-	last := path[len(path)-1]
-	if n.passes(path[:len(path)-1], last) && !n.stands(last, target) && !n.isCut(last, target) {
-		n.dials++
-		n.dialled[pair(last, target)] = true
-	}
 }
 
 func (n *network) survey() {

@@ -43,11 +43,21 @@ const (
 type Probe struct {
 	ID   uint64
 	Path Path
-	// Insist tells the relays to pass it on even over links that they doubt.
-	Insist bool
-	// Bare is set for a canvass. Such a probe has no padding, and its last relay dials the target if need be.
-	Bare bool
+	Kind ProbeKind
 }
+
+// ProbeKind is what a probe asks of its relays.
+type ProbeKind uint8
+
+// The kinds. Each of the last three is passed on even over links that the relays doubt.
+const (
+	Plain ProbeKind = iota
+	Insisting
+	// Bare has no padding. A last relay with no link to the target echoes it itself, if it could make one.
+	Bare
+	// Dialling has that relay make the link.
+	Dialling
+)
 
 // Search looks for a path to one node. It must be ended.
 type Search struct {
@@ -188,7 +198,11 @@ func (s *Search) nextRound(now time.Duration) {
 
 // gap is the time from one wave to the next. It grows with the search's age, so a long search costs little more than a short one.
 func (s *Search) gap(now time.Duration) time.Duration {
-	gap := max((now-s.wavesBegan)/2, s.router.Trips(now).Patience(2))
+	trips := s.router.Trips(now)
+	gap := max((now-s.wavesBegan)/2, trips.Patience(2))
+	if s.need == Stalled && s.waves < firstWaves { // these waves are worth more than the wait for a distant echo
+		gap = max(gap-2*trips.Floor, timing.MinPatience)
+	}
 	switch s.need {
 	case Routine:
 		return min(max(gap, timing.Routine), 2*timing.Retry)
@@ -209,7 +223,11 @@ func (r *Router) mayProbe(now time.Duration, limit float64) bool {
 func (s *Search) probe(now time.Duration, path Path, insist bool) Probe {
 	s.sent++
 	s.router.relays.probed(now, path[0])
-	return Probe{ID: s.router.probes.add(sentProbe{search: s, path: path, at: now, afterEcho: s.echoed}), Path: path, Insist: insist}
+	probe := Probe{ID: s.router.probes.add(sentProbe{search: s, path: path, at: now, afterEcho: s.echoed}), Path: path}
+	if insist {
+		probe.Kind = Insisting
+	}
+	return probe
 }
 
 // Echo is a probe that has come back.
@@ -219,7 +237,7 @@ type Echo struct {
 	Trip   time.Duration
 	// First is set for the search's first echo, and Confirms for one whose probe left after that had come.
 	First, Confirms bool
-	// Bare says that it proves nothing yet, since the path may drop large packets. The search's next step probes the path in full.
+	// Bare says that it proves nothing yet, since the path may drop large packets or lack its last link. The search goes on to probe it in full.
 	Bare bool
 }
 
@@ -230,7 +248,7 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 		return Echo{}, false
 	}
 	if sent.bare {
-		sent.search.Offer(sent.path)
+		sent.search.canvass.found(now, sent.path)
 		return Echo{Search: sent.search, Path: sent.path, Bare: true}, true
 	}
 	trip := now - sent.at

@@ -19,7 +19,8 @@ type Trips struct {
 // little more than once, and crowding several times: when everybody is slow, pings
 // and probes are spaced out, so that they cannot be what keeps everybody slow.
 func (t Trips) Patience(hops int) time.Duration {
-	hop := min(t.Usual, t.Floor)*3/2 + 3*max(t.Usual-t.Floor, 0)
+	distance := min(t.Usual, 2*t.Floor) // with its jitter
+	hop := distance*3/2 + 3*(t.Usual-distance)
 	return min(max(time.Duration(hops)*hop, timing.MinPatience), timing.MaxPatience)
 }
 
