@@ -384,3 +384,21 @@ func TestASlowEchoAloneWinsNothing(t *testing.T) {
 		}
 	})
 }
+
+// The gateway's last round trips were all slow, for a reason that has passed.
+func TestACutJustAfterAHiccupIsFoundAsSoon(t *testing.T) {
+	simulate(t, 3, 12, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		for _, s := range f.servers[1:] {
+			f.Host(s).Pause()
+			f.peer("g1", s).Probe()
+		}
+		time.Sleep(15 * ms)
+		for _, s := range f.servers[1:] {
+			f.Host(s).Resume()
+		}
+		time.Sleep(ms)
+		f.cut("g1", "s1")
+		drive(t, f.peer("g1", "s1"), time.Second, 512).finish(15 * ms)
+	})
+}

@@ -43,16 +43,15 @@ func (s *steering) pingCarrier() time.Duration {
 	return wait
 }
 
-// leastPingGap is longer on a crowded node, and on one whose pings keep finding that the peer was only busy with the call.
+// leastPingGap is longer on a node whose pings keep finding that the peer was only busy, and more so if it is crowded.
 func (s *steering) leastPingGap() time.Duration {
 	p, n := s.peer, s.peer.node
 	n.needlessPings.earn(float64(p.calls.lastID-s.counted) / callsPerPing)
 	s.counted = p.calls.lastID
-	gap := min(n.patience(1), timing.Stall)
-	if !n.needlessPings.take(p.readAt, pingRate, 0, pingBurst-1) {
-		gap = min(gap+tick, timing.Stall)
+	if n.needlessPings.take(p.readAt, pingRate, 0, pingBurst-1) {
+		return min(n.trips().Uncrowded().Patience(1), timing.Stall)
 	}
-	return gap
+	return min(n.patience(1)+tick, timing.Stall)
 }
 
 // silentWait is how long to leave a carrier that owes an answer. An answer is acted on as it arrives, so a long silence needs few looks.
@@ -137,7 +136,16 @@ func (s *steering) overdue() bool {
 		own += p.slack(c)
 	}
 	own = max(own, 2*c.longestGap) // its ping may be behind megabytes, and it has resumed after this long already
-	return quiet >= max(p.node.patience(len(c.relays)+1), own)
+	trips, hops := p.node.trips(), len(c.relays)+1
+	switch {
+	case quiet < max(trips.Uncrowded().Patience(hops), own):
+		return false
+	case quiet >= trips.Patience(hops):
+		return true
+	case !c.early && p.calls.first != nil && !p.routine():
+		p.node.routing(func(r *route.Router, now time.Duration) { c.early = r.MayStartEarly(now) })
+	}
+	return c.early
 }
 
 // gapped reports whether bytes have arrived behind a gap since the ping. The peer has then answered, and its answer waits for TCP.

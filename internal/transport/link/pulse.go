@@ -20,6 +20,7 @@ type pulse struct {
 	heardAt         time.Duration
 	pinged          bool // a ping is unanswered
 	pingedAt        time.Duration
+	early           bool          // a search may start early for this ping
 	provenAt        time.Duration // of the last pong, or the handshake
 	lastTrip        time.Duration // of the last ping
 	usualTrip       time.Duration // the least of the recent ones
@@ -105,6 +106,7 @@ func (p *Peer) slack(c *conn) time.Duration {
 func (p *Peer) ping(c *conn, pad buf.Buf) {
 	if !c.pinged {
 		c.pinged, c.pingedAt, c.delivered, c.acks = true, p.clock, false, ackWatch{}
+		c.early = false
 		p.countRepairs(c)
 		c.send(framePing, nil, pad)
 	}

@@ -41,6 +41,7 @@ type Router struct {
 	probes probeLog
 	// These are the budgets of probes: of guesses, and of canvasses.
 	budget, canvassed Bucket
+	early             Bucket // of searches; see MayStartEarly
 	survey            survey
 	ledAt             time.Duration // see NoteLeader
 }

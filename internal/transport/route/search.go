@@ -37,6 +37,8 @@ const (
 	// Those of a search that finds a path are given back.
 	probeBurst, fleetProbes = 256, 20_000
 	maxOffers               = 8
+	// A node may have earlyBurst searches that began early and have found nothing, and its share of fleetEarly more a second.
+	earlyBurst, fleetEarly = 8, 200
 )
 
 // Probe is to be sent along a path to the search's target, which echoes it.
@@ -61,6 +63,9 @@ const (
 
 // Search looks for a path to one node. It must be ended.
 type Search struct {
+	// Early has the first waves spaced as if nothing were crowded.
+	Early bool
+
 	router *Router
 	target string
 	need   Need
@@ -71,7 +76,7 @@ type Search struct {
 	offers                    []Path
 	canvass                   canvass
 	sent                      int
-	echoed                    bool
+	echoed, prompt            bool // prompt is of its first echo
 }
 
 // Search returns a search whose first wave is due at the time given, or for a Routine need a random while later.
@@ -80,6 +85,14 @@ func (r *Router) Search(at time.Duration, target string, need Need) *Search {
 		at += time.Duration(r.random.Int64N(int64(r.fleet.Spread())))
 	}
 	return &Search{router: r, target: target, need: need, began: at, wavesBegan: at, nextAt: at}
+}
+
+// MayStartEarly reports whether a search may begin as if nothing were crowded. One hiccup makes the last few
+// round trips long, and a cut just then would be found late. The search must be marked Early if it does begin.
+//
+// If the fleet really is crowded, such searches find nothing, and soon none is allowed.
+func (r *Router) MayStartEarly(now time.Duration) bool {
+	return r.early.Take(now, fleetEarly/float64(max(r.fleet.Size(), 40)), 1, earlyBurst)
 }
 
 // Sent returns how many probes the search has made.
@@ -95,6 +108,9 @@ func (s *Search) Offer(path Path) {
 // Won gives the search's probes back to the budget, and ends it.
 func (s *Search) Won() {
 	s.router.budget.Earn(float64(s.sent))
+	if s.Early && s.prompt {
+		s.router.early.Earn(1)
+	}
 	s.End()
 }
 
@@ -150,6 +166,8 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 	}
 	if len(s.guesses) == 0 {
 		s.nextRound(now)
+	} else if s.rounds == 1 {
+		s.hoistProven(now)
 	}
 	// The budget slows a search and never stops it: a later wave's first probe is free.
 	for len(probes) < size && len(s.guesses) > 0 && (r.mayProbe(now, limit) || len(probes) == 0 && s.waves > 0) {
@@ -182,6 +200,13 @@ func (s *Search) waveSize(now time.Duration) int {
 	return minWave << s.waves
 }
 
+// hoistProven puts first a relay that another search has proven meanwhile. One fault stalls many links at once.
+func (s *Search) hoistProven(now time.Duration) {
+	if i := slices.IndexFunc(s.guesses, func(p Path) bool { return s.router.rank(now, p[0]) == proven }); i > 0 {
+		s.guesses[0], s.guesses[i] = s.guesses[i], s.guesses[0]
+	}
+}
+
 // nextRound lists more guesses. The first round has only likely relays. Each later one has longer paths, and then every relay again.
 func (s *Search) nextRound(now time.Duration) {
 	r := s.router
@@ -199,10 +224,13 @@ func (s *Search) nextRound(now time.Duration) {
 // gap is the time from one wave to the next. It grows with the search's age, so a long search costs little more than a short one.
 func (s *Search) gap(now time.Duration) time.Duration {
 	trips := s.router.Trips(now)
-	gap := max((now-s.wavesBegan)/2, trips.Patience(2))
 	if s.need == Stalled && s.waves < firstWaves { // these waves are worth more than the wait for a distant echo
-		gap = max(gap-2*trips.Floor, timing.MinPatience)
+		if s.Early {
+			trips = trips.Uncrowded()
+		}
+		return max(trips.Patience(2)-2*trips.Floor, timing.MinPatience)
 	}
+	gap := max((now-s.wavesBegan)/2, trips.Patience(2))
 	switch s.need {
 	case Routine:
 		return min(max(gap, timing.Routine), 2*timing.Retry)
@@ -259,6 +287,7 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 	}
 	first := !sent.search.echoed
 	if first { // more waves would only queue behind a slow one
+		sent.search.prompt = trip <= 2*r.Trips(now).Uncrowded().Patience(len(sent.path)+1)
 		sent.search.nextAt = max(sent.search.nextAt, now+min(trip, timing.Retry/2))
 	}
 	sent.search.echoed = true

@@ -19,10 +19,13 @@ type Trips struct {
 // little more than once, and crowding several times: when everybody is slow, pings
 // and probes are spaced out, so that they cannot be what keeps everybody slow.
 func (t Trips) Patience(hops int) time.Duration {
-	distance := min(t.Usual, 2*t.Floor) // with its jitter
+	distance := t.Uncrowded().Usual
 	hop := distance*3/2 + 3*(t.Usual-distance)
 	return min(max(time.Duration(hops)*hop, timing.MinPatience), timing.MaxPatience)
 }
+
+// Uncrowded leaves out what is more than distance and its jitter.
+func (t Trips) Uncrowded() Trips { return Trips{Usual: min(t.Usual, 2*t.Floor), Floor: t.Floor} }
 
 // Crowding is by how much, from 1 to 8, to slow the work that no call waits for.
 // It counts the extra delay in milliseconds, or in floors if those are longer.
