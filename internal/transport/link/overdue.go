@@ -86,7 +86,7 @@ func (s *steering) need() (need route.Need, needed bool) {
 	case p.routine():
 		return route.Routine, !late // the whole fleet would look for a paused manager
 	case p.congested():
-		return route.Routine, true // its answers are most likely on their way
+		return route.Queued, true
 	case late:
 		return route.Late, true
 	case p.down && !p.awaited():

@@ -22,7 +22,9 @@ const (
 	// Late is Stalled, but the peer's kernel has all that we sent. Either its answers
 	// are lost or, more likely, its process is slow and no path leads to it sooner.
 	Late
-	// Routine: the present route is silent, and no I/O waits, so the whole fleet may be missing the same peer. Or it has a queue.
+	// Queued: the present route has lately had a queue, so its answers are most likely on their way. Every probe adds to that queue.
+	Queued
+	// Routine: the present route is silent, and no I/O waits, so the whole fleet may be missing the same peer.
 	Routine
 	// Optional: the present route works, but is lossy or out of favour.
 	Optional
@@ -120,7 +122,7 @@ func (s *Search) End() { s.router.survey.leave(s) }
 // Step returns the probes that are due, and how long the next step may wait.
 func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.Duration) {
 	r := s.router
-	if s.need >= Routine && need < s.need { // a slow search's waves say nothing of the present trouble
+	if s.need >= Queued && need < s.need { // a slow search's waves say nothing of the present trouble
 		s.wavesBegan, s.nextAt, s.waves, s.rounds, s.guesses, s.echoed = now, now, 0, 0, nil, false
 		if s.need == Optional || now < s.began {
 			s.began = now
@@ -188,7 +190,7 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 func (s *Search) waveSize(now time.Duration) int {
 	share := min(max(fleetWave/s.router.fleet.Size(), minWave), maxWave)
 	switch {
-	case s.need == Routine || s.need == Optional:
+	case s.need >= Queued:
 		return minWave
 	case s.need == Late && s.router.Trips(now).Crowding() > 1: // every probe adds to the late process's work
 		return minWave
@@ -232,7 +234,7 @@ func (s *Search) gap(now time.Duration) time.Duration {
 	}
 	gap := max((now-s.wavesBegan)/2, trips.Patience(2))
 	switch s.need {
-	case Routine:
+	case Queued, Routine:
 		return min(max(gap, timing.Routine), 2*timing.Retry)
 	case Optional:
 		return min(2*gap, 2*timing.Retry)

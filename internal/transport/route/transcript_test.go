@@ -45,7 +45,8 @@ type player struct {
 }
 
 var needs = map[string]route.Need{
-	"stalled": route.Stalled, "sought": route.Sought, "probing": route.Probing, "late": route.Late, "routine": route.Routine, "optional": route.Optional,
+	"stalled": route.Stalled, "sought": route.Sought, "probing": route.Probing, "late": route.Late,
+	"queued": route.Queued, "routine": route.Routine, "optional": route.Optional,
 }
 
 func (p *player) do(verb string, args []string) {
