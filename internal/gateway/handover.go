@@ -71,20 +71,24 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 		return hop{}, wire.OK
 	}
 	best, untried := h.best(p.io.Unit)
-	if at := p.to; at.kind == wire.KindForward && (at.peer == best.peer || !suspect(at.peer) && (!at.insist || !untried)) {
+	if at := p.to; at.kind == wire.KindForward && (at.peer == best.peer || !overdue(at.peer) && (!at.insist || !untried)) {
 		return at, wire.OK
 	}
 	return hop{peer: best.peer, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK
 }
 
-// best returns the current gateway, unless that has given the unit back and another that answers has not.
+// best returns the current gateway, unless that is late or has given the unit back, and another that answers is neither.
+// Lateness moves only the pieces. If the gateway answers before it is suspect, it has cost no handshake and stays the current one.
 func (h *handover) best(unit cluster.UnitID) (_ *candidate, untried bool) {
 	current := h.near[0]
-	if !current.gaveBack[unit] {
-		return current, true
+	switch {
+	case current.gaveBack[unit]:
+		spare := h.spare(func(c *candidate) bool { return !c.gaveBack[unit] })
+		return cmp.Or(spare, current), spare != nil
+	case overdue(current.peer):
+		return cmp.Or(h.spare(func(c *candidate) bool { return fresh(c) && !overdue(c.peer) }), current), true
 	}
-	spare := h.spare(func(c *candidate) bool { return !c.gaveBack[unit] })
-	return cmp.Or(spare, current), spare != nil
+	return current, true
 }
 
 func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
