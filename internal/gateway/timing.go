@@ -7,8 +7,8 @@ const (
 	// reviewEvery is how often waiting pieces are looked at, so that none of the link's evidence waits longer to be used.
 	reviewEvery = timing.Tick
 	// A refused piece is sent again after its age divided by backoffShare, so a retry adds little to any stall.
-	// maxBackoff bounds that, and with it how long after a heal a piece is still waiting.
-	backoffShare, maxBackoff = 16, timing.Beat / 2
+	// maxBackoff bounds that, and with it how long after a heal a piece is still waiting. It must be under one gateway's share of a timing.Lap.
+	backoffShare, maxBackoff = 16, timing.Beat / 4
 	// askNextAfter is how long one gateway has to answer before the next is tried as well. It covers a handshake on a busy host.
 	askNextAfter = timing.Beat / 4
 	// forgetAfter is how long idle flows and logged failures are remembered.
