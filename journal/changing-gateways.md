@@ -29,8 +29,8 @@ So `status` needs only the reports' ages and the stuck requests. The steady patt
 | **One spare with a standing link, and a change on the link's evidence** | Chosen. It costs a second link and a ping every 400 ms. |
 
 `attach` changes when its gateway is suspect (20 ms, or what its own delays explain) or gives a piece back, and only to a gateway that answers. A gateway gives
-a piece back when neither copy answers. One silent copy is not enough, or each server's death would move every workstation. It asks the secondary as soon
-as the primary owes a ping, and waits only 10 ms for it. Any other piece that is refused or has no route goes back after twice `stall-after`: sooner would lose the
+a piece back when neither copy has answered a ping for 10 ms. One silent copy is not enough, or each server's death would move every workstation. It asks the secondary as soon
+as the primary owes a ping. Any other piece that is refused or has no route goes back after twice `stall-after`: sooner would lose the
 hint that replaces a stalled primary.
 
 While it has no good spare it tries the others in turn: four quickly, and then at a pace that covers all in 20 s, inside P4's 30. Meanwhile it insists, and the gateway
@@ -48,7 +48,23 @@ The longest request in ms, one value for each trial of `bench cuts`: 12 nodes on
 
 An earlier set gave 30, 48 and 53 for a pause, and 36, 43 and 64 for isolation. So with video those two are at the goal of 40 ms, or a little over. About 30 ms is
 waiting: up to 9 for the ping and 20 for the suspicion. The rest is sending again what was in flight, which may be frames of 4 MiB. The 72 came at the gateway's
-resumption, and was not traced. Leaving after 10 ms would close the gap, and was not tried: each hiccup of a gateway would then move all its workstations.
+resumption, and was not traced.
+
+### Ten milliseconds sooner
+
+We had not tried leaving after 10 ms, because each hiccup of a gateway would move all its workstations, at a handshake and a log entry each. But the pieces can move
+without the workstation. They now go to the spare while the gateway is overdue, and come back if it answers before it is suspect. A hiccup costs only the pieces that were in flight, sent twice.
+
+One `attach` with 1,200 requests a second of the editing mix, on three cores and a tmpfs, the two builds in turn. The first figure is the longest time with no reply, and the second the longest request, in ms.
+
+| the gateway is | before | now |
+| --- | --- | --- |
+| paused | 32 to 34; 36 to 54 | 20 to 24; 25 to 34 |
+| killed | 27 to 34; 28 to 33 | 16 to 18; 16 to 39 |
+| cut from every node, but not from `attach` | 30 to 33; 39 to 45 | 20 to 25; 23 to 55, and once 102 |
+
+The last row did not change at first, since that gateway still answers its workstations. It was waiting for the primary to be suspect, and now goes by the same 10 ms. The 102 came in a trial whose
+requests took 38 ms before the fault. With no fault, gateways forwarded the same number of pieces in both builds, within 0.5%, and made the same handshakes.
 
 ## One good gateway among 120
 
@@ -64,10 +80,11 @@ took four minutes. A first write was worse: its question to the leader started a
 
 That was not enough. The good gateway gave the piece back too if it needed a detour, and the lap went on without it. So between turns a piece now waits at the last
 gateway that hears the leader. Questions keep their place in the lap, and drop their calls to silent gateways. In virtual time, with the good gateway last of 120, a write
-is served 21 to 24 s after the cut, with about a dozen links at a time. That is with a lap of 20 s: at 24, the good gateway's search for a detour sometimes ran past the 30. Before, two of three such stories had no service after 30 s, and all had 45 to 96 links.
+is served 20 to 23 s after the cut, with about a dozen links at a time. Before, two of three such stories had no service after 30 s, and all had 45 to 96 links.
 
 ## Wrong guesses
 
+- We shortened the lap from 24 s to 20, to leave the last gateway time for a detour and a failover, and it still took 24. A refused piece paused for 200 ms before it tried the next gateway. That is now 100.
 - We took a finished handshake for an answer, which the link does not. The new spare was passed over for the gateway that had just been left, and a second loss cost 100 ms.
 - With one dead unit, the turn came round to a gateway that was cut off, and the healthy units then waited there for the next turn, 1 s in every 3.
   Going back to a gateway that had served others since it gave a piece back mended 4 runs in 5. Now a piece avoids only the gateways that gave its own unit back.

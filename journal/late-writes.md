@@ -69,7 +69,8 @@ unit waited 12 s behind it. Handshakes that their client had abandoned went on f
 | **Ask only at the first write, and for proof only where both write to the same unit** | Chosen. |
 
 Only a connection's writes can harm, and its gateway knows them. So that gateway makes the connection's next write wait for the sixth byte, and answers with the units
-where it has writes open or failed. That needs no word from the client. Sixteen handshakes now take 0.1 s together, and those 14 writes under 50 ms.
+where it has writes open or failed. That needs no word from the client. Under a cut that stayed, with six connections writing in turn to a unit that had no route, `b0dc396` gave five of six first writes to a healthy unit `EIO` after 15 s, and served the last after 28 s. They now take under 20 ms.
+Sixteen handshakes now take 0.1 s together, and those 14 writes under 50 ms.
 What is left: two connections that write to one unit which is out of reach can wait for each other, and neither could be served anyway.
 
 ## `attach`
@@ -122,7 +123,7 @@ whose answer was lost, so a refused piece may have landed too. The simulation re
 | A write waits for any open write to the same bytes, so that any refused piece may be repeated | Built first (`0b98f3f`). A hot block then cost one sync for each write, and held up the unit's other writes behind it. |
 | **Repeat a refused piece only if no other write to its bytes was open beside it; later ones wait for it** | Chosen. Nothing can come between the two attempts, and nothing waits in health. |
 
-A piece that was overlapped gets `EIO`. File systems never have two writes of one block in flight, so they never meet that.
+A piece that was overlapped gets `EIO`, unless a gateway knows that it sent the piece only once. File systems never have two writes of one block in flight, so they never meet that.
 
 ## A name that passes to another volume
 

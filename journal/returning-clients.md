@@ -52,7 +52,7 @@ Now only a write lists it, and tags protect the idle mount. A fence that was rai
 It must first prove that its client still has it open: the fence may have come from that client's own next connection.
 
 That made it cheap to guess wrong, and so allowed a quick guess. A client whose gateway had lost power waited 2 s for that gateway's answer. Now the wait ends when the link
-finds the silence unexplained and the gateway's kernel accepts no connection within 60 ms. A gateway that is only paused still gets 2 s, since its clients are waiting for it.
+finds the silence unexplained and the gateway's kernel accepts no connection within 60 ms. A gateway that was only paused still got 2 s, since its clients are waiting for it.
 
 From the new connection to its first write's answer, on a lab of real processes, three times each for an owned and a shared volume:
 
@@ -64,7 +64,35 @@ From the new connection to its first write's answer, on a lab of real processes,
 
 The price: under a cut that leaves two gateways no quick path, a second client with the owner's own identity gets a writable export sooner than it did.
 
+A paused gateway now gets 120 ms, but only where the owner's own identity returns. We went through what a wrong guess costs, and elsewhere it is more than time:
+
+| who asks | a wrong guess would | it waits |
+| --- | --- | --- |
+| The owner's identity | Give the owner a new generation. | 120 ms |
+| Another identity | Give it a read-only export, although the owner's goodbye was in that gateway. | 2 s |
+| An identity with an outdated connection | Count that one as lost, and so make the identity read-only. | 2 s |
+| A later connection to a shared volume | Fail the earlier one's writes in flight. | 2 s |
+
+Even the first could give an `EIO`: a fenced write was not repeated if another to the same bytes was open, in case it had landed unseen. But a write that was sent once and refused has not
+landed, and the link can tell that, so it is now repeated. We meant to do the same on shared volumes, and so shorten their wait too. That would lose data: a client that turns
+to another gateway and leaves its first connection open is protected only by that `EIO`. `TestAWriteLeftInAPausedGatewayNeverLandsOnALaterOne` has the story.
+
 `INFO` must give the flags that `GO` will. Any answer that does not register can be overtaken, so `INFO` opens the export, and keeps it until the next option. It now needs a leader.
+
+## A migration before the first write
+
+A live migration's target was refused only once the source had written. Before that both were candidates, and if the source then wrote, the target's guest got `EPERM`.
+
+| option | why not |
+| --- | --- |
+| Refuse a second connection with the same tag | A tool that looked with that tag would keep the guest from starting, or from reconnecting. |
+| Let a connection that has read nothing follow the last owner | QEMU may read a disk as it starts, and its source stays connected after the guest has moved. |
+| Hang up on the target at the source's first write | QEMU would reconnect, and nothing says that the migration would stop. |
+| Own at the first read | The target may be the first to read. |
+| **A name that says that the client will write: `VOLUME/TAG/own`** | Chosen. NBD has no other way to say it. To the log it is a first write, so no rule changed. |
+
+The claim is a call of its own, and not part of the registration: a late copy of that would own the volume for a client that had left. And a handshake that fails after its claim counts as a lost
+connection, since the claim has taken the place of the client's earlier entry in the roster.
 
 ## Whether an owner is connected
 
@@ -79,4 +107,9 @@ Before volumes had owners it was 52 to 81 ms. The time was processor time, not t
 
 Writing before the log answers is not safe, since the claim may be refused. So a gateway now sends the claims that arrive during one call together in the next, as one entry.
 Taken in turn on a busier machine, the leader's processor time for the burst fell from 77–112 ms to 32–71 ms, and the slowest write from 182–264 ms to 131–223 ms. In another three pairs of runs it
-was 186–246 ms against 164–222 ms. That is a fifth at best, and still about twice the time without owners. What remains is each claim's decision, and its note in two servers' catalogs.
+was 186–246 ms against 164–222 ms. That is a fifth at best, and still about twice the time without owners.
+
+We then measured each process. Over a second write by the same clients, the burst cost the managers 50 ms of processor time, the gateways 15 and the servers 50. The servers' part was the
+news of the owners: deltas, the report after each, and the catalogs. Putting off only the catalogs' save gained nothing that showed. So a manager now holds that news for 100 ms, unless it has other news for the server.
+In twelve bursts each, taken in turn, the slowest write took 51 to 123 ms (median 75), against 66 to 140 (103). A second write took 36 to 75 (51). The price is that a new owner can take 0.3 s to reach a catalog, and not 0.2.
+What remains is the three managers' work on the entries, which here shares the three cores. A client that opens `VOLUME/TAG/own` has no claim left to make, and its first write is like its second.

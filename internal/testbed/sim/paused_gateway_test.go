@@ -9,7 +9,7 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-// These are stories of a connection that is fenced because its gateway has paused for a moment.
+// These are stories of a client whose gateway pauses for a moment.
 
 // The owner's writes overlap, and wait in the paused gateway.
 func TestALookerCostsAPausedGatewaysOwnerOnlyTime(t *testing.T) {
@@ -57,4 +57,30 @@ func TestAWriteLeftInAPausedGatewayNeverLandsOnALaterOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A short pause changes no gateway. In the longer one a write is held there, and must not land again on the next.
+func TestAnAttachRidesOutItsGatewaysHiccup(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, log, detach := s.attachWatched(0)
+		defer detach()
+		s.write(c, '1')
+		time.Sleep(3 * time.Second)
+		s.must(s.Pause("g1", true))
+		read := s.Net.Sent("g2", "w1")
+		s.within(22*time.Millisecond, "the read", func() { s.expect(c, '1') })
+		s.must(s.Pause("g1", false))
+		if s.Net.Sent("g2", "w1")-read < 4096 {
+			s.Fatal("the spare did not serve the read")
+		}
+		time.Sleep(3 * time.Second)
+		s.expectWarned(log, 0, "gateway")
+
+		s.must(s.Pause("g1", true))
+		s.write(c, '2')
+		s.write(c, '3')
+		s.must(s.Pause("g1", false))
+		time.Sleep(3 * time.Second)
+		s.expect(c, '3')
+	})
 }
