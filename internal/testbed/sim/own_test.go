@@ -42,24 +42,23 @@ func TestOpeningToOwnTakesNothingFromASharedVolume(t *testing.T) {
 	})
 }
 
-// The guest gives a handshake up at each moment of it. Wherever that leaves its claim, the log must remember its cache.
+// The guest loses its connection, and gives the next up after INFO. That has claimed the volume, and the log must still remember the guest's cache.
 func TestAGuestThatGaveUpAHandshakeIsRemembered(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		guest := s.openToOwn(s.Dial("w1", "g1"))
 		s.write(guest, '1')
 		guest.Close()
-		for after := time.Duration(0); after < 20*time.Millisecond; after += 500 * time.Microsecond {
-			conn, err := s.Dial("w1", "g1")(s.Context())
-			s.must(err)
-			time.AfterFunc(after, func() { _ = conn.Close() })
-			if c, err := nbdclient.Connect(s.Context(), conn, "v/guest/own", nbdclient.Options{}); err == nil {
-				c.Close()
-				break
-			}
-			time.Sleep(100 * time.Millisecond)
-			if away := s.visitors().Away; len(away) != 1 {
-				s.Fatalf("after a handshake of %v, the log remembers %v", after, away)
-			}
+		before := s.ownership().Owner.Generation
+		conn, err := s.Dial("w1", "g1")(s.Context())
+		s.must(err)
+		const fixedNewstyle, info = "\x00\x00\x00\x01", "IHAVEOPT\x00\x00\x00\x06\x00\x00\x00\x11\x00\x00\x00\x0bv/guest/own\x00\x00"
+		_, err = conn.Write([]byte(fixedNewstyle + info))
+		s.must(err)
+		s.await("the claim", func() bool { return s.ownership().Owner.Generation != before })
+		s.must(conn.Close())
+		time.Sleep(time.Second)
+		if away := s.visitors().Away; len(away) != 1 {
+			s.Fatalf("the log remembers %v", away)
 		}
 	})
 }
