@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,7 @@ func videoRows() []videoRow {
 		{"stream-attach", one, oneStream(true)},
 		{"beside-reads", quiet("5"), beside(load.Read)},
 		{"beside-writes", quiet("8"), beside(load.Write)},
+		{"editing", []VideoFigure{{Name: "MiB/s a core", Target: "1 time"}, {Name: "p99 ms"}}, (*videoLab).edit},
 		{"disk-4k", fromDisk("IOPS"), uncached(named("read-4k"))},
 		{"disk-256k", fromDisk("MiB/s"), uncached(stream(load.Read, 256*kib))},
 		{"disk-1m", fromDisk("MiB/s"), uncached(stream(load.Read, mib))},
@@ -139,6 +141,16 @@ func beside(op load.Op) videoRun {
 		rate := l.measured(both, hot.Group).MiBps()
 		return []float64{r.P99, rate, 100 * rate / alone.MiBps}, nil
 	}
+}
+
+// edit offers each gateway the requests of 25 editing workstations.
+func (l *videoLab) edit(ctx context.Context) ([]float64, error) {
+	editors := slices.Clone(l.owners)
+	for i := range editors {
+		editors[i].Workload = load.Workload{Mix: load.Editing(), Depth: openDepth, Rate: 25 * 100}
+	}
+	r, _, err := l.measureClients(ctx, "editing", editors, l.config.Duration)
+	return []float64{r.MiBpsPerCore, r.P99}, err
 }
 
 // playFrames finds the peak of frames from disk, and then plays a share of that as films.
