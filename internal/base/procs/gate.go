@@ -3,9 +3,9 @@ package procs
 import (
 	"encoding/binary"
 	"os"
-	"runtime"
+	"sync"
 	"sync/atomic"
-	"time"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +15,9 @@ import (
 // Go polls its sockets only when nothing else can run, or after 10 ms, and Gosched does not change that.
 // So a small request would wait behind every MiB that is ready to be encrypted or copied, whichever socket
 // it is on. The gate lets each processor do one slice of large work for each poll.
+//
+// It stands where large work enters or leaves a node: at clients' sockets and at the disk. A link between nodes never
+// waits at it, so pings do not either. A backlog then gathers at the gate, and not in sockets that small frames share.
 const (
 	// Small is the largest request that others give way to.
 	Small = 64 << 10
@@ -22,20 +25,20 @@ const (
 	Slice = 256 << 10
 	// mixedLooks is for how many of the governor's looks a small request keeps the gate in use.
 	mixedLooks = 25
-	// A turn that takes longer than longestTurn shows a process that is short of CPU, and the gate then stands open for
-	// starvedLooks. Otherwise it would hold up the links' pongs with their large frames, and the peers would keep taking detours.
-	longestTurn  = 20 * time.Millisecond
-	starvedLooks = 50
 )
 
 type gate struct {
 	// bell is an eventfd that is never read. Its reader wakes at the first poll after each ring.
-	bell  *os.File
-	turns chan struct{}
-	// These count down the looks since the last small request, and since the last long turn.
-	mixed, starved atomic.Int32
-	// passed counts the slices since the last look.
-	passed atomic.Int64
+	bell *os.File
+	raw  syscall.RawConn
+	// mixed counts down the looks since the last small request.
+	mixed atomic.Int32
+	// sinceLook counts the bytes that have passed since the last look.
+	sinceLook atomic.Int64
+
+	// mu is held by the one caller that waits for a poll. The others queue for it.
+	mu        sync.Mutex
+	sincePoll int
 }
 
 func newGate() (*gate, error) {
@@ -43,48 +46,34 @@ func newGate() (*gate, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	return &gate{bell: os.NewFile(uintptr(fd), "gate"), turns: make(chan struct{})}, nil
+	g := &gate{bell: os.NewFile(uintptr(fd), "gate")}
+	g.raw, err = g.bell.SyscallConn()
+	return g, err
 }
 
-// run lets work through until stop is closed, and then stands open.
-func (g *gate) run(stop <-chan struct{}, processors *atomic.Int32) {
-	defer close(g.turns)
-	defer func() { _ = g.bell.Close() }()
-	one := binary.NativeEndian.AppendUint64(nil, 1)
-	raw, _ := g.bell.SyscallConn() // fails only for a nil file
-	_ = raw.Read(func(fd uintptr) (done bool) {
-		runtime.Gosched() // what the same poll found goes first,
-		runtime.Gosched() // and so do its replies, which have yielded once
-		select {
-		case g.turns <- struct{}{}:
-		case <-stop:
+func (g *gate) close() { _ = g.bell.Close() }
+
+var ring = binary.NativeEndian.AppendUint64(nil, 1)
+
+// awaitPoll returns once the sockets have been polled, or at once if the gate is closed.
+func (g *gate) awaitPoll() {
+	rung := false
+	_ = g.raw.Read(func(fd uintptr) (done bool) {
+		if rung {
 			return true
 		}
-		for range processors.Load() - 1 {
-			select {
-			case g.turns <- struct{}{}:
-			default:
-			}
-		}
-		_, errno := rawio.Write(fd, one)
+		rung = true
+		_, errno := rawio.Write(fd, ring)
 		return errno != 0
 	})
 }
 
-// look returns how many slices have passed since the last look.
+// look returns how many bytes have passed since the last look.
 func (g *gate) look() int64 {
-	for _, looks := range []*atomic.Int32{&g.mixed, &g.starved} {
-		if left := looks.Load(); left > 0 {
-			looks.CompareAndSwap(left, left-1)
-		}
+	if left := g.mixed.Load(); left > 0 {
+		g.mixed.CompareAndSwap(left, left-1)
 	}
-	return g.passed.Swap(0)
-}
-
-func (g *gate) noteWait(turn time.Duration) {
-	if turn > longestTurn {
-		g.starved.Store(starvedLooks)
-	}
+	return g.sinceLook.Swap(0)
 }
 
 // NoteSmall says that a small request has come, so that large work gives way for a while.
@@ -97,24 +86,30 @@ func (g *Governor) NoteSmall() {
 	}
 }
 
-// Mixed reports whether GiveWay waits: there have lately been small requests, and the process is not short of CPU.
+// Mixed reports whether GiveWay waits, as it does while there have lately been small requests.
 func (g *Governor) Mixed() bool {
 	if g == nil {
 		return false
 	}
 	gate := g.gate.Load()
-	return gate != nil && gate.mixed.Load() > 0 && gate.starved.Load() == 0
+	return gate != nil && gate.mixed.Load() > 0
 }
 
-// GiveWay lets the sockets that are ready be read before the caller does a Slice of large work.
+// GiveWay lets the sockets that are ready be read before the caller does so many bytes of large work.
 // The caller must hold nothing that a small request needs.
-func (g *Governor) GiveWay() {
+func (g *Governor) GiveWay(bytes int) {
 	if !g.Mixed() {
 		return
 	}
 	gate := g.gate.Load()
-	began := time.Now()
-	<-gate.turns
-	gate.passed.Add(1)
-	gate.noteWait(time.Since(began))
+	gate.mu.Lock()
+	defer gate.mu.Unlock()
+	if gate.sincePoll >= Slice*int(g.processors.Load()) {
+		gate.awaitPoll()
+		g.Yield() // what the same poll found goes first,
+		g.Yield() // and so do its replies, which have yielded once
+		gate.sincePoll = 0
+	}
+	gate.sincePoll += bytes
+	gate.sinceLook.Add(int64(bytes))
 }

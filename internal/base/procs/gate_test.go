@@ -36,7 +36,7 @@ func TestAReadySocketPassesQueuedLargeWork(t *testing.T) {
 	for range workers {
 		all.Go(func() {
 			g.NoteSmall()
-			g.GiveWay()
+			g.GiveWay(Slice)
 			if slices.Add(1) == written {
 				_, _ = out.WriteString("x") // the reader would hang
 			}
@@ -46,6 +46,6 @@ func TestAReadySocketPassesQueuedLargeWork(t *testing.T) {
 
 	stop()
 	for range 3 {
-		g.GiveWay() // a governor that has stopped holds nothing up
+		g.GiveWay(Slice) // a governor that has stopped holds nothing up
 	}
 }

@@ -51,7 +51,7 @@ func (g *Governor) Start(ctx context.Context) error {
 		return err
 	}
 	g.gate.Store(gate)
-	go gate.run(ctx.Done(), &g.processors)
+	context.AfterFunc(ctx, gate.close)
 	go g.run(look, rest)
 	go release(ctx)
 	return nil
@@ -65,8 +65,7 @@ func (g *Governor) run(look, rest *alarm) {
 	for look.sleep(wait) == nil {
 		over, total, before := time.Since(at), rawio.CPUTime(), s.processors
 		cores := float64(total-used) / float64(over)
-		s.observe(cores, over, over-wait)
-		s.spare(cores, over, g.gate.Load().look())
+		s.observe(cores, over, over-wait, g.gate.Load().look())
 		if s.processors != before {
 			runtime.GOMAXPROCS(s.processors)
 			g.processors.Store(int32(s.processors))

@@ -19,8 +19,10 @@ const (
 	// Small requests keep any number of processors busy, so only trying shows that
 	// fewer would do. Each time that more were needed, the next try comes later.
 	mostPatience = 10 * time.Second
-	// busySlices a second, which is 64 MiB, make the gate busy.
-	busySlices = 256
+	// With busyGate bytes a second at the gate, they double when they are busier than gatedAt. Work
+	// then waits at the gate, where no look sees it, and large work does not shrink to fit the time.
+	busyGate = 64 << 20
+	gatedAt  = 0.75
 )
 
 // sizer chooses the number of processors from the load that it is shown.
@@ -34,11 +36,12 @@ type sizer struct {
 	calm, patience time.Duration
 }
 
-// observe takes the cores used over some time, and how long the look itself had to wait.
-func (s *sizer) observe(cores float64, over, late time.Duration) {
+// observe takes the cores used over some time, how long the look itself had to wait, and the bytes that passed the gate.
+func (s *sizer) observe(cores float64, over, late time.Duration, gated int64) {
 	s.span, s.used, s.calm = s.span+over, s.used+cores*over.Seconds(), s.calm+over
-	wasShort := s.short
-	if s.short = cores > growAt*float64(s.processors) && late > lateAfter; s.short {
+	wasShort, busy := s.short, cores/float64(s.processors)
+	s.short = busy > growAt && late > lateAfter || busy > gatedAt && float64(gated) >= busyGate*over.Seconds()
+	if s.short {
 		s.calm = 0
 	}
 	switch {
@@ -56,12 +59,4 @@ func (s *sizer) observe(cores float64, over, late time.Duration) {
 		s.processors = min(s.processors, int(s.used/s.span.Seconds()/shrinkAt)+1)
 	}
 	s.span, s.used = 0, 0
-}
-
-// spare keeps the processors under half busy while much large work gives way to small requests. The gate lets
-// work through only as fast as processors fall idle, so that work would otherwise wait with none looking short.
-func (s *sizer) spare(cores float64, over time.Duration, slices int64) {
-	if float64(slices) >= busySlices*over.Seconds() {
-		s.processors = max(s.processors, min(int(2*cores)+2, s.most))
-	}
 }

@@ -30,7 +30,7 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 			if !step.batches && step.demand > float64(g.processors) {
 				late = 5 * time.Millisecond
 			}
-			g.observe(min(step.demand, float64(g.processors)), busyLook, late)
+			g.observe(min(step.demand, float64(g.processors)), busyLook, late, 0)
 			if looks++; g.processors >= step.want {
 				kept++
 			}
@@ -41,18 +41,22 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 	}
 }
 
-func TestABusyGateGetsSpareProcessorsWhileItLasts(t *testing.T) {
+func TestABusyGateGetsProcessorsOnlyOnceTheyAreBusy(t *testing.T) {
 	g := sizer{most: 12, processors: 1}
 	for _, step := range []struct {
-		slices int64 // at each look
-		want   int
-	}{{1, 1}, {100, 3}, {1, 1}} {
-		for range 2 * time.Second / busyLook {
-			g.observe(0.6, busyLook, 0)
-			g.spare(0.6, busyLook, step.slices)
+		cores float64
+		gated int64 // at each look
+		want  int
+	}{{0.8, Slice, 1}, {0.6, 100 * Slice, 1}, {0.8, 100 * Slice, 2}, {0.8, Slice, 1}} {
+		looks, kept := 0, 0
+		for ; looks < int(3*mostPatience/busyLook); looks++ {
+			g.observe(step.cores, busyLook, 0, step.gated)
+			if g.processors == step.want {
+				kept++
+			}
 		}
-		if g.processors != step.want {
-			t.Fatalf("%+v: %d processors", step, g.processors)
+		if kept < looks*6/10 || g.processors > step.want {
+			t.Fatalf("%+v: %d processors at the end, and the right number at %d of %d looks", step, g.processors, kept, looks)
 		}
 	}
 }

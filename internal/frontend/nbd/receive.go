@@ -231,13 +231,14 @@ func (c *conn) await(ctx context.Context, cost, payload int64) (charge, error) {
 func (c *conn) readPayload(p []byte) error {
 	defer c.receivingSince.Store(0)
 	for at := 0; at < len(p); at += procs.Slice {
+		slice := p[at:min(at+procs.Slice, len(p))]
 		if len(p) > procs.Small {
-			c.procs.GiveWay()
+			c.procs.GiveWay(len(slice))
 		}
 		if at%proto.Step == 0 {
 			c.receivingSince.Store(c.memory.now())
 		}
-		if _, err := io.ReadFull(c.in, p[at:min(at+procs.Slice, len(p))]); err != nil {
+		if _, err := io.ReadFull(c.in, slice); err != nil {
 			return err
 		}
 	}

@@ -42,7 +42,7 @@ func (u *unit) read(q *request) {
 	default:
 		u.watch()
 		s.spawn(func() {
-			s.procs.GiveWay()
+			s.procs.GiveWay(size)
 			if blocks, cached := u.readCached(from, size); cached {
 				u.do(func(*replica.Replica) { u.haveBlocks(q, blocks) })
 			} else {

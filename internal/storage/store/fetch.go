@@ -167,7 +167,7 @@ func (f *fetch) arrived(ok bool) {
 		return
 	}
 	go func() {
-		f.s.procs.GiveWay()
+		f.s.procs.GiveWay(f.size())
 		f.finish()
 	}()
 }

@@ -175,9 +175,6 @@ func (c *conn) write(b *batch, queued int) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	if b.size > inlineLimit {
-		c.sock.procs.GiveWay()
-	}
 	if err := b.encode(c.secured, c.sock); err != nil {
 		return err
 	}

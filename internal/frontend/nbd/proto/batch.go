@@ -58,15 +58,15 @@ func (b *Batch) Add(data buf.Buf) {
 // While small requests are about, the steps are short and give way to them.
 func (b *Batch) Send(to *Writer, step func()) error {
 	for rest := b.parts; len(rest) > 0; {
-		n, most, large := 0, Step, false
+		n, size, most, large := 0, 0, Step, false
 		if to.procs.Mixed() {
 			most = procs.Slice
 		}
-		for size := 0; n < min(len(rest), maxVectors) && size < most; n++ {
+		for ; n < min(len(rest), maxVectors) && size < most; n++ {
 			size, large = size+len(rest[n].B), large || len(rest[n].B) > procs.Small
 		}
 		if large {
-			to.procs.GiveWay()
+			to.procs.GiveWay(size)
 		}
 		if step != nil {
 			step()
