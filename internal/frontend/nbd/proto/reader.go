@@ -28,6 +28,7 @@ type Reader struct {
 	try    func(fd uintptr) bool
 	mem    buf.Buf
 	unread []byte // part of mem
+	direct []byte // where a read that bypasses mem goes, while it lasts
 	err    error
 	// refilled is set by each read from conn.
 	refilled bool
@@ -50,12 +51,12 @@ func (r *Reader) Read(p []byte) (int, error) {
 		switch {
 		case r.err != nil:
 			return 0, r.err
+		case r.socket != nil:
+			if n := r.readSocket(p); n > 0 {
+				return n, nil
+			}
 		case len(p) >= directRead:
 			return r.conn.Read(p)
-		case r.socket != nil:
-			if err := r.socket.Read(r.try); err != nil {
-				r.err = err
-			}
 		default:
 			var n int
 			r.mem = buf.Get(streamBuffer)
@@ -83,9 +84,27 @@ func (r *Reader) ReadAhead() []byte {
 	return rest
 }
 
+// readSocket reads straight into a large p, and returns how much. For a small one it fills the buffer.
+func (r *Reader) readSocket(p []byte) (n int) {
+	if len(p) >= directRead {
+		r.direct = p
+	}
+	if err := r.socket.Read(r.try); err != nil {
+		r.err = err
+	}
+	if r.direct != nil {
+		n, r.unread, r.direct = len(r.unread), nil, nil
+	}
+	return n
+}
+
 func (r *Reader) trySocket(fd uintptr) (done bool) {
-	r.mem = buf.Get(socketBuffer)
-	n, err := rawio.Read(fd, r.mem.B)
+	into := r.direct
+	if into == nil {
+		r.mem = buf.Get(socketBuffer)
+		into = r.mem.B
+	}
+	n, err := rawio.Read(fd, into)
 	switch {
 	case err == syscall.EAGAIN:
 		r.Release()
@@ -95,7 +114,7 @@ func (r *Reader) trySocket(fd uintptr) (done bool) {
 	case n == 0:
 		r.err = io.EOF
 	default:
-		r.unread = r.mem.B[:n]
+		r.unread = into[:n]
 	}
 	return true
 }
