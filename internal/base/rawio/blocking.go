@@ -50,9 +50,20 @@ func Sync(fd uintptr) syscall.Errno {
 	return errno
 }
 
-// WriteBack is sync_file_range, and waits for the range to be written.
-func WriteBack(fd uintptr, off, length int64) syscall.Errno {
-	_, errno := block(unix.SYS_SYNC_FILE_RANGE, fd, uintptr(off), uintptr(length), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+// WriteBack is sync_file_range from an offset to each of some ends in turn, all for one loan
+// of its processor. It waits for each range to be written before it starts the next.
+//
+//go:nosplit
+//go:norace
+func WriteBack(fd uintptr, from int64, ends []int64) (errno syscall.Errno) {
+	entersyscallblock()
+	for i := 0; i < len(ends) && (errno == 0 || errno == unix.EINTR); {
+		_, _, errno = syscall.RawSyscall6(unix.SYS_SYNC_FILE_RANGE, fd, uintptr(from), uintptr(ends[i]-from), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT, 0, 0)
+		if errno == 0 {
+			from, i = ends[i], i+1
+		}
+	}
+	exitsyscall()
 	return errno
 }
 

@@ -61,9 +61,9 @@ type File interface {
 	TryReadAt(p []byte, off int64) bool
 	// Sync makes durable every change that finished before the call.
 	Sync() error
-	// WriteBack sends a range's changes to the disk and waits. That shortens a
-	// later Sync, but makes nothing durable.
-	WriteBack(off, length int64) error
+	// WriteBack sends the changes from an offset to the disk, up to each of some ends in turn, and
+	// waits for each step. That shortens a later Sync, but makes nothing durable.
+	WriteBack(from int64, ends ...int64) error
 	// Evict drops a range's clean pages from the cache. A length of zero means to the file's end.
 	Evict(off, length int64) error
 	Size() (int64, error)

@@ -45,7 +45,7 @@ func TestMemAndOSAgree(t *testing.T) {
 			must(t, f.Punch(200, 300))
 			must(t, f.Truncate(10000))
 			must(t, f.Allocate(0, 20000))
-			must(t, errors.Join(f.WriteBack(0, 20000), f.Sync(), f.Close(), direct.Close(), folder.Rename("a", "b"), lock.Close()))
+			must(t, errors.Join(f.WriteBack(0, 8192, 20000), f.Sync(), f.Close(), direct.Close(), folder.Rename("a", "b"), lock.Close()))
 
 			want := make([]byte, 20000)
 			copy(want[100:], bytes.Repeat([]byte{1}, 9900))

@@ -235,7 +235,7 @@ func (f *memFile) Size() (size int64, err error) {
 	return size, nil
 }
 
-func (f *memFile) WriteBack(_, _ int64) error { return nil }
+func (f *memFile) WriteBack(int64, ...int64) error { return nil }
 
 func (f *memFile) Evict(_, _ int64) error { return nil }
 

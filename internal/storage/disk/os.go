@@ -201,8 +201,8 @@ func (f *osFile) Sync() error {
 	return syncFailure(failure(f.File, "fdatasync", rawio.Sync(uintptr(f.fd))))
 }
 
-func (f *osFile) WriteBack(off, length int64) error {
-	return syncFailure(failure(f.File, "sync_file_range", rawio.WriteBack(uintptr(f.fd), off, length)))
+func (f *osFile) WriteBack(from int64, ends ...int64) error {
+	return syncFailure(failure(f.File, "sync_file_range", rawio.WriteBack(uintptr(f.fd), from, ends)))
 }
 
 func (f *osFile) Evict(off, length int64) error {

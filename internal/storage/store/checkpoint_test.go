@@ -53,6 +53,8 @@ type watched struct {
 	writeBacks map[time.Time]int
 }
 
+func newWatched() *watched { return &watched{Mem: disk.NewMem(1), writeBacks: map[time.Time]int{}} }
+
 func (d *watched) Open(name string) (disk.File, error) {
 	f, err := d.Mem.Open(name)
 	return watchedFile{f, d}, err
@@ -63,17 +65,17 @@ type watchedFile struct {
 	d *watched
 }
 
-func (f watchedFile) WriteBack(int64, int64) error {
+func (f watchedFile) WriteBack(_ int64, ends ...int64) error {
 	f.d.mu.Lock()
 	defer f.d.mu.Unlock()
-	f.d.writeBacks[time.Now()]++
+	f.d.writeBacks[time.Now()] += len(ends)
 	return nil
 }
 
 func TestSteadyWritesMeetNoBurstAndNoZeros(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const chunks, latency = 64, time.Millisecond
-		d := &watched{Mem: disk.NewMem(1), writeBacks: map[time.Time]int{}}
+		d := newWatched()
 		s := open(t, d, Options{})
 		for chunk := range int64(chunks) {
 			do(t, s, write(1, chunk*chunkSize, ChunkBlocks, uint64(chunk+1)<<16))

@@ -118,7 +118,7 @@ func (m manifest) appendIndex(f disk.File, s snapshot) (manifest, error) {
 		}
 		size := int64(len(frame))
 		m.indexSize, frame = m.indexSize+size, frame[:frameHeader]
-		return f.WriteBack(m.indexSize-size, size)
+		return f.WriteBack(m.indexSize-size, m.indexSize)
 	}
 	for item := range s.items() {
 		if frame = append(frame, item...); len(frame) >= frameTarget {

@@ -12,6 +12,9 @@ const (
 	longestSpread = 15 * time.Second
 	// closingSyncs is the time, in syncs, that is left for a checkpoint's last steps.
 	closingSyncs = 8
+	// Steps that are due within leastPause follow each other at once, since each pause wakes several threads.
+	// The disk still has only one of them at a time.
+	leastPause = 40 * time.Millisecond
 )
 
 // pace spreads a checkpoint's writes over time. In one burst they would stand ahead
@@ -44,11 +47,16 @@ func (p *pace) demand(share float64) {
 	}
 }
 
-// await waits until the work after a share of it is due.
-func (p *pace) await(share float64) {
-	if p == nil {
-		return
+// await waits until the work after a share of it is due. It returns the share up to which the work may then go on.
+func (p *pace) await(share float64) (until float64) {
+	if p == nil || p.over <= 0 {
+		return 1
 	}
+	p.sleep(share)
+	return max(float64(p.owed.Load())/allOwed, float64(time.Since(p.began)+leastPause)/float64(p.over))
+}
+
+func (p *pace) sleep(share float64) {
 	due := int32(min(share, 1) * allOwed)
 	p.due.Store(due)
 	timer := time.NewTimer(time.Duration(share*float64(p.over)) - time.Since(p.began))
