@@ -7,6 +7,8 @@ usage() {
 	cat >&2 <<'END'
 usage: fio-loads.sh lab BINARY
          measure a throwaway lab of that causeway program, in $TMPDIR or /tmp
+       fio-loads.sh video BINARY
+         the same for large requests, and for reads from disk
        fio-loads.sh nbd 'URI URI URI' 'SERVER_PID ...' ['OTHER_PID ...']
          measure any three filled NBD exports, OVERWRITING them; count those processes' CPU time
          (each must let two connections write: for causeway, a --shared volume)
@@ -38,7 +40,7 @@ run() {
 load() {
 	local servers others result
 	servers=$(ticks "${SERVERS[@]}") others=$(ticks "${OTHERS[@]}")
-	result=$(run "${@:2}" --time_based "--runtime=${SECONDS_EACH:-10}" --randrepeat=0 --norandommap)
+	result=$(run "${@:2}" --time_based "--runtime=${SECONDS_EACH:-10}" --randrepeat=0)
 	servers=$(($(ticks "${SERVERS[@]}") - servers)) others=$(($(ticks "${OTHERS[@]}") - others))
 	jq -r --arg name "$1" --argjson servers "$servers" --argjson others "$others" --argjson hz "$(getconf CLK_TCK)" '
 		.jobs[0] | (.read.total_ios + .write.total_ios) as $ios | (($servers + $others) / $hz) as $cpu |
@@ -48,11 +50,16 @@ load() {
 			$p["50.000000"] / 1000, $p["99.000000"] / 1000] | map(round)) | @tsv' <<<"$result"
 }
 
+# warm SIZE reads everything twice, since a cache may take a range only at its second read.
+warm() { run 3 "--bs=$1" --iodepth=8 --rw=read --loops=2 >/dev/null; }
+
+heading() { printf 'load\tIOPS\tMiB/s\tIOPS/core\tMiB/s/core\tIOPS/server-core\tp50-us\tp99-us\n'; }
+
 measure() {
 	# Depth 32 is two connections, since some servers work on only 16 requests of each.
-	local deep=(3 --bs=4k --iodepth=16 --numjobs=2) large=(3 --bs=1m --iodepth=8)
-	run "${large[@]}" --rw=read --loops=2 >/dev/null # to warm the caches, which may take a range only at its second read
-	printf 'load\tIOPS\tMiB/s\tIOPS/core\tMiB/s/core\tIOPS/server-core\tp50-us\tp99-us\n'
+	local deep=(3 --bs=4k --iodepth=16 --numjobs=2 --norandommap) large=(3 --bs=1m --iodepth=8)
+	warm 1m
+	heading
 	load read-1m "${large[@]}" --rw=read
 	load read-depth1 1 --bs=4k --rw=randread
 	load read-4k "${deep[@]}" --rw=randread
@@ -62,19 +69,51 @@ measure() {
 	load write-1m "${large[@]}" --rw=write
 }
 
+drop_caches() {
+	local file
+	for file in "$CAUSEWAY_DIR"/nodes/*/data-*; do dd "if=$file" iflag=nocache count=0 status=none; done
+}
+
+# from_disk is load, while the servers' data is dropped from the page cache several times a second.
+from_disk() {
+	drop_caches
+	while sleep 0.2; do drop_caches; done &
+	DROPPER=$!
+	load "$@"
+	kill "$DROPPER"
+	DROPPER=
+}
+
+measure_video() {
+	local small=(3 --bs=4k --iodepth=32) size
+	heading
+	from_disk disk-4k "${small[@]}" --rw=randread # fio reads no block twice before it has read them all
+	warm 1m
+	load cache-4k "${small[@]}" --rw=randread
+	load cache-1m 3 --bs=1m --iodepth=8 --rw=read
+	load stream 1 --bs=1m --iodepth=16 --rw=read "--size=$((MIB / 16))m" # one unit
+	for size in 1m 4m 256k; do
+		drop_caches
+		warm $size # so that the load has no second reads, which video that is played once has not
+		from_disk disk-$size 3 --bs=$size --iodepth=8 --rw=read
+	done
+	load write-1m 3 --bs=1m --iodepth=8 --rw=write
+	load write-4k "${small[@]}" --rw=randwrite
+}
+
+# start_lab BINARY VOLUME_FLAG...
 start_lab() {
-	local mib=${VOLUME_MIB:-1024} nodes address volume
+	local nodes address volume
 	BINARY=$1
 	CAUSEWAY_DIR=$(mktemp -d)
 	export CAUSEWAY_DIR
-	trap '"$BINARY" down >/dev/null || true; rm -rf "$CAUSEWAY_DIR"' EXIT
+	trap '[[ -z $DROPPER ]] || kill "$DROPPER"; "$BINARY" down >/dev/null || true; rm -rf "$CAUSEWAY_DIR"' EXIT
 	"$BINARY" up --detach >/dev/null
 	nodes=$("$BINARY" lab nodes --json)
 	for address in $(jq -r '.[].nbd // empty' <<<"$nodes"); do
 		volume=fio${#URIS[@]}
 		# Sixteen units, so that a small volume spreads over the servers as a large one does.
-		# Shared, since some loads write through two connections.
-		"$BINARY" volume create "$volume" --shared --size "${mib}MiB" --unit-size "$((mib / 16))MiB" >/dev/null
+		"$BINARY" volume create "$volume" "${@:2}" --size "${MIB}MiB" --unit-size "$((MIB / 16))MiB" >/dev/null
 		URIS+=("nbd://$address/$volume")
 	done
 	mapfile -t SERVERS < <(jq '.[] | select(.role == "server").pid' <<<"$nodes")
@@ -82,15 +121,25 @@ start_lab() {
 	run 3 --rw=write --bs=4m --iodepth=4 >/dev/null
 }
 
-URIS=() SERVERS=() OTHERS=()
-case ${1:-}:$# in
-lab:2)
-	start_lab "$2"
+# in_lab FUNCTION measures, and warns of any decision other than clients' taking and leaving volumes.
+in_lab() {
+	local epoch
 	epoch=$("$BINARY" status --json | jq .epoch)
-	measure
-	if [[ $("$BINARY" decisions --json --since "$epoch" | jq length) != 0 ]]; then
+	"$1"
+	if [[ $("$BINARY" decisions --json --since "$epoch" | jq 'map(select(.action != "own-volume" and .action != "free-volume")) | length') != 0 ]]; then
 		echo "fio-loads.sh: the managers made decisions meanwhile, so the cluster may not have been healthy" >&2
 	fi
+}
+
+URIS=() SERVERS=() OTHERS=() DROPPER='' MIB=${VOLUME_MIB:-1024}
+case ${1:-}:$# in
+lab:2)
+	start_lab "$2" --shared # some loads write through two connections
+	in_lab measure
+	;;
+video:2)
+	start_lab "$2"
+	in_lab measure_video
 	;;
 nbd:[34])
 	read -rd '' -a URIS <<<"$2" || true
