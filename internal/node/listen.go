@@ -17,6 +17,9 @@ import (
 	"causeway/internal/cluster/config"
 )
 
+// portWait is how long a port that is in use is waited for. On a busy machine a killed server's port closer can outlast it.
+const portWait = 2 * time.Second
+
 // listen opens the socket that a setting asks for, until the process ends.
 func (p *process) listen(key, address string) (net.Listener, error) {
 	l, err := listenTCP(address)
@@ -56,6 +59,10 @@ func openListener(address string) (net.Listener, error) {
 	var plain net.ListenConfig
 	plain.SetMultipathTCP(false)
 	l, err := plain.Listen(context.Background(), "tcp", address)
+	for began := time.Now(); errors.Is(err, syscall.EADDRINUSE) && time.Since(began) < portWait; {
+		time.Sleep(portWait / 100)
+		l, err = plain.Listen(context.Background(), "tcp", address)
+	}
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
 		return nil, fmt.Errorf("%s is already in use: stop what listens there, or choose another port", address)

@@ -22,6 +22,8 @@ const (
 	leastSilence = 50 * time.Millisecond
 	// deafAfter is how long a machine that still sends must acknowledge nothing. At 1 MiB/s the largest packets reach it 62 ms apart.
 	deafAfter = 80 * time.Millisecond
+	// endedSilence is the same for a server that refuses every node. Its partners have waited that long before they ask.
+	endedSilence = 10 * time.Millisecond
 	// recallLimit bounds the wait for most nodes' answers.
 	recallLimit = wire.WitnessWait
 )
@@ -52,12 +54,27 @@ func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, heard wire.He
 	return leastSilence - min(heard.Answer, heard.Packet)
 }
 
+// recallOf is one suspect in a question to everybody. If it is refusing, they also connect to it.
+type recallOf struct {
+	suspect  cluster.NodeID
+	refusing bool
+}
+
+// hasEnded reports whether a server's process has ended, given that its port has refused the leader.
+//
+// A firewall can refuse too. But one that refuses every node leaves no path by which anybody could be served, and a single node that
+// is not refused speaks for the server. So does a recent answer, since a firewall may spare the connections that it has.
+func (l *leader) hasEnded(ctx context.Context, suspect cluster.NodeID) bool {
+	heard, answered := l.recalls.ask(ctx, recallOf{suspect, true})
+	return answered && heard.Answer >= endedSilence
+}
+
 // recall asks, at a time on the manager's clock, how long ago the suspect last answered anybody. No answer comes if ctx ends first.
 func (l *leader) recall(ctx context.Context, suspect cluster.NodeID, at time.Duration) <-chan wire.Heard {
 	answer := make(chan wire.Heard, 1)
 	go func() {
 		wait.Sleep(ctx, at-l.now())
-		if ago, answered := l.recalls.ask(ctx, suspect); answered {
+		if ago, answered := l.recalls.ask(ctx, recallOf{suspect: suspect}); answered {
 			answer <- ago
 		}
 	}()
@@ -72,7 +89,10 @@ func (l *leader) askEverybody() {
 	}
 	var q wire.Recall
 	for _, t := range waiting {
-		q.Nodes = append(q.Nodes, t.request)
+		q.Nodes = append(q.Nodes, t.request.suspect)
+		if t.request.refusing {
+			q.Refusing = append(q.Refusing, t.request.suspect)
+		}
 	}
 	for i, ago := range l.gatherRecalls(q) {
 		waiting[i].answer <- ago

@@ -156,6 +156,15 @@ func (b *Planner) failedDisks() []placement.Reaction {
 // Witnessed returns the reaction to put in a command with the survivors'
 // Changes, once witnesses have failed to reach a node. It does nothing if the node is already down.
 func (b *Planner) Witnessed(down cluster.NodeID, askers, witnesses []cluster.NodeID) placement.Reaction {
+	return b.downOnRequest(down, askers, fmt.Sprintf("%s, asked on the spot, could not reach it either.", b.state.List(witnesses)))
+}
+
+// Ended is like Witnessed, for a node whose port has refused everybody.
+func (b *Planner) Ended(down cluster.NodeID, askers []cluster.NodeID) placement.Reaction {
+	return b.downOnRequest(down, askers, "Its port refused every node that tried it, so its process has ended or a firewall shuts it off.")
+}
+
+func (b *Planner) downOnRequest(down cluster.NodeID, askers []cluster.NodeID, confirmation string) placement.Reaction {
 	v := &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{down}}
 	name := b.state.Name(down)
 	return placement.Reaction{
@@ -163,7 +172,7 @@ func (b *Planner) Witnessed(down cluster.NodeID, askers, witnesses []cluster.Nod
 		Reason: fmt.Sprintf("Nobody reaches %s, so its partners may write alone.", name),
 		Evidence: []string{
 			fmt.Sprintf("%s found no route to %s, even by a detour.", b.state.List(askers), name),
-			fmt.Sprintf("%s, asked on the spot, could not reach it either.", b.state.List(witnesses)),
+			confirmation,
 		},
 		Alternatives: []string{
 			"Waiting for a full window: writes would stall for that long, and a mistake costs only a resync.",

@@ -73,7 +73,7 @@ func TestStallOfADeath(t *testing.T) {
 		limit time.Duration
 		fault func(s *story)
 	}{
-		{"killed", 120 * ms, func(s *story) { s.must(s.kill("s1")) }},
+		{"killed", 48 * ms, func(s *story) { s.must(s.kill("s1")) }},
 		{"without power", 120 * ms, func(s *story) { s.must(s.Stop("s1", true)) }},
 		{"isolated", 120 * ms, func(s *story) { s.isolate(true, "s1") }},
 		{"deaf", 200 * ms, func(s *story) { s.deafen("s1") }},
@@ -94,6 +94,30 @@ func TestStallOfADeath(t *testing.T) {
 				})
 				if s.Log("the longest request took", stall); stall > c.limit {
 					s.Errorf("that is over %v", c.limit)
+				}
+			})
+		})
+	}
+}
+
+// A firewall refuses connections as a dead process's kernel does. It is no death while any node gets through.
+func TestAFirewallThatRefusesIsNoDeath(t *testing.T) {
+	for _, spared := range []string{"g1", "g3"} {
+		t.Run("all but "+spared, func(t *testing.T) {
+			tell(t, busyVolume, func(s *story) {
+				s.underLoad(func() {
+					for _, other := range s.names {
+						if other != spared && other != "s1" {
+							s.Net.Reject(other, "s1")
+							s.Net.Reject("s1", other)
+							s.Net.Reset(other, "s1")
+						}
+					}
+					time.Sleep(time.Second)
+					s.Net.HealAll()
+				})
+				if down, degraded := s.decided("mark-down"), s.decided("degrade"); down+degraded > 0 {
+					s.Errorf("%d servers were marked down, with %d approvals", down, degraded)
 				}
 			})
 		})

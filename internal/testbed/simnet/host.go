@@ -103,6 +103,8 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			return nil, dialError(addr, syscall.ENETDOWN)
 		case time.Now().Before(answered):
 			waitUntil(&d.changed, answered)
+		case !h.paused && l != nil && n.rejecting[route{h.name, l.host.name}]:
+			return nil, dialError(addr, syscall.ECONNREFUSED)
 		case h.paused || l != nil && !n.reaches(h.name, l.host.name):
 			d.changed.Wait()
 		case l == nil || l.gone():

@@ -47,6 +47,7 @@ type Network struct {
 	hosts      map[string]*Host     // the latest start of each
 	listeners  map[string]*listener // by address; a closed one stays, to say whose address it is
 	cut        map[route]bool
+	rejecting  map[route]bool    // of the cuts
 	pipes      map[route][]*pipe // those whose reader is open
 	sent       map[route]int64
 	ports      map[route]*port // of throttled hosts; each key names one end
@@ -62,6 +63,7 @@ func New(seed uint64) *Network {
 		hosts:      map[string]*Host{},
 		listeners:  map[string]*listener{},
 		cut:        map[route]bool{},
+		rejecting:  map[route]bool{},
 		pipes:      map[route][]*pipe{},
 		sent:       map[route]int64{},
 		ports:      map[route]*port{},
@@ -100,6 +102,14 @@ func (n *Network) Cut(from, to string) {
 	}
 }
 
+// Reject is a Cut by a firewall that refuses new connections, where a plain one leaves them unanswered.
+func (n *Network) Reject(from, to string) {
+	n.Cut(from, to)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.rejecting[route{from, to}] = true
+}
+
 // Heal ends a Cut. The held bytes arrive, in order, within Conditions.Retransmit.
 func (n *Network) Heal(from, to string) {
 	n.mu.Lock()
@@ -122,6 +132,7 @@ func (n *Network) heal(r route) {
 		return
 	}
 	delete(n.cut, r)
+	delete(n.rejecting, r)
 	for _, p := range n.pipes[r] {
 		p.release(time.Now().Add(n.delay() + n.upTo(n.conditions.Retransmit)))
 	}

@@ -62,6 +62,31 @@ func TestRepeatedDelaysExcuseASilenceAndOneDoesNot(t *testing.T) {
 	}
 }
 
+func TestNoDelayKeepsAMuteKernelFromBeingOverdue(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		simulate(t, 1, 1, func(t *testing.T, f *fleet) {
+			var told atomic.Bool
+			p := f.peer("g1", "s1")
+			drive(t, p, ms, 512)
+			time.Sleep(time.Second)
+			for range 2 {
+				f.Host("s1").Pause()
+				time.Sleep(150 * ms)
+				f.Host("s1").Resume()
+				time.Sleep(50 * ms)
+			}
+			f.nodes["g1"].OnOverdue(func(string) { told.Store(true) })
+			if f.Host("s1").Pause(); crashes {
+				f.Host("s1").Crash()
+			}
+			time.Sleep(120 * ms)
+			if e := p.Evidence(); e.Overdue() != crashes || told.Load() != crashes || e.Suspect() {
+				t.Errorf("crashed: %v; told: %v; %+v", crashes, told.Load(), e)
+			}
+		})
+	}
+}
+
 func TestALongRoundTripExcusesASilence(t *testing.T) {
 	simulate(t, 1, 1, func(t *testing.T, f *fleet) {
 		f.SetConditions(simnet.Conditions{Latency: 6 * ms, Buffer: 1 << 20})
@@ -84,6 +109,9 @@ func TestAPausedPeerListensAndADeadOneDoesNot(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			if got := [2]bool{f.peer("g1", name).Listens(ctx), ctx.Err() == nil}; got != want {
 				t.Errorf("%s: listens, and answers at once: %v, want %v", name, got, want)
+			}
+			if refuses := f.peer("g1", name).Refuses(ctx); refuses != (name == "s2") {
+				t.Errorf("%s refuses: %v", name, refuses)
 			}
 			cancel()
 		}

@@ -114,7 +114,7 @@ func (p *Peer) Trickling() (yes bool) {
 		p.sight(p.observed())
 		delay := p.delays.highest.read(p.clock)
 		slow := max(delay, p.slack(p.carrier)) >= timing.Queue
-		excused := !p.suspect || time.Duration(p.unanswered.Load()) < excuseTimes*delay
+		excused := !p.last.Suspect() || time.Duration(p.unanswered.Load()) < excuseTimes*delay
 		yes = p.queued() && p.Cell() != cluster.Cut || slow && excused
 	})
 	return yes
