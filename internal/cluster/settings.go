@@ -32,7 +32,7 @@ type Settings struct {
 	EvacuateAfter, RebuildAfter time.Duration
 	// Cooldown is the least time between moves of one unit.
 	Cooldown time.Duration
-	// SuspectAfter is how long a server whose machine answers may be silent before its partners write alone.
+	// SuspectAfter is how long a server may be silent before its partners write alone, give or take what wire.Patience allows for its machine.
 	SuspectAfter time.Duration
 	// StallAfter is the same for a partner that answers but makes no progress.
 	StallAfter time.Duration
@@ -142,7 +142,7 @@ func (s *Settings) fields() []field {
 		duration("evacuate-after", &s.EvacuateAfter, 0, 30*day, "how long a server verdict must stand before units move"),
 		duration("rebuild-after", &s.RebuildAfter, 0, 30*day, "how long a server must be down, or a copy make no progress, before units move"),
 		duration("cooldown", &s.Cooldown, time.Second, MaxCooldown, "the least time between moves of one unit"),
-		duration("suspect-after", &s.SuspectAfter, 10*ms, time.Minute, "how long a server may be silent before its partners write alone; up to 100 ms less if its machine is silent too"),
+		duration("suspect-after", &s.SuspectAfter, 10*ms, time.Minute, "how long a server may be silent before its partners write alone; up to 100 ms less if its machine is silent too, and 130 ms more if not"),
 		duration("stall-after", &s.StallAfter, 10*ms, time.Hour, "the same for a partner that answers but makes no progress"),
 		duration("deadline", &s.Deadline, time.Second, day, "how long a request waits for a safe route before it fails"),
 		rate("copy-rate-server", &s.CopyRateServer, "bytes a second that one server may send for moves, resyncs and scrubs"),

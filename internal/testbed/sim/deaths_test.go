@@ -19,7 +19,10 @@ const ms = time.Millisecond
 var busyVolume = admin.NewVolume{Size: 48 << 20, UnitSize: 2 << 20, Shared: true}
 
 // underLoad runs a script while every unit is written and read through every gateway. It returns the longest request.
-func (s *story) underLoad(script func()) (longest time.Duration) {
+func (s *story) underLoad(script func()) time.Duration { return s.underLoadAfter(func() {}, script) }
+
+// underLoadAfter runs two scripts under that load, and leaves out the requests that ended during the first.
+func (s *story) underLoadAfter(first, script func()) (longest time.Duration) {
 	ctx, stop := context.WithCancel(s.Context())
 	var clients sync.WaitGroup
 	var mu sync.Mutex
@@ -48,6 +51,10 @@ func (s *story) underLoad(script func()) (longest time.Duration) {
 		}
 	}
 	time.Sleep(time.Second)
+	first()
+	mu.Lock()
+	longest = 0
+	mu.Unlock()
 	script()
 	stop()
 	clients.Wait()
@@ -77,13 +84,8 @@ func TestStallOfADeath(t *testing.T) {
 		{"without power", 120 * ms, func(s *story) { s.must(s.Stop("s1", true)) }},
 		{"isolated", 120 * ms, func(s *story) { s.isolate(true, "s1") }},
 		{"deaf", 200 * ms, func(s *story) { s.deafen("s1") }},
-		{"paused", 250 * ms, func(s *story) { s.must(s.Pause("s1", true)) }},
+		{"paused", 400 * ms, func(s *story) { s.must(s.Pause("s1", true)) }},
 		{"a rack", 120 * ms, func(s *story) { s.isolate(true, "s1", "s4") }},
-		{"after another's pause", 250 * ms, func(s *story) {
-			s.pauseFor("s2", 650*ms)
-			time.Sleep(600 * ms)
-			s.isolate(true, "s1", "s4")
-		}},
 		{"with the leader", 500 * ms, func(s *story) { s.isolate(true, "s1", s.status().Leader) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -98,6 +100,21 @@ func TestStallOfADeath(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStallOfADeathJustAfterAnothersPause(t *testing.T) {
+	tell(t, busyVolume, func(s *story) {
+		stall := s.underLoadAfter(func() {
+			s.pauseFor("s2", 650*ms)
+			time.Sleep(600 * ms)
+		}, func() {
+			s.isolate(true, "s1", "s4")
+			time.Sleep(3 * time.Second)
+		})
+		if s.Log("the longest request took", stall); stall > 250*ms {
+			s.Error("that is over 250 ms")
+		}
+	})
 }
 
 // A firewall refuses connections as a dead process's kernel does. It is no death while any node gets through.
@@ -145,6 +162,7 @@ func TestShortAbsenceEndsSoonOnTwoCopies(t *testing.T) {
 func TestNoiseIsNoDeath(t *testing.T) {
 	for name, noise := range map[string]func(s *story, server string){
 		"processes stop for up to 140 ms": func(s *story, server string) { s.pauseFor(server, rand.N(140*ms)) },
+		"processes stop for 260 ms":       func(s *story, server string) { s.pauseFor(server, 260*ms) },
 		"machines drop out for up to 40 ms": func(s *story, server string) {
 			s.isolate(true, server)
 			time.Sleep(rand.N(40 * ms))
