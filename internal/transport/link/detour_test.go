@@ -402,3 +402,23 @@ func TestACutJustAfterAHiccupIsFoundAsSoon(t *testing.T) {
 		drive(t, f.peer("g1", "s1"), time.Second, 512).finish(15 * ms)
 	})
 }
+
+// Most of its outages end too soon to be blamed on it.
+func TestAQuickFlapNeverPassesForCalm(t *testing.T) {
+	simulate(t, 2, 2, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		p := f.peer("g1", "s1")
+		drive(t, p, 50*ms, 512)
+		var noticed bool
+		for i := range 1000 {
+			time.Sleep(100 * ms)
+			f.cut("g1", "s1")
+			time.Sleep(100 * ms)
+			f.HealAll()
+			if p.Cell() == cluster.Up && (noticed || i > 300) {
+				t.Fatalf("the link is up after %d flaps", i)
+			}
+			noticed = noticed || p.Cell() == cluster.Impaired
+		}
+	})
+}

@@ -101,6 +101,9 @@ func (p *Peer) judge() finding {
 	if lost && w != nil {
 		p.blame()
 	}
+	if p.impaired && w != nil && w.acks.waiting { // it may end too soon for blame, and is no calm
+		p.disturb(p.clock)
+	}
 	switch {
 	case lost && lasted >= timing.Cut+2*allowance, lasted >= timing.MaxKeep+32*allowance:
 		return cut
