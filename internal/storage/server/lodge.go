@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -27,12 +29,16 @@ const (
 	keeperWait, longestKeeperWait, keeperCalm = 200 * time.Millisecond, 6400 * time.Millisecond, 10 * time.Second
 	// lodgeAgain is how often the receipts that the log lacks are repeated, since a keeper may have stopped.
 	lodgeAgain = time.Second
+	// reviewKeepers is how often a server with nothing to lodge chooses them afresh. They are dialled then,
+	// or a rack's death would have all its partners shake hands while their clients wait.
+	reviewKeepers = 5 * time.Second
 )
 
 // keepers are the gateways with which a server lodges receipts.
 type keepers struct {
-	mu   sync.Mutex
-	each [2]keeper
+	order maphash.Seed
+	mu    sync.Mutex
+	each  [2]keeper
 }
 
 type keeper struct {
@@ -42,6 +48,7 @@ type keeper struct {
 }
 
 func (ks *keepers) init() {
+	ks.order = maphash.MakeSeed()
 	for i := range ks.each {
 		ks.each[i] = keeper{owed: wire.Receipts{}, wake: make(chan struct{}, 1)}
 	}
@@ -65,23 +72,33 @@ func (ks *keepers) take(k *keeper) (owed wire.Receipts) {
 	return owed
 }
 
-// appoint gives a keeper's place to the next of some gateways that keeps nothing for this
-// server, and returns it or nil. Each server starts at another gateway, to spread the work.
-func (ks *keepers) appoint(k *keeper, self cluster.NodeID, gateways []*cluster.Node) *cluster.Node {
+// appoint gives a keeper's place to the gateway that comes next after another, or first after nil, and that
+// keeps nothing for this server. It returns that gateway or nil. Each server has an order of its own, to spread the work.
+func (ks *keepers) appoint(k *keeper, after *cluster.Node, gateways []*cluster.Node) *cluster.Node {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
-	last := k.gateway
 	k.gateway = 0
 	free := slices.DeleteFunc(gateways, func(n *cluster.Node) bool { return n.ID == ks.each[0].gateway || n.ID == ks.each[1].gateway })
 	if len(free) == 0 {
 		return nil
 	}
-	next := int(self) % len(free)
-	if last != 0 {
-		next = max(0, slices.IndexFunc(free, func(n *cluster.Node) bool { return n.ID > last }))
+	var from uint64
+	if after != nil {
+		from = maphash.Comparable(ks.order, after.ID) + 1
 	}
-	k.gateway = free[next].ID
-	return free[next]
+	distance := func(n *cluster.Node) uint64 { return maphash.Comparable(ks.order, n.ID) - from } // it wraps round
+	next := slices.MinFunc(free, func(a, b *cluster.Node) int { return cmp.Compare(distance(a), distance(b)) })
+	k.gateway = next.ID
+	return next
+}
+
+// changeKeeper appoints a gateway, and has it dialled, so that the next receipt does not wait for a handshake.
+func (s *Server) changeKeeper(k *keeper, was, after *cluster.Node, among []*cluster.Node) *cluster.Node {
+	next := s.keepers.appoint(k, after, among)
+	if next != nil && (was == nil || next.ID != was.ID || next.Joined != was.Joined) {
+		s.link.Peer(next.Name, link.Main).Probe()
+	}
+	return next
 }
 
 // lodge keeps one keeper up to date, with one message in flight for all the units.
@@ -89,6 +106,8 @@ func (s *Server) lodge(k *keeper) {
 	var gateway *cluster.Node
 	var again <-chan time.Time
 	var patience keeperPatience
+	review := time.NewTicker(reviewKeepers)
+	defer review.Stop()
 	for {
 		repeat := false
 		select {
@@ -97,6 +116,10 @@ func (s *Server) lodge(k *keeper) {
 		case <-k.wake:
 		case <-again:
 			again, repeat = nil, true
+		case <-review.C:
+			if again == nil {
+				gateway = s.changeKeeper(k, gateway, nil, s.gatewaysUp())
+			}
 		}
 		receipts := s.keepers.take(k)
 		if repeat {
@@ -112,10 +135,8 @@ func (s *Server) lodge(k *keeper) {
 				}
 				patience.failed(time.Now())
 			}
-			if gateway = s.keepers.appoint(k, s.id, s.answeringGateways()); gateway == nil {
+			if gateway = s.changeKeeper(k, gateway, gateway, s.answeringGateways()); gateway == nil {
 				wait.Sleep(s.ctx, keeperWait)
-			} else {
-				s.link.Peer(gateway.Name, link.Main).Probe() // so that the next receipt does not wait for a handshake
 			}
 			receipts = s.keepers.take(k)
 			s.addUnlogged(receipts)
@@ -140,22 +161,17 @@ func (p *keeperPatience) failed(now time.Time) {
 	p.last, p.failedAt = min(2*p.last, longestKeeperWait), now
 }
 
-// answeringGateways lists those that are not down. If enough of their links are up, it leaves out the others.
+func (s *Server) gatewaysUp() []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(s.member.View().Nodes()), func(n *cluster.Node) bool { return n.Role != cluster.Gateway || n.Down })
+}
+
+// answeringGateways leaves out those whose links are not up, if enough are left.
 func (s *Server) answeringGateways() []*cluster.Node {
-	var all, linked []*cluster.Node
-	for _, n := range s.member.View().Nodes() {
-		if n.Role != cluster.Gateway || n.Down {
-			continue
-		}
-		all = append(all, n)
-		if s.link.Peer(n.Name, link.Main).Cell() == cluster.Up {
-			linked = append(linked, n)
-		}
+	linked := slices.DeleteFunc(s.gatewaysUp(), func(n *cluster.Node) bool { return s.link.Peer(n.Name, link.Main).Cell() != cluster.Up })
+	if len(linked) < len(s.keepers.each) {
+		return s.gatewaysUp()
 	}
-	if len(linked) >= len(s.keepers.each) {
-		return linked
-	}
-	return all
+	return linked
 }
 
 // lodgeWith reports whether the gateway took the receipts. A failure always takes the whole wait, which paces the tries.

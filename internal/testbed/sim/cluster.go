@@ -62,6 +62,7 @@ type node struct {
 // process is one start of a node.
 type process struct {
 	host    *simnet.Host
+	links   *link.Node
 	stop    context.CancelFunc
 	manager *manager.Manager
 	service *admin.Service
@@ -123,6 +124,7 @@ func (c *Cluster) start(name string) {
 	n.disk.SetLatency(syncTime)
 	log, fs := c.log.With("node", name), n.disk
 	links := c.link(n.Identity, p.host, log)
+	p.links = links
 	links.Serve(p.host.Listen(n.Addr))
 	c.tasks.Go(func() {
 		defer links.Close()

@@ -78,6 +78,24 @@ func TestAKeeperThatStopsIsReplaced(t *testing.T) {
 	})
 }
 
+// When a rack dies, hundreds of servers make their first writes alone at once.
+func TestKeepersAreDialledAheadOfNeed(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '0')
+		time.Sleep(7 * time.Second)
+		s.mu.Lock()
+		links := s.nodes[s.a].running.links
+		s.mu.Unlock()
+		before := links.Stats().Handshakes
+		s.currentCopies(c, true)
+		time.Sleep(100 * time.Millisecond)
+		if n := links.Stats().Handshakes - before; n > 0 {
+			s.Errorf("the survivor made %d handshakes", n)
+		}
+	})
+}
+
 // The keepers hold nothing that a power cut can take from the disk, however many writes are in flight.
 func TestAnOnlyCopyServesAgainAfterAPowerCut(t *testing.T) {
 	onlyCopy(t, func(s *story, c *nbdclient.Client, gateway, other string) {
