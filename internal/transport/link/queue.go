@@ -51,7 +51,7 @@ func (p *Peer) sight(c *conn) {
 	}
 	last := p.queue.Load()
 	if p.doubted == nil {
-		p.earlier = last
+		p.earlier, c.rechecked = last, false
 	}
 	if p.queued() {
 		waited = max(waited, last.longest*7/8)

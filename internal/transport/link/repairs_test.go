@@ -81,3 +81,27 @@ func TestAnOutageIsNoLoss(t *testing.T) {
 		t.Error("it is lossy")
 	}
 }
+
+// distant is a connection whose kernel measures a round trip that can be set.
+type distant struct {
+	net.Conn
+	trip time.Duration
+}
+
+func (d *distant) RoundTrip() time.Duration { return d.trip }
+
+// A cut can lengthen the kernel's round trips too. Only another ping tells that from a queue, which would slow the next search.
+func TestEachNewSignOfAQueueIsChecked(t *testing.T) {
+	n := New(Config{Self: cluster.Identity{Name: "g1", Role: cluster.Gateway}})
+	defer n.Close()
+	p, kernel := n.Peer("s1", Main), &distant{}
+	c := &conn{sock: newSocket(kernel)}
+	for _, kernel.trip = range []time.Duration{0, time.Second} { // of two outages, the second looks like a queue
+		c.pinged, c.pingedAt = true, p.clock
+		p.clock += time.Second
+		p.noteQueue(c)
+	}
+	if !p.queued() || !p.check {
+		t.Errorf("a queue is suspected: %v, and checked: %v", p.queued(), p.check)
+	}
+}
