@@ -27,7 +27,8 @@ func benchCutsCommand(a *app) *cobra.Command {
 			"after the verdict and its reactions, and waits until nothing is left of it. Latency counts from when a request was due.\n" +
 			"A row's median is held to its goal, and its worst trial to its limit. A trial within 10 ms of the control with its number\n" +
 			"meets both. Labs run side by side, each with its clients on its own share of the cores.\n" +
-			"It fails on an error, a wrong answer or a lab that does not recover. A missed target is only printed.\n\n" +
+			"It fails on an error, a wrong answer or a lab that does not recover. A missed target is only printed.\n" +
+			"The rows with slow disks need /dev/fuse.\n\n" +
 			"Rows: " + strings.Join(bench.CutRows(), ", ") + ".",
 		Example: "  causeway bench cuts --rows control,link,server-killed --trials 3 --against ./causeway-old\n" +
 			"  causeway bench cuts --rows control,storm --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --iops 4800",

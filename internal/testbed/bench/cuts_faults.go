@@ -57,7 +57,10 @@ type fault struct {
 	throttle string
 	rate     int64
 	way      lab.Way
-	starve   bool
+	// disks names servers whose disks do only ops operations a second.
+	disks  string
+	ops    int
+	starve bool
 	// lost names the nodes that deserve a `down` verdict.
 	lost string
 	// lasts is added to the row's hold.
@@ -86,6 +89,8 @@ func (f fault) String() string {
 		return "drain " + f.drain
 	case f.throttle != "":
 		return fmt.Sprintf("throttle %s to %d MiB/s%s", f.throttle, f.rate>>20, map[lab.Way]string{lab.Sending: " out", lab.Receiving: " in"}[f.way])
+	case f.disks != "":
+		return fmt.Sprintf("cap the disk of %s at %d operations a second", f.disks, f.ops)
 	case len(f.pairs) > 0:
 		return "cut " + short(f.pairs[0][0]) + " " + short(f.pairs[0][1])
 	}
@@ -104,6 +109,8 @@ func (t *trial) start(ctx context.Context, f fault) error {
 		return err
 	case f.throttle != "":
 		return t.Lab.ThrottleWay(f.throttle, f.rate, f.way)
+	case f.disks != "":
+		return t.capDisks(f.disks, f.ops)
 	case f.starve:
 		return startHog(ctx, t.spec.Binary)
 	case len(f.pairs) > 0:
@@ -123,6 +130,8 @@ func (t *trial) end(ctx context.Context, f fault) (err error) {
 		_, err = t.Admin.Drain(ctx, f.drain, false)
 	case f.throttle != "":
 		err = t.Lab.Throttle(f.throttle, 0)
+	case f.disks != "":
+		err = t.capDisks(f.disks, 0)
 	case len(f.pairs) > 0:
 		err = t.Lab.HealAll()
 	}

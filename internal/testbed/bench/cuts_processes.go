@@ -102,6 +102,11 @@ func runTrialsOn(ctx context.Context, binary string, cores *unix.CPUSet, spec Tr
 	var stderr bytes.Buffer
 	results, stdout := io.Pipe()
 	cmd := child(ctx, binary, "bench", "cuts", "trial", string(input))
+	if spec.slowDisks() != "" { // for their mounts
+		attr := cmd.SysProcAttr
+		attr.Cloneflags = syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS
+		attr.UidMappings, attr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}, []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
 	cmd.Stdout, cmd.Stderr = stdout, &stderr
 	go func() {
 		// A child inherits the cores of the thread that starts it. The thread stays locked, so it ends with this goroutine.

@@ -2,12 +2,16 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/lab"
+	"causeway/internal/testbed/slowdisk"
 )
 
 // throttled caps the victim's link. The trials take the ways in turn, and then the rates, which are in MiB/s.
@@ -20,6 +24,58 @@ func throttled(rates []int64, ways ...lab.Way) func(stage) fault {
 // evenLinks leaves no server slower than another.
 func evenLinks(s stage) fault {
 	return fault{throttle: "servers", rate: []int64{20, 4}[s.trial%2] << 20}
+}
+
+func slowDisk(s stage) fault { return fault{disks: s.server, ops: 50} }
+
+func evenDisks(s stage) fault { return fault{disks: "servers", ops: []int{200, 50}[s.trial%2]} }
+
+// slowDisks names the servers whose disks some row caps.
+func (spec TrialSpec) slowDisks() string {
+	var names []string
+	for _, r := range rows() {
+		if disks := r.plan(newStage(spec.Shape, spec.Number, "")).disks; disks != "" && slices.Contains(spec.Rows, r.name) {
+			names = append(names, disks)
+		}
+	}
+	return strings.Join(names, ",")
+}
+
+// mountDisks restarts those servers on disks that can be capped.
+func (t *trial) mountDisks() error {
+	names := t.spec.slowDisks()
+	if names == "" {
+		return nil
+	}
+	nodes, err := t.Lab.Select(names)
+	if err = errors.Join(err, t.Lab.Stop(names)); err != nil {
+		return err
+	}
+	t.disks = map[string]*slowdisk.Disk{}
+	for _, n := range nodes {
+		d, err := slowdisk.Mount(n.Dir)
+		if err != nil {
+			return err
+		}
+		t.disks[n.Name] = d
+	}
+	return t.Lab.Start(names)
+}
+
+func (t *trial) unmountDisks() (err error) {
+	for name, d := range t.disks {
+		d.Cap(0)
+		err = errors.Join(err, t.Lab.Kill(name), d.Unmount())
+	}
+	return err
+}
+
+func (t *trial) capDisks(names string, ops int) error {
+	nodes, err := t.Lab.Select(names)
+	for _, n := range nodes {
+		t.disks[n.Name].Cap(ops)
+	}
+	return err
 }
 
 // A slow server is to be named within namedWithin. From then on, p99 is to be within mostP99 times what it was before the fault.
