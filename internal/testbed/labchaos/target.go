@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,7 +35,7 @@ type Target struct {
 	nodes   map[string]lab.Node // as they were at the start
 	// cuts counts the faults of each kind on each one-way link.
 	cuts map[lab.Fault]map[lab.Pair]int
-	// stopped holds the nodes that this Target has stopped.
+	// stopped holds the nodes that this Target has stopped, or kept from starting.
 	stopped map[string]bool
 	// workstations are those that have dialled, in the order of their addresses.
 	workstations []string
@@ -163,6 +164,9 @@ func (t *Target) BreakDisk(node string, kind chaos.Kind, on bool) error {
 	if err != nil || nodes[0].PID == 0 {
 		return err
 	}
+	if on && !t.joined(node) {
+		t.stopped[node] = true // a server that cannot record its start is right to end
+	}
 	var limit unix.Rlimit
 	if err = unix.Prlimit(nodes[0].PID, unix.RLIMIT_FSIZE, nil, &limit); err == nil {
 		if limit.Cur = limit.Max; on {
@@ -174,4 +178,10 @@ func (t *Target) BreakDisk(node string, kind chaos.Kind, on bool) error {
 		return fmt.Errorf("fail the disk of %s: %w", node, err)
 	}
 	return nil
+}
+
+func (t *Target) joined(node string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	return t.lab.WaitJoined(ctx, node) == nil
 }
