@@ -278,7 +278,7 @@ func TestNewsOfAFailoverWaitsUnlessThereIsOther(t *testing.T) {
 			}
 			return count
 		}
-		for _, dead := range []string{"s1", "s2"} {
+		for _, dead := range []string{"s1", "s4"} { // of one rack, so neither is the partner that has to ask
 			partner := f.partnerOf(dead)
 			f.crash(dead)
 			if asked, granted := f.degrade(partner, dead, wire.Unreachable, time.Second); asked == 0 || granted != asked {
