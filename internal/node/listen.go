@@ -30,8 +30,8 @@ func (p *process) listen(key, address string) (net.Listener, error) {
 	return l, nil
 }
 
-func (p *process) closeListeners() {
-	for _, l := range p.listeners {
+func closeListeners(listeners []net.Listener) {
+	for _, l := range listeners {
 		_ = l.Close() // its server may have closed it already
 	}
 }

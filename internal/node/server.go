@@ -14,7 +14,7 @@ func (p *process) runServer(ctx context.Context) error {
 		p.log.Warn("if this server is killed, clients will wait longer than they need to", "error", err)
 	} else {
 		defer stopCloser()
-		defer p.closeListeners() // first, or the link would take the shutdown for a failure
+		defer closeListeners(p.linkPorts) // first, or the link would take the shutdown for a failure
 	}
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
 		FS: disk.OS(p.settings.Dir), Folder: nameFolder(p.settings.Dir), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
