@@ -11,7 +11,7 @@ import (
 func TestCutsPlaysATrialInARealLabAndRemovesIt(t *testing.T) {
 	scratch := t.TempDir()
 	result, err := bench.Cuts(t.Context(), bench.CutsConfig{
-		Rows: []string{"server-killed"}, Trials: 1, Labs: 1, IOPS: 150,
+		Rows: []string{"server-paused"}, Trials: 1, Labs: 1, IOPS: 150,
 		TrialOptions: bench.TrialOptions{Shape: bench.Shape{Racks: 3, Servers: 6, Gateways: 3}, Units: 12, Scratch: scratch, Binary: build(t), VolumeSize: 12 << 20},
 	})
 	if err != nil {
