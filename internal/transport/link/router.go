@@ -67,6 +67,11 @@ func (n *Node) patience(hops int) time.Duration { return n.trips().Patience(hops
 // crowding is by how much, from 1 to 8, to slow the work that no call waits for.
 func (n *Node) crowding() float64 { return n.trips().Crowding() }
 
+func (n *Node) crowdingSince(from time.Duration) (crowding float64) {
+	n.routing(func(r *route.Router, _ time.Duration) { crowding = r.TripsSince(from).Crowding() })
+	return crowding
+}
+
 // shareTrip tells the router of a pong's round trip, unless that may have waited for a cut to heal.
 func (p *Peer) shareTrip(c *conn) {
 	trip := p.clock - c.pingedAt

@@ -60,6 +60,9 @@ func (r *Router) NoteTrip(now, trip time.Duration) { r.trips.note(now, trip) }
 // Trips returns how long round trips now take.
 func (r *Router) Trips(now time.Duration) Trips { return r.trips.read(now) }
 
+// TripsSince is Trips with a longer memory.
+func (r *Router) TripsSince(from time.Duration) Trips { return r.trips.since(from) }
+
 // NoteLeader records that a leader has just answered this node.
 func (r *Router) NoteLeader(now time.Duration) { r.ledAt = now }
 

@@ -57,17 +57,21 @@ func (l *tripLog) note(now, trip time.Duration) {
 }
 
 func (l *tripLog) read(now time.Duration) Trips {
-	if now < l.goodUntil {
-		return l.trips
+	if now >= l.goodUntil {
+		l.trips, l.goodUntil = l.since(now-timing.Recent), now+2*timing.Tick
 	}
+	return l.trips
+}
+
+// since takes the round trips that ended before a time as the floor.
+func (l *tripLog) since(from time.Duration) Trips {
 	var sorted [len(l.samples)]time.Duration
 	for i, s := range l.samples {
 		sorted[i] = s.trip
-		if i >= l.count || now-s.at > timing.Recent {
+		if i >= l.count || s.at < from {
 			sorted[i] = l.trips.Floor
 		}
 	}
 	slices.Sort(sorted[:])
-	l.trips.Usual, l.goodUntil = sorted[len(sorted)*3/4-1], now+2*timing.Tick
-	return l.trips
+	return Trips{Usual: sorted[len(sorted)*3/4-1], Floor: l.trips.Floor}
 }
