@@ -64,7 +64,11 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 		if c.listed == len(starts) {
 			return nil, timing.Retry
 		}
-		due = max(due, s.wavesBegan+starts[c.listed])
+		start := s.wavesBegan + starts[c.listed]
+		if r.led(now) { // a failover is far likelier than a lone link, and in a fleet the canvasses for a rack would hold it up
+			start += r.fleet.Spread() / 2
+		}
+		due = max(due, start)
 	}
 	if now < due {
 		return nil, due - now

@@ -104,3 +104,17 @@ func TestNoRoutineSurveyWhileALeaderAnswers(t *testing.T) {
 		}
 	}
 }
+
+// When a rack dies, hundreds of nodes have calls for it until the failover.
+func TestACanvassWaitsForAFailoverWhileALeaderAnswers(t *testing.T) {
+	n := newNetwork("g1", 3, 120, 400, 1)
+	n.now = time.Second
+	n.router.NoteLeader(n.now)
+	n.isCut = func(a, b string) bool { return (a == "s1" || b == "s1") && a != "s200" && b != "s200" }
+	if n.search("s1", route.Stalled, 400*time.Millisecond); n.queries > 0 {
+		t.Errorf("%d nodes were asked within 400 ms", n.queries)
+	}
+	if _, found := n.search("s1", route.Stalled, time.Second); !found {
+		t.Error("the lone link was not found within a second")
+	}
+}
