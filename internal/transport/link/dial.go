@@ -226,7 +226,12 @@ func (p *Peer) stranger() bool { return p.bystander() && p.nonce == "" }
 
 // mayMeet holds back a bystander's handshake with a node that is down. The whole fleet knocks at such a
 // node, in case it has only one link left. When it returns with all of them, it is soon up and needs none of these.
+//
+// That node has been dialling every stranger too. They wait a moment while its own links are coming back.
 func (p *Peer) mayMeet() bool {
+	if p.stranger() && int64(p.readAt) < p.node.healingUntil.Load() && p.clock-p.outage.connectedAt < 2*testFor {
+		return false
+	}
 	if !p.down || !p.bystander() || !p.node.trustsDown() {
 		return true
 	}

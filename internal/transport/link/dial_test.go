@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -145,6 +146,34 @@ func TestAnIdleWorkstationHangsUp(t *testing.T) {
 			if got := n.Stats().Handshakes; got != step.handshakes {
 				t.Errorf("step %d: %d handshakes, want %d", i, got, step.handshakes)
 			}
+		}
+	})
+}
+
+// An isolated server dials every other, in case one link is left. It needs none of them once its own links are back.
+func TestAReturningNodeMeetsNoStrangers(t *testing.T) {
+	simulate(t, 12, 40, func(t *testing.T, f *fleet) {
+		f.linkUp()
+		for _, g := range f.gateways {
+			f.cut("s1", g)
+		}
+		time.Sleep(1200 * ms)
+		f.HealAll()
+		time.Sleep(450 * ms)
+		strangers := slices.DeleteFunc(slices.Clone(f.servers[1:]), func(s string) bool { return slices.Contains(f.nodes["s1"].Buddies(), s) })
+		met := func() (count uint64) {
+			for _, name := range strangers {
+				count += f.nodes[name].Stats().Handshakes
+			}
+			return count
+		}
+		before := met()
+		for _, name := range strangers {
+			f.nodes["s1"].Knock(name)
+		}
+		time.Sleep(time.Second)
+		if n := met() - before; n != 0 {
+			t.Errorf("%d handshakes", n)
 		}
 	})
 }

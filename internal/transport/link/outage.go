@@ -153,6 +153,9 @@ func (p *Peer) blame() {
 func (p *Peer) directHeard() {
 	if o := p.outage; o != nil {
 		p.recover(p.clock, o)
+		if p.monitored && p.Cell() == cluster.Cut {
+			p.node.healingUntil.Store(int64(p.readAt + testFor))
+		}
 		if o.dials > 0 && p.Cell() == cluster.Cut { // if TCP found this heal by itself, it will find the others
 			p.suggestSweep()
 		}
