@@ -300,6 +300,22 @@ func TestNewsOfAFailoverWaitsUnlessThereIsOther(t *testing.T) {
 	})
 }
 
+func TestOnlyItsGatewayIsToldOfALinkAtOnce(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		link := &cluster.Verdict{Kind: cluster.VerdictLink, Servers: []cluster.NodeID{f.id("s1")}, Gateways: []cluster.NodeID{f.id("g1")}}
+		result, err := f.leader().Propose(context.Background(), &placement.Command{Reactions: []placement.Reaction{{Settle: link, Action: placement.ActionDetour}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(20 * time.Millisecond)
+		for name, n := range f.nodes {
+			if told := n.View().Epoch >= result.Epoch; told != (name == "g1") {
+				t.Errorf("%s has been told: %v", name, told)
+			}
+		}
+	})
+}
+
 func TestFollowersDoNotRepeatTheLeadersDeltas(t *testing.T) {
 	inFleet(t, func(f *fleet) {
 		time.Sleep(10 * time.Second)

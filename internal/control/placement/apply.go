@@ -201,7 +201,7 @@ func (t *txn) decide(d Decision) {
 	}
 	d.Volumes = slices.Clone(d.Volumes[:min(len(d.Volumes), namedVolumes)])
 	t.record(&d)
-	t.open.failover = d.failover()
+	t.open.canWait = d.canWait()
 	t.result.Decisions = append(t.result.Decisions, &d)
 	t.close()
 }

@@ -22,7 +22,7 @@ type history struct {
 type changed struct {
 	epoch                       cluster.Epoch
 	settings, managers, revoked bool
-	failover                    bool // see CanWait
+	canWait                     bool
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID

@@ -16,13 +16,15 @@ const (
 	ForCatalogs
 	// CanWait is for the news of a failover. The server that asked has the leader's answer, and passes it on
 	// to gateways in its replies. When a rack dies, telling everybody else at once would only delay those few.
+	// It is also for a verdict on a link, on which only its gateway acts.
 	CanWait
 	Urgent
 )
 
-// failover reports whether a decision is only about a server's going or coming back.
-func (d *Decision) failover() bool {
-	return d.Action == ActionDegrade || d.Action == ActionRejoin || d.Action == ActionDown || d.Action == ActionLift && d.Verdict == cluster.VerdictDown
+// canWait reports whether a decision is only about a server's going or coming back, or about one link.
+func (d *Decision) canWait() bool {
+	return slices.Contains([]Action{ActionDegrade, ActionRejoin, ActionDown, ActionDetour}, d.Action) ||
+		d.Action == ActionLift && (d.Verdict == cluster.VerdictDown || d.Verdict == cluster.VerdictLink)
 }
 
 // Urgency returns the highest of the epochs after since. It may be above NoNews although the delta is empty.
@@ -34,7 +36,7 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 	follows := func(id cluster.UnitID) bool { u := s.Unit(id); return u == nil || u.Primary != n.ID }
 	for _, c := range s.history.epochsAfter(since) {
 		switch {
-		case c.failover && !slices.Contains(c.nodes, n.ID) && !slices.ContainsFunc(c.byServer[n.ID], follows):
+		case c.canWait && !slices.Contains(c.nodes, n.ID) && !slices.ContainsFunc(c.byServer[n.ID], follows):
 			highest = CanWait
 		case c.settings || c.managers || c.revoked || len(c.nodes)+len(c.volumes) > 0,
 			n.Role == cluster.Server && len(c.byServer[n.ID])+len(c.fences) > 0,
