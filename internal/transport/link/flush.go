@@ -169,11 +169,14 @@ func (c *conn) keepFlushing(err error) {
 	}
 }
 
-// write sends a batch of any size, a burst at a time.
+// write sends a batch of any size, a slab at a time.
 func (c *conn) write(b *batch, queued int) error {
 	defer c.wrote(b, queued)
 	if err := c.ctx.Err(); err != nil {
 		return err
+	}
+	if b.size > slabs.room {
+		c.sock.widen()
 	}
 	if err := b.encode(c.secured, c.sock); err != nil {
 		return err
