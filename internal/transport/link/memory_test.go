@@ -70,3 +70,30 @@ func TestOneBudgetBoundsAllGatewaysAndStopsNobodyElse(t *testing.T) {
 		}
 	})
 }
+
+func TestADetourLeavesARelayThatIsHeldBack(t *testing.T) {
+	simulate(t, 3, 1, func(t *testing.T, f *fleet) {
+		f.nodes["s1"].Handle(wire.KindIO, func(r *link.Request) {
+			if r.From.Name == "g2" {
+				r.Expect(1 << 30) // which stops that connection's reader for good
+				return
+			}
+			echo(r)
+		})
+		f.linkUp()
+		f.cut("g1", "s1")
+		f.cut("g1", "g3") // so that the detour begins at g2
+		tr := drive(t, f.peer("g1", "s1"), 10*ms, 512)
+		time.Sleep(time.Second)
+		f.Heal("g1", "g3")
+		f.Heal("g3", "g1")
+		time.Sleep(15 * time.Second)
+		before := f.nodes["g1"].Stats().Detours
+		f.peer("g2", "s1").Call(wire.KindIO, nil, buf.Buf{}, nil)
+		time.Sleep(5 * time.Second)
+		tr.finish(100 * ms)
+		if moves := f.nodes["g1"].Stats().Detours - before; moves != 1 {
+			t.Errorf("the calls changed their route %d times", moves)
+		}
+	})
+}
