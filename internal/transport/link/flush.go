@@ -1,6 +1,7 @@
 package link
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -178,10 +179,7 @@ func (c *conn) write(b *batch, queued int) error {
 	if b.size > slabs.room {
 		c.sock.widen()
 	}
-	if err := b.encode(c.secured, c.sock); err != nil {
-		return err
-	}
-	return c.sock.send()
+	return errors.Join(b.encode(c.secured, c.sock), c.sock.send()) // which gives the slab back, after a failure too
 }
 
 func (c *conn) wrote(b *batch, queued int) {

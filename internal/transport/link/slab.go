@@ -1,6 +1,9 @@
 package link
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // slab is the memory for one read or write of a socket.
 type slab struct {
@@ -12,10 +15,15 @@ type slab struct {
 type slabPool struct {
 	room  int
 	spare sync.Pool
+	lent  atomic.Int32
 }
 
-// headroom is for the headers that go with a burst.
-const headroom = 3 << 10
+const (
+	// headroom is for the headers that go with a burst.
+	headroom = 3 << 10
+	// mostWide bounds the wide slabs in use. No budget counts them, and a peer that reads slowly keeps one for long.
+	mostWide = 8
+)
 
 var (
 	slabs     = &slabPool{room: burst + headroom}
@@ -23,6 +31,7 @@ var (
 )
 
 func (p *slabPool) get() *slab {
+	p.lent.Add(1)
 	if s, ok := p.spare.Get().(*slab); ok {
 		return s
 	}
@@ -30,4 +39,7 @@ func (p *slabPool) get() *slab {
 	return &slab{make([]byte, p.room+overhead), p}
 }
 
-func (s *slab) put() { s.pool.spare.Put(s) }
+func (s *slab) put() {
+	s.pool.lent.Add(-1)
+	s.pool.spare.Put(s)
+}
