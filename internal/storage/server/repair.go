@@ -57,24 +57,44 @@ func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 	}
 }
 
-// readElsewhere reads from the secondary alone, and repairs nothing.
+// readElsewhere reads from the secondary alone, and repairs nothing. The secondary
+// goes on reading when ctx ends, so the read counts against maxHedges until it is answered.
 func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.Buf, bool) {
 	if u.s.hedges.Acquire(ctx, 1) != nil {
 		return buf.Buf{}, false
 	}
-	defer u.s.hedges.Release(1)
+	answer := make(chan buf.Buf)
+	u.s.spawn(func() {
+		defer u.s.hedges.Release(1)
+		defer close(answer)
+		data := buf.Get(size)
+		if u.readSecondary(offset, data.B) {
+			select {
+			case answer <- data:
+				u.s.counts.hedged.Add(1)
+				return
+			case <-ctx.Done():
+			}
+		}
+		data.Release()
+	})
+	select {
+	case data, ok := <-answer:
+		return data, ok
+	case <-ctx.Done():
+		return buf.Buf{}, false
+	}
+}
+
+// readSecondary reports whether it filled p.
+func (u *unit) readSecondary(offset int64, p []byte) bool {
 	m, err := u.newReadRepair(offset)
 	if err != nil || m.secondary == nil {
-		return buf.Buf{}, false
+		return false
 	}
-	data := buf.Get(size)
-	m.p, m.bad.Blocks = data.B, store.Span(store.BlockIn(offset), size/cluster.BlockSize)
-	if _, err := m.askFollower(ctx, m.secondary, wire.InspectBlocks); err != nil || !m.bad.Blocks.Empty() {
-		data.Release()
-		return buf.Buf{}, false
-	}
-	u.s.counts.hedged.Add(1)
-	return data, true
+	m.p, m.bad.Blocks = p, store.Span(store.BlockIn(offset), len(p)/cluster.BlockSize)
+	_, err = m.askFollower(u.s.ctx, m.secondary, wire.InspectBlocks)
+	return err == nil && m.bad.Blocks.Empty()
 }
 
 // readRepair is one attempt of the primary's to get blocks of one chunk from other copies.

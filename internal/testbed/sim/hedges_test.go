@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/testbed/nbdclient"
+)
+
+// Each read that the primary's own disk answers first is still under way on the secondary's.
+func TestABusyDiskSendsFewReadsToItsPartnerAtOnce(t *testing.T) {
+	const reads, bound = 128, 16
+	tellFilled(t, func(s *story, c *nbdclient.Client) {
+		s.Disk(s.a).InterceptReads(func(string, int64, int64) error {
+			time.Sleep(300 * time.Millisecond)
+			return nil
+		})
+		var inside, beyond, hedges atomic.Int32
+		s.Disk(s.b).InterceptReads(func(string, int64, int64) error {
+			hedges.Add(1)
+			defer inside.Add(-1)
+			if inside.Add(1) > bound {
+				beyond.Add(1)
+			}
+			time.Sleep(400 * time.Millisecond)
+			return nil
+		})
+		var readers sync.WaitGroup
+		for i := range int64(reads) {
+			readers.Go(func() {
+				got := make([]byte, cluster.BlockSize)
+				if err := c.Read(got, i*cluster.BlockSize); err != nil || !bytes.Equal(got, chunkOf(0)[:len(got)]) {
+					s.Errorf("block %d has the wrong bytes, or %v", i, err)
+				}
+			})
+		}
+		readers.Wait()
+		if hedges.Load() < bound || beyond.Load() > 0 {
+			s.Errorf("of the secondary's %d reads, %d began beside %d others", hedges.Load(), beyond.Load(), bound)
+		}
+	})
+}
