@@ -68,4 +68,5 @@ A key of its own costs a body about as much as it saves at 32 KiB, and at 12 KiB
 ## What is left
 
 A link whose reader waits for memory holds up the frames that it carries too. A search must then find another path, such as one through the target's buddies.
-Flow control for calls that leaves the reader running would end that; it was not built.
+In the simulation that costs the detour's calls 11 to 14 ms, as a cut does. If there is no other path they wait as the relay's own calls do.
+Flow control for calls would end that, but the caller would have to know what each call costs the server, so it was not built.
