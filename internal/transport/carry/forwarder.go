@@ -30,7 +30,9 @@ type Host interface {
 	Pairing(name string) *seal.Pairing
 
 	// Echoed takes the answer to a Probe. If paired, the node itself has answered, and a sealed stream will open.
-	Echoed(from string, lane uint8, id uint64, paired bool)
+	Echoed(from string, lane uint8, id uint64, paired, behind bool)
+	// Behind reports whether it is this process that keeps a node waiting, and not the network. The node's echo says so.
+	Behind(origin string, lane uint8) bool
 	// Queried answers a Query, and Surveyed takes that answer. Any node on the path could have made up either.
 	Queried(from string, body []byte) (answer []byte)
 	Surveyed(from string, relays []string, answer []byte)
@@ -182,7 +184,11 @@ func (r *Forwarder) reachTarget(a *arrival, origin []byte) {
 		if pairing := r.host.Pairing(string(origin)); pairing != nil {
 			voucher = pairing.Vouch(a.probe())
 		}
-		a.reply(0, voucher, buf.Buf{B: padding[:min(len(a.Body.B), probeSize)]})
+		var flags uint8
+		if r.host.Behind(string(origin), a.lane) {
+			flags = flagBehind
+		}
+		a.reply(flags, voucher, buf.Buf{B: padding[:min(len(a.Body.B), probeSize)]})
 	case Query:
 		if answer := r.host.Queried(string(origin), a.Body.B); len(answer) <= MaxBody {
 			a.reply(0, nil, buf.Buf{B: answer})
@@ -201,7 +207,7 @@ func (r *Forwarder) reachOrigin(a *arrival, names [][]byte) {
 	switch a.Kind {
 	case Echo:
 		pairing := r.host.Pairing(string(target))
-		r.host.Echoed(string(target), a.lane, a.ID, pairing != nil && pairing.Believe(a.probe(), a.proof))
+		r.host.Echoed(string(target), a.lane, a.ID, pairing != nil && pairing.Believe(a.probe(), a.proof), a.flags&flagBehind != 0)
 	case Answer:
 		var relays []string
 		for _, name := range names[1 : len(names)-1] {

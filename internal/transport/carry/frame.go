@@ -55,10 +55,11 @@ type Frame struct {
 
 // The flags of a header.
 const (
-	flagInsist = 1 // pass this probe on even over a doubtful link
-	flagOpen   = 2 // the first frame of a stream
-	flagEnd    = 4 // the stream is over
-	flagDial   = 8 // see Canvass
+	flagInsist = 1  // pass this probe on even over a doubtful link
+	flagOpen   = 2  // the first frame of a stream
+	flagEnd    = 4  // the stream is over
+	flagDial   = 8  // see Canvass
+	flagBehind = 16 // in an echo; see Host.Behind
 )
 
 // header is, in this order: at, flags, lane and the proof's length in a byte each, number and credit in eight each, the proof, and the path.

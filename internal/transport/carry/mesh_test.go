@@ -73,7 +73,9 @@ func (n *node) Accept(s *Stream)                   { n.accepted = append(n.accep
 func (n *node) CouldDial(_ string, yes func()) { yes() }
 func (n *node) Dial(next string)               { n.events = append(n.events, "dial "+next) }
 
-func (n *node) Echoed(from string, lane uint8, id uint64, paired bool) {
+func (n *node) Behind(string, uint8) bool { return false }
+
+func (n *node) Echoed(from string, lane uint8, id uint64, paired, _ bool) {
 	n.events = append(n.events, fmt.Sprint("echo ", from, " ", lane, id, paired))
 }
 

@@ -422,3 +422,20 @@ func TestAQuickFlapNeverPassesForCalm(t *testing.T) {
 		}
 	})
 }
+
+// The peer echoes at once by any relay, while the direct connection's reader is held up.
+func TestAPeerThatIsBehindOnOneConnectionIsNotGoneRound(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		f.nodes["s1"].Handle(wire.KindIO, func(r *link.Request) {
+			time.Sleep(50 * ms)
+			echo(r)
+		})
+		f.linkUp()
+		tr := drive(t, f.peer("g1", "s1"), 200*ms, 512)
+		time.Sleep(2 * time.Second)
+		tr.finish(55 * ms)
+		if s := f.nodes["g1"].Stats(); s.Searches == 0 || s.Detours > 0 {
+			t.Fatalf("want searches, and no detour: %+v", s)
+		}
+	})
+}

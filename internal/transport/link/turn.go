@@ -2,6 +2,7 @@ package link
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"causeway/internal/base/buf"
 )
@@ -28,6 +29,7 @@ type turns struct {
 type newestTurn struct {
 	mu   sync.Mutex // held around each handler
 	turn uint64
+	conn atomic.Pointer[conn] // that brought it
 }
 
 // caller is the last process of a name to have announced a turn.
@@ -81,7 +83,20 @@ func (c *conn) readTurn(f prefix) error {
 		newest := &c.node.callerOn(c).lanes[f.tag]
 		newest.mu.Lock()
 		newest.turn, c.turns.newest = max(newest.turn, f.id), newest
+		if newest.turn == f.id {
+			newest.conn.Store(c)
+		}
 		newest.mu.Unlock()
+	}
+	return nil
+}
+
+// carrierOf returns the connection that last carried another node's calls here, or nil.
+func (n *Node) carrierOf(name string, lane Lane) *conn {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if from := n.callers[name]; from != nil {
+		return from.lanes[lane].conn.Load()
 	}
 	return nil
 }
