@@ -13,6 +13,9 @@ import (
 type Link interface {
 	// Carry queues a frame, and reports whether there was room. It never blocks.
 	Carry(Frame) bool
+	// MayProbe is asked before another node's probe is passed to the neighbour as its target. Echoed is told of that neighbour's echoes.
+	MayProbe(id uint64) bool
+	Echoed(id uint64)
 	// Context ends with the connection.
 	Context() context.Context
 }
@@ -130,6 +133,9 @@ func (r *Forwarder) Receive(neighbour string, link Link, f Frame) {
 	if !ok || !r.expects(names, h.at, neighbour, f.Kind) {
 		return
 	}
+	if f.Kind == Echo && h.at == len(names)-2 {
+		link.Echoed(f.ID)
+	}
 	a := &arrival{f, h, neighbour, link}
 	switch next := h.at + f.Kind.step(); {
 	case next == len(names):
@@ -161,7 +167,7 @@ func (r *Forwarder) pass(a *arrival, at int, next string, last bool) bool {
 	if onward == nil && last && a.Kind == Probe && a.flags&flagDial != 0 {
 		r.canvassed(a, next)
 	}
-	if onward == nil || !onward.Carry(a.Frame) {
+	if onward == nil || last && a.Kind == Probe && !onward.MayProbe(a.ID) || !onward.Carry(a.Frame) {
 		return false
 	}
 	r.relayed.Add(uint64(len(a.Body.B)))

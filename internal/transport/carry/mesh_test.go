@@ -40,6 +40,8 @@ type link struct {
 }
 
 func (l *link) Carry(f Frame) bool       { return l.queue.Push(f) }
+func (l *link) MayProbe(uint64) bool     { return true }
+func (l *link) Echoed(uint64)            {}
 func (l *link) Context() context.Context { return l.ctx }
 
 func newMesh(t testing.TB, names ...string) *mesh {

@@ -439,3 +439,35 @@ func TestAPeerThatIsBehindOnOneConnectionIsNotGoneRound(t *testing.T) {
 		}
 	})
 }
+
+// Every gateway searches for the server at once, first as for a late process and then as for a silent machine.
+func TestAHiccupDrawsFewProbes(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		simulate(t, 30, 40, func(t *testing.T, f *fleet) {
+			f.linkUp()
+			for _, g := range f.gateways {
+				drive(t, f.peer(g, "s1"), 10*ms, 0)
+			}
+			time.Sleep(100 * ms)
+			received := func() (bytes int64) {
+				for _, a := range f.addresses {
+					bytes += f.Sent(a.Name, "s1")
+				}
+				return bytes
+			}
+			before := received()
+			f.Host("s1").Pause()
+			for _, g := range f.gateways {
+				if silent {
+					f.cut(g, "s1")
+				}
+			}
+			time.Sleep(200 * ms)
+			sent := received() - before
+			f.Host("s1").Resume()
+			if sent > 100<<10 {
+				t.Errorf("the server was sent %d bytes", sent)
+			}
+		})
+	}
+}

@@ -28,6 +28,8 @@ type detourFailures struct {
 	count int
 	since time.Duration
 	until time.Duration // the peer has no clean route until then
+	// padUntil is how long its probes are padded.
+	padUntil time.Duration
 }
 
 func (f *detourFailures) recent(now time.Duration) int {
@@ -42,6 +44,7 @@ func (f *detourFailures) note(now time.Duration) {
 		f.count, f.since = 0, now
 	}
 	f.count++
+	f.padUntil = now + timing.Memory
 }
 
 // pause is how long a new search waits. Without it, a path that echoes and then resets would be tried as fast as it can.

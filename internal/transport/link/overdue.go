@@ -81,7 +81,7 @@ func (s *steering) need() (need route.Need, needed bool) {
 	if c == nil && s.search == nil && !p.held() && !p.bad() && (p.clock-p.stalledAt < 2*tick || p.dialIsPromising()) {
 		return 0, false // nothing is known against the direct link
 	}
-	late := p.onlyLate(c) && p.Cell() != cluster.Cut && !c.gapped()
+	late := p.Cell() != cluster.Cut && (p.onlyLate(c) && !c.gapped() || c != nil && s.search != nil && s.search.behind && p.quiet(c) < timing.Cut)
 	switch {
 	case p.routine():
 		return route.Routine, !late // the whole fleet would look for a paused manager

@@ -89,8 +89,10 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 
 // canvassPaths lists a path to each neighbour, or else to each other node of our role by way of some neighbour.
 func (r *Router) canvassPaths(target string, beyond bool) (paths []Path) {
-	names := slices.DeleteFunc(r.fleet.Names(), func(name string) bool { return name == target || name == r.self.Name })
-	r.shuffle(names)
+	// All who seek one target ask in the same order. They then choose among the same few relays, which share their links.
+	at := max(slices.Index(r.fleet.names, target), 0)
+	names := slices.Concat(r.fleet.names[at:], r.fleet.names[:at])
+	names = slices.DeleteFunc(names, func(name string) bool { return name == target || name == r.self.Name })
 	var bridges []string
 	for _, name := range names {
 		switch {
@@ -101,6 +103,7 @@ func (r *Router) canvassPaths(target string, beyond bool) (paths []Path) {
 			bridges = append(bridges, name)
 		}
 	}
+	r.shuffle(bridges)
 	for i, name := range names {
 		if len(bridges) > 0 && r.link(name) != Good && r.fleet.places[name].role == r.self.Role {
 			paths = append(paths, Path{bridges[i%len(bridges)], name})

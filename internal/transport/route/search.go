@@ -140,7 +140,7 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 		s.nextAt = now + s.gap(now)
 	}
 	wait = s.nextAt - now
-	if need == Stalled {
+	if need == Stalled && !s.echoed {
 		bare, next := s.canvassStep(now)
 		probes, wait = append(probes, bare...), min(wait, next)
 	}
