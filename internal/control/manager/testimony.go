@@ -28,20 +28,26 @@ type testimony struct {
 // account is what one witness has said. Its time is counted in probes, so a leader that oversleeps adds none.
 type account struct {
 	missedFor time.Duration
-	machine   wire.Machine // its last answer. Packets get lost, so silence changes nothing.
-	shut      bool         // its last connection got no answer
-	excuses   bool         // by its last word, the suspect's recent delays explain the silence
+	waitedFor time.Duration // like missedFor, but with its wait before the round, which is long if a leader had to be elected first
+	machine   wire.Machine  // its last answer. Packets get lost, so silence changes nothing.
+	shut      bool          // its last connection got no answer
+	excuses   bool          // by its last word, the suspect's recent delays explain the silence
 }
 
 // add takes the answer of a witness that did not reach the suspect.
 func (t *testimony) add(from cluster.NodeID, w wire.Witnessed, probed time.Duration) {
-	a := t.witnesses[from]
+	t.witnesses[from] = t.witnesses[from].with(w, probed)
+}
+
+func (a account) with(w wire.Witnessed, probed time.Duration) account {
+	const beforeRound = 2 * wire.WitnessProbe // at the most, when a leader is at hand
 	if !w.Late {
 		a.missedFor += probed
+		a.waitedFor = max(a.missedFor, w.Unanswered-beforeRound)
 	}
 	a.machine = cmp.Or(w.Machine, a.machine)
 	a.shut, a.excuses = w.Machine == wire.MachineSilent, w.Excused
-	t.witnesses[from] = a
+	return a
 }
 
 // machine returns the best that anybody has found of the suspect's machine.
@@ -63,11 +69,13 @@ func (t *testimony) convicts(least time.Duration) bool {
 	if t.count(func(a account) bool { return a.excuses }) > 0 {
 		return false
 	}
-	patience := max(wire.WitnessProbe, least)
+	least = max(wire.WitnessProbe, least)
+	patience := least
 	if t.machine() == wire.MachineAccepts {
-		patience = max(patience, t.livePatience)
+		patience = max(least, t.livePatience)
 	}
-	return 2*t.count(func(a account) bool { return a.missedFor >= patience }) > t.panel ||
+	// A lone witness's earlier wait may be due to a cut of its own.
+	return 2*t.count(func(a account) bool { return a.missedFor >= least && a.waitedFor >= patience }) > t.panel ||
 		t.count(func(a account) bool { return a.missedFor >= patience+minorityPatience }) > 0
 }
 

@@ -16,6 +16,7 @@ func TestHowManyProbesConvict(t *testing.T) {
 		refuses = wire.Witnessed{Machine: wire.MachineRefuses}
 		late    = wire.Witnessed{Late: true}
 		excused = wire.Witnessed{Excused: true}
+		waited  = wire.Witnessed{Machine: wire.MachineAccepts, Unanswered: time.Second}
 	)
 	type says = []wire.Witnessed // one for each probe, and the last again and again
 	for name, c := range map[string]struct {
@@ -23,15 +24,18 @@ func TestHowManyProbesConvict(t *testing.T) {
 		noise  time.Duration
 		probes int
 	}{
-		"a dead machine":                {[]says{{missed}, {missed}, {missed}}, 0, 1},
-		"a process that has gone":       {[]says{{refuses}, {refuses}, {refuses}}, 0, 1},
-		"a process that is still going": {[]says{{accepts, accepts, refuses}, {missed}, {missed}}, 0, 3},
-		"one connection gets through":   {[]says{{accepts, missed}, {missed}, {missed}}, 0, 6},
-		"a minority":                    {[]says{{missed}, {missed}}, 0, 13},
-		"most are late themselves":      {[]says{{missed}, {late}, {late}, {late, late, missed}, {missed}}, 0, 3},
-		"all are late":                  {[]says{{late}, {late}, {late}}, 0, never},
-		"one knows that it is slow":     {[]says{{missed}, {missed}, {missed}, {excused, excused, excused, missed}}, 0, 4},
-		"a noisy fleet":                 {[]says{{missed}, {missed}, {missed}}, 120 * time.Millisecond, 6},
+		"a dead machine":                     {[]says{{missed}, {missed}, {missed}}, 0, 1},
+		"a process that has gone":            {[]says{{refuses}, {refuses}, {refuses}}, 0, 1},
+		"a process that is still going":      {[]says{{accepts, accepts, refuses}, {missed}, {missed}}, 0, 3},
+		"one connection gets through":        {[]says{{accepts, missed}, {missed}, {missed}}, 0, 6},
+		"a minority":                         {[]says{{missed}, {missed}}, 0, 13},
+		"most are late themselves":           {[]says{{missed}, {late}, {late}, {late, late, missed}, {missed}}, 0, 3},
+		"all are late":                       {[]says{{late}, {late}, {late}}, 0, never},
+		"one knows that it is slow":          {[]says{{missed}, {missed}, {missed}, {excused, excused, excused, missed}}, 0, 4},
+		"most have waited already":           {[]says{{waited}, {waited}, {waited}}, 0, 1},
+		"one has waited already":             {[]says{{waited}, {accepts}, {accepts}}, 0, 6},
+		"they have waited, in a noisy fleet": {[]says{{waited}, {waited}, {waited}}, 200 * time.Millisecond, 10},
+		"a noisy fleet":                      {[]says{{missed}, {missed}, {missed}}, 120 * time.Millisecond, 6},
 	} {
 		said := testimony{panel: 5, livePatience: wire.WitnessWait, witnesses: map[cluster.NodeID]account{}}
 		probes := never

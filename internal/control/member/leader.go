@@ -58,6 +58,7 @@ func askLeader[A any](ctx context.Context, m *Member, kind wire.Kind, q any, max
 		}
 	}
 
+	newLeader := m.newLeader.Next()
 	if ask(*m.leader.Load()); len(open) == 0 {
 		askAll()
 	}
@@ -70,6 +71,10 @@ func askLeader[A any](ctx context.Context, m *Member, kind wire.Kind, q any, max
 			return answer, ctx.Err()
 		case <-m.ctx.Done():
 			return answer, m.ctx.Err()
+		case <-newLeader:
+			newLeader = m.newLeader.Next()
+			clear(asked)
+			ask(*m.leader.Load())
 		case <-round.C:
 			clear(asked)
 			askAll()

@@ -53,6 +53,8 @@ type Member struct {
 	// seen is the newest epoch of any delta or record.
 	seen   atomic.Uint64
 	leader atomic.Pointer[string] // a guess
+	// newLeader fires when another manager has acted as the leader.
+	newLeader wait.Broadcast
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -86,6 +87,9 @@ func TestStallOfADeath(t *testing.T) {
 		{"deaf", 200 * ms, func(s *story) { s.deafen("s1") }},
 		{"paused", 400 * ms, func(s *story) { s.must(s.Pause("s1", true)) }},
 		{"a rack", 120 * ms, func(s *story) { s.isolate(true, "s1", "s4") }},
+		{"paused with the leader", 450 * ms, func(s *story) {
+			s.must(errors.Join(s.Pause(s.status().Leader, true), s.Pause("s1", true)))
+		}},
 		{"with the leader", 500 * ms, func(s *story) { s.isolate(true, "s1", s.status().Leader) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
