@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -32,6 +33,9 @@ const futexLockPI = 6
 
 // Start starts a port closer. The returned function has it shut the listeners down now, and waits until it has ended.
 func Start(listeners []net.Listener) (stop func(), err error) {
+	if len(listeners) == 0 {
+		return func() {}, nil
+	}
 	cmd := &exec.Cmd{Path: "/proc/self/exe", Args: []string{name, strconv.Itoa(os.Getpid()), strconv.Itoa(len(listeners))},
 		Env: []string{"GOMAXPROCS=1"}, Dir: "/"}
 	for _, l := range listeners {
@@ -49,9 +53,11 @@ func Start(listeners []net.Listener) (stop func(), err error) {
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
+	var running sync.WaitGroup
+	running.Go(func() { _ = cmd.Wait() }) // if it is killed, the listeners go on, and close with the parent's own descriptors
 	return func() {
 		_ = input.Close()
-		_ = cmd.Wait() // if it was killed, the listeners close with the parent's own descriptors
+		running.Wait()
 	}, nil
 }
 

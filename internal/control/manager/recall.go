@@ -14,7 +14,7 @@ import (
 )
 
 // A server whose port is full looks dead to a fresh probe, and to a fresh connection. But it is full because the server
-// is answering somebody, who is seldom among six witnesses. So before a conviction every node is asked what it has heard.
+// is answering somebody, who is seldom among six witnesses. So before a conviction all who call it are asked what they have heard.
 // They only look that up, and one question covers all the suspects of the moment.
 
 const (
@@ -104,7 +104,7 @@ func (l *leader) askEverybody() {
 func (l *leader) gatherRecalls(q wire.Recall) []wire.Heard {
 	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
 	defer cancel()
-	began, names, header := l.now(), l.bystanders(q.Nodes), wire.Marshal(q)
+	began, names, header := l.now(), l.bystanders(q), wire.Marshal(q)
 	replies := make(chan wire.Recalled, len(names))
 	for _, name := range names {
 		peer := l.cfg.Link.Peer(name, link.Main)
@@ -131,16 +131,20 @@ func (l *leader) gatherRecalls(q wire.Recall) []wire.Heard {
 	return ago
 }
 
-// bystanders returns the nodes whose word may count for some suspects. A rack's
-// servers can be cut off together and still answer each other.
-func (l *leader) bystanders(suspects []cluster.NodeID) (names []string) {
+// bystanders returns the nodes whose word may count for some suspects. Only gateways and partners have work for a server, but a
+// connection may be accepted from any node. A rack's servers can be cut off together and still answer each other.
+func (l *leader) bystanders(q wire.Recall) (names []string) {
 	l.View(func(s *placement.State) {
-		racks := map[string]bool{}
-		for _, id := range suspects {
+		racks, partners := map[string]bool{}, map[cluster.NodeID]bool{}
+		for _, id := range q.Nodes {
 			racks[s.Node(id).Rack] = true
+			for _, partner := range s.Partners(id) {
+				partners[partner] = true
+			}
 		}
 		for _, n := range s.Nodes() {
-			if !n.Removed && !n.Down && (n.Role == cluster.Gateway || !racks[n.Rack]) {
+			concerned := n.Role == cluster.Gateway || !racks[n.Rack] && (partners[n.ID] || len(q.Refusing) > 0)
+			if concerned && !n.Removed && !n.Down {
 				names = append(names, n.Name)
 			}
 		}

@@ -23,6 +23,8 @@ type testimony struct {
 	leader       wire.Machine // as in an account, for the leader's own connections
 	// talkedAt is the round's age when packets were first found to come from a machine that is shut, or zero.
 	talkedAt time.Duration
+	// guiltyAt is its age when the witnesses had first waited long enough. The rest of a round is the recall.
+	guiltyAt time.Duration
 }
 
 // account is what one witness has said. Its time is counted in probes, so a leader that oversleeps adds none.
