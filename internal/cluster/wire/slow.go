@@ -56,10 +56,12 @@ const (
 // Trial asks a server whether it can do a burst of work in time: synced writes, or
 // with Link, round trips to a third server. The answer is a bool, or Busy if it cannot tell.
 type Trial struct {
-	Link   bool
+	Link bool
+	// OneWay has a link's bytes only sent, since they are compared with the busier direction of another.
+	OneWay bool `cbor:",omitempty"`
 	Size   int
 	Within time.Duration
-	// Calm fails a server whose own disk or process has lately paused for longer. It is zero if the asker is slow already.
+	// Calm fails a server whose process, or the disk to be tried, has lately paused for longer. It is zero if the asker is slow already.
 	Calm time.Duration
 	// Suspect is the server to compare with, if the leader asks.
 	Suspect cluster.NodeID `cbor:",omitempty"`

@@ -40,7 +40,7 @@ type ports struct {
 	comparisons *rate.Limiter
 }
 
-func newPorts() *ports { return &ports{comparisons: rate.NewLimiter(rate.Every(time.Second), 3)} }
+func newPorts() *ports { return &ports{comparisons: rate.NewLimiter(rate.Every(time.Second/2), 4)} }
 
 // examinePort has a server's partners go on without it, if its port stays full and is far slower than theirs.
 func (l *leader) examinePort(id cluster.NodeID) {
@@ -55,8 +55,9 @@ func (l *leader) examinePort(id cluster.NodeID) {
 
 // findSlowPort gives up at the first connection that is accepted quickly, by anybody.
 func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
+	var name string
 	var stallAfter time.Duration
-	l.View(func(s *placement.State) { stallAfter = s.Settings().StallAfter })
+	l.View(func(s *placement.State) { name, stallAfter = s.Name(id), s.Settings().StallAfter })
 	ctx, acquit := context.WithTimeout(l.ctx, longestQueue)
 	defer acquit()
 	quick, began := wire.Allowance(wire.Work{Steps: 1}, stallAfter), time.Now()
@@ -67,13 +68,13 @@ func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
 	wait.Sleep(ctx, portLooks*quick)
 	for l.ports.comparisons.Wait(ctx) == nil && !l.isOut(id) {
 		work, acquitted := l.meterPort(ctx, wire.Meter{Node: id, For: 4 * quick, Quick: quick})
-		l.cfg.Log.Debug("metered a full port", "server", id, "bytes", work.Bytes, "took", work.Took, "acquitted", acquitted)
 		if acquitted || work.Took < wire.Allowance(work, stallAfter) {
 			return nil
 		}
 		if work.Bytes < leastMetered {
 			continue
 		}
+		l.cfg.Log.Info("a server's port is full", "server", name, "bytes", work.Bytes, "took", work.Took)
 		l.noise.noteQueue(l.now(), id)
 		// A hiccup of the network must have had the time to end.
 		quicker := l.tryLinks(ctx, id, work)
@@ -138,7 +139,7 @@ func (l *leader) meterPort(ctx context.Context, q wire.Meter) (work wire.Work, a
 func (l *leader) tryLinks(ctx context.Context, suspect cluster.NodeID, work wire.Work) (quicker []cluster.NodeID) {
 	work.Bytes = max(work.Bytes, int64(work.Took.Seconds()*leastTrialRate/wire.SlowTimes))
 	trial := work.Trial(wire.SlowTimes, wire.MaxTrialTime)
-	trial.Link, trial.Suspect, trial.Calm = true, suspect, work.Took/2
+	trial.Link, trial.OneWay, trial.Suspect, trial.Calm = true, true, suspect, work.Took/2
 	ctx, cancel := context.WithTimeout(ctx, trial.Within+wire.MaxTrialTime)
 	defer cancel()
 	panel := l.chooseWitnesses(suspect, suspect)
@@ -172,7 +173,7 @@ func (l *leader) speakFor(id cluster.NodeID, found *wire.Slowness) {
 	l.withEvidence(func(s *placement.State) {
 		partners, window = s.Partners(id), s.Settings().Window
 		l.matrix.SetSlowness(id, found)
-		l.cfg.Log.Warn("a server's port is full, and far slower than the others'", "server", s.Name(id), "bytes", found.Bytes, "took", found.Took)
+		l.cfg.Log.Warn("a server's full port is far slower than the others'", "server", s.Name(id))
 	})
 	defer l.withEvidence(func(*placement.State) { l.matrix.SetSlowness(id, nil) })
 	l.endRound(id)

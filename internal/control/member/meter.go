@@ -7,7 +7,6 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/transport/link"
 )
 
 // meter counts this node's share of what a server's port carries. If it has a share, it also tries the port with a new connection.
@@ -20,7 +19,7 @@ func (m *Member) meter(ctx context.Context, _ cluster.Identity, q wire.Meter) (a
 	wait.Sleep(ctx, q.For-q.Quick)
 	ctx, cancel := context.WithTimeout(ctx, q.Quick)
 	defer cancel()
-	a.Quick = read() != link.Traffic{} && m.peer(n.Name).Listens(ctx)
+	a.Quick = read().Busier() > 0 && m.peer(n.Name).Listens(ctx)
 	<-ctx.Done()
 	traffic := read()
 	a.In, a.Out, a.Took = int64(traffic.In), int64(traffic.Out), time.Since(began)

@@ -21,49 +21,88 @@ const (
 	linkCheckEvery = 200 * time.Millisecond
 )
 
-// checkLink runs when a follower is late. At each look it sends the panel an echo, which needs no disk. One quick answer
-// clears the link. An outage delays echoes too. But little arrives during one, and the link is quick by the time that the trial is over.
-func (s *Server) checkLink(b *backoff) *wire.Slowness {
-	stallAfter, panel := s.settings().StallAfter, s.panel(0)
+// linkChecks is what one check of the link leaves for the next.
+type linkChecks struct {
+	backoff
+	meter   func() link.Traffic
+	metered time.Time // when that was started
+}
+
+// checkLink runs when a follower is late. An outage makes one late too. But little arrives during one, and the link is well by the time that the trial is over.
+func (s *Server) checkLink(c *linkChecks) *wire.Slowness {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	var trips pauses
-	cleared := func() bool {
-		quick := !s.echoesAreLate(ctx, panel, &trips)
-		if quick {
-			b.until = time.Now().Add(linkCheckEvery)
-		}
-		return quick
+	panel, trips := s.panel(0), new(pauses)
+	late := func() bool { return s.echoesAreLate(ctx, panel, trips) }
+	var work wire.Work
+	lossy := s.wasLossy(c)
+	if lossy {
+		work = s.fillLink(ctx)
+	} else if late() {
+		work = s.watchLink(late, trips)
 	}
-	if cleared() {
+	if work.Took == 0 && !lossy {
+		c.until = time.Now().Add(linkCheckEvery)
 		return nil
 	}
+	s.log.Debug("doubted its link", "lossy", lossy, "steps", work.Steps, "bytes", work.Bytes, "took", work.Took)
+	if work.Took <= wire.Allowance(work, s.settings().StallAfter) {
+		c.rest()
+		return nil
+	}
+	found := s.compare(wire.Slowness{Link: true, Work: work}, panel, &c.backoff)
+	if found == nil || !lossy && !late() {
+		return nil
+	}
+	return found
+}
+
+// watchLink returns what a link carries while its echoes are late at every look. That is nothing if it recovers, or is mostly silent.
+func (s *Server) watchLink(late func() bool, trips *pauses) (work wire.Work) {
 	var carried link.Traffic
 	began, meter, silentLooks := time.Now(), s.link.Meter(""), 0
 	for range linkLooks - 1 {
-		if cleared() {
-			return nil
+		if !late() {
+			return work
 		}
 		last := carried
 		if carried = meter(); carried == last {
 			silentLooks++
 		}
 	}
-	work := wire.Work{Took: time.Since(began), Bytes: int64(max(carried.In, carried.Out))}
+	took := time.Since(began)
+	s.watchdog.followerPauses.note(took) // it is this server that is late, so its followers deserve patience
+	if 2*silentLooks > linkLooks {
+		return work
+	}
 	if trip := trips.worst(); trip > 0 {
-		work.Steps = int64(work.Took / trip)
+		work.Steps = int64(took / trip)
 	}
-	s.watchdog.followerPauses.note(work.Took) // it is this server that is late, so its followers deserve patience
-	s.log.Debug("doubted its link", "bytes", work.Bytes, "took", work.Took, "trips", work.Steps, "silent_looks", silentLooks)
-	if 2*silentLooks > linkLooks || work.Took <= wire.Allowance(work, stallAfter) {
-		b.rest()
-		return nil
+	return wire.Work{Steps: work.Steps, Bytes: carried.Busier(), Took: took}
+}
+
+// losesEverywhere reports whether most links that were in use lost packets. No detour helps then, and small echoes still get through.
+func losesEverywhere(t link.Traffic) bool { return t.Lossy >= panelSize && 2*t.Lossy > t.Peers }
+
+// wasLossy reports whether the link has lost packets everywhere since the last check, and has carried little.
+func (s *Server) wasLossy(c *linkChecks) bool {
+	meter, took := c.meter, time.Since(c.metered)
+	c.meter, c.metered = s.link.Meter(""), time.Now()
+	if meter == nil || took > 2*lastTrialPause {
+		return false
 	}
-	found := s.compare(wire.Slowness{Link: true, Work: work}, panel, b)
-	if found == nil || cleared() {
-		return nil
+	carried := meter()
+	return losesEverywhere(carried) && took > wire.Allowance(wire.Work{Bytes: carried.Busier()}, s.settings().StallAfter)
+}
+
+// fillLink returns all that a link carries during a burst, which is all that it can. That is nothing if it no longer loses packets everywhere.
+func (s *Server) fillLink(ctx context.Context) wire.Work {
+	began, meter := time.Now(), s.link.Meter("")
+	done, _ := s.burst(ctx, s.longestTrial(true), 0) // one that does not end in time has shown enough
+	if carried := meter(); losesEverywhere(carried) {
+		return wire.Work{Steps: done.Steps, Bytes: carried.Busier(), Took: time.Since(began)}
 	}
-	return found
+	return wire.Work{}
 }
 
 // laneFor returns the lane on which to speak of a doubt. Behind a slow link the main one has a backlog of writes.
@@ -74,13 +113,14 @@ func laneFor(ofLink bool) link.Lane {
 	return link.Main
 }
 
-// echoesAreLate is one look. It notes the round trips, also those that end after it.
+// echoesAreLate is one look, with an echo that needs no disk to each of the panel. One quick answer clears the link.
+// It notes the round trips, also those that end after it.
 func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, trips *pauses) bool {
 	stallAfter, sent := s.settings().StallAfter, time.Now()
 	quick := make(chan struct{}, 1)
 	for _, n := range panel {
 		go func() {
-			if echo(ctx, s.link.Peer(n.Name, link.Main), buf.Buf{}) != nil {
+			if echo(ctx, s.link.Peer(n.Name, link.Main), buf.Buf{}, false) != nil {
 				return
 			}
 			trip := time.Since(sent)
@@ -101,7 +141,7 @@ func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, trips
 }
 
 // echoes returns the step of a link's burst.
-func (s *Server) echoes(ctx context.Context, data buf.Buf, except cluster.NodeID) (step func() error, err error) {
+func (s *Server) echoes(ctx context.Context, data buf.Buf, back bool, except cluster.NodeID) (step func() error, err error) {
 	panel := s.panel(except)
 	if len(panel) == 0 {
 		return nil, wire.Busy
@@ -112,16 +152,17 @@ func (s *Server) echoes(ctx context.Context, data buf.Buf, except cluster.NodeID
 	return func() error {
 		// The depth grows step by step, so that a slow link is not left with a long queue.
 		for depth = min(depth+1, wire.TrialDepth); underWay < depth; underWay++ {
-			go func() { ended <- echo(ctx, peer, data) }()
+			go func() { ended <- echo(ctx, peer, data, back) }()
 		}
 		underWay--
 		return <-ended
-	}, echo(ctx, peer, buf.Buf{}) // which makes the connection
+	}, echo(ctx, peer, buf.Buf{}, false) // which makes the connection
 }
 
-func echo(ctx context.Context, peer *link.Peer, body buf.Buf) error {
+// echo sends a body, and waits for the answer, which brings it back or is empty.
+func echo(ctx context.Context, peer *link.Peer, body buf.Buf, back bool) error {
 	answer := make(chan wire.Code, 1)
-	id := peer.Call(wire.KindEcho, nil, body, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
+	id := peer.Call(wire.KindEcho, wire.Marshal(back), body, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
 	select {
 	case <-ctx.Done():
 		peer.Cancel(id)
@@ -134,4 +175,14 @@ func echo(ctx context.Context, peer *link.Peer, body buf.Buf) error {
 	}
 }
 
-func handleEcho(call *link.Request) { call.Reply(wire.OK, nil, call.Body) }
+func handleEcho(call *link.Request) {
+	var back bool
+	switch {
+	case wire.Unmarshal(call.Header, &back) != nil:
+		call.Reply(wire.Invalid, nil, buf.Buf{})
+	case back:
+		call.Reply(wire.OK, nil, call.Body)
+	default:
+		call.Reply(wire.OK, nil, buf.Buf{})
+	}
+}

@@ -57,7 +57,7 @@ func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff)
 	}
 	// However little the doubtful server did, a witness has only half the allowance for its steps.
 	trial := work.Trial(wire.SlowTimes, min(wire.Allowance(wire.Work{Steps: wire.TrialSteps / 2}, s.settings().StallAfter), wire.MaxTrialTime))
-	trial.Link, trial.Calm = found.Link, found.Took/wire.SlowTimes
+	trial.Link, trial.OneWay, trial.Calm = found.Link, found.Link, found.Took/wire.SlowTimes
 	defer b.rest()
 	if s.watchdog.late.worst() > trial.Calm {
 		return nil
@@ -76,7 +76,7 @@ func (s *Server) passesBurst(ofLink bool) bool {
 	if _, doubtful := s.diskWork(); doubtful && !ofLink {
 		return false
 	}
-	work, err := s.burst(s.ctx, wire.Trial{Link: ofLink, Size: wire.MaxTrialSize, Within: min(stallAfter, wire.MaxTrialTime)}, 0)
+	work, err := s.burst(s.ctx, s.longestTrial(ofLink), 0)
 	if err != nil {
 		return false
 	}
@@ -87,6 +87,11 @@ func (s *Server) passesBurst(ofLink bool) bool {
 	within := work.Took * wire.TrialSteps / time.Duration(returnTimes*max(work.Steps, 1))
 	passed, failed := s.try(s.panel(0), wire.Trial{Link: ofLink, Size: wire.MaxTrialSize, Within: min(within, wire.MaxTrialTime)})
 	return len(failed) > len(passed)
+}
+
+// longestTrial is the one that a server gives itself.
+func (s *Server) longestTrial(ofLink bool) wire.Trial {
+	return wire.Trial{Link: ofLink, Size: wire.MaxTrialSize, Within: min(s.settings().StallAfter, wire.MaxTrialTime)}
 }
 
 // try gives each server the trial. One that cannot tell, or does not answer, is in neither list.
@@ -127,14 +132,15 @@ func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial w
 		return false, wire.Invalid
 	case suspect == nil || s.speed.finding.Load() != nil:
 		return false, wire.Busy
-	case trial.Calm > 0 && max(w.late.worst(), w.diskPauses.worst(), w.diskLag().behind) > trial.Calm:
+	case trial.Calm > 0 && (w.late.worst() > trial.Calm || !trial.Link && max(w.diskPauses.worst(), w.diskLag().behind) > trial.Calm):
+		s.log.Info("this server has lately paused, and so cannot bear witness", "for", suspect.Name)
 		return false, wire.OK
 	}
 	work, err := s.burst(ctx, trial, suspect.ID)
 	if err != nil {
 		return false, wire.Busy
 	}
-	s.log.Debug("did a trial", "for", suspect.Name, "link", trial.Link, "steps", work.Steps, "size", trial.Size, "took", work.Took, "within", trial.Within)
+	s.log.Info("did a trial", "for", suspect.Name, "link", trial.Link, "steps", work.Steps, "size", trial.Size, "took", work.Took, "within", trial.Within)
 	return work.Steps == wire.TrialSteps && work.Took <= trial.Within, wire.OK
 }
 
@@ -149,7 +155,7 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 	data := buf.Buf{B: make([]byte, max(trial.Size&^(disk.Alignment-1), disk.Alignment))}
 	var step func() error
 	if trial.Link {
-		step, err = s.echoes(ctx, data, except)
+		step, err = s.echoes(ctx, data, !trial.OneWay, except)
 	} else {
 		var f disk.File
 		if f, err = s.speed.fs.Create(burstFile); err != nil {

@@ -21,6 +21,11 @@ func throttled(rates []int64, ways ...lab.Way) func(stage) fault {
 	}
 }
 
+// lossyServer leaves no clean route to the victim.
+func lossyServer(s stage) fault {
+	return fault{pairs: []lab.Pair{{s.server, "all"}}, Fault: lab.Fault{Loss: 30}}
+}
+
 // evenLinks leaves no server slower than another.
 func evenLinks(s stage) fault {
 	return fault{throttle: "servers", rate: []int64{20, 4}[s.trial%2] << 20}

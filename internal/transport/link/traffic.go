@@ -7,23 +7,46 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// Traffic is the bytes that have crossed the direct connections with other nodes, each way.
-type Traffic struct{ In, Out uint64 }
+// Traffic is what has crossed the direct connections to other nodes.
+type Traffic struct {
+	In, Out uint64 // bytes
+	// Peers counts the nodes that had a few packets of it, and Lossy those of them that lost at least one in lossyShare.
+	Peers, Lossy int
+}
+
+const leastPackets, leastLosses, lossyShare = 8, 2, 20
+
+// Busier returns the bytes of the direction that has more.
+func (t Traffic) Busier() int64 { return int64(max(t.In, t.Out)) }
+
+// counters is a reading of the kernel's counts. Losses are packets that were lost on the way out, or came in ahead of a gap.
+type counters struct{ in, out, packets, losses int64 }
 
 // Meter returns a function that gives the traffic with a node from now on, or with all if none is named. It takes
 // the kernel's word, so bytes count when they arrive, and not when they join a queue or are read.
 func (n *Node) Meter(name string) func() Traffic {
-	before := map[*conn]Traffic{}
+	before := map[*conn]counters{}
 	for _, c := range n.directConns(name) {
-		before[c] = c.sock.traffic()
+		before[c] = c.sock.counters()
 	}
-	return func() (sum Traffic) {
+	return func() (t Traffic) {
+		byPeer := map[string]counters{}
 		for _, c := range n.directConns(name) {
-			now, then := c.sock.traffic(), before[c]
-			sum.In += now.In - min(then.In, now.In) // a socket that has just been closed reads as zero
-			sum.Out += now.Out - min(then.Out, now.Out)
+			now, then, sum := c.sock.counters(), before[c], byPeer[c.remote.Name]
+			if now.in >= then.in && now.out >= then.out { // a socket that has just been closed reads as zero
+				t.In, t.Out = t.In+uint64(now.in-then.in), t.Out+uint64(now.out-then.out)
+				byPeer[c.remote.Name] = counters{packets: sum.packets + now.packets - then.packets, losses: sum.losses + now.losses - then.losses}
+			}
 		}
-		return sum
+		for _, sum := range byPeer {
+			if sum.packets >= leastPackets {
+				t.Peers++
+			}
+			if sum.packets >= leastPackets && sum.losses >= max(leastLosses, sum.packets/lossyShare) {
+				t.Lossy++
+			}
+		}
+		return t
 	}
 }
 
@@ -66,11 +89,11 @@ func (s *socket) lastPacket() (ago time.Duration, count uint64) {
 	return time.Duration(info.Last_ack_recv) * time.Millisecond, info.Bytes_acked + uint64(info.Dsack_dups)
 }
 
-func (s *socket) traffic() Traffic {
+func (s *socket) counters() counters {
 	if simulated, ok := s.Conn.(interface{ Carried() (in, out uint64) }); ok {
 		in, out := simulated.Carried()
-		return Traffic{in, out}
+		return counters{in: int64(in), out: int64(out)}
 	}
 	info := s.tcpInfo()
-	return Traffic{info.Bytes_received, info.Bytes_acked}
+	return counters{int64(info.Bytes_received), int64(info.Bytes_acked), int64(info.Data_segs_in) + int64(info.Data_segs_out), int64(lostBy(&info)) + int64(info.Rcv_ooopack)}
 }
