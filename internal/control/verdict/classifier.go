@@ -98,7 +98,7 @@ func (r *round) newSet() nodeSet {
 	return nodeSet{matrix.NewBits(len(r.m.Side(servers))), matrix.NewBits(len(r.m.Side(gateways)))}
 }
 
-// countHeads finds the live nodes. Those that are down count towards nobody's blame.
+// countHeads finds the live nodes. Those that are down, or behind a full port, count towards nobody's blame.
 func (r *round) countHeads() {
 	present := r.newSet()
 	for _, side := range sides {
@@ -111,7 +111,8 @@ func (r *round) countHeads() {
 	}
 	r.down, r.fading = r.newSet(), r.newSet()
 	r.judgeLives()
-	r.fleet = newFleet(r.m, present.without(r.down), r.settings)
+	choked := present.where(func(side matrix.Side, i int) bool { return behindFullPort(r.m.Side(side)[i]) })
+	r.fleet = newFleet(r.m, present.without(r.down).without(choked), r.settings)
 }
 
 // read takes the three readings.

@@ -20,13 +20,14 @@ func (r *round) judgeSpeeds() {
 	unknown := 0 // as with cuts, a verdict must hold however these turn out
 	for _, n := range r.nodes[servers] {
 		p := &r.lives[n.ID]
-		known := r.live.has(n) && r.m.Fresh(n.ID) && n.Report.Joined == n.Joined
-		says := known && n.Report.Status.Slow != nil || r.live.has(n) && n.Slowness != nil
+		alive := !n.Removed && !r.down.has(n)
+		known := alive && r.m.Fresh(n.ID) && n.Report.Joined == n.Joined
+		says := known && n.Report.Status.Slow != nil || alive && n.Slowness != nil
 		p.slow.set(says, r.now)
 		p.quick.set(known && !says, r.now)
 		if says {
 			slow = append(slow, n)
-		} else if !known && r.live.has(n) {
+		} else if !known && alive {
 			unknown++
 		}
 		switch at, committed := r.index[keyOf(cluster.VerdictSlow, n)]; {

@@ -27,6 +27,7 @@ import (
 //	heal                            end all cuts
 //	kill A, revive A                nobody reaches A
 //	starve A                        A is late for everybody, though it reports
+//	choke A, unchoke A              the leader finds A's port full and slow, or hears from A again
 //	mute A, unmute A                A's reports are lost
 //	remove A                        the log removes A
 //	commit KIND A [B]               a verdict is committed from outside
@@ -137,6 +138,8 @@ func (b *bench) do(t *testing.T, out *strings.Builder, verb string, args []strin
 		}
 	case "starve":
 		b.starved = b.ids(args[0])
+	case "choke", "unchoke":
+		b.m.SetSlowness(b.ids(args[0])[0], map[string]*wire.Slowness{"choke": {Link: true}}[verb])
 	case "mute", "unmute":
 		for _, id := range b.ids(args[0]) {
 			b.mute[id] = verb == "mute"

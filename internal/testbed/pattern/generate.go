@@ -311,5 +311,8 @@ func (b *builder) slow() {
 	default:
 		b.Slow = append(b.Slow, Outage{Span{b.start, b.Heal}, live[:1]})
 		b.label(cluster.VerdictSlow, live[:1], nil)
+		if b.chance(0.5) && !slices.ContainsFunc(b.Cuts, func(c Cut) bool { return slices.Contains(c.Servers, live[0]) }) {
+			b.Choked = Outage{Span{b.start, b.start + b.between(time.Second, 15*time.Second)}, live[:1]}
+		}
 	}
 }

@@ -72,6 +72,8 @@ type Pattern struct {
 	Dead, Mute []Outage
 	// Slow servers have found themselves far slower than their partners, and report it.
 	Slow []Outage
+	// Choked is a slow server whose port is so full that it seems dead. The leader finds that soon after it begins.
+	Choked Outage
 	// Busy is the share of links with live I/O, whose ends see a fault at once.
 	Busy float64
 	// Late is the most that a report is delayed, and Lost the share that vanish.

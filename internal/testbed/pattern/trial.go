@@ -103,6 +103,11 @@ func Play(p *Pattern, failover bool) Outcome {
 			m, classifier = newMatrix(), verdict.New(now)
 			continue
 		}
+		if found := p.Choked.From + 300*time.Millisecond; found >= electedAt || now < failAt { // a later leader does not know
+			for _, id := range p.Choked.Nodes {
+				m.SetSlowness(id, map[bool]*wire.Slowness{true: {Link: true}}[Span{found, p.Choked.To + time.Second}.has(now)])
+			}
+		}
 		result := classifier.Classify(now, m, s, standing)
 		world.Sweep(result.Sweeps)
 		if next := Commit(standing, result); len(result.New) > 0 || len(next) != len(standing) {

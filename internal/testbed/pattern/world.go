@@ -48,6 +48,7 @@ type node struct {
 	dead, mute bool
 	// slow is what the server has found, and saidSlow what it last reported.
 	slow, saidSlow bool
+	choked         bool // at any time so far
 	bad            int
 	noRoute        []cluster.NodeID
 	prober
@@ -152,7 +153,7 @@ func NewWorld(p *Pattern) *World {
 	for i := range p.Cuts {
 		involve(p.Cuts[i].Servers, p.Cuts[i].Gateways, &p.Cuts[i])
 	}
-	for _, o := range p.Dead {
+	for _, o := range append([]Outage{p.Choked}, p.Dead...) {
 		for i, id := range o.Nodes {
 			if id < p.Gateway(0) {
 				involve(o.Nodes[i:i+1], gateways, nil)
@@ -180,6 +181,7 @@ func (w *World) Step(deliver func(now time.Duration, from cluster.NodeID, r wire
 		w.nodes[i].dead, w.nodes[i].mute, w.nodes[i].slow = false, false, false
 	}
 	w.during(w.p.Dead, func(n *node) { n.dead = true })
+	w.during([]Outage{w.p.Choked}, func(n *node) { n.dead, n.choked = true, true })
 	w.during(w.p.Mute, func(n *node) { n.mute = true })
 	w.during(w.p.Slow, func(n *node) { n.slow = true })
 	for i := range w.nodes {
@@ -327,7 +329,7 @@ func (w *World) report(n *node) {
 	if !n.mute && w.rand.Float64() >= w.p.Lost {
 		r := wire.Report{Joined: 1, Seq: n.seq, Cells: n.cells, NoRoute: n.noRoute, Lead: timing.Cut}
 		if n.slow {
-			r.Status.Slow = &wire.Slowness{}
+			r.Status.Slow = &wire.Slowness{Link: n.choked}
 		}
 		n.mail = append(n.mail, letter{w.now + n.late, r})
 	}

@@ -1,0 +1,75 @@
+package manager
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+)
+
+// The leader's connections to s1 get no answer, as if they waited in a queue. The other nodes' word is made up.
+func TestAFullPortIsSlowOnlyIfOthersCarryTenTimesAsMuch(t *testing.T) {
+	const mib = 1 << 20
+	for name, c := range map[string]struct {
+		through, others int64 // bytes a second: what g1 has from s1, and what the other servers can carry
+		quick, silent   string
+		slow            bool
+	}{
+		"throttled":                       {through: 10 * mib, others: 110 * mib, slow: true},
+		"the busiest of equals":           {through: 10 * mib, others: 90 * mib},
+		"carries little among slow links": {through: mib / 2, others: 10 * mib},
+		"carries much":                    {through: 110 * mib, others: 10_000 * mib},
+		"deaf":                            {through: 10 << 10, others: 1000 * mib},
+		"cut from some":                   {through: 10 * mib, others: 1000 * mib, quick: "g2"},
+		"its busiest user does not say":   {through: 10 * mib, others: 1000 * mib, silent: "g3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(f *fleet) {
+				for name, n := range f.nodes {
+					link.Answer(n.link, wire.KindMeter, func(_ context.Context, _ cluster.Identity, q wire.Meter) (wire.Metered, wire.Code) {
+						time.Sleep(q.For)
+						a := wire.Metered{Took: q.For, Quick: name == c.quick}
+						if name == "g1" {
+							a.In = int64(float64(c.through) * q.For.Seconds())
+						}
+						return a, map[bool]wire.Code{true: wire.Busy}[name == c.silent]
+					})
+					link.Answer(n.link, wire.KindTrial, func(_ context.Context, _ cluster.Identity, q wire.Trial) (bool, wire.Code) {
+						return float64(wire.TrialSteps*q.Size) <= float64(c.others)*q.Within.Seconds(), wire.OK
+					})
+				}
+				f.cut("s1", "m1", "m2", "m3")
+				if found := f.leader().leader.Load().findSlowPort(f.id("s1")); (found != nil) != c.slow {
+					t.Errorf("the finding is %+v", found)
+				}
+			})
+		})
+	}
+}
+
+// Nobody has had an answer from s1, and its machine accepts no connection. But its packets still arrive.
+func TestAServerThatStillSendsIsDownOnlyIfItTakesNothing(t *testing.T) {
+	for _, takes := range []bool{true, false} {
+		simulate(t, func(f *fleet) {
+			f.create("a", 48)
+			time.Sleep(time.Second)
+			asker, asked := f.partnerOf("s1"), 0
+			link.Answer(f.nodes["g1"].link, wire.KindRecall, func(context.Context, cluster.Identity, wire.Recall) (wire.Recalled, wire.Code) {
+				asked++ // the first recall has nothing to compare with
+				return wire.Recalled{Heard: []wire.Heard{{Answer: time.Second, Packet: time.Millisecond, Acknowledges: takes && asked > 1}}}, wire.OK
+			})
+			for name := range f.stops {
+				if name != "s1" {
+					f.cut("s1", name)
+				}
+			}
+			time.Sleep(100 * time.Millisecond)
+			if _, granted := f.degrade(asker, "s1", wire.Unreachable, time.Second); (granted == 0) != takes {
+				t.Errorf("it takes bytes: %v, and %d units were granted", takes, granted)
+			}
+		})
+	}
+}
