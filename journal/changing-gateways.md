@@ -66,6 +66,19 @@ One `attach` with 1,200 requests a second of the editing mix, on three cores and
 The last row did not change at first, since that gateway still answers its workstations. It was waiting for the primary to be suspect, and now goes by the same 10 ms. The 102 came in a trial whose
 requests took 38 ms before the fault. With no fault, gateways forwarded the same number of pieces in both builds, within 0.5%, and made the same handshakes.
 
+`bench cuts` agrees. These are the median and worst of five trials, in turn, at 1,600 requests a second on three cores and a tmpfs.
+
+| row | `eb3fe03` | now |
+| --- | --- | --- |
+| `control` | 26, 47 | 19, 31 |
+| `attach-killed` | 29, 44 | 22, 73 |
+| `attach-paused` | 35, 57 | 27, 29 |
+| `attach-isolated` | 35, 39 | 26, 32 |
+
+No loss of a gateway cost over 32 ms. The 73, like the 44 and the 57 before, came as the gateway returned, when `attach` no longer uses it. We suspect the processor time that its return takes from the
+other nodes, and have not shown that. With eight labs side by side at half their peak, on a machine with other tenants, the quietest of three runs gave medians of 35, 42 and 40 ms, and worst trials of 40, 70 and 103.
+Only 2 of its 24 longest stalls came at the fault. In the other runs the controls themselves took up to 365 ms.
+
 ## One good gateway among 120
 
 The lap took 24 s only if each gateway gave a piece back at once. One that reached the secondary kept it for 2 s, in the hope of a failover, so a lap of such gateways
