@@ -27,6 +27,12 @@ func (d *Decision) canWait() bool {
 		d.Action == ActionLift && (d.Verdict == cluster.VerdictDown || d.Verdict == cluster.VerdictLink)
 }
 
+// onlyDownServers reports whether an epoch changed nothing but the records of servers that are down. Their copies do not serve yet.
+func (s *State) onlyDownServers(c *changed) bool {
+	serves := func(id cluster.NodeID) bool { n := s.Node(id); return n.Role != cluster.Server || !n.Down }
+	return len(c.units) == 0 && !slices.ContainsFunc(c.nodes, serves)
+}
+
 // Urgency returns the highest of the epochs after since. It may be above NoNews although the delta is empty.
 func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) {
 	if s.needsFull(since) || since < s.GapEnd() {

@@ -262,10 +262,11 @@ func (p *Peer) takeHandshakes(count float64) bool {
 }
 
 // awaitTurn spreads the links that wait for a handshake over the least time that they need in all.
+// Strain lowers the budget, but does not lengthen this: it may be over in a moment.
 func (p *Peer) awaitTurn() {
 	o, n := p.outage, p.node
 	links := float64(n.counts.troubled.Load() + 1)
-	all := time.Duration(links * n.strain() * float64(time.Second) / IdleRate)
+	all := time.Duration(links * float64(time.Second) / IdleRate)
 	if _, rate, _ := p.handshakeBudget(); p.nonce != "" || p.stranger() {
 		all = max(all, time.Duration(float64(time.Second)/rate))
 	}
