@@ -316,6 +316,32 @@ func TestOnlyItsGatewayIsToldOfALinkAtOnce(t *testing.T) {
 	})
 }
 
+func TestNewsOfADownServersStartWaits(t *testing.T) {
+	inFleet(t, func(f *fleet) {
+		down := &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{f.id("s1")}}
+		f.crash("s1")
+		if _, err := f.leader().Propose(context.Background(), &placement.Command{Reactions: []placement.Reaction{{Settle: down, Action: placement.ActionDown}}}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		self := serverAddress(1)
+		join := wire.Join{Addr: self.Addr, Rack: self.Rack, Boot: cluster.NewNonce(), Capacity: 1 << 50}
+		f.leader().View(func(s *placement.State) { join.Earlier = []cluster.Nonce{s.Named("s1").Boot} })
+		result, err := f.leader().Propose(context.Background(), &placement.Command{Join: &placement.Join{From: self.Identity, Join: join}})
+		if err != nil || result.Joined.Epoch == 0 {
+			t.Fatal(err, result)
+		}
+		for _, step := range []struct {
+			after time.Duration
+			told  bool
+		}{{20 * time.Millisecond, false}, {300 * time.Millisecond, true}} {
+			if time.Sleep(step.after); f.nodes["g1"].View().Epoch >= result.Joined.Epoch != step.told {
+				t.Errorf("after %v, g1 has been told: %v", step.after, !step.told)
+			}
+		}
+	})
+}
+
 func TestFollowersDoNotRepeatTheLeadersDeltas(t *testing.T) {
 	inFleet(t, func(f *fleet) {
 		time.Sleep(10 * time.Second)
