@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 
 	"causeway/internal/base/portcloser"
 	"causeway/internal/storage/disk"
@@ -9,13 +10,8 @@ import (
 )
 
 func (p *process) runServer(ctx context.Context) error {
-	stopCloser, err := portcloser.Start(p.linkPorts)
-	if err != nil {
-		p.log.Warn("if this server is killed, clients will wait longer than they need to", "error", err)
-	} else {
-		defer stopCloser()
-		defer closeListeners(p.linkPorts) // first, or the link would take the shutdown for a failure
-	}
+	closePorts := sync.OnceFunc(p.startPortCloser())
+	defer closePorts()
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
 		FS: disk.OS(p.settings.Dir), Folder: nameFolder(p.settings.Dir), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
@@ -24,5 +20,21 @@ func (p *process) runServer(ctx context.Context) error {
 	defer s.Close()
 	p.joined(s)
 	<-ctx.Done()
+	// Closing the store takes a tenth of a second or more. A server that answered pings meanwhile would have its partners wait for it.
+	closePorts()
+	p.link.Close()
 	return nil
+}
+
+// startPortCloser returns a function that closes the link's ports now.
+func (p *process) startPortCloser() (closePorts func()) {
+	stopCloser, err := portcloser.Start(p.linkPorts)
+	if err != nil {
+		p.log.Warn("if this server is killed, clients will wait longer than they need to", "error", err)
+		return func() { closeListeners(p.linkPorts) }
+	}
+	return func() {
+		closeListeners(p.linkPorts) // first, or the link would take the shutdown for a failure
+		stopCloser()
+	}
 }

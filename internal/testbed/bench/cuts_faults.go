@@ -52,7 +52,7 @@ func many(all int) int { return max(2, all/4) }
 type fault struct {
 	pairs []lab.Pair
 	lab.Fault
-	kill, pause, drain string
+	kill, stop, pause, drain string
 	// throttle names nodes whose links carry only rate bytes a second.
 	throttle string
 	rate     int64
@@ -83,6 +83,8 @@ func (f fault) String() string {
 	switch {
 	case f.kill != "":
 		return "kill " + f.kill
+	case f.stop != "":
+		return "stop " + f.stop
 	case f.pause != "":
 		return "pause " + f.pause
 	case f.drain != "":
@@ -102,6 +104,8 @@ func (t *trial) start(ctx context.Context, f fault) error {
 	switch {
 	case f.kill != "":
 		return t.Lab.Kill(f.kill)
+	case f.stop != "":
+		return t.Lab.Stop(f.stop)
 	case f.pause != "":
 		return t.Lab.Pause(f.pause)
 	case f.drain != "":
@@ -122,8 +126,8 @@ func (t *trial) start(ctx context.Context, f fault) error {
 // end undoes a fault, and the one that came during it.
 func (t *trial) end(ctx context.Context, f fault) (err error) {
 	switch {
-	case f.kill != "":
-		err = t.Lab.Start(f.kill)
+	case f.kill != "" || f.stop != "":
+		err = t.Lab.Start(cmp.Or(f.kill, f.stop))
 	case f.pause != "":
 		err = t.Lab.Resume(f.pause)
 	case f.drain != "":
@@ -195,6 +199,7 @@ func partition(s stage) fault {
 
 // The ways to lose nodes.
 func killed(nodes string) fault   { return fault{kill: nodes, lost: nodes} }
+func stopped(nodes string) fault  { return fault{stop: nodes, lost: nodes} }
 func paused(nodes string) fault   { return fault{pause: nodes, lost: nodes} }
 func isolated(nodes string) fault { return fault{pairs: []lab.Pair{{nodes, "all"}}, lost: nodes} }
 func deaf(nodes string) fault {
