@@ -126,7 +126,7 @@ None of this has run on separate machines, where the first prototype failed.
   servers were marked down. For a late process the cap is now 2 s. While that memory is high, a partner that does not answer the leader either needs witnesses even after `stall-after`.
 - **A witness that overslept abstained.** On busy cores most probes were then thrown away, and three servers of a lost rack were still unjudged after 450 ms. It now gives its readers time to catch up, and then testifies.
 - **The recall first counted only answers.** One server was throttled to 1 or 2 MiB/s in the middle of 800 MiB/s of load. Its port filled with its own writes to its partners, and it was marked down in 6 labs of 6, against 0 of 4 for b0dc396.
-  Counting large frames, and giving 750 ms to a server that has just shown life behind a queue, brought that to 5 of 8. **That is still a miss**, and at 4 MiB/s it was 3 of 3. Where we traced it, nobody had an answer or a large frame
+  Counting large frames, and giving 750 ms to a server that has just shown life behind a queue, brought that to 5 of 8. **That was a miss,** [since mended](full-ports.md), and at 4 MiB/s it was 3 of 3. Where we traced it, nobody had an answer or a large frame
   from the server for 50 ms, or in two cases for 900. The old rule, that any packet at all earns 0.6 s, would cover the first kind, and would put a deaf server back at 0.9 s. At 12 MiB/s, or with all servers throttled
   to 4 or 12 MiB/s, 8 labs gave no verdict and no approval.
 - **Survivors probed their dead partner for 4 s, to refill it sooner.** A probe that somebody waits for is a full search, which ends in a survey of the fleet. A rack of 20 made about a thousand. They now only listen.

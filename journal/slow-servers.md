@@ -50,6 +50,7 @@ A link gets the same trial, with round trips to a third server. The trouble is t
 
 That misses the aim of 0.6 s. The doubt takes 0.55 s, and the question 0.15 to 0.7 s more. In the two worst runs most witnesses failed the first trial, which asked 200 MB/s each way of
 four cores that the whole lab shared. A doubt that the partners raise would avoid the queue, but only the server knows how many bytes its link carries, and without that a busy link looks slow.
+[The leader now adds that up from outside](full-ports.md), which replaced the last row.
 
 ## Who is told
 

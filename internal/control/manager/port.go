@@ -29,8 +29,8 @@ const (
 	leastMetered = 32 << 10
 	// leastTrialRate, in bytes a second, is asked of the others however little was counted. A full port also carries repeats, which nobody counts.
 	leastTrialRate = 20 << 20
-	// longestQueue is how long a port is examined, and then how long the leader speaks for its server.
-	longestQueue = time.Minute
+	// A port is examined for longestLook at most, and the leader then speaks for its server for longestQueue at most.
+	longestLook, longestQueue = 5 * time.Second, time.Minute
 )
 
 // ports lists the servers whose ports are being examined.
@@ -58,7 +58,7 @@ func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
 	var name string
 	var stallAfter time.Duration
 	l.View(func(s *placement.State) { name, stallAfter = s.Name(id), s.Settings().StallAfter })
-	ctx, acquit := context.WithTimeout(l.ctx, longestQueue)
+	ctx, acquit := context.WithTimeout(l.ctx, longestLook+stallAfter)
 	defer acquit()
 	quick, began := wire.Allowance(wire.Work{Steps: 1}, stallAfter), time.Now()
 	go func() {
@@ -103,9 +103,12 @@ func (l *leader) speaksFor(id cluster.NodeID) bool {
 	return n != nil && n.Slowness != nil
 }
 
-// isOut reports whether the log has a server down or slow already.
+// isOut reports whether a server is down, or known to be slow. One that has got its copies back because too many are slow is to keep them.
 func (l *leader) isOut(id cluster.NodeID) (out bool) {
-	l.View(func(s *placement.State) { out = s.Node(id).Down || s.Node(id).Slow })
+	l.withEvidence(func(s *placement.State) {
+		report, _ := l.matrix.Latest(id)
+		out = s.Node(id).Down || s.Node(id).Slow || report != nil && report.Status.Slow != nil
+	})
 	return out
 }
 

@@ -16,9 +16,10 @@ func TestAFullPortIsSlowOnlyIfOthersCarryTenTimesAsMuch(t *testing.T) {
 	for name, c := range map[string]struct {
 		through, others int64 // bytes a second: what g1 has from s1, and what the other servers can carry
 		quick, silent   string
-		slow            bool
+		known, slow     bool
 	}{
 		"throttled":                       {through: 10 * mib, others: 110 * mib, slow: true},
+		"known to be slow":                {through: 10 * mib, others: 110 * mib, known: true},
 		"the busiest of equals":           {through: 10 * mib, others: 90 * mib},
 		"carries little among slow links": {through: mib / 2, others: 10 * mib},
 		"carries much":                    {through: 110 * mib, others: 10_000 * mib},
@@ -40,6 +41,12 @@ func TestAFullPortIsSlowOnlyIfOthersCarryTenTimesAsMuch(t *testing.T) {
 					link.Answer(n.link, wire.KindTrial, func(_ context.Context, _ cluster.Identity, q wire.Trial) (bool, wire.Code) {
 						return float64(wire.TrialSteps*q.Size) <= float64(c.others)*q.Within.Seconds(), wire.OK
 					})
+				}
+				if s1 := f.nodes["s1"]; c.known {
+					s1.mu.Lock()
+					s1.status.Slow = &wire.Slowness{Link: true}
+					s1.mu.Unlock()
+					time.Sleep(wire.ReportEvery * 3 / 2)
 				}
 				f.cut("s1", "m1", "m2", "m3")
 				if found := f.leader().leader.Load().findSlowPort(f.id("s1")); (found != nil) != c.slow {
