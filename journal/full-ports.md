@@ -65,10 +65,6 @@ A server that lost 30% of its packets stalled its clients for 1.1 to 1.5 s, agai
 The server now fills it with a burst, and compares that. The doubt first came from the link's own finding that every detour had failed, which one lab in five never reached. It now comes from the kernel's counts of losses with each node.
 At 10% loss the burst stays within the allowance, stalls are about 100 ms, and the `server` verdict empties the server without leaving any unit on one copy.
 
-## Results
-
-RESULTS
-
 ## Wrong guesses
 
 - Half of the first examinations ended early for no reason. A dial's time-out can fire just before its context's, and we took that for a refusal.

@@ -28,7 +28,7 @@ func (f *inflow) ago(now time.Duration) time.Duration {
 
 // awaitRest notes that the reader has run out of bytes.
 func (c *conn) awaitRest() {
-	if c.within != frameCall && c.within != frameReply || !isNode(c.remote.Role) {
+	if !c.bulky || !isNode(c.remote.Role) {
 		return
 	}
 	if c.inflow == nil {
@@ -40,7 +40,7 @@ func (c *conn) awaitRest() {
 
 // endFrame notes that the reader is between two frames.
 func (c *conn) endFrame() {
-	c.within = 0
+	c.within, c.bulky = 0, false
 	if c.inflow != nil {
 		c.inflow.at.Store(int64(c.node.now()))
 		c.inflow.unfinished.Add(-1)
