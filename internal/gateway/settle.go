@@ -159,14 +159,26 @@ func awaitSilence(ctx context.Context, peer *link.Peer, patience time.Duration) 
 		case evidence.Unanswered >= patience:
 			return
 		case !listens:
-			dialing, stop := context.WithTimeout(ctx, max(listenWait, evidence.Excuse, evidence.Late))
-			listens = peer.Listens(dialing)
-			stop()
+			listens = listensWithin(ctx, peer, max(listenWait, evidence.Excuse, evidence.Late))
 			if !listens && peer.Evidence().Suspect() {
 				return
 			}
 		}
 	}
+}
+
+// listensWithin counts its wait in looks, and not by the clock. Or a gateway that
+// was itself kept from running would give up on a connection that it had yet to try.
+func listensWithin(ctx context.Context, peer *link.Peer, within time.Duration) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for within > 0 && wait.Sleep(ctx, min(within, lookEvery)) {
+			within -= lookEvery
+		}
+	}()
+	return peer.Listens(ctx)
 }
 
 func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.AskLife) (wire.LifeSign, wire.Code) {
