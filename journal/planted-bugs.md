@@ -52,6 +52,12 @@ Two bugs only needed more seeds. Of seeds 49 to 198, forgotten duplicates failed
 failed 1 (49). With no bug planted, none of those failed. So a quick set of a few dozen seeds finds gross bugs only, and the
 scripted tests carry the rest.
 
+## A third pass, at e240bca and just before
+
+We planted these bugs and [the replica core's](replica-core.md#planted-bugs) again, 26 in all, and ran only the tests that are named for each. All were caught.
+Two tests used to hang instead of failing. `TestP3FencedGatewayNeverWrites` now fails in 7 s. `TestThousandsOfRequestsWithNoRouteFailAtTheDeadline` waited for ever
+for an `EIO` that never came, and now closes its connection after two deadlines.
+
 ## The harness was laxer than P4
 
 It checked one thing: that within 30 s of the last fault each client had 3 s with a success and no error. Its clients
@@ -67,6 +73,10 @@ said little. A run now also fails if:
 - on real processes, a node has ended by itself.
 
 `lab chaos` runs in rounds of 3 minutes for a like reason: in one long schedule, the next restart would cure a stuck node unseen.
+
+In two ways it was also stricter than P4, on real processes. A client's stall counted from when a request fell due, so after 20 s of faults it had to work off its whole
+backlog within 30 s. That is a target of speed: with four labs on one core it failed twice in two runs, with no error and at up to twice the offered rate. A lab's stalls now count from
+when a request is sent, and the simulation keeps the old rule. And a server whose disk was failed while it started was taken to have crashed, though it is right to exit. That ended two rounds of five.
 
 ## A real fault that the control run found
 
