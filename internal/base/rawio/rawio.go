@@ -10,9 +10,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Read reads a non-blocking descriptor.
-func Read(fd uintptr, p []byte) (int, syscall.Errno) {
-	return call(unix.SYS_READ, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
+// Receive reads a non-blocking socket. Unlike read, it skips the checks that Linux makes for files.
+func Receive(fd uintptr, p []byte) (int, syscall.Errno) {
+	return call(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
+}
+
+// Send writes a non-blocking socket, as cheaply.
+func Send(fd uintptr, p []byte) (int, syscall.Errno) {
+	return call(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
 }
 
 // Write writes a non-blocking descriptor.

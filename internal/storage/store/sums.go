@@ -64,7 +64,7 @@ type sumFile struct {
 	uncached disk.Uncached
 	shards   [cacheShards]struct {
 		sync.Mutex
-		lines map[slot]*cacheLine // by slot modulo cacheLines
+		lines map[slot]cacheLine // by slot modulo cacheLines
 		// writes lets a reader see that what it read may be older than the file.
 		writes uint64
 	}
@@ -91,7 +91,7 @@ func (f *sumFile) wrote(s slot, first int, sums []byte) {
 	shard.Lock()
 	defer shard.Unlock()
 	shard.writes++
-	if line := shard.lines[s%cacheLines]; line != nil && line.slot == s {
+	if line := shard.lines[s%cacheLines]; line.sums != nil && line.slot == s {
 		copy(line.sums[first*sumSize:], sums)
 	}
 }
@@ -110,7 +110,7 @@ func (f *sumFile) lookup(s slot, first int, sums []byte) bool {
 	shard.Lock()
 	defer shard.Unlock()
 	line := shard.lines[s%cacheLines]
-	found := line != nil && line.slot == s
+	found := line.sums != nil && line.slot == s
 	if found {
 		copy(sums, line.sums[first*sumSize:])
 	}
@@ -125,13 +125,13 @@ func (f *sumFile) writeCount(s slot) uint64 {
 }
 
 // keep caches a line that was read after a writeCount, unless the file may have changed since.
-func (f *sumFile) keep(line *cacheLine, writes uint64) {
+func (f *sumFile) keep(line cacheLine, writes uint64) {
 	shard := &f.shards[line.slot%cacheShards]
 	shard.Lock()
 	defer shard.Unlock()
 	if shard.writes == writes {
 		if shard.lines == nil {
-			shard.lines = map[slot]*cacheLine{}
+			shard.lines = map[slot]cacheLine{}
 		}
 		shard.lines[line.slot%cacheLines] = line
 	}
@@ -142,7 +142,7 @@ func (f *sumFile) read(s slot, first int, sums []byte, wait bool) bool {
 	if f.lookup(s, first, sums) {
 		return true
 	}
-	line, writes := &cacheLine{s, new([sumsSize]byte)}, f.writeCount(s)
+	line, writes := cacheLine{s, new([sumsSize]byte)}, f.writeCount(s)
 	if !readAt(f, line.sums[:], s.sumOffset(0), wait) {
 		return false
 	}
@@ -164,7 +164,7 @@ func (f *sumFile) fetch(s slot, first int, sums []byte, done func(ok bool)) {
 		defer page.Release()
 		ok := n >= within+sumsSize // the file may end within the page
 		if ok {
-			line := &cacheLine{s, new([sumsSize]byte(page.B[within:]))}
+			line := cacheLine{s, new([sumsSize]byte(page.B[within:]))}
 			copy(sums, line.sums[first*sumSize:])
 			f.keep(line, writes)
 		}

@@ -104,7 +104,7 @@ func (r *Reader) trySocket(fd uintptr) (done bool) {
 		r.mem = buf.Get(socketBuffer)
 		into = r.mem.B
 	}
-	n, err := rawio.Read(fd, into)
+	n, err := rawio.Receive(fd, into)
 	switch {
 	case err == syscall.EAGAIN:
 		r.Release()

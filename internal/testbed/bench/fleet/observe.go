@@ -185,7 +185,7 @@ func stands(kind cluster.VerdictKind, node string) func(admin.Status) bool {
 	}
 }
 
-// bytesRead returns what a node's process has read from files and sockets.
+// bytesRead returns what a node's process has read from files.
 func (t *trial) bytesRead(name string) (uint64, error) {
 	nodes, err := t.Lab.Select(name)
 	if err != nil {
