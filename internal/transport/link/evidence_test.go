@@ -133,3 +133,25 @@ func TestLargeCallsThroughAFullPortAreASignOfLife(t *testing.T) {
 		})
 	}
 }
+
+// The link is idle, so no brisk pong comes between the slow ones.
+func TestOutagesSecondsApartExcuseNoSilence(t *testing.T) {
+	simulate(t, 1, 1, func(t *testing.T, f *fleet) {
+		p := f.peer("g1", "s1")
+		p.Probe()
+		for _, pause := range []time.Duration{60 * ms, 900 * ms} {
+			time.Sleep(3 * time.Second)
+			f.Host("s1").Pause()
+			p.Probe()
+			time.Sleep(pause)
+			f.Host("s1").Resume()
+		}
+		time.Sleep(50 * ms)
+		f.Host("s1").Crash()
+		p.Probe()
+		time.Sleep(80 * ms)
+		if e := p.Evidence(); !e.Suspect() {
+			t.Errorf("after a crash: %+v", e)
+		}
+	})
+}

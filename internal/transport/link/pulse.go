@@ -80,14 +80,16 @@ func (p *Peer) noteTrip(c *conn) {
 	if p.carrier != nil && p.carrier != c {
 		trip = min(trip, p.carrier.lastTrip)
 	}
-	c.usualTrip = min(trip, c.usualTrip+trip/8)
+	// A long delay counts as far as the last trip had it too, and that was not long ago. So outages seconds apart earn little.
+	again := min(trip, peak{c.lastTrip, c.provenAt}.read(c.pingedAt))
+	c.usualTrip = min(trip, c.usualTrip+max(again, min(trip, timing.Queue))/8)
 	if trip <= briskTrip {
 		c.queueing, c.lastTrip = peak{}, trip
 		return
 	}
 	_, lost := c.sock.segments()
 	if lost <= c.lostAtLastTrip {
-		c.queueing.note(p.clock, min(trip, c.lastTrip))
+		c.queueing.note(p.clock, again)
 		c.lastTrip = trip
 	}
 	c.lostAtLastTrip = lost
