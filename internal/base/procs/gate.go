@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/rawio"
@@ -39,8 +38,7 @@ type gate struct {
 
 	// mu is held by the one caller that waits for a poll. The others queue for it.
 	mu        sync.Mutex
-	sincePoll atomic.Int64
-	polls     singleflight.Group
+	sincePoll int
 }
 
 func newGate() (*gate, error) {
@@ -106,26 +104,12 @@ func (g *Governor) GiveWay(bytes int) {
 	gate := g.gate.Load()
 	gate.mu.Lock()
 	defer gate.mu.Unlock()
-	g.pass(gate, bytes)
-}
-
-// Breathe is GiveWay for a link. It joins no queue and waits for one poll at most, as a socket does that has just become ready.
-func (g *Governor) Breathe(bytes int) {
-	if g.Mixed() {
-		g.pass(g.gate.Load(), bytes)
+	if gate.sincePoll >= Slice*int(g.processors.Load()) {
+		gate.awaitPoll()
+		g.Yield() // what the same poll found goes first,
+		g.Yield() // and so do its replies, which have yielded once
+		gate.sincePoll = 0
 	}
-}
-
-func (g *Governor) pass(gate *gate, bytes int) {
-	if gate.sincePoll.Load() >= Slice*int64(g.processors.Load()) {
-		_, _, _ = gate.polls.Do("", func() (any, error) {
-			gate.awaitPoll()
-			g.Yield() // what the same poll found goes first,
-			g.Yield() // and so do its replies, which have yielded once
-			gate.sincePoll.Store(0)
-			return nil, nil
-		})
-	}
-	gate.sincePoll.Add(int64(bytes))
+	gate.sincePoll += bytes
 	gate.sinceLook.Add(int64(bytes))
 }

@@ -176,9 +176,6 @@ func (c *conn) write(b *batch, queued int) error {
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	if b.size > inlineLimit {
-		c.sock.procs.Breathe(min(b.size, burst))
-	}
 	if b.size > slabs.room {
 		c.sock.widen()
 	}
