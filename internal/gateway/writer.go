@@ -15,13 +15,6 @@ import (
 	"causeway/internal/frontend"
 )
 
-const (
-	// openWait bounds a handshake's wait to learn whether its client may write.
-	openWait = 15 * time.Second
-	// leaveWait is how long a connection's close waits for the log to hear of it.
-	leaveWait = 5 * time.Second
-)
-
 // registry is the log's record of owners, which a gateway reaches directly and an attach through a gateway.
 type registry interface {
 	// Register also settles the earlier writers.

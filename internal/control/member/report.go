@@ -132,7 +132,7 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 			if err == nil && a.Leader == name {
 				m.heardLeader(name)
 				m.granted.Store(a.CopyRate)
-				m.cfg.Link.TrustDown(3 * wire.ReportEvery)
+				m.cfg.Link.HeardLeader()
 			}
 		}
 	}

@@ -107,7 +107,7 @@ func TestARouteToANodeThatIsDownIsFoundWithNoLeader(t *testing.T) {
 	simulate(t, 2, 400, func(t *testing.T, f *fleet) {
 		f.linkUp()
 		for _, n := range f.nodes {
-			n.TrustDown(3 * time.Second)
+			n.HeardLeader()
 			for _, name := range f.servers[:4] {
 				n.Peer(name, link.Main).SetDown(true)
 			}

@@ -1,11 +1,13 @@
 package link_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/testbed/simnet"
@@ -115,7 +117,14 @@ func TestBystandersLeaveAReturningNodeAlone(t *testing.T) {
 				}
 			}
 			f.Host("s1").Crash()
-			each(func(n *link.Node) { n.TrustDown(time.Hour) })
+			nodes := maps.Clone(f.nodes)
+			go func() {
+				for wait.Sleep(t.Context(), 300*ms) {
+					for _, n := range nodes {
+						n.HeardLeader()
+					}
+				}
+			}()
 			each(func(n *link.Node) { n.Peer("s1", link.Main).SetDown(true) })
 			each(func(n *link.Node) { n.Knock("s1") })
 			time.Sleep(time.Second)

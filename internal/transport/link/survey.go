@@ -72,14 +72,14 @@ func (p *Peer) isDown() bool {
 	return p.down && p.node.trustsDown()
 }
 
-// TrustDown says that a leader is in reach, and may be counted on for so long. It looks for the nodes that
-// are down, so this node need not. Without one, a search spends as much on such a node as on any other.
-func (n *Node) TrustDown(lasting time.Duration) {
-	n.downUntil.Store(int64(n.now() + lasting))
-	n.routing((*route.Router).NoteLeader)
-}
+// HeardLeader says that a leader has just answered. It looks for the nodes that are down, so for
+// a few seconds this node need not. Without one, a search spends as much on such a node as on any other.
+func (n *Node) HeardLeader() { n.routing((*route.Router).NoteLeader) }
 
-func (n *Node) trustsDown() bool { return int64(n.now()) < n.downUntil.Load() }
+func (n *Node) trustsDown() (yes bool) {
+	n.routing(func(r *route.Router, now time.Duration) { yes = r.Led(now) })
+	return yes
+}
 
 // queried answers another node's survey.
 func (n *Node) queried(_ string, body []byte) (answer []byte) {

@@ -65,7 +65,7 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 			return nil, timing.Retry
 		}
 		start := s.wavesBegan + starts[c.listed]
-		if r.led(now) { // a failover is far likelier than a lone link, and in a fleet the canvasses for a rack would hold it up
+		if r.Led(now) { // a failover is far likelier than a lone link, and in a fleet the canvasses for a rack would hold it up
 			start += r.fleet.Spread() / 2
 		}
 		due = max(due, start)

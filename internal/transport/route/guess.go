@@ -110,18 +110,25 @@ func (r *Router) oneRelay(now time.Duration, target string, worst rank) (paths [
 }
 
 // twoRelays lists some paths that go out through any node that we reach, and on through one that has links to it and to the target.
+// Some go out through our own role, since a node may have lost its links to all the others.
 func (r *Router) twoRelays(now time.Duration, target string) (paths []Path) {
-	firsts := r.ranked(now, slices.Clone(r.fleet.rings[across(r.self.Role)]), target, silent)
 	role := r.fleet.places[target].role
-	for _, first := range firsts[:min(len(firsts), buddies)] {
-		seconds := r.sample(across(role), 2)
-		if role == r.self.Role {
-			seconds = r.fleet.Buddies(target)
+	for _, firstRole := range []cluster.Role{across(r.self.Role), r.self.Role} {
+		firsts := r.ranked(now, slices.Clone(r.fleet.rings[firstRole]), target, silent)
+		for _, first := range firsts[:min(len(firsts), buddies)] {
+			seconds := r.sample(across(role), 2)
+			if across(role) == firstRole {
+				seconds = r.fleet.Buddies(target)
+			}
+			seconds = slices.DeleteFunc(seconds, func(name string) bool { return name == r.self.Name || name == first })
+			if len(seconds) > 0 {
+				paths = append(paths, Path{first, seconds[r.random.IntN(len(seconds))]})
+			}
 		}
-		seconds = slices.DeleteFunc(seconds, func(name string) bool { return name == r.self.Name || name == first })
-		if len(seconds) > 0 {
-			paths = append(paths, Path{first, seconds[r.random.IntN(len(seconds))]})
+		if r.self.Role == cluster.Manager { // the others relay only as a last resort
+			break
 		}
 	}
+	slices.SortStableFunc(paths, func(a, b Path) int { return cmp.Compare(r.rank(now, a[0]), r.rank(now, b[0])) })
 	return paths
 }

@@ -67,8 +67,8 @@ func (r *Router) TripsSince(from time.Duration) Trips { return r.trips.since(fro
 // NoteLeader records that a leader has just answered this node.
 func (r *Router) NoteLeader(now time.Duration) { r.ledAt = now }
 
-// led reports whether one has lately.
-func (r *Router) led(now time.Duration) bool { return r.ledAt > 0 && now-r.ledAt < timing.Survey }
+// Led reports whether one has lately.
+func (r *Router) Led(now time.Duration) bool { return r.ledAt > 0 && now-r.ledAt < timing.Survey }
 
 // Failed records that a detour has stalled or ended.
 func (r *Router) Failed(now time.Duration, path Path) { r.relays.failed(now, path[0]) }

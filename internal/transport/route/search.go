@@ -148,7 +148,7 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 	// In a crowded fleet the echoes may merely be late, and a survey would crowd it more.
 	surveyAt := s.began + 10*r.Trips(now).Patience(2) + 2*r.fleet.Spread()
 	// While a leader answers, nothing is lost if another manager, or a node that is down, is not found.
-	led := s.began < r.ledAt && r.led(now)
+	led := s.began < r.ledAt && r.Led(now)
 	switch {
 	case need == Late || need == Optional || need == Routine && led:
 		r.survey.leave(s)
