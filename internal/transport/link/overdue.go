@@ -135,6 +135,9 @@ func (s *steering) overdue() bool {
 	if p.queued() || c.relayed {
 		own += p.slack(c)
 	}
+	if p.congested() { // a bare probe would overtake the queue, and the calls would not
+		own = max(own, min(2*p.queue.Load().longest, timing.Cut))
+	}
 	own = max(own, 2*c.longestGap) // its ping may be behind megabytes, and it has resumed after this long already
 	trips, hops := p.node.trips(), len(c.relays)+1
 	switch {
@@ -142,7 +145,7 @@ func (s *steering) overdue() bool {
 		return false
 	case quiet >= trips.Patience(hops):
 		return true
-	case !c.early && p.calls.first != nil && !p.routine():
+	case !c.early && p.calls.first != nil && !p.routine() && !p.calls.bulky():
 		p.node.routing(func(r *route.Router, now time.Duration) { c.early = r.MayStartEarly(now) })
 	}
 	return c.early

@@ -84,8 +84,7 @@ func (p *Peer) noteQueue(c *conn) {
 }
 
 func (p *Peer) queued() bool {
-	s := p.queue.Load()
-	return s != nil && p.readAt < s.until
+	return p.readAt < p.queue.Load().until
 }
 
 // congested reports whether the queue is still there: either lane has met it within about its own length.
