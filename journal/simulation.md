@@ -55,6 +55,27 @@ One seed still failed, through the rule that a primary which is finishing old re
 
 With syncs of 0.8 s, no request fails under the default deadline, before or after. With a deadline of 2 s as well, up to 50 of 1,024 failed before, and up to 155 after.
 
+## Tests that fail now and then
+
+One story failed once in CI, by 10 ms. A story's faults are fixed, but the order of goroutines changes which message draws which delay, so each run is a fresh sample.
+The package has over 500 cases and costs 6 minutes of CPU. Repeating it finds a fault of 1 run in 200 only after a day of one core.
+
+So we looked for near misses. A scratch copy of the tests printed, for each comparison that can fail a test, how far its value was from its limit. We ranked those by
+the least margin over the spread. After 15 runs the first in that list was a test that then failed in its 21st. Tests that count decisions have no margin to print, and were simply repeated.
+
+| test | failed | cause |
+| --- | --- | --- |
+| Throttled writers and a dead learner | once, and took 550 of 600 ms within 90 runs | [The backlog excused the learner's silence](rebuild-pace.md#writers-wait-for-the-learner). |
+| Seed 24 | 1 in 75 | [Two slow answers put off a deadline](overload.md#one-rule-in-place-of-five). |
+| An `attach` among 120 gateways | 1 in 21 | A refused request's pause slowed the lap, which left no room for an approval. |
+| A death after starvation, and after another's pause | 1 in 100 each | One pong that had waited out a pause of 900 ms raised an idle link's usual round trip to 110 ms. Two such pongs counted as a queue, however far apart. That node then excused a dead one. |
+
+One run once ended in a goroutine dump, which was lost. We guessed at a goroutine that outlives `Close`, but 450 clusters that were closed in the middle of random faults left none.
+The race detector found nothing in 8 seeds and 14 minutes of the short stories. The cause is not known.
+
+Two thirds of all that the simulation allocated was the network's copies of bytes in flight, which are now pooled. With a timer for each connection, that saved an eighth of a seed's CPU.
+A run on one processor costs half as much as on four, so many seeds are cheapest as one process for each core.
+
 ## Wrong guesses
 
 - The first 900 seeds that ran to their end showed no wrong answer, and that was taken for a good sign. The first stale read took 1,280, and
