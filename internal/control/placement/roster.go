@@ -91,17 +91,21 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 
 // wrote takes note of a new owner. It has taken the place of its identity's other
 // connections, which are forgotten unless they are outdated and may still return.
+//
+// An owner with no visit of its own takes nobody's place. Its claim may have arrived
+// after its connection's end, and those visits are then all that remembers its client.
 func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
 	var boot cluster.Nonce
+	listed := false
 	for i := range r {
 		if r[i].Identity != owner.Identity {
 			r[i].outdate(id)
 		} else if r[i].Is(owner) {
-			boot = r[i].Boot
+			boot, listed = r[i].Boot, true
 		}
 	}
 	return r.forget(func(v visit) bool {
-		return v.Identity == owner.Identity && !v.Is(owner) && (!v.outdatedOn(id) || v.before(boot))
+		return listed && v.Identity == owner.Identity && !v.Is(owner) && (!v.outdatedOn(id) || v.before(boot))
 	})
 }
 

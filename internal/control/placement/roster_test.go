@@ -189,6 +189,19 @@ func TestALateFirstRegistrationLetsNobodyGoOn(t *testing.T) {
 	f.expect("the attach, after a restart", attach.register(attach.Generation).Refusal, wire.Outdated)
 }
 
+// A guest gives up a handshake that claims the volume, or a first write. The log hears of the end before it hears the claim.
+func TestALateClaimLeavesItsClientOnTheRoster(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.connect("a").end(false)
+	late := f.connect("a")
+	late.end(false)
+	f.expect("the late claim", late.write(), 0)
+	f.must(Command{TrashVolume: &TrashVolume{Name: "v", Force: true, Now: true}})
+	f.must(create("v", 1))
+	f.expect("the new volume's owner", f.session("b"), 0)
+	f.expect("the guest, with the old one's cache", f.session("a"), wire.Interrupted)
+}
+
 func TestAConnectionThatNeverWritesChangesNothing(t *testing.T) {
 	f := withVolume(t, false, 1)
 	owner := f.connect("a")
@@ -225,7 +238,8 @@ func TestNoGuestWritesFromAnOutdatedCache(t *testing.T) {
 			switch step := rapid.IntRange(0, 11).Draw(r, "step"); {
 			case step < 3: // it gives its connection up, which the log may hear at any time
 				if old := g.conn; old != nil {
-					late = append(late, func() { old.end(false) }, func() { f.Apply(&Command{Register: &old.Register}) })
+					late = append(late, func() { old.end(false) }, func() { f.Apply(&Command{Register: &old.Register}) },
+						func() { f.Apply(&Command{Owns: []wire.Own{{Volume: old.Volume, Writer: old.Writer}}}) })
 				}
 				if g.conn = f.connect(identity); g.conn.answer.Refusal == 0 {
 					g.cached = true
