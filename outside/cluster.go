@@ -62,12 +62,23 @@ func (t *trial) heal() { t.do("lab", "heal") }
 
 // isolate cuts some nodes off together.
 func (t *trial) isolate(nodes ...string) {
-	rest := slices.DeleteFunc(t.named(""), func(n string) bool { return slices.Contains(nodes, n) })
-	t.do("lab", "cut", strings.Join(nodes, ","), strings.Join(rest, ","))
+	t.do("lab", "cut", strings.Join(nodes, ","), t.others(nodes...))
 }
 
 func (t *trial) node(name string) lab.Node {
 	return t.nodes[slices.IndexFunc(t.nodes, func(n lab.Node) bool { return n.Name == name })]
+}
+
+// pid returns the process that a node has now, or 0.
+func (t *trial) pid(name string) int {
+	var nodes []lab.Node
+	t.must(t.lab.Ask(&nodes, "lab", "nodes"))
+	return nodes[slices.IndexFunc(nodes, func(n lab.Node) bool { return n.Name == name })].PID
+}
+
+// others returns every node but these.
+func (t *trial) others(nodes ...string) string {
+	return strings.Join(slices.DeleteFunc(t.named(""), func(n string) bool { return slices.Contains(nodes, n) }), ",")
 }
 
 // named returns the nodes of a role, or with "" all.

@@ -20,6 +20,11 @@ var diskScenarios = []scenario{
 		r.mend()
 	}},
 	{"old-pair-log-knows", func(t *trial) { newRollback(t, false).onlyTheLogKnows(func() {}) }},
+	{"old-pair-log-knows-after-a-rest", func(t *trial) { // the servers have stopped reporting on the unit
+		r := newRollback(t, false)
+		t.sleep(2 * floorWindow)
+		r.onlyTheLogKnows(func() {})
+	}},
 	{"old-copy-log-knows-after-election", func(t *trial) {
 		r := newRollback(t, true)
 		t.restart(t.leader())

@@ -150,8 +150,8 @@ func guestsUnder(t *trial, mishaps ...mishap) {
 	t.up(3, 3)
 	v := t.create("v", 3, mib)
 	var loads []*load
-	for _, name := range []string{"a", "b", "c", "d"} {
-		loads = append(loads, v.guestLoad(name))
+	for _, tag := range []string{"a%d", "b%d", "c%d/own", "d%d/own"} {
+		loads = append(loads, v.guestLoad(tag))
 	}
 	served := func() (n int64) {
 		for _, l := range loads {
@@ -176,12 +176,12 @@ func guestsUnder(t *trial, mishaps ...mishap) {
 
 // guestLoad is a guest that loses connections, and may have only read. It starts afresh with a new tag after it
 // has shut down in order, or has had several read-only exports running.
-func (v *volume) guestLoad(name string) *load {
-	l, random, gateways := &load{name: "guest " + name}, rand.New(rand.NewPCG(v.t.random.Uint64(), 0)), v.t.named("gateway")
+func (v *volume) guestLoad(tagFormat string) *load {
+	l, random, gateways := &load{name: "guest " + tagFormat[:1]}, rand.New(rand.NewPCG(v.t.random.Uint64(), 0)), v.t.named("gateway")
 	v.t.atEnd(l.stop)
 	l.running.Go(func() {
 		for boot := 0; !l.stopping.Load(); boot++ {
-			g := &guest{v: v, identity: fmt.Sprintf("%s/%s%d", alice, name, boot)}
+			g := &guest{v: v, identity: alice + "/" + fmt.Sprintf(tagFormat, boot)}
 			for refusals := 0; refusals < 6 && !l.stopping.Load(); time.Sleep(time.Duration(random.IntN(150)) * time.Millisecond) {
 				c, err := g.dial(gateways[random.IntN(len(gateways))])
 				if err != nil {

@@ -52,6 +52,9 @@ var hotBlocks = &traffic{12, 8 * time.Millisecond, func(v *volume, random *rand.
 	return v.record.UnitBlocks - 1 + random.Int64N(2), 1 + random.Int64N(8)/7
 }}
 
+// fewBlocks suits a volume of one unit.
+var fewBlocks = &traffic{4, 4 * time.Millisecond, func(_ *volume, random *rand.Rand) (block, n int64) { return random.Int64N(4), 1 }}
+
 // frames are from 4 KiB to 4 MiB, and half of them start at a whole MiB.
 var frames = &traffic{3, 60 * time.Millisecond, func(v *volume, random *rand.Rand) (block, n int64) {
 	n = []int64{1, 5, 64, 64, 256, 256, 300, 1024}[random.IntN(8)]

@@ -23,9 +23,9 @@ type scenario struct {
 }
 
 // The longest come first, so that they run beside the rest.
-var scenarios = slices.Concat(randomScenarios, steadyScenarios, mendingScenarios, briefScenarios, cutScenarios, powerScenarios,
-	diskScenarios, logScenarios, lossScenarios, readScenarios, ownerScenarios, guestScenarios, lastCopyScenarios,
-	attachScenarios, lateScenarios, operatorScenarios)
+var scenarios = slices.Concat(randomScenarios, steadyScenarios, mendingScenarios, briefScenarios, hastyScenarios, cutScenarios, routeScenarios, unitScenarios,
+	powerScenarios, diskScenarios, logScenarios, lossScenarios, readScenarios, ownerScenarios, guestScenarios, claimScenarios, lastCopyScenarios,
+	closerScenarios, attachScenarios, lateScenarios, operatorScenarios)
 
 type options struct {
 	binary  string

@@ -117,17 +117,22 @@ func dialFrom(source, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}).Dial("tcp", address)
 }
 
-// dial makes one attempt at a plain connection. The identity is an address, or ADDRESS/TAG.
+// dial makes one attempt at a plain connection. The identity is an address, ADDRESS/TAG or ADDRESS/TAG/own.
 func (v *volume) dial(identity, gateway string) (*client, error) {
 	source, tag, tagged := strings.Cut(identity, "/")
 	socket, err := dialFrom(source, v.t.node(gateway).NBD)
 	if err != nil {
 		return nil, err
 	}
-	if tagged {
-		return v.handshake(socket, v.name+"/"+tag, v.newWriter("/"+tag, gateway))
+	if !tagged {
+		return v.handshake(socket, v.name, v.newWriter(identity, gateway))
 	}
-	return v.handshake(socket, v.name, v.newWriter(identity, gateway))
+	bare, claims := strings.CutSuffix(tag, "/own")
+	c, err := v.handshake(socket, v.name+"/"+tag, v.newWriter("/"+bare, gateway))
+	if err == nil && claims && !c.ReadOnly {
+		v.change(func(h *history.History) { h.Claimants = append(h.Claimants, c.writer) })
+	}
+	return c, err
 }
 
 // connect insists on a plain connection.

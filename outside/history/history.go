@@ -70,6 +70,8 @@ type History struct {
 	Shared     bool
 	UnitBlocks int64
 	Ops        []*Op
+	// Claimants are the writers that asked to own the volume as they opened it.
+	Claimants []*Writer
 	// Releases are the runs of `volume release`. One that failed has no end.
 	Releases []Span
 	Bars     []Bar

@@ -36,6 +36,7 @@ func TestPlantedHistories(t *testing.T) {
 	resumes := writer("a resumes", "A", 20, Never)
 	resumes.Mount = a
 	visitor := writer("visitor", "B", 10, 15)
+	idler, heir := writer("idler", "A", 10, 15), writer("heir", "B", 20, Never)
 	release := []Span{{7, 8}}
 	for name, c := range map[string]struct {
 		History
@@ -55,6 +56,8 @@ func TestPlantedHistories(t *testing.T) {
 		"handover":          {History{Ops: []*Op{write(leaves, 1, 1, 2), write(b, 2, 11, 12)}}, ""},
 		"return":            {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12)}}, ""},
 		"theft":             {History{Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12)}}, "no goodbye"},
+		"a looker leaves":   {History{Ops: []*Op{write(a, 1, 1, 2), read(idler, 1, 11, 12), write(heir, 2, 21, 22)}}, "no goodbye"},
+		"a claimant leaves": {History{Claimants: []*Writer{idler}, Ops: []*Op{write(a, 1, 1, 2), write(heir, 2, 21, 22)}}, ""},
 		"outdated read":     {History{Ops: []*Op{write(leaves, 1, 1, 2), write(early, 2, 11, 12)}}, "both wrote"},
 		"past a fence":      {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(1, write(a, 3, 13, 14))}}, "unit 0 acknowledged"},
 		"on another unit":   {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, ""},

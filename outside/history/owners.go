@@ -8,15 +8,18 @@ import (
 	"time"
 )
 
-// tenure is what the record shows of a writer that sent a write.
+// tenure is what the record shows of a writer that sent a write, or asked to own the volume.
 type tenure struct {
 	*Writer
-	// claimed is when it sent its first write, and owned when one was first acknowledged, or Never.
+	// claimed is when it first did either, and owned when a write was first acknowledged, or Never.
 	claimed, owned time.Duration
 }
 
 func (h *History) owners() map[*Writer]*tenure {
 	owners := map[*Writer]*tenure{}
+	for _, w := range h.Claimants {
+		owners[w] = &tenure{w, w.Opened, Never}
+	}
 	for _, o := range h.Ops {
 		if !o.Write || o.By.ReadOnly {
 			continue

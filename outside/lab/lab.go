@@ -18,7 +18,10 @@ import (
 type Lab struct{ Binary, Dir string }
 
 // Node is a row of `lab nodes`.
-type Node struct{ Name, Role, Rack, Dir, Settings, NBD string }
+type Node struct {
+	Name, Role, Rack, Dir, Settings, NBD, Health string
+	PID                                          int
+}
 
 // Unit is a row of `placement`.
 type Unit struct {
