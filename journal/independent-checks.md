@@ -57,3 +57,32 @@ because a busy machine is meant to blame nobody.
 
 One limit shrank unnoticed. A write held on one of two connections no longer lands, unless that connection has written since the other began. The old scenario now allows no exception,
 and a new one shows what is left.
+
+## After guesses within a frame
+
+Another author, again one who had written none of that code, read what had changed and added 27 scenarios. They cover claims at opening, pauses of under 40 ms,
+an owner that is fenced or changes gateways, the port closer, resets, lone routes, the deadline, loss, thousands of units and hedged reads.
+
+**Reading found a wrong answer, and the faults found none.** That makes three times. A guest gives up a handshake that claims the volume, and the log hears of the connection's end before it hears the claim.
+The end merges the visit with the guest's earlier lost one. The claim then takes the place of all its identity's visits, and has none of its own, so the roster forgets the guest.
+Ownership still shuts others out, until the volume is deleted and made again. The guest could then write over another's data from its old cache. A first write that timed out could do the same.
+Now an owner with no visit takes nobody's place. A test of the log shows the fault. No lab did: `claim-given-up` gives up handshakes at random instants, and never got that order.
+The roster's property test had late registrations and late ends, but no late claims. It has them now, but did not find this in 3,000 cases.
+
+**Does the check see anything?** Faults were planted in the product, one for each mechanism.
+
+| planted fault | scenario | seen |
+| --- | --- | --- |
+| A claim does nothing | `claim-shuts-others-out`, `claim-races` | Yes |
+| A unit that has rested is never reported again | `old-pair-log-knows-after-a-rest` | Yes |
+| A write that is sent twice lands twice | `hot-blocks-late-gateways` | Yes |
+| Every fenced write is repeated | `hot-blocks-owner-is-fenced` | No, in 80,000 requests |
+| The same | `owner-repeats-no-write-that-landed` | Only once its gateway was throttled. Before, all the writes landed again between two reads, and in the same order. |
+| A start does not wait for its port | `closer-outlasts-its-server` | Only once the check held the socket itself. A paused port closer seems to die with its server, as a paused member of an orphaned process group does. |
+| A follower's delta skips an epoch | `p3-news-comes-from-followers` | No. The leader's deltas take detours, so a follower's is seldom the first. That rule rests on reading: a node reports an epoch only after it has applied it. |
+
+The scenarios for lone links and gateways pass on `eb3fe03` too. What that commit lacked shows only in a fleet, so the models of 520 nodes and 120 gateways are the evidence there.
+Hedged reads are hardly tried: 12 in a run on a real disk. A lab's commands cannot slow a disk.
+
+**One price to know.** The short wait for a paused gateway is meant to cost only time, because a client that never writes takes nothing. A claim is a write, though. So a second guest with the same tag,
+such as a live migration's target, takes the volume if it opens it while the first one's gateway has been silent for 0.15 s. The first then gets `EPERM`. The two never both write.

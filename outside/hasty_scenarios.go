@@ -81,17 +81,17 @@ func ownerIsFenced(t *trial) {
 // Writes to one block land, and their answers die with the primary. Sent again, they meet a fence, and must not land twice.
 func ownerRepeatsNoWriteThatLanded(t *trial) {
 	t.up(3, 2)
-	for _, name := range []string{"a", "b", "c"} {
-		v := t.create(name, 1, mib)
+	t.do("lab", "throttle", "g1", "4MiB/s") // or all would land again between two reads
+	for _, v := range []*volume{t.create("a", 1, mib), t.create("b", 1, mib), t.create("c", 1, mib)} {
 		owner := v.own(alice, "g1")
 		owner.fill()
 		reader := v.plainLoad(auditor, habits{traffic: &traffic{4, 0, func(*volume, *rand.Rand) (_, _ int64) { return 0, 1 }}}, "g2")
 		heal := loseAnswers(stage{trial: t})
 		var writing sync.WaitGroup
-		for range 40 {
-			writing.Go(func() { _ = owner.write(0, 1) }) // EIO is a right answer
+		for range 20 {
+			writing.Go(func() { _ = owner.write(0, 8) }) // EIO is a right answer
 		}
-		t.sleep(100 * time.Millisecond)
+		t.sleep(300 * time.Millisecond)
 		looker := v.connect(alice, "g2")
 		looker.look()
 		looker.goodbye()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"syscall"
@@ -130,19 +131,30 @@ func newsComesFromFollowers(t *trial) {
 	for _, server := range []string{"s1", "s2", "s3"} {
 		t.leader()
 		t.do("node", "drain", server, "--no-wait")
-		t.flicker(4*time.Second, blinks("manager"), pauseGateways, func(s stage) func() {
-			s.do("lab", "cut", s.pick(s.named("manager")), s.pick([]string{"gateways", "servers", "g3"}), "--reject")
-			return s.heal
-		})
+		t.flicker(4*time.Second, blinks("manager"), pauseGateways, cutAManager)
 		t.leader()
 		t.do("node", "drain", server)
 	}
+	for i := range 20 { // no later news repeats a creation
+		heal := cutAManager(stage{trial: t})
+		t.leader()
+		t.create(fmt.Sprint("new", i), 1, mib)
+		heal()
+	}
+	t.sleep(floorWindow)
 	t.inflict("kill", "managers") // so each gateway acts on what it has heard
 	t.inflict("wipe", "s1", "s2", "s3")
 	t.expectService("after the moves", loads...)
 	t.inflict("start", "managers")
 	t.finish(false, loads...)
-	v.audit("g3")
+	for _, v := range t.volumes {
+		v.audit("g3")
+	}
+}
+
+func cutAManager(s stage) func() {
+	s.do("lab", "cut", s.pick(s.named("manager")), s.pick([]string{"gateways", "servers", "g3"}), "--reject")
+	return s.heal
 }
 
 func lossyServer(t *trial) {
