@@ -60,7 +60,7 @@ and a new one shows what is left.
 
 ## After guesses within a frame
 
-Another author, again one who had written none of that code, read what had changed and added 27 scenarios. They cover claims at opening, pauses of under 40 ms,
+Another author, again one who had written none of that code, read what had changed and added 26 scenarios. They cover claims at opening, pauses of under 40 ms,
 an owner that is fenced or changes gateways, the port closer, resets, lone routes, the deadline, loss, thousands of units and hedged reads.
 
 **Reading found a wrong answer, and the faults found none.** That makes three times. A guest gives up a handshake that claims the volume, and the log hears of the connection's end before it hears the claim.
