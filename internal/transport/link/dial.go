@@ -73,8 +73,10 @@ func (p *Peer) keepsFor() time.Duration {
 		return 0
 	case lasted < timing.MaxKeep && (p.muteFor(w) < timing.DelayedAck || p.mayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
-	case p.hurried() || o.needed:
+	case o.needed:
 		return 0
+	case p.hurried(): // a call that meets an old silence is stalled at once, and mostly has a detour a moment later
+		return p.stalledAt + headStart - p.clock
 	case o.connected && o.resendGap > 0: // a dial has got through, and so will the next retransmission
 		return o.connectedAt + o.resendGap*5/4 - p.clock
 	case o.invited:

@@ -187,6 +187,24 @@ func TestAReturningNodeMeetsNoStrangers(t *testing.T) {
 	})
 }
 
+// When a storm's cut heals, thousands of links are still silent until TCP's next retransmission.
+func TestACallThatFindsADetourCostsNoHandshake(t *testing.T) {
+	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
+		handshakes := f.settled()
+		f.SetConditions(simnet.Conditions{Latency: ms / 10, Retransmit: time.Hour, Buffer: 1 << 20})
+		f.cut("g1", "s1")
+		f.nodes["g1"].Sweep("s1")
+		time.Sleep(time.Second)
+		f.HealAll()
+		tr := drive(t, f.peer("g1", "s1"), ms, 512)
+		time.Sleep(100 * ms)
+		tr.finish(20 * ms)
+		if n := handshakes(); n != 0 {
+			t.Errorf("%d handshakes", n)
+		}
+	})
+}
+
 // A rack is away for longer than connections are left to TCP's back-off. Its return must cost no handshakes.
 func TestConnectionsOutlastALongCut(t *testing.T) {
 	simulate(t, 12, 6, func(t *testing.T, f *fleet) {
