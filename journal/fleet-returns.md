@@ -15,6 +15,7 @@ The first, at 200 × 60, stayed collapsed for 67 s after the heal. Each figure f
 | It had also been dialling every stranger itself. | 160 of 660 handshakes, once the rest were gone | Strangers wait while a node's own links are healing. |
 | Only copies changed keepers every 200 ms while gateways were late, and each change cost a handshake. This fed the collapse. | 10 s of it had 4,800 dials from servers to gateways | The wait doubles with each change. Keepers are dialled ahead of need. |
 | TCP retransmits after 3.4, 6.8 and 13.4 s, so after a cut of 5 s every link was dialled again. | 5,600 handshakes at the heal of 100 servers from 30 gateways | See below. |
+| A call that met an old silence dialled at once, although it had a detour a millisecond later. | 170 handshakes in a storm at 160 × 48, and then none | The relays get their 25 ms first. |
 | Every node decoded each delta three times. | 1,150 deltas applied by 147 nodes in 0.7 s, and then 330 | A follower sends later than the leader, and not at all if the node's report shows that it has the epoch. |
 | A verdict on one link, or the start of a server that was down, woke every node at once. | 20 to 90 ms of stall for each; 1,800 deltas in a second when a rack was restarted | That news waits, as a failover's does. |
 | Everybody surveyed for a dead manager or server, and had the others dial it. | 1,500 queries a second | No routine survey while a leader answers. |
@@ -41,6 +42,35 @@ The same may explain the 210 ms that we had put down to a TCP time-out.
 
 A dial still tests the link, since one connection can be stuck where a new one works. When it is answered, the old connection gets 1.25 s more. The option needs Linux 6.15.
 On an older kernel the links are dialled again as before, and a returning rack can still be held.
+
+## Results
+
+400 × 120 on 24 cores, by the [manual's command](../docs/performance.md#400-servers-and-120-gateways). Each figure is the longest request of one lab, in ms. The first lab of the last column had a contended host.
+
+| | before | before the canvass waited | 7543b25 |
+| --- | --- | --- | --- |
+| A rack's loss | less than its return | **1,323, 785** | **363**, 174, 164 |
+| Its return | 529, 604, 487 | 76, 138 | 99, 101, 76 |
+| Handshakes in that trial | about 2,400 | 612, 486 | 419, 438, 434 |
+| Healthy nodes marked down | 5 in one lab | none | none |
+| A storm with the leader killed: before the heal | | 272, 140 | 203, 108, 284 |
+| ... and from the leader's restart on | 551 | 108, 180 | 551, 46, 55 |
+| 100 servers cut from 30 gateways, and its handshakes | 31 to 44; 5,600 | 28, 26; 36, 99 | |
+
+No returning rack was held as `ambiguous`. Ten volumes took 74 to 138 ms each to create, the command's own start included.
+Much of the last column's gain at the loss comes from [unpadded probes](standing-links.md) and a [smaller recall](deaths.md), which came at the same time. At 120 × 36 those took it from 347 ms to 155.
+
+**A third lab of the middle column never finished.** It kept 21 cores busy for 280 s, and we kept no output. That build had the canvass that grew with the crowding, so we suspect that. The three later labs all finished.
+
+## Misses
+
+- **A return takes 76 to 101 ms, against 60.** At 120 × 36 its first 0.3 s fill the cores: links deliver what they held, and the returned servers' dials are answered.
+- **A storm with the leader killed takes 108 to 284 ms on a quiet host, against 100.** The worst came at the storm's first heal, which fits the needless handshakes above. Those were removed after these runs, and only smaller labs have run since.
+  There the cores still fill 0.3 to 0.5 s after each edge of the storm, when every node sweeps its row: 212 ms at 160 × 48. The goal of 42 ms needs cheaper sweeps.
+- **A leader's restart costs 140 to 385 ms at 120 × 36, with a fifth of the cores idle.** The lab runs managers at a far higher priority than the other nodes. With a smaller difference it cost 17 ms, in one run. We left the lab as it was.
+- **The last detours end 20 to 38 s after a storm.** A link that has flapped three times must be calm for 16 s, and longer where it is probed seldom. That is the damping of flaps, so it stays.
+- **A rack that is killed and started again** stalls clients for 246 ms at 120 × 36, where it was 638. Each new process must shake hands with every gateway. It was not run at full size.
+- **An isolated node still dials every other** at each pass of its survey. That is its own CPU until it returns.
 
 ## The prices
 
