@@ -57,6 +57,8 @@ On an older kernel the links are dialled again as before, and a returning rack c
 | ... and from the leader's restart on | 551 | 108, 180 | 551, 46, 55 |
 | 100 servers cut from 30 gateways, and its handshakes | 31 to 44; 5,600 | 28, 26; 36, 99 | |
 
+The lab of 200 × 60 that had collapsed, with a stall of 57 s, now stalls for 1,147 ms at the loss and 479 at the return, and serves normally 1.5 s after each.
+
 No returning rack was held as `ambiguous`. Ten volumes took 74 to 138 ms each to create, the command's own start included.
 Much of the last column's gain at the loss comes from [unpadded probes](standing-links.md) and a [smaller recall](deaths.md), which came at the same time. At 120 × 36 those took it from 347 ms to 155.
 
