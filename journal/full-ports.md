@@ -65,17 +65,39 @@ A server that lost 30% of its packets stalled its clients for 1.1 to 1.5 s, agai
 The server now fills it with a burst, and compares that. The doubt first came from the link's own finding that every detour had failed, which one lab in five never reached. It now comes from the kernel's counts of losses with each node.
 At 10% loss the burst stays within the allowance, stalls are about 100 ms, and the `server` verdict empties the server without leaving any unit on one copy.
 
+## Results
+
+`causeway bench cuts` at `b00b87f`: 12 nodes on three cores, in a tmpfs, 1,200 requests a second with video. The first row's builds alternated, and its faults lasted 15 s. The next three lasted 4 s, and the nodes logged at the debug level.
+
+| one server's port | trials | longest request, ms | named `slow` after | false `down` |
+| --- | --- | --- | --- | --- |
+| 10 MiB/s | 3 | 347, 348, 377; `eb3fe03` 303, 891, 1,140 | 2.4 s | none; `eb3fe03` in its quickest trial |
+| 4 MiB/s | 6 | 320 to 386 | 2.4 to 3.7 s | none |
+| 1 MiB/s | 6 | 328 to 481 | 2.4 to 2.5 s | none |
+| 10, 4 or 1 MiB/s, one way only | 12 | 142 to 458 | 2.4 to 3.9 s, in 10 | 1 |
+| 25 MiB/s, in earlier builds | 2 | 298, 317 | within the fault | none |
+| 50 MiB/s, in earlier builds | 3 | 155 to 196 | never | none |
+| 30% loss on every route, in an earlier build | 6 | 977 to 1,777 | 3.1 to 3.5 s | none |
+
+In the first row, p99 from the verdict on was 0.7 to 1.4 times that before the fault. A deaf server cost 99, 154 and 163 ms, against about 80.
+
+The false `down` was at 1 MiB/s on the way in: no packet at all came from the server for 52 ms. The other trial without a name was at 10 MiB/s on the way in, where no request waited for over 275 ms.
+
+A full load, a fill and starved processors gave no verdict and no degraded write, and the last two gave none at 40 × 12 either. Nor did throttling every server to 20 MiB/s.
+
 ## Wrong guesses
 
 - Half of the first examinations ended early for no reason. A dial's time-out can fire just before its context's, and we took that for a refusal.
 - The trial was 64 echoes in turn within 0.1 s. On separate machines a round trip took 2 ms, so nobody could have passed. Four are now under way at once.
 - On separate machines with one core each, a port throttled to just under its load was still dropped only after 7.3 s. We could not repeat that in a lab, with the same short queue. The likely cause was that witnesses echoed
   their bytes, and so had to do twenty times the work. They now only send them.
+- A deaf server's small calls counted as large ones if they came in two reads, which in the simulation they all do. One run in 20 or so then took it for a full port, and stalled for 1.2 s.
 - One story passed by luck. A server that could not hear the managers was marked `down` only because a witness had pinged it, and without that it was made the only copy. The leader's test of whether a server hears it had counted half of a call as an answer.
 
 ## Left open
 
 - A port that passes less than one packet in 50 ms looks dead from its first moment. Nothing tells the two apart without making every death that much slower.
+- A server that goes deaf within 3 s of having a full port is only dropped after `stall-after`.
 - A new leader does not know of the last one's finding, and may mark the server `down` until its queue has drained.
 - With every server throttled to 4 MiB/s under a closed loop, requests waited for 10 s, and two units lost a copy after 8 s without progress.
 - The simulated network loses no packets, so the lossy server has only its row in the stall table.

@@ -102,6 +102,21 @@ A quarter of the classifier's generated patterns now also have a slow server, on
 servers were named, and nothing healthy was fenced or evacuated. One pattern had a mistake, and it has no slow server. Brief verdicts on servers that deserved none rose from 39 to 55 in 126 patterns; we did not trace those.
 The first rule made one mistake in 1,000: it named a server that deserved no verdict, probably while the other slow ones were cut from the managers. Servers that are not heard from now count towards the brake.
 
+## A row for the slow disk
+
+Those disk figures needed root, for a loop device and a cap from the kernel, and so the stall table had no such row. Caps differ between the two versions of cgroups, and a benchmark that needs root is seldom run.
+The row now puts the server's folder on a FUSE file system in a mount namespace. That does 50 operations a second of up to 128 KiB, and charges two for a sync. It is a model, but it gives about the same figures as the real cap, and works for an older build too.
+
+| `slow-disk`, 15 s, alternating | b0dc396 | `b00b87f` |
+| --- | --- | --- |
+| Longest request, ms | 12,181, 1,812, 7,789 | 446, 358, 415 |
+| Named after | never | 2.5 s |
+
+With every disk capped at 200 or at 50 operations a second (`even-disks`) there was no verdict and no degraded write.
+
+The stall is the doubt's 400 ms. In a timeline the trial took 6 ms more, and the approvals 5. We left the 400 ms as it is. The capped disk finished one sync in that time, so nothing tells it from a
+disk that pauses once, and a shorter doubt would put every such pause of 0.3 s on one copy.
+
 ## Wrong guesses
 
 - The first version convicted after 0.6 s in one run and 7.9 s in the next. We blamed noisy witnesses. A rounding had made the trial's writes a few hundred bytes larger than the limit, and the partners refused it as invalid.
