@@ -46,7 +46,7 @@ What else they taught:
 - **A refusal must be final.** The asker used to repeat a refused request for 500 ms. With short probes each repeat was a new trial, and one suspicion had five.
 - **Witnesses must not start afresh.** When each round drew new ones, each began its wait again, and a paused rack stalled for 3.5 s.
 - **One pause is not lateness.** A server that had been paused for 650 ms excused others' silence for 375 ms afterwards, so a death just then cost 420.
-- **A refused connection comes too late to be the proof of a kill.** The kernel tears down a process's asynchronous I/O before it closes its sockets, which took 63 to 105 ms. A power loss refuses nothing.
+- **A refused connection comes too late to be the proof of a kill.** The kernel tears down a process's asynchronous I/O before it closes its sockets, which took 63 to 105 ms. A power loss refuses nothing. [That delay has since been removed.](killed-servers.md)
 - **Reads without an approval would not shorten the longest stall,** since writes wait as long. Not built.
 - **Telling everybody delayed the few who mattered.** At 400 × 120 a lost rack made gateways decode 913 deltas with 170,000 records in 0.65 s, though no request waited for any of them.
   Faster watches made that worse. Fewer probes, cores for the managers and a fleet of half the size each left the stall at 600 to 800 ms. Holding the deltas back gave 101 to 187 in a rested lab.
@@ -59,8 +59,8 @@ What else they taught:
 | --- | --- | --- |
 | Hint | A gateway tells the secondary once the primary has owed a pong for 10 ms. | It costs one ping. |
 | Suspicion | After 20 ms, or three times the link's recent delays, a server asks for all that it shares with the partner. | One request for a pair, and no unit waits for its own tick. |
-| Witnesses | Six probe for 20 ms at a time, and open a bare connection. Most must miss: once if no connection is accepted, six times if one is. | A kernel answers for a late process. Time is counted in their probes, so a late leader adds none. |
-| Recall | Before a conviction, every node is asked when the suspect last answered it. That must be 50 ms ago. | See below. |
+| Witnesses | Six probe for 20 ms at a time, and open a bare connection. Most must miss: once if no connection is accepted, and for 240 ms if one is. | A kernel answers for a late process. Time is counted in their probes, so a late leader adds none. |
+| Recall | Before a conviction, the gateways and the suspect's partners are asked when the suspect last answered it. That must be 50 ms ago. | See below. |
 | Noise | The leader remembers the longest silence that a suspect has come back from, and waits two or three times that. | See below. |
 | Commit | One confirmation and one entry for all requests that still have an asker. | The log's work does not grow with the number of askers. |
 | Outcome | The survivor answers the hint with the signed records. | No request waits for a delta, so deltas can wait. |
@@ -72,7 +72,9 @@ The leader never degrades a unit by itself, since only the survivor knows that i
 **The recall is new.** Asking the kernel tells a late process from a dead machine, but not a full port from one: the connection waits in the same queue as the probe. A port
 is full because the server is answering somebody, and among 520 nodes that one is seldom a witness. The old defence was a 20 s memory of queues and a 0.6 s allowance for any
 server whose packets still arrived, which is what made a deaf server and a death after congestion so slow. The recall counts only answers and large frames, which a deaf server soon stops sending.
-It costs a message to every node, but only when the witnesses have already convicted, and one covers all the suspects of the moment.
+It costs a message to each of those, but only when the witnesses have already convicted, and one covers all the suspects of the moment.
+At first it went to every node. Among 260 separate machines an isolation then took 190 ms to decide, and meanwhile the leader heard nothing from a follower for 79, so we take it to have been swamped.
+Each late answer also drew a ping, and then a search, which a recall no longer does.
 
 **So is the memory of noise.** On separate machines we have seen the network go silent for 0.25 s. No evidence tells the first such dropout from a death, but the second is no surprise.
 Hiccups of whole machines and of processes are remembered apart, so a starved fleet still gives up a dead machine quickly.
@@ -100,6 +102,9 @@ a leader after 200 ms and campaign once each, 50 ms apart. The pre-vote makes th
 
 In the row after a pause, b0dc396 still had units on one copy when the rack went, and they waited for it to return. So the quick rejoin is worth more than the seconds that it saves.
 
+Later, at b00b87f on three cores and alternating with eb3fe03: an isolation cost 75, 78 and 80 ms against 94, 83 and 71, and a rack's 72, 98 and 126 against 81, 101 and 97. So those have not moved.
+Just after congestion a kill cost 54, a pause 402 and an isolation 71. With the leader the three cost 294, 343 and 263.
+
 ## Both sides of the trade-off
 
 One server of six is paused, or cut from everything, in the simulation under load. Each cell is one run: the longest request in ms, and then the ms for which any unit was on one copy.
@@ -117,8 +122,47 @@ One server of six is paused, or cut from everything, in the simulation under loa
 | On one copy, the six short ones together | 2,121 | 434 | 1,122 | 1,025 |
 
 b0dc396's figures for a cut were within 20 ms of those for a pause. So a run of mixed hiccups spends less time on one copy than it did, but **a single pause of 160 to 280 ms, or a first dropout of 50 to 280 ms,
-now costs 0.1 to 0.3 s on one copy where it cost none.** We kept the 150 ms for a live machine, and so miss the 100 ms goal for a paused process, because starvation is common and a process that stops for good is rare.
-None of this has run on separate machines, where the first prototype failed.
+cost 0.1 to 0.3 s on one copy where it had cost none.**
+
+### A process gets its 280 ms back
+
+No evidence tells a pause of 200 ms from one that lasts, so this is a real trade-off. We had kept the short wait partly because it also bounded the stall of a kill, which now has [evidence of its own](killed-servers.md).
+Both were built, and played in the row `server-hiccup`: 12 nodes on three cores, one trial a cell. Each cell is the longest request in ms, and the seconds on one copy.
+
+| pause | b0dc396 | 150 ms (25859d4) | **280 ms** |
+| --- | --- | --- | --- |
+| 150 ms | 158, 0 | 191, 0 | 198, 0 |
+| 200 ms | 217, 0 | 183, 0.10 | 248, 0 |
+| 250 ms | 270, 0 | 192, 0.16 | 305, 0 |
+| 300 ms | 350, 0 | 177, 0.26 | 387, 0 |
+| 350 ms | 296, 2.14 | 183, 0.31 | 329, 0.15 |
+| 400 ms | 325, 2.17 | 185, 0.37 | 357, 0.21 |
+| 500 ms | 328, 2.12 | 193, 0.42 | 330, 0.37 |
+| On one copy, all ten from 50 to 500 ms | 8.61 | 2.00 | 1.04 |
+
+A false approval outranks a stall, so the long wait was chosen. No pause now costs more time on one copy than in b0dc396, and a process that stops for good costs about 350 ms instead of 190.
+`suspect-after=30ms` brings the short wait back.
+The 30 to 40 ms by which the unapproved pauses exceed b0dc396's went on echoing the padded probes that had piled up meanwhile. Probes have since lost their padding.
+
+**A silent machine keeps its 50 ms.** The same trade there would put an isolation back at 300 ms, which is the stall that this work set out to remove. `suspect-after=380ms` is that choice.
+So a first dropout of 50 to 280 ms still costs 0.1 to 0.3 s on one copy, and a run of mixed ones half of what it did. The memory of noise excuses those that follow.
+On 61 and on 293 separate machines, with round trips of 2 to 5 ms and hiccups of 30 to 45, no healthy server was marked down.
+
+## Waits that bought no evidence
+
+| wait | cost | now |
+| --- | --- | --- |
+| A new leader's witnesses began their wait for a paused server afresh | 688 ms with the leader paused too | They count what their links have already waited. It takes most of them, since one may have a cut of its own. |
+| The last of the lengthening probes overshot | up to 65 ms | It ends with the wait. |
+| Survivors looked for a new leader every 60 ms | asks spread over 40 ms | Its first call wakes them. |
+| A gateway sent a second hint only if it named more units | up to 100 ms in a rack's death | It does if it names another. |
+| A gateway that was late itself withheld its hint | 380 ms, once, in a fleet | Not if the primary's kernel is mute. |
+
+What is left of an isolation is 10 ms until a ping, 20 for the survivor, 20 for the witnesses and under 10 for the log and the reply. To shorten any of the first three is to approve shorter dropouts.
+
+**Reads still wait for the failover.** They need not, in principle. The log could confirm in place of the silent copy: if the unit's epoch still stands at a moment after a read arrived, nobody else has acknowledged a write.
+A primary could use that at once. But half of the reads go to the silent server. Their secondary would need all of the primary's read path, with its ranges, fences and repairs, and a slow partner would send the fleet's reads to one leader.
+In the traces writes waited about as long as reads, so the longest stall would stay. It was not modelled or built. It is the way to spare playback the 350 ms of a paused process.
 
 ## What went wrong on the way
 
@@ -137,11 +181,11 @@ None of this has run on separate machines, where the first prototype failed.
 
 ## Misses
 
-- **A killed process costs 130 to 190 ms.** Its kernel goes on accepting connections while it tears the process down, so the witnesses were first refused about 100 ms after the signal.
-- **A paused process costs about 200 ms,** by choice.
-- **An isolation just after congestion cost 390 ms.** That fits the 250 ms that the congestion had earned as noise; we did not trace it.
+- **A paused process costs 330 to 400 ms,** by choice. In four traces it was convicted after 309 to 321, and the rest was the backlog.
+- **A deaf server costs 103 to 197 ms.** It must acknowledge nothing for 80 ms, which is what tells it from [a throttled one](slow-servers.md).
+- **Many units on few cores.** With 2,400 units and 27 nodes on three cores, a rack's isolation cost 188 ms, its kill 145, and their returns 188 and 307. Profiles of an earlier build showed the cores 90% busy, with nothing that stood out.
+  One resync at a time for each pair did not help: the returns took 318 and 495. With 36 units a rack's return took 11 to 39 ms in 14 trials of 15 and 97 in the other, and a drain 12 to 25.
 - **A rack of 20 at 400 × 120 misses its 250 ms, and its return misses by more.** All 523 nodes shared 24 cores. In one trace the 20 convictions came 70 to 330 ms after the first hint. Each recall of 500 nodes took
   15 to 40 ms there, and they run one after another. The longest request was at the return. With refills spread over 3 s it took 3,848 ms, and three healthy copies were dropped. With 8 s it took 839 ms and none was,
   for 13.9 s on one copy instead of about 10. Those are single runs. The 839 began before any refill, among 3,500 handshakes, and both runs predate the fleet's shared limit on replacing connections.
 - **Creating a volume was not timed at 400 × 120.** The pace of watches allows one each 0.09 s there. At 100 simulated nodes, twenty in a row take under 25 ms each.
-- **The backlog takes longer than we allowed.** In a 12-node lab with video on four shared cores, the approval came 70 to 100 ms after an isolation, and the last request 15 to 70 ms after that. Most of the last were large reads.
