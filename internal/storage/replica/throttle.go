@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // A learner gets each write to a chunk that it already has. If clients write faster than it takes them, the
 // backlog reaches maxBacklog, chunks become needed again, and the filling may never end. A move can afford that.
 // A unit on one copy cannot, so its writers wait instead, as they will once the learner is current.
@@ -10,9 +12,24 @@ package replica
 // throttleAt is the backlog at which writers wait. A longer one would only be a queue on the learner's link.
 const throttleAt = 4 << 20
 
-// throttleSilence is the silence of a learner at which writers stop waiting. One that receives bytes sends some back all the time, however long
-// its queue is, so nothing excuses this silence. A wrong guess only lengthens the backlog, and writers then wait until it is short again.
+// throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
+// with each packet, however long its queue is, so no queue excuses this silence.
 const throttleSilence = 3 * TickEvery
+
+// silences follows those of a learner. On a crawling link its packets can be further apart than throttleSilence.
+// Writers that were let go between each two would outrun it for ever, so a silence must also be unusual.
+type silences struct{ last, longestEnded time.Duration }
+
+func (s *silences) note(silence time.Duration) {
+	if silence < s.last {
+		s.longestEnded = max(s.longestEnded, s.last)
+	}
+	s.last = silence
+}
+
+func (s *silences) usual(silence time.Duration) bool {
+	return silence < max(throttleSilence, 2*s.longestEnded)
+}
 
 // throttle starts a write, unless it must wait. Writes start in order of arrival.
 func (c *clients) throttle(q *Request) {
@@ -43,7 +60,7 @@ func (p *primary) outrunsLearners() (outruns bool) {
 		case f.state != streaming:
 		case !f.farBehind():
 			return false
-		case f.stall.stuck < p.Host.Settings().StallAfter && f.peer.BulkUnanswered() < throttleSilence:
+		case f.stall.stuck < p.Host.Settings().StallAfter && f.learner.silences.usual(f.peer.BulkUnanswered()):
 			outruns = true
 		}
 	}
