@@ -63,6 +63,8 @@ and a new one shows what is left.
 Another author, again one who had written none of that code, read what had changed and added 26 scenarios. They cover claims at opening, pauses of under 40 ms,
 an owner that is fenced or changes gateways, the port closer, resets, lone routes, the deadline, loss, thousands of units and hedged reads.
 
+**An old scenario caught a regression.** In `mend-over-a-crawling-link` a rebuild never ended, because [writers were let go too soon](rebuild-pace.md). Every Go test passed.
+
 **Reading found a wrong answer, and the faults found none.** That makes three times. A guest gives up a handshake that claims the volume, and the log hears of the connection's end before it hears the claim.
 The end merges the visit with the guest's earlier lost one. The claim then takes the place of all its identity's visits, and has none of its own, so the roster forgets the guest.
 Ownership still shuts others out, until the volume is deleted and made again. The guest could then write over another's data from its old cache. A first write that timed out could do the same.
