@@ -58,7 +58,7 @@ Writers now go on within 82 ms of the death. Letting them go when acknowledgemen
 
 The 60 ms had that same fault, which only a lab showed. At 1 MiB/s its 64 KiB packets come 62 ms apart, so writers were let go in every gap. A rebuild of 16 MiB did not end in 90 s, in two runs of two.
 So the silence must also be twice the longest that this learner has come back from. That rebuild now takes 38 to 63 s in six runs, against 32 to 51 s with `suspect-after` and its excuses.
-The difference is most likely the backlog from the first wrong guess.
+The difference is most likely the backlog from the first wrong guess. The price is that, after one long pause of a learner, its death holds writers for twice that, up to `stall-after`.
 
 ## A quarter of a link whose capacity nobody knows
 
