@@ -39,7 +39,7 @@ func benchCutsCommand(a *app) *cobra.Command {
 					row += " (other build)"
 				}
 				a.notef("%s #%d (%s): %.0f ms at %.2f s (%.0f before the heal, %.0f after); calm at %.1f s; %.1f cores, %d handshakes, %d degraded, %d false downs %v%s %s\n",
-					row, t.Number, t.Fault, t.Stall, t.StallAt, t.OnsetStall, t.HealStall, t.CalmAt, t.Cores, t.Handshakes, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.Naming.Summary(), t.Failure)
+					row, t.Number, t.Fault, t.Stall, t.StallAt, t.OnsetStall, t.HealStall, t.CalmAt, t.Cores, t.Handshakes, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.NamingSummary(), t.Failure)
 			}
 			result, err := bench.Cuts(cmd.Context(), config)
 			if err != nil {
@@ -128,7 +128,7 @@ func printCuts(a *app, result bench.CutsResult) {
 		if t.Refused > 0 {
 			errors += fmt.Sprintf(" (%d EIO)", t.Refused)
 		}
-		verdicts := strings.Join(t.Verdicts, ",") + t.Naming.Summary()
+		verdicts := strings.Join(t.Verdicts, ",") + t.NamingSummary()
 		if t.FalseDowns > 0 {
 			verdicts += fmt.Sprintf(" (%d false)", t.FalseDowns)
 		}

@@ -101,8 +101,8 @@ func (n Naming) worse(o Naming) Naming {
 	return Naming{max(n.NamedAt, o.NamedAt), n.Unnamed || o.Unnamed, max(n.P99Times, o.P99Times)}
 }
 
-// Summary is to follow a list of verdicts.
-func (n Naming) Summary() string {
+// NamingSummary is to follow a list of verdicts.
+func (n Naming) NamingSummary() string {
 	switch {
 	case n.Unnamed:
 		return " (not named)"
