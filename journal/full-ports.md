@@ -91,7 +91,7 @@ A full load, a fill and starved processors gave no verdict and no degraded write
 - The trial was 64 echoes in turn within 0.1 s. On separate machines a round trip took 2 ms, so nobody could have passed. Four are now under way at once.
 - On separate machines with one core each, a port throttled to just under its load was still dropped only after 7.3 s. We could not repeat that in a lab, with the same short queue. The likely cause was that witnesses echoed
   their bytes, and so had to do twenty times the work. They now only send them.
-- A deaf server's small calls counted as large ones if they came in two reads, which in the simulation they all do. One run in 20 or so then took it for a full port, and stalled for 1.2 s.
+- A deaf server's small calls counted as large ones if they came in two reads, which in the simulation they all do. Some runs then took it for a full port, and stalled for 1.2 s.
 - One story passed by luck. A server that could not hear the managers was marked `down` only because a witness had pinged it, and without that it was made the only copy. The leader's test of whether a server hears it had counted half of a call as an answer.
 
 ## Left open
