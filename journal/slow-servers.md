@@ -102,6 +102,10 @@ A quarter of the classifier's generated patterns now also have a slow server, on
 servers were named, and nothing healthy was fenced or evacuated. One pattern had a mistake, and it has no slow server. Brief verdicts on servers that deserved none rose from 39 to 55 in 126 patterns; we did not trace those.
 The first rule made one mistake in 1,000: it named a server that deserved no verdict, probably while the other slow ones were cut from the managers. Servers that are not heard from now count towards the brake.
 
+With [choked servers](full-ports.md) drawn too, 10,000 patterns had all 1,248 slow servers named, and a mistake in 8 patterns, as before. Needless `link` verdicts had risen from 9 to 59, and 46 of those come from two patterns
+that have a pausing server. Without it they give 10. But that is mostly chance: both are racks that flap for 0.6 s on idle links, and the extra reports shift the model's random numbers. Over 16 other draws
+each, they gave 0 to 28 needless verdicts, 5.7 on average with the slow server and 3.9 without.
+
 ## A row for the slow disk
 
 Those disk figures needed root, for a loop device and a cap from the kernel, and so the stall table had no such row. Caps differ between the two versions of cgroups, and a benchmark that needs root is seldom run.
