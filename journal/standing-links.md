@@ -76,7 +76,7 @@ It asks a node for its working links, by way of the node that named it. Relays k
 These were weighed, and not built.
 
 **The price was a lone route in a large fleet.** b0dc396 found one among 400 servers in 53 ms of simulated time, by asking all 400 to dial the target at once. A dead server looks the same, and
-is far more common. A [canvass](#the-canvass) has since won most of that back. The survey starts after 40 ms and 4 ms for each node, and takes 3 s to ask everybody. In the core's model of 523 nodes, a lone link
+is far more common. A [canvass](lone-links.md#the-canvass) has since won most of that back. The survey starts after 40 ms and 4 ms for each node, and takes 3 s to ask everybody. In the core's model of 523 nodes, a lone link
 is found in 4 to 5 s, and a chain of four that were never dialled in 15 s. In a cluster of seven, a path through every node takes 83 ms.
 
 **No rule switches at a size.** The prototype had seven that began at 16 or 64 nodes, where the simulation seldom goes. Each is now a share of something that the whole fleet may spend:
@@ -116,25 +116,7 @@ At 400 × 120, the isolation of a rack kept the machine saturated, and a third o
 but a search outlives them by 2 s, so hundreds of nodes each surveyed at full pace. Now a survey starts after 2.1 s at that size, and runs at full pace only while somebody waits for a peer that is not
 down, or a manager does. Otherwise all nodes share 1,500 queries a second. A query names at most two nodes that are down.
 
-That left one slow case, which broke P4. With no leader in reach, a node that the log had down, and that only a lone route led to, took minutes to find among 500 nodes.
-Every saving on a node that is down rests on the leader looking for it. So the savings now lapse 3 s after a leader last answered a report. In simulation, two such nodes in a row among 400 servers are found in 12.5 s.
-Going by the kind of call would have been cheaper with no leader and a dead rack, but several kinds are never cancelled, so a waiting call does not show that a client waits.
-
-### The canvass
-
-A survey is too dear to start early: a query and its list of 130 to 400 names cost several times what a probe does, and only a second pass shows what the first one's dials found.
-So a search whose calls still wait after 40 ms sends one bare probe through each neighbour: 16, then 64, then 256, 10 ms apart. A relay with no link to the target holds the probe for 250 ms and tries one TCP connection.
-Only if that is accepted does it shake hands. After 200 ms the nodes of the searcher's own role follow, by two relays.
-
-| one link left, among 400 servers | b0dc396 | the survey alone | with the canvass |
-| --- | --- | --- | --- |
-| from a server that had never dialled it (simulated network) | 53 ms | 4.9 s | 53 to 83 ms |
-| from another gateway (the core's model) | | 4.4 s | 207 ms |
-
-b0dc396's question fed on itself, and four limits keep this one from doing so. Its waits are multiples of the node's patience, so a crowded node starts late or never. A peer whose kernel acknowledges is never canvassed for.
-Witnesses do not canvass, since a rack's death has a hundred of them. And a relay dials at most two nodes a second for all canvasses together.
-
-We also weighed letting the node that is cut off do the work, since a dead one then costs nothing. But it has no calls of its own, and learns of the cut only from its monitor, after 200 ms or more.
+That left one slow case, which broke P4, and which is [now closed](lone-links.md#nodes-that-are-down): with no leader in reach, a lone route to a node that is down took minutes to find.
 
 ### The cost in health
 
@@ -150,6 +132,8 @@ A ping is about two frames. Jitter needs no ration, since the pongs raise the no
 beyond that its pings wait a tick longer. On such disks a cut is found 5 ms later.
 
 ## Misses
+
+[What a search costs on a real network](cost-of-a-search.md) has later work on these.
 
 **Loss on every route is no better, and perhaps worse.** One server lost 30% of its packets to everybody for 5 s, under the editing mix at 600 requests a second, on five busy cores. These are the longest stalls, in seconds.
 
