@@ -121,7 +121,9 @@ The model of the monitor now has the slow start, TCP's retransmissions and the w
 | blocks not named whole | 0 | **4** |
 | healthy gateways fenced, or servers evacuated | 0 | 0 |
 
-The two that got worse move no data. We think that they come from rule 1, by which a short outage is seen to end later, but did not trace them.
+The two that got worse move no data, and were chance. Three patterns gave 52 of the 59 verdicts. Each had a rack of a full fleet whose mostly idle links were down for about half a second in every two or three.
+Sweeps then find only part of the block, and some of its other links get verdicts of their own. So we drew 1,000 new patterns with such brief flaps at 400 × 120. The last release gave 796 needless `link` verdicts and a mistake in 260 patterns,
+and the newer code 642 and 229. Neither fenced or evacuated a healthy node. The weakness is old, and remains.
 
 On real processes, an idle 12 × 4 lab, in seconds from the fault. One trial each.
 

@@ -50,7 +50,22 @@ With a round trip of 2 ms it was 22 to 26 ms. With 8 ms it was 85 to 88, of whic
 - **A storm on separate machines** still saturates its relays. The busiest had about 190 of 5,500 detours each, where an even share is 72, because a relay that has just worked is tried first. Echoes then took up to 90 ms.
 - **Loss on every route** cannot be gone round: at 30%, 1 MiB takes a second even on a direct link with a short time-out. Such a server is now [found slow](full-ports.md), after about a second.
 - **A server cut until it is emptied, and flaps every 20 s**, had stalled for 125 ms on a shared disk. In a tmpfs they took 17 to 20 ms and 21 to 27, in three trials each. So the time was not the cut's.
-LAB80
+  Flaps every 2 minutes took 24 ms, in one trial.
+
+### 80 × 24 on four cores
+
+These are the longest stalls in ms, over the cut and its heal, from three interleaved labs with 1,800 small requests a second. The nodes take over half of the cores with no fault. The newer build also has the work on [heals](fleet-returns.md), which is most of the gain.
+
+| | eb3fe03 | 6e34786 |
+| --- | --- | --- |
+| no fault | 12, 13, 15 | 33, 15, 18 |
+| many from many | 381, 341, 559 | 31, 51, 24 |
+| a gateway cut off | 121, 230, 94 | 45, 31, 28 |
+| 10% loss | 189, 43, 209 | 59, 21, 24 |
+| a storm | 85, 71, 98 | **172, 61, 405** |
+
+**The storm is a miss, and may be worse than it was.** An earlier pair, at 0c42be3, gave 51 and 41. In the two bad trials the median search took 1 ms for the first 300 ms. The worst requests came when the links were reported as cut,
+and when the hold was committed. Echoes then took 20 to 95 ms, so we take it that the cores were full, but we have no profile. The control was worse too, and we do not know why.
 
 ## A quick flap passed for calm
 

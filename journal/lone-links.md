@@ -33,4 +33,13 @@ They were not enough.
 - **The first version deadlocked.** A relay took the router's lock inside that of a peer's links. No simulation showed it, and the first fill of a real fleet did.
 - **The server with the lone link was the slowest to find its partners**, in 350 to 600 ms. All its guesses of two relays went out through gateways. Some now go out through its own role.
 
-LABLONE
+## On real processes
+
+In a lab of 48 × 12, one server was cut from every node but one other server, under 1,800 small requests a second. These are the longest stalls in ms, from three interleaved trials.
+
+| | eb3fe03 | 6e34786 |
+| --- | --- | --- |
+| with a leader | 605, 69, 1,249 | 57, 270, 183 |
+| with the managers paused | 300, 1,194, 819 | 83, 245, 239 |
+
+The 69 ms was a failover: that server was marked down although it had a route. None of the new figures is under 42 ms. A request can need two searches in turn, the gateway's and then the server's own for its partner.
