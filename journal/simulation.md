@@ -37,6 +37,7 @@ relays. Hours of flapping take seconds only for the policy, against modelled nod
 | The same, at `d9ed686` | 1 | `attach` left a write with a gateway that was heard from but cut off, while later ones were served through another. It now follows them. |
 | 5,000 others, at `af123f5` | 0 | |
 | 5,000 others, at `56209a6` | 0 | |
+| 600 others, on the commits from `f15d858` on, and 420 at `d0b1905` | 0 | |
 
 ### An instant of service
 
