@@ -10,6 +10,7 @@ The collector, the processor governor and huge pages were each switched off in t
 
 A checkpoint now writes 32 blocks at a time, over two thirds of the last turn, and sooner if the journal fills faster than that. In a prototype, on a disk capped at 3,000 operations a second,
 a median second's worst request fell from 28, 79 and 67 ms to 4, 6 and 4. Steps that grew with the load, to wake fewer threads, saved nothing that we could measure.
+Steps that are due within 40 ms now follow each other at once, for the same reason: pacing [costs small writes some CPU](video.md#why-small-requests-had-grown-dearer).
 
 ## Filling the journal
 

@@ -57,23 +57,7 @@ With the checksums out of RAM too, as in an archive, a 4 KiB read at depth 1 too
 
 ## Giving way
 
-Go polls sockets only when nothing else can run, or after 10 ms, so a small request waited behind every runnable MiB. Large work now waits at a gate before each 256 KiB, and the gate
-lets each processor through once for each poll. It does so only within half a second of a small request.
-
-Our first governor counted the wait at the gate as lateness, and kept its rule that processors must also be 85% busy. They seldom are, since work passes only as they fall idle.
-Three runs of 2 s each, on 32 quiet cores:
-
-| beside 1 MiB requests at depth 32 | reads: quiet p99 ms | hot stream keeps | writes: quiet p99 ms | hot stream keeps |
-| --- | --- | --- | --- | --- |
-| The gate, and the old rule | 13, 13, 10 | 51 to 66% | 25, 25, 21 | 70 to 95% |
-| One more processor when work waits 250 µs and they are 55% busy | 4.5, 6.8, 6.8 | 73 to 86% | 14, 19, 17 | over 100% |
-| Four processors while the gate is busy | 4.4, 4.2, 4.1 | 77 to 81% | 13, 13, 12 | over 100% |
-| Four processors, and no gate | 10, 11, 10 | 92 to 100% | 11, 11, 11 | over 100% |
-
-We took the third, with the number following the load: twice the cores in use, and two. The gate is what helps beside reads, and it costs the hot stream a fifth. Beside writes only the processors help.
-
-The price is CPU under a mixed load. With 75 editing workstations on four busy cores, a core moved 229, 235 and 191 MiB/s, against 261, 268 and 229 at `b0dc396`. Without the spare processors it was 232 and 234.
-The profile shows no single cause, and the new links are in that difference too.
+A small request waited behind every runnable MiB. [Large work now gives way](giving-way.md) to it.
 
 ## One budget for a server
 
@@ -87,9 +71,16 @@ shared buffer, and always 512 KiB. Gateways and partners have separate pools.
 | Refuse with `Busy` | The body has been read by then, and comes again. |
 
 With eight gateways each offering a GiB of writes, a server peaked at 303 MiB, against 191 with one. With the budget cut to 4 MiB, the simulation's slow-disk floods still failed no request
-and degraded no unit, and their longest wait rose from about 28 s to 36. A connection that is held back also holds its small requests, and whatever it carries for a detour.
+and degraded no unit, and their longest wait rose from about 28 s to 36. A connection that is held back also holds its small requests, and [whatever it carries for a detour](sealing.md#what-is-left).
 
-## Where it ended
+**With 120 gateways it did not hold.** Each offered two servers 16 requests of 1 MiB at once, with all 125 nodes on three cores. Writes peaked at 415 to 491 MiB, but reads at 770 to 1,250.
+The heap showed hedged reads. One gave up its place among the sixteen as soon as the primary's own disk answered, while the secondary went on reading. So two overloaded servers
+did each other's work as well as their own. A hedge now keeps its place until it is answered.
+
+Reads then peaked at 750 and 778 MiB, and stayed near 560. Little over 250 of that was live, and Go's collector allows as much again: with `GOGC=50` the peaks were 486 and 502. Each busy gateway may always
+have one request under way, which with its socket's buffers is 1.5 MiB. At 120 gateways that alone is more than the pool. We left the collector's default, since a large index would pay for a change too.
+
+## The first results
 
 `causeway bench video` against `b0dc396`, as ratios of the medians of three runs of about 2 s. The first column is `8e10ee7` on 32 quiet cores, and the second `8b91d20` on four cores of a busy machine.
 
@@ -101,7 +92,7 @@ and degraded no unit, and their longest wait rose from about 28 s to 36. A conne
 | 1 MiB from cache | 1.14 | 1.03 | 1.3 | Not profiled apart. It keeps the copy from the page cache. |
 | 1 MiB writes | 1.16 | 1.26 | 1.4 | AES 36%, sockets 31%, staging 10%, the runtime's monitor 5% |
 | 4 KiB from cache | 0.90, later 0.95 | 0.99 | 1 | The first figure still asked the cache before each read. |
-| 4 KiB writes | 0.87, later 0.97 | 0.88 | 1 | Not found. In all they were 0.93 to 1.07 times. A checkpoint is 5% of the profile. |
+| 4 KiB writes | 0.87, later 0.97 | 0.88 | 1 | See below. In all they were 0.93 to 1.07 times. A checkpoint is 5% of the profile. |
 
 The benchmark reads its 3 GiB again and again, so some of its misses are second ones, which go through the cache at the old price. With fio, a first pass of 4 KiB reads gave 1.5 and 1.6
 times, and a pass with many second misses 1.1.
@@ -109,48 +100,32 @@ times, and a pass with many second misses 1.1.
 At 70% of each build's own peak, on the four cores, 10 films played with no late frame, where `b0dc396` played 6 with 0.3 to 0.6% late. Through a cut, 0 to 1.3% of frames were late,
 and the slowest took 29 to 76 ms. A frame takes over 30 ms at worst with no fault, which leaves too little for a detour.
 
-## The whole table on a quiet machine
+In three runs of 6 s on the quiet machine, `9bfc292` then gave 1.47 to 1.53 for large reads from disk, 1.18 for small ones, 1.13 and 0.92 from cache, and 1.11 and 0.94 for writes.
 
-The manual's figures are `9bfc292` against `b0dc396`, alternating, in three runs of 6 s. We wanted 10 s and fio, but had time only for this, with the benchmark's own clients.
-The machine had 32 EPYC cores, Linux 6.18, ext4 on a virtio disk, and BBR as its default, so the ratios include the gain from Reno. The rows ran in three pairs of new labs:
-cache, streams and neighbours; disk and writes; frames. No request failed and no answer was wrong, and every disk row read 100% of its bytes from disk.
+## Why small requests had grown dearer
 
-| load | ratio for each core | ratio in all | in all | in all at `b0dc396` |
-| --- | --- | --- | --- | --- |
-| 256 KiB from disk, MiB/s | **1.50** | 1.51 | 1,572 (1,419–1,595) | 1,044 (1,033–1,069) |
-| 1 MiB from disk | **1.47** | 1.39 | 2,115 (2,041–2,193) | 1,522 (1,514–1,548) |
-| 4 MiB from disk | **1.53** | 1.20 | 2,270 (2,250–2,272) | 1,890 (1,880–2,017) |
-| 1 MiB from cache | **1.13** | 1.03 | 2,207 (2,164–2,401) | 2,153 (2,025–2,259) |
-| 1 MiB writes | **1.11** | 1.27 | 907 (628–984) | 715 (448–979) |
-| 4 KiB from disk, a second | **1.18** | 1.26 | 56,370 (47,796–65,598) | 44,751 (43,724–45,945) |
-| 4 KiB from cache | **0.92** | 0.95 | 115,076 (115,064–116,098) | 121,377 (119,654–126,130) |
-| 4 KiB writes | **0.94** | 1.02 | 21,974 (18,537–24,295) | 21,570 (19,781–22,797) |
-| One stream, MiB/s | | **1.66** | 2,233 (2,129–2,239) | 1,341 (1,308–1,356) |
-| One stream through `attach` | | 2.24 | 2,078 (2,042–2,195) | 926 (888–983) |
-| Hot reads beside a quiet volume | | 1.10 | 1,632 (1,609–1,645) | 1,483 (1,474–1,527) |
-| Hot writes beside a quiet volume | | 1.35 | 1,060 (1,032–1,064) | 788 (766–788) |
+Runs that take turns differ by a tenth here, which hid losses of a few percent. So we ran both builds **at the same time on the same cores**, each with its own fio, and compared their CPU
+for each request. Whatever slows one then slows the other, and the ratio repeats to about 1%.
 
-Every target for each core is missed. These runs were not profiled, so the causes above are all that we know.
+| load | against `b0dc396` | cause | what we did |
+| --- | --- | --- | --- |
+| The editing mix | 14 to 20% more | [Spare processors](giving-way.md#the-first-gate) | Removed them. The mix is level again. |
+| 4 KiB from cache | 3% more | The links' new work for each frame: turns, the budget, and handing TLS one record at a time. System calls and wake-ups were the same in number. | Won it back elsewhere: `recvfrom` and `sendto` skip Linux's checks for files, and a cached checksum is one pointer nearer. Servers and gateways are level. |
+| 4 KiB writes | 5 to 20% more | A [paced checkpoint](checkpoint-pace.md) returns from the disk 60 times a second, and each return sets the runtime's monitor polling. A server made 1.5 context switches a write against 1.1, and 0.45 sleeps against 0.12. | Steps that are due within 40 ms share one loan of the thread. That gained little, since the monitor polls about 60 times after each return. |
 
-- The loss on cached 4 KiB reads is real: no run for each core reached the slowest of `b0dc396`. The ranges of 4 KiB writes overlap, and so do those of 4 KiB from disk for each core, and of 1 MiB writes in all.
-- Beside hot reads, the quiet p99 was 6.5 ms (6.2–7.0) against 13 (12–15), and the stream kept 96%. The trial of the gate had given 4.2 ms and kept 77 to 81%. We did not find which later change moved that balance.
-- Beside hot writes it was 12 ms against 13, which is no gain. The writes ran a third faster than alone, probably because small requests bring spare processors.
-- With no fault, 18 films had no late frame, and the slowest took 33 to 38 ms. `b0dc396` played 12 to 14, with 0.1 to 0.5% late.
-- Through a cut, 16 or 17 films had slowest frames of 31, 41 and 47 ms. So one run had a late frame, though its share prints as 0.0%. `b0dc396` played 13 to 15, with 0.1 to 0.6% late and the slowest at 75 to 101 ms.
+We first blamed Reno for the cached reads, since BBR's pacing makes larger batches. With BBR they were as slow. One processor held, or a fourfold `GOGC`, changed nothing either.
 
-## The gate in a process that is short of CPU
+What is left of the loss on writes is the price of shorter stalls. Longer runs of steps would bring the checkpoint's bursts back, on a disk that is capped in operations a second.
+A gateway also asks, before each batch of writes, whether its client has gone, which is 2% of its CPU. And idle managers take 33 ms of CPU a second between them, against 20.
 
-The stall table's `starved` row, at 40 servers and 12 gateways on 4 cores under a saturating editing mix, stalled for 10 to 14 s where b0dc396 took 0.9 to 2.1.
-It did not recover when the busy loops ended: about five needless detours began each second for as long as the load lasted. The detours got the blame at first,
-and two changes that slowed searches and surveys did not help. Switching one thing off at a time found the cause.
+## Following large reads further
 
-| build | longest stall, ms | calm after, s (the busy loops end at 10) |
-| --- | --- | --- |
-| As it was | 14,356 | 122 |
-| No detour for a peer whose kernel acknowledges | 1,910 | not within 30 |
-| No gate | 855, 882, 1,198 | 13, 13, 14 |
-| The gate stands open for 50 looks after a turn of over 20 ms | 683, 1,740 | 14, 17 |
-
-A link's reader and writer wait at the gate with their large frames, and pings and pongs wait behind them. In a process that gets little CPU a turn takes tens of
-milliseconds, so a healthy peer looks late, and a probe through an idle relay wins. The calls are then sent again, which is more large work. That chain is inferred from
-these runs, not traced. The last rule was kept, since it leaves the gate alone in a process that has the CPU that it needs.
+| change | result |
+| --- | --- |
+| **A large frame leaves in one system call** | 7 to 9% of a 1 MiB read, and nothing on writes. The reader had slept and been woken again between bursts of 256 KiB. Only eight such buffers are lent at once: without that bound they were outside the budget. |
+| **A write's payload is read without telling the scheduler** | The runtime's monitor had been 9% of a gateway. Its context switches fell from 13 a MiB to 5. |
+| `vmsplice`, in a test of two processes | Sending took 60 to 95 µs a MiB instead of 170 to 260. But the pages must not change until the peer has read them, and on loopback no acknowledgement shows that. On an NBD socket a mistake would be a wrong answer. Not built. |
+| `MSG_ZEROCOPY` | It says when pages are free, but copies on loopback, so we could not have measured it. |
+| Sending the gateway's sealed body on to the secondary | Not built. It would save 7% of a write. The gateway knows that key, and as a relay could then change one copy. |
+| Staged writes through the asynchronous queue | Not built. Handing threads over is about 5% of a write, and such a write can outlive its process. |
+| Profile-guided compilation | Not tried. Every test that builds the program would compile all its libraries a second time. |
