@@ -41,7 +41,7 @@ Pings and pongs waited at the gate behind their link's large frames, so a health
 A link is a queue that small frames share, so work in it should be finished, and not held back. The gate now stands only where large work enters or leaves a node: at clients' sockets and
 at the disk. The patch is gone. Processors double when they are 75% busy while the gate is, and not otherwise.
 
-Each figure is one run of 2 s on 32 quiet cores, except those of the starved lab, which had 3.
+Each figure is one run of 2 s on 32 quiet cores. The starved lab had three cores and one trial of each build, and the first gate's p99 is from runs of 6 s.
 
 | | quiet p99 beside reads, ms | beside writes | editing, MiB/s a core | starved: longest stall, ms |
 | --- | --- | --- | --- | --- |

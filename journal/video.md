@@ -122,10 +122,32 @@ A gateway also asks, before each batch of writes, whether its client has gone, w
 
 | change | result |
 | --- | --- |
-| **A large frame leaves in one system call** | 7 to 9% of a 1 MiB read, and nothing on writes. The reader had slept and been woken again between bursts of 256 KiB. Only eight such buffers are lent at once: without that bound they were outside the budget. |
+| **A large frame leaves in one system call** | It saves about 9% of a 1 MiB read, and nothing on writes. The reader had slept and been woken again between bursts of 256 KiB. Only eight such buffers are lent at once: without that bound they were outside the budget. |
 | **A write's payload is read without telling the scheduler** | The runtime's monitor had been 9% of a gateway. Its context switches fell from 13 a MiB to 5. |
 | `vmsplice`, in a test of two processes | Sending took 60 to 95 µs a MiB instead of 170 to 260. But the pages must not change until the peer has read them, and on loopback no acknowledgement shows that. On an NBD socket a mistake would be a wrong answer. Not built. |
 | `MSG_ZEROCOPY` | It says when pages are free, but copies on loopback, so we could not have measured it. |
 | Sending the gateway's sealed body on to the secondary | Not built. It would save 7% of a write. The gateway knows that key, and as a relay could then change one copy. |
 | Staged writes through the asynchronous queue | Not built. Handing threads over is about 5% of a write, and such a write can outlive its process. |
 | Profile-guided compilation | Not tried. Every test that builds the program would compile all its libraries a second time. |
+
+## Where it ended
+
+The [manual](../docs/performance.md#throughput) has the table, from fio in runs of 10 s. It counts only first reads from disk, so its 1.76 for 4 KiB is mostly a change of method:
+the benchmark's own row reads the same blocks again, and pays for second misses. Every target for each core is missed. These profiles are from three cores of a busy machine.
+
+| for each core | ratio | target | what is left |
+| --- | --- | --- | --- |
+| 256 KiB, 1 MiB and 4 MiB from disk | 1.65, 1.56, 1.52 | 2 | At 1 MiB, AES is 26 to 34% of each node. The kernel clears and copies socket pages for 20 to 33% of a gateway, and 8 to 11% of a server. Wake-ups are a tenth, and a server's CRC 9% and its submitting 8%. |
+| 4 KiB from disk | 1.76 | 2 | Submitting is 19% of a server, over half of it the exit to the hypervisor. Sleeping and waking are 16%. The gateway, at 40% of the whole, does what it did before. |
+| 1 MiB from cache | 1.20 | 1.3 | As from disk, with a copy from the page cache, 17% of a server, in place of submitting. |
+| 1 MiB writes | 1.21 | 1.4 | Four passes of AES are 30%. On the servers, staging is 16%, context switches 11% and the runtime's monitor 5%. |
+| 4 KiB from cache; 4 KiB writes | 0.96; 0.96 | 1 | See above. The reads' ranges overlap, and the last release's slowest run was below all of ours. |
+| One stream, in all | 1.52 | 2 | One goroutine writes the client's socket. At the 400 µs that a MiB took there, it can reach about 2.4 GiB a second. |
+
+A quiet volume's p99 beside reads was 6.1 ms in these longer runs, against 4.6 and 4.9 in the [trial](giving-way.md#where-the-gate-stands-now), whose volumes were half as large.
+Through a cut, the slowest frames took 45, 56 and 63 ms. In runs of 6 s, `9bfc292` had had 31, 41 and 47. Detours changed meanwhile too, and we did not find which change that is due to.
+With 1,500 editing requests a second, fifteen cuts stalled for 16 to 46 ms, median 23, and with the first gate and bursts of 256 KiB for 17 to 41, median 25.
+
+**Beyond the checksum cache.** We had no room for 64 GiB on each server. A volume with one block in each chunk would have done, but at about 65,000 chunks both builds met `ENOSPC` in write-back,
+with 55 GB free, and stopped their stores. We did not trace that. So we restarted the servers instead, with their checksums dropped from the page cache, and read 3 GiB once, so that every read fetched its own.
+On three busy cores that gave 539, 578 and 592 MiB/s a core, against 429, 444 and 469: a ratio of 1.3, where warm checksums gave 1.5.
