@@ -145,7 +145,8 @@ the benchmark's own row reads the same blocks again, and pays for second misses.
 | One stream, in all | 1.52 | 2 | One goroutine writes the client's socket. At the 400 µs that a MiB took there, it can reach about 2.4 GiB a second. |
 
 A quiet volume's p99 beside reads was 6.1 ms in these longer runs, against 4.6 and 4.9 in the [trial](giving-way.md#where-the-gate-stands-now), whose volumes were half as large.
-Through a cut, the slowest frames took 45, 56 and 63 ms. In runs of 6 s, `9bfc292` had had 31, 41 and 47. Detours changed meanwhile too, and we did not find which change that is due to.
+Through a cut, the slowest frames took 45, 56 and 63 ms. In runs of 6 s, `9bfc292` had had 31, 41 and 47. Detours changed meanwhile too, but sending a frame in one system call is a suspect:
+four alternating runs on three cores gave 51 to 62 ms with it, and 27 to 50 without it and with the first gate, which films alone never use. We found no mechanism, and have no more runs.
 With 1,500 editing requests a second, fifteen cuts stalled for 16 to 46 ms, median 23, and with the first gate and bursts of 256 KiB for 17 to 41, median 25.
 
 **Beyond the checksum cache.** We had no room for 64 GiB on each server. A volume with one block in each chunk would have done, but at about 65,000 chunks both builds met `ENOSPC` in write-back,
