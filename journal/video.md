@@ -122,7 +122,7 @@ A gateway also asks, before each batch of writes, whether its client has gone, w
 
 | change | result |
 | --- | --- |
-| **A large frame leaves in one system call** | It saves about 9% of a 1 MiB read, and nothing on writes. The reader had slept and been woken again between bursts of 256 KiB. Only eight such buffers are lent at once: without that bound they were outside the budget. |
+| A large frame leaves in one system call (in `c04453d`, since removed) | It saves about 9% of a 1 MiB read, and nothing on writes. The reader had slept and been woken again between bursts of 256 KiB. Only eight such buffers are lent at once: without that bound they were outside the budget. |
 | **A write's payload is read without telling the scheduler** | The runtime's monitor had been 9% of a gateway. Its context switches fell from 13 a MiB to 5. |
 | `vmsplice`, in a test of two processes | Sending took 60 to 95 µs a MiB instead of 170 to 260. But the pages must not change until the peer has read them, and on loopback no acknowledgement shows that. On an NBD socket a mistake would be a wrong answer. Not built. |
 | `MSG_ZEROCOPY` | It says when pages are free, but copies on loopback, so we could not have measured it. |
@@ -147,6 +147,7 @@ the benchmark's own row reads the same blocks again, and pays for second misses.
 A quiet volume's p99 beside reads was 6.1 ms in these longer runs, against 4.6 and 4.9 in the [trial](giving-way.md#where-the-gate-stands-now), whose volumes were half as large.
 Through a cut, the slowest frames took 45, 56 and 63 ms. In runs of 6 s, `9bfc292` had had 31, 41 and 47. Detours changed meanwhile too, but sending a frame in one system call is a suspect:
 four alternating runs on three cores gave 51 to 62 ms with it, and 27 to 50 without it and with the first gate, which films alone never use. We found no mechanism, and have no more runs.
+Stalls count for more than throughput, so we removed it. The figures above were taken with it, and reads of 1 MiB and more now cost about a tenth more than they say.
 With 1,500 editing requests a second, fifteen cuts stalled for 16 to 46 ms, median 23, and with the first gate and bursts of 256 KiB for 17 to 41, median 25.
 
 **Beyond the checksum cache.** We had no room for 64 GiB on each server. A volume with one block in each chunk would have done, but at about 65,000 chunks both builds met `ENOSPC` in write-back,

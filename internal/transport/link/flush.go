@@ -1,7 +1,6 @@
 package link
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -170,16 +169,16 @@ func (c *conn) keepFlushing(err error) {
 	}
 }
 
-// write sends a batch of any size, a slab at a time.
+// write sends a batch of any size, a burst at a time.
 func (c *conn) write(b *batch, queued int) error {
 	defer c.wrote(b, queued)
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	if b.size > slabs.room {
-		c.sock.widen()
+	if err := b.encode(c.secured, c.sock); err != nil {
+		return err
 	}
-	return errors.Join(b.encode(c.secured, c.sock), c.sock.send()) // which gives the slab back, after a failure too
+	return c.sock.send()
 }
 
 func (c *conn) wrote(b *batch, queued int) {
