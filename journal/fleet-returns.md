@@ -62,13 +62,16 @@ The lab of 200 × 60 that had collapsed, with a stall of 57 s, now stalls for 1,
 No returning rack was held as `ambiguous`. Ten volumes took 74 to 138 ms each to create, the command's own start included.
 Much of the last column's gain at the loss comes from [unpadded probes](standing-links.md) and a [smaller recall](deaths.md), which came at the same time. At 120 × 36 those took it from 347 ms to 155.
 
-**A third lab of the middle column never finished.** It kept 21 cores busy for 280 s, and we kept no output. That build had the canvass that grew with the crowding, so we suspect that. The three later labs all finished.
+**A third lab of the middle column never finished.** It kept 21 cores busy for 280 s, and we kept no output. That build had the canvass that grew with the crowding, so we suspect that. The six later labs all finished.
 
 ## Misses
 
-- **A return takes 76 to 101 ms, against 60.** At 120 × 36 its first 0.3 s fill the cores: links deliver what they held, and the returned servers' dials are answered.
-- **A storm with the leader killed takes 108 to 284 ms on a quiet host, against 100.** The worst came at the storm's first heal, which fits the needless handshakes above. Those were removed after these runs, and only smaller labs have run since.
-  There the cores still fill 0.3 to 0.5 s after each edge of the storm, when every node sweeps its row: 212 ms at 160 × 48. The goal of 42 ms needs cheaper sweeps.
+These are of d0b1905, whose three labs are in the manual. There the rack's loss took 181 to 198 ms, and a storm with the leader killed 63 to 88.
+
+- **A return takes 49 to 129 ms, against 60.** At 120 × 36 its first 0.3 s fill the cores: links deliver what they held, and the returned servers' dials are answered.
+- **A storm with the leader paused takes 82 to 145 ms, against 100,** as the leader resumes. We did not trace it.
+- **A plain storm takes 52 to 79 ms, where it took 48 to 50,** although it now makes no handshake. The two builds were not interleaved.
+  At 160 × 48 the cores fill 0.3 to 0.5 s after each edge of the storm, when every node sweeps its row. The goal of 42 ms probably needs cheaper sweeps.
 - **A leader's restart costs 140 to 385 ms at 120 × 36, with a fifth of the cores idle.** The lab runs managers at a far higher priority than the other nodes. With a smaller difference it cost 17 ms, in one run. We left the lab as it was.
 - **The last detours end 20 to 38 s after a storm.** A link that has flapped three times must be calm for 16 s, and longer where it is probed seldom. That is the damping of flaps, so it stays.
 - **A rack that is killed and started again** stalls clients for 246 ms at 120 × 36, where it was 638. Each new process must shake hands with every gateway. It was not run at full size.
