@@ -62,6 +62,24 @@ The machines keep direct writes through a loss, so only the simulated disk tests
 | The port held to 80 Mbit/s, just under its load | `d4975d5` | **6,716** |
 
 The last was dropped only after 7 s. We believe that the servers that it was compared with failed their own trial, which then cost them 20 times the work of the suspect's.
+The trial was changed, but this case was not run again on these machines.
+
+In the final runs, a server whose disk was capped was once silent for 270 ms, and was marked down for 2 s. The last release did the same in its turn.
+The cap also held the disk of the server's program and log. We did not find out whether the process was waiting for one of those.
+
+## The whole fleet
+
+We ran 400 servers and 120 gateways once, and it was far worse than 200 and 60 at a tenth of the load: the median load machine stalled for 2.7 s before any fault, and the worst for 93 s.
+The verdicts were right, and as prompt as in the small cluster: a killed server was given up after 150 ms, and a rack of 20 after 170 to 210.
+
+- The gateways' own histograms counted 40 requests over 1 s, and none over 5 s. The clients counted 6 million over 1 s. So the wait was in the client's queue, or on its connection, which has no detour.
+- A gateway's machine was 2.2 of 5 cores busy, of which the gateway took 0.7. It sent 85,000 segments a second, the tunnels' included.
+- The best load machine's two gateways retransmitted 17 and 52 segments a second. Those of the worst two retransmitted 190 to 265, and one of each pair lost half a core to its host.
+
+That points at the tunnels, but does not clear the gateway: a request that it has not read yet is in no histogram. We had no second run in which to tell the two apart, or to time the last release beside it.
+An older release had done better at this size (14.9 s), on other hosts. The next run should record each NBD socket's queues and back-off at both ends, and step up the load.
+
+Our own mistake cost 3 of the 60 load machines: they were started at a set time, before the servers had joined, and `bench load` does not wait for that.
 
 ## Wrong guesses
 

@@ -98,3 +98,9 @@ readers who then began had a p99 of 200, 240 and 120 ms. It now starts from 1 Mi
   A network that serves each connection equally gives it one connection's share at most.
 - A congested switch between two idle servers leaves it 128 KiB for each round trip. A busy sender with a much faster link than the learner's takes more than a quarter of the learner's. Neither was measured.
 - Writers can still outrun the move of a unit that has two copies.
+
+## A resync that was still running after three minutes
+
+Seed 11974 failed once at `dc0f76d`, and passed 24 repeats. A secondary was behind a link of 4 MiB/s, under heavy writes, with another server dead. After three minutes its resync
+had sent 206 MiB and had 17 MiB left, so the unit was still on one copy. No answer was wrong. We kept no logs of that run, and have not found the cause.
+The amount sent suggests that chunks became needed again and again, as when writers outrun a learner.
