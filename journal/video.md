@@ -132,7 +132,7 @@ A gateway also asks, before each batch of writes, whether its client has gone, w
 
 ## Where it ended
 
-The [manual](../docs/performance.md#throughput) has the table, from fio in runs of 10 s. It counts only first reads from disk, so its 1.76 for 4 KiB is mostly a change of method:
+The [manual](../docs/performance.md#throughput) has the current table. The ratios below are of `c04453d`, from fio in runs of 10 s. They count only first reads from disk, so the 1.76 for 4 KiB is mostly a change of method:
 the benchmark's own row reads the same blocks again, and pays for second misses. Every target for each core is missed. These profiles are from three cores of a busy machine.
 
 | for each core | ratio | target | what is left |
@@ -147,7 +147,8 @@ the benchmark's own row reads the same blocks again, and pays for second misses.
 A quiet volume's p99 beside reads was 6.1 ms in these longer runs, against 4.6 and 4.9 in the [trial](giving-way.md#where-the-gate-stands-now), whose volumes were half as large.
 Through a cut, the slowest frames took 45, 56 and 63 ms. In runs of 6 s, `9bfc292` had had 31, 41 and 47. Detours changed meanwhile too, but sending a frame in one system call is a suspect:
 four alternating runs on three cores gave 51 to 62 ms with it, and 27 to 50 without it and with the first gate, which films alone never use. We found no mechanism, and have no more runs.
-Stalls count for more than throughput, so we removed it. The figures above were taken with it, and reads of 1 MiB and more now cost about a tenth more than they say.
+Stalls count for more than throughput, so we removed it. The figures above were taken with it.
+Without it, at `dc0f76d`, two more runs gave 56 and 80 ms through a cut. So that guess was probably wrong, and the change may be worth bringing back.
 With 1,500 editing requests a second, fifteen cuts stalled for 16 to 46 ms, median 23, and with the first gate and bursts of 256 KiB for 17 to 41, median 25.
 
 **Beyond the checksum cache.** We had no room for 64 GiB on each server. A volume with one block in each chunk would have done, but at about 65,000 chunks both builds met `ENOSPC` in write-back,
