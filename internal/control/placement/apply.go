@@ -23,6 +23,7 @@ func (s *State) Apply(c *Command) Result {
 		}
 	}
 	t := &txn{State: s, cmd: c}
+	t.upgrade()
 	t.result.Err = t.run()
 	t.result.Epoch = s.p.Epoch
 	if c.Request != 0 && s.p.Cluster != 0 {

@@ -76,10 +76,8 @@ type Command struct {
 	// RevokeNames may go with Revoke. See cluster.RevokedName.
 	RevokeNames []string `cbor:",omitempty"`
 
-	// unchecked marks an entry from before format 3, which was applied with no check of racks.
-	unchecked bool
-	// before4 marks an entry from before format 4, which is applied by the rules of its time.
-	before4 bool
+	// format is that of the entry that the command was read from, or zero if it was made by this release.
+	format byte
 }
 
 // Stamp is the proposing leader's reading of its clocks.
@@ -244,6 +242,10 @@ func (c *Command) Encode() []byte { return encode(c) }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Command, error) {
-	c := &Command{unchecked: len(b) > 0 && b[0] < 3, before4: len(b) > 0 && b[0] < 4}
-	return c, decode("log entry", b, c)
+	c := &Command{}
+	if err := decode("log entry", b, c); err != nil {
+		return nil, err
+	}
+	c.format = b[0]
+	return c, nil
 }

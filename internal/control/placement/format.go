@@ -8,8 +8,25 @@ import (
 
 // Format is the version of the commands and snapshots that are written. Earlier
 // ones are read as they are: 2 added gaps and Overtake, 3 owners and the trash,
-// and 4 tags, outdated clients and the rule that a move keeps the last good copy.
-const Format = 4
+// 4 tags, outdated clients and the rule that a move keeps the last good copy, and
+// 5 the rules that txn.before(5) guards.
+const Format = 5
+
+// before reports whether the entry is older than a format.
+//
+// What an entry does never changes. Later entries name units by epoch, so one old entry with a new outcome
+// would undo moves that have long been made. Nor may it set a new field: a manager whose snapshot
+// already covers the entry would lack that. So every new rule, and every new field, is guarded by this.
+func (t *txn) before(format byte) bool { return t.cmd.format != 0 && t.cmd.format < format }
+
+// upgrade brings the state of an earlier release up to date. It runs at the first entry of the
+// current format, and not when a snapshot is read, so that all managers do it at the same point of the log.
+func (t *txn) upgrade() {
+	if t.before(Format) || t.p.Format == Format {
+		return
+	}
+	t.p.Format = Format
+}
 
 func encode(v any) []byte { return append([]byte{Format}, wire.Marshal(v)...) }
 

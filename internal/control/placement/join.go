@@ -106,7 +106,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 func (t *txn) boot(n *Node, j *Join) {
 	last, before, overlaps := n.Boot, n.Joined, n.mayOverlap(&j.Join)
 	t.touchNode(n)
-	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.cmd.unchecked
+	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.before(3)
 	n.Address = cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}
 	n.Joined, n.Boot, n.Capacity, n.DiskLost = t.p.Epoch, j.Boot, max(0, j.Capacity), false
 	n.Failed, n.Unheard, n.Folder = false, false, j.Folder // the leader has checked the epochs on its disk

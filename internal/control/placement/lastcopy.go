@@ -17,7 +17,7 @@ import (
 
 // replaceLeaving gives a move's target its place. It runs inside edit.
 func (t *txn) replaceLeaving(u *Unit, lacks bool) {
-	if u.Degraded && u.Leaving == u.Primary && !t.cmd.before4 {
+	if u.Degraded && u.Leaving == u.Primary && !t.before(4) {
 		if t.Node(u.Target).Rack == t.Node(u.Primary).Rack {
 			u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Primary, Incomplete: u.Incomplete, Spare: true})
 		} else {

@@ -218,7 +218,7 @@ func (t *txn) declareDiskLost(name string) error {
 	for _, r := range t.OnlyCopies(n.ID, nil) {
 		if t.Unit(r.Unit).onlyOn(n.ID) {
 			only++
-		} else if t.cmd.before4 {
+		} else if t.before(4) {
 			continue // its dry run listed no others
 		}
 		if c := t.cmd.Confirmed; c != nil && !slices.Contains(c.Units, r.Ref) {

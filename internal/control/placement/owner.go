@@ -119,7 +119,7 @@ func (t *txn) register(q *wire.Register) error {
 	if q.Name != "" && q.Name != v.Name { // its gateway has yet to hear of the change
 		return fmt.Errorf("volume %d is no longer called %s", v.ID, q.Name)
 	}
-	if q.Shared != v.Shared && !t.cmd.before4 {
+	if q.Shared != v.Shared && !t.before(4) {
 		return fmt.Errorf("volume %s is no longer of the kind that was opened", v.Name)
 	}
 	o, w := &v.Ownership, q.Writer
@@ -158,7 +158,7 @@ func (t *txn) outdated(v *volume, q *wire.Register) bool {
 		return true
 	case q.Since == 0 || v.Shared || o.ownedBy(q.Writer):
 		return false
-	case t.cmd.before4:
+	case t.before(4):
 		return o.find(q.Writer) < 0 && (q.Since <= o.Fence.Horizon || o.Owner != nil)
 	}
 	return q.Since <= o.Fence.Horizon || !o.admits(q.Writer.Identity)
@@ -179,7 +179,7 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	}
 	t.p.Generation++
 	w.Generation = t.p.Generation
-	if v.Shared || q.Since != 0 && o.ownedBy(w) || t.cmd.before4 && o.Owner != nil {
+	if v.Shared || q.Since != 0 && o.ownedBy(w) || t.before(4) && o.Owner != nil {
 		o.Writers = append(slices.Clip(o.Writers), w)
 	}
 	return w.Generation, 0
@@ -267,7 +267,7 @@ func (t *txn) endWriters(v *volume, mayLand bool, ends func(cluster.Writer) bool
 }
 
 func (t *txn) noteChange(v *volume) {
-	if !t.cmd.before4 {
+	if !t.before(4) {
 		v.Ownership.Changed = t.cmd.Stamp.Wall
 	}
 }
@@ -294,7 +294,7 @@ func (t *txn) raiseFence(v *volume, required bool) {
 func (t *txn) fenceAll(v *volume) {
 	v.Ownership.Writers = nil
 	t.raiseFence(v, true)
-	if !t.cmd.before4 {
+	if !t.before(4) {
 		v.Ownership.Ended = v.Ownership.Fence.Horizon
 	}
 }

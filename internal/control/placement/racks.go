@@ -90,7 +90,7 @@ func mayShareMachine(was *Node, now cluster.Address, other *Node) bool {
 
 // checkRack is CheckRack for a command. Entries of earlier formats were applied without it.
 func (t *txn) checkRack(j *Join) error {
-	if t.cmd.unchecked || j.From.Role != cluster.Server {
+	if t.before(3) || j.From.Role != cluster.Server {
 		return nil
 	}
 	return t.CheckRack(cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr})
@@ -98,7 +98,7 @@ func (t *txn) checkRack(j *Join) error {
 
 // checkRacks does the same for the servers that a restore would record.
 func (t *txn) checkRacks(inventories []Inventory) error {
-	if t.cmd.unchecked {
+	if t.before(3) {
 		return nil
 	}
 	var servers []*Node

@@ -52,7 +52,7 @@ func (t *txn) startMove(m Move) {
 	var allowed bool
 	// A server that has the only current copy has the stale one replaced first.
 	asks := func(asked func(*Node) bool) bool {
-		return asked(t.Node(m.Leaving)) || u.Degraded && asked(t.Node(u.Primary)) && !t.cmd.before4
+		return asked(t.Node(m.Leaving)) || u.Degraded && asked(t.Node(u.Primary)) && !t.before(4)
 	}
 	switch m.Cause {
 	case MoveLost:

@@ -48,6 +48,9 @@ type persistent struct {
 
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
 	Rosters      rosters               `cbor:",omitempty"`
+
+	// Format is that of the last upgrade, or zero before format 5.
+	Format byte `cbor:",omitempty"`
 }
 
 // State is the log's state.
