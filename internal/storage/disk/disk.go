@@ -46,7 +46,8 @@ type FS interface {
 	List() ([]string, error)
 	SyncDir() error
 	// Lock claims the folder, creating it if need be, until the result is
-	// closed or the process ends. It adds no name to the folder.
+	// closed or the process ends. It adds no name to the folder. From the first Lock on,
+	// the FS means that folder for good, wherever it is moved and whatever takes its place.
 	Lock() (io.Closer, error)
 	// Space returns the bytes that the file system has free and in all.
 	Space() (free, total int64, err error)

@@ -44,7 +44,7 @@ type osLog struct {
 	writing []byte
 }
 
-func (d osFS) OpenLog(name string) (Direct, error) {
+func (d *osFS) OpenLog(name string) (Direct, error) {
 	f, err := d.openDirect(name)
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"syscall"
 	"unsafe"
 
@@ -15,19 +14,12 @@ import (
 	"causeway/internal/base/rawio"
 )
 
-// OS returns a folder of the real file system. Its files are private to their owner.
-func OS(dir string) FS { return osFS(dir) }
+func (d *osFS) Open(name string) (File, error) { return d.open(name, 0) }
 
-type osFS string
+func (d *osFS) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
 
-func (d osFS) path(name string) string { return filepath.Join(string(d), name) }
-
-func (d osFS) Open(name string) (File, error) { return d.open(name, 0) }
-
-func (d osFS) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
-
-func (d osFS) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+func (d *osFS) open(name string, flags int) (File, error) {
+	f, err := d.openFile(name, os.O_RDWR|flags)
 	if err != nil {
 		return nil, orFull(err)
 	}
@@ -40,7 +32,7 @@ func (d osFS) open(name string, flags int) (File, error) {
 	return &osFile{File: f, fd: fd}, nil
 }
 
-func (d osFS) WriteEach(writes []Write) error {
+func (d *osFS) WriteEach(writes []Write) error {
 	pieces := make([]rawio.Piece, len(writes))
 	for i, w := range writes {
 		pieces[i] = rawio.Piece{FD: uintptr(w.File.(*osFile).fd), Data: w.Data, Off: w.Off}
@@ -55,17 +47,17 @@ func (d osFS) WriteEach(writes []Write) error {
 	}
 }
 
-func (d osFS) OpenDirect(name string) (Direct, error) { return d.openDirect(name) }
+func (d *osFS) OpenDirect(name string) (Direct, error) { return d.openDirect(name) }
 
-func (d osFS) openDirect(name string) (osDirect, error) {
+func (d *osFS) openDirect(name string) (osDirect, error) {
 	f, err := d.openUncached(name, os.O_WRONLY|unix.O_DSYNC)
 	return osDirect{f}, err
 }
 
-func (d osFS) openUncached(name string, flags int) (*os.File, error) {
-	f, err := os.OpenFile(d.path(name), flags|unix.O_DIRECT, 0)
+func (d *osFS) openUncached(name string, flags int) (*os.File, error) {
+	f, err := d.openFile(name, flags|unix.O_DIRECT)
 	if errors.Is(err, unix.EINVAL) { // the file system has no O_DIRECT, which is only for speed
-		return os.OpenFile(d.path(name), flags, 0)
+		return d.openFile(name, flags)
 	}
 	return f, err
 }
@@ -105,65 +97,6 @@ func failure(f *os.File, op string, errno syscall.Errno) error {
 }
 
 func misalignment(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(p))) % Alignment }
-
-func (d osFS) Rename(from, to string) error { return orFull(os.Rename(d.path(from), d.path(to))) }
-
-func (d osFS) Exchange(a, b string) error {
-	switch err := unix.Renameat2(unix.AT_FDCWD, d.path(a), unix.AT_FDCWD, d.path(b), unix.RENAME_EXCHANGE); err {
-	case nil:
-		return nil
-	case unix.ENOENT, unix.EINVAL, unix.ENOSYS, unix.EINTR:
-		return d.Rename(a, b)
-	default:
-		return orFull(&os.LinkError{Op: "exchange", Old: d.path(a), New: d.path(b), Err: err})
-	}
-}
-
-func (d osFS) Remove(name string) error { return os.Remove(d.path(name)) }
-
-func (d osFS) List() ([]string, error) {
-	entries, err := os.ReadDir(string(d))
-	names := make([]string, len(entries))
-	for i, e := range entries {
-		names[i] = e.Name()
-	}
-	return names, err
-}
-
-func (d osFS) SyncDir() error {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(syncFailure(f.Sync()), f.Close())
-}
-
-func (d osFS) Lock() (io.Closer, error) {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
-		return nil, err
-	}
-	// The folder's own name must survive a power loss too.
-	if err := osFS(d.path("..")).SyncDir(); err != nil {
-		return nil, err
-	}
-	f, err := os.Open(string(d))
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", d, err), f.Close())
-	}
-	return f, nil
-}
-
-func (d osFS) Space() (free, total int64, err error) {
-	var s unix.Statfs_t
-	err = unix.Statfs(string(d), &s)
-	return int64(s.Bavail) * s.Frsize, int64(s.Blocks) * s.Frsize, err
-}
 
 type osFile struct {
 	*os.File
@@ -228,13 +161,15 @@ func (f *osFile) Punch(off, length int64) error {
 }
 
 // call repeats a system call that a signal interrupted, and names the file in its error.
-func call(f *os.File, op string, do func() error) error {
+func call(f *os.File, op string, do func() error) error { return callOn(f.Name(), op, do) }
+
+func callOn(path, op string, do func() error) error {
 	for {
 		switch err := do(); {
 		case err == nil:
 			return nil
 		case !errors.Is(err, unix.EINTR):
-			return orFull(&os.PathError{Op: op, Path: f.Name(), Err: err})
+			return orFull(&os.PathError{Op: op, Path: path, Err: err})
 		}
 	}
 }

@@ -19,7 +19,7 @@ const QueueDepth = 64
 // osQueue has one goroutine that submits a batch each round, and one that collects. They start
 // at the first read, since fs.aio-max-nr is shared by all the servers of a machine or a lab.
 type osQueue struct {
-	dir        osFS
+	dir        *osFS
 	procs      *procs.Governor
 	log        *slog.Logger
 	begin      sync.Once
@@ -46,7 +46,7 @@ type queuedRead struct {
 	done func(n int)
 }
 
-func (d osFS) NewQueue(governor *procs.Governor, log *slog.Logger) Queue {
+func (d *osFS) NewQueue(governor *procs.Governor, log *slog.Logger) Queue {
 	return &osQueue{dir: d, procs: governor, log: log, kick: make(chan struct{}, 1), quit: make(chan struct{})}
 }
 
