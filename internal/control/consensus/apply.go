@@ -59,8 +59,25 @@ type confChange struct {
 	change *pb.ConfChange
 }
 
+// commandOf returns an entry's command, or nil if it has none.
+func commandOf(e *pb.Entry) []byte {
+	if e.GetType() != pb.EntryNormal || len(e.GetData()) <= ticketSize {
+		return nil
+	}
+	return e.GetData()[ticketSize:]
+}
+
+func (a *applier) foresee(entries []*pb.Entry) {
+	for _, e := range entries {
+		if command := commandOf(e); command != nil {
+			a.machine.Foresee(command)
+		}
+	}
+}
+
 func (a *applier) apply(entries []*pb.Entry) (progress, error) {
 	var p progress
+	format := a.machine.Format()
 	for _, e := range entries {
 		a.at = positionOf(e)
 		data := e.GetData()
@@ -78,8 +95,12 @@ func (a *applier) apply(entries []*pb.Entry) (progress, error) {
 			p.outcomes = append(p.outcomes, outcome{at: a.at, ticket: change.GetId()})
 		case len(data) >= ticketSize:
 			o := outcome{at: a.at, ticket: binary.BigEndian.Uint64(data)}
-			if len(data) > ticketSize {
-				o.result = a.machine.Apply(data[ticketSize:])
+			if command := commandOf(e); command != nil {
+				result, err := a.machine.Apply(a.at.Index, command)
+				if err != nil {
+					return p, fmt.Errorf("cannot apply entry %d of the managers' log: %w", a.at.Index, err)
+				}
+				o.result = result
 			}
 			p.outcomes = append(p.outcomes, o)
 		}
@@ -87,7 +108,7 @@ func (a *applier) apply(entries []*pb.Entry) (progress, error) {
 	p.at, p.roster = a.at, a.roster
 	// A new member accepts only a snapshot that lists it. Waiting for as much
 	// log as snapshot keeps the cost of snapshots in proportion to the log's.
-	if len(p.changes) > 0 || a.logSize > max(cmp.Or(a.snapshotBytes, 4<<20), a.snapshotSize) {
+	if len(p.changes) > 0 || a.machine.Format() != format || a.logSize > max(cmp.Or(a.snapshotBytes, 4<<20), a.snapshotSize) {
 		state := a.machine.Snapshot()
 		p.snapshot = image{a.logID, a.roster, wire.Compress(state)}.snapshot(a.at)
 		a.logSize, a.snapshotSize = 0, len(state)
@@ -103,7 +124,7 @@ func (a *applier) restore(s *pb.Snapshot) error {
 		state, err = io.ReadAll(flate.NewReader(bytes.NewReader(im.State)))
 	}
 	if err == nil {
-		err = a.machine.Restore(state)
+		err = a.machine.Restore(s.GetMetadata().GetIndex(), state)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot read the snapshot in the managers' log: %w", err)

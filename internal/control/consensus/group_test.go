@@ -44,12 +44,16 @@ type process struct {
 	dead     bool
 }
 
-func (p *process) Apply(command []byte) any {
+func (p *process) Foresee([]byte) {}
+
+func (p *process) Format() byte { return 0 }
+
+func (p *process) Apply(_ uint64, command []byte) (any, error) {
 	p.g.mu.Lock()
 	defer p.g.mu.Unlock()
 	p.commands = append(p.commands, string(command))
 	p.compare(len(p.commands) - 1)
-	return string(command)
+	return string(command), nil
 }
 
 func (p *process) compare(from int) {
@@ -69,7 +73,7 @@ func (p *process) Snapshot() []byte {
 	return []byte(strings.Join(p.commands, " "))
 }
 
-func (p *process) Restore(b []byte) error {
+func (p *process) Restore(_ uint64, b []byte) error {
 	p.g.mu.Lock()
 	defer p.g.mu.Unlock()
 	p.commands = strings.Fields(string(b))

@@ -32,11 +32,15 @@ var (
 
 // Machine is the state that the log drives. Its methods are called one at a time.
 type Machine interface {
-	// Apply carries out a committed command. The proposer gets the result.
-	Apply(command []byte) any
+	// Foresee is shown each command that the disk holds at the start, before any is applied.
+	Foresee(command []byte)
+	// Apply carries out the committed command at an index. The proposer gets the result. An error stops the node.
+	Apply(index uint64, command []byte) (any, error)
+	// Format changes at a release's first command. A snapshot is then taken, so that older ones are not applied again.
+	Format() byte
 	Snapshot() []byte
-	// Restore replaces the state with a snapshot's.
-	Restore(snapshot []byte) error
+	// Restore replaces the state with that of a snapshot, which was taken at the index.
+	Restore(index uint64, snapshot []byte) error
 }
 
 // Config describes one manager.
@@ -153,6 +157,11 @@ func (n *Node) load() error {
 		n.logID, n.applied = n.applier.logID, n.applier.at
 		n.setRoster(n.applier.roster)
 	}
+	entries, err := n.store.after(snapshot)
+	if err != nil {
+		return err
+	}
+	n.applier.foresee(entries)
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        idOf(n.cfg.Self.Name),
 		ElectionTick:              electionTicks,

@@ -162,17 +162,24 @@ func (s *store) compact(snapshot *pb.Snapshot) error {
 	return s.rewrite()
 }
 
+// after returns the entries that follow a snapshot.
+func (s *store) after(snapshot *pb.Snapshot) ([]*pb.Entry, error) {
+	from, to := snapshot.GetMetadata().GetIndex(), s.last().Index
+	if from >= to {
+		return nil, nil
+	}
+	return s.mem.Entries(from+1, to+1, math.MaxUint64)
+}
+
 // rewrite replaces the file with one record of what is in memory.
 func (s *store) rewrite() error {
 	snapshot, err := s.mem.Snapshot()
 	if err != nil {
 		return err
 	}
-	var entries []*pb.Entry
-	if from, to := snapshot.GetMetadata().GetIndex(), s.last().Index; from < to {
-		if entries, err = s.mem.Entries(from+1, to+1, math.MaxUint64); err != nil {
-			return err
-		}
+	entries, err := s.after(snapshot)
+	if err != nil {
+		return err
 	}
 	record := encodeRecord(s.change(snapshot, entries), 0, 0)
 	var file disk.File

@@ -149,7 +149,9 @@ func BenchmarkFloorsSecond(b *testing.B) {
 				}
 				for floors := range slices.Chunk(l.floors.list(), floorsPerEntry) {
 					entry := (&placement.Command{Floors: floors}).Encode()
-					machine{m}.Apply(entry)
+					if _, err := (machine{m}).Apply(seq, entry); err != nil {
+						b.Fatal(err)
+					}
 					l.floors.remove(floors)
 					logged += len(entry)
 				}

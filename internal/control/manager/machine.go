@@ -1,28 +1,33 @@
 package manager
 
 import (
-	"fmt"
-
 	"causeway/internal/control/placement"
 )
 
 // machine is the placement state as the log sees it.
 type machine struct{ *Manager }
 
-func (m machine) Apply(entry []byte) any {
+func (m machine) Foresee(entry []byte) { m.replay.Foresee(entry) }
+
+func (m machine) Apply(index uint64, entry []byte) (any, error) {
 	c, err := placement.Decode(entry)
 	if err != nil {
-		// To skip the entry would leave this manager with another state than the rest.
-		panic(fmt.Sprintf("manager: cannot read a committed command: %v", err))
+		return nil, err // to skip the entry would leave this manager with another state than the rest
 	}
 	m.stateMu.Lock()
 	before := m.state.Epoch()
-	result := m.state.Apply(c)
+	result, err := m.replay.Apply(index, c)
+	changed := m.state.Epoch() != before
 	m.stateMu.Unlock()
-	if result.Epoch != before {
+	if changed {
 		m.noteChange()
 	}
-	return result
+	return result, err
+}
+
+func (m machine) Format() (format byte) {
+	m.View(func(s *placement.State) { format = s.Format() })
+	return format
 }
 
 func (m machine) Snapshot() (b []byte) {
@@ -30,9 +35,9 @@ func (m machine) Snapshot() (b []byte) {
 	return b
 }
 
-func (m machine) Restore(snapshot []byte) error {
+func (m machine) Restore(index uint64, snapshot []byte) error {
 	defer m.noteChange()
 	m.stateMu.Lock()
 	defer m.stateMu.Unlock()
-	return m.state.Restore(snapshot)
+	return m.replay.Restore(index, snapshot)
 }

@@ -12,7 +12,9 @@ import (
 // a command with none only carries its Stamp.
 type Command struct {
 	Stamp Stamp
-	Hints *Hints `cbor:",omitempty"`
+	// After is what an earlier entry came to on the leader. Entries before format 5 lack it.
+	After *Outcome `cbor:",omitempty"`
+	Hints *Hints   `cbor:",omitempty"`
 
 	Init      *Init      `cbor:",omitempty"`
 	Join      *Join      `cbor:",omitempty"`
@@ -78,6 +80,8 @@ type Command struct {
 
 	// format is that of the entry that the command was read from, or zero if it was made by this release.
 	format byte
+	// replayedBy is the format of the last earlier release that ran on the log.
+	replayedBy byte
 }
 
 // Stamp is the proposing leader's reading of its clocks.

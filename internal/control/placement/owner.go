@@ -353,7 +353,11 @@ func (t *txn) readmit(c *Readmit) error {
 	o := &v.Ownership
 	t.result.Volume = v.Volume
 	outdated := func(e visit) bool { return e.Identity == c.Identity && e.outdatedOn(v.ID) }
-	if !o.bars(c.Identity) && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
+	barred := o.bars(c.Identity)
+	if t.replayedBefore(4) { // there were no tags
+		barred = slices.Contains(o.Barred, c.Identity)
+	}
+	if !barred && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.editRoster(v.Name, func(r roster) roster {
