@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
@@ -33,28 +34,44 @@ func (a *app) settingsGet() *cobra.Command {
 					})
 				})
 			}
-			i := slices.IndexFunc(settings, func(s admin.Setting) bool { return s.Name == args[0] })
-			if i < 0 {
-				return fmt.Errorf("there is no setting %q: `causeway settings get` lists them", args[0])
+			s, err := settingNamed(settings, args[0])
+			if err != nil {
+				return err
 			}
-			return a.emit(settings[i], func() { a.printf("%s\n", settings[i].Value) })
+			return a.emit(s, func() { a.printf("%s\n", s.Value) })
 		})
 	cmd.Aliases = []string{"list"}
 	return cmd
+}
+
+func settingNamed(settings []admin.Setting, name string) (admin.Setting, error) {
+	i := slices.IndexFunc(settings, func(s admin.Setting) bool { return s.Name == name })
+	if i < 0 {
+		return admin.Setting{}, fmt.Errorf("there is no setting %q: `causeway settings get` lists them", name)
+	}
+	return settings[i], nil
 }
 
 func (a *app) settingsSet() *cobra.Command {
 	return a.operate("set NAME=VALUE...", "Change settings, all or none, on every node at once", cobra.MinimumNArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			values := map[string]string{}
+			var understood []string
 			for _, arg := range args {
 				name, value, ok := strings.Cut(arg, "=")
 				if !ok {
 					return fmt.Errorf("%q has no value: write NAME=VALUE, such as window=3s", arg)
 				}
-				values[name] = value
+				if _, twice := values[name]; twice {
+					return fmt.Errorf("%s is given twice: keep one", name)
+				}
+				meaning, err := cluster.ReadSetting(name, value)
+				if err != nil {
+					return err
+				}
+				values[name], understood = value, append(understood, name+"="+meaning)
 			}
 			done, err := c.Set(ctx, values)
-			return a.committed(done, err, "Set %s.", strings.Join(args, ", "))
+			return a.committed(done, err, "Set %s.", strings.Join(understood, ", "))
 		})
 }

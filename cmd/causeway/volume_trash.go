@@ -21,7 +21,15 @@ func (a *app) volumeDelete() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			loss := fmt.Sprintf("this moves volume %s (%s) to the trash, which destroys its data in time", v.Name, formatSize(v.Size))
+			settings, err := c.Settings(ctx)
+			if err != nil {
+				return err
+			}
+			kept, err := settingNamed(settings, "trash-for")
+			if err != nil {
+				return err
+			}
+			loss := fmt.Sprintf("this moves volume %s (%s) to the trash, which destroys its data after %s", v.Name, formatSize(v.Size), kept.Value)
 			outcome := "Deleted %s. `causeway volume undelete %[1]s` brings it back while it is in the trash."
 			if o.Now {
 				loss, outcome = fmt.Sprintf("this destroys all the data in volume %s (%s), for good", v.Name, formatSize(v.Size)), "Deleted %s."

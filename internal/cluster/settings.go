@@ -96,19 +96,38 @@ func (s Settings) List() []Setting {
 }
 
 // Set changes one setting by name, from text such as "2s", "25" or "200MiB".
-// Call Validate after the last change.
+// Call Validate after the last change. The log's entries go through it, so what it accepts must never change.
 func (s *Settings) Set(name, value string) error {
+	f, err := s.field(name)
+	if err == nil && !f.set(strings.TrimSpace(value)) {
+		err = fmt.Errorf("%s cannot be %q: give %s", name, value, f.wants)
+	}
+	return err
+}
+
+// ReadSetting returns an operator's value as List would give it. Beyond what Set refuses, it refuses
+// a value that can be read in two ways.
+func ReadSetting(name, value string) (string, error) {
+	var s Settings
+	if err := s.Set(name, value); err != nil {
+		return "", err
+	}
+	f, _ := s.field(name)
+	if err := f.check(value); err != nil {
+		return "", fmt.Errorf("%s: %w", name, err)
+	}
+	return f.get(), nil
+}
+
+func (s *Settings) field(name string) (field, error) {
 	var names []string
 	for _, f := range s.fields() {
 		if f.name == name {
-			if !f.set(strings.TrimSpace(value)) {
-				return fmt.Errorf("%s cannot be %q: give %s", name, value, f.wants)
-			}
-			return nil
+			return f, nil
 		}
 		names = append(names, f.name)
 	}
-	return fmt.Errorf("there is no setting %q: choose from %s", name, strings.Join(names, ", "))
+	return field{}, fmt.Errorf("there is no setting %q: choose from %s", name, strings.Join(names, ", "))
 }
 
 // Validate checks the settings against each other.
@@ -128,6 +147,8 @@ type field struct {
 	name, help, wants string
 	get               func() string
 	set               func(string) bool
+	// check refuses typed text that set accepts only because old entries of the log may have it.
+	check func(string) error
 }
 
 func (s *Settings) fields() []field {
@@ -157,7 +178,7 @@ func (s *Settings) fields() []field {
 	}
 }
 
-func bounded[T ~int | ~int64](name string, p *T, lo, hi T, help, noun string, parse func(string) (T, error), format func(T) string) field {
+func bounded[T ~int | ~int64](name string, p *T, lo, hi T, help, noun string, parse, typed func(string) (T, error), format func(T) string) field {
 	return field{
 		name: name, help: help,
 		wants: fmt.Sprintf("%s from %s to %s", noun, format(lo), format(hi)),
@@ -170,18 +191,22 @@ func bounded[T ~int | ~int64](name string, p *T, lo, hi T, help, noun string, pa
 			*p = v
 			return true
 		},
+		check: func(text string) error {
+			_, err := typed(strings.TrimSpace(text))
+			return err
+		},
 	}
 }
 
 func duration(name string, p *time.Duration, lo, hi time.Duration, help string) field {
-	return bounded(name, p, lo, hi, help, "a duration", quantity.ParseDuration, time.Duration.String)
+	return bounded(name, p, lo, hi, help, "a duration", quantity.LoggedDuration, quantity.ParseDuration, time.Duration.String)
 }
 
 func number(name string, p *int, lo, hi int, help string) field {
-	return bounded(name, p, lo, hi, help, "a whole number", strconv.Atoi, strconv.Itoa)
+	return bounded(name, p, lo, hi, help, "a whole number", strconv.Atoi, strconv.Atoi, strconv.Itoa)
 }
 
 func rate(name string, p *int64, help string) field {
 	format := func(n int64) string { return humanize.IBytes(uint64(n)) + "/s" }
-	return bounded(name, p, 64<<10, 1<<40, help, "a rate", quantity.ParseRate, format)
+	return bounded(name, p, 64<<10, 1<<40, help, "a rate", quantity.LoggedRate, quantity.ParseRate, format)
 }

@@ -1,5 +1,5 @@
 // Package quantity reads sizes, rates and durations as people type them.
-// The managers' log keeps settings as typed, so a spelling must never change its meaning.
+// The managers' log keeps settings as typed, so the Logged functions must never change what they accept or mean.
 package quantity
 
 import (
@@ -19,6 +19,12 @@ var (
 	sizePattern     = regexp.MustCompile(`^` + number + `\s*([kmgtpe]?)(i?)(b?)$`)
 	bitsPattern     = regexp.MustCompile(`^(.*?[\d\s][kKmMgGtT]?)(?:(?i:bits?(?:/s)?)|bps|b/s)$`)
 	durationPattern = regexp.MustCompile(`^` + number + `\s*([a-zµ]*)[\s,]*`)
+
+	// A small b is bytes to tc and bits to most others. Only the usual spellings of bits are taken on trust.
+	smallB    = regexp.MustCompile(`b(?:ps|/s)?\s*$`)
+	usualBits = regexp.MustCompile(`[\d\s][kKMGT]?b(?:ps|/s)\s*$`)
+	// A capital M is a month to systemd.
+	capitalM = regexp.MustCompile(`[\d.\s]M(?:[^a-zA-Z]|$)`)
 )
 
 // ParseSize reads a number of bytes. KB, MB, GB and TB are decimal. KiB, MiB,
@@ -38,8 +44,17 @@ func ParseSize(text string) (int64, error) {
 }
 
 // ParseRate reads a size per second (20MiB or 20MiB/s) or a bit rate (100mbit,
-// 1Gbps, 1Gb/s), and returns bytes a second.
+// 1Gbps, 1Gb/s), and returns bytes a second. It refuses what could be either.
 func ParseRate(text string) (int64, error) {
+	n, err := LoggedRate(text)
+	if err == nil && smallB.MatchString(text) && !usualBits.MatchString(text) {
+		return 0, fmt.Errorf("%q could be bits or bytes: write it like 20MiB/s or 100mbit", text)
+	}
+	return n, err
+}
+
+// LoggedRate reads a rate in the managers' log.
+func LoggedRate(text string) (int64, error) {
 	size, per := strings.TrimSuffix(strings.TrimSpace(text), "/s"), int64(1)
 	if m := bitsPattern.FindStringSubmatch(strings.TrimSpace(text)); m != nil {
 		size, per = m[1]+"b", 8
@@ -52,7 +67,17 @@ func ParseRate(text string) (int64, error) {
 }
 
 // ParseDuration reads a length of time such as 250ms, 1m30s, "5 min" or 7d. A bare number is seconds.
+// It refuses what could be minutes or months.
 func ParseDuration(text string) (time.Duration, error) {
+	d, err := LoggedDuration(text)
+	if err == nil && capitalM.MatchString(text) {
+		return 0, fmt.Errorf("%q could be minutes or months: write it like 5min or 30d", text)
+	}
+	return d, err
+}
+
+// LoggedDuration reads a length of time in the managers' log.
+func LoggedDuration(text string) (time.Duration, error) {
 	rest, total := strings.ToLower(strings.TrimSpace(text)), 0.0
 	for first := true; first || rest != ""; first = false {
 		m := durationPattern.FindStringSubmatch(rest)

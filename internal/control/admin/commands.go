@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net"
 	"slices"
 
@@ -42,8 +43,8 @@ func (s *Service) handleCommands() {
 	commit(s, opDiskLost, func(a acceptance) cmd {
 		return cmd{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units(), KeepCopies: s.absent(a.Name)}}
 	})
-	commit(s, opSet, func(v settingValues) cmd { return cmd{Set: v} })
 
+	handle(s, opSet, s.set)
 	s.handleLosses()
 	handle(s, opFinishRestore, s.finishRestore)
 	handle(s, opAddManager, s.addManager)
@@ -51,6 +52,16 @@ func (s *Service) handleCommands() {
 	handle(s, opReleaseManagers, func(ctx context.Context, _ Call, _ none) (Done, error) {
 		return s.done(s.manager.Release(ctx))
 	})
+}
+
+func (s *Service) set(ctx context.Context, c Call, values settingValues) (Done, error) {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if _, err := cluster.ReadSetting(name, values[name]); err != nil {
+			return Done{}, err
+		}
+	}
+	result, err := s.commit(ctx, c, placement.Command{Set: values})
+	return Done{result.Epoch}, err
 }
 
 func commit[Args any](s *Service, o op[Args, Done], word func(Args) placement.Command) {
