@@ -93,7 +93,7 @@ const (
 // serveHTTP serves until ctx ends.
 func (p *process) serveHTTP(ctx context.Context, l net.Listener, maxConns int, handler http.Handler) {
 	s := &http.Server{
-		Handler:           handler,
+		Handler:           logPanics(p.log, handler),
 		ConnState:         connlimit.HTTP(maxConns),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

@@ -37,8 +37,12 @@ func newUnit(s *Server, rec *replica.Record) *unit {
 	return u
 }
 
-// unlock carries out the replica's outputs, and then unlocks.
+// unlock carries out the replica's outputs, and then unlocks. Where it is deferred and the replica has
+// panicked, it does neither: what a replica with a broken invariant has queued must reach nobody.
 func (u *unit) unlock() {
+	if broken := recover(); broken != nil {
+		panic(broken)
+	}
 	u.flush()
 	u.mu.Unlock()
 }
@@ -145,14 +149,15 @@ func (u *unit) await(ctx context.Context, event func(r *replica.Replica, waiter 
 // holding runs f, unlocked, while no write to a chunk is in flight.
 func (u *unit) holding(ctx context.Context, chunk int64, f func() error) error {
 	var hold *replica.Hold
-	defer u.do(func(r *replica.Replica) { r.Release(hold) })
-	if err := u.await(ctx, func(r *replica.Replica, waiter any) wire.Code {
+	err := u.await(ctx, func(r *replica.Replica, waiter any) wire.Code {
 		hold = r.Hold(chunk*cluster.ChunkSize, (chunk+1)*cluster.ChunkSize, waiter)
 		return wire.OK
-	}); err != nil {
-		return err
+	})
+	if err == nil {
+		err = f()
 	}
-	return f()
+	u.do(func(r *replica.Replica) { r.Release(hold) }) // not deferred: a panic leaves the unit locked
+	return err
 }
 
 // durable is each op's Done. The store finishes a unit's ops in order, and none after one has failed.
