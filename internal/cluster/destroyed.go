@@ -5,12 +5,14 @@ import (
 	"sort"
 )
 
-// Destroyed is the set of volumes that a log has made and no longer has. IDs are
-// given out in order, so it takes at most one span more than there are volumes left.
+// Destroyed is the set of volumes that a log has destroyed. An ID that a restore only skipped is not in it: a disk
+// that the restore did not see may have that volume. IDs are given out in order, so there is about one span for each volume left.
 type Destroyed struct {
-	// Restored is the epoch of the log's last restore, or zero. The spans cover the IDs that
-	// a restore skipped, so they say nothing of a volume that was last heard of before then.
+	// Restored is the epoch of the log's last restore, or zero.
 	Restored Epoch `cbor:",omitempty"`
+	// Issued is an ID up to which the log has given IDs out or skipped them. Earlier releases
+	// left it zero, and their spans also cover the IDs that a restore skipped.
+	Issued VolumeID `cbor:",omitempty"`
 	// Spans are in order, and no two touch.
 	Spans []VolumeSpan `cbor:",omitempty"`
 }
@@ -51,7 +53,23 @@ func (d *Destroyed) Add(id VolumeID) {
 	d.Spans = slices.Replace(d.Spans, from, to, span)
 }
 
+// Remove takes a volume out of the set.
+func (d *Destroyed) Remove(id VolumeID) {
+	if !d.Has(id) {
+		return
+	}
+	at := d.find(id)
+	var rest []VolumeSpan
+	if first := d.Spans[at].First; first < id {
+		rest = append(rest, VolumeSpan{First: first, Last: id - 1})
+	}
+	if last := d.Spans[at].Last; last > id {
+		rest = append(rest, VolumeSpan{First: id + 1, Last: last})
+	}
+	d.Spans = slices.Replace(d.Spans, at, at+1, rest...)
+}
+
 // Clone returns a copy that shares no memory.
 func (d *Destroyed) Clone() *Destroyed {
-	return &Destroyed{Restored: d.Restored, Spans: slices.Clone(d.Spans)}
+	return &Destroyed{Restored: d.Restored, Issued: d.Issued, Spans: slices.Clone(d.Spans)}
 }

@@ -26,6 +26,8 @@ func (t *txn) upgrade() {
 		return
 	}
 	t.p.Format = Format
+	t.inferDestroyed()
+	t.followBlame() // an earlier release's restore dropped the verdicts, and left their flags
 }
 
 func encode(v any) []byte { return append([]byte{Format}, wire.Marshal(v)...) }

@@ -106,17 +106,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 func (t *txn) boot(n *Node, j *Join) {
 	last, before, overlaps := n.Boot, n.Joined, n.mayOverlap(&j.Join)
 	t.touchNode(n)
-	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.before(3)
-	n.Address = cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}
-	n.Joined, n.Boot, n.Capacity, n.DiskLost = t.p.Epoch, j.Boot, max(0, j.Capacity), false
-	n.Failed, n.Unheard, n.Folder = false, false, j.Folder // the leader has checked the epochs on its disk
-	var over []cluster.Nonce
-	for _, b := range slices.Concat(n.Over, j.Earlier[max(0, len(j.Earlier)-keptBoots):], []cluster.Nonce{last}) {
-		if b != 0 && b != j.Boot {
-			over = append(slices.DeleteFunc(over, func(o cluster.Nonce) bool { return o == b }), b)
-		}
-	}
-	n.Over = over[max(0, len(over)-keptBoots):]
+	t.recordProcess(n, j)
 
 	d := Decision{Action: ActionJoin, Fact: fact.Fact{Kind: fact.Restarted, Name: n.Name}}
 	if last == 0 {

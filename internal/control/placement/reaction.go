@@ -138,26 +138,41 @@ func (s *State) wellFormed(v cluster.Verdict) bool {
 	return v.Kind == cluster.VerdictLink || v.Kind == cluster.VerdictAmbiguous
 }
 
+// followBlame sets the flags that only the managers read, and so takes no epoch.
+func (t *txn) followBlame() {
+	for _, n := range t.p.Nodes {
+		n.Blamed, n.Held = false, false
+	}
+	for _, v := range t.p.Verdicts {
+		switch v.Kind {
+		case cluster.VerdictServer:
+			t.Node(v.Servers[0]).Blamed = true
+		case cluster.VerdictAmbiguous:
+			for _, id := range slices.Concat(v.Servers, v.Gateways) {
+				t.Node(id).Held = true
+			}
+		}
+	}
+}
+
 // followVerdicts sets the nodes' flags from the verdicts that stand.
 func (t *txn) followVerdicts() {
 	type flags struct {
-		down, slow, blamed, held, fenced bool
-		avoid                            []cluster.NodeID
+		down, slow, fenced bool
+		avoid              []cluster.NodeID
 	}
+	t.followBlame()
 	want := make([]flags, len(t.p.Nodes)+1)
 	var accused []cluster.NodeID
 	for _, v := range t.p.Verdicts {
 		for _, id := range slices.Concat(v.Servers, v.Gateways) {
 			want[id].down = want[id].down || v.Kind == cluster.VerdictDown
-			want[id].held = want[id].held || v.Kind == cluster.VerdictAmbiguous
 		}
 		switch v.Kind {
 		case cluster.VerdictLink:
 			for _, g := range v.Gateways {
 				want[g].avoid = append(want[g].avoid, v.Servers...)
 			}
-		case cluster.VerdictServer:
-			want[v.Servers[0]].blamed = true
 		case cluster.VerdictSlow:
 			want[v.Servers[0]].slow = true
 		case cluster.VerdictGateway:
@@ -184,7 +199,6 @@ func (t *txn) followVerdicts() {
 	for _, n := range t.p.Nodes {
 		w := want[n.ID]
 		w.avoid = distinct(w.avoid)
-		n.Blamed, n.Held = w.blamed, w.held
 		if n.Down == w.down && n.Slow == w.slow && (n.Fenced != 0) == w.fenced && slices.Equal(n.Avoid, w.avoid) {
 			continue
 		}

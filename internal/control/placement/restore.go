@@ -150,8 +150,8 @@ func (s *State) leftOut(j *Join) bool {
 // restoration is the work of one Rebuild.
 type restoration struct {
 	*txn
-	// before is the state as the backup had it. It is a shallow copy, so only its counters keep their old values.
-	before  *State
+	// backup is the state as the backup had it. It is a shallow copy, so only its counters keep their old values.
+	backup  *State
 	catalog *wire.Catalog
 	anyGone bool
 	// anyOld is set if some server's disk was put back to before its last start.
@@ -182,7 +182,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 			gone = append(gone, id)
 		}
 	}
-	r := &restoration{txn: t, before: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
+	r := &restoration{txn: t, backup: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
 		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{},
 		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{}}
 	for _, in := range servers {
@@ -200,8 +200,9 @@ func (t *txn) rebuild(c *Rebuild) error {
 			t.p.LastVolume = max(t.p.LastVolume, v.ID)
 		}
 	}
+	r.recallDestroyed()
 	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreSkip, t.p.Generation+restoreSkip, t.p.LastVolume+volumeSkip
-	t.p.Restoring, t.p.Restored, t.p.Verdicts = false, t.p.Epoch, nil
+	t.p.Restoring, t.p.Restored = false, t.p.Epoch
 	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 
 	r.enrol(servers, gone)
@@ -243,56 +244,10 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 	return servers, t.checkRacks(servers)
 }
 
-// enrol records the servers' running processes, and lists each unit's copies, newest first.
-func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
-	for _, n := range r.p.Nodes {
-		n.Down, n.Slow, n.Fenced, n.Avoid, n.DiskLost = false, false, 0, nil, slices.Contains(gone, n.ID)
-	}
-	for _, in := range servers {
-		leftOut := r.catalog != nil && r.before.leftOut(&Join{From: in.From, Join: in.Join})
-		n := r.named[in.From.Name]
-		if n == nil {
-			n = &Node{Node: cluster.Node{ID: cluster.NodeID(len(r.p.Nodes) + 1)}}
-			r.p.Nodes, r.named[in.From.Name] = append(r.p.Nodes, n), n
-		}
-		n.Address = cluster.Address{Identity: in.From, Rack: in.Join.Rack, Addr: in.Join.Addr}
-		n.Joined, n.Boot, n.Capacity = r.p.Epoch, in.Join.Boot, max(0, in.Join.Capacity)
-		r.hasCatalog[n.ID] = in.Catalog != nil
-		last := r.lastProcess(n.Name)
-		old := last.Boot != 0 && last.Boot != in.Join.Boot && !slices.Contains(in.Join.Earlier, last.Boot)
-		if old {
-			r.anyOld = true
-			r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
-		}
-		for _, h := range in.Holdings {
-			if h.Head != (cluster.Head{}) || !h.Empty || h.Standing != nil {
-				c := found{server: n.ID, Holding: h, outOfTouch: old || last.Down}
-				c.leftOut = leftOut && c.heard() < r.before.p.Restored // or else the server was added since
-				r.copies[h.Unit] = append(r.copies[h.Unit], c)
-			}
-		}
-	}
-	for _, c := range r.copies {
-		slices.SortStableFunc(c, newestFirst)
-	}
-}
-
-// lastProcess returns what the log last said of a server's process, or the zero value.
-func (r *restoration) lastProcess(server string) wire.Process {
-	if r.catalog == nil {
-		return wire.Process{}
-	}
-	i := slices.IndexFunc(r.catalog.Processes, func(p wire.Process) bool { return p.Server == server })
-	if i < 0 {
-		return wire.Process{}
-	}
-	return r.catalog.Processes[i]
-}
-
 // restoreRules takes the settings and revocations that came after the backup.
 func (r *restoration) restoreRules() {
 	c := r.catalog
-	if r.before.Knows(c.Epoch) {
+	if r.backup.Knows(c.Epoch) {
 		return
 	}
 	if c.Settings != nil && c.Settings.Validate() == nil {

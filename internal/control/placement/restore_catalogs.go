@@ -33,7 +33,7 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 		s.markDestroyed(volumes, ahead)
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
-	merged.Destroyed = nil
+	merged.Destroyed = ahead.Destroyed
 	if s.Knows(merged.Epoch) {
 		merged.Processes = nil
 		for _, n := range s.p.Nodes {
@@ -48,34 +48,18 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 // markDestroyed marks the volumes, of this state's and of those described, that a catalog knows to be gone.
 // Every server hears of every deletion, so one catalog speaks for the whole cluster.
 func (s *State) markDestroyed(volumes map[cluster.VolumeID]wire.Described, c *wire.Catalog) {
-	mark := func(id cluster.VolumeID) {
-		if c.Destroyed.Has(id) && volumes[id].At < c.Epoch {
+	// A mixed set says nothing of a volume that was last heard of before its restore.
+	mark := func(id cluster.VolumeID, heard cluster.Epoch) {
+		if c.Destroyed.Has(id) && volumes[id].At < c.Epoch && (!mixed(c.Destroyed) || heard >= c.Destroyed.Restored) {
 			volumes[id] = wire.Described{Description: cluster.Description{Volume: cluster.Volume{ID: id}}, At: c.Epoch, Gone: true}
 		}
 	}
 	for id, v := range volumes {
-		if v.At >= c.Destroyed.Restored {
-			mark(id)
-		}
+		mark(id, v.At)
 	}
 	for _, v := range s.p.Volumes {
-		mark(v.ID)
+		mark(v.ID, s.p.Epoch)
 	}
-}
-
-// destroyed lists every volume ID that has been given out and is not in use.
-func (s *State) destroyed() *cluster.Destroyed {
-	d, next := &cluster.Destroyed{Restored: s.p.Restored}, cluster.VolumeID(1)
-	for _, v := range s.p.Volumes {
-		if v.ID > next {
-			d.Spans = append(d.Spans, cluster.VolumeSpan{First: next, Last: v.ID - 1})
-		}
-		next = v.ID + 1
-	}
-	if s.p.LastVolume >= next {
-		d.Spans = append(d.Spans, cluster.VolumeSpan{First: next, Last: s.p.LastVolume})
-	}
-	return d
 }
 
 // removedSince reports whether a catalog shows that a server was removed after this state's end.

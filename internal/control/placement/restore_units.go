@@ -45,7 +45,7 @@ func (r *restoration) placeUnits() {
 		if r.catalog != nil {
 			copies = r.recall(u, copies)
 		}
-		rivals := r.before.rivals(copies)
+		rivals := r.backup.rivals(copies)
 		switch {
 		case rivals != nil:
 			r.replace(u, rivals, present, true)
@@ -144,7 +144,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		// no catalog does not list an unwritten unit, so there the backup's word stands.
 		unlisted := slices.ContainsFunc(here, func(id cluster.NodeID) bool { return !r.hasCatalog[id] })
 		return len(u.Aside) > 0 || r.anyGone && !unlisted || r.emptied[u.ID.Volume()]
-	case r.reborn(u) && !r.before.Knows(best.Head.Epoch):
+	case r.reborn(u) && !r.backup.Knows(best.Head.Epoch):
 		return true
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.

@@ -17,7 +17,7 @@ const recoveredReader = "nobody-until-set"
 // reborn reports whether a unit was made after the log lost its end. The lost
 // history may have given the same ID to a unit of another volume.
 func (r *restoration) reborn(u *Unit) bool {
-	return r.before.p.Forked != 0 && u.Born > r.before.p.Forked && u.Born <= r.before.p.Epoch
+	return r.backup.p.Forked != 0 && u.Born > r.backup.p.Forked && u.Born <= r.backup.p.Epoch
 }
 
 func plausible(v cluster.Volume) bool {
@@ -26,9 +26,36 @@ func plausible(v cluster.Volume) bool {
 		v.Size > 0 && (v.Size-1)/v.UnitSize < MaxVolumeUnits
 }
 
-// restoreVolumes brings the volumes up to date with their descriptions, and
-// makes room in them for every unit that was found. Units of a volume that was
-// deleted before the backup are left to be dropped.
+// recallDestroyed takes the destroyed volumes from the catalog if that is newer than the backup, which
+// may be of a log that an earlier restore has replaced. No ID that either knows is given out again.
+func (r *restoration) recallDestroyed() {
+	if r.before(5) || r.catalog == nil || r.catalog.Destroyed == nil {
+		return
+	}
+	d := r.catalog.Destroyed
+	r.p.Destroyed, r.p.LastVolume = certain(d), max(r.p.LastVolume, d.Issued)
+	if len(d.Spans) > 0 {
+		r.p.LastVolume = max(r.p.LastVolume, d.Spans[len(d.Spans)-1].Last)
+	}
+}
+
+// settleDestroyed leaves every volume that any disk has either in the state, or known to be destroyed.
+func (r *restoration) settleDestroyed() {
+	if r.before(5) {
+		return
+	}
+	d := r.destroyed()
+	for id := range r.deleted {
+		d.Add(id)
+	}
+	for id := range r.volumes {
+		d.Remove(id)
+	}
+	r.p.Destroyed = d.Spans
+}
+
+// restoreVolumes brings the volumes up to date with their descriptions, and makes room in
+// them for every unit that was found. Units of a destroyed volume are left to be dropped.
 func (r *restoration) restoreVolumes() {
 	reach, unseen := map[cluster.VolumeID]*reach{}, map[cluster.VolumeID]bool{}
 	for _, id := range slices.Sorted(maps.Keys(r.copies)) {
@@ -38,12 +65,15 @@ func (r *restoration) restoreVolumes() {
 		}
 	}
 	known := func(id cluster.VolumeID) bool {
-		return r.volumes[id] != nil || id > r.before.p.LastVolume || unseen[id]
+		if r.before(5) {
+			return r.volumes[id] != nil || id > r.backup.p.LastVolume || unseen[id]
+		}
+		return r.volumes[id] != nil || !r.Destroyed(id)
 	}
 	if r.catalog != nil {
 		for _, d := range r.catalog.Volumes {
-			if known(d.ID) || !r.before.Knows(d.At) { // an old log may since have emptied it from the trash
-				r.emptied[d.ID] = !known(d.ID) && r.catalog.Processes != nil
+			if known(d.ID) || !r.backup.Knows(d.At) { // an old log may since have emptied it from the trash
+				r.emptied[d.ID] = !known(d.ID) && r.catalog.Processes != nil || r.backup.Destroyed(d.ID)
 				r.restoreDescribed(d, reach[d.ID] != nil && reach[d.ID].stored)
 			}
 		}
@@ -54,6 +84,7 @@ func (r *restoration) restoreVolumes() {
 		}
 	}
 	r.p.Volumes = slices.SortedFunc(maps.Values(r.volumes), func(a, b *volume) int { return cmp.Compare(a.ID, b.ID) })
+	r.settleDestroyed()
 	r.separateNames()
 }
 
@@ -79,7 +110,7 @@ func (r *reach) with(c found) *reach {
 func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 	v := r.volumes[d.ID]
 	switch {
-	case v != nil && (r.before.Knows(d.At) || r.reborn(v.Records[0])): // the log knows better
+	case v != nil && (r.backup.Knows(d.At) || r.reborn(v.Records[0])): // the log knows better
 	case d.Gone:
 		r.deleted[d.ID] = true
 		if v != nil && stored {

@@ -49,6 +49,9 @@ type persistent struct {
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
 	Rosters      rosters               `cbor:",omitempty"`
 
+	// Destroyed is explained in destroyed.go.
+	Destroyed []cluster.VolumeSpan `cbor:",omitempty"`
+
 	// Format is that of the last upgrade, or zero before format 5.
 	Format byte `cbor:",omitempty"`
 }

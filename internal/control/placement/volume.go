@@ -173,5 +173,6 @@ func (t *txn) destroy(v *volume, why fact.Kind) {
 	i, _ := slices.BinarySearchFunc(t.p.Volumes, v.ID, func(v *volume, id cluster.VolumeID) int { return cmp.Compare(v.ID, id) })
 	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
 	t.withdraw(v)
+	t.noteDestroyed(v.ID)
 	t.decideVolume(v, ActionDelete, fact.Fact{Kind: why})
 }

@@ -1,0 +1,24 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// recordProcess makes a node's record speak of a new process, and of the disk that it runs on.
+// A Join and a restore both come through here, so neither leaves behind what was true of an earlier one.
+func (t *txn) recordProcess(n *Node, j *Join) {
+	last := n.Boot
+	n.Reracked = n.Reracked || last != 0 && n.Rack != j.Rack && !t.before(3)
+	n.Address = cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}
+	n.Joined, n.Boot, n.Capacity, n.DiskLost = t.p.Epoch, j.Boot, max(0, j.Capacity), false
+	n.Failed, n.Unheard, n.Folder = false, false, j.Folder // the leader has checked the epochs on its disk
+	var over []cluster.Nonce
+	for _, b := range slices.Concat(n.Over, j.Earlier[max(0, len(j.Earlier)-keptBoots):], []cluster.Nonce{last}) {
+		if b != 0 && b != j.Boot {
+			over = append(slices.DeleteFunc(over, func(o cluster.Nonce) bool { return o == b }), b)
+		}
+	}
+	n.Over = over[max(0, len(over)-keptBoots):]
+}

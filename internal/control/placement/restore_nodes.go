@@ -1,0 +1,77 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
+)
+
+// enrol records the servers' running processes, and lists each unit's copies, newest first.
+func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
+	for _, n := range r.p.Nodes {
+		n.DiskLost = slices.Contains(gone, n.ID)
+	}
+	r.dropVerdicts()
+	for _, in := range servers {
+		join := &Join{From: in.From, Join: in.Join}
+		diskLeftOut := r.catalog != nil && r.backup.leftOut(join)
+		n := r.named[in.From.Name]
+		if n == nil {
+			n = &Node{Node: cluster.Node{ID: cluster.NodeID(len(r.p.Nodes) + 1)}}
+			r.p.Nodes, r.named[in.From.Name] = append(r.p.Nodes, n), n
+		}
+		if r.before(5) {
+			n.Address = cluster.Address{Identity: in.From, Rack: in.Join.Rack, Addr: in.Join.Addr}
+			n.Joined, n.Boot, n.Capacity = r.p.Epoch, in.Join.Boot, max(0, in.Join.Capacity)
+		} else {
+			r.recordProcess(n, join)
+		}
+		r.hasCatalog[n.ID] = in.Catalog != nil
+		last := r.lastProcess(n.Name)
+		old := last.Boot != 0 && last.Boot != in.Join.Boot && !slices.Contains(in.Join.Earlier, last.Boot)
+		if old {
+			r.anyOld = true
+			r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
+		}
+		for _, h := range in.Holdings {
+			if h.Head != (cluster.Head{}) || !h.Empty || h.Standing != nil {
+				c := found{server: n.ID, Holding: h, outOfTouch: old || last.Down}
+				c.leftOut = diskLeftOut && c.heard() < r.backup.p.Restored // or else the server was added since
+				r.copies[h.Unit] = append(r.copies[h.Unit], c)
+			}
+		}
+	}
+	for _, c := range r.copies {
+		slices.SortStableFunc(c, newestFirst)
+	}
+}
+
+// dropVerdicts ends the backup's verdicts, with all that followed from them.
+func (r *restoration) dropVerdicts() {
+	r.p.Verdicts = nil
+	for _, n := range r.p.Nodes {
+		n.Down, n.Slow, n.Fenced, n.Avoid = false, false, 0, nil
+	}
+	if r.before(5) {
+		return
+	}
+	r.followBlame()
+	r.p.Switches.ApprovedRacks = nil // an approval is for one outage
+	for _, n := range r.p.Nodes {
+		n.Contests = false // no unit keeps its Rival
+	}
+}
+
+// lastProcess returns what the log last said of a server's process, or the zero value.
+func (r *restoration) lastProcess(server string) wire.Process {
+	if r.catalog == nil {
+		return wire.Process{}
+	}
+	i := slices.IndexFunc(r.catalog.Processes, func(p wire.Process) bool { return p.Server == server })
+	if i < 0 {
+		return wire.Process{}
+	}
+	return r.catalog.Processes[i]
+}
