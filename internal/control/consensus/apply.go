@@ -85,12 +85,11 @@ func (a *applier) apply(entries []*pb.Entry) (progress, error) {
 		switch {
 		case e.GetType() == pb.EntryConfChange:
 			change := &pb.ConfChange{}
-			var next roster
-			if err := cmp.Or(proto.Unmarshal(data, change), wire.Unmarshal(change.GetContext(), &next.Members)); err != nil {
+			var members []Member
+			if err := cmp.Or(proto.Unmarshal(data, change), wire.Unmarshal(change.GetContext(), &members)); err != nil {
 				return p, fmt.Errorf("cannot read entry %d of the managers' log: %w", a.at.Index, err)
 			}
-			next.Index = a.at.Index
-			a.roster = next
+			a.roster = a.roster.followedBy(a.at.Index, members)
 			p.changes = append(p.changes, confChange{a.at.Index, change})
 			p.outcomes = append(p.outcomes, outcome{at: a.at, ticket: change.GetId()})
 		case len(data) >= ticketSize:

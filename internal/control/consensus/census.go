@@ -31,11 +31,13 @@ func (n *Node) census() census {
 			c.roster = s.Roster
 		}
 	}
-	members := c.roster.Members
-	if len(members) == 1 {
-		// A log with one member may be an old disk from before the others were
-		// added, so ask the managers in the settings too.
-		members = append(rosterOf(0, n.cfg.Managers).without(members[0].Name), members[0])
+	// The newest roster in reach may still be old, and the managers that were added since may be all that have the
+	// log's end. So those in the settings must answer too, unless the roster knows that they were removed.
+	members := slices.Clone(c.roster.Members)
+	for _, a := range n.cfg.Managers {
+		if c.roster.find(a.Name) < 0 && !slices.Contains(c.roster.Former, a.Name) {
+			members = append(members, Member{Address: a})
+		}
 	}
 	for _, m := range members {
 		s := all[m.Name]

@@ -62,6 +62,7 @@ func (n *Node) greet(p *peer) {
 }
 
 func (n *Node) greeted(p *peer, s *standing) {
+	p.answered = time.Now()
 	if s.Boot != p.boot {
 		if p.boot != 0 {
 			n.forget(p, s)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -130,6 +131,9 @@ func (n *Node) takeCensus() {
 		r.obstacle = fmt.Sprintf("the log on %s is from another cluster than the rest; empty the folder of whichever manager is wrong", list(c.foreign))
 	case len(c.missing) > 0:
 		r.obstacle = fmt.Sprintf("its disk may be old, so it waits for a leader or for %s; start them, or if they are gone for good run %s", list(c.missing), releaseHint)
+		if unknown := slices.DeleteFunc(c.missing, func(name string) bool { return c.roster.find(name) >= 0 }); len(unknown) > 0 {
+			r.obstacle += fmt.Sprintf(". Only its settings list %s: take out any that is no manager", list(unknown))
+		}
 	case len(c.damaged) > 0 && len(c.damaged)+len(c.empty) > len(voters)/2:
 		r.obstacle = fmt.Sprintf("the log is damaged on %s, and no whole copy may be left; restore a backup, or accept the loss with %s", list(c.damaged), releaseHint)
 	case c.last.Index == 0 && len(c.dissenting) > 0:

@@ -22,10 +22,27 @@ type Member struct {
 	Learner bool
 }
 
-// roster is the membership as of the entry at Index. Members is never changed in place.
+// roster is the membership as of the entry at Index. Its slices are never changed in place.
 type roster struct {
 	Index   uint64
 	Members []Member
+	// Former names the latest managers to have been removed. Settings may still list them.
+	Former []string `cbor:",omitempty"`
+}
+
+// keptFormer bounds roster.Former.
+const keptFormer = 64
+
+// followedBy returns the roster that a change of membership at an index leads to.
+func (r roster) followedBy(index uint64, members []Member) roster {
+	next := roster{Index: index, Members: members}
+	former := slices.Clone(r.Former)
+	for _, m := range r.Members {
+		former = append(former, m.Name)
+	}
+	former = slices.DeleteFunc(former, func(name string) bool { return next.find(name) >= 0 })
+	next.Former = former[max(0, len(former)-keptFormer):]
+	return next
 }
 
 func rosterOf(index uint64, managers []cluster.Address) roster {
@@ -83,13 +100,20 @@ func (n *Node) setRoster(r roster) {
 	}
 }
 
-// Add makes a manager a member, or records a member's new address. A new
-// manager gets its vote only once it has caught up, so one that is not running
-// cannot cost the quorum. If ctx ends before then, calling again carries on.
+// Add makes a manager a member, or records a member's new address. If ctx ends first, calling again carries on.
+//
+// A new manager gets its vote only once it has caught up, so it cannot cost the quorum. And it is not listed at all
+// until it has answered, since a census waits for every member: a learner may have been given its vote since.
 func (n *Node) Add(ctx context.Context, term Term, a cluster.Address) error {
+	asked := time.Now()
 	err := n.changeRoster(ctx, term, func() (pb.ConfChangeType, Member, error) {
 		if i := n.roster.find(a.Name); i >= 0 {
 			return pb.ConfChangeUpdateNode, Member{a, n.roster.Members[i].Learner}, nil
+		}
+		n.learn(a)
+		if p := n.peer(a.Name); p.answered.Before(asked) {
+			n.greet(p)
+			return 0, Member{}, errNotYet
 		}
 		return pb.ConfChangeAddLearnerNode, Member{a, true}, nil
 	})

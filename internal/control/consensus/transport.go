@@ -29,7 +29,8 @@ type peer struct {
 	// boot is the process that last answered a hello; zero before the first.
 	// Raft's messages pass only between two processes that know each other's.
 	boot       cluster.Nonce
-	greeting   bool // a hello is unanswered
+	greeting   bool      // a hello is unanswered
+	answered   time.Time // when the last one was answered
 	unanswered atomic.Int32
 }
 

@@ -10,13 +10,13 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// The test runs itself as a second process, in which the leader's planner is taken away.
+// The test runs itself as a second process, in which a server is blamed with no verdict. The planner cannot bear that.
 func TestALeaderThatPanicsEndsItsProcess(t *testing.T) {
 	const breakPlanner = "CAUSEWAY_TEST_BREAK_PLANNER"
 	if os.Getenv(breakPlanner) != "" {
 		simulate(t, func(f *fleet) {
-			m := f.leader()
-			m.withEvidence(func(*placement.State) { m.leader.Load().planner = nil })
+			f.create("v", 8)
+			f.leader().withEvidence(func(s *placement.State) { s.Node(f.id("s1")).Blamed = true })
 			time.Sleep(time.Second)
 			os.Exit(0)
 		})
