@@ -218,7 +218,7 @@ func (a *app) printBarred(v admin.Volume) {
 		a.printf("Barred from writing: %s. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n", some(v.Barred), v.Name)
 	}
 	if len(v.Outdated) > 0 {
-		a.printf("Outdated, since another wrote after they lost a connection: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",
+		a.printf("Outdated, since another wrote after they opened the volume: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",
 			some(v.Outdated), v.Name)
 	}
 }

@@ -24,6 +24,9 @@ type Writer struct {
 	Identity string
 	// Token tells the writer from others of its identity. An attach keeps it across restarts.
 	Token Nonce
+	// Incarnation tells apart the writers that go on from one stored Token: those of a restarted
+	// attach, or of two attaches with copies of one file. It is zero if the Token is never stored.
+	Incarnation Nonce `cbor:",omitempty"`
 	// Generation stamps its writes. A restarted attach takes a new one.
 	Generation Generation
 	// Gateway is the one to ask whether the writer is alive, and Joined names
@@ -33,8 +36,11 @@ type Writer struct {
 	Attach  bool `cbor:",omitempty"`
 }
 
-// Is reports whether two records are of one writer, whatever its generation and gateway.
+// Is reports whether two records are of one client, whatever its incarnation, generation and gateway.
 func (w *Writer) Is(o Writer) bool { return w.Identity == o.Identity && w.Token == o.Token }
+
+// Same reports whether two records are of one incarnation of a client, which alone numbers its writes.
+func (w *Writer) Same(o Writer) bool { return w.Is(o) && w.Incarnation == o.Incarnation }
 
 // Fence says which of a volume's writers may never write again. Of two fences of one volume, the
 // one with the higher Horizon refuses every writer that the other does.

@@ -29,7 +29,8 @@ type Backend interface {
 type ClientInfo struct {
 	Addr        netip.Addr        // zero unless the client came over IP
 	Certificate *x509.Certificate // nil unless TLS verified one
-	Process     Process           // empty unless the client came over a Unix socket
+	Local       bool              // the client came over a Unix socket
+	Process     Process           // empty unless it is Local
 	Session     Session
 }
 

@@ -29,6 +29,8 @@ type AttachConfig struct {
 	Tokens   TokenFile
 	// Exited reports whether a local process is known to have ended.
 	Exited func(frontend.Process) bool
+	// SameProcess reports whether two names are of one process. They may come from different runs of attach.
+	SameProcess func(a, b frontend.Process) bool
 	// Deadline, if set, is how long requests wait for a route, in place of the cluster's setting.
 	Deadline time.Duration
 	Log      *slog.Logger

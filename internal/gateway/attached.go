@@ -106,7 +106,7 @@ func (a *attached) all() []attachment {
 
 // ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.
 func (a *attached) ask(ctx context.Context, q wire.AskLife) wire.Life {
-	who, question := holder{cluster.Principal(q.Writer.Identity), q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token}
+	who, question := holder{cluster.Principal(q.Writer.Identity), q.Volume}, wire.Question{ID: cluster.NewNonce(), Token: q.Writer.Token, Incarnation: q.Writer.Incarnation}
 	answer := make(chan wire.Life, 1)
 	a.mu.Lock()
 	if a.questions[who] == nil {
@@ -140,7 +140,7 @@ func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question)
 		delete(a.beating, attachment{who, q.Process, q.Idle})
 	}
 	if q.Answer != nil {
-		question := wire.Question{ID: q.Answer.ID, Token: q.Answer.Token}
+		question := wire.Question{ID: q.Answer.ID, Token: q.Answer.Token, Incarnation: q.Answer.Incarnation}
 		if answer := a.questions[who][question]; answer != nil {
 			delete(a.questions[who], question)
 			answer <- q.Answer.Life

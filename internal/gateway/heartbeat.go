@@ -30,7 +30,7 @@ func (a *Attachment) beat(ctx context.Context) {
 			pause = 0
 		}
 		for _, q := range found.Questions {
-			if p := a.program(q.Token); p != nil {
+			if p := a.asked(q); p != nil {
 				a.pipeline.tasks.Go(func() { a.answer(ctx, from, p, q) })
 			}
 		}
@@ -70,6 +70,16 @@ func (a *Attachment) reportStuck(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// asked returns the program that a question is about, or nil. Another attach may have one with the same token.
+func (a *Attachment) asked(q wire.Question) *program {
+	for _, p := range a.allPrograms() {
+		if w := p.request.Writer; w.Token == q.Token && w.Incarnation == q.Incarnation {
+			return p
+		}
+	}
+	return nil
 }
 
 // answer tells a gateway whether a program is alive. It must answer in time, or the program is fenced.

@@ -13,6 +13,9 @@ import (
 // endedKept is how many writers that have ended an attach still answers for.
 const endedKept = 16
 
+// errUnknownProcess is why a client of a Unix socket may need a tag. The manual promises such clients that they are told apart without one.
+var errUnknownProcess = errors.New("this attach cannot tell the client's process from others, since it is in another PID namespace and Linux is older than 6.9: run both in one namespace, or open VOLUME/TAG")
+
 // program is a writer behind an attach, and its registry.
 //
 // On a Unix socket it is one local process, which is known again when it reconnects, by a stored token. On a
@@ -42,6 +45,9 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name expor
 	if q.Plain && name.tag != "" {
 		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.tag)
 	}
+	if q.Plain && client.Local && name.tag == "" {
+		return a.readOnly(client, errUnknownProcess)
+	}
 	for {
 		other, same := a.inTheWay(v.ID, p.process, q.Plain)
 		if other == nil {
@@ -63,6 +69,7 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name expor
 		}
 	}
 	if !q.Plain {
+		q.Writer.Incarnation = cluster.NewNonce()
 		outdated, err := a.resume(p.process, &q)
 		if err != nil {
 			return nil, err
@@ -97,17 +104,18 @@ func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plai
 func (a *Attachment) resume(process frontend.Process, q *wire.Register) (outdated bool, err error) {
 	list, err := a.tokens.of(q.Volume)
 	for _, k := range list {
-		if k.Process == process {
+		same := a.cfg.SameProcess(k.Process, process)
+		if same {
 			q.Writer.Token, q.Since, outdated = k.Token, k.Generation, k.Outdated
 		}
-		if k.Process == process || a.program(k.Token) == nil {
+		if same || a.program(k.Token) == nil {
 			q.Fence = append(q.Fence, k.Generation)
 		}
 	}
 	return outdated, err
 }
 
-func (a *Attachment) readOnly(client frontend.ClientInfo, why wire.Refusal) (*writer, error) {
+func (a *Attachment) readOnly(client frontend.ClientInfo, why error) (*writer, error) {
 	a.pipeline.log.Warn("gave a client a read-only export", "volume", a.cfg.Volume, "process", client.Process, "reason", why)
 	return nil, nil
 }
@@ -158,7 +166,7 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	}
 	return found.Registered, p.a.tokens.change(p.volume.ID, func(list []token) []token {
 		list = slices.DeleteFunc(list, func(k token) bool {
-			return k.Process == p.process || p.a.cfg.Exited(k.Process) && !p.a.connected(k.Token)
+			return p.a.cfg.SameProcess(k.Process, p.process) || p.a.cfg.Exited(k.Process) && !p.a.connected(k.Token)
 		})
 		return append(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
 	})

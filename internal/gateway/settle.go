@@ -40,17 +40,16 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		earlier := slices.DeleteFunc(slices.Clone(last.Earlier), func(w cluster.Writer) bool { return settled[w.Generation] })
 		questions := make([]wire.AskLife, len(earlier))
 		for i, w := range earlier {
-			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity}
+			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity && last.Refusal != wire.Interrupted}
 		}
 		signs, err := g.settleEach(ctx, q.Name, questions, patienceFor(q, last))
 		if err != nil {
 			return last, err
 		}
-		again := last.Refusal == wire.Interrupted && len(earlier) > 0
+		again := false
 		for i, w := range earlier {
 			settled[w.Generation] = true
 			if signs[i].Life == wire.Alive {
-				q.Alive = append(q.Alive, w.Generation)
 				continue
 			}
 			again = true
@@ -100,8 +99,8 @@ func (g *Gateway) settle(ctx context.Context, volume string, q wire.AskLife, pat
 	}
 	if life := sign.Life; life == wire.Left || life == wire.Unopened { // if this fails, so does the next Register
 		_ = g.member.Leave(ctx, wire.Leave{
-			Volume: q.Volume, Name: volume, Identity: q.Writer.Identity, Token: q.Writer.Token, Generation: q.Writer.Generation,
-			Orderly: life == wire.Left, Unopened: life == wire.Unopened,
+			Volume: q.Volume, Name: volume, Identity: q.Writer.Identity, Token: q.Writer.Token, Incarnation: q.Writer.Incarnation,
+			Generation: q.Writer.Generation, Orderly: life == wire.Left, Unopened: life == wire.Unopened,
 		})
 	}
 	return sign

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -30,6 +31,8 @@ type TokenFile struct {
 	Path string
 	// Boot names this start of the host. A restart unmounts everything, and so voids the file.
 	Boot string
+	// Lock keeps other attaches from changing the file, until its result is closed.
+	Lock func() (io.Closer, error)
 }
 
 // bootID returns Boot as the log keeps it.
@@ -99,6 +102,11 @@ func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error 
 	if volume != t.scope.Volume {
 		return wire.NotFound
 	}
+	lock, err := t.file.Lock()
+	if err != nil {
+		return fmt.Errorf("cannot lock %s: %w", t.file.Path, err)
+	}
+	defer func() { _ = lock.Close() }()
 	old, err := t.load()
 	if err != nil {
 		return err
@@ -106,7 +114,7 @@ func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error 
 	list := f(slices.Clone(old))
 	switch {
 	case len(list) > maxTokens:
-		err = fmt.Errorf("%d running processes have had the volume open and not disconnected: end some", len(old))
+		err = fmt.Errorf("%d processes have had the volume open and not disconnected: end some, or if they are outside this PID namespace, end all and remove that file", len(old))
 	case slices.Equal(old, list):
 	case len(list) == 0:
 		err = t.file.FS.Remove(t.file.Name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/procs"
 	"causeway/internal/base/unixsock"
@@ -71,7 +74,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	}
 	attachment, err := o.start(ctx, gateway.AttachConfig{
 		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways,
-		Tokens: tokens, Exited: nbd.Exited, Deadline: o.Deadline, Log: o.Log,
+		Tokens: tokens, Exited: nbd.Exited, SameProcess: nbd.SameProcess, Deadline: o.Deadline, Log: o.Log,
 	})
 	if ctx.Err() != nil && err != nil {
 		return nil // it was stopped while it waited
@@ -124,7 +127,22 @@ func tokenFile(listen string) (gateway.TokenFile, error) {
 		}
 	}
 	path += ".writer"
-	return gateway.TokenFile{FS: disk.OS(filepath.Dir(path)), Name: filepath.Base(path), Path: path, Boot: strings.TrimSpace(string(boot))}, nil
+	return gateway.TokenFile{
+		FS: disk.OS(filepath.Dir(path)), Name: filepath.Base(path), Path: path, Boot: strings.TrimSpace(string(boot)),
+		Lock: func() (io.Closer, error) { return lockFile(path + ".lock") },
+	}, nil
+}
+
+// lockFile waits for its turn. An attach whose socket was removed may still run beside its successor.
+func lockFile(path string) (io.Closer, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 // gateways puts the chosen one first. Without a choice they are shuffled, so that workstations spread out.

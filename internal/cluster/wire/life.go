@@ -44,8 +44,8 @@ const (
 // Question is an AskLife that a gateway passes on to an attach.
 type Question struct {
 	// ID is new for each question, so that no answer is older than its question.
-	ID    cluster.Nonce
-	Token cluster.Nonce
+	ID                 cluster.Nonce
+	Token, Incarnation cluster.Nonce
 	// Life is set when the question comes back.
 	Life Life `cbor:",omitempty"`
 }

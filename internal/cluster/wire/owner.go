@@ -10,7 +10,7 @@ type Register struct {
 	Volume cluster.VolumeID
 	// Name, if set, is the name that the client asked for. A volume that has another by now counts as gone.
 	Name string `cbor:",omitempty"`
-	// Writer needs only its Identity, Token and Attach.
+	// Writer needs only its Identity, Token, Incarnation and Attach.
 	Writer cluster.Writer
 	// Shared is what the gateway takes the volume for. If it is wrong, the volume counts as gone.
 	Shared bool `cbor:",omitempty"`
@@ -22,7 +22,7 @@ type Register struct {
 	Since cluster.Generation `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
 	Fence []cluster.Generation `cbor:",omitempty"`
-	// Alive lists those that have shown life since this client connected, and so are other clients.
+	// Alive counts only in log entries from before format 5. It lists the outdated connections that showed life.
 	Alive []cluster.Generation `cbor:",omitempty"`
 }
 
@@ -36,7 +36,7 @@ type Registered struct {
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
 	// Earlier lists the writers to ask for a sign of life: the owner's, or those of the same identity.
-	// If any has ended, or the refusal is Interrupted, register again with the findings in Fence and Alive.
+	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
 }
 
@@ -53,7 +53,7 @@ const (
 	Outdated
 	// Crowded: the volume has as many writers as it may.
 	Crowded
-	// Interrupted: this identity lost a writable connection, and another has written since.
+	// Interrupted: this identity has a writable connection, lost or open, from before another wrote.
 	Interrupted
 )
 
@@ -68,7 +68,7 @@ func (r Refusal) Error() string {
 	case Crowded:
 		return "the volume has as many writers as it may: disconnect some, or run `causeway volume release`"
 	case Interrupted:
-		return "this client lost a connection, and another has written to the volume since: unmount it here, then run `causeway volume readmit`"
+		return "another has written to the volume since this identity opened it: unmount and disconnect it here, then run `causeway volume readmit` if `causeway volume show` still lists it"
 	}
 	return "the client may not write"
 }
@@ -78,7 +78,7 @@ func (r Refusal) Error() string {
 // A call to the leader carries a list of them, and its answer one Owning for each.
 type Own struct {
 	Volume cluster.VolumeID
-	// Writer needs only its Identity, Token, Generation and Attach.
+	// Writer needs only its Identity, Token, Incarnation, Generation and Attach.
 	Writer cluster.Writer
 }
 
@@ -97,8 +97,8 @@ type Leave struct {
 	Identity   string `cbor:",omitempty"`
 	Generation cluster.Generation
 	// Name, which is the volume's, and Token find the writer even if it has been fenced or the volume deleted.
-	Name  string        `cbor:",omitempty"`
-	Token cluster.Nonce `cbor:",omitempty"`
+	Name               string        `cbor:",omitempty"`
+	Token, Incarnation cluster.Nonce `cbor:",omitempty"`
 	// Unopened means that its client never got the export.
 	Unopened bool `cbor:",omitempty"`
 	// Orderly means that the client sent NBD's disconnect. Only that frees the volume.

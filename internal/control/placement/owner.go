@@ -21,6 +21,9 @@ import (
 // last one had ended. Until it writes it is not listed here, so its coming and going changes nothing for others.
 // That covers a client for as long as it keeps its token. The roster covers one that reconnects without it.
 //
+// A unit knows a write by its generation and number, and acknowledges a pair that it has seen without storing it. So a
+// generation is given to one incarnation only, however many hold its token.
+//
 // The log does not judge whether a writer is alive. A gateway that guesses wrong
 // costs that writer a new generation, and never lets two write.
 type Ownership struct {
@@ -101,7 +104,7 @@ func (o *Ownership) admits(identity string) bool {
 }
 
 func (o *Ownership) find(w cluster.Writer) int {
-	return slices.IndexFunc(o.Writers, func(listed cluster.Writer) bool { return listed.Is(w) })
+	return slices.IndexFunc(o.Writers, func(listed cluster.Writer) bool { return listed.Same(w) })
 }
 
 func (t *txn) writable(id cluster.VolumeID) (*volume, error) {
@@ -139,7 +142,7 @@ func (t *txn) register(q *wire.Register) error {
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
 		for _, other := range o.Writers {
-			if !other.Is(w) && (!v.Shared || other.Identity == w.Identity) {
+			if !other.Same(w) && (!v.Shared || other.Identity == w.Identity) {
 				a.Earlier = append(a.Earlier, other)
 			}
 		}
@@ -156,8 +159,10 @@ func (t *txn) outdated(v *volume, q *wire.Register) bool {
 	switch {
 	case q.Plain && q.Since != 0 && q.Since <= o.Ended:
 		return true
-	case q.Since == 0 || v.Shared || o.ownedBy(q.Writer):
+	case q.Since == 0 || v.Shared:
 		return false
+	case o.ownedBy(q.Writer): // it is outdated if another incarnation has written
+		return q.Since < o.Owner.Generation && !t.before(5)
 	case t.before(4):
 		return o.find(q.Writer) < 0 && (q.Since <= o.Fence.Horizon || o.Owner != nil)
 	}
@@ -236,10 +241,11 @@ func (t *txn) leave(q *wire.Leave) error {
 	}
 	o := &v.Ownership
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
-		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || q.Orderly && itself(w)
+		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || q.Orderly && itself(w) && w.Incarnation == q.Incarnation
 	})
-	// An owner that was fenced on suspicion still frees the volume with its goodbye.
-	if q.Orderly && o.Owner != nil && (len(ended) > 0 && o.ownedBy(ended[0]) || itself(*o.Owner)) {
+	// An owner that was fenced on suspicion still frees the volume with its goodbye, unless another incarnation has gone on.
+	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation) && !t.before(5)
+	if q.Orderly && o.Owner != nil && (len(ended) > 0 && o.ownedBy(ended[0]) || itself(*o.Owner) && !followed) {
 		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: o.Owner.Identity})
 		o.Owner = nil
 	}

@@ -22,7 +22,8 @@ const (
 // NBD has no session. A client that reconnects keeps its cache, and looks like a new one. So an identity whose
 // connection was lost may write again only if no other identity has written since that connection began. Every
 // connection is listed before its client can read, and every first write marks those of the other identities.
-// A marked connection that is not known to be lost may be, so it must show life before its identity is let in again.
+// A marked connection shuts its identity out until it says goodbye. No sign of life can show that a new connection is
+// another client's: a proxy answers for a client that has gone, and a client may reconnect before it closes.
 //
 // Clients reconnect by name, so a roster outlasts its volume. It is changed in place, and never handed out.
 type roster []visit
@@ -154,14 +155,14 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 	return a
 }
 
-// vet refuses a new connection that may be the return of an outdated client. It names those to ask for a sign of life.
+// vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
 func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Registered) {
 	for _, e := range r {
 		switch {
 		case e.Identity != q.Writer.Identity || !e.outdatedOn(id) || e.before(q.Boot):
 		case t.lost(e):
 			return wire.Registered{Refusal: wire.Interrupted}
-		case !slices.Contains(q.Alive, e.Generation):
+		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):
 			a.Refusal, a.Earlier = wire.Interrupted, append(a.Earlier, e.Writer)
 		}
 	}
@@ -208,7 +209,7 @@ type Visitors struct {
 	// Open lists the connections that may still become the owner.
 	Open []cluster.Writer
 	// Away lists, in order, the identities that lost a connection, and may write until another does. Outdated
-	// lists those for which that has happened.
+	// lists those that opened the volume before another wrote, and have not said goodbye since.
 	Away, Outdated []string
 }
 
@@ -220,7 +221,7 @@ func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
 	}
 	for _, e := range s.p.Rosters[v.Name] {
 		switch {
-		case s.lost(e) && e.outdatedOn(id):
+		case e.outdatedOn(id):
 			all.Outdated = append(all.Outdated, e.Identity)
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)

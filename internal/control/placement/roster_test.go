@@ -87,11 +87,11 @@ func TestALostConnectionReturnsOnlyIfNoOtherHasWritten(t *testing.T) {
 	}
 }
 
-func TestAnOutdatedConnectionThatLivesShutsNobodyOut(t *testing.T) {
+func TestAnOutdatedConnectionShutsItsIdentityOutUntilItsGoodbye(t *testing.T) {
 	f := withVolume(t, false, 1)
 	viewer := f.connect("a")
 	f.expect("another's turn", f.session("b"), 0)
-	f.expect("a second program", f.session("a", viewer), 0)
+	f.expect("a second program", f.session("a", viewer), wire.Interrupted)
 	f.expect("the same, while the viewer is silent", f.session("a"), wire.Interrupted)
 	viewer.end(true)
 	f.expect("the same, after its goodbye", f.session("a"), 0)

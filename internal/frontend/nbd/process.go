@@ -12,40 +12,91 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const processFormat, unknownTime = "pid %d, started at tick %s", "unknown"
+// A process is named by its ID and the time of its start. Those mean something only in one PID namespace, and the ID is
+// zero for a process outside it. So the name also has the inode of its pidfd, which since Linux 6.9 is unique until the
+// host restarts. Names that earlier releases stored end before that.
+const (
+	processFormat = "pid %d, started at tick %s (inode %d, seen from namespace %d)"
+	unknownTime   = "unknown"
+)
 
-// processOf returns the process that made a connection to a Unix socket.
-func processOf(socket net.Conn) frontend.Process {
+// process is a frontend.Process, taken apart. Numbers that are not known are zero.
+type process struct {
+	pid              int32
+	started          string
+	inode, namespace uint64
+}
+
+func parseProcess(name frontend.Process) (p process) {
+	_, _ = fmt.Sscanf(string(name), processFormat, &p.pid, &p.started, &p.inode, &p.namespace) // it fills in what the name has
+	return p
+}
+
+func nameProcess(pid int32, inode uint64) frontend.Process {
+	if pid == 0 && inode == 0 {
+		return ""
+	}
+	return frontend.Process(fmt.Sprintf(processFormat, pid, startTime(pid), inode, ownNamespace()))
+}
+
+// processOf returns the process that made a connection, and whether that is to a Unix socket.
+func processOf(socket net.Conn) (name frontend.Process, local bool) {
 	if simulated, ok := socket.(interface{ PeerProcess() string }); ok {
-		return frontend.Process(simulated.PeerProcess())
+		name = frontend.Process(simulated.PeerProcess())
+		return name, name != ""
 	}
-	local, ok := socket.(*net.UnixConn)
-	if !ok {
-		return ""
+	conn, local := socket.(*net.UnixConn)
+	if !local {
+		return "", false
 	}
-	var peer *unix.Ucred
-	if raw, err := local.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { peer, _ = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // it fails only on a closed socket
+			if peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				name = nameProcess(peer.Pid, peerInode(int(fd)))
+			}
+		})
 	}
-	if peer == nil || peer.Pid == 0 { // it is in another PID namespace
-		return ""
-	}
-	return processWithID(peer.Pid)
+	return name, true
 }
 
-func processWithID(pid int32) frontend.Process {
-	return frontend.Process(fmt.Sprintf(processFormat, pid, startTime(pid)))
+// peerInode returns zero on older kernels, which have no pidfd for a peer, or one inode for all.
+func peerInode(socket int) uint64 {
+	pidfd, err := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_PEERPIDFD)
+	if err != nil {
+		return 0
+	}
+	defer func() { _ = unix.Close(pidfd) }()
+	var fs unix.Statfs_t
+	var file unix.Stat_t
+	if unix.Fstatfs(pidfd, &fs) != nil || fs.Type != unix.PID_FS_MAGIC || unix.Fstat(pidfd, &file) != nil {
+		return 0
+	}
+	return file.Ino
 }
 
-// Exited reports whether a process that once connected is known to have ended.
-func Exited(p frontend.Process) bool {
-	var pid int32
-	var started string
-	if _, err := fmt.Sscanf(string(p), processFormat, &pid, &started); err != nil {
+func ownNamespace() uint64 {
+	var file unix.Stat_t
+	_ = unix.Stat("/proc/self/ns/pid", &file) // a kernel without it has only one
+	return file.Ino
+}
+
+// SameProcess reports whether two names are of one process, though they were given in different namespaces or by different releases.
+func SameProcess(a, b frontend.Process) bool {
+	p, q := parseProcess(a), parseProcess(b)
+	if p.inode != 0 && q.inode != 0 {
+		return p.inode == q.inode
+	}
+	return a == b || p.pid != 0 && p.pid == q.pid && p.started == q.started
+}
+
+// Exited reports whether a process that once connected is known to have ended. Of one outside this namespace, nothing is known.
+func Exited(name frontend.Process) bool {
+	p := parseProcess(name)
+	if p.pid == 0 || p.namespace != 0 && p.namespace != ownNamespace() {
 		return false
 	}
-	now := startTime(pid)
-	return errors.Is(unix.Kill(int(pid), 0), unix.ESRCH) || now != started && now != unknownTime && started != unknownTime
+	now := startTime(p.pid)
+	return errors.Is(unix.Kill(int(p.pid), 0), unix.ESRCH) || now != p.started && now != unknownTime && p.started != unknownTime
 }
 
 // startTime tells apart processes that have had the same ID. It is field 22 in proc_pid_stat(5).

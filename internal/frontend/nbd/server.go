@@ -89,8 +89,8 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, negotiated fu
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 
 	h := handshake{server: s, conn: socket}
-	h.client.Process = processOf(socket)
-	h.session = &session{socket: socket, local: h.client.Process != "", hangUp: hangUp}
+	h.client.Process, h.client.Local = processOf(socket)
+	h.session = &session{socket: socket, local: h.client.Local, hangUp: hangUp}
 	h.client.Session = h.session
 	if peer, ok := socket.RemoteAddr().(interface{ AddrPort() netip.AddrPort }); ok {
 		h.client.Addr = peer.AddrPort().Addr().Unmap()

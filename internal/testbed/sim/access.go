@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net"
 	"strings"
@@ -98,9 +99,10 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	identity, _, _ := strings.Cut(workstation, "+")
 	links := c.link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
 	tokens := gateway.TokenFile{FS: c.tokens, Name: workstation + "." + volume, Path: "the token file"}
+	tokens.Lock = func() (io.Closer, error) { return io.NopCloser(nil), nil } // each attach has a file of its own
 	a, err := gateway.Attach(ctx, gateway.AttachConfig{
 		Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Deadline: deadline, Log: log,
-		Exited: func(frontend.Process) bool { return false },
+		Exited: func(frontend.Process) bool { return false }, SameProcess: nbd.SameProcess,
 	})
 	if err != nil {
 		links.Close()
