@@ -170,12 +170,14 @@ type Unit struct {
 	// Incomplete is set once an operator has accepted a copy that was empty or
 	// partly filled. A chunk that the unit does not have is then an error, not zeros.
 	Incomplete bool `cbor:",omitempty"`
-	// Aside lists the copies that an operator passed over in accepting another.
+	// Aside lists the copies that an operator passed over in accepting another, or that the log cannot account for.
 	// Nothing changes or deletes one, even on Secondary, until an operator says so.
 	Aside []Aside `cbor:",omitempty"`
 	// Sources have left the unit, but keep their copies: those may have blocks that
 	// could not be read for the copies that replaced them.
 	Sources []NodeID `cbor:",omitempty"`
+	// Dropped lists the last few servers whose copies a decision has made needless. No other may delete one.
+	Dropped []NodeID `cbor:",omitempty"`
 	// Rival is set when a current copy's server joins while its last process may still be running elsewhere.
 	// It is the epoch of that join, and is cleared once every gateway has heard of it.
 	Rival Epoch `cbor:",omitempty"`
@@ -225,9 +227,12 @@ func (u *Unit) Holds(id NodeID) bool {
 	return id != 0 && (id == u.Primary || id == u.Secondary || id == u.Target || slices.Contains(u.Retained(), id))
 }
 
+// MayDelete reports whether the log has told the server to delete its copy.
+func (u *Unit) MayDelete(id NodeID) bool { return slices.Contains(u.Dropped, id) }
+
 // Delta brings a node's picture of the cluster up to Epoch. Each record
 // replaces the one with the same ID. A gateway gets every volume and unit; a
-// server gets no volumes, and the units that it holds or has just stopped holding.
+// server gets no volumes, and the units that it holds, has just stopped holding or may delete.
 type Delta struct {
 	// Cluster is drawn at random when the log begins.
 	Cluster Nonce
@@ -237,7 +242,7 @@ type Delta struct {
 	// Key checks the log's signatures. Only a server gets Signatures, which are of Units.
 	Key        []byte   `cbor:",omitempty"`
 	Signatures [][]byte `cbor:",omitempty"`
-	// Full means that whatever is not listed does not exist, or is not held.
+	// Full means that whatever is not listed does not exist, or is not held. That is no reason to delete it.
 	Full     bool
 	Settings *Settings // nil if unchanged
 	Managers []Address // nil if unchanged

@@ -29,6 +29,8 @@ type Join struct {
 	Seen cluster.Epoch
 	// Written has that epoch for each unit. It exposes such a log even after it has passed Seen again.
 	Written map[cluster.UnitID]cluster.Epoch `cbor:",omitempty"`
+	// Incomplete lists those of them that the disk does not know to have been complete.
+	Incomplete []cluster.UnitID `cbor:",omitempty"`
 }
 
 // Joined answers Join.
@@ -128,6 +130,8 @@ const (
 	Advance
 	// ReleaseSource, from the primary, takes Partner out of the unit's Sources.
 	ReleaseSource
+	// SetAside, from a server with a copy that the record neither names nor lets it delete, keeps that copy. It names no epoch.
+	SetAside
 )
 
 // Cause is why a server asks to Degrade.
@@ -160,7 +164,7 @@ type Claim struct {
 	Epoch cluster.Epoch
 	Head  cluster.Head
 	Bytes int64 // copied for this Rejoin or FinishMove
-	// Lacks, with FinishMove, means that Target may be missing blocks.
+	// Lacks, with FinishMove, means that Target may be missing blocks. With SetAside, the copy may be incomplete.
 	Lacks bool `cbor:",omitempty"`
 }
 

@@ -68,6 +68,7 @@ const (
 	Accepted              Kind = "accepted"
 	RangeAtRisk           Kind = "range-at-risk"
 	DiskDeclaredLost      Kind = "disk-declared-lost"
+	StraysSetAside        Kind = "strays-set-aside"
 	KeptAside             Kind = "kept-aside"
 	HadOnlyCopies         Kind = "had-only-copies"
 	BackInService         Kind = "back-in-service"

@@ -26,7 +26,6 @@ func caller(s *placement.State, from cluster.Identity) (*placement.Node, wire.Co
 }
 
 func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (wire.Joined, error) {
-	// Joining has a server delete the units that the log does not know.
 	l.View(func(s *placement.State) { l.noteSeen(s, from, q.Cluster, q.Seen) })
 	if err := errors.Join(l.checkSeen(), l.checkWritten(from, q)); err != nil {
 		return wire.Joined{}, err
@@ -45,8 +44,10 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if err := l.commitFloors(); err != nil {
 		return wire.Joined{}, err
 	}
-	q.Written = nil // too long for the log
-	result, err := l.propose(ctx, &placement.Command{Join: &placement.Join{From: from, Join: q}})
+	j := &placement.Join{From: from, Join: q}
+	l.View(func(s *placement.State) { j.Strays = s.Strays(from, &q) })
+	j.Written, j.Incomplete = nil, nil // too long for the log
+	result, err := l.propose(ctx, &placement.Command{Join: j})
 	if errors.Is(result.Err, placement.ErrRestoring) {
 		err = wire.Busy
 	}

@@ -246,8 +246,10 @@ func (t *txn) touchNode(n *Node) {
 func (t *txn) edit(u *Unit, change func()) *Touched {
 	t.epoch()
 	before := append(holdersOf(&u.Unit), u.Retained()...)
+	was := *u
 	t.index.count(u, -1)
 	change()
+	u.reviewDropped(&was)
 	t.place(u, before)
 	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary,
 		Degraded: u.Degraded, Lost: u.Lost, Target: u.Target, Leaving: u.Leaving, Paused: u.Paused})

@@ -83,7 +83,7 @@ func (t *txn) discard(c *Discard) error {
 	ids = distinct(ids)
 	for _, id := range ids {
 		u := t.Unit(id)
-		t.edit(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
+		t.editDropping(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
 	}
 	t.decideAbout(n, ActionDiscard, fact.Fact{Kind: fact.AsideDiscarded, Count: len(ids)})
 	return nil

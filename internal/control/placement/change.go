@@ -54,6 +54,12 @@ func (t *txn) changes(changes []Change) {
 }
 
 func (t *txn) changeGroup(group []*Change) {
+	if group[0].Kind == wire.SetAside {
+		for _, c := range group {
+			t.takeStrays(c)
+		}
+		return
+	}
 	var askers []cluster.NodeID
 	var evidence []string
 	var blame cluster.VerdictKind
@@ -127,14 +133,14 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 			raiseFloor()
 		})
 	case c.Kind == wire.Rejoin && primary && u.Degraded:
-		t.edit(u, func() {
+		t.editDropping(u, func() {
 			u.pairUp()
 			raiseFloor()
 		})
 		t.p.Totals.BytesResynced += max(0, claim.Bytes)
 	case c.Kind == wire.FinishMove && primary && u.Target != 0:
 		cause := u.Cause
-		t.edit(u, func() {
+		t.editDropping(u, func() {
 			t.replaceLeaving(u, claim.Lacks)
 			raiseFloor()
 			t.endMove(u)
@@ -144,7 +150,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 	case c.Kind == wire.Advance && primary && !u.Lacking: // only in old logs
 		raiseFloor()
 	case c.Kind == wire.ReleaseSource && primary && !u.Degraded && slices.Contains(u.Sources, c.Partner):
-		t.edit(u, func() { u.dropSource(c.Partner) })
+		t.editDropping(u, func() { u.dropSource(c.Partner) })
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {
 			// A current secondary may not have reached the primary's head, and

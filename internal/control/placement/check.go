@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 
 	"causeway/internal/cluster"
 )
@@ -49,6 +50,8 @@ func (s *State) fault(u *Unit) string {
 		}
 	}
 	switch {
+	case slices.ContainsFunc(u.Dropped, func(id cluster.NodeID) bool { return s.Node(id) == nil || u.Holds(id) }):
+		return "lets a server delete that is unknown, or has a copy that is wanted"
 	case u.Epoch > s.p.Epoch:
 		return "is from the future"
 	case s.Node(u.Primary).Rack == s.Node(u.Secondary).Rack:

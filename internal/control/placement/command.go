@@ -113,6 +113,8 @@ type Init struct {
 type Join struct {
 	From cluster.Identity
 	wire.Join
+	// Strays is State.Strays of the Join. Entries before format 5 have none.
+	Strays []Stray `cbor:",omitempty"`
 }
 
 // Change is a server's wire.Change, with the server that its certificate proved.

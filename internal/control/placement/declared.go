@@ -23,11 +23,30 @@ func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
 	})
 }
 
-// forgetDeclared drops those copies once the declaration has proved true: the server is removed, or is back on an empty disk.
+// forgettable reports whether a server's copy is set aside only in case its disk turns up, and the unit
+// has done without it: the others have passed every check, and no loss has been accepted since.
+func (t *txn) forgettable(u *Unit, id cluster.NodeID) bool {
+	return u.AsideOn(id).Declared && (t.before(5) || !u.inDoubt() && u.Accepted <= t.Node(id).Declared)
+}
+
+// forgetDeclared takes such copies out of the records once the declaration seems true: the server is removed, or is back
+// on an empty disk. That lets nobody delete them. If the disk turns up after all, they are strays, and are set aside again.
 func (t *txn) forgetDeclared(n *Node) {
 	for _, u := range t.SetAside(n.ID) {
-		if u.AsideOn(n.ID).Declared {
+		if t.forgettable(u, n.ID) {
 			t.edit(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
+		}
+	}
+}
+
+// keepDeclared leaves them to an operator, since the server is back on a disk that has been in use.
+func (t *txn) keepDeclared(n *Node) {
+	for _, u := range t.SetAside(n.ID) {
+		if u.AsideOn(n.ID).Declared {
+			t.edit(u, func() {
+				u.Aside = slices.Clone(u.Aside)
+				u.AsideOn(n.ID).Declared = false
+			})
 		}
 	}
 }

@@ -35,6 +35,8 @@ type serverIndex struct {
 	held unitSet
 	// retained has the units whose Retained names the server.
 	retained unitSet
+	// dropped has the units whose Dropped does.
+	dropped unitSet
 	// partners counts the units shared with each other server. No count is zero.
 	partners map[cluster.NodeID]int
 }
@@ -47,7 +49,7 @@ func (x *index) server(id cluster.NodeID) serverIndex {
 }
 
 func (x *index) addNode() {
-	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, partners: map[cluster.NodeID]int{}})
+	x.servers = append(x.servers, serverIndex{held: unitSet{}, retained: unitSet{}, dropped: unitSet{}, partners: map[cluster.NodeID]int{}})
 }
 
 // count enters a unit (by = 1) or withdraws it (by = -1). A unit is withdrawn
@@ -71,6 +73,9 @@ func (x *index) count(u *Unit, by int) {
 	}
 	for _, id := range u.Retained() {
 		x.servers[id].retained.count(u, by)
+	}
+	for _, id := range u.Dropped {
+		x.servers[id].dropped.count(u, by)
 	}
 	x.servers[u.Primary].Primaries += by
 	holders := holdersOf(&u.Unit)

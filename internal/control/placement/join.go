@@ -42,6 +42,7 @@ func (t *txn) join(j *Join) error {
 	if n.Boot != j.Boot {
 		t.boot(n, j)
 	}
+	t.setAsideStrays(n, j.Strays)
 	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined, Ceiling: t.Ceiling()}
 	return nil
 }
@@ -66,7 +67,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 		return nil, fmt.Errorf("%s sent a malformed request to join", name)
 	case j.Cluster != 0 && j.Cluster != t.p.Cluster:
 		return nil, fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or give it an empty folder", name)
-	case t.leftOut(j):
+	case t.leftOut(j), t.hasUnknownUnits(j):
 		return nil, fmt.Errorf("%s's disk was not seen when the managers were restored, and may hold newer data than they know: restore again with it running, or give it an empty folder", name)
 	case server && j.Rack == "":
 		return nil, fmt.Errorf("%s names no rack: set its rack", name)
@@ -127,6 +128,8 @@ func (t *txn) boot(n *Node, j *Join) {
 	old := last != 0 && !slices.Contains(j.Earlier, last)
 	if len(j.Earlier) == 0 {
 		t.forgetDeclared(n)
+	} else if !t.before(5) {
+		t.keepDeclared(n)
 	}
 	found, lost, doubted := 0, 0, 0
 	for _, u := range t.Held(n.ID) {
@@ -193,6 +196,9 @@ func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost boo
 func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	t.epoch()
 	n.DiskLost = true
+	if !t.before(5) {
+		n.Declared = t.p.Epoch
+	}
 	for _, u := range t.Held(n.ID) {
 		if keep && !u.Degraded && u.Current(n.ID) {
 			t.setAsideDeclared(u, n.ID)

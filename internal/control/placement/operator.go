@@ -85,7 +85,7 @@ func (t *txn) remove(name string) error {
 	if spares := t.SpareFor(n.ID); len(spares) > 0 {
 		return fmt.Errorf("%s keeps a spare of %s that moved while on one copy: give them a second copy first, as `causeway status` says", name, words.Count(len(spares), "unit"))
 	}
-	if aside := slices.DeleteFunc(t.SetAside(n.ID), func(u *Unit) bool { return u.AsideOn(n.ID).Declared }); len(aside) > 0 {
+	if aside := slices.DeleteFunc(t.SetAside(n.ID), func(u *Unit) bool { return t.forgettable(u, n.ID) }); len(aside) > 0 {
 		return fmt.Errorf("%s has copies of %s set aside: give them up with `causeway node discard-aside %[1]s` first", name, words.Count(len(aside), "unit"))
 	}
 	t.touchNode(n)

@@ -37,7 +37,7 @@ func (t *txn) react(r *Reaction) {
 func (t *txn) editMoves(refs []Ref, applies func(*Unit) bool, change func(*Unit)) {
 	for _, ref := range refs {
 		if u := t.at(ref); u != nil && u.Target != 0 && !u.Lost && applies(u) {
-			t.edit(u, func() { change(u) })
+			t.editDropping(u, func() { change(u) })
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (t *txn) startMove(m Move) {
 		allowed = m.Cause.Automatic() && t.Cooling(u, t.cmd.Stamp) == 0
 	}
 	if allowed {
-		t.edit(u, func() {
+		t.editDropping(u, func() {
 			u.Target, u.Leaving, u.Paused, u.Cause = m.Target, m.Leaving, false, m.Cause
 			t.moved(u)
 		}).Started = m.Cause

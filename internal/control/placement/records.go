@@ -12,6 +12,8 @@ type Node struct {
 	Maintenance bool
 	// DiskLost is set from a disk's failure, or an operator's word, until the server next joins.
 	DiskLost bool
+	// Declared is the epoch at which an operator last declared the server's disk lost.
+	Declared cluster.Epoch `cbor:",omitempty"`
 	// Reracked is set once a server has changed its rack, which the others on its machine must then follow.
 	Reracked bool `cbor:",omitempty"`
 	// Over lists processes known to have ended.

@@ -68,7 +68,7 @@ func (t *txn) giveUp(c *GiveUp) error {
 	ids = distinct(ids)
 	for _, id := range ids {
 		u := t.Unit(id)
-		t.edit(u, func() { u.dropSource(n.ID) })
+		t.editDropping(u, func() { u.dropSource(n.ID) })
 	}
 	t.decideAbout(n, ActionGiveUp, fact.Fact{Kind: fact.SourcesGivenUp, Count: len(ids)})
 	return nil

@@ -157,8 +157,8 @@ func (r *Replica) advance() {
 	}
 }
 
-// deleteIfUnplaced deletes the copy once the log has placed the unit elsewhere. The log does that
-// only to a stale copy, or when a successor that has every acknowledged write has become current.
+// deleteIfUnplaced ends the replica once the log has placed the unit elsewhere.
+// The server then deletes the data only if the record says that it may.
 func (r *Replica) deleteIfUnplaced() {
 	switch e := &r.env; {
 	case e.rec.Holds(e.Self):

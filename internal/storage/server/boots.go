@@ -15,7 +15,9 @@ import (
 )
 
 const (
-	bootsFile    = "boots"
+	bootsFile = "boots"
+	// bootsCopy repeats that file, since every guard against taking a disk for another rests on it.
+	bootsCopy    = "boots.copy"
 	bootsVersion = 2 // 1 lacks Stopped
 	// keptBoots is how many starts a disk remembers once it has joined.
 	keptBoots = 16
@@ -33,30 +35,44 @@ type boots struct {
 	Stopped cluster.Nonce
 }
 
-// readBoots refuses another server's disk, whose copies this one would delete.
-func readBoots(fsys disk.FS, file, server string) (*boots, error) {
-	b := &boots{Version: bootsVersion}
-	data, err := disk.ReadFile(fsys, file)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+// readBoots reads the first sound one of the two files, whose names follow a prefix. It
+// refuses another server's disk. A copy that is behind makes the disk count as old, which is safe.
+func readBoots(fsys disk.FS, prefix, server string) (*boots, error) {
+	var failure error
+	for _, file := range []string{prefix + bootsFile, prefix + bootsCopy} {
+		data, err := disk.ReadFile(fsys, file)
+		if b := new(boots); err == nil && unseal(data, b) {
+			return b, b.check(file, server)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failure = errors.Join(failure, err)
+		}
 	}
-	if !unseal(data, b) {
-		// Without its history the disk counts as old, which is always safe.
-		b = &boots{Version: bootsVersion}
-	}
-	if b.Version < 1 || b.Version > bootsVersion {
-		return nil, errVersion(file, b.Version)
-	}
-	if b.Server != "" && b.Server != server {
-		return nil, fmt.Errorf("this folder holds the data of %s, not of %s: start %[1]s on it, or give %[2]s its own folder or an empty one", b.Server, server)
-	}
-	return b, nil
+	return &boots{Version: bootsVersion}, failure
 }
 
-func recordBoot(fsys disk.FS, server string) (*boots, error) {
-	b, err := readBoots(fsys, bootsFile, server)
+func (b *boots) check(file, server string) error {
+	if b.Version < 1 || b.Version > bootsVersion {
+		return errVersion(file, b.Version)
+	}
+	if b.Server != "" && b.Server != server {
+		return fmt.Errorf("this folder holds the data of %s, not of %s: start %[1]s on it, or give %[2]s its own folder or an empty one", b.Server, server)
+	}
+	return nil
+}
+
+// A store takes no write before its disk is bound to a cluster. So one that has data, and no cluster, has lost both files.
+// Volumes and epochs are numbered alike in every cluster, and nothing would keep these managers from overwriting another's.
+var errNobodys = errors.New("this folder has data, but its files " + bootsFile + " and " + bootsCopy + ", which say whose it is, are both missing or damaged: " +
+	"put one back, or keep the folder and start on an empty one to be refilled from the other copies")
+
+func recordBoot(fsys disk.FS, server string, hasData bool) (*boots, error) {
+	b, err := readBoots(fsys, "", server)
 	if err != nil {
 		return nil, err
+	}
+	if hasData && b.Cluster == 0 {
+		return nil, errNobodys
 	}
 	b.Version, b.Nonces = bootsVersion, append(b.Nonces, cluster.NewNonce())
 	return b, b.save(fsys)
@@ -70,7 +86,7 @@ func recordStop(fsys disk.FS, server string, start cluster.Nonce) error {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	b, err := readBoots(fsys, bootsFile, server)
+	b, err := readBoots(fsys, "", server)
 	if err != nil || !slices.Contains(b.Nonces, start) {
 		return err
 	}
@@ -98,8 +114,10 @@ func (b *boots) confirm(id cluster.Nonce, server string) (changed bool) {
 }
 
 func (b *boots) save(fsys disk.FS) error {
-	if err := disk.WriteFile(fsys, bootsFile, seal(b)); err != nil {
-		return fmt.Errorf("record this server's starts on the disk: %w", err)
+	for _, file := range []string{bootsFile, bootsCopy} {
+		if err := disk.WriteFile(fsys, file, seal(b)); err != nil {
+			return fmt.Errorf("record this server's starts on the disk: %w", err)
+		}
 	}
 	return nil
 }

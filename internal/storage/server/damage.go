@@ -54,7 +54,7 @@ func setAside(fsys disk.FS, server string) error {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	if _, err := readBoots(fsys, bootsFile, server); err != nil {
+	if _, err := readBoots(fsys, "", server); err != nil {
 		return err
 	}
 	names, err := fsys.List()
@@ -63,8 +63,10 @@ func setAside(fsys disk.FS, server string) error {
 	}
 	// The list of starts is durably gone first, or an empty store could pass for the last one's.
 	ours := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !store.Owns(name) })
-	if slices.Contains(names, bootsFile) {
-		ours = slices.Insert(ours, 0, bootsFile)
+	for _, name := range []string{bootsFile, bootsCopy} {
+		if slices.Contains(names, name) {
+			ours = slices.Insert(ours, 0, name)
+		}
 	}
 	n := 1
 	aside := func(name string) string { return fmt.Sprintf("%s%d.%s", damagedPrefix, n, name) }
@@ -89,10 +91,11 @@ func (s *Server) clearDamaged(cfg Config) {
 		return
 	}
 	for _, name := range names {
-		if !strings.HasSuffix(name, "."+bootsFile) {
+		prefix, isBoots := strings.CutSuffix(name, bootsFile)
+		if !isBoots {
 			continue
 		}
-		if b, err := readBoots(cfg.FS, name, cfg.Self.Name); err != nil || b.Cluster != 0 && b.Cluster != s.member.Joined().Cluster {
+		if b, err := readBoots(cfg.FS, prefix, cfg.Self.Name); err != nil || b.Cluster != 0 && b.Cluster != s.member.Joined().Cluster {
 			s.log.Warn("the files "+damagedPrefix+"* may be another server's or cluster's, so they are kept", "error", err)
 			return
 		}

@@ -103,7 +103,7 @@ func (u *unit) perform(out replica.Output) {
 	case replica.OldDisk:
 		s.log.Error("this copy lacks writes that were acknowledged, and stops serving: see `causeway status`", "unit", u.id)
 	case replica.Delete:
-		u.delete()
+		u.leave()
 	default:
 		panic(fmt.Sprintf("server: unknown output %T", out))
 	}

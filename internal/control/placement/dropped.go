@@ -1,0 +1,49 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// Why a server never deletes a copy by mistake.
+//
+// A record that does not name a server shows only that the log does not count on its copy. The log
+// may never have known of it: the disk may have been away during a restore, or replaced and
+// then mended. So a server deletes a copy only if its volume was destroyed, or the unit's
+// record has it in Dropped. Any other copy is a stray, and is set aside (strays.go).
+//
+// Only editDropping adds to that list. An entry that is lost costs room, and never data.
+
+// keptDropped bounds Unit.Dropped.
+const keptDropped = 8
+
+// editDropping is edit for a decision that makes copies needless: whoever it takes out of the record may delete.
+func (t *txn) editDropping(u *Unit, change func()) *Touched {
+	return t.edit(u, func() {
+		before := append(holdersOf(&u.Unit), u.Retained()...)
+		change()
+		if t.before(5) {
+			return
+		}
+		dropped := slices.Concat(u.Dropped, slices.DeleteFunc(distinct(before), u.Holds))
+		u.Dropped = dropped[max(0, len(dropped)-keptDropped):]
+	})
+}
+
+// inDoubt reports whether the log knows that the unit's copies may lack acknowledged writes.
+func (u *Unit) inDoubt() bool { return u.Lost || u.Lacking }
+
+// reviewDropped takes back the permissions that an edit has outdated. Each rested on the copies that
+// were left. If those are now in doubt, or have been passed over, an old copy may be the best there is.
+func (u *Unit) reviewDropped(before *Unit) {
+	var rest []cluster.NodeID
+	if u.Accepted == before.Accepted && (!u.inDoubt() || before.inDoubt()) {
+		for _, id := range u.Dropped {
+			if !u.Holds(id) {
+				rest = append(rest, id)
+			}
+		}
+	}
+	u.Dropped = rest
+}

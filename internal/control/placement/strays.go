@@ -1,0 +1,100 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
+)
+
+// A stray is a copy with data that the log cannot account for. It is set aside, so that
+// `status` shows it, no resync or move overwrites it, and only an operator gives it up.
+//
+// Records name servers, and not disks. So when another disk turns up in a server's name, the
+// record may say "stale" or "may delete" of a copy that the log has never seen. That is
+// harmless if the unit has had one history since the disk left, for the copy then has nothing
+// that the current ones lack. But an accepted loss, a restore and a disk declared lost each went on
+// without asking this disk. A copy from before one of those is a stray, whatever the record says.
+//
+// A Join sets the disk's strays aside in the same entry, before anything can write to it.
+
+// Stray is such a copy. Incomplete is set unless its server knows that the unit was not, when it was last told.
+type Stray struct {
+	_ struct{} `cbor:",toarray"`
+
+	Unit       cluster.UnitID
+	Incomplete bool
+}
+
+// Strays lists the strays on a joining server's disk.
+func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
+	if from.Role != cluster.Server {
+		return nil
+	}
+	n := cmp.Or(s.named[from.Name], &Node{})
+	otherDisk := n.Boot != j.Boot && !slices.Contains(j.Earlier, n.Boot)
+	incomplete := distinct(slices.Clone(j.Incomplete))
+	for _, id := range slices.Sorted(maps.Keys(j.Written)) {
+		u := s.Unit(id)
+		switch {
+		case u == nil && s.Destroyed(id.Volume()):
+		case u == nil, s.IsStray(id, n.ID), otherDisk && j.Seen < max(u.Accepted, s.p.Restored, n.Declared):
+			_, listed := slices.BinarySearch(incomplete, id)
+			strays = append(strays, Stray{Unit: id, Incomplete: listed})
+		}
+	}
+	return strays
+}
+
+// IsStray reports whether a unit's record neither names a server nor lets it delete.
+func (s *State) IsStray(id cluster.UnitID, server cluster.NodeID) bool {
+	u := s.Unit(id)
+	return u != nil && !u.Holds(server) && !u.MayDelete(server)
+}
+
+// hasUnknownUnits reports whether a disk has units that the log never had, as one that a restore did
+// not see may. There is no record in which to set those aside.
+func (s *State) hasUnknownUnits(j *Join) bool {
+	return slices.ContainsFunc(j.Strays, func(c Stray) bool { return s.Unit(c.Unit) == nil && !s.Destroyed(c.Unit.Volume()) })
+}
+
+// takeStrays sets aside what a running server has found itself left with. It
+// may have heard late, so the record decides whether each copy still is a stray.
+func (t *txn) takeStrays(c *Change) {
+	n := t.Node(c.From)
+	if n == nil || n.Role != cluster.Server || n.Removed || n.Joined != c.Joined || t.before(5) {
+		return
+	}
+	var strays []Stray
+	for _, claim := range c.Claims {
+		if t.IsStray(claim.Unit, n.ID) {
+			strays = append(strays, Stray{Unit: claim.Unit, Incomplete: claim.Lacks})
+		}
+	}
+	t.setAsideStrays(n, strays)
+}
+
+func (t *txn) setAsideStrays(n *Node, strays []Stray) {
+	for _, c := range strays {
+		u := t.Unit(c.Unit)
+		// A primary on another disk has lost its unit. Nothing touches its copy
+		// until an operator accepts one, which sets the others aside.
+		if u == nil || u.Primary == n.ID || u.Current(n.ID) {
+			continue
+		}
+		if kept := u.AsideOn(n.ID); kept != nil && !kept.Spare {
+			continue
+		}
+		t.edit(u, func() {
+			u.dropSource(n.ID)
+			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0})
+			if u.Target == n.ID {
+				t.endMove(u)
+			}
+		})
+	}
+	t.decideAbout(n, ActionSetAside, fact.Fact{Kind: fact.StraysSetAside, Count: len(t.touched)})
+}
