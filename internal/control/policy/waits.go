@@ -157,9 +157,9 @@ func (b *Planner) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluste
 	for _, w := range b.waits() {
 		for _, id := range w.Units {
 			// What is left of a lost unit on its primary may be newer than the stale
-			// copy. Any other server starts it afresh, so only if that copy is gone too.
+			// copy, and so may a copy that is set aside. Any other server starts it afresh, so only if that copy is gone too.
 			u := b.state.Unit(id)
-			lastResort := u.Lost && (server == u.Primary || b.state.Node(u.Secondary).DiskLost)
+			lastResort := u.Lost && (server == u.Primary || u.AsideOn(server) != nil || b.state.Node(u.Secondary).DiskLost)
 			if (server == w.Offer || server == w.Or || w.Absent && server == u.Other(w.For) || lastResort) && (volume == 0 || id.Volume() == volume) {
 				units = append(units, id)
 			}
