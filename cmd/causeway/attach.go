@@ -33,7 +33,9 @@ func attachCommand(a *app) *cobra.Command {
 			if o.Cluster, err = config.LoadCluster(a.dir); err != nil {
 				return err
 			}
-			o.Volume, o.Log = args[0], slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+			log, flush := node.OpenLog(a.stderr, slog.LevelWarn, false)
+			defer flush()
+			o.Volume, o.Log = args[0], log
 			o.Ready = func() {
 				if err := notifyReady(); err != nil {
 					o.Log.Warn("cannot tell systemd that the socket is ready", "err", err)

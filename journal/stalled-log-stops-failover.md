@@ -1,0 +1,13 @@
+# A stalled log stopped failover
+
+Found by two independent testers (models), by filling the pipe that a process logged to.
+
+Lines were written at once, some under the locks of a link or of the dispatcher, and the leader logged each decision before it answered.
+So with one stalled log and one ordinary fault, clients got `EIO` or no answer at all, while `/healthz` said 200.
+
+Moving each call out from under its lock would leave the next one to be found. Instead nothing waits for the log: `base/logqueue` takes each line into a bounded queue,
+drops lines when that is full, and logs their number once the reader is back.
+
+The tests are `TestNodesServeWhateverBecomesOfTheirLogs/stalled`, on real processes, and those of `logqueue`.
+
+The cost: a process that is killed, or panics, loses the lines that were still queued, and an orderly stop waits up to a second for a stalled reader.
