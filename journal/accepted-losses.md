@@ -21,8 +21,8 @@ A copy has a head only once it is whole, so asking it settles which case this is
 | **The flag, and each copy takes that step for itself** | Chosen. An absent chunk and an all-bad one read alike, so the copies may differ in it. |
 
 The price: nobody knows which absent chunks were simply never written, so they give errors too. A stale copy whose resync
-had begun has no head either, and is treated the same way. Zeroing whole chunks is ordered by half chunks, so a failover can
-repeat the part that had landed.
+had begun has no head either, and is treated the same way. Zeroing whole chunks is ordered by half chunks,
+[each with its own number](trim-lands-twice.md).
 
 ## Keeping the other copy
 

@@ -170,6 +170,8 @@ type Unit struct {
 	// Incomplete is set once an operator has accepted a copy that was empty or
 	// partly filled. A chunk that the unit does not have is then an error, not zeros.
 	Incomplete bool `cbor:",omitempty"`
+	// InUse, unless zero, is how much of an Incomplete unit its volume then reached into. Nothing beyond that was lost.
+	InUse int64 `cbor:",omitempty"`
 	// Aside lists the copies that an operator passed over in accepting another, or that the log cannot account for.
 	// Nothing changes or deletes one, even on Secondary, until an operator says so.
 	Aside []Aside `cbor:",omitempty"`

@@ -52,7 +52,8 @@ type sequence struct {
 
 // opened is a write that is numbered and unfinished.
 type opened struct {
-	seq       uint64
+	seq       uint64 // the last of its numbers, which its stamp has
+	first     uint64
 	from, to  int64
 	by        *atomic.Bool // names its connection: see piece.givenUp
 	displaced bool         // a fence has refused it
@@ -83,7 +84,7 @@ func (s *sequence) close(at int) {
 
 // blocks reports whether a write must wait for open ones.
 func (s *sequence) blocks(p *piece) bool {
-	if len(s.open) > 0 && (s.open[0].seq <= s.barrier || s.last+1-s.open[0].seq >= writers.Window) {
+	if len(s.open) > 0 && (s.open[0].seq <= s.barrier || s.last+p.io.Numbers()-s.open[0].first >= writers.Window) {
 		return true
 	}
 	return s.only != p.givenUp && slices.ContainsFunc(s.open, func(o opened) bool { return o.overlaps(p) && (o.by != p.givenUp || o.displaced) })
@@ -114,14 +115,15 @@ func (n *numbering) submit(p *piece) {
 }
 
 func (n *numbering) number(s *sequence, p *piece) {
-	s.last++
+	first := s.last + 1
+	s.last += p.io.Numbers()
 	if len(s.open) == 0 {
 		s.only = p.givenUp
 	} else if s.only != p.givenUp {
 		s.only = nil
 	}
-	s.open = append(s.open, opened{seq: s.last, from: p.io.Offset, to: p.io.Offset + p.io.Length, by: p.givenUp})
-	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].seq, Shared: n.shared}
+	s.open = append(s.open, opened{seq: s.last, first: first, from: p.io.Offset, to: p.io.Offset + p.io.Length, by: p.givenUp})
+	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].first, Shared: n.shared}
 	p.io.Fence = n.fence
 	done := p.done
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {

@@ -41,3 +41,22 @@ func TestWhichDisplacedWritesMayBeRepeated(t *testing.T) {
 		t.Error("a write did not wait for a displaced one to its block")
 	}
 }
+
+func TestAWritersOpenTrimsFitItsWindow(t *testing.T) {
+	n := numbering{dispatcher: newDispatcher(nowhere{}), generation: 1, units: map[cluster.UnitID]*sequence{}}
+	var trims []*piece
+	for at := range int64(4) {
+		p := &piece{io: wire.IO{Op: wire.Zero, Offset: at * 3 << 30, Length: 3 << 30}, done: func(wire.Code, []byte, buf.Buf) {}}
+		n.submit(p)
+		trims = append(trims, p)
+	}
+	for i, p := range trims {
+		if held := i + 2; held < len(trims) && trims[held].io.Writer.Seq != 0 {
+			t.Fatalf("trim %d was sent beside two others", held)
+		}
+		if stamp := p.io.Writer; !stamp.Valid() || stamp.Seq != uint64(i+1)*p.io.Numbers() || stamp.Seq+1-p.io.Numbers() < stamp.LowWater {
+			t.Fatalf("trim %d has the stamp %+v", i, stamp)
+		}
+		p.done(wire.OK, nil, buf.Buf{})
+	}
+}

@@ -189,7 +189,10 @@ func (t *txn) accept(a *Accept) error {
 				}
 				incomplete = incomplete || u.incomplete(n.ID, h)
 				t.setAsideFor(u, n, allocator)
-				u.Incomplete = incomplete
+				u.Incomplete, u.InUse = incomplete, 0
+				if incomplete && !t.before(5) {
+					u.InUse = roundUp(t.risk(u, fact.Fact{}).Length, cluster.BlockSize)
+				}
 			case n.ID == u.Primary || n.ID == u.Secondary:
 			case t.Node(u.Secondary).Rack == n.Rack: // it takes the place of the copy in its own rack,
 				u.Secondary = n.ID

@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
 	"causeway/internal/storage/store"
 )
 
@@ -13,7 +14,7 @@ import (
 // reads as an error, not as zeros. That takes no room however large the unit is,
 // and a resync or a move carries it over by sending nothing. Two rules keep it so:
 //
-//   - Before its first write, a chunk is made present with every block bad. Each
+//   - Before its first write, a chunk is made present with every lost block bad. Each
 //     copy does that for itself. It changes nothing that a client can see, so
 //     copies with equal heads are still equal if only one of them has done it.
 //   - Zeroing leaves a chunk present, and all holes.
@@ -26,13 +27,15 @@ type setChunk struct {
 	present bool
 }
 
+// Incomplete reports whether the unit's absent chunks were lost.
+func (r *Replica) Incomplete() bool { return r.local.rec.Incomplete }
+
 // Lost reports whether the chunk at offset is one that an Incomplete unit has lost.
 func (r *Replica) Lost(offset int64) bool { return r.local.lost(offset) }
 
-func (l *local) lost(offset int64) bool {
-	if !l.rec.Incomplete {
-		return false
-	}
+func (l *local) lost(offset int64) bool { return offset < l.rec.LostEnd() && l.absent(offset) }
+
+func (l *local) absent(offset int64) bool {
 	version, _, err := l.Store.Chunk(l.rec.ID, offset/cluster.ChunkSize)
 	return version == 0 && err == nil
 }
@@ -61,10 +64,12 @@ func (l *local) makePresent(op *store.Op) wire.Code {
 	}
 	chunk := op.Offset / cluster.ChunkSize
 	last := l.setChunks[chunk]
-	if last.op > l.durable && last.present || last.op <= l.durable && !l.lost(op.Offset) {
+	if last.op > l.durable && last.present || last.op <= l.durable && !l.absent(op.Offset) {
 		return wire.OK
 	}
-	return l.submit(&store.Op{Kind: store.SetChunk, Offset: chunk * cluster.ChunkSize, Version: allBadVersion, Bad: store.Span(0, store.ChunkBlocks)}, then{})
+	start := chunk * cluster.ChunkSize
+	bad := blocksOf(start, min(max(l.rec.LostEnd(), start), start+cluster.ChunkSize))
+	return l.submit(&store.Op{Kind: store.SetChunk, Offset: start, Version: allBadVersion, Bad: bad}, then{})
 }
 
 // noteSetChunk runs after each op has been submitted.
@@ -82,16 +87,20 @@ func (l *local) noteSetChunk(op *store.Op) {
 	}
 }
 
-// zeroByHalves orders the zeroing of whole chunks so that they stay present. The
-// writer's number goes with the last half, so a repeat after a failover finishes the job.
+// zeroByHalves orders the zeroing of whole chunks so that they stay present. Each half has a number of
+// its own, so a repeat after a failover passes over those that landed, and finishes the job.
 func (p *primary) zeroByHalves(whole *store.Op) wire.Code {
-	const half = cluster.ChunkSize / 2
-	for at, end := whole.Offset, whole.Offset+whole.Length; at < end; at += half {
-		op := store.Op{Kind: store.Zero, Offset: at, Length: half}
-		if at+half == end {
-			op.Writer = whole.Writer
+	stamp, halves := whole.Writer, uint64(whole.Length/wire.HalfChunk)
+	if stamp.Seq-stamp.LowWater < halves-1 {
+		return wire.Invalid
+	}
+	stamp.Seq -= halves
+	for at := whole.Offset; at < whole.Offset+whole.Length; at += wire.HalfChunk {
+		stamp.Seq++
+		if p.local.writers.Rule(stamp) != writers.Fresh {
+			continue
 		}
-		if code := p.order(&op); code != wire.OK {
+		if code := p.order(&store.Op{Kind: store.Zero, Offset: at, Length: wire.HalfChunk, Writer: stamp}); code != wire.OK {
 			return code
 		}
 	}

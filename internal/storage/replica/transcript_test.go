@@ -197,6 +197,10 @@ func (s *script) request(words []string) {
 			io.Op = wire.ReadParallel
 		}
 	}
+	if io.Op == wire.Zero && io.Writer.Seq == s.seq { // it takes more numbers than the one
+		s.seq += io.Numbers() - 1
+		io.Writer.Seq = s.seq
+	}
 	s.world.request(s.node(words[1]), io, data, func(q *request) {
 		result := codeText(q.Code)
 		if q.Code == wire.OK && !io.Op.Writes() {

@@ -7,6 +7,7 @@ import (
 	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
 	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
 )
@@ -17,6 +18,9 @@ type request struct {
 	call *link.Request // nil once answered
 	read buf.Buf       // a read's data, which waits for the answer
 }
+
+// bytesPerHalf is about the memory that an Incomplete unit takes for each half chunk of a trim.
+const bytesPerHalf = 2048
 
 var spareRequests = sync.Pool{New: func() any { return new(request) }}
 
@@ -33,6 +37,9 @@ func (s *Server) handleIO(call *link.Request) {
 	}
 	if q.IO.Op == wire.Read {
 		call.Expect(int(min(max(q.IO.Length, 0), cluster.ChunkSize)))
+	}
+	if q.IO.Op == wire.Zero && get(u, (*replica.Replica).Incomplete) {
+		call.Expect(int(min(q.IO.Numbers(), writers.Window)) * bytesPerHalf)
 	}
 	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
