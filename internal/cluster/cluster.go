@@ -108,7 +108,9 @@ type Volume struct {
 	Name     string
 	Size     int64
 	UnitSize int64 // a multiple of BlockSize; never changes once it is known
-	Shared   bool
+	// Shared lets several clients write at once. It is off because two mounts of an ordinary file system destroy it
+	// (journal/owners.md). Turn it on for live migration or a cluster file system. It is not for speed, and no gain was measured.
+	Shared bool
 	// Readers and Writers hold certificate names and networks (CIDR) that may
 	// use the volume. With both empty, every admitted client may write.
 	Readers, Writers []string

@@ -49,15 +49,22 @@ type Admin struct {
 
 // NBD is a gateway's door for workstations.
 type NBD struct {
-	Listen string   `toml:"listen"`
-	TLS    bool     `toml:"tls,omitempty"`
-	Allow  []string `toml:"allow,omitempty"`
+	Listen string `toml:"listen"`
+	// TLS encrypts clients' traffic, and names each client by its credential. It is off because the default port is
+	// on loopback, and every client would need a credential. Turn it on for any network that you do not trust.
+	// What it costs a client was not measured; journal/cpu-per-request.md has what TLS costs between nodes.
+	TLS   bool     `toml:"tls,omitempty"`
+	Allow []string `toml:"allow,omitempty"`
 }
 
 // Health is where a node serves its health check and metrics.
 type Health struct {
+	// Listen gives a balancer and Prometheus something to ask. It is off because the port has no access control. Turn it
+	// on in any real cluster, on a private address. It has no gain to measure, and no entry in the journal.
 	Listen string `toml:"listen"`
-	Pprof  bool   `toml:"pprof,omitempty"`
+	// Pprof serves Go's profiles, which found the savings in journal/cpu-per-request.md. By itself it gains nothing. It is
+	// off because any user of the machine could then profile the node, and slow it. Turn it on while you look into CPU or memory.
+	Pprof bool `toml:"pprof,omitempty"`
 }
 
 // Log says what a node writes to standard error.
