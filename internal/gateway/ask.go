@@ -60,13 +60,13 @@ type answer struct {
 	err  error
 }
 
-// askAny takes a refusal only from two, since a gateway may be behind.
+// askAny takes the first answer or refusal. A gateway that may be behind gives no refusal, but says Busy.
 func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attach) (_ wire.Attached, from string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	asking := question{a: a, q: q, open: map[string]context.CancelFunc{}, answers: make(chan answer)}
-	forLeader := q.Register != nil || q.Own != nil || q.Leave != nil
-	for turn, refusals := 0, 0; ; turn++ {
+	forLeader := q.ForLeader()
+	for turn := 0; ; turn++ {
 		at, asked := turn%len(gateways), time.Now()
 		name := gateways[at]
 		if at >= maxNear {
@@ -84,10 +84,8 @@ func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attac
 				case errors.Is(got.err, wire.Busy) && got.from == gateways[0] && forLeader:
 					asking.put(ctx, got.from, true)
 				case errors.Is(got.err, wire.Busy):
-				case refusals > 0:
-					return wire.Attached{}, "", got.err
 				default:
-					refusals++
+					return wire.Attached{}, "", got.err
 				}
 				waiting = got.from != name
 			case <-time.After(askNextAfter):

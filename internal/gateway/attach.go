@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,12 +40,16 @@ type AttachConfig struct {
 // Attachment serves a volume's name through whichever gateway works. If the name passes to another volume,
 // the clients that are connected get errors, and new ones get the new volume. It is a
 // frontend.Backend, whose exports are that name and the empty name, with or without a tag.
+//
+// It belongs to the cluster that it started in, and names that in every call. Its volume's ID,
+// its generations and its receipts would mean something else in one that was made afresh.
 type Attachment struct {
 	cfg        AttachConfig
 	process    cluster.Nonce
 	router     attachRouter
 	dispatcher *dispatcher // its lock guards the router
 	pipeline   *pipeline
+	failures   *failureLog
 	tokens     tokens
 	turn       *semaphore.Weighted // held while a handshake chooses its writer
 	stop       context.CancelFunc
@@ -52,7 +57,8 @@ type Attachment struct {
 
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended
-	epoch    cluster.Epoch // the newest that a gateway has answered from
+	cluster  cluster.Nonce // the one that it started in
+	newest   wire.Attached // the volume, from the highest epoch that a gateway has answered from
 	deadline atomic.Int64  // as of that epoch
 }
 
@@ -69,7 +75,7 @@ func (r *attachRouter) route(p *piece) (hop, wire.Code) {
 	return r.handover.route(p)
 }
 
-// Attach returns once a gateway has confirmed that this client may use
+// Attach returns once the leader has confirmed that this client may use
 // the volume. The attachment runs until Close.
 func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	if len(cfg.Gateways) == 0 {
@@ -81,14 +87,18 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	for _, g := range cfg.Gateways {
 		names = append(names, g.Name)
 	}
-	failures := &failureLog{log: cfg.Log.With("volume", cfg.Volume), last: map[any]time.Time{}}
-	a.router.handover = handover{link: cfg.Link, insists: true, left: failures.left}
+	a.failures = &failureLog{log: cfg.Log.With("volume", cfg.Volume), last: map[any]time.Time{}}
+	a.router.handover = handover{link: cfg.Link, insists: true, left: a.failures.left}
 	a.router.offer(names)
 	a.dispatcher = newDispatcher(&a.router)
-	found, err := a.lookUp(ctx, "")
+	found, err := a.lookUp(ctx, openWait)
 	if err != nil {
 		return nil, err
 	}
+	a.mu.Lock()
+	a.cluster = found.Cluster
+	a.mu.Unlock()
+	a.learn(&found)
 	a.tokens.file, a.tokens.scope = cfg.Tokens, tokenScope{Boot: cfg.Tokens.Boot, Cluster: found.Cluster, Volume: found.Volume.ID}
 	if _, err := a.tokens.load(); err != nil {
 		return nil, err
@@ -96,7 +106,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	a.stop = stop
 	a.pipeline = newPipeline(running, a.dispatcher, func() time.Duration { return cmp.Or(cfg.Deadline, time.Duration(a.deadline.Load())) }, cfg.Log)
-	a.pipeline.failures = failures
+	a.pipeline.failures = a.failures
 	cfg.Link.OnSuspect(func(string) { a.dispatcher.review(false) }) // and not up to a tick later
 	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })
 	a.pipeline.tasks.Go(func() { a.beat(running) })
@@ -140,22 +150,47 @@ func (a *Attachment) Close() {
 // List implements frontend.Backend.
 func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.Volume} }
 
-func (a *Attachment) lookUp(ctx context.Context, name string) (wire.Attached, error) {
-	if name != "" && name != a.cfg.Volume {
-		return wire.Attached{}, frontend.ErrUnknownExport
-	}
-	ctx, cancel := context.WithTimeout(ctx, openWait)
+// lookUp returns the leader's word on the volume.
+func (a *Attachment) lookUp(ctx context.Context, patience time.Duration) (wire.Attached, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	found, err := a.ask(ctx, wire.Attach{})
+	found, err := a.ask(ctx, wire.Attach{LookUp: true})
 	switch {
 	case errors.Is(err, wire.Denied):
 		err = fmt.Errorf("%w: add this credential's name to the readers or writers of volume %q", frontend.ErrDenied, a.cfg.Volume)
 	case errors.Is(err, wire.NotFound):
 		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", frontend.ErrUnknownExport, a.cfg.Volume)
 	case err != nil:
-		err = fmt.Errorf("no gateway answered for volume %q: check `causeway status`, and try again: %w", a.cfg.Volume, err)
+		err = fmt.Errorf("no gateway answered for volume %q, or none that hears the managers' leader: check `causeway status`, and try again: %w", a.cfg.Volume, err)
 	}
 	return found, err
+}
+
+// describe returns the volume as a new connection is to see it.
+//
+// That needs the leader's word, with one exception: a client here that owns the volume goes on without a leader, and
+// may connect again. Nobody else has written meanwhile, so the newest record that any gateway has covers all the data.
+func (a *Attachment) describe(ctx context.Context) (wire.Attached, error) {
+	if _, owned := a.owned(); !owned {
+		return a.lookUp(ctx, openWait)
+	}
+	found, err := a.lookUp(ctx, leaderWait)
+	if newest, owned := a.owned(); owned && errors.Is(err, context.DeadlineExceeded) {
+		return newest, nil
+	}
+	return found, err
+}
+
+// owned returns the newest record of the volume, and whether a client here is connected as its owner.
+func (a *Attachment) owned() (newest wire.Attached, _ bool) {
+	a.mu.Lock()
+	newest = a.newest
+	a.mu.Unlock()
+	return newest, newest.Volume.Size > 0 && slices.ContainsFunc(a.allPrograms(), func(p *program) bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.volume.ID == newest.Volume.ID && !p.volume.Shared && p.writing && len(p.sessions) > 0
+	})
 }
 
 // Open implements frontend.Backend.
@@ -164,7 +199,10 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err != nil {
 		return nil, err
 	}
-	found, err := a.lookUp(ctx, name.volume)
+	if name.volume != "" && name.volume != a.cfg.Volume {
+		return nil, frontend.ErrUnknownExport
+	}
+	found, err := a.describe(ctx)
 	var w *writer
 	if err == nil && !found.ReadOnly {
 		w, err = a.writerFor(ctx, found.Volume, name, client)

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -150,57 +149,4 @@ func (a *attached) heard(who holder, q *wire.Attach) (questions []wire.Question)
 		questions = append(questions, question)
 	}
 	return questions
-}
-
-func (g *Gateway) answerAttach(ctx context.Context, from cluster.Identity, q wire.Attach) (wire.Attached, wire.Code) {
-	joined, settings := g.member.Joined(), g.member.View().Settings
-	a := wire.Attached{Cluster: joined.Cluster, Joined: joined.Epoch, Deadline: settings.Deadline, StallAfter: settings.StallAfter}
-	g.mu.RLock()
-	v := g.named[q.Volume]
-	a.Epoch = cluster.Epoch(g.applied.Load())
-	g.mu.RUnlock()
-	if v != nil {
-		a.Volume.ID = v.ID
-	}
-	switch {
-	case a.Volume.ID != q.ID && a.Epoch < q.Since:
-		return a, wire.Busy // it is this gateway that is behind
-	case v == nil, q.Register != nil && q.Register.Volume != v.ID, q.Own != nil && q.Own.Volume != v.ID, q.Leave != nil && q.Leave.Volume != v.ID:
-		return a, wire.NotFound
-	}
-	read, write := g.may(caller{name: from.Name}, v)
-	if !read && q.Leave == nil || !write && (q.Register != nil || q.Own != nil) {
-		return a, wire.Denied
-	}
-	a.Volume, a.ReadOnly, a.Questions = *v, !write, g.attached.heard(holder{from.Name, v.ID}, &q)
-	g.attached.noteStuck(v, q.Stuck)
-	if write { // as in admitForward
-		g.takeDeposit(v, q.Receipts)
-	}
-
-	// The name and the identity are the ones that were checked, whatever the call says.
-	ctx, cancel := context.WithTimeout(ctx, openWait)
-	defer cancel()
-	if !q.Patient && !g.member.HearsLeader() {
-		cancel() // a goodbye is still passed on
-	}
-	var err error
-	switch {
-	case q.Register != nil:
-		q.Register.Name = v.Name
-		q.Register.Writer.Identity, q.Register.Writer.Attach = identityUnder(from.Name, q.Register.Writer.Identity), true
-		a.Registered, err = g.register(ctx, *q.Register)
-	case q.Own != nil:
-		q.Own.Writer.Identity, q.Own.Writer.Attach = identityUnder(from.Name, q.Own.Writer.Identity), true
-		a.Owning, err = g.member.Own(ctx, *q.Own)
-	case q.Leave != nil:
-		q.Leave.Name, q.Leave.Identity = v.Name, identityUnder(from.Name, q.Leave.Identity)
-		err = g.passOn(ctx, *q.Leave)
-	}
-	if errors.Is(err, wire.NotFound) {
-		return a, wire.NotFound
-	} else if err != nil {
-		return a, wire.Busy
-	}
-	return a, wire.OK
 }

@@ -3,76 +3,37 @@ package gateway
 import (
 	"context"
 	"errors"
-	"net/netip"
 	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
-	"causeway/internal/control/member"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
 )
 
-// caller is who wants a volume: a certificate's name, an address, or both.
+// caller is a client of the gateway's own.
 type caller struct {
-	name string
-	addr netip.Addr
-	cert *cluster.Credential
-	tag  string // which access lists do not go by
+	cluster.Caller
+	tag string // which access lists do not go by
 }
 
-func callerOf(c frontend.ClientInfo) caller {
-	who := caller{addr: c.Addr.Unmap()}
+func callerOf(c frontend.ClientInfo) cluster.Caller {
+	var credential cluster.Credential
 	if c.Certificate != nil {
-		cert, _ := pki.CredentialOf(c.Certificate) // one that names nobody still has a serial number
-		who.name, who.cert = cert.Name, &cert
+		credential, _ = pki.CredentialOf(c.Certificate) // one that names nobody still has a serial number
 	}
-	return who
+	return cluster.NewCaller(credential, c.Addr)
 }
 
 // identity is what the log knows an owner by.
 func (c caller) identity() string {
-	switch {
+	switch name := c.Credential.Name; {
 	case c.tag != "":
-		return cluster.Tagged(c.name, c.tag)
-	case c.name != "":
-		return c.name
+		return cluster.Tagged(name, c.tag)
+	case name != "":
+		return name
 	}
-	return c.addr.WithZone("").String()
-}
-
-func (c caller) in(list []string) bool {
-	return slices.ContainsFunc(list, func(entry string) bool {
-		if network, err := netip.ParsePrefix(entry); err == nil {
-			return network.Contains(c.addr)
-		}
-		return entry == c.name
-	})
-}
-
-func (c caller) revokedIn(view *member.View) bool {
-	return c.cert != nil && view.Revoked.Covers(*c.cert)
-}
-
-// may returns what the caller may do with the volume.
-func (g *Gateway) may(c caller, v *cluster.Volume) (read, write bool) {
-	if c.revokedIn(g.member.View()) {
-		return false, false
-	}
-	write = len(v.Readers)+len(v.Writers) == 0 || c.in(v.Writers)
-	return write || c.in(v.Readers), write
-}
-
-func (g *Gateway) lookUp(name exportName, client frontend.ClientInfo) (v *cluster.Volume, who caller, readOnly bool, err error) {
-	who = callerOf(client)
-	who.tag = name.tag
-	if v = g.volumeNamed(name.volume); v == nil {
-		return nil, who, false, frontend.ErrUnknownExport
-	}
-	read, write := g.may(who, v)
-	if !read {
-		return nil, who, false, frontend.ErrDenied
-	}
-	return v, who, !write, nil
+	return c.Addr.String()
 }
 
 // List implements frontend.Backend.
@@ -95,12 +56,20 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	if err != nil {
 		return nil, err
 	}
-	v, who, readOnly, err := g.lookUp(name, client)
-	if err != nil {
-		return nil, err
-	}
 	if self := g.self(); self.Draining || self.Removed {
 		return nil, errors.New("this gateway is being drained: connect to another")
+	}
+	ctx, cancel := context.WithTimeout(ctx, openWait)
+	defer cancel()
+	who := caller{callerOf(client), name.tag}
+	v, readOnly, err := g.lookUp(ctx, name.volume, who.Caller)
+	switch {
+	case errors.Is(err, wire.NotFound):
+		return nil, frontend.ErrUnknownExport
+	case errors.Is(err, wire.Denied):
+		return nil, frontend.ErrDenied
+	case err != nil:
+		return nil, unsettled(name.volume)
 	}
 	var w *writer
 	if !readOnly {
@@ -145,7 +114,7 @@ func (e *guarded) unlist() {
 func (e *guarded) Submit(req *frontend.Request) {
 	if epoch := cluster.Epoch(e.g.applied.Load()); epoch != e.checkedIn {
 		if v := e.g.volume(e.volume.ID); v != nil {
-			e.read, e.write = e.g.may(e.who, v)
+			e.read, e.write = e.g.may(e.who.Caller, v)
 		}
 		e.checkedIn = epoch
 	}

@@ -55,7 +55,7 @@ func (g *Gateway) answerClients(_ context.Context, _ cluster.Identity, q wire.Cl
 // hangUpRevoked closes the connections whose certificates are no longer good.
 func (g *Gateway) hangUpRevoked(view *member.View) {
 	for _, e := range g.connections.all() {
-		if e.who.revokedIn(view) {
+		if view.Revoked.Covers(e.who.Credential) {
 			g.pipeline.log.Warn("hung up on a client whose credential was revoked", "client", e.who.identity(), "volume", e.volume.Name)
 			e.session.HangUp()
 		}

@@ -40,3 +40,11 @@ func (f *failureLog) left(gateway string, lost bool) {
 		f.log.Warn("left a gateway that cannot serve the volume now", "gateway", gateway)
 	}
 }
+
+// foreign is told of a gateway that has answered for another cluster.
+func (f *failureLog) foreign(gateway string) {
+	type foreigner string
+	if f.begins(foreigner(gateway)) {
+		f.log.Warn("a gateway belongs to another cluster now, and is not used: if the cluster was made afresh, unmount the volume and restart this attach", "gateway", gateway)
+	}
+}

@@ -22,9 +22,9 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		}
 		call.Reply(code, header, body)
 	}
-	code := p.io.Parse(call.Header)
+	origin, code := wire.ParseForward(call.Header, &p.io)
 	if code == wire.OK {
-		code = g.admitForward(call.From, &p.io, p.began)
+		code = g.admitForward(call.Caller(), origin, &p.io, p.began)
 	}
 	if code != wire.OK {
 		call.Reply(code, nil, buf.Buf{})
@@ -38,7 +38,11 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 	g.dispatcher.submit(p)
 }
 
-func (g *Gateway) admitForward(from cluster.Identity, io *wire.IO, now time.Time) wire.Code {
+func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire.IO, now time.Time) wire.Code {
+	if origin.Cluster != g.member.Joined().Cluster {
+		return wire.NoRoute
+	}
+	applied := cluster.Epoch(g.applied.Load()) // before the record, which is then at least as new
 	v := g.volume(io.Unit.Volume())
 	if v == nil || io.Unit.Index() >= v.Units() {
 		return wire.NoRoute // deleted, or this gateway is behind
@@ -46,18 +50,22 @@ func (g *Gateway) admitForward(from cluster.Identity, io *wire.IO, now time.Time
 	if io.Op == wire.ReadParallel { // only this gateway could confirm it
 		return wire.Invalid
 	}
-	if from.Role != cluster.Client {
+	if from.Credential.Role != cluster.Client {
 		return wire.OK
 	}
-	if read, write := g.may(caller{name: from.Name}, v); !read || io.Op.Writes() && !write {
+	read, write := g.may(from, v)
+	switch allowed := write || read && !io.Op.Writes(); {
+	case !allowed && applied > origin.Granted && g.member.HearsLeader():
 		return wire.Denied
-	} else if !write {
+	case !allowed:
+		return wire.NoRoute // it may be this gateway that is behind
+	case !write:
 		io.Fence, io.Seen = 0, wire.Receipt{} // a made-up one would stop the unit, which only a client that could overwrite it may do
 	}
 	if !g.member.Plausible(max(io.Writer.Generation, io.Fence)) {
 		return wire.NoRoute // made up, or this gateway is behind
 	}
-	g.attached.note(from.Name, now) // even if refused: a drain is not over while it keeps asking
+	g.attached.note(from.Credential.Name, now) // even if refused: a drain is not over while it keeps asking
 	if g.self().Draining && g.anotherServes() {
 		return wire.NoRoute
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
@@ -120,10 +119,13 @@ func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 
 func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {
 	a.mu.Lock()
-	q.Volume, q.ID, q.Since, q.Process = a.cfg.Volume, cluster.VolumeID(a.router.named.Load()), a.epoch, a.process
+	q.Cluster, q.Volume, q.Process = a.cluster, a.cfg.Volume, a.process
 	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !happened(p.ended) })
 	a.mu.Unlock()
 	found, err := link.Ask[wire.Attach, wire.Attached](ctx, a.cfg.Link.Peer(gateway, link.Main), wire.KindAttach, q)
+	if q.Cluster != 0 && found.Cluster != 0 && found.Cluster != q.Cluster {
+		a.failures.foreign(gateway)
+	}
 	a.learn(&found)
 	return found, err
 }
@@ -132,13 +134,17 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 func (a *Attachment) learn(found *wire.Attached) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if found.Epoch == 0 || found.Epoch < a.epoch {
+	if found.Cluster != a.cluster || found.Epoch == 0 || found.Epoch < a.newest.Epoch {
 		return
 	}
-	a.epoch = found.Epoch
+	a.newest = wire.Attached{Epoch: found.Epoch, Volume: found.Volume, ReadOnly: found.ReadOnly}
 	a.deadline.Store(int64(found.Deadline))
 	a.dispatcher.mu.Lock()
 	a.dispatcher.deadlines.stallAfter = found.StallAfter
+	a.dispatcher.origin.Cluster = found.Cluster
+	if found.Volume.Size > 0 && !found.ReadOnly || a.dispatcher.origin.Granted == 0 {
+		a.dispatcher.origin.Granted = found.Epoch
+	}
 	a.dispatcher.mu.Unlock()
 	had := a.router.named.Swap(uint64(found.Volume.ID))
 	if had != 0 && had != uint64(found.Volume.ID) {

@@ -29,14 +29,15 @@ type Seen struct {
 	Units []cluster.UnitID
 }
 
-// Attach is a workstation's call to a gateway about a volume. With none of
-// Register, Own, Leave and Answer, it is a heartbeat.
+// Attach is a workstation's call to a gateway about a volume. With none of LookUp, Register, Own, Leave and
+// Answer, it is a heartbeat. A gateway refuses one only on the leader's word, and otherwise says Busy.
 type Attach struct {
+	// Cluster is zero until the attach has started. A gateway of another cluster says Busy, and only its own Cluster.
+	Cluster cluster.Nonce
 	// Volume is the name to look up. The code is NotFound if Register, Own or Leave is for another volume than has it.
 	Volume string
-	// ID is the volume that had the name in the epoch Since, if any. A gateway that is behind that, and disagrees, says Busy.
-	ID    cluster.VolumeID
-	Since cluster.Epoch
+	// LookUp asks for an answer that the leader has confirmed.
+	LookUp bool `cbor:",omitempty"`
 	// Process names this start of the attach, and Stopping is set in its last call.
 	Process  cluster.Nonce
 	Stopping bool `cbor:",omitempty"`
@@ -55,7 +56,13 @@ type Attach struct {
 	Stuck []cluster.UnitID `cbor:",omitempty"`
 }
 
+// ForLeader reports whether the call's answer must come from the leader.
+func (q *Attach) ForLeader() bool {
+	return q.LookUp || q.Register != nil || q.Own != nil || q.Leave != nil
+}
+
 // Attached answers Attach. Whatever the code, Volume.ID is the volume that had the name in Epoch, or zero.
+// Only a caller that may read the volume gets the rest of its record, and none gets its access lists.
 type Attached struct {
 	Cluster  cluster.Nonce
 	Epoch    cluster.Epoch

@@ -38,7 +38,7 @@ func (op IOOp) Writes() bool { return op == Write || op == Zero }
 // IOSize is the length of an encoded IO.
 const IOSize = 49 + stampSize + ReceiptSize
 
-// IO is the header of KindIO and KindForward. A Stale reply's header is a Signed with the newer record.
+// IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
 type IO struct {
 	Op             IOOp
 	Unit           cluster.UnitID

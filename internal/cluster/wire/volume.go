@@ -7,3 +7,11 @@ type Clients struct{ Volume cluster.VolumeID }
 
 // Usage asks a server how many bytes it stores of some units. The answer has a number for each.
 type Usage struct{ Units []cluster.UnitID }
+
+// LookUp asks the leader for the volume that has a name. The answer is a cluster.Volume. The code
+// is NotFound if there is none, and Denied if the client's credential is revoked.
+type LookUp struct {
+	Cluster    cluster.Nonce
+	Name       string
+	Credential cluster.Credential `cbor:",omitzero"`
+}

@@ -11,6 +11,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
 
@@ -180,10 +181,12 @@ func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 				defer links.Close()
 				links.Learn(s.gateways...)
 				io := wire.IO{Op: wire.Write, Unit: cluster.UnitOf(1, 0)}
+				var origin wire.Origin
+				s.View(func(state *placement.State) { origin.Cluster = state.Cluster() })
 				send := func(stamp writers.Stamp) wire.Code {
 					answer := make(chan wire.Code, 1)
 					io.Writer = stamp
-					links.Peer("g1", link.Main).Call(wire.KindForward, io.Append(nil), buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
+					links.Peer("g1", link.Main).Call(wire.KindForward, origin.Append(io.Append(nil)), buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
 					return <-answer
 				}
 				if send(writers.Stamp{Generation: writers.MaxGeneration - 1, Seq: 1, LowWater: 1}) == wire.OK {

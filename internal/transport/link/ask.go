@@ -40,6 +40,13 @@ func Ask[Q, A any](ctx context.Context, p *Peer, kind wire.Kind, q Q) (A, error)
 // Answer serves a kind of call that Ask makes, each in its own goroutine.
 // f's context ends when the connection that brought the call does.
 func Answer[Q, A any](n *Node, kind wire.Kind, f func(ctx context.Context, from cluster.Identity, q Q) (A, wire.Code)) {
+	AnswerCaller(n, kind, func(ctx context.Context, from cluster.Caller, q Q) (A, wire.Code) {
+		return f(ctx, from.Credential.Identity, q)
+	})
+}
+
+// AnswerCaller is Answer for a call whose answer depends on the caller's certificate or address.
+func AnswerCaller[Q, A any](n *Node, kind wire.Kind, f func(ctx context.Context, from cluster.Caller, q Q) (A, wire.Code)) {
 	n.Handle(kind, func(r *Request) {
 		go func() {
 			var q Q
@@ -47,7 +54,7 @@ func Answer[Q, A any](n *Node, kind wire.Kind, f func(ctx context.Context, from 
 				r.Reply(wire.Invalid, nil, buf.Buf{})
 				return
 			}
-			a, code := f(r.conn.ctx, r.From, q)
+			a, code := f(r.conn.ctx, r.Caller(), q)
 			r.Reply(code, wire.Marshal(a), buf.Buf{})
 		}()
 	})

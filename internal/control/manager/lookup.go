@@ -1,0 +1,29 @@
+package manager
+
+import (
+	"context"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+)
+
+// lookUp tells a gateway what a name stands for, as of every command that had been answered when it asked.
+func (l *leader) lookUp(ctx context.Context, _ cluster.Identity, q wire.LookUp) (found cluster.Volume, err error) {
+	if err := l.log.Confirm(ctx, l.term); err != nil {
+		return found, err
+	}
+	l.View(func(s *placement.State) {
+		switch v := s.VolumeNamed(q.Name); {
+		case s.Restoring() || s.Cluster() != q.Cluster:
+			err = wire.Busy
+		case s.Revoked().Covers(q.Credential):
+			err = wire.Denied
+		case v == nil:
+			err = wire.NotFound
+		default:
+			found = *v
+		}
+	})
+	return found, err
+}

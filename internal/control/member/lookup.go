@@ -1,0 +1,14 @@
+package member
+
+import (
+	"context"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// LookUp asks the leader for the volume that has a name. It retries until ctx ends.
+func (m *Member) LookUp(ctx context.Context, q wire.LookUp) (cluster.Volume, error) {
+	q.Cluster = m.joined.Cluster
+	return askLeader[cluster.Volume](ctx, m, wire.KindLookUp, q, patientRetry)
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// answerAttach serves a workstation's calls, other than I/O.
+func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.Attach) (wire.Attached, wire.Code) {
+	if own := g.member.Joined().Cluster; q.Cluster != 0 && q.Cluster != own {
+		return wire.Attached{Cluster: own}, wire.Busy
+	}
+	ctx, cancel := context.WithTimeout(ctx, openWait)
+	defer cancel()
+	if !q.Patient && !g.member.HearsLeader() {
+		cancel() // a goodbye is still passed on
+	}
+	a, v, err := g.admitAttach(from, &q)
+	if q.LookUp || err != nil && q.ForLeader() {
+		_, _, err = g.lookUp(ctx, q.Volume, from)
+		if err == nil {
+			a, v, err = g.admitAttach(from, &q)
+		}
+	} else if err != nil {
+		return a, wire.Busy
+	}
+	if err == nil {
+		err = g.askForAttach(ctx, from, v, &q, &a)
+	}
+	switch {
+	case errors.Is(err, wire.NotFound):
+		return a, wire.NotFound
+	case errors.Is(err, wire.Denied):
+		return a, wire.Denied
+	case err != nil:
+		return a, wire.Busy
+	}
+	return a, wire.OK
+}
+
+// admitAttach judges a call by what this gateway has heard, and takes what it brings.
+func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attached, *cluster.Volume, error) {
+	joined, settings := g.member.Joined(), g.member.View().Settings
+	a := wire.Attached{Cluster: joined.Cluster, Joined: joined.Epoch, Deadline: settings.Deadline, StallAfter: settings.StallAfter}
+	g.mu.RLock()
+	v := g.named[q.Volume]
+	a.Epoch = cluster.Epoch(g.applied.Load())
+	g.mu.RUnlock()
+	if v == nil {
+		return a, nil, wire.NotFound
+	}
+	a.Volume.ID = v.ID
+	if q.Register != nil && q.Register.Volume != v.ID || q.Own != nil && q.Own.Volume != v.ID || q.Leave != nil && q.Leave.Volume != v.ID {
+		return a, nil, wire.NotFound
+	}
+	read, write := g.may(from, v)
+	switch {
+	case !write && (q.Register != nil || q.Own != nil), !read && q.Leave == nil:
+		return a, nil, wire.Denied
+	case !read: // one that has lost its access may still free the volume, and do no more
+		return a, v, nil
+	}
+	a.Volume, a.ReadOnly, a.Questions = *v, !write, g.attached.heard(holder{from.Credential.Name, v.ID}, q)
+	a.Volume.Readers, a.Volume.Writers = nil, nil
+	g.attached.noteStuck(v, q.Stuck)
+	if write { // as in admitForward
+		g.takeDeposit(v, q.Receipts)
+	}
+	return a, v, nil
+}
+
+// askForAttach passes a call on to the leader. The name and the identity are the ones that were checked, whatever the call says.
+func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *cluster.Volume, q *wire.Attach, a *wire.Attached) (err error) {
+	name := from.Credential.Name
+	switch {
+	case q.Register != nil:
+		q.Register.Name = v.Name
+		q.Register.Writer.Identity, q.Register.Writer.Attach = identityUnder(name, q.Register.Writer.Identity), true
+		a.Registered, err = g.register(ctx, *q.Register)
+	case q.Own != nil:
+		q.Own.Writer.Identity, q.Own.Writer.Attach = identityUnder(name, q.Own.Writer.Identity), true
+		a.Owning, err = g.member.Own(ctx, *q.Own)
+	case q.Leave != nil:
+		q.Leave.Name, q.Leave.Identity = v.Name, identityUnder(name, q.Leave.Identity)
+		err = g.passOn(ctx, *q.Leave)
+	}
+	return err
+}
