@@ -35,6 +35,22 @@ type Catalog struct {
 	// Processes and Destroyed are nil in a catalog of version 1, whose Volumes has its latest deletions instead.
 	Processes []Process          `cbor:",omitempty"`
 	Destroyed *cluster.Destroyed `cbor:",omitempty"`
+	// Members has all the servers and gateways. It is nil in a catalog before version 3.
+	Members []Member `cbor:",omitempty"`
+}
+
+// Member is what an operator last decided about a server or gateway that is not removed.
+type Member struct {
+	_ struct{} `cbor:",toarray"`
+
+	Name     string
+	Role     cluster.Role
+	Draining bool
+}
+
+// MemberOf returns what a catalog keeps of an operator's decisions about a node.
+func MemberOf(n *cluster.Node) Member {
+	return Member{Name: n.Name, Role: n.Role, Draining: n.Draining}
 }
 
 // Process is what the log last said of a server's running process.
@@ -79,4 +95,27 @@ type Holding struct {
 	Chunks, End int64 `cbor:",omitempty"`
 	// Standing is set only in an Inventory, and only if the disk has it.
 	Standing *Standing `cbor:",omitempty"`
+	// Kept goes with Standing.Aside.
+	Kept Kept `cbor:",omitempty"`
+}
+
+// Kept is why a server keeps a copy that has no part in serving its unit.
+type Kept uint8
+
+// The reasons.
+const (
+	KeptForOperator Kept = iota
+	KeptAsSpare
+	KeptAsSource
+)
+
+// KeptOn returns why a server that a unit retains keeps its copy.
+func KeptOn(u *cluster.Unit, server cluster.NodeID) Kept {
+	switch aside := u.AsideOn(server); {
+	case aside == nil:
+		return KeptAsSource
+	case aside.Spare:
+		return KeptAsSpare
+	}
+	return KeptForOperator
 }

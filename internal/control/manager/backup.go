@@ -59,8 +59,19 @@ func (m *Manager) Restoring() (sentence string) {
 			return
 		}
 		sentence = fmt.Sprintf("The managers' log comes from a backup or from old disks, and they have seen the disks of %s.", words.Count(len(heard), "server"))
-		if unheard := s.Awaited(heard, s.MergeCatalogs(heard)); len(unheard) > 0 {
-			sentence += fmt.Sprintf(" Restart %s.", words.And(unheard))
+		var silent, emptied []string
+		for _, name := range s.Awaited(heard, s.MergeCatalogs(heard)) {
+			if slices.ContainsFunc(heard, func(in placement.Inventory) bool { return in.From.Name == name }) {
+				emptied = append(emptied, name)
+			} else {
+				silent = append(silent, name)
+			}
+		}
+		if len(silent) > 0 {
+			sentence += fmt.Sprintf(" Restart %s.", words.And(silent))
+		}
+		if len(emptied) > 0 {
+			sentence += fmt.Sprintf(" The disk in %s is not one that this cluster used: put the right one back, or give its data up with --gone.", words.And(emptied))
 		}
 		sentence += " Restart any server that was added since too, then run `causeway managers finish-restore`."
 	})

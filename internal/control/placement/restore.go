@@ -14,7 +14,7 @@ import (
 )
 
 // A backup says where the units were. Since then they may have been degraded,
-// moved or created, and a server deletes whatever the log does not give it. So
+// moved or created, and a resync from a stale copy would overwrite a newer one. So
 // a restored state tells no node anything, and takes no command, until Rebuild
 // has replaced the placement with what the servers' disks hold:
 //
@@ -27,6 +27,9 @@ import (
 //     A unit whose newest copy is known to lack writes waits for an operator.
 //   - The catalogs also name each server's last start. A disk that lacks it was put back, and may have
 //     been a unit's only copy since. Neither it nor a server that was down then shows that a unit is whole.
+//   - A unit reads as zeros only if a catalog lists a copy that was never written. A server
+//     takes a copy off its catalog before it deletes the data.
+//   - No copy with data is left out of the records: what is not placed is set aside.
 //   - Units that nothing describes get a volume, so that none is deleted. It is not
 //     served until an operator has stated its sizes.
 //   - Epochs, generations and volume IDs skip past any that the lost log gave out.
@@ -71,6 +74,11 @@ func (r *Rebuild) UnmarshalCBOR(b []byte) error {
 type Inventory struct {
 	From cluster.Identity
 	wire.Inventory
+}
+
+// Blank reports whether the disk has never been part of a cluster.
+func (in *Inventory) Blank() bool {
+	return in.Join.Cluster == 0 && len(in.Holdings) == 0 && in.Catalog == nil
 }
 
 // BeginRestore turns a backup's state into the first state of a new log.
@@ -174,10 +182,15 @@ func (t *txn) rebuild(c *Rebuild) error {
 	if err != nil {
 		return err
 	}
+	for _, n := range t.Gateways() {
+		if t.gatewayRemovedSince(c.Catalog, n) {
+			t.dismiss(n)
+		}
+	}
 	var gone []cluster.NodeID
 	for _, id := range t.Unheard(servers) {
 		if n := t.Node(id); t.removedSince(c.Catalog, n.Name) {
-			n.Removed = true
+			t.dismiss(n)
 		} else {
 			gone = append(gone, id)
 		}
@@ -216,17 +229,21 @@ func (t *txn) rebuild(c *Rebuild) error {
 			t.fenceAll(v) // the lost log may have had writers that nothing remembers
 		}
 	}
+	r.noteSwitches()
 	t.decide(Decision{Action: ActionRestore, Servers: t.Names(gone), Details: r.notes,
 		Fact: fact.Fact{Kind: fact.Rebuilt, Count: len(servers)}})
 	return nil
 }
 
-// checkRebuild returns the inventories of this cluster's disks, or why they do not suffice.
+// checkRebuild returns the inventories of this cluster's disks and of empty ones, or why they do not suffice.
+// An empty disk can take second copies, but its server's data is still awaited until it is named as gone.
 func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
-	servers := slices.DeleteFunc(slices.Clone(r.Servers), func(in Inventory) bool { return in.Join.Cluster != t.p.Cluster })
+	servers := slices.DeleteFunc(slices.Clone(r.Servers), func(in Inventory) bool {
+		return in.Join.Cluster != t.p.Cluster && (!in.Blank() || t.before(5))
+	})
 	racks := map[string]bool{}
 	for _, in := range servers {
-		if n := t.named[in.From.Name]; n != nil && n.Role != cluster.Server || in.Join.Rack == "" {
+		if n := t.named[in.From.Name]; n != nil && n.Role != cluster.Server && !t.gatewayRemovedSince(r.Catalog, n) || in.Join.Rack == "" {
 			return nil, fmt.Errorf("%s names no rack, or has a gateway's name: correct its settings and start it again", in.From.Name)
 		}
 		if slices.ContainsFunc(in.Holdings, func(h wire.Holding) bool { return h.Unit.Volume() == 0 || h.Unit.Index() >= MaxVolumeUnits }) {
@@ -238,17 +255,25 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 	if len(unheard) > 0 {
 		return nil, fmt.Errorf("the disks of %s have not been seen, and may have the newest data: restart those servers, or name them as gone", words.And(unheard))
 	}
+	if len(racks) < 2 && !t.before(5) {
+		return nil, errors.New("a restore needs servers in two racks: restart more of them, or start a server with an empty disk in another rack")
+	}
 	if len(racks) < 2 {
 		return nil, errors.New("a restore needs servers in two racks: restart more of them")
 	}
 	return servers, t.checkRacks(servers)
 }
 
-// restoreRules takes the settings and revocations that came after the backup.
+// restoreRules takes the drains, settings and revocations that came after the backup.
 func (r *restoration) restoreRules() {
 	c := r.catalog
 	if r.backup.Knows(c.Epoch) {
 		return
+	}
+	for _, m := range c.Members {
+		if n := r.named[m.Name]; n != nil && n.Role == m.Role {
+			n.Draining = m.Draining
+		}
 	}
 	if c.Settings != nil && c.Settings.Validate() == nil {
 		r.p.Settings = *c.Settings
@@ -259,4 +284,17 @@ func (r *restoration) restoreRules() {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Epoch, a.Epoch))
 	})
 	r.p.RevokedNames = slices.CompactFunc(names, func(a, b cluster.RevokedName) bool { return a.Name == b.Name })
+}
+
+// noteSwitches tells of what the backup has switched on, since no catalog says whether it still should be.
+func (r *restoration) noteSwitches() {
+	if r.before(5) {
+		return
+	}
+	if r.p.Switches.Maintenance || slices.ContainsFunc(r.servers(), func(n *Node) bool { return n.Maintenance }) {
+		r.note(fact.Fact{Kind: fact.MaintenanceInBackup})
+	}
+	if r.p.Switches.MovesPaused {
+		r.note(fact.Fact{Kind: fact.MovesPausedInBackup})
+	}
 }

@@ -67,3 +67,9 @@ func (s *State) markDestroyed(volumes map[cluster.VolumeID]wire.Described, c *wi
 func (s *State) removedSince(c *wire.Catalog, name string) bool {
 	return c != nil && c.Processes != nil && s.p.Forked == 0 && !s.Knows(c.Epoch) && !slices.Contains(c.Servers, name)
 }
+
+// gatewayRemovedSince does the same for a gateway.
+func (s *State) gatewayRemovedSince(c *wire.Catalog, n *Node) bool {
+	listed := func(m wire.Member) bool { return m.Name == n.Name && m.Role == n.Role }
+	return c != nil && c.Members != nil && s.p.Forked == 0 && !s.Knows(c.Epoch) && !slices.ContainsFunc(c.Members, listed)
+}

@@ -20,6 +20,11 @@ func (f *fixture) disks() disks {
 		for _, other := range f.servers() {
 			catalog.Servers, catalog.Processes = append(catalog.Servers, other.Name), append(catalog.Processes, wire.ProcessOf(&other.Node))
 		}
+		for _, other := range f.Nodes() {
+			if !other.Removed {
+				catalog.Members = append(catalog.Members, wire.MemberOf(&other.Node))
+			}
+		}
 		for _, d := range delta.Described {
 			catalog.Volumes = append(catalog.Volumes, wire.Described{Description: d, At: f.Epoch()})
 		}
@@ -27,7 +32,13 @@ func (f *fixture) disks() disks {
 			Join: wire.Join{Cluster: f.Cluster(), Rack: n.Rack, Earlier: f.boots[n.Name]}}}
 		for _, u := range delta.Units {
 			standing := &wire.Standing{Epoch: u.Epoch, Accepted: u.Accepted, Floor: u.Floor, Current: u.Current(n.ID), Aside: slices.Contains(u.Retained(), n.ID)}
-			in.Holdings = append(in.Holdings, wire.Holding{Unit: u.ID, Empty: true, Standing: standing})
+			h := wire.Holding{Unit: u.ID, Empty: true, Standing: standing}
+			if standing.Aside {
+				h.Kept = wire.KeptOn(&u, n.ID)
+			}
+			if u.Holds(n.ID) {
+				in.Holdings = append(in.Holdings, h)
+			}
 		}
 		all[n.Name] = in
 	}

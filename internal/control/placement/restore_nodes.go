@@ -29,6 +29,9 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 			r.recordProcess(n, join)
 		}
 		r.hasCatalog[n.ID] = in.Catalog != nil
+		if in.Blank() {
+			continue
+		}
 		last := r.lastProcess(n.Name)
 		old := last.Boot != 0 && last.Boot != in.Join.Boot && !slices.Contains(in.Join.Earlier, last.Boot)
 		if old {
@@ -36,16 +39,36 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 			r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
 		}
 		for _, h := range in.Holdings {
-			if h.Head != (cluster.Head{}) || !h.Empty || h.Standing != nil {
-				c := found{server: n.ID, Holding: h, outOfTouch: old || last.Down}
-				c.leftOut = diskLeftOut && c.heard() < r.backup.p.Restored // or else the server was added since
-				r.copies[h.Unit] = append(r.copies[h.Unit], c)
+			if h.Head == (cluster.Head{}) && h.Empty && h.Standing == nil {
+				continue
 			}
+			c := found{server: n.ID, Holding: h, outOfTouch: old || last.Down}
+			if r.before(5) {
+				c.leftOut = diskLeftOut && c.heard() < r.backup.p.Restored // or else the server was added since
+			} else {
+				c.leftOut = c.heard() < r.lastRestore()
+				c.heedHead()
+			}
+			r.copies[h.Unit] = append(r.copies[h.Unit], c)
 		}
 	}
 	for _, c := range r.copies {
 		slices.SortStableFunc(c, newestFirst)
 	}
+}
+
+// lastRestore returns the epoch of the restore before this one, which may have come after the backup.
+func (r *restoration) lastRestore() cluster.Epoch {
+	if r.catalog == nil || r.catalog.Destroyed == nil {
+		return r.backup.p.Restored
+	}
+	return max(r.backup.p.Restored, r.catalog.Destroyed.Restored)
+}
+
+// dismiss removes a node that was removed after the backup. Its name may have passed to another.
+func (t *txn) dismiss(n *Node) {
+	n.Removed = true
+	delete(t.named, n.Name)
 }
 
 // dropVerdicts ends the backup's verdicts, with all that followed from them.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 func TestARestoreLeavesNoFlagOfADroppedVerdict(t *testing.T) {
@@ -38,5 +39,32 @@ func TestARestoreRecordsAProcessAsAJoinDoes(t *testing.T) {
 	f.restore(backup, d)
 	if n := f.Node(1); n.Failed || n.DiskLost || n.Folder != 77 || !slices.Contains(n.Over, failedProcess) {
 		t.Errorf("s1 is %+v", n)
+	}
+}
+
+func TestARestoreRevivesNoDrainAndNoRemovedGateway(t *testing.T) {
+	f := newFixture(t, 2, 4, 2)
+	f.must(Command{Drain: &Switch{Name: "s1", On: true}})
+	backup := f.Snapshot()
+	f.must(Command{Drain: &Switch{Name: "s1"}})
+	f.must(Command{Drain: &Switch{Name: "s2", On: true}})
+	f.must(Command{Remove: "g1"})
+	f.must(f.start("g1", "r1")) // a server takes its name
+	f.restore(backup, f.disks())
+	if f.Named("s1").Draining || !f.Named("s2").Draining || f.Named("g1").Role != cluster.Server || len(f.Gateways()) != 1 {
+		t.Errorf("s1 is %+v, s2 is %+v, and g1 is %+v", f.Named("s1"), f.Named("s2"), f.Named("g1"))
+	}
+}
+
+func TestEmptyServersGiveARestoreItsSecondRack(t *testing.T) {
+	f := newFixture(t, 2, 2, 0)
+	u := *f.UnitsOf(f.must(create("v", 1)).Volume.ID)[0]
+	backup, d := f.Snapshot(), f.disks()
+	d.write("s1", u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	d["s2"].Inventory = wire.Inventory{Join: wire.Join{Rack: "r2"}}
+	f.refuse(f.beginRestore(backup, d), "the disks of s2 have not been seen")
+	f.restore(backup, d, "s2")
+	if now := f.Unit(u.ID); now.Lost || now.Primary != 1 || now.Secondary != 2 || f.Node(2).DiskLost {
+		t.Errorf("the unit is %+v, and s2 is %+v", now, f.Node(2))
 	}
 }

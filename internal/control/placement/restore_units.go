@@ -30,6 +30,14 @@ func (c found) heard() cluster.Epoch {
 	return max(c.Head.Epoch, c.Standing.Epoch)
 }
 
+// heedHead corrects the standing of a copy that was set aside, and has been written since.
+// An operator went back to it, so shortly before a crash that its catalog had yet to say so.
+func (c *found) heedHead() {
+	if s := c.Standing; s != nil && s.Aside && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
+		c.Standing = &wire.Standing{Epoch: c.Head.Epoch, Accepted: c.Head.Epoch, Current: true, Incomplete: s.Incomplete}
+	}
+}
+
 // placeUnits puts every unit on its newest copy.
 func (r *restoration) placeUnits() {
 	var present []*Node
@@ -39,7 +47,7 @@ func (r *restoration) placeUnits() {
 		}
 	}
 	var lost, unconfirmed []cluster.UnitID
-	diverged := 0
+	diverged, withAside := 0, 0
 	for u := range r.Units() {
 		copies := r.copies[u.ID]
 		if r.catalog != nil {
@@ -62,6 +70,15 @@ func (r *restoration) placeUnits() {
 				unconfirmed = append(unconfirmed, u.ID)
 			}
 		}
+		if !r.before(5) {
+			keepUnplaced(u, copies)
+			if len(u.Aside) > len(u.Spares()) {
+				withAside++
+			}
+		}
+	}
+	if withAside > 0 {
+		r.note(fact.Fact{Kind: fact.AsideAfterRestore, Count: withAside})
 	}
 	if diverged > 0 {
 		r.note(fact.Fact{Kind: fact.CopiesDiverged, Count: diverged})
@@ -77,8 +94,23 @@ func (r *restoration) placeUnits() {
 	}
 }
 
-// recall brings a unit's Accepted, Floor, Incomplete and Aside up to date with
-// what its holders last heard. It returns the copies that are not set aside.
+// keepUnplaced gives the copies with data that replace had no place for a record, so that nothing overwrites them.
+func keepUnplaced(u *Unit, copies []found) {
+	for _, id := range u.Sources {
+		if id == u.Primary || id == u.Secondary { // there was no other server
+			u.dropSource(id)
+			u.Aside = append(u.Aside, cluster.Aside{Server: id, Incomplete: u.Incomplete})
+		}
+	}
+	for _, c := range copies {
+		if !c.Empty && !u.Holds(c.server) {
+			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
+		}
+	}
+}
+
+// recall brings a unit's Accepted, Floor, Incomplete, Aside and Sources up to date with
+// what its holders last heard. It returns the copies that are in neither list.
 func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 	for _, c := range copies {
 		if s := c.Standing; s != nil && s.Accepted > u.Accepted { // an operator has started the unit afresh
@@ -94,12 +126,17 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 			}
 		}
 	}
-	u.Aside = nil
+	u.Aside, u.Sources = nil, nil
 	for i, c := range copies {
 		// One that has not heard of the acceptance was passed over by it. One that
 		// an earlier restore left out may have writes that the newest never had.
-		passedOver := !c.Empty && (c.heard() < u.Accepted || c.leftOut && i > 0)
+		rival := c.leftOut && i > 0 && (c.Head != copies[0].Head || r.before(5))
+		passedOver := !c.Empty && (c.heard() < u.Accepted || rival)
 		switch s := c.Standing; {
+		case !passedOver && c.Kept == wire.KeptAsSource && len(rest) > 0:
+			u.Sources = append(u.Sources, c.server)
+		case !passedOver && c.Kept != wire.KeptForOperator: // it is merely stale, and may be the best that is left
+			rest = append(rest, c)
 		case s != nil && (s.Aside || passedOver):
 			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: s.Incomplete})
 		case passedOver:
@@ -139,6 +176,8 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && !c.outOfTouch && c.heard() >= best.heard() }):
 		return true
+	case !r.before(5) && (len(copies) == 0 || best.Head == cluster.Head{} && r.emptied[u.ID.Volume()]):
+		return true // its data may have been deleted
 	case len(copies) == 0:
 		// It was never written, unless it was deleted or is on servers that are gone. A disk with
 		// no catalog does not list an unwritten unit, so there the backup's word stands.
@@ -165,8 +204,11 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	}
 	turn := (u.ID.Index() + int(u.ID.Volume())) % len(present)
 	choices = slices.Concat(choices, present[turn:], present[:turn])
-	if len(u.Aside) > 0 {
-		choices = append(slices.DeleteFunc(slices.Clone(choices), func(n *Node) bool { return u.AsideOn(n.ID) != nil }), choices...)
+	if r.catalog == nil {
+		u.Sources = nil
+	}
+	if retained := u.Retained(); len(retained) > 0 {
+		choices = append(slices.DeleteFunc(slices.Clone(choices), func(n *Node) bool { return slices.Contains(retained, n.ID) }), choices...)
 	}
 	primary := choices[0]
 	secondary := choices[slices.IndexFunc(choices, func(n *Node) bool { return n.Rack != primary.Rack })]
@@ -175,11 +217,22 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	if len(copies) > 0 {
 		head = copies[0].Head
 	}
+	moved := u.Moved
+	movedSince := u.Primary != 0 && slices.ContainsFunc(copies, func(c found) bool {
+		return c.current() && c.server != u.Primary && c.server != u.Secondary
+	})
 	*u = Unit{Unit: cluster.Unit{
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
-		Accepted: u.Accepted, Incomplete: u.Incomplete, Aside: u.Aside,
+		Accepted: u.Accepted, Incomplete: u.Incomplete, Aside: u.Aside, Sources: u.Sources,
 		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
 	}}
+	switch {
+	case r.before(5):
+	case movedSince: // no disk says when, so its cooldown starts now
+		r.moved(u)
+	default:
+		u.Moved = moved
+	}
 }
 
 func newestFirst(a, b found) int {

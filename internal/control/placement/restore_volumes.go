@@ -114,7 +114,7 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 	case d.Gone:
 		r.deleted[d.ID] = true
 		if v != nil && stored {
-			r.note(fact.Fact{Kind: fact.DeletedButStored, Name: v.Name})
+			r.keepDeleted(v)
 		} else if v != nil {
 			r.note(fact.Fact{Kind: fact.StaysDeleted, Name: v.Name})
 			delete(r.volumes, d.ID)
@@ -131,6 +131,22 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 			r.note(fact.Fact{Kind: fact.GrewAsDescribed, Name: d.Name, Size: d.Size})
 		}
 		r.describe(v, d)
+	}
+}
+
+// keepDeleted keeps a destroyed volume whose data only an operator may delete. It
+// first gives up its name, which may since have passed to a volume that is in use.
+func (r *restoration) keepDeleted(v *volume) {
+	switch was := v.Name; {
+	case r.before(5):
+		r.note(fact.Fact{Kind: fact.DeletedButStored, Name: was})
+	case v.Trash != nil:
+		r.note(fact.Fact{Kind: fact.EmptiedButStored, Name: was})
+	case slices.ContainsFunc(r.catalog.Volumes, func(d wire.Described) bool { return d.Name == was && !d.Gone && !d.InTrash }):
+		v.Name = r.spareName(v.ID)
+		r.note(fact.Fact{Kind: fact.DeletedButStored, Name: v.Name, Other: was})
+	default:
+		r.note(fact.Fact{Kind: fact.DeletedButStored, Name: was})
 	}
 }
 
@@ -180,6 +196,7 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 	r.extend(v, max(v.Size, int64(found.units)*v.UnitSize))
 	if v.SizesUnknown {
 		v.Written = &found.written
+		v.Written.Partly = (r.anyGone || r.anyOld) && !r.before(5)
 		r.note(fact.Fact{Kind: fact.SizesUnknown, Name: v.Name})
 	}
 }

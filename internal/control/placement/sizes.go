@@ -21,6 +21,8 @@ type StateSizes struct {
 type written struct {
 	// Longest is the highest end within any unit, and Last the end within the last unit.
 	Longest, Last int64
+	// Partly is set if the restore did not see every disk, so that later units may have been written too.
+	Partly bool `cbor:",omitempty"`
 }
 
 func (v *volume) needsSizes() error {
@@ -64,6 +66,11 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	}
 	for _, u := range found {
 		t.edit(u, func() { u.Size, u.Shared = v.UnitSize, v.Shared })
+	}
+	if v.Written.Partly {
+		for _, u := range v.Records[len(found):] {
+			t.edit(u, func() { u.Degraded, u.Lost = true, true })
+		}
 	}
 	delete(t.volumeNames, v.Name)
 	v.Name, v.SizesUnknown, v.Written, t.volumeNames[name] = name, false, nil, v

@@ -128,15 +128,18 @@ func (b *Planner) waits() []Wait {
 	}
 	if b.state.Counts().Lost > 0 {
 		for _, u := range b.state.Degraded() {
-			const lost = "The only current copy was on a disk that %s no longer has: start it on that disk, or "
+			lost := fmt.Sprintf("The only current copy was on a disk that %s no longer has: start it on that disk", name(u.Primary))
+			if u.LostBoot == 0 {
+				lost = "A restore found no copy that is known to have every write: if a disk that it did not see has one, restore again with that disk"
+			}
 			switch {
 			case !u.Lost, addForSpare(u, u.Secondary):
 			case staleCopyServes(u):
-				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, lost+"accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", name(u.Primary), name(u.Secondary))
+				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, "%s, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", lost, name(u.Secondary))
 			case !b.state.Node(u.Secondary).DiskLost:
-				groups.add(u, Wait{Server: u.Primary, For: u.Secondary}, lost+"bring back %s, which has a stale copy.", name(u.Primary), name(u.Secondary))
+				groups.add(u, Wait{Server: u.Primary, For: u.Secondary}, "%s, or bring back %s, which has a stale copy.", lost, name(u.Secondary))
 			default:
-				groups.add(u, Wait{Server: u.Primary}, lost+"accept the loss on any working server, where what it lacks gives I/O errors.", name(u.Primary))
+				groups.add(u, Wait{Server: u.Primary}, "%s, or accept the loss on any working server, where what it lacks gives I/O errors.", lost)
 			}
 		}
 	}
@@ -152,19 +155,29 @@ func (b *Planner) waits() []Wait {
 
 // Stuck returns the units, of one volume or with zero of all, that cannot be
 // served until an operator accepts this server's copy. Pass them to State.Risks.
+//
+// While status offers the server's copy of any unit, those are the only ones. An operator who
+// follows that advice must not also take its copies of units for which another's is better.
 func (b *Planner) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluster.UnitID {
-	var units []cluster.UnitID
+	var offered, possible []cluster.UnitID
 	for _, w := range b.waits() {
 		for _, id := range w.Units {
 			// What is left of a lost unit on its primary may be newer than the stale
 			// copy, and so may a copy that is set aside. Any other server starts it afresh, so only if that copy is gone too.
 			u := b.state.Unit(id)
 			lastResort := u.Lost && (server == u.Primary || u.AsideOn(server) != nil || b.state.Node(u.Secondary).DiskLost)
-			if (server == w.Offer || server == w.Or || w.Absent && server == u.Other(w.For) || lastResort) && (volume == 0 || id.Volume() == volume) {
-				units = append(units, id)
+			switch {
+			case volume != 0 && id.Volume() != volume:
+			case server == w.Offer:
+				offered = append(offered, id)
+			case server == w.Or || w.Absent && server == u.Other(w.For) || lastResort:
+				possible = append(possible, id)
 			}
 		}
 	}
-	slices.Sort(units)
-	return slices.Compact(units)
+	if len(offered) == 0 {
+		offered = possible
+	}
+	slices.Sort(offered)
+	return slices.Compact(offered)
 }

@@ -1,0 +1,130 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
+)
+
+// withOneUnit returns a fixture with a volume v of one unit, and that unit as it begins.
+func withOneUnit(t *testing.T, racks, servers int) (*fixture, Unit) {
+	f := newFixture(t, racks, servers, 0)
+	return f, *f.UnitsOf(f.must(create("v", 1)).Volume.ID)[0]
+}
+
+// neighbour returns another server of a server's rack.
+func (f *fixture) neighbour(id cluster.NodeID) *Node {
+	all := f.servers()
+	return all[slices.IndexFunc(all, func(n *Node) bool { return n.ID != id && n.Rack == f.Node(id).Rack })]
+}
+
+func TestARestoreKeepsBothDivergedCopiesOfOneRack(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	lost := f.Epoch() + 1
+	f.must(Command{Resume: &Resume{Skip: MinSkip, Await: true}})
+	since, other := f.Epoch(), f.neighbour(u.Primary)
+	f.must(Command{Seen: lost})
+	d := f.disks()
+	d.write(f.Name(u.Primary), u.ID, cluster.Head{Epoch: since, Seq: 1})
+	d.write(other.Name, u.ID, cluster.Head{Epoch: lost, Seq: 1})
+	f.restore(f.Snapshot(), d)
+	if now := f.Unit(u.ID); !now.Lost || !now.Holds(u.Primary) || !now.Holds(other.ID) {
+		t.Errorf("the unit is %+v", now)
+	}
+}
+
+// The first restore gives up the primary, and its partner then writes alone.
+func TestRestoringTheSameBackupAgainSetsAReturnedCopyAside(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup, first, away := f.Snapshot(), f.disks(), f.Name(u.Primary)
+	first.write(away, u.ID, cluster.Head{Epoch: u.Epoch + 1, Seq: 9})
+	first.write(f.Name(u.Secondary), u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	f.restore(backup, first, away)
+	second := f.disks()
+	second.write(f.Name(u.Secondary), u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 1})
+	second[away] = first[away]
+	f.restore(backup, second)
+	if now := f.Unit(u.ID); now.Primary != u.Secondary || now.AsideOn(u.Primary) == nil {
+		t.Errorf("the unit is %+v", now)
+	}
+}
+
+func TestARestoreKeepsASourceAndACooldown(t *testing.T) {
+	for name, backUpFirst := range map[string]bool{"moved after the backup": true, "moved before it": false} {
+		t.Run(name, func(t *testing.T) {
+			f, u := withOneUnit(t, 2, 4)
+			backup := f.Snapshot()
+			f.must(f.move(&u, u.Secondary, MoveEvacuate))
+			finish := f.ask(u.Primary, wire.FinishMove, f.Unit(u.ID), 1)
+			finish.Changes[0].Claims[0].Lacks = true
+			f.must(finish)
+			moved, d := *f.Unit(u.ID), f.disks()
+			for _, id := range []cluster.NodeID{moved.Primary, moved.Secondary, u.Secondary} {
+				d.write(f.Name(id), u.ID, moved.Floor)
+			}
+			if !backUpFirst {
+				backup = f.Snapshot()
+			}
+			f.restore(backup, d)
+			now := f.Unit(u.ID)
+			if !slices.Equal(now.Sources, []cluster.NodeID{u.Secondary}) || len(now.Aside) > 0 || now.Lost || f.Cooling(now, f.stamp) == 0 {
+				t.Errorf("the unit is %+v", now)
+			}
+		})
+	}
+}
+
+func TestARestoreServesAsZerosNoUnitThatNoDiskLists(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	d := f.disks()
+	for _, in := range d {
+		in.Holdings, in.Catalog = nil, nil
+	}
+	f.restore(f.Snapshot(), d)
+	if now := f.Unit(u.ID); !now.Lost {
+		t.Errorf("the unit is %+v", now)
+	}
+}
+
+// An operator went back to the copy, and a client wrote to it, before any catalog was saved.
+func TestARestoreServesASetAsideCopyThatWasWrittenSince(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	f.must(Command{Accept: &Accept{Server: f.Name(u.Secondary), Units: []Ref{u.Ref()}, Copies: []wire.Holding{{Unit: u.ID, Head: cluster.Head{Epoch: u.Epoch, Seq: 1}}}}})
+	d := f.disks()
+	d.write(f.Name(u.Secondary), u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 1})
+	d.write(f.Name(u.Primary), u.ID, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
+	f.restore(f.Snapshot(), d)
+	if now := f.Unit(u.ID); now.Lost || now.Primary != u.Primary || now.AsideOn(u.Secondary) == nil {
+		t.Errorf("the unit is %+v", now)
+	}
+}
+
+func TestARestoreNeverAdvisesDeletingALiveNamesake(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup, away := f.Snapshot(), f.Name(u.Primary)
+	before := f.disks()
+	before.write(away, u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	f.must(destroy("v"))
+	live := f.must(create("v", 4)).Volume.ID
+	d := f.disks()
+	d[away] = before[away]
+	notes := f.restore(backup, d).Details
+	at := slices.IndexFunc(notes, func(n fact.Fact) bool { return n.Kind == fact.DeletedButStored })
+	if at < 0 || f.VolumeNamed(notes[at].Name).ID != u.ID.Volume() || f.VolumeNamed("v").ID != live {
+		t.Errorf("the notes are %+v, and the volumes %+v", notes, f.Volumes())
+	}
+}
+
+func TestRecoveredUnitsThatOnlyAGoneServerMayHaveAreNotZeros(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	d, first := f.disks(), cluster.UnitOf(1, 0)
+	d.write("s1", first, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
+	f.restore(f.Snapshot(), d, "s4")
+	f.must(Command{StateSizes: &StateSizes{Name: "recovered-1", Size: 2 << 20, UnitSize: 1 << 20}})
+	if units := f.UnitsOf(1); units[0].Lost || !units[1].Lost || f.Check() != nil {
+		t.Errorf("the units are %+v and %+v", units[0], units[1])
+	}
+}
