@@ -2,8 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -22,18 +26,31 @@ type copyChoice struct {
 	advice string
 	// quiet leaves out what serving the copies would lose.
 	quiet bool
+	// undo, if set, returns lines that say how to take the act back.
+	undo func([]admin.Risk) []string
 }
 
 func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
 	var yes bool
 	var volume string
+	var units []int
 	cmd := a.operate(choice.use, choice.short, cobra.ExactArgs(1), func(ctx context.Context, c *admin.Client, args []string) error {
 		name := args[0]
+		if len(units) > 0 && volume == "" {
+			return errors.New("--units counts within one volume: name it with --volume")
+		}
 		risks, err := choice.list(c, ctx, name)
 		if err != nil {
 			return err
 		}
-		risks = slices.DeleteFunc(risks, func(r admin.Risk) bool { return volume != "" && r.Volume != volume })
+		risks = slices.DeleteFunc(risks, func(r admin.Risk) bool { return volume != "" && (r.Volume != volume || r.InTrash) })
+		if len(units) > 0 {
+			slices.Sort(units)
+			risks = slices.DeleteFunc(risks, func(r admin.Risk) bool {
+				_, named := slices.BinarySearch(units, r.Unit.Index())
+				return !named
+			})
+		}
 		if len(risks) == 0 {
 			return fmt.Errorf(choice.none, name)
 		}
@@ -48,9 +65,14 @@ func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
 			return err
 		}
 		done, err := choice.act(c, ctx, name, risks)
-		return a.committed(done, err, choice.done, name, describeRisks(risks))
+		lines := []string{fmt.Sprintf(choice.done, name, describeRisks(risks))}
+		if choice.undo != nil {
+			lines = append(lines, choice.undo(risks)...)
+		}
+		return a.committed(done, err, "%s", strings.Join(lines, "\n"))
 	})
-	cmd.Flags().StringVar(&volume, "volume", "", "act only on the units of the volume of this `name`")
+	cmd.Flags().StringVar(&volume, "volume", "", "act only on the units of the volume of this `name`, and not of a namesake in the trash")
+	cmd.Flags().IntSliceVar(&units, "units", nil, "act only on the volume's units with these `numbers`")
 	return yesFlag(cmd, &yes)
 }
 
@@ -73,8 +95,24 @@ func (a *app) nodeUseAside() *cobra.Command {
 		none:    noneAside,
 		warning: "this takes %[2]s back to what %[1]s set aside",
 		advice:  "Other units stay as they are. To look without changing the mix, shut out writers first: see docs/runbook.md#compare-a-copy-that-was-set-aside",
-		done:    "%s now serves its copies of %s. Those that served until now are set aside: see `causeway status`.",
+		done:    "%s now serves its copies of %s. Those that served until now are set aside.",
+		undo:    changeBack,
 	})
+}
+
+// changeBack returns the commands that undo a use-aside. They name the units, since
+// a server may also have copies that were set aside earlier, and are older.
+func changeBack(risks []admin.Risk) []string {
+	units := map[string][]string{}
+	for _, r := range risks {
+		command := fmt.Sprintf("causeway node use-aside %s --volume %s", r.Primary, r.Volume)
+		units[command] = append(units[command], strconv.Itoa(r.Unit.Index()))
+	}
+	lines := []string{"To change back, run these commands and no others. Keep them until you have chosen:"}
+	for _, command := range slices.Sorted(maps.Keys(units)) {
+		lines = append(lines, fmt.Sprintf("  %s --units %s", command, strings.Join(units[command], ",")))
+	}
+	return lines
 }
 
 func (a *app) nodeDiscardAside() *cobra.Command {

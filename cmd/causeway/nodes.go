@@ -149,7 +149,7 @@ func (a *app) nodeDiskLost() *cobra.Command {
 func describeRisks(risks []admin.Risk) string {
 	var volumes []string
 	for _, r := range risks {
-		volumes = append(volumes, r.Volume)
+		volumes = append(volumes, volumeAtRisk(r))
 	}
 	return fmt.Sprintf("%s of %s", words.Count(len(risks), "unit"), some(slices.Compact(volumes)))
 }
@@ -157,7 +157,14 @@ func describeRisks(risks []admin.Risk) string {
 func riskLines(risks []admin.Risk) []string {
 	var lines []string
 	for _, r := range risks {
-		lines = append(lines, fmt.Sprintf("%s, bytes %d to %d: %s", r.Volume, r.Offset, r.Offset+r.Length-1, r.Loss))
+		lines = append(lines, fmt.Sprintf("%s, bytes %d to %d: %s", volumeAtRisk(r), r.Offset, r.Offset+r.Length-1, r.Loss))
 	}
 	return lines
+}
+
+func volumeAtRisk(r admin.Risk) string {
+	if r.InTrash {
+		return r.Volume + " (in the trash)"
+	}
+	return r.Volume
 }

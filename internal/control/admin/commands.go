@@ -105,24 +105,46 @@ func (s *Service) commitForGateways(ctx context.Context, c Call, cmd placement.C
 	return result, s.manager.AwaitGateways(ctx, result.Epoch)
 }
 
-// Changes of membership are Raft's own entries, which carry no call's ID. Each
-// asks for a state rather than a step, so a repeat finds nothing to do.
+// repeated reports whether the log has had a call. The log then gives it its first outcome, so no check may come before that.
+func (s *Service) repeated(c Call) (found bool) {
+	s.manager.View(func(state *placement.State) { _, found = state.Answered(c.ID) })
+	return found
+}
 
-func (s *Service) addManager(ctx context.Context, _ Call, m newManager) (Done, error) {
+// changeManagers makes a change of membership once. Those are Raft's own entries, which carry no call's ID, so an
+// empty command follows with it. Until that commits the call has no answer, and a repeat finds nothing left to do.
+func (s *Service) changeManagers(ctx context.Context, c Call, change func() error) (Done, error) {
+	if !s.repeated(c) {
+		if err := change(); err != nil {
+			return Done{}, err
+		}
+	}
+	result, err := s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID})
+	if result.Err != nil { // a restore refuses every command, but the call has been noted
+		err = nil
+	}
+	return Done{result.Epoch}, err
+}
+
+func (s *Service) addManager(ctx context.Context, c Call, m newManager) (Done, error) {
 	if err := pki.CheckName(m.Name); err != nil {
 		return Done{}, &Error{Invalid, err.Error()}
 	}
 	if host, port, err := net.SplitHostPort(m.Addr); err != nil || host == "" || port == "" {
 		return Done{}, errorf(Invalid, "%q is not host:port: give the address in the new manager's settings", m.Addr)
 	}
-	return s.done(s.manager.AddManager(ctx, cluster.Address{Identity: cluster.Identity{Name: m.Name}, Addr: m.Addr}))
+	return s.changeManagers(ctx, c, func() error {
+		return s.manager.AddManager(ctx, cluster.Address{Identity: cluster.Identity{Name: m.Name}, Addr: m.Addr})
+	})
 }
 
-func (s *Service) removeManager(ctx context.Context, _ Call, n named) (Done, error) {
-	if !slices.ContainsFunc(s.manager.Status().Members, func(m consensus.Member) bool { return m.Name == n.Name }) {
-		return s.done(s.manager.Confirm(ctx))
-	}
-	return s.done(s.manager.RemoveManager(ctx, n.Name))
+func (s *Service) removeManager(ctx context.Context, c Call, n named) (Done, error) {
+	return s.changeManagers(ctx, c, func() error {
+		if !slices.ContainsFunc(s.manager.Status().Members, func(m consensus.Member) bool { return m.Name == n.Name }) {
+			return nil
+		}
+		return s.manager.RemoveManager(ctx, n.Name)
+	})
 }
 
 func (s *Service) done(err error) (d Done, _ error) {

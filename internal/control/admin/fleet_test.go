@@ -27,6 +27,8 @@ type fleet struct {
 	members  map[string]*member.Member
 	names    []string
 	stops    []func()
+	// gatewayLinks let a test answer in the gateways' place.
+	gatewayLinks []*link.Node
 }
 
 func simulate(t *testing.T, test func(*testing.T, *fleet)) {
@@ -88,6 +90,9 @@ func (f *fleet) link(a cluster.Address) *link.Node {
 	l := link.New(link.Config{Self: a.Identity, Network: host, Security: simnet.Security{Identity: a.Identity}, Log: quiet})
 	l.Serve(host.Listen(a.Addr))
 	f.names, f.stops = append(f.names, a.Name), append(f.stops, l.Close)
+	if a.Role == cluster.Gateway {
+		f.gatewayLinks = append(f.gatewayLinks, l)
+	}
 	return l
 }
 

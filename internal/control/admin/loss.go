@@ -119,7 +119,7 @@ func (s *Service) risks(ctx context.Context, c Call, server string, offered offe
 	}
 	err = s.aboutServer(c, server, func(e manager.Evidence, id cluster.NodeID) {
 		ids = slices.DeleteFunc(offered(e, id), func(u cluster.UnitID) bool { return held[u].Unit != u || e.State.Unit(u).Epoch > asked })
-		risks = each(e.State.Risks(id, ids, placement.Copies{id: held}), describeRisk)
+		risks = each(e.State.Risks(id, ids, placement.Copies{id: held}), describeRisk(e.State))
 	})
 	return risks, held, err
 }
@@ -165,7 +165,7 @@ func (s *Service) aside(ctx context.Context, c Call, n named) (risks []Risk, err
 		return risks, nil
 	}
 	err = s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
-		risks = each(e.State.Unasked(id, setAside(e, id)), describeRisk)
+		risks = each(e.State.Unasked(id, setAside(e, id)), describeRisk(e.State))
 	})
 	return risks, err
 }
@@ -215,13 +215,17 @@ func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk
 	}
 	asking.Wait()
 	err := s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
-		risks = each(e.State.OnlyCopies(id, copies), describeRisk)
+		risks = each(e.State.OnlyCopies(id, copies), describeRisk(e.State))
 	})
 	return risks, err
 }
 
-func describeRisk(r placement.Risk) Risk {
-	return Risk{r.Unit, r.Epoch, r.Volume, r.Offset, r.Length, wording.Sentence(r.Loss)}
+func describeRisk(state *placement.State) func(placement.Risk) Risk {
+	return func(r placement.Risk) Risk {
+		live := state.VolumeNamed(r.Volume)
+		return Risk{Unit: r.Unit, Epoch: r.Epoch, Volume: r.Volume, Offset: r.Offset, Length: r.Length, Loss: wording.Sentence(r.Loss),
+			Primary: state.Name(state.Unit(r.Unit).Primary), InTrash: live == nil || live.ID != r.Unit.Volume()}
+	}
 }
 
 // noteLosses adds what is left of accepted losses and of restores.

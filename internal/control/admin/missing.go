@@ -64,7 +64,7 @@ func sources(e evidence, n named) ([]Risk, error) {
 			return fact.Fact{Kind: fact.BlocksMissing, Count: int(m.Bytes / cluster.BlockSize), Names: m.On}
 		}
 		return fact.Fact{Kind: fact.BlocksUnreported}
-	}), describeRisk), nil
+	}), describeRisk(e.State)), nil
 }
 
 // missingByUnit joins the servers' last reports with the sources that the log keeps.

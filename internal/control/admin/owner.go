@@ -61,7 +61,7 @@ func (s *Service) setShared(ctx context.Context, c Call, q sharing) (Volume, err
 			changing = v.ID
 		}
 	})
-	if changing != 0 {
+	if changing != 0 && !s.repeated(c) {
 		if err := s.awaitClosed(ctx, q.Name, changing, placement.OpenForChange, "try again"); err != nil {
 			return Volume{}, err
 		}

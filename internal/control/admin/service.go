@@ -52,6 +52,9 @@ func NewService(m *manager.Manager, l *link.Node, name string) *Service {
 // handle makes f answer an operation. An error from f that is not an *Error is a refusal.
 func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Context, Call, Args) (Result, error)) {
 	s.handlers[o.name] = handler{o.kind, func(ctx context.Context, c Call) (any, error) {
+		if err := checkBounds(o.name, c.Args); err != nil {
+			return nil, err
+		}
 		var args Args
 		if len(c.Args) > 0 {
 			decoder := json.NewDecoder(bytes.NewReader(c.Args))

@@ -120,7 +120,7 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 		d.ID = id
 	}
 	// If the name is not that volume's, the log refuses the call, or knows it for a repeat.
-	if !d.Force && id != 0 && id == d.ID {
+	if !d.Force && id != 0 && id == d.ID && !s.repeated(c) {
 		if err := s.awaitClosed(ctx, d.Name, id, placement.InUse, "try again, or add --force"); err != nil {
 			return Done{}, err
 		}

@@ -313,6 +313,10 @@ type Risk struct {
 	Offset int64          `json:"offset"`
 	Length int64          `json:"length"`
 	Loss   string         `json:"loss"`
+	// Primary is the server whose copy serves now, or last did.
+	Primary string `json:"primary"`
+	// InTrash is set if the volume is in the trash, where its name may be another's.
+	InTrash bool `json:"in_trash"`
 }
 
 // Done answers a command that has been committed.

@@ -107,6 +107,9 @@ func (l *leader) inventory(ctx context.Context, from cluster.Identity, part wire
 	if part.Offset+len(part.Data) > wire.MaxInventory {
 		return false, wire.Invalid
 	}
+	if l.isManager(from.Name) { // a Join would be refused for it too
+		return false, wire.Denied
+	}
 	if !l.restoring() {
 		return true, nil
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -15,12 +16,8 @@ var ErrNotBegun = errors.New("the managers are still starting the cluster: try a
 // Apply carries out one committed command. The state keeps the command's slices.
 func (s *State) Apply(c *Command) Result {
 	s.p.Clock.advance(c.Stamp)
-	if c.Request != 0 {
-		for i := range s.p.Answers {
-			if a := &s.p.Answers[i]; a.Request == c.Request {
-				return s.repeat(a)
-			}
-		}
+	if first, repeated := s.Answered(c.Request); repeated {
+		return first
 	}
 	t := &txn{State: s, cmd: c}
 	t.upgrade()
@@ -31,13 +28,16 @@ func (s *State) Apply(c *Command) Result {
 		if t.result.Err != nil {
 			a.Refusal = t.result.Err.Error()
 		}
+		if !t.before(5) {
+			a.Refusal = fmt.Sprintf("%.*s", keptRefusal, a.Refusal)
+		}
 		s.p.Answers = append(s.p.Answers[max(0, len(s.p.Answers)+1-keptAnswers):], a)
 	}
 	return t.result
 }
 
-// keptAnswers bounds the operators' requests that are remembered.
-const keptAnswers = 4096
+// keptAnswers bounds the operators' requests that are remembered, and keptRefusal the characters of each refusal.
+const keptAnswers, keptRefusal = 4096, 1024
 
 // answer is what an operator's request came to.
 type answer struct {
@@ -45,6 +45,19 @@ type answer struct {
 	Epoch   cluster.Epoch
 	Refusal string `cbor:",omitempty"`
 	Volume  cluster.Volume
+}
+
+// Answered returns what an operator's request came to, if the log has had it.
+func (s *State) Answered(request cluster.Nonce) (first Result, found bool) {
+	if request == 0 {
+		return Result{}, false
+	}
+	for i := range s.p.Answers {
+		if a := &s.p.Answers[i]; a.Request == request {
+			return s.repeat(a), true
+		}
+	}
+	return Result{}, false
 }
 
 func (s *State) repeat(a *answer) Result {

@@ -69,6 +69,8 @@ func (t *txn) admit(j *Join) (*Node, error) {
 		return nil, fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or give it an empty folder", name)
 	case t.leftOut(j), t.hasUnknownUnits(j):
 		return nil, fmt.Errorf("%s's disk was not seen when the managers were restored, and may hold newer data than they know: restore again with it running, or give it an empty folder", name)
+	case t.namesManager(name):
+		return nil, errManagersName(name)
 	case server && j.Rack == "":
 		return nil, fmt.Errorf("%s names no rack: set its rack", name)
 	case n == nil && len(t.p.Nodes) >= MaxNodes:

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -21,4 +22,13 @@ func (t *txn) recordProcess(n *Node, j *Join) {
 		}
 	}
 	n.Over = over[max(0, len(over)-keptBoots):]
+}
+
+// namesManager reports whether a name is a manager's. Nodes find each other by name, so no other node may have it.
+func (t *txn) namesManager(name string) bool {
+	return !t.before(5) && slices.ContainsFunc(t.p.Managers, func(a cluster.Address) bool { return a.Name == name })
+}
+
+func errManagersName(name string) error {
+	return fmt.Errorf("%s is already the name of a manager: stop this node, and give it a credential with another name", name)
 }

@@ -63,6 +63,7 @@ func (f *fixture) beginRestore(backup []byte, d disks, gone ...string) Command {
 		f.t.Fatal(err)
 	}
 	f.BeginRestore()
+	f.do(Command{}) // starts the clock
 	r := &Rebuild{Gone: gone}
 	for name, in := range d {
 		if !slices.Contains(gone, name) || in.Join.Cluster == 0 {

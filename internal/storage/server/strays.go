@@ -58,18 +58,24 @@ func (u *unit) leave() {
 	}
 }
 
-// dropDestroyed deletes the strays of volumes that the log has destroyed. Their replicas have left by now.
-func (s *Server) dropDestroyed(d *cluster.Delta) {
-	var ids []cluster.UnitID
-	s.mu.Lock()
+// destroyedStrays lists the strays of volumes that the log has destroyed.
+func (s *Server) destroyedStrays(destroyed *cluster.Destroyed) (ids []cluster.UnitID) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	for id := range s.strays {
-		if slices.Contains(d.DeletedVolumes, id.Volume()) || d.Destroyed != nil && d.Destroyed.Has(id.Volume()) {
+		if destroyed.Has(id.Volume()) {
 			ids = append(ids, id)
-			delete(s.strays, id)
 		}
 	}
-	s.mu.Unlock()
+	return ids
+}
+
+// dropStrays deletes strays that no record can claim again.
+func (s *Server) dropStrays(ids []cluster.UnitID) {
 	for _, id := range ids {
+		s.mu.Lock()
+		delete(s.strays, id)
+		s.mu.Unlock()
 		s.dropData(id)
 	}
 }

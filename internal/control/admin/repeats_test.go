@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+)
+
+func (f *fleet) callAs(id cluster.Nonce, op, args string) Reply {
+	f.t.Helper()
+	leader, _ := f.roles()
+	return must(f.services[leader].Call(f.t.Context(), Call{Op: op, Args: json.RawMessage(args), ID: id}))(f.t)
+}
+
+func TestARepeatedRemovalLeavesAManagerThatWasAddedAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		_, follower := f.roles()
+		args := `{"name":"` + follower + `"}`
+		first := f.callAs(7, opRemoveManager.name, args)
+		must(f.AddManager(t.Context(), follower, follower+":1"))(t)
+		if again := f.callAs(7, opRemoveManager.name, args); first.Error != nil || again.Error != nil || len(f.status().Managers) != 3 {
+			t.Errorf("the answers were %+v and %+v, and the managers are %+v", first, again, f.status().Managers)
+		}
+	})
+}
+
+func TestARepeatedDeletionGetsItsFirstOutcome(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		for _, l := range f.gatewayLinks {
+			link.Answer(l, wire.KindClients, func(_ context.Context, _ cluster.Identity, q wire.Clients) ([]string, wire.Code) {
+				if q.Volume == 1 {
+					return nil, wire.OK
+				}
+				return []string{"edit1"}, wire.OK
+			})
+		}
+		f.create("a")
+		first := f.callAs(7, opDeleteVolume.name, `{"name":"a"}`)
+		f.create("a")
+		if again := f.callAs(7, opDeleteVolume.name, `{"name":"a"}`); first.Error != nil || again.Error != nil || len(must(f.Volumes(t.Context()))(t)) != 1 {
+			t.Errorf("the answers were %v and %v", first.Error, again.Error)
+		}
+	})
+}
+
+func TestOversizedArgumentsNeverReachTheLog(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		leader, _ := f.roles()
+		before := f.services[leader].manager.Status().Applied
+		for op, args := range map[string]string{
+			opCreateVolume.name: `{"size":4096,"name":"` + strings.Repeat("n", 1<<20) + `"}`,
+			opDiscardAside.name: `{"name":"s1","risks":[` + strings.Repeat("{},", maxObjects) + `{}]}`,
+		} {
+			if e := f.callAs(0, op, args).Error; e == nil || e.Code != Invalid || len(e.Message) > 200 {
+				t.Errorf("%s was answered with %.200v", op, e)
+			}
+		}
+		if after := f.services[leader].manager.Status().Applied; after != before {
+			t.Errorf("the log went from %d entries to %d", before, after)
+		}
+	})
+}

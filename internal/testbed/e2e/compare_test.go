@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"causeway/internal/control/admin"
+)
+
+// passOver has a server write alone and stop, and accepts its partner's stale copy of a volume of one unit.
+func (r *rig) passOver(volume string) (newer, older string) {
+	r.Helper()
+	newer, older = r.units(volume)[0].Copies[0], r.units(volume)[0].Copies[1]
+	r.writeAndLeave(volume, stamp("older", 1))
+	r.do("lab stop " + older)
+	r.writeAndLeave(volume, stamp("newer", 2))
+	r.do("lab stop " + newer)
+	r.do("lab start " + older)
+	r.await("the offer", func(s admin.Status) bool {
+		return slices.ContainsFunc(s.Waits, func(w admin.Wait) bool { return strings.HasSuffix(w.Command, "accept-loss "+older) })
+	})
+	r.do("node accept-loss " + older + " --yes")
+	r.do("lab start " + newer)
+	r.calm()
+	return newer, older
+}
+
+func TestUseAsidePrintsTheCommandsThatUndoIt(t *testing.T) {
+	r := newRig(t)
+	r.do("volume create v --size 1MiB")
+	newer, older := r.passOver("v")
+	undo := regexp.MustCompile(`causeway (node use-aside .*)`).FindAllStringSubmatch(r.do("node use-aside "+newer+" --volume v --yes"), -1)
+	r.expectBlock("v", stamp("newer", 2))
+	if want := "node use-aside " + older + " --volume v --units 0"; len(undo) != 1 || undo[0][1] != want {
+		t.Fatalf("it printed %q, and not %q", undo, want)
+	}
+	r.calm()
+	r.refused("node use-aside "+older+" --volume v --units 1 --yes", "no such copy")
+	r.do(undo[0][1] + " --yes")
+	r.expectBlock("v", stamp("older", 1))
+}
+
+func TestTheVolumeFlagSparesANamesakeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	r.do("volume create v --size 1MiB")
+	newer, _ := r.passOver("v")
+	r.do("volume delete v --yes")
+	r.do("volume create v --size 1MiB")
+	r.refused("node discard-aside "+newer+" --volume v --yes", "no such copy")
+	r.refused("node discard-aside "+newer, "v (in the trash)")
+}
