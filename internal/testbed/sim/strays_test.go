@@ -73,6 +73,7 @@ func (s *story) acceptNothing() {
 	s.writeTo("v", map[int64]byte{0: '1'})
 	s.must(s.kill(s.a))
 	s.must(s.kill(s.b))
+	time.Sleep(10 * time.Second)
 	s.giveUpDisk(s.a)
 	s.giveUpDisk(s.b)
 	s.acceptLoss(s.bystander())
@@ -114,9 +115,17 @@ func TestRightDiskIsSetAsideAfterARestoreOnAnOldOne(t *testing.T) {
 			old[name] = s.Disk(name).Crash()
 			s.restart(name)
 		}
-		s.create(admin.NewVolume{Name: "v", Size: mib})
-		s.a, s.b = s.unit().Copies[0], s.unit().Copies[1]
-		s.writeAloneOnA()
+		s.create(admin.NewVolume{Name: "v", Size: 12 * mib, UnitSize: mib})
+		units, err := s.Admin().Placement(s.Context(), "v")
+		s.must(err)
+		alone := map[int64]byte{}
+		for _, u := range units {
+			if i := slices.Index(u.Copies, s.a); i >= 0 {
+				alone[int64(u.Index)*mib] = '2'
+				s.must(s.kill(u.Copies[1-i]))
+			}
+		}
+		s.writeTo("v", alone)
 		s.must(s.kill(s.a))
 		right := s.Disk(s.a)
 		s.setDisk(s.a, old[s.a])
@@ -124,7 +133,7 @@ func TestRightDiskIsSetAsideAfterARestoreOnAnOldOne(t *testing.T) {
 		s.finishRestore()
 		s.changeDisk(s.a, right)
 		s.acceptLoss(s.a)
-		s.expectIn("v", map[int64]byte{0: '2'})
+		s.expectIn("v", alone)
 	})
 }
 
@@ -206,7 +215,7 @@ func TestEmptyStartLeavesACopySetAside(t *testing.T) {
 func TestDiskThatWasDeclaredLostIsSetAsideAfterItsReplacement(t *testing.T) {
 	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}, oneUnit, func(s *story) {
 		s.writeTo("v", map[int64]byte{0: '1'})
-		s.must(s.kill(s.a))
+		s.powerCut(s.a, func() {})
 		s.giveUpDisk(s.a)
 		own := s.changeDisk(s.a, nil)
 		s.whole()
