@@ -164,7 +164,7 @@ type Claim struct {
 	Epoch cluster.Epoch
 	Head  cluster.Head
 	Bytes int64 // copied for this Rejoin or FinishMove
-	// Lacks, with FinishMove, means that Target may be missing blocks. With SetAside, the copy may be incomplete.
+	// Lacks, with Rejoin or FinishMove, means that the new copy may be missing blocks. With SetAside, the copy may be incomplete.
 	Lacks bool `cbor:",omitempty"`
 }
 

@@ -32,12 +32,17 @@ func (s *State) Incomplete() []*Unit { return s.index.incomplete.sorted() }
 // lacks, and makes that server the primary. It runs inside edit.
 func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
 	passed := holdersOf(&u.Unit)
-	if !u.Degraded && accepted.ID != u.Primary && accepted.ID != u.Secondary {
-		passed = passed[:1] // two current copies are equal, so one will do
+	switch {
+	case !t.before(5):
+		// Both copies of a pair are kept, since either may have a bad block or lose its disk. So are the
+		// sources: the accepted copy may lack no blocks, and would release what the others still need.
+		passed, u.Sources = append(passed, u.Sources...), nil
+	case !u.Degraded && accepted.ID != u.Primary && accepted.ID != u.Secondary:
+		passed = passed[:1]
 	}
 	aside := slices.Clone(u.Aside)
-	for _, id := range passed {
-		if u.AsideOn(id) == nil {
+	for i, id := range passed {
+		if u.AsideOn(id) == nil && !slices.Contains(passed[:i], id) {
 			aside = append(aside, cluster.Aside{Server: id, Incomplete: u.Incomplete})
 		}
 	}

@@ -134,7 +134,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		})
 	case c.Kind == wire.Rejoin && primary && u.Degraded:
 		t.editDropping(u, func() {
-			u.pairUp()
+			t.pairUp(u, claim.Lacks)
 			raiseFloor()
 		})
 		t.p.Totals.BytesResynced += max(0, claim.Bytes)

@@ -29,16 +29,20 @@ func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 		u.Primary = u.Target // a stale secondary stays stale
 	} else {
 		u.Secondary = u.Target
-		u.pairUp()
+		t.pairUp(u, lacks)
 	}
 }
 
-// pairUp counts the secondary as current, which makes the spares needless.
-func (u *Unit) pairUp() {
+// pairUp counts the secondary as current, which makes the spares needless. But if it
+// lacks blocks that the primary could not read, a spare may be the last to have them.
+func (t *txn) pairUp(u *Unit, lacks bool) {
 	var rest []cluster.Aside
 	for _, a := range u.Aside {
 		if !a.Spare {
 			rest = append(rest, a)
+		} else if lacks && !t.before(5) {
+			u.dropSource(a.Server)
+			u.Sources = append(u.Sources, a.Server)
 		}
 	}
 	u.Degraded, u.Aside = false, rest

@@ -35,8 +35,12 @@ func (s *State) SourceRisks(id cluster.NodeID, missing func(*Unit) fact.Fact) (r
 // keepSource runs inside the edit that finishes a move.
 func (t *txn) keepSource(u *Unit, lacks bool) {
 	u.dropSource(u.Target)
-	if leaving := t.Node(u.Leaving); lacks && (!leaving.DiskLost || leaving.Failed) { // a disk that failed may come back
+	switch leaving := t.Node(u.Leaving); {
+	case !lacks:
+	case !leaving.DiskLost || leaving.Failed: // a disk that failed may come back
 		u.Sources = append(u.Sources, u.Leaving)
+	case u.AsideOn(u.Leaving) == nil && !t.before(5): // nothing waits for one that was declared lost, but it too may turn up
+		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Leaving, Incomplete: u.Incomplete, Declared: true})
 	}
 }
 

@@ -26,14 +26,15 @@ type Donors struct {
 	// Learners may be behind, so a block of theirs counts only if it fits the primary's checksum.
 	// They must be asked all the same: a resync is about to overwrite what may be the last good copy.
 	Learners []wire.Session
-	// Former copies are in no session. A block of theirs counts if it fits a checksum, or if it is Proven.
+	// Former copies are stale, sources or set aside, and in no session. A block of theirs counts if it fits a checksum, or if it is Proven.
 	Former []cluster.NodeID
 }
 
 // Donors returns false unless this copy leads, and every secondary is in step with it.
 func (r *Replica) Donors() (Donors, bool) {
 	p := &r.primary
-	d := Donors{Epoch: p.rec.Epoch, Former: slices.Concat(p.rec.Sources, p.rec.Stale)}
+	former := slices.Concat(p.rec.Retained(), p.rec.Stale)
+	d := Donors{Epoch: p.rec.Epoch, Former: slices.Compact(slices.Sorted(slices.Values(former)))}
 	for _, f := range p.followers {
 		if f.state == streaming && f.learner == nil {
 			d.Secondaries = append(d.Secondaries, f.session)
@@ -74,14 +75,16 @@ func (r *Replica) Repair(from *Donors, repairs []Repair, waiter any) wire.Code {
 //
 // A chunk's version names the last write to it, so equal versions mean equal content. The
 // store shows a new version before the new blocks, so that counts only while no op is pending.
+// A copy that is set aside may be of another history, where heads mean something else.
 func (r *Replica) Proven(chunk int64, proofs []wire.Proof) (blocks store.Mask) {
 	l := &r.local
 	version, _, err := l.Store.Chunk(l.rec.ID, chunk)
 	if l.dropped || err != nil {
 		return blocks
 	}
+	sameHistory := l.rec.AsideOn(l.Self) == nil || slices.Contains(l.rec.Sources, l.Self)
 	for _, p := range proofs {
-		if l.hasReached(p.Since) || version != 0 && uint64(version) == p.Version && l.durable == l.submitted {
+		if sameHistory && l.hasReached(p.Since) || version != 0 && uint64(version) == p.Version && l.durable == l.submitted {
 			blocks = blocks.Or(p.Blocks)
 		}
 	}

@@ -68,7 +68,7 @@ func (u *unit) fetchPass() (gained bool) {
 // request names the epoch in which the copies were looked at, and a new copy takes a new epoch.
 func (u *unit) releaseSources(m *readRepair, digest uint64) {
 	s := u.s
-	for _, id := range m.donors.Former {
+	for _, id := range u.record().Sources {
 		if digest != 0 {
 			peer := s.partner(id)
 			if peer == nil || s.member.View().Node(id).Down {

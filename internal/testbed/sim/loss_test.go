@@ -195,18 +195,19 @@ func TestTheCopyThatWasPassedOverIsKept(t *testing.T) {
 				for i, want := range []map[int64]byte{first, second, first} {
 					c.Disconnect(s.Context())
 					time.Sleep(10 * time.Second)
-					s.must(s.useAside(s.unit().Aside[0]))
+					s.must(s.useAside([]string{s.a, s.b}[i%2]))
 					c = s.connect("w1", "g1")
 					if s.expectAt(c, want); s.unit().Incomplete != (i == 1) {
 						s.Fatalf("the unit is %+v", s.unit())
 					}
 				}
 
-				aside := s.unit().Aside[0]
-				risks, err := s.Admin().Aside(s.Context(), aside)
-				s.must(err)
-				_, err = s.Admin().DiscardAside(s.Context(), aside, risks)
-				s.must(err)
+				for _, aside := range s.unit().Aside {
+					risks, err := s.Admin().Aside(s.Context(), aside)
+					s.must(err)
+					_, err = s.Admin().DiscardAside(s.Context(), aside, risks)
+					s.must(err)
+				}
 				s.whole()
 				if s.expectAt(c, first); s.noted("aside") {
 					s.Errorf("status still says %q", s.status().Notes)
