@@ -90,7 +90,7 @@ const noneAside = "%s has no such copy set aside: `causeway status` names those 
 
 func (a *app) nodeUseAside() *cobra.Command {
 	return a.chooseCopies(copyChoice{
-		use: "use-aside SERVER", short: "Go back to the copies that accept-loss set aside on this server",
+		use: "use-aside SERVER", short: "Go back to the copies that are set aside on this server",
 		list: (*admin.Client).Aside, act: (*admin.Client).UseAside,
 		none:    noneAside,
 		warning: "this takes %[2]s back to what %[1]s set aside",
@@ -117,7 +117,7 @@ func changeBack(risks []admin.Risk) []string {
 
 func (a *app) nodeDiscardAside() *cobra.Command {
 	return a.chooseCopies(copyChoice{
-		use: "discard-aside SERVER", short: "Give up the copies that accept-loss set aside on this server",
+		use: "discard-aside SERVER", short: "Give up the copies that are set aside on this server",
 		list: (*admin.Client).Aside, act: (*admin.Client).DiscardAside, quiet: true,
 		none:    noneAside,
 		warning: "this destroys the copies that %s has set aside of %s, and any data that only they have",

@@ -1,10 +1,6 @@
 package main
 
 import (
-	"context"
-	"fmt"
-	"slices"
-
 	"github.com/spf13/cobra"
 
 	"causeway/internal/base/words"
@@ -12,28 +8,13 @@ import (
 )
 
 func (a *app) nodeGiveUp() *cobra.Command {
-	var yes bool
-	var volume string
-	cmd := a.operate("give-up SERVER", "Delete the copies that a server keeps for blocks that it could not read", cobra.ExactArgs(1),
-		func(ctx context.Context, c *admin.Client, args []string) error {
-			name := args[0]
-			risks, err := c.Sources(ctx, name)
-			if err != nil {
-				return err
-			}
-			risks = slices.DeleteFunc(risks, func(r admin.Risk) bool { return volume != "" && r.Volume != volume })
-			if len(risks) == 0 {
-				return fmt.Errorf("%s keeps no such copy for missing blocks: `causeway status` names the servers that do", name)
-			}
-			loss := fmt.Sprintf("this loses for good the missing blocks of %s", describeRisks(risks))
-			if err := a.confirm(ctx, yes, loss, riskLines(risks)...); err != nil {
-				return err
-			}
-			done, err := c.GiveUp(ctx, name, risks)
-			return a.committed(done, err, "%s no longer keeps its copies of %s. Check the file systems on them.", name, describeRisks(risks))
-		})
-	cmd.Flags().StringVar(&volume, "volume", "", "give up only the units of the volume of this `name`")
-	return yesFlag(cmd, &yes)
+	return a.chooseCopies(copyChoice{
+		use: "give-up SERVER", short: "Delete the copies that a server keeps for blocks that it could not read",
+		list: (*admin.Client).Sources, act: (*admin.Client).GiveUp,
+		none:    "%s keeps no such copy for missing blocks: `causeway status` names the servers that do",
+		warning: "this loses for good the missing blocks of %[2]s",
+		done:    "%s no longer keeps its copies of %s. Check the file systems on them.",
+	})
 }
 
 func (a *app) printMissing(s admin.Status) {

@@ -222,16 +222,28 @@ func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk
 
 func describeRisk(state *placement.State) func(placement.Risk) Risk {
 	return func(r placement.Risk) Risk {
-		live := state.VolumeNamed(r.Volume)
 		return Risk{Unit: r.Unit, Epoch: r.Epoch, Volume: r.Volume, Offset: r.Offset, Length: r.Length, Loss: wording.Sentence(r.Loss),
-			Primary: state.Name(state.Unit(r.Unit).Primary), InTrash: live == nil || live.ID != r.Unit.Volume()}
+			Primary: state.Name(state.Unit(r.Unit).Primary), InTrash: inTrash(state, r.Unit)}
 	}
+}
+
+func inTrash(state *placement.State, u cluster.UnitID) bool {
+	live := state.VolumeNamed(volumeName(state, u))
+	return live == nil || live.ID != u.Volume()
+}
+
+// volumeLabel tells a volume in the trash from one that has taken its name.
+func volumeLabel(state *placement.State, u cluster.UnitID) string {
+	if inTrash(state, u) {
+		return volumeName(state, u) + " (in the trash)"
+	}
+	return volumeName(state, u)
 }
 
 // noteLosses adds what is left of accepted losses and of restores.
 func (s *Status) noteLosses(state *placement.State) {
 	of := func(units []*placement.Unit) string {
-		names := slices.Compact(each(units, func(u *placement.Unit) string { return volumeName(state, u.ID) }))
+		names := slices.Compact(each(units, func(u *placement.Unit) string { return volumeLabel(state, u.ID) }))
 		return words.Count(len(units), "unit") + " of " + words.Some(first(names), len(names))
 	}
 	for _, n := range state.Nodes() {
