@@ -29,7 +29,9 @@ type Join struct {
 	Seen cluster.Epoch
 	// Written has that epoch for each unit. It exposes such a log even after it has passed Seen again.
 	Written map[cluster.UnitID]cluster.Epoch `cbor:",omitempty"`
-	// Incomplete lists those of them that the disk does not know to have been complete.
+	// Damaged is as in Status.
+	Damaged bool `cbor:",omitempty"`
+	// Incomplete lists the units in Written that the disk does not know to have been complete.
 	Incomplete []cluster.UnitID `cbor:",omitempty"`
 }
 
@@ -76,6 +78,8 @@ type Status struct {
 	Survey         Survey `cbor:",omitempty"`
 	// Margin is how far below Capacity a server becomes Full.
 	Margin int64 `cbor:",omitempty"`
+	// Damaged is set while the folder keeps the files of a store that would not open.
+	Damaged bool `cbor:",omitempty"`
 	// DiskHung is set while the disk has work, and has finished none for seconds.
 	DiskHung bool `cbor:",omitempty"`
 	// Slow is set from a server's finding that it is slow, until it has passed a burst of work.

@@ -101,6 +101,7 @@ func (s *Status) countMissing(e evidence) {
 	}
 	slices.SortFunc(all, func(a, b *Missing) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.unit, b.unit)) })
 	s.Units.Missing = len(all)
+	s.noteDamaged(e)
 	s.Missing = each(first(all), func(m *Missing) Missing {
 		m.Next = e.nextForMissing(m)
 		return *m
@@ -123,4 +124,14 @@ func (e evidence) nextForMissing(m *Missing) string {
 		}
 	}
 	return "Both copies lack blocks, and no other is kept. Those that neither has give I/O errors: write them again from a backup."
+}
+
+// noteDamaged names the servers that keep the files of a damaged store.
+func (s *Status) noteDamaged(e evidence) {
+	for _, n := range e.State.Nodes() {
+		if report, _ := e.Matrix.Latest(n.ID); report != nil && report.Status.Damaged && !n.Removed {
+			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps the files of a store that would not open, as damaged-* in its folder. They go once its units are whole "+
+				"without them. If a unit waits or has lost data, they may have it: see docs/disk-format.md#damage. To give them up, delete them.", n.Name))
+		}
+	}
 }

@@ -128,7 +128,7 @@ func (t *txn) boot(n *Node, j *Join) {
 		contested = t.contest(n, before)
 	}
 	old := last != 0 && !slices.Contains(j.Earlier, last)
-	if len(j.Earlier) == 0 {
+	if len(j.Earlier) == 0 && !j.Damaged {
 		t.forgetDeclared(n)
 	} else if !t.before(5) {
 		t.keepDeclared(n)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,15 +20,30 @@ import (
 // A store whose journal or index has rotted cannot say which of its blocks are
 // current. Its files are renamed, and the server joins as one with an empty
 // disk, so that its partners refill it. They may hold an only copy, so they stay
-// until every unit that the log has here is known to be served without them.
+// until every unit that the log has here has two whole copies without them.
 
-const damagedPrefix = "damaged-"
+const (
+	damagedPrefix = "damaged-"
+	// damagedForGood marks them as an operator's to delete. It is written once a unit has been accepted without what they may hold.
+	damagedForGood = damagedPrefix + "keep"
+)
 
-func isDamaged(name string) bool { return strings.HasPrefix(name, damagedPrefix) }
+var damagedNumber = regexp.MustCompile(`^` + damagedPrefix + `[1-9][0-9]*\.`)
+
+// undamaged returns the name that a file had before it was set aside.
+func undamaged(name string) string { return strings.TrimPrefix(name, damagedNumber.FindString(name)) }
+
+func isDamaged(name string) bool {
+	was := undamaged(name)
+	return was != name && (store.Owns(was) || was == bootsFile || was == bootsCopy)
+}
 
 // openStore treats a store as damaged only if what it has read is wrong. An I/O
 // error is tried again, and in the end stops the start.
 func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
+	if err := checkFolder(cfg.FS); err != nil {
+		return nil, err
+	}
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs}
 	st, err := store.Open(cfg.FS, options)
 	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO); {
@@ -84,32 +100,54 @@ func setAside(fsys disk.FS, server string) error {
 	return nil
 }
 
+// damagedFiles lists the files that were set aside, and says whether they are kept for good.
+func damagedFiles(fsys disk.FS) (names []string, forGood bool, err error) {
+	names, err = fsys.List()
+	forGood = slices.Contains(names, damagedForGood)
+	return slices.DeleteFunc(names, func(name string) bool { return !isDamaged(name) }), forGood, err
+}
+
 // clearDamaged deletes the files that were set aside, once no unit may need them.
 func (s *Server) clearDamaged(cfg Config) {
-	names, err := cfg.FS.List()
-	if names = slices.DeleteFunc(names, func(name string) bool { return !isDamaged(name) }); err != nil || len(names) == 0 {
-		return
-	}
-	for _, name := range names {
-		prefix, isBoots := strings.CutSuffix(name, bootsFile)
-		if !isBoots {
-			continue
-		}
-		if b, err := readBoots(cfg.FS, prefix, cfg.Self.Name); err != nil || b.Cluster != 0 && b.Cluster != s.member.Joined().Cluster {
-			s.log.Warn("the files "+damagedPrefix+"* may be another server's or cluster's, so they are kept", "error", err)
-			return
-		}
-	}
-	for slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return look(u, (*replica.Replica).InDoubt) }) {
-		if !wait.Sleep(s.ctx, time.Second) {
-			return
+	for s.keepsDamaged.Load() && wait.Sleep(s.ctx, time.Second) {
+		names, forGood, err := damagedFiles(cfg.FS)
+		switch {
+		case err != nil:
+		case len(names) == 0:
+			s.keepsDamaged.Store(false)
+		case forGood:
+		case slices.ContainsFunc(s.allUnits(), func(u *unit) bool { return u.record().Incomplete }):
+			_ = disk.WriteFile(cfg.FS, damagedForGood, nil) // if that fails, the next round tries again
+		case s.mayNeedDamaged() || !s.ownsDamaged(cfg, names):
+		case s.ctx.Err() == nil: // a server that has retired lists no units
+			for _, name := range names {
+				err = errors.Join(err, cfg.FS.Remove(name))
+			}
+			s.log.Info("deleted the files "+damagedPrefix+"*, since every unit is whole without them", "error", err)
 		}
 	}
-	if s.ctx.Err() != nil { // a server that has retired lists no units
-		return
-	}
-	for _, name := range names {
-		err = errors.Join(err, cfg.FS.Remove(name))
-	}
-	s.log.Info("deleted the files "+damagedPrefix+"*, since every unit is served without them", "error", err)
+}
+
+// mayNeedDamaged reports whether the files may have something that is not safe elsewhere. A refill that has only begun does
+// not make it so, since its source may yet be lost. But one that needs their room gets it: the product cannot read them.
+func (s *Server) mayNeedDamaged() bool {
+	needsRoom := s.store.Usage().Full
+	return slices.ContainsFunc(s.allUnits(), func(u *unit) bool {
+		return look(u, func(r *replica.Replica) bool {
+			rec := r.Record()
+			return r.InDoubt() || rec.Incomplete || slices.Contains(rec.Retained(), s.id) || s.store.Shortfall(u.id).Blocks > 0 ||
+				!needsRoom && (rec.Alone() || !rec.Current(s.id))
+		})
+	})
+}
+
+// ownsDamaged reports false if the files may be another server's or cluster's.
+func (s *Server) ownsDamaged(cfg Config, names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
+		if was := undamaged(name); was != bootsFile && was != bootsCopy {
+			return false
+		}
+		b, err := readBoots(cfg.FS, damagedNumber.FindString(name), cfg.Self.Name)
+		return err != nil || b.Cluster != 0 && b.Cluster != s.member.Joined().Cluster
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"causeway/internal/storage/disk"
@@ -45,8 +44,6 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 	s.workers.Go(s.reclaim)
 	return s, nil
 }
-
-func isIndex(name string) bool { return strings.HasPrefix(name, indexPrefix) }
 
 func fixedNames() []string {
 	names := []string{journalName(0), journalName(1), sumsName, ballastName}
@@ -167,6 +164,9 @@ func (c *committer) openFiles() (err error) {
 	}
 	c.blocks.sums.File, _ = open(sumsName)
 	c.blocks.sums.uncached = openUncached(sumsName)
+	if err == nil {
+		err = restoreBallast(c.fs)
+	}
 	ballast, size := open(ballastName)
 	c.space.ballast = ballast
 	c.space.ballastSize.Store(size)

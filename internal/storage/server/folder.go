@@ -1,0 +1,40 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"causeway/internal/base/words"
+	"causeway/internal/storage/disk"
+	"causeway/internal/storage/store"
+)
+
+// ownName reports whether a server may overwrite, rename or delete a file of this name.
+func ownName(name string) bool {
+	return store.Owns(name) || isDamaged(name) || slices.Contains([]string{bootsFile, bootsCopy, catalogFile, probeFile, burstFile}, name)
+}
+
+// checkFolder refuses a folder in which files have such names, unless some file shows by its content that a server wrote them.
+// The first that a server writes is the manifest, and by the time that it renames that, it has the others.
+func checkFolder(fsys disk.FS) error {
+	names, err := fsys.List()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !ownName(name) })
+	if err != nil || len(names) == 0 || !store.Unmarked(fsys) {
+		return err
+	}
+	for _, name := range names {
+		if !slices.Contains([]string{bootsFile, bootsCopy, catalogFile}, undamaged(name)) {
+			continue
+		}
+		data, err := disk.ReadFile(fsys, name)
+		if err != nil || unseal(data, new(struct{ Version int })) {
+			return err
+		}
+	}
+	return fmt.Errorf("this folder has %s, which a server would overwrite, and nothing shows that one wrote them: give the server an empty folder", words.And(names))
+}
