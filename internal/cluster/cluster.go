@@ -200,6 +200,8 @@ type Aside struct {
 	Declared bool `cbor:",omitempty"`
 	// Spare is set if it was the only current copy until a move replaced it. The log frees it once two copies are current.
 	Spare bool `cbor:",omitempty"`
+	// Written is the epoch of its last write, if a Join or a restore has shown that.
+	Written Epoch `cbor:",omitempty"`
 }
 
 // AsideOn returns the copy that is set aside on a server, or nil.

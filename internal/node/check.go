@@ -25,11 +25,12 @@ func CheckRack(ctx context.Context, settings *config.Node) error {
 	defer l.Close()
 	managers := config.Addresses(cluster.Manager, settings.Managers)
 	l.Learn(managers...)
+	site := wire.Site{Address: settings.Self, Machine: nameMachine()}
 	refusals := make(chan string, len(managers))
 	for _, m := range managers {
 		go func() {
 			// A manager would take a connection on the main lane for the running process's.
-			if refusal, err := link.Ask[cluster.Address, string](ctx, l.Peer(m.Name, link.Bulk), wire.KindCheckRack, settings.Self); err == nil {
+			if refusal, err := link.Ask[wire.Site, string](ctx, l.Peer(m.Name, link.Bulk), wire.KindCheckRack, site); err == nil {
 				refusals <- refusal
 			}
 		}()

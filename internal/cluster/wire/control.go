@@ -21,6 +21,8 @@ type Join struct {
 	// Folder stands for a server's machine and its folder there. Stopped is the last start whose end the disk recorded.
 	Folder  uint64        `cbor:",omitempty"`
 	Stopped cluster.Nonce `cbor:",omitempty"`
+	// Machine is the same for all the servers that one running kernel has, or zero.
+	Machine uint64 `cbor:",omitempty"`
 	// Cluster is the cluster that the disk belongs to, or zero.
 	Cluster  cluster.Nonce
 	Capacity int64
@@ -33,6 +35,13 @@ type Join struct {
 	Damaged bool `cbor:",omitempty"`
 	// Incomplete lists the units in Written that the disk does not know to have been complete.
 	Incomplete []cluster.UnitID `cbor:",omitempty"`
+}
+
+// Site is where a server runs, as far as its rack is concerned.
+type Site struct {
+	cluster.Address
+	// Machine is as in Join.
+	Machine uint64 `cbor:",omitempty"`
 }
 
 // Joined answers Join.

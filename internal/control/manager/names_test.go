@@ -43,3 +43,24 @@ func TestServersWithManagersNamesAreRefusedAndCostNoQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplacedGatewaysWritersAreNotTakenForItsSuccessors(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		v, old := f.create("v", 1).Volume, f.nodes["g1"]
+		successor := &placement.Join{From: addressOf("g1", cluster.Gateway).Identity, Join: wire.Join{Addr: "g1:1", Boot: 1}}
+		if _, err := f.leader().Propose(f.t.Context(), &placement.Command{Join: successor}); err != nil {
+			t.Fatal(err)
+		}
+		w := cluster.Writer{Identity: "edit1", Token: 1}
+		registered, err := old.Register(f.t.Context(), wire.Register{Volume: v.ID, Writer: w, Plain: true})
+		if err == nil {
+			w.Generation = registered.Generation
+			_, err = old.Own(f.t.Context(), wire.Own{Volume: v.ID, Writer: w})
+		}
+		f.leader().View(func(s *placement.State) {
+			if owner := s.Ownership(v.ID).Owner; err != nil || owner == nil || owner.Joined != old.Joined().Epoch {
+				t.Errorf("the owner is %+v, and its gateway joined in epoch %d (%v)", owner, old.Joined().Epoch, err)
+			}
+		})
+	})
+}

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -40,7 +41,7 @@ func (l *leader) forWriter(ctx context.Context, from cluster.Identity, c *placem
 		} else if n, known := caller(s, from); known == wire.OK {
 			code = wire.OK
 			for _, w := range writers {
-				w.Gateway, w.Joined = n.ID, n.Joined
+				w.Gateway, w.Joined = n.ID, min(n.Joined, cmp.Or(w.Joined, n.Joined)) // a process that was replaced speaks only for itself
 			}
 		}
 	})

@@ -28,6 +28,7 @@ type claim struct {
 
 // Own asks the leader to make a writer its volume's owner. A write waits for the answer.
 func (m *Member) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
+	q.Writer.Joined = m.joined.Epoch
 	c := &claim{ctx: ctx, own: q, done: make(chan struct{})}
 	if m.claims.add(c) {
 		go m.sendClaims()

@@ -82,11 +82,11 @@ func (c *clock) left(moved cluster.Epoch, st Stamp, cooldown time.Duration) time
 
 // WantsStamp reports whether an empty command would be worth its entry: to
 // start a cooldown, or so that a change of leader does not lose much of one.
-// The same goes for time in the trash. While neither runs, it is false.
+// The same goes for time in the trash, and a server's absence. While none runs, it is false.
 func (s *State) WantsStamp(at Stamp) bool {
 	c, cooldown := &s.p.Clock, s.p.Settings.Cooldown
 	now, _ := c.at(at)
-	if s.trashWantsStamp(now) {
+	if s.trashWantsStamp(now) || s.absenceWantsStamp(now) {
 		return true
 	}
 	if c.unmarked() {

@@ -10,6 +10,7 @@ import (
 
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // Copies are kept apart by the names of racks, so one rack under two names, or one machine in two racks, can hold
@@ -48,17 +49,29 @@ func machine(addr string) string {
 	return host
 }
 
+// sameMachine reports whether two servers run on one machine, by their addresses or by their kernel.
+func sameMachine(a, b wire.Site) bool {
+	here, there := machine(a.Addr), machine(b.Addr)
+	return here != "" && there != "" && (here == there || a.Machine != 0 && a.Machine == b.Machine)
+}
+
+func (n *Node) site() wire.Site { return wire.Site{Address: n.Address, Machine: n.Machine} }
+
+func (j *Join) site() wire.Site {
+	return wire.Site{Address: cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}, Machine: j.Machine}
+}
+
 func (s *State) servers() []*Node {
 	return slices.DeleteFunc(slices.Clone(s.p.Nodes), func(n *Node) bool { return n.Role != cluster.Server || n.Removed })
 }
 
 // CheckRack says why a server may not join with this rack and address, if so.
-func (s *State) CheckRack(a cluster.Address) error { return s.checkRackAmong(a, s.servers()) }
+func (s *State) CheckRack(a wire.Site) error { return s.checkRackAmong(a, s.servers()) }
 
-func (s *State) checkRackAmong(a cluster.Address, servers []*Node) error {
+func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 	was := s.named[a.Name]
 	inUse := slices.ContainsFunc(s.p.Nodes, func(n *Node) bool { return !n.Removed && n.Rack == a.Rack })
-	key, host := rackKey(a.Rack), machine(a.Addr)
+	key := rackKey(a.Rack)
 	for _, other := range servers {
 		if other.Name == a.Name || other.Rack == a.Rack {
 			continue
@@ -67,9 +80,9 @@ func (s *State) checkRackAmong(a cluster.Address, servers []*Node) error {
 			return fmt.Errorf("%s names the rack %s, and %s names %s, which would count as two racks: set its rack to %[4]s, or to a name that differs by more than case, separators and zeros",
 				a.Name, a.Rack, other.Name, other.Rack)
 		}
-		if host != "" && machine(other.Addr) == host && !mayShareMachine(was, a, other) {
+		if sameMachine(a, other.site()) && !mayShareMachine(was, a.Address, other) {
 			return fmt.Errorf("%s names the rack %s, but is at %s with %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[5]s; if the machine has changed racks, stop %[4]s first; if %[4]s has left that address, restart or remove it",
-				a.Name, a.Rack, host, other.Name, other.Rack)
+				a.Name, a.Rack, machine(other.Addr), other.Name, other.Rack)
 		}
 	}
 	return nil
@@ -93,7 +106,7 @@ func (t *txn) checkRack(j *Join) error {
 	if t.before(3) || j.From.Role != cluster.Server {
 		return nil
 	}
-	return t.CheckRack(cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr})
+	return t.CheckRack(j.site())
 }
 
 // checkRacks does the same for the servers that a restore would record.
@@ -103,11 +116,11 @@ func (t *txn) checkRacks(inventories []Inventory) error {
 	}
 	var servers []*Node
 	for _, in := range inventories {
-		a := cluster.Address{Identity: in.From, Rack: in.Join.Rack, Addr: in.Join.Addr}
-		servers = append(servers, &Node{Node: cluster.Node{Address: a}})
+		at := (&Join{From: in.From, Join: in.Join}).site()
+		servers = append(servers, &Node{Node: cluster.Node{Address: at.Address}, Machine: at.Machine})
 	}
 	for _, n := range servers {
-		if err := t.checkRackAmong(n.Address, servers); err != nil {
+		if err := t.checkRackAmong(n.site(), servers); err != nil {
 			return err
 		}
 	}
@@ -117,8 +130,12 @@ func (t *txn) checkRacks(inventories []Inventory) error {
 // RackWarnings tells of racks that look like one, and of machines that are in several.
 func (s *State) RackWarnings() (sentences []string) {
 	spellings, racks := map[string][]string{}, map[string][]string{}
-	for _, n := range s.servers() {
+	servers := s.servers()
+	for _, n := range servers {
 		key, host := rackKey(n.Rack), machine(n.Addr)
+		if first := slices.IndexFunc(servers, func(o *Node) bool { return n.Machine != 0 && o.Machine == n.Machine && machine(o.Addr) != "" }); first >= 0 && host != "" {
+			host = machine(servers[first].Addr)
+		}
 		spellings[key], racks[host] = append(spellings[key], n.Rack), append(racks[host], n.Rack)
 	}
 	const cure = "Drain the servers that are wrong, correct their rack, and restart and undrain them."

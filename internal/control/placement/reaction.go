@@ -203,6 +203,9 @@ func (t *txn) followVerdicts() {
 			continue
 		}
 		t.touchNode(n)
+		if n.Down != w.down && n.Role == cluster.Server {
+			t.noteAbsence(n, w.down)
+		}
 		n.Down, n.Slow, n.Avoid = w.down, w.slow, w.avoid
 		if !w.fenced {
 			n.Fenced = 0

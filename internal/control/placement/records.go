@@ -20,11 +20,15 @@ type Node struct {
 	Over []cluster.Nonce
 	// Folder is the running process's wire.Join.Folder.
 	Folder uint64 `cbor:",omitempty"`
+	// Machine is its wire.Join.Machine.
+	Machine uint64 `cbor:",omitempty"`
 	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
 	Overlap cluster.Epoch `cbor:",omitempty"`
 	// Unheard is set from a gap in the epochs (gap.go) until the server has shown the managers its epochs.
 	// Contests is set until every gateway has heard of an Overlap that held units back.
 	Unheard, Contests bool `cbor:",omitempty"`
+	// Absence is explained in absence.go.
+	Absence *absence `cbor:",omitempty"`
 	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.
 	Blamed, Held bool
 }
@@ -43,6 +47,21 @@ type Unit struct {
 	Moved cluster.Epoch `cbor:",omitempty"`
 	// LostBoot, while Lost or Lacking, is the process of Primary's that had the data.
 	LostBoot cluster.Nonce `cbor:",omitempty"`
+}
+
+// LostInRestore reports whether the unit waits because a restore found no copy that is known to be whole.
+func (u *Unit) LostInRestore() bool { return u.Lost && u.LostBoot == 0 }
+
+// NewestAside returns the server of the newest copy that is set aside, if that was written after
+// all that the log knows the other copies to have. Otherwise it returns zero.
+func (u *Unit) NewestAside() (server cluster.NodeID) {
+	newest := max(u.Floor.Epoch, u.Accepted)
+	for _, a := range u.Aside {
+		if a.Written > newest {
+			server, newest = a.Server, a.Written
+		}
+	}
+	return server
 }
 
 // Ref names the unit as it is now.

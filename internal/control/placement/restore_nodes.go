@@ -83,7 +83,7 @@ func (r *restoration) dropVerdicts() {
 	r.followBlame()
 	r.p.Switches.ApprovedRacks = nil // an approval is for one outage
 	for _, n := range r.p.Nodes {
-		n.Contests = false // no unit keeps its Rival
+		n.Contests, n.Absence = false, nil // no unit keeps its Rival
 	}
 }
 

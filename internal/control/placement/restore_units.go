@@ -72,6 +72,7 @@ func (r *restoration) placeUnits() {
 		}
 		if !r.before(5) {
 			keepUnplaced(u, copies)
+			r.dateAside(u)
 			if len(u.Aside) > len(u.Spares()) {
 				withAside++
 			}
@@ -105,6 +106,15 @@ func keepUnplaced(u *Unit, copies []found) {
 	for _, c := range copies {
 		if !c.Empty && !u.Holds(c.server) {
 			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
+		}
+	}
+}
+
+// dateAside notes when each copy that is set aside was last written.
+func (r *restoration) dateAside(u *Unit) {
+	for _, c := range r.copies[u.ID] {
+		if aside := u.AsideOn(c.server); aside != nil {
+			aside.Written = c.Head.Epoch
 		}
 	}
 }

@@ -27,6 +27,7 @@ type Stray struct {
 
 	Unit       cluster.UnitID
 	Incomplete bool
+	Written    cluster.Epoch
 }
 
 // Strays lists the strays on a joining server's disk.
@@ -43,7 +44,7 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 		case u == nil && s.Destroyed(id.Volume()):
 		case u == nil, s.IsStray(id, n.ID), otherDisk && j.Seen < max(u.Accepted, s.p.Restored, n.Declared):
 			_, listed := slices.BinarySearch(incomplete, id)
-			strays = append(strays, Stray{Unit: id, Incomplete: listed})
+			strays = append(strays, Stray{Unit: id, Incomplete: listed, Written: j.Written[id]})
 		}
 	}
 	return strays
@@ -81,8 +82,9 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray) {
 	for _, c := range strays {
 		u := t.Unit(c.Unit)
 		// A primary on another disk has lost its unit. Nothing touches its copy
-		// until an operator accepts one, which sets the others aside.
-		if u == nil || u.Primary == n.ID || u.Current(n.ID) {
+		// until an operator accepts one, which sets the others aside. But a restore makes any
+		// server the primary of a unit that waits, and must learn if that one has the newest copy.
+		if u == nil || u.Primary == n.ID && !u.LostInRestore() || u.Current(n.ID) {
 			continue
 		}
 		if kept := u.AsideOn(n.ID); kept != nil && !kept.Spare {
@@ -90,7 +92,7 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray) {
 		}
 		t.edit(u, func() {
 			u.dropSource(n.ID)
-			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0})
+			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0, Written: c.Written})
 			if u.Target == n.ID {
 				t.endMove(u)
 			}

@@ -103,7 +103,8 @@ func (b *Planner) departures() []*departure {
 				braked, handled[n.ID] = append(braked, n.ID), true
 				continue
 			}
-			b.movesIn[n.ID] = max(0, wait-(b.now-f.since))
+			waited := max(b.now-f.since, b.state.Away(n, b.stamp(b.now)))
+			b.movesIn[n.ID] = max(0, wait-waited)
 			d.due = f.State == verdict.Holds && b.movesIn[n.ID] == 0
 			if n.Down && f.State != verdict.Holds && b.movesIn[n.ID] == 0 {
 				doubted = append(doubted, n.ID)

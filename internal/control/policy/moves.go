@@ -123,7 +123,7 @@ func (p *plan) tend() {
 			paused = append(paused, u)
 		case !wanted:
 			pause("Moves off %s pause, keeping what they have copied, because their cause has cleared or is in doubt.", leaving)
-		case !target.Takes() || target.Held || p.progress.hungFor[u.Target] >= noticeAfter:
+		case !target.Takes() || target.Held || p.progress.idleFor[u.Target] >= noticeAfter:
 			pause("Moves to %s pause, because it is not fit to take them.", target.Name)
 		case p.matrix.NoRoute(u.Primary, u.Target):
 			pause("Moves from %s to %s pause, because there is no route between them.", p.state.Name(u.Primary), target.Name)

@@ -40,7 +40,8 @@ type lag struct {
 type progress struct {
 	watched time.Duration
 	lags    map[copyID]lag
-	hungFor map[cluster.NodeID]time.Duration
+	// idleFor has how long each server that idles has done so.
+	idleFor map[cluster.NodeID]time.Duration
 	// untrusted has the units whose primary says that it may not serve its copy yet.
 	untrusted map[cluster.UnitID]bool
 }
@@ -60,8 +61,8 @@ func (b *Planner) watchProgress() {
 	for _, n := range b.nodes(cluster.Server) {
 		said := b.said(n)
 		leads := func(id cluster.UnitID) bool { u := b.state.Unit(id); return u != nil && u.Primary == n.ID }
-		if said.DiskHung {
-			b.progress.hungFor[n.ID] = old.hungFor[n.ID] + elapsed
+		if b.idles(n) {
+			b.progress.idleFor[n.ID] = old.idleFor[n.ID] + elapsed
 		}
 		for _, c := range said.Copies {
 			if c.Compared && leads(c.Unit) {
@@ -119,17 +120,17 @@ func (b *Planner) watchProgress() {
 	}
 }
 
-// behind reports whether a server's copy of a unit gives no redundancy: it is stale, or its disk has hung.
+// behind reports whether a server's copy of a unit gives no redundancy: it is stale, or its server idles.
 func (b *Planner) behind(u *placement.Unit, on cluster.NodeID) bool {
-	return u.Degraded && u.Secondary == on || b.hung(on)
+	return u.Degraded && u.Secondary == on || b.hung(on) || b.progress.idleFor[on] >= noticeAfter
 }
 
 // idle returns how long a copy has been behind without progress.
 func (b *Planner) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
 	if u.Current(on) {
-		return b.progress.hungFor[on]
+		return b.progress.idleFor[on]
 	}
-	return max(b.progress.lags[copyID{u.ID, on}].idle, b.progress.hungFor[on])
+	return max(b.progress.lags[copyID{u.ID, on}].idle, b.progress.idleFor[on])
 }
 
 // stalled reports whether patience with a copy has run out. One that is set aside never catches up, so it gets none.
@@ -138,6 +139,12 @@ func (b *Planner) stalled(u *placement.Unit, on cluster.NodeID) bool {
 }
 
 func (b *Planner) hung(id cluster.NodeID) bool { return b.said(b.state.Node(id)).DiskHung }
+
+// idles reports whether a server is up and yet may keep no copy: its disk has hung, or it has stopped reporting.
+// A process that cannot join still answers pings, so it is never found to be down.
+func (b *Planner) idles(n *placement.Node) bool {
+	return b.hung(n.ID) || !n.Down && !b.matrix.Fresh(n.ID) && b.result.Ready
+}
 
 // sends reports whether the unit's primary is there to copy it.
 func (b *Planner) sends(u *placement.Unit) bool {

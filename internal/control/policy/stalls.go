@@ -71,7 +71,7 @@ func (b *Planner) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.Node
 	behind, unsent := map[cluster.NodeID][]*placement.Unit{}, map[cluster.NodeID]int{}
 	mute := make([]bool, len(b.state.Nodes())+1)
 	for _, n := range b.nodes(cluster.Server) {
-		mute[n.ID] = !n.Down && (b.hung(n.ID) || !b.matrix.Fresh(n.ID) && b.result.Ready)
+		mute[n.ID] = !n.Down && b.idles(n)
 	}
 	for u := range b.state.EachDegraded() {
 		if !u.Lost && mute[u.Primary] {
@@ -85,6 +85,8 @@ func (b *Planner) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.Node
 		why := "it does not report to the leader"
 		if b.hung(n.ID) {
 			why = "its disk has hung"
+		}
+		if b.hung(n.ID) || b.progress.idleFor[n.ID] >= noticeAfter {
 			behind[n.ID] = slices.DeleteFunc(b.state.Held(n.ID), func(u *placement.Unit) bool { return u.Target == n.ID || u.Degraded && u.Primary == n.ID })
 		}
 		if unsent[n.ID] > 0 {
@@ -100,6 +102,8 @@ func (b *Planner) trouble(n *placement.Node, units []*placement.Unit) string {
 	switch said := b.said(n); {
 	case said.DiskHung:
 		return "its disk has hung"
+	case b.idles(n):
+		return "it has not reported to the leader"
 	case said.Full:
 		return "its disk is full and " + stuck
 	case slices.ContainsFunc(units, func(u *placement.Unit) bool { return b.matrix.NoRoute(u.Primary, n.ID) }):

@@ -38,8 +38,8 @@ func (b *Planner) swaps() []placement.Reaction {
 			why = "it is being drained"
 		case n.Blamed && b.holds(verdict.Key{Kind: cluster.VerdictServer, Server: n.ID}):
 			why, r.Verdict = "many gateways cannot reach it", cluster.VerdictServer
-		case b.progress.hungFor[n.ID] >= b.patience():
-			why = "its disk has hung"
+		case b.progress.idleFor[n.ID] >= b.patience():
+			why = b.trouble(n, nil)
 		default:
 			continue
 		}

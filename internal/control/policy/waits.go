@@ -129,11 +129,15 @@ func (b *Planner) waits() []Wait {
 	if b.state.Counts().Lost > 0 {
 		for _, u := range b.state.Degraded() {
 			lost := fmt.Sprintf("The only current copy was on a disk that %s no longer has: start it on that disk", name(u.Primary))
-			if u.LostBoot == 0 {
+			if u.LostInRestore() {
 				lost = "A restore found no copy that is known to have every write: if a disk that it did not see has one, restore again with that disk"
 			}
-			switch {
-			case !u.Lost, addForSpare(u, u.Secondary):
+			switch newest := u.NewestAside(); {
+			case !u.Lost:
+			case newest != 0 && !out(newest) && !b.state.Node(newest).DiskLost:
+				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: u.Secondary},
+					"No copy is known to have every write, but the one that is set aside on %s was written after the others: accept it.", name(newest))
+			case addForSpare(u, u.Secondary):
 			case staleCopyServes(u):
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, "%s, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", lost, name(u.Secondary))
 			case !b.state.Node(u.Secondary).DiskLost:

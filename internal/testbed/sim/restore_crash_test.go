@@ -72,3 +72,32 @@ func TestTheAdvisedAcceptancesTakeNoEmptyCopy(t *testing.T) {
 		s.expectIn("v", older)
 	})
 }
+
+// The restore sees only an old disk of the server that wrote alone. Its right disk turns up afterwards.
+func TestStatusOffersTheNewestCopyOnceItsDiskTurnsUp(t *testing.T) {
+	tell(t, admin.NewVolume{Size: mib, Shared: true}, func(s *story) {
+		restore := s.backUp()
+		s.must(s.Stop(s.a, true))
+		putOldBack, err := s.CopyDisk(s.a)
+		s.must(err)
+		s.must(s.Start(s.a))
+		s.whole()
+		s.writeTo("v", map[int64]byte{0: '1'})
+		s.must(s.Stop(s.b, true))
+		s.writeTo("v", map[int64]byte{0: '2'})
+		s.must(s.Stop(s.a, true))
+		putRightBack, err := s.CopyDisk(s.a)
+		s.must(err)
+		s.must(putOldBack())
+		restore(true)
+		s.finishRestore()
+		s.must(s.Stop(s.a, true))
+		s.must(putRightBack())
+		s.must(s.Start(s.a))
+		time.Sleep(15 * time.Second)
+		for _, w := range s.status().Waits {
+			s.acceptLoss(strings.TrimPrefix(w.Command, "causeway node accept-loss "))
+		}
+		s.expectIn("v", map[int64]byte{0: '2'})
+	})
+}

@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+// A leader's timers end with its term, and a verdict's with each return of its server. A server that
+// keeps crashing, or leaders that keep changing, would so put a rebuild off for ever. So the log adds up, on
+// its own clock, how long a server has been down since its copies were last current. Nothing but the start of a rebuild rests on that.
+
+// absence is that time as of Since, when the server last went down or came back.
+type absence struct{ Total, Since time.Duration }
+
+// noteAbsence is called as a server goes down or comes back.
+func (t *txn) noteAbsence(n *Node, down bool) {
+	if t.before(5) {
+		return
+	}
+	now, total := t.p.Clock.Now, time.Duration(0)
+	stale := func(u *Unit) bool { return u.Degraded && u.Secondary == n.ID }
+	switch a := n.Absence; {
+	case a == nil:
+	case !down:
+		total = a.Total + now - a.Since
+	case now-a.Since < t.p.Settings.RebuildAfter && slices.ContainsFunc(t.Held(n.ID), stale):
+		total = a.Total
+	}
+	n.Absence = &absence{Total: total, Since: now}
+}
+
+// Away returns how long a server that is down has been so, with its earlier absences if it has not caught up since those.
+func (s *State) Away(n *Node, at Stamp) time.Duration {
+	if n.Absence == nil || !n.Down {
+		return 0
+	}
+	now, _ := s.p.Clock.at(at)
+	return n.Absence.Total + now - n.Absence.Since
+}
+
+// absenceWantsStamp reports whether a change of leader would lose much of the wait for a rebuild.
+func (s *State) absenceWantsStamp(now time.Duration) bool {
+	wait := s.p.Settings.RebuildAfter
+	return now-s.p.Clock.Now >= max(time.Second, wait/30) && slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
+		return n.Down && n.Absence != nil && s.Load(n.ID).Copies > 0 && s.Away(n, Stamp{}) < wait
+	})
+}

@@ -1,0 +1,30 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAMachineWithTwoAddressesIsInOneRack(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	on := func(machine uint64, name, rack, addr string) Command {
+		c := f.startAt(name, rack, addr)
+		c.Join.Machine = machine
+		return c
+	}
+	f.must(on(1, "s1", "r1", "10.0.0.1:1"))
+	f.refuse(on(1, "s2", "r2", "10.9.0.1:1"), "set its rack to r1")
+	f.must(on(1, "s2", "r1", "10.9.0.1:1"))
+	f.refuse(on(1, "s2", "r2", "10.9.0.1:1"), "set its rack to r1")
+	f.must(on(3, "s3", "r2", "10.0.0.3:1"))
+	f.must(on(1, "lab", "r3", "127.0.0.1:1"))
+	if warnings := f.RackWarnings(); len(warnings) > 0 {
+		t.Fatal(warnings)
+	}
+
+	// One that the log already has must still serve its data.
+	f.must(on(1, "s3", "r2", "10.0.0.3:1"))
+	if warnings := f.RackWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "racks r1 and r2") {
+		t.Error(warnings)
+	}
+}

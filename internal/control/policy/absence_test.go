@@ -1,0 +1,45 @@
+package policy
+
+import (
+	"testing"
+	"time"
+)
+
+func TestARebuildStartsWhateverRestartsItsWait(t *testing.T) {
+	for name, round := range map[string]func(w *world){
+		"the server is in a reboot loop": func(w *world) {
+			s1 := w.state.Node(1)
+			w.nodes[1].dead, w.nodes[1].refuses = true, true
+			w.run(2 * time.Minute)
+			w.boot(1, s1.Identity, s1.Rack)
+			w.run(8 * time.Second)
+		},
+		"leaders keep changing": func(w *world) {
+			w.nodes[1].dead = true
+			w.run(2 * time.Minute)
+			w.elect()
+		},
+		"the server answers pings, but never reports": func(w *world) {
+			w.nodes[1].muted = true
+			w.run(2 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 3, 6, 3)
+			w.volume("a", 12)
+			w.run(10 * time.Second)
+			copies := w.state.Load(1).Copies
+			round(w)
+			round(w)
+			if now := w.state.Load(1).Copies; now != copies {
+				t.Errorf("after 4 minutes s1 has %d of its %d copies", now, copies)
+			}
+			round(w)
+			round(w)
+			if now := w.state.Load(1).Copies; now > 0 {
+				t.Errorf("after 8 minutes s1 still has %d copies", now)
+			}
+		})
+	}
+}
