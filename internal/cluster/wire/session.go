@@ -174,6 +174,8 @@ type Chunk struct {
 	// Ahead are the Blocks that came in ApplyAhead messages of the same Round, which counts the session's chunks.
 	Ahead BlockMask
 	Round uint64
+	// Sums has the checksums that the primary knows for Bad, by which a stale copy's blocks can be recognised. It may be nil.
+	Sums *[cluster.ChunkSize / cluster.BlockSize]uint32
 }
 
 // InspectOp is what an Inspect asks for.

@@ -113,6 +113,9 @@ type Uncached interface {
 	// StartRead never blocks. The memory, offset and length must be aligned. On another goroutine, done gets
 	// the bytes that were read. A read may fall short for any reason, and File.ReadAt then tells whether one can succeed.
 	StartRead(p []byte, off int64, done func(n int))
+	// ReadAt waits for the disk itself, to which Linux first sends the range's changes. The offset and
+	// length must be whole sectors of the disk, which multiples of Alignment always are.
+	io.ReaderAt
 }
 
 // ReadFile returns a file's whole content.

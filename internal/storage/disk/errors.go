@@ -17,6 +17,13 @@ func syncFailure(err error) error {
 	return syncError{err}
 }
 
+// Unreadable reports whether err is an I/O error of a read, or of a write through the cache. Such a
+// write fails when the rest of its page cannot be read, and has then changed nothing there.
+func Unreadable(err error) bool {
+	_, failedSync := errors.AsType[syncError](err)
+	return !failedSync && errors.Is(err, syscall.EIO)
+}
+
 // Passing reports whether err means only that the machine is short of room,
 // file descriptors or memory. The disk is sound, and the call may be repeated.
 //

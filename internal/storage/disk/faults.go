@@ -19,17 +19,58 @@ func (m *Mem) FailSyncs(err error) { m.set(func() { m.syncErr = err }) }
 func (m *Mem) FailOpens(err error) { m.set(func() { m.openErr = err }) }
 
 // FailWriteBack acts as Linux does when it cannot write its cache to the disk. What was
-// written and not synced can still be read, but never becomes durable. The next sync of
-// each such file returns err, once, even in a Clone.
+// written and not synced can still be read until it leaves the cache, but never becomes
+// durable. The next sync of each such file returns err, once, even in a Clone.
 func (m *Mem) FailWriteBack(err error) {
 	m.set(func() {
 		for _, n := range m.names {
-			before := len(n.edits)
-			if n.edits = slices.DeleteFunc(n.edits, func(e edit) bool { return e.page != nil && e.page != &zeroPage }); len(n.edits) < before {
-				n.unreported = err
-			}
+			n.edits = slices.DeleteFunc(n.edits, func(e edit) bool {
+				lost := e.page != nil && e.page != &zeroPage
+				if lost {
+					n.unreported = err
+				}
+				if lost && n.now.pages[e.at] != nil {
+					n.hidden[e.at] = n.synced.page(e.at)
+				}
+				return lost
+			})
 		}
 	})
+}
+
+// DropCache makes every page that the cache takes for clean show what the disk holds.
+func (m *Mem) DropCache() {
+	m.set(func() {
+		for _, n := range m.names {
+			n.evict(0, 0)
+		}
+	})
+}
+
+// RotUnderCache changes the synced byte at off on the disk. The cache goes on showing it as it was.
+func (m *Mem) RotUnderCache(name string, off int64) {
+	m.set(func() {
+		n := m.names[name]
+		rotten := *n.synced.page(off / pageSize)
+		rotten[off%pageSize] ^= 1
+		n.synced.pages[off/pageSize], n.hidden[off/pageSize] = &rotten, &rotten
+	})
+}
+
+// BreakSector makes the sector at off unreadable, and its page leave the cache, until the page is written whole.
+// Each read of it takes so long to fail.
+func (m *Mem) BreakSector(name string, off int64, takes time.Duration) {
+	m.set(func() { m.names[name].bad[off/sectorSize*sectorSize] = takes })
+}
+
+// BrokenSectors counts the sectors that BreakSector has left unreadable.
+func (m *Mem) BrokenSectors() (count int) {
+	m.set(func() {
+		for _, n := range m.names {
+			count += len(n.bad)
+		}
+	})
+	return count
 }
 
 // FailReads makes every read return err. Nil ends that.

@@ -1,11 +1,13 @@
 package disk
 
 import (
+	"cmp"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"syscall"
+	"time"
 )
 
 const (
@@ -57,17 +59,28 @@ type inode struct {
 	edits       []edit // what turns synced into now
 	serial      int    // of the latest edit
 	unreported  error  // see FailWriteBack
+	// hidden has what the disk holds of each page that the cache has otherwise, and takes for clean.
+	hidden map[int64]*page
+	// bad has the offsets of the sectors that cannot be read until they are written, and how long a read of each takes.
+	bad map[int64]time.Duration
 }
 
-func newInode(im image) *inode { return &inode{now: im, synced: im.clone()} }
+func newInode(im image) *inode {
+	return &inode{now: im, synced: im.clone(), hidden: map[int64]*page{}, bad: map[int64]time.Duration{}}
+}
 
 func (n *inode) clone() *inode {
-	return &inode{now: n.now.clone(), synced: n.synced.clone(), edits: slices.Clone(n.edits), serial: n.serial, unreported: n.unreported}
+	return &inode{now: n.now.clone(), synced: n.synced.clone(), edits: slices.Clone(n.edits), serial: n.serial, unreported: n.unreported,
+		hidden: maps.Clone(n.hidden), bad: maps.Clone(n.bad)}
 }
 
 func (n *inode) edit(e edit) {
 	n.serial++
 	e.serial = n.serial
+	if !e.resize {
+		delete(n.hidden, e.at)
+		maps.DeleteFunc(n.bad, func(off int64, _ time.Duration) bool { return off/pageSize == e.at })
+	}
 	n.now.apply(e)
 	n.edits = append(n.edits, e)
 }
@@ -91,7 +104,24 @@ func (n *inode) crash(r *rand.Rand, keep float64) *inode {
 	}
 	cut := &inode{now: im}
 	cut.truncate(im.size)
-	return newInode(cut.now)
+	left := newInode(cut.now)
+	maps.Copy(left.bad, n.bad)
+	return left
+}
+
+// unreadable reports whether a range has a bad sector, and how long the disk tries to read it.
+func (n *inode) unreadable(from, to int64) (struggle time.Duration, bad bool) {
+	for off, takes := range n.bad {
+		if from < off+sectorSize && off < to {
+			struggle, bad = struggle+takes, true
+		}
+	}
+	return struggle, bad
+}
+
+// wholePages widens a range to what the cache reads for it.
+func wholePages(from, to int64) (int64, int64) {
+	return from / pageSize * pageSize, (to + pageSize - 1) / pageSize * pageSize
 }
 
 func (n *inode) truncate(size int64) {
@@ -121,6 +151,16 @@ func (n *inode) write(p []byte, off int64) {
 	}
 }
 
+// evict lets a range show what the disk holds. A length of zero means to the file's end.
+func (n *inode) evict(off, length int64) {
+	for i, p := range n.hidden {
+		if i*pageSize >= off && (length == 0 || (i+1)*pageSize <= off+length) {
+			n.now.pages[i] = p
+			delete(n.hidden, i)
+		}
+	}
+}
+
 func (n *inode) grow(size int64) {
 	if size > n.now.size {
 		n.edit(edit{resize: true, at: size})
@@ -135,16 +175,32 @@ type memFile struct {
 
 func (f *memFile) Close() error { return nil }
 
-func (f *memFile) ReadAt(p []byte, off int64) (int, error) {
+func (f *memFile) ReadAt(p []byte, off int64) (int, error) { return f.readAt(p, off, false) }
+
+func (f *memFile) readAt(p []byte, off int64, direct bool) (int, error) {
 	if intercept := f.m.interceptor(); intercept != nil {
 		if err := intercept(f.name, off, int64(len(p))); err != nil {
 			return 0, err
 		}
 	}
-	return f.read(p, off)
+	if struggle, bad := f.unreadable(off, len(p), direct); bad {
+		time.Sleep(struggle)
+		return 0, syscall.EIO
+	}
+	return f.read(p, off, direct)
 }
 
-func (f *memFile) read(p []byte, off int64) (done int, err error) {
+func (f *memFile) unreadable(off int64, length int, direct bool) (struggle time.Duration, bad bool) {
+	from, to := off, off+int64(length)
+	if !direct {
+		from, to = wholePages(from, to)
+	}
+	f.m.mu.Lock()
+	defer f.m.mu.Unlock()
+	return f.n.unreadable(from, to)
+}
+
+func (f *memFile) read(p []byte, off int64, direct bool) (done int, err error) {
 	f.m.mu.Lock()
 	defer f.m.mu.Unlock()
 	if rest := max(0, f.n.now.size-off); rest < int64(len(p)) {
@@ -152,7 +208,11 @@ func (f *memFile) read(p []byte, off int64) (done int, err error) {
 	}
 	for done < len(p) {
 		at := off + int64(done)
-		done += copy(p[done:], f.n.now.page(at / pageSize)[at%pageSize:])
+		from := f.n.now.page(at / pageSize)
+		if direct {
+			from = cmp.Or(f.n.hidden[at/pageSize], from)
+		}
+		done += copy(p[done:], from[at%pageSize:])
 	}
 	return done, err
 }
@@ -161,7 +221,7 @@ func (f *memFile) TryReadAt(p []byte, off int64) bool {
 	if !f.Cached(off, len(p)) {
 		return false
 	}
-	_, err := f.read(p, off)
+	_, err := f.read(p, off, false)
 	return err == nil
 }
 
@@ -173,6 +233,11 @@ func (f *memFile) WriteAt(p []byte, off int64) (int, error) {
 	}
 	if _, err := f.holes(off, int64(len(p))); err != nil {
 		return 0, err
+	}
+	for _, edge := range [...]int64{off, off + int64(len(p))} { // the rest of a page is read first
+		if _, bad := f.n.unreadable(wholePages(edge, edge)); bad && edge%pageSize != 0 {
+			return 0, syscall.EIO
+		}
 	}
 	f.n.write(p, off)
 	f.n.grow(off + int64(len(p)))
@@ -237,7 +302,10 @@ func (f *memFile) Size() (size int64, err error) {
 
 func (f *memFile) WriteBack(int64, ...int64) error { return nil }
 
-func (f *memFile) Evict(_, _ int64) error { return nil }
+func (f *memFile) Evict(off, length int64) error {
+	f.m.set(func() { f.n.evict(off, length) })
+	return nil
+}
 
 func (f *memFile) Sync() error { return f.sync(func(edit) bool { return true }) }
 

@@ -66,13 +66,18 @@ type osDirect struct{ *os.File }
 
 func (f osDirect) WriteSync(p []byte, off int64) error {
 	if misalignment(p) != 0 {
-		room := buf.Get(len(p) + Alignment)
+		room, aligned := alignedRoom(len(p))
 		defer room.Release()
-		aligned := room.B[(Alignment-misalignment(room.B))%Alignment:]
 		p = aligned[:copy(aligned, p)]
 	}
 	_, err := transfer(f.File, "write", rawio.WriteDisk, p, off)
 	return orFull(err)
+}
+
+// alignedRoom returns memory for a direct read or write. The caller releases room.
+func alignedRoom(size int) (room buf.Buf, aligned []byte) {
+	room = buf.Get(size + Alignment)
+	return room, room.B[(Alignment-misalignment(room.B))%Alignment:][:size]
 }
 
 // transfer repeats a positioned read or write until all of p is done.

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"sync"
@@ -56,12 +57,27 @@ func (q *osQueue) Open(name string) (Uncached, error) {
 		return nil, err
 	}
 	q.files = append(q.files, f)
-	return &osUncached{q, f.Fd()}, nil
+	return &osUncached{q, f, f.Fd()}, nil
 }
 
 type osUncached struct {
-	q  *osQueue
-	fd uintptr
+	q    *osQueue
+	file *os.File
+	fd   uintptr
+}
+
+func (f *osUncached) ReadAt(p []byte, off int64) (int, error) {
+	room, aligned := alignedRoom(len(p))
+	defer room.Release()
+	// One call is enough: a direct read is short only at the file's end, or before an error, and cannot go on from mid-sector.
+	n, errno := rawio.ReadDisk(f.fd, aligned, off)
+	if errno != 0 {
+		return 0, failure(f.file, "read", errno)
+	}
+	if copy(p, aligned[:n]); n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
 }
 
 // largeRead is the size from which a read passes the cache by, where Linux cannot say what that holds.

@@ -46,6 +46,9 @@ func (f *fetch) ended(blocks buf.Buf, ok bool) {
 	switch f.q = nil; {
 	case q == nil:
 		blocks.Release()
+		if !ok {
+			u.suspectChunk(f.from)
+		}
 	case ok:
 		u.haveBlocks(q, blocks)
 	default:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -43,13 +44,18 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 }
 
 func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Code) {
-	first, end := 0, store.ChunkBlocks
-	if q.Op != wire.InspectChunk {
-		first, end = store.Mask(q.Want).Bounds()
-	}
 	a.Missing = s.missing(q.Session.Unit, q.Index)
-	data, bad, err := s.readPromptly(q.Session.Unit, q.Index*cluster.ChunkSize+int64(first)*cluster.BlockSize, (end-first)*cluster.BlockSize)
-	if errors.Is(err, errReadHangs) && q.Op != wire.InspectChunk {
+	var data buf.Buf
+	var bad store.CorruptError
+	var err error
+	var first, end int
+	if q.Op == wire.InspectChunk {
+		data, bad, _, err = s.verifyChunk(q.Session.Unit, q.Index)
+	} else {
+		first, end = store.Mask(q.Want).Bounds()
+		data, bad, err = s.readPromptly(s.store.Read, q.Session.Unit, q.Index*cluster.ChunkSize+int64(first)*cluster.BlockSize, (end-first)*cluster.BlockSize)
+	}
+	if (errors.Is(err, errReadHangs) || errors.Is(err, errReadsHang)) && q.Op != wire.InspectChunk {
 		a.Bad, a.Failed = q.Want, q.Want
 		return a, wire.OK
 	} else if err != nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"slices"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
@@ -64,7 +65,13 @@ func (u *unit) readCached(from int64, size int) (_ buf.Buf, cached bool) {
 
 // readCarefully waits for the disk, repairs what it must, and hands the outcome to the replica.
 func (u *unit) readCarefully(q *request, from int64, size int) {
-	blocks, err := u.readPatiently(from, size)
+	var blocks buf.Buf
+	var err error
+	if q.IO.Op.Writes() {
+		blocks, err = u.readEdges(&q.IO, from, size)
+	} else {
+		blocks, err = u.readPatiently(from, size)
+	}
 	u.mu.Lock()
 	defer u.unlock()
 	switch {
@@ -77,6 +84,25 @@ func (u *unit) readCarefully(q *request, from int64, size int) {
 	default:
 		u.haveBlocks(q, blocks)
 	}
+}
+
+// readEdges returns a write's range with only the blocks that it covers in part. It replaces the others, so they may be bad.
+func (u *unit) readEdges(write *wire.IO, from int64, size int) (buf.Buf, error) {
+	blocks := buf.Get(size)
+	clear(blocks.B)
+	for _, at := range slices.Compact([]int64{from, from + int64(size) - cluster.BlockSize}) {
+		if write.Offset <= at && at+cluster.BlockSize <= write.Offset+write.Length {
+			continue
+		}
+		edge, err := u.readPatiently(at, cluster.BlockSize)
+		if err != nil {
+			blocks.Release()
+			return buf.Buf{}, err
+		}
+		copy(blocks.B[at-from:], edge.B)
+		edge.Release()
+	}
+	return blocks, nil
 }
 
 // haveBlocks takes over the caller's reference.

@@ -24,9 +24,10 @@ const (
 // from other copies. The caller holds the range, and unless there is an error,
 // releases the data. bad lists what no copy gave.
 func (u *unit) readRepaired(offset int64, size int) (data buf.Buf, bad store.CorruptError, err error) {
-	own := u.s.beginRead(u.id, offset, size)
+	own := u.s.beginRead(u.s.store.Read, u.id, offset, size)
 	if !own.endsWithin(u.s.settings().StallAfter / hedgeShare) {
 		if data, ok := u.readElsewhere(own.running, offset, size); ok {
+			u.s.spawn(func() { u.outlast(own, offset) })
 			return data, bad, nil
 		}
 	}
@@ -38,6 +39,15 @@ func (u *unit) readRepaired(offset int64, size int) (data buf.Buf, bad store.Cor
 		bad, err = m.restore(data.B, bad, false)
 	}
 	return data, bad, err
+}
+
+// outlast waits for a read that the secondary has answered first, since it may be late for a bad sector.
+func (u *unit) outlast(own *diskRead, offset int64) {
+	data, bad, err := u.s.result(own)
+	data.Release()
+	if err == nil && !bad.Blocks.Empty() {
+		u.suspectChunk(offset)
+	}
 }
 
 // readPatiently is readRepaired for a client. It tries again through I/O errors, and
@@ -169,6 +179,9 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 	for _, id := range m.donors.Former {
 		m.askFormer(id, missing, theirs.Missing)
 	}
+	if both {
+		m.askCache()
+	}
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
 	var there store.Mask
 	if both {
@@ -193,13 +206,20 @@ func (m *readRepair) askFollower(ctx context.Context, with *stream, op wire.Insp
 	return m.ask(ctx, with.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with == m.secondary)
 }
 
+// askCache looks in this server's own cache for blocks that have gone bad on its disk. It may have the last good ones.
+func (m *readRepair) askCache() {
+	for first, n := range m.bad.Blocks.Runs() {
+		for i := first; i < first+n; i++ {
+			if m.u.s.store.TryRead(m.u.id, m.chunk()*cluster.ChunkSize+int64(i)*cluster.BlockSize, m.blocks(i, 1)) {
+				m.bad.Blocks = m.bad.Blocks.Without(store.Span(i, 1))
+			}
+		}
+	}
+}
+
 // askFormer asks a copy that is in no session. It is told what this copy and the secondary are missing.
-// A stale copy is asked only for those: it is either out of reach, or was asked as a learner.
 func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) {
 	s, want := m.u.s, m.bad.Blocks
-	if !slices.Contains(m.u.record().Sources, id) {
-		want = want.And(store.Mask(here.Blocks).Or(there.Blocks))
-	}
 	version, _, err := s.store.Chunk(m.u.id, m.chunk())
 	if node := s.member.View().Node(id); want.Empty() || err != nil || node == nil || node.Down {
 		return

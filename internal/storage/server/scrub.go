@@ -10,8 +10,13 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// scrubNap is the longest that the scrub sleeps before it looks at its setting again.
-const scrubNap = 5 * time.Second
+const (
+	// scrubNap is the longest that the scrub sleeps before it looks at its setting again.
+	scrubNap = 5 * time.Second
+	// The index is small, and all the units depend on it, so it is checked more often than they are.
+	indexScrubEvery = time.Hour
+	maxSuspects     = 64
+)
 
 // scrub checks both copies of every chunk that this server is primary for,
 // spread evenly over ScrubEvery. Each pass takes a new random order, so
@@ -22,6 +27,7 @@ func (s *Server) scrub() {
 		units := s.allUnits()
 		rand.Shuffle(len(units), func(i, j int) { units[i], units[j] = units[j], units[i] })
 		var chunks float64
+		skipped, cause := 0, error(nil)
 		for range s.chunksToScrub(units) {
 			chunks++
 		}
@@ -37,11 +43,57 @@ func (s *Server) scrub() {
 			if s.unit(u.id) != u {
 				continue
 			}
-			if _, unreadable, err := u.checkChunk(chunk); err != nil {
-				s.log.Debug("chunk not scrubbed in this pass", "unit", u.id, "chunk", chunk, "error", err)
-			} else {
-				s.counts.scrubbedBytes.Add(cluster.ChunkSize)
-				s.counts.unreadable.Add(uint64(unreadable))
+			if err := u.scrubChunk(chunk); err != nil {
+				skipped, cause = skipped+1, err
+			}
+		}
+		if skipped > 0 && s.ctx.Err() == nil {
+			s.log.Warn("this pass of the scrub could not check some chunks", "chunks", skipped, "last error", cause)
+		}
+	}
+}
+
+// scrubIndex checks the files that only a start would otherwise read.
+func (s *Server) scrubIndex() {
+	for last := time.Now(); wait.Sleep(s.ctx, scrubNap); {
+		if time.Since(last) >= min(s.settings().ScrubEvery, indexScrubEvery) {
+			s.store.CheckIndex()
+			last = time.Now()
+		}
+	}
+}
+
+func (u *unit) scrubChunk(chunk int64) error {
+	_, unreadable, err := u.checkChunk(chunk)
+	if err == nil {
+		u.s.counts.scrubbedBytes.Add(cluster.ChunkSize)
+		u.s.counts.unreadable.Add(uint64(unreadable))
+	}
+	return err
+}
+
+// suspectChunk has a chunk scrubbed soon, since a read at offset failed after its client had been served.
+// Beyond maxSuspects it does nothing: a later read or pass will meet the same blocks.
+func (u *unit) suspectChunk(offset int64) {
+	select {
+	case u.s.suspects <- suspect{u, offset / cluster.ChunkSize}:
+	default:
+	}
+}
+
+type suspect struct {
+	u     *unit
+	chunk int64
+}
+
+func (s *Server) scrubSuspects() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case c := <-s.suspects:
+			if err := c.u.scrubChunk(c.chunk); err != nil && s.ctx.Err() == nil {
+				s.log.Warn("a read failed, and its chunk could not be repaired", "unit", c.u.id, "chunk", c.chunk, "error", err)
 			}
 		}
 	}
@@ -65,7 +117,7 @@ func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 	}
 }
 
-// checkChunk reads a chunk on both copies, within the budget, and repairs each from any that has
+// checkChunk reads a chunk from both copies' disks, within the budget, and repairs each from any that has
 // its blocks. It returns how many missing blocks it found, and how many blocks it could not get.
 func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
 	if err := u.s.pacer.Spend(u.s.ctx, cluster.ChunkSize); err != nil {
@@ -77,13 +129,16 @@ func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
 		if err != nil {
 			return err
 		}
-		data, bad, err := u.s.readPromptly(u.id, from, cluster.ChunkSize)
+		data, bad, late, err := u.s.verifyChunk(u.id, chunk)
 		if err != nil {
 			return err
 		}
 		defer data.Release()
 		bad, err = m.restore(data.B, bad, true)
 		fetched, unreadable = m.fetched, bad.Blocks.Count()
+		if err == nil && late && unreadable > 0 { // nothing is known of them
+			return errReadHangs
+		}
 		return err
 	})
 	return fetched, unreadable, err

@@ -2,11 +2,11 @@ package store
 
 import "causeway/internal/storage/disk"
 
-// The journal grows in the background, so that no commit waits for zeros to be written. It is the free
+// The journal grows in the background, so that no commit waits for filler to be written. It is the free
 // file that grows: a file system holds up all writes to a file while one of them extends it.
 // The current file is left as soon as its filled room is used up, if the free one has more.
 
-// aheadStep bounds one write of zeros, which a commit may find ahead of it in the disk's queue.
+// aheadStep bounds one write of filler, which a commit may find ahead of it in the disk's queue.
 const aheadStep = 512 << 10
 
 // filling is a step that is under way. Until it has ended, nothing else writes to its file beyond filled.
@@ -27,7 +27,7 @@ func (c *committer) fillAhead() {
 	from, done := f.filled, make(chan error, 1)
 	to := from + min(max(from, minJournalStep), aheadStep)
 	c.filling = filling{f, to, done}
-	go func() { done <- f.zero(from, to) }()
+	go func() { done <- f.writeFiller(from, to) }()
 }
 
 // filled takes the end of a step.

@@ -127,8 +127,7 @@ func TestBadBlocksAreNamedAndRepaired(t *testing.T) {
 		},
 	} {
 		m := disk.NewMem(1)
-		s := open(t, m, Options{})
-		do(t, s, chunks...)
+		s := reopened(t, m, chunks...) // so that the checksums come from the file
 		spoil(m)
 		got, want := make([]byte, chunkSize), bytes.Clone(chunks[0].Data.B)
 		clear(want[victim*blockSize:][:blockSize])

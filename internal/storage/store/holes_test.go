@@ -17,7 +17,7 @@ func journalled(t *testing.T, m *disk.Mem) (bytes int) {
 	c.manifest, err = readManifest(c.fs)
 	must(t, err)
 	must(t, c.openFiles())
-	must(t, c.journal.scan(c.manifest.replay, func(batch []byte) error {
+	must(t, c.journal.scan(c.manifest.replay, running, func(batch []byte) error {
 		bytes += len(batch)
 		return nil
 	}))

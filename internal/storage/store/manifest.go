@@ -16,8 +16,9 @@ const (
 	spareName     = "manifest.tmp"
 	manifestMagic = "causeway store\n\x00"
 	// FormatVersion is the version of every file in a store's folder. Version 2 added
-	// missing blocks to the index. A store of version 1 becomes 2 at its next checkpoint.
-	FormatVersion = 2
+	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
+	// of a lost block and the checksums of missing ones. An older store is raised when it is opened.
+	FormatVersion = 3
 
 	indexPrefix = "index-"
 	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.
@@ -36,7 +37,20 @@ type manifest struct {
 	indexSum   uint32
 	// replay is the first batch that the index and the block files may lack.
 	replay position
+	phase  phase
 }
+
+// phase says what a restart may assume of the places where the next batch would lie.
+type phase uint64
+
+const (
+	// unfilled is a store that is being made, or of an older format. Zeros there are room that was never written.
+	unfilled phase = iota
+	// running means that they were filled. If they are zeros or unreadable now, a batch may be lost.
+	running
+	// stopped means that no batch was written since this manifest, so it does not matter what they hold.
+	stopped
+)
 
 func (m manifest) indexName() string { return fmt.Sprint(indexPrefix, m.generation) }
 
@@ -52,13 +66,14 @@ func (m manifest) write(folder disk.FS) error {
 func (m manifest) install(folder disk.FS) error {
 	b := le.AppendUint32([]byte(manifestMagic), FormatVersion)
 	b = appendNumbers(b, m.generation, uint64(m.indexSize), uint64(m.indexSum),
-		uint64(m.replay.file), uint64(m.replay.off), m.replay.seq)
+		uint64(m.replay.file), uint64(m.replay.off), m.replay.seq, uint64(m.phase))
 	b = le.AppendUint32(b, checksum(0, b))
 	f, err := openOrCreate(folder, spareName)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(b, 0); err == nil {
+	// A whole page is written without reading it, so a bad sector there does no harm.
+	if _, err = f.WriteAt(append(b, make([]byte, disk.Alignment-len(b))...), 0); err == nil {
 		err = f.Truncate(int64(len(b)))
 	}
 	if err == nil {
@@ -75,17 +90,25 @@ func readManifest(folder disk.FS) (manifest, error) {
 	if err != nil {
 		return manifest{}, err
 	}
+	return parseManifest(b)
+}
+
+func parseManifest(b []byte) (manifest, error) {
 	end := len(b) - 4
 	if end < len(manifestMagic)+4 || !bytes.HasPrefix(b, []byte(manifestMagic)) || checksum(0, b[:end]) != le.Uint32(b[end:]) {
 		return manifest{}, damaged("%s fails its checksum", manifestName)
 	}
 	d := decoder{rest: b[len(manifestMagic):end]}
-	if version := le.Uint32(d.bytes(4)); version < 1 || version > FormatVersion {
+	version := le.Uint32(d.bytes(4))
+	if version < 1 || version > FormatVersion {
 		return manifest{}, fmt.Errorf("the store has format %d and this program knows formats up to %d: %w", version, FormatVersion, ErrFormat)
 	}
 	m := manifest{
 		generation: d.number(), indexSize: int64(d.atMost(math.MaxInt64)), indexSum: uint32(d.number()),
 		replay: position{file: int(d.atMost(1)), off: int64(d.atMost(math.MaxUint32)), seq: d.number()},
+	}
+	if version >= 3 {
+		m.phase = phase(d.atMost(uint64(stopped)))
 	}
 	if d.bad {
 		return manifest{}, damaged("%s makes no sense", manifestName)
@@ -140,7 +163,16 @@ func (m manifest) readIndex(f disk.File) (*index, error) {
 	} else if size < m.indexSize {
 		return nil, damaged("%s has %d of its %d bytes", m.indexName(), size, m.indexSize)
 	}
-	x, r := newIndex(), io.NewSectionReader(f, 0, m.indexSize)
+	x := newIndex()
+	if err := m.eachFrame(io.NewSectionReader(f, 0, m.indexSize), x.load); err != nil {
+		return nil, err
+	}
+	x.snapshot(false) // all of this is on disk already, so it counts as unchanged
+	return x, nil
+}
+
+// eachFrame checks the index file, and calls f with each frame's items.
+func (m manifest) eachFrame(r io.Reader, f func(items []byte) error) error {
 	var frame bytes.Buffer
 	var sum uint32
 	for off := int64(0); off < m.indexSize; off += int64(frame.Len()) + frameHeader {
@@ -151,20 +183,19 @@ func (m manifest) readIndex(f disk.File) (*index, error) {
 			_, err = io.CopyN(&frame, r, int64(le.Uint32(header[:])))
 		}
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, damaged("the frame at byte %d of %s is cut short", off, m.indexName())
+			return damaged("the frame at byte %d of %s is cut short", off, m.indexName())
 		} else if err != nil { // says nothing about what the file holds
-			return nil, fmt.Errorf("read %s: %w", m.indexName(), err)
+			return fmt.Errorf("read %s: %w", m.indexName(), err)
 		}
 		if sum = checksum(sum, frame.Bytes()); sum != le.Uint32(header[4:]) {
-			return nil, damaged("the frame at byte %d of %s fails its checksum", off, m.indexName())
+			return damaged("the frame at byte %d of %s fails its checksum", off, m.indexName())
 		}
-		if err := x.load(frame.Bytes()); err != nil {
-			return nil, err
+		if err := f(frame.Bytes()); err != nil {
+			return err
 		}
 	}
 	if sum != m.indexSum {
-		return nil, damaged("%s is not the one that %s names", m.indexName(), manifestName)
+		return damaged("%s is not the one that %s names", m.indexName(), manifestName)
 	}
-	x.snapshot(false) // all of this is on disk already, so it counts as unchanged
-	return x, nil
+	return nil
 }

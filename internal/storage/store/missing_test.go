@@ -70,7 +70,9 @@ func TestReadErrorIsNotDamage(t *testing.T) {
 			must(t, errors.Join(err, s.Close()))
 			return
 		}
-		if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
+		if err == nil { // the journal is read again, in smaller pieces
+			must(t, s.Close())
+		} else if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
 			t.Fatalf("when read %d fails, Open gives %v", failing, err)
 		}
 		if got, err := observe(open(t, m, Options{}), 1); err != nil || !got.equal(want) {

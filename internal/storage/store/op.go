@@ -117,6 +117,8 @@ type Op struct {
 
 	Blocks, Bad, Changed Mask
 	Patch                bool
+	// BadSums, unless nil, has the checksums that are known for Bad. A read reports them while the blocks are Missing.
+	BadSums *Sums
 
 	// Writers belongs to the store once submitted.
 	Writers *writers.Table

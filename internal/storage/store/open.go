@@ -116,6 +116,9 @@ func (c *committer) recover() (err error) {
 	if err := c.replay(); err != nil {
 		return err
 	}
+	if c.journal.next.seq != c.manifest.replay.seq {
+		c.noteDirt()
+	}
 	extent, err := c.blocks.extent()
 	if err != nil {
 		return err
@@ -126,7 +129,24 @@ func (c *committer) recover() (err error) {
 	if err := removeOldIndexes(c.fs, c.manifest); err != nil {
 		return err
 	}
+	if err := c.beginRunning(); err != nil {
+		return err
+	}
 	return c.space.trimBallast(c.index.used())
+}
+
+// beginRunning fills the two places where a restart would look for the first batch, and says so in the manifest.
+func (c *committer) beginRunning() error {
+	if c.manifest.phase == running {
+		return nil
+	}
+	if err := c.catchUp(); err != nil {
+		return err
+	}
+	if err := c.withRoom(c.journal.fillStarts); err != nil {
+		return err
+	}
+	return c.enter(running)
 }
 
 func (c *committer) openFiles() (err error) {
@@ -158,8 +178,11 @@ func (c *committer) openFiles() (err error) {
 		return f
 	}
 	for stripe := range stripes {
-		c.blocks.uncached[stripe] = openUncached(dataName(stripe))
 		c.blocks.data[stripe], _ = open(dataName(stripe))
+		if err == nil { // first, since every descriptor that is open by then would get the error too
+			c.forgetWriteError(c.blocks.data[stripe])
+		}
+		c.blocks.uncached[stripe] = openUncached(dataName(stripe))
 		c.blocks.direct[stripe] = openDirect(c.fs.OpenDirect, dataName(stripe))
 	}
 	c.blocks.sums.File, _ = open(sumsName)
@@ -172,12 +195,11 @@ func (c *committer) openFiles() (err error) {
 	c.space.ballastSize.Store(size)
 	for i := range c.journal.files {
 		f := &c.journal.files[i]
+		f.number, f.uncached = i, openUncached(journalName(i))
 		f.direct = openDirect(c.fs.OpenLog, journalName(i))
 		f.filler = openDirect(c.fs.OpenDirect, journalName(i))
 		f.File, f.size = open(journalName(i))
-		if f.size = f.size / disk.Alignment * disk.Alignment; f.size > minJournalSize {
-			f.filled = f.size
-		}
+		f.size = pageOf(f.size)
 		if err == nil && (f.size < minJournalSize || i == c.manifest.replay.file && f.size < c.manifest.replay.off) {
 			err = damaged("%s is cut short", journalName(i))
 		}
@@ -209,7 +231,7 @@ func (c *committer) replay() error {
 	var effects []effect
 	lastFreed, staged := map[slot]int{}, stagedRuns{}
 	each := func(f func(*record) error) error {
-		return c.journal.scan(c.manifest.replay, func(batch []byte) error { return eachRecord(batch, f) })
+		return c.journal.scan(c.manifest.replay, c.manifest.phase, func(batch []byte) error { return eachRecord(batch, f) })
 	}
 	err := each(func(r *record) error {
 		e := c.index.apply(r, func(s slot) { lastFreed[s] = len(effects) })
@@ -253,9 +275,6 @@ func (c *committer) forgetWriteError(f disk.File) {
 
 // prepareBlockFiles clears what a failed disk may have left of the writes that a replay repeats.
 func (c *committer) prepareBlockFiles(effects []effect) error {
-	for _, f := range c.blocks.data {
-		c.forgetWriteError(f)
-	}
 	c.forgetWriteError(c.blocks.sums.File)
 	evicted := map[slot]bool{}
 	for _, e := range effects {

@@ -121,7 +121,7 @@ func (r *record) data() iter.Seq2[int, []byte] {
 // size estimates the record's bytes in the journal.
 func (r *record) size() int {
 	const perWriter, perTerm = 64, 32
-	fields := 256
+	fields := 256 + r.Bad.Count()*sumSize
 	if r.Terms != nil {
 		fields += perTerm * len(*r.Terms)
 	}
@@ -134,23 +134,27 @@ func (r *record) size() int {
 	return fields + r.Blocks.Count()*blockSize
 }
 
-// The flags of a record in the journal. Format 1 has only the first.
+// The flags of a record in the journal. Each format added one.
 const (
 	stagedFlag = 1 << iota
 	termsFlag
+	badSumsFlag
 )
 
 func (r *record) appendTo(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
-		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag)
+		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
 	switch r.Kind {
 	case SetChunk:
 		b = appendMask(appendMask(appendMask(b, r.Changed), r.Blocks), r.Bad)
+		for i := r.Bad.next(0); r.BadSums != nil && i < ChunkBlocks; i = r.Bad.next(i + 1) {
+			b = le.AppendUint32(b, r.BadSums[i])
+		}
 	case SetState:
 		if b = appendNumbers(b, bit(r.Writers != nil)); r.Writers != nil {
 			b = appendTable(b, r.Writers)
@@ -177,13 +181,19 @@ func (d *decoder) record() *record {
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
-	flags := d.atMost(stagedFlag | termsFlag)
+	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag)
 	if flags&termsFlag != 0 {
 		r.Terms = new(d.terms())
 	}
 	switch r.Kind {
 	case SetChunk:
 		r.Patch, r.Changed, r.Blocks, r.Bad = true, d.mask(), d.mask(), d.mask()
+		if flags&badSumsFlag != 0 {
+			r.BadSums = &Sums{}
+			for i := r.Bad.next(0); i < ChunkBlocks; i = r.Bad.next(i + 1) {
+				r.BadSums[i] = le.Uint32(d.bytes(sumSize))
+			}
+		}
 	case SetState:
 		if d.bit() {
 			r.Writers = new(d.table())

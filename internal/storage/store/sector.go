@@ -1,15 +1,15 @@
 package store
 
-import (
-	"bytes"
-
-	"causeway/internal/storage/disk"
-)
+import "causeway/internal/storage/disk"
 
 // A batch of records is cut into sectors that each carry a checksum, because a
 // power loss leaves each sector either old or new. A batch with an old sector
 // was never finished, so nobody was told of it. A batch with no old sector but
 // a wrong one was finished and has rotted, even if it is the journal's last.
+//
+// Rot often reads as zeros, so those must not pass for an old sector. Room is
+// therefore filled with sectors of no batch before a batch goes there, up to one
+// block past its end, where a restart will look for the next.
 const (
 	sectorSize    = 512
 	sectorHeader  = 20
@@ -43,12 +43,18 @@ func sectorSum(sector []byte, file int, off int64) uint32 {
 
 // frame fills out, of framedSize(len(batch)) bytes, for writing at a position.
 func frame(out, batch []byte, at position) {
-	length, sum := uint32(len(batch)), checksum(0, batch)
+	frameAs(label{at.seq, uint32(len(batch)), checksum(0, batch)}, out, batch, at)
+}
+
+// fillerLabel is that of no batch. Its sum keeps a sector from being all zeros.
+var fillerLabel = label{sum: 1}
+
+func frameAs(l label, out, batch []byte, at position) {
 	for i := 0; i < len(out); i += sectorSize {
 		sector := out[i : i+sectorSize]
-		le.PutUint64(sector[4:], at.seq)
-		le.PutUint32(sector[12:], length)
-		le.PutUint32(sector[16:], sum)
+		le.PutUint64(sector[4:], l.seq)
+		le.PutUint32(sector[12:], l.length)
+		le.PutUint32(sector[16:], l.sum)
 		n := copy(sector[sectorHeader:], batch)
 		clear(sector[sectorHeader+n:])
 		batch = batch[n:]
@@ -56,14 +62,8 @@ func frame(out, batch []byte, at position) {
 	}
 }
 
-var blankSector [sectorSize]byte
-
-// readLabel returns the label of the sector that data starts with. A sector
-// that was never written is sound, and has the zero label.
+// readLabel returns the label of the sector that data starts with.
 func readLabel(data []byte, file int, off int64) (l label, sound bool) {
-	if bytes.Equal(data[:sectorSize], blankSector[:]) {
-		return label{}, true
-	}
 	return label{le.Uint64(data[4:]), le.Uint32(data[12:]), le.Uint32(data[16:])},
 		le.Uint32(data) == sectorSum(data, file, off)
 }

@@ -13,8 +13,9 @@ import (
 // snapshot is the index, or what changed in it, at one journal position.
 // Taking one copies no entries: it freezes regions, which are copied when next changed.
 type snapshot struct {
-	whole bool
-	units []unitSnapshot
+	// anew means that it is whole because the index file is in doubt.
+	whole, anew bool
+	units       []unitSnapshot
 }
 
 type unitSnapshot struct {

@@ -49,6 +49,8 @@ type Store struct {
 	quit    chan struct{}
 	workers sync.WaitGroup
 	failed  atomic.Pointer[error]
+	// indexInDoubt has the next checkpoint write the whole index to a new file.
+	indexInDoubt atomic.Bool
 
 	small, large fetchClass
 	hits         atomic.Int32 // of TryRead, since the last miss
@@ -119,7 +121,15 @@ func (s *Store) Usage() Usage {
 // No op that changes these blocks may be unfinished at any time during the
 // call, or they may be reported corrupt. The chunk's other blocks may be changing.
 func (s *Store) Read(u cluster.UnitID, off int64, p []byte) error {
-	bad, err := s.read(u, off, p, true)
+	return orCorrupt(s.read(u, off, p, throughCache))
+}
+
+// Verify is a Read that takes the blocks and their checksums from the disk itself, whatever is cached.
+func (s *Store) Verify(u cluster.UnitID, off int64, p []byte) error {
+	return orCorrupt(s.read(u, off, p, diskOnly))
+}
+
+func orCorrupt(bad CorruptError, err error) error {
 	if err == nil && !bad.Blocks.Empty() {
 		return new(bad)
 	}
@@ -128,7 +138,7 @@ func (s *Store) Read(u cluster.UnitID, off int64, p []byte) error {
 
 // TryRead is a Read that does not wait for the disk. If it returns false, call Read.
 func (s *Store) TryRead(u cluster.UnitID, off int64, p []byte) bool {
-	bad, err := s.read(u, off, p, false)
+	bad, err := s.read(u, off, p, cacheOnly)
 	hit := err == nil && bad.Blocks.Empty()
 	if !hit {
 		s.hits.Store(0)
@@ -138,16 +148,15 @@ func (s *Store) TryRead(u cluster.UnitID, off int64, p []byte) bool {
 	return hit
 }
 
-func (s *Store) read(u cluster.UnitID, off int64, p []byte, wait bool) (CorruptError, error) {
+func (s *Store) read(u cluster.UnitID, off int64, p []byte, from source) (CorruptError, error) {
 	c, missing, err := s.beginRead(u, off, len(p))
 	if err != nil {
 		return CorruptError{}, err
 	}
 	defer s.readers.Done()
-	c.blocks = c.blocks.Without(missing)
-	bad := s.blocks.read(c, keyOf(u, off/chunkSize, c.place), BlockIn(off), p, wait)
-	bad.Blocks = bad.Blocks.Or(missing)
-	return bad, nil
+	r := blockRead{blockFiles: &s.blocks, from: from, slot: c.slot, key: keyOf(u, off/chunkSize, c.place), first: BlockIn(off), p: p}
+	r.run(c.blocks, missing)
+	return r.bad, nil
 }
 
 // beginRead returns a range's chunk, and its missing blocks. Unless it fails, the caller is one of readers.

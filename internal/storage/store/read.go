@@ -1,0 +1,109 @@
+package store
+
+import "causeway/internal/storage/disk"
+
+// source says where a read may look.
+type source int
+
+const (
+	// cacheOnly never waits for the disk.
+	cacheOnly source = iota
+	throughCache
+	// diskOnly believes no cache of what the disk should hold by now.
+	diskOnly
+)
+
+// readAt reports whether it could read all of p from a file.
+func (from source) readAt(f disk.File, uncached disk.Uncached, p []byte, off int64) bool {
+	var n int
+	switch from {
+	case cacheOnly:
+		return f.TryReadAt(p, off)
+	case throughCache:
+		n, _ = f.ReadAt(p, off)
+	case diskOnly:
+		n, _ = uncached.ReadAt(p, off)
+	}
+	return n == len(p)
+}
+
+// blockRead is one read of a chunk's blocks, from first on, into p.
+type blockRead struct {
+	*blockFiles
+	from  source
+	slot  slot
+	key   sumKey
+	first int
+	p     []byte
+	bad   CorruptError
+}
+
+func (r *blockRead) part(block, n int) []byte { return r.p[(block-r.first)*blockSize:][:n*blockSize] }
+
+// run fills p, with zeros for holes and for the blocks that it leaves in bad.
+func (r *blockRead) run(stored, missing Mask) {
+	asked := Span(r.first, len(r.p)/blockSize)
+	stored = stored.And(asked)
+	// A block that is not held now is in the files, since no op on it is unfinished.
+	held := r.held.read(r.slot, stored.Without(missing), r.first, r.p)
+	if inFiles := stored.Without(held); !inFiles.Empty() {
+		var sums [sumsSize]byte
+		known := r.sums.read(r.slot, r.first, sums[r.first*sumSize:][:asked.Count()*sumSize], r.from)
+		r.bad.Failed = inFiles.Without(known).Without(missing)
+		r.bad.Blocks = r.bad.Failed.Or(missing)
+		for i := missing.And(known).next(0); i < ChunkBlocks; i = missing.And(known).next(i + 1) {
+			r.refuse(i, le.Uint32(sums[i*sumSize:]))
+		}
+		for block, n := range asked.Without(held).Runs() {
+			r.readFile(inFiles.Without(r.bad.Blocks).And(Span(block, n)), &sums)
+		}
+	}
+	for block, n := range asked.Without(stored).Or(r.bad.Blocks).Runs() {
+		clear(r.part(block, n))
+	}
+}
+
+// readFile reads and checks some blocks. One read takes in what lies between them too, and if it fails, it is repeated block by block.
+func (r *blockRead) readFile(blocks Mask, sums *[sumsSize]byte) {
+	read := func(block, n int) bool {
+		return r.from.readAt(r.data[r.slot%stripes], r.uncached[r.slot%stripes], r.part(block, n), r.slot.offset(block))
+	}
+	from, to := blocks.bounds()
+	whole := from >= to || read(from, to-from)
+	if !whole && r.from == cacheOnly {
+		r.bad.Blocks = r.bad.Blocks.Or(blocks)
+		return
+	}
+	for i := from; i < to; i = blocks.next(i + 1) {
+		sum := le.Uint32(sums[i*sumSize:])
+		failed := sum != 0 && !whole && !read(i, 1)
+		switch {
+		case sum == 0:
+			r.bad.Blocks.Set(i)
+		case !failed && r.key.sum(i, r.part(i, 1)) == sum:
+		case sum == r.key.lost(i):
+			r.bad.Blocks.Set(i)
+			r.bad.Lost.Set(i)
+		case failed:
+			r.bad.Failed.Set(i)
+			r.refuse(i, sum)
+		default:
+			r.refuse(i, sum)
+			if r.from != diskOnly { // the cached checksum may be the one that was misread
+				r.sums.forget(r.slot)
+			}
+		}
+	}
+}
+
+// refuse lists a block as bad, with its checksum if that is known.
+func (r *blockRead) refuse(block int, sum uint32) {
+	r.bad.Blocks.Set(block)
+	if sum == 0 {
+		return
+	}
+	if r.bad.Sums == nil {
+		r.bad.Sums = &Sums{}
+	}
+	r.bad.Sums[block] = r.key.plain(block, sum)
+}

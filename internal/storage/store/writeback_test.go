@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"causeway/internal/storage/disk"
+)
+
+// reopened returns a store whose files hold these ops, with nothing left to replay.
+func reopened(t *testing.T, m *disk.Mem, ops ...Op) *Store {
+	s := open(t, m, Options{})
+	do(t, s, ops...)
+	must(t, s.Close())
+	return open(t, m, Options{})
+}
+
+func TestFailedWriteBackNeverShowsOldData(t *testing.T) {
+	old := write(1, 0, ChunkBlocks, 1000)
+	for name, op := range map[string]Op{
+		"a held write":   write(1, 0, 1, 2000),
+		"a larger write": write(1, 0, 2*maxHeldWrite, 2000),
+		"a lost block":   {Kind: SetChunk, Unit: 1, Version: 2, Patch: true, Changed: Span(0, 1), Bad: Span(0, 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := disk.NewMem(1)
+				s := reopened(t, m, old)
+				do(t, s, op)
+				time.Sleep(2 * heldTime)
+				m.FailWriteBack(syscall.EIO)
+				m.DropCache()
+				got := make([]byte, blockSize)
+				if s.TryRead(1, 0, got) {
+					t.Error("TryRead gave the block as it was before")
+				}
+				var corrupt *CorruptError
+				if err := s.Read(1, 0, got); !errors.As(err, &corrupt) || bytes.Equal(got, old.Data.B[:blockSize]) {
+					t.Errorf("Read gave the block as it was before, and %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestIdleStoreLearnsOfAFailedWriteBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, op := disk.NewMem(1), write(1, 0, 1, 2000)
+		s := reopened(t, m, write(1, 0, ChunkBlocks, 1000))
+		do(t, s, op)
+		time.Sleep(2 * heldTime)
+		m.FailWriteBack(syscall.EIO)
+		m.DropCache()
+		time.Sleep(30 * time.Second)
+		if !s.Usage().Failed {
+			t.Error("the store goes on")
+		}
+		_ = s.Close() // with the failure
+		holds(t, open(t, m, Options{}), op)
+	})
+}
+
+// errorForEach is a disk on which, as on Linux, a file's write error also reaches each
+// direct descriptor that was opened before a sync had reported it.
+type errorForEach struct {
+	*disk.Mem
+	unseen map[string]bool
+}
+
+type seeingFile struct {
+	disk.File
+	see func()
+}
+
+func (f seeingFile) Sync() error {
+	f.see()
+	return f.File.Sync()
+}
+
+type staleDirect struct{ disk.Direct }
+
+func (staleDirect) WriteSync([]byte, int64) error { return syscall.EIO }
+
+func (d errorForEach) Open(name string) (disk.File, error) {
+	f, err := d.Mem.Open(name)
+	if !d.unseen[name] {
+		return f, err
+	}
+	return seeingFile{f, func() { delete(d.unseen, name) }}, err
+}
+
+func (d errorForEach) OpenDirect(name string) (disk.Direct, error) {
+	f, err := d.Mem.OpenDirect(name)
+	if d.unseen[name] {
+		f = staleDirect{f}
+	}
+	return f, err
+}
+
+func TestRestartedStoreDoesNotMeetTheOldError(t *testing.T) {
+	m := disk.NewMem(1)
+	must(t, open(t, m, Options{}).Close())
+	s := open(t, errorForEach{m, map[string]bool{dataName(0): true}}, Options{})
+	must(t, try(s, write(1, 0, ChunkBlocks, 1000)))
+}

@@ -1,0 +1,17 @@
+# A bad sector that held nothing kept a server from starting
+
+**Found by** an independent tester (a model), by checking what the code assumes of Linux.
+
+**How it showed.** One sector past the journal's end was unreadable. Every start failed, and the message advised an empty folder, though the server had a sound only copy.
+
+**Cause.** A start reads both journal files whole, 256 KiB at a time, and gave up at any error.
+
+**Fix.** A piece that fails is read again by blocks, and a block by sectors. An unreadable sector matters only if a finished batch may lie in it: one readable sector of an older batch in the same block shows that none does.
+An orderly stop is now recorded in the manifest, and after one no sector of the journal matters. The journal counts as filled only up to its first bad sector, so that is written again before it is used.
+
+**Tests.** `TestBadSectorOutsideTheBatchesStopsNoStart` and `TestUnreadableBatchIsNeverSkipped`. `TestReadErrorIsNotDamage` demanded that any one failed read fails the start. It now also accepts a start with all the data right.
+
+**Cost.** The store's format 3, and one more write of the manifest at each start and stop.
+
+**What remains.** A server still exits if its manifest, its index or a batch that it must replay is unreadable for 10 s. There is no second copy of those, and the error may yet pass.
+[Checking the index](scrub-reads-the-disk.md) while the server runs, and checkpoints every 10 s, make that rarer.
