@@ -8,8 +8,9 @@
 
 **Fix.** A piece that fails is read again by blocks, and a block by sectors. An unreadable sector matters only if a finished batch may lie in it: one readable sector of an older batch in the same block shows that none does.
 An orderly stop is now recorded in the manifest, and after one no sector of the journal matters. The journal counts as filled only up to its first bad sector, so that is written again before it is used.
+An unreadable `catalog` stopped every start too. It is now tried for 10 s, and then treated as a rotten one, which the first news from the managers replaces.
 
-**Tests.** `TestBadSectorOutsideTheBatchesStopsNoStart` and `TestUnreadableBatchIsNeverSkipped`. `TestReadErrorIsNotDamage` demanded that any one failed read fails the start. It now also accepts a start with all the data right.
+**Tests.** `TestServerStartsWithABadSectorInItsCatalog`, `TestBadSectorOutsideTheBatchesStopsNoStart` and `TestUnreadableBatchIsNeverSkipped`. `TestReadErrorIsNotDamage` demanded that any one failed read fails the start. It now also accepts a start with all the data right.
 
 **Cost.** The store's format 3, and one more write of the manifest at each start and stop.
 

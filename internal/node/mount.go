@@ -1,13 +1,17 @@
 package node
 
 import (
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/storage/mount"
 )
 
-// CheckDisk refuses a manager or server whose data disk is not mounted. It changes nothing.
+// CheckDisk refuses a manager or server whose data disk is not mounted, or is unfit for a new store. It changes nothing.
 func CheckDisk(settings *config.Node) error {
 	_, err := checkedDisk(settings)
+	if err == nil && settings.Self.Role == cluster.Server {
+		_, err = checkFileSystem(settings)
+	}
 	return err
 }
 

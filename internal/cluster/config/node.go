@@ -19,6 +19,9 @@ import (
 // MinCapacity is the least that leaves a server room for data beside its reserve.
 const MinCapacity = 512 << 20
 
+// ScratchVariable lists, as PATH does, folders whose file systems hold nothing of value, and so may be of any kind.
+const ScratchVariable = "CAUSEWAY_SCRATCH"
+
 const minMemory = 64 << 20
 
 // NodeFile is a node's settings as written. docs/settings.md explains each.

@@ -91,6 +91,8 @@ type Status struct {
 	Damaged bool `cbor:",omitempty"`
 	// DiskHung is set while the disk has work, and has finished none for seconds.
 	DiskHung bool `cbor:",omitempty"`
+	// Unfit names a file system that cannot keep a store's promises, if the server's is one.
+	Unfit string `cbor:",omitempty"`
 	// Slow is set from a server's finding that it is slow, until it has passed a burst of work.
 	Slow *Slowness `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.

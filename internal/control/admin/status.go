@@ -61,6 +61,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		}
 		status.countNodes(e)
 		status.noteTrash(e.State)
+		status.noteFileSystems(e)
 		status.countMissing(e)
 		status.noteLosses(e.State)
 	})

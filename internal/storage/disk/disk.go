@@ -49,7 +49,7 @@ type FS interface {
 	// closed or the process ends. It adds no name to the folder. From the first Lock on,
 	// the FS means that folder for good, wherever it is moved and whatever takes its place.
 	Lock() (io.Closer, error)
-	// Space returns the bytes that the file system has free and in all.
+	// Space returns the bytes that the file system has free and in all, within the quotas of a locked folder's user.
 	Space() (free, total int64, err error)
 }
 

@@ -131,18 +131,20 @@ func (d *osFS) bind() error {
 	return err
 }
 
-// statfs needs no new descriptor once the folder is bound, so it works through a shortage of them.
-func (d *osFS) statfs() (s unix.Statfs_t, err error) {
+// Space needs no new descriptor, so it works through a shortage of them.
+func (d *osFS) Space() (free, total int64, err error) {
+	var s unix.Statfs_t
+	var quotas []quota
 	err = d.callAt(".", "statfs", func(dirfd int, path string) error {
 		if dirfd == unix.AT_FDCWD {
 			return unix.Statfs(path, &s)
 		}
+		quotas = quotasAt(dirfd)
 		return unix.Fstatfs(dirfd, &s)
 	})
-	return s, err
-}
-
-func (d *osFS) Space() (free, total int64, err error) {
-	s, err := d.statfs()
-	return int64(s.Bavail) * s.Frsize, int64(s.Blocks) * s.Frsize, err
+	free, total = int64(s.Bavail)*s.Frsize, int64(s.Blocks)*s.Frsize
+	for _, q := range quotas {
+		free, total = q.limit(free, total)
+	}
+	return free, total, err
 }

@@ -155,6 +155,8 @@ func (f *osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f *osFile) Truncate(size int64) error { return orFull(f.File.Truncate(size)) }
+
 func (f *osFile) Allocate(off, length int64) error {
 	return call(f.File, "fallocate", func() error { return unix.Fallocate(f.fd, 0, off, length) })
 }

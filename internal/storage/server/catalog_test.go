@@ -15,7 +15,7 @@ func TestCatalogHasTheLastChangeAfterAnOrderlyStop(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			folder, s := disk.NewMem(1), &Server{}
 			s.ctx, s.stop = context.WithCancel(t.Context())
-			s.catalog, _ = openCatalog(folder)
+			s.catalog, _ = openCatalog(t.Context(), folder)
 			s.tasks.Go(func() { s.saveCatalog(folder) })
 			for epoch := range cluster.Epoch(3) {
 				s.catalog.note(&member.View{Epoch: epoch}, &cluster.Delta{Full: true})
@@ -23,7 +23,7 @@ func TestCatalogHasTheLastChangeAfterAnOrderlyStop(t *testing.T) {
 			}
 			s.stop()
 			s.tasks.Wait()
-			if c, err := openCatalog(folder); err != nil || c.found == nil || c.found.Epoch != 2 {
+			if c, err := openCatalog(t.Context(), folder); err != nil || c.found == nil || c.found.Epoch != 2 {
 				t.Fatalf("the next start finds %+v: %v", c.found, err)
 			}
 		})

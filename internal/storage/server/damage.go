@@ -44,7 +44,7 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	if err := checkFolder(cfg.FS); err != nil {
 		return nil, err
 	}
-	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs}
+	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs, Kind: cfg.Kind}
 	st, err := store.Open(cfg.FS, options)
 	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO); {
 		if pause, again := attempts.next(retryFor(&settings)); !again || !wait.Sleep(ctx, pause) {

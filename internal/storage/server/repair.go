@@ -167,6 +167,10 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 		}
 		m.bad.Lost = m.bad.Lost.And(theirs.Lost)
 	}
+	missing := s.missing(m.u.id, m.chunk())
+	if both && !m.bad.Blocks.Without(m.bad.Lost).Without(missing.Blocks).Empty() {
+		m.askCaches()
+	}
 	for _, learner := range m.learners {
 		if m.bad.Blocks.Empty() {
 			break
@@ -175,12 +179,8 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 			m.bad.Failed = m.bad.Blocks
 		}
 	}
-	missing := s.missing(m.u.id, m.chunk())
 	for _, id := range m.donors.Former {
 		m.askFormer(id, missing, theirs.Missing)
-	}
-	if both {
-		m.askCache()
 	}
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
 	var there store.Mask
@@ -206,13 +206,17 @@ func (m *readRepair) askFollower(ctx context.Context, with *stream, op wire.Insp
 	return m.ask(ctx, with.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with == m.secondary)
 }
 
-// askCache looks in this server's own cache for blocks that have gone bad on its disk. It may have the last good ones.
-func (m *readRepair) askCache() {
-	for first, n := range m.bad.Blocks.Runs() {
-		for i := first; i < first+n; i++ {
-			if m.u.s.store.TryRead(m.u.id, m.chunk()*cluster.ChunkSize+int64(i)*cluster.BlockSize, m.blocks(i, 1)) {
-				m.bad.Blocks = m.bad.Blocks.Without(store.Span(i, 1))
-			}
+// askCaches reads the chunk in the ordinary way. This server's caches may have the last good copy of a block, or of its checksum.
+func (m *readRepair) askCaches() {
+	data, bad, err := m.u.s.readPromptly(m.u.s.store.Read, m.u.id, m.offset, cluster.ChunkSize)
+	if err != nil {
+		return
+	}
+	defer data.Release()
+	m.sums = append(m.sums, bad.Sums)
+	for i := range store.ChunkBlocks {
+		if m.bad.Blocks.Has(i) && !bad.Blocks.Has(i) {
+			m.take(i, store.Block(data.B, i))
 		}
 	}
 }

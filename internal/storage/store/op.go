@@ -9,6 +9,7 @@ import (
 	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/disk"
 )
 
 const (
@@ -41,6 +42,8 @@ type Options struct {
 	Procs *procs.Governor
 	// Capacity limits the bytes of data. Zero means whatever the file system holds.
 	Capacity int64
+	// Kind describes the file system.
+	Kind disk.Kind
 }
 
 // Usage says how full a store is.
@@ -52,6 +55,7 @@ type Usage struct {
 	Full bool
 	// Spent means that the file system and the ballast have next to no room left,
 	// so that more overwrites would leave a checkpoint waiting for some.
+	// Where overwrites take new room, it comes with the file system's Full.
 	Spent  bool
 	Failed bool
 }

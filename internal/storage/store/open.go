@@ -28,8 +28,8 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 		small:  fetchClass{most: smallFetches},
 		large:  fetchClass{most: largeFetches},
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		space:  space{fs: folder, capacity: o.Capacity, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
-		blocks: blockFiles{dirty: dirtySlots{}},
+		space:  space{fs: folder, capacity: o.Capacity, copyOnWrite: o.Kind.CopyOnWrite, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
+		blocks: blockFiles{dirty: dirtySlots{}, allocateFirst: o.Kind.AllocateFirst},
 		work:   make(chan struct{}, 1),
 		freed:  make(chan struct{}, 1),
 		quit:   make(chan struct{}),
@@ -178,7 +178,7 @@ func (c *committer) openFiles() (err error) {
 		return f
 	}
 	for stripe := range stripes {
-		c.blocks.data[stripe], _ = open(dataName(stripe))
+		c.blocks.data[stripe], c.blocks.reaches[stripe].size = open(dataName(stripe))
 		if err == nil { // first, since every descriptor that is open by then would get the error too
 			c.forgetWriteError(c.blocks.data[stripe])
 		}

@@ -5,14 +5,21 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"causeway/internal/cluster/config"
+	"causeway/internal/testbed/lab"
 )
 
 func TestNodeWithoutItsDiskIsRefused(t *testing.T) {
-	r := newRig(t)
+	// The disks here are tmpfs, which a server takes only as scratch.
+	scratch := filepath.Join(t.TempDir(), "s1")
+	r := newRigWith(t, lab.Options{Env: []string{config.ScratchVariable + "=" + os.TempDir() + ":" + scratch}})
+	r.must(os.Symlink(r.node("s1").Dir, scratch))
 	for _, name := range []string{"s1", "m2"} {
 		n := r.node(name)
 		mount := func() error { return unix.Mount("disk", n.Dir, "tmpfs", 0, "") }

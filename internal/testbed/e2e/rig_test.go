@@ -76,7 +76,9 @@ type rig struct {
 }
 
 // newRig starts a lab, or skips the test if one of the programs is missing.
-func newRig(t *testing.T, programs ...string) *rig {
+func newRig(t *testing.T, programs ...string) *rig { return newRigWith(t, lab.Options{}, programs...) }
+
+func newRigWith(t *testing.T, o lab.Options, programs ...string) *rig {
 	for _, name := range programs {
 		if _, err := exec.LookPath(name); err != nil {
 			t.Skipf("%s is missing; on Debian, install qemu-utils, fio, libnbd-bin and util-linux", name)
@@ -85,7 +87,8 @@ func newRig(t *testing.T, programs ...string) *rig {
 	build(t)
 	r := &rig{T: t}
 	var err error
-	r.Cluster, err = bench.Start(t.Context(), lab.Options{Binary: binary}, history.Full)
+	o.Binary = binary
+	r.Cluster, err = bench.Start(t.Context(), o, history.Full)
 	r.must(err)
 	t.Cleanup(func() {
 		if !t.Failed() {

@@ -157,3 +157,14 @@ func TestBadBlockIsTakenFromACopyThatWasDroppedAsSlow(t *testing.T) {
 		s.expectFilled(c)
 	})
 }
+
+func TestServerStartsWithABadSectorInItsCatalog(t *testing.T) {
+	tellSettled(t, func(s *story, c *nbdclient.Client) {
+		s.loseSecondary(c)
+		s.must(s.kill(s.a))
+		s.Disk(s.a).BreakSector("catalog", 0, 0)
+		s.must(s.Start(s.a))
+		time.Sleep(15 * time.Second)
+		s.expectFilled(c)
+	})
+}

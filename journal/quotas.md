@@ -1,0 +1,13 @@
+# A spent quota gave EIO
+
+**Found by** an independent tester (a model), by checking what the code assumes of Linux.
+
+**How it showed.** With a user's quota of 150 MiB, the 148th MiB got `EIO`, and `status` called the disks hung.
+
+**Cause.** The store admits writes by `statfs`, which does not show a user's or a group's quota. So it accepted a write, and then waited for room.
+
+**Fix.** Free and total room are narrowed to those quotas, read with `quotactl_fd`. A spent quota is then a full disk like any other.
+
+**Test.** `TestQuotaNarrowsTheRoom` checks the arithmetic only. The kernel at hand has no quota formats, so the call has not met a real quota.
+
+**Cost.** Two more system calls each time that the free room is read. Before Linux 5.14 the call does not exist, and `capacity` must be set below the quota.

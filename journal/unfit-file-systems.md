@@ -1,0 +1,17 @@
+# A server accepted file systems that lose synced writes
+
+**Found by** an independent tester (a model), by cutting the power of real file systems' disks under load.
+
+**How it showed.** On one kernel, ext4 with `fast_commit` and btrfs lost synced direct writes at a power cut, also for a program with no Causeway in it. With `fast_commit`, 1.5 MiB of a volume then gave `EIO`.
+
+**Cause.** The store rests on its syncs, and the server asked nothing of the file system but `fallocate`.
+
+**Fix.** A new store is made only on ext4 with a journal and without `fast_commit`, or on XFS without an extent size hint. `--check` says the same. A store that already lies elsewhere may have only copies, so it opens, and `status` names it.
+Trials must run on any disk, so `CAUSEWAY_SCRATCH` lists folders whose file systems are exempt, and a lab sets it to its own folder. A setting would not have reached labs whose settings an earlier release wrote.
+
+The superblock is readable only by root. Whether ext4 has a journal is in `/sys`. For `fast_commit` Linux only counts uses, so the server syncs a file with no name three times, and reads the count.
+I checked the result on six real file systems: ext4 by default, with `fast_commit` and without a journal, XFS with and without a hint, and btrfs.
+
+**Test.** `TestUnfitFileSystemGetsNoNewStoreAndAnOldOneIsNamed`, on tmpfs. `TestNodeWithoutItsDiskIsRefused` uses tmpfs for its disks, and now declares them scratch.
+
+**Cost.** A server on any other file system cannot start on an empty folder, so a replaced disk must be ext4 or XFS. Where a sandbox hides `/sys` and `/proc/fs`, any ext4 is accepted.
