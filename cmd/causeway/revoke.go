@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/control/admin"
@@ -58,16 +58,18 @@ func (a *app) listRevoked(ctx context.Context, c *admin.Client, byName bool) err
 	})
 }
 
-var serialPattern = regexp.MustCompile(`^[0-9a-fA-F]{16,40}$`)
-
 func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bool) error {
 	var r admin.Revocation
 	var holders, unknown, said []string
 	for _, arg := range args {
 		_, missing := os.Lstat(config.CredentialPath(a.dir, arg))
+		serial, notSerial := cluster.ParseSerial(arg)
 		switch {
-		case serialPattern.MatchString(arg) && missing != nil:
-			r.Serials, said = append(r.Serials, strings.TrimLeft(strings.ToLower(arg), "0")), append(said, arg)
+		case notSerial == nil && missing != nil:
+			r.Serials, said = append(r.Serials, serial), append(said, arg)
+			if isCredentialName(arg) { // a name can be all hexadecimal, as a machine's ID is
+				r.Names, holders = append(r.Names, arg), append(holders, arg)
+			}
 			continue
 		case isCredentialName(arg):
 			r.Names, holders, said = append(r.Names, arg), append(holders, arg), append(said, "every credential of "+arg)
@@ -80,16 +82,13 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 		if err != nil {
 			return err
 		}
-		serial := pki.Serial(creds.Certificate())
+		serial = pki.Serial(creds.Certificate())
 		r.Serials, holders = append(r.Serials, serial), append(holders, creds.Identity().Name)
 		if !isCredentialName(arg) {
 			said = append(said, serial)
 		} else if name := creds.Identity().Name; name != arg {
 			return fmt.Errorf("the file of %s holds a credential of %s: revoke %[2]s, or name the file", arg, name)
 		}
-	}
-	if err := a.spareOwnCredential(r); err != nil {
-		return err
 	}
 	members, err := memberNames(ctx, c)
 	if err != nil {
@@ -108,26 +107,20 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 		}
 	}
 	done, err := c.Revoke(ctx, r)
-	if err == nil {
-		a.recordRevocation(r.Names, done.Epoch)
+	if err != nil {
+		return err
 	}
-	return a.committed(done, err, "Revoked %s.", strings.Join(said, ", "))
+	a.recordRevocation(r.Names, done.Epoch)
+	return a.emit(done, func() {
+		a.printf("Revoked %s.\n", strings.Join(said, ", "))
+		a.printUnheard(done.Unheard)
+	})
 }
 
-// spareOwnCredential keeps operators from locking themselves out.
-func (a *app) spareOwnCredential(r admin.Revocation) error {
-	cluster, err := config.LoadCluster(a.dir)
-	if err != nil {
-		return err
+func (a *app) printUnheard(nodes []string) {
+	if len(nodes) > 0 {
+		a.printf("%s did not confirm this, and may go on serving whoever was shut out while cut off from the managers: see `causeway status`.\n", some(nodes))
 	}
-	own, err := cluster.Admin()
-	if err != nil {
-		return err
-	}
-	if name := own.Identity().Name; slices.Contains(r.Names, name) || slices.Contains(r.Serials, pki.Serial(own.Certificate())) {
-		return fmt.Errorf("that is the credential that this command uses: revoke it as another operator, or run `causeway credential renew %s` and revoke the old serial", name)
-	}
-	return nil
 }
 
 func memberNames(ctx context.Context, c *admin.Client) ([]string, error) {

@@ -19,7 +19,7 @@ func (a *app) volumeAccess() *cobra.Command {
 			edit.Name, edit.Force = args[0], force
 			replaces := len(lists.Readers)+len(lists.Writers) > 0
 			edits := len(edit.AddReaders)+len(edit.AddWriters)+len(edit.Remove) > 0
-			var v admin.Volume
+			var v admin.AccessChange
 			switch {
 			case edits && !replaces && !open:
 				v, err = c.EditAccess(ctx, edit)
@@ -32,7 +32,10 @@ func (a *app) volumeAccess() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.emit(v, func() { a.printf("Access to %s: %s.\n", v.Name, describeAccess(v)) })
+			return a.emit(v, func() {
+				a.printf("Access to %s: %s.\n", v.Name, describeAccess(v.Volume))
+				a.printUnheard(v.Unheard)
+			})
 		})
 	accessFlags(cmd, &lists.Readers, &lists.Writers)
 	cmd.Flags().StringSliceVar(&edit.AddReaders, "add-reader", nil, "let this `identity` only read, and keep the other entries")

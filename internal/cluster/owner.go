@@ -34,6 +34,8 @@ type Writer struct {
 	Gateway NodeID
 	Joined  Epoch
 	Attach  bool `cbor:",omitempty"`
+	// Caller is what its gateway let it in by.
+	Caller Caller `cbor:",omitzero"`
 }
 
 // Is reports whether two records are of one client, whatever its incarnation, generation and gateway.

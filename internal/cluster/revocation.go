@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -11,6 +13,17 @@ type Credential struct {
 	Serial string
 	// After is the epoch of the last revocation of Name that the issuer knew of, or zero.
 	After Epoch
+}
+
+var serialPattern = regexp.MustCompile(`^[0-9a-f]{16,40}$`)
+
+// ParseSerial returns a serial number as a Credential has it. Other tools add capitals, colons, zeros or 0x.
+func ParseSerial(text string) (string, error) {
+	serial := strings.TrimLeft(strings.TrimPrefix(strings.ToLower(strings.ReplaceAll(text, ":", "")), "0x"), "0")
+	if !serialPattern.MatchString(serial) {
+		return "", fmt.Errorf("%.80q is not a credential's serial number, which has about 40 hexadecimal digits: `causeway credential show` lists some", text)
+	}
+	return serial, nil
 }
 
 // RevokedName revokes every certificate of a name that was issued before Epoch.

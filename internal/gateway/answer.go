@@ -18,6 +18,9 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 	if !q.Patient && !g.member.HearsLeader() {
 		cancel() // a goodbye is still passed on
 	}
+	if q.LookUp {
+		defer g.callers.add(from.Credential.Name, q.Volume)()
+	}
 	a, v, err := g.admitAttach(from, &q)
 	if q.LookUp || err != nil && q.ForLeader() {
 		_, _, err = g.lookUp(ctx, q.Volume, from)
@@ -75,13 +78,15 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 // askForAttach passes a call on to the leader. The name and the identity are the ones that were checked, whatever the call says.
 func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *cluster.Volume, q *wire.Attach, a *wire.Attached) (err error) {
 	name := from.Credential.Name
+	vouch := func(w *cluster.Writer) { w.Identity, w.Attach, w.Caller = identityUnder(name, w.Identity), true, from }
 	switch {
 	case q.Register != nil:
 		q.Register.Name = v.Name
-		q.Register.Writer.Identity, q.Register.Writer.Attach = identityUnder(name, q.Register.Writer.Identity), true
+		vouch(&q.Register.Writer)
 		a.Registered, err = g.register(ctx, *q.Register)
+		a.Registered.Earlier = nil // they are settled
 	case q.Own != nil:
-		q.Own.Writer.Identity, q.Own.Writer.Attach = identityUnder(name, q.Own.Writer.Identity), true
+		vouch(&q.Own.Writer)
 		a.Owning, err = g.member.Own(ctx, *q.Own)
 	case q.Leave != nil:
 		q.Leave.Name, q.Leave.Identity = v.Name, identityUnder(name, q.Leave.Identity)

@@ -62,6 +62,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	who := caller{callerOf(client), name.tag}
+	defer g.callers.add(who.identity(), name.volume)()
 	v, readOnly, err := g.lookUp(ctx, name.volume, who.Caller)
 	switch {
 	case errors.Is(err, wire.NotFound):

@@ -42,7 +42,8 @@ func (c *connections) change(f func()) {
 
 // answerClients returns the identities that have a volume open on this gateway, in order.
 func (g *Gateway) answerClients(_ context.Context, _ cluster.Identity, q wire.Clients) ([]string, wire.Code) {
-	identities := g.attached.holders(q.Volume)
+	identities := g.callers.of(q.Name) // first, since each goes on to one of the other lists
+	identities = append(identities, g.attached.holders(q.Volume)...)
 	for _, e := range g.connections.all() {
 		if e.volume.ID == q.Volume {
 			identities = append(identities, e.who.identity())
@@ -75,7 +76,7 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
 func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, own bool) (*writer, error) {
-	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce()}, Plain: true}
+	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
 	w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 	g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
 	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -31,6 +32,38 @@ func (g *Gateway) lookUp(ctx context.Context, name string, who cluster.Caller) (
 			return nil, false, ctx.Err()
 		}
 	}
+}
+
+// callers are the clients that are opening a volume, and are not yet listed anywhere else.
+type callers struct {
+	mu      sync.Mutex
+	opening map[*string]string // an identity, and the volume's name
+}
+
+// add lists a client until done is called. That must come before its look-up: see manager/closed.go.
+func (c *callers) add(identity, volume string) (done func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.opening == nil {
+		c.opening = map[*string]string{}
+	}
+	c.opening[&identity] = volume
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.opening, &identity)
+	}
+}
+
+func (c *callers) of(volume string) (identities []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for identity, name := range c.opening {
+		if name == volume {
+			identities = append(identities, *identity)
+		}
+	}
+	return identities
 }
 
 // may returns what the caller may do with the volume, for all that this gateway has heard.

@@ -55,6 +55,8 @@ const (
 	Crowded
 	// Interrupted: this identity has a writable connection, lost or open, from before another wrote.
 	Interrupted
+	// ShutOut: the client is no longer among the volume's writers, or its credential is revoked.
+	ShutOut
 )
 
 func (r Refusal) Error() string {
@@ -65,6 +67,8 @@ func (r Refusal) Error() string {
 		return "an operator took the volume from this client: unmount it here, then run `causeway volume readmit`"
 	case Outdated:
 		return "another writer has had the volume since this client opened it: unmount it here, and connect again"
+	case ShutOut:
+		return "this client is no longer among the volume's writers, or its credential has been revoked: see `causeway volume show`"
 	case Crowded:
 		return "the volume has as many writers as it may: disconnect some, or run `causeway volume release`"
 	case Interrupted:

@@ -1,6 +1,11 @@
 package admin
 
-import "context"
+import (
+	"context"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
 
 // Access is a volume's lists of who may read and who may write.
 type Access struct {
@@ -20,12 +25,48 @@ type AccessEdit struct {
 	Force      bool     `json:"force"`
 }
 
+// AccessChange answers a change of a volume's lists.
+type AccessChange struct {
+	Volume
+	// Unheard are the gateways, and the volume's servers, that have yet to hear of it.
+	Unheard []string `json:"unheard"`
+}
+
 // SetAccess replaces both lists.
-func (c *Client) SetAccess(ctx context.Context, a Access) (Volume, error) {
+func (c *Client) SetAccess(ctx context.Context, a Access) (AccessChange, error) {
 	return do(ctx, c, opSetAccess, a)
 }
 
 // EditAccess changes some entries, and leaves the others as they are.
-func (c *Client) EditAccess(ctx context.Context, e AccessEdit) (Volume, error) {
+func (c *Client) EditAccess(ctx context.Context, e AccessEdit) (AccessChange, error) {
 	return do(ctx, c, opEditAccess, e)
+}
+
+func (s *Service) handleAccess() {
+	handle(s, opSetAccess, func(ctx context.Context, c Call, a Access) (AccessChange, error) {
+		return s.changeAccess(ctx, c, placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers, Careful: !a.Force})
+	})
+	handle(s, opEditAccess, func(ctx context.Context, c Call, e AccessEdit) (AccessChange, error) {
+		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove}
+		return s.changeAccess(ctx, c, placement.SetAccess{Name: e.Name, Edit: edit, Careful: !e.Force})
+	})
+}
+
+func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAccess) (AccessChange, error) {
+	result, err := s.commit(ctx, c, placement.Command{SetAccess: &set})
+	if err != nil {
+		return AccessChange{}, err
+	}
+	unheard := s.unheard(ctx, result.Epoch, cluster.Gateway)
+	if _, o := s.ownership(set.Name); !set.Careful && o.Required != 0 { // only a forced change fences anybody
+		unheard = append(unheard, s.awaitFence(ctx, result.Volume.ID, o.Required)...)
+	}
+	return AccessChange{s.describe(result.Volume), unheard}, nil
+}
+
+// unheard gives the nodes of some roles a while to hear of an epoch, and returns those that have not.
+func (s *Service) unheard(ctx context.Context, epoch cluster.Epoch, roles ...cluster.Role) []string {
+	ctx, cancel := context.WithTimeout(ctx, fenceWait)
+	defer cancel()
+	return list(s.manager.Unheard(ctx, epoch, roles...))
 }

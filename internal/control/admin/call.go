@@ -29,8 +29,11 @@ type Call struct {
 	ID cluster.Nonce
 	// Operator is who asks. Over HTTP, the certificate says.
 	Operator string
+	// Credential is that certificate, for the leader to check: the manager that was asked may not have heard of its revocation.
+	Credential cluster.Credential
 
-	stale bool // no leader was in reach
+	stale  bool // no leader was in reach
+	closed closed
 }
 
 // Reply holds a Result or an Error.

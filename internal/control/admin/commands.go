@@ -26,13 +26,7 @@ func (s *Service) handleCommands() {
 	changeVolume(s, opResizeVolume, func(r resize) cmd {
 		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
 	})
-	changeVolume(s, opSetAccess, func(a Access) cmd {
-		return cmd{SetAccess: &placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers, Careful: !a.Force}}
-	})
-	changeVolume(s, opEditAccess, func(e AccessEdit) cmd {
-		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove}
-		return cmd{SetAccess: &placement.SetAccess{Name: e.Name, Edit: edit, Careful: !e.Force}}
-	})
+	s.handleAccess()
 
 	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
 	commit(s, opMaintenance, func(t toggle) cmd { return cmd{Maintenance: flip(t)} })
@@ -77,14 +71,19 @@ func changeVolume[Args any](s *Service, o op[Args, Volume], word func(Args) plac
 	})
 }
 
-func (s *Service) commitVolume(ctx context.Context, c Call, cmd placement.Command) (v Volume, err error) {
+func (s *Service) commitVolume(ctx context.Context, c Call, cmd placement.Command) (Volume, error) {
 	result, err := s.commitForGateways(ctx, c, cmd)
-	if err == nil {
-		s.manager.Inspect(func(e manager.Evidence) {
-			v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.judgement().Service)
-		})
+	if err != nil {
+		return Volume{}, err
 	}
-	return v, err
+	return s.describe(result.Volume), nil
+}
+
+func (s *Service) describe(volume cluster.Volume) (v Volume) {
+	s.manager.Inspect(func(e manager.Evidence) {
+		v = describeVolume(e.State, volume, evidence{Evidence: e}.judgement().Service)
+	})
+	return v
 }
 
 func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (placement.Result, error) {
@@ -93,6 +92,9 @@ func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (pl
 		return placement.Result{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
 	}
 	cmd.Operator, cmd.Request = c.Operator, c.ID
+	if len(c.closed.volumes) > 0 {
+		return s.proposeIfClosed(ctx, &cmd, c.closed)
+	}
 	return s.manager.Propose(ctx, &cmd)
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
-	"causeway/internal/control/placement"
 )
 
 const (
@@ -60,9 +59,9 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 	if err != nil {
 		return s.failed(errorf(Invalid, "cannot read the arguments: %v", err))
 	}
-	call := Call{Op: name, Args: args, Operator: operator}
+	call := Call{Op: name, Args: args, Operator: operator.Name, Credential: operator}
 	if key := r.Header.Get(idHeader); key != "" {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", operator, key, name, args))
+		sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", operator.Name, key, name, args))
 		call.ID = cluster.Nonce(binary.BigEndian.Uint64(sum[:]) | 1)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
@@ -74,23 +73,19 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 	return reply
 }
 
-// authorise returns the operator's name. It runs for every request, so a
-// revocation also ends connections that are already open.
-func (s *Service) authorise(r *http.Request) (string, *Error) {
+// authorise returns the operator's credential. It runs for every request, so a
+// revocation or an expiry also ends connections that are already open.
+func (s *Service) authorise(r *http.Request) (cluster.Credential, *Error) {
 	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
-		return "", errorf(Denied, "the API needs a client certificate: issue one with the role admin")
+		return cluster.Credential{}, errorf(Denied, "the API needs a client certificate: issue one with the role admin")
 	}
-	id, err := pki.CredentialOf(r.TLS.PeerCertificates[0])
-	if err != nil || id.Role != cluster.Admin {
-		return "", errorf(Denied, "the credential of %q is not an operator's: use one with the role admin", id.Name)
+	cert := r.TLS.PeerCertificates[0]
+	id, err := pki.CredentialOf(cert)
+	switch {
+	case err != nil || id.Role != cluster.Admin:
+		return id, errorf(Denied, "the credential of %q is not an operator's: use one with the role admin", id.Name)
+	case time.Now().After(cert.NotAfter):
+		return id, errorf(Denied, "the credential of %s has expired: run `causeway credential renew %[1]s`", id.Name)
 	}
-	if s.revoked(id) {
-		return "", errorf(Denied, "the credential of %s has been revoked: issue a new one", id.Name)
-	}
-	return id.Name, nil
-}
-
-func (s *Service) revoked(c cluster.Credential) (revoked bool) {
-	s.manager.View(func(state *placement.State) { revoked = state.Revoked().Covers(c) })
-	return revoked
+	return id, s.admit(id)
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -137,7 +138,7 @@ func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offe
 	for _, r := range risks {
 		now[r.Unit] = r
 	}
-	accept := &placement.Accept{Server: a.Name, Units: a.units()}
+	accept := &placement.Accept{Server: a.Name, Units: a.units(), Closed: len(c.closed.volumes) > 0}
 	s.manager.View(func(state *placement.State) {
 		for _, r := range a.Risks {
 			switch u := state.Unit(r.Unit); {
@@ -171,18 +172,16 @@ func (s *Service) aside(ctx context.Context, c Call, n named) (risks []Risk, err
 }
 
 // Data that changes under a mounted file system destroys it.
-func (s *Service) useAside(ctx context.Context, c Call, a acceptance) (_ Done, err error) {
+func (s *Service) useAside(ctx context.Context, c Call, a acceptance) (Done, error) {
+	volumes := map[cluster.VolumeID]cluster.Volume{}
 	s.manager.View(func(state *placement.State) {
 		for _, r := range a.Risks {
-			if u, users := state.Unit(r.Unit), state.Users(r.Unit.Volume()); u != nil && u.Epoch == r.Epoch && len(users) > 0 {
-				err = fmt.Errorf("volume %s is in use by %s, so nothing was done: unmount and disconnect it there, or run `causeway volume release %[1]s` if that client is gone",
-					volumeName(state, r.Unit), words.And(users))
+			if u := state.Unit(r.Unit); u != nil && u.Epoch == r.Epoch {
+				volumes[r.Unit.Volume()] = *state.Volume(r.Unit.Volume())
 			}
 		}
 	})
-	if err != nil {
-		return Done{}, err
-	}
+	c.closed.volumes = slices.Collect(maps.Values(volumes))
 	return s.accept(ctx, c, a, setAside)
 }
 

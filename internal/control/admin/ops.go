@@ -37,8 +37,8 @@ var (
 
 	opCreateVolume    = op[NewVolume, Volume]{"create-volume", command}
 	opResizeVolume    = op[resize, Volume]{"resize-volume", command}
-	opSetAccess       = op[Access, Volume]{"set-access", command}
-	opEditAccess      = op[AccessEdit, Volume]{"edit-access", command}
+	opSetAccess       = op[Access, AccessChange]{"set-access", command}
+	opEditAccess      = op[AccessEdit, AccessChange]{"edit-access", command}
 	opDrain           = op[toggle, Done]{"drain", command}
 	opRemove          = op[named, Done]{"remove", command}
 	opMaintenance     = op[toggle, Done]{"maintenance", command}

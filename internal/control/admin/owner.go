@@ -55,17 +55,11 @@ func (c *Client) SetShared(ctx context.Context, volume string, shared bool) (Vol
 }
 
 func (s *Service) setShared(ctx context.Context, c Call, q sharing) (Volume, error) {
-	var changing cluster.VolumeID
 	s.manager.View(func(state *placement.State) {
 		if v := state.VolumeNamed(q.Name); v != nil && v.Shared != q.Shared {
-			changing = v.ID
+			c.closed.volumes = []cluster.Volume{*v}
 		}
 	})
-	if changing != 0 && !s.repeated(c) {
-		if err := s.awaitClosed(ctx, q.Name, changing, placement.OpenForChange, "try again"); err != nil {
-			return Volume{}, err
-		}
-	}
 	return s.commitVolume(ctx, c, placement.Command{SetShared: &placement.SetShared{Name: q.Name, Shared: q.Shared}})
 }
 

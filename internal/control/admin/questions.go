@@ -23,10 +23,19 @@ func (s *Service) handleQuestions() {
 	view(s, opDecisions, listDecisions)
 	view(s, opExplain, explain)
 	view(s, opSettings, listSettings)
-	handle(s, opBackup, func(_ context.Context, _ Call, _ none) (b Backup, _ error) {
-		b.Data, b.Epoch = s.manager.Backup()
-		return b, nil
-	})
+	handle(s, opBackup, s.backup)
+}
+
+// backup holds the signing key, so it is never given on an old view: that may lack the caller's revocation.
+func (s *Service) backup(_ context.Context, c Call, _ none) (b Backup, _ error) {
+	switch {
+	case c.stale:
+		return b, manager.ErrNotLeader
+	case s.manager.Restoring() != "":
+		return b, errorf(Refused, "the managers are being restored, and their log is out of date: take a backup after `causeway managers finish-restore`")
+	}
+	b.Data, b.Epoch = s.manager.Backup()
+	return b, nil
 }
 
 // view answers a question from the log's state. The answer is encoded after the lock is released.

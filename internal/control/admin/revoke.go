@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
@@ -10,13 +12,20 @@ import (
 var (
 	opRevoked      = op[none, []string]{"revoked", question}
 	opRevokedNames = op[none, []RevokedName]{"revoked-names", question}
-	opRevoke       = op[Revocation, Done]{"revoke", command}
+	opRevoke       = op[Revocation, Revoked]{"revoke", command}
 )
 
 // Revocation names certificates to revoke: single ones, and all that some names hold.
 type Revocation struct {
 	Serials []string `json:"serials"`
 	Names   []string `json:"names"`
+}
+
+// Revoked answers a Revocation.
+type Revoked struct {
+	Done
+	// Unheard are the servers and gateways that have yet to hear of it.
+	Unheard []string `json:"unheard"`
 }
 
 // RevokedName is a name whose certificates from before Epoch are revoked.
@@ -33,8 +42,8 @@ func (c *Client) RevokedNames(ctx context.Context) ([]RevokedName, error) {
 	return do(ctx, c, opRevokedNames, none{})
 }
 
-// Revoke makes every node refuse certificates for good. It returns once every reachable gateway does.
-func (c *Client) Revoke(ctx context.Context, r Revocation) (Done, error) {
+// Revoke makes every node refuse certificates for good. It returns once every reachable server and gateway does.
+func (c *Client) Revoke(ctx context.Context, r Revocation) (Revoked, error) {
 	return do(ctx, c, opRevoke, r)
 }
 
@@ -43,8 +52,31 @@ func (s *Service) handleRevocations() {
 	view(s, opRevokedNames, func(state *placement.State, _ none) ([]RevokedName, error) {
 		return each(state.Revoked().Names, func(n cluster.RevokedName) RevokedName { return RevokedName(n) }), nil
 	})
-	handle(s, opRevoke, func(ctx context.Context, c Call, r Revocation) (Done, error) {
-		result, err := s.commitForGateways(ctx, c, placement.Command{Revoke: r.Serials, RevokeNames: r.Names})
-		return Done{result.Epoch}, err
-	})
+	handle(s, opRevoke, s.revoke)
+}
+
+func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (_ Revoked, err error) {
+	for i, text := range r.Serials {
+		r.Serials[i], err = cluster.ParseSerial(text)
+		if err != nil {
+			return Revoked{}, &Error{Invalid, err.Error()}
+		}
+	}
+	if own := c.Credential; slices.Contains(r.Names, own.Name) || slices.Contains(r.Serials, own.Serial) {
+		return Revoked{}, fmt.Errorf("that is the credential that this command uses: revoke it as another operator, or run `causeway credential renew %s` and revoke the old serial", own.Name)
+	}
+	result, err := s.commit(ctx, c, placement.Command{Revoke: r.Serials, RevokeNames: r.Names})
+	if err != nil {
+		return Revoked{}, err
+	}
+	unheard := s.unheard(ctx, result.Epoch, cluster.Server, cluster.Gateway)
+	return Revoked{Done{result.Epoch}, slices.DeleteFunc(unheard, func(name string) bool { return slices.Contains(r.Names, name) })}, nil
+}
+
+// admit refuses a credential that this manager knows to be revoked.
+func (s *Service) admit(c cluster.Credential) *Error {
+	if s.manager.Revokes(c) {
+		return errorf(Denied, "the credential of %s has been revoked: issue a new one", c.Name)
+	}
+	return nil
 }

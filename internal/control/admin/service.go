@@ -150,6 +150,9 @@ func (s *Service) run(ctx context.Context, c Call) Reply {
 	if !known {
 		return s.failed(errorf(NotFound, "%s has no operation %q: it may run an older release", s.name, c.Op))
 	}
+	if refusal := s.admit(c.Credential); refusal != nil { // here, since it is the leader that runs a command
+		return s.failed(refusal)
+	}
 	reply := Reply{Manager: s.name, Stale: c.stale}
 	result, err := h.run(ctx, c)
 	if err == nil {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/manager"
@@ -110,48 +109,19 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 	if d.Name == "" {
 		return Done{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
 	}
-	var id cluster.VolumeID
 	s.manager.View(func(state *placement.State) {
-		if v := state.VolumeNamed(d.Name); v != nil {
-			id = v.ID
+		v := state.VolumeNamed(d.Name)
+		if v != nil && d.ID == 0 {
+			d.ID = v.ID
+		}
+		// If the name is not that volume's, the log refuses the call, or knows it for a repeat.
+		if v != nil && v.ID == d.ID && !d.Force {
+			c.closed = closed{volumes: []cluster.Volume{*v}, forceable: true}
 		}
 	})
-	if d.ID == 0 {
-		d.ID = id
-	}
-	// If the name is not that volume's, the log refuses the call, or knows it for a repeat.
-	if !d.Force && id != 0 && id == d.ID && !s.repeated(c) {
-		if err := s.awaitClosed(ctx, d.Name, id, placement.InUse, "try again, or add --force"); err != nil {
-			return Done{}, err
-		}
-	}
 	result, err := s.commitForGateways(ctx, c, placement.Command{
 		TrashVolume: &placement.TrashVolume{Name: d.Name, Force: d.Force, Now: d.Now}, Confirmed: &placement.Confirmed{Volume: d.ID}})
 	return Done{result.Epoch}, err
-}
-
-// awaitClosed fails unless nobody has a volume open. The log checks for owners
-// again as it acts, but only the gateways know of clients that have not written.
-func (s *Service) awaitClosed(ctx context.Context, name string, id cluster.VolumeID, inUse func(string, []string) error, advice string) error {
-	const (
-		disconnectWait = time.Second     // for a disconnect that is on its way
-		verdictWait    = 6 * time.Second // for a gateway that has just died to be marked down
-		askEvery       = 100 * time.Millisecond
-	)
-	for start := time.Now(); ; {
-		users, silent := s.manager.Users(ctx, id)
-		switch waited := time.Since(start); {
-		case len(users)+len(silent) == 0:
-			return nil
-		case len(users) > 0 && waited > disconnectWait:
-			return inUse(name, users)
-		case waited > verdictWait:
-			return fmt.Errorf("%s did not say whether volume %s is open there: %s", words.And(silent), name, advice)
-		}
-		if !wait.Sleep(ctx, askEvery) {
-			return ctx.Err()
-		}
-	}
 }
 
 // noteTrash points an operator whose disks are full to the room that deleted volumes still take.

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,11 +12,11 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// acknowledgements holds the epoch up to which each gateway is known to lack nothing.
+// acknowledgements holds the epoch up to which each node is known to lack nothing.
 type acknowledgements struct {
 	mu     sync.Mutex
 	epochs map[cluster.NodeID]cluster.Epoch
-	// One broadcast for each gateway, so that hundreds of waiters do not all wake for every one.
+	// One broadcast for each node, so that hundreds of waiters do not all wake for every one.
 	rose map[cluster.NodeID]*wait.Broadcast
 }
 
@@ -33,7 +34,7 @@ func (a *acknowledgements) record(id cluster.NodeID, e cluster.Epoch) {
 	}
 }
 
-// lacks returns nil if a gateway has an epoch, or else a channel that closes when it may have.
+// lacks returns nil if a node has an epoch, or else a channel that closes when it may have.
 func (a *acknowledgements) lacks(id cluster.NodeID, e cluster.Epoch) <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -52,38 +53,51 @@ func (a *acknowledgements) lacks(id cluster.NodeID, e cluster.Epoch) <-chan stru
 // AwaitGateways returns once every gateway has applied the epoch, is down, or
 // has not reported for matrix.MaxAge. Any manager can tell.
 func (m *Manager) AwaitGateways(ctx context.Context, epoch cluster.Epoch) error {
-	var gateways []cluster.NodeID
+	m.Unheard(ctx, epoch, cluster.Gateway)
+	return ctx.Err()
+}
+
+// Unheard waits as AwaitGateways does, for the nodes of some roles. It returns those that still lack the epoch, in order.
+func (m *Manager) Unheard(ctx context.Context, epoch cluster.Epoch, roles ...cluster.Role) (names []string) {
+	var nodes []cluster.Node
 	m.View(func(s *placement.State) {
 		for _, n := range s.Nodes() {
-			if n.Role == cluster.Gateway && !n.Removed && !n.Down {
-				gateways = append(gateways, n.ID)
+			if slices.Contains(roles, n.Role) && !n.Removed {
+				nodes = append(nodes, n.Node)
 			}
 		}
 	})
 	asked := m.now()
-	for _, id := range gateways {
-		for {
-			rose := m.applied.lacks(id, epoch)
-			if rose == nil {
-				break
-			}
-			m.evidenceMu.Lock()
-			report, heard := m.matrix.Latest(id)
-			m.evidenceMu.Unlock()
-			if report == nil {
-				heard = asked // it may have only just joined
-			}
-			patience := heard + matrix.MaxAge - m.now()
-			if patience <= 0 {
-				break
-			}
-			select {
-			case <-rose:
-			case <-time.After(patience):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	for _, n := range nodes {
+		if !n.Down {
+			m.awaitNode(ctx, n.ID, epoch, asked)
 		}
 	}
-	return nil
+	for _, n := range nodes {
+		if m.applied.lacks(n.ID, epoch) != nil {
+			names = append(names, n.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (m *Manager) awaitNode(ctx context.Context, id cluster.NodeID, epoch cluster.Epoch, asked time.Duration) {
+	for rose := m.applied.lacks(id, epoch); rose != nil && ctx.Err() == nil; rose = m.applied.lacks(id, epoch) {
+		m.evidenceMu.Lock()
+		report, heard := m.matrix.Latest(id)
+		m.evidenceMu.Unlock()
+		if report == nil {
+			heard = asked // it may have only just joined
+		}
+		patience := heard + matrix.MaxAge - m.now()
+		if patience <= 0 {
+			return
+		}
+		select {
+		case <-rose:
+		case <-time.After(patience):
+		case <-ctx.Done():
+		}
+	}
 }

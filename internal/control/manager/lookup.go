@@ -10,6 +10,9 @@ import (
 
 // lookUp tells a gateway what a name stands for, as of every command that had been answered when it asked.
 func (l *leader) lookUp(ctx context.Context, _ cluster.Identity, q wire.LookUp) (found cluster.Volume, err error) {
+	if err := l.doors.pass(ctx, q.Name); err != nil {
+		return found, err
+	}
 	if err := l.log.Confirm(ctx, l.term); err != nil {
 		return found, err
 	}

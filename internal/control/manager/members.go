@@ -76,8 +76,8 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, encoded [
 		if n.Role == cluster.Server {
 			m.noteGeneration(s, report.Status.Generation)
 		}
+		m.applied.record(n.ID, report.Applied)
 		if n.Role == cluster.Gateway {
-			m.applied.record(n.ID, report.Applied)
 			reply.Ceiling = s.Ceiling()
 		} else {
 			reply.Logged = m.takeFloors(s, n.ID, report.Status.Floors)

@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -35,30 +34,6 @@ func askEach[Q, A any](ctx context.Context, m *Manager, kind wire.Kind, question
 	}
 	asking.Wait()
 	return answers
-}
-
-// Users returns who has a volume open, by the log and by the gateways, and the
-// gateways that are not down but did not say. Both are sorted.
-func (m *Manager) Users(ctx context.Context, id cluster.VolumeID) (users, silent []string) {
-	questions := map[string]wire.Clients{}
-	m.View(func(s *placement.State) {
-		users = s.Users(id)
-		for _, n := range s.Nodes() {
-			if n.Role == cluster.Gateway && !n.Removed && !n.Down {
-				questions[n.Name] = wire.Clients{Volume: id}
-			}
-		}
-	})
-	answers := askEach[wire.Clients, []string](ctx, m, wire.KindClients, questions)
-	for gateway := range questions {
-		clients, answered := answers[gateway]
-		if users = append(users, clients...); !answered {
-			silent = append(silent, gateway)
-		}
-	}
-	slices.Sort(users)
-	slices.Sort(silent)
-	return slices.Compact(users), silent
 }
 
 // Usage is the room that a volume takes, as far as the servers that answered know.

@@ -57,12 +57,16 @@ func (t *txn) setAccess(c *SetAccess) error {
 	if err := cmp.Or(err, v.needsSizes(), checkAccess(next.Readers, next.Writers)); err != nil {
 		return err
 	}
-	cut := slices.DeleteFunc(t.connectedWriters(v), func(identity string) bool { return !mayShutOut(identity, &v.Volume, &next) })
+	cut := t.cutOffBy(v, &next)
+	if t.before(5) {
+		cut = slices.DeleteFunc(t.connectedWriters(v), func(identity string) bool { return !mayShutOut(identity, &v.Volume, &next) })
+	}
 	if c.Careful && len(cut) > 0 {
 		return fmt.Errorf("this may cut off %s, now writing to volume %s, so nothing was done: keep it among the writers "+
 			"(--add-reader, --add-writer and --remove change one entry), or add --force", words.And(cut), v.Name)
 	}
 	v.Readers, v.Writers = next.Readers, next.Writers
+	t.fenceShutOut(v)
 	t.decideVolume(v, ActionAccess, fact.Fact{Kind: fact.AccessSet, Names: v.Writers, Others: v.Readers})
 	return nil
 }
@@ -102,7 +106,7 @@ func (s *State) connectedWriters(v *volume) (identities []string) {
 
 // mayShutOut reports whether a change of lists may take write access from an identity.
 //
-// The log has a writer's address only if that is its identity. Any other writer may have been
+// Before format 5, the log had a writer's address only if that was its identity. Any other writer may have been
 // let in by any of the networks, so it is safe only if it is listed by name, or if all of them stay covered.
 func mayShutOut(identity string, before, after *cluster.Volume) bool {
 	name := cluster.Principal(identity) // access lists know no tags

@@ -223,6 +223,8 @@ type Accept struct {
 	// Copies is what the server said that it holds, one for each of Units. Entries
 	// of formats 1 and 2 have none: they set nothing aside, and make nothing Incomplete.
 	Copies []wire.Holding `cbor:",omitempty"`
+	// Closed refuses it while one of the units' volumes is in use, and outdates all their clients so far.
+	Closed bool `cbor:",omitempty"`
 }
 
 // Result is what applying a command came to.

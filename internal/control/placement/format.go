@@ -26,6 +26,7 @@ func (t *txn) upgrade() {
 		return
 	}
 	t.p.Format = Format
+	t.respellSerials()
 	t.inferDestroyed()
 	t.followBlame() // an earlier release's restore dropped the verdicts, and left their flags
 }

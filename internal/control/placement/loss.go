@@ -167,6 +167,11 @@ func (t *txn) accept(a *Accept) error {
 		ids = append(ids, u.ID)
 	}
 	ids = distinct(ids)
+	if a.Closed {
+		if err := t.closeForSwap(ids); err != nil {
+			return err
+		}
+	}
 	held := map[cluster.UnitID]wire.Holding{}
 	for _, h := range a.Copies {
 		held[h.Unit] = h

@@ -130,6 +130,8 @@ func (t *txn) register(q *wire.Register) error {
 	switch {
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
+	case t.shutsOut(&v.Volume, w):
+		a.Refusal = wire.ShutOut
 	case t.outdated(v, q):
 		a.Refusal = wire.Outdated
 	default:
@@ -206,6 +208,8 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 	switch at := o.find(w); {
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
+	case t.shutsOut(&v.Volume, w):
+		a.Refusal = wire.ShutOut
 	case at >= 0 && o.Writers[at].Generation == w.Generation:
 		o.Writers = slices.Clone(o.Writers)
 		o.Writers[at] = w

@@ -44,6 +44,20 @@ func (t *txn) revoke(serials, names []string) error {
 		slices.SortFunc(all, func(a, b cluster.RevokedName) int { return strings.Compare(a.Name, b.Name) })
 		t.p.RevokedNames = all
 	}
+	for _, v := range t.p.Volumes {
+		t.fenceShutOut(v)
+	}
 	t.decide(Decision{Action: ActionRevoke, Evidence: slices.Concat(serials, names), Fact: revoked})
 	return nil
+}
+
+// respellSerials gives effect to serial numbers that an earlier release stored as they were typed.
+func (t *txn) respellSerials() {
+	all := slices.Clone(t.p.Revoked)
+	for i, text := range all {
+		if serial, err := cluster.ParseSerial(text); err == nil {
+			all[i] = serial
+		}
+	}
+	t.p.Revoked = distinct(all)
 }

@@ -16,7 +16,7 @@ type SetShared struct {
 	Shared bool
 }
 
-// OpenForChange refuses to change the sharing of a volume that is open.
+// OpenForChange refuses to change the sharing or the data of a volume that is open.
 func OpenForChange(volume string, users []string) error {
 	return fmt.Errorf("volume %s is in use by %s: unmount and disconnect it there, or release it if that client is gone", volume, words.And(users))
 }

@@ -12,7 +12,7 @@ import (
 
 // In these stories g1, which every attach asks first, misses a change. Workstations still reach it.
 
-func (s *story) editAccess(e admin.AccessEdit) admin.Volume {
+func (s *story) editAccess(e admin.AccessEdit) admin.AccessChange {
 	s.Helper()
 	e.Name = "v"
 	v, err := s.Admin().EditAccess(s.Context(), e)

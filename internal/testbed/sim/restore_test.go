@@ -119,7 +119,7 @@ func TestARestoreBringsVolumesBackExactly(t *testing.T) {
 		s.deleteVolume("trashed", false)
 		s.create(admin.NewVolume{Name: "trashed", Size: 2 * mib})
 		s.copyRate("77MiB")
-		_, err = api.Revoke(ctx, admin.Revocation{Serials: []string{"abc"}})
+		_, err = api.Revoke(ctx, admin.Revocation{Serials: []string{"abc0123456789def"}})
 		s.must(err)
 		before, err := api.Volumes(ctx)
 		s.must(err)

@@ -1,0 +1,19 @@
+package manager
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// Revokes reports whether this manager knows a credential to be revoked. Only the leader knows of them all.
+// While it restores, its log is old, so it also goes by the catalogs of the servers that it has heard.
+func (m *Manager) Revokes(c cluster.Credential) (revoked bool) {
+	m.View(func(s *placement.State) { revoked = s.Revoked().Covers(c) })
+	l := m.leader.Load()
+	if revoked || l == nil || !m.restoring() {
+		return revoked
+	}
+	return slices.ContainsFunc(l.inventoriesHeard(), func(in placement.Inventory) bool { return in.Catalog != nil && in.Catalog.Revoked.Covers(c) })
+}

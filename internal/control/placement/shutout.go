@@ -1,0 +1,62 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// A gateway checks each request against the access lists and revocations that it has heard of. One that has missed
+// a change goes on taking the writes of a client that was shut out, and sends them when it can. So the log keeps what
+// each writer was let in by. It fences those that a change shuts out, and gives them no new generation.
+
+// shutsOut reports whether a writer may not write to a volume. Writers from before format 5 have no Caller, and no connection either.
+func (s *State) shutsOut(v *cluster.Volume, w cluster.Writer) bool {
+	_, write := v.Grants(w.Caller, s.Revoked())
+	return !write && w.Caller != cluster.Caller{}
+}
+
+func (t *txn) fenceShutOut(v *volume) {
+	t.endWriters(v, true, func(w cluster.Writer) bool { return t.shutsOut(&v.Volume, w) })
+}
+
+// cutOffBy returns the identities that write to a volume, and could not if it were as next describes. A gateway's
+// silence does not end its writers. And an owner counts even with no connection, since it may have a file system mounted.
+func (s *State) cutOffBy(v *volume, next *cluster.Volume) (identities []string) {
+	writers := slices.DeleteFunc(slices.Clone(s.Writers(v.ID)), func(w cluster.Writer) bool { return !w.Attach && !s.runs(w) })
+	if owner := v.Ownership.Owner; owner != nil {
+		writers = append(writers, *owner)
+	}
+	for _, w := range writers {
+		unknown := w.Caller == cluster.Caller{}
+		if s.shutsOut(next, w) && !s.shutsOut(&v.Volume, w) || unknown && mayShutOut(w.Identity, &v.Volume, next) {
+			identities = append(identities, w.Identity)
+		}
+	}
+	return distinct(identities)
+}
+
+// closeForSwap shuts out every client that has seen the data of some units' volumes, which is about to be replaced.
+// It changes nothing if one of them is in use.
+func (t *txn) closeForSwap(units []cluster.UnitID) error {
+	var ids []cluster.VolumeID
+	for _, u := range units {
+		ids = append(ids, u.Volume())
+	}
+	ids = distinct(ids)
+	for _, id := range ids {
+		if users := t.Users(id); len(users) > 0 {
+			return OpenForChange(t.volumes[id].Name, users)
+		}
+	}
+	for _, id := range ids {
+		v := t.volumes[id]
+		t.fenceAll(v)
+		for i, e := range t.p.Rosters[v.Name] {
+			if e.Volume == id || v.Trash == nil {
+				t.p.Rosters[v.Name][i].outdate(id)
+			}
+		}
+	}
+	return nil
+}
