@@ -15,7 +15,7 @@ func (a *app) volumeAccess() *cobra.Command {
 	var open, force bool
 	cmd := a.operate("access NAME", "Say who may read and who may write a volume", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) (err error) {
-			lists.Name, lists.Force = args[0], force
+			lists.Name, lists.Open, lists.Force = args[0], open, force
 			edit.Name, edit.Force = args[0], force
 			replaces := len(lists.Readers)+len(lists.Writers) > 0
 			edits := len(edit.AddReaders)+len(edit.AddWriters)+len(edit.Remove) > 0

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/web"
+	"causeway/internal/node"
 )
 
 type webOptions struct {
@@ -28,8 +30,10 @@ type webOptions struct {
 func init() {
 	register(func(a *app) *cobra.Command {
 		var o webOptions
-		cmd := a.operate("web", "Serve the live page of any cluster; it shows, and changes nothing", cobra.ExactArgs(0),
-			func(ctx context.Context, c *admin.Client, _ []string) error { return a.serveWeb(ctx, c, o) })
+		cmd := &cobra.Command{
+			Use: "web", Short: "Serve the live page of any cluster; it shows, and changes nothing", Args: cobra.ExactArgs(0),
+			RunE: func(cmd *cobra.Command, _ []string) error { return a.serveWeb(cmd.Context(), o) },
+		}
 		cmd.Flags().StringVar(&o.listen, "listen", "127.0.0.1:7080", "the page's `address`; off loopback it needs a password and TLS")
 		cmd.Flags().StringVar(&o.passwordFile, "password-file", "", "`file` that holds the password to ask visitors for")
 		cmd.Flags().StringVar(&o.certFile, "tls-cert", "", "serve HTTPS with the certificate in this PEM `file`, such as a credential issued for this host")
@@ -38,7 +42,27 @@ func init() {
 	})
 }
 
-func (a *app) serveWeb(ctx context.Context, c *admin.Client, o webOptions) error {
+// renewingClient returns a client of the managers that takes up a renewed credential, until ctx ends.
+func (a *app) renewingClient(ctx context.Context) (*admin.Client, error) {
+	file, err := config.LoadCluster(a.dir)
+	if err != nil {
+		return nil, err
+	}
+	creds, err := file.Admin()
+	if err != nil {
+		return nil, err
+	}
+	go node.FollowRenewals(ctx, creds, file.AdminCredential, slog.New(slog.NewTextHandler(a.stderr, nil)), func() {})
+	return admin.Dial(creds, file.Managers), nil
+}
+
+func (a *app) serveWeb(ctx context.Context, o webOptions) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	c, err := a.renewingClient(ctx)
+	if err != nil {
+		return err
+	}
 	if !config.IsLoopback(o.listen) && (o.passwordFile == "" || o.certFile == "") {
 		return fmt.Errorf("%s is open to other machines: add --password-file and --tls-cert, or listen on 127.0.0.1:PORT", o.listen)
 	}
@@ -46,7 +70,6 @@ func (a *app) serveWeb(ctx context.Context, c *admin.Client, o webOptions) error
 	if err != nil {
 		return err
 	}
-	c.OnStale = nil // the page says so itself
 	server := &http.Server{
 		Handler:           web.Handler(web.Config{Client: c, Password: password}),
 		ConnState:         connlimit.HTTP(web.MaxConns),
@@ -56,11 +79,14 @@ func (a *app) serveWeb(ctx context.Context, c *admin.Client, o webOptions) error
 	}
 	scheme, serve := "http", server.Serve
 	if o.certFile != "" {
-		cert, err := tls.LoadX509KeyPair(o.certFile, cmp.Or(o.keyFile, o.certFile))
-		if err != nil {
+		load := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { // for each handshake, so that a renewal applies
+			cert, err := tls.LoadX509KeyPair(o.certFile, cmp.Or(o.keyFile, o.certFile))
+			return &cert, err
+		}
+		if _, err := load(nil); err != nil {
 			return fmt.Errorf("%w: check --tls-cert and --tls-key", err)
 		}
-		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{cert}}
+		server.TLSConfig = &tls.Config{GetCertificate: load}
 		scheme, serve = "https", func(l net.Listener) error { return server.ServeTLS(l, "", "") }
 	}
 	l, err := net.Listen("tcp", o.listen)

@@ -55,3 +55,12 @@ func (r Revocations) Covers(c Credential) bool {
 func (r Revocations) Equal(o Revocations) bool {
 	return slices.Equal(r.Serials, o.Serials) && slices.Equal(r.Names, o.Names)
 }
+
+// Extent grows with every revocation, so of two lists of one cluster the later has the greater.
+func (r Revocations) Extent() uint64 {
+	extent := uint64(len(r.Serials))
+	for _, n := range r.Names {
+		extent += uint64(n.Epoch)
+	}
+	return extent
+}

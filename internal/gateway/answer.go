@@ -10,9 +10,20 @@ import (
 
 // answerAttach serves a workstation's calls, other than I/O.
 func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.Attach) (wire.Attached, wire.Code) {
-	if own := g.member.Joined().Cluster; q.Cluster != 0 && q.Cluster != own {
-		return wire.Attached{Cluster: own}, wire.Busy
+	a, code := wire.Attached{Cluster: g.member.Joined().Cluster}, wire.OK
+	if q.Cluster != 0 && q.Cluster != a.Cluster {
+		return a, wire.Busy
 	}
+	if !q.OnlyRevoked {
+		a, code = g.answerAboutVolume(ctx, from, q)
+	}
+	if revoked := &g.member.View().Revoked; revoked.Extent() > q.Revoked {
+		a.Revoked = revoked
+	}
+	return a, code
+}
+
+func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q wire.Attach) (wire.Attached, wire.Code) {
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	if !q.Patient && !g.member.HearsLeader() {

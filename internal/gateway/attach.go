@@ -58,6 +58,7 @@ type Attachment struct {
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended
 	cluster  cluster.Nonce // the one that it started in
+	revoked  uint64        // the Extent of the revocations that the link has
 	newest   wire.Attached // the volume, from the highest epoch that a gateway has answered from
 	deadline atomic.Int64  // as of that epoch
 }
@@ -110,6 +111,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	cfg.Link.OnSuspect(func(string) { a.dispatcher.review(false) }) // and not up to a tick later
 	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })
 	a.pipeline.tasks.Go(func() { a.beat(running) })
+	a.pipeline.tasks.Go(func() { a.askSpares(running) })
 	a.pipeline.tasks.Go(func() { a.reportStuck(running) })
 	return a, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
@@ -79,16 +80,23 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 		}
 	}
 	e := &guarded{export: g.pipeline.newExport(*v, w, client.Session, false), g: g, who: who}
+	if client.Certificate != nil {
+		e.expiry = time.AfterFunc(time.Until(client.Certificate.NotAfter), func() {
+			g.pipeline.log.Warn("hung up on a client whose credential has expired", "client", who.identity(), "volume", v.Name)
+			client.Session.HangUp()
+		})
+	}
 	g.connections.change(func() { g.connections.open[e] = struct{}{} })
 	g.member.Report() // or a cut within the second would strand this client unseen
 	return e, nil
 }
 
-// guarded applies changes of access, and revocations, to a connection that is already open.
+// guarded applies changes of access, revocations and its certificate's expiry to a connection that is already open.
 type guarded struct {
 	*export
-	g   *Gateway
-	who caller
+	g      *Gateway
+	who    caller
+	expiry *time.Timer // nil without a certificate
 
 	checkedIn   cluster.Epoch
 	read, write bool
@@ -107,6 +115,9 @@ func (e *guarded) Withdraw() {
 }
 
 func (e *guarded) unlist() {
+	if e.expiry != nil {
+		e.expiry.Stop()
+	}
 	e.g.connections.change(func() { delete(e.g.connections.open, e) })
 	e.g.member.Report() // or its last report might show this client as stranded
 }

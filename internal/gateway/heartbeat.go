@@ -91,7 +91,7 @@ func (a *Attachment) answer(ctx context.Context, gateway string, p *program, q w
 	_, _ = a.call(ctx, gateway, wire.Attach{Answer: &q}) // the next heartbeat brings the question again
 }
 
-// recordGateway keeps `volume show` true. Nothing else depends on it.
+// recordGateway tells the log of its writers' gateway, for `volume show`, and of their certificate and address.
 func (a *Attachment) recordGateway(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recordEvery)
 	defer cancel()
@@ -119,7 +119,7 @@ func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 
 func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {
 	a.mu.Lock()
-	q.Cluster, q.Volume, q.Process = a.cluster, a.cfg.Volume, a.process
+	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked
 	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !happened(p.ended) })
 	a.mu.Unlock()
 	found, err := link.Ask[wire.Attach, wire.Attached](ctx, a.cfg.Link.Peer(gateway, link.Main), wire.KindAttach, q)
@@ -134,7 +134,11 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 func (a *Attachment) learn(found *wire.Attached) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if found.Cluster != a.cluster || found.Epoch == 0 || found.Epoch < a.newest.Epoch {
+	if found.Cluster != a.cluster {
+		return
+	}
+	a.learnRevoked(found.Revoked)
+	if found.Epoch == 0 || found.Epoch < a.newest.Epoch {
 		return
 	}
 	a.newest = wire.Attached{Epoch: found.Epoch, Volume: found.Volume, ReadOnly: found.ReadOnly}

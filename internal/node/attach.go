@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -70,7 +71,13 @@ func Attach(parent context.Context, o AttachOptions) error {
 	defer l.Close()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	go followRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log)
+	var started atomic.Pointer[gateway.Attachment]
+	go FollowRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log, func() {
+		l.Reconnect()
+		if a := started.Load(); a != nil {
+			a.Renewed()
+		}
+	})
 	if err := governor.Start(ctx); err != nil {
 		return err
 	}
@@ -84,6 +91,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 		return err
 	}
 	defer attachment.Close()
+	started.Store(attachment)
 	listener, err := listen()
 	if err != nil {
 		return err

@@ -14,8 +14,8 @@ const (
 	expiryNotice = 30 * 24 * time.Hour
 )
 
-// followRenewals takes up a renewed credential file until ctx ends.
-func followRenewals(ctx context.Context, c *pki.Credentials, path string, log *slog.Logger) {
+// FollowRenewals takes up a renewed credential file, and then calls taken, until ctx ends.
+func FollowRenewals(ctx context.Context, c *pki.Credentials, path string, log *slog.Logger, taken func()) {
 	var complaint string
 	var warned time.Time
 	tick := time.NewTicker(reloadEvery)
@@ -25,6 +25,7 @@ func followRenewals(ctx context.Context, c *pki.Credentials, path string, log *s
 		case err == nil:
 			complaint = ""
 			if renewed {
+				taken()
 				log.Info("took up a renewed credential", "serial", pki.Serial(c.Certificate()), "expires", c.Certificate().NotAfter)
 			}
 		case err.Error() != complaint:

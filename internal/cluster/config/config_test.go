@@ -103,6 +103,7 @@ func TestBadSettingIsNamedWithItsLine(t *testing.T) {
 		{cluster.Server, managers, managers + "[log]\nlevel = 'loud'", "node.toml:11: log.level: "},
 		{cluster.Gateway, "10.2.0.9", "10.2.0.0/33", "node.toml:10: nbd.allow: "},
 		{cluster.Gateway, gatewayFile[strings.Index(gatewayFile, "allow"):], "", "node.toml:8: nbd.listen: :10809 would let anyone"},
+		{cluster.Gateway, gatewayFile[strings.Index(gatewayFile, "listen = \":10809"):], "allow = []", "node.toml:8: nbd.allow: the list is empty"},
 		{cluster.Gateway, "[nbd]", "[nbd]\ntls = true", "node.toml:8: nbd.tls: the credential names no host"},
 		{cluster.Gateway, "[nbd]", "[nbd]\ntls = 'yes'", "node.toml:8: expected true or false"},
 	} {

@@ -215,6 +215,7 @@ func (n *Node) checkGateway() {
 	f := n.file
 	n.NBD.Listen = cmp.Or(n.NBD.Listen, "127.0.0.1:10809")
 	f.check("nbd.listen", checkListen(n.NBD.Listen))
+	f.require(n.NBD.Allow == nil || len(n.NBD.Allow) > 0, "nbd.allow", "the list is empty: name the networks that may connect, or remove the setting to allow any")
 	for i, text := range n.NBD.Allow {
 		network, err := netip.ParsePrefix(text)
 		if ip, bad := netip.ParseAddr(text); bad == nil {

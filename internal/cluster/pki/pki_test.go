@@ -100,6 +100,7 @@ func TestRenewal(t *testing.T) {
 		"another node":    func() { save(must(ca.Issue(g1))) },
 		"another cluster": func() { save(must(must(NewCA()).Issue(s1))) },
 		"half copied":     func() { save(must(ca.Issue(s1))); _ = os.Truncate(path, 900) },
+		"open to a group": func() { save(must(ca.Issue(s1))); _ = os.Chmod(path, 0o640) },
 		"open to all":     func() { save(must(ca.Issue(s1))); _ = os.Chmod(path, 0o644) },
 	} {
 		spoil()

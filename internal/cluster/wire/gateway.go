@@ -38,6 +38,9 @@ type Attach struct {
 	Volume string
 	// LookUp asks for an answer that the leader has confirmed.
 	LookUp bool `cbor:",omitempty"`
+	// Revoked is the Extent of the revocations that the attach has. OnlyRevoked asks for nothing but newer ones.
+	Revoked     uint64 `cbor:",omitempty"`
+	OnlyRevoked bool   `cbor:",omitempty"`
 	// Process names this start of the attach, and Stopping is set in its last call.
 	Process  cluster.Nonce
 	Stopping bool `cbor:",omitempty"`
@@ -69,6 +72,8 @@ type Attached struct {
 	Joined   cluster.Epoch // names the gateway's process
 	Volume   cluster.Volume
 	ReadOnly bool
+	// Revoked is nil unless the gateway knows of more than the attach does.
+	Revoked *cluster.Revocations `cbor:",omitempty"`
 	// Deadline and StallAfter are the cluster's settings.
 	Deadline, StallAfter time.Duration
 	// Questions are about writers of the caller's identity, which may be its own.

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"net/netip"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
@@ -12,6 +14,8 @@ type Access struct {
 	Name    string   `json:"name"`
 	Readers []string `json:"readers"`
 	Writers []string `json:"writers"`
+	// Open must be set if both lists are empty, which lets every admitted client write.
+	Open bool `json:"open"`
 	// Force allows a change that may cut off a connected writer.
 	Force bool `json:"force"`
 }
@@ -44,12 +48,31 @@ func (c *Client) EditAccess(ctx context.Context, e AccessEdit) (AccessChange, er
 
 func (s *Service) handleAccess() {
 	handle(s, opSetAccess, func(ctx context.Context, c Call, a Access) (AccessChange, error) {
+		if empty := len(a.Readers)+len(a.Writers) == 0; empty != a.Open {
+			return AccessChange{}, errorf(Invalid, `%s needs either some readers or writers, or "open": true to let every admitted client write`, c.Op)
+		}
+		if err := checkNetworks(a.Readers, a.Writers); err != nil {
+			return AccessChange{}, err
+		}
 		return s.changeAccess(ctx, c, placement.SetAccess{Name: a.Name, Readers: a.Readers, Writers: a.Writers, Careful: !a.Force})
 	})
 	handle(s, opEditAccess, func(ctx context.Context, c Call, e AccessEdit) (AccessChange, error) {
+		if err := checkNetworks(e.AddReaders, e.AddWriters); err != nil {
+			return AccessChange{}, err
+		}
 		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove}
 		return s.changeAccess(ctx, c, placement.SetAccess{Name: e.Name, Edit: edit, Careful: !e.Force})
 	})
+}
+
+// checkNetworks refuses an IPv4 network that is written as IPv6. It would match nobody, since clients' addresses never are.
+func checkNetworks(lists ...[]string) error {
+	for _, entry := range slices.Concat(lists...) {
+		if network, err := netip.ParsePrefix(entry); err == nil && network.Masked().Addr().Is4In6() {
+			return errorf(Invalid, "%s matches no client: write it as %s", entry, netip.PrefixFrom(network.Addr().Unmap(), network.Bits()-96))
+		}
+	}
+	return nil
 }
 
 func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAccess) (AccessChange, error) {

@@ -19,10 +19,7 @@ func (s *Service) handleCommands() {
 	type cmd = placement.Command
 	flip := func(t toggle) *placement.Switch { return &placement.Switch{Name: t.Name, On: t.On} }
 
-	changeVolume(s, opCreateVolume, func(v NewVolume) cmd {
-		return cmd{CreateVolume: &placement.CreateVolume{
-			Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers}}
-	})
+	handle(s, opCreateVolume, s.createVolume)
 	changeVolume(s, opResizeVolume, func(r resize) cmd {
 		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
 	})
@@ -56,6 +53,17 @@ func (s *Service) set(ctx context.Context, c Call, values settingValues) (Done, 
 	}
 	result, err := s.commit(ctx, c, placement.Command{Set: values})
 	return Done{result.Epoch}, err
+}
+
+func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume, error) {
+	if (v.Readers != nil || v.Writers != nil) && len(v.Readers)+len(v.Writers) == 0 {
+		return Volume{}, errorf(Invalid, "the readers and writers that were given are empty: name at least one, or leave both out to let every admitted client write")
+	}
+	if err := checkNetworks(v.Readers, v.Writers); err != nil {
+		return Volume{}, err
+	}
+	return s.commitVolume(ctx, c, placement.Command{CreateVolume: &placement.CreateVolume{
+		Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers}})
 }
 
 func commit[Args any](s *Service, o op[Args, Done], word func(Args) placement.Command) {
@@ -92,7 +100,7 @@ func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (pl
 		return placement.Result{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
 	}
 	cmd.Operator, cmd.Request = c.Operator, c.ID
-	if len(c.closed.volumes) > 0 {
+	if len(c.closed.volumes) > 0 && !s.repeated(c) {
 		return s.proposeIfClosed(ctx, &cmd, c.closed)
 	}
 	return s.manager.Propose(ctx, &cmd)

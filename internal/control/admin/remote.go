@@ -3,12 +3,14 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"causeway/internal/cluster"
@@ -33,34 +35,46 @@ func Open(dir string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	var addrs []string
-	for _, m := range file.Managers {
-		addrs = append(addrs, m.Address)
-	}
-	return Dial(creds, addrs...), nil
+	return Dial(creds, file.Managers), nil
 }
 
-// Dial returns a client of the managers whose APIs listen at these addresses
-// (host:port). It connects at the first call.
-func Dial(creds *pki.Credentials, addrs ...string) *Client {
-	const connect = 2 * time.Second
-	client := &http.Client{Transport: &http.Transport{
-		TLSClientConfig:     creds.ClientTLS(cluster.Identity{Role: cluster.Manager}),
-		DialContext:         (&net.Dialer{Timeout: connect}).DialContext,
-		TLSHandshakeTimeout: connect,
-		IdleConnTimeout:     30 * time.Second,
-	}}
-	endpoints := make([]Endpoint, len(addrs))
-	for i, addr := range addrs {
-		endpoints[i] = remote{client, addr}
+// Dial returns a client of the managers whose APIs listen at these addresses. It connects at the first call.
+func Dial(creds *pki.Credentials, managers []config.Endpoint) *Client {
+	pool := &connections{creds: creds}
+	endpoints := make([]Endpoint, len(managers))
+	for i, m := range managers {
+		endpoints[i] = remote{pool, m.Address}
 	}
 	return NewClient(endpoints...)
 }
 
+// connections are those that were made with the certificate now in use. Older ones are left to close when idle.
+type connections struct {
+	creds  *pki.Credentials
+	mu     sync.Mutex
+	shown  *x509.Certificate
+	client *http.Client
+}
+
+func (c *connections) current() *http.Client {
+	const connect = 2 * time.Second
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cert := c.creds.Certificate(); cert != c.shown {
+		c.shown, c.client = cert, &http.Client{Transport: &http.Transport{
+			TLSClientConfig:     c.creds.ClientTLS(cluster.Identity{Role: cluster.Manager}),
+			DialContext:         (&net.Dialer{Timeout: connect}).DialContext,
+			TLSHandshakeTimeout: connect,
+			IdleConnTimeout:     30 * time.Second,
+		}}
+	}
+	return c.client
+}
+
 // remote is an Endpoint over HTTP.
 type remote struct {
-	client *http.Client
-	addr   string
+	pool *connections
+	addr string
 }
 
 func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
@@ -72,7 +86,7 @@ func (r remote) Call(ctx context.Context, c Call) (reply Reply, err error) {
 	if c.ID != 0 {
 		req.Header.Set(idHeader, fmt.Sprint(c.ID))
 	}
-	resp, err := r.client.Do(req)
+	resp, err := r.pool.current().Do(req)
 	if u, ok := errors.AsType[*url.Error](err); ok {
 		err = fmt.Errorf("%s: %w", r.addr, u.Err)
 	}

@@ -99,9 +99,10 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 				aside, err := s.Admin().Aside(s.Context(), s.a)
 				s.must(err)
 				s.release(true)
+				c.Disconnect(s.Context())
 				_, err = s.Admin().UseAside(s.Context(), s.a, aside)
 				s.must(err)
-				s.expect(c, '2')
+				s.expect(s.connect("w1", "g1"), '2')
 			})
 		})
 	}

@@ -165,3 +165,33 @@ func TestNoClientKeepsItsCacheAcrossUseAside(t *testing.T) {
 		s.write(fresh, '3')
 	})
 }
+
+func TestAttachLeavesARevokedGatewayAtOnce(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '1')
+		_, err := s.Admin().Revoke(s.Context(), admin.Revocation{Names: []string{"g1"}})
+		s.must(err)
+		time.Sleep(3 * time.Second)
+		s.mu.Lock()
+		g1 := s.nodes["g1"].running.links
+		s.mu.Unlock()
+		before := g1.Stats().BytesReceived
+		s.must(c.Write(make([]byte, mib), 0))
+		if got := g1.Stats().BytesReceived - before; got >= mib {
+			s.Errorf("the revoked gateway was sent %d bytes", got)
+		}
+	})
+}
+
+func TestTheAPIOpensAVolumeOnlyIfToldTo(t *testing.T) {
+	tell(t, admin.NewVolume{Writers: []string{"other"}}, func(s *story) {
+		s.expectCode(s.asBob("m1", "set-access", `{"name":"v"}`), admin.Invalid)
+		s.expectCode(s.asBob("m1", "set-access", `{"name":"v","writers":[]}`), admin.Invalid)
+		s.expectCode(s.asBob("m1", "create-volume", `{"name":"b","size":4096,"writers":[]}`), admin.Invalid)
+		_, err := s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Open: true})
+		s.must(err)
+		s.takeTurn('1')
+	})
+}

@@ -1,0 +1,18 @@
+package link
+
+import (
+	"crypto/tls"
+	"time"
+)
+
+// Reconnect ends every connection, so that those which follow show a renewed certificate. No call is lost.
+func (n *Node) Reconnect() { n.hangUp(func(*conn) bool { return true }) }
+
+// closeAtExpiry ends the connection when the other end's certificate expires, unless stop is called first.
+func (c *conn) closeAtExpiry() (stop func() bool) {
+	secured, ok := c.secured.(*tls.Conn)
+	if !ok {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(time.Until(secured.ConnectionState().PeerCertificates[0].NotAfter), c.close).Stop
+}
