@@ -117,8 +117,8 @@ func TestRevokingARenewedAttachsOldCredentialFencesNothing(t *testing.T) {
 	r.must(c.Write(stamp("before", 0), 0))
 
 	var renewed []struct{ Replaces string }
-	r.decode([]byte(r.do("credential renew --json "+strings.TrimSuffix(filepath.Base(file.ClientCredential), ".pem"))), &renewed)
-	for lines := bufio.NewScanner(logs); !strings.Contains(lines.Text(), "took up a renewed credential"); {
+	r.decode([]byte(r.do("credential renew --valid-for 24h --json "+strings.TrimSuffix(filepath.Base(file.ClientCredential), ".pem"))), &renewed)
+	for lines := bufio.NewScanner(logs); !strings.Contains(lines.Text(), "the credential expires soon"); { // it has the new one
 		if !lines.Scan() {
 			t.Fatal("attach has ended")
 		}

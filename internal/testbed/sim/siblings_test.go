@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/load"
@@ -107,9 +108,10 @@ func TestAVolumeIsSharedAndUnsharedOnlyWhileClosed(t *testing.T) {
 		s.write(other, '4')
 		refused(false)
 		one.Disconnect(s.Context())
-		s.isolate(true, "g3") // which hides the other from the check
+		s.isolate(true, "g3")
 		time.Sleep(10 * time.Second)
-		s.must(set(false))
+		refused(false)
+		s.command(placement.Command{SetShared: &placement.SetShared{Name: "v"}}) // the fence holds even without that check
 		s.write(s.connect("w1", "g1"), '5')
 		s.isolate(false, "g3")
 		if other.Write(blockOf('x'), 0) == nil {
