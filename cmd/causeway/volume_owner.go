@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,6 +88,9 @@ func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, h
 }
 
 func releasedFrom(v admin.Volume, how admin.Releasing) string {
+	if how.NoBar && v.Restricted {
+		return some(append(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)), "any client from before the restore"))
+	}
 	if how.NoBar {
 		return some(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)))
 	}
@@ -216,6 +220,10 @@ func (a *app) printOwnership(v admin.Volume) {
 func (a *app) printBarred(v admin.Volume) {
 	if len(v.Barred) > 0 {
 		a.printf("Barred from writing: %s. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n", some(v.Barred), v.Name)
+	}
+	if v.Restricted {
+		a.printf("Since the managers were restored, the only plain clients that may write are: %s. Once another has unmounted the volume, run `causeway volume readmit %s IDENTITY`. "+
+			"Once all have, `causeway volume release %[2]s --no-bar` ends this.\n", cmp.Or(some(v.Vouched), "none"), v.Name)
 	}
 	if len(v.Outdated) > 0 {
 		a.printf("Outdated, since another wrote after they opened the volume: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",

@@ -51,6 +51,8 @@ const (
 	Barred
 	// Outdated: the writer was fenced, or another has owned the volume since it registered.
 	Outdated
+	// Unlisted: a restore has left it unknown whether this identity is outdated.
+	Unlisted
 	// Crowded: the volume has as many writers as it may.
 	Crowded
 	// Interrupted: this identity has a writable connection, lost or open, from before another wrote.
@@ -69,6 +71,8 @@ func (r Refusal) Error() string {
 		return "another writer has had the volume since this client opened it: unmount it here, and connect again"
 	case ShutOut:
 		return "this client is no longer among the volume's writers, or its credential has been revoked: see `causeway volume show`"
+	case Unlisted:
+		return "since the managers were restored, they cannot tell whether another has written after this identity opened the volume: unmount it here, then run `causeway volume readmit`"
 	case Crowded:
 		return "the volume has as many writers as it may: disconnect some, or run `causeway volume release`"
 	case Interrupted:

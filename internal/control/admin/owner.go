@@ -32,6 +32,9 @@ type Ownership struct {
 	// Outdated lists those for which that has happened. They can only read until they are readmitted.
 	Away     []string `json:"away"`
 	Outdated []string `json:"outdated"`
+	// Restricted is set while a restore keeps plain clients from writing, except those in Vouched.
+	Restricted bool     `json:"restricted"`
+	Vouched    []string `json:"vouched"`
 }
 
 type readmission struct {
@@ -83,6 +86,8 @@ func describeOwnership(state *placement.State, id cluster.VolumeID, service poli
 		return Writer{w.Identity, state.Name(w.Gateway), state.Connected(w) && service.Absent(id, w) == 0}
 	}
 	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
+	vouched, restricted := state.Vouched(id)
+	described.Vouched, described.Restricted = list(vouched), restricted
 	if o.Owner == nil {
 		described.Sharers = each(o.Writers, describe)
 		return described

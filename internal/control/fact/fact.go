@@ -96,6 +96,7 @@ const (
 	OneCopyFound          Kind = "one-copy-found"
 	DeletedButStored      Kind = "deleted-but-stored"
 	EmptiedButStored      Kind = "emptied-but-stored"
+	ClientsUnknown        Kind = "clients-unknown"
 	AsideAfterRestore     Kind = "aside-after-restore"
 	MaintenanceInBackup   Kind = "maintenance-in-backup"
 	MovesPausedInBackup   Kind = "moves-paused-in-backup"

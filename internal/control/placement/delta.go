@@ -90,6 +90,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 			described = append(described, id)
 		}
 	}
+	if !d.Full { // a full delta describes every volume that is held
+		c.owners = append(c.owners, c.fences...)
+	}
 	for _, id := range distinct(c.owners) {
 		if s.holdsPartOf(n.ID, id) {
 			described = append(described, id)
@@ -114,7 +117,8 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	}
 	for _, id := range distinct(described) {
 		o := s.Ownership(id)
-		d.Described = append(d.Described, cluster.Description{Volume: *s.Volume(id), InTrash: s.inTrash(id), Owner: o.Owner, Barred: o.Barred})
+		d.Described = append(d.Described, cluster.Description{Volume: *s.Volume(id), InTrash: s.inTrash(id), Owner: o.Owner, Barred: o.Barred,
+			LastWriter: s.volumes[id].LastWriter, Accounted: o.accounted()})
 	}
 	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
 }

@@ -228,6 +228,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 			t.decideOwner(v, ActionOwn, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.Name(w.Gateway)})
 		}
 		o.Owner = &w
+		t.noteWriter(v, w.Identity)
 		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w) })
 	}
 	a.Owner = o.ownerName()
@@ -335,6 +336,7 @@ func (t *txn) release(c *Release) error {
 		return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
 	}
 	if c.NoBar {
+		t.forgetUnlisted(v.Name)
 		t.editRoster(v.Name, func(r roster) roster {
 			return r.forget(func(v visit) bool { return t.lost(v) || slices.Contains(from, v.Identity) })
 		})
@@ -367,12 +369,14 @@ func (t *txn) readmit(c *Readmit) error {
 	if t.replayedBefore(4) { // there were no tags
 		barred = slices.Contains(o.Barred, c.Identity)
 	}
-	if !barred && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
+	unknown := t.unlistedOn(v.Name)
+	if !barred && !unknown.mayBeOutdated(c.Identity) && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.editRoster(v.Name, func(r roster) roster {
 		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) })
 	})
+	unknown.clear(c.Identity)
 	o.Barred = slices.DeleteFunc(slices.Clone(o.Barred), func(barred string) bool { return barred == cluster.Principal(c.Identity) })
 	t.decideOwner(v, ActionReadmitWriter, fact.Fact{Kind: fact.Readmitted, Other: c.Identity})
 	return nil

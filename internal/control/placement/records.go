@@ -131,6 +131,8 @@ type volume struct {
 	cluster.Volume
 	Records   []*Unit
 	Ownership Ownership
+	// LastWriter is the identity of the last owner, if that is known.
+	LastWriter string `cbor:",omitempty"`
 	// Trash is set while the volume is in the trash.
 	Trash *trashed `cbor:",omitempty"`
 	// Written is set while SizesUnknown.

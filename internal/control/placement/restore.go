@@ -169,7 +169,9 @@ type restoration struct {
 	hasCatalog map[cluster.NodeID]bool
 	// deleted has the volumes that the lost log destroyed, and emptied those that only this one did.
 	deleted, emptied map[cluster.VolumeID]bool
-	notes            []fact.Fact
+	// accounted has each restored description's Accounted.
+	accounted map[cluster.VolumeID]cluster.Generation
+	notes     []fact.Fact
 }
 
 func (r *restoration) note(f fact.Fact) { r.notes = append(r.notes, f) }
@@ -197,7 +199,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	}
 	r := &restoration{txn: t, backup: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
 		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{},
-		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{}}
+		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{}, accounted: map[cluster.VolumeID]cluster.Generation{}}
 	for _, in := range servers {
 		for _, h := range in.Holdings {
 			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)
@@ -225,6 +227,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	t.epoch()
 	if c.Catalog != nil {
 		r.restoreRules()
+		r.doubtClients()
 		for _, v := range t.p.Volumes {
 			t.fenceAll(v) // the lost log may have had writers that nothing remembers
 		}

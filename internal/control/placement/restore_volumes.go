@@ -152,6 +152,7 @@ func (r *restoration) keepDeleted(v *volume) {
 
 func (r *restoration) describe(v *volume, d wire.Described) {
 	v.Volume, v.Ownership.Owner, v.Ownership.Barred = d.Volume, d.Owner, d.Barred
+	v.LastWriter, r.accounted[v.ID] = d.LastWriter, d.Accounted
 	r.extend(v, d.Size)
 	if !d.InTrash {
 		v.Trash = nil

@@ -157,6 +157,9 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
 func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Registered) {
+	if t.unlistedOn(t.volumes[id].Name).mayBeOutdated(q.Writer.Identity) {
+		return wire.Registered{Refusal: wire.Unlisted}
+	}
 	for _, e := range r {
 		switch {
 		case e.Identity != q.Writer.Identity || !e.outdatedOn(id) || e.before(q.Boot):

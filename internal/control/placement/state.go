@@ -49,6 +49,8 @@ type persistent struct {
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
 	Rosters      rosters               `cbor:",omitempty"`
 
+	// Unlisted is sorted by name.
+	Unlisted []*unlisted `cbor:",omitempty"`
 	// Destroyed is explained in destroyed.go.
 	Destroyed []cluster.VolumeSpan `cbor:",omitempty"`
 

@@ -33,6 +33,7 @@ func TestOldLogIsFoundOutByTheCatalogsAndKeepsTheBar(t *testing.T) {
 		s.must(err)
 		s.restart(s.named("g")...)
 		s.expectError("the barred workstation's write", s.connect("w1", "g1").Write(blockOf('2'), 0), nbd.EPERM)
+		s.release(true) // a restore leaves a volume to its last writer
 		s.write(s.connect("w2", "g2"), '3')
 	})
 }

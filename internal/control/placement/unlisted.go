@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"slices"
+	"strings"
+
+	"causeway/internal/cluster"
+)
+
+// A backup's rosters lack the plain clients that connected after it, and any of those may return with
+// its cache. So after a restore every identity is taken for one that lost a connection before the
+// restore. It is outdated once another has written, which leaves the volume to its last writer.
+// An identity that has written since, or has been readmitted, is the roster's concern again.
+
+// unlisted stands for those clients of one volume's name. Like a roster, it outlasts its volume.
+type unlisted struct {
+	Name string
+	// Written is set once anybody has written. Last is who did so last, if that is certain.
+	Written bool   `cbor:",omitempty"`
+	Last    string `cbor:",omitempty"`
+	// Cleared lists, in order, the identities that it no longer stands for.
+	Cleared []string `cbor:",omitempty"`
+}
+
+func (s *State) findUnlisted(name string) (at int, found bool) {
+	return slices.BinarySearchFunc(s.p.Unlisted, name, func(u *unlisted, name string) int { return strings.Compare(u.Name, name) })
+}
+
+func (s *State) unlistedOn(name string) *unlisted {
+	if at, found := s.findUnlisted(name); found {
+		return s.p.Unlisted[at]
+	}
+	return nil
+}
+
+// mayBeOutdated reports whether an identity may have had the volume open before another wrote.
+func (u *unlisted) mayBeOutdated(identity string) bool {
+	return u != nil && u.Written && (identity != u.Last || u.Last == "") && !slices.Contains(u.Cleared, identity)
+}
+
+func (u *unlisted) clear(identity string) {
+	if u != nil {
+		u.Cleared = distinct(append(slices.Clone(u.Cleared), identity))
+	}
+}
+
+// noteWriter is called when a writer becomes a volume's owner.
+func (t *txn) noteWriter(v *volume, identity string) {
+	if t.before(5) {
+		return
+	}
+	v.LastWriter = identity
+	u := t.unlistedOn(v.Name)
+	if u == nil {
+		return
+	}
+	if !u.mayBeOutdated(identity) { // or else it is an attach, which shows nothing about plain clients of its identity
+		u.clear(identity)
+	}
+	u.Written, u.Last = true, ""
+}
+
+// forgetUnlisted takes an operator's word that no client from before the restore has the volume mounted.
+func (t *txn) forgetUnlisted(name string) {
+	if at, found := t.findUnlisted(name); found {
+		t.p.Unlisted = slices.Delete(t.p.Unlisted, at, at+1)
+	}
+}
+
+// Vouched reports whether a restore keeps plain clients from writing to a volume, and lists the identities that it does not.
+func (s *State) Vouched(id cluster.VolumeID) (identities []string, restricted bool) {
+	v := s.volumes[id]
+	if v == nil || v.Shared || v.Trash != nil {
+		return nil, false
+	}
+	u := s.unlistedOn(v.Name)
+	if u == nil || !u.Written {
+		return nil, false
+	}
+	if u.Last != "" {
+		identities = append(identities, u.Last)
+	}
+	return distinct(append(identities, u.Cleared...)), true
+}
+
+// accounted returns the highest generation that the volume's units can know while its writers are as the log has them.
+func (o *Ownership) accounted() cluster.Generation {
+	if o.Owner == nil {
+		return o.Fence.Horizon
+	}
+	return max(o.Fence.Horizon, o.Owner.Generation)
+}
