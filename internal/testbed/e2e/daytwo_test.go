@@ -134,7 +134,9 @@ func (r *rig) writeBlock(volume string, block []byte) {
 func (r *rig) expectBlock(volume string, want []byte) {
 	r.Helper()
 	got := make([]byte, len(want))
-	r.must(r.connect(1, volume).Read(got, 0))
+	c := r.connect(1, volume)
+	r.must(c.Read(got, 0))
+	c.Disconnect(r.Context())
 	if !bytes.Equal(got, want) {
 		r.Fatalf("read %.32q, want %.32q", got, want)
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -51,6 +52,10 @@ func TestAnOpenVolumeIsNotDeleted(t *testing.T) {
 
 	r.do("volume create idle --size 1MiB")
 	r.do("lab kill g2")
+	r.awaitVerdict(cluster.VerdictDown)
+	r.refused("volume delete idle --yes", "g2 did not say")
+	r.do("lab start g2")
+	r.calm()
 	r.do("volume delete idle --yes")
 }
 
