@@ -186,6 +186,8 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && !c.outOfTouch && c.heard() >= best.heard() }):
 		return true
+	case !r.before(5) && r.anyGone && onlyOutOfTouch(copies):
+		return true // a server that is gone may have written alone meanwhile
 	case !r.before(5) && (len(copies) == 0 || best.Head == cluster.Head{} && r.emptied[u.ID.Volume()]):
 		return true // its data may have been deleted
 	case len(copies) == 0:
@@ -198,6 +200,12 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.
 	return !best.current() && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && c.heard() >= best.heard() })
+}
+
+// onlyOutOfTouch reports whether just one copy takes itself for current, and may not have heard otherwise.
+func onlyOutOfTouch(copies []found) bool {
+	current := slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !c.current() })
+	return len(current) == 1 && current[0].outOfTouch
 }
 
 // replace puts a unit on the first of the copies. present spans two racks.

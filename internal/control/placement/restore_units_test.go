@@ -128,3 +128,19 @@ func TestRecoveredUnitsThatOnlyAGoneServerMayHaveAreNotZeros(t *testing.T) {
 		t.Errorf("the units are %+v and %+v", units[0], units[1])
 	}
 }
+
+// The secondary was down, and never heard that the primary went on alone. Other servers' catalogs know that it was down.
+func TestARestoreServesNoCopyThatWasDownWhileAGoneServerRan(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup, stale := f.Snapshot(), f.Name(u.Secondary)
+	before := f.disks()
+	before.write(stale, u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	f.must(react(Reaction{Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{u.Secondary}}}))
+	f.must(f.ask(u.Primary, wire.Degrade, &u, 1))
+	d := f.disks()
+	d[stale] = before[stale]
+	f.restore(backup, d, f.Name(u.Primary))
+	if now := f.Unit(u.ID); !now.Lost || now.Secondary != u.Secondary {
+		t.Errorf("the unit is %+v", now)
+	}
+}
