@@ -171,7 +171,7 @@ func TestARestoreServesNothingThatNoDiskDescribes(t *testing.T) {
 		restore(true)
 		s.finishRestore()
 		api, ctx, name := s.Admin(), s.Context(), "recovered-3"
-		if _, err := api.SetAccess(ctx, admin.Access{Name: name}); err == nil {
+		if _, err := api.SetAccess(ctx, admin.Access{Name: name, Open: true}); err == nil {
 			s.Fatal("a volume of unknown sizes was opened to clients")
 		}
 		if _, err := s.tryToOpen(name); err == nil || !slices.ContainsFunc(s.status().Waits, func(w admin.Wait) bool { return strings.Contains(w.Command, "recover "+name) }) {
@@ -184,7 +184,7 @@ func TestARestoreServesNothingThatNoDiskDescribes(t *testing.T) {
 		}
 		_, err = api.RecoverVolume(ctx, admin.Recovery{Name: name, As: "new", Size: 10 * mib, UnitSize: 2 * mib})
 		s.must(err)
-		_, err = api.SetAccess(ctx, admin.Access{Name: "new"})
+		_, err = api.SetAccess(ctx, admin.Access{Name: "new", Open: true})
 		s.must(err)
 		blocks[9*mib] = 0
 		s.expectIn("new", blocks)
