@@ -62,8 +62,9 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 	case !write:
 		io.Fence, io.Seen = 0, wire.Receipt{} // a made-up one would stop the unit, which only a client that could overwrite it may do
 	}
-	if !g.member.Plausible(max(io.Writer.Generation, io.Fence)) {
-		return wire.NoRoute // made up, or this gateway is behind
+	bearer := wire.Bearer{Name: from.Credential.Name, Volume: v.ID}
+	if io.NeedsPass() && (!origin.Pass.Covers(io) || !g.passes.genuine(g.member.View(), bearer, origin.Pass)) {
+		return wire.Denied
 	}
 	g.attached.note(from.Credential.Name, now) // even if refused: a drain is not over while it keeps asking
 	if g.self().Draining && g.anotherServes() {

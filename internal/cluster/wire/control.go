@@ -53,8 +53,6 @@ type Joined struct {
 	Replace cluster.Epoch `cbor:",omitempty"`
 	// Refusal says why the node may not join, if so.
 	Refusal string
-	// Ceiling is as in Reported.
-	Ceiling cluster.Generation `cbor:",omitempty"`
 }
 
 // Report is a node's whole row or column of the matrix. A manager keeps only the newest.

@@ -1,11 +1,13 @@
 package wire
 
-import "causeway/internal/cluster"
+import (
+	"crypto/ed25519"
+
+	"causeway/internal/cluster"
+)
 
 // ForwardSize is the length of the header of KindForward and KindInsist: an IO, and then an Origin.
-const ForwardSize = IOSize + originSize
-
-const originSize = 16
+const ForwardSize = IOSize + 32 + ed25519.SignatureSize
 
 // Origin is what the sender of a forwarded piece goes by.
 type Origin struct {
@@ -13,11 +15,17 @@ type Origin struct {
 	Cluster cluster.Nonce
 	// Granted is an epoch in which a workstation had access. A gateway that has yet to pass it cannot know better.
 	Granted cluster.Epoch
+	// Pass is a workstation's, if the piece needs one.
+	Pass Pass
 }
 
 // Append encodes the origin, after an IO.
 func (o *Origin) Append(b []byte) []byte {
-	return le.AppendUint64(le.AppendUint64(b, uint64(o.Cluster)), uint64(o.Granted))
+	b = le.AppendUint64(b, uint64(o.Cluster))
+	b = le.AppendUint64(b, uint64(o.Granted))
+	b = le.AppendUint64(b, uint64(o.Pass.Generation))
+	b = le.AppendUint64(b, uint64(o.Pass.Fence))
+	return append(b, o.Pass.Signature[:]...)
 }
 
 // ParseForward decodes the header of a forwarded piece.
@@ -26,5 +34,6 @@ func ParseForward(b []byte, io *IO) (Origin, Code) {
 		return Origin{}, Invalid
 	}
 	o := b[IOSize:]
-	return Origin{Cluster: cluster.Nonce(le.Uint64(o)), Granted: cluster.Epoch(le.Uint64(o[8:]))}, io.Parse(b[:IOSize])
+	pass := Pass{Generation: cluster.Generation(le.Uint64(o[16:])), Fence: cluster.Generation(le.Uint64(o[24:])), Signature: [ed25519.SignatureSize]byte(o[32:])}
+	return Origin{Cluster: cluster.Nonce(le.Uint64(o)), Granted: cluster.Epoch(le.Uint64(o[8:])), Pass: pass}, io.Parse(b[:IOSize])
 }

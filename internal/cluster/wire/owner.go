@@ -28,6 +28,8 @@ type Register struct {
 
 // Registered answers Register.
 type Registered struct {
+	// Pass is for an attach. Unless the volume is shared, it lets that write nothing.
+	Pass *Pass `cbor:",omitempty"`
 	// Generation is zero if the client may not write. Refusal then says why.
 	Generation cluster.Generation
 	Refusal    Refusal `cbor:",omitempty"`
@@ -92,6 +94,8 @@ type Own struct {
 
 // Owning answers Own.
 type Owning struct {
+	// Pass is for an attach.
+	Pass    *Pass   `cbor:",omitempty"`
 	Refusal Refusal `cbor:",omitempty"`
 	Owner   string  `cbor:",omitempty"`
 	// Gone stands for the code NotFound.

@@ -73,13 +73,9 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Identity, encoded [
 			return
 		}
 		m.matrix.Report(now, n.ID, report)
+		m.applied.record(n.ID, report.Applied)
 		if n.Role == cluster.Server {
 			m.noteGeneration(s, report.Status.Generation)
-		}
-		m.applied.record(n.ID, report.Applied)
-		if n.Role == cluster.Gateway {
-			reply.Ceiling = s.Ceiling()
-		} else {
 			reply.Logged = m.takeFloors(s, n.ID, report.Status.Floors)
 			reply.CopyRate = m.copiers.share(now, &n.Node, len(report.Status.Copies) > 0, s.Settings())
 		}

@@ -3,6 +3,7 @@ package manager
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 
 	"causeway/internal/cluster"
@@ -12,6 +13,13 @@ import (
 
 func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Register) (wire.Registered, error) {
 	result, err := l.forWriter(ctx, from, &placement.Command{Register: &q}, &q.Writer)
+	if a := &result.Registered; err == nil && a.Generation != 0 {
+		var writes cluster.Generation
+		if q.Shared { // otherwise it has yet to become the owner
+			writes = a.Generation
+		}
+		a.Pass = l.pass(q.Volume, q.Writer, writes)
+	}
 	return result.Registered, err
 }
 
@@ -24,7 +32,23 @@ func (l *leader) own(ctx context.Context, from cluster.Identity, q []wire.Own) (
 		writers[i] = &q[i].Writer
 	}
 	result, err := l.forWriter(ctx, from, &placement.Command{Owns: q}, writers...)
+	for i, a := range result.Ownings {
+		if a.Refusal == 0 && !a.Gone {
+			result.Ownings[i].Pass = l.pass(q[i].Volume, q[i].Writer, q[i].Writer.Generation)
+		}
+	}
 	return result.Ownings, err
+}
+
+// pass signs what the log has just given to a writer, if that is behind an attach.
+func (l *leader) pass(id cluster.VolumeID, w cluster.Writer, writes cluster.Generation) *wire.Pass {
+	if !w.Attach {
+		return nil
+	}
+	var key ed25519.PrivateKey
+	var fence cluster.Generation
+	l.View(func(s *placement.State) { key, fence = s.Key(), s.Ownership(id).Required })
+	return wire.NewPass(key, wire.Bearer{Name: cluster.Principal(w.Identity), Volume: id}, writes, fence)
 }
 
 func (l *leader) leave(ctx context.Context, from cluster.Identity, q wire.Leave) (struct{}, error) {

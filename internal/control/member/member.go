@@ -59,8 +59,6 @@ type Member struct {
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
-	// ceiling is the highest wire.Reported.Ceiling so far. It is zero while the managers have named none.
-	ceiling atomic.Uint64
 	deltas  chan offer
 	wake    chan struct{} // asks for a report
 	claims  claims
@@ -104,7 +102,6 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 		return nil, fmt.Errorf("the disk of %s belongs to another cluster: check its managers and its folder", cfg.Self.Name)
 	}
 	m.joined = joined
-	m.raiseCeiling(joined.Ceiling)
 
 	first, err := m.firstDelta(ctx)
 	if err != nil {

@@ -9,11 +9,7 @@ import (
 // Register asks the leader to let a client write. Like Own and Leave, it retries until ctx ends.
 func (m *Member) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	q.Writer.Joined = m.joined.Epoch
-	a, err := askLeader[wire.Registered](ctx, m, wire.KindRegister, q, patientRetry)
-	if m.ceiling.Load() != 0 {
-		m.raiseCeiling(a.Generation)
-	}
-	return a, err
+	return askLeader[wire.Registered](ctx, m, wire.KindRegister, q, patientRetry)
 }
 
 // Leave tells the leader that a writer has ended.

@@ -125,7 +125,6 @@ func (m *Member) deliver(ctx context.Context, name string, outbox <-chan *wire.R
 			call, cancel := context.WithTimeout(ctx, wire.ReportEvery)
 			a, err := link.Ask[*wire.Report, wire.Reported](call, m.peer(name), wire.KindReport, r)
 			cancel()
-			m.raiseCeiling(a.Ceiling)
 			if len(a.Logged) > 0 && m.cfg.Logged != nil {
 				m.cfg.Logged(a.Logged)
 			}

@@ -16,16 +16,9 @@ func (t *txn) generation(v cluster.VolumeID) error {
 	return nil
 }
 
-// A workstation that runs `causeway attach` stamps its own writes, so it can make a generation up. A unit would
-// then refuse every writer below that one. Checking each generation with the log would make a change of gateway
-// depend on the managers. Instead the servers report the highest that they hold, and the log raises its counter
-// past it. Gateways refuse one above the Ceiling, so the counter cannot be exhausted.
-
-// maxAhead is how far above the counter, as a gateway last heard it, a workstation's generation may be.
-const maxAhead = 2 * MaxSkip
-
-// Ceiling returns the highest generation that a workstation may use.
-func (s *State) Ceiling() cluster.Generation { return s.p.Generation + maxAhead }
+// A unit may hold a generation that the log never issued: one from a history that was lost, or one that a workstation
+// made up before gateways asked for a wire.Pass. It would refuse every writer below that one. So the servers
+// report the highest that they hold, and the log raises its counter past it.
 
 // Unissued reports whether a generation on a server's disk is one that the counter must overtake.
 func (s *State) Unissued(g cluster.Generation) bool {

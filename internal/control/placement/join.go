@@ -43,7 +43,7 @@ func (t *txn) join(j *Join) error {
 		t.boot(n, j)
 	}
 	t.setAsideStrays(n, j.Strays)
-	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined, Ceiling: t.Ceiling()}
+	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined}
 	return nil
 }
 

@@ -1,17 +1,14 @@
 package sim
 
 import (
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
-	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/admin"
-	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
 
@@ -178,20 +175,15 @@ func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 			tell(t, admin.NewVolume{Shared: shared}, func(s *story) {
 				first := s.connect("w1", "g1")
 				s.write(first, '1')
-				links := s.link(cluster.Identity{Name: "w2", Role: cluster.Client}, s.Net.Host("w2"), slog.New(slog.DiscardHandler))
-				defer links.Close()
-				links.Learn(s.gateways...)
 				io := wire.IO{Op: wire.Write, Unit: cluster.UnitOf(1, 0)}
-				var origin wire.Origin
-				s.View(func(state *placement.State) { origin.Cluster = state.Cluster() })
-				send := func(stamp writers.Stamp) wire.Code {
-					answer := make(chan wire.Code, 1)
-					io.Writer = stamp
-					links.Peer("g1", link.Main).Call(wire.KindForward, origin.Append(io.Append(nil)), buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
-					return <-answer
-				}
-				if send(writers.Stamp{Generation: writers.MaxGeneration - 1, Seq: 1, LowWater: 1}) == wire.OK {
+				io.Writer = writers.Stamp{Generation: writers.MaxGeneration - 1, Seq: 1, LowWater: 1}
+				if s.byHand("w2", cluster.Client).forward(io, wire.Pass{}) == wire.OK {
 					s.Error("a generation that the log can never reach was taken")
+				}
+				gateway := s.byHand("g9", cluster.Gateway) // which needs no pass
+				send := func(stamp writers.Stamp) wire.Code {
+					io.Writer = stamp
+					return gateway.forward(io, wire.Pass{})
 				}
 				for i := range cluster.Generation(writers.MaxShared + 1) { // enough to fill a shared unit's table
 					if code := send(writers.Stamp{Generation: 1<<24 + i, Seq: 1, LowWater: 1}); code != wire.OK && (!shared || i == 0 || code != wire.Displaced) {
