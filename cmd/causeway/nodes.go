@@ -132,11 +132,12 @@ func (a *app) nodeDiskLost() *cobra.Command {
 				return err
 			}
 			loss := fmt.Sprintf("this gives up %s's copies of %s, each of which has a current copy elsewhere", name, words.Count(n.Copies, "unit"))
-			if !n.Reporting {
-				loss += "; any that are still current are set aside, in case the disk turns up"
-			}
 			if len(risks) > 0 {
 				loss = fmt.Sprintf("no other working server has a current copy of %s, so this may give up the last one", describeRisks(risks))
+			}
+			if !n.Reporting {
+				loss += fmt.Sprintf(". Without %s, nothing can show that a restarted partner's disk was put back by a few seconds, and such a one would serve old data. "+
+					"%[1]s's current copies are set aside: if its disk turns up with later writes, those units stop until you choose", name)
 			}
 			if err := a.confirm(ctx, yes, loss, riskLines(risks)...); err != nil {
 				return err

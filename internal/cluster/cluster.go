@@ -201,6 +201,9 @@ type Aside struct {
 	Incomplete bool `cbor:",omitempty"`
 	// Declared is set if it was kept in case the server's disk, which an operator declared lost, turns up.
 	Declared bool `cbor:",omitempty"`
+	// Head and Since take its place once the disk has turned up. They are how far the copy had come, and in which term.
+	Head  Head  `cbor:",omitzero"`
+	Since Epoch `cbor:",omitempty"`
 	// Spare is set if it was the only current copy until a move replaced it. The log frees it once two copies are current.
 	Spare bool `cbor:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.

@@ -145,6 +145,8 @@ const (
 	ReleaseSource
 	// SetAside, from a server with a copy that the record neither names nor lets it delete, keeps that copy. It names no epoch.
 	SetAside
+	// ShowHead, from a copy that is set aside as Declared, records its Head and Since in the unit's record.
+	ShowHead
 )
 
 // Cause is why a server asks to Degrade.
@@ -176,7 +178,9 @@ type Claim struct {
 	Unit  cluster.UnitID
 	Epoch cluster.Epoch
 	Head  cluster.Head
-	Bytes int64 // copied for this Rejoin or FinishMove
+	// Since, with ShowHead, is the term in which the copy reached Head.
+	Since cluster.Epoch `cbor:",omitempty"`
+	Bytes int64         // copied for this Rejoin or FinishMove
 	// Lacks, with Rejoin or FinishMove, means that the new copy may be missing blocks. With SetAside, the copy may be incomplete.
 	Lacks bool `cbor:",omitempty"`
 }

@@ -69,6 +69,7 @@ const (
 	RangeAtRisk           Kind = "range-at-risk"
 	DiskDeclaredLost      Kind = "disk-declared-lost"
 	StraysSetAside        Kind = "strays-set-aside"
+	DiskTurnedUp          Kind = "disk-turned-up"
 	KeptAside             Kind = "kept-aside"
 	HadOnlyCopies         Kind = "had-only-copies"
 	BackInService         Kind = "back-in-service"

@@ -117,6 +117,8 @@ func (t *txn) changeGroup(group []*Change) {
 		d.Action, d.Fact.Kind = ActionFinishMove, fact.Moved
 	case wire.ReleaseSource:
 		d.Action, d.Fact.Kind = ActionReleaseSource, fact.SourceReleased
+	case wire.ShowHead:
+		d.Action, d.Fact.Kind = ActionSetAside, fact.DiskTurnedUp
 	default:
 		t.close()
 		return
@@ -151,6 +153,8 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 		raiseFloor()
 	case c.Kind == wire.ReleaseSource && primary && !u.Degraded && slices.Contains(u.Sources, c.Partner):
 		t.editDropping(u, func() { u.dropSource(c.Partner) })
+	case c.Kind == wire.ShowHead && u.AsideOn(c.From) != nil && u.AsideOn(c.From).Declared && !t.before(5):
+		t.edit(u, func() { u.noteReturned(c.From, claim) })
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {
 			// A current secondary may not have reached the primary's head, and

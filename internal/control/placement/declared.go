@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // Why declaring a silent server's disk lost destroys nothing.
@@ -39,14 +40,20 @@ func (t *txn) forgetDeclared(n *Node) {
 	}
 }
 
-// keepDeclared leaves them to an operator, since the server is back on a disk that has been in use.
-func (t *txn) keepDeclared(n *Node) {
-	for _, u := range t.SetAside(n.ID) {
-		if u.AsideOn(n.ID).Declared {
-			t.edit(u, func() {
-				u.Aside = slices.Clone(u.Aside)
-				u.AsideOn(n.ID).Declared = false
-			})
+// noteReturned runs inside edit. The disk has turned up, so its copy is an operator's to
+// give up, and the unit's primary learns how far it had come (replica/returned.go).
+func (u *Unit) noteReturned(id cluster.NodeID, claim wire.Claim) {
+	u.Aside = slices.Clone(u.Aside)
+	aside := u.AsideOn(id)
+	aside.Declared, aside.Head, aside.Since = false, claim.Head, claim.Since
+}
+
+// Outrun returns a server whose disk was declared lost, and has turned up with writes that keep the unit from being served, or zero.
+func (u *Unit) Outrun() cluster.NodeID {
+	for _, a := range u.Aside {
+		if a.Head != (cluster.Head{}) && u.Counts(a.Head) && (u.Floor == a.Head || u.Forked()) {
+			return a.Server
 		}
 	}
+	return 0
 }

@@ -130,8 +130,6 @@ func (t *txn) boot(n *Node, j *Join) {
 	old := last != 0 && !slices.Contains(j.Earlier, last)
 	if len(j.Earlier) == 0 && !j.Damaged {
 		t.forgetDeclared(n)
-	} else if !t.before(5) {
-		t.keepDeclared(n)
 	}
 	found, lost, doubted := 0, 0, 0
 	for _, u := range t.Held(n.ID) {

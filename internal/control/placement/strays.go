@@ -27,7 +27,9 @@ type Stray struct {
 
 	Unit       cluster.UnitID
 	Incomplete bool
-	Written    cluster.Epoch
+	// Declared is set if its disk is from before one was declared lost.
+	Declared bool
+	Written  cluster.Epoch
 }
 
 // Strays lists the strays on a joining server's disk.
@@ -44,7 +46,7 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 		case u == nil && s.Destroyed(id.Volume()):
 		case u == nil, s.IsStray(id, n.ID), otherDisk && j.Seen < max(u.Accepted, s.p.Restored, n.Declared):
 			_, listed := slices.BinarySearch(incomplete, id)
-			strays = append(strays, Stray{Unit: id, Incomplete: listed, Written: j.Written[id]})
+			strays = append(strays, Stray{Unit: id, Incomplete: listed, Written: j.Written[id], Declared: j.Seen < n.Declared})
 		}
 	}
 	return strays
@@ -92,7 +94,7 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray) {
 		}
 		t.edit(u, func() {
 			u.dropSource(n.ID)
-			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0, Written: c.Written})
+			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0, Written: c.Written, Declared: c.Declared})
 			if u.Target == n.ID {
 				t.endMove(u)
 			}

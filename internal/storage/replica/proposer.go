@@ -21,7 +21,7 @@ type Topic struct {
 // Each is a compare-and-swap on the unit's epoch, so of two rivals one wins.
 type proposer struct {
 	*env
-	pending   [wire.Renew + 1]bool
+	pending   [wire.ShowHead + 1]bool
 	notBefore time.Time
 }
 

@@ -83,6 +83,8 @@ func (r *Replica) Step(now time.Time) {
 	if e.now = now; e.dropped {
 		return
 	}
+	r.showHead()
+	r.weighReturned()
 	r.trust.judge()
 	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() {
 		r.lead()
@@ -103,6 +105,11 @@ func (r *Replica) lead() {
 		r.receiver.close() // from here the old primary can get no consent
 		r.primary.begin()
 		r.handoverBy = time.Time{}
+		r.weighReturned() // a trusted copy weighs only while it leads
+		if !r.primary.leading {
+			r.env.out.push(WantStep{})
+			return
+		}
 	}
 	r.primary.reviewFollowers()
 	if r.primary.goAlone() {

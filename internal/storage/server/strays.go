@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
 )
 
@@ -41,6 +42,21 @@ func (s *Server) mayBeIncomplete(id cluster.UnitID) bool {
 	return found == nil || found.Standings[id] == nil || found.Standings[id].Incomplete
 }
 
+// history returns the newest record, and whether this copy is of an incomplete unit.
+func (u *unit) history() (rec *replica.Record, incomplete bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.replica.Record(), u.incomplete
+}
+
+func (u *unit) noteHistory(rec *replica.Record) {
+	if aside := rec.AsideOn(u.s.id); aside != nil {
+		u.incomplete = aside.Incomplete
+	} else if rec.Holds(u.s.id) {
+		u.incomplete = rec.Incomplete
+	}
+}
+
 // leave ends a replica that the log no longer has here.
 func (u *unit) leave() {
 	s, rec := u.s, u.replica.Record()
@@ -53,7 +69,7 @@ func (u *unit) leave() {
 	delete(s.units, u.id)
 	s.droppedIn[u.id] = rec.Epoch
 	if !needless {
-		s.strays[u.id] = stray{incomplete: rec.Incomplete}
+		s.strays[u.id] = stray{incomplete: u.incomplete}
 		wait.Signal(s.strayed)
 	}
 }

@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Declaring a disk lost lets its partner go on without comparing heads. If the disk turns up, the
+// comparison is made after all: its copy puts its head into the record, and the primary weighs that
+// like a receipt. So a partner that had been put back stops serving, however late that is found out.
+//
+// A head also counts writes that were never acknowledged, and no disk knows which those are.
+// The unit stops for them too, and only an operator can say that no disk was put back.
+
+// showHead has the log record how far this copy had come, if it is on a disk that was declared lost.
+func (r *Replica) showHead() {
+	e, l := &r.env, &r.local
+	if aside := e.rec.AsideOn(e.Self); aside == nil || !aside.Declared || e.rec.Lost || l.head == (cluster.Head{}) {
+		return
+	}
+	since := l.head.Epoch
+	if len(l.terms) > 0 {
+		since = max(since, l.terms[len(l.terms)-1].Since)
+	}
+	r.log.propose(Topic{Kind: wire.ShowHead}, wire.Claim{Head: l.head, Since: since})
+}
+
+// weighReturned weighs the heads that such copies have shown.
+func (r *Replica) weighReturned() {
+	for _, aside := range r.env.rec.Aside {
+		if aside.Head != (cluster.Head{}) && r.env.rec.Current(r.env.Self) {
+			r.clients.checkReceipt(wire.Receipt{Head: aside.Head, Since: aside.Since})
+		}
+	}
+}
