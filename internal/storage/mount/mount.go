@@ -4,6 +4,9 @@
 // the node's copies and rebuild them onto the root file system. Nothing in the folder
 // can tell the two apart. So each start notes, elsewhere, where the disk is mounted.
 // A new disk at the same place passes, and so does a folder that never had a disk of its own.
+//
+// In a container the folder is a mount point either way, since it is bound from the host. So
+// the note also says which folder of its file system that mount shows.
 package mount
 
 import (
@@ -14,7 +17,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -29,6 +31,8 @@ type Guard struct {
 	fstab string
 	// device returns the number of the file system that holds an existing path.
 	device func(path string) (uint64, error)
+	// source returns an existing path's path within that file system.
+	source func(path string) (string, error)
 }
 
 // sharedNotes is for nodes that may not write beside their settings. The systemd units make it.
@@ -43,7 +47,7 @@ func New(node, settings, dir string) (*Guard, error) {
 	if err == nil {
 		dir, err = filepath.Abs(dir)
 	}
-	return &Guard{dir: dir, notes: []string{NoteBeside(settings), filepath.Join(sharedNotes, node)}, fstab: "/etc/fstab", device: device}, err
+	return &Guard{dir: dir, notes: []string{NoteBeside(settings), filepath.Join(sharedNotes, node)}, fstab: "/etc/fstab", device: device, source: source}, err
 }
 
 func device(path string) (uint64, error) {
@@ -58,15 +62,17 @@ func device(path string) (uint64, error) {
 type note struct {
 	Dir        string `json:"dir"`
 	MountPoint string `json:"mount_point"`
+	// Source is empty if it could not be learnt, or an earlier release wrote the note.
+	Source string `json:"source,omitempty"`
 }
 
-// read returns the mount point that a file notes for this folder, or "".
-func (g *Guard) read(file string) string {
+// read returns what a file notes for this folder, or the zero note.
+func (g *Guard) read(file string) note {
 	var n note
 	if text, err := os.ReadFile(file); err != nil || json.Unmarshal(text, &n) != nil || n.Dir != g.dir {
-		return ""
+		return note{}
 	}
-	return n.MountPoint
+	return n
 }
 
 // Check refuses a folder whose disk is missing. It changes nothing.
@@ -76,7 +82,7 @@ func (g *Guard) Check() error {
 		return err
 	}
 	for _, file := range g.notes {
-		if was := g.read(file); below(was, now) {
+		if was := g.read(file).MountPoint; below(was, now) {
 			return fmt.Errorf("no disk is mounted at %s, as one was at the last start, so the data would go to the file system at %s: "+
 				"mount that disk or its replacement, or if the data belongs there now, delete %s", was, now, file)
 		}
@@ -84,6 +90,13 @@ func (g *Guard) Check() error {
 	// A folder that has data was in use where it is, whatever fstab says.
 	if names, _ := disk.OS(g.dir).List(); slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 		return nil
+	}
+	source, _ := g.source(now) // Remember says so if that fails
+	for _, file := range g.notes {
+		if was := g.read(file); was.MountPoint == now && uncovered(was.Source, source) {
+			return fmt.Errorf("%s is empty, and is bound from the folder %s of its file system and not from %s as at the last start, so its disk seems not to be mounted there: "+
+				"mount that disk or its replacement, or if the data belongs there now, delete %s", now, source, was.Source, file)
+		}
 	}
 	dir := resolve(g.dir)
 	for _, listed := range g.listed() {
@@ -101,20 +114,22 @@ func (g *Guard) Remember() (err error) {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(g.notes, func(file string) bool { return g.read(file) == now }) {
-		return nil
+	source, unknown := g.source(now)
+	seen := note{Dir: g.dir, MountPoint: now, Source: source}
+	if slices.ContainsFunc(g.notes, func(file string) bool { return g.read(file) == seen }) {
+		return unknown
 	}
 	// If the settings are on the folder's file system, no node can start without that.
 	if settings, err := g.mountPoint(filepath.Dir(g.notes[0])); err != nil || now == "/" || now == settings {
 		return err
 	}
-	text, err := json.Marshal(note{Dir: g.dir, MountPoint: now})
+	text, err := json.Marshal(seen)
 	if err != nil {
 		return err
 	}
 	for _, file := range g.notes {
 		if err = disk.WriteFile(disk.OS(filepath.Dir(file)), filepath.Base(file), append(text, '\n')); err == nil {
-			return nil
+			return unknown
 		}
 	}
 	return fmt.Errorf("%w: let this user write in %s or %s", err, filepath.Dir(g.notes[0]), sharedNotes)
@@ -164,9 +179,7 @@ func (g *Guard) listed() (points []string) {
 		if strings.HasPrefix(fields[0], "#") || !filepath.IsAbs(fields[1]) || slices.Contains(options, "bind") || slices.Contains(options, "rbind") {
 			continue
 		}
-		if point, err := strconv.Unquote(`"` + fields[1] + `"`); err == nil { // a space is written \040
-			points = append(points, filepath.Clean(point))
-		}
+		points = append(points, filepath.Clean(unescape(fields[1])))
 	}
 	return points
 }

@@ -27,6 +27,7 @@ func newMachine(t *testing.T, dir string) *machine {
 		}
 		return m.mounted[path], err
 	}
+	m.source = func(string) (string, error) { return "/", nil }
 	return m
 }
 
