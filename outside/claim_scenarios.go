@@ -119,8 +119,9 @@ func claimOfASharedVolume(t *trial) {
 	t.up(3, 2)
 	v := t.create("v", 1, mib, "--shared")
 	source, target, other := v.connect(claimant, "g1"), v.connect(claimant, "g2"), v.connect(bob, "g2")
-	for _, c := range []*client{source, target, other, source} {
+	for _, c := range []*client{source, other, source, target, other} {
 		c.works("on a shared volume that had been claimed")
 	}
+	source.shutOut("after a later connection with its tag had written")
 	v.audit("g1")
 }

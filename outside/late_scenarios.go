@@ -14,10 +14,7 @@ var lateScenarios = []scenario{
 	{"late-write-ended-connection", lateWriteOfAnEndedConnection},
 	{"late-write-ended-behind-attach", lateWriteBehindAttach},
 	{"late-write-proxy", func(t *trial) { lateWriteInAProxy(t) }},
-	{"late-write-proxy-shared", func(t *trial) {
-		t.limit = "on a shared volume, a proxy answers for a client that has gone (docs/nbd.md)"
-		lateWriteInAProxy(t, "--shared")
-	}},
+	{"late-write-proxy-shared", func(t *trial) { lateWriteInAProxy(t, "--shared") }},
 }
 
 // holdWrite gives up a write to block 0 that the network holds. From then on the connection answers nothing.
@@ -72,12 +69,9 @@ func lateWrites(t *trial, flags ...string) {
 func lateWriteOnOneOfTwo(t *trial, bothBusy bool) {
 	t.up(3, 2)
 	v := t.create("v", 1, mib, "--shared")
-	one, two := v.own(alice, "g1"), v.own(alice, "g1")
+	one, two := v.own(alice, "g1"), v.connect(alice, "g1")
 	if bothBusy {
-		one.put(0)
-	}
-	if bothBusy && !one.MultiConn { // otherwise the gateway has told the client that it may do this
-		t.limit = "on a shared volume, connections that stay open together are not ordered (docs/nbd.md)"
+		two.put(0)
 	}
 	held := one.holdWrite()
 	two.works("on its other connection")

@@ -11,7 +11,7 @@ usage: fio-loads.sh lab BINARY
          the same for large requests, and for reads from disk
        fio-loads.sh nbd 'URI URI URI' 'SERVER_PID ...' ['OTHER_PID ...']
          measure any three filled NBD exports, OVERWRITING them; count those processes' CPU time
-         (each must let two connections write: for causeway, a --shared volume)
+         (each must let two connections write: for causeway, a --shared volume as VOLUME/@, where @ becomes each one's tag)
 
 Environment (default): SECONDS_EACH (10), and for a lab VOLUME_MIB (1024).
 END
@@ -31,9 +31,14 @@ ticks() {
 
 # run EXPORTS FIO_ARGS... runs a job on each of the first so many exports, and prints fio's JSON for them together.
 run() {
-	local uri jobs=()
-	for uri in "${URIS[@]:0:$1}"; do jobs+=(--name=load "--uri=$uri"); done
-	fio --ioengine=nbd --group_reporting --lat_percentiles=1 --output-format=json "${@:2}" "${jobs[@]}" | sed -n '/^{/,$p'
+	local uri arg n connections=1 args=() jobs=()
+	for arg in "${@:2}"; do # fio's own copies of a job would have one tag
+		if [[ $arg == --numjobs=* ]]; then connections=${arg#*=}; else args+=("$arg"); fi
+	done
+	for uri in "${URIS[@]:0:$1}"; do
+		for ((n = 1; n <= connections; n++)); do jobs+=(--name=load "--uri=${uri/%\/@//fio$n}"); done
+	done
+	fio --ioengine=nbd --group_reporting --lat_percentiles=1 --output-format=json "${args[@]}" "${jobs[@]}" | sed -n '/^{/,$p'
 }
 
 # load NAME EXPORTS FIO_ARGS...
@@ -114,7 +119,7 @@ start_lab() {
 		volume=fio${#URIS[@]}
 		# Sixteen units, so that a small volume spreads over the servers as a large one does.
 		"$BINARY" volume create "$volume" "${@:2}" --size "${MIB}MiB" --unit-size "$((MIB / 16))MiB" >/dev/null
-		URIS+=("nbd://$address/$volume")
+		URIS+=("nbd://$address/$volume/@")
 	done
 	mapfile -t SERVERS < <(jq '.[] | select(.role == "server").pid' <<<"$nodes")
 	mapfile -t OTHERS < <(jq '.[] | select(.role != "server").pid' <<<"$nodes")

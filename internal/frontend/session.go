@@ -12,13 +12,13 @@ type Session interface {
 	// Closed reports whether the client has closed the connection, even if
 	// requests that it sent before that are still unread.
 	Closed() bool
-	// Probe finds out whether the client still has the connection open. With prove it is sure, but may
-	// reset a closed connection before the client's last disconnect request has arrived. Without, it
-	// never does that, but may take a closed connection for alive.
+	// Probe finds out whether the client still has the connection open. With prove it is sure, the first few times
+	// that it is asked between two replies, but may reset a closed connection before the client's last disconnect request
+	// has arrived. Otherwise it may take a closed connection for alive, so no write may be let through on its word.
 	Probe(ctx context.Context, prove bool) Life
-	// Challenge makes the next write wait for proof that the client still has the connection
-	// open. Any write that does not wait has been submitted by the time it returns.
-	Challenge()
+	// Prove is a Probe on behalf of a write that waits. No other probe can use up its means.
+	// It waits for as long as ctx lasts, and returns Alive, Ended or Unsure.
+	Prove(ctx context.Context) Life
 	// Answers reports whether the client's host has answered lately. It sends nothing, and proves nothing.
 	Answers() bool
 }
@@ -31,8 +31,7 @@ type Life uint8
 
 // The findings.
 const (
-	// Alive means that the client had the connection open after the probe began,
-	// or else that nothing more from it will be submitted.
+	// Alive means that the client's TCP answered after the probe began.
 	Alive Life = iota
 	// Ended means that the client has closed the connection, or said goodbye. Export.Close tells which.
 	Ended

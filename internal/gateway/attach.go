@@ -122,7 +122,10 @@ func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) e
 	serving, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer hangUp()
 	defer context.AfterFunc(ctx, func() {
-		time.AfterFunc(leaveWait, a.stop)
+		time.AfterFunc(leaveWait, func() {
+			hangUp() // first, or its clients would get errors for the requests that the stop ends
+			a.stop()
+		})
 		for _, p := range a.allPrograms() {
 			p.life(serving, true) // which reads all that its client has sent
 		}

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -15,9 +17,15 @@ import (
 type waiter struct {
 	began   time.Time
 	timeout time.Duration
+	givenUp *atomic.Bool // as in piece
 	job     *job
 	// resume is set in place of job for a piece that is to be repeated.
 	resume func(wire.Code, time.Time)
+}
+
+// unwanted reports whether the write's connection has ended, or another part of its request has failed.
+func (next waiter) unwanted() bool {
+	return next.givenUp.Load() || next.job != nil && next.job.req.Failed()
 }
 
 // submit starts a write, or queues it until the log has made this writer the owner.
@@ -37,7 +45,7 @@ func (w *writer) submit(next waiter) {
 
 // holdsBack reports whether a write can neither start nor be refused yet. The caller holds w.mu.
 func (w *writer) holdsBack(next waiter) bool {
-	return w.refusal == 0 && (!w.writing || w.behindSibling(next.job))
+	return w.refusal == 0 && !w.writing && !next.unwanted()
 }
 
 // start submits a write's pieces, or says why not. The caller holds w.mu, and releases the waiter afterwards.
@@ -50,10 +58,9 @@ func (w *writer) start(next waiter) wire.Code {
 		return wire.Denied
 	case w.holdsBack(next):
 		return wire.TimedOut
-	case j == nil:
-	case j.req.Failed(), j.e.ended.Load(), w.multiConn && j.e.session.Closed():
+	case next.unwanted(), j != nil && w.multiConn && j.e.session.Closed():
 		return wire.Superseded
-	default:
+	case j != nil:
 		j.start(next.began)
 	}
 	return wire.OK
@@ -72,10 +79,14 @@ func (next waiter) release(code wire.Code) {
 func (w *writer) claim() {
 	for more := true; more; {
 		w.mu.Lock()
-		deadline := w.waiting[0].began.Add(w.waiting[0].timeout)
+		ctx, cancel := context.WithDeadline(w.ctx, w.waiting[0].began.Add(w.waiting[0].timeout))
+		w.rethink = cancel
+		wanted := !slices.ContainsFunc(w.waiting, waiter.unwanted)
 		w.mu.Unlock()
-		ctx, cancel := context.WithDeadline(w.ctx, deadline)
-		err := w.own(ctx)
+		err := context.Canceled
+		if wanted {
+			err = w.own(ctx)
+		}
 		cancel()
 
 		w.mu.Lock()
@@ -93,6 +104,15 @@ func (w *writer) claim() {
 	}
 }
 
+// dropGivenUp ends the waiting writes of a connection that has ended. Their claim must not take the volume for nobody.
+func (w *writer) dropGivenUp() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.rethink != nil && slices.ContainsFunc(w.waiting, waiter.unwanted) {
+		w.rethink()
+	}
+}
+
 // claimed takes a claim's outcome, and removes the writes that need wait no longer.
 func (w *writer) claimed(err error) (ending []waiter) {
 	var refusal wire.Refusal
@@ -102,7 +122,8 @@ func (w *writer) claimed(err error) (ending []waiter) {
 		w.beginNumbering()
 	case errors.As(err, &refusal):
 		w.refuse(refusal)
-	case err != nil && !errors.Is(err, context.DeadlineExceeded):
+	case err == nil, w.ctx.Err() == nil && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)):
+	default:
 		w.log.Warn("cannot claim a volume for a client", "error", err)
 		hopeless = true
 	}
@@ -116,33 +137,66 @@ func (w *writer) claimed(err error) (ending []waiter) {
 	return ending
 }
 
-// own makes the writer the owner. One that was fenced first needs a new generation.
+// own makes the writer the owner, or on a shared volume has it replace its identity's earlier connections.
+//
+// A claim that is refused may only have met a fence, with nobody writing since. So only a refusal of a new generation is final.
 func (w *writer) own(ctx context.Context) error {
 	w.mu.Lock()
-	fenced, blocked := w.fenced, w.behindSibling(w.waiting[0].job)
+	fenced, replaces := w.fenced, w.replaces
 	w.listed, w.holds = true, true
 	w.mu.Unlock()
-	if fenced {
-		if err := w.renew(ctx); err != nil {
+	for proven := false; ; {
+		if fenced {
+			if err := w.renew(ctx, proven); err != nil {
+				return err
+			}
+			proven = true
+		}
+		if w.volume.Shared && replaces == 0 {
+			return nil
+		}
+		owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.identity(), Unproven: !proven, Began: replaces})
+		switch fenced = owning.Refusal != 0 && owning.Refusal != wire.Contested; {
+		case err != nil:
 			return err
+		case owning.Refusal == 0:
+			w.replaced(owning.Fence)
+			return nil
+		case !fenced:
+			if err := w.stillWanted(ctx); err != nil {
+				return err
+			}
+			proven = true
+		case proven && !wait.Sleep(ctx, askAgainAfter):
+			return ctx.Err()
+		default:
+			w.mu.Lock()
+			w.fenced = true
+			w.mu.Unlock()
 		}
 	}
-	if blocked {
-		return w.passSiblings(ctx, w)
-	} else if w.volume.Shared {
-		return nil
-	}
-	owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.identity()})
+}
+
+// replaced takes the fence that shuts out the connections which this one has replaced, if any.
+func (w *writer) replaced(fence cluster.Generation) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.replaces = 0
+	w.fence.Store(max(w.fence.Load(), uint64(fence)))
+}
+
+// stillWanted returns nil once the client has shown that it has not given its writes up: it has the connection open, or has said goodbye.
+func (w *writer) stillWanted(ctx context.Context) error {
+	open, err := w.prove(ctx)
 	switch {
-	case err != nil || owning.Refusal == 0:
+	case open || err != nil:
 		return err
-	case !fenced: // it may only have been fenced, with nobody writing since
-		w.mu.Lock()
-		w.fenced = true
-		w.mu.Unlock()
-		return w.own(ctx)
+	case !happens(ctx, w.ended):
+		return ctx.Err()
+	case !w.orderly:
+		return wire.Outdated
 	}
-	return owning.Refusal
+	return nil
 }
 
 // claimAtOpen makes a writer the owner in its handshake. To the log that is a first write, so the same rules keep it safe.
@@ -170,17 +224,11 @@ func (w *writer) claimAtOpen(ctx context.Context) error {
 //
 // The fence may have come from this very client, which gave the connection up and made another. Its
 // old writes must not land then. So the client must first show that it still has the connection open.
-func (w *writer) renew(ctx context.Context) error {
-	for {
-		life, open := w.probe(ctx, true)
-		if life == wire.Alive {
-			break
-		}
+func (w *writer) renew(ctx context.Context, proven bool) error {
+	if !proven {
+		open, err := w.prove(ctx)
 		if !open {
-			return wire.Outdated
-		}
-		if !wait.Sleep(ctx, askAgainAfter) {
-			return ctx.Err()
+			return cmp.Or[error](err, wire.Outdated)
 		}
 	}
 	q := w.request
@@ -203,11 +251,20 @@ func (w *writer) refuse(why wire.Refusal) {
 		w.refusal = why
 		w.log.Warn("refused a writer", "reason", why)
 	}
+	// A migration's target is replaced if its source reconnects. An error would end the guest that has just
+	// arrived, and a new connection lets it write. One that has written is refused, or two guests would take turns for ever.
+	if why == wire.Replaced && w.reconnects && !w.wrote.Load() {
+		for _, s := range w.sessions {
+			s.HangUp()
+		}
+	}
 }
 
 // finished takes note of a write's end.
 func (w *writer) finished(j *job, code wire.Code) {
-	if code != wire.OK && j.started {
+	if code == wire.OK {
+		w.wrote.Store(true)
+	} else if j.started {
 		w.doubtful.Store(true)
 	}
 }
@@ -223,7 +280,7 @@ func (w *writer) displaced(p *piece, repeatable bool, resume func(wire.Code, tim
 		w.writing, w.fenced = false, true
 	}
 	w.mu.Unlock()
-	w.submit(waiter{began: p.began, timeout: p.timeout(), resume: func(code wire.Code, began time.Time) {
+	w.submit(waiter{began: p.began, timeout: p.timeout(), givenUp: p.givenUp, resume: func(code wire.Code, began time.Time) {
 		if code == wire.OK && !repeatable {
 			code = wire.Superseded // EIO and not EPERM, since its next write may succeed
 		}

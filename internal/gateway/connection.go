@@ -77,25 +77,22 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
 func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, own bool) (*writer, error) {
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
-	w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
-	g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
-	w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
-	w.passSiblings = g.passSiblings
-	return w.open(ctx, s, own)
+	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*writer, error) {
+		w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
+		g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
+		w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
+		return w.open(ctx, s, own)
+	})
 }
 
 // open registers a new writer. It returns nil if the log is sure that the client may only
 // read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
 func (w *writer) open(ctx context.Context, s frontend.Session, own bool) (*writer, error) {
 	defer close(w.opened)
+	w.reconnects = own
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	granted, err := w.registry.Register(ctx, w.request)
-	if w.volume.Shared && w.request.Plain {
-		for _, earlier := range granted.Earlier {
-			w.siblings = append(w.siblings, sibling{Writer: earlier})
-		}
-	}
 	w.registered(granted)
 	err = refusalOr(err, granted)
 	if err == nil && s.Closed() { // or the log would count this as a connection that was lost

@@ -18,6 +18,7 @@ type pipeline struct {
 	dispatcher *dispatcher
 	deadline   func() time.Duration
 	counts     counters
+	pacer      pacer
 	failures   *failureLog // nil on a gateway, which has metrics
 	log        *slog.Logger
 }
@@ -56,6 +57,7 @@ func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
 	if e.writer != nil && !orderly && e.writer.unfinished.Load() > 0 {
 		e.dispatcher.giveUp(&e.ended) // so the writer leaves at once, and is fenced if a write may still land
+		e.writer.dropGivenUp()
 	}
 	if e.writer != nil && e.writer.part(e.session, orderly) && orderly {
 		e.writer.awaitLeave()
@@ -77,7 +79,7 @@ func (e *export) Submit(req *frontend.Request) {
 	if j.writes() {
 		e.writer.writes.Add(1)
 		e.writer.unfinished.Add(1)
-		e.writer.submit(waiter{began: j.began, timeout: j.timeout, job: j})
+		e.writer.submit(waiter{began: j.began, timeout: j.timeout, givenUp: &e.ended, job: j})
 		return
 	}
 	j.start(j.began)

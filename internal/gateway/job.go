@@ -93,7 +93,7 @@ func (j *job) cut(at int64) *piece {
 		p.io.Op = wire.Zero
 		switch within := io.Offset % cluster.BlockSize; {
 		case within != 0 || io.Length < cluster.BlockSize: // part of a block is a write like any other
-			p.io.Op, p.io.Length = wire.Write, min(io.Length, cluster.BlockSize-within)
+			p.io.Op, p.io.Length, p.io.Trims = wire.Write, min(io.Length, cluster.BlockSize-within), true
 			p.body = buf.Buf{B: make([]byte, p.io.Length)}
 		case io.Length == cluster.ChunkSize:
 			p.io.Length = inUnit - inUnit%cluster.ChunkSize

@@ -13,6 +13,9 @@ import (
 	"causeway/internal/cluster/writers"
 )
 
+// maxRepeats bounds how often one write is repeated, for a unit that refuses even the generations that the log gives.
+const maxRepeats = 16
+
 // numbering numbers a writer's writes. The numbers go on from one generation to the next.
 //
 // A write that has failed may still be on its way to the primary. It must not
@@ -125,10 +128,14 @@ func (n *numbering) number(s *sequence, p *piece) {
 	s.open = append(s.open, opened{seq: s.last, first: first, from: p.io.Offset, to: p.io.Offset + p.io.Length, by: p.givenUp})
 	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].first, Shared: n.shared}
 	p.io.Fence = n.fence
-	done := p.done
+	n.await(s, p, p.done, maxRepeats)
+}
+
+// await takes the outcome of one attempt at a write.
+func (n *numbering) await(s *sequence, p *piece, done outcome, repeats int) {
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
 		if code == wire.Displaced {
-			n.displaced(p, n.setAside(s, p), func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began) })
+			n.displaced(p, n.setAside(s, p) && repeats > 0, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began, repeats-1) })
 		} else {
 			n.finish(s, p, done, code, header)
 		}
@@ -148,13 +155,13 @@ func (n *numbering) setAside(s *sequence, p *piece) (repeatable bool) {
 }
 
 // resume ends a displaced write, or sends it once more under the present generation.
-func (n *numbering) resume(s *sequence, p *piece, done outcome, code wire.Code, began time.Time) {
+func (n *numbering) resume(s *sequence, p *piece, done outcome, code wire.Code, began time.Time, repeats int) {
 	if code != wire.OK {
 		n.finish(s, p, done, code, nil)
 		return
 	}
 	again := &piece{io: p.io, body: p.body, givenUp: p.givenUp, began: began, deadline: began.Add(p.timeout())}
-	again.done = func(code wire.Code, header []byte, _ buf.Buf) { n.finish(s, p, done, code, header) }
+	n.await(s, again, done, repeats)
 	n.mu.Lock()
 	again.io.Writer.Generation, again.io.Fence = n.generation, n.fence
 	n.mu.Unlock()

@@ -29,6 +29,10 @@ type program struct {
 
 // writerFor returns a new connection's writer, or nil for a client that may only read.
 func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name exportName, client frontend.ClientInfo) (*writer, error) {
+	return a.pipeline.pacer.open(ctx, pacedClient{v.ID, name.tag, client.Process}, func() (*writer, error) { return a.openProgram(ctx, v, name, client) })
+}
+
+func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exportName, client frontend.ClientInfo) (*writer, error) {
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	if a.turn.Acquire(ctx, 1) != nil {
@@ -37,7 +41,7 @@ func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name expor
 	defer a.turn.Release(1)
 	p := &program{a: a, process: client.Process}
 	q := wire.Register{Volume: v.ID, Shared: v.Shared, Writer: cluster.Writer{Identity: a.cfg.Identity, Token: cluster.NewNonce(), Attach: true}}
-	if v.Shared {
+	if v.Shared && client.Local {
 		p.process = ""
 	} else if client.Process == "" {
 		q.Plain, q.Boot = true, a.cfg.Tokens.bootID()
@@ -91,7 +95,7 @@ func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plai
 			return p, true
 		}
 		p.mu.Lock()
-		if p.writing && p.refusal == 0 {
+		if p.writing && p.refusal == 0 && !p.volume.Shared {
 			other = p
 		}
 		p.mu.Unlock()
@@ -164,7 +168,7 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
-	return found.Registered, p.a.tokens.change(p.volume.ID, func(list []token) []token {
+	return found.Registered, p.changeTokens(func(list []token) []token {
 		list = slices.DeleteFunc(list, func(k token) bool {
 			return p.a.cfg.SameProcess(k.Process, p.process) || p.a.cfg.Exited(k.Process) && !p.a.connected(k.Token)
 		})
@@ -183,8 +187,16 @@ func (a *Attachment) connected(token cluster.Nonce) bool {
 	return p != nil && !happened(p.ended)
 }
 
+// changeTokens does nothing while another volume has the name: the file is then that one's.
+func (p *program) changeTokens(f func([]token) []token) error {
+	if uint64(p.volume.ID) != p.a.router.named.Load() {
+		return wire.NotFound
+	}
+	return p.a.tokens.change(p.volume.ID, f)
+}
+
 func (p *program) dropToken() {
-	err := p.a.tokens.change(p.volume.ID, func(list []token) []token {
+	err := p.changeTokens(func(list []token) []token {
 		return slices.DeleteFunc(list, func(k token) bool { return k.Token == p.request.Writer.Token })
 	})
 	if err != nil && !errors.Is(err, wire.NotFound) {

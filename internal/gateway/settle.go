@@ -25,7 +25,7 @@ const (
 // register asks the log to let a client write, and settles the earlier writers that the log names.
 func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	granted, err := g.member.Register(ctx, q)
-	if err != nil || q.Shared && q.Plain { // siblings.go says when those are settled
+	if err != nil {
 		return granted, err
 	}
 	return g.settleEarlier(ctx, q, granted)
@@ -185,8 +185,6 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	switch {
 	case q.Writer.Attach:
 		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
-	case w != nil && q.Challenge:
-		return w.challenge(ctx, span{q.First, q.End}), wire.OK
 	case w != nil:
 		return wire.LifeSign{Life: w.life(ctx, q.Prove)}, wire.OK
 	}

@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
 	"causeway/internal/storage/disk"
 )
@@ -95,13 +94,11 @@ func (t *tokens) load() ([]token, error) {
 	return stored.Tokens, nil
 }
 
-// change replaces the tokens with what f makes of them, unless the name has passed from that volume to another.
+// change replaces the tokens with what f makes of them, for the volume that now has the name.
 func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if volume != t.scope.Volume {
-		return wire.NotFound
-	}
+	t.scope.Volume = volume
 	lock, err := t.file.Lock()
 	if err != nil {
 		return fmt.Errorf("cannot lock %s: %w", t.file.Path, err)

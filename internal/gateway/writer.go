@@ -33,14 +33,15 @@ type writer struct {
 	// uncached, if set, is called if its client ends with no cache of the volume. forget is, once the log knows of its end.
 	uncached, forget func()
 	log              *slog.Logger
-	// passSiblings is nil behind an attach, which settles the earlier writers as it registers.
-	passSiblings func(context.Context, *writer) error
+	// reconnects is set if its client is known to repeat unanswered requests on a new connection.
+	reconnects bool
 
 	numbers    numbering
 	fence      atomic.Uint64
 	writes     sync.WaitGroup // unfinished, and the claim
 	unfinished atomic.Int64   // the writes among those
 	told       atomic.Bool    // the log knows of its end
+	wrote      atomic.Bool    // a write has succeeded
 	doubtful   atomic.Bool    // a write has failed, and so may still land
 	// These close in turn: once it has registered or failed to, when its last connection
 	// has ended, when its writes have, and when the log knows.
@@ -57,9 +58,11 @@ type writer struct {
 	claimedAtOpen bool
 	fenced        bool
 	refusal       wire.Refusal
-	writing       bool      // the log has let it write under its generation
-	siblings      []sibling // replaced, never changed
-	waiting       []waiter  // for the claim, in order
+	writing       bool // the log has let it write under its generation
+	// replaces is its first generation, for as long as it has yet to replace earlier connections to a shared volume.
+	replaces cluster.Generation
+	waiting  []waiter           // for the claim, in order
+	rethink  context.CancelFunc // makes the claim look at waiting again
 }
 
 func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, first frontend.Session) *writer {
@@ -77,10 +80,13 @@ func (w *writer) registered(granted wire.Registered) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.fence.Store(uint64(granted.Fence))
+	if w.record.Generation == 0 && granted.Follows {
+		w.replaces = granted.Generation
+	}
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)
 	w.listed = w.listed || w.holds || granted.Generation != 0 && w.request.Plain
-	if w.volume.Shared && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
+	if w.volume.Shared && w.replaces == 0 && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
 		w.beginNumbering()
 	}
 }
@@ -189,16 +195,13 @@ func (w *writer) life(ctx context.Context, prove bool) wire.Life {
 
 // probe asks the first of the connections that has not ended, if there is one.
 func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool) {
-	w.mu.Lock()
-	sessions := slices.Clone(w.sessions)
-	w.mu.Unlock()
-	for _, s := range sessions {
+	for _, s := range w.connections() {
 		switch life := s.Probe(ctx, prove); {
 		case life == frontend.Unsure:
 			return wire.Unsure, true
 		case life == frontend.Alive, life != frontend.Ended && w.request.Writer.Attach: // an attach's clients are local, so it would have seen a close
 			return wire.Alive, true
-		case life == frontend.Stalled && (!prove || w.volume.Shared && w.unfinished.Load() == 0):
+		case life == frontend.Stalled && !prove:
 			return wire.Alive, true
 		case life == frontend.Stalled: // too little evidence either to fence it or to refuse the new connection
 			return wire.Unsure, true
@@ -207,6 +210,25 @@ func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool)
 		}
 	}
 	return wire.Lost, false
+}
+
+// prove waits until the client shows that it still has a connection open, or ctx ends. It reports false if none is left.
+func (w *writer) prove(ctx context.Context) (open bool, _ error) {
+	for _, s := range w.connections() {
+		switch s.Prove(ctx) {
+		case frontend.Alive:
+			return true, nil
+		case frontend.Unsure:
+			return false, ctx.Err()
+		}
+	}
+	return false, nil
+}
+
+func (w *writer) connections() []frontend.Session {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.sessions)
 }
 
 // happens reports whether a channel is closed before ctx ends.

@@ -36,7 +36,7 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 49 + stampSize + ReceiptSize
+const IOSize = 50 + stampSize + ReceiptSize
 
 // IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
 type IO struct {
@@ -50,6 +50,8 @@ type IO struct {
 	// the unit has answered, no write that this fence shuts out lands there.
 	Fence  cluster.Generation
 	Writer writers.Stamp
+	// Trims marks a Write that is the edge of a trim. Only such a one may leave a hole, if its block is then all zeros.
+	Trims bool
 	// Seen is the highest Receipt that the sender has for the unit.
 	Seen Receipt
 }
@@ -63,7 +65,7 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Length))
 	b = le.AppendUint64(b, uint64(m.Fence))
 	b = le.AppendUint64(b, uint64(m.Joined))
-	return m.Seen.Append(appendStamp(b, m.Writer))
+	return m.Seen.Append(appendStamp(appendBool(b, m.Trims), m.Writer))
 }
 
 // Parse decodes the message.
@@ -79,7 +81,8 @@ func (m *IO) Parse(b []byte) Code {
 		Length: int64(le.Uint64(b[25:])),
 		Fence:  cluster.Generation(le.Uint64(b[33:])),
 		Joined: cluster.Epoch(le.Uint64(b[41:])),
-		Writer: parseStamp(b[49:]),
+		Trims:  b[49] != 0,
+		Writer: parseStamp(b[50:]),
 		Seen:   ParseReceipt(b),
 	}
 	return OK
@@ -124,7 +127,11 @@ func appendStamp(b []byte, s writers.Stamp) []byte {
 	b = le.AppendUint64(b, uint64(s.Generation))
 	b = le.AppendUint64(b, s.Seq)
 	b = le.AppendUint64(b, s.LowWater)
-	if s.Shared {
+	return appendBool(b, s.Shared)
+}
+
+func appendBool(b []byte, set bool) []byte {
+	if set {
 		return append(b, 1)
 	}
 	return append(b, 0)

@@ -9,17 +9,11 @@ type AskLife struct {
 	// Prove is set if the writer will be fenced unless it is alive. Otherwise
 	// all that matters is whether it has disconnected in order.
 	Prove bool `cbor:",omitempty"`
-	// Challenge makes a connection's next write wait for proof that it is open. It then passes
-	// for Alive, unless it has writes to the units from First up to End that may still land.
-	Challenge  bool           `cbor:",omitempty"`
-	First, End cluster.UnitID `cbor:",omitempty"`
 }
 
 // LifeSign answers AskLife.
 type LifeSign struct {
 	Life Life
-	// Busy lists, in order, the units where a connection that only passed for Alive has writes that may still land.
-	Busy []cluster.UnitID `cbor:",omitempty"`
 }
 
 // Life is what became of a writer. The numbers are part of the format.

@@ -37,6 +37,8 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
+	// Follows means that a shared volume has earlier connections of this identity. The writer must replace them, by Own, before it writes.
+	Follows bool `cbor:",omitempty"`
 	// Earlier lists the writers to ask for a sign of life: the owner's, or those of the same identity.
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
@@ -61,6 +63,10 @@ const (
 	Interrupted
 	// ShutOut: the client is no longer among the volume's writers, or its credential is revoked.
 	ShutOut
+	// Replaced: a later connection of this identity has written to the shared volume.
+	Replaced
+	// Contested: a later connection has the volume open, so this one's client must first show that it is still there.
+	Contested
 )
 
 func (r Refusal) Error() string {
@@ -79,6 +85,8 @@ func (r Refusal) Error() string {
 		return "the volume has as many writers as it may: disconnect some, or run `causeway volume release`"
 	case Interrupted:
 		return "another has written to the volume since this identity opened it: unmount and disconnect it here, then run `causeway volume readmit` if `causeway volume show` still lists it"
+	case Replaced:
+		return "a later connection of the same identity has written to this shared volume: give each connection a tag of its own, as VOLUME/TAG"
 	}
 	return "the client may not write"
 }
@@ -90,6 +98,10 @@ type Own struct {
 	Volume cluster.VolumeID
 	// Writer needs only its Identity, Token, Incarnation, Generation and Attach.
 	Writer cluster.Writer
+	// Unproven means that the client may have given the write up. The claim then yields to any later connection.
+	Unproven bool `cbor:",omitempty"`
+	// Began is set for a first write to a shared volume, to the writer's first generation. It replaces the earlier connections of its identity.
+	Began cluster.Generation `cbor:",omitempty"`
 }
 
 // Owning answers Own.
@@ -98,6 +110,8 @@ type Owning struct {
 	Pass    *Pass   `cbor:",omitempty"`
 	Refusal Refusal `cbor:",omitempty"`
 	Owner   string  `cbor:",omitempty"`
+	// Fence is as in Registered.
+	Fence cluster.Generation `cbor:",omitempty"`
 	// Gone stands for the code NotFound.
 	Gone bool `cbor:",omitempty"`
 }

@@ -34,7 +34,9 @@ type Ownership struct {
 	// volume is shared there is at most one: the owner. (Before format 4 it could
 	// be one of the owner's identity that had yet to write.)
 	Writers []cluster.Writer `cbor:",omitempty"`
-	Fence   cluster.Fence
+	// Connections is empty unless the volume is shared.
+	Connections connections `cbor:",omitempty"`
+	Fence       cluster.Fence
 	// Required is the fence's horizon as of the last writer to end with writes
 	// that may still land. A unit must have it before it answers a later writer.
 	Required cluster.Generation `cbor:",omitempty"`
@@ -138,16 +140,15 @@ func (t *txn) register(q *wire.Register) error {
 		t.endWriters(v, true, func(old cluster.Writer) bool {
 			return old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation) || v.Shared && !old.Attach && !t.runs(old)
 		})
-		if q.Plain && !v.Shared {
+		switch {
+		case v.Shared && !t.before(5):
+			*a = t.admitSharer(v, q)
+		case q.Plain && !v.Shared:
 			*a = t.admitPlain(v, q)
-		} else {
+		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
-		for _, other := range o.Writers {
-			if !other.Same(w) && (!v.Shared || other.Identity == w.Identity) {
-				a.Earlier = append(a.Earlier, other)
-			}
-		}
+		a.Earlier = append(a.Earlier, o.toSettle(w, v.Shared)...)
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
 	t.close()
@@ -195,6 +196,7 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 func (t *txn) ownEach(claims ...wire.Own) error {
 	for _, q := range claims {
 		t.result.Ownings = append(t.result.Ownings, t.own(q))
+		t.close()
 	}
 	return nil
 }
@@ -217,8 +219,14 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		a.Refusal = wire.Owned
 	case v.Shared || w.Generation <= o.Fence.Horizon || w.Generation > t.p.Generation:
 		a.Refusal = wire.Outdated
+	case q.Unproven && t.contested(v, w):
+		a.Refusal = wire.Contested
 	default:
 		o.Writers = []cluster.Writer{w}
+	}
+	if a.Refusal == 0 && v.Shared && q.Began != 0 {
+		t.replaceEarlier(v, w, q.Began)
+		a.Fence = o.Required
 	}
 	if a.Refusal == 0 && !v.Shared {
 		if !o.ownedBy(w) || o.Owner.Generation != w.Generation {
@@ -245,8 +253,10 @@ func (t *txn) leave(q *wire.Leave) error {
 		return err
 	}
 	o := &v.Ownership
+	o.Connections = o.Connections.without(itself)
+	final := q.Orderly || v.Shared && !t.before(5) // it ends a generation whose answer never arrived, too
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
-		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || q.Orderly && itself(w) && w.Incarnation == q.Incarnation
+		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || final && itself(w) && w.Incarnation == q.Incarnation
 	})
 	// An owner that was fenced on suspicion still frees the volume with its goodbye, unless another incarnation has gone on.
 	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation) && !t.before(5)
@@ -303,7 +313,7 @@ func (t *txn) raiseFence(v *volume, required bool) {
 
 // fenceAll ends all of a volume's writers. Its owner stays, as after a lost connection.
 func (t *txn) fenceAll(v *volume) {
-	v.Ownership.Writers = nil
+	v.Ownership.Writers, v.Ownership.Connections = nil, nil
 	t.raiseFence(v, true)
 	if !t.before(4) {
 		v.Ownership.Ended = v.Ownership.Fence.Horizon
@@ -325,7 +335,7 @@ func (t *txn) release(c *Release) error {
 	o := &v.Ownership
 	t.result.Volume = v.Volume
 	var from []string
-	for _, w := range o.Writers {
+	for _, w := range slices.Concat(o.Writers, o.Connections) {
 		from = append(from, w.Identity)
 	}
 	if o.Owner != nil {

@@ -134,7 +134,7 @@ func (c *conn) send() {
 		batch, c.out, c.finished = c.out, batch, charge{}
 		c.mu.Unlock()
 
-		if err := batch.Send(to, step); err != nil {
+		if c.session.muted() || batch.Send(to, step) != nil {
 			c.hangUp()
 		}
 		c.sendingSince.Store(0)

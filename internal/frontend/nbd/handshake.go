@@ -32,6 +32,8 @@ type handshake struct {
 	conn    net.Conn
 	client  frontend.ClientInfo
 	session *session
+	// deadline is put off by the time that exports take to open, which is not the client's doing.
+	deadline time.Time
 
 	noZeroes   bool
 	secure     bool
@@ -49,9 +51,8 @@ type handshake struct {
 
 // run negotiates until an export is open or the session is over.
 func (h *handshake) run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	if err := h.conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	h.deadline = time.Now()
+	if err := h.extend(handshakeTimeout); err != nil {
 		return err
 	}
 	if err := h.greet(); err != nil {
@@ -70,6 +71,11 @@ func (h *handshake) run(ctx context.Context) error {
 		}
 	}
 	return h.conn.SetDeadline(time.Time{})
+}
+
+func (h *handshake) extend(by time.Duration) error {
+	h.deadline = h.deadline.Add(by)
+	return h.conn.SetDeadline(h.deadline)
 }
 
 func (h *handshake) greet() error {
@@ -131,6 +137,9 @@ func (h *handshake) refuse(reply proto.Reply, why string) {
 func (h *handshake) flush() error {
 	if len(h.out) == 0 {
 		return nil
+	}
+	if h.session.muted() {
+		return net.ErrClosed
 	}
 	_, err := h.conn.Write(h.out)
 	h.out = nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
@@ -93,7 +94,11 @@ func (h *handshake) startTLS(ctx context.Context) error {
 func (h *handshake) open(ctx context.Context, name string) (frontend.Info, error) {
 	if h.export == nil || h.name != name {
 		h.withdraw()
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		began := time.Now()
 		export, err := h.server.Backend.Open(ctx, name, h.client)
+		_ = h.extend(time.Since(began)) // it fails only on a closed socket
 		if err != nil {
 			return frontend.Info{}, err
 		}

@@ -2,9 +2,7 @@ package nbd
 
 import (
 	"context"
-	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +20,10 @@ import (
 // turns out to be. There are only six, so an idle client cannot be asked often.
 //
 // A keepalive costs no byte, but a closed socket acknowledges it too, while the network
-// holds its last writes and its close. So the sixth byte is kept back: a connection that
-// has passed for alive without proof gives that proof before its next write starts.
+// holds its last writes and its close. That is good enough for another client's question,
+// since a wrong "alive" only keeps that client from writing. It is not for a write that is
+// about to take the volume. So the sixth byte is kept for such a write, whose reply gives all
+// six back. A request pays once: if it must ask again before that, a keepalive will do.
 const (
 	// catchUpWait bounds the wait for a busy client to be read to its end, or to read.
 	catchUpWait = 250 * time.Millisecond
@@ -34,6 +34,7 @@ const (
 	answerKept = 2 * time.Second
 
 	replyStartSize     = 6
+	bytesForOthers     = replyStartSize - 1
 	firstLook, slowest = 200 * time.Microsecond, 50 * time.Millisecond
 )
 
@@ -42,12 +43,11 @@ type session struct {
 	socket net.Conn
 	local  bool
 	hangUp func()
-	conn   atomic.Pointer[conn] // nil during the handshake
-	// owesProof is set once the connection has passed for alive without proof.
-	owesProof atomic.Bool
-	// submitting is held from a write's look at owesProof until it has been submitted.
-	submitting sync.Mutex
-	answered   atomic.Pointer[time.Time] // when Answers last found that it does
+	// muted reports whether the socket is about to be closed. It looks at Serve's own context too,
+	// since the contexts below that end one by one, and the backend's may be the first.
+	muted    func() bool
+	conn     atomic.Pointer[conn]      // nil during the handshake
+	answered atomic.Pointer[time.Time] // when Answers last found that it does
 }
 
 // HangUp ends the connection.
@@ -63,13 +63,6 @@ func (s *session) Closed() bool {
 	return proto.Ended(s.socket) && (s.conn.Load() != nil || !proto.Unread(s.socket))
 }
 
-// Challenge implements frontend.Session.
-func (s *session) Challenge() {
-	s.submitting.Lock()
-	defer s.submitting.Unlock()
-	s.owesProof.Store(true)
-}
-
 // Answers implements frontend.Session.
 func (s *session) Answers() bool {
 	if at := s.answered.Load(); s.local || at != nil && time.Since(*at) < answerKept {
@@ -82,22 +75,21 @@ func (s *session) Answers() bool {
 	return heard
 }
 
-// Probe finds out whether the client still has the connection open. Without prove it may take
-// a closed connection for alive, but it provokes no reset, which would destroy a goodbye that
-// the client has yet to send again.
+// Probe implements frontend.Session.
 func (s *session) Probe(ctx context.Context, prove bool) frontend.Life {
 	c := s.conn.Load()
-	if c == nil {
-		s.owesProof.Store(true)
-		if c = s.conn.Load(); c == nil && proto.Ended(s.socket) {
-			return frontend.Ended
-		} else if c == nil {
-			return frontend.Alive
-		}
+	if c == nil && proto.Ended(s.socket) {
+		return frontend.Ended
+	} else if c == nil {
+		return frontend.Alive
 	}
 	asking, cancel := context.WithTimeout(ctx, frontend.SilentAfter)
 	defer cancel()
-	life := c.ask(asking, prove)
+	bytes := 0
+	if prove {
+		bytes = bytesForOthers
+	}
+	life := c.ask(asking, bytes)
 	if life == frontend.Alive && !c.catchUp(ctx) {
 		return frontend.Ended
 	} else if life == frontend.Silent && ctx.Err() != nil {
@@ -106,9 +98,21 @@ func (s *session) Probe(ctx context.Context, prove bool) frontend.Life {
 	return life
 }
 
-// ask waits for an answer from the client's TCP.
-func (c *conn) ask(ctx context.Context, prove bool) frontend.Life {
-	began, sent := time.Now(), proto.Delivered(c.socket).Sent
+// Prove implements frontend.Session.
+func (s *session) Prove(ctx context.Context) frontend.Life {
+	c := s.conn.Load()
+	if c == nil { // a connection that is joining the writer has sent it no write
+		return frontend.Ended
+	}
+	if life := c.ask(ctx, replyStartSize); life != frontend.Silent {
+		return life
+	}
+	return frontend.Unsure
+}
+
+// ask waits for an answer from the client's TCP. It sends an early byte, unless so many have gone already.
+func (c *conn) ask(ctx context.Context, bytes int) frontend.Life {
+	began, sent, heard := time.Now(), proto.Delivered(c.socket).Sent, proto.Listen(c.socket)
 	asked, pinging, life := false, false, frontend.Silent
 	for {
 		d := proto.Delivered(c.socket)
@@ -117,23 +121,19 @@ func (c *conn) ask(ctx context.Context, prove bool) frontend.Life {
 			return frontend.Ended
 		case d.Acknowledged > sent:
 			return frontend.Alive
-		case stalled(d, began):
+		case bytes <= bytesForOthers && stalled(d, began): // a write can wait for the client to read
 			return frontend.Stalled
 		case asked:
-		case prove && c.sendEarly(replyStartSize-1):
+		case c.sendEarly(bytes):
 			asked = true
 		case !pinging:
 			pinging = true
 			defer c.keepPinging()()
-		case !proto.HeardWithin(c.socket, time.Since(began)):
-		case !prove:
-			return frontend.Alive
-		default:
-			// The order matters: a request either is counted here, or finds owesProof set.
-			if c.session.owesProof.Store(true); c.holding().requests == 0 {
-				return frontend.Alive
-			}
+		case d.Acknowledged < d.Sent || !heard():
+		case bytes == bytesForOthers && c.holding().requests > 0: // its reply will be proof
 			life = frontend.Unsure
+		default:
+			return frontend.Alive
 		}
 		if ctx.Err() != nil {
 			return life
@@ -163,27 +163,6 @@ func (c *conn) catchUp(ctx context.Context) bool {
 			return true
 		}
 		wasIdle = idle
-	}
-}
-
-// payProof holds a write back until a connection that owes proof has given it. That takes a
-// round trip, however long: a refusal would queue behind the same byte, and arrive no sooner.
-// A client that sends all before it reads can give none, and needs none: see frontend.Stalled.
-func (c *conn) payProof(ctx context.Context) error {
-	c.session.owesProof.Store(false)
-	c.receivingSince.Store(c.memory.now())
-	defer c.receivingSince.Store(0)
-	began, sent := time.Now(), proto.Delivered(c.socket).Sent
-	for asked := false; ; {
-		if d := proto.Delivered(c.socket); !d.Open {
-			return errors.New("a request came from a connection that its client had closed")
-		} else if d.Acknowledged > sent || stalled(d, began) {
-			return nil
-		}
-		asked = asked || c.sendEarly(replyStartSize)
-		if !pause(ctx, began) {
-			return ctx.Err()
-		}
 	}
 }
 

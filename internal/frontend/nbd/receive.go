@@ -69,35 +69,18 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 			return fmt.Errorf("a write was cut short: %v", err)
 		}
 	}
-	return c.submit(ctx, r)
+	return c.submit(r)
 }
 
-func (c *conn) submit(ctx context.Context, r *request) error {
-	if !r.Op.Writes() {
-		c.export.Submit(&r.Request)
-		return nil
-	}
-	var err error
-	if c.in.Refilled() { // one look serves all the writes that were read together
-		err = c.checkEnd(0)
-	}
-	for err == nil && !c.submitUnlessChallenged(r) {
-		err = c.payProof(ctx)
-	}
-	if err != nil {
-		r.answer(EIO)
-	}
-	return err
-}
-
-func (c *conn) submitUnlessChallenged(r *request) (submitted bool) {
-	c.session.submitting.Lock()
-	defer c.session.submitting.Unlock()
-	if c.session.owesProof.Load() {
-		return false
+func (c *conn) submit(r *request) error {
+	if r.Op.Writes() && c.in.Refilled() { // one look serves all the writes that were read together
+		if err := c.checkEnd(0); err != nil {
+			r.answer(EIO)
+			return err
+		}
 	}
 	c.export.Submit(&r.Request)
-	return true
+	return nil
 }
 
 // check gives the errors of the specification's section "Error values".
@@ -171,7 +154,7 @@ func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
 		r.Op, r.Offset, r.Length, r.series = frontend.OpWrite, at, length, whole
 		r.Data = buf.Get(int(length))
 		clear(r.Data.B)
-		if err := c.submit(ctx, r); err != nil {
+		if err := c.submit(r); err != nil {
 			return err
 		}
 		at += length

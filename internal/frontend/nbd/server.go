@@ -48,6 +48,9 @@ type Server struct {
 // closed. Either way it closes the listener and its connections, and waits for
 // their exports to close. Several listeners may be served at once; they share
 // one memory budget.
+//
+// Nothing is sent once ctx has ended. A backend that stops with it fails its requests,
+// and a client takes an error for final, where it would repeat a request that got no answer.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	s.once.Do(func() {
 		if s.Log == nil {
@@ -57,6 +60,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	})
 	var conns sync.WaitGroup
 	defer conns.Wait()
+	serving := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conns.Go(func() {
@@ -69,7 +73,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		switch {
 		case err == nil:
 			negotiated := handshakes.Add(socket)
-			conns.Go(func() { s.serveSocket(ctx, socket, negotiated) })
+			conns.Go(func() { s.serveSocket(serving, ctx, socket, negotiated) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -82,7 +86,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 }
 
-func (s *Server) serveSocket(ctx context.Context, socket net.Conn, negotiated func()) {
+func (s *Server) serveSocket(serving, ctx context.Context, socket net.Conn, negotiated func()) {
 	defer negotiated()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
@@ -91,6 +95,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, negotiated fu
 	h := handshake{server: s, conn: socket}
 	h.client.Process, h.client.Local = processOf(socket)
 	h.session = &session{socket: socket, local: h.client.Local, hangUp: hangUp}
+	h.session.muted = func() bool { return serving.Err() != nil || ctx.Err() != nil }
 	h.client.Session = h.session
 	if peer, ok := socket.RemoteAddr().(interface{ AddrPort() netip.AddrPort }); ok {
 		h.client.Addr = peer.AddrPort().Addr().Unmap()

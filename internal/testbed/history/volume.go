@@ -79,6 +79,9 @@ func newVolume(h *History, name string, shared bool) *Volume {
 // Name returns the volume's name.
 func (v *Volume) Name() string { return v.name }
 
+// Shared reports whether the volume takes several writers.
+func (v *Volume) Shared() bool { return v.shared }
+
 // NewWriter names a new writer. Call it for a client's first connection.
 func (v *Volume) NewWriter() Writer {
 	v.mu.Lock()

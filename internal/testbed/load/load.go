@@ -13,6 +13,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -45,6 +46,8 @@ type Client struct {
 	// Group labels the client in statistics. Each group costs memory.
 	Group string
 	Workload
+
+	tag string // of a shared volume's client, with its slash
 }
 
 func (c *Client) connect(ctx context.Context, toWrite bool) (*nbdclient.Client, error) {
@@ -52,7 +55,7 @@ func (c *Client) connect(ctx context.Context, toWrite bool) (*nbdclient.Client, 
 	if err != nil {
 		return nil, fmt.Errorf("connect to volume %s: %w", c.Volume.Name(), err)
 	}
-	client, err := nbdclient.Connect(ctx, conn, c.Volume.Name(), c.Options)
+	client, err := nbdclient.Connect(ctx, conn, c.Volume.Name()+c.tag, c.Options)
 	switch {
 	case err != nil:
 		return nil, err
@@ -93,10 +96,14 @@ type Run struct {
 func Start(ctx context.Context, config Config) (*Run, error) {
 	config.Resolution = cmp.Or(config.Resolution, 100*time.Millisecond)
 	config.Timeout = cmp.Or(config.Timeout, time.Minute)
+	config.Clients = slices.Clone(config.Clients)
 	r := &Run{config: config, start: time.Now(), groups: make(map[string]*timeline)}
 	for i, c := range config.Clients {
 		if err := c.Validate(); err != nil {
 			return nil, fmt.Errorf("client %d: %w", i, err)
+		}
+		if c.Volume.Shared() { // the clients of one host, or of one credential, would replace each other
+			config.Clients[i].tag = "/" + rand.Text()
 		}
 		if r.groups[c.Group] == nil {
 			r.groups[c.Group] = &timeline{resolution: config.Resolution}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 
 	"causeway/internal/base/buf"
@@ -23,6 +24,7 @@ func (b Backend) List(frontend.ClientInfo) []string { return slices.Sorted(maps.
 
 // Open implements frontend.Backend.
 func (b Backend) Open(_ context.Context, name string, _ frontend.ClientInfo) (frontend.Export, error) {
+	name, _, _ = strings.Cut(name, "/") // a tag changes nothing
 	if b[name] == nil {
 		return nil, fmt.Errorf("%w: %q", frontend.ErrUnknownExport, name)
 	}

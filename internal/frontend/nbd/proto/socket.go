@@ -93,22 +93,35 @@ func HastenKeepalives(conn net.Conn, on bool) {
 	}
 }
 
+// Listen returns a way to tell whether the peer's TCP has sent anything since, be it only an answer to a keepalive.
+// It counts segments, since the kernel's clock is too coarse for an answer that comes at once.
+func Listen(conn net.Conn) (heard func() bool) {
+	if simulated, ok := conn.(interface{ AnswersKeepalive() bool }); ok {
+		return simulated.AnswersKeepalive
+	}
+	before, _ := tcpInfo(conn)
+	return func() bool {
+		now, ok := tcpInfo(conn)
+		return ok && now.Segs_in != before.Segs_in
+	}
+}
+
 // HeardWithin reports whether the peer's TCP has sent anything lately, be it only an answer to a keepalive.
-func HeardWithin(conn net.Conn, lately time.Duration) (heard bool) {
-	const tick = 10 * time.Millisecond // the coarsest that the kernel's clock may be
-	switch conn := conn.(type) {
-	case interface{ AnswersKeepalive() bool }: // simulated
-		return conn.AnswersKeepalive()
-	case *net.TCPConn:
-		if socket, err := conn.SyscallConn(); err == nil {
-			_ = socket.Control(func(fd uintptr) {
-				var info unix.TCPInfo
-				heard = rawio.TCPInfo(fd, &info) == 0 &&
-					time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond+tick <= lately
-			})
+func HeardWithin(conn net.Conn, lately time.Duration) bool {
+	if simulated, ok := conn.(interface{ AnswersKeepalive() bool }); ok {
+		return simulated.AnswersKeepalive()
+	}
+	info, ok := tcpInfo(conn)
+	return ok && time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond <= lately
+}
+
+func tcpInfo(conn net.Conn) (info unix.TCPInfo, ok bool) {
+	if tcp, is := conn.(*net.TCPConn); is {
+		if socket, err := tcp.SyscallConn(); err == nil {
+			_ = socket.Control(func(fd uintptr) { ok = rawio.TCPInfo(fd, &info) == 0 })
 		}
 	}
-	return heard
+	return info, ok
 }
 
 // Unread reports whether bytes have arrived on a socket and wait to be read.

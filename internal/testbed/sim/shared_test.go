@@ -1,13 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
@@ -35,8 +35,8 @@ func TestAConnectionThatWaitsForADeadUnitHoldsUpNoOther(t *testing.T) {
 				for i, c := range connections[1:] {
 					s.within(200*time.Millisecond, "a first write", func() { s.must(c.Write(blockOf('1'), int64(far<<20+i*4096))) })
 				}
-				if listed := len(s.ownership().Writers); listed != len(connections) {
-					s.Errorf("%d of %d live connections are left", listed, len(connections))
+				if listed := len(s.ownership().Writers); listed != 1 {
+					s.Errorf("%d connections of one identity may write", listed)
 				}
 			})
 		})
@@ -58,28 +58,33 @@ func TestAWriteThatWasGivenUpNeverLandsOnALaterUnit(t *testing.T) {
 		s.slowly(time.Minute, old.Close)
 		c := s.connect("w1+b", "g2")
 		startWrite(s, c, '2')
-		if listed := len(s.ownership().Writers); listed != 2 {
-			s.Fatalf("%d writers are listed, so this test shows nothing", listed)
-		}
-		s.must(c.Start(&nbdclient.Request{Command: load.Write, Offset: second, Data: blockOf('3'), Done: func(error) {}}))
-		time.Sleep(frontend.SilentAfter + time.Second)
-		if listed := len(s.ownership().Writers); listed != 1 {
-			s.Fatal("a write went to a unit where one that was given up may still land")
+		written := s.begin(c, nbdclient.Request{Command: load.Write, Offset: second, Data: blockOf('3')})
+		s.must(s.Pause("g1", true))
+		s.must(s.Pause(placed[1].Copies[0], false))
+		s.must(s.Pause(placed[1].Copies[1], false))
+		s.must(written())
+		s.must(s.Pause("g1", false))
+		time.Sleep(20 * time.Second)
+		got := make([]byte, 4096)
+		if s.must(c.Read(got, second)); got[0] != '3' {
+			s.Fatalf("the block holds %q", got[0])
 		}
 	})
 }
 
-func TestASharedConnectionThatWasFencedWhileAliveCarriesOn(t *testing.T) {
+func TestASharedConnectionThatWasReplacedWhileAliveStaysFenced(t *testing.T) {
 	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
 		first := s.connect("w1", "g1")
 		s.write(first, '1')
 		s.must(s.Pause("g1", true))
-		s.write(s.connect("w1", "g2"), '2')
+		second := s.connect("w1", "g2")
+		s.write(second, '2')
 		s.must(s.Pause("g1", false))
-		s.expectError("the write that met the fence", first.Write(blockOf('3'), 0), nbd.EIO)
-		s.write(first, '4')
-		s.release(true)
+		s.expectError("the write that met the fence", first.Write(blockOf('3'), 0), nbd.EPERM)
 		s.expectRefused(first)
+		s.write(second, '4')
+		s.release(true)
+		s.expectRefused(second)
 	})
 }
 
@@ -130,18 +135,19 @@ func TestFirstWritesAreServedUnderASteadyCut(t *testing.T) {
 		s.must(err)
 		far := slices.IndexFunc(placed, func(u admin.Unit) bool { return !slices.Contains(u.Copies, s.a) && !slices.Contains(u.Copies, s.b) })
 		var connections []*nbdclient.Client
-		for i := range 16 {
-			connections = append(connections, s.connect("w1", s.named("g")[i%2]))
+		for i := range 24 { // in pairs of one identity
+			connections = append(connections, s.tagged(s.Dial("w1", s.named("g")[(i+i/2)%2]), fmt.Sprint(i/2)))
 		}
 		s.isolate(true, s.a, s.b)
 		s.cutBetween(true, []string{"g1"}, []string{"g2"})
-		for i, c := range connections[4:] {
-			s.must(connections[i%4].Start(&nbdclient.Request{Command: load.Write, Data: blockOf('x'), Done: func(error) {}}))
+		for i := 0; i < len(connections); i += 2 {
+			c := connections[i+1]
+			s.must(connections[i].Start(&nbdclient.Request{Command: load.Write, Data: blockOf('x'), Done: func(error) {}}))
 			time.Sleep(3 * time.Second)
 			s.within(time.Second, "a first write", func() { s.must(c.Write(blockOf('1'), int64(far<<20+i*4096))) })
 		}
-		if listed := len(s.ownership().Writers); listed != len(connections) {
-			s.Errorf("%d of %d live connections are left", listed, len(connections))
+		if listed := len(s.ownership().Writers); listed != len(connections)/2 {
+			s.Errorf("%d connections of %d identities may write", listed, len(connections)/2)
 		}
 	})
 }
