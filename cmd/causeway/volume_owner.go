@@ -212,7 +212,7 @@ func (a *app) printOwnership(v admin.Volume) {
 	}
 	away := slices.DeleteFunc(slices.Clone(v.Away), func(identity string) bool { return v.Owner != nil && identity == v.Owner.Identity })
 	if len(away) > 0 {
-		a.printf("Lost a writable connection, and may write until another client does: %s.\n", some(away))
+		a.printf("Lost a writable connection or left as a guest, and may write until another client does: %s.\n", some(away))
 	}
 	a.printBarred(v)
 }

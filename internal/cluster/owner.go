@@ -27,6 +27,8 @@ type Writer struct {
 	// Incarnation tells apart the writers that go on from one stored Token: those of a restarted
 	// attach, or of two attaches with copies of one file. It is zero if the Token is never stored.
 	Incarnation Nonce `cbor:",omitempty"`
+	// Start stands for the name that a guest gave to this run of itself, if it gave one. It lasts through reconnections.
+	Start Nonce `cbor:",omitempty"`
 	// Generation stamps its writes. A restarted attach takes a new one.
 	Generation Generation
 	// Gateway is the one to ask whether the writer is alive, and Joined names
@@ -43,6 +45,11 @@ func (w *Writer) Is(o Writer) bool { return w.Identity == o.Identity && w.Token 
 
 // Same reports whether two records are of one incarnation of a client, which alone numbers its writes.
 func (w *Writer) Same(o Writer) bool { return w.Is(o) && w.Incarnation == o.Incarnation }
+
+// MayReturnAs reports whether a new connection could be this writer's client, coming back.
+func (w *Writer) MayReturnAs(o Writer) bool {
+	return w.Identity == o.Identity && (w.Start == 0 || w.Start == o.Start)
+}
 
 // Fence says which of a volume's writers may never write again. Of two fences of one volume, the
 // one with the higher Horizon refuses every writer that the other does.

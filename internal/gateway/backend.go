@@ -75,7 +75,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	}
 	var w *writer
 	if !readOnly {
-		if w, err = g.openWriter(ctx, *v, who, client.Session, name.own); err != nil {
+		if w, err = g.openWriter(ctx, *v, who, client.Session, name); err != nil {
 			return nil, err
 		}
 	}

@@ -75,13 +75,14 @@ func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered,
 }
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
-func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, own bool) (*writer, error) {
+func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, name exportName) (*writer, error) {
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
+	name.describe(&q)
 	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*writer, error) {
 		w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 		g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
 		w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
-		return w.open(ctx, s, own)
+		return w.open(ctx, s, name.own)
 	})
 }
 

@@ -44,7 +44,8 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 	if v.Shared && client.Local {
 		p.process = ""
 	} else if client.Process == "" {
-		q.Plain, q.Boot = true, a.cfg.Tokens.bootID()
+		q.Plain, q.Boot = true, nonceFor(a.cfg.Tokens.Boot)
+		name.describe(&q)
 	}
 	if q.Plain && name.tag != "" {
 		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.tag)

@@ -40,7 +40,7 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		earlier := slices.DeleteFunc(slices.Clone(last.Earlier), func(w cluster.Writer) bool { return settled[w.Generation] })
 		questions := make([]wire.AskLife, len(earlier))
 		for i, w := range earlier {
-			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.Identity == q.Writer.Identity && last.Refusal != wire.Interrupted}
+			questions[i] = wire.AskLife{Volume: q.Volume, Writer: w, Prove: w.MayReturnAs(q.Writer) && last.Refusal != wire.Interrupted}
 		}
 		signs, err := g.settleEach(ctx, q.Name, questions, patienceFor(q, last))
 		if err != nil {
@@ -53,7 +53,7 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 				continue
 			}
 			again = true
-			if w.Identity == q.Writer.Identity {
+			if w.MayReturnAs(q.Writer) {
 				q.Fence = append(q.Fence, w.Generation)
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)
 			}
@@ -74,7 +74,7 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 // That is short only where a wrong guess costs nothing but time: an owner that its own identity has fenced takes a new generation, and
 // repeats its writes. The log still lets only one of the two write. Elsewhere it could cost a live client a read-only export, or on a shared volume an error.
 func patienceFor(q wire.Register, last wire.Registered) time.Duration {
-	if last.Refusal == wire.Owned && last.Owner == q.Writer.Identity && !slices.ContainsFunc(last.Earlier, func(w cluster.Writer) bool { return w.Attach }) {
+	if last.Refusal == wire.Owned && last.Owner == q.Writer.Identity && !slices.ContainsFunc(last.Earlier, func(w cluster.Writer) bool { return w.Attach || !w.MayReturnAs(q.Writer) }) {
 		return pauseWait
 	}
 	return frontend.SilentAfter

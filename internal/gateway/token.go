@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,12 +30,6 @@ type TokenFile struct {
 	Boot string
 	// Lock keeps other attaches from changing the file, until its result is closed.
 	Lock func() (io.Closer, error)
-}
-
-// bootID returns Boot as the log keeps it.
-func (f TokenFile) bootID() cluster.Nonce {
-	sum := sha256.Sum256([]byte(f.Boot))
-	return cluster.Nonce(binary.BigEndian.Uint64(sum[:]))
 }
 
 // token is a program that has had the volume open and may still rely on what it read.

@@ -10,7 +10,7 @@ type Register struct {
 	Volume cluster.VolumeID
 	// Name, if set, is the name that the client asked for. A volume that has another by now counts as gone.
 	Name string `cbor:",omitempty"`
-	// Writer needs only its Identity, Token, Incarnation and Attach.
+	// Writer needs only its Identity, Token, Incarnation, Start and Attach.
 	Writer cluster.Writer
 	// Shared is what the gateway takes the volume for. If it is wrong, the volume counts as gone.
 	Shared bool `cbor:",omitempty"`
@@ -18,6 +18,8 @@ type Register struct {
 	// remember it. Boot names the start of its host, if that is known: a client does not outlast it.
 	Plain bool          `cbor:",omitempty"`
 	Boot  cluster.Nonce `cbor:",omitempty"`
+	// Guest means that its cache may outlast its goodbye, as that of a virtual machine which is saved does.
+	Guest bool `cbor:",omitempty"`
 	// Since is the generation that the writer had under this Token, before a fence or a restart of its attach.
 	Since cluster.Generation `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
@@ -49,7 +51,7 @@ type Refusal uint8
 
 // The refusals.
 const (
-	// Owned: another identity owns the volume, or another writer of this one does.
+	// Owned: another identity owns the volume, or another writer or start of this one does.
 	Owned Refusal = iota + 1
 	// Barred: an operator released the volume from this identity.
 	Barred
@@ -96,7 +98,7 @@ func (r Refusal) Error() string {
 // A call to the leader carries a list of them, and its answer one Owning for each.
 type Own struct {
 	Volume cluster.VolumeID
-	// Writer needs only its Identity, Token, Incarnation, Generation and Attach.
+	// Writer needs only its Identity, Token, Incarnation, Start, Generation and Attach.
 	Writer cluster.Writer
 	// Unproven means that the client may have given the write up. The claim then yields to any later connection.
 	Unproven bool `cbor:",omitempty"`

@@ -74,7 +74,7 @@ func (s *State) Writers(id cluster.VolumeID) []cluster.Writer {
 	if o.Owner == nil || len(o.Writers) > 0 {
 		return o.Writers
 	}
-	return slices.DeleteFunc(s.Visitors(id).Open, func(w cluster.Writer) bool { return w.Identity != o.Owner.Identity })
+	return slices.DeleteFunc(s.Visitors(id).Open, func(w cluster.Writer) bool { return !o.Owner.MayReturnAs(w) })
 }
 
 // Connected reports whether a writer's gateway still runs. An attach outlives its gateways.
@@ -100,9 +100,9 @@ func (o *Ownership) bars(identity string) bool {
 	return slices.Contains(o.Barred, cluster.Principal(identity))
 }
 
-// admits reports whether the owner, if there is one, has lost its connection and has this identity.
-func (o *Ownership) admits(identity string) bool {
-	return o.Owner == nil || o.Owner.Identity == identity && len(o.Writers) == 0
+// admits reports whether the owner, if there is one, has lost its connection and may be this writer.
+func (o *Ownership) admits(w cluster.Writer) bool {
+	return o.Owner == nil || o.Owner.MayReturnAs(w) && len(o.Writers) == 0
 }
 
 func (o *Ownership) find(w cluster.Writer) int {
@@ -169,7 +169,7 @@ func (t *txn) outdated(v *volume, q *wire.Register) bool {
 	case t.before(4):
 		return o.find(q.Writer) < 0 && (q.Since <= o.Fence.Horizon || o.Owner != nil)
 	}
-	return q.Since <= o.Fence.Horizon || !o.admits(q.Writer.Identity)
+	return q.Since <= o.Fence.Horizon || !o.admits(q.Writer)
 }
 
 // admitWriter returns a writer's generation, or why it gets none.
@@ -178,7 +178,7 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	switch at := o.find(w); {
 	case at >= 0:
 		return o.Writers[at].Generation, 0
-	case !o.admits(w.Identity):
+	case !o.admits(w):
 		return 0, wire.Owned
 	case len(o.Writers) >= writers.MaxShared:
 		return 0, wire.Crowded
@@ -215,7 +215,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 	case at >= 0 && o.Writers[at].Generation == w.Generation:
 		o.Writers = slices.Clone(o.Writers)
 		o.Writers[at] = w
-	case !o.admits(w.Identity):
+	case !o.admits(w):
 		a.Refusal = wire.Owned
 	case v.Shared || w.Generation <= o.Fence.Horizon || w.Generation > t.p.Generation:
 		a.Refusal = wire.Outdated
@@ -245,9 +245,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 
 func (t *txn) leave(q *wire.Leave) error {
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
-	t.editRoster(q.Name, func(r roster) roster {
-		return r.forget(func(v visit) bool { return itself(v.Writer) && (q.Orderly || q.Unopened && !v.Lost) }).lose(itself)
-	})
+	t.editRoster(q.Name, func(r roster) roster { return r.left(q, itself) })
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ const (
 // A marked connection shuts its identity out until it says goodbye. No sign of life can show that a new connection is
 // another client's: a proxy answers for a client that has gone, and a client may reconnect before it closes.
 //
+// A guest is saved with its cache, and says goodbye as it is. Its return looks like a boot. So its goodbye counts as a lost connection.
+//
 // Clients reconnect by name, so a roster outlasts its volume. It is changed in place, and never handed out.
 type roster []visit
 
@@ -48,6 +50,7 @@ type visit struct {
 	Boot   cluster.Nonce `cbor:",omitempty"`
 	Volume cluster.VolumeID
 	Lost   bool `cbor:",omitempty"`
+	Guest  bool `cbor:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
 	Replaced cluster.VolumeID `cbor:",omitempty"`
@@ -60,6 +63,11 @@ func (v *visit) outdatedOn(id cluster.VolumeID) bool {
 // before reports whether the visit is known to be from another start of its host.
 func (v *visit) before(boot cluster.Nonce) bool { return v.Boot != boot && v.Boot != 0 && boot != 0 }
 
+// otherStart reports whether the visit and a writer are known to be different runs of a guest.
+func (v *visit) otherStart(w cluster.Writer) bool {
+	return v.Start != w.Start && v.Start != 0 && w.Start != 0
+}
+
 func (v *visit) outdate(on cluster.VolumeID) {
 	if v.Volume == on {
 		v.Outdated = true
@@ -70,6 +78,16 @@ func (v *visit) outdate(on cluster.VolumeID) {
 
 func (r roster) forget(which func(visit) bool) roster { return slices.DeleteFunc(r, which) }
 
+// left takes note of a connection's end.
+func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
+	for i := range r {
+		if q.Orderly && r[i].Guest && itself(r[i].Writer) {
+			r[i].Start = 0 // any later start may be the one that resumes it
+		}
+	}
+	return r.forget(func(v visit) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose(itself)
+}
+
 // lose marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
 func (r roster) lose(which func(cluster.Writer) bool) roster {
 	for i := len(r) - 1; i >= 0; i-- {
@@ -78,7 +96,7 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 			continue
 		}
 		at := slices.IndexFunc(r, func(o visit) bool {
-			return o.Lost && o.Identity == v.Identity && o.Boot == v.Boot && o.Volume == v.Volume
+			return o.Lost && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
 		})
 		if at < 0 {
 			r[i].Lost = true
@@ -91,22 +109,22 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 }
 
 // wrote takes note of a new owner. It has taken the place of its identity's other
-// connections, which are forgotten unless they are outdated and may still return.
+// connections, which are forgotten unless they are outdated and may still return. Only a guest takes a guest's place.
 //
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those visits are then all that remembers its client.
 func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
-	var boot cluster.Nonce
+	var own visit
 	listed := false
 	for i := range r {
-		if r[i].Identity != owner.Identity {
+		if r[i].Identity != owner.Identity || r[i].otherStart(owner) {
 			r[i].outdate(id)
 		} else if r[i].Is(owner) {
-			boot, listed = r[i].Boot, true
+			own, listed = r[i], true
 		}
 	}
 	return r.forget(func(v visit) bool {
-		return listed && v.Identity == owner.Identity && !v.Is(owner) && (!v.outdatedOn(id) || v.before(boot))
+		return listed && v.Identity == owner.Identity && !v.Is(owner) && (!v.outdatedOn(id) || v.before(own.Boot)) && (own.Guest || !v.Guest)
 	})
 }
 
@@ -139,7 +157,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 		case at >= 0 && q.Since == 0: // the call was repeated
 			a.Generation = r[at].Generation
 			return r
-		case q.Since == 0 && v.Ownership.admits(w.Identity):
+		case q.Since == 0 && v.Ownership.admits(w):
 			a = t.vet(r, v.ID, q)
 		}
 		if a.Refusal == 0 {
@@ -150,7 +168,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 		}
 		w.Generation = a.Generation
 		r = r.forget(func(e visit) bool { return e.Is(w) })
-		return append(r, visit{Writer: w, Boot: q.Boot, Volume: v.ID})
+		return append(r, visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID})
 	})
 	return a
 }
@@ -162,7 +180,7 @@ func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Regis
 	}
 	for _, e := range r {
 		switch {
-		case e.Identity != q.Writer.Identity || !e.outdatedOn(id) || e.before(q.Boot):
+		case e.Identity != q.Writer.Identity || !e.outdatedOn(id) || e.before(q.Boot) || e.otherStart(q.Writer):
 		case t.lost(e):
 			return wire.Registered{Refusal: wire.Interrupted}
 		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):
@@ -219,7 +237,7 @@ func (t *txn) roomForRoster(name string) error {
 type Visitors struct {
 	// Open lists the connections that may still become the owner.
 	Open []cluster.Writer
-	// Away lists, in order, the identities that lost a connection, and may write until another does. Outdated
+	// Away lists, in order, the identities that lost a connection or left as a guest, and may write until another does. Outdated
 	// lists those that opened the volume before another wrote, and have not said goodbye since.
 	Away, Outdated []string
 }
