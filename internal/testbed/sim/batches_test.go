@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -17,7 +18,7 @@ func TestAHotBlockCostsAFewSyncs(t *testing.T) {
 		reader := s.connect("w2", "g2")
 		writers := make([]func() error, clients)
 		for i := range writers {
-			c := s.connect("w1", "g1")
+			c := s.tagged(s.Dial("w1", "g1"), fmt.Sprint(i))
 			s.write(c, '1')
 			writers[i] = func() error { return c.Write(blockOf('2'), 0) }
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -46,7 +47,7 @@ func TestConnectionsOverwriteEachOtherFreely(t *testing.T) {
 	fight := func(s *story, dial load.Dialer) {
 		var writing sync.WaitGroup
 		for i := range 8 {
-			c := s.open(dial)
+			c := s.tagged(dial, fmt.Sprint(i)) // which a socket ignores
 			writing.Go(func() {
 				for round := range 40 {
 					r := &nbdclient.Request{Command: proto.CmdWrite, Offset: 1 << 20, Data: blockOf('1')}

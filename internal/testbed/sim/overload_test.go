@@ -63,7 +63,7 @@ func TestRequestsQueuedForASlowDiskDoNotFail(t *testing.T) {
 	for name, unitSize := range map[string]int64{"one unit": size, "many units": 1 << 20} {
 		t.Run(name, func(t *testing.T) {
 			eitherWay(t, admin.NewVolume{Size: size, UnitSize: unitSize, Shared: true}, func(s *story, dial load.Dialer) {
-				clients, data := []*nbdclient.Client{s.open(dial), s.open(dial)}, make([]byte, piece)
+				clients, data := []*nbdclient.Client{s.tagged(dial, "a"), s.tagged(dial, "b")}, make([]byte, piece)
 				go s.slowDisks(600 * time.Millisecond)
 				s.allServed(flood(size/piece, func(i int) error { return clients[i%2].Write(data, int64(i)*piece) }))
 			})
@@ -77,7 +77,7 @@ func TestAShortDeadlineFailsNoQueuedRequest(t *testing.T) {
 	eitherWay(t, admin.NewVolume{Size: size, UnitSize: 1 << 20, Shared: true}, func(s *story, dial load.Dialer) {
 		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": "2s"})
 		s.must(err)
-		clients, data := []*nbdclient.Client{s.open(dial), s.open(dial)}, make([]byte, piece)
+		clients, data := []*nbdclient.Client{s.tagged(dial, "a"), s.tagged(dial, "b")}, make([]byte, piece)
 		go s.slowDisks(600 * time.Millisecond)
 		s.allServed(flood(size/piece, func(i int) error { return clients[i%2].Write(data, int64(i)*piece) }))
 	})
