@@ -25,11 +25,11 @@ func (m *Mem) FailWriteBack(err error) {
 	m.set(func() {
 		for _, n := range m.names {
 			n.edits = slices.DeleteFunc(n.edits, func(e edit) bool {
-				lost := e.page != nil && e.page != &zeroPage
+				lost := e.page != nil && e.page != &zeroPage && !e.direct
 				if lost {
 					n.unreported = err
 				}
-				if lost && n.now.pages[e.at] != nil {
+				if lost && n.now.pages[e.at] == e.page {
 					n.hidden[e.at] = n.synced.page(e.at)
 				}
 				return lost

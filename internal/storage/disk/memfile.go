@@ -41,6 +41,8 @@ type edit struct {
 	resize bool
 	at     int64
 	page   *page
+	// direct means that it passed the cache by, so no write-back can lose it.
+	direct bool
 }
 
 func (im *image) apply(e edit) {
@@ -225,7 +227,9 @@ func (f *memFile) TryReadAt(p []byte, off int64) bool {
 	return err == nil
 }
 
-func (f *memFile) WriteAt(p []byte, off int64) (int, error) {
+func (f *memFile) WriteAt(p []byte, off int64) (int, error) { return f.writeAt(p, off, false) }
+
+func (f *memFile) writeAt(p []byte, off int64, direct bool) (int, error) {
 	f.m.change()
 	defer f.m.mu.Unlock()
 	if len(p) == 0 {
@@ -239,7 +243,11 @@ func (f *memFile) WriteAt(p []byte, off int64) (int, error) {
 			return 0, syscall.EIO
 		}
 	}
+	before := len(f.n.edits)
 	f.n.write(p, off)
+	for i := before; i < len(f.n.edits); i++ {
+		f.n.edits[i].direct = direct
+	}
 	f.n.grow(off + int64(len(p)))
 	return len(p), nil
 }
@@ -313,7 +321,7 @@ func (f *memFile) WriteSync(p []byte, off int64) error {
 	if off%Alignment != 0 || len(p)%Alignment != 0 {
 		return syscall.EINVAL
 	}
-	if _, err := f.WriteAt(p, off); err != nil {
+	if _, err := f.writeAt(p, off, true); err != nil {
 		return err
 	}
 	return f.sync(func(e edit) bool {

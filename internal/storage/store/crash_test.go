@@ -25,6 +25,8 @@ type world struct {
 	t    *testing.T
 	ops  opSource
 	disk *disk.Mem
+	// losses draws the failed write-backs.
+	losses *rand.Rand
 
 	mu      sync.Mutex
 	dice    *rand.Rand
@@ -46,10 +48,10 @@ func TestCrashes(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				w := &world{t: t, ops: opSource{Rand: rand.New(rand.NewPCG(seed, 1))}, dice: rand.New(rand.NewPCG(seed, 2))}
+				w := &world{t: t, ops: opSource{Rand: rand.New(rand.NewPCG(seed, 1))}, dice: rand.New(rand.NewPCG(seed, 2)), losses: rand.New(rand.NewPCG(seed, 3))}
 				from := crash{disk.NewMem(seed), [modelUnits][]*modelUnit{{nil}, {nil}, {nil}}}
-				for range 5 {
-					from = w.live(from)
+				for life := range 7 {
+					from = w.live(from, life >= 5)
 				}
 			})
 		})
@@ -109,7 +111,7 @@ func (w *world) check(s *Store, allowed [modelUnits][]*modelUnit) (found [modelU
 }
 
 // live runs one life of the store, checks each crash in it, and returns one of them.
-func (w *world) live(from crash) crash {
+func (w *world) live(from crash, lossy bool) crash {
 	w.disk, w.crashes = from.disk, nil
 	w.snapEvery(40, func() [modelUnits][]*modelUnit { return from.allowed })
 	s, found := w.recover(from)
@@ -122,10 +124,19 @@ func (w *world) live(from crash) crash {
 	w.snapEvery(150, w.allowed)
 
 	count, failAt := 20+w.ops.IntN(300), w.ops.IntN(1000)
+	// A lossy life also loses a write-back. The store stops if it had anything to lose, but at no set time.
+	loseAt := count
+	if lossy {
+		loseAt = w.losses.IntN(count)
+	}
 	slots := make(chan struct{}, 1<<w.ops.IntN(6))
 	for i := range count {
 		if i == failAt {
 			w.disk.FailSyncs(syscall.EIO)
+		}
+		if i == loseAt {
+			w.disk.FailWriteBack(syscall.EIO)
+			w.disk.DropCache()
 		}
 		if w.ops.IntN(100) == 0 {
 			time.Sleep(3 * spareTime)
@@ -135,11 +146,11 @@ func (w *world) live(from crash) crash {
 			break
 		}
 	}
-	if failAt >= count {
+	if failAt >= count && loseAt >= count {
 		do(w.t, s, Op{Kind: Barrier})
 		w.check(s, w.allowed())
 	}
-	if err := s.Close(); (err != nil) != (failAt < count) {
+	if err := s.Close(); (err != nil) != (failAt < count) && (err == nil || loseAt >= count) {
 		w.t.Fatalf("Close: %v", err)
 	}
 	w.disk.Observe(nil)

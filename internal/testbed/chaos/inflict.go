@@ -32,7 +32,7 @@ type Target interface {
 	Wipe(node string) error
 	// CopyDisk returns a way to put a node's disk, once it is stopped, back as it is now.
 	CopyDisk(node string) (restore func() error, err error)
-	// BreakDisk begins or ends a HangDisk, FailDisk or FullDisk.
+	// BreakDisk begins or ends a HangDisk, FailDisk, FullDisk or LoseCache.
 	BreakDisk(node string, kind Kind, on bool) error
 	// Throttle caps the bytes a second that a node sends, and that it receives. Zero lifts the cap.
 	Throttle(node string, rate int64) error
@@ -134,11 +134,11 @@ func (s *stage) inflict(ctx context.Context, f Fault) {
 			return nil
 		})
 		each(s.start)
-	case HangDisk, FailDisk, FullDisk:
+	case HangDisk, FailDisk, FullDisk, LoseCache:
 		each(func(node string) error { return s.target.BreakDisk(node, f.Kind, true) })
 		wait.Sleep(ctx, f.For)
 		each(func(node string) error { return s.target.BreakDisk(node, f.Kind, false) })
-		if f.Kind == FailDisk {
+		if f.Kind == FailDisk || f.Kind == LoseCache {
 			each(kill)
 			each(s.start)
 		}

@@ -25,10 +25,11 @@ const (
 	Kill      Kind = "kill"       // and start again
 	PowerLoss Kind = "power-loss" // and start again
 	Pause     Kind = "pause"
-	Wipe      Kind = "wipe"      // kill, and start on an empty disk
-	OldDisk   Kind = "old-disk"  // copy the disk now; at the end, restart on that copy
-	HangDisk  Kind = "hang-disk" // syncs wait
-	FailDisk  Kind = "fail-disk" // syncs fail; at the end, restart
+	Wipe      Kind = "wipe"       // kill, and start on an empty disk
+	OldDisk   Kind = "old-disk"   // copy the disk now; at the end, restart on that copy
+	HangDisk  Kind = "hang-disk"  // syncs wait
+	FailDisk  Kind = "fail-disk"  // syncs fail; at the end, restart
+	LoseCache Kind = "lose-cache" // one write-back fails, and its pages leave the cache; at the end, restart
 	FullDisk  Kind = "full-disk"
 	SlowLink  Kind = "slow-link" // only as a Lasting fault
 	Drain     Kind = "drain"     // an operator moves the server's units away, then relents
@@ -118,6 +119,17 @@ func Draw(seed uint64, fleet Fleet, duration time.Duration) Schedule {
 		default:
 			at += d.between(calm/4, calm)
 		}
+	}
+	slices.SortStableFunc(s, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return s
+}
+
+// WithLostCaches adds some LoseCache faults of servers, for a target that can do that. The seed's other faults stay as they are.
+func (s Schedule) WithLostCaches(seed uint64, fleet Fleet, duration time.Duration) Schedule {
+	d := drawer{Rand: rand.New(rand.NewPCG(seed, 6)), Fleet: fleet}
+	for range d.IntN(3) {
+		at := d.between(time.Second, max(duration, 2*time.Second))
+		s = append(s, Fault{At: at, For: min(d.between(time.Second, 20*time.Second), duration-at), Kind: LoseCache, Nodes: d.one(fleet.Servers)})
 	}
 	slices.SortStableFunc(s, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return s

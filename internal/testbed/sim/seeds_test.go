@@ -38,7 +38,7 @@ func TestSeeds(t *testing.T) {
 			t.Parallel()
 			simulate(t, seed, shapes[seed%uint64(len(shapes))], func(t *testing.T, c *Cluster) {
 				runSchedule(t, c, chaos.Config{
-					Seed: seed, Schedule: chaos.Draw(seed, c.Fleet(), *faultsFor),
+					Seed: seed, Schedule: chaos.Draw(seed, c.Fleet(), *faultsFor).WithLostCaches(seed, c.Fleet(), *faultsFor),
 					Standing: chaos.DrawStanding(seed, c.Fleet()), Lasting: chaos.DrawLasting(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
 				})
 			})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 
 	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
@@ -79,6 +80,10 @@ func (c *Cluster) BreakDisk(name string, kind chaos.Kind, on bool) error {
 		d.FailSyncs(errors.New("input/output error"))
 	case kind == chaos.FailDisk:
 		d.FailSyncs(nil)
+	case kind == chaos.LoseCache && on:
+		d.FailWriteBack(syscall.EIO)
+		d.DropCache()
+	case kind == chaos.LoseCache:
 	case on:
 		d.SetCapacity(d.Used())
 	default:
