@@ -23,6 +23,8 @@ type osFS struct {
 	dir string
 	// bound is nil until the first Lock. It outlasts the lock, since a server writes here after its store has closed.
 	bound atomic.Pointer[os.File]
+	// hasQuotas spares the others a call that waits while their file system is being frozen or remounted.
+	hasQuotas atomic.Bool
 }
 
 func (d *osFS) path(name string) string { return filepath.Join(d.dir, name) }
@@ -125,10 +127,14 @@ func (d *osFS) bind() error {
 		return err
 	}
 	dir, err := d.openFile(".", os.O_RDONLY|unix.O_DIRECTORY)
-	if err == nil && !d.bound.CompareAndSwap(nil, dir) {
+	if err != nil {
+		return err
+	}
+	if !d.bound.CompareAndSwap(nil, dir) {
 		return dir.Close()
 	}
-	return err
+	d.hasQuotas.Store(len(quotasAt(int(dir.Fd()))) > 0)
+	return nil
 }
 
 // Space needs no new descriptor, so it works through a shortage of them.
@@ -139,7 +145,9 @@ func (d *osFS) Space() (free, total int64, err error) {
 		if dirfd == unix.AT_FDCWD {
 			return unix.Statfs(path, &s)
 		}
-		quotas = quotasAt(dirfd)
+		if d.hasQuotas.Load() {
+			quotas = quotasAt(dirfd)
+		}
 		return unix.Fstatfs(dirfd, &s)
 	})
 	free, total = int64(s.Bavail)*s.Frsize, int64(s.Blocks)*s.Frsize

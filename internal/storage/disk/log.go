@@ -12,7 +12,7 @@ import (
 )
 
 // Submitting a request can itself wait for the disk, despite RWF_NOWAIT: ext4 first logs a written
-// file's new time, or reads where a range lies. That wait would hold the node's processor.
+// file's new time, or reads where a range lies. That wait would hold the node's processor until Go's monitor takes it back.
 // So a submitter keeps its processor only while the disk keeps showing that it is quick.
 const (
 	// quick bounds a call's duration, and the pause since the last one.

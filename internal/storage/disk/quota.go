@@ -7,14 +7,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// quota is struct if_dqblk of linux/quota.h. Its limits are in KiB, where zero means none, and used is in bytes.
+// quota is struct fs_disk_quota of linux/dqblk_xfs.h. It counts in sectors, and a limit of zero is none.
 type quota struct {
-	hardLimit, softLimit, used uint64
-	_                          [6]uint64
+	_                    uint64
+	hardLimit, softLimit uint64
+	_                    [2]uint64
+	used                 uint64
+	_                    [8]uint64
 }
 
 const (
-	getQuota              = 0x800007 << 8
+	// getQuota is Q_XGETQUOTA, which ext4 answers too. Q_GETQUOTA counts as a write, and so waits while the file system is frozen.
+	getQuota              = ('X'<<8 + 3) << 8
 	userQuota, groupQuota = 0, 1
 )
 
@@ -33,10 +37,9 @@ func quotasAt(dirfd int) (quotas []quota) {
 
 // limit narrows a file system's room to the quota's. A soft limit counts, since it turns hard when its grace ends.
 func (q quota) limit(free, total int64) (int64, int64) {
-	for _, kib := range [...]uint64{q.hardLimit, q.softLimit} {
-		if kib > 0 && kib < 1<<52 {
-			size := int64(kib) << 10
-			free, total = min(free, max(size-int64(q.used), 0)), min(total, size)
+	for _, sectors := range [...]uint64{q.hardLimit, q.softLimit} {
+		if sectors > 0 && sectors < 1<<53 {
+			free, total = min(free, max(int64(sectors-q.used), 0)*sectorSize), min(total, int64(sectors)*sectorSize)
 		}
 	}
 	return free, total

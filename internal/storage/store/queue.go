@@ -20,6 +20,8 @@ const (
 type task struct {
 	record
 	promised int64
+	// borrowed is the room that a staged overwrite takes beside what it replaces.
+	borrowed int64
 	due      rank
 	staging  bool // under queue.mu: its data is not yet durable in its place
 }
@@ -104,8 +106,11 @@ func (s *Store) admit(t *task) error {
 		if !s.space.admits(used, growth, t.Kind == Write && t.Head != cluster.Head{}) {
 			return ErrNoSpace
 		}
-		t.staging = t.whole() && t.creates() && (growth == chunkSize || s.space.available() >= maxStagers*chunkSize)
+		t.staging = t.whole() && t.creates() && (growth == chunkSize || s.space.lends(chunkSize))
 		t.promised = growth
+		if t.staging {
+			t.borrowed = chunkSize - growth
+		}
 		if growth == t.Length && t.worthStaging() {
 			t.place, placed, t.staging = s.queue.holesFor(t, c)
 		}
@@ -119,6 +124,7 @@ func (s *Store) admit(t *task) error {
 		}
 	}
 	s.space.promised.Add(t.promised)
+	s.space.borrowed.Add(t.borrowed)
 	return nil
 }
 

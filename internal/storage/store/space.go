@@ -51,6 +51,9 @@ type space struct {
 	free, total atomic.Int64
 	freshUntil  atomic.Int64 // of free and total, as time since start
 	promised    atomic.Int64 // to ops that are not done
+	// borrowed is promised too, but adds nothing to the data. Without it, a unit's later
+	// overwrites could fill the disk while they wait for the first, which then waits for them.
+	borrowed atomic.Int64
 
 	ballast     disk.File
 	ballastSize atomic.Int64
@@ -69,7 +72,7 @@ func (sp *space) unpromised() int64 {
 		}
 		sp.freshUntil.Store(int64(now + spaceAge))
 	}
-	return sp.free.Load() - sp.promised.Load()
+	return sp.free.Load() - sp.promised.Load() - sp.borrowed.Load()
 }
 
 // available returns the room above the headroom.
@@ -82,7 +85,13 @@ func (sp *space) available() int64 {
 func (sp *space) utmost() int64 { return sp.unpromised() + sp.ballastSize.Load() - lastRoom }
 
 // roomy reports whether the file system has so much room that some may be spent on speed.
-func (sp *space) roomy() bool { return sp.available() > min(maxMargin, sp.total.Load()/8) }
+func (sp *space) roomy() bool { return sp.aboveMargin() > 0 }
+
+func (sp *space) aboveMargin() int64 { return sp.available() - min(maxMargin, sp.total.Load()/8) }
+
+// lends reports whether so much more may be borrowed. That must never make the store count as
+// full, though what has been borrowed counts twice between its write and its commit.
+func (sp *space) lends(size int64) bool { return sp.aboveMargin() > sp.borrowed.Load()+2*size }
 
 // admits reports whether an op may add growth bytes to the data. An ordered op is one that a primary has
 // already put in a unit's order. The other copy may have applied it, so a refusal would leave the two
