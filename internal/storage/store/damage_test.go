@@ -82,7 +82,9 @@ func TestLostPartsAreRefused(t *testing.T) {
 		}
 	}
 	for _, name := range append(fixedNames(), manifestName, root.indexName()) {
-		refused("no "+name, func(m *disk.Mem) { must(t, m.Remove(name)) })
+		if name != ballastName { // which holds nothing, and is made anew
+			refused("no "+name, func(m *disk.Mem) { must(t, m.Remove(name)) })
+		}
 	}
 	for _, name := range []string{manifestName, root.indexName(), journalName(0)} {
 		refused("short "+name, func(m *disk.Mem) { change(t, m, name, func(f disk.File) error { return f.Truncate(10) }) })

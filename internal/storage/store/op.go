@@ -67,7 +67,7 @@ type Version uint64
 // CorruptError lists the blocks of a chunk that could not be read rightly.
 type CorruptError struct {
 	Blocks Mask
-	// Failed are those of Blocks that met an I/O error, which may pass.
+	// Failed are those of Blocks that may yet be read: they met an I/O error, or are still in the journal.
 	Failed Mask
 	// Lost are those that were made Bad with no Head: no copy has them.
 	Lost Mask

@@ -36,6 +36,8 @@ type blockRead struct {
 	first int
 	p     []byte
 	bad   CorruptError
+	// wantsSync means that a block has failed its check before it was ever synced.
+	wantsSync bool
 }
 
 func (r *blockRead) part(block, n int) []byte { return r.p[(block-r.first)*blockSize:][:n*blockSize] }
@@ -87,6 +89,11 @@ func (r *blockRead) readFile(blocks Mask, sums *[sumsSize]byte) {
 		case failed:
 			r.bad.Failed.Set(i)
 			r.refuse(i, sum)
+		case r.sums.unsynced(r.slot, i):
+			// Its write-back may have failed, and then the journal still has it. Only a sync can tell.
+			r.bad.Failed.Set(i)
+			r.refuse(i, sum)
+			r.wantsSync = true
 		default:
 			r.refuse(i, sum)
 			if r.from != diskOnly { // the cached checksum may be the one that was misread

@@ -51,6 +51,8 @@ type Store struct {
 	failed  atomic.Pointer[error]
 	// indexInDoubt has the next checkpoint write the whole index to a new file.
 	indexInDoubt atomic.Bool
+	// syncWanted has all the changes so far synced without delay.
+	syncWanted atomic.Bool
 
 	small, large fetchClass
 	hits         atomic.Int32 // of TryRead, since the last miss
@@ -156,6 +158,10 @@ func (s *Store) read(u cluster.UnitID, off int64, p []byte, from source) (Corrup
 	defer s.readers.Done()
 	r := blockRead{blockFiles: &s.blocks, from: from, slot: c.slot, key: keyOf(u, off/chunkSize, c.place), first: BlockIn(off), p: p}
 	r.run(c.blocks, missing)
+	if r.wantsSync {
+		s.syncWanted.Store(true)
+		wait.Signal(s.work)
+	}
 	return r.bad, nil
 }
 

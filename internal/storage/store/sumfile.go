@@ -118,6 +118,13 @@ func (f *sumFile) release() {
 	}
 }
 
+// unsynced reports whether a block's checksum is pinned.
+func (f *sumFile) unsynced(s slot, block int) bool {
+	shard := f.lock(s)
+	defer shard.Unlock()
+	return shard.older[s].blocks.Or(shard.recent[s].blocks).Has(block)
+}
+
 // forget drops a slot's line from the cache.
 func (f *sumFile) forget(s slot) {
 	shard := f.lock(s)

@@ -107,3 +107,27 @@ func TestRestartedStoreDoesNotMeetTheOldError(t *testing.T) {
 	s := open(t, errorForEach{m, map[string]bool{dataName(0): true}}, Options{})
 	must(t, try(s, write(1, 0, ChunkBlocks, 1000)))
 }
+
+func TestReadOfALostWriteHasTheStoreFindOutAtOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(m *disk.Mem)
+		stops bool
+	}{
+		"a failed write-back": {func(m *disk.Mem) { m.FailWriteBack(syscall.EIO); m.DropCache() }, true},
+		"rot":                 {func(m *disk.Mem) { m.FlipBit(dataName(0), 0) }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := disk.NewMem(1)
+			s := reopened(t, m, write(1, 0, ChunkBlocks, 1000))
+			do(t, s, write(1, 0, 2*maxHeldWrite, 2000))
+			c.spoil(m)
+			if bad := badBlocks(s, 0); !bad.Failed.Has(0) {
+				t.Errorf("after %s, the block is given up before a sync", name)
+			}
+			synctest.Wait()
+			if bad := badBlocks(s, 0); s.Usage().Failed != c.stops || !c.stops && (!bad.Blocks.Has(0) || !bad.Failed.Empty()) {
+				t.Errorf("after %s, the store says %+v, and a read %+v", name, s.Usage(), bad)
+			}
+		})
+	}
+}
