@@ -78,6 +78,8 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 		return "", false, err
 	case !n.Draining:
 		return "", false, fmt.Errorf("the drain of %s was called off: see `causeway decisions --last 10`", name)
+	case n.Role == cluster.Gateway && !n.Reporting:
+		return fmt.Sprintf("%s does not answer, and may still have clients: if it is stopped, run `causeway node remove %[1]s`", name), false, nil
 	case n.Role == cluster.Gateway:
 		return fmt.Sprintf("%s still has %s", name, words.Count(n.Clients, "client")), n.Clients == 0, nil
 	}
@@ -108,8 +110,8 @@ func (a *app) nodeRemove() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if n.Clients > 0 {
-				if err := a.confirm(ctx, yes, fmt.Sprintf("this cuts off %s of %s", words.Count(n.Clients, "client"), n.Name)); err != nil {
+			if n.LastClients > 0 {
+				if err := a.confirm(ctx, yes, fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name)); err != nil {
 					return err
 				}
 			}

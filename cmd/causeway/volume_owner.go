@@ -58,9 +58,17 @@ func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, h
 	if err != nil {
 		return err
 	}
-	volumes = slices.DeleteFunc(volumes, func(v admin.Volume) bool {
-		return v.Owner == nil || v.Owner.Identity != owner && cluster.Principal(v.Owner.Identity) != owner
-	})
+	meant := func(identity string) bool { return identity == owner || cluster.Principal(identity) == owner }
+	owned := func(v admin.Volume) bool { return v.Owner != nil && meant(v.Owner.Identity) }
+	for _, v := range volumes {
+		if owned(v) || !slices.ContainsFunc(slices.Concat(v.Released, v.Barred), meant) {
+			continue
+		}
+		if err := a.checkFence(ctx, c, v.Name, how.Force); err != nil { // an earlier release may not have reached every server
+			return err
+		}
+	}
+	volumes = slices.DeleteFunc(volumes, func(v admin.Volume) bool { return !owned(v) })
 	if len(volumes) == 0 {
 		return a.emit(volumes, func() { a.printf("%s owns no volume, so there was nothing to release.\n", owner) })
 	}

@@ -15,22 +15,34 @@ type Caller struct {
 // NewCaller gives the address in the one form that networks contain.
 func NewCaller(c Credential, addr netip.Addr) Caller { return Caller{c, addr.Unmap().WithZone("")} }
 
-func (c Caller) in(list []string) bool {
-	return slices.ContainsFunc(list, func(entry string) bool {
-		if network, err := netip.ParsePrefix(entry); err == nil {
-			return network.Contains(c.Addr)
+// How closely an entry fits a caller: not at all, by a network's number of bits, or by name.
+const noFit, namedFit = -1, 129
+
+// fit returns the closest fit of any entry.
+func (c Caller) fit(list []string) int {
+	closest := noFit
+	for _, entry := range list {
+		if entry == c.Credential.Name {
+			return namedFit
 		}
-		return entry == c.Credential.Name
-	})
+		if network, err := netip.ParsePrefix(entry); err == nil && network.Contains(c.Addr) {
+			closest = max(closest, network.Bits())
+		}
+	}
+	return closest
 }
 
-// Grants returns what a caller may do with the volume.
+// Grants returns what a caller may do with the volume. If both lists cover it, the entry
+// that fits it more closely decides, so a reader can be picked out of a network of writers.
 func (v *Volume) Grants(c Caller, revoked Revocations) (read, write bool) {
-	if revoked.Covers(c.Credential) {
+	switch {
+	case revoked.Covers(c.Credential):
 		return false, false
+	case len(v.Readers)+len(v.Writers) == 0:
+		return true, true
 	}
-	write = len(v.Readers)+len(v.Writers) == 0 || c.in(v.Writers)
-	return write || c.in(v.Readers), write
+	asReader, asWriter := c.fit(v.Readers), c.fit(v.Writers)
+	return max(asReader, asWriter) != noFit, asWriter != noFit && asWriter >= asReader
 }
 
 // Equal reports whether two records describe one volume in the same way.

@@ -11,7 +11,7 @@ import (
 // answerAttach serves a workstation's calls, other than I/O.
 func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.Attach) (wire.Attached, wire.Code) {
 	a, code := wire.Attached{Cluster: g.member.Joined().Cluster}, wire.OK
-	if q.Cluster != 0 && q.Cluster != a.Cluster {
+	if q.Cluster != 0 && q.Cluster != a.Cluster || g.retired.Load() {
 		return a, wire.Busy
 	}
 	if !q.OnlyRevoked {

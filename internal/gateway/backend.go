@@ -57,7 +57,10 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	if err != nil {
 		return nil, err
 	}
-	if self := g.self(); self.Draining || self.Removed {
+	if g.retired.Load() {
+		return nil, errRetired
+	}
+	if g.self().Draining {
 		return nil, errors.New("this gateway is being drained: connect to another")
 	}
 	ctx, cancel := context.WithTimeout(ctx, openWait)

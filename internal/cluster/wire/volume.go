@@ -16,6 +16,7 @@ type Usage struct{ Units []cluster.UnitID }
 // is NotFound if there is none, and Denied if the client's credential is revoked.
 type LookUp struct {
 	Cluster    cluster.Nonce
+	Joined     cluster.Epoch // names the gateway's process
 	Name       string
 	Credential cluster.Credential `cbor:",omitzero"`
 }

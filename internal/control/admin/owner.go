@@ -28,6 +28,8 @@ type Ownership struct {
 	Sharers []Writer `json:"sharers"`
 	// Barred lists the identities that the volume was released from.
 	Barred []string `json:"barred"`
+	// Released lists the last owners that it was released from, barred or not.
+	Released []string `json:"released"`
 	// Away lists the identities that lost a writable connection, and may write until another does.
 	// Outdated lists those for which that has happened. They can only read until they are readmitted.
 	Away     []string `json:"away"`
@@ -85,7 +87,7 @@ func describeOwnership(state *placement.State, id cluster.VolumeID, service poli
 	describe := func(w cluster.Writer) Writer {
 		return Writer{w.Identity, state.Name(w.Gateway), state.Connected(w) && service.Absent(id, w) == 0}
 	}
-	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
+	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Released: list(o.Released), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
 	vouched, restricted := state.Vouched(id)
 	described.Vouched, described.Restricted = list(vouched), restricted
 	if o.Owner == nil {

@@ -30,6 +30,8 @@ type Releasing struct {
 type release struct {
 	Name  string `json:"name"`
 	Owner string `json:"owner"`
+	// Shown, unless null, has the only identities that the volume may be taken from.
+	Shown []string `json:"shown"`
 	Releasing
 }
 
@@ -39,11 +41,12 @@ var (
 )
 
 // ReleaseVolume takes a volume from its owner, or from all the writers of a shared one,
-// and returns once no unit takes their writes. It is refused if v's owner has changed since.
+// and returns once no unit takes their writes. It is refused if v's owner has changed since, or it has a new writer.
 func (c *Client) ReleaseVolume(ctx context.Context, v Volume, how Releasing) (Volume, error) {
 	r := release{Name: v.Name, Releasing: how}
+	r.Shown = list(slices.Concat(v.Away, v.Outdated, each(v.Sharers, func(w Writer) string { return w.Identity })))
 	if v.Owner != nil {
-		r.Owner = v.Owner.Identity
+		r.Owner, r.Shown = v.Owner.Identity, append(r.Shown, v.Owner.Identity)
 	}
 	return do(ctx, c, opReleaseVolume, r)
 }
@@ -54,7 +57,7 @@ func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) 
 }
 
 func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
-	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar}}
+	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown}}
 	id, before := s.ownership(r.Name)
 	if r.Force || id == 0 {
 		return s.commitVolume(ctx, c, cmd)

@@ -193,6 +193,8 @@ type Node struct {
 	Used      int64 `json:"used_bytes"`
 	Capacity  int64 `json:"capacity_bytes"`
 	Clients   int   `json:"clients"`
+	// LastClients is Clients as of its last report, however old.
+	LastClients int `json:"last_clients"`
 	// Spares counts the only copies that have moved off a server, and that it keeps until their units have two again.
 	Spares int `json:"spares"`
 }

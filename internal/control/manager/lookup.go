@@ -9,7 +9,7 @@ import (
 )
 
 // lookUp tells a gateway what a name stands for, as of every command that had been answered when it asked.
-func (l *leader) lookUp(ctx context.Context, _ cluster.Identity, q wire.LookUp) (found cluster.Volume, err error) {
+func (l *leader) lookUp(ctx context.Context, from cluster.Identity, q wire.LookUp) (found cluster.Volume, err error) {
 	if err := l.doors.pass(ctx, q.Name); err != nil {
 		return found, err
 	}
@@ -18,7 +18,7 @@ func (l *leader) lookUp(ctx context.Context, _ cluster.Identity, q wire.LookUp) 
 	}
 	l.View(func(s *placement.State) {
 		switch v := s.VolumeNamed(q.Name); {
-		case s.Restoring() || s.Cluster() != q.Cluster:
+		case s.Restoring() || s.Cluster() != q.Cluster || superseded(s, from, q.Joined):
 			err = wire.Busy
 		case s.Revoked().Covers(q.Credential):
 			err = wire.Denied

@@ -9,6 +9,6 @@ import (
 
 // LookUp asks the leader for the volume that has a name. It retries until ctx ends.
 func (m *Member) LookUp(ctx context.Context, q wire.LookUp) (cluster.Volume, error) {
-	q.Cluster = m.joined.Cluster
+	q.Cluster, q.Joined = m.joined.Cluster, m.joined.Epoch
 	return askLeader[cluster.Volume](ctx, m, wire.KindLookUp, q, patientRetry)
 }

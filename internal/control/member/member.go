@@ -36,6 +36,8 @@ type Config struct {
 	Logged func([]wire.Floor)
 	// Partners lists the servers whose links a server reports too. It may be nil.
 	Partners func() []cluster.NodeID
+	// Retire is called, perhaps more than once, when the log no longer counts a gateway's process. It may be nil.
+	Retire func()
 	// Inventory lists what a server's disk holds, for managers that were restored from a backup.
 	Inventory func() wire.Inventory
 }

@@ -46,6 +46,8 @@ type Ownership struct {
 	Changed int64 `cbor:",omitempty"`
 	// Barred lists, in order, the identities that may not write. A certificate's name covers its tags.
 	Barred []string `cbor:",omitempty"`
+	// Released lists the last owners that the volume was taken from. Their fences may have yet to reach its servers.
+	Released []string `cbor:",omitempty"`
 }
 
 // Release takes a volume from its owner, or from all the writers of a shared one.
@@ -54,6 +56,9 @@ type Release struct {
 	// Owner, if set, is the identity that the operator was shown. Any other is refused.
 	Owner string `cbor:",omitempty"`
 	NoBar bool   `cbor:",omitempty"`
+	// With Checked, Shown has all the identities that the operator was shown. Any other writer is refused.
+	Checked bool     `cbor:",omitempty"`
+	Shown   []string `cbor:",omitempty"`
 }
 
 // Readmit lets an identity that is barred or outdated write again.
@@ -343,6 +348,10 @@ func (t *txn) release(c *Release) error {
 	if owner := o.ownerName(); len(from) > 0 && cmp.Or(c.Owner, owner) != owner {
 		return fmt.Errorf("volume %s changed hands after the release was confirmed, so nothing was done: run the command again", v.Name)
 	}
+	if err := c.checkShown(v); err != nil {
+		return err
+	}
+	t.noteReleased(o)
 	if c.NoBar {
 		t.forgetUnlisted(v.Name)
 		t.editRoster(v.Name, func(r roster) roster {

@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"context"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+)
+
+func TestARepeatedReleaseByOwnerWaitsForTheFence(t *testing.T) {
+	r := newRig(t)
+	r.needCuts()
+	r.do("volume create v --size 1MiB")
+	r.must(r.connect(0, "v").Write(stamp("owner", 1), 0))
+	r.isolate(append(r.units("v")[0].Copies, "g1")...)
+	r.do("volume release v --no-bar --force --yes")
+	r.refused("volume release --owner 127.0.0.1 --yes", "may still take writes")
+	r.do("lab heal")
+	r.calm()
+	r.expectSaid("volume release --owner 127.0.0.1 --yes", "nothing to release")
+}
+
+func TestASilentGatewayIsNotCalledDrained(t *testing.T) {
+	r := newRig(t)
+	r.do("volume create v --size 1MiB")
+	r.connect(0, "v")
+	g1 := func() admin.Node {
+		n, err := r.Admin.Nodes(r.Context())
+		r.must(err)
+		return n[len(n)-3]
+	}
+	r.until("the client's count", func() bool { return g1().Clients == 1 })
+	r.do("lab pause g1")
+	r.awaitVerdict(cluster.VerdictDown)
+	r.until("its report to be old", func() bool { return !g1().Reporting })
+	ctx, cancel := context.WithTimeout(r.Context(), 3*time.Second)
+	defer cancel()
+	said, err := exec.CommandContext(ctx, binary, "node", "drain", "g1", "--dir", r.Lab.Dir()).CombinedOutput()
+	if err == nil || strings.Contains(string(said), "is drained") {
+		t.Errorf("the drain said %q (%v)", said, err)
+	}
+	r.refused("node remove g1", "--yes")
+	r.do("lab resume g1")
+}
