@@ -39,8 +39,8 @@ const (
 	Silent
 	// Unsure means that the probe was cut short, or that the protocol cannot ask yet.
 	Unsure
-	// Stalled means that the client reads no replies, so nothing can be sent to ask it. Its host answered
-	// when TCP last asked for room, up to two minutes ago. It has no closed socket with writes still to
+	// Stalled means that the client reads no replies, so nothing can be sent to ask it. Its host has answered
+	// a keepalive. It has no closed socket with writes still to
 	// send: Linux resets one that is closed with replies unread, and drops them.
 	Stalled
 )

@@ -42,6 +42,8 @@ type conn struct {
 	receivingSince, sendingSince atomic.Int64
 	// idle is set while the reader waits for the next request, and over once it has read its last.
 	idle, over atomic.Bool
+	// noRoom is set while the sender waits for the client to read, and abandoned once it is to wait no longer.
+	noRoom, abandoned atomic.Bool
 
 	replied chan struct{} // out is no longer empty
 	freed   chan struct{} // held has shrunk
@@ -89,6 +91,7 @@ func (c *conn) run(ctx context.Context) error {
 	} else {
 		// The error must be logged, so this is not hangUp.
 		_ = c.conn.SetWriteDeadline(time.Now())
+		c.abandoned.Store(true)
 	}
 
 	c.mu.Lock()
@@ -122,6 +125,7 @@ func (c *conn) linger(ctx context.Context) {
 
 func (c *conn) send() {
 	batch, to := new(proto.Batch), proto.NewWriter(c.conn, c.procs)
+	to.AwaitRoom = c.awaitRoom
 	step := func() { c.sendingSince.Store(c.memory.now()) }
 	for range c.replied {
 		c.procs.Yield()

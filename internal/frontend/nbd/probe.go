@@ -121,8 +121,10 @@ func (c *conn) ask(ctx context.Context, bytes int) frontend.Life {
 			return frontend.Ended
 		case d.Acknowledged > sent:
 			return frontend.Alive
-		case bytes <= bytesForOthers && stalled(d, began): // a write can wait for the client to read
-			return frontend.Stalled
+		case c.noRoom.Load(): // its sender has TCP send keepalives
+			if bytes <= bytesForOthers && time.Since(began) >= catchUpWait && heard() { // a write can wait for the client to read
+				return frontend.Stalled
+			}
 		case asked:
 		case c.sendEarly(bytes):
 			asked = true
@@ -140,11 +142,6 @@ func (c *conn) ask(ctx context.Context, bytes int) frontend.Life {
 		}
 		pause(ctx, began)
 	}
-}
-
-// stalled reports whether the client still has no room for a reply, after a wait for it to read.
-func stalled(d proto.Delivery, began time.Time) bool {
-	return d.Full && time.Since(began) >= catchUpWait
 }
 
 // pause is the wait between looks at a socket, which has no event for an acknowledgement.

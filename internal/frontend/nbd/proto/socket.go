@@ -1,9 +1,11 @@
 package proto
 
 import (
+	"math"
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,8 +18,6 @@ type Delivery struct {
 	Sent, Acknowledged uint64
 	// Open is false once the peer's close or reset has arrived. The counts then mean nothing.
 	Open bool
-	// Full means that the peer has no room for more, and answered TCP's last question about that.
-	Full bool
 }
 
 // Delivered asks a socket. Where no network lies between the two ends, a close
@@ -27,10 +27,7 @@ func Delivered(conn net.Conn) (d Delivery) {
 	case interface{ Delivered() (uint64, uint64) }: // simulated
 		d.Sent, d.Acknowledged = conn.Delivered()
 	case *net.TCPConn:
-		if socket, err := conn.SyscallConn(); err == nil {
-			_ = socket.Control(func(fd uintptr) { d = askTCP(fd) })
-		}
-		return d
+		return askTCP(conn)
 	default:
 		d.Acknowledged = 1
 	}
@@ -38,29 +35,54 @@ func Delivered(conn net.Conn) (d Delivery) {
 	return d
 }
 
-func askTCP(fd uintptr) Delivery {
-	var info unix.TCPInfo
-	for queued := -1; ; {
-		before := info.Bytes_acked
-		errno := rawio.TCPInfo(fd, &info)
-		if errno != 0 || info.State != unix.BPF_TCP_ESTABLISHED {
-			return Delivery{}
-		}
-		if queued >= 0 && info.Bytes_acked == before { // so the two counts are of one moment
-			full := info.Notsent_bytes > 0 && info.Unacked == 0 && info.Probes == 0
-			return Delivery{Sent: before + uint64(max(queued-int(info.Notsent_bytes), 0)), Acknowledged: before, Open: true, Full: full}
-		}
-		if queued, errno = rawio.Unacknowledged(fd); errno != 0 {
-			return Delivery{}
-		}
+func askTCP(conn net.Conn) Delivery {
+	info, queued, ok := sendQueue(conn)
+	if !ok || info.State != unix.BPF_TCP_ESTABLISHED {
+		return Delivery{}
 	}
+	return Delivery{Sent: info.Bytes_acked + uint64(max(queued-int(info.Notsent_bytes), 0)), Acknowledged: info.Bytes_acked, Open: true}
+}
+
+// Room returns how many more bytes fit in the window of a TCP socket's peer, less what TLS may add to them.
+// Any other socket has room without end, and so has one that is closed: a write to it fails.
+//
+// A window is a multiple of a grain. Linux rounds it up, so a peer that has stopped reading may always offer one more. ample means that there is more than that.
+func Room(conn net.Conn) (bytes int, ample bool) {
+	info, queued, ok := sendQueue(conn)
+	if !ok || info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {
+		return math.MaxInt, true
+	}
+	scale := *(*byte)(unsafe.Add(unsafe.Pointer(&info.Options), 1)) & 0xf // tcpi_snd_wscale is a bit field, for which Go has no name
+	room := int(info.Snd_wnd) - queued
+	bytes = max(room-room/(smallestRecord/recordOverhead)-recordOverhead, 0)
+	return bytes, bytes > 1<<scale
+}
+
+// sendQueue returns a TCP socket's state, and how many bytes it holds that are not acknowledged, as of one moment.
+func sendQueue(conn net.Conn) (info unix.TCPInfo, queued int, ok bool) {
+	tcp, is := conn.(*net.TCPConn)
+	if !is {
+		return info, 0, false
+	}
+	if socket, err := tcp.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { // it fails only on a closed socket
+			for errno := rawio.TCPInfo(fd, &info); errno == 0 && !ok; {
+				before := info.Bytes_acked
+				if queued, errno = rawio.Unacknowledged(fd); errno == 0 {
+					errno = rawio.TCPInfo(fd, &info)
+				}
+				ok = errno == 0 && info.Bytes_acked == before
+			}
+		})
+	}
+	return info, queued, ok
 }
 
 // sleepAllowed is how long a peer may answer nothing before TCP ends its connection.
 const sleepAllowed = 7 * 24 * time.Hour
 
 // Patient lets a TCP socket's peer sleep or be unplugged for days: the kernel's NBD client cannot reconnect.
-// The option overrides the limits on both keepalives and retransmissions (tcp(7)). A peer that has restarted still resets it.
+// The option overrides the limits on both keepalives and retransmissions (tcp(7)), though not on window probes: see Room. A peer that has restarted still resets it.
 func Patient(conn net.Conn) {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
@@ -99,9 +121,9 @@ func Listen(conn net.Conn) (heard func() bool) {
 	if simulated, ok := conn.(interface{ AnswersKeepalive() bool }); ok {
 		return simulated.AnswersKeepalive
 	}
-	before, _ := tcpInfo(conn)
+	before, _, _ := sendQueue(conn)
 	return func() bool {
-		now, ok := tcpInfo(conn)
+		now, _, ok := sendQueue(conn)
 		return ok && now.Segs_in != before.Segs_in
 	}
 }
@@ -111,17 +133,8 @@ func HeardWithin(conn net.Conn, lately time.Duration) bool {
 	if simulated, ok := conn.(interface{ AnswersKeepalive() bool }); ok {
 		return simulated.AnswersKeepalive()
 	}
-	info, ok := tcpInfo(conn)
+	info, _, ok := sendQueue(conn)
 	return ok && time.Duration(min(info.Last_ack_recv, info.Last_data_recv))*time.Millisecond <= lately
-}
-
-func tcpInfo(conn net.Conn) (info unix.TCPInfo, ok bool) {
-	if tcp, is := conn.(*net.TCPConn); is {
-		if socket, err := tcp.SyscallConn(); err == nil {
-			_ = socket.Control(func(fd uintptr) { ok = rawio.TCPInfo(fd, &info) == 0 })
-		}
-	}
-	return info, ok
 }
 
 // Unread reports whether bytes have arrived on a socket and wait to be read.
