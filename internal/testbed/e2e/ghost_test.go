@@ -98,7 +98,7 @@ func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 	c, err := nbdclient.Connect(t.Context(), conn, "v", nbdclient.Options{})
 	r.must(err)
 	defer c.Close()
-	other := r.connect(0, "v")
+	other := r.connect(0, "v/other")
 	defer other.Close()
 	results := make(chan error, 3)
 	start := func(request nbdclient.Request) {
