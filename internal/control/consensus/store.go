@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -62,6 +63,14 @@ func (s *store) load(log *slog.Logger) error {
 	end, err := readRecords(data, s.remember)
 	if err != nil {
 		return err
+	}
+	// With no sound record, nothing shows that a manager wrote the file. It may be somebody else's, so it is kept for good.
+	if end == 0 && len(data) > 0 {
+		kept := fmt.Sprintf("%s.unreadable-%08x", logFile, crc32.ChecksumIEEE(data))
+		log.Warn("this folder has a file that is not readable as the managers' log; it is kept under another name", "was", logFile, "now", kept)
+		if err := disk.WriteFile(s.fs, kept, data); err != nil {
+			return err
+		}
 	}
 	// The first record arrives by a rename, so it is never torn.
 	if exists && end == 0 || syncedBeyond(data, end) {

@@ -1,0 +1,32 @@
+package consensus
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"causeway/internal/storage/disk"
+)
+
+func TestAFileThatIsNoLogIsKept(t *testing.T) {
+	const content = "somebody's diary, in a folder that was given to a manager by mistake"
+	folder := disk.NewMem(1)
+	if err := disk.WriteFile(folder, logFile, []byte(content)); err != nil {
+		t.Fatal(err)
+	}
+	s, err := openStore(folder, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.close()
+	if err := s.repaired(); err != nil {
+		t.Fatal(err)
+	}
+	names, err := folder.List()
+	if !slices.ContainsFunc(names, func(name string) bool {
+		data, _ := disk.ReadFile(folder, name)
+		return string(data) == content
+	}) {
+		t.Errorf("none of %v has the file's content: %v", names, err)
+	}
+}
