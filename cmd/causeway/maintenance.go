@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,14 +13,14 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		on := a.operate("on [SERVER]", "Let one server, or any, be away without its units moving", cobra.MaximumNArgs(1),
+		on := a.operate("on [SERVER]", "Let one server, or any, be away without its units moving", serverOrAll,
 			func(ctx context.Context, c *admin.Client, args []string) error {
 				name, label := maintained(args)
 				done, err := c.Maintenance(ctx, name, true)
 				return a.committed(done, err, "Maintenance is on for %s.", label)
 			})
 		var noWait bool
-		off := a.operate("off [SERVER]", "End maintenance, and wait until every unit has two current copies", cobra.MaximumNArgs(1),
+		off := a.operate("off [SERVER]", "End maintenance, and wait until every unit has two current copies", serverOrAll,
 			func(ctx context.Context, c *admin.Client, args []string) error {
 				name, label := maintained(args)
 				done, err := c.Maintenance(ctx, name, false)
@@ -32,6 +34,14 @@ func init() {
 	})
 }
 
+// serverOrAll refuses an empty name, which a script's unset variable gives, and which would mean every server.
+func serverOrAll(cmd *cobra.Command, args []string) error {
+	if slices.Contains(args, "") {
+		return errors.New("the server's name is empty: give one, or leave it out for the whole cluster")
+	}
+	return cobra.MaximumNArgs(1)(cmd, args)
+}
+
 func maintained(args []string) (name, label string) {
 	if len(args) == 0 {
 		return "", "the whole cluster"
@@ -41,6 +51,10 @@ func maintained(args []string) (name, label string) {
 
 // recoveryProgress is done once it is safe to stop another server.
 func recoveryProgress(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error) {
+	silent, err := c.SilentServers(ctx, server)
+	if err != nil || len(silent) > 0 {
+		return "waiting for an answer from " + some(silent), false, err
+	}
 	s, err := c.Status(ctx)
 	weak := s.Units.Degraded + s.Units.Unavailable - s.Units.Unknown // doubt about a gateway's clients endangers no copy
 	for _, n := range s.Attention {

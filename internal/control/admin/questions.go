@@ -14,6 +14,7 @@ import (
 func (s *Service) handleQuestions() {
 	handle(s, opStatus, s.status)
 	s.handleMissing()
+	handle(s, opSilent, s.silentServers)
 	inspect(s, opMatrix, describeMatrix)
 	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })
 	inspect(s, opVolumes, listVolumes)

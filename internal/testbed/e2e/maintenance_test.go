@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"context"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// Nobody uses the volume, so for a while nothing but a question shows that the server has gone.
+func TestMaintenanceDoesNotEndWhileTheServerIsDown(t *testing.T) {
+	for name, which := range map[string][]string{"one server": {"s1"}, "the cluster": nil} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.do("volume create v --size 12MiB --unit-size 1MiB")
+			r.calm()
+			r.causeway(append([]string{"maintenance", "on"}, which...)...)
+			r.do("lab stop s1")
+			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+			defer cancel()
+			off := append([]string{"maintenance", "off", "--dir", r.Lab.Dir()}, which...)
+			if out, err := exec.CommandContext(ctx, binary, off...).CombinedOutput(); ctx.Err() == nil {
+				t.Fatalf("it ended with %v and %q", err, out)
+			}
+			r.do("lab start s1")
+			r.causeway(append([]string{"maintenance", "off"}, which...)...)
+		})
+	}
+}
