@@ -254,6 +254,8 @@ type Delta struct {
 	// Key checks the log's signatures. Only a server gets Signatures, which are of Units.
 	Key        []byte   `cbor:",omitempty"`
 	Signatures [][]byte `cbor:",omitempty"`
+	// Reached, which only a server gets, is the signature of Epoch: see wire.Reached.
+	Reached []byte `cbor:",omitempty"`
 	// Full means that whatever is not listed does not exist, or is not held. That is no reason to delete it.
 	Full     bool
 	Settings *Settings // nil if unchanged

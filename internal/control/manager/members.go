@@ -26,9 +26,8 @@ func caller(s *placement.State, from cluster.Identity) (*placement.Node, wire.Co
 }
 
 func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (wire.Joined, error) {
-	l.View(func(s *placement.State) { l.noteSeen(s, from, q.Cluster, q.Seen) })
-	if err := errors.Join(l.checkSeen(), l.checkWritten(from, q)); err != nil {
-		return wire.Joined{}, err
+	if refusal, err := l.checkDisk(ctx, from, q); err != nil || refusal != "" {
+		return wire.Joined{Refusal: refusal}, err
 	}
 	if restoring := l.restoring(); restoring && from.Role == cluster.Server {
 		return wire.Joined{}, wire.Stale // asks for its inventory
@@ -46,7 +45,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	}
 	j := &placement.Join{From: from, Join: q}
 	l.View(func(s *placement.State) { j.Strays = s.Strays(from, &q) })
-	j.Written, j.Incomplete = nil, nil // too long for the log
+	j.Written, j.Incomplete, j.Reached = nil, nil, wire.Reached{} // too long for the log
 	result, err := l.propose(ctx, &placement.Command{Join: j})
 	if errors.Is(result.Err, placement.ErrRestoring) {
 		err = wire.Busy

@@ -1,6 +1,8 @@
 package manager
 
 import (
+	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,6 +15,10 @@ import (
 // A log that has lost its end shows only in the servers, which have seen epochs
 // that it lacks. placement/gap.go says why they always can show it, and
 // placement/restore.go what follows.
+//
+// That stops the whole cluster, so one server's bare word must not do it at any time. A server is believed if it
+// shows the log's signature on such an epoch. That may have been too new to be saved, so it is also believed
+// while it is unheard since a gap, or if a second server says the like. Otherwise it is kept out, and nothing of it is touched.
 
 // followWait is how long a new leader waits for more followers, if that could spare it a gap in the epochs.
 const followWait = time.Second
@@ -39,6 +45,20 @@ func (l *leader) noteProcesses(starting bool) error {
 		_, err = l.propose(l.ctx, &placement.Command{Resume: r})
 		return err
 	}
+}
+
+func unheard(s *placement.State, from cluster.Identity) bool {
+	n := s.Named(from.Name)
+	return n != nil && n.Unheard
+}
+
+// noteReached is noteSeen for an epoch that comes with a signature.
+func (m *Manager) noteReached(from cluster.Identity, of cluster.Nonce, r wire.Reached) {
+	m.View(func(s *placement.State) {
+		if !s.Knows(r.Epoch) && r.By(s.Key()) {
+			m.noteSeen(s, from, of, r.Epoch)
+		}
+	})
 }
 
 // noteSeen remembers an epoch that one of this cluster's servers has, and the state has not.
@@ -68,21 +88,50 @@ func (l *leader) checkSeen() error {
 	return err
 }
 
-// checkWritten is checkSeen for a joining server's units.
-func (l *leader) checkWritten(from cluster.Identity, q wire.Join) (err error) {
-	var c *placement.Command
+// checkDisk is checkSeen for a joining server. It returns a refusal if its disk is ahead of the log, and it is not believed.
+func (l *leader) checkDisk(ctx context.Context, from cluster.Identity, q wire.Join) (refusal string, _ error) {
+	l.noteReached(from, q.Cluster, q.Reached)
+	if err := l.checkSeen(); err != nil {
+		return "", err
+	}
+	if c, _ := l.shownBy(from, q); c == nil {
+		return "", nil
+	}
+	if err := l.log.Confirm(ctx, l.term); err != nil { // this manager may merely be slow
+		return "", err
+	}
+	c, believed := l.shownBy(from, q)
+	if c == nil {
+		return "", nil
+	}
+	l.mu.Lock()
+	believed, l.doubted = believed || l.doubted != "" && l.doubted != from.Name, from.Name
+	l.mu.Unlock()
+	if believed {
+		_, err := l.propose(l.ctx, c)
+		return "", err
+	}
+	l.cfg.Log.Error("kept out a server whose disk shows an epoch that the log never had, with no proof", "server", from.Name, "epoch", c.Seen)
+	return fmt.Sprintf("its disk shows epoch %d, which the managers never issued: if their disks were put back, take a backup and restore it with this server running; "+
+		"otherwise give it an empty folder", c.Seen), nil
+}
+
+// shownBy returns the command that tells the log what a joining server's disk has and the state has not, or nil.
+func (l *leader) shownBy(from cluster.Identity, q wire.Join) (c *placement.Command, believed bool) {
 	l.View(func(s *placement.State) {
 		if from.Role != cluster.Server || q.Cluster != s.Cluster() || s.Restoring() {
 			return
 		}
+		believed = unheard(s, from)
+		if !s.Knows(q.Seen) {
+			c = &placement.Command{Seen: q.Seen}
+			return
+		}
 		for id, e := range q.Written {
-			if s.Lacks(id, e) && (c == nil || e < c.Seen) { // a slow manager's gaps are the newest
+			if s.Lacks(id, e) && (c == nil || e < c.Seen) {
 				c = &placement.Command{Seen: e, SeenOn: id}
 			}
 		}
 	})
-	if c != nil {
-		_, err = l.propose(l.ctx, c)
-	}
-	return err
+	return c, believed
 }

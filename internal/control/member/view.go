@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // View is the cluster's nodes and settings as of one epoch. It never changes,
@@ -13,6 +14,8 @@ type View struct {
 	Settings cluster.Settings
 	Revoked  cluster.Revocations
 	Managers []cluster.Address
+	// Reached proves Epoch. A gateway has none.
+	Reached wire.Reached
 
 	gapEnd cluster.Epoch
 	key    []byte
@@ -39,6 +42,9 @@ func (v *View) Nodes() []*cluster.Node { return v.nodes }
 func (v *View) after(d *cluster.Delta) *View {
 	next := *v
 	next.Epoch, next.gapEnd, next.key = d.Epoch, d.GapEnd, d.Key
+	if d.Reached != nil {
+		next.Reached = wire.Reached{Epoch: d.Epoch, Signature: d.Reached}
+	}
 	if d.Settings != nil {
 		next.Settings = *d.Settings
 	}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// showEpoch has the holder of a server's credential show every manager an epoch that never was. It returns the leader's refusal.
+func (s *story) showEpoch(name string) (refusal string) {
+	const madeUp = 1 << 40
+	links := s.link(cluster.Identity{Name: name, Role: cluster.Server}, s.Net.Host(name+"+by-hand"), slog.New(slog.DiscardHandler))
+	defer links.Close()
+	links.Learn(s.managers...)
+	var id cluster.Nonce
+	s.View(func(state *placement.State) { id = state.Cluster() })
+	proof := wire.Reached{Epoch: madeUp, Signature: make([]byte, 64)}
+	for _, m := range s.managers {
+		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
+		peer := links.Peer(m.Name, link.Main)
+		joined, _ := link.Ask[wire.Join, wire.Joined](ctx, peer, wire.KindJoin, wire.Join{Cluster: id, Boot: 1, Rack: "r1", Seen: madeUp, Reached: proof})
+		_, _ = link.Ask[wire.Watch, wire.Watched](ctx, peer, wire.KindWatch, wire.Watch{Cluster: id, After: madeUp, Seen: madeUp, Reached: proof})
+		cancel()
+		refusal += joined.Refusal
+	}
+	return refusal
+}
+
+func TestOneServersBareWordStopsNothing(t *testing.T) {
+	for _, name := range []string{"s1", "stranger"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				for range 2 {
+					if refusal := s.showEpoch(name); !strings.Contains(refusal, "never issued") {
+						s.Errorf("the refusal is %q", refusal)
+					}
+				}
+				if s.decided("restore") != 0 {
+					s.Fatal("the managers have stopped")
+				}
+				s.takeTurn('1')
+			})
+		})
+	}
+}
+
+func TestTwoServersAreBelievedWithoutProof(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.showEpoch("s1")
+		s.showEpoch("s2")
+		if s.decided("restore") != 1 {
+			s.Fatal("the managers go on deciding")
+		}
+	})
+}
+
+// Everything is put back, and every server is heard. Then one gets its right disk again.
+func TestOneServerWithProofExposesALogThatWasPutBack(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		time.Sleep(time.Second)
+		rewind := s.copyDisks(s.names...)
+		s.takeTurn('1')
+		time.Sleep(time.Second)
+		right := s.copyDisks(s.a)
+		rewind()
+		time.Sleep(30 * time.Second)
+		s.View(func(state *placement.State) {
+			if state.Restoring() || state.Named(s.a).Unheard {
+				s.Error("the old disks were not taken, so this test shows nothing")
+			}
+		})
+		right()
+		time.Sleep(5 * time.Second)
+		if s.decided("restore") != 1 {
+			s.Fatal("the managers go on deciding")
+		}
+	})
+}
