@@ -8,6 +8,7 @@
 
 **Fix.** Free and total room are narrowed to those quotas, read with `quotactl_fd`. A spent quota is then a full disk like any other.
 
-**Test.** `TestQuotaNarrowsTheRoom` checks the arithmetic only. The kernel at hand has no quota formats, so the call has not met a real quota.
+**Test.** `TestQuotaNarrowsTheRoom` checks the arithmetic only, since not every kernel has quotas. I ran the tester's case once on Linux 6.12 in a guest:
+the 119th MiB got `ENOSPC`, and a read and a trim were served.
 
-**Cost.** Two more system calls each time that the free room is read. Before Linux 5.14 the call does not exist, and `capacity` must be set below the quota.
+**Cost.** Where quotas are on when the server starts, two more system calls each time that the free room is read. Before Linux 5.14 the call does not exist, and `capacity` must be set below the quota.

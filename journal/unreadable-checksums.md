@@ -8,11 +8,11 @@
 
 **Fix.** Such a write is left to the next checkpoint, which is safe because the checksums are [pinned](failed-write-back.md). The checkpoint tries the page until 10 s after its first failure.
 Then it takes what it can from the cache and from each sector that can be read alone, and writes the page whole, which needs no read. Checksums that are gone become [unknown](zeroed-checksums.md), and their blocks are repaired like any bad ones.
-If the manifest cannot be read either, the whole disk is at fault. Then the store stops and overwrites nothing.
+If nothing else can be read either, the whole disk is at fault. Then the store stops and overwrites nothing.
 
 The same mistake was in two more places. The spare manifest is now written as a whole page. A checkpoint that cannot append to the index has the next one write a new file.
 
 **Tests.** `TestBadSectorOfChecksumsCostsOnlyThose`, `TestReadErrorsThatPassCostNoChecksum` and `TestCheckpointOutlastsABadSectorInWhatItOverwrites`.
 
 **Cost.** A checkpoint, and so a stop, can take 10 s longer. Blocks whose checksums are gone have one good copy until a read or the scrub meets them.
-Where a page or a file system's block is larger than 4 KiB, Linux reads even for a whole 4 KiB, and such a sector still stops the store.
+Where a file system's block is larger than 4 KiB, Linux should read even for a whole 4 KiB, so such a sector would still stop the store. I did not try that.

@@ -14,5 +14,6 @@ An unreadable `catalog` stopped every start too. It is now tried for 10 s, and t
 
 **Cost.** The store's format 3, and one more write of the manifest at each start and stop.
 
-**What remains.** A server still exits if its manifest, its index or a batch that it must replay is unreadable for 10 s. There is no second copy of those, and the error may yet pass.
-[Checking the index](scrub-reads-the-disk.md) while the server runs, and checkpoints every 10 s, make that rarer.
+**A sector that is needed.** There is no second copy of the manifest, the index or a batch to replay. If one stays unreadable for 10 s, on a disk that reads other things just before and after the last try,
+the store is set aside as a rotten one is, and the server starts and is refilled. Its only copies then wait. [Checking the index](scrub-reads-the-disk.md) while the server runs, and checkpoints every 10 s, make that rarer.
+A disk that fails every read still ends the start and changes nothing. The tests are `TestStoreThatABadSectorKeepsShutIsRefilled` and `TestDiskThatFailsEveryReadHasNothingSetAside`.

@@ -10,6 +10,6 @@
 Zeros in a batch, or in the whole block where the next would start, are now rot like any other: the store is set aside. The manifest says whether this holds, since a store of an earlier release has zeros there.
 Such a store is replayed by the old rule and checkpointed, and only then are the two places filled and the manifest changed. Doing it in one step would have taken the old zeros between the two files for rot after a second crash.
 
-**Test.** `TestZerosInTheLastBatchAreNotTakenForATornWrite`.
+**Test.** `TestZerosInTheLastBatchAreNotTakenForATornWrite`. On real processes, the earlier release answered with the older data, and this one with `EIO`.
 
-**Cost.** The store's format 3. After a crash, a disk that returns zeros for a write that the power cut short has its store set aside and refilled.
+**Cost.** The store's format 3. Such rot now costs the whole store, with any only copies, as other rot in a batch always did. After a crash, a disk that returns zeros for a write that the power cut short has its store set aside and refilled.

@@ -38,21 +38,25 @@ func isDamaged(name string) bool {
 	return was != name && (store.Owns(was) || was == bootsFile || was == bootsCopy)
 }
 
-// openStore treats a store as damaged only if what it has read is wrong. An I/O
-// error is tried again, and in the end stops the start.
+// openStore treats a store as damaged only if what it has read is wrong, or lies in a bad sector.
+// Any other I/O error is tried again, and in the end stops the start.
 func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	if err := checkFolder(cfg.FS); err != nil {
 		return nil, err
 	}
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs, Kind: cfg.Kind}
 	st, err := store.Open(cfg.FS, options)
-	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO); {
-		if pause, again := attempts.next(retryFor(&settings)); !again || !wait.Sleep(ctx, pause) {
+	badSector := false
+	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO) && !badSector; {
+		pause, again := attempts.next(retryFor(&settings))
+		if !wait.Sleep(ctx, pause) || !again && !failsAlone(cfg.FS, err) {
 			return nil, fmt.Errorf("%w: check the disk and start again, or start on an empty folder to be refilled from the other copies", err)
 		}
 		st, err = store.Open(cfg.FS, options)
+		// The disk has read other things just before and just after this last try, so it is not the cable.
+		badSector = !again && failsAlone(cfg.FS, err)
 	}
-	if !errors.Is(err, store.ErrDamaged) {
+	if !badSector && !errors.Is(err, store.ErrDamaged) {
 		return st, err
 	}
 	if failure := setAside(cfg.FS, cfg.Self.Name); failure != nil {
@@ -60,6 +64,11 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 	}
 	cfg.Log.Error("the store's files were renamed to "+damagedPrefix+"*, and its units will be refilled from their other copies", "error", err)
 	return store.Open(cfg.FS, options)
+}
+
+// failsAlone reports whether Open has failed to read something from a disk that can read other things.
+func failsAlone(fsys disk.FS, err error) bool {
+	return errors.Is(err, store.ErrUnreadable) && store.DiskReads(fsys)
 }
 
 // setAside renames the store's files, and replaces none from an earlier time.

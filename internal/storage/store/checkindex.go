@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"slices"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/storage/disk"
@@ -28,7 +29,11 @@ func (s *Store) doubtIndex(cause error) {
 }
 
 func checkIndex(folder disk.FS) error {
-	b, err := manifestOnDisk(folder)
+	var b []byte
+	err := readFromDisk(folder, manifestName, disk.Alignment, func(r io.Reader) (err error) {
+		b, err = io.ReadAll(r)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -41,12 +46,14 @@ func checkIndex(folder disk.FS) error {
 	})
 }
 
-func manifestOnDisk(folder disk.FS) (b []byte, err error) {
-	err = readFromDisk(folder, manifestName, disk.Alignment, func(r io.Reader) (err error) {
-		b, err = io.ReadAll(r)
-		return err
+// DiskReads reports whether the disk itself can read anything of a store. If so, a read that keeps failing has met a bad sector.
+func DiskReads(folder disk.FS) bool {
+	return slices.ContainsFunc([]string{manifestName, journalName(0), journalName(1)}, func(name string) bool {
+		return readFromDisk(folder, name, disk.Alignment, func(r io.Reader) error {
+			_, err := r.Read(make([]byte, 1))
+			return err
+		}) == nil
 	})
-	return b, err
 }
 
 // readFromDisk lets read have up to size bytes of a file, past the cache.

@@ -9,6 +9,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/storage/disk"
 )
 
 var (
@@ -27,6 +28,14 @@ func mix(x uint64) uint64 {
 
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), ErrDamaged)
+}
+
+// unreadable describes the error of a read from a file that a start needs.
+func unreadable(name string, err error) error {
+	if disk.Unreadable(err) {
+		return fmt.Errorf("%w: %s: %w", ErrUnreadable, name, err)
+	}
+	return err
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

@@ -88,7 +88,7 @@ func (m manifest) install(folder disk.FS) error {
 func readManifest(folder disk.FS) (manifest, error) {
 	b, err := disk.ReadFile(folder, manifestName)
 	if err != nil {
-		return manifest{}, err
+		return manifest{}, unreadable(manifestName, err)
 	}
 	return parseManifest(b)
 }
@@ -185,7 +185,7 @@ func (m manifest) eachFrame(r io.Reader, f func(items []byte) error) error {
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return damaged("the frame at byte %d of %s is cut short", off, m.indexName())
 		} else if err != nil { // says nothing about what the file holds
-			return fmt.Errorf("read %s: %w", m.indexName(), err)
+			return unreadable(m.indexName(), err)
 		}
 		if sum = checksum(sum, frame.Bytes()); sum != le.Uint32(header[4:]) {
 			return damaged("the frame at byte %d of %s fails its checksum", off, m.indexName())

@@ -31,6 +31,8 @@ var (
 	ErrInvalid = errors.New("invalid request to the store")
 	// ErrDamaged is Open's refusal of a folder whose journal or index is not what was written.
 	ErrDamaged = errors.New("the store is damaged: check the disk")
+	// ErrUnreadable comes with the error of a read that Open cannot do without. That error may pass.
+	ErrUnreadable = errors.New("the store cannot be read")
 	// ErrFormat is Open's refusal of a folder in a format that it does not know.
 	ErrFormat = errors.New("unknown disk format: run the version of causeway that wrote this folder, or a newer one")
 )

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"fmt"
 
 	"causeway/internal/storage/disk"
 )
@@ -82,7 +81,7 @@ func (w *window) batch(into []byte, at position) ([]byte, error) {
 	})
 	for off := at.off; err != nil && off < end; off += sectorSize {
 		if failure := w.failed[off]; failure != nil {
-			return nil, fmt.Errorf("read %s: %w", journalName(at.file), failure)
+			return nil, unreadable(journalName(at.file), failure)
 		}
 	}
 	return found, err

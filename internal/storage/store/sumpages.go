@@ -87,8 +87,8 @@ func (s *Store) rewriteUnreadSums() error {
 		var page [disk.Alignment]byte
 		if err := f.readPatiently(&page, off, pages[off].Add(pagePatience)); err != nil {
 			// A disk that can read nothing has no bad sector, and may yet come back with every checksum.
-			if _, other := manifestOnDisk(s.fs); other != nil {
-				return fmt.Errorf("the disk fails every read: %w", errors.Join(err, other))
+			if !DiskReads(s.fs) {
+				return fmt.Errorf("the disk fails every read: %w", err)
 			}
 			s.log.Warn("a page of checksums is unreadable, and is written anew; blocks that lose theirs are repaired from their other copies", "error", err)
 			f.salvage(&page, off)

@@ -168,3 +168,19 @@ func TestServerStartsWithABadSectorInItsCatalog(t *testing.T) {
 		s.expectFilled(c)
 	})
 }
+
+func TestStoreThatABadSectorKeepsShutIsRefilled(t *testing.T) {
+	for _, file := range []string{"manifest", "index-1"} {
+		t.Run(file, func(t *testing.T) {
+			tellSettled(t, func(s *story, c *nbdclient.Client) {
+				s.must(s.kill(s.a))
+				s.Disk(s.a).BreakSector(file, 0, 0)
+				s.must(s.Start(s.a))
+				time.Sleep(30 * time.Second)
+				s.whole()
+				s.must(s.kill(s.b))
+				s.expectFilled(c)
+			})
+		})
+	}
+}
