@@ -9,7 +9,7 @@ A new connection only asked whether the earlier ones of its identity were alive.
 
 ## Fix
 
-The log lists a shared volume's plain connections in order. A writer's first write replaces the earlier ones of its identity: they are fenced and leave the list, and only a connection on the list can get a new generation.
+The [roster](lost-sharers.md) lists a shared volume's plain connections. A writer's first write replaces the earlier ones of its identity: they are fenced and count as lost, and only an open connection can get a new generation.
 The write carries that fence to its unit. A writer with no earlier connection needs no entry in the log for it. The challenges between connections are deleted, and with them their
 [overload](swamped-by-one-identity.md). Connections on `attach`'s port are now plain on shared volumes too, since a proxy can stand before a port.
 

@@ -102,6 +102,9 @@ func releasedFrom(v admin.Volume, how admin.Releasing) string {
 	if how.NoBar {
 		return some(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)))
 	}
+	if v.Shared {
+		return some(distinct(slices.Concat(writersOf(v), v.Away)))
+	}
 	return some(writersOf(v))
 }
 
@@ -219,7 +222,9 @@ func (a *app) printOwnership(v admin.Volume) {
 			v.Owner.Identity, since, v.Owner.Gateway, v.Name)
 	}
 	away := slices.DeleteFunc(slices.Clone(v.Away), func(identity string) bool { return v.Owner != nil && identity == v.Owner.Identity })
-	if len(away) > 0 {
+	if len(away) > 0 && v.Shared {
+		a.printf("Lost a writable connection or left as a guest, and may write until the volume is released: %s.\n", some(away))
+	} else if len(away) > 0 {
 		a.printf("Lost a writable connection or left as a guest, and may write until another client does: %s.\n", some(away))
 	}
 	a.printBarred(v)

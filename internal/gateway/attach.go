@@ -51,6 +51,7 @@ type Attachment struct {
 	pipeline   *pipeline
 	failures   *failureLog
 	tokens     tokens
+	sharers    sharers
 	turn       *semaphore.Weighted // held while a handshake chooses its writer
 	stop       context.CancelFunc
 	reached    atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
@@ -82,7 +83,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("there are no gateways to attach through")
 	}
-	a := &Attachment{cfg: cfg, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1)}
+	a := &Attachment{cfg: cfg, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharers: sharers{open: map[sharerKey]*sharer{}}}
 	cfg.Link.Learn(cfg.Gateways...)
 	var names []string
 	for _, g := range cfg.Gateways {
@@ -215,5 +216,9 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err != nil {
 		return nil, err
 	}
-	return a.pipeline.newExport(found.Volume, w, client.Session, client.Process != ""), nil
+	e := a.pipeline.newExport(found.Volume, w, client.Session, client.Process != "")
+	if w != nil && found.Volume.Shared && client.Process != "" {
+		return a.share(e, client.Process)
+	}
+	return e, nil
 }

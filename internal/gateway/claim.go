@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,6 +30,7 @@ func (next waiter) unwanted() bool {
 // submit starts a write, or queues it until the log has made this writer the owner.
 func (w *writer) submit(next waiter) {
 	w.mu.Lock()
+	w.submitted = true
 	if w.holdsBack(next) {
 		if w.waiting = append(w.waiting, next); len(w.waiting) == 1 {
 			w.writes.Go(w.claim)
@@ -139,34 +139,40 @@ func (w *writer) claimed(err error) (ending []waiter) {
 
 // own makes the writer the owner, or on a shared volume has it replace its identity's earlier connections.
 //
+// A fence, or a later connection, may have come from this very client, which gave this connection up. Its old writes must
+// not take the volume then. So the client must first show that it still wants them.
+//
 // A claim that is refused may only have met a fence, with nobody writing since. So only a refusal of a new generation is final.
 func (w *writer) own(ctx context.Context) error {
 	w.mu.Lock()
 	fenced, replaces := w.fenced, w.replaces
 	w.listed, w.holds = true, true
 	w.mu.Unlock()
-	for proven := false; ; {
-		if fenced {
-			if err := w.renew(ctx, proven); err != nil {
+	for contested, proven := false, false; ; {
+		if (fenced || contested) && !proven {
+			if err := w.stillWanted(ctx); err != nil {
 				return err
 			}
 			proven = true
+		}
+		if fenced {
+			if err := w.renew(ctx); err != nil {
+				return err
+			}
 		}
 		if w.volume.Shared && replaces == 0 {
 			return nil
 		}
 		owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.identity(), Unproven: !proven, Began: replaces})
-		switch fenced = owning.Refusal != 0 && owning.Refusal != wire.Contested; {
+		contested = owning.Refusal == wire.Contested
+		fenced = !contested
+		switch {
 		case err != nil:
 			return err
 		case owning.Refusal == 0:
 			w.replaced(owning.Fence)
 			return nil
-		case !fenced:
-			if err := w.stillWanted(ctx); err != nil {
-				return err
-			}
-			proven = true
+		case contested:
 		case proven && !wait.Sleep(ctx, askAgainAfter):
 			return ctx.Err()
 		default:
@@ -221,16 +227,7 @@ func (w *writer) claimAtOpen(ctx context.Context) error {
 }
 
 // renew gets a fenced writer a new generation. The log refuses if another has owned the volume since the last.
-//
-// The fence may have come from this very client, which gave the connection up and made another. Its
-// old writes must not land then. So the client must first show that it still has the connection open.
-func (w *writer) renew(ctx context.Context, proven bool) error {
-	if !proven {
-		open, err := w.prove(ctx)
-		if !open {
-			return cmp.Or[error](err, wire.Outdated)
-		}
-	}
+func (w *writer) renew(ctx context.Context) error {
 	q := w.request
 	q.Since = w.identity().Generation
 	q.Fence = []cluster.Generation{q.Since}

@@ -42,7 +42,14 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 	p := &program{a: a, process: client.Process}
 	q := wire.Register{Volume: v.ID, Shared: v.Shared, Writer: cluster.Writer{Identity: a.cfg.Identity, Token: cluster.NewNonce(), Attach: true}}
 	if v.Shared && client.Local {
-		p.process = ""
+		p.process, q.Boot = "", nonceFor(a.cfg.Tokens.Boot)
+		list, err := a.tokens.of(v.ID)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(list, func(k token) bool { return k.Outdated && a.tokenOf(client.Process)(k) }) {
+			return a.readOnly(client, wire.Outdated)
+		}
 	} else if client.Process == "" {
 		q.Plain, q.Boot = true, nonceFor(a.cfg.Tokens.Boot)
 		name.describe(&q)
@@ -92,14 +99,16 @@ func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plai
 		if p.volume.ID != v || happened(p.left) {
 			continue
 		}
-		if !plain && !p.request.Plain && p.process == process {
-			return p, true
-		}
 		p.mu.Lock()
-		if p.writing && p.refusal == 0 && !p.volume.Shared {
+		writing, refused := p.writing, p.refusal != 0
+		p.mu.Unlock()
+		switch {
+		case refused && p.volume.Shared: // other processes keep it open, and the log may have readmitted this host
+		case !plain && !p.request.Plain && p.process == process:
+			return p, true
+		case writing && !refused && !p.volume.Shared:
 			other = p
 		}
-		p.mu.Unlock()
 	}
 	return other, false
 }
@@ -109,7 +118,7 @@ func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plai
 func (a *Attachment) resume(process frontend.Process, q *wire.Register) (outdated bool, err error) {
 	list, err := a.tokens.of(q.Volume)
 	for _, k := range list {
-		same := a.cfg.SameProcess(k.Process, process)
+		same := a.tokenOf(process)(k)
 		if same {
 			q.Writer.Token, q.Since, outdated = k.Token, k.Generation, k.Outdated
 		}
@@ -129,7 +138,7 @@ func (a *Attachment) addProgram(v cluster.Volume, s frontend.Session, p *program
 	p.writer = a.pipeline.newWriter(v, q, p, s)
 	p.forget = a.forgetPrograms
 	if !q.Plain {
-		p.uncached = p.dropToken
+		p.uncached, p.cached = p.dropToken, p.mayBeCached
 	}
 	a.mu.Lock()
 	a.programs = append(a.programs, p)
@@ -169,12 +178,29 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
-	return found.Registered, p.changeTokens(func(list []token) []token {
-		list = slices.DeleteFunc(list, func(k token) bool {
-			return p.a.cfg.SameProcess(k.Process, p.process) || p.a.cfg.Exited(k.Process) && !p.a.connected(k.Token)
-		})
-		return append(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
+	return found.Registered, p.a.changeTokens(p.volume.ID, func(list []token) []token {
+		return p.a.withToken(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
 	})
+}
+
+// withToken gives a process a token in place of its last, and drops those of the processes that have ended.
+func (a *Attachment) withToken(list []token, next token) []token {
+	return append(slices.DeleteFunc(list, func(k token) bool {
+		return a.tokenOf(next.Process)(k) || a.cfg.Exited(k.Process) && !a.connected(k.Token)
+	}), next)
+}
+
+func (a *Attachment) tokenOf(process frontend.Process) func(token) bool {
+	return func(k token) bool { return a.cfg.SameProcess(k.Process, process) }
+}
+
+// mayBeCached reports whether a connection that was lost may yet return. A process can have several uses
+// for one volume, so its new connection counts as that return only once it has written, as a plain client's does.
+func (p *program) mayBeCached() bool {
+	if p.volume.Shared {
+		return p.a.remembersSharers(p.volume.ID)
+	}
+	return p.request.Since != 0 && !p.submitted && !p.claimedAtOpen
 }
 
 // Own implements registry.
@@ -189,19 +215,21 @@ func (a *Attachment) connected(token cluster.Nonce) bool {
 }
 
 // changeTokens does nothing while another volume has the name: the file is then that one's.
-func (p *program) changeTokens(f func([]token) []token) error {
-	if uint64(p.volume.ID) != p.a.router.named.Load() {
+func (a *Attachment) changeTokens(volume cluster.VolumeID, f func([]token) []token) error {
+	if uint64(volume) != a.router.named.Load() {
 		return wire.NotFound
 	}
-	return p.a.tokens.change(p.volume.ID, f)
+	return a.tokens.change(volume, f)
 }
 
 func (p *program) dropToken() {
-	err := p.changeTokens(func(list []token) []token {
-		return slices.DeleteFunc(list, func(k token) bool { return k.Token == p.request.Writer.Token })
-	})
+	p.a.dropTokens(p.volume.ID, func(k token) bool { return k.Token == p.request.Writer.Token })
+}
+
+func (a *Attachment) dropTokens(volume cluster.VolumeID, which func(token) bool) {
+	err := a.changeTokens(volume, func(list []token) []token { return slices.DeleteFunc(list, which) })
 	if err != nil && !errors.Is(err, wire.NotFound) {
-		p.log.Warn("cannot forget a client that has disconnected", "error", err)
+		a.pipeline.log.Warn("cannot forget a client that has disconnected", "volume", a.cfg.Volume, "error", err)
 	}
 }
 

@@ -32,7 +32,9 @@ type writer struct {
 	request  wire.Register // how it first registered
 	// uncached, if set, is called if its client ends with no cache of the volume. forget is, once the log knows of its end.
 	uncached, forget func()
-	log              *slog.Logger
+	// cached, if set, reports whether its client may have a cache from an earlier connection, which this one's end does not speak for.
+	cached func() bool
+	log    *slog.Logger
 	// reconnects is set if its client is known to repeat unanswered requests on a new connection.
 	reconnects bool
 
@@ -48,6 +50,8 @@ type writer struct {
 	opened, ended, drained, left chan struct{}
 	// orderly and unopened are set before ended closes. The second means that its client never got a writable export.
 	orderly, unopened bool
+	// cleared is set before drained closes, if its end leaves no cache of the volume. Otherwise the log is told of a lost connection.
+	cleared bool
 
 	mu            sync.Mutex
 	record        cluster.Writer
@@ -56,6 +60,7 @@ type writer struct {
 	listed        bool // the log may list it, and so must hear of its end
 	holds         bool // it may be the owner, or a shared volume's writer
 	claimedAtOpen bool
+	submitted     bool // its client has sent a write
 	fenced        bool
 	refusal       wire.Refusal
 	writing       bool // the log has let it write under its generation
@@ -134,7 +139,10 @@ func (w *writer) withdraw(s frontend.Session) {
 func (w *writer) leave() {
 	defer close(w.left)
 	w.writes.Wait()
-	if w.uncached != nil && (w.orderly || w.unopened && w.request.Since == 0) {
+	// A client that is refused as outdated may say goodbye only to connect again, and repeat its write.
+	outdated := w.refusal == wire.Owned || w.refusal == wire.Outdated
+	w.cleared = (w.orderly || w.unopened) && (!outdated || w.volume.Shared) && (w.cached == nil || !w.cached())
+	if w.uncached != nil && w.cleared {
 		w.uncached()
 	}
 	close(w.drained)
@@ -142,7 +150,7 @@ func (w *writer) leave() {
 	if w.listed { // it retries until this process stops, or the volume is gone
 		err = w.registry.Leave(w.ctx, wire.Leave{
 			Volume: w.volume.ID, Name: w.volume.Name, Identity: w.record.Identity, Token: w.record.Token, Incarnation: w.record.Incarnation,
-			Generation: w.record.Generation, Orderly: w.orderly, Unopened: w.unopened, Drained: !w.doubtful.Load(),
+			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, Unopened: w.cleared && w.unopened, Drained: !w.doubtful.Load(),
 		})
 	}
 	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this
@@ -183,14 +191,16 @@ func (w *writer) life(ctx context.Context, prove bool) wire.Life {
 		}
 	}
 	switch {
-	case w.orderly && !happens(waiting, w.drained):
+	case !w.orderly && !w.unopened:
+		return wire.Lost
+	case !happens(waiting, w.drained):
 		return wire.Unsure
+	case !w.cleared:
+		return wire.Lost
 	case w.orderly:
 		return wire.Left
-	case w.unopened:
-		return wire.Unopened
 	}
-	return wire.Lost
+	return wire.Unopened
 }
 
 // probe asks the first of the connections that has not ended, if there is one.

@@ -39,7 +39,7 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
-	// Follows means that a shared volume has earlier connections of this identity. The writer must replace them, by Own, before it writes.
+	// Follows means that the first write to a shared volume changes what the log knows of other clients, and so needs an Own.
 	Follows bool `cbor:",omitempty"`
 	// Earlier lists the writers to ask for a sign of life: the owner's, or those of the same identity.
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
@@ -78,7 +78,7 @@ func (r Refusal) Error() string {
 	case Barred:
 		return "an operator took the volume from this client: unmount it here, then run `causeway volume readmit`"
 	case Outdated:
-		return "another writer has had the volume since this client opened it: unmount it here, and connect again"
+		return "another writer has had the volume since this client opened it: unmount it here and start that program again; a plain client also needs `causeway volume readmit`"
 	case ShutOut:
 		return "this client is no longer among the volume's writers, or its credential has been revoked: see `causeway volume show`"
 	case Unlisted:

@@ -27,6 +27,7 @@ func (t *txn) upgrade() {
 	}
 	t.p.Format = Format
 	t.respellSerials()
+	t.listSharers()
 	t.inferDestroyed()
 	t.followBlame() // an earlier release's restore dropped the verdicts, and left their flags
 }

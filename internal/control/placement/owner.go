@@ -34,9 +34,7 @@ type Ownership struct {
 	// volume is shared there is at most one: the owner. (Before format 4 it could
 	// be one of the owner's identity that had yet to write.)
 	Writers []cluster.Writer `cbor:",omitempty"`
-	// Connections is empty unless the volume is shared.
-	Connections connections `cbor:",omitempty"`
-	Fence       cluster.Fence
+	Fence   cluster.Fence
 	// Required is the fence's horizon as of the last writer to end with writes
 	// that may still land. A unit must have it before it answers a later writer.
 	Required cluster.Generation `cbor:",omitempty"`
@@ -153,7 +151,7 @@ func (t *txn) register(q *wire.Register) error {
 		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
-		a.Earlier = append(a.Earlier, o.toSettle(w, v.Shared)...)
+		a.Earlier = append(a.Earlier, t.toSettle(v, w)...)
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
 	t.close()
@@ -230,7 +228,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		o.Writers = []cluster.Writer{w}
 	}
 	if a.Refusal == 0 && v.Shared && q.Began != 0 {
-		t.replaceEarlier(v, w, q.Began)
+		a.Refusal = t.beginSharing(v, w, q.Began)
 		a.Fence = o.Required
 	}
 	if a.Refusal == 0 && !v.Shared {
@@ -250,16 +248,16 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 
 func (t *txn) leave(q *wire.Leave) error {
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
-	t.editRoster(q.Name, func(r roster) roster { return r.left(q, itself) })
+	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
+	t.editRoster(q.Name, func(r roster) roster { return r.left(q, same) })
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err
 	}
 	o := &v.Ownership
-	o.Connections = o.Connections.without(itself)
 	final := q.Orderly || v.Shared && !t.before(5) // it ends a generation whose answer never arrived, too
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
-		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || final && itself(w) && w.Incarnation == q.Incarnation
+		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || final && same(w)
 	})
 	// An owner that was fenced on suspicion still frees the volume with its goodbye, unless another incarnation has gone on.
 	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation) && !t.before(5)
@@ -316,7 +314,7 @@ func (t *txn) raiseFence(v *volume, required bool) {
 
 // fenceAll ends all of a volume's writers. Its owner stays, as after a lost connection.
 func (t *txn) fenceAll(v *volume) {
-	v.Ownership.Writers, v.Ownership.Connections = nil, nil
+	v.Ownership.Writers = nil
 	t.raiseFence(v, true)
 	if !t.before(4) {
 		v.Ownership.Ended = v.Ownership.Fence.Horizon
@@ -338,7 +336,10 @@ func (t *txn) release(c *Release) error {
 	o := &v.Ownership
 	t.result.Volume = v.Volume
 	var from []string
-	for _, w := range slices.Concat(o.Writers, o.Connections) {
+	if !t.before(5) {
+		from = t.absentSharers(v)
+	}
+	for _, w := range o.Writers {
 		from = append(from, w.Identity)
 	}
 	if o.Owner != nil {

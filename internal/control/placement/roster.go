@@ -51,13 +51,15 @@ type visit struct {
 	Volume cluster.VolumeID
 	Lost   bool `cbor:",omitempty"`
 	Guest  bool `cbor:",omitempty"`
+	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain.
+	Socket bool `cbor:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
 	Replaced cluster.VolumeID `cbor:",omitempty"`
 }
 
 func (v *visit) outdatedOn(id cluster.VolumeID) bool {
-	return v.Volume == id && v.Outdated || v.Replaced == id
+	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id)
 }
 
 // before reports whether the visit is known to be from another start of its host.
@@ -96,7 +98,7 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 			continue
 		}
 		at := slices.IndexFunc(r, func(o visit) bool {
-			return o.Lost && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
+			return o.Lost && !o.Socket && !v.Socket && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
 		})
 		if at < 0 {
 			r[i].Lost = true
@@ -109,7 +111,7 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 }
 
 // wrote takes note of a new owner. It has taken the place of its identity's other
-// connections, which are forgotten unless they are outdated and may still return. Only a guest takes a guest's place.
+// connections.
 //
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those visits are then all that remembers its client.
@@ -124,8 +126,14 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
 		}
 	}
 	return r.forget(func(v visit) bool {
-		return listed && v.Identity == owner.Identity && !v.Is(owner) && (!v.outdatedOn(id) || v.before(own.Boot)) && (own.Guest || !v.Guest)
+		return listed && v.Identity == owner.Identity && !v.Is(owner) && own.standsFor(v, id)
 	})
+}
+
+// standsFor reports whether a visit that has written to a volume may take the place of another of its identity.
+// It may not if that one is outdated and may still return. Only a guest takes a guest's place.
+func (v *visit) standsFor(e visit, id cluster.VolumeID) bool {
+	return (!e.outdatedOn(id) || e.before(v.Boot)) && (v.Guest || !e.Guest)
 }
 
 func (t *txn) editRoster(name string, edit func(roster) roster) {
@@ -145,13 +153,18 @@ func (s *State) lost(v visit) bool {
 	return v.Lost || !v.Attach && !s.runs(v.Writer) || s.volumes[v.Volume] == nil || s.inTrash(v.Volume)
 }
 
+// loseEarlier marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
+func (t *txn) loseEarlier(r roster, q *wire.Register) roster {
+	return r.lose(func(old cluster.Writer) bool {
+		return old.Identity == q.Writer.Identity && !old.Is(q.Writer) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.runs(old))
+	})
+}
+
 // admitPlain registers a plain client of a volume that is not shared.
 func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
 	t.editRoster(v.Name, func(r roster) roster {
-		r = r.lose(func(old cluster.Writer) bool {
-			return old.Identity == w.Identity && !old.Is(w) && (slices.Contains(q.Fence, old.Generation) || !old.Attach && !t.runs(old))
-		})
+		r = t.loseEarlier(r, q)
 		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
 		switch {
 		case at >= 0 && q.Since == 0: // the call was repeated
@@ -175,7 +188,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
 func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Registered) {
-	if t.unlistedOn(t.volumes[id].Name).mayBeOutdated(q.Writer.Identity) {
+	if v := t.volumes[id]; !v.Shared && t.unlistedOn(v.Name).mayBeOutdated(q.Writer.Identity) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	for _, e := range r {
@@ -187,7 +200,7 @@ func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Regis
 			a.Refusal, a.Earlier = wire.Interrupted, append(a.Earlier, e.Writer)
 		}
 	}
-	if len(r) >= maxVisits {
+	if len(r) >= maxVisits && !t.volumes[id].Shared { // there it is asked about listed connections too
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
@@ -245,19 +258,20 @@ type Visitors struct {
 // Visitors returns the plain clients of a volume.
 func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
 	v := s.volumes[id]
-	if v == nil || v.Shared || v.Trash != nil {
+	if v == nil || v.Trash != nil {
 		return all
 	}
 	for _, e := range s.p.Rosters[v.Name] {
 		switch {
 		case e.outdatedOn(id):
 			all.Outdated = append(all.Outdated, e.Identity)
+		case v.Shared, e.Socket:
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)
 		case e.Generation > v.Ownership.Fence.Horizon:
 			all.Open = append(all.Open, e.Writer)
 		}
 	}
-	all.Away, all.Outdated = distinct(all.Away), distinct(all.Outdated)
+	all.Away, all.Outdated = distinct(append(all.Away, s.absentSharers(v)...)), distinct(all.Outdated)
 	return all
 }

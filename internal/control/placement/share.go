@@ -40,8 +40,13 @@ func (t *txn) setShared(c *SetShared) error {
 	for _, u := range v.Records {
 		t.edit(u, func() { u.Shared = v.Shared })
 	}
-	for i := range t.p.Rosters[v.Name] { // the log does not see a shared volume's writes
-		t.p.Rosters[v.Name][i].outdate(v.ID)
+	if !v.Shared || t.before(5) { // the log does not see a shared volume's writes
+		t.editRoster(v.Name, func(r roster) roster {
+			for i := range r {
+				r[i].outdate(v.ID)
+			}
+			return r.forget(func(e visit) bool { return e.Socket })
+		})
 	}
 	t.decideVolume(v, ActionShare, fact.Fact{Kind: fact.SharingSet, On: v.Shared})
 	return nil

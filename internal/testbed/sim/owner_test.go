@@ -96,7 +96,8 @@ func TestOnlyTheFirstToWriteMay(t *testing.T) {
 		s.expectOwner("")
 		s.expectRefused(looker) // what it read is out of date
 		looker.Disconnect(s.Context())
-		s.write(s.open(dial), '2')
+		s.expectReadOnly(s.open(dial)) // it may have disconnected only to try again
+		s.takeTurn('2')
 	})
 }
 

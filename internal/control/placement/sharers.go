@@ -1,0 +1,147 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A shared volume's writers are on the roster too. They do not outdate each other. But a release must bar
+// one that has lost its connection, and a later volume of the name must keep it out.
+//
+// The roster also orders an identity's plain connections. A client may give a write up, connect again, and write the same
+// blocks. Nothing tells its old write, when that arrives late, from one that was sent late: a proxy may hold it, and answer
+// for the client. So a writer's first write replaces the earlier connections of its identity. They are fenced, and count as
+// lost, and only a connection that is open gets another generation. One that only opens the volume replaces nobody, so a
+// migration's source writes to the end.
+//
+// An attach's socket is one writer, which is never replaced or outdated. Its writes are numbered before they enter the
+// network, and the attach remembers its processes.
+
+// admitSharer registers a writer of a shared volume.
+func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
+	w := q.Writer
+	t.editRoster(v.Name, func(r roster) roster {
+		r = t.loseEarlier(r, q).forget(func(e visit) bool {
+			return e.Socket && (t.volumes[e.Volume] == nil || e.Lost && e.Identity == w.Identity && e.before(q.Boot))
+		})
+		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+		switch {
+		case !q.Plain:
+		case q.Since != 0 && (at < 0 || r[at].Lost || r[at].Generation > q.Since): // the last comes of a late copy of its first registration
+			a.Refusal = wire.Replaced
+		case at >= 0 && r[at].Lost: // this is such a copy
+			a.Generation = r[at].Generation
+			return r
+		default:
+			a = t.vet(r, v.ID, q)
+		}
+		if at < 0 && len(r) >= maxVisits {
+			a.Refusal = wire.Crowded
+		}
+		if a.Refusal == 0 {
+			a.Generation, a.Refusal = t.admitWriter(v, q)
+		}
+		if a.Refusal != 0 {
+			return r
+		}
+		w.Generation = a.Generation
+		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Volume: v.ID}
+		if own.Socket || at < 0 {
+			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
+		}
+		a.Follows = slices.ContainsFunc(r, func(e visit) bool { return own.replaces(e) || own.outdates(e) })
+		return r
+	})
+	return a
+}
+
+// replaces reports whether a sharer's first write takes the place of another visit.
+func (v *visit) replaces(e visit) bool {
+	return !e.Socket && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && !v.outdates(e)
+}
+
+// outdates reports whether a sharer's first write is news to a client of another volume of its name.
+func (v *visit) outdates(e visit) bool {
+	return !e.Socket && e.Volume != v.Volume && e.Replaced != v.Volume && (v.Socket || e.Identity != v.Identity || e.otherStart(v.Writer))
+}
+
+// beginSharing takes note of a first write, by a writer that began with this generation.
+func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation) (refusal wire.Refusal) {
+	replaced := map[cluster.Nonce]bool{}
+	t.editRoster(v.Name, func(r roster) roster {
+		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
+		if at < 0 || r[at].Lost {
+			refusal = wire.Replaced
+			return r
+		}
+		own := r[at]
+		own.Generation = began
+		if !own.Socket && t.vet(r, v.ID, &wire.Register{Writer: w, Boot: own.Boot}).Refusal == wire.Interrupted {
+			refusal = wire.Interrupted
+			return r
+		}
+		for i, e := range r {
+			if own.outdates(e) {
+				r[i].outdate(v.ID)
+			} else if own.replaces(e) {
+				replaced[e.Token] = true
+			}
+		}
+		r = r.forget(func(e visit) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) })
+		return r.lose(func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
+	})
+	t.endWriters(v, true, func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
+	return refusal
+}
+
+// toSettle returns the writers that a new one must ask for a sign of life: the owner's,
+// or on a shared volume those of its own identity that are not plain connections.
+func (t *txn) toSettle(v *volume, w cluster.Writer) (earlier []cluster.Writer) {
+	plain := map[cluster.Nonce]bool{}
+	for _, e := range t.p.Rosters[v.Name] {
+		if v.Shared && !e.Socket && e.Identity == w.Identity {
+			plain[e.Token] = true
+		}
+	}
+	for _, other := range v.Ownership.Writers {
+		if !other.Same(w) && (!v.Shared || other.Identity == w.Identity && !plain[other.Token]) {
+			earlier = append(earlier, other)
+		}
+	}
+	return earlier
+}
+
+// absentSharers returns the identities that may return to a shared volume with a cache, or with a write to repeat.
+func (s *State) absentSharers(v *volume) (identities []string) {
+	for _, e := range s.p.Rosters[v.Name] {
+		absent := s.lost(e) || e.Generation <= v.Ownership.Ended
+		if v.Shared && e.Volume == v.ID && absent && !e.Outdated && !v.Ownership.bars(e.Identity) {
+			identities = append(identities, e.Identity)
+		}
+	}
+	return distinct(identities)
+}
+
+// listSharers puts the writers of an earlier release's shared volumes on their rosters.
+// That release marked a roster as its volume became shared, and heeded the marks only if that ended.
+func (t *txn) listSharers() {
+	for _, v := range t.p.Volumes {
+		if !v.Shared || v.Trash != nil {
+			continue
+		}
+		t.editRoster(v.Name, func(r roster) roster {
+			for i, e := range r {
+				r[i].Outdated = e.Outdated && e.Volume != v.ID
+				if e.Replaced == v.ID {
+					r[i].Replaced = 0
+				}
+			}
+			for _, w := range v.Ownership.Writers {
+				r = append(r, visit{Writer: w, Socket: w.Attach, Volume: v.ID})
+			}
+			return r
+		})
+	}
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+
+	"causeway/internal/cluster"
+	"causeway/internal/frontend"
+)
+
+// On a shared volume all the processes on an attach's socket are one writer. But each has a cache of its own, which
+// must not reach a later volume of the name, and which keeps the writer's goodbye from counting. So each also has
+// a token, from its first connection to the goodbye on its last. That token is never shown to the log.
+
+// sharers are the processes that have a shared volume open.
+type sharers struct {
+	mu   sync.Mutex // held while their tokens change
+	open map[sharerKey]*sharer
+}
+
+type sharerKey struct {
+	volume  cluster.VolumeID
+	process frontend.Process
+}
+
+type sharer struct {
+	connections int
+	// lost means that a connection of the process has ended without a goodbye, and that it has not written since.
+	lost bool
+}
+
+// sharing is a sharer's connection.
+type sharing struct {
+	*export
+	a     *Attachment
+	key   sharerKey
+	wrote bool
+}
+
+// share stores a process's token before it can read.
+func (a *Attachment) share(e *export, process frontend.Process) (frontend.Export, error) {
+	key, generation := sharerKey{e.volume.ID, process}, e.writer.identity().Generation
+	a.sharers.mu.Lock()
+	defer a.sharers.mu.Unlock()
+	s := a.sharers.open[key]
+	if s == nil {
+		s = &sharer{}
+		err := a.changeTokens(key.volume, func(list []token) []token {
+			s.lost = slices.ContainsFunc(list, a.tokenOf(process))
+			return a.withToken(list, token{Process: process, Token: cluster.NewNonce(), Generation: generation})
+		})
+		if err != nil {
+			e.Withdraw()
+			return nil, err
+		}
+		a.sharers.open[key] = s
+	}
+	s.connections++
+	return &sharing{export: e, a: a, key: key}, nil
+}
+
+// Submit implements frontend.Export.
+func (c *sharing) Submit(req *frontend.Request) {
+	c.wrote = c.wrote || req.Op.Writes()
+	c.export.Submit(req)
+}
+
+// Close implements frontend.Export.
+func (c *sharing) Close(orderly bool) {
+	c.part(orderly)
+	c.export.Close(orderly)
+}
+
+// Withdraw implements frontend.Export.
+func (c *sharing) Withdraw() {
+	c.part(true)
+	c.export.Withdraw()
+}
+
+func (c *sharing) part(orderly bool) {
+	a := c.a
+	a.sharers.mu.Lock()
+	defer a.sharers.mu.Unlock()
+	s := a.sharers.open[c.key]
+	s.lost = !orderly || s.lost && !c.wrote
+	if s.connections--; s.connections > 0 {
+		return
+	}
+	delete(a.sharers.open, c.key)
+	if !s.lost {
+		a.dropTokens(c.key.volume, a.tokenOf(c.key.process))
+	}
+}
+
+// remembersSharers reports whether a process that still runs may have a cache of a shared volume.
+func (a *Attachment) remembersSharers(volume cluster.VolumeID) bool {
+	list, err := a.tokens.of(volume)
+	return err != nil || slices.ContainsFunc(list, func(k token) bool { return k.Process != "" && !k.Outdated && !a.cfg.Exited(k.Process) })
+}
