@@ -30,12 +30,13 @@ func (a *app) recordRevocation(names []string, at cluster.Epoch) {
 }
 
 // lastRevoked returns a function that gives the epoch at which a name was last
-// revoked, or zero. It asks the managers, if the folder names any, since
-// another operator may have revoked it.
-func (a *app) lastRevoked(ctx context.Context) func(name string) cluster.Epoch {
-	logged := map[string]cluster.Epoch{}
+// revoked, or zero. It asks the managers, if the folder names any, since another operator may have
+// revoked it. Without the leader's word, it takes the highest that is known, such as the one that a credential has carried.
+func (a *app) lastRevoked(ctx context.Context) func(name string, carried cluster.Epoch) cluster.Epoch {
+	logged, stale := map[string]cluster.Epoch{}, false
 	if c, err := admin.Open(a.dir); err == nil {
 		c.Timeout, c.Patience = 2*time.Second, time.Second
+		c.OnStale = func(string) { stale = true }
 		names, err := c.RevokedNames(ctx)
 		if err != nil {
 			a.notef("note: the managers could not be asked. If a name was revoked from another folder, renew it once they answer.\n")
@@ -44,10 +45,13 @@ func (a *app) lastRevoked(ctx context.Context) func(name string) cluster.Epoch {
 			logged[n.Name] = n.Epoch
 		}
 	}
-	return func(name string) cluster.Epoch {
+	return func(name string, carried cluster.Epoch) cluster.Epoch {
+		if logged[name] != 0 && !stale {
+			return logged[name]
+		}
 		text, _ := os.ReadFile(a.revocationPath(name)) // most names have none
 		recorded, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-		return max(logged[name], cluster.Epoch(recorded))
+		return max(logged[name], carried, cluster.Epoch(recorded))
 	}
 }
 

@@ -34,6 +34,9 @@ func ParseSerial(text string) (string, error) {
 type RevokedName struct {
 	Name  string
 	Epoch Epoch
+	// Exact also revokes those that carry a higher epoch: they are from an earlier
+	// cluster under the same authority. Revocations before the log's format 5 lack it.
+	Exact bool `cbor:",omitempty"`
 }
 
 // Revocations are the certificates that every node refuses. Both lists are sorted.
@@ -48,7 +51,7 @@ func (r Revocations) Covers(c Credential) bool {
 		return true
 	}
 	i, found := slices.BinarySearchFunc(r.Names, c.Name, func(n RevokedName, name string) int { return strings.Compare(n.Name, name) })
-	return found && c.After < r.Names[i].Epoch
+	return found && (c.After < r.Names[i].Epoch || c.After > r.Names[i].Epoch && r.Names[i].Exact)
 }
 
 // Equal reports whether two lists revoke the same certificates.

@@ -50,7 +50,7 @@ func (c *Client) Revoke(ctx context.Context, r Revocation) (Revoked, error) {
 func (s *Service) handleRevocations() {
 	view(s, opRevoked, func(state *placement.State, _ none) ([]string, error) { return list(state.Revoked().Serials), nil })
 	view(s, opRevokedNames, func(state *placement.State, _ none) ([]RevokedName, error) {
-		return each(state.Revoked().Names, func(n cluster.RevokedName) RevokedName { return RevokedName(n) }), nil
+		return each(state.Revoked().Names, func(n cluster.RevokedName) RevokedName { return RevokedName{n.Name, n.Epoch} }), nil
 	})
 	handle(s, opRevoke, s.revoke)
 }

@@ -39,7 +39,7 @@ func (t *txn) revoke(serials, names []string) error {
 			return again
 		})
 		for _, name := range names {
-			all = append(all, cluster.RevokedName{Name: name, Epoch: t.p.Epoch})
+			all = append(all, cluster.RevokedName{Name: name, Epoch: t.p.Epoch, Exact: !t.before(5)})
 		}
 		slices.SortFunc(all, func(a, b cluster.RevokedName) int { return strings.Compare(a.Name, b.Name) })
 		t.p.RevokedNames = all

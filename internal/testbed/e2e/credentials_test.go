@@ -126,3 +126,23 @@ func TestRevokingARenewedAttachsOldCredentialFencesNothing(t *testing.T) {
 	r.do("credential revoke " + renewed[0].Replaces)
 	r.must(c.Write(stamp("after", 0), 0))
 }
+
+// The authority has served an earlier cluster, which had got much further when it revoked the name.
+func TestRevokingANameCoversACredentialFromAnEarlierCluster(t *testing.T) {
+	r := newRig(t)
+	r.demandTLS()
+	r.do("volume create a --size 1MiB --shared")
+	ca, err := pki.LoadCA(config.CAPath(r.Lab.Dir()))
+	r.must(err)
+	held, err := ca.IssueAfter(1<<40, time.Hour, cluster.Identity{Name: "edit1", Role: cluster.Client})
+	r.must(err)
+	r.do("credential revoke edit1 --yes")
+	if _, err := r.connectAs(held, "a"); err == nil {
+		t.Error("the revoked workstation connects")
+	}
+	r.must(held.Save(config.CredentialPath(r.Lab.Dir(), "edit1")))
+	r.do("credential renew edit1")
+	c, err := r.connectAs(r.credential(r.Lab.Dir(), "edit1"), "a")
+	r.must(err)
+	c.Close()
+}

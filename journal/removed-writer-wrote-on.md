@@ -1,0 +1,16 @@
+# A writer that had lost its access wrote over the listed one
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** g1 was cut off while `volume access --remove --force` succeeded. The removed client's next write waited there, landed when the cut healed, and replaced a listed writer's data. A revocation could go the same way.
+
+**Cause.** Only gateways checked access, each by its own record, and the commands gave up on silent gateways without a word.
+
+**Fix.** The log keeps each writer's certificate and address. A change of lists or a revocation fences the writers that it excludes, and the log refuses their registrations and claims (`placement/shutout.go`). Both commands name the nodes that have not heard.
+`attach` reconnects when it takes up a renewed certificate and tells the log, so that revoking the old one fences nothing.
+
+**Test.** `sim` `TestAWriterThatLostItsAccessIsFencedThoughItsGatewayMissedIt`, `TestARevokedWriterIsFencedThoughItsGatewayMissedIt` and `TestAChangeOfAccessFencesNobodyElse`; `e2e` `TestRevokingARenewedAttachsOldCredentialFencesNothing`.
+
+**Cost.** Each writer's record grows by its certificate's name and serial and its address, in the log's format 5. A revocation now waits for servers too, for up to 5 s.
+
+**What remains.** Reads are not fenced. A connected client that was shut out can read for as long as its gateway has not heard, and still reaches servers. Servers that are cut off with it take its writes too. The commands name those nodes.
