@@ -4,7 +4,7 @@ An independent tester (a model) let a first write wait at a gateway that was cut
 
 A connection's end gave up the writes that were on their way to units, but not those that waited for the claim. Now it ends those too, and cancels the claim.
 
-That cannot recall a claim which is already in the network. Undoing it afterwards comes too late for a write that is refused meanwhile. So the log turns a claim down while a later plain connection could still become the owner,
-and the gateway repeats it only once its client's TCP has answered, or the client has said goodbye. A later client of an `attach`'s socket is not listed in the log, and is not protected from a claim that has left.
+That cannot recall a claim which is already in the network. Undoing it afterwards comes too late for a write that is refused meanwhile. So the log turns a claim down while a later connection may still become the owner,
+and the gateway repeats it only once its client's TCP has answered, or the client has said goodbye. Clients of an `attach`'s socket are not listed, so for them the log keeps only the last generation that it gave.
 
 The test is `TestTheClaimOfAClosedConnectionTakesNothing`. The cost, for a first write beside a later connection, is one more entry in the log and a round trip to the client. It was not measured.

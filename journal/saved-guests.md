@@ -7,7 +7,7 @@ The manual admitted this, and it had been seen on real processes. Saving a guest
 A goodbye was taken for the end of a client's cache. A resumed guest and a booted one send the same bytes, so no inference helps. The goodbye of a connection that opened with `/own` now frees the volume, but stays on the roster as a lost connection.
 Another identity's write outdates it until `volume readmit`. A tool that writes under the guest's tag does not clear the entry, and on `attach`'s port neither does a restart of the host.
 
-A guest that does not use `/own`, or that uses `attach`'s socket, where tags are ignored, is not covered. Nor is a saved state that is resumed after the same tag has written.
+A guest that does not use `/own`, or that uses `attach`'s socket without naming its start, is not covered. Nor is a saved state that is resumed after the same tag has written.
 
 ## Test
 

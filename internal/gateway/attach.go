@@ -208,6 +208,9 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if name.volume != "" && name.volume != a.cfg.Volume {
 		return nil, frontend.ErrUnknownExport
 	}
+	if name.start != "" { // a guest that is saved and resumed is a new process, so only the log can know it again
+		client.Process, client.Local = "", false
+	}
 	found, err := a.describe(ctx)
 	var w *writer
 	if err == nil && !found.ReadOnly {

@@ -30,8 +30,8 @@ type Ownership struct {
 	Barred []string `json:"barred"`
 	// Released lists the last owners that it was released from, barred or not.
 	Released []string `json:"released"`
-	// Away lists the identities that lost a writable connection, and may write until another does.
-	// Outdated lists those for which that has happened. They can only read until they are readmitted.
+	// Away lists the identities that lost a writable connection or left as a guest. They may write until another does, or a shared volume is released.
+	// Outdated lists those that may have a cache from before another wrote. They can only read until they are readmitted.
 	Away     []string `json:"away"`
 	Outdated []string `json:"outdated"`
 	// Restricted is set while a restore keeps plain clients from writing, except those in Vouched.

@@ -38,6 +38,8 @@ type Ownership struct {
 	// Required is the fence's horizon as of the last writer to end with writes
 	// that may still land. A unit must have it before it answers a later writer.
 	Required cluster.Generation `cbor:",omitempty"`
+	// Offered is the last generation that was given to a client of an attach's socket. The roster does not list those.
+	Offered cluster.Generation `cbor:",omitempty"`
 	// Ended is the fence's horizon as of the last release, deletion or the like. No plain connection from before it carries on.
 	Ended cluster.Generation `cbor:",omitempty"`
 	// Changed is the time of day, in Unix nanoseconds, at which the owner's connection last began to write or ended.
@@ -190,6 +192,9 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	}
 	t.p.Generation++
 	w.Generation = t.p.Generation
+	if !q.Plain && !v.Shared && !t.before(5) {
+		o.Offered = w.Generation
+	}
 	if v.Shared || q.Since != 0 && o.ownedBy(w) || t.before(4) && o.Owner != nil {
 		o.Writers = append(slices.Clip(o.Writers), w)
 	}

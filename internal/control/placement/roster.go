@@ -206,10 +206,10 @@ func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Regis
 	return a
 }
 
-// contested reports whether a connection that is later than a writer's could still become the owner.
+// contested reports whether a connection that is later than a writer's may still become the owner.
 // The writer's client may then have given its own up, while a cut held its claim, and made that one.
 func (t *txn) contested(v *volume, w cluster.Writer) bool {
-	return slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool {
+	return v.Ownership.Offered > w.Generation || slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool {
 		return e.Volume == v.ID && e.Generation > w.Generation && !e.Is(w) && !t.lost(e)
 	})
 }

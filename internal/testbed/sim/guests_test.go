@@ -17,18 +17,8 @@ func (s *story) boot(dial load.Dialer, start string) *nbdclient.Client {
 	return s.tagged(dial, "guest/own/"+start)
 }
 
-// atGatewayOrPort is everyWay but for an attach's socket, which goes by processes.
-func atGatewayOrPort(t *testing.T, script func(s *story, dial load.Dialer, restart func())) {
-	everyWay(t, func(s *story, dial load.Dialer, restart func()) {
-		look := s.open(dial)
-		if look.Disconnect(s.Context()); !look.Info().MultiConn {
-			script(s, dial, restart)
-		}
-	})
-}
-
 func TestASecondGuestNeverTakesTheVolumeOfOneThatHasYetToReconnect(t *testing.T) {
-	atGatewayOrPort(t, func(s *story, dial load.Dialer, restart func()) {
+	everyWay(t, func(s *story, dial load.Dialer, restart func()) {
 		s.write(s.boot(dial, "first"), '1')
 		restart()
 		s.expectReadOnly(s.boot(dial, "second"))
@@ -79,7 +69,7 @@ func TestAGuestDoesNotWriteIntoANewVolumeThatItsTwinHasWritten(t *testing.T) {
 
 // Saving a guest ends its QEMU in order. The one that resumes it is a new start.
 func TestAGuestThatWasSavedIsOutdatedByAnothersWrite(t *testing.T) {
-	atGatewayOrPort(t, func(s *story, dial load.Dialer, _ func()) {
+	everyWay(t, func(s *story, dial load.Dialer, _ func()) {
 		for _, start := range []string{"first", "second"} {
 			c := s.boot(dial, start)
 			s.write(c, '1')
@@ -91,7 +81,6 @@ func TestAGuestThatWasSavedIsOutdatedByAnothersWrite(t *testing.T) {
 		tool.Disconnect(s.Context())
 		s.takeTurn('2')
 		s.expectReadOnly(s.boot(dial, "third"))
-		s.expectReadOnly(s.openToOwn(dial))
 		outdated := s.volume().Outdated
 		if len(outdated) != 1 || slices.Contains(s.volume().Away, outdated[0]) {
 			s.Fatalf("the volume is %+v", s.volume().Ownership)
@@ -99,5 +88,13 @@ func TestAGuestThatWasSavedIsOutdatedByAnothersWrite(t *testing.T) {
 		_, err := s.Admin().Readmit(s.Context(), "v", outdated[0])
 		s.must(err)
 		s.write(s.boot(dial, "third"), '3')
+	})
+}
+
+func TestAGuestThatNamesNoStartIsRememberedAfterItsGoodbyeToo(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.openToOwn(s.Dial("w1", "g1")).Disconnect(s.Context())
+		s.takeTurn('1')
+		s.expectReadOnly(s.openToOwn(s.Dial("w1", "g1")))
 	})
 }

@@ -104,15 +104,17 @@ func TestAWriteThatIsFencedTwiceIsServed(t *testing.T) {
 
 // A cut holds the claim of a first write whose client has moved to another gateway.
 func TestTheClaimOfAClosedConnectionTakesNothing(t *testing.T) {
-	for name, next := range map[string]string{"its own return": "w1", "another client": "w2"} {
+	for name, next := range map[string][2]string{"its own return": {"w1", "g2"}, "another client": {"w2", "g2"}, "an attach": {"w2", "w2"}} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, admin.NewVolume{}, func(s *story) {
+				_, detach := s.socket("w2")
+				defer detach()
 				old := s.connect("w1", "g1")
 				s.cutBetween(true, []string{"g1"}, append(append(s.named("m"), s.named("s")...), "g2", "g3"))
 				startWrite(s, old, 'x')
 				time.Sleep(time.Second)
 				old.Close()
-				c := s.connect(next, "g2")
+				c := s.connect(next[0], next[1])
 				s.isolate(false, "g1")
 				time.Sleep(6 * time.Second)
 				s.expect(c, 0)
