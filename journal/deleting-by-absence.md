@@ -12,8 +12,10 @@ Records name servers and not disks, and a restore writes them anew, so the log o
 
 - Only a finished or cancelled move, a released spare or source, `discard-aside` and `give-up` add to that list. It keeps the last eight, and full deltas carry those records.
 - The list is cleared when the unit becomes lost or lacking, or a loss is accepted. A permission rested on the copies that were left, and a server may hear of it months later.
+- While the unit is in doubt, only an operator adds to it: a cancelled move's target may have more than a primary that was put back.
 - Any other copy with data is a stray. A join sets the disk's strays aside in the same entry. A running server asks for that.
 - A copy on another disk than the last one is a stray whatever the record says, if that disk missed an accepted loss, a restore or a `disk-lost`.
+  So is one that the record would let it delete: that permission was about the other disk.
 - A disk with a volume that the log never had is refused.
 
 **Tests.** Those of each find, and `TestCopyThatWasReplacedGoesOnlyWhileItsSuccessorsStand`, which also checks that replaced copies still go.
@@ -29,5 +31,7 @@ Each record grows by a few bytes, and a drained server's full delta stays as lon
 - Three scripted tests also passed on the old code at first. Two declared a disk lost so soon that nothing was set aside.
 - A running stray first took its `Incomplete` flag from the newest record, which after a `use-aside` is of another history. Going back to such a copy read zeros where it had
   lost data. A test failed that way once. The copy now remembers the last record that held it (`TestStrayCopyOfAnIncompleteUnitServesNoZeros`).
+- The first version let any disk use its server's permission, and let a cancelled move drop its target while the unit was in doubt. Rereading found both
+  (`TestPermissionToDeleteIsNotForAnotherDisk`, and `TestCancelledMoveKeepsItsTargetWhileTheUnitIsInDoubt` in `placement`).
 - The review proposed never to forget a copy that `disk-lost` set aside. With two servers, every such replaced disk would then leave its units on one copy until a discard.
   The record still forgets it where the unit has done without it, which no longer lets anybody delete it.

@@ -19,11 +19,12 @@ import (
 const keptDropped = 8
 
 // editDropping is edit for a decision that makes copies needless: whoever it takes out of the record may delete.
+// While the unit is in doubt only an operator can say that, since a move's target may have more than the primary.
 func (t *txn) editDropping(u *Unit, change func()) *Touched {
 	return t.edit(u, func() {
 		before := append(holdersOf(&u.Unit), u.Retained()...)
 		change()
-		if t.before(5) {
+		if t.before(5) || u.inDoubt() && t.cmd.Discard == nil && t.cmd.GiveUp == nil {
 			return
 		}
 		dropped := slices.Concat(u.Dropped, slices.DeleteFunc(distinct(before), u.Holds))

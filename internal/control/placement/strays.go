@@ -14,10 +14,10 @@ import (
 // `status` shows it, no resync or move overwrites it, and only an operator gives it up.
 //
 // Records name servers, and not disks. So when another disk turns up in a server's name, the
-// record may say "stale" or "may delete" of a copy that the log has never seen. That is
-// harmless if the unit has had one history since the disk left, for the copy then has nothing
-// that the current ones lack. But an accepted loss, a restore and a disk declared lost each went on
-// without asking this disk. A copy from before one of those is a stray, whatever the record says.
+// record may say "stale" or "may delete" of a copy that the log has never seen. Such a copy is never
+// deleted, as it may have blocks that the others lack. It may be resynced, which keeps those, if the unit
+// has had one history since the disk left. But an accepted loss, a restore and a disk declared lost each
+// went on without asking this disk. A copy from before one of those is a stray, whatever the record says.
 //
 // A Join sets the disk's strays aside in the same entry, before anything can write to it.
 
@@ -44,7 +44,7 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 		u := s.Unit(id)
 		switch {
 		case u == nil && s.Destroyed(id.Volume()):
-		case u == nil, s.IsStray(id, n.ID), otherDisk && j.Seen < max(u.Accepted, s.p.Restored, n.Declared):
+		case u == nil, s.IsStray(id, n.ID), otherDisk && (u.MayDelete(n.ID) || j.Seen < max(u.Accepted, s.p.Restored, n.Declared)):
 			_, listed := slices.BinarySearch(incomplete, id)
 			strays = append(strays, Stray{Unit: id, Incomplete: listed, Written: j.Written[id], Declared: j.Seen < n.Declared})
 		}

@@ -152,3 +152,24 @@ func TestBadBlockIsNotTakenFromAnotherHistory(t *testing.T) {
 		s.expectIn("v", map[int64]byte{0: failing})
 	})
 }
+
+// The empty disk is refilled without some blocks, and then drained. The first disk has them.
+func TestPermissionToDeleteIsNotForAnotherDisk(t *testing.T) {
+	tellFilled(t, func(s *story, c *nbdclient.Client) {
+		s.must(s.kill(s.a))
+		s.await("one copy", func() bool { return s.unit().Degraded })
+		s.restartRotten(s.b)
+		first := s.changeDisk(s.a, nil)
+		s.awaitMissing(filledChunks * cluster.BlockSize)
+		s.drainAway(s.b)
+		risks, err := s.Admin().Sources(s.Context(), s.b)
+		s.must(err)
+		_, err = s.Admin().GiveUp(s.Context(), s.b, risks)
+		s.must(err)
+		s.drainAway(s.a)
+		s.await("the release of "+s.a, func() bool { return len(s.status().Missing[0].KeptOn) == 0 })
+		s.changeDisk(s.a, first)
+		s.awaitNothingMissing()
+		s.expectFilled(c)
+	})
+}
