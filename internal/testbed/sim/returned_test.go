@@ -66,7 +66,7 @@ func TestUnitStopsWhenADiskThatWasDeclaredLostTurnsUpAhead(t *testing.T) {
 					s.restart(s.unit().Copies[0])
 					s.expectStoppedFor(s.a)
 					s.must(s.Start(s.a))
-					_, err := s.Admin().ReleaseVolume(s.Context(), admin.Volume{Name: "v"}, admin.Releasing{NoBar: true})
+					_, err := s.Admin().ReleaseVolume(s.Context(), s.volume(), admin.Releasing{NoBar: true})
 					s.must(err)
 					s.expectAsideOn(s.a, '2')
 				})
