@@ -12,5 +12,5 @@
 
 **Cost.** A signature for each of a server's deltas; not measured. The catalog and the wire gain a field.
 
-**What remains.** The fix is partial on purpose. A write can be newer than the catalog, so a server that is unheard since a restart of most managers is still believed without proof.
+**What remains.** The fix is partial on purpose. A write can be newer than the catalog, so a server that is unheard since a restart of most managers is still believed without proof. `TestKnownIssueAnUnheardServersBareWordStopsTheManagers` shows that.
 The other way round, one honest server with no proof is now only refused: if it was already heard on an older disk and its catalog is lost, or if all managers were put back with their memory and have since passed its epochs.

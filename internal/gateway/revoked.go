@@ -27,10 +27,14 @@ func (a *Attachment) askSpares(ctx context.Context) {
 
 // learnRevoked ends the links to revoked gateways, and refuses new ones. The caller holds a.mu.
 func (a *Attachment) learnRevoked(revoked *cluster.Revocations) {
-	if revoked != nil && revoked.Extent() > a.revoked {
-		a.revoked = revoked.Extent()
-		a.cfg.Link.Revoke(*revoked)
+	if revoked == nil || revoked.Extent() <= a.revoked {
+		return
 	}
+	a.revoked = revoked.Extent()
+	for i := range revoked.Names { // a gateway that has been revoked and issued again since may be the only one that can say so
+		revoked.Names[i].Exact = false
+	}
+	a.cfg.Link.Revoke(*revoked)
 }
 
 // Renewed tells the log that the attach's writers have a new certificate, once its links

@@ -84,3 +84,21 @@ func TestOneServerWithProofExposesALogThatWasPutBack(t *testing.T) {
 		}
 	})
 }
+
+// expectedToFail marks a promise that is still broken. The test fails once it holds, so that the mark and the known issue are removed.
+func (s *story) expectedToFail(promise string, holds bool) {
+	s.Helper()
+	if holds {
+		s.Errorf("it now holds that %s: assert that, and take it off the known issues", promise)
+	}
+}
+
+func TestKnownIssueAnUnheardServersBareWordStopsTheManagers(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		time.Sleep(time.Second)
+		s.must(s.kill("s1"))
+		s.restart(s.named("m")...)
+		s.showEpoch("s1")
+		s.expectedToFail("one server's credential cannot stop the managers", s.decided("restore") == 0)
+	})
+}

@@ -100,3 +100,18 @@ func TestAGoodbyeGivesAStrangerNothing(t *testing.T) {
 		})
 	})
 }
+
+func TestKnownIssueABarredWorkstationsMadeUpReceiptStopsAUnit(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '1')
+		s.release(false)
+		owner := s.connect("w2", "g2")
+		s.write(owner, '2')
+		read := wire.IO{Op: wire.Read, Unit: cluster.UnitOf(1, 0), Length: cluster.BlockSize}
+		read.Seen.Head = cluster.Head{Epoch: s.record().Epoch, Seq: 1 << 40}
+		s.byHand("w1", cluster.Client).forward(read, wire.Pass{})
+		s.expectedToFail("a barred workstation cannot stop the owner", owner.Write(blockOf('3'), 0) == nil)
+	})
+}
