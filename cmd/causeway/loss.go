@@ -34,8 +34,12 @@ func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
 	var yes bool
 	var volume string
 	var units []int
-	cmd := a.operate(choice.use, choice.short, cobra.ExactArgs(1), func(ctx context.Context, c *admin.Client, args []string) error {
+	var cmd *cobra.Command
+	cmd = a.operate(choice.use, choice.short, cobra.ExactArgs(1), func(ctx context.Context, c *admin.Client, args []string) error {
 		name := args[0]
+		if cmd.Flags().Changed("volume") && volume == "" {
+			return errors.New("--volume is empty: name a volume, or leave the flag out to act on all")
+		}
 		if len(units) > 0 && volume == "" {
 			return errors.New("--units counts within one volume: name it with --volume")
 		}

@@ -125,6 +125,9 @@ type Description struct {
 	InTrash bool     `cbor:",omitempty"`
 	Owner   *Writer  `cbor:",omitempty"`
 	Barred  []string `cbor:",omitempty"`
+	// Trashed is the epoch that put it in the trash, and TrashedAt the time of day in Unix nanoseconds.
+	Trashed   Epoch `cbor:",omitempty"`
+	TrashedAt int64 `cbor:",omitempty"`
 	// LastWriter is the last owner's identity. A unit that knows a generation above Accounted has had a later writer.
 	LastWriter string     `cbor:",omitempty"`
 	Accounted  Generation `cbor:",omitempty"`

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxArgs leaves room to accept the loss of every unit on a large server.
-	maxArgs = 16 << 20
+	// maxArgs leaves room to accept the loss of every unit that a cluster may have, as the Client words that.
+	maxArgs = 32 << 20
 	// maxWait bounds a call whose client never gives up.
 	maxWait = 2 * time.Minute
 )
@@ -60,10 +60,7 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 		return s.failed(errorf(Invalid, "cannot read the arguments: %v", err))
 	}
 	call := Call{Op: name, Args: args, Operator: operator.Name, Credential: operator}
-	if key := r.Header.Get(idHeader); key != "" {
-		sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", operator.Name, key, name, args))
-		call.ID = cluster.Nonce(binary.BigEndian.Uint64(sum[:]) | 1)
-	}
+	call.ID = s.identify(call, r.Header.Get(idHeader))
 	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
 	defer cancel()
 	reply, err := s.Call(ctx, call)
@@ -71,6 +68,16 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 		return s.failed(&Error{Unavailable, err.Error()})
 	}
 	return reply
+}
+
+// identify returns the ID that all the repeats of a command share, or zero if it has no key.
+func (s *Service) identify(c Call, key string) cluster.Nonce {
+	h, known := s.handlers[c.Op]
+	if key == "" || !known {
+		return 0
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %s", c.Operator, key, c.Op, h.canonical(c.Args)))
+	return cluster.Nonce(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
 // authorise returns the operator's credential. It runs for every request, so a

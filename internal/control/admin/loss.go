@@ -145,7 +145,7 @@ func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offe
 			case u == nil || u.Epoch != r.Epoch:
 			case now[r.Unit].Epoch != r.Epoch:
 				err = fmt.Errorf("unit %s no longer waits for a decision about %s's copy, so nothing was done: see `causeway status`", r.Unit, a.Name)
-			case r.Loss != "" && r.Loss != now[r.Unit].Loss:
+			case r.agreed() != "" && r.agreed() != now[r.Unit].Digest:
 				err = fmt.Errorf("%s's copy of unit %s has changed since the risks were listed, so nothing was done: run the command again", a.Name, r.Unit)
 			}
 			h := held[r.Unit]
@@ -221,7 +221,8 @@ func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk
 
 func describeRisk(state *placement.State) func(placement.Risk) Risk {
 	return func(r placement.Risk) Risk {
-		return Risk{Unit: r.Unit, Epoch: r.Epoch, Volume: r.Volume, Offset: r.Offset, Length: r.Length, Loss: wording.Sentence(r.Loss),
+		loss := wording.Sentence(r.Loss)
+		return Risk{Unit: r.Unit, Epoch: r.Epoch, Volume: r.Volume, Offset: r.Offset, Length: r.Length, Loss: loss, Digest: digestOf(loss),
 			Primary: state.Name(state.Unit(r.Unit).Primary), InTrash: inTrash(state, r.Unit)}
 	}
 }

@@ -3,11 +3,13 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
 
@@ -64,4 +66,25 @@ func TestOversizedArgumentsNeverReachTheLog(t *testing.T) {
 			t.Errorf("the log went from %d entries to %d", before, after)
 		}
 	})
+}
+
+func TestARepeatMayWordItsArgumentsInAnotherWay(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		id := func(args string) cluster.Nonce {
+			return f.services["m1"].identify(Call{Op: opDeleteVolume.name, Args: json.RawMessage(args)}, "key")
+		}
+		first := id(`{"name":"a","now":true}`)
+		if first != id(`{ "now": true, "force": false, "name": "a" }`) || first == id(`{"name":"b","now":true}`) {
+			t.Error("a call is not known by its key and what its arguments mean")
+		}
+	})
+}
+
+func TestConsentForEveryUnitOfAClusterFitsInOneCall(t *testing.T) {
+	risk := Risk{Unit: cluster.UnitOf(1<<24, 99_999), Epoch: 1 << 38, Volume: "masters", Loss: strings.Repeat("lost ", 40)}
+	args := must(json.Marshal(acceptance{"s1", slices.Repeat([]Risk{risk}, placement.MaxUnits)}))(t)
+	got, err := decodeArgs[acceptance]("accept-loss", args)
+	if err != nil || len(args) > maxArgs || got.Risks[0].agreed() != risk.agreed() {
+		t.Errorf("the call has %d bytes (%v)", len(args), err)
+	}
 }

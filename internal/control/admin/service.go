@@ -32,6 +32,8 @@ type Service struct {
 type handler struct {
 	kind opKind
 	run  func(context.Context, Call) (any, error)
+	// canonical returns the same bytes for all ways of writing the same arguments.
+	canonical func([]byte) []byte
 }
 
 // NewService returns the service of the manager of that name, and has its link
@@ -51,20 +53,34 @@ func NewService(m *manager.Manager, l *link.Node, name string) *Service {
 
 // handle makes f answer an operation. An error from f that is not an *Error is a refusal.
 func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Context, Call, Args) (Result, error)) {
-	s.handlers[o.name] = handler{o.kind, func(ctx context.Context, c Call) (any, error) {
-		if err := checkBounds(o.name, c.Args); err != nil {
+	run := func(ctx context.Context, c Call) (any, error) {
+		args, err := decodeArgs[Args](o.name, c.Args)
+		if err != nil {
 			return nil, err
 		}
-		var args Args
-		if len(c.Args) > 0 {
-			decoder := json.NewDecoder(bytes.NewReader(c.Args))
-			decoder.DisallowUnknownFields() // a misspelt "name" must not come to mean the whole cluster
-			if err := decoder.Decode(&args); err != nil {
-				return nil, errorf(Invalid, "%s cannot take these arguments (%v): see docs/api.md", o.name, err)
-			}
-		}
 		return f(ctx, c, args)
-	}}
+	}
+	canonical := func(text []byte) []byte {
+		args, err := decodeArgs[Args](o.name, text)
+		if err != nil {
+			return text // the call will be refused
+		}
+		text, _ = json.Marshal(args) // what was decoded can be encoded
+		return text
+	}
+	s.handlers[o.name] = handler{o.kind, run, canonical}
+}
+
+func decodeArgs[Args any](op string, text []byte) (args Args, err error) {
+	if err := checkBounds(op, text); err != nil || len(text) == 0 {
+		return args, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields() // a misspelt "name" must not come to mean the whole cluster
+	if err := decoder.Decode(&args); err != nil {
+		return args, errorf(Invalid, "%s cannot take these arguments (%v): see docs/api.md", op, err)
+	}
+	return args, nil
 }
 
 // Call implements Endpoint.

@@ -315,6 +315,8 @@ type Risk struct {
 	Offset int64          `json:"offset"`
 	Length int64          `json:"length"`
 	Loss   string         `json:"loss"`
+	// Digest stands for Loss in a command, which may then leave out all else but Unit and Epoch.
+	Digest string `json:"digest"`
 	// Primary is the server whose copy serves now, or last did.
 	Primary string `json:"primary"`
 	// InTrash is set if the volume is in the trash, where its name may be another's.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,10 +39,35 @@ func TestAManagerThatNeverAnsweredHoldsUpNoRestart(t *testing.T) {
 		soon, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
 		if err := leader.Add(soon, leader.Status().Term, address("m4")); err == nil {
-			t.Fatal("a manager that does not run was added")
+			g.t.Fatal("a manager that does not run was added")
 		}
 		g.kill(g.names...)
 		g.start(g.names...)
 		g.converge()
+	})
+}
+
+func TestAMemberIsGivenNoAddressThatItDenies(t *testing.T) {
+	simulate(t, 3, 1, func(g *group) {
+		leader := g.converge()
+		move := func(name string) (recorded bool) {
+			soon, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+			defer cancel()
+			a := address(name)
+			a.Addr = "elsewhere:1"
+			_ = leader.Add(soon, leader.Status().Term, a) // it fails either way, since nobody is there
+			return slices.Contains(leader.Status().Members, Member{Address: a})
+		}
+		for _, name := range g.names {
+			if move(name) {
+				g.t.Fatalf("%s was given an address at which it does not run", name)
+			}
+		}
+		moved := g.others(leader.name)[0]
+		g.kill(moved)
+		time.Sleep(time.Second)
+		if !move(moved) {
+			g.t.Error("a member that is out of reach was not given its new address")
+		}
 	})
 }

@@ -25,6 +25,7 @@ type hello struct {
 // standing answers hello.
 type standing struct {
 	Boot cluster.Nonce
+	Addr string
 	// Knows is the only process of the asker's that the answerer listens to.
 	Knows   cluster.Nonce
 	Log     cluster.Nonce // zero if the answerer's is empty
@@ -62,7 +63,7 @@ func (n *Node) greet(p *peer) {
 }
 
 func (n *Node) greeted(p *peer, s *standing) {
-	p.answered = time.Now()
+	p.answered, p.addr = time.Now(), s.Addr
 	if s.Boot != p.boot {
 		if p.boot != 0 {
 			n.forget(p, s)
@@ -118,7 +119,7 @@ func (n *Node) answerHello(ctx context.Context, from cluster.Identity, q hello) 
 }
 
 func (n *Node) standing() standing {
-	s := standing{Boot: n.boot, Term: n.term(), Last: n.last, Roster: n.roster, Damaged: n.recovery.damaged, Leads: n.leadership != nil}
+	s := standing{Boot: n.boot, Addr: n.cfg.Self.Addr, Term: n.term(), Last: n.last, Roster: n.roster, Damaged: n.recovery.damaged, Leads: n.leadership != nil}
 	if n.last.Index > 0 {
 		s.Log = n.logID
 	}

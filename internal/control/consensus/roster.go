@@ -108,7 +108,7 @@ func (n *Node) Add(ctx context.Context, term Term, a cluster.Address) error {
 	asked := time.Now()
 	err := n.changeRoster(ctx, term, func() (pb.ConfChangeType, Member, error) {
 		if i := n.roster.find(a.Name); i >= 0 {
-			return pb.ConfChangeUpdateNode, Member{a, n.roster.Members[i].Learner}, nil
+			return pb.ConfChangeUpdateNode, Member{a, n.roster.Members[i].Learner}, n.checkMove(n.roster.Members[i], a.Addr, asked)
 		}
 		n.learn(a)
 		if p := n.peer(a.Name); p.answered.Before(asked) {
@@ -130,6 +130,28 @@ func (n *Node) Add(ctx context.Context, term Term, a cluster.Address) error {
 		}
 		return pb.ConfChangeAddNode, Member{Address: a}, nil
 	})
+}
+
+// checkMove refuses a new address for a member that says it runs at another. One that has moved may not be able to answer.
+func (n *Node) checkMove(m Member, to string, asked time.Time) error {
+	if to == m.Addr {
+		return nil
+	}
+	runsAt := n.cfg.Self.Addr
+	if m.Name != n.cfg.Self.Name {
+		p := n.peer(m.Name)
+		if p.answered.Before(asked) && time.Since(asked) > 2*helloTimeout {
+			return nil
+		} else if p.answered.Before(asked) {
+			n.greet(p)
+			return errNotYet
+		}
+		runsAt = p.addr
+	}
+	if runsAt != to {
+		return fmt.Errorf("%s runs at %s, and not at %s: start it at its new address first, and give the one in its settings", m.Name, runsAt, to)
+	}
+	return nil
 }
 
 // Remove takes a manager out, unless those left could not form a quorum now.

@@ -31,6 +31,7 @@ type peer struct {
 	boot       cluster.Nonce
 	greeting   bool      // a hello is unanswered
 	answered   time.Time // when the last one was answered
+	addr       string    // the address in its settings, as of then
 	unanswered atomic.Int32
 }
 

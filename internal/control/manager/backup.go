@@ -44,6 +44,9 @@ func Restore(fs disk.FS, managers []cluster.Address, backup []byte) error {
 	if err := s.Restore(backup[len(backupHeader):end]); err != nil {
 		return fmt.Errorf("cannot read the backup: %w", err)
 	}
+	if s.Cluster() == 0 {
+		return errors.New("this backup was taken from a manager that had no log; use another")
+	}
 	s.BeginRestore()
 	return consensus.Seed(fs, managers, s.Snapshot())
 }

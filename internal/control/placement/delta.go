@@ -116,11 +116,18 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		}
 	}
 	for _, id := range distinct(described) {
-		o := s.Ownership(id)
-		d.Described = append(d.Described, cluster.Description{Volume: *s.Volume(id), InTrash: s.inTrash(id), Owner: o.Owner, Barred: o.Barred,
-			LastWriter: s.volumes[id].LastWriter, Accounted: o.accounted()})
+		d.Described = append(d.Described, s.volumes[id].description())
 	}
 	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
+}
+
+func (v *volume) description() cluster.Description {
+	o := &v.Ownership
+	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, LastWriter: v.LastWriter, Accounted: o.accounted()}
+	if v.Trash != nil {
+		d.InTrash, d.Trashed, d.TrashedAt = true, v.Trash.Epoch, v.Trash.Wall
+	}
+	return d
 }
 
 func (s *State) needsFull(since cluster.Epoch) bool {

@@ -222,14 +222,19 @@ func (t *txn) declareDiskLost(name string) error {
 	}
 	d := Decision{Action: ActionDiskLost, Servers: []string{name},
 		Fact: fact.Fact{Kind: fact.DiskDeclaredLost, Name: name}}
-	only := 0
+	only, confirmed := 0, map[Ref]bool{}
+	if c := t.cmd.Confirmed; c != nil {
+		for _, ref := range c.Units {
+			confirmed[ref] = true
+		}
+	}
 	for _, r := range t.OnlyCopies(n.ID, nil) {
 		if t.Unit(r.Unit).onlyOn(n.ID) {
 			only++
 		} else if t.before(4) {
 			continue // its dry run listed no others
 		}
-		if c := t.cmd.Confirmed; c != nil && !slices.Contains(c.Units, r.Ref) {
+		if t.cmd.Confirmed != nil && !confirmed[r.Ref] {
 			return errChanged(r.Unit)
 		}
 	}

@@ -213,6 +213,9 @@ func (t *txn) rebuild(c *Rebuild) error {
 		t.p.Epoch = max(t.p.Epoch, c.Catalog.Epoch)
 		for _, v := range c.Catalog.Volumes {
 			t.p.LastVolume = max(t.p.LastVolume, v.ID)
+			if writers.Overtakable(v.Accounted) { // an earlier restore of this backup may have issued generations that never wrote
+				t.p.Generation = max(t.p.Generation, v.Accounted)
+			}
 		}
 	}
 	r.recallDestroyed()
@@ -242,7 +245,11 @@ func (t *txn) rebuild(c *Rebuild) error {
 // An empty disk can take second copies, but its server's data is still awaited until it is named as gone.
 func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 	servers := slices.DeleteFunc(slices.Clone(r.Servers), func(in Inventory) bool {
-		return in.Join.Cluster != t.p.Cluster && (!in.Blank() || t.before(5))
+		if t.before(5) {
+			return in.Join.Cluster != t.p.Cluster
+		}
+		removed := in.Catalog != nil && len(in.Holdings) == 0 && t.removedSince(r.Catalog, in.From.Name)
+		return removed || in.Join.Cluster != t.p.Cluster && !in.Blank()
 	})
 	racks := map[string]bool{}
 	for _, in := range servers {

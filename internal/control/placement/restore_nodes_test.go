@@ -68,3 +68,15 @@ func TestEmptyServersGiveARestoreItsSecondRack(t *testing.T) {
 		t.Errorf("the unit is %+v, and s2 is %+v", now, f.Node(2))
 	}
 }
+
+func TestARestoreTakesBackNoRemovedServerThatStillRuns(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	backup, removed := f.Snapshot(), f.disks()["s1"]
+	f.must(Command{Remove: "s1"})
+	d := f.disks()
+	d["s1"] = removed
+	f.restore(backup, d)
+	if n := f.Named("s1"); n != nil {
+		t.Errorf("s1 is %+v", n)
+	}
+}

@@ -141,7 +141,10 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 		// One that has not heard of the acceptance was passed over by it. One that
 		// an earlier restore left out may have writes that the newest never had.
 		rival := c.leftOut && i > 0 && (c.Head != copies[0].Head || r.before(5))
-		passedOver := !c.Empty && (c.heard() < u.Accepted || rival)
+		// One that is to be refilled from the accepted copy, and is still ahead of it, has the history that was passed over.
+		unfilled := !r.before(5) && !c.current() && c.Head.Epoch < u.Accepted &&
+			slices.ContainsFunc(copies[i+1:], func(o found) bool { return o.current() && o.heard() >= u.Accepted })
+		passedOver := !c.Empty && (c.heard() < u.Accepted || rival || unfilled)
 		switch s := c.Standing; {
 		case !passedOver && c.Kept == wire.KeptAsSource && len(rest) > 0:
 			u.Sources = append(u.Sources, c.server)

@@ -144,3 +144,43 @@ func TestARestoreServesNoCopyThatWasDownWhileAGoneServerRan(t *testing.T) {
 		t.Errorf("the unit is %+v", now)
 	}
 }
+
+// An operator has just gone back to an older copy, and the secondary has heard that it must be refilled from it.
+func TestARestoreDoesNotUndoAnAcceptance(t *testing.T) {
+	f, u := withOneUnit(t, 2, 2)
+	older, newer := cluster.Head{Epoch: u.Epoch, Seq: 1}, cluster.Head{Epoch: u.Epoch, Seq: 2}
+	f.must(Command{Accept: &Accept{Server: f.Name(u.Primary), Units: []Ref{u.Ref()}, Copies: []wire.Holding{{Unit: u.ID, Head: older}}}})
+	f.must(Command{Discard: &Discard{Server: f.Name(u.Secondary), Units: []Ref{f.Unit(u.ID).Ref()}}})
+	d := f.disks()
+	d.write(f.Name(u.Primary), u.ID, older)
+	d.write(f.Name(u.Secondary), u.ID, newer)
+	f.restore(f.Snapshot(), d)
+	if now := f.Unit(u.ID); now.Lost || now.Primary != u.Primary {
+		t.Errorf("the unit is %+v", now)
+	}
+}
+
+func TestARestoreKeepsTheOrderOfTheTrash(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup, trash := f.Snapshot(), Command{TrashVolume: &TrashVolume{Name: "v"}}
+	f.must(trash)
+	f.must(create("v", 1))
+	f.must(trash)
+	f.must(Command{Undelete: &Undelete{Name: "v", ID: u.ID.Volume()}})
+	f.must(trash)
+	f.restore(backup, f.disks())
+	if back := f.must(Command{Undelete: &Undelete{Name: "v"}}).Volume; back.ID != u.ID.Volume() {
+		t.Errorf("volume %d came back, though %d was deleted last", back.ID, u.ID.Volume())
+	}
+}
+
+func TestRestoringABackupTwiceIssuesNoGenerationTwice(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup, register := f.Snapshot(), Command{Register: &wire.Register{Volume: u.ID.Volume(), Writer: cluster.Writer{Identity: "edit1", Token: 1}}}
+	f.restore(backup, f.disks())
+	first := f.must(register).Registered.Generation
+	f.restore(backup, f.disks())
+	if fence := f.Ownership(u.ID.Volume()).Fence; first == 0 || !fence.Refuses(first) {
+		t.Errorf("generation %d is not shut out by %+v", first, fence)
+	}
+}

@@ -161,6 +161,9 @@ func (r *restoration) describe(v *volume, d wire.Described) {
 		v.Trash = &trashed{Epoch: r.p.Epoch - restoreSkip + cluster.Epoch(v.ID), Wall: r.cmd.Stamp.Wall}
 		r.note(fact.Fact{Kind: fact.StaysInTrash, Name: v.Name})
 	}
+	if d.Trashed != 0 { // so the trash keeps its order, by which undelete chooses among namesakes
+		v.Trash = &trashed{Epoch: d.Trashed, Wall: d.TrashedAt}
+	}
 }
 
 // extend gives a volume a size, and records that fit it.

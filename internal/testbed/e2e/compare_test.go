@@ -46,6 +46,7 @@ func TestTheVolumeFlagSparesANamesakeInTheTrash(t *testing.T) {
 	r := newRig(t)
 	r.do("volume create v --size 1MiB")
 	newer, _ := r.passOver("v")
+	r.refused("node discard-aside "+newer+" --volume= --yes", "--volume is empty")
 	r.do("volume delete v --yes")
 	r.do("volume create v --size 1MiB")
 	r.refused("node discard-aside "+newer+" --volume v --yes", "no such copy")

@@ -214,6 +214,13 @@ func (old release) opensWhole(t *testing.T) {
 		var backup admin.Done
 		r.decode(r.wanted("backup.json"), &backup)
 		r.expectReleasedState(old, backup.Epoch)
+		var volumes []admin.Volume
+		r.decode([]byte(r.do("volume list --json")), &volumes)
+		for _, v := range volumes {
+			if v.Restricted && v.Owner == nil { // the releases kept no record of a free volume's last writer
+				r.do("volume readmit " + v.Name + " 127.0.0.1")
+			}
+		}
 		r.useReleasedVolumes()
 		r.expectReleasedTrash(old)
 	})

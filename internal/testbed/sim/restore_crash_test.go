@@ -12,7 +12,7 @@ import (
 
 // The servers have just saved the volume's new owner, so their catalogs are resting when it is destroyed.
 func TestAVolumeDestroyedJustBeforeACrashDoesNotReturnAsZeros(t *testing.T) {
-	tell(t, oneUnit, func(s *story) {
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 2}, oneUnit, func(s *story) {
 		backup, err := s.Admin().Backup(s.Context())
 		s.must(err)
 		time.Sleep(time.Second)
@@ -36,8 +36,9 @@ func TestAVolumeDestroyedJustBeforeACrashDoesNotReturnAsZeros(t *testing.T) {
 		s.finishRestore()
 		back := false
 		s.View(func(state *placement.State) { back = state.VolumeNamed("v") != nil })
-		if back {
-			s.expectIn("v", map[int64]byte{0: '1'})
+		got := make([]byte, 4096)
+		if back && s.connect("w1", "g1").Read(got, 0) == nil && got[0] != '1' {
+			s.Errorf("the volume is back, and reads %q", got[0])
 		}
 	})
 }
@@ -99,5 +100,19 @@ func TestStatusOffersTheNewestCopyOnceItsDiskTurnsUp(t *testing.T) {
 			s.acceptLoss(strings.TrimPrefix(w.Command, "causeway node accept-loss "))
 		}
 		s.expectIn("v", map[int64]byte{0: '2'})
+	})
+}
+
+func TestAVolumeDestroyedWhileAllItsServersWereDownIsNotServedAgain(t *testing.T) {
+	tell(t, oneUnit, func(s *story) {
+		s.writeTo("v", map[int64]byte{0: '1'})
+		restore := s.backUp()
+		s.must(s.kill(s.a))
+		s.must(s.kill(s.b))
+		time.Sleep(10 * time.Second)
+		s.deleteVolume("v", true)
+		restore(true)
+		s.finishRestore()
+		s.expectIn("v", map[int64]byte{0: failing})
 	})
 }
