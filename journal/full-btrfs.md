@@ -8,6 +8,6 @@
 
 **Fix.** A [new store is refused](unfit-file-systems.md) there. One that exists refuses overwrites too as soon as its file system counts as full, which leaves the margin and the headroom to trims, restarts and a drain.
 
-**Test.** `TestOverwritesEndWhileTrimsHaveRoomWhereTheyTakeSome`. On real btrfs the overwrites now get `ENOSPC`, and reads, trims and a restart work.
+**Test.** `TestOverwritesEndWhileTrimsHaveRoomWhereTheyTakeSome`. On real btrfs the overwrites now get `ENOSPC`, and reads, trims, a restart and a drain work.
 
 **Cost.** No overwrites on a full server of that kind. A store that an earlier release has already wedged still needs a larger file system.

@@ -8,6 +8,6 @@
 
 **Fix.** A [new store is refused](unfit-file-systems.md) there. One that exists calls `fallocate` before each write onto holes, so that the write-back needs no room, and a shortage is met where the store can wait it out.
 
-**Test.** `TestRoomIsTakenBeforeTheWriteWhereAWriteBackMayFindNone`. On real ext4 without a journal, 150,000 such blocks now stop no store.
+**Test.** `TestRoomIsTakenBeforeTheWriteWhereAWriteBackMayFindNone`. On real ext4 without a journal, 150,000 such blocks stopped no store in three runs.
 
 **Cost.** One more system call for each small write onto holes, on that file system only. Not measured.

@@ -12,6 +12,9 @@ Trials must run on any disk, so `CAUSEWAY_SCRATCH` lists folders whose file syst
 The superblock is readable only by root. Whether ext4 has a journal is in `/sys`. For `fast_commit` Linux only counts uses, so the server syncs a file with no name three times, and reads the count.
 I checked the result on six real file systems: ext4 by default, with `fast_commit` and without a journal, XFS with and without a hint, and btrfs.
 
+After all the changes to the store I cut the power under load again, with no wrong or bad block: 28 rounds on ext4, 21 on XFS and 16 on btrfs, and 48 more on ext4 and XFS after write errors, read errors or a full disk.
+With `fast_commit` the third round lost most of a synced chunk, which then gave `EIO`. So a store that stays there is still at risk, and only moving it helps.
+
 **Test.** `TestUnfitFileSystemGetsNoNewStoreAndAnOldOneIsNamed`, on tmpfs. `TestNodeWithoutItsDiskIsRefused` uses tmpfs for its disks, and now declares them scratch.
 
 **Cost.** A server on any other file system cannot start on an empty folder, so a replaced disk must be ext4 or XFS. Where a sandbox hides `/sys` and `/proc/fs`, any ext4 is accepted.
