@@ -6,4 +6,4 @@ A goodbye was always taken for the end of a client's cache. Now the end of a con
 
 A client that reconnects in order after some other error is not covered, unless it opens with `/own`. Treating every error so would leave a volume owned after any `EIO`.
 
-The test is `TestAClientThatWasRefusedAsOutdatedIsNotClearedByItsGoodbye`. The cost is that the loser of a race for a volume needs `volume readmit`, or behind `attach` a new process.
+The test is `TestAClientThatWasRefusedAsOutdatedIsNotClearedByItsGoodbye`. The cost is that the loser of a race for a volume needs `volume readmit`, or behind `attach` a new process. An owner whose connection a restore or a deletion has ended gets the same refusal, so its goodbye no longer frees the volume.

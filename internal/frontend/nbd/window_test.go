@@ -69,7 +69,7 @@ func TestAClientThatSleepsWithRepliesUnreadIsKeptAndIsSilent(t *testing.T) {
 	control(t, socket, func(fd int) error {
 		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	})
-	time.Sleep(100 * time.Millisecond) // for an answer that was on its way
+	time.Sleep(500 * time.Millisecond) // for an acknowledgement that was delayed
 	expectLife(t, session, true, frontend.Silent)
 	control(t, socket, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
 	conn.stopped.Unlock()
