@@ -19,8 +19,13 @@ func TestApprovalThatOutlivesItsServer(t *testing.T) {
 		}
 		simulate(t, 1, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 2}, func(t *testing.T, c *Cluster) {
 			fleet := c.Fleet()
-			for _, m := range fleet.Managers { // the leader drops a request whose asker has gone, so it must be on its way into the log
-				c.Disk(m).SetLatency(100 * ms)
+			// The leader drops a request whose asker has gone, so it must be on its way into the log. The
+			// leader's own disk stays quick, or the question whether s1's disk can go would wait for that entry.
+			leader := (&story{T: t, Cluster: c}).status().Leader
+			for _, m := range fleet.Managers {
+				if m != leader {
+					c.Disk(m).SetLatency(100 * ms)
+				}
 			}
 			result := runSchedule(t, c, chaos.Config{Seed: 1, Schedule: chaos.Schedule{
 				{At: 500 * ms, For: 500*ms + delay, Kind: chaos.OldDisk, Nodes: []string{"s1"}},
