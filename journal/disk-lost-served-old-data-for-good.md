@@ -10,6 +10,6 @@
 
 **Test.** `TestUnitStopsWhenADiskThatWasDeclaredLostTurnsUpAhead`, `TestAcceptingThePresentCopyEndsThatStop`, `TestDiskThatTurnsUpLevelStopsNothing`.
 
-**Cost.** Availability. No disk knows which of its last writes were acknowledged. So a unit also stops, until `accept-loss`, if the returned copy merely had a write under way at the power cut. How often was not measured.
+**Cost.** Availability. No disk knows which of its last writes were acknowledged. So a unit also stops, until `accept-loss`, if the returned copy merely had a write under way at the power cut. With one light writer, that happened in 1 of 12 runs of `outside`'s `power-server-returns`; heavier loads were not measured. That scenario now runs the `accept-loss` that `status` offers for this one reason, and its audit still demands every acknowledged write.
 
 **What remains.** While the partner is away, no running node can tell the old disk from one that lost power just before the write, so old data is served with the operator's consent. By reading, the later check is missed if the unit has written in 32 terms since, which is all that a copy remembers, or if the managers were restored meanwhile. The copy is still kept then.

@@ -51,6 +51,22 @@ func (t *trial) follow(command string) {
 	t.do(append(strings.Fields(command), "--yes")...)
 }
 
+// vouchForTheDisks releases the units of which a server that has returned has writes that were under way at the
+// power cut. No disk was put back, so `status` says that this loses nothing, and the audit holds it to that.
+func (t *trial) vouchForTheDisks(returned string) {
+	for calm := 0; calm < 5; calm++ { // the count of units that wait lags by some seconds
+		t.sleep(time.Second)
+		for _, w := range t.status().Waits {
+			if strings.Contains(w.Reason, "The disk of "+returned+", which was declared lost") {
+				t.note("status offers %q", w.Command)
+				t.do(append(strings.Fields(w.Command)[1:], "--yes")...)
+				calm = 0
+				break
+			}
+		}
+	}
+}
+
 func serverStaysAway(t *trial, returns bool) {
 	t.up(5, 2)
 	v := t.create("v", 10, mib, "--shared")
@@ -64,6 +80,7 @@ func serverStaysAway(t *trial, returns bool) {
 	v.expectEveryRoute("after disk-lost")
 	if returns {
 		t.inflict("start", "s1")
+		t.vouchForTheDisks("s1")
 		v.connect(alice, "g1").fill()
 	}
 	t.expectWhole("after disk-lost")

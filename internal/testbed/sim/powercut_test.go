@@ -108,7 +108,7 @@ func TestWayOutOfAPowerCutDestroysNothing(t *testing.T) {
 
 				s.must(s.Start(s.a))
 				time.Sleep(time.Minute)
-				_, err = s.Admin().ReleaseVolume(s.Context(), admin.Volume{Name: "v"}, admin.Releasing{NoBar: true})
+				_, err = s.Admin().ReleaseVolume(s.Context(), s.volume(), admin.Releasing{NoBar: true})
 				s.must(err)
 				copies, err := s.Admin().Aside(s.Context(), s.a)
 				s.must(err)
