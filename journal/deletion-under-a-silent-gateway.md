@@ -8,7 +8,7 @@
 
 **Fix.** Every gateway that is not removed must answer. Meanwhile the leader holds back that name's [look-ups](old-size-from-a-gateway-that-was-behind.md), and a gateway counts a client from before its look-up. `manager/closed.go` has the argument.
 
-**Test.** `sim` `TestAGatewayThatIsDownMayHaveAVolumeOpen` and `TestNoClientSlipsInBeforeADeletion`. `TestAnOpenVolumeIsNotDeleted` and `TestAVolumeIsSharedAndUnsharedOnlyWhileClosed` expected success with a gateway away, and now expect the refusal. The second still checks the fence, through the log.
+**Test.** `sim` `TestAGatewayThatIsDownMayHaveAVolumeOpen` and `TestNoClientSlipsInBeforeADeletion`. `TestAnOpenVolumeIsNotDeleted` and `TestAVolumeIsSharedAndUnsharedOnlyWhileClosed` expected success with a gateway away, and now expect the refusal. So did the scenario `trash-refuses-open-volumes`. The second test still checks the fence, through the log.
 
 **Cost.** While a gateway is stopped, a deletion needs `--force`, and `set --shared` needs that gateway started or removed.
 

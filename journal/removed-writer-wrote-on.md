@@ -13,4 +13,4 @@
 
 **Cost.** Each writer's record grows by its certificate's name and serial and its address, in the log's format 5. A revocation now waits for servers too, for up to 5 s.
 
-**What remains.** Reads are not fenced. A connected client that was shut out can read for as long as its gateway has not heard, and still reaches servers. Servers that are cut off with it take its writes too. The commands name those nodes.
+**What remains.** Reads are not fenced. A connected client that was shut out can read for as long as its gateway has not heard, and still reaches servers. Servers that are cut off with it take its writes too. The commands name those nodes. `TestKnownIssueARemovedReaderReadsOnWhileCutOffFromTheManagers` shows it.

@@ -32,6 +32,8 @@ func trashRefusesOpenVolumes(t *trial) {
 	t.inflict("kill", "g1")
 	t.refused("its owner has only lost its gateway", deletion...)
 	v.own(alice, "g2").goodbye()
+	t.refused("a gateway does not answer", deletion...)
+	t.do("node", "remove", "g1", "--yes")
 	t.do(deletion...)
 }
 

@@ -42,11 +42,14 @@ var (
 
 // ReleaseVolume takes a volume from its owner, or from all the writers of a shared one,
 // and returns once no unit takes their writes. It is refused if v's owner has changed since, or it has a new writer.
+// A v that has only a Name is released from whoever has it.
 func (c *Client) ReleaseVolume(ctx context.Context, v Volume, how Releasing) (Volume, error) {
 	r := release{Name: v.Name, Releasing: how}
 	r.Shown = list(slices.Concat(v.Away, v.Outdated, each(v.Sharers, func(w Writer) string { return w.Identity })))
 	if v.Owner != nil {
 		r.Owner, r.Shown = v.Owner.Identity, append(r.Shown, v.Owner.Identity)
+	} else if v.ID == 0 {
+		r.Shown = nil
 	}
 	return do(ctx, c, opReleaseVolume, r)
 }

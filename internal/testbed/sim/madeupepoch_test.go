@@ -11,6 +11,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 	"causeway/internal/transport/link"
 )
 
@@ -85,20 +86,12 @@ func TestOneServerWithProofExposesALogThatWasPutBack(t *testing.T) {
 	})
 }
 
-// expectedToFail marks a promise that is still broken. The test fails once it holds, so that the mark and the known issue are removed.
-func (s *story) expectedToFail(promise string, holds bool) {
-	s.Helper()
-	if holds {
-		s.Errorf("it now holds that %s: assert that, and take it off the known issues", promise)
-	}
-}
-
 func TestKnownIssueAnUnheardServersBareWordStopsTheManagers(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		time.Sleep(time.Second)
 		s.must(s.kill("s1"))
 		s.restart(s.named("m")...)
 		s.showEpoch("s1")
-		s.expectedToFail("one server's credential cannot stop the managers", s.decided("restore") == 0)
+		known.Bug(s, known.Always, s.decided("restore") != 0, "one server's credential stopped the managers")
 	})
 }

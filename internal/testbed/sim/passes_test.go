@@ -11,6 +11,7 @@ import (
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 	"causeway/internal/transport/link"
 )
 
@@ -112,6 +113,6 @@ func TestKnownIssueABarredWorkstationsMadeUpReceiptStopsAUnit(t *testing.T) {
 		read := wire.IO{Op: wire.Read, Unit: cluster.UnitOf(1, 0), Length: cluster.BlockSize}
 		read.Seen.Head = cluster.Head{Epoch: s.record().Epoch, Seq: 1 << 40}
 		s.byHand("w1", cluster.Client).forward(read, wire.Pass{})
-		s.expectedToFail("a barred workstation cannot stop the owner", owner.Write(blockOf('3'), 0) == nil)
+		known.Bug(s, known.Always, owner.Write(blockOf('3'), 0) != nil, "a barred workstation stopped the owner's writes")
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/simnet"
 )
@@ -193,5 +194,17 @@ func TestTheAPIOpensAVolumeOnlyIfToldTo(t *testing.T) {
 		_, err := s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Open: true})
 		s.must(err)
 		s.takeTurn('1')
+	})
+}
+
+func TestKnownIssueARemovedReaderReadsOnWhileCutOffFromTheManagers(t *testing.T) {
+	tell(t, admin.NewVolume{Readers: []string{networkOf("w1")}, Writers: []string{networkOf("w2")}}, func(s *story) {
+		reader := s.connect("w1", "g1")
+		s.expect(reader, 0)
+		s.isolate(true, "g1", s.a, s.b)
+		if changed := s.editAccess(admin.AccessEdit{Remove: []string{networkOf("w1")}}); !slices.Contains(changed.Unheard, "g1") {
+			s.Errorf("the command names %q as not having heard", changed.Unheard)
+		}
+		known.Bug(s, known.Always, reader.Read(blockOf(0), 0) == nil, "a reader that was taken off the list went on reading")
 	})
 }
