@@ -114,6 +114,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	a.pipeline.tasks.Go(func() { a.beat(running) })
 	a.pipeline.tasks.Go(func() { a.askSpares(running) })
 	a.pipeline.tasks.Go(func() { a.reportStuck(running) })
+	a.pipeline.tasks.Go(func() { a.watchExits(running) })
 	return a, nil
 }
 

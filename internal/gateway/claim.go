@@ -18,7 +18,7 @@ type waiter struct {
 	timeout time.Duration
 	givenUp *atomic.Bool // as in piece
 	job     *job
-	// resume is set in place of job for a piece that is to be repeated.
+	// resume is set in place of job for a piece that is to be repeated, or a handshake that claims the volume.
 	resume func(wire.Code, time.Time)
 }
 

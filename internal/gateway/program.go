@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
@@ -25,6 +28,20 @@ type program struct {
 	*writer
 	a       *Attachment
 	process frontend.Process
+	// exited is set once its process has ended. Its connections may live on, as the kernel's do.
+	exited atomic.Bool
+}
+
+// watchExits runs until ctx ends. Where /proc hides other users' processes and Linux is older than 6.9, a process
+// is named by its ID alone. A later one with that ID must not join the writer of a mounted file system.
+func (a *Attachment) watchExits(ctx context.Context) {
+	for wait.Sleep(ctx, beatEvery) {
+		for _, p := range a.allPrograms() {
+			if p.process != "" && !happened(p.ended) && !p.exited.Load() {
+				p.exited.Store(a.cfg.Exited(p.process))
+			}
+		}
+	}
 }
 
 // writerFor returns a new connection's writer, or nil for a client that may only read.
@@ -71,7 +88,7 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 			}
 			joined, refusal := other.join(client.Session)
 			if joined {
-				return other.writer, nil
+				return other.joined(client, name)
 			} else if refusal != 0 {
 				return a.readOnly(client, refusal)
 			}
@@ -93,6 +110,24 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 	return p.open(ctx, client.Session, name.own)
 }
 
+// joined ends the handshake of a process's further connection, which may ask to own the volume.
+func (p *program) joined(client frontend.ClientInfo, name exportName) (*writer, error) {
+	if !name.own || p.volume.Shared {
+		return p.writer, nil
+	}
+	claimed := make(chan wire.Code, 1)
+	p.submit(waiter{began: time.Now(), timeout: openWait, givenUp: new(atomic.Bool), resume: func(code wire.Code, _ time.Time) { claimed <- code }})
+	code := <-claimed
+	if code == wire.OK {
+		return p.writer, nil
+	}
+	p.withdraw(client.Session)
+	if code == wire.Denied {
+		return p.a.readOnly(client, wire.Outdated)
+	}
+	return nil, unsettled(p.volume.Name)
+}
+
 // inTheWay returns a program that a new connection must join, if it is the same, or else yield to while it writes.
 func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plain bool) (other *program, same bool) {
 	for _, p := range a.allPrograms() {
@@ -104,7 +139,7 @@ func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plai
 		p.mu.Unlock()
 		switch {
 		case refused && p.volume.Shared: // other processes keep it open, and the log may have readmitted this host
-		case !plain && !p.request.Plain && p.process == process:
+		case !plain && !p.request.Plain && p.process == process && !p.exited.Load():
 			return p, true
 		case writing && !refused && !p.volume.Shared:
 			other = p

@@ -102,7 +102,7 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	tokens.Lock = func() (io.Closer, error) { return io.NopCloser(nil), nil } // each attach has a file of its own
 	a, err := gateway.Attach(ctx, gateway.AttachConfig{
 		Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Deadline: deadline, Log: log,
-		Exited: func(frontend.Process) bool { return false }, SameProcess: nbd.SameProcess,
+		Exited: func(frontend.Process) bool { return c.exited.Load() }, SameProcess: nbd.SameProcess,
 	})
 	if err != nil {
 		links.Close()

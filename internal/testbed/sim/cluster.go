@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/cluster"
@@ -38,6 +39,9 @@ type Shape struct{ Managers, Racks, Servers, Gateways int }
 
 // Cluster is a simulated cluster.
 type Cluster struct {
+	// exited is what every attach finds when it asks whether a process has ended.
+	exited atomic.Bool
+
 	Net   *simnet.Network
 	shape Shape
 	log   *slog.Logger
