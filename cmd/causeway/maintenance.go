@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,9 @@ func init() {
 			func(ctx context.Context, c *admin.Client, args []string) error {
 				name, label := maintained(args)
 				done, err := c.Maintenance(ctx, name, false)
+				if err == nil && name == "" {
+					label, err = exceptNamed(ctx, c, label)
+				}
 				if err == nil && !noWait {
 					err = a.follow(ctx, func() (string, bool, error) { return recoveryProgress(ctx, c, name) })
 				}
@@ -47,6 +51,21 @@ func maintained(args []string) (name, label string) {
 		return "", "the whole cluster"
 	}
 	return args[0], args[0]
+}
+
+// exceptNamed adds the servers whose own maintenance goes on when the cluster's ends.
+func exceptNamed(ctx context.Context, c *admin.Client, label string) (string, error) {
+	nodes, err := c.Nodes(ctx)
+	var still []string
+	for _, n := range nodes {
+		if slices.Contains(strings.Split(n.State, ","), "maintenance") {
+			still = append(still, n.Name)
+		}
+	}
+	if len(still) > 0 {
+		label += ", but stays on for " + some(still) + " until `causeway maintenance off SERVER`"
+	}
+	return label, err
 }
 
 // recoveryProgress is done once it is safe to stop another server.

@@ -207,6 +207,8 @@ type Aside struct {
 	// Head and Since take its place once the disk has turned up. They are how far the copy had come, and in which term.
 	Head  Head  `cbor:",omitzero"`
 	Since Epoch `cbor:",omitempty"`
+	// Shown is the epoch that recorded them.
+	Shown Epoch `cbor:",omitempty"`
 	// Spare is set if it was the only current copy until a move replaced it. The log frees it once two copies are current.
 	Spare bool `cbor:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.

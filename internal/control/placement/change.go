@@ -154,7 +154,7 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 	case c.Kind == wire.ReleaseSource && primary && !u.Degraded && slices.Contains(u.Sources, c.Partner):
 		t.editDropping(u, func() { u.dropSource(c.Partner) })
 	case c.Kind == wire.ShowHead && u.AsideOn(c.From) != nil && u.AsideOn(c.From).Declared && !t.before(5):
-		t.edit(u, func() { u.noteReturned(c.From, claim) })
+		t.edit(u, func() { t.noteReturned(u, c.From, claim) })
 	case c.Kind == wire.Renew && primary:
 		t.edit(u, func() {
 			// A current secondary may not have reached the primary's head, and

@@ -42,10 +42,10 @@ func (t *txn) forgetDeclared(n *Node) {
 
 // noteReturned runs inside edit. The disk has turned up, so its copy is an operator's to
 // give up, and the unit's primary learns how far it had come (replica/returned.go).
-func (u *Unit) noteReturned(id cluster.NodeID, claim wire.Claim) {
+func (t *txn) noteReturned(u *Unit, id cluster.NodeID, claim wire.Claim) {
 	u.Aside = slices.Clone(u.Aside)
 	aside := u.AsideOn(id)
-	aside.Declared, aside.Head, aside.Since = false, claim.Head, claim.Since
+	aside.Declared, aside.Head, aside.Since, aside.Shown = false, claim.Head, claim.Since, t.p.Epoch
 }
 
 // Outrun returns a server whose disk was declared lost, and has turned up with writes that keep the unit from being served, or zero.

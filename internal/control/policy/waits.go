@@ -83,7 +83,7 @@ func (b *Planner) waits() []Wait {
 			case u == nil || !u.Current(n.ID) || u.Contested():
 			case w.For == 0 && u.Outrun() != 0:
 				groups.add(u, Wait{Server: n.ID, For: u.Outrun(), Offer: n.ID},
-					"The disk of %s, which was declared lost, has turned up with writes that %s lacks. If no disk was put back to an earlier state, those were never acknowledged, "+
+					"The disk of %s, which was declared lost, has turned up with writes that %s is not known to have. If no disk was put back to an earlier state, any that it lacks were never acknowledged, "+
 						"and accepting %[2]s's copy loses nothing. Otherwise compare the two first: `causeway node use-aside %[1]s` goes back to the one that turned up.", name(u.Outrun()), n.Name)
 			case w.For == 0 && u.Forked():
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},

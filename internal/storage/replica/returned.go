@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -27,9 +29,21 @@ func (r *Replica) showHead() {
 
 // weighReturned weighs the heads that such copies have shown.
 func (r *Replica) weighReturned() {
-	for _, aside := range r.env.rec.Aside {
-		if aside.Head != (cluster.Head{}) && r.env.rec.Current(r.env.Self) {
-			r.clients.checkReceipt(wire.Receipt{Head: aside.Head, Since: aside.Since})
+	e := &r.env
+	for _, aside := range e.rec.Aside {
+		if aside.Head == (cluster.Head{}) || !e.rec.Counts(aside.Head) || !e.rec.Current(e.Self) {
+			continue
 		}
+		receipt := wire.Receipt{Head: aside.Head, Since: aside.Since}
+		if r.local.forgot(aside) {
+			receipt.Head = cluster.Head{Epoch: aside.Shown, Seq: math.MaxUint64} // no copy has reached it
+		}
+		r.clients.checkReceipt(receipt)
 	}
+}
+
+// forgot reports whether the term that followed a returned copy's may have left the list before that copy's head could
+// be weighed. Nothing then shows that no write is lacking. A term that began after it was shown has weighed it first.
+func (l *local) forgot(aside cluster.Aside) bool {
+	return len(l.terms) == cluster.MaxTerms && l.terms[0].Since > aside.Since && l.terms[len(l.terms)-1].Since < aside.Shown
 }

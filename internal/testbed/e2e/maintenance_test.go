@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 )
@@ -25,5 +26,13 @@ func TestMaintenanceDoesNotEndWhileTheServerIsDown(t *testing.T) {
 			r.do("lab start s1")
 			r.causeway(append([]string{"maintenance", "off"}, which...)...)
 		})
+	}
+}
+
+func TestEndingTheClustersMaintenanceNamesAServersOwn(t *testing.T) {
+	r := newRig(t)
+	r.do("maintenance on s2")
+	if out := r.do("maintenance off"); !strings.Contains(out, "stays on for s2") {
+		t.Errorf("it said only %q", out)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
@@ -45,6 +46,13 @@ func TestUnitStopsWhenADiskThatWasDeclaredLostTurnsUpAhead(t *testing.T) {
 			s.writeTo("v", map[int64]byte{mib: '3'})
 			s.drainAway(old)
 			s.restart(s.unit().Copies...)
+		},
+		"after more terms than a copy remembers": func(s *story, _ string) {
+			s.awaitRebuild(s.a)
+			for range cluster.MaxTerms + 2 {
+				s.restart(s.unit().Copies...)
+				s.writeTo("v", map[int64]byte{mib: '3'})
+			}
 		},
 		"after a start on an empty disk": func(s *story, _ string) {
 			s.awaitRebuild(s.a)
@@ -93,7 +101,10 @@ func TestDiskThatTurnsUpLevelStopsNothing(t *testing.T) {
 	tell(t, oneUnit, func(s *story) {
 		live := s.returnLate()
 		s.expectIn("v", map[int64]byte{0: '2'})
-		s.restart(live...)
+		for range cluster.MaxTerms + 2 { // what has been weighed stays weighed
+			s.restart(live...)
+			s.writeTo("v", map[int64]byte{mib: '3'})
+		}
 		s.expectIn("v", map[int64]byte{0: '2'})
 		if _, err := s.Admin().Remove(s.Context(), s.a); err == nil {
 			s.Error("the server was removed with a copy that nobody has given up")
