@@ -3,6 +3,8 @@ package placement
 import (
 	"strings"
 	"testing"
+
+	"causeway/internal/testbed/known"
 )
 
 func TestAMachineWithTwoAddressesIsInOneRack(t *testing.T) {
@@ -27,4 +29,12 @@ func TestAMachineWithTwoAddressesIsInOneRack(t *testing.T) {
 	if warnings := f.RackWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "racks r1 and r2") {
 		t.Error(warnings)
 	}
+}
+
+func TestAMachineIsKnownAfterItsReboot(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	first, second := f.startAt("s1", "r1", "10.0.0.1:1"), f.startAt("s2", "r2", "10.9.0.1:1")
+	first.Join.Machine, second.Join.Machine = 1, 3 // two boots of one machine
+	f.must(first)
+	known.Bug(t, known.Always, f.do(second).Err == nil, "a server joins another rack before its neighbour has run since the reboot")
 }

@@ -248,7 +248,8 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 		if t.before(5) {
 			return in.Join.Cluster != t.p.Cluster
 		}
-		removed := in.Catalog != nil && len(in.Holdings) == 0 && t.removedSince(r.Catalog, in.From.Name)
+		// A disk that an earlier restore left out may be of a server that the catalog never knew, and that nobody removed.
+		removed := in.Catalog != nil && in.Join.Seen >= t.lastRestore(r.Catalog) && t.removedSince(r.Catalog, in.From.Name)
 		return removed || in.Join.Cluster != t.p.Cluster && !in.Blank()
 	})
 	racks := map[string]bool{}

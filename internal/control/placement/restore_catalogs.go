@@ -73,3 +73,11 @@ func (s *State) gatewayRemovedSince(c *wire.Catalog, n *Node) bool {
 	listed := func(m wire.Member) bool { return m.Name == n.Name && m.Role == n.Role }
 	return c != nil && c.Members != nil && s.p.Forked == 0 && !s.Knows(c.Epoch) && !slices.ContainsFunc(c.Members, listed)
 }
+
+// lastRestore returns the epoch of the last restore, which may have come after this state's end.
+func (s *State) lastRestore(c *wire.Catalog) cluster.Epoch {
+	if c == nil || c.Destroyed == nil {
+		return s.p.Restored
+	}
+	return max(s.p.Restored, c.Destroyed.Restored)
+}

@@ -29,7 +29,7 @@ func (f *fixture) disks() disks {
 			catalog.Volumes = append(catalog.Volumes, wire.Described{Description: d, At: f.Epoch()})
 		}
 		in := &Inventory{From: n.Identity, Inventory: wire.Inventory{Catalog: catalog,
-			Join: wire.Join{Cluster: f.Cluster(), Rack: n.Rack, Earlier: f.boots[n.Name]}}}
+			Join: wire.Join{Cluster: f.Cluster(), Rack: n.Rack, Seen: f.Epoch(), Earlier: f.boots[n.Name]}}}
 		for _, u := range delta.Units {
 			standing := &wire.Standing{Epoch: u.Epoch, Accepted: u.Accepted, Floor: u.Floor, Current: u.Current(n.ID), Aside: slices.Contains(u.Retained(), n.ID)}
 			h := wire.Holding{Unit: u.ID, Empty: true, Standing: standing}

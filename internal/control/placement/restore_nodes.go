@@ -46,7 +46,7 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 			if r.before(5) {
 				c.leftOut = diskLeftOut && c.heard() < r.backup.p.Restored // or else the server was added since
 			} else {
-				c.leftOut = c.heard() < r.lastRestore()
+				c.leftOut = c.heard() < r.backup.lastRestore(r.catalog)
 				c.heedHead()
 			}
 			r.copies[h.Unit] = append(r.copies[h.Unit], c)
@@ -55,14 +55,6 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 	for _, c := range r.copies {
 		slices.SortStableFunc(c, newestFirst)
 	}
-}
-
-// lastRestore returns the epoch of the restore before this one, which may have come after the backup.
-func (r *restoration) lastRestore() cluster.Epoch {
-	if r.catalog == nil || r.catalog.Destroyed == nil {
-		return r.backup.p.Restored
-	}
-	return max(r.backup.p.Restored, r.catalog.Destroyed.Restored)
 }
 
 // dismiss removes a node that was removed after the backup. Its name may have passed to another.

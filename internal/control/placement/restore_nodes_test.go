@@ -75,6 +75,7 @@ func TestARestoreTakesBackNoRemovedServerThatStillRuns(t *testing.T) {
 	f.must(Command{Remove: "s1"})
 	d := f.disks()
 	d["s1"] = removed
+	d.write("s1", cluster.UnitOf(1, 0), cluster.Head{Epoch: 1, Seq: 1}) // as a disk has that was declared lost
 	f.restore(backup, d)
 	if n := f.Named("s1"); n != nil {
 		t.Errorf("s1 is %+v", n)

@@ -3,6 +3,8 @@ package policy
 import (
 	"testing"
 	"time"
+
+	"causeway/internal/testbed/known"
 )
 
 func TestARebuildStartsWhateverRestartsItsWait(t *testing.T) {
@@ -42,4 +44,31 @@ func TestARebuildStartsWhateverRestartsItsWait(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAServerThatDiedLongAgoDoesNotHoldBackItsNeighboursRebuild(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.volume("a", 12)
+	for _, id := range w.ids("s1,s4") { // all of one rack
+		w.nodes[id].dead = true
+		w.run(20 * time.Minute)
+		if left := w.state.Load(id).Copies; left > 0 {
+			t.Errorf("%s still has %d copies", w.state.Name(id), left)
+		}
+	}
+}
+
+func TestAStalledCopyIsRebuiltThoughLeadersKeepChanging(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.volume("a", 12)
+	s1 := w.state.Node(1)
+	w.nodes[1].refuses, w.nodes[1].boots = true, nil
+	w.boot(1, s1.Identity, s1.Rack)
+	for range 8 {
+		w.run(2 * time.Minute)
+		w.elect()
+	}
+	known.Bug(t, known.Always, w.state.Counts().Degraded > 0, "each leader starts the wait for a copy that makes no progress afresh")
 }

@@ -42,10 +42,13 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 	servers, failing := b.nodes(cluster.Server), 0
 	inRack, soundInRack := map[string]int{}, map[string]int{}
 	for _, n := range servers {
+		if fails(n) && b.state.Load(n.ID).Copies == 0 {
+			continue // its units have long been rebuilt, so it is no part of this fault
+		}
 		inRack[n.Rack]++
 		if !fails(n) {
 			soundInRack[n.Rack]++
-		} else if b.state.Load(n.ID).Copies > 0 && !n.Maintenance && !b.approved(n) {
+		} else if !n.Maintenance && !b.approved(n) {
 			failing++
 		}
 	}

@@ -1,12 +1,9 @@
 package e2e
 
 import (
+	"os/exec"
 	"regexp"
-	"slices"
-	"strings"
 	"testing"
-
-	"causeway/internal/control/admin"
 )
 
 // passOver has a server write alone and stop, and accepts its partner's stale copy of a volume of one unit.
@@ -18,10 +15,9 @@ func (r *rig) passOver(volume string) (newer, older string) {
 	r.writeAndLeave(volume, stamp("newer", 2))
 	r.do("lab stop " + newer)
 	r.do("lab start " + older)
-	r.await("the offer", func(s admin.Status) bool {
-		return slices.ContainsFunc(s.Waits, func(w admin.Wait) bool { return strings.HasSuffix(w.Command, "accept-loss "+older) })
+	r.until("the acceptance", func() bool { // it is offered only while one server is down and the other is not
+		return exec.CommandContext(r.Context(), binary, "node", "accept-loss", older, "--yes", "--dir", r.Lab.Dir()).Run() == nil
 	})
-	r.do("node accept-loss " + older + " --yes")
 	r.do("lab start " + newer)
 	r.calm()
 	return newer, older

@@ -1,0 +1,24 @@
+# The runbook's way to change back after a comparison lost writes
+
+An independent tester (a model) followed it with two servers' copies set aside. It said to run each `use-aside` that `status` names, which also took the second server's
+units back to older data.
+
+## Cause
+
+Nothing told the copies that had just served from those that were set aside earlier, and the command could select only by server and volume.
+
+## Fix
+
+`use-aside` prints the commands that undo it, with the new flag `--units`. The runbook says to run those and no others.
+
+## Test
+
+`TestUseAsidePrintsTheCommandsThatUndoIt`, on real processes. It has one server's copies set aside; the tester's script has two.
+
+## Cost
+
+A flag, and the field `primary` in a risk.
+
+## What failed, and what is left
+
+`status` still words all set-aside copies alike, so an operator must keep what the command printed.

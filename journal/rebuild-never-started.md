@@ -1,0 +1,26 @@
+# A reboot loop, or changes of leader, put a rebuild off for ever
+
+An independent tester (a model) let a server return for 3 s before each `rebuild-after` ran out. Its units stayed on one copy. That changing leaders do the same was known
+on paper.
+
+## Cause
+
+The wait belonged to one verdict and one leader.
+
+## Fix
+
+The log adds up a server's time down, on the clock that cooldowns use, until its copies are current or it has stayed up for `rebuild-after`. A new leader still needs its
+own evidence that the server is down.
+
+## Test
+
+`TestARebuildStartsWhateverRestartsItsWait`. Four transcripts changed by a second, since the wait now begins with the verdict's entry and not a tick later.
+
+## Cost
+
+About 30 empty entries while a server is down. A server that fails again while catching up is rebuilt sooner.
+
+## What failed, and what is left
+
+The wait for a copy that makes no progress on a running server is still one leader's. `TestAStalledCopyIsRebuiltThoughLeadersKeepChanging` is expected to fail. Stalled
+servers still count towards the brake, as `status` says.
