@@ -2,12 +2,15 @@
 # under job="causeway". Each runbook annotation names a section of the manual.
 #
 # Only the leader exports causeway_cluster_*. The rules take max(), which drops
-# the instance, so that an alert's timer carries over to the next leader.
+# the instance, so that an alert's timer carries over to the next leader. Between
+# one leader's last scrape and the next one's first, they use the last value.
 groups:
   - name: causeway-service
     rules:
       - alert: CausewayUnitsUnavailable
-        expr: max(causeway_cluster_units_unavailable - causeway_cluster_units_unknown) > 0
+        expr: >-
+          (max(causeway_cluster_units_unavailable - causeway_cluster_units_unknown)
+          or max(last_over_time(causeway_cluster_units_unavailable[2m]) - last_over_time(causeway_cluster_units_unknown[2m]))) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -40,14 +43,14 @@ groups:
           summary: "{{ $labels.instance }} found blocks of which no copy is good."
           runbook: docs/runbook.md#bad-blocks
       - alert: CausewayMissingBlocks
-        expr: max(causeway_cluster_units_missing_blocks) > 0
+        expr: (max(causeway_cluster_units_missing_blocks) or max(last_over_time(causeway_cluster_units_missing_blocks[2m]))) > 0
         for: 15m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} units have blocks that could not be read for a copy."
           runbook: docs/runbook.md#bad-blocks
       - alert: CausewayUnitsOnOneCopy
-        expr: max(causeway_cluster_units_degraded) > 0
+        expr: (max(causeway_cluster_units_degraded) or max(last_over_time(causeway_cluster_units_degraded[2m]))) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -57,42 +60,42 @@ groups:
   - name: causeway-verdicts
     rules:
       - alert: CausewayAmbiguous
-        expr: max(causeway_cluster_verdicts{kind="ambiguous"}) > 0
+        expr: (max(causeway_cluster_verdicts{kind="ambiguous"}) or max(last_over_time(causeway_cluster_verdicts{kind="ambiguous"}[2m]))) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "Many servers and many gateways are cut from each other."
           runbook: docs/runbook.md#ambiguous
       - alert: CausewayNodeDown
-        expr: max(causeway_cluster_verdicts{kind="down"}) > 0
+        expr: (max(causeway_cluster_verdicts{kind="down"}) or max(last_over_time(causeway_cluster_verdicts{kind="down"}[2m]))) > 0
         for: 3m
         labels: {severity: warning}
         annotations:
           summary: "Nobody reaches {{ $value }} servers or gateways."
           runbook: docs/runbook.md#down
       - alert: CausewayServerCut
-        expr: max(causeway_cluster_verdicts{kind="server"}) > 0
+        expr: (max(causeway_cluster_verdicts{kind="server"}) or max(last_over_time(causeway_cluster_verdicts{kind="server"}[2m]))) > 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers are cut from many gateways."
           runbook: docs/runbook.md#server
       - alert: CausewayGatewayCut
-        expr: max(causeway_cluster_verdicts{kind="gateway"}) > 0
+        expr: (max(causeway_cluster_verdicts{kind="gateway"}) or max(last_over_time(causeway_cluster_verdicts{kind="gateway"}[2m]))) > 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} gateways are cut from many servers."
           runbook: docs/runbook.md#gateway
       - alert: CausewayLinkCut
-        expr: max(causeway_cluster_verdicts{kind="link"}) > 0
+        expr: (max(causeway_cluster_verdicts{kind="link"}) or max(last_over_time(causeway_cluster_verdicts{kind="link"}[2m]))) > 0
         for: 10m
         labels: {severity: info}
         annotations:
           summary: "{{ $value }} links are cut, and their traffic takes a detour."
           runbook: docs/runbook.md#link
       - alert: CausewayFencePending
-        expr: max(causeway_cluster_fences_pending) > 0
+        expr: (max(causeway_cluster_fences_pending) or max(last_over_time(causeway_cluster_fences_pending[2m]))) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -102,31 +105,31 @@ groups:
   - name: causeway-upkeep
     rules:
       - alert: CausewayDiskFailed
-        expr: max(causeway_cluster_nodes_in_state{state="disk-failed"}) > 0
+        expr: (max(causeway_cluster_nodes_in_state{state="disk-failed"}) or max(last_over_time(causeway_cluster_nodes_in_state{state="disk-failed"}[2m]))) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers have a failed disk."
           runbook: docs/runbook.md#replace-a-disk
       - alert: CausewayDiskHung
-        expr: max(causeway_cluster_nodes_in_state{state="disk-hung"}) > 0
+        expr: (max(causeway_cluster_nodes_in_state{state="disk-hung"}) or max(last_over_time(causeway_cluster_nodes_in_state{state="disk-hung"}[2m]))) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers have a disk that finishes nothing."
           runbook: docs/runbook.md#replace-a-disk
       - alert: CausewayServerSlow
-        expr: max(causeway_cluster_nodes_in_state{state="slow"}) > 0
+        expr: (max(causeway_cluster_nodes_in_state{state="slow"}) or max(last_over_time(causeway_cluster_nodes_in_state{state="slow"}[2m]))) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers have a disk or link that is far slower than their partners'."
           runbook: docs/runbook.md#slow
       - alert: CausewayDiskFull
-        expr: max(causeway_cluster_nodes_in_state{state="full"}) > 0
+        expr: (max(causeway_cluster_nodes_in_state{state="full"}) or max(last_over_time(causeway_cluster_nodes_in_state{state="full"}[2m]))) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} servers are full, so writes to their units fail."
+          summary: "{{ $value }} servers are full, so writes that need new room there fail."
           runbook: docs/runbook.md#full-disks
       - alert: CausewayDiskFilling
         expr: causeway_server_used_bytes / causeway_server_capacity_bytes > 0.85
@@ -148,6 +151,13 @@ groups:
         annotations:
           summary: "Manager {{ $labels.instance }} is not part of the quorum."
           runbook: docs/runbook.md#no-leader
+      - alert: CausewayNodeUnhealthy
+        expr: causeway_node_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fails its health check: its /healthz says why."
+          runbook: docs/monitoring.md#health-checks
       - alert: CausewayNodeNotScraped
         expr: up{job="causeway"} == 0
         for: 5m
@@ -163,8 +173,9 @@ groups:
           runbook: docs/operations.md#renew-and-revoke-credentials
       - alert: CausewayMovesHeldBack
         expr: >-
-          max(causeway_cluster_maintenance) > 0 or max(causeway_cluster_moves_paused) > 0
-          or max(causeway_cluster_nodes_in_state{state="maintenance"}) > 0
+          (max(causeway_cluster_maintenance) or max(last_over_time(causeway_cluster_maintenance[2m]))) > 0
+          or (max(causeway_cluster_moves_paused) or max(last_over_time(causeway_cluster_moves_paused[2m]))) > 0
+          or (max(causeway_cluster_nodes_in_state{state="maintenance"}) or max(last_over_time(causeway_cluster_nodes_in_state{state="maintenance"}[2m]))) > 0
         for: 4h
         labels: {severity: warning}
         annotations:

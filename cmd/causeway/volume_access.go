@@ -12,13 +12,19 @@ import (
 func (a *app) volumeAccess() *cobra.Command {
 	var lists admin.Access
 	var edit admin.AccessEdit
-	var open, force bool
+	var open, force, yes bool
 	cmd := a.operate("access NAME", "Say who may read and who may write a volume", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) (err error) {
 			lists.Name, lists.Open, lists.Force = args[0], open, force
 			edit.Name, edit.Force = args[0], force
 			replaces := len(lists.Readers)+len(lists.Writers) > 0
 			edits := len(edit.AddReaders)+len(edit.AddWriters)+len(edit.Remove) > 0
+			if force { // a script has already said yes with this flag, which does nothing but allow the loss
+				loss := "a connected writer of " + args[0] + " that this cuts off loses what it has not yet written"
+				if err := a.confirm(ctx, yes || !isTerminal(a.stdin), loss); err != nil {
+					return err
+				}
+			}
 			var v admin.AccessChange
 			switch {
 			case edits && !replaces && !open:
@@ -43,5 +49,5 @@ func (a *app) volumeAccess() *cobra.Command {
 	cmd.Flags().StringSliceVar(&edit.Remove, "remove", nil, "take this `identity` off its list")
 	cmd.Flags().BoolVar(&open, "open", false, "empty both lists, so that every client that a gateway admits may write")
 	cmd.Flags().BoolVar(&force, "force", false, "go ahead even if that cuts off a connected writer, which loses what it has not yet written")
-	return cmd
+	return yesFlag(cmd, &yes)
 }

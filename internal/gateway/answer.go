@@ -14,7 +14,9 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 	if q.Cluster != 0 && q.Cluster != a.Cluster || g.retired.Load() {
 		return a, wire.Busy
 	}
-	if !q.OnlyRevoked {
+	if q.Served != nil {
+		g.pipeline.counts.add(q.Served)
+	} else if !q.OnlyRevoked {
 		a, code = g.answerAboutVolume(ctx, from, q)
 	}
 	if revoked := &g.member.View().Revoked; revoked.Extent() > q.Revoked {

@@ -115,6 +115,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	a.pipeline.tasks.Go(func() { a.askSpares(running) })
 	a.pipeline.tasks.Go(func() { a.reportStuck(running) })
 	a.pipeline.tasks.Go(func() { a.watchExits(running) })
+	a.pipeline.tasks.Go(func() { a.reportServed(running) })
 	return a, nil
 }
 
@@ -168,7 +169,7 @@ func (a *Attachment) lookUp(ctx context.Context, patience time.Duration) (wire.A
 	case errors.Is(err, wire.NotFound):
 		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", frontend.ErrUnknownExport, a.cfg.Volume)
 	case err != nil:
-		err = fmt.Errorf("no gateway answered for volume %q, or none that hears the managers' leader: check `causeway status`, and try again: %w", a.cfg.Volume, err)
+		err = fmt.Errorf("no gateway answered for volume %q, or none that hears the managers' leader: check `causeway status`, and that this host's credential has not expired or been revoked, and try again: %w", a.cfg.Volume, err)
 	}
 	return found, err
 }
@@ -220,7 +221,7 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err != nil {
 		return nil, err
 	}
-	e := a.pipeline.newExport(found.Volume, w, client.Session, client.Process != "")
+	e := a.pipeline.newExport(name, found.Volume, w, client.Session, client.Process != "")
 	if w != nil && found.Volume.Shared && client.Process != "" {
 		return a.share(e, client.Process)
 	}

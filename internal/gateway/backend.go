@@ -82,7 +82,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 			return nil, err
 		}
 	}
-	e := &guarded{export: g.pipeline.newExport(*v, w, client.Session, false), g: g, who: who, read: true, write: !readOnly}
+	e := &guarded{export: g.pipeline.newExport(name, *v, w, client.Session, false), g: g, who: who, read: true, write: !readOnly}
 	if client.Certificate != nil {
 		e.expiry = time.AfterFunc(time.Until(client.Certificate.NotAfter), func() {
 			g.pipeline.log.Warn("hung up on a client whose credential has expired", "client", who.identity(), "volume", v.Name)

@@ -24,7 +24,7 @@ type pipeline struct {
 }
 
 func newPipeline(ctx context.Context, d *dispatcher, deadline func() time.Duration, log *slog.Logger) *pipeline {
-	return &pipeline{ctx: ctx, dispatcher: d, deadline: deadline, log: log, counts: counters{latency: newLatency()}}
+	return &pipeline{ctx: ctx, dispatcher: d, deadline: deadline, log: log}
 }
 
 // export is one connection's use of a volume.
@@ -34,13 +34,15 @@ type export struct {
 	info    frontend.Info
 	session frontend.Session
 	writer  *writer // nil if read-only
+	// patience is the least that its requests wait for a route.
+	patience time.Duration
 	// ended is set once the connection has ended without a goodbye.
 	ended atomic.Bool
 }
 
-func (p *pipeline) newExport(v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
+func (p *pipeline) newExport(name exportName, v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
 	p.counts.clients.Add(1)
-	return &export{pipeline: p, volume: v, info: describe(&v, w == nil, joinable), session: s, writer: w}
+	return &export{pipeline: p, volume: v, info: describe(&v, w == nil, joinable), session: s, writer: w, patience: name.patience}
 }
 
 // describe offers multi-conn only where a second connection would not be refused as a
@@ -74,7 +76,7 @@ func (e *export) Withdraw() {
 
 // Submit implements frontend.Export.
 func (e *export) Submit(req *frontend.Request) {
-	j := &job{e: e, req: req, began: time.Now(), timeout: e.deadline()}
+	j := &job{e: e, req: req, began: time.Now(), timeout: max(e.deadline(), e.patience)}
 	j.left.Store(1)
 	if j.writes() {
 		e.writer.writes.Add(1)

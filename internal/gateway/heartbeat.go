@@ -55,7 +55,7 @@ func (a *Attachment) reportStuck(ctx context.Context) {
 	for wasStuck := false; wait.Sleep(ctx, beatEvery); {
 		units := stuck.find(a.dispatcher)
 		if len(units) > 0 && !wasStuck {
-			a.cfg.Log.Warn("requests are waiting for a route: check this host's network, and `causeway status`", "volume", a.cfg.Volume, "deadline", a.pipeline.deadline())
+			a.cfg.Log.Warn("requests are waiting for a route: check this host's network, that its credential has not expired or been revoked, and `causeway status`", "volume", a.cfg.Volume, "deadline", a.pipeline.deadline())
 		}
 		wasStuck = len(units) > 0
 		if !wasStuck {

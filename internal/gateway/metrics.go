@@ -1,32 +1,35 @@
 package gateway
 
 import (
+	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
+	"causeway/internal/transport/timing"
 )
 
-type counters struct {
-	clients                     atomic.Int64
-	readBytes, writtenBytes     atomic.Int64
-	failed, timedOut, forwarded atomic.Int64
-	latency                     prometheus.Histogram
-}
+// latencyBounds are the upper bounds of all but the last of wire.Served.Took, in seconds.
+var latencyBounds = [len(wire.Served{}.Took) - 1]float64{.00025, .001, .005, .025, .1, .25, 1, 5}
 
-func newLatency() prometheus.Histogram {
-	return prometheus.NewHistogram(prometheus.HistogramOpts{
-		Name:    "causeway_gateway_request_seconds",
-		Help:    "Time from a request's arrival to its answer.",
-		Buckets: []float64{.00025, .001, .005, .025, .1, .25, 1, 5},
-	})
+// counters has what a process's NBD clients have seen. An attach passes that on to a gateway, which counts it as its own.
+type counters struct {
+	clients, forwarded      atomic.Int64
+	readBytes, writtenBytes atomic.Int64
+	failed, timedOut        atomic.Int64
+	took                    [len(wire.Served{}.Took)]atomic.Int64
+	micros                  atomic.Int64
 }
 
 func (c *counters) finished(req *frontend.Request, code wire.Code, took time.Duration) {
-	c.latency.Observe(took.Seconds())
+	bucket, _ := slices.BinarySearch(latencyBounds[:], took.Seconds())
+	c.took[bucket].Add(1)
+	c.micros.Add(took.Microseconds())
 	switch {
 	case code == wire.TimedOut:
 		c.timedOut.Add(1)
@@ -37,6 +40,56 @@ func (c *counters) finished(req *frontend.Request, code wire.Code, took time.Dur
 		c.readBytes.Add(req.Length)
 	case req.Op == frontend.OpWrite:
 		c.writtenBytes.Add(req.Length)
+	}
+}
+
+// pair calls f with each counter and its field in s.
+func (c *counters) pair(s *wire.Served, f func(*atomic.Int64, *int64)) {
+	f(&c.readBytes, &s.ReadBytes)
+	f(&c.writtenBytes, &s.WrittenBytes)
+	f(&c.failed, &s.Failed)
+	f(&c.timedOut, &s.TimedOut)
+	f(&c.micros, &s.Micros)
+	for i := range c.took {
+		f(&c.took[i], &s.Took[i])
+	}
+}
+
+// take returns the counts, and starts them again.
+func (c *counters) take() (s wire.Served) {
+	c.pair(&s, func(counter *atomic.Int64, field *int64) { *field = counter.Swap(0) })
+	return s
+}
+
+func (c *counters) add(s *wire.Served) {
+	c.pair(s, func(counter *atomic.Int64, field *int64) { counter.Add(max(*field, 0)) })
+}
+
+func (c *counters) collectLatency(out chan<- prometheus.Metric) {
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for i := range c.took {
+		count += uint64(c.took[i].Load())
+		if i < len(latencyBounds) {
+			buckets[latencyBounds[i]] = count
+		}
+	}
+	desc := prometheus.NewDesc("causeway_gateway_request_seconds", "Time from a request's arrival to its answer.", nil, nil)
+	out <- prometheus.MustNewConstHistogram(desc, count, float64(c.micros.Load())/1e6, buckets)
+}
+
+// reportServed passes an attach's counts on, until ctx ends. They wait while no gateway takes them. If
+// only the answer is lost they count twice, which is better than an error that no alert hears of.
+func (a *Attachment) reportServed(ctx context.Context) {
+	for wait.Sleep(ctx, timing.Retry) {
+		served := a.pipeline.counts.take()
+		if served == (wire.Served{}) {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, timing.Retry)
+		if _, err := a.call(asking, a.gateways()[0], wire.Attach{Served: &served}); err != nil {
+			a.pipeline.counts.add(&served)
+		}
+		cancel()
 	}
 }
 
@@ -53,7 +106,7 @@ func (g *Gateway) Collector() prometheus.Collector {
 	counter("errors", "NBD requests answered with an error.", &c.failed)
 	counter("deadline_errors", "NBD requests that found no safe route before the deadline.", &c.timedOut)
 	counter("forwarded", "Calls served for workstations and fenced gateways.", &c.forwarded)
-	registry.MustRegister(c.latency, prometheus.NewGaugeFunc(
+	registry.MustRegister(prometheus.CollectorFunc(c.collectLatency), prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "causeway_gateway_clients", Help: "Open NBD connections."},
 		func() float64 { return float64(c.clients.Load()) }))
 	return registry

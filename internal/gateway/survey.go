@@ -11,6 +11,7 @@ import (
 
 // A gateway tells the managers which units its requests are stuck on. It need not test its routes to the idle ones:
 // a link may pass through any nodes, so a gateway and a server that both reach the leader also reach each other.
+// The member package looks for signs that only small packets do.
 
 const (
 	// stuckLasts is how long a unit counts as stuck after its requests have failed.
@@ -23,19 +24,21 @@ func (g *Gateway) status() wire.Status {
 	status := wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.count()}
 	status.Survey.Stuck = forSurvey(append(g.attached.stuckUnits(), g.stuck.find(g.dispatcher)...))
 	survey := &status.Survey
-	note := func(list *[]wire.User, h holder, listed bool) {
+	note := func(list *[]wire.User, h holder, process cluster.Nonce, listed bool) {
 		if listed && len(*list) < wire.MaxSurveyed {
-			*list = append(*list, wire.UserOf(h.volume, h.identity))
+			user := wire.UserOf(h.volume, h.identity)
+			user.Process = process
+			*list = append(*list, user)
 		}
 	}
 	for _, at := range g.attached.all() {
-		note(&survey.Users, at.holder, true)
-		note(&survey.Silent, at.holder, at.idle)
+		note(&survey.Users, at.holder, at.process, true)
+		note(&survey.Silent, at.holder, at.process, at.idle)
 	}
 	for _, e := range g.connections.all() {
 		h := holder{e.who.identity(), e.volume.ID}
-		note(&survey.Users, h, e.writer == nil || !e.writer.inLog())
-		note(&survey.Silent, h, e.writer != nil && !e.session.Answers())
+		note(&survey.Users, h, 0, e.writer == nil || !e.writer.inLog())
+		note(&survey.Silent, h, 0, e.writer != nil && !e.session.Answers())
 	}
 	return status
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -14,13 +15,18 @@ import (
 
 var tagPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
-// exportName is VOLUME, VOLUME/TAG, VOLUME/TAG/own or VOLUME/TAG/own/START.
+// mountedPatience is what VOLUME/TAG/wait asks for. One error aborts a file system, so its requests should wait out an outage.
+const mountedPatience = time.Hour
+
+// exportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait, VOLUME/TAG/own or VOLUME/TAG/own/START.
 type exportName struct {
 	volume, tag string
 	// own makes the client the owner as it opens the volume, and not at its first write.
 	own bool
 	// start is new each time that a guest is started. Nothing else tells its return from a second guest with its tag.
 	start string
+	// patience, if it is longer, replaces the deadline for the client's requests.
+	patience time.Duration
 }
 
 // splitExport refuses an empty tag or start: it comes from an unset variable, and would make one client of all that run the same script.
@@ -30,14 +36,16 @@ func splitExport(export string) (exportName, error) {
 	if len(parts) > 1 {
 		name.tag, valid = parts[1], tagPattern.MatchString(parts[1])
 	}
-	if len(parts) > 2 {
+	if len(parts) == 3 && parts[2] == "wait" {
+		name.patience = mountedPatience
+	} else if len(parts) > 2 {
 		name.own, valid = true, valid && parts[2] == "own"
 	}
 	if len(parts) > 3 {
 		name.start, valid = parts[3], valid && tagPattern.MatchString(parts[3])
 	}
 	if !valid {
-		return exportName{}, fmt.Errorf("%w: in VOLUME/TAG, VOLUME/TAG/own or VOLUME/TAG/own/START, the tag and the start must be 1 to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", frontend.ErrUnknownExport)
+		return exportName{}, fmt.Errorf("%w: in VOLUME/TAG, VOLUME/TAG/wait, VOLUME/TAG/own or VOLUME/TAG/own/START, the tag and the start must be 1 to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", frontend.ErrUnknownExport)
 	}
 	return name, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/pki"
 	"causeway/internal/transport/link"
 )
 
@@ -24,14 +25,15 @@ type service interface {
 
 // health answers load balancers and Prometheus, from before the node has joined.
 type health struct {
-	registry *prometheus.Registry
-	service  atomic.Pointer[service] // nil until the node has joined
+	registry    *prometheus.Registry
+	credentials *pki.Credentials
+	service     atomic.Pointer[service] // nil until the node has joined
 }
 
 var errJoining = errors.New("not joined yet: waiting for a quorum of managers")
 
 func newHealth(settings *config.Node, l *link.Node, version string) *health {
-	h := &health{registry: prometheus.NewRegistry()}
+	h := &health{registry: prometheus.NewRegistry(), credentials: settings.Credentials}
 	gauge := func(name, help string, labels prometheus.Labels, value func() float64) {
 		h.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "causeway_" + name, Help: help, ConstLabels: labels}, value))
 	}
@@ -63,6 +65,9 @@ func (h *health) joined() error {
 }
 
 func (h *health) healthy() error {
+	if err := h.credentials.CheckDates(); err != nil {
+		return err
+	}
 	if err := h.joined(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -149,6 +150,7 @@ func (n *Node) checkLinks() {
 	f.check("address", checkReachable(n.Address))
 	if len(n.Listen) == 0 {
 		n.Listen = []string{n.Address}
+		f.check("address", checkOwnName(n.Address, n.Managers, net.LookupHost))
 	}
 	for i, address := range n.Listen {
 		f.check("listen."+strconv.Itoa(i), checkListen(address))

@@ -73,6 +73,12 @@ type Report struct {
 	// one only if it has also stopped reporting, since it shows nothing about a link.
 	Late   []cluster.NodeID `cbor:",omitempty"`
 	Status Status
+	// SmallOnly is set while the node has a cut link that accepts connections, and so may drop only large packets.
+	SmallOnly bool `cbor:",omitempty"`
+	// Expires is the Unix time at which the node's credential does, or zero.
+	Expires int64 `cbor:",omitempty"`
+	// Credential is the one that the report came with. The manager fills it in.
+	Credential cluster.Credential `cbor:"-"`
 }
 
 // Status is what a server or gateway says of itself.

@@ -14,6 +14,8 @@ type User struct {
 	_      struct{} `cbor:",toarray"`
 	Volume cluster.VolumeID
 	Client uint32
+	// Process is an attach's own. It is zero for a plain connection, whose return looks like a second client of its identity.
+	Process cluster.Nonce
 }
 
 // UserOf returns an identity's User.

@@ -47,9 +47,12 @@ func do[Args, Result any](ctx context.Context, c *Client, o op[Args, Result], ar
 		call.ID = cluster.NewNonce()
 	}
 	reply, err := c.race(ctx, call)
+	var refusal *Error
 	switch {
 	case err != nil && o.kind != question:
 		return result, fmt.Errorf("%w; the command may or may not have taken effect: see `causeway decisions` once the managers answer", err)
+	case errors.As(err, &refusal): // a manager runs, and has said what is wrong
+		return result, err
 	case err != nil:
 		return result, fmt.Errorf("%w; check that the managers are running", err)
 	case reply.Stale && c.OnStale != nil:

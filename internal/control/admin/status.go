@@ -27,6 +27,9 @@ func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 		switch {
 		case p.Status == nil:
 			state = "silent"
+		case p.Status.Stalled != "":
+			state = "stalled"
+			status.Notes = append(status.Notes, fmt.Sprintf("Manager %s %s.", p.Name, p.Status.Stalled))
 		case p.Learner:
 			state = "learner"
 		case p.Status.Waiting != "":
@@ -44,9 +47,13 @@ func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 
 // summarise returns all of a Status that this manager knows without asking the others.
 func (s *Service) summarise(stale bool) (status Status) {
+	undecided := s.manager.Status().Undecided
 	s.manager.Inspect(func(me manager.Evidence) {
 		e := evidence{me, stale}
 		judged, totals, switches := e.judgement(), e.State.Totals(), e.State.Switches()
+		if undecided {
+			judged.Service = policy.ServiceWithoutDecisions(e.State)
+		}
 		status = Status{
 			Epoch: e.State.Epoch(), AnsweredBy: s.name, Stale: stale, Rebuilding: e.rebuilding(judged),
 			Units: UnitCounts{Total: judged.Units.Units, Degraded: judged.Units.Degraded,
@@ -111,7 +118,9 @@ func (e evidence) describeFault(v cluster.Verdict) Fault {
 	if len(v.Servers) == 1 {
 		servers += " (rack " + e.State.Node(v.Servers[0]).Rack + ")"
 	}
-	switch {
+	switch refused := e.refusedCredentials(slices.Concat(v.Servers, v.Gateways)); {
+	case len(refused) > 0:
+		f.Suspect = words.Some(refused, len(refused)) + ": see `causeway credential renew`"
 	case v.Kind == cluster.VerdictLink:
 		f.Suspect = fmt.Sprintf("the route or a filter between %s and %s", servers, gateways)
 	case v.Kind == cluster.VerdictServer:
@@ -129,6 +138,20 @@ func (e evidence) describeFault(v cluster.Verdict) Fault {
 			words.Count(len(f.Servers), "server"), servers, words.Count(len(f.Gateways), "gateway"), gateways)
 	}
 	return f
+}
+
+// refusedCredentials describes those with which some nodes last reported, and that no node takes any more.
+func (e evidence) refusedCredentials(nodes []cluster.NodeID) (refused []string) {
+	for _, id := range nodes {
+		switch last, _ := e.Matrix.Latest(id); {
+		case last == nil:
+		case e.State.Revoked().Covers(last.Credential):
+			refused = append(refused, "the revoked credential of "+e.State.Name(id))
+		case last.Expires != 0 && last.Expires <= time.Now().Unix():
+			refused = append(refused, "the expired credential of "+e.State.Name(id))
+		}
+	}
+	return refused
 }
 
 func (e evidence) describeVerdict(v policy.Verdict) Verdict {

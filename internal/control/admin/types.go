@@ -88,7 +88,7 @@ type Manager struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
 	// State is "leader", "follower", "learner" (copying the log), "waiting" (it
-	// does not vote yet) or "silent".
+	// does not vote yet), "stalled" (its disk is hung or full) or "silent".
 	State string `json:"state"`
 }
 

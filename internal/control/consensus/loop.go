@@ -20,6 +20,8 @@ const (
 	// stallTicks is how long a disk may make no progress before its manager
 	// stops leading and campaigning.
 	stallTicks = 40
+	// hungTicks is how long a disk, or a leader's entries, may make no progress before that is reported.
+	hungTicks = 200
 	// recoverTicks is how often a manager that does not vote yet asks the others.
 	recoverTicks = 4
 	// maxStoreJobs is the backlog at which a follower stops taking entries.
@@ -50,6 +52,10 @@ type timers struct {
 	quiet   int // since the leader was last heard
 	turn    int // the value of quiet at which to campaign early, or zero
 	stalled int // with work for the disk and none finished
+	idle    int // with no work for the disk
+	// undecided is how long a leader has had entries to commit, while its commit index has stayed at committed.
+	undecided int
+	committed uint64
 }
 
 func (n *Node) run() {
@@ -87,6 +93,7 @@ func (n *Node) tick() {
 	if n.storing.backlog() == 0 {
 		n.timers.stalled = 0
 	}
+	n.watchProgress()
 	stalled := n.timers.stalled > stallTicks
 	switch {
 	case n.leadership != nil:
@@ -174,7 +181,7 @@ func (n *Node) onDisk(write func() error, done func()) {
 			return
 		}
 		n.post(func() {
-			n.timers.stalled = 0
+			n.timers.stalled, n.timers.idle = 0, 0
 			done()
 		})
 	})
@@ -204,12 +211,14 @@ func (n *Node) term() Term { return Term(n.raft.BasicStatus().GetTerm()) }
 func (n *Node) publish() {
 	raftStatus := n.raft.BasicStatus()
 	s := &Status{
-		Term:    Term(raftStatus.GetTerm()),
-		Leader:  n.nameOf(raftStatus.Lead),
-		Leading: n.leadership != nil && n.leadership.end != nil,
-		Applied: n.applied.Index,
-		Members: n.roster.Members,
-		Waiting: n.waiting(),
+		Term:      Term(raftStatus.GetTerm()),
+		Leader:    n.nameOf(raftStatus.Lead),
+		Leading:   n.leadership != nil && n.leadership.end != nil,
+		Applied:   n.applied.Index,
+		Members:   n.roster.Members,
+		Waiting:   n.waiting(),
+		Stalled:   n.stalled(),
+		Undecided: n.timers.undecided > hungTicks,
 	}
 	if old := n.status.Swap(s); old != nil && old.Leader != s.Leader {
 		n.cfg.Log.Info("the leader changed", "leader", s.Leader, "term", s.Term)

@@ -75,6 +75,10 @@ type Status struct {
 	Members []Member
 	// Waiting says why this manager does not vote yet. It is empty once it does.
 	Waiting string
+	// Stalled says why this manager's disk stores nothing, if so.
+	Stalled string
+	// Undecided is set on a leader that has committed none of its entries for seconds.
+	Undecided bool
 }
 
 // Node is one manager's part in the log.

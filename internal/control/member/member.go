@@ -61,9 +61,12 @@ type Member struct {
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
-	deltas  chan offer
-	wake    chan struct{} // asks for a report
-	claims  claims
+	// cut has the peers that the last report calls cut, unless they are down. smallOnly is explained in small.go.
+	cut       atomic.Pointer[[]*link.Peer]
+	smallOnly atomic.Bool
+	deltas    chan offer
+	wake      chan struct{} // asks for a report
+	claims    claims
 
 	mu       sync.Mutex
 	managers map[string]*manager
@@ -81,6 +84,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	}
 	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
 	m.leader.Store(new(string))
+	m.cut.Store(new([]*link.Peer))
 	m.ledAt.Store(new(time.Time))
 	cfg.Link.Learn(cfg.Managers...)
 	stopBorrowing := m.borrowDirectory()
@@ -119,6 +123,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.tasks.Go(m.follow)
 	m.tasks.Go(m.report)
 	m.tasks.Go(m.knock)
+	m.tasks.Go(m.lookForSmallOnly)
 	return m, nil
 }
 

@@ -70,6 +70,19 @@ func (s *State) hasServerOutside(rack string, besides *Node) bool {
 	})
 }
 
+// stillHolds names the trash if it is in the way, since no list of volumes shows those units.
+func (s *State) stillHolds(name string, held []*Unit) error {
+	advice := fmt.Sprintf("run `causeway node drain %s`, and wait for the moves", name)
+	trash := map[cluster.VolumeID]bool{}
+	for _, v := range s.Trash() {
+		trash[v.ID] = true
+	}
+	if slices.ContainsFunc(held, func(u *Unit) bool { return trash[u.ID.Volume()] }) {
+		advice += "; some are of volumes in the trash, which move last, or go with `causeway volume empty-trash`"
+	}
+	return fmt.Errorf("%s still holds %s: %s", name, words.Count(len(held), "unit"), advice)
+}
+
 func (t *txn) remove(name string) error {
 	n, err := t.node(name)
 	if err != nil {
@@ -77,7 +90,7 @@ func (t *txn) remove(name string) error {
 	}
 	held := t.Held(n.ID)
 	if slices.ContainsFunc(held, func(u *Unit) bool { return u.Target != n.ID }) {
-		return fmt.Errorf("%s still holds %s: run `causeway node drain %[1]s`, and wait for the moves", name, words.Count(len(held), "unit"))
+		return t.stillHolds(name, held)
 	}
 	if kept := t.SourceFor(n.ID); len(kept) > 0 {
 		return fmt.Errorf("%s may have blocks of %s that it could not read for their new copies: mend its disk, or run `causeway node give-up %[1]s`", name, words.Count(len(kept), "unit"))

@@ -31,10 +31,10 @@ func (b *Planner) watchWriters() {
 		last, _ := b.matrix.Latest(g.ID)
 		reporting[g.ID] = &last.Status.Survey
 		for _, u := range last.Status.Survey.Users {
-			attached[u]++
+			attached[wire.User{Volume: u.Volume, Client: u.Client}]++
 		}
 		for _, u := range last.Status.Survey.Silent {
-			silent[u]++
+			silent[wire.User{Volume: u.Volume, Client: u.Client}]++
 		}
 	}
 	next := absences{since: map[wire.User]time.Duration{}, at: b.now}

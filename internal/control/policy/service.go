@@ -48,7 +48,9 @@ const (
 	stuck
 	// From here on it is not known whether the unit is served.
 	noLeader
+	noDecisions
 	silentServers
+	smallPackets
 	silentGateways
 	strandedClient
 	forgottenGateway
@@ -62,9 +64,11 @@ var causeSentences = [causes]string{
 	noRoute:          "No gateway has a route to %s.",
 	stuck:            "Requests through %s have waited for seconds with no answer.",
 	noLeader:         "No leader is in reach. Clients that are connected may still be served, but none that writes can connect.",
+	noDecisions:      "Nothing can be decided, since most managers do not store the leader's entries: check their disks. Clients that are connected may still be served, but none that writes can connect.",
+	smallPackets:     "Some gateway has no direct link to %s, and only small packets are known to pass by another way: check the MTU.",
 	silentServers:    "The leader has no reports from %s.",
 	silentGateways:   "The leader has no reports from %s, which may have clients.",
-	strandedClient:   "Clients were connected to %s, which nobody reaches, and have not come back through another gateway: reconnect them, or bring that gateway back or remove it.",
+	strandedClient:   "Clients were connected to %s, which nobody reaches, and are not known to have come back through another gateway: reconnect them, and bring that gateway back or remove it.",
 	forgottenGateway: "Since it restarted, the leader has had no report from %s, which is down and may have clients: bring that gateway back, or drain or remove it.",
 }
 
@@ -72,6 +76,9 @@ func (c cause) unknown() bool { return c >= noLeader }
 
 // ServiceWithoutLeader is all that a manager can say which reaches no leader: its log may be old.
 func ServiceWithoutLeader(s *placement.State) Service { return everyUnit(s, noLeader) }
+
+// ServiceWithoutDecisions is all that a leader can say which commits nothing.
+func ServiceWithoutDecisions(s *placement.State) Service { return everyUnit(s, noDecisions) }
 
 // everyUnit counts at least one. A manager that has restarted without a leader, or
 // from a backup, may not know of the units yet, and zero would say that all is well.
@@ -117,7 +124,7 @@ func (b *Planner) service(waits []Wait) Service {
 	var copiesOf [causes]map[cluster.NodeID]bool
 	for u := range b.state.Units() {
 		c := e.cause(u)
-		if units[c]++; c != badDisks && c != noRoute && c != silentServers {
+		if units[c]++; c != badDisks && c != noRoute && c != silentServers && c != smallPackets {
 			continue
 		}
 		if copiesOf[c] == nil {

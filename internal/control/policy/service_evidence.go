@@ -9,7 +9,7 @@ import (
 // serviceEvidence is the reports, arranged so that each unit takes a few look-ups.
 type serviceEvidence struct {
 	troubled bool
-	// copies has, by NodeID, why a server's copies cannot serve. A server that reports has a route to every gateway that does, if only through the leader.
+	// copies has, by NodeID, why a server's copies cannot serve. A server that reports has a route to every gateway that does, if only through the leader, unless either is SmallOnly.
 	copies []cause
 	// units and volumes have the causes that concern only them, and everywhere one that concerns all.
 	units      map[cluster.UnitID]cause
@@ -34,6 +34,8 @@ func (e *serviceEvidence) ofCopies(u *placement.Unit) cause {
 		return served
 	case primary == silentServers || secondary == silentServers:
 		return silentServers
+	case primary == smallPackets || secondary == smallPackets:
+		return smallPackets
 	}
 	return firstCause(secondary, primary)
 }
@@ -65,6 +67,7 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 		e.troubled = true
 	}
 	surveys := b.surveys(e)
+	b.findSmallOnly(e, surveys)
 	for g, survey := range surveys {
 		for _, id := range survey.Stuck {
 			e.units[id] = stuck

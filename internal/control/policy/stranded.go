@@ -10,7 +10,8 @@ import (
 )
 
 // A gateway that is down may be dead, or may be cut off with its clients and giving
-// them errors. So nobody knows that they are served until they turn up at another.
+// them errors. So nobody knows that they are served until they turn up at another, which only an
+// attach can be seen to do: one host may have plain connections through several gateways.
 // The log lists its plain writers, and its last report the other clients. A manager that has
 // restarted since has no such report, and so cannot tell which volumes are concerned.
 
@@ -49,7 +50,9 @@ func (b *Planner) watchStranded() {
 	}
 	for _, users := range reporting {
 		for _, u := range users {
-			delete(sought, u)
+			if u.Process != 0 {
+				delete(sought, u)
+			}
 		}
 	}
 	for g, users := range b.stranded {

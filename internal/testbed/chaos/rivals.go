@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// rivalHost has a load on another volume, so the schedules cut it off too. If it read an
-	// owner's volume, the managers would take a rival's visit for that reader's return.
-	rivalHost = "w5"
+	// rivalHost is no volume's owner. It also has a reader, so the schedules cut it
+	// off too, and the managers must not take a rival's visit for that reader's return.
+	rivalHost = "w4"
 	// rivalPause is the longest between a rival's attempts.
 	rivalPause = 2 * time.Second
 )

@@ -71,6 +71,7 @@ type process struct {
 	manager *manager.Manager
 	service *admin.Service
 	server  *server.Server
+	gateway *gateway.Gateway
 }
 
 // New starts a cluster, and returns once every node has joined.
@@ -186,6 +187,9 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *process, lin
 			return err
 		}
 		defer g.Close()
+		c.mu.Lock()
+		p.gateway = g
+		c.mu.Unlock()
 		return (&nbd.Server{Backend: g, Log: log}).Serve(ctx, p.host.Listen(self.Name+":nbd"))
 	}
 }

@@ -110,6 +110,11 @@ func TestUnavailableCountsAClientOfALostGateway(t *testing.T) {
 				s.expectCounted(1, 1, "connected to g1")
 				c.Close()
 				c = use("g2")
+				if !writes { // this may as well be a second client on that host
+					s.expectCounted(1, 1, "connected to g1")
+					s.isolate(false, "g1")
+					time.Sleep(8 * time.Second)
+				}
 				s.expectCounted(0, 0, "")
 				c.Disconnect(s.Context())
 				s.expectCounted(0, 0, "")

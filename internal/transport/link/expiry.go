@@ -16,3 +16,11 @@ func (c *conn) closeAtExpiry() (stop func() bool) {
 	}
 	return time.AfterFunc(time.Until(secured.ConnectionState().PeerCertificates[0].NotAfter), c.close).Stop
 }
+
+// Expires returns the Unix time at which this node's own certificate does, or zero if it has none.
+func (n *Node) Expires() int64 {
+	if m, ok := n.security.(mutualTLS); ok {
+		return m.credentials.Certificate().NotAfter.Unix()
+	}
+	return 0
+}

@@ -43,3 +43,27 @@ tests:
               runbook: docs/runbook.md#start-here
       - {eval_time: 8m, alertname: CausewayServiceUnknown}
       - {eval_time: 12m, alertname: CausewayServiceUnknown, exp_alerts: *unknown}
+  - name: a timer outlasts the gap between two leaders' scrapes, and the new leader's word ends the alert at once
+    interval: 1m
+    input_series:
+      - {series: 'causeway_cluster_units_degraded{instance="m1"}', values: "3x9 stale"}
+      - {series: 'causeway_cluster_units_degraded{instance="m2"}', values: "_x11 3x5 stale"}
+      - {series: 'causeway_cluster_units_degraded{instance="m3"}', values: "_x17 0x5"}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: CausewayUnitsOnOneCopy
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: 3 units have one current copy., runbook: "docs/runbook.md#down"}
+      - {eval_time: 17m, alertname: CausewayUnitsOnOneCopy}
+  - name: a manager that answers, but fails its health check
+    interval: 1m
+    input_series:
+      - {series: 'causeway_node_healthy{instance="m2"}', values: "1x2 0x5"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CausewayNodeUnhealthy}
+      - eval_time: 5m
+        alertname: CausewayNodeUnhealthy
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: m2}
+            exp_annotations: {summary: "m2 fails its health check: its /healthz says why.", runbook: "docs/monitoring.md#health-checks"}
