@@ -20,9 +20,9 @@ func run(t *testing.T, dir string, args ...string) string {
 }
 
 func TestPackages(t *testing.T) {
-	for _, tool := range []string{"dpkg-deb", "curl", "haproxy", "ip", "nbdinfo", "qemu-io", "unshare"} {
+	for _, tool := range []string{"dpkg-deb", "curl", "haproxy", "ip", "nbdinfo", "perl", "qemu-io", "unshare"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("needs %s (Debian: dpkg curl haproxy iproute2 libnbd-bin qemu-utils util-linux)", tool)
+			t.Skipf("needs %s (Debian: dpkg curl haproxy iproute2 libnbd-bin perl-base qemu-utils util-linux)", tool)
 		}
 	}
 	if out, err := exec.Command("unshare", "--user", "--map-root-user", "--net", "true").CombinedOutput(); err != nil {
@@ -52,6 +52,12 @@ func TestPackages(t *testing.T) {
 		if !strings.Contains(got, "causeway: this machine forbids") {
 			t.Errorf("without namespaces, a cut must say what to change:\n%s", got)
 		}
+	})
+	t.Run("needrestart leaves the units alone", func(t *testing.T) {
+		root := t.TempDir()
+		run(t, root, "dpkg-deb", "--extract", deb, ".")
+		run(t, root, "perl", "-e", `do "./etc/needrestart/conf.d/causeway.conf";
+			exit !grep { "causeway-server.service" =~ $_ && !$nrconf{override_rc}{$_} } keys %{$nrconf{override_rc}}`)
 	})
 	t.Run("the deployment guide works with the deb", func(t *testing.T) {
 		run(t, ".", "./check-guide", deb)

@@ -68,6 +68,14 @@ func (a *archive) saveUnsynced(w *workstation, busy int) {
 	a.save(w, false, fmt.Sprintf("clip; clip; sleep %d &", busy))
 }
 
+// saveAtExit leaves files in the page cache, and a program that has nothing open there until it is told to end. It then saves one more.
+func (a *archive) saveAtExit(w *workstation) {
+	a.Helper()
+	a.save(w, false, `clip; clip; cd /
+		(trap 'sleep 3; cd "$OLDPWD" && clip; exit' TERM; touch /job/$name.waits; while :; do sleep 3600 & wait || true; done) >/job/$name.errors 2>&1 &
+		until [[ -e /job/$name.waits ]]; do sleep 0.1; done`)
+}
+
 func (a *archive) latest() []take { return a.takes[len(a.takes)-len(volumes):] }
 
 func (t take) read(suffix string) string {

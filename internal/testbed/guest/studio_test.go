@@ -25,10 +25,12 @@ const (
 	plain  way = "plain"
 )
 
+var longestName = "rushes-" + strings.Repeat("x", 121)
+
 // volume is a volume and its file system. The guide's own is the first.
 type volume struct{ name, filesystem, fsck string }
 
-var volumes = []volume{{"masters", "ext4", "e2fsck -fn"}, {"rushes", "xfs", "xfs_repair -n"}}
+var volumes = []volume{{"masters", "ext4", "e2fsck -fn"}, {longestName, "xfs", "xfs_repair -n"}}
 
 func (v volume) device() string { return "/run/causeway/dev/" + v.name }
 func (v volume) folder() string { return "/mnt/" + v.name }

@@ -23,7 +23,7 @@ func TestWorkstationKeepsItsFiles(t *testing.T) {
 			}{
 				{"set up", d.setUp},
 				{"cuts", d.cuts},
-				{"pulled cable", d.pulledCable},
+				{"outage and pulled cable", d.pulledCable},
 				{"backup", d.backup},
 				{"killed gateway", d.killedGateway},
 				{"killed attach", d.killedAttach},
@@ -50,6 +50,8 @@ type day struct {
 func (d *day) setUp() {
 	d.edit1, d.edit2 = d.workstation(1), d.workstation(2)
 	d.enrol(d.edit1)
+	// This stands for systemd's default of 90 s, which would take that long to outlast.
+	d.edit1.sh("mkdir /etc/systemd/system/mnt-.mount.d", appendTo("/etc/systemd/system/mnt-.mount.d/00-default.conf", "[Mount]\nTimeoutSec=1"))
 	d.edit1.sh(d.each("connect", "mkfs"), appendTo("/etc/fstab", d.each("fstab")), d.each("mount"), "sync")
 	d.edit(d.edit1)
 }
@@ -65,8 +67,11 @@ func (d *day) cuts() {
 }
 
 // pulledCable lasts longer than the cluster's deadline and the kernel's time-out, and must only cost that time.
+// The servers are away too, so that the requests which a gateway already has must wait.
 func (d *day) pulledCable() {
-	d.edit1.sh("ip link set eth0 down", "sleep 35", "ip link set eth0 up")
+	must(d.T, d.lab.Pause("servers"))
+	d.edit1.sh("sleep 3", "ip link set eth0 down", "sleep 35", "ip link set eth0 up")
+	must(d.T, d.lab.Resume("servers"))
 	d.editing()
 }
 
@@ -93,7 +98,7 @@ func (d *day) killedGateway() {
 	d.restart("g1")
 	d.edit1.sh(d.each("abort"))
 	d.stopEditing()
-	d.edit1.sh(d.each("disconnect", "mount"))
+	d.edit1.sh(d.each("drop", "mount"))
 	d.check(d.edit1)
 	d.edit(d.edit1)
 }
@@ -127,23 +132,43 @@ func (d *day) secondMount() {
 	}
 	d.stopEditing()
 	d.edit1.sh(d.each("checkpoint"))
-	d.edit2.sh(d.each("disconnect", "connect", "view"))
+	d.edit2.sh("systemctl stop 'causeway-*'", d.each("connect", "view"))
 	d.check(d.edit2) // the viewer has every synced file
 	d.edit2.sh(d.each("disconnect"))
+	d.unmounted(d.edit2)
 	d.edit(d.edit1)
 
 	for _, v := range volumes {
-		target := "$GATEWAY $OPTIONS"
+		folder, target := "/", "$GATEWAY $OPTIONS"
 		if d.way == attach {
-			target = "-unix /run/causeway/attach/" + v.name + "/socket"
+			folder, target = "/run/causeway/attach/"+v.name, "-unix socket"
 		}
 		d.edit1.sh("[[ ! -e /etc/causeway/nbd-client.conf ]] || . /etc/causeway/nbd-client.conf",
-			fmt.Sprintf("nbd-client %s /dev/nbd9 -name %s", target, v.name))
+			"cd "+folder, fmt.Sprintf("nbd-client %s /dev/nbd9 -name %s", target, v.name))
 		d.intrude(d.edit1, v, "/dev/nbd9")
 		d.edit1.sh("udevadm settle", "nbd-client -d /dev/nbd9")
 		d.editing()
 	}
 	d.checkOwner(d.edit1)
+}
+
+// unmounted tries what could hit something else while a volume is not mounted: the recipes that freeze
+// its folder, and stopping its unit after a disconnect by hand, when another connection has its device.
+func (d *day) unmounted(w *workstation) {
+	d.Helper()
+	if d.way != plain {
+		return
+	}
+	w.sh("mkdir /backup", d.block("connect"))
+	for _, recipe := range []string{"backup", "checkpoint"} {
+		if out, ok := w.try(d.block(recipe)); ok || !strings.Contains(out, "not a mountpoint") {
+			d.Fatalf("the %s recipe did not refuse a volume that is not mounted: %s", recipe, out)
+		}
+	}
+	w.sh("device=$(readlink "+volumes[0].device()+")", "udevadm settle", "nbd-client -d $device",
+		"until nbd-client "+gatewayIP(0)+" $device -name masters/stranger; do sleep 1; done",
+		"systemctl stop 'causeway-*'", "dd if=$device of=/dev/null bs=4k count=1 iflag=direct",
+		"test $(blockdev --getsize64 $device) -gt 0", "nbd-client -d $device")
 }
 
 // intrude mounts a volume that is being edited. The mount may fail, but the editor must not.
@@ -169,41 +194,71 @@ func (d *day) release() {
 	d.check(d.edit2)
 	d.saveUnsynced(d.edit2, 5)
 	d.checkOwner(d.edit2)
-	d.edit2.sh("systemctl stop 'causeway-*'")
+	d.stopUnits(d.edit2)
 	d.awaitFree()
 
-	d.edit1.sh(d.each("disconnect"))
+	d.edit1.try("echo lost >" + volumes[0].folder() + "/unwritten")
+	if out, ok := d.edit1.try(d.block("disconnect")); ok {
+		d.Fatalf("the hand-over succeeded on a workstation whose files cannot be written: %s", out)
+	}
+	d.edit1.sh(d.each("drop"))
 	d.operate(strings.ReplaceAll(d.each("readmit"), "edit1", d.edit1.identity))
 	d.edit1.sh(d.each("mount"))
 	d.check(d.edit1)
 	d.edit(d.edit1)
 }
 
-// powerCut frees nothing. The workstation boots before the cluster, and lets users in. It
-// mounts the volumes once the gateways and then the managers are back, with every file that was synced.
+// stopUnits does so in an outage that outlasts the wait for busy file systems, in one of the ways.
+func (d *day) stopUnits(w *workstation) {
+	d.Helper()
+	if d.way == attach {
+		must(d.T, d.lab.Pause("servers"))
+		w.sh("systemctl stop --no-block 'causeway-*'", "sleep 65")
+		must(d.T, d.lab.Resume("servers"))
+	}
+	w.sh("systemctl stop 'causeway-*'")
+}
+
+// powerCut frees nothing. The workstation boots before the cluster, and lets users in. Its units fail at first, for want of
+// their settings. It mounts the volumes once the gateways, the managers and last the servers are back, with every file that was synced.
 func (d *day) powerCut() {
+	d.edit1.sh("mv /etc/causeway /etc/causeway.away", "sync /etc")
 	d.edit1.pullPlug()
 	d.checkOwner(d.edit1)
-	must(d.T, d.lab.Kill("gateways,managers"))
+	must(d.T, d.lab.Kill("gateways,managers,servers"))
 	d.edit1.boot()
+	d.until("the mounts to fail", func() bool {
+		return strings.Count(d.edit1.sh("journalctl --boot --unit 'mnt-*'"), "Dependency failed") >= len(volumes)
+	})
+	d.edit1.sh("mv /etc/causeway.away /etc/causeway")
 	d.until("the workstation to say that it waits", func() bool {
 		return strings.Contains(d.edit1.sh("journalctl --boot --unit 'causeway-*'"), "waiting ")
 	})
 	must(d.T, d.lab.Start("gateways"))
 	time.Sleep(12 * time.Second) // long enough for them to refuse it
 	d.restart("managers")
+	d.until("the mounts to wait for the servers", func() bool {
+		return strings.Count(d.edit1.sh("systemctl show --property SubState 'mnt-*'"), "=mounting") == len(volumes)
+	})
+	time.Sleep(3 * time.Second)
+	d.restart("servers")
 	d.awaitSystemd()
 	d.check(d.edit1)
 }
 
-// poweroff must write out even the files that were not synced, and free the volumes for the next workstation.
+// poweroff must write out even the files that were not synced, and those that programs save as they end, and free the volumes for the next workstation.
 func (d *day) poweroff() {
-	d.saveUnsynced(d.edit1, 3600)
+	d.saveAtExit(d.edit1)
 	for _, v := range volumes {
 		d.edit1.sh("systemctl is-active causeway-hold@" + v.name)
 	}
 	d.checkOwner(d.edit1)
 	d.edit1.poweroff()
+	for _, t := range d.latest() {
+		if strings.Count(t.read(""), "\n") != 3 {
+			d.Fatalf("a program could not save on %s as it ended: %s", t.name, t.read(".errors"))
+		}
+	}
 	d.awaitFree()
 	d.edit2.sh(d.each("connect"), fsck(), mountByHand())
 	d.check(d.edit2)
