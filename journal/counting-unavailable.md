@@ -12,7 +12,7 @@ That check and the steady patterns found five more false zeros. For the first tw
 | Seed 14 | A restarted leader has no report from a gateway that is down, and the log lists no readers. | Every unit is unknown until that gateway returns, or is drained or removed. |
 | Seed 51295 | A reader connected after its gateway's last report before a cut. | A new connection brings a report forward. |
 | Seed 52425 | A new leader answered before its first step had listed a down gateway's clients. | It lists them as it starts. |
-| Seed 50422 | One host read a volume through two gateways. Its second connection was taken for the first one's return. | A limit. The runs' rivals now use another host. |
+| Seed 50422 | One host read a volume through two gateways. Its second connection was taken for the first one's return. | At first a limit, and the runs' rivals used another host. [Now unknown](second-connection-passed-for-a-return.md). |
 
 **Wrong guesses.** We blamed seed 20 on the 2 s in which a restarted copy collects receipts. A trace showed every copy already trusted.
 Then the attach told only the gateway that had its heartbeat, and pattern 194 still failed in 6 of 60 runs: the managers did not hear that gateway. It now tells each in turn.
