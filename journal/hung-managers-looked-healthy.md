@@ -9,6 +9,9 @@
 **Fix.** A disk that finishes nothing for 5 s, or is full, fails its manager's health check and shows as `stalled`. An idle disk gets a byte to sync every 5 s.
 A leader that commits nothing for 5 s fails its own, and counts every unit as unknown. `CausewayNodeUnhealthy` fires for any node that fails its check for a minute.
 
-**Tests.** `TestManagersWithHungDisksSaySo`, and the alerts' own test.
+The first probe made an existing test fail, and so showed a twin: while a leader's disk had a backlog, its questions waited with its proposals.
+With that disk hung, `status` said that no manager answered. Confirmations now have a queue of their own.
+
+**Tests.** `TestManagersWithHungDisksSaySo`, `TestStatusAnswersWhileEveryManagersDiskHangs`, and the alerts' own test.
 
 **Cost.** One sync every 5 s, to a file named `probe`. The new alert also fires for a gateway that stays fenced or drained.

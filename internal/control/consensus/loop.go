@@ -74,7 +74,9 @@ func (n *Node) run() {
 		case <-ticker.C:
 			n.tick()
 		case p := <-proposals:
-			n.propose(p)
+			n.propose(p, n.proposals)
+		case p := <-n.confirmations:
+			n.propose(p, n.confirmations)
 		case f := <-n.events:
 			f()
 			for range len(n.events) {

@@ -91,7 +91,9 @@ type Node struct {
 	closing   sync.Once
 	events    chan func() // run by the loop
 	proposals chan *proposal
-	status    atomic.Pointer[Status]
+	// confirmations need no disk, so they do not wait for it as proposals do. `status` must answer while it hangs.
+	confirmations chan *proposal
+	status        atomic.Pointer[Status]
 
 	store    *store   // owned by storing
 	applier  *applier // owned by applying
@@ -122,15 +124,15 @@ func Start(cfg Config) (*Node, error) {
 		cfg:       cfg,
 		boot:      cluster.NewNonce(),
 		events:    make(chan func(), 4096),
-		proposals: make(chan *proposal, 4096),
-		store:     store,
-		applier:   &applier{machine: cfg.Machine, snapshotBytes: cfg.SnapshotBytes},
-		storing:   newWorker(),
-		applying:  newWorker(),
-		peers:     map[uint64]*peer{},
-		last:      store.last(),
-		durable:   store.last(),
-		recovery:  recovery{damaged: store.damaged, heard: map[string]*standing{}},
+		proposals: make(chan *proposal, 4096), confirmations: make(chan *proposal, 4096),
+		store:    store,
+		applier:  &applier{machine: cfg.Machine, snapshotBytes: cfg.SnapshotBytes},
+		storing:  newWorker(),
+		applying: newWorker(),
+		peers:    map[uint64]*peer{},
+		last:     store.last(),
+		durable:  store.last(),
+		recovery: recovery{damaged: store.damaged, heard: map[string]*standing{}},
 	}
 	if err := n.load(); err != nil {
 		store.close()

@@ -60,7 +60,11 @@ func (n *Node) commit(ctx context.Context, term Term, command []byte) outcome {
 
 func (n *Node) submit(ctx context.Context, p *proposal) outcome {
 	p.done = make(chan outcome, 1)
-	for queue := n.proposals; ; queue = nil {
+	queue := n.proposals
+	if p.read {
+		queue = n.confirmations
+	}
+	for ; ; queue = nil {
 		select {
 		case queue <- p:
 		case o := <-p.done:
@@ -73,11 +77,11 @@ func (n *Node) submit(ctx context.Context, p *proposal) outcome {
 	}
 }
 
-// propose gives Raft p and every other waiting proposal, as one batch.
-func (n *Node) propose(p *proposal) {
+// propose gives Raft p and all that waits in its queue, as one batch.
+func (n *Node) propose(p *proposal, queue chan *proposal) {
 	batch := []*proposal{p}
-	for range len(n.proposals) {
-		batch = append(batch, <-n.proposals)
+	for range len(queue) {
+		batch = append(batch, <-queue)
 	}
 	l := n.leadership
 	var entries []*pb.Entry

@@ -87,6 +87,21 @@ func TestManagersWithHungDisksSaySo(t *testing.T) {
 	})
 }
 
+func TestStatusAnswersWhileEveryManagersDiskHangs(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.hangLog(true)
+		for _, name := range []string{"a", "b", "c"} {
+			if _, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: name, Size: 1 << 20}); err == nil {
+				s.Error("a volume was created")
+			}
+		}
+		if status := s.status(); status.Units.Unknown == 0 || len(status.Notes) < len(status.Managers) {
+			s.Errorf("the counts are %+v, and the notes %q", status.Units, status.Notes)
+		}
+		s.hangLog(false)
+	})
+}
+
 func TestAnAttachThatLeavesALostGatewayIsKnownToBeServed(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		c, detach := s.attach("w1")
