@@ -11,13 +11,17 @@ Nothing told the copies that had just served from those that were set aside earl
 
 `use-aside` prints the commands that undo it, with the new flag `--units`. The runbook says to run those and no others.
 
+Once both live copies were set aside, the same commands without `--units` also took each server's second copies, and turned units that had already changed back to the old data.
+The record now marks such copies, and `use-aside` leaves them out while the server has others.
+
 ## Test
 
 `TestUseAsidePrintsTheCommandsThatUndoIt`, on real processes. It has one server's copies set aside; the tester's script has two.
+`TestUseAsideTakesSecondCopiesOnlyIfThereAreNoOthers` covers the choice; only the script covers its marks from end to end.
 
 ## Cost
 
-A flag, and the field `primary` in a risk.
+A flag, and the fields `primary` and `second` in a risk, and one in a unit's record.
 
 ## What failed, and what is left
 

@@ -54,6 +54,8 @@ func (a *app) chooseCopies(choice copyChoice) *cobra.Command {
 				_, named := slices.BinarySearch(units, r.Unit.Index())
 				return !named
 			})
+		} else if choice.undo != nil {
+			risks = firstCopies(risks)
 		}
 		if len(risks) == 0 {
 			return fmt.Errorf(choice.none, name)
@@ -102,6 +104,15 @@ func (a *app) nodeUseAside() *cobra.Command {
 		done:    "%s now serves its copies of %s. Those that served until now are set aside.",
 		undo:    changeBack,
 	})
+}
+
+// firstCopies leaves out a server's second copies, unless it has no others. Changing back sets aside
+// the second copies of what was compared, and the next server's command must not return to those.
+func firstCopies(risks []admin.Risk) []admin.Risk {
+	if first := slices.DeleteFunc(slices.Clone(risks), func(r admin.Risk) bool { return r.Second }); len(first) > 0 {
+		return first
+	}
+	return risks
 }
 
 // changeBack returns the commands that undo a use-aside. They name the units, since

@@ -211,6 +211,8 @@ type Aside struct {
 	Shown Epoch `cbor:",omitempty"`
 	// Spare is set if it was the only current copy until a move replaced it. The log frees it once two copies are current.
 	Spare bool `cbor:",omitempty"`
+	// Second is set if an operator went back to another copy, and this one was set aside beside the primary's.
+	Second bool `cbor:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.
 	Written Epoch `cbor:",omitempty"`
 }

@@ -121,6 +121,10 @@ func (s *Service) risks(ctx context.Context, c Call, server string, offered offe
 	err = s.aboutServer(c, server, func(e manager.Evidence, id cluster.NodeID) {
 		ids = slices.DeleteFunc(offered(e, id), func(u cluster.UnitID) bool { return held[u].Unit != u || e.State.Unit(u).Epoch > asked })
 		risks = each(e.State.Risks(id, ids, placement.Copies{id: held}), describeRisk(e.State))
+		for i, r := range risks {
+			aside := e.State.Unit(r.Unit).AsideOn(id)
+			risks[i].Second = aside != nil && aside.Second
+		}
 	})
 	return risks, held, err
 }

@@ -321,6 +321,8 @@ type Risk struct {
 	Primary string `json:"primary"`
 	// InTrash is set if the volume is in the trash, where its name may be another's.
 	InTrash bool `json:"in_trash"`
+	// Second is set for a copy that use-aside set aside beside the primary's.
+	Second bool `json:"second"`
 }
 
 // Done answers a command that has been committed.

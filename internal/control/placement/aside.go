@@ -40,10 +40,10 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
 	case !u.Degraded && accepted.ID != u.Primary && accepted.ID != u.Secondary:
 		passed = passed[:1]
 	}
-	aside := slices.Clone(u.Aside)
+	aside, goingBack := slices.Clone(u.Aside), u.AsideOn(accepted.ID) != nil && !t.before(5)
 	for i, id := range passed {
 		if u.AsideOn(id) == nil && !slices.Contains(passed[:i], id) {
-			aside = append(aside, cluster.Aside{Server: id, Incomplete: u.Incomplete})
+			aside = append(aside, cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary})
 		}
 	}
 	u.Aside = withoutServer(aside, accepted.ID)

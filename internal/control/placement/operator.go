@@ -109,9 +109,13 @@ func (t *txn) remove(name string) error {
 	n.Removed = true
 	delete(t.named, name)
 	// What remains of a verdict that named the node settles again by itself.
-	t.p.Verdicts = slices.DeleteFunc(slices.Clone(t.p.Verdicts), func(v Standing) bool {
+	verdicts := slices.DeleteFunc(slices.Clone(t.p.Verdicts), func(v Standing) bool {
 		return slices.Contains(v.Servers, n.ID) || slices.Contains(v.Gateways, n.ID)
 	})
+	if !t.before(5) {
+		t.lapseApprovals(verdicts)
+	}
+	t.p.Verdicts = verdicts
 	t.followVerdicts()
 	t.decideAbout(n, ActionRemove, fact.Fact{Kind: fact.Removed})
 	return nil

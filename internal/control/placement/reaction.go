@@ -97,13 +97,17 @@ func (t *txn) judge(r *Reaction, d *Decision) bool {
 		return true
 	}
 	d.Servers, d.Gateways, d.Rack = t.Names(about.Servers), t.Names(about.Gateways), about.Rack
-	// An approval is for one outage: it lapses with its rack's last verdict.
-	t.p.Switches.ApprovedRacks = slices.DeleteFunc(slices.Clone(t.p.Switches.ApprovedRacks), func(rack string) bool {
-		return t.troubles(t.p.Verdicts, rack) && !t.troubles(verdicts, rack)
-	})
+	t.lapseApprovals(verdicts)
 	t.p.Verdicts = verdicts
 	t.followVerdicts()
 	return true
+}
+
+// lapseApprovals is called before the verdicts change. An approval is for one outage: it lapses with its rack's last verdict.
+func (t *txn) lapseApprovals(verdicts []Standing) {
+	t.p.Switches.ApprovedRacks = slices.DeleteFunc(slices.Clone(t.p.Switches.ApprovedRacks), func(rack string) bool {
+		return t.troubles(t.p.Verdicts, rack) && !t.troubles(verdicts, rack)
+	})
 }
 
 func (s *State) troubles(verdicts []Standing, rack string) bool {
