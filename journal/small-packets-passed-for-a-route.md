@@ -14,4 +14,5 @@ Then only a chain of working direct links, whose probes are padded, proves a rou
 **Test.** `TestAnIdleUnitThatOnlySmallPacketsReachIsNotCountedAsServed`.
 
 **Cost.** One or two connections every 2 s from a node with a cut link; not measured. A unit that is served only through managers, round such a fault, is unknown too.
-It misses a node whose direct links to the other side drop everything, and whose detours drop only large packets.
+It misses a server whose links to the gateways drop everything, whose other links drop only large packets, and which has no partner behind those.
+`TestStatusMissesSmallPacketsBehindAWholeCut` shows that.

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/lab"
 )
 
@@ -45,4 +47,23 @@ func TestAnIdleUnitThatOnlySmallPacketsReachIsNotCountedAsServed(t *testing.T) {
 	r.await("the unit to be counted", func(s admin.Status) bool { return s.Units.Unavailable == 1 })
 	r.must(r.Lab.HealAll())
 	r.await("the unit to be served", func(s admin.Status) bool { return s.Units.Unavailable == 0 })
+}
+
+// No link that the servers report on shows the wrong MTU, since the gateways' drop everything.
+func TestStatusMissesSmallPacketsBehindAWholeCut(t *testing.T) {
+	r := newRig(t)
+	r.needCuts()
+	r.do("volume create a --size 1MiB")
+	r.calm()
+	c, copies := r.connect(0, "a"), r.units("a")[0].Copies
+	r.must(r.Lab.Cut(strings.Join(copies, ","), r.allBut(append(copies, "g1", "g2", "g3")...), lab.Fault{MinBytes: 1400}))
+	r.must(r.Lab.Cut(strings.Join(copies, ","), "gateways", lab.Fault{}))
+	r.awaitVerdict(cluster.VerdictAmbiguous)
+	time.Sleep(20 * time.Second) // the lag that the runbook allows for an idle unit
+	status, err := r.Admin.Status(r.Context())
+	r.must(err)
+	if c.Read(make([]byte, cluster.BlockSize), 0) == nil {
+		t.Fatal("a block was read through the cut")
+	}
+	known.Bug(t, known.Sometimes, status.Units.Unavailable == 0, "status counts an idle unit as served, and a read of it then fails")
 }
