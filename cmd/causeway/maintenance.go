@@ -14,13 +14,17 @@ import (
 
 func init() {
 	register(func(a *app) *cobra.Command {
+		var noWait bool
 		on := a.operate("on [SERVER]", "Let one server, or any, be away without its units moving", serverOrAll,
 			func(ctx context.Context, c *admin.Client, args []string) error {
 				name, label := maintained(args)
 				done, err := c.Maintenance(ctx, name, true)
+				if err == nil && name != "" && !noWait {
+					err = a.follow(ctx, func() (string, bool, error) { return leavingProgress(ctx, c, name) })
+				}
 				return a.committed(done, err, "Maintenance is on for %s.", label)
 			})
-		var noWait bool
+		noWaitFlag(on, &noWait)
 		off := a.operate("off [SERVER]", "End maintenance, and wait until every unit has two current copies", serverOrAll,
 			func(ctx context.Context, c *admin.Client, args []string) error {
 				name, label := maintained(args)
@@ -66,6 +70,16 @@ func exceptNamed(ctx context.Context, c *admin.Client, label string) (string, er
 		label += ", but stays on for " + some(still) + " until `causeway maintenance off SERVER`"
 	}
 	return label, err
+}
+
+// leavingProgress is done once a server can stop without taking a unit's only current copy away, or has stopped already.
+func leavingProgress(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error) {
+	only, err := c.OnlyCopies(ctx, server)
+	if err != nil || len(only) == 0 {
+		return "", true, err
+	}
+	silent, err := c.SilentServers(ctx, server)
+	return server + " has the only current copy of " + words.Count(len(only), "unit") + ": do not stop it yet", len(silent) > 0, err
 }
 
 // recoveryProgress is done once it is safe to stop another server.

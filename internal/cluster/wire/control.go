@@ -170,6 +170,8 @@ const (
 	Differs
 	// Slow: the partner has found itself far slower than its own partners, or has the verdict.
 	Slow
+	// NoRoom: the asker has no room for a write that the partner has ordered.
+	NoRoom
 )
 
 // Change asks the log to change some units that the asker shares with Partner.

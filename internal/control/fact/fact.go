@@ -35,6 +35,7 @@ const (
 	AloneSinceStalled     Kind = "alone-since-stalled"
 	AloneSinceSlow        Kind = "alone-since-slow"
 	AloneSinceBehind      Kind = "alone-since-behind"
+	AloneSinceFull        Kind = "alone-since-full"
 	Rejoined              Kind = "rejoined"
 	Moved                 Kind = "moved"
 	SourceReleased        Kind = "source-released"

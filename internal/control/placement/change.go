@@ -110,6 +110,8 @@ func (t *txn) changeGroup(group []*Change) {
 			d.Fact.Kind = fact.AloneSinceSlow
 		case wire.Differs:
 			d.Fact.Kind = fact.AloneSinceBehind
+		case wire.NoRoom:
+			d.Fact.Kind = fact.AloneSinceFull
 		}
 	case wire.Rejoin:
 		d.Action, d.Fact.Kind = ActionRejoin, fact.Rejoined

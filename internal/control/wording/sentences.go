@@ -9,6 +9,7 @@ var sentences = map[fact.Kind]string{
 	fact.AloneSinceUnreachable: `{{list .Names}} may write alone on {{count .Count "unit"}}, because {{or .Other "the other copy"}} cannot be reached.`,
 	fact.AloneSinceStalled:     `{{list .Names}} may write alone on {{count .Count "unit"}}, because {{or .Other "the other copy"}} has stopped making progress.`,
 	fact.AloneSinceSlow:        `{{list .Names}} may write alone on {{count .Count "unit"}}, because {{or .Other "the other copy"}} is far slower than its partners.`,
+	fact.AloneSinceFull:        `{{list .Names}} had no room for a write, and may write alone on {{count .Count "unit"}} until {{or .Other "the other copy"}} has taken it back.`,
 	fact.AloneSinceBehind:      `{{list .Names}} may write alone on {{count .Count "unit"}}, because {{or .Other "the other copy"}} lacks writes and must catch up.`,
 	fact.Rejoined:              `{{or .Other "the other copy"}} caught up with {{list .Names}} on {{count .Count "unit"}}, so writes go to two racks again.`,
 	fact.Moved:                 `{{list .Names}} finished copying {{count .Count "unit"}} to {{or .Other "the other copy"}}, which takes the old copy's place.`,

@@ -72,7 +72,7 @@ func (c *clients) admit(q *Request) bool {
 		c.answer(q, wire.Fenced)
 	case q.IO.Epoch < c.rec.Epoch || !c.isPrimary() || c.rec.Lost || c.dropped:
 		c.refuse(q)
-	case !c.primary.serving():
+	case !c.primary.serving() && (q.IO.Op.Writes() || !c.primary.reading()):
 		c.park(q)
 	default:
 		return true
@@ -164,14 +164,15 @@ func (c *clients) refuseParked() {
 
 // shed refuses every request of a unit that is stuck, so that they do not fill
 // the gateway's link. Writes keep their place in the order, and their ranges.
-func (c *clients) shed() {
+// With spareReads, the reads that wait only for this server's disk go on.
+func (c *clients) shed(spareReads bool) {
 	c.refuseParked()
 	c.parkedFor = 0
 	for c.throttled.Len() > 0 {
 		c.refuse(c.throttled.Pop())
 	}
 	for _, h := range c.ranges.holds {
-		if h.request != nil {
+		if h.request != nil && (!spareReads || h.kind != reading || h.blockers > 0) {
 			c.refuse(h.request)
 		}
 	}
@@ -183,7 +184,7 @@ func (c *clients) shed() {
 // stopLeading ends the term, and refuses everything that is unanswered. Its writes may
 // or may not survive. Their gateways send them again, and the writer table sorts that out.
 func (c *clients) stopLeading() {
-	c.shed()
+	c.shed(false)
 	for c.writes.Len() > 0 {
 		c.ranges.release(&c.writes.Pop().hold)
 	}

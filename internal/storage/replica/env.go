@@ -28,6 +28,8 @@ type Host interface {
 
 	// Peer returns nil when Node does.
 	Peer(cluster.NodeID) Peer
+	// HearsLeader reports whether the log's leader answered a moment ago. Asking has the server find out.
+	HearsLeader() bool
 	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
 	DiskStalled() bool
 	// Slow reports whether this server has found itself far slower than its partners.

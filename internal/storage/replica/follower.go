@@ -162,14 +162,11 @@ func (r *Replica) Confirmed(session wire.Session, upTo ReadNumber) {
 }
 
 // Refused ends a session whose follower has refused a change or a confirmation, or could not be filled.
-func (r *Replica) Refused(now time.Time, session wire.Session, code wire.Code) {
+func (r *Replica) Refused(now time.Time, session wire.Session) {
 	f := r.primary.in(session)
 	if f == nil {
 		return
 	}
 	f.close()
-	if code == wire.NoSpace { // the follower now asks to be the copy that is kept
-		f.openAt = now.Add(reopenLater)
-	}
 	r.Step(now)
 }

@@ -76,7 +76,7 @@ func (m *managers) decide(from *process, p replica.Propose) {
 	case p.Claim.Epoch != r.Epoch || from.joined != m.nodes[from.id].Joined:
 		m.w.printf("log: %s's request from epoch %d is too late", name, p.Claim.Epoch)
 	case p.Kind == wire.Degrade && r.Current(from.id) && r.Current(p.Partner):
-		cause := []string{wire.Unreachable: "is unreachable", wire.Stalled: "has stalled", wire.Differs: "cannot go on", wire.Slow: "is slow"}[p.Cause]
+		cause := []string{wire.Unreachable: "is unreachable", wire.Stalled: "has stalled", wire.Differs: "cannot go on", wire.Slow: "is slow", wire.NoRoom: "sent more than it has room for"}[p.Cause]
 		m.commit(fmt.Sprintf("%s says that %s %s", name, partner, cause), func(r *replica.Record) {
 			r.InSync, r.Stale = without(r.InSync, p.Partner), append(r.Stale, p.Partner)
 			lead(r, from.id)

@@ -42,7 +42,8 @@ type (
 		Session wire.Session
 		UpTo    ReadNumber
 	}
-	// HandOver tells a follower that this primary has finished. It needs no answer.
+	// HandOver tells a follower that this primary has finished. From a follower, it tells the primary of
+	// the record that replaces it. If the other end is not InSession, that goes to HandedOver.
 	HandOver struct {
 		To  cluster.NodeID
 		Msg wire.Close

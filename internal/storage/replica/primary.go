@@ -57,15 +57,6 @@ func (p *primary) begin() {
 	p.local.writingTerm = p.since
 }
 
-// handOver tells the followers that no more writes will come, so that a new primary need not wait.
-func (p *primary) handOver() {
-	for _, f := range p.followers {
-		if f.required && f.state == streaming {
-			p.out.push(HandOver{f.id, wire.Close{Session: f.session, Record: p.rec.Signed}})
-		}
-	}
-}
-
 func (p *primary) end() {
 	p.leading, p.complete, p.alone, p.stalled, p.changes = false, false, false, false, nil
 	for len(p.followers) > 0 {
@@ -75,6 +66,11 @@ func (p *primary) end() {
 
 // serving reports whether requests may start.
 func (p *primary) serving() bool { return p.isPrimary() && p.trust.trusted && !p.stalled && p.inStep() }
+
+// reading reports whether reads may start. They need a follower's word, and not its disk.
+func (p *primary) reading() bool {
+	return p.isPrimary() && p.trust.trusted && (!p.stalled || !p.Host.DiskStalled()) && p.inStep()
+}
 
 // inStep reports whether every current copy has on disk all that the term inherited, and gets what is ordered now.
 func (p *primary) inStep() bool {

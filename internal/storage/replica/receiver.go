@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
@@ -30,8 +29,15 @@ type following struct {
 	session wire.Session
 	primary *cluster.Node
 	applied uint64 // the last Index
-	// early holds changes that overtook others on another connection.
+	// early holds changes that overtook others on another connection, or that wait for room.
 	early map[uint64][]Change
+	// full is set while the next change waits for room.
+	full bool
+}
+
+func (f *following) keep(c *Change) {
+	c.Data.Retain()
+	f.early[c.Index] = append(f.early[c.Index], *c)
 }
 
 // Change is one change in a session, as it reaches a follower.
@@ -103,12 +109,6 @@ func (v *receiver) begin(from *cluster.Node, msg *wire.Open, op *store.Op) {
 	v.following = &following{session: msg.Session, primary: from, early: map[uint64][]Change{}}
 }
 
-// HandedOver takes a HandOver in the session that the copy Follows, and the record in it if that is the log's.
-func (r *Replica) HandedOver(now time.Time, rec *Record) {
-	r.receiver.close()
-	r.Adopt(now, rec)
-}
-
 func (v *receiver) close() {
 	f := v.following
 	if f == nil {
@@ -128,13 +128,32 @@ func (r *Replica) Apply(c *Change) {
 	case !r.Follows(c.From, c.Session):
 		v.out.ack(Ack{c.Call, wire.NoSession})
 	case c.Index > f.applied+1:
-		c.Data.Retain()
-		f.early[c.Index] = append(f.early[c.Index], *c)
+		f.keep(c)
 	default:
 		v.apply(c)
-		for len(f.early[f.applied+1]) > 0 {
-			v.applyEarly(f, f.applied+1)
+		v.catchUp(f)
+		if f.full {
+			v.out.push(WantStep{})
 		}
+	}
+}
+
+// retry offers the store the change that waits for room.
+func (v *receiver) retry() {
+	if f := v.following; f != nil && f.full {
+		f.full = false
+		v.catchUp(f)
+	}
+}
+
+// lacksRoomFor reports whether a change from that primary waits for room.
+func (v *receiver) lacksRoomFor(id cluster.NodeID) bool {
+	return v.following != nil && v.following.full && v.following.primary.ID == id
+}
+
+func (v *receiver) catchUp(f *following) {
+	for !f.full && len(f.early[f.applied+1]) > 0 {
+		v.applyEarly(f, f.applied+1)
 	}
 }
 
@@ -156,19 +175,25 @@ func (v *receiver) apply(c *Change) {
 	}
 	op, code := store.Op{Kind: store.Barrier}, wire.OK
 	fresh := c.Index > f.applied
-	if fresh {
+	if fresh && f.full {
+		f.keep(c)
+		return
+	} else if fresh {
 		code = v.toOp(c, &op)
 	}
 	if code == wire.OK {
 		code = v.local.submit(&op, then{ack: c.Call})
 	}
 	switch {
+	case code == wire.NoSpace && fresh && v.trust.trusted:
+		// A refusal would leave the heads unequal, which only the log can mend. So the
+		// session stays open for reads, and the change waits for room or for a decision.
+		f.full = true
+		f.keep(c)
+		v.wantTick()
 	case code != wire.OK:
 		v.out.ack(Ack{c.Call, code})
 		v.close()
-		// With no room here, the primary has a write that can never be acknowledged, and that
-		// nobody has seen. Keeping this copy takes it back, and gives the client its ENOSPC.
-		v.trust.setBehind(f.primary.ID, code == wire.NoSpace)
 		v.out.push(WantStep{})
 	case fresh:
 		f.applied++

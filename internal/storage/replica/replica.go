@@ -6,14 +6,9 @@ import (
 	"causeway/internal/cluster"
 )
 
-const (
-	// handoverWait is how long a new primary lets the old one finish its writes.
-	// If it does, the heads are equal and the swap needs no resync.
-	handoverWait = 50 * time.Millisecond
-	// deleteAfter is how long a copy outlives its place in the record, so that a
-	// primary that has moved away can finish the writes that it has in flight.
-	deleteAfter = 2 * time.Second
-)
+// deleteAfter is how long a copy outlives its place in the record, so that a
+// primary that has moved away can finish the writes that it has in flight.
+const deleteAfter = 2 * time.Second
 
 // Replica is one server's copy of one unit. It is not safe for concurrent use.
 //
@@ -46,7 +41,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust}
 	r.primary = primary{env: e, log: &r.log, local: &r.local, trust: &r.trust}
 	r.clients = clients{env: e, local: &r.local, trust: &r.trust, primary: &r.primary}
-	r.failover = failover{env: e, log: &r.log, local: &r.local, trust: &r.trust, primary: &r.primary, clients: &r.clients}
+	r.failover = failover{env: e, log: &r.log, local: &r.local, trust: &r.trust, receiver: &r.receiver, primary: &r.primary}
 	return r
 }
 
@@ -86,6 +81,7 @@ func (r *Replica) Step(now time.Time) {
 	r.showHead()
 	r.weighReturned()
 	r.trust.judge()
+	r.receiver.retry()
 	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() {
 		r.lead()
 	} else {
@@ -119,36 +115,6 @@ func (r *Replica) lead() {
 	}
 	r.primary.startLearners()
 	r.reviewMissing()
-}
-
-// awaitsHandover gives a primary whose copy is still wanted a moment to finish.
-func (r *Replica) awaitsHandover() bool {
-	e, old := &r.env, r.receiver.following
-	if old == nil || e.rec.Alone() || e.rec.stale(old.primary.ID) {
-		return false
-	}
-	if r.handoverBy.IsZero() {
-		r.handoverBy = e.now.Add(handoverWait)
-	}
-	return !e.due(r.handoverBy)
-}
-
-// yield ends the copy's time as primary. In an orderly swap or move it first
-// finishes the requests in flight, so that all heads end up equal.
-func (r *Replica) yield() {
-	e := &r.env
-	r.handoverBy = time.Time{}
-	r.clients.refuseParked()
-	switch {
-	case !r.primary.leading:
-	case e.rec.Alone() || e.rec.Lost || e.rec.stale(e.Self):
-		r.clients.stopLeading()
-	case r.clients.inFlight():
-		e.wantTick()
-	default:
-		r.primary.handOver()
-		r.clients.stopLeading()
-	}
 }
 
 // advance answers the requests that have every required copy's consent, and starts those that were parked.

@@ -20,6 +20,7 @@ type server struct {
 	process   *process
 	crashedAt time.Time
 	hung      bool // its disk finishes nothing
+	unnoticed bool // that has not lasted long enough to count as stalled
 	paused    bool // its background tasks wait
 	synced    uint32
 	slow      bool // it has found itself slow, and has said so
@@ -85,7 +86,8 @@ func (p *process) Named(name string) *cluster.Node {
 }
 func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
 func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
-func (p *process) DiskStalled() bool                     { return p.hung && len(p.disk.pending) > 0 }
+func (p *process) DiskStalled() bool                     { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
+func (p *process) HearsLeader() bool                     { return !p.w.leaderless }
 func (p *process) Slow() bool                            { return p.slow }
 func (p *process) Patience(bool) time.Duration           { return p.w.settings.StallAfter }
 func (p *process) NotePause(time.Duration)               {}
@@ -196,7 +198,7 @@ func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string
 		if code == wire.OK {
 			done(r)
 		} else {
-			r.Refused(p.w.now, session, code)
+			r.Refused(p.w.now, session)
 		}
 	})
 }
@@ -213,7 +215,7 @@ func (p *process) send(out replica.Send) {
 		if code == wire.OK {
 			r.Acked(out.Msg.Session, out.Msg.Index)
 		} else {
-			r.Refused(p.w.now, out.Msg.Session, code)
+			r.Refused(p.w.now, out.Msg.Session)
 		}
 	})
 }
@@ -250,8 +252,12 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 	case replica.HandOver:
 		w.send(p.id, out.To, "hand over", func() {
 			w.servers[out.To].process.do(func(r *replica.Replica) {
-				if r.Follows(names[p.id], out.Msg.Session) {
-					r.HandedOver(w.now, w.log.signed[out.Msg.Record])
+				if r.InSession(names[p.id], out.Msg.Session) {
+					r.HandedOver(w.now, out.Msg.Session, w.log.signed[out.Msg.Record])
+				} else {
+					w.send(out.To, p.id, "", func() {
+						p.do(func(r *replica.Replica) { r.HandedOver(w.now, out.Msg.Session, nil) })
+					})
 				}
 			})
 		})
@@ -329,7 +335,7 @@ func (f *filler) step(task func(*replica.Replica, *replica.Learner)) func(*repli
 func (f *filler) begin(out replica.Fill) {
 	f.open(replica.Open(out), func(r *replica.Replica, code wire.Code, reply *wire.Opened) {
 		if code != wire.OK {
-			r.Refused(f.w.now, f.session, code)
+			r.Refused(f.w.now, f.session)
 		} else if l := r.Learner(f.session); l != nil {
 			_ = l.Begin(reply, f.step(f.compare)) // the disk refuses no barrier
 		}

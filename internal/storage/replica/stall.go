@@ -35,7 +35,7 @@ func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 	}
 	r.Step(now)
 	if p.stalled || c.parkedFor >= e.Host.Settings().StallAfter {
-		c.shed()
+		c.shed(p.reading())
 	}
 	if waiting || p.stalled {
 		e.wantTick()

@@ -27,10 +27,12 @@ import (
 //	write|zero|read S BLOCK ...  a gateway's request to a server: see request
 //	wait DURATION                lets time pass
 //	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
+//	leaderless, leader           whether servers know that no leader answers
 //	crash S, start S             a crash loses what is not durable
 //	save S, restore S            puts a disk back while its server is down
 //	exchange S                   swaps the disk with the saved one
 //	hang S, pause S, resume S    stops a disk, or background tasks
+//	hang S unnoticed             the same, but its server does not find the disk stalled
 //	slow S..., quick S...        what a server says of its speed
 //	disk S roomy|full|spent      how much room it has
 //	hint S [stalled]             a gateway's complaint to a secondary
@@ -107,6 +109,8 @@ func (s *script) do(words []string, verbose bool) {
 		} else {
 			delete(s.cuts, pair(s.node(words[1]), s.node(words[2])))
 		}
+	case "leaderless", "leader":
+		s.leaderless = words[0] == "leaderless"
 	case "crash":
 		server().crash()
 	case "start":
@@ -118,7 +122,7 @@ func (s *script) do(words []string, verbose bool) {
 	case "exchange":
 		server().disk.content, s.saved[server().id] = s.saved[server().id], server().disk.content
 	case "hang":
-		server().hung = true
+		server().hung, server().unnoticed = true, len(words) > 2
 	case "pause":
 		server().paused = true
 	case "resume":

@@ -27,6 +27,9 @@ var (
 // world is one unit with all that is around it, on one goroutine. Nothing
 // happens until the test delivers a message, syncs a disk or ticks.
 type world struct {
+	// leaderless is whether the servers know that no leader answers. A cut from the log alone leaves them believing in one.
+	leaderless bool
+
 	now      time.Time
 	settings cluster.Settings
 	log      managers

@@ -63,7 +63,7 @@ func (c confirmation) settle(open bool) {
 	if open {
 		u.replica.Confirmed(c.stream.session, c.upTo)
 	} else {
-		u.replica.Refused(time.Now(), c.stream.session, wire.NoSession)
+		u.replica.Refused(time.Now(), c.stream.session)
 	}
 }
 

@@ -75,10 +75,20 @@ func (u *unit) assemble(call *link.Request, change *replica.Change) {
 }
 
 func (s *Server) answerClose(_ context.Context, from cluster.Identity, msg wire.Close) (struct{}, wire.Code) {
+	code := wire.NoSession
 	s.withUnit(msg.Session.Unit, func(r *replica.Replica) {
-		if r.Follows(from.Name, msg.Session) {
-			r.HandedOver(time.Now(), s.fromPartner(msg.Record, msg.Session.Unit, r.Record().Epoch))
+		if r.InSession(from.Name, msg.Session) {
+			code = wire.OK
+			r.HandedOver(time.Now(), msg.Session, s.fromPartner(msg.Record, msg.Session.Unit, r.Record().Epoch))
 		}
 	})
-	return struct{}{}, wire.OK
+	return struct{}{}, code
+}
+
+func (u *unit) handOver(out replica.HandOver) {
+	u.s.partner(out.To).main.Call(wire.KindClose, wire.Marshal(out.Msg), buf.Buf{}, func(code wire.Code, _ []byte, _ buf.Buf) {
+		if code == wire.NoSession {
+			u.do(func(r *replica.Replica) { r.HandedOver(time.Now(), out.Msg.Session, nil) })
+		}
+	})
 }

@@ -80,7 +80,7 @@ func (st *stream) send(change *replica.Send) {
 		switch {
 		case st.closed:
 		case code != wire.OK:
-			u.replica.Refused(time.Now(), st.session, code)
+			u.replica.Refused(time.Now(), st.session)
 		default:
 			st.peer.heard(reply)
 			st.answered(index)

@@ -73,7 +73,7 @@ func (u *unit) perform(out replica.Output) {
 	case *replica.Confirm:
 		u.stream(out.Session).confirm(out.UpTo)
 	case replica.HandOver:
-		s.partner(out.To).main.Call(wire.KindClose, wire.Marshal(out.Msg), buf.Buf{}, nil)
+		u.handOver(out)
 	case replica.Closed:
 		u.stream(out.Session).close()
 
