@@ -220,6 +220,8 @@ type Proof struct {
 type Inspected struct {
 	Regions  map[int64]uint64
 	Versions []uint64
+	// Sizes goes with Versions: how many blocks each chunk takes.
+	Sizes []uint16 `cbor:",omitempty"`
 	// Failed and Lost are parts of Bad, as the store tells them apart.
 	Bad, Failed, Lost BlockMask
 	// Missing is the part that the copy was never given.

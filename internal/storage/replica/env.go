@@ -55,6 +55,8 @@ type Peer interface {
 	BulkSilent() time.Duration
 	// BulkUnanswered is BulkSilent with nothing taken off for queues.
 	BulkUnanswered() time.Duration
+	// Backlog is the bytes of all units' changes that its learners have yet to answer.
+	Backlog() int
 	// Suspect reports whether it has owed an answer for long enough to ask that it be dropped, and for longer than
 	// recent delays explain. Every unit that is shared with it is stepped when that begins, and when it answers.
 	Suspect() bool

@@ -147,6 +147,7 @@ func (r *Replica) Acked(session wire.Session, index uint64) {
 			f.out.push(Wake{c.waiter})
 		}
 		if f.learner != nil {
+			f.learner.earn(c.size)
 			f.learner.landed(c.index)
 		}
 	}

@@ -47,6 +47,8 @@ type primary struct {
 
 	changes *changeLog
 	fillAt  time.Time // no learner starts before this
+	// outran is the move's target, once writers have outrun it.
+	outran cluster.NodeID
 	// sentBefore has the bytes sent to each learner that will go on in a new session.
 	sentBefore map[cluster.NodeID]int64
 }
@@ -84,6 +86,9 @@ func (p *primary) inStep() bool {
 
 // reviewFollowers keeps, promotes or drops each follower, and keeps a session open with each secondary.
 func (p *primary) reviewFollowers() {
+	if p.outran != p.rec.Target {
+		p.outran = 0
+	}
 	for _, f := range slices.Clone(p.followers) {
 		switch current := p.rec.Current(f.id); {
 		case current && f.required:

@@ -99,3 +99,9 @@ func (f *follower) timeChange(writing bool) {
 		f.Host.NoteLate()
 	}
 }
+
+// outOfPatience reports whether a required follower has been stuck for long enough to go on without it.
+func (f *follower) outOfPatience() bool {
+	heard := f.state == streaming && (f.peer.Silent() < f.Host.Settings().StallAfter/2 || f.peer.Trickling())
+	return f.stall.stuck >= f.Host.Patience(heard)
+}

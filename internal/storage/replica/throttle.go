@@ -1,22 +1,74 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"causeway/internal/cluster"
+)
 
 // A learner gets each write to a chunk that it already has. If clients write faster than it takes them, the
-// backlog reaches maxBacklog, chunks become needed again, and the filling may never end. A move can afford that.
-// A unit on one copy cannot, so its writers wait instead, as they will once the learner is current.
-// The needed chunks then only get fewer.
+// backlog reaches maxBacklog, chunks become needed again, and the filling may never end. So the writers of a unit on one
+// copy wait instead, as they will once the learner is current. The needed chunks then only get fewer. A move leaves
+// its writers alone until they have outrun it, and is then as urgent.
 //
 // A throttled write has no range and no place in the order, so no read waits for it. It is admitted again later.
 
 // throttleAt is the backlog at which writers wait. A longer one would only be a queue on the learner's link.
 const throttleAt = 4 << 20
 
+// Writes that just fill a target's link build no long backlog, yet a move that gives way to them hardly advances.
+// So they have also outrun it if, over outrunSpan, the target got outrunTimes as many of their bytes as of the move's.
+const outrunSpan, outrunTimes = 3 * time.Second, 4
+
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
 // with each packet, however long its queue is, so no queue excuses this silence.
 const throttleSilence = 3 * TickEvery
 
-// silences follows those of a learner. On a crawling link its packets can be further apart than throttleSilence.
+// pace is what a Learner keeps for its writers.
+type pace struct {
+	// Since spanBegan, writes of so many bytes have been forwarded. sentThen is what had been copied by then.
+	spanBegan           time.Time
+	forwarded, sentThen int64
+	// silences are its link's, and pauses its disk's.
+	silences, pauses silences
+	// credit is the bytes that writers may add to a long backlog.
+	credit int
+}
+
+// watchBacklog runs at each step.
+func (l *Learner) watchBacklog() {
+	p, f := l.p, l.f
+	if p.now.Sub(l.spanBegan) >= outrunSpan {
+		if l.forwarded > max(throttleAt, outrunTimes*(l.sent-l.sentThen)) {
+			l.noteOutrun()
+		}
+		l.spanBegan, l.forwarded, l.sentThen = p.now, 0, l.sent
+	}
+	if p.urgent() && f.farBehind() || l.owesBacklog() {
+		l.pauses.note(f.stall.stuck)
+		l.silences.note(f.peer.BulkUnanswered())
+		p.out.push(ProbeBulk{f.id})
+	}
+}
+
+// owesBacklog reports whether a sealed learner has yet to answer writes from before its seal, which went on the other connection.
+func (l *Learner) owesBacklog() bool {
+	return l.f.unacked.Len() > 0 && l.f.unacked.Peek().index < l.sealIndex
+}
+
+// draining reports whether those writes are still arriving. On a narrow link they crowd out the main connection's answers.
+func (l *Learner) draining() bool {
+	return l.owesBacklog() && l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence)
+}
+
+func (l *Learner) noteOutrun() {
+	if l.f.id == l.p.rec.Target {
+		l.p.outran = l.f.id
+	}
+}
+
+// silences follows those of a learner, or of its disk. On a crawling link its packets can be further apart than
+// throttleSilence, and its changes than StallAfter.
 // Writers that were let go between each two would outrun it for ever, so a silence must also be unusual.
 type silences struct{ last, longestEnded time.Duration }
 
@@ -27,9 +79,14 @@ func (s *silences) note(silence time.Duration) {
 	s.last = silence
 }
 
-func (s *silences) usual(silence time.Duration) bool {
-	return silence < max(throttleSilence, 2*s.longestEnded)
+func (s *silences) usual(silence, least time.Duration) bool {
+	return silence < max(least, 2*s.longestEnded)
 }
+
+// Urgent reports whether filling a learner comes before the speed of the unit's clients.
+func (r *Replica) Urgent() bool { return r.primary.urgent() }
+
+func (p *primary) urgent() bool { return p.alone || p.outran != 0 }
 
 // throttle starts a write, unless it must wait. Writes start in order of arrival.
 func (c *clients) throttle(q *Request) {
@@ -49,23 +106,40 @@ func (c *clients) unthrottle() bool {
 	return true
 }
 
-// outrunsLearners reports whether the unit has one copy, and every learner that might give it a second is too far behind.
+// outrunsLearners reports whether the filling is urgent, and every learner is too far behind.
 // Writers wait for one that has stopped no longer than they would for a secondary. The replica ticks while it has a backlog.
 func (p *primary) outrunsLearners() (outruns bool) {
-	if !p.alone || !p.isPrimary() {
+	if !p.urgent() || !p.isPrimary() {
 		return false
 	}
 	for _, f := range p.followers {
 		switch {
-		case f.state != streaming:
-		case !f.farBehind():
+		case f.state != streaming || f.learner == nil:
+		case !f.farBehind() || f.learner.credit > 0:
 			return false
-		case f.stall.stuck < p.Host.Settings().StallAfter && f.learner.silences.usual(f.peer.BulkUnanswered()):
+		case f.learner.pauses.usual(f.stall.stuck, p.Host.Settings().StallAfter) && f.learner.silences.usual(f.peer.BulkUnanswered(), throttleSilence):
 			outruns = true
 		}
 	}
 	return outruns
 }
 
-// farBehind reports whether the follower is a learner that writers may have to wait for.
-func (f *follower) farBehind() bool { return !f.required && f.backlog >= throttleAt }
+// farBehind reports whether the follower is a learner that writers may have to wait for. Many short backlogs to one server make a long one.
+func (f *follower) farBehind() bool {
+	return !f.required && (f.backlog >= throttleAt || f.backlog > 0 && f.peer.Backlog() >= maxBacklog)
+}
+
+// spend takes the size of a write that is forwarded.
+func (l *Learner) spend(size int) {
+	l.credit, l.forwarded = max(l.credit-size, -cluster.ChunkSize), l.forwarded+int64(size)
+}
+
+// earn takes the size of a change that a learner has stored. A backlog that grew while writers were not held can take
+// a minute to drain. So meanwhile they may add half of what leaves it, and none waits for all of that minute.
+func (l *Learner) earn(size int) {
+	if l.f.farBehind() {
+		l.credit = min(l.credit+size/2, cluster.ChunkSize)
+	} else {
+		l.credit = 0
+	}
+}

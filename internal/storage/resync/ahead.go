@@ -42,6 +42,7 @@ func newPieces(j *Job, round uint64) *pieces {
 func (p *pieces) send(ctx context.Context, chunk packed) error {
 	j, w := p.job, p.job.Window
 	for left, at := chunk.blocks, 0; !left.Empty(); {
+		j.noteUrgency()
 		blocks := firstOf(left, w.piece()/cluster.BlockSize)
 		size := sizeOf(blocks)
 		if err := w.enter(ctx, size); err != nil {

@@ -49,9 +49,20 @@ func (j *Job) compareRegion(ctx context.Context, region int64, there bool) (err 
 	for chunk := region * store.RegionChunks; chunk < (region+1)*store.RegionChunks; chunk++ {
 		if version := store.VersionIn(other.Versions, chunk); version != store.VersionIn(versions, chunk) {
 			held[uint32(chunk)] = version
+			j.noteSize(chunk, other.Sizes)
 		}
 	}
 	return j.Source.Differ(held)
+}
+
+// noteSize lists a chunk that takes more room on the learner than it will. sizes are the learner's, for the chunk's region.
+func (j *Job) noteSize(chunk int64, sizes []uint16) {
+	_, blocks, _ := j.Store.Chunk(j.unit(), chunk) // describe meets the same error
+	if i := int(chunk % store.RegionChunks); i < len(sizes) && int(sizes[i]) > blocks.Count() {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.freeing.Add(uint32(chunk))
+	}
 }
 
 func (j *Job) inspect(ctx context.Context, op wire.InspectOp, index int64) (wire.Inspected, error) {

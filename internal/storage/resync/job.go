@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -39,8 +40,8 @@ type Source interface {
 	Next(from uint32) (chunk uint32, found bool, err error)
 	// Seal ends the copy, unless some chunk is needed.
 	Seal() (sealed bool, err error)
-	// Alone reports whether the primary has the unit's only current copy.
-	Alone() bool
+	// Urgent reports whether the copy must not give way to clients: the unit has one current copy, or writers have outrun its move.
+	Urgent() bool
 
 	// Changed returns the only blocks in which the learner's chunk differs, if they are known.
 	// Outside Hold, a write may add to them at any time.
@@ -62,17 +63,20 @@ type Job struct {
 	Store  *store.Store
 	// Open is the message that starts the session.
 	Open wire.Open
-	// Peer is the bulk connection to the learner's server. All jobs to that server share its Window.
+	// Peer is the bulk connection to the learner's server. All jobs to that server share its Window and Room.
 	Peer   *link.Peer
 	Window *Window
+	Room   *Room
 	Pacer  *Pacer
 
-	restores bool                // the unit has one copy, and Window has been told
-	rounds   uint64              // chunks that have been started
-	reading  *semaphore.Weighted // chunks that have been started, and are not yet on the wire
+	rounds  uint64              // chunks that have been started
+	reading *semaphore.Weighted // chunks that have been started, and are not yet on the wire
 
-	mu    sync.Mutex
-	pause time.Duration // before the next chunk, because one met I/O errors
+	mu     sync.Mutex
+	urgent bool          // the copy is, and Window has been told
+	pause  time.Duration // before the next chunk, because one met I/O errors
+	// freeing has the chunks that will free room on the learner. It does not change after the comparison.
+	freeing roaring.Bitmap
 }
 
 // Run returns when the learner has been sealed, or the copy has failed. ctx must end with the session.
@@ -88,10 +92,14 @@ func (j *Job) Run(ctx context.Context) error {
 		return err
 	}
 	j.reading = semaphore.NewWeighted(cluster.ChunkSize)
-	defer j.setRestores(false)
+	defer j.setUrgent(false)
+	// The learner may have room for the unit as it is now, and not for that and what it was. So trims go first.
+	if err := j.pass(ctx, j.nextFreeing); err != nil {
+		return err
+	}
 	for {
 		// A pass ends when its chunks have landed. After the seal, clients would wait behind them.
-		if err := j.pass(ctx); err != nil {
+		if err := j.pass(ctx, j.Source.Next); err != nil {
 			return err
 		}
 		if sealed, err := j.Source.Seal(); sealed || err != nil {
@@ -100,21 +108,30 @@ func (j *Job) Run(ctx context.Context) error {
 	}
 }
 
-// pass goes through the needed chunks once, in order, with many under way.
-func (j *Job) pass(ctx context.Context) error {
+// nextFreeing is Source.Next for the chunks that free room, and does not wrap round.
+func (j *Job) nextFreeing(from uint32) (chunk uint32, found bool, err error) {
+	freeing := j.freeing.Iterator()
+	freeing.AdvanceIfNeeded(from)
+	if !freeing.HasNext() {
+		return 0, false, nil
+	}
+	return j.Source.Next(freeing.Next())
+}
+
+// pass goes once through the needed chunks that next gives, in order, with many under way.
+func (j *Job) pass(ctx context.Context, next func(from uint32) (uint32, bool, error)) error {
 	transfers, ctx := errgroup.WithContext(ctx)
 	idle := make(chan *transfer)
 	transfers.Go(func() error {
 		defer close(idle)
 		for from, last := uint32(0), (*transfer)(nil); ; {
-			chunk, found, err := j.Source.Next(from)
+			chunk, found, err := next(from)
 			if err != nil || !found || chunk < from {
 				return err
 			}
 			from = chunk + 1
 			j.waitOutErrors(ctx)
-			j.setRestores(j.Source.Alone())
-			if err := j.Pacer.inTurn(ctx, j.restores, func(givesWay bool) (err error) {
+			if err := j.Pacer.inTurn(ctx, j.noteUrgency(), func(givesWay bool) (err error) {
 				if last, err = j.admit(ctx, chunk, last); err != nil {
 					return err
 				}
@@ -146,10 +163,19 @@ func work(ctx context.Context, t *transfer, more <-chan *transfer) error {
 	return nil
 }
 
-func (j *Job) setRestores(restores bool) {
-	if restores != j.restores {
-		j.restores = restores
-		j.Window.guarantee(restores)
+// noteUrgency is called for each piece, since a chunk that gives way can take a minute.
+func (j *Job) noteUrgency() bool {
+	urgent := j.Source.Urgent()
+	j.setUrgent(urgent)
+	return urgent
+}
+
+func (j *Job) setUrgent(urgent bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if urgent != j.urgent {
+		j.urgent = urgent
+		j.Window.guarantee(urgent)
 	}
 }
 

@@ -72,3 +72,26 @@ func (w *Window) claim(now time.Time, trip time.Duration, share float64) {
 	w.minimum = int(float64(w.minimum) * min(math.Sqrt(guaranteedShare/share), 2))
 	w.minimum, w.claimedAt = min(max(w.minimum, leastMinimum), maxInFlight), now
 }
+
+// Forward counts clients' writes as they set out for the server's learners, and with a negative size as they land or are given up.
+func (w *Window) Forward(size int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.forwarded += size
+}
+
+// Forwarded returns what Forward has counted.
+func (w *Window) Forwarded() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.forwarded
+}
+
+// limit returns the bytes that may be in flight. Forwarded writes wait in the same queue as the pieces, which on a narrow link
+// is seconds long, too long to steer by. So urgent copies may have as much in that queue, and get half of what it carries.
+func (w *Window) limit() int {
+	if w.restoring == 0 {
+		return w.size
+	}
+	return max(w.size, w.minimum, w.forwarded)
+}

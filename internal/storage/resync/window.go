@@ -55,6 +55,8 @@ type Window struct {
 	// While any of its jobs restores a second copy, the window is at least minimum: see share.go.
 	restoring, minimum int
 	claimedAt          time.Time
+	// forwarded is the bytes of clients' writes that are on their way to the server's learners.
+	forwarded int
 }
 
 // delays are a piece's round trip, and its way out alone. The second includes
@@ -108,7 +110,7 @@ func (w *Window) rest() time.Duration {
 func (w *Window) take(size int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.inFlight > 0 && w.inFlight+size > max(w.size, w.minimum) {
+	if w.inFlight > 0 && w.inFlight+size > w.limit() {
 		return false
 	}
 	w.inFlight += size

@@ -21,8 +21,9 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 	case wire.InspectRegions:
 		a.Regions = s.store.Regions(id)
 	case wire.InspectVersions:
-		for _, v := range s.store.Versions(id, q.Index) {
-			a.Versions = append(a.Versions, uint64(v))
+		for i, v := range s.store.Versions(id, q.Index) {
+			_, blocks, _ := s.store.Chunk(id, q.Index*store.RegionChunks+int64(i)) // a failed store takes no chunk anyway
+			a.Versions, a.Sizes = append(a.Versions, uint64(v)), append(a.Sizes, uint16(blocks.Count()))
 		}
 	case wire.InspectChunk, wire.InspectBlocks:
 		a, code = s.inspectBlocks(&q)

@@ -31,6 +31,8 @@ type call struct {
 	index uint64
 	peer  *link.Peer
 	id    link.CallID
+	// forwarded is the size of a change that no client waits for.
+	forwarded int
 }
 
 func (u *unit) addStream(open replica.Open) *stream {
@@ -69,8 +71,10 @@ func (u *unit) open(open replica.Open) {
 
 func (st *stream) send(change *replica.Send) {
 	peer, index := st.peer.main, change.Msg.Index
+	var forwarded int
 	if change.Bulk {
-		peer = st.peer.bulk
+		peer, forwarded = st.peer.bulk, len(change.Data.B)
+		st.peer.window.Forward(forwarded)
 	}
 	var header [wire.ApplySize]byte
 	id := peer.Call(wire.KindApply, change.Msg.Append(header[:0]), change.Data, func(code wire.Code, reply []byte, _ buf.Buf) {
@@ -87,14 +91,20 @@ func (st *stream) send(change *replica.Send) {
 			u.replica.Acked(st.session, index)
 		}
 	})
-	st.calls.Push(call{index, peer, id})
+	st.calls.Push(call{index, peer, id, forwarded})
 }
 
 // answered notes that the follower's disk has finished the calls up to an index.
 func (st *stream) answered(index uint64) {
 	st.peer.acks.Add(1)
 	for st.calls.Len() > 0 && st.calls.Peek().index <= index {
-		st.calls.Pop()
+		st.end(st.calls.Pop())
+	}
+}
+
+func (st *stream) end(c call) {
+	if c.forwarded > 0 {
+		st.peer.window.Forward(-c.forwarded)
 	}
 }
 
@@ -103,6 +113,7 @@ func (st *stream) close() {
 	st.cancel()
 	for _, c := range st.calls.All() {
 		c.peer.Cancel(c.id)
+		st.end(c)
 	}
 	st.u.streams = slices.DeleteFunc(st.u.streams, func(o *stream) bool { return o == st })
 }

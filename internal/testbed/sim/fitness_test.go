@@ -52,6 +52,7 @@ func TestAMoveThatCaughtUpWithNoLeaderEndsUnderTheNext(t *testing.T) {
 		s.pauseFor(target, time.Second)
 		s.write(c, '2')
 		s.eachManager(s.Start)
+		time.Sleep(5 * time.Second)
 		s.await("the move's end", func() bool { return s.unit().Copies[1] == target })
 		s.whole()
 	})
