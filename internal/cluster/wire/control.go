@@ -18,8 +18,9 @@ type Join struct {
 	// Replaces is the Joined epoch of the node's last process, as a Joined has
 	// told this one. So a Join that outlives its process cannot replace a later one.
 	Replaces cluster.Epoch `cbor:",omitempty"`
-	// Folder stands for a server's machine and its folder there. Stopped is the last start whose end the disk recorded.
-	Folder  uint64        `cbor:",omitempty"`
+	// Folder stood for a server's machine and its folder there. Only logs before format 5 have it.
+	Folder uint64 `cbor:",omitempty"`
+	// Stopped is the last start whose end the disk recorded.
 	Stopped cluster.Nonce `cbor:",omitempty"`
 	// Machine is the same for all the servers that one running kernel has, or zero.
 	Machine uint64 `cbor:",omitempty"`
@@ -101,6 +102,8 @@ type Status struct {
 	Unfit string `cbor:",omitempty"`
 	// Slow is set from a server's finding that it is slow, until it has passed a burst of work.
 	Slow *Slowness `cbor:",omitempty"`
+	// Unanswered lists the gateways that have yet to give the server their receipts, while it has Waits.
+	Unanswered []cluster.NodeID `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
@@ -128,6 +131,7 @@ type Wait struct {
 	Unit cluster.UnitID
 	// For is the partner that it must first compare itself with. Zero means that it is the only
 	// copy, and the floor or a gateway's receipt shows writes that it lacks.
+	// The server's own ID means that it waits only for the gateways in Status.Unanswered.
 	For cluster.NodeID
 }
 

@@ -167,6 +167,8 @@ func (e evidence) describeWait(w policy.Wait) Wait {
 	wait := Wait{Node: e.State.Name(w.Server), For: e.State.Name(w.For), Units: len(w.Units), Reason: w.Sentence}
 	if w.Absent {
 		wait.Command = "causeway node disk-lost " + wait.For
+	} else if w.Gateway {
+		wait.Command = "causeway node remove " + wait.For
 	} else if w.Offer != 0 {
 		wait.Command = "causeway node accept-loss " + e.State.Name(w.Offer)
 	}

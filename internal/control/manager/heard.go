@@ -8,7 +8,7 @@ import (
 )
 
 // noteHeard tells the log of the reports that it waits for: servers' since a gap in the epochs, and
-// gateways' since a server joined while its last process may still have been running. A report's age does
+// every node's since a server joined while its last process may still have been running. A report's age does
 // not matter, since no node goes back on an epoch that it has applied.
 func (l *leader) noteHeard() error {
 	var h placement.Heard
@@ -25,6 +25,12 @@ func (l *leader) noteHeard() error {
 			if n.Contests {
 				contest = min(contest, n.Overlap)
 			}
+			h.Overlap = max(h.Overlap, n.Overlap)
+		}
+		for _, n := range s.Nodes() {
+			if n.Role == cluster.Server && n.Knows() < h.Overlap && l.planner.Applied(n) >= h.Overlap {
+				h.Informed = append(h.Informed, n.ID)
+			}
 		}
 		if contest > s.Epoch() {
 			return
@@ -37,7 +43,7 @@ func (l *leader) noteHeard() error {
 			h.Gateways = all
 		}
 	})
-	if len(h.Servers) == 0 && h.Gateways == 0 {
+	if len(h.Servers) == 0 && len(h.Informed) == 0 && h.Gateways == 0 {
 		return nil
 	}
 	_, err := l.propose(l.ctx, &placement.Command{Heard: &h})

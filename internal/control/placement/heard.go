@@ -18,8 +18,12 @@ import (
 // first, and names the second in its requests, which the first refuses. Only
 // then does the second ask the gateways for writes that it lacks.
 //
-// A copy of a pair needs its partner's consent, which the partner gives to one process at a
-// time. So a pair is contested only if both servers may have two processes.
+// Only the first process's own record of its stop shows that it has ended. A clone can have
+// the same address, folder, machine ID and firmware UUID, so none of those tells it from a reboot.
+//
+// A copy of a pair needs its partner's consent, which the partner gives to one process at a time, and never
+// to one that it knows to be replaced. So a pair is contested only if both servers may have two processes,
+// and the earlier of this server's is not known to have heard of the later of its partner's.
 
 // Heard is what the leader has learnt from the nodes' reports.
 type Heard struct {
@@ -28,12 +32,20 @@ type Heard struct {
 	GapEnd  cluster.Epoch    `cbor:"Leap,omitempty"`
 	// Gateways is an epoch that every gateway has applied.
 	Gateways cluster.Epoch `cbor:",omitempty"`
+	// Informed servers have applied the epoch Overlap. Entries before format 5 have neither.
+	Informed []cluster.NodeID `cbor:",omitempty"`
+	Overlap  cluster.Epoch    `cbor:",omitempty"`
 }
 
 func (t *txn) heard(h *Heard) error {
 	for _, id := range h.Servers {
 		if n := t.Node(id); n != nil && h.GapEnd == t.GapEnd() {
 			n.Unheard = false
+		}
+	}
+	for _, id := range h.Informed {
+		if n := t.Node(id); n != nil {
+			n.Informed = max(n.Informed, h.Overlap)
 		}
 	}
 	for _, n := range t.p.Nodes {
@@ -45,22 +57,26 @@ func (t *txn) heard(h *Heard) error {
 }
 
 // mayOverlap reports whether the server's last process may still run beside the one that joins.
-// It cannot if it recorded its own stop, or if the new one has locked the same
-// folder on the same machine and address: that takes its exit, or a reboot.
-func (n *Node) mayOverlap(j *wire.Join) bool {
-	if n.Role != cluster.Server || n.Boot == 0 || j.Folder == 0 || j.Stopped == n.Boot {
+func (t *txn) mayOverlap(n *Node, j *wire.Join) bool {
+	if n.Role != cluster.Server || n.Boot == 0 || j.Stopped == n.Boot {
 		return false
 	}
-	return j.Addr != n.Addr || n.Folder != 0 && n.Folder != j.Folder
+	if t.before(5) { // the same folder, machine and address passed for a reboot
+		return j.Folder != 0 && (j.Addr != n.Addr || n.Folder != 0 && n.Folder != j.Folder)
+	}
+	return true
 }
 
+// Knows returns an epoch that the node's process is known to have applied.
+func (n *Node) Knows() cluster.Epoch { return max(n.Joined, n.Informed) }
+
 // contest holds back the units that the server's last process may go on
-// serving, and returns how many. That process joined in the epoch before.
-func (t *txn) contest(n *Node, before cluster.Epoch) (contested int) {
+// serving, and returns how many. That process had applied the epoch known.
+func (t *txn) contest(n *Node, known cluster.Epoch) (contested int) {
 	n.Overlap = t.p.Epoch
 	for _, u := range t.Held(n.ID) {
 		switch {
-		case u.Degraded && u.Primary == n.ID, !u.Degraded && u.Current(n.ID) && t.Node(u.Other(n.ID)).Overlap > before:
+		case u.Degraded && u.Primary == n.ID, !u.Degraded && u.Current(n.ID) && t.Node(u.Other(n.ID)).Overlap > known:
 			t.edit(u, func() { u.Rival = t.p.Epoch })
 			n.Contests = true
 			contested++

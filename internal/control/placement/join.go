@@ -107,7 +107,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 
 // boot records a node's new process.
 func (t *txn) boot(n *Node, j *Join) {
-	last, before, overlaps := n.Boot, n.Joined, n.mayOverlap(&j.Join)
+	last, known, overlaps := n.Boot, n.Knows(), t.mayOverlap(n, &j.Join)
 	t.touchNode(n)
 	t.recordProcess(n, j)
 
@@ -125,7 +125,7 @@ func (t *txn) boot(n *Node, j *Join) {
 	d.Servers = []string{n.Name}
 	contested := 0
 	if overlaps {
-		contested = t.contest(n, before)
+		contested = t.contest(n, known)
 	}
 	old := last != 0 && !slices.Contains(j.Earlier, last)
 	if len(j.Earlier) == 0 && !j.Damaged {

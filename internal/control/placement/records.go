@@ -18,12 +18,14 @@ type Node struct {
 	Reracked bool `cbor:",omitempty"`
 	// Over lists processes known to have ended.
 	Over []cluster.Nonce
-	// Folder is the running process's wire.Join.Folder.
+	// Folder is the running process's wire.Join.Folder, which only the entries of earlier formats read.
 	Folder uint64 `cbor:",omitempty"`
 	// Machine is its wire.Join.Machine.
 	Machine uint64 `cbor:",omitempty"`
 	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
 	Overlap cluster.Epoch `cbor:",omitempty"`
+	// Informed is the latest Overlap, of any server, that this one has reported applying.
+	Informed cluster.Epoch `cbor:",omitempty"`
 	// Unheard is set from a gap in the epochs (gap.go) until the server has shown the managers its epochs.
 	// Contests is set until every gateway has heard of an Overlap that held units back.
 	Unheard, Contests bool `cbor:",omitempty"`

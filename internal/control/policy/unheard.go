@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"slices"
-
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
@@ -48,20 +46,31 @@ func (b *Planner) waitsForGateways(groups waitGroups, n *placement.Node) {
 			behind = append(behind, g.ID)
 		}
 	}
-	if len(behind) == 0 {
-		return
-	}
-	gateways := words.Some(b.state.Names(behind), len(behind))
-	silent := slices.ContainsFunc(behind, func(id cluster.NodeID) bool { return !b.matrix.Fresh(id) })
 	for _, u := range b.state.Held(n.ID) {
-		switch {
-		case !u.Contested() || !u.Current(n.ID):
-		case !silent:
-			groups.addWhileHeard(u, n, b.state.Node(behind[0]))
-		default:
-			groups.add(u, Wait{Server: n.ID, For: behind[0], Offer: n.ID},
-				"%s has started in another place, and its earlier process may still answer %s: bring back or remove those gateways, or make sure that the earlier process has ended and accept %[1]s's copy.",
-				n.Name, gateways)
+		if u.Contested() && u.Current(n.ID) {
+			b.addForGateways(groups, u, n, behind)
 		}
+	}
+}
+
+// addForGateways adds a unit whose restarted copy waits for some gateways: to hear of its new process, or to give it their receipts.
+// Those that are silent hold up all such servers alike, which therefore share one group.
+func (b *Planner) addForGateways(groups waitGroups, u *placement.Unit, n *placement.Node, awaited []cluster.NodeID) {
+	var silent, running []cluster.NodeID
+	for _, id := range awaited {
+		switch g := b.state.Node(id); {
+		case g == nil || g.Removed:
+		case b.matrix.Fresh(id) && !b.matrix.NoRoute(n.ID, id):
+			running = append(running, id)
+		default:
+			silent = append(silent, id)
+		}
+	}
+	if len(silent) > 0 {
+		groups.add(u, Wait{Server: n.ID, For: silent[0], Gateway: true},
+			"After a restart, servers wait for %s, which may know of writes that they lack, or may still be served by an earlier process of theirs: bring back or remove those gateways. "+
+				"Removing them loses nothing unless a server's disk was put back to an earlier state, or a server was cloned while it ran.", words.Some(b.state.Names(silent), len(silent)))
+	} else if len(running) > 0 {
+		groups.addWhileHeard(u, n, b.state.Node(running[0]))
 	}
 }

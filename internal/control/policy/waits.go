@@ -18,7 +18,9 @@ type Wait struct {
 	Offer, Or cluster.NodeID
 	// Absent means that For is gone, and that declaring its disk lost releases every unit.
 	// Server is then the first of its partners that wait. Any of those may still be accepted.
-	Absent   bool
+	Absent bool
+	// Gateway means that For is a silent gateway, and that the units go on once it and the others in the sentence are removed.
+	Gateway  bool
 	Units    []cluster.UnitID
 	Sentence string
 }
@@ -81,6 +83,8 @@ func (b *Planner) waits() []Wait {
 		for _, w := range b.said(n).Waits {
 			switch u := b.state.Unit(w.Unit); {
 			case u == nil || !u.Current(n.ID) || u.Contested():
+			case w.For == n.ID:
+				b.addForGateways(groups, u, n, b.said(n).Unanswered)
 			case w.For == 0 && u.Outrun() != 0:
 				groups.add(u, Wait{Server: n.ID, For: u.Outrun(), Offer: n.ID},
 					"The disk of %s, which was declared lost, has turned up with writes that %s is not known to have. If no disk was put back to an earlier state, any that it lacks were never acknowledged, "+
@@ -178,7 +182,7 @@ func (b *Planner) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluste
 			case volume != 0 && id.Volume() != volume:
 			case server == w.Offer:
 				offered = append(offered, id)
-			case server == w.Or || w.Absent && server == u.Other(w.For) || lastResort:
+			case server == w.Or || w.Absent && server == u.Other(w.For) || w.Gateway && u.Current(server) || lastResort:
 				possible = append(possible, id)
 			}
 		}

@@ -108,7 +108,11 @@ func (w *world) add(name, rack string) {
 
 func (w *world) boot(id cluster.NodeID, who cluster.Identity, rack string) {
 	n, boot := w.nodes[id], cluster.Nonce(w.rand.Uint64()|1)
-	w.must(&placement.Command{Join: &placement.Join{From: who, Join: wire.Join{Rack: rack, Boot: boot, Earlier: n.boots, Capacity: diskSize}}})
+	join := wire.Join{Rack: rack, Boot: boot, Earlier: n.boots, Capacity: diskSize}
+	if last := w.state.Node(id); last != nil {
+		join.Stopped = last.Boot // this world has no clones, and no leader's loop that would end a contest
+	}
+	w.must(&placement.Command{Join: &placement.Join{From: who, Join: join}})
 	n.boots, n.dead, n.status.DiskFailed = append(n.boots, boot), false, false
 }
 

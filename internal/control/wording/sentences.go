@@ -24,7 +24,7 @@ var sentences = map[fact.Kind]string{
 	fact.OldDisk:               "{{.Name}} came back with an old or empty disk, so its partners write alone until they have refilled it.",
 	fact.Restarted:             "{{.Name}} started again.",
 	fact.StartsRemembered:      `The disk remembers {{count .Count "earlier start"}}, and not the last one that the log knows.`,
-	fact.EarlierProcessMayRun:  `Its last process ran in another place and is not known to have ended, so it holds back {{count .Count "unit"}} until every gateway has heard of this one.`,
+	fact.EarlierProcessMayRun:  `Its last process is not known to have ended, so it holds back {{count .Count "unit"}} until every gateway has heard of this one.`,
 	fact.ManagersRestarted:     "Most managers restarted together, so no copy goes on alone until they have heard its partner, which could show that their disks are old.",
 	fact.CopyEmpty:             "{{.Name}}'s copy is empty, so all of its data is lost",
 	fact.CopyIncomplete:        "{{.Name}}'s copy is incomplete: its refill had not ended. It holds {{size .Size}}, which may be out of date, and all other data is lost, however old",

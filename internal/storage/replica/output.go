@@ -77,7 +77,7 @@ type (
 		Claim wire.Claim
 	}
 	// AskGateways asks each gateway for its receipt, which goes to Receipt. Once all
-	// have answered or had their time, the caller calls GatewaysHeard.
+	// have answered or been removed, the caller calls GatewaysHeard.
 	AskGateways struct{ Round int }
 	// Probe gives the link to a server work, so that its silence means something.
 	Probe struct{ To cluster.NodeID }

@@ -54,7 +54,7 @@ type Change struct {
 
 // Following returns the session that the copy follows at this moment.
 func (r *Replica) Following() (wire.Session, bool) {
-	if f := r.receiver.following; f != nil {
+	if f := r.receiver.following; f != nil && !r.receiver.replaced(f) {
 		return f.session, true
 	}
 	return wire.Session{}, false
@@ -63,7 +63,14 @@ func (r *Replica) Following() (wire.Session, bool) {
 // Follows reports whether that session is the named server's.
 func (r *Replica) Follows(from string, session wire.Session) bool {
 	f := r.receiver.following
-	return f != nil && f.session == session && f.primary.Name == from
+	return f != nil && f.session == session && f.primary.Name == from && !r.receiver.replaced(f)
+}
+
+// replaced reports whether the log has seen the primary's server start again since the session opened.
+// The earlier process may run on beside a clone, and the log relies on its getting no more consent here.
+func (v *receiver) replaced(f *following) bool {
+	n := v.Host.Node(f.primary.ID)
+	return n != nil && n.Joined > f.session.Joined
 }
 
 // Open takes a server's request to start a session, and answers it with an OpenReply.

@@ -20,7 +20,8 @@ import (
 //   - The floor in the record. See Report.
 //   - Every receipt that it has been shown. A primary gives a receipt with each answer,
 //     and gateways keep the highest. An only copy also lodges its receipts with two
-//     gateways. The copy asks them all, unless a trusted copy has vouched for it.
+//     gateways. The copy waits for the answers of them all, however long that
+//     takes, unless a trusted copy has vouched for it.
 //
 // An untrusted copy does not serve, and asks the log to drop only copies that have
 // no more than it. If it ends up alone and still falls short, it tells the log, and
@@ -176,11 +177,15 @@ func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
 	return refuted
 }
 
-// waitsFor says what keeps a current copy from being trusted, unless that is only the gateways' answers.
+// waitsFor says what keeps a current copy from being trusted.
 func (t *trust) waitsFor() (wire.Wait, bool) {
 	wait := wire.Wait{Unit: t.rec.ID}
-	if t.trusted || !t.rec.Current(t.Self) || (t.rec.Alone() || t.level.found) && t.gateways != heard {
+	if t.trusted || !t.rec.Current(t.Self) {
 		return wait, false
+	}
+	if (t.rec.Alone() || t.level.found) && t.gateways != heard {
+		wait.For = t.Self
+		return wait, true
 	}
 	if i := slices.IndexFunc(t.rec.InSync, func(id cluster.NodeID) bool { return id != t.Self }); i >= 0 {
 		wait.For = t.rec.InSync[i]
@@ -193,6 +198,9 @@ func (r *Replica) Receipt(now time.Time, receipt wire.Receipt) {
 	r.clients.checkReceipt(receipt)
 	r.Step(now)
 }
+
+// AwaitsGateways reports whether the copy may yet need the gateways' answers to be trusted.
+func (r *Replica) AwaitsGateways() bool { return !r.trust.trusted && r.trust.gateways == asking }
 
 // GatewaysHeard ends a round of AskGateways.
 func (r *Replica) GatewaysHeard(now time.Time, round int) {

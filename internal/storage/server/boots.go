@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -79,7 +78,7 @@ func recordBoot(fsys disk.FS, server string, hasData bool) (*boots, error) {
 }
 
 // recordStop notes that a start has ended, so that the log need not ask whether
-// it runs on when this disk next joins from another place. The store must be closed.
+// it runs on when this disk next joins. The store must be closed.
 func recordStop(fsys disk.FS, server string, start cluster.Nonce) error {
 	lock, err := fsys.Lock()
 	if err != nil {
@@ -92,12 +91,6 @@ func recordStop(fsys disk.FS, server string, start cluster.Nonce) error {
 	}
 	b.Stopped = start
 	return b.save(fsys)
-}
-
-// folderNumber condenses Config.Folder for the log. It is never zero.
-func folderNumber(name string) uint64 {
-	sum := sha256.Sum256([]byte(name))
-	return binary.LittleEndian.Uint64(sum[:]) | 1
 }
 
 func (b *boots) latest() cluster.Nonce    { return b.Nonces[len(b.Nonces)-1] }

@@ -2,6 +2,9 @@ package server
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -11,12 +14,40 @@ import (
 	"causeway/internal/transport/link"
 )
 
+// A restarted copy for which no trusted copy vouches may be on a disk that was put back, and any one gateway may be
+// the last node that knows of the later writes. Silence shows nothing: that gateway may be paused or cut off, and a
+// firewall can refuse a connection as a dead process does. So the copy waits until each gateway has answered or
+// an operator has removed it. The durations here only pace the asking.
 const (
-	// receiptsWait is how long restarted copies wait for gateways that do not answer.
-	receiptsWait = 2 * time.Second
-	// The pause before such a gateway is asked again doubles between these.
-	firstReceiptsPause, lastReceiptsPause = 20 * time.Millisecond, 5 * time.Second
+	// The time that a call gets doubles between these, so that a long answer over a slow link arrives in the end.
+	firstReceiptsCall, lastReceiptsCall = 2 * time.Second, 16 * time.Second
+	// So does the pause before a gateway is asked again.
+	firstReceiptsPause, lastReceiptsPause = 20 * time.Millisecond, time.Second
 )
+
+// unanswered counts, for each gateway, the questions about receipts that it has yet to answer.
+type unanswered struct {
+	mu   sync.Mutex
+	open map[cluster.NodeID]int
+}
+
+func (a *unanswered) add(gateway cluster.NodeID, change int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.open == nil {
+		a.open = map[cluster.NodeID]int{}
+	}
+	a.open[gateway] += change
+	if a.open[gateway] == 0 {
+		delete(a.open, gateway)
+	}
+}
+
+func (a *unanswered) gateways() []cluster.NodeID {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Sorted(maps.Keys(a.open))
+}
 
 // gatherReceipts asks the gateways about the copies that are in doubt, many at a time.
 func (s *Server) gatherReceipts() {
@@ -40,31 +71,19 @@ func (s *Server) gatherReceipts() {
 	}
 }
 
-// askGateways waits for receiptsWait at most. A gateway that answers later still counts.
+// askGateways ends the copies' rounds once every gateway has answered or been removed.
 func (s *Server) askGateways(doubted map[*unit]int) {
 	var q wire.Seen
 	for u := range doubted {
 		q.Units = append(q.Units, u.id)
 	}
-	patience, cancel := context.WithTimeout(s.ctx, receiptsWait)
-	defer cancel()
-	var answers []chan struct{}
+	var asking sync.WaitGroup
 	for _, node := range s.member.View().Nodes() {
 		if node.Role == cluster.Gateway {
-			answered := make(chan struct{})
-			answers = append(answers, answered)
-			s.spawn(func() {
-				defer close(answered)
-				s.askGateway(patience, node.ID, &q)
-			})
+			asking.Go(func() { s.askGateway(node.ID, &q) })
 		}
 	}
-	for _, answered := range answers {
-		select {
-		case <-answered:
-		case <-patience.Done():
-		}
-	}
+	asking.Wait()
 	if s.ctx.Err() != nil {
 		return
 	}
@@ -73,26 +92,65 @@ func (s *Server) askGateways(doubted map[*unit]int) {
 	}
 }
 
-// askGateway returns once the gateway has answered. One that has started again may have an attach's receipts.
-// After patience has ended, it makes no call while the log has the gateway down.
-func (s *Server) askGateway(patience context.Context, id cluster.NodeID, q *wire.Seen) {
+// askGateway returns once the gateway has answered or been removed, or the server stops. One that has started again may have an attach's receipts.
+// Its answer counts even for copies that no longer wait for it. If none does, it is not called while the log has it down.
+func (s *Server) askGateway(id cluster.NodeID, q *wire.Seen) {
+	s.unanswered.add(id, 1)
+	defer s.unanswered.add(id, -1)
+	waiting, patience := q.Units, firstReceiptsCall
 	for pause := firstReceiptsPause; ; pause = min(2*pause, lastReceiptsPause) {
 		gateway := s.member.View().Node(id)
 		if gateway == nil || gateway.Removed {
 			return
 		}
-		if !gateway.Down || patience.Err() == nil {
-			ctx, cancel := context.WithTimeout(s.ctx, receiptsWait)
-			receipts, err := link.Ask[*wire.Seen, map[cluster.UnitID]wire.Receipt](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindSeen, q)
-			cancel()
-			if err == nil {
-				for id, receipt := range receipts {
-					s.withUnit(id, func(r *replica.Replica) { r.Receipt(time.Now(), receipt) })
-				}
+		for len(waiting) > 0 && !s.awaitsGateways(waiting[0]) {
+			waiting = waiting[1:]
+		}
+		if !gateway.Down || len(waiting) > 0 {
+			if s.takeReceipts(gateway, q, patience) {
 				return
 			}
+			patience = min(2*patience, lastReceiptsCall)
 		}
 		if !wait.Sleep(s.ctx, pause) {
+			return
+		}
+	}
+}
+
+func (s *Server) awaitsGateways(id cluster.UnitID) bool {
+	u := s.unit(id)
+	return u != nil && get(u, (*replica.Replica).AwaitsGateways)
+}
+
+// takeReceipts makes one call, and reports whether it was answered. It gives up as soon as the gateway is removed or starts again.
+func (s *Server) takeReceipts(gateway *cluster.Node, q *wire.Seen, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	s.spawn(func() {
+		defer cancel()
+		s.awaitEnd(ctx, gateway)
+	})
+	receipts, err := link.Ask[*wire.Seen, map[cluster.UnitID]wire.Receipt](ctx, s.link.Peer(gateway.Name, link.Main), wire.KindSeen, q)
+	if err != nil {
+		return false
+	}
+	for id, receipt := range receipts {
+		s.withUnit(id, func(r *replica.Replica) { r.Receipt(time.Now(), receipt) })
+	}
+	return true
+}
+
+// awaitEnd returns when the log has removed or replaced a node's process, or the context ends.
+func (s *Server) awaitEnd(ctx context.Context, was *cluster.Node) {
+	for {
+		next := s.adopted.Next()
+		if n := s.member.View().Node(was.ID); n == nil || n.Removed || n.Joined != was.Joined {
+			return
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -1,13 +1,33 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
 )
 
-// The gateway that remembers is away until the copies that were put back have been written, and their primary's term is over.
+// cutWorkstation cuts a workstation off from every node, or heals that.
+func (s *story) cutWorkstation(on bool, workstation string) {
+	for _, name := range s.names {
+		s.must(s.Cut([][2]string{{workstation, name}, {name, workstation}}, on))
+	}
+}
+
+// putBackUnseen puts some servers back while w1 is cut off and every gateway restarts. Then only w1's attach knows better.
+func (s *story) putBackUnseen(putBack func(), servers ...string) {
+	s.cutWorkstation(true, "w1")
+	for _, name := range slices.Concat(servers, s.named("g")) {
+		s.must(s.kill(name))
+	}
+	putBack()
+	for _, name := range s.named("g") {
+		s.must(s.Start(name))
+	}
+}
+
+// The attach that remembers is away until the copies that were put back have been written, and their primary's term is over.
 func TestAReceiptOutlastsLaterTerms(t *testing.T) {
 	for name, endTerm := range map[string]func(s *story){
 		"restart": func(s *story) { s.restart(s.a, s.b) },
@@ -21,13 +41,13 @@ func TestAReceiptOutlastsLaterTerms(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, admin.NewVolume{Shared: true}, func(s *story) {
-				c := s.connect("w1", "g1")
+				c, detach := s.attach("w1")
+				defer detach()
 				s.write(c, '1')
 				putBack := s.snapshot(s.a, s.b)
 				s.withoutManagers(func() {
 					s.write(c, '2')
-					s.isolate(true, "g1")
-					putBack()
+					s.putBackUnseen(putBack, s.a, s.b)
 				})
 				time.Sleep(10 * time.Second)
 				other := s.connect("w2", "g2")
@@ -36,7 +56,7 @@ func TestAReceiptOutlastsLaterTerms(t *testing.T) {
 				}
 				endTerm(s)
 				s.write(other, '4')
-				s.isolate(false, "g1")
+				s.cutWorkstation(false, "w1")
 				s.expectUnavailable(c)
 				s.expectUnavailable(other)
 				if record := s.record(); !record.Forked() {
@@ -50,7 +70,8 @@ func TestAReceiptOutlastsLaterTerms(t *testing.T) {
 // A term that only moved the head has forked nothing, so the right disks are still welcome.
 func TestTheRightDisksFollowATermThatWroteNothing(t *testing.T) {
 	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
-		c := s.connect("w1", "g1")
+		c, detach := s.attach("w1")
+		defer detach()
 		s.write(c, '1')
 		putBack := s.snapshot(s.a, s.b)
 		var rightDisks func()
@@ -59,14 +80,13 @@ func TestTheRightDisksFollowATermThatWroteNothing(t *testing.T) {
 				s.write(c, '2')
 			}
 			rightDisks = s.snapshot(s.a, s.b)
-			s.isolate(true, "g1")
-			putBack()
+			s.putBackUnseen(putBack, s.a, s.b)
 		})
 		time.Sleep(10 * time.Second)
 		other := s.connect("w2", "g2")
 		s.expect(other, '1') // nothing in reach can tell
 		s.swapRoles()
-		s.isolate(false, "g1")
+		s.cutWorkstation(false, "w1")
 		s.expectUnavailable(c)
 		rightDisks()
 		s.expect(other, '2')

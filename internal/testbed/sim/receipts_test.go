@@ -120,26 +120,24 @@ func TestARequestExposesCopiesThatWerePutBack(t *testing.T) {
 	}
 }
 
-// The gateway that remembers is away while the copies restart, so they serve. Its word still counts when it is back.
-func TestALateGatewayExposesCopiesThatWerePutBack(t *testing.T) {
+// The attach that remembers is away while the copies restart, so they serve. Its word still counts when it is back.
+func TestALateAttachExposesCopiesThatWerePutBack(t *testing.T) {
 	for name, forked := range map[string]bool{"read since": false, "written since": true} {
 		t.Run(name, func(t *testing.T) {
 			pairOrAlone(t, func(s *story, alone bool) {
-				c := s.connect("w1", "g1")
+				c, detach := s.attach("w1")
+				defer detach()
 				s.write(c, '1')
-				other := s.connect("w2", "g2")
+				other, detachOther := s.attach("w2")
+				defer detachOther()
 				s.expect(other, '1') // a connection's first request may write its fence
 				servers := s.currentCopies(c, alone)
 				putBack := s.snapshot(servers...)
 				var rightDisks func()
 				s.withoutManagers(func() {
-					s.isolate(true, "g2", "g3") // an only copy would tell one of them
 					s.write(c, '2')
 					rightDisks = s.snapshot(servers...)
-					s.isolate(true, "g1")
-					putBack()
-					s.isolate(false, "g2", "g3")
-					s.isolate(true, "g1")
+					s.putBackUnseen(putBack, servers...)
 				})
 				time.Sleep(10 * time.Second)
 				s.expect(other, '1') // nothing in reach can tell
@@ -150,7 +148,7 @@ func TestALateGatewayExposesCopiesThatWerePutBack(t *testing.T) {
 					s.must(s.kill(s.b))
 					s.write(other, '3')
 				}
-				s.isolate(false, "g1")
+				s.cutWorkstation(false, "w1")
 				time.Sleep(30 * time.Second)
 				s.expectUnavailable(other)
 				if forked {
@@ -161,6 +159,10 @@ func TestALateGatewayExposesCopiesThatWerePutBack(t *testing.T) {
 					return
 				}
 				rightDisks()
+				if alone { // its contest gave it a new epoch, into which it moved its head, so no floor tells the two disks apart
+					s.expectUnavailable(other)
+					s.acceptLoss(s.a)
+				}
 				s.expect(other, '2')
 			})
 		})

@@ -65,7 +65,7 @@ func TestTwinServesNothingWhileTheOriginalMay(t *testing.T) {
 				}
 				s.write(inside, '2')
 				s.expectUnavailable(outside)
-				s.expectWait(current[len(current)-1], "g1", "earlier process")
+				s.expectGatewayWait("g1")
 
 				// Once the gateway has heard, its receipt shows what the clones lack.
 				s.isolate(false, side...)
@@ -100,7 +100,7 @@ func TestDiskInAnotherMachineServes(t *testing.T) {
 				s.must(s.Stop(s.a, true))
 				defer s.twin(s.a, s.Disk(s.a))()
 				s.expectUnavailable(c)
-				s.expectWait(s.a, "g3", "earlier process")
+				s.expectGatewayWait("g3")
 				release(s)
 				s.expect(c, '1')
 			})
@@ -108,22 +108,32 @@ func TestDiskInAnotherMachineServes(t *testing.T) {
 	}
 }
 
-// A gateway is down, and so hears of nothing.
-func TestProcessThatIsKnownToHaveEndedHoldsNothingBack(t *testing.T) {
-	tell(t, admin.NewVolume{}, func(s *story) {
-		c := s.connect("w1", "g1")
-		s.must(s.Stop(s.b, true))
-		s.write(c, '1')
-		s.must(s.Stop("g3", true))
-		s.restart(s.a) // a reboot
-		s.write(c, '2')
-
-		folder := s.Disk(s.a) // this one sees the process's orderly end
-		s.must(s.kill(s.a))
-		time.Sleep(time.Second)
-		defer s.twin(s.a, folder)()
-		s.expect(c, '2')
-	})
+// A gateway is down, and so hears of nothing. A reboot cannot be told from a clone that has the original's address.
+func TestOnlyARecordedStopShowsThatAProcessHasEnded(t *testing.T) {
+	for name, recorded := range map[string]bool{"an orderly stop": true, "a power cut": false} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				c := s.connect("w1", "g1")
+				s.must(s.Stop(s.b, true))
+				s.write(c, '1')
+				s.must(s.Stop("g3", true))
+				if recorded {
+					folder := s.Disk(s.a) // this one sees the process's orderly end
+					s.must(s.kill(s.a))
+					time.Sleep(time.Second)
+					defer s.twin(s.a, folder)()
+					time.Sleep(5 * time.Second)
+				} else {
+					s.restart(s.a)
+				}
+				if record := s.record(); record.Contested() == recorded {
+					s.Errorf("contested is %v", record.Contested())
+				}
+				s.removeNode("g3")
+				s.expect(c, '1')
+			})
+		})
+	}
 }
 
 // The gateway has heard of the twin, but its connection leads to the original, as a detour through a node that has not heard would.
