@@ -71,7 +71,6 @@ var diskScenarios = []scenario{
 	}},
 	{"old-pair-witness-away", func(t *trial) {
 		r := newRollback(t, false)
-		t.limit = "restarted copies wait only 2 s for a gateway, though it may alone know of their last writes (docs/guarantees.md)"
 		r.whileTheWitnessSleeps(func() { r.v.look("g2") })
 	}},
 	{"old-pair-attach-knows", func(t *trial) { attachKnows(t, false) }},

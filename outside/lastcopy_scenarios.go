@@ -18,7 +18,7 @@ var lastCopyScenarios = []scenario{
 				r.c.put(0)
 				t.sleep(100 * time.Millisecond)
 			}
-		}, "kill")
+		}, "kill", "g3", "g4")
 	}},
 	{"last-copy-restarts-under-load", onlyCopyRestartsUnderLoad},
 	{"last-copy-move-loses-targets", moveLosesTargets},
@@ -26,7 +26,8 @@ var lastCopyScenarios = []scenario{
 }
 
 // The log has not heard of the last writes, and the gateway that carried them cannot tell.
-func onlyCopyPutBack(t *trial, before func(*rollback), silence string) {
+// The copy waits for the silent gateways, so in the end they start again, knowing nothing.
+func onlyCopyPutBack(t *trial, before func(*rollback), silence string, dead ...string) {
 	t.up(3, 4)
 	r := rollbackIn(t, true)
 	before(r)
@@ -35,6 +36,9 @@ func onlyCopyPutBack(t *trial, before func(*rollback), silence string) {
 	r.swapDisks()
 	t.sleep(3 * time.Second)
 	r.v.look("g2")
+	for _, name := range dead {
+		t.inflict("start", name)
+	}
 	t.restart("g1")
 	r.v.look("g1")
 	r.mend()

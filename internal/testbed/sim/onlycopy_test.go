@@ -50,9 +50,10 @@ func TestAnOnlyCopyThatIsPutBackNeedsNoWordFromTheWritersGateway(t *testing.T) {
 					time.Sleep(10 * time.Second)
 					reader := s.connect("w2", other)
 					s.expectUnavailable(reader)
+					s.restart(gateway) // the copy waits for its answer, which now tells nothing
+					s.expectUnavailable(reader)
 					rightDisk()
 					s.expect(reader, '2')
-					s.must(s.Pause(gateway, false))
 				})
 			})
 		}
@@ -72,6 +73,9 @@ func TestAKeeperThatStopsIsReplaced(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 			putBack()
+			for _, name := range s.named("g") {
+				s.must(s.Start(name))
+			}
 		})
 		time.Sleep(10 * time.Second)
 		s.expectUnavailable(s.connect("w2", other))
