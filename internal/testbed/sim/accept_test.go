@@ -36,7 +36,7 @@ func TestLossIsNotAcceptedOnceTheCurrentCopyIsBack(t *testing.T) {
 				} else {
 					// A new leader lifts no verdict in its first seconds.
 					s.eachManager(s.kill)
-					s.must(s.kill(s.a))
+					s.stopInOrder(s.a) // after a crash its unit would get a new epoch
 					s.isolate(false, s.a)
 					s.eachManager(s.Start)
 					s.must(s.Start(s.a))

@@ -69,6 +69,7 @@ func TestStaleCopyNeverReplacesADownServer(t *testing.T) {
 		c = s.connect("w2", "g2")
 		s.expectUnavailable(c)
 		s.must(s.Start(s.b))
+		s.must(s.Start("g1")) // the only copy waits for its answer
 		s.expect(c, '2')
 	})
 }

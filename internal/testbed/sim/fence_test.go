@@ -28,7 +28,7 @@ func TestReadFencesAUnitAcrossFailoverAndRestart(t *testing.T) {
 		s.must(s.Stop(s.b, true)) // it keeps only what it had synced
 		s.Disk(s.b).SetLatency(time.Millisecond)
 		s.must(s.Stop(s.a, true))
-		for _, name := range []string{s.a, s.b} {
+		for _, name := range []string{s.a, s.b, "g3"} { // the copies wait for every gateway's answer
 			s.must(s.Start(name))
 		}
 		time.Sleep(5 * time.Second)
@@ -39,7 +39,7 @@ func TestReadFencesAUnitAcrossFailoverAndRestart(t *testing.T) {
 		c := s.connect("w1", "g1")
 		s.must(s.Stop(s.unit().Copies[0], true))
 		s.expect(c, '1')
-		g.io.Epoch = s.unit().Epoch
+		g = s.impersonate("g3")
 		g.send(s.unit().Copies[0], '2', 2, 2, wire.Displaced)
 		s.expect(c, '1')
 	})

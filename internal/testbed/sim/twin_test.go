@@ -28,6 +28,14 @@ func (s *story) twin(name string, folder disk.FS) (stop func()) {
 	}
 }
 
+// stopInOrder stops a server, and lets it record that on its disk.
+func (s *story) stopInOrder(name string) {
+	folder := s.Disk(name) // this one sees the process's end
+	s.must(s.kill(name))
+	time.Sleep(time.Second)
+	s.setDisk(name, folder)
+}
+
 // cutFromTwin cuts some nodes off from a server's twin, or heals that.
 func (s *story) cutFromTwin(on bool, name string, side ...string) {
 	for _, other := range side {
@@ -118,10 +126,8 @@ func TestOnlyARecordedStopShowsThatAProcessHasEnded(t *testing.T) {
 				s.write(c, '1')
 				s.must(s.Stop("g3", true))
 				if recorded {
-					folder := s.Disk(s.a) // this one sees the process's orderly end
-					s.must(s.kill(s.a))
-					time.Sleep(time.Second)
-					defer s.twin(s.a, folder)()
+					s.stopInOrder(s.a)
+					defer s.twin(s.a, s.Disk(s.a))()
 					time.Sleep(5 * time.Second)
 				} else {
 					s.restart(s.a)
