@@ -2,7 +2,6 @@ package sim
 
 import (
 	"log/slog"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,17 +39,6 @@ func (s *story) stopInOrder(name string) {
 func (s *story) cutFromTwin(on bool, name string, side ...string) {
 	for _, other := range side {
 		s.must(s.Cut([][2]string{{"twin-" + name, other}, {other, "twin-" + name}}, on))
-	}
-}
-
-// expectWait checks that the status says who waits for whom, and whose copy an operator may accept.
-func (s *story) expectWait(server, awaited, because string) {
-	s.Helper()
-	status := s.status()
-	if status.Units.Unavailable != 1 || !slices.ContainsFunc(status.Waits, func(w admin.Wait) bool {
-		return w.Node == server && w.For == awaited && strings.Contains(w.Reason, because) && w.Command == "causeway node accept-loss "+server
-	}) {
-		s.Fatalf("%d units are unavailable and the waits are %+v, want %s waiting for %s", status.Units.Unavailable, status.Waits, server, awaited)
 	}
 }
 
