@@ -112,7 +112,7 @@ func TestKnownIssueABarredWorkstationsMadeUpReceiptStopsAUnit(t *testing.T) {
 		s.write(owner, '2')
 		read := wire.IO{Op: wire.Read, Unit: cluster.UnitOf(1, 0), Length: cluster.BlockSize}
 		read.Seen.Head = cluster.Head{Epoch: s.record().Epoch, Seq: 1 << 40}
-		s.byHand("w1", cluster.Client).forward(read, wire.Pass{})
+		_ = s.byHand("w1", cluster.Client).forward(read, wire.Pass{})
 		known.Bug(s, known.Always, owner.Write(blockOf('3'), 0) != nil, "a barred workstation stopped the owner's writes")
 	})
 }

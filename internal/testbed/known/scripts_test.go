@@ -1,0 +1,62 @@
+//go:build scripts
+
+package known
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// TestScripts runs the reproductions of open bugs in testdata, on real processes. They load the machine and
+// judge by time, so they are built only with a tag, and run after the other tests.
+//
+// A script exits 1 if it shows its bug, 0 if not, and 2 if its set-up fails. Only the first is excused.
+func TestScripts(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "causeway")
+	if out, err := exec.Command("go", "build", "-o", binary, "causeway/cmd/causeway").CombinedOutput(); err != nil {
+		t.Fatalf("build causeway: %v\n%s", err, out)
+	}
+	for _, script := range []struct {
+		name   string
+		chance Chance
+		alone  bool // it takes many cores, or gigabytes
+	}{
+		{name: "two-guests-taken-for-one", chance: Always},
+		{name: "two-writers-at-once", chance: Sometimes},
+		{name: "full-connection-blocks-its-own-detour", chance: Sometimes},
+		{name: "lossy-detours-hide-the-clean-route", chance: Sometimes},
+		{name: "small-probes-hide-the-clean-route", chance: Sometimes},
+		{name: "attach-forgets-the-only-gateway-for-a-unit", chance: Sometimes},
+		{name: "drain-refuses-attach-with-no-other-gateway", chance: Sometimes},
+		{name: "attach-eio-after-needless-fence", chance: Sometimes},
+		{name: "eio-behind-narrow-gateway-port", chance: Sometimes},
+		{name: "trims-outgrow-the-gateways-memory", chance: Sometimes},
+		{name: "paused-gateway-drops-healthy-clients", chance: Sometimes, alone: true},
+		{name: "gateway-memory-grows-with-attaches", chance: Sometimes, alone: true},
+		{name: "attach-overload-collapses", chance: Sometimes, alone: true},
+		{name: "deep-queues-collapse-gateway", chance: Sometimes},
+	} {
+		t.Run(script.name, func(t *testing.T) {
+			if !script.alone {
+				t.Parallel()
+			}
+			cmd := exec.CommandContext(t.Context(), "/usr/bin/python3", "-B", filepath.Join("testdata", script.name+".py"))
+			cmd.Env = append(os.Environ(), "CAUSEWAY="+binary)
+			cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) } // so that it takes its lab down
+			out, err := cmd.CombinedOutput()
+			_, fault, shown := strings.Cut(string(out), "FAULT: ")
+			if exit, ended := errors.AsType[*exec.ExitError](err); err != nil && (!ended || exit.ExitCode() != 1 || !shown) {
+				t.Fatalf("%v\n%s", err, out)
+			}
+			if !shown {
+				fault = string(out)
+			}
+			Bug(t, script.chance, shown, strings.TrimSpace(fault))
+		})
+	}
+}
