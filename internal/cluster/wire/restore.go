@@ -97,6 +97,8 @@ type Holding struct {
 	Standing *Standing `cbor:",omitempty"`
 	// Kept goes with Standing.Aside.
 	Kept Kept `cbor:",omitempty"`
+	// InUse is the unit's, as of Standing.Accepted.
+	InUse int64 `cbor:",omitempty"`
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

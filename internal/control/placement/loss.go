@@ -193,10 +193,11 @@ func (t *txn) accept(a *Accept) error {
 					incomplete = aside.Incomplete
 				}
 				incomplete = incomplete || u.incomplete(n.ID, h)
+				inUse := t.inUse(u, n.ID, h)
 				t.setAsideFor(u, n, allocator)
 				u.Incomplete, u.InUse = incomplete, 0
 				if incomplete && !t.before(5) {
-					u.InUse = roundUp(t.risk(u, fact.Fact{}).Length, cluster.BlockSize)
+					u.InUse = inUse
 				}
 			case n.ID == u.Primary || n.ID == u.Secondary:
 			case t.Node(u.Secondary).Rack == n.Rack: // it takes the place of the copy in its own rack,

@@ -124,13 +124,14 @@ func (r *restoration) dateAside(u *Unit) {
 func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 	for _, c := range copies {
 		if s := c.Standing; s != nil && s.Accepted > u.Accepted { // an operator has started the unit afresh
-			u.Accepted, u.Floor, u.Incomplete = s.Accepted, cluster.Head{}, false
+			u.Accepted, u.Floor, u.Incomplete, u.InUse = s.Accepted, cluster.Head{}, false, 0
 		}
 	}
 	wasIncomplete := u.Incomplete
 	for _, c := range copies {
 		if s := c.Standing; s != nil && s.Accepted == u.Accepted {
 			u.Incomplete = u.Incomplete || s.Incomplete && !s.Aside
+			u.InUse = max(u.InUse, c.InUse) // only an acceptance changes it
 			if s.Floor.Compare(u.Floor) > 0 {
 				u.Floor = s.Floor
 			}
@@ -244,7 +245,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	})
 	*u = Unit{Unit: cluster.Unit{
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
-		Accepted: u.Accepted, Incomplete: u.Incomplete, Aside: u.Aside, Sources: u.Sources,
+		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Sources: u.Sources,
 		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
 	}}
 	switch {

@@ -72,3 +72,32 @@ func TestBytesAddedToAnIncompleteUnitReadAsZeros(t *testing.T) {
 		s.expectAt(c, want)
 	})
 }
+
+func TestAddedBytesStayZerosThroughARestoreAndALaterAcceptance(t *testing.T) {
+	tell(t, admin.NewVolume{Size: 8 * mib, UnitSize: 16 * mib}, func(s *story) {
+		expect := func() {
+			s.Helper()
+			c := s.connect("w1", "g1")
+			s.expectAt(c, map[int64]byte{mib: failing, 12 * mib: 0})
+			c.Disconnect(s.Context())
+		}
+		restore := s.backUp()
+		s.acceptAnEmptyCopy()
+		_, err := s.Admin().ResizeVolume(s.Context(), "v", 16*mib)
+		s.must(err)
+		time.Sleep(5 * time.Second)
+		restore(true, s.a)
+		s.finishRestore(s.a)
+		s.await("two copies", func() bool { return !s.unit().Degraded })
+		expect()
+
+		current, stale := s.unit().Copies[0], s.unit().Copies[1]
+		s.must(s.kill(stale))
+		s.writeTo("v", map[int64]byte{0: '1'})
+		s.must(s.kill(current))
+		s.must(s.Start(stale))
+		time.Sleep(10 * time.Second)
+		s.acceptLoss(stale)
+		expect()
+	})
+}

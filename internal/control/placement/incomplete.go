@@ -1,0 +1,19 @@
+package placement
+
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// inUse returns the InUse of a unit that will be Incomplete once a server's copy is accepted.
+// Too high a figure gives errors for bytes that were never written, but too low a one would give zeros for lost data.
+func (s *State) inUse(u *Unit, server cluster.NodeID, h wire.Holding) int64 {
+	v := s.volumes[u.ID.Volume()]
+	switch {
+	case v.SizesUnknown:
+		return 0
+	case u.AsideOn(server) == nil && !u.incomplete(server, h): // it is a whole copy of the present history, and lacks nothing new
+		return u.InUse
+	}
+	return roundUp(min(v.UnitSize, v.Size-int64(u.ID.Index())*v.UnitSize), cluster.BlockSize)
+}
