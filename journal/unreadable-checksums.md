@@ -14,5 +14,6 @@ The same mistake was in two more places. The spare manifest is now written as a 
 
 **Tests.** `TestBadSectorOfChecksumsCostsOnlyThose`, `TestReadErrorsThatPassCostNoChecksum` and `TestCheckpointOutlastsABadSectorInWhatItOverwrites`.
 
-**Cost.** A checkpoint, and so a stop, can take 10 s longer. Blocks whose checksums are gone have one good copy until a read or the scrub meets them.
+**Cost.** A checkpoint, and so a stop, can take 10 s longer. A tester (a model) then showed that writes wait too if the journal fills meanwhile: for 8.4 s, and the server was called slow. That stays, since giving up sooner would destroy sound checksums after an error that passes.
+Blocks whose checksums are gone have one good copy until a read or the scrub meets them.
 Where a file system's block is larger than 4 KiB, Linux should read even for a whole 4 KiB, so such a sector would still stop the store. I did not try that.

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -90,7 +92,13 @@ func examineExt4(dir *os.File) Kind {
 	if bytes.HasPrefix(journal, []byte("<none>")) {
 		return Kind{Unfit: "ext4 without a journal, which a power cut can corrupt", AllocateFirst: true}
 	}
-	provokeFastCommit(dir)
+	options, _ := os.ReadFile(filepath.Join("/proc/fs/ext4", filepath.Base(link), "options"))
+	if slices.Contains(strings.Fields(string(options)), "nobarrier") {
+		return Kind{Unfit: "ext4 mounted with nobarrier, where a sync does not empty the disk's cache"}
+	}
+	if syncTrialFile(dir) > Alignment {
+		return Kind{Unfit: "ext4 with bigalloc or large blocks, which takes far more room than is written"}
+	}
 	stats, _ := os.ReadFile(filepath.Join("/proc/fs/ext4", filepath.Base(link), "fc_info"))
 	var commits int
 	if _, err := fmt.Sscanf(string(stats), "fc stats:\n%d commits", &commits); err == nil && commits > 0 {
@@ -99,19 +107,24 @@ func examineExt4(dir *os.File) Kind {
 	return Kind{}
 }
 
-// provokeFastCommit syncs a file with no name. Linux does not say that the feature is on, but it counts its uses.
-// A sync falls back to a full commit after some kinds of change, such as making the file, so there are a few.
-func provokeFastCommit(dir *os.File) {
+// syncTrialFile syncs a few bytes to a file with no name, and returns the room that they took. That also provokes a fast
+// commit: Linux does not say that the feature is on, but it counts its uses. A sync falls back to
+// a full commit after some kinds of change, such as making the file, so there are a few.
+func syncTrialFile(dir *os.File) (room int64) {
 	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
 	if err != nil { // the disk may be full, and earlier uses still count
-		return
+		return 0
 	}
 	f := os.NewFile(uintptr(fd), dir.Name())
+	var empty, written unix.Stat_t // an empty file may have a block of attributes
+	_ = unix.Fstat(fd, &empty)
 	for i := 0; i < 3 && err == nil; i++ {
 		_, err = f.Write([]byte{0})
 		err = cmp.Or(err, f.Sync())
 	}
+	_ = unix.Fstat(fd, &written)
 	_ = f.Close()
+	return (written.Blocks - empty.Blocks) * 512
 }
 
 // fsxattr and getXattr are from linux/fs.h.

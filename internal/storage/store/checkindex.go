@@ -61,7 +61,12 @@ func readFromDisk(folder disk.FS, name string, size int64, read func(io.Reader) 
 	reads := folder.NewQueue(nil, nil)
 	f, err := reads.Open(name)
 	if err == nil {
-		err = read(bufio.NewReaderSize(io.NewSectionReader(f, 0, size), frameTarget))
+		err = read(buffered{bufio.NewReaderSize(io.NewSectionReader(f, 0, size), frameTarget)})
 	}
 	return errors.Join(err, reads.Close())
 }
+
+// buffered keeps every read smaller than its buffer. bufio hands a larger one straight to the file, which takes only whole pages.
+type buffered struct{ r *bufio.Reader }
+
+func (b buffered) Read(p []byte) (int, error) { return b.r.Read(p[:min(len(p), b.r.Size()-1)]) }

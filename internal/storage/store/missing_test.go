@@ -58,9 +58,10 @@ func TestMissingBlocksLastUntilTheyAreReplaced(t *testing.T) {
 func TestReadErrorIsNotDamage(t *testing.T) {
 	used, want := usedDisk(t)
 	for failing := 1; ; failing++ {
-		m, reads := used.Clone(), 0
-		m.InterceptReads(func(string, int64, int64) error {
+		m, reads, failed := used.Clone(), 0, ""
+		m.InterceptReads(func(name string, _, _ int64) error {
 			if reads++; reads == failing {
+				failed = name
 				return syscall.EIO
 			}
 			return nil
@@ -70,7 +71,7 @@ func TestReadErrorIsNotDamage(t *testing.T) {
 			must(t, errors.Join(err, s.Close()))
 			return
 		}
-		if err == nil { // the journal is read again, in smaller pieces
+		if err == nil && (failed == journalName(0) || failed == journalName(1)) { // the journal is read again, in smaller pieces
 			must(t, s.Close())
 		} else if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
 			t.Fatalf("when read %d fails, Open gives %v", failing, err)

@@ -36,6 +36,7 @@ func TestScripts(t *testing.T) {
 		{name: "attach-eio-after-needless-fence", chance: Sometimes},
 		{name: "eio-behind-narrow-gateway-port", chance: Sometimes},
 		{name: "trims-outgrow-the-gateways-memory", chance: Sometimes},
+		{name: "shared-blocks-wedge-servers", chance: Sometimes},
 		{name: "paused-gateway-drops-healthy-clients", chance: Sometimes, alone: true},
 		{name: "gateway-memory-grows-with-attaches", chance: Sometimes, alone: true},
 		{name: "attach-overload-collapses", chance: Sometimes, alone: true},
