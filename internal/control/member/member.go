@@ -59,6 +59,8 @@ type Member struct {
 	newLeader wait.Broadcast
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
+	// ledSince is when that leader began to answer without a break.
+	ledSince atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
 	// cut has the peers that the last report calls cut, unless they are down. smallOnly is explained in small.go.
@@ -86,6 +88,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.leader.Store(new(string))
 	m.cut.Store(new([]*link.Peer))
 	m.ledAt.Store(new(time.Time))
+	m.ledSince.Store(new(time.Time))
 	cfg.Link.Learn(cfg.Managers...)
 	stopBorrowing := m.borrowDirectory()
 	defer stopBorrowing()
