@@ -54,7 +54,7 @@ type Change struct {
 
 // Following returns the session that the copy follows at this moment.
 func (r *Replica) Following() (wire.Session, bool) {
-	if f := r.receiver.following; f != nil && !r.receiver.replaced(f) {
+	if f := r.receiver.following; f != nil && !r.receiver.replaced(f.primary.ID, f.session) {
 		return f.session, true
 	}
 	return wire.Session{}, false
@@ -63,14 +63,14 @@ func (r *Replica) Following() (wire.Session, bool) {
 // Follows reports whether that session is the named server's.
 func (r *Replica) Follows(from string, session wire.Session) bool {
 	f := r.receiver.following
-	return f != nil && f.session == session && f.primary.Name == from && !r.receiver.replaced(f)
+	return f != nil && f.session == session && f.primary.Name == from && !r.receiver.replaced(f.primary.ID, f.session)
 }
 
 // replaced reports whether the log has seen the primary's server start again since the session opened.
 // The earlier process may run on beside a clone, and the log relies on its getting no more consent here.
-func (v *receiver) replaced(f *following) bool {
-	n := v.Host.Node(f.primary.ID)
-	return n != nil && n.Joined > f.session.Joined
+func (v *receiver) replaced(primary cluster.NodeID, session wire.Session) bool {
+	n := v.Host.Node(primary)
+	return n != nil && n.Joined > session.Joined
 }
 
 // Open takes a server's request to start a session, and answers it with an OpenReply.
@@ -85,6 +85,8 @@ func (r *Replica) Open(from *cluster.Node, msg *wire.Open, call any) {
 		reply.Code = wire.Busy // until the managers tell this server
 	case from.ID != v.rec.Primary || from.ID == v.Self || v.rec.Lost || !v.rec.Holds(v.Self):
 		reply.Code = wire.Denied
+	case v.replaced(from.ID, msg.Session):
+		reply.Code = wire.Busy
 	case age < 0 || v.dropped || v.rec.AsideOn(v.Self) != nil:
 		reply.Code = wire.NoSession
 	default:

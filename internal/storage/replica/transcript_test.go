@@ -253,6 +253,8 @@ func (s *script) decide(words []string) {
 		})
 	case "down":
 		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.Down = true })
+	case "clone": // another process joins in a server's name, and the first runs on
+		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.Joined = m.epoch })
 	case "fence-gateway":
 		m.changeNode(gateway, func(n *cluster.Node) { n.Fenced = m.epoch })
 	case "fence-writers": // up to a generation
