@@ -15,7 +15,7 @@ That alone would have contested a pair whenever its two servers had each crashed
 and a secondary stops following a primary whose process it knows to be replaced, as a primary already did with a secondary.
 A pair is contested only if the second server crashed before it was known to have heard of the first one's return.
 
-**Tests.** `TestOnlyARecordedStopShowsThatAProcessHasEnded`, `TestTwinServesNothingWhileTheOriginalMay` and `TestAServerWhosePartnerRunsWaitsForNoGateway` in `sim`.
+**Tests.** `TestOnlyARecordedStopShowsThatAProcessHasEnded`, `TestTwinServesNothingWhileTheOriginalMay` and `TestAServerWhosePartnerRunsWaitsForNoGateway` in `sim`, and the transcript `replica/testdata/clone`.
 In the tester's script the clone is now held back.
 
 **Cost.** After a crash, an only copy waits for every gateway's report and one more commit; that time was not measured. Each crash adds a few small entries to the log.

@@ -20,7 +20,7 @@ This holds for what is stored today, and it is not a proof that no design could 
 | Sync each receipt on the gateway before its acknowledgement | Gateways need disks, each write a third sync, and those disks can be put back too. |
 | Have an operator confirm each restart of all copies | No service after a power cut until somebody comes. |
 
-It was narrowed instead: [a silent gateway](silent-gateway-was-given-two-seconds.md) is now waited for.
+It was narrowed instead: [a silent gateway](silent-gateway-was-given-two-seconds.md) is now waited for, and [acknowledgements wait](log-fell-behind-the-writes.md) for a log that is 2 s behind.
 
 An `attach` that knows of B, and is paused or cut off while the gateways restart, is the same case until it is heard: in the first history its workstation is switched off.
 Waiting for it as for a gateway would close that. It would also let any laptop that was carried home hold its volume after a power cut, so it was not built.

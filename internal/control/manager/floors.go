@@ -15,7 +15,7 @@ import (
 
 const (
 	// floorsEvery is the pause between the leader's batches of floors. An acknowledged
-	// write is in the log after wire.ReportEvery, this, and two commits at most.
+	// write is in the log after wire.ReportEvery, this, and two commits at most. If that is long, its server holds back later ones.
 	floorsEvery = 200 * time.Millisecond
 	// floorsPerEntry keeps an entry to about 150 KiB, so that an approval behind it hardly waits.
 	floorsPerEntry = 8192
