@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
 	"causeway/internal/transport/link"
 )
 
@@ -120,7 +121,7 @@ func (s *Server) echoesAreLate(ctx context.Context, panel []*cluster.Node, trips
 	quick := make(chan struct{}, 1)
 	for _, n := range panel {
 		go func() {
-			if echo(ctx, s.link.Peer(n.Name, link.Main), buf.Buf{}, false) != nil {
+			if member.Echo(ctx, s.link.Peer(n.Name, link.Main), buf.Buf{}, false) != nil {
 				return
 			}
 			trip := time.Since(sent)
@@ -152,27 +153,11 @@ func (s *Server) echoes(ctx context.Context, data buf.Buf, back bool, except clu
 	return func() error {
 		// The depth grows step by step, so that a slow link is not left with a long queue.
 		for depth = min(depth+1, wire.TrialDepth); underWay < depth; underWay++ {
-			go func() { ended <- echo(ctx, peer, data, back) }()
+			go func() { ended <- member.Echo(ctx, peer, data, back) }()
 		}
 		underWay--
 		return <-ended
-	}, echo(ctx, peer, buf.Buf{}, false) // which makes the connection
-}
-
-// echo sends a body, and waits for the answer, which brings it back or is empty.
-func echo(ctx context.Context, peer *link.Peer, body buf.Buf, back bool) error {
-	answer := make(chan wire.Code, 1)
-	id := peer.Call(wire.KindEcho, wire.Marshal(back), body, func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
-	select {
-	case <-ctx.Done():
-		peer.Cancel(id)
-		return ctx.Err()
-	case code := <-answer:
-		if code != wire.OK {
-			return code
-		}
-		return nil
-	}
+	}, member.Echo(ctx, peer, buf.Buf{}, false) // which makes the connection
 }
 
 func handleEcho(call *link.Request) {

@@ -1,0 +1,153 @@
+package manager
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/transport/link"
+)
+
+// A server that loses most of its packets still answers a ping now and then, so no witness convicts it. Yet no write gets
+// through, and each of two copies finds the other silent or stalled. So when such a request is not settled at once, witnesses
+// exchange a body with both servers. If only one of them carries that, its requests are granted and the other's are not.
+//
+// None of this bears on safety.
+
+const (
+	// A test takes carryWait at most, and is repeated for as long as a request has lately cast doubt on the server.
+	carryWait, doubtLasts = time.Second, 3 * time.Second
+	carryWitnesses        = 3
+	// A server is unfit after unfitAfter failures. One pass may be luck, so they are forgotten only forgiveAfter the last.
+	unfitAfter, forgiveAfter = 2, 3 * time.Second
+)
+
+// carriage is what the tests have shown.
+type carriage struct {
+	mu      sync.Mutex
+	servers map[cluster.NodeID]*carrier
+}
+
+type carrier struct {
+	testing             bool
+	doubtedAt, passedAt time.Time
+	failures            int
+	failedAt            time.Time
+	// Its requests have been held back from heldSince to heldAt.
+	heldSince, heldAt time.Time
+}
+
+func (c *carrier) doubtful() bool { return time.Since(c.failedAt) < forgiveAfter }
+func (c *carrier) fit() bool      { return !c.doubtful() && time.Since(c.passedAt) < doubtLasts }
+func (c *carrier) failing() bool  { return c.doubtful() && c.failedAt.After(c.passedAt) }
+
+// of needs mu.
+func (c *carriage) of(id cluster.NodeID) *carrier {
+	if c.servers == nil {
+		c.servers = map[cluster.NodeID]*carrier{}
+	}
+	if c.servers[id] == nil {
+		c.servers[id] = &carrier{}
+	}
+	return c.servers[id]
+}
+
+// outcarries reports whether the asker passes the tests that its partner keeps failing.
+func (c *carriage) outcarries(asker, partner cluster.NodeID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.of(asker).fit() && c.of(partner).failing() && c.of(partner).failures >= unfitAfter
+}
+
+// holdsBack reports whether a request must leave the unit to the partner, which can be expected to ask in its turn.
+// After a restart the lower of two heads cannot ask, so the cause Differs is held back for one deadline at most.
+func (l *leader) holdsBack(asker cluster.NodeID, q wire.Change) bool {
+	var deadline time.Duration
+	var able bool
+	l.withEvidence(func(s *placement.State) {
+		report, _ := l.matrix.Latest(q.Partner)
+		deadline = s.Settings().Deadline
+		able = report != nil && !report.Status.DiskHung && !report.Status.DiskFailed && !s.Node(q.Partner).Down && !s.Node(q.Partner).Failed
+	})
+	c := &l.carriage
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := c.of(asker)
+	if !able || !a.doubtful() || a.failures < unfitAfter && !a.failing() || !c.of(q.Partner).fit() {
+		return false
+	}
+	if time.Since(a.heldAt) > forgiveAfter {
+		a.heldSince = time.Now()
+	}
+	a.heldAt = time.Now()
+	return q.Cause != wire.Differs || time.Since(a.heldSince) < deadline
+}
+
+// doubt has both servers of a request tested. It does not wait.
+func (l *leader) doubt(asker, partner cluster.NodeID) {
+	l.carriage.mu.Lock()
+	defer l.carriage.mu.Unlock()
+	for id, other := range map[cluster.NodeID]cluster.NodeID{asker: partner, partner: asker} {
+		c := l.carriage.of(id)
+		c.doubtedAt = time.Now()
+		if !c.testing {
+			c.testing = true
+			go l.keepTesting(c, id, other)
+		}
+	}
+}
+
+func (l *leader) keepTesting(c *carrier, id, other cluster.NodeID) {
+	for again := true; again; {
+		ctx, cancel := context.WithTimeout(l.ctx, carryWait+carryWait/4)
+		passed, known := l.testCarriage(ctx, id, other)
+		l.carriage.mu.Lock()
+		c.note(passed, known)
+		l.carriage.mu.Unlock()
+		<-ctx.Done()
+		cancel()
+		l.carriage.mu.Lock()
+		c.testing = time.Since(c.doubtedAt) < doubtLasts && l.ctx.Err() == nil
+		again = c.testing
+		l.carriage.mu.Unlock()
+	}
+}
+
+func (c *carrier) note(passed, known bool) {
+	switch {
+	case !known:
+	case passed:
+		c.passedAt = time.Now()
+	case c.doubtful():
+		c.failures, c.failedAt = c.failures+1, time.Now()
+	default:
+		c.failures, c.failedAt = 1, time.Now()
+	}
+}
+
+// testCarriage goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
+func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) (passed, known bool) {
+	panel := l.chooseWitnesses(id, other)
+	panel = panel[:min(len(panel), carryWitnesses)]
+	votes := make(chan int, len(panel))
+	for _, w := range panel {
+		go func() {
+			switch a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, l.peer(w.id), wire.KindWitness, wire.Witness{Node: id, For: carryWait, Loaded: true}); {
+			case err != nil:
+				votes <- 0
+			case a.Reached:
+				votes <- 1
+			default:
+				votes <- -1
+			}
+		}()
+	}
+	lead := 0
+	for left := len(panel); left > 0 && max(lead, -lead) <= left; left-- {
+		lead += <-votes
+	}
+	return lead > 0, lead != 0
+}

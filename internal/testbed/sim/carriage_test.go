@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+)
+
+// Like one that loses most of its packets, this rack answers pings and carries next to no data.
+func TestARackThatCarriesNoDataCostsNoRequestAndGetsNoOnlyCopy(t *testing.T) {
+	const units, size = 6, 256 << 10
+	tell(t, admin.NewVolume{Size: units << 20, UnitSize: 1 << 20}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		rack := append(s.sameRack(s.a), s.a)
+		for _, name := range rack {
+			s.Net.Throttle(name, 32<<10)
+		}
+		var clients sync.WaitGroup
+		for unit := range int64(units) {
+			clients.Go(func() {
+				for began, p := time.Now(), make([]byte, size); time.Since(began) < 30*time.Second; time.Sleep(500 * time.Millisecond) {
+					sent := time.Now()
+					if err := c.Write(p, unit<<20); err != nil || time.Since(sent) > 12*time.Second {
+						s.Errorf("a write to unit %d gave %v after %v", unit, err, time.Since(sent))
+						return
+					}
+				}
+			})
+		}
+		clients.Wait()
+		placed, err := s.Admin().Placement(s.Context(), "v")
+		s.must(err)
+		for _, u := range placed {
+			if u.Degraded && slices.Contains(rack, u.Copies[0]) {
+				s.Errorf("the only copy of unit %d is behind the fault, on %s", u.Index, u.Copies[0])
+			}
+		}
+	})
+}
