@@ -57,6 +57,8 @@ type Peer interface {
 	BulkUnanswered() time.Duration
 	// Backlog is the bytes of all units' changes that its learners have yet to answer.
 	Backlog() int
+	// Arrivals changes while the data that fills its learners reaches it. That soon ends if its disk stops.
+	Arrivals() uint64
 	// Suspect reports whether it has owed an answer for long enough to ask that it be dropped, and for longer than
 	// recent delays explain. Every unit that is shared with it is stepped when that begins, and when it answers.
 	Suspect() bool

@@ -63,6 +63,9 @@ type stallTimer struct {
 func (f *follower) tick(lastRead ReadNumber, ownDiskWaits bool, limit time.Duration) {
 	t := &f.stall
 	acks, work := f.peer.Progress()
+	if !f.required { // its changes may be queued behind that data
+		acks += f.peer.Arrivals()
+	}
 	writing := f.required && f.state == streaming && f.unacked.Len() > 0
 	f.timeChange(writing)
 	worked := acks != t.acks || writing && work != t.work

@@ -57,6 +57,7 @@ type Window struct {
 	claimedAt          time.Time
 	// forwarded is the bytes of clients' writes that are on their way to the server's learners.
 	forwarded int
+	arrivals  uint64
 }
 
 // delays are a piece's round trip, and its way out alone. The second includes
@@ -125,6 +126,13 @@ func (w *Window) leave(size int) {
 	wait.Signal(w.eased)
 }
 
+// Arrivals counts the pieces that the server has answered.
+func (w *Window) Arrivals() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.arrivals
+}
+
 // observe takes a piece's delays. A queue counts only if both show it: the
 // round trip alone may have met one on the way back, which other servers'
 // copies made, and the way out alone may be a clock's drift.
@@ -135,7 +143,7 @@ func (w *Window) observe(now time.Time, d delays) {
 		weight := float64(min(now.Sub(w.heardAt), d.trip, usualSpan)) / float64(usualSpan)
 		w.usual += time.Duration(weight * float64(d.trip-w.base.trip-w.usual))
 	}
-	w.heardAt = now
+	w.heardAt, w.arrivals = now, w.arrivals+1
 	if w.pieces++; w.pieces == 1 {
 		w.least = d
 	}

@@ -35,7 +35,7 @@ func (s *Server) handleIO(call *link.Request) {
 		call.Reply(wire.Busy, nil, buf.Buf{})
 		return
 	}
-	if q.IO.Op == wire.Read {
+	if q.IO.Op == wire.Read || q.IO.Op == wire.ReadParallel {
 		call.Expect(int(min(max(q.IO.Length, 0), cluster.ChunkSize)))
 	}
 	if q.IO.Op == wire.Zero && get(u, (*replica.Replica).Incomplete) {

@@ -158,12 +158,17 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 		step, err = s.echoes(ctx, data, !trial.OneWay, except)
 	} else {
 		var f disk.File
-		if f, err = s.speed.fs.Create(burstFile); err != nil {
+		// A full disk must be able to show that it is quick again, so the room may come from the store's reserve.
+		err = s.store.Reserved(ctx, func() (err error) {
+			f, err = s.speed.fs.Create(burstFile)
+			return err
+		})
+		if err != nil {
 			return work, err
 		}
 		defer func() { _, _ = f.Close(), s.speed.fs.Remove(burstFile) }()
 		step = func() error { return writeAndSync(f, data.B) }
-		err = step() // the first also gives the file its blocks
+		err = s.store.Reserved(ctx, step) // the first also gives the file its blocks
 	}
 	const slack = wire.TrialSteps / 4
 	for began := time.Now(); err == nil && work.Steps < wire.TrialSteps && work.Took*(wire.TrialSteps+slack) <= trial.Within*time.Duration(work.Steps+slack); work.Steps++ {

@@ -24,8 +24,9 @@ type watchdog struct {
 	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
 	late, diskPauses, followerPauses pauses
 
-	awake atomic.Bool
-	wake  chan struct{}
+	awake     atomic.Bool
+	wake      chan struct{}
+	readDoubt chan struct{} // wakes probeReads
 
 	mu    sync.Mutex
 	units []*unit
@@ -89,6 +90,9 @@ func (s *Server) watch() {
 		limit := min(s.patience(false), cluster.StallsAtMost*s.settings().StallAfter)
 		syncWaits, syncsStopped := w.syncs.tick(&w.diskPauses, limit)
 		readWaits, readsStopped := w.reads.tick(&w.diskPauses, limit)
+		if w.reads.waited >= limit/2 {
+			s.doubtReads()
+		}
 		w.diskStalled.Store(syncsStopped || readsStopped || s.store.Usage().Failed)
 		w.mu.Lock()
 		units := w.units
