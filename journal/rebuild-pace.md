@@ -97,7 +97,7 @@ readers who then began had a p99 of 200, 240 and 120 ms. It now starts from 1 Mi
 - The share is won in a queue. With 12 gateways that kept 12 MiB of reads queued, a rebuild had 25 MiB/s of 100. With 48 MiB queued it had 14, since the window ends at 8 MiB (one run each; before, 0.1 and 0.0).
   A network that serves each connection equally gives it one connection's share at most.
 - A congested switch between two idle servers leaves it 128 KiB for each round trip. A busy sender with a much faster link than the learner's takes more than a quarter of the learner's. Neither was measured.
-- Writers can still outrun the move of a unit that has two copies.
+- Writers could still outrun the move of a unit that has two copies. That has [since been fixed](writers-outran-a-copy.md).
 
 ## A resync that was still running after three minutes
 
