@@ -9,7 +9,7 @@
 **Fix.** After a refusal, witnesses exchange 128 KiB with both servers, about once a second. If one fails twice while the other passes, the other's requests are granted, and those of the one that fails are refused.
 Witnesses do this and not the leader, which may be in the lossy rack. A copy with the higher head is held back for one deadline at most, since its partner may be unable to ask.
 
-**Test.** `TestARackThatCarriesNoDataCostsNoRequestAndGetsNoOnlyCopy`. The simulated network loses no packets, so that rack is throttled to 32 KiB/s.
+**Test.** `TestALossyRackCostsNoRequestAndGetsNoOnlyCopy`, for which the simulated network learnt to lose packets. A throttled rack did not show the fault.
 
 **Cost.** Clients still wait for some seconds. While requests are being refused, each of the two servers carries 384 KiB a second more, each way. A server that cannot send 128 KiB back in a second loses its copies to one that can. Gateways may now ask a server for an echo.
 

@@ -9,15 +9,15 @@ import (
 	"causeway/internal/control/admin"
 )
 
-// Like one that loses most of its packets, this rack answers pings and carries next to no data.
-func TestARackThatCarriesNoDataCostsNoRequestAndGetsNoOnlyCopy(t *testing.T) {
+// The rack answers many pings in time, and carries next to no data.
+func TestALossyRackCostsNoRequestAndGetsNoOnlyCopy(t *testing.T) {
 	const units, size = 6, 256 << 10
 	tell(t, admin.NewVolume{Size: units << 20, UnitSize: 1 << 20}, func(s *story) {
 		c := s.connect("w1", "g1")
 		s.write(c, '1')
 		rack := append(s.sameRack(s.a), s.a)
 		for _, name := range rack {
-			s.Net.Throttle(name, 32<<10)
+			s.Net.Lose(name, 0.7)
 		}
 		var clients sync.WaitGroup
 		for unit := range int64(units) {

@@ -309,6 +309,7 @@ func (c *conn) Write(b []byte) (written int, err error) {
 				k = min(k, piece)
 				c.out.clearAt = port.carry(k)
 			}
+			c.out.lose(k)
 			mem := buf.Get(k)
 			copy(mem.B, b[written:])
 			c.out.send(segment{data: mem.B, mem: mem})

@@ -52,6 +52,7 @@ type Network struct {
 	sent       map[route]int64
 	ports      map[route]*port // of throttled hosts; each key names one end
 	delays     map[string]time.Duration
+	losses     map[string]float64
 	aborts     bool
 }
 
@@ -67,6 +68,7 @@ func New(seed uint64) *Network {
 		pipes:      map[route][]*pipe{},
 		sent:       map[route]int64{},
 		ports:      map[route]*port{},
+		losses:     map[string]float64{},
 		delays:     map[string]time.Duration{},
 	}
 }
