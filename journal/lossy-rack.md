@@ -13,4 +13,6 @@ Witnesses do this and not the leader, which may be in the lossy rack. A copy wit
 
 **Cost.** Clients still wait for some seconds. While requests are being refused, each of the two servers carries 384 KiB a second more, each way. A server that cannot send 128 KiB back in a second loses its copies to one that can. Gateways may now ask a server for an echo.
 
+**A wrong guess.** At first any failed exchange counted. `TestEvenlySlowServersBlameNobody` then lost copies on a port that was only full. A full port delays every packet and a lossy one only some, so a failure now counts only if the server accepted a connection quickly meanwhile.
+
 **Not done.** Dropping a copy whose oldest change is 5 s old, as the tester suggested. An overloaded disk looks the same, and the requests that silences cause proved to be enough.

@@ -129,7 +129,10 @@ func (c *carrier) note(passed, known bool) {
 }
 
 // testCarriage goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
+// A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
 func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) (passed, known bool) {
+	quick := make(chan bool, 1)
+	go func() { quick <- l.hasQuickPort(ctx, id) }()
 	panel := l.chooseWitnesses(id, other)
 	panel = panel[:min(len(panel), carryWitnesses)]
 	votes := make(chan int, len(panel))
@@ -149,5 +152,12 @@ func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) (pa
 	for left := len(panel); left > 0 && max(lead, -lead) <= left; left-- {
 		lead += <-votes
 	}
-	return lead > 0, lead != 0
+	return lead > 0, lead > 0 || lead < 0 && <-quick
+}
+
+func (l *leader) hasQuickPort(ctx context.Context, id cluster.NodeID) bool {
+	var stallAfter time.Duration
+	l.View(func(s *placement.State) { stallAfter = s.Settings().StallAfter })
+	awaitQuickPort(ctx, l.peer(id), wire.Allowance(wire.Work{Steps: 1}, stallAfter))
+	return ctx.Err() == nil
 }
