@@ -6,13 +6,14 @@
 
 **Cause.** A server whose reports arrive was taken to have a route to every gateway. Reports are small.
 
-**Fix.** A node with cut links tries bare connections on them. One that is accepted is the sign of such a fault, and the node reports that.
-Then only a chain of working direct links, whose probes are padded, proves a route between it and another. A unit without one is unknown.
+**Fix.** A node whose direct links to the other side are all cut, while one still accepts connections, sends a padded call to the leader. If that fails it says so, and its units are unknown.
 
-**What failed.** First each such node sent a padded call to the leader. That call blocked the connections that the reports shared, so the servers were marked down: the measurement changed the fault.
+**What failed.** First every node with a cut link made that call. One that does not pass blocks the connections that reports share, so a leader behind a wrong MTU could have lost healthy nodes.
+Then no call was made, and only a chain of direct links between servers and gateways counted. The outside test's dense cut showed that this said unknown for good, while clients were served through other nodes.
 
-**Test.** `TestAnIdleUnitThatOnlySmallPacketsReachIsNotCountedAsServed`.
+**Tests.** `TestAnIdleUnitThatOnlySmallPacketsReachIsNotCountedAsServed`, and `TestAUnitThatLargePacketsReachThroughManagersCountsAsServed`.
 
-**Cost.** One or two connections every 2 s from a node with a cut link; not measured. A unit that is served only through managers, round such a fault, is unknown too.
-It misses a server whose links to the gateways drop everything, whose other links drop only large packets, and which has no partner behind those.
-`TestStatusMissesSmallPacketsBehindAWholeCut` shows that.
+**Cost.** A connection, and perhaps 18 KiB, every 2 s from such a node; not measured. A node that no large packet reaches may be marked down, once its call has blocked its reports.
+
+**What remains.** An idle unit still counts as served, until a request meets the fault, if a gateway or the leader is behind the wrong MTU with its servers, or if their links to the gateways drop everything.
+`TestStatusMissesSmallPacketsBehindAWholeCut` shows the last; the others follow from the rule, and were not run.

@@ -74,13 +74,19 @@ type Report struct {
 	// one only if it has also stopped reporting, since it shows nothing about a link.
 	Late   []cluster.NodeID `cbor:",omitempty"`
 	Status Status
-	// SmallOnly is set while the node has a cut link that accepts connections, and so may drop only large packets.
+	// SmallOnly is set while the node has no direct link to the other side, and only small packets reach the leader.
 	SmallOnly bool `cbor:",omitempty"`
 	// Expires is the Unix time at which the node's credential does, or zero.
 	Expires int64 `cbor:",omitempty"`
 	// Credential is the one that the report came with. The manager fills it in.
 	Credential cluster.Credential `cbor:"-"`
 }
+
+// Padded is a call or an answer that outgrows a jumbo frame.
+type Padded struct{ Padding []byte }
+
+// NewPadded returns one.
+func NewPadded() Padded { return Padded{make([]byte, 9<<10)} }
 
 // Status is what a server or gateway says of itself.
 type Status struct {

@@ -63,8 +63,8 @@ type Member struct {
 	ledSince atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
-	// cut has the peers that the last report calls cut, unless they are down. smallOnly is explained in small.go.
-	cut       atomic.Pointer[[]*link.Peer]
+	// cutOff and smallOnly are explained in small.go.
+	cutOff    atomic.Pointer[[]*link.Peer]
 	smallOnly atomic.Bool
 	deltas    chan offer
 	wake      chan struct{} // asks for a report
@@ -86,7 +86,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	}
 	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
 	m.leader.Store(new(string))
-	m.cut.Store(new([]*link.Peer))
+	m.cutOff.Store(new([]*link.Peer))
 	m.ledAt.Store(new(time.Time))
 	m.ledSince.Store(new(time.Time))
 	cfg.Link.Learn(cfg.Managers...)

@@ -85,7 +85,7 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 	report = &wire.Report{Joined: m.joined.Epoch, Seq: seq, Lead: timing.Cut, Applied: cluster.Epoch(m.applied.Load())}
 	report.Status = m.cfg.Status()
 	report.SmallOnly, report.Expires = m.smallOnly.Load(), m.cfg.Link.Expires()
-	v, cut := m.View(), []*link.Peer(nil)
+	v := m.View()
 	for i, p := range r.peers {
 		id, cell, silent := r.ids[i], p.Cell(), p.Silent()
 		report.Cells.Set(id, cell)
@@ -98,12 +98,9 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 		}
 		if n := v.Node(id); n != nil && !n.Down && (late || cell == cluster.Cut || cell == cluster.Impaired) {
 			troubled = true
-			if cell == cluster.Cut {
-				cut = append(cut, p)
-			}
 		}
 	}
-	m.cut.Store(&cut)
+	m.cutOff.Store(new(m.cutOffFrom(r)))
 	return report, troubled
 }
 

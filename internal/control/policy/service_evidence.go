@@ -91,6 +91,23 @@ func (b *Planner) gatherEvidence(waits []Wait) *serviceEvidence {
 	return e
 }
 
+// findSmallOnly finds the servers that some gateway is not known to reach with packets as large as a request's.
+func (b *Planner) findSmallOnly(e *serviceEvidence, inService map[cluster.NodeID]wire.Survey) {
+	smallOnly := func(id cluster.NodeID) bool {
+		last, _ := b.matrix.Latest(id)
+		return last != nil && last.SmallOnly
+	}
+	someGateway := false
+	for g := range inService {
+		someGateway = someGateway || smallOnly(g)
+	}
+	for _, s := range b.nodes(cluster.Server) {
+		if e.copies[s.ID] == served && (someGateway || smallOnly(s.ID)) {
+			e.copies[s.ID], e.troubled = smallPackets, true
+		}
+	}
+}
+
 // surveys returns those of the gateways that take clients or have some, and notes what it means that any are missing.
 func (b *Planner) surveys(e *serviceEvidence) map[cluster.NodeID]wire.Survey {
 	surveys, silent := map[cluster.NodeID]wire.Survey{}, []cluster.NodeID(nil)

@@ -43,9 +43,19 @@ func TestAnIdleUnitThatOnlySmallPacketsReachIsNotCountedAsServed(t *testing.T) {
 	r.calm()
 	copies := strings.Join(r.units("a")[0].Copies, ",")
 	r.must(r.Lab.Cut(copies, "all", lab.Fault{MinBytes: 1400}))
-	r.awaitVerdict(cluster.VerdictAmbiguous)
-	r.await("the unit to be counted", func(s admin.Status) bool { return s.Units.Unavailable == 1 })
+	r.await("the unit to be counted", func(s admin.Status) bool { return len(s.Verdicts) > 0 && s.Units.Unavailable == 1 })
 	r.must(r.Lab.HealAll())
+	r.await("the unit to be served", func(s admin.Status) bool { return s.Units.Unavailable == 0 })
+}
+
+func TestAUnitThatLargePacketsReachThroughManagersCountsAsServed(t *testing.T) {
+	r := newRig(t)
+	r.needCuts()
+	r.do("volume create a --size 1MiB")
+	r.calm()
+	r.must(r.Lab.Cut(strings.Join(r.units("a")[0].Copies, ","), "gateways", lab.Fault{MinBytes: 1400}))
+	r.awaitVerdict(cluster.VerdictAmbiguous)
+	time.Sleep(12 * time.Second) // long enough for the servers to have judged their routes
 	r.await("the unit to be served", func(s admin.Status) bool { return s.Units.Unavailable == 0 })
 }
 
