@@ -168,8 +168,14 @@ func TestP3GatewayWithAnOldEpochNeverWrites(t *testing.T) {
 	r.await("two copies", func(s admin.Status) bool { return s.Units.Degraded == 0 })
 	refused(old.Copies...)
 
+	g.links.Close()
+	r.restart("g3") // copies that all restart wait for every gateway's answer
 	r.must(r.Lab.Kill("servers"))
 	r.restart("servers")
+	r.expectBlocks(slices.Concat(stamp("client", 0), stamp("current", 1)))
+	used := g.seq
+	g = r.replaceGateway("g3")
+	g.seq = used // or its next write could pass for a duplicate
 	refused(old.Copies...)
 }
 
