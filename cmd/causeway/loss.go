@@ -121,6 +121,9 @@ func changeBack(risks []admin.Risk) []string {
 	units := map[string][]string{}
 	for _, r := range risks {
 		command := fmt.Sprintf("causeway node use-aside %s --volume %s", r.Primary, r.Volume)
+		if r.InTrash { // by that name, the command would act on a live namesake
+			command = fmt.Sprintf("for %s (in the trash): undelete it, and give use-aside %s its name then as --volume, with", r.Volume, r.Primary)
+		}
 		units[command] = append(units[command], strconv.Itoa(r.Unit.Index()))
 	}
 	lines := []string{"To change back, run these commands and no others. Keep them until you have chosen:"}

@@ -246,6 +246,9 @@ func (u *Unit) Holds(id NodeID) bool {
 	return id != 0 && (id == u.Primary || id == u.Secondary || id == u.Target || slices.Contains(u.Retained(), id))
 }
 
+// Covers reports whether the record can speak for a copy that one of an earlier epoch spoke for: no loss has been accepted since.
+func (u *Unit) Covers(since Epoch) bool { return u.Accepted <= since }
+
 // MayDelete reports whether the log has told the server to delete its copy.
 func (u *Unit) MayDelete(id NodeID) bool { return slices.Contains(u.Dropped, id) }
 

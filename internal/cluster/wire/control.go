@@ -38,6 +38,8 @@ type Join struct {
 	Damaged bool `cbor:",omitempty"`
 	// Incomplete lists the units in Written that the disk does not know to have been complete.
 	Incomplete []cluster.UnitID `cbor:",omitempty"`
+	// Behind takes the place of Seen for the copies that have not followed their units so far.
+	Behind map[cluster.UnitID]cluster.Epoch `cbor:",omitempty"`
 }
 
 // Site is where a server runs, as far as its rack is concerned.
@@ -197,7 +199,8 @@ type Change struct {
 
 // Claim is one unit of a Change.
 type Claim struct {
-	Unit  cluster.UnitID
+	Unit cluster.UnitID
+	// Epoch, with SetAside and KindNeedless, is that of the last record that covered the copy.
 	Epoch cluster.Epoch
 	Head  cluster.Head
 	// Since, with ShowHead, is the term in which the copy reached Head.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -35,9 +36,27 @@ func (t *txn) forgettable(u *Unit, id cluster.NodeID) bool {
 func (t *txn) forgetDeclared(n *Node) {
 	for _, u := range t.SetAside(n.ID) {
 		if t.forgettable(u, n.ID) {
-			t.edit(u, func() { u.Aside = withoutServer(u.Aside, n.ID) })
+			t.edit(u, func() {
+				u.Aside = withoutServer(u.Aside, n.ID)
+				if !t.before(5) {
+					u.await(n)
+				}
+			})
 		}
 	}
+}
+
+// await runs inside edit. It goes by the name, which is on the disk: a server that was removed joins again under a new ID.
+func (u *Unit) await(n *Node) {
+	awaited := map[string]cluster.Epoch{}
+	maps.Copy(awaited, u.Awaited)
+	awaited[n.Name] = max(awaited[n.Name], n.Declared)
+	u.Awaited = awaited
+}
+
+// awaits reports whether a stray may be a copy that the unit went on without, having never compared heads with it.
+func (u *Unit) awaits(server string, written cluster.Epoch) bool {
+	return written != 0 && written < u.Awaited[server]
 }
 
 // noteReturned runs inside edit. The disk has turned up, so its copy is an operator's to

@@ -49,6 +49,8 @@ type Unit struct {
 	Moved cluster.Epoch `cbor:",omitempty"`
 	// LostBoot, while Lost or Lacking, is the process of Primary's that had the data.
 	LostBoot cluster.Nonce `cbor:",omitempty"`
+	// Awaited has, for each server whose copy was set aside by a `disk-lost` and then forgotten, the epoch of that declaration.
+	Awaited map[string]cluster.Epoch `cbor:",omitempty"`
 }
 
 // LostInRestore reports whether the unit waits because a restore found no copy that is known to be whole.

@@ -247,7 +247,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
 		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Sources: u.Sources,
 		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
-	}}
+	}, Awaited: u.Awaited}
 	switch {
 	case r.before(5):
 	case movedSince: // no disk says when, so its cooldown starts now

@@ -20,6 +20,7 @@ import (
 // went on without asking this disk. A copy from before one of those is a stray, whatever the record says.
 //
 // A Join sets the disk's strays aside in the same entry, before anything can write to it.
+// A server that comes back on the same disk, or never stopped, finds its strays itself (server/origin.go).
 
 // Stray is such a copy. Incomplete is set unless its server knows that the unit was not, when it was last told.
 type Stray struct {
@@ -27,9 +28,7 @@ type Stray struct {
 
 	Unit       cluster.UnitID
 	Incomplete bool
-	// Declared is set if its disk is from before one was declared lost.
-	Declared bool
-	Written  cluster.Epoch
+	Written    cluster.Epoch
 }
 
 // Strays lists the strays on a joining server's disk.
@@ -42,21 +41,27 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 	incomplete := distinct(slices.Clone(j.Incomplete))
 	for _, id := range slices.Sorted(maps.Keys(j.Written)) {
 		u := s.Unit(id)
+		seen, behind := j.Behind[id]
+		if !behind {
+			seen = j.Seen
+		}
 		switch {
 		case u == nil && s.Destroyed(id.Volume()):
-		case u == nil, s.IsStray(id, n.ID), otherDisk && (u.MayDelete(n.ID) || j.Seen < max(u.Accepted, s.p.Restored, n.Declared)):
+		case u == nil, u.leavesOut(n.ID), otherDisk && (u.MayDelete(n.ID) || seen < max(u.Accepted, s.p.Restored, n.Declared)):
 			_, listed := slices.BinarySearch(incomplete, id)
-			strays = append(strays, Stray{Unit: id, Incomplete: listed, Written: j.Written[id], Declared: j.Seen < n.Declared})
+			strays = append(strays, Stray{Unit: id, Incomplete: listed, Written: j.Written[id]})
 		}
 	}
 	return strays
 }
 
-// IsStray reports whether a unit's record neither names a server nor lets it delete.
-func (s *State) IsStray(id cluster.UnitID, server cluster.NodeID) bool {
+// IsStray reports whether a unit's record says nothing of a server's copy, which was last covered in that epoch.
+func (s *State) IsStray(id cluster.UnitID, server cluster.NodeID, covered cluster.Epoch) bool {
 	u := s.Unit(id)
-	return u != nil && !u.Holds(server) && !u.MayDelete(server)
+	return u != nil && (u.leavesOut(server) || !u.Covers(covered))
 }
+
+func (u *Unit) leavesOut(server cluster.NodeID) bool { return !u.Holds(server) && !u.MayDelete(server) }
 
 // hasUnknownUnits reports whether a disk has units that the log never had, as one that a restore did
 // not see may. There is no record in which to set those aside.
@@ -73,7 +78,7 @@ func (t *txn) takeStrays(c *Change) {
 	}
 	var strays []Stray
 	for _, claim := range c.Claims {
-		if t.IsStray(claim.Unit, n.ID) {
+		if t.IsStray(claim.Unit, n.ID, claim.Epoch) {
 			strays = append(strays, Stray{Unit: claim.Unit, Incomplete: claim.Lacks})
 		}
 	}
@@ -94,7 +99,7 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray) {
 		}
 		t.edit(u, func() {
 			u.dropSource(n.ID)
-			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0, Written: c.Written, Declared: c.Declared})
+			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0, Written: c.Written, Declared: u.awaits(n.Name, c.Written)})
 			if u.Target == n.ID {
 				t.endMove(u)
 			}

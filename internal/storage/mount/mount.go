@@ -64,6 +64,8 @@ type note struct {
 	MountPoint string `json:"mount_point"`
 	// Source is empty if it could not be learnt, or an earlier release wrote the note.
 	Source string `json:"source,omitempty"`
+	// Device is the number of that file system. It may change at a reboot, so it means nothing by itself.
+	Device uint64 `json:"device,omitempty"`
 }
 
 // read returns what a file notes for this folder, or the zero note.
@@ -73,6 +75,13 @@ func (g *Guard) read(file string) note {
 		return note{}
 	}
 	return n
+}
+
+// look returns the note for the folder as it is now, as far as that can be learnt.
+func (g *Guard) look(mountPoint string) (note, error) {
+	source, noSource := g.source(mountPoint)
+	device, noDevice := g.device(mountPoint)
+	return note{Dir: g.dir, MountPoint: mountPoint, Source: source, Device: device}, errors.Join(noSource, noDevice)
 }
 
 // Check refuses a folder whose disk is missing. It changes nothing.
@@ -91,11 +100,11 @@ func (g *Guard) Check() error {
 	if names, _ := disk.OS(g.dir).List(); slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 		return nil
 	}
-	source, _ := g.source(now) // Remember says so if that fails
+	seen, _ := g.look(now) // Remember says so if that fails
 	for _, file := range g.notes {
-		if was := g.read(file); was.MountPoint == now && uncovered(was.Source, source) {
+		if was := g.read(file); was.MountPoint == now && uncovered(was, seen) {
 			return fmt.Errorf("%s is empty, and is bound from the folder %s of its file system and not from %s as at the last start, so its disk seems not to be mounted there: "+
-				"mount that disk or its replacement, or if the data belongs there now, delete %s", now, source, was.Source, file)
+				"mount that disk or its replacement, or if the data belongs there now, delete %s", now, seen.Source, was.Source, file)
 		}
 	}
 	dir := resolve(g.dir)
@@ -114,8 +123,7 @@ func (g *Guard) Remember() (err error) {
 	if err != nil {
 		return err
 	}
-	source, unknown := g.source(now)
-	seen := note{Dir: g.dir, MountPoint: now, Source: source}
+	seen, unknown := g.look(now)
 	if slices.ContainsFunc(g.notes, func(file string) bool { return g.read(file) == seen }) {
 		return unknown
 	}

@@ -36,8 +36,11 @@ func unescape(field string) string {
 	return field
 }
 
-// uncovered reports whether a folder's source has gone from a disk to the mount point below that disk.
-// Its path is then that of the mount point, followed by the one that it had on the disk.
-func uncovered(was, now string) bool {
-	return was != "" && now != "" && now != was && strings.HasSuffix(now, strings.TrimSuffix(was, "/"))
+// uncovered reports whether a folder's source may have gone from a disk to a mount point that lay below it. It is then another
+// folder, of another file system. If that has the disk's number now, the old path may still show at the end of the new one.
+func uncovered(was, now note) bool {
+	if was.Source == "" || now.Source == "" || now.Source == was.Source {
+		return false
+	}
+	return now.Device != was.Device || strings.HasSuffix(now.Source, strings.TrimSuffix(was.Source, "/"))
 }

@@ -55,3 +55,14 @@ func TestSourceIsThePathWithinTheFileSystem(t *testing.T) {
 		t.Errorf("a folder in %q is %q: %v", above, got, err)
 	}
 }
+
+// The host binds the disk's folder somewhere else first, so the bare mount point's path has nothing of the old one.
+func TestBindOfABindOfAMissingDiskIsRefused(t *testing.T) {
+	m := newMachine(t, "srv/my disk")
+	m.bind(1, "/store")
+	m.starts()
+	m.bind(9, "/srv/causeway")
+	m.refuses("/srv/causeway")
+	m.bind(2, "/store") // a new disk
+	m.starts()
+}

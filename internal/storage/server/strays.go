@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -10,17 +11,33 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
+	"causeway/internal/transport/link"
 )
 
-// A server deletes a copy only if the unit's record lets it, or the log has destroyed its
-// volume. That a record or a delta leaves the copy out is never enough. Such a copy is
-// a stray: it has no replica, its data stays, and the log is asked to set it aside.
+// A copy with data that no record covers (origin.go) is a stray. It has no replica, so nothing can overwrite
+// it, and the log is asked to set it aside. That a record or a delta leaves it out is no reason to delete it.
+//
+// A stray goes if the log has destroyed its volume, or if the record lets it and the unit's primary agrees.
+// The permission may be months old, and the copies that it rested on may have died since, unknown
+// to the log. So the primary must say that it serves the unit now. Until then the copy stays.
 
-// straysTogether bounds the strays in one request.
-const straysTogether = 4096
+const (
+	// straysTogether bounds the strays in one request.
+	straysTogether = 4096
+	// needlessWait bounds the wait for a primary's word.
+	needlessWait = time.Second
+)
 
-// stray is a copy in the store that has no replica. incomplete is as its unit was when this server was last told.
-type stray struct{ incomplete bool }
+// stray is a copy in the store that has no replica. rec is its unit's newest record, if one has come.
+type stray struct {
+	origin
+	rec *replica.Record
+}
+
+// permitted reports whether the log lets the server delete this very copy.
+func (c stray) permitted(self cluster.NodeID) bool {
+	return c.rec != nil && c.rec.MayDelete(self) && c.rec.Covers(c.covered)
+}
 
 // blank reports whether the store has nothing of a unit that anybody could miss.
 func (s *Server) blank(id cluster.UnitID) bool {
@@ -31,45 +48,24 @@ func (s *Server) blank(id cluster.UnitID) bool {
 // findStrays begins with every copy in the store as a stray, until a record claims it.
 func (s *Server) findStrays() {
 	for _, id := range s.store.Units() {
-		s.strays[id] = stray{incomplete: s.mayBeIncomplete(id)}
+		s.strays[id] = stray{origin: s.foundOrigin(id)}
 	}
 	wait.Signal(s.strayed)
 }
 
-// mayBeIncomplete goes by the catalog that this process found.
-func (s *Server) mayBeIncomplete(id cluster.UnitID) bool {
-	found := s.catalog.found
-	return found == nil || found.Standings[id] == nil || found.Standings[id].Incomplete
-}
-
-// history returns the newest record, and whether this copy is of an incomplete unit.
-func (u *unit) history() (rec *replica.Record, incomplete bool) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.replica.Record(), u.incomplete
-}
-
-func (u *unit) noteHistory(rec *replica.Record) {
-	if aside := rec.AsideOn(u.s.id); aside != nil {
-		u.incomplete = aside.Incomplete
-	} else if rec.Holds(u.s.id) {
-		u.incomplete = rec.Incomplete
-	}
-}
-
-// leave ends a replica that the log no longer has here.
+// leave ends a replica for which the log has no place.
 func (u *unit) leave() {
 	s, rec := u.s, u.replica.Record()
-	needless := rec.MayDelete(s.id) || s.blank(u.id)
-	if needless {
+	blank := s.blank(u.id)
+	if blank {
 		s.dropData(u.id) // the store hears first, so that a unit made again starts after the drop
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.units, u.id)
 	s.droppedIn[u.id] = rec.Epoch
-	if !needless {
-		s.strays[u.id] = stray{incomplete: u.incomplete}
+	if !blank {
+		s.strays[u.id] = stray{u.origin, rec}
 		wait.Signal(s.strayed)
 	}
 }
@@ -102,14 +98,17 @@ func (s *Server) dropData(id cluster.UnitID) {
 	}
 }
 
-// reportStrays has the log set each stray aside. The record that says so gives the copy a replica again.
-func (s *Server) reportStrays() {
+// settleStrays deletes each stray that is needless, and has the log set the
+// others aside. The record that says so gives the copy a replica again.
+func (s *Server) settleStrays() {
 	for ; s.ctx.Err() == nil; wait.Sleep(s.ctx, time.Second) {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.strayed:
 		}
+		s.dropNeedless()
+		// The answer also tells of a permission that has been taken back, or of a new primary to ask.
 		for claims := range slices.Chunk(s.strayClaims(), straysTogether) {
 			wait.Signal(s.strayed) // to look again, whatever the answer
 			ctx, cancel := context.WithTimeout(s.ctx, wire.ChangeWait)
@@ -124,9 +123,65 @@ func (s *Server) strayClaims() (claims []wire.Claim) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for id, c := range s.strays {
-		if !s.blank(id) {
-			claims = append(claims, wire.Claim{Unit: id, Lacks: c.incomplete})
+		if !s.blank(id) || c.permitted(s.id) {
+			claims = append(claims, wire.Claim{Unit: id, Epoch: c.covered, Lacks: c.incomplete})
 		}
 	}
 	return claims
+}
+
+// dropNeedless asks the primaries about the strays that the log lets go.
+func (s *Server) dropNeedless() {
+	byPrimary := map[cluster.NodeID][]wire.Claim{}
+	s.mu.RLock()
+	for id, c := range s.strays {
+		if c.permitted(s.id) {
+			byPrimary[c.rec.Primary] = append(byPrimary[c.rec.Primary], wire.Claim{Unit: id, Epoch: c.covered})
+		}
+	}
+	s.mu.RUnlock()
+	var asking sync.WaitGroup
+	for primary, all := range byPrimary {
+		asking.Go(func() {
+			for claims := range slices.Chunk(all, straysTogether) {
+				s.askToDrop(primary, claims)
+			}
+		})
+	}
+	asking.Wait()
+}
+
+func (s *Server) askToDrop(primary cluster.NodeID, claims []wire.Claim) {
+	if s.member.View().Node(primary) == nil { // a record can come ahead of the delta that names its servers
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, needlessWait)
+	defer cancel()
+	needless, err := link.Ask[[]wire.Claim, []wire.Claim](ctx, s.partner(primary).main, wire.KindNeedless, claims)
+	if err != nil {
+		return
+	}
+	s.mu.Lock() // so that no record claims a copy between the check and the drop
+	defer s.mu.Unlock()
+	for _, claim := range needless {
+		if c := s.strays[claim.Unit]; c.permitted(s.id) && c.covered == claim.Epoch && s.retired.Load() == nil {
+			delete(s.strays, claim.Unit)
+			s.droppedIn[claim.Unit] = c.rec.Epoch
+			s.dropData(claim.Unit)
+		}
+	}
+}
+
+// answerNeedless returns the claims to copies whose units this server serves, under a record that lets them go.
+func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims []wire.Claim) ([]wire.Claim, wire.Code) {
+	asker := s.member.View().Named(from.Name)
+	if asker == nil || s.Healthy() != nil {
+		return nil, wire.Busy
+	}
+	return slices.DeleteFunc(claims, func(c wire.Claim) bool {
+		u := s.unit(c.Unit)
+		return u == nil || !look(u, func(r *replica.Replica) bool {
+			return r.Serving() && stray{origin{covered: c.Epoch}, r.Record()}.permitted(asker.ID)
+		})
+	}), wire.OK
 }

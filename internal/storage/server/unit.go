@@ -29,8 +29,7 @@ type unit struct {
 	watched bool          // it is on the watchdog's list
 	doubt   int           // the round of an AskGateways that has not begun, or zero
 	entry   entry         // in the census
-	// incomplete is as the unit was when a record last had this copy. One that has left it may be of another history.
-	incomplete bool
+	origin  origin
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
