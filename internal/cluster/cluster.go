@@ -204,6 +204,8 @@ type Aside struct {
 	Incomplete bool `cbor:",omitempty"`
 	// Declared is set if it was kept in case the server's disk, which an operator declared lost, turns up.
 	Declared bool `cbor:",omitempty"`
+	// Stale is set if the unit had already gone on without it, so that its head says nothing of acknowledged writes.
+	Stale bool `cbor:",omitempty"`
 	// Head and Since take its place once the disk has turned up. They are how far the copy had come, and in which term.
 	Head  Head  `cbor:",omitzero"`
 	Since Epoch `cbor:",omitempty"`

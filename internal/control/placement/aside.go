@@ -80,7 +80,7 @@ func (t *txn) discard(c *Discard) error {
 	var ids []cluster.UnitID
 	for _, ref := range c.Units {
 		// Resyncs and moves change a unit's epoch, but not what was set aside.
-		if u := t.Unit(ref.Unit); u == nil || u.AsideOn(n.ID) == nil || u.Accepted > ref.Epoch {
+		if u := t.Unit(ref.Unit); u == nil || u.AsideOn(n.ID) == nil || max(u.Accepted, u.Strayed) > ref.Epoch {
 			return errChanged(ref.Unit)
 		}
 		ids = append(ids, ref.Unit)

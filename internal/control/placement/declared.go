@@ -37,12 +37,24 @@ func (t *txn) forgetDeclared(n *Node) {
 	for _, u := range t.SetAside(n.ID) {
 		if t.forgettable(u, n.ID) {
 			t.edit(u, func() {
-				u.Aside = withoutServer(u.Aside, n.ID)
-				if !t.before(5) {
+				if !t.before(5) && !u.AsideOn(n.ID).Stale {
 					u.await(n)
 				}
+				u.Aside = withoutServer(u.Aside, n.ID)
 			})
 		}
+	}
+}
+
+// keepDeclared runs inside the edit that accepts a loss. The unit has not done without those copies, so no
+// later declaration makes them forgettable. Their heads no longer count.
+func (t *txn) keepDeclared(u *Unit) {
+	if t.before(5) {
+		return
+	}
+	u.Aside, u.Awaited = slices.Clone(u.Aside), nil
+	for i := range u.Aside {
+		u.Aside[i].Declared = false
 	}
 }
 
@@ -64,7 +76,10 @@ func (u *Unit) awaits(server string, written cluster.Epoch) bool {
 func (t *txn) noteReturned(u *Unit, id cluster.NodeID, claim wire.Claim) {
 	u.Aside = slices.Clone(u.Aside)
 	aside := u.AsideOn(id)
-	aside.Declared, aside.Head, aside.Since, aside.Shown = false, claim.Head, claim.Since, t.p.Epoch
+	aside.Declared = false
+	if !aside.Stale {
+		aside.Head, aside.Since, aside.Shown = claim.Head, claim.Since, t.p.Epoch
+	}
 }
 
 // Outrun returns a server whose disk was declared lost, and has turned up with writes that keep the unit from being served, or zero.

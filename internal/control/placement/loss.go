@@ -186,6 +186,7 @@ func (t *txn) accept(a *Accept) error {
 		u := t.Unit(id)
 		t.edit(u, func() {
 			u.keepSpares()
+			t.keepDeclared(u)
 			switch h, asked := held[id]; {
 			case asked:
 				incomplete := u.Incomplete

@@ -49,6 +49,8 @@ type Unit struct {
 	Moved cluster.Epoch `cbor:",omitempty"`
 	// LostBoot, while Lost or Lacking, is the process of Primary's that had the data.
 	LostBoot cluster.Nonce `cbor:",omitempty"`
+	// Strayed is the last epoch at which a stray was set aside, perhaps in the place of a copy that an operator was asked about.
+	Strayed cluster.Epoch `cbor:",omitempty"`
 	// Awaited has, for each server whose copy was set aside by a `disk-lost` and then forgotten, the epoch of that declaration.
 	Awaited map[string]cluster.Epoch `cbor:",omitempty"`
 }

@@ -40,7 +40,7 @@ func (t *txn) keepSource(u *Unit, lacks bool) {
 	case !leaving.DiskLost || leaving.Failed: // a disk that failed may come back
 		u.Sources = append(u.Sources, u.Leaving)
 	case u.AsideOn(u.Leaving) == nil && !t.before(5): // nothing waits for one that was declared lost, but it too may turn up
-		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Leaving, Incomplete: u.Incomplete, Declared: true})
+		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Leaving, Incomplete: u.Incomplete, Declared: true, Stale: true})
 	}
 }
 

@@ -58,7 +58,7 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 // IsStray reports whether a unit's record says nothing of a server's copy, which was last covered in that epoch.
 func (s *State) IsStray(id cluster.UnitID, server cluster.NodeID, covered cluster.Epoch) bool {
 	u := s.Unit(id)
-	return u != nil && (u.leavesOut(server) || !u.Covers(covered))
+	return u != nil && (u.leavesOut(server) || !u.Covers(covered) && u.AsideOn(server) == nil)
 }
 
 func (u *Unit) leavesOut(server cluster.NodeID) bool { return !u.Holds(server) && !u.MayDelete(server) }
@@ -94,12 +94,14 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray) {
 		if u == nil || u.Primary == n.ID && !u.LostInRestore() || u.Current(n.ID) {
 			continue
 		}
+		aside := cluster.Aside{Server: n.ID, Declared: u.awaits(n.Name, c.Written)}
 		if kept := u.AsideOn(n.ID); kept != nil && !kept.Spare {
-			continue
+			aside = *kept // of another disk, whose head still counts
 		}
+		aside.Incomplete, aside.Written = c.Incomplete && u.Accepted != 0, c.Written
 		t.edit(u, func() {
 			u.dropSource(n.ID)
-			u.Aside = append(withoutServer(u.Aside, n.ID), cluster.Aside{Server: n.ID, Incomplete: c.Incomplete && u.Accepted != 0, Written: c.Written, Declared: u.awaits(n.Name, c.Written)})
+			u.Aside, u.Strayed = append(withoutServer(u.Aside, n.ID), aside), t.p.Epoch
 			if u.Target == n.ID {
 				t.endMove(u)
 			}
