@@ -16,6 +16,7 @@ Records name servers and not disks, and a restore writes them anew, so the log o
 - Any other copy with data is a stray. A join sets the disk's strays aside in the same entry. A running server asks for that.
 - A copy on another disk than the last one is a stray whatever the record says, if that disk missed an accepted loss, a restore or a `disk-lost`.
   So is one that the record would let it delete: that permission was about the other disk.
+- Two later rules add to these: [each copy is checked against each record](healed-servers-copy-overwritten.md), and [the primary must agree](last-copy-deleted-while-its-successors-were-down.md).
 - A disk with a volume that the log never had is refused.
 
 **Tests.** Those of each find, and `TestCopyThatWasReplacedGoesOnlyWhileItsSuccessorsStand`, which also checks that replaced copies still go.

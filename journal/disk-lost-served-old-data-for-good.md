@@ -10,8 +10,8 @@
 
 **Test.** `TestUnitStopsWhenADiskThatWasDeclaredLostTurnsUpAhead`, `TestAcceptingThePresentCopyEndsThatStop`, `TestDiskThatTurnsUpLevelStopsNothing`.
 
-**Cost.** Availability. No disk knows which of its last writes were acknowledged. So a unit also stops, until `accept-loss`, if the returned copy merely had a write under way at the power cut. With one light writer, that happened in 1 of 12 runs of `outside`'s `power-server-returns`; heavier loads were not measured. That scenario now runs the `accept-loss` that `status` offers for this one reason, and its audit still demands every acknowledged write.
+**Cost.** Availability. No disk knows which of its last writes were acknowledged. So a unit also stops, until `accept-loss`, if the returned copy merely had a write under way at the power cut. With one light writer, that happened in 1 of 12 runs of `outside`'s `power-server-returns`; heavier loads were not measured. That scenario now runs the `accept-loss` that `status` offers for this one reason, only on units that had an unanswered write at the cut, and its audit still demands every acknowledged write.
 
-**What remains.** While the partner is away, no running node can tell the old disk from one that lost power just before the write, so old data is served with the operator's consent. By reading, a restore that gives the absent server up skips the later check. Its copy is still kept then.
+**What remains.** While the partner is away, no running node can tell the old disk from one that lost power just before the write, so old data is served with the operator's consent (`TestOldDiskGoesOnWhileItsPartnerIsAway`, an expected failure). By reading, a restore that gives the absent server up skips the later check. Its copy is still kept then.
 
 **What failed.** The first version missed the lacking write after 32 more terms, which is all that a copy remembers. A unit that can no longer tell now stops too.

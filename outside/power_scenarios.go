@@ -2,8 +2,11 @@ package main
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"causeway/outside/history"
 )
 
 var powerScenarios = []scenario{
@@ -53,13 +56,23 @@ func (t *trial) follow(command string) {
 
 // vouchForTheDisks releases the units of which a server that has returned has writes that were under way at the
 // power cut. No disk was put back, so `status` says that this loses nothing, and the audit holds it to that.
-func (t *trial) vouchForTheDisks(returned string) {
+// The command names only the units that had such a write by the clients' own record. If any other has stopped, it fails.
+func (v *volume) vouchForTheDisks(returned string, cut time.Duration) {
+	t, only := v.t, []string{"--yes", "--volume", v.name}
+	v.change(func(h *history.History) {
+		for _, op := range h.Ops {
+			if op.Write && !op.OK && op.Start < cut {
+				only = append(only, "--units", strconv.FormatInt(op.Block/h.UnitBlocks, 10))
+			}
+		}
+	})
 	for calm := 0; calm < 5; calm++ { // the count of units that wait lags by some seconds
 		t.sleep(time.Second)
 		for _, w := range t.status().Waits {
 			if strings.Contains(w.Reason, "The disk of "+returned+", which was declared lost") {
 				t.note("status offers %q", w.Command)
-				t.do(append(strings.Fields(w.Command)[1:], "--yes")...)
+				t.expect(slices.Contains(only, "--units"), "units have stopped, though no write was under way at the power cut")
+				t.do(append(strings.Fields(w.Command)[1:], only...)...)
 				calm = 0
 				break
 			}
@@ -73,14 +86,15 @@ func serverStaysAway(t *trial, returns bool) {
 	v.connect(alice, "g1").fill()
 	l := v.plainLoad(bob, habits{writes: true}, "g1", "g2")
 	t.expectService("at the start", l)
-	t.powerCut(func() {}, "s1")
+	var cut time.Duration
+	t.powerCut(func() { cut = t.now() }, "s1")
 	t.leader()
 	t.expect(t.status().Units.Unavailable > 0, "units wait, and status shows none unavailable")
 	t.follow("node disk-lost s1")
 	v.expectEveryRoute("after disk-lost")
 	if returns {
 		t.inflict("start", "s1")
-		t.vouchForTheDisks("s1")
+		v.vouchForTheDisks("s1", cut)
 		v.connect(alice, "g1").fill()
 	}
 	t.expectWhole("after disk-lost")

@@ -100,3 +100,11 @@ func TestOneLinkOutOfACutEndsAReleasedOwnersWrites(t *testing.T) {
 		})
 	}
 }
+
+// Every node that runs is as it would be had the power gone just before the second write.
+func TestOldDiskGoesOnWhileItsPartnerIsAway(t *testing.T) {
+	tell(t, oneUnit, func(s *story) {
+		s.goOnWithAnOldDisk(s.b, s.a)
+		known.Bug(s, known.Always, s.readsAs(s.connect("w2", "g2"), '1', '2'), "after disk-lost, a read misses a write that only the absent server knows of")
+	})
+}
