@@ -14,4 +14,4 @@
 
 **What was not done.** Preferring a gateway that has heard a leader lately rests on a time-out, and so does taking the newest answer when none has.
 
-**What remains.** An `attach` whose client is connected as the owner gives further connections its newest record after 3 s without a leader, since connected clients must go on. That size may be old. Nobody else can have written past it, unless an operator has released the volume meanwhile.
+**What was wrong at first.** An `attach` whose client owned the volume was excepted: see [old-size-after-a-release.md](old-size-after-a-release.md).

@@ -6,10 +6,10 @@
 
 **Cause.** A credential outlives a revocation by carrying its epoch or a higher one, and the new cluster's epochs start again.
 
-**Fix.** It must carry exactly that epoch. `issue` and `renew` take the leader's word for it over any higher one. Earlier releases' revocations keep their meaning.
+**Fix.** A higher epoch counts only if it is of the same cluster. At first none counted, which [broke restores](old-list-refused-a-newer-credential.md). `issue` and `renew` take the leader's word for it over any higher one. Earlier releases' revocations keep their meaning.
 
 **Test.** `e2e` `TestRevokingANameCoversACredentialFromAnEarlierCluster`.
 
-**Cost.** A field in the log's format 5 and in catalogs. A node that has heard of a name's first revocation, and not of its second, refuses the newest credential until it hears.
+**Cost.** A field in the log's format 5 and in catalogs.
 
 **What remains.** The two clusters could revoke the name in the very same epoch.

@@ -153,12 +153,13 @@ func credentialIssueCommand(a *app) *cobra.Command {
 		var infos []credentialInfo
 		revoked := a.lastRevoked(cmd.Context())
 		for _, name := range slices.Compact(slices.Sorted(slices.Values(args[1:]))) {
-			c, err := ca.IssueAfter(revoked(name, 0), o.lifetime, cluster.Identity{Name: name, Role: cluster.Role(args[0])}, o.hosts...)
+			last := revoked(name, cluster.Credential{})
+			c, err := ca.IssueAfter(last, o.lifetime, cluster.Identity{Name: name, Role: cluster.Role(args[0])}, o.hosts...)
 			if err != nil {
 				return err
 			}
 			path := config.CredentialPath(a.dir, name)
-			if old, err := pki.Load(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || issuedAfter(old) >= revoked(name, 0)) {
+			if old, err := pki.Load(path); !errors.Is(err, fs.ErrNotExist) && (err != nil || !last.Covers(claims(old))) {
 				return fmt.Errorf("%s already has a credential: choose another name, or run `causeway credential renew %[1]s`", name)
 			}
 			made, infos = append(made, c), append(infos, describeCredential(c, path))
@@ -196,7 +197,7 @@ func credentialRenewCommand(a *app) *cobra.Command {
 			if !cmd.Flags().Changed("host") {
 				hosts = old.Hosts()
 			}
-			c, err := ca.IssueAfter(revoked(old.Identity().Name, issuedAfter(old)), o.lifetime, old.Identity(), hosts...)
+			c, err := ca.IssueAfter(revoked(old.Identity().Name, claims(old)), o.lifetime, old.Identity(), hosts...)
 			if err != nil {
 				return err
 			}

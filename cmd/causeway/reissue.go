@@ -1,9 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,27 +14,27 @@ import (
 	"causeway/internal/control/admin"
 )
 
-// A credential for a name that was revoked works only if it carries the epoch
-// of that revocation: see cluster.RevokedName. This file finds the epoch.
+// A credential for a name that was revoked works only if it carries the mark
+// of that revocation: see cluster.RevokedName. This file finds the mark.
 
-// revocationPath is where a folder keeps the epoch, for when the managers are out of reach.
+// revocationPath is where a folder keeps the mark, for when the managers are out of reach.
 func (a *app) revocationPath(name string) string {
 	return strings.TrimSuffix(config.CredentialPath(a.dir, name), ".pem") + ".revoked"
 }
 
-func (a *app) recordRevocation(names []string, at cluster.Epoch) {
+func (a *app) recordRevocation(names []string, mark string) {
 	for _, name := range names {
-		if err := pki.WritePrivate(a.revocationPath(name), []byte(strconv.FormatUint(uint64(at), 10)+"\n")); err != nil {
+		if err := pki.WritePrivate(a.revocationPath(name), []byte(mark+"\n")); err != nil {
 			a.notef("warning: %v; a new credential for %s must be issued while the managers answer\n", err, name)
 		}
 	}
 }
 
-// lastRevoked returns a function that gives the epoch at which a name was last
-// revoked, or zero. It asks the managers, if the folder names any, since another operator may have
-// revoked it. Without the leader's word, it takes the highest that is known, such as the one that a credential has carried.
-func (a *app) lastRevoked(ctx context.Context) func(name string, carried cluster.Epoch) cluster.Epoch {
-	logged, stale := map[string]cluster.Epoch{}, false
+// lastRevoked returns a function that gives a name's last revocation, or one of
+// epoch zero. It asks the managers, if the folder names any, since another operator may have
+// revoked it. Without the leader's word, it takes the highest that is known, such as that of a credential which the name has had.
+func (a *app) lastRevoked(ctx context.Context) func(name string, had cluster.Credential) cluster.RevokedName {
+	logged, stale := map[string]cluster.RevokedName{}, false
 	if c, err := admin.Open(a.dir); err == nil {
 		c.Timeout, c.Patience = 2*time.Second, time.Second
 		c.OnStale = func(string) { stale = true }
@@ -42,21 +43,21 @@ func (a *app) lastRevoked(ctx context.Context) func(name string, carried cluster
 			a.notef("note: the managers could not be asked. If a name was revoked from another folder, renew it once they answer.\n")
 		}
 		for _, n := range names {
-			logged[n.Name] = n.Epoch
+			logged[n.Name] = cluster.ParseMark(n.Name, n.Mark)
 		}
 	}
-	return func(name string, carried cluster.Epoch) cluster.Epoch {
-		if logged[name] != 0 && !stale {
+	return func(name string, had cluster.Credential) cluster.RevokedName {
+		if logged[name].Epoch != 0 && !stale {
 			return logged[name]
 		}
 		text, _ := os.ReadFile(a.revocationPath(name)) // most names have none
-		recorded, _ := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-		return max(logged[name], carried, cluster.Epoch(recorded))
+		known := []cluster.RevokedName{logged[name], cluster.ParseMark(name, strings.TrimSpace(string(text))), {Name: name, Epoch: had.After, Cluster: had.Cluster}}
+		return slices.MaxFunc(known, func(a, b cluster.RevokedName) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	}
 }
 
-// issuedAfter returns the epoch that a credential carries.
-func issuedAfter(c *pki.Credentials) cluster.Epoch {
+// claims returns what a credential says about itself.
+func claims(c *pki.Credentials) cluster.Credential {
 	described, _ := pki.CredentialOf(c.Certificate()) // it was checked when it was loaded
-	return described.After
+	return described
 }

@@ -110,7 +110,7 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 	if err != nil {
 		return err
 	}
-	a.recordRevocation(r.Names, done.Epoch)
+	a.recordRevocation(r.Names, done.Mark)
 	return a.emit(done, func() {
 		a.printf("Revoked %s.\n", strings.Join(said, ", "))
 		a.printUnheard(done.Unheard)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -13,6 +14,8 @@ type Credential struct {
 	Serial string
 	// After is the epoch of the last revocation of Name that the issuer knew of, or zero.
 	After Epoch
+	// Cluster is the one whose epoch After is, if the issuer knew.
+	Cluster Nonce `cbor:",omitempty"`
 }
 
 var serialPattern = regexp.MustCompile(`^[0-9a-f]{16,40}$`)
@@ -34,9 +37,30 @@ func ParseSerial(text string) (string, error) {
 type RevokedName struct {
 	Name  string
 	Epoch Epoch
-	// Exact also revokes those that carry a higher epoch: they are from an earlier
-	// cluster under the same authority. Revocations before the log's format 5 lack it.
-	Exact bool `cbor:",omitempty"`
+	// Cluster is the one that revoked it. Revocations before the log's format 5 lack it.
+	Cluster Nonce `cbor:",omitempty"`
+}
+
+// Covers reports whether a certificate of the name is revoked. A higher epoch of the same cluster is a later revocation's,
+// which an old list, such as a backup's, lacks. One of an earlier cluster under the same authority proves nothing.
+func (n RevokedName) Covers(c Credential) bool {
+	return c.After < n.Epoch || c.After > n.Epoch && n.Cluster != 0 && c.Cluster != n.Cluster
+}
+
+// Mark returns the text by which a certificate shows that it was issued after this revocation.
+func (n RevokedName) Mark() string {
+	if n.Cluster == 0 {
+		return fmt.Sprintf("%d", n.Epoch)
+	}
+	return fmt.Sprintf("%d-%d", n.Epoch, n.Cluster)
+}
+
+// ParseMark undoes Mark. Any other text, such as none, shows no revocation.
+func ParseMark(name, mark string) RevokedName {
+	first, second, _ := strings.Cut(mark, "-")
+	epoch, _ := strconv.ParseUint(first, 10, 64)
+	id, _ := strconv.ParseUint(second, 10, 64)
+	return RevokedName{name, Epoch(epoch), Nonce(id)}
 }
 
 // Revocations are the certificates that every node refuses. Both lists are sorted.
@@ -51,7 +75,7 @@ func (r Revocations) Covers(c Credential) bool {
 		return true
 	}
 	i, found := slices.BinarySearchFunc(r.Names, c.Name, func(n RevokedName, name string) int { return strings.Compare(n.Name, name) })
-	return found && (c.After < r.Names[i].Epoch || c.After > r.Names[i].Epoch && r.Names[i].Exact)
+	return found && r.Names[i].Covers(c)
 }
 
 // Equal reports whether two lists revoke the same certificates.

@@ -19,6 +19,7 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 	} else if !q.OnlyRevoked {
 		a, code = g.answerAboutVolume(ctx, from, q)
 	}
+	a.Caller, a.HearsLeader = from, g.member.HearsLeader()
 	if revoked := &g.member.View().Revoked; revoked.Extent() > q.Revoked {
 		a.Revoked = revoked
 	}
@@ -73,13 +74,18 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 		return a, nil, wire.NotFound
 	}
 	read, write := g.may(from, v)
+	// One that has lost its access counts too. Its clients keep their connections and caches, and may be let in again.
+	var questions []wire.Question
+	if read || q.Cluster != 0 {
+		questions = g.attached.heard(holder{from.Credential.Name, v.ID}, q)
+	}
 	switch {
 	case !write && (q.Register != nil || q.Own != nil), !read && q.Leave == nil:
 		return a, nil, wire.Denied
 	case !read: // one that has lost its access may still free the volume, and do no more
 		return a, v, nil
 	}
-	a.Volume, a.ReadOnly, a.Questions = *v, !write, g.attached.heard(holder{from.Credential.Name, v.ID}, q)
+	a.Volume, a.ReadOnly, a.Questions = *v, !write, questions
 	a.Volume.Readers, a.Volume.Writers = nil, nil
 	g.attached.noteStuck(v, q.Stuck)
 	if write { // as in admitForward

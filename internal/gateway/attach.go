@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,12 +54,14 @@ type Attachment struct {
 	turn       *semaphore.Weighted // held while a handshake chooses its writer
 	stop       context.CancelFunc
 	reached    atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
+	// Since askSpares last looked, a gateway that hears a leader has answered, or one that hears none.
+	led, unled atomic.Bool
 
 	mu       sync.Mutex
 	programs []*program    // oldest first; some have ended
 	cluster  cluster.Nonce // the one that it started in
 	revoked  uint64        // the Extent of the revocations that the link has
-	newest   wire.Attached // the volume, from the highest epoch that a gateway has answered from
+	epoch    cluster.Epoch // the highest that a gateway has answered from
 	deadline atomic.Int64  // as of that epoch
 }
 
@@ -93,7 +94,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	a.router.handover = handover{link: cfg.Link, insists: true, left: a.failures.left}
 	a.router.offer(names)
 	a.dispatcher = newDispatcher(&a.router)
-	found, err := a.lookUp(ctx, openWait)
+	found, err := a.lookUp(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -159,8 +160,8 @@ func (a *Attachment) Close() {
 func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.Volume} }
 
 // lookUp returns the leader's word on the volume.
-func (a *Attachment) lookUp(ctx context.Context, patience time.Duration) (wire.Attached, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (a *Attachment) lookUp(ctx context.Context) (wire.Attached, error) {
+	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	found, err := a.ask(ctx, wire.Attach{LookUp: true})
 	switch {
@@ -172,33 +173,6 @@ func (a *Attachment) lookUp(ctx context.Context, patience time.Duration) (wire.A
 		err = fmt.Errorf("no gateway answered for volume %q, or none that hears the managers' leader: check `causeway status`, and that this host's credential has not expired or been revoked, and try again: %w", a.cfg.Volume, err)
 	}
 	return found, err
-}
-
-// describe returns the volume as a new connection is to see it.
-//
-// That needs the leader's word, with one exception: a client here that owns the volume goes on without a leader, and
-// may connect again. Nobody else has written meanwhile, so the newest record that any gateway has covers all the data.
-func (a *Attachment) describe(ctx context.Context) (wire.Attached, error) {
-	if _, owned := a.owned(); !owned {
-		return a.lookUp(ctx, openWait)
-	}
-	found, err := a.lookUp(ctx, leaderWait)
-	if newest, owned := a.owned(); owned && errors.Is(err, context.DeadlineExceeded) {
-		return newest, nil
-	}
-	return found, err
-}
-
-// owned returns the newest record of the volume, and whether a client here is connected as its owner.
-func (a *Attachment) owned() (newest wire.Attached, _ bool) {
-	a.mu.Lock()
-	newest = a.newest
-	a.mu.Unlock()
-	return newest, newest.Volume.Size > 0 && slices.ContainsFunc(a.allPrograms(), func(p *program) bool {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		return p.volume.ID == newest.Volume.ID && !p.volume.Shared && p.writing && len(p.sessions) > 0
-	})
 }
 
 // Open implements frontend.Backend.
@@ -213,7 +187,8 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if name.start != "" { // a guest that is saved and resumed is a new process, so only the log can know it again
 		client.Process, client.Local = "", false
 	}
-	found, err := a.describe(ctx)
+	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
+	found, err := a.lookUp(ctx)
 	var w *writer
 	if err == nil && !found.ReadOnly {
 		w, err = a.writerFor(ctx, found.Volume, name, client)

@@ -57,11 +57,8 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	if err != nil {
 		return nil, err
 	}
-	if g.retired.Load() {
-		return nil, errRetired
-	}
-	if g.self().Draining {
-		return nil, errors.New("this gateway is being drained: connect to another")
+	if err := g.turnsAway(); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
@@ -90,8 +87,23 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 		})
 	}
 	g.connections.change(func() { g.connections.open[e] = struct{}{} })
+	if err := g.turnsAway(); err != nil { // again, now that it is listed: a drain or a removal either sees the client or stops it
+		e.Withdraw()
+		return nil, err
+	}
 	g.member.Report() // or a cut within the second would strand this client unseen
 	return e, nil
+}
+
+// turnsAway says why the gateway takes no new client, if so.
+func (g *Gateway) turnsAway() error {
+	if g.retired.Load() {
+		return errRetired
+	}
+	if g.self().Draining {
+		return errors.New("this gateway is being drained: connect to another")
+	}
+	return nil
 }
 
 // guarded applies changes of access, revocations and its certificate's expiry to a connection that is already open.

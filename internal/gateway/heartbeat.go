@@ -13,12 +13,9 @@ import (
 
 // These are an attach's calls to gateways, other than I/O.
 
-// recordEvery bounds how often the log is told of a change of gateway.
-const recordEvery = 25 * beatEvery
-
 // beat keeps the attach known to a gateway, and its links ready, until ctx ends.
 func (a *Attachment) beat(ctx context.Context) {
-	recorded, recordedAt := a.gateways()[0], time.Time{}
+	recorded := record{gateway: a.gateways()[0]}
 	var deposited deposit
 	for pause := beatEvery; wait.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, timing.Retry)
@@ -33,9 +30,8 @@ func (a *Attachment) beat(ctx context.Context) {
 				a.pipeline.tasks.Go(func() { a.answer(ctx, from, p, q) })
 			}
 		}
-		if err == nil && from != recorded && time.Since(recordedAt) >= recordEvery {
-			recorded, recordedAt = from, time.Now()
-			a.pipeline.tasks.Go(func() { a.recordGateway(ctx) })
+		if err == nil && !found.ReadOnly {
+			a.keepRecorded(ctx, &recorded, from, found.Caller)
 		}
 	}
 }
@@ -91,26 +87,6 @@ func (a *Attachment) answer(ctx context.Context, gateway string, p *program, q w
 	_, _ = a.call(ctx, gateway, wire.Attach{Answer: &q}) // the next heartbeat brings the question again
 }
 
-// recordGateway tells the log of its writers' gateway, for `volume show`, and of their certificate and address.
-func (a *Attachment) recordGateway(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, recordEvery)
-	defer cancel()
-	for _, p := range a.allPrograms() {
-		p.mu.Lock()
-		writing := p.writing && len(p.sessions) > 0
-		p.mu.Unlock()
-		if writing {
-			_, _, _ = a.askAny(ctx, a.gateways(), wire.Attach{Own: &wire.Own{Volume: p.volume.ID, Writer: p.identity()}})
-		}
-	}
-}
-
-// Own asks the log to make a program the owner.
-func (a *Attachment) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
-	found, err := a.ask(ctx, wire.Attach{Own: &q})
-	return found.Owning, err
-}
-
 // Leave tells the log of a program's end.
 func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 	_, err := a.ask(ctx, wire.Attach{Leave: &q})
@@ -142,11 +118,16 @@ func (a *Attachment) learn(found *wire.Attached) {
 	if found.Cluster != a.cluster {
 		return
 	}
+	if found.HearsLeader {
+		a.led.Store(true)
+	} else {
+		a.unled.Store(true)
+	}
 	a.learnRevoked(found.Revoked)
-	if found.Epoch == 0 || found.Epoch < a.newest.Epoch {
+	if found.Epoch == 0 || found.Epoch < a.epoch {
 		return
 	}
-	a.newest = wire.Attached{Epoch: found.Epoch, Volume: found.Volume, ReadOnly: found.ReadOnly}
+	a.epoch = found.Epoch
 	a.deadline.Store(int64(found.Deadline))
 	a.dispatcher.mu.Lock()
 	a.dispatcher.deadlines.stallAfter = found.StallAfter

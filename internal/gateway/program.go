@@ -30,6 +30,8 @@ type program struct {
 	process frontend.Process
 	// exited is set once its process has ended. Its connections may live on, as the kernel's do.
 	exited atomic.Bool
+	// recorded is the caller that the log was last given for it.
+	recorded atomic.Pointer[cluster.Caller]
 }
 
 // watchExits runs until ctx ends. Where /proc hides other users' processes and Linux is older than 6.9, a process
@@ -210,6 +212,7 @@ func (a *Attachment) forgetPrograms() {
 // stays until its program says goodbye: until then that may rely on what it has read.
 func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	found, err := p.a.ask(ctx, wire.Attach{Register: &q})
+	p.noteRecorded(found, err)
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
@@ -239,7 +242,11 @@ func (p *program) mayBeCached() bool {
 }
 
 // Own implements registry.
-func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) { return p.a.Own(ctx, q) }
+func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
+	found, err := p.a.ask(ctx, wire.Attach{Own: &q})
+	p.noteRecorded(found, err)
+	return found.Owning, err
+}
 
 // Leave implements registry.
 func (p *program) Leave(ctx context.Context, q wire.Leave) error { return p.a.Leave(ctx, q) }

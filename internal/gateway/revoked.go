@@ -11,11 +11,19 @@ import (
 
 // A gateway whose credential is revoked is cut off from the cluster, and never hears of that. Its
 // workstations still reach it, and would go on handing it their data. So each also asks its spare gateway.
+// That may be revoked too, so while those that answer hear no leader, it asks the others in turn.
 
 // askSpares takes the revocations that the spare gateways know of, until ctx ends.
 func (a *Attachment) askSpares(ctx context.Context) {
-	for wait.Sleep(ctx, timing.Retry) {
-		for _, spare := range a.gateways()[1:] {
+	for turn := 0; wait.Sleep(ctx, timing.Retry); {
+		near := a.gateways()
+		spares, others := near[1:], a.others(near)
+		led, unled := a.led.Swap(false), a.unled.Swap(false)
+		if unled && !led && len(others) > 0 {
+			spares = append(spares, others[turn%len(others)])
+			turn++
+		}
+		for _, spare := range spares {
 			a.pipeline.tasks.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 				defer cancel()
@@ -31,12 +39,5 @@ func (a *Attachment) learnRevoked(revoked *cluster.Revocations) {
 		return
 	}
 	a.revoked = revoked.Extent()
-	for i := range revoked.Names { // a gateway that has been revoked and issued again since may be the only one that can say so
-		revoked.Names[i].Exact = false
-	}
 	a.cfg.Link.Revoke(*revoked)
 }
-
-// Renewed tells the log that the attach's writers have a new certificate, once its links
-// show that. The old one can then be revoked without fencing them.
-func (a *Attachment) Renewed() { a.recordGateway(a.pipeline.ctx) }

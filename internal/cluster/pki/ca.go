@@ -65,12 +65,12 @@ func (ca *CA) Issue(id cluster.Identity, hosts ...string) (*Credentials, error) 
 
 // IssueFor is Issue with a chosen lifetime.
 func (ca *CA) IssueFor(lifetime time.Duration, id cluster.Identity, hosts ...string) (*Credentials, error) {
-	return ca.IssueAfter(0, lifetime, id, hosts...)
+	return ca.IssueAfter(cluster.RevokedName{}, lifetime, id, hosts...)
 }
 
-// IssueAfter is IssueFor for a name that was last revoked at an epoch, which the
+// IssueAfter is IssueFor for a name that has been revoked, whose mark the
 // subject's serialNumber attribute then carries. See cluster.RevokedName.
-func (ca *CA) IssueAfter(revoked cluster.Epoch, lifetime time.Duration, id cluster.Identity, hosts ...string) (*Credentials, error) {
+func (ca *CA) IssueAfter(revoked cluster.RevokedName, lifetime time.Duration, id cluster.Identity, hosts ...string) (*Credentials, error) {
 	if err := checkIdentity(id); err != nil {
 		return nil, err
 	}
@@ -84,8 +84,8 @@ func (ca *CA) IssueAfter(revoked cluster.Epoch, lifetime time.Duration, id clust
 		KeyUsage:    x509.KeyUsageDigitalSignature | x509.KeyUsageKeyEncipherment,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if revoked != 0 {
-		template.Subject.SerialNumber = fmt.Sprint(revoked)
+	if revoked.Epoch != 0 {
+		template.Subject.SerialNumber = revoked.Mark()
 	}
 	if id.Role != cluster.Client && id.Role != cluster.Admin {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

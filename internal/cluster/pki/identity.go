@@ -9,7 +9,6 @@ import (
 	"net"
 	"regexp"
 	"slices"
-	"strconv"
 
 	"causeway/internal/cluster"
 )
@@ -62,8 +61,8 @@ func IdentityOf(cert *x509.Certificate) (cluster.Identity, error) {
 // CredentialOf returns all that revocations go by. It does not verify the certificate.
 func CredentialOf(cert *x509.Certificate) (cluster.Credential, error) {
 	id, err := IdentityOf(cert)
-	after, _ := strconv.ParseUint(cert.Subject.SerialNumber, 10, 64) // most have none, and are after no revocation
-	return cluster.Credential{Identity: id, Serial: Serial(cert), After: cluster.Epoch(after)}, err
+	after := cluster.ParseMark(id.Name, cert.Subject.SerialNumber)
+	return cluster.Credential{Identity: id, Serial: Serial(cert), After: after.Epoch, Cluster: after.Cluster}, err
 }
 
 // Serial returns the serial number as it appears in revocation lists: lower-case hexadecimal.

@@ -82,6 +82,10 @@ type Attached struct {
 	Joined   cluster.Epoch // names the gateway's process
 	Volume   cluster.Volume
 	ReadOnly bool
+	// Caller is how the gateway sees the attach, and what it gives the log with a Register or an Own.
+	Caller cluster.Caller `cbor:",omitzero"`
+	// HearsLeader is false at a gateway that may have missed revocations, such as its own.
+	HearsLeader bool `cbor:",omitempty"`
 	// Revoked is nil unless the gateway knows of more than the attach does.
 	Revoked *cluster.Revocations `cbor:",omitempty"`
 	// Deadline and StallAfter are the cluster's settings.

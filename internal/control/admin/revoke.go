@@ -26,12 +26,16 @@ type Revoked struct {
 	Done
 	// Unheard are the servers and gateways that have yet to hear of it.
 	Unheard []string `json:"unheard"`
+	// Mark is what a new certificate of one of the names must carry.
+	Mark string `json:"mark"`
 }
 
 // RevokedName is a name whose certificates from before Epoch are revoked.
 type RevokedName struct {
 	Name  string        `json:"name"`
 	Epoch cluster.Epoch `json:"epoch"`
+	// Mark is what a new certificate of the name must carry.
+	Mark string `json:"mark"`
 }
 
 // Revoked returns the serial numbers of the certificates that were revoked one by one.
@@ -50,7 +54,7 @@ func (c *Client) Revoke(ctx context.Context, r Revocation) (Revoked, error) {
 func (s *Service) handleRevocations() {
 	view(s, opRevoked, func(state *placement.State, _ none) ([]string, error) { return list(state.Revoked().Serials), nil })
 	view(s, opRevokedNames, func(state *placement.State, _ none) ([]RevokedName, error) {
-		return each(state.Revoked().Names, func(n cluster.RevokedName) RevokedName { return RevokedName{n.Name, n.Epoch} }), nil
+		return each(state.Revoked().Names, func(n cluster.RevokedName) RevokedName { return RevokedName{n.Name, n.Epoch, n.Mark()} }), nil
 	})
 	handle(s, opRevoke, s.revoke)
 }
@@ -70,7 +74,10 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (_ Revoked, 
 		return Revoked{}, err
 	}
 	unheard := s.unheard(ctx, result.Epoch, cluster.Server, cluster.Gateway)
-	return Revoked{Done{result.Epoch}, slices.DeleteFunc(unheard, func(name string) bool { return slices.Contains(r.Names, name) })}, nil
+	unheard = slices.DeleteFunc(unheard, func(name string) bool { return slices.Contains(r.Names, name) })
+	revoked := cluster.RevokedName{Epoch: result.Epoch}
+	s.manager.View(func(state *placement.State) { revoked.Cluster = state.Cluster() })
+	return Revoked{Done{result.Epoch}, unheard, revoked.Mark()}, nil
 }
 
 // admit refuses a credential that this manager knows to be revoked.

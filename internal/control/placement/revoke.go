@@ -39,7 +39,11 @@ func (t *txn) revoke(serials, names []string) error {
 			return again
 		})
 		for _, name := range names {
-			all = append(all, cluster.RevokedName{Name: name, Epoch: t.p.Epoch, Exact: !t.before(5)})
+			n := cluster.RevokedName{Name: name, Epoch: t.p.Epoch}
+			if !t.before(5) {
+				n.Cluster = t.p.Cluster
+			}
+			all = append(all, n)
 		}
 		slices.SortFunc(all, func(a, b cluster.RevokedName) int { return strings.Compare(a.Name, b.Name) })
 		t.p.RevokedNames = all

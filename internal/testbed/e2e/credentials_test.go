@@ -134,7 +134,7 @@ func TestRevokingANameCoversACredentialFromAnEarlierCluster(t *testing.T) {
 	r.do("volume create a --size 1MiB --shared")
 	ca, err := pki.LoadCA(config.CAPath(r.Lab.Dir()))
 	r.must(err)
-	held, err := ca.IssueAfter(1<<40, time.Hour, cluster.Identity{Name: "edit1", Role: cluster.Client})
+	held, err := ca.IssueAfter(cluster.RevokedName{Epoch: 1 << 40, Cluster: 1}, time.Hour, cluster.Identity{Name: "edit1", Role: cluster.Client})
 	r.must(err)
 	r.do("credential revoke edit1 --yes")
 	if _, err := r.connectAs(held, "a"); err == nil {
