@@ -30,10 +30,12 @@ func trashRefusesOpenVolumes(t *trial) {
 	t.refused("it has an owner", deletion...)
 	owner.works("after a deletion was refused")
 	t.inflict("kill", "g1")
+	t.do("node", "remove", "g1", "--yes") // or its silence alone would be a reason to refuse
 	t.refused("its owner has only lost its gateway", deletion...)
 	v.own(alice, "g2").goodbye()
+	t.inflict("kill", "g2")
 	t.refused("a gateway does not answer", deletion...)
-	t.do("node", "remove", "g1", "--yes")
+	t.inflict("start", "g2")
 	t.do(deletion...)
 }
 
