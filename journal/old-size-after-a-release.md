@@ -8,7 +8,7 @@
 
 **Fix.** The exception is gone. Every handshake has the leader's word.
 
-**Test.** `sim` `TestAnOwnersAttachGivesNoOldSizeAfterARelease`, which fails without the fix.
+**Test.** `sim` `TestAnOwnersAttachGivesNoOldSizeAfterARelease`, which fails without the fix. `TestASecondProcessOnOneSocketIsReadOnly` expected handshakes to succeed with no managers, which is this bug. It now makes them with a leader, and expects an error without one.
 
 **Cost.** With no leader, an owner's process cannot open a further connection: the handshake waits 15 s and fails. Its open connections go on.
 

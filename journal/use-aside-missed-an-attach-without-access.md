@@ -6,8 +6,10 @@
 
 **Cause.** A gateway refused a heartbeat before it counted its sender. `delete` and `set --shared` go by the same count.
 
-**Fix.** A gateway counts every `attach` that has started, whatever its access.
+**Fix.** A gateway goes on counting an `attach` that it has counted, whatever its access.
 
 **Test.** `sim` `TestAnAttachThatLostItsAccessStillHasTheVolumeOpen`, which fails without the fix.
 
 **Cost.** An `attach` that has lost its access holds these commands up until it is stopped or its credential is revoked. The refusal names it.
+
+**What failed.** Counting every caller let a workstation that never had access hold up a deletion.

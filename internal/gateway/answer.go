@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -74,10 +75,10 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 		return a, nil, wire.NotFound
 	}
 	read, write := g.may(from, v)
-	// One that has lost its access counts too. Its clients keep their connections and caches, and may be let in again.
+	// One that has lost its access goes on counting. Its clients keep their connections and caches, and may be let in again.
 	var questions []wire.Question
-	if read || q.Cluster != 0 {
-		questions = g.attached.heard(holder{from.Credential.Name, v.ID}, q)
+	if who := (holder{from.Credential.Name, v.ID}); read || slices.Contains(g.attached.holders(v.ID), who.identity) {
+		questions = g.attached.heard(who, q)
 	}
 	switch {
 	case !write && (q.Register != nil || q.Own != nil), !read && q.Leave == nil:

@@ -17,9 +17,14 @@ func TestASecondProcessOnOneSocketIsReadOnly(t *testing.T) {
 		early, first := s.connect("w1+c", "w1"), s.open(dial)
 		s.write(first, '1')
 		s.expectRefused(early)
-		s.eachManager(s.kill)
-		s.write(s.open(dial), '2')
+		second := s.open(dial)
 		s.expectReadOnly(s.connect("w1+b", "w1"))
+		s.eachManager(s.kill)
+		s.write(second, '2')
+		if _, err := s.openExport(s.Dial("w1+d", "w1"), "v"); err == nil {
+			s.Error("a client was given the volume's size with no leader to confirm it")
+		}
+		s.write(first, '3')
 	})
 }
 
