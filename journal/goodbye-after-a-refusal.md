@@ -1,9 +1,20 @@
-# An outdated client cleared itself by reconnecting in order
+# A goodbye after a deletion or a bar cleared its client
 
-An independent tester (a model) read a volume through nbdkit's retry filter, and let another client write. The filter's write was rightly refused. It then said goodbye, connected again, and repeated the write, which landed. No fault was needed.
+An independent tester (a model) showed it with nbdkit's retry filter, which answers `EIO` with `DISC`, a new connection and the same write. That write replaced a block of a new volume with the deleted one's name. The tester suspected the same of `EPERM` from a bar or an access list.
 
-A goodbye was always taken for the end of a client's cache. Now the end of a connection that had a write refused, because another has owned the volume, is reported as a loss. So its identity stays outdated, and behind `attach` its process does.
+## Cause
 
-A client that reconnects in order after some other error is not covered, unless it opens with `/own`. Treating every error so would leave a volume owned after any `EIO`.
+A goodbye was withheld for two kinds of refusal only, and never on a shared volume.
 
-The test is `TestAClientThatWasRefusedAsOutdatedIsNotClearedByItsGoodbye`. The cost is that the loser of a race for a volume needs `volume readmit`, or behind `attach` a new process. An owner whose connection a restore or a deletion has ended gets the same refusal, so its goodbye no longer frees the volume.
+## Fix
+
+One rule: once any request of a writer has got `EPERM`, or has found its volume gone, no goodbye of that writer counts.
+The log could instead have ignored every goodbye to a deleted volume. But a look's goodbye can arrive after a deletion that followed it, and that client would then be outdated for nothing.
+
+## Tests
+
+`TestAGoodbyeAfterADeletionDoesNotOpenTheNamesake` and `TestAGoodbyeAfterABarDoesNotCount`. The access list's case has no test of its own.
+
+## Cost
+
+Such a client stays listed. An owner that an access list has refused keeps the volume until it returns or is released.

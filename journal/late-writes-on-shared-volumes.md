@@ -19,12 +19,12 @@ The write carries that fence to its unit. A writer with no earlier connection ne
 | Replace only connections that have written | The write that was given up may be the first. |
 | Let no fenced connection renew | A fence for any other reason would then be final. |
 
-A migration's target is older than a source that reconnects meanwhile, so it is replaced before its guest arrives. One that opened with `/own` and has never written is therefore hung up on, and not refused.
+A migration's target is older than a source that reconnects meanwhile, so it is replaced before its guest arrives. One that has never written is therefore [hung up on](migrated-guest-refused.md), and not refused.
 
 ## What is left
 
 A client that has two connections, gives up the first write of the later one, and goes on with the earlier, sends the same bytes as a migration whose source writes while its target is open.
-That write can still land late. Gateways do not offer multi-conn on writable exports. Different identities are not ordered either.
+That write can still land late, unless its connection is [found closed](look-alikes-that-differed.md). Gateways do not offer multi-conn on writable exports. Different identities are not ordered either.
 
 ## Tests
 

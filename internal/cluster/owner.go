@@ -48,7 +48,7 @@ func (w *Writer) Same(o Writer) bool { return w.Is(o) && w.Incarnation == o.Inca
 
 // MayReturnAs reports whether a new connection could be this writer's client, coming back.
 func (w *Writer) MayReturnAs(o Writer) bool {
-	return w.Identity == o.Identity && (w.Start == 0 || w.Start == o.Start)
+	return w.Identity == o.Identity && w.Start == o.Start
 }
 
 // Fence says which of a volume's writers may never write again. Of two fences of one volume, the

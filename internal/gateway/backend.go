@@ -146,6 +146,9 @@ func (e *guarded) Submit(req *frontend.Request) {
 		e.checkedIn = epoch
 	}
 	if !e.read || !e.write && req.Op.Writes() {
+		if e.writer != nil {
+			e.writer.turnedAway.Store(true)
+		}
 		req.Done(frontend.Denied)
 		return
 	}

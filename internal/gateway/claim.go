@@ -30,7 +30,7 @@ func (next waiter) unwanted() bool {
 // submit starts a write, or queues it until the log has made this writer the owner.
 func (w *writer) submit(next waiter) {
 	w.mu.Lock()
-	w.submitted = true
+	w.away = w.away && next.givenUp.Load()
 	if w.holdsBack(next) {
 		if w.waiting = append(w.waiting, next); len(w.waiting) == 1 {
 			w.writes.Go(w.claim)
@@ -79,7 +79,7 @@ func (next waiter) release(code wire.Code) {
 func (w *writer) claim() {
 	for more := true; more; {
 		w.mu.Lock()
-		ctx, cancel := context.WithDeadline(w.ctx, w.waiting[0].began.Add(w.waiting[0].timeout))
+		ctx, cancel := context.WithCancel(w.ctx)
 		w.rethink = cancel
 		wanted := !slices.ContainsFunc(w.waiting, waiter.unwanted)
 		w.mu.Unlock()
@@ -126,6 +126,7 @@ func (w *writer) claimed(err error) (ending []waiter) {
 	default:
 		w.log.Warn("cannot claim a volume for a client", "error", err)
 		hopeless = true
+		w.turnedAway.Store(true)
 	}
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waiter) bool {
 		ends := hopeless || !w.holdsBack(next) || time.Since(next.began) >= next.timeout
@@ -140,20 +141,25 @@ func (w *writer) claimed(err error) (ending []waiter) {
 // own makes the writer the owner, or on a shared volume has it replace its identity's earlier connections.
 //
 // A fence, or a later connection, may have come from this very client, which gave this connection up. Its old writes must
-// not take the volume then. So the client must first show that it still wants them.
+// not take the volume then. So the client must first show that it still wants them. So must one that is about to replace
+// others: it may have given this connection up, and gone back to one of those.
 //
 // A claim that is refused may only have met a fence, with nobody writing since. So only a refusal of a new generation is final.
-func (w *writer) own(ctx context.Context) error {
+func (w *writer) own(wanted context.Context) error {
+	ctx, cancel := w.untilDeadline(wanted)
+	defer cancel()
 	w.mu.Lock()
 	fenced, replaces := w.fenced, w.replaces
 	w.listed, w.holds = true, true
 	w.mu.Unlock()
-	for contested, proven := false, false; ; {
+	for contested, proven := replaces != 0, false; ; {
 		if (fenced || contested) && !proven {
-			if err := w.stillWanted(ctx); err != nil {
+			if err := w.stillWanted(wanted); err != nil {
 				return err
 			}
 			proven = true
+			ctx, cancel = w.untilDeadline(wanted)
+			defer cancel()
 		}
 		if fenced {
 			if err := w.renew(ctx); err != nil {
@@ -183,6 +189,22 @@ func (w *writer) own(ctx context.Context) error {
 	}
 }
 
+// untilDeadline returns a context that ends when the first waiting write has had its time.
+func (w *writer) untilDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return context.WithDeadline(ctx, w.waiting[0].began.Add(w.waiting[0].timeout))
+}
+
+// discount gives the waiting writes back the time since a moment.
+func (w *writer) discount(since time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, next := range w.waiting {
+		w.waiting[i].began = next.began.Add(time.Since(later(since, next.began)))
+	}
+}
+
 // replaced takes the fence that shuts out the connections which this one has replaced, if any.
 func (w *writer) replaced(fence cluster.Generation) {
 	w.mu.Lock()
@@ -192,7 +214,10 @@ func (w *writer) replaced(fence cluster.Generation) {
 }
 
 // stillWanted returns nil once the client has shown that it has not given its writes up: it has the connection open, or has said goodbye.
+//
+// A client with a full window shows nothing until it reads. That wait is its own, and so is no part of a write's deadline.
 func (w *writer) stillWanted(ctx context.Context) error {
+	defer w.discount(time.Now())
 	open, err := w.prove(ctx)
 	switch {
 	case open || err != nil:
@@ -219,7 +244,7 @@ func (w *writer) claimAtOpen(ctx context.Context) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.claimedAtOpen = true
+	w.claimedAtOpen, w.away = true, false
 	if err == nil {
 		w.beginNumbering()
 	}
@@ -250,7 +275,7 @@ func (w *writer) refuse(why wire.Refusal) {
 	}
 	// A migration's target is replaced if its source reconnects. An error would end the guest that has just
 	// arrived, and a new connection lets it write. One that has written is refused, or two guests would take turns for ever.
-	if why == wire.Replaced && w.reconnects && !w.wrote.Load() {
+	if why == wire.Replaced && w.request.Plain && !w.wrote.Load() {
 		for _, s := range w.sessions {
 			s.HangUp()
 		}

@@ -90,7 +90,6 @@ func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, 
 // read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
 func (w *writer) open(ctx context.Context, s frontend.Session, own bool) (*writer, error) {
 	defer close(w.opened)
-	w.reconnects = own
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	granted, err := w.registry.Register(ctx, w.request)

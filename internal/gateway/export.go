@@ -61,6 +61,9 @@ func (e *export) Close(orderly bool) {
 		e.dispatcher.giveUp(&e.ended) // so the writer leaves at once, and is fenced if a write may still land
 		e.writer.dropGivenUp()
 	}
+	if e.writer != nil && !orderly {
+		e.writer.lose()
+	}
 	if e.writer != nil && e.writer.part(e.session, orderly) && orderly {
 		e.writer.awaitLeave()
 	}

@@ -137,6 +137,9 @@ func (j *job) release() {
 		defer j.e.writer.writes.Done()
 	}
 	op, code := j.req.Op, wire.Code(j.failure.Load())
+	if j.e.writer != nil && (code == wire.NotFound || resultOf(code) == frontend.Denied) {
+		j.e.writer.turnedAway.Store(true)
+	}
 	j.e.counts.finished(j.req, code, time.Since(j.began))
 	if code != wire.OK && j.e.failures != nil && !j.e.ended.Load() {
 		j.e.failures.failed(j, code)

@@ -66,12 +66,14 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(list, func(k token) bool { return k.Outdated && a.tokenOf(client.Process)(k) }) {
+		if slices.ContainsFunc(list, func(k token) bool { return k.outdatedOn(&v) && a.tokenOf(client.Process)(k) }) {
 			return a.readOnly(client, wire.Outdated)
 		}
 	} else if client.Process == "" {
 		q.Plain, q.Boot = true, nonceFor(a.cfg.Tokens.Boot)
 		name.describe(&q)
+	} else {
+		q.Guest = name.own // a saved guest returns as a new process, so the log must remember it
 	}
 	if q.Plain && name.tag != "" {
 		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.tag)
@@ -238,7 +240,7 @@ func (p *program) mayBeCached() bool {
 	if p.volume.Shared {
 		return p.a.remembersSharers(p.volume.ID)
 	}
-	return p.request.Since != 0 && !p.submitted && !p.claimedAtOpen
+	return p.away
 }
 
 // Own implements registry.

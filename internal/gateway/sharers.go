@@ -67,7 +67,7 @@ func (c *sharing) Submit(req *frontend.Request) {
 
 // Close implements frontend.Export.
 func (c *sharing) Close(orderly bool) {
-	c.part(orderly)
+	c.part(orderly && !c.writer.turnedAway.Load())
 	c.export.Close(orderly)
 }
 

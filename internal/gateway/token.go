@@ -41,6 +41,9 @@ type token struct {
 	Outdated bool `json:"outdated,omitempty"`
 }
 
+// outdatedOn reports whether a process may not write to a shared volume. The log never sees its token there.
+func (k token) outdatedOn(v *cluster.Volume) bool { return k.Outdated || k.Generation <= v.SharedAt }
+
 // tokenScope is what the tokens hold for.
 type tokenScope struct {
 	Boot    string           `json:"boot"`

@@ -35,8 +35,6 @@ type writer struct {
 	// cached, if set, reports whether its client may have a cache from an earlier connection, which this one's end does not speak for.
 	cached func() bool
 	log    *slog.Logger
-	// reconnects is set if its client is known to repeat unanswered requests on a new connection.
-	reconnects bool
 
 	numbers    numbering
 	fence      atomic.Uint64
@@ -45,6 +43,9 @@ type writer struct {
 	told       atomic.Bool    // the log knows of its end
 	wrote      atomic.Bool    // a write has succeeded
 	doubtful   atomic.Bool    // a write has failed, and so may still land
+	// turnedAway is set once a request has been refused, or has found the volume gone. Its client
+	// may say goodbye only to connect again and repeat that, so no goodbye counts from then on.
+	turnedAway atomic.Bool
 	// These close in turn: once it has registered or failed to, when its last connection
 	// has ended, when its writes have, and when the log knows.
 	opened, ended, drained, left chan struct{}
@@ -60,7 +61,7 @@ type writer struct {
 	listed        bool // the log may list it, and so must hear of its end
 	holds         bool // it may be the owner, or a shared volume's writer
 	claimedAtOpen bool
-	submitted     bool // its client has sent a write
+	away          bool // its client has lost a connection, and has sent no write since
 	fenced        bool
 	refusal       wire.Refusal
 	writing       bool // the log has let it write under its generation
@@ -72,7 +73,7 @@ type writer struct {
 
 func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, first frontend.Session) *writer {
 	w := &writer{
-		pipeline: p, volume: v, request: q, record: q.Writer, registry: r, sessions: []frontend.Session{first},
+		pipeline: p, volume: v, request: q, record: q.Writer, away: q.Since != 0, registry: r, sessions: []frontend.Session{first},
 		log:    p.log.With("volume", v.Name, "client", q.Writer.Identity),
 		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
 	}
@@ -90,7 +91,7 @@ func (w *writer) registered(granted wire.Registered) {
 	}
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)
-	w.listed = w.listed || w.holds || granted.Generation != 0 && w.request.Plain
+	w.listed = w.listed || w.holds || granted.Generation != 0 && (w.request.Plain || w.request.Guest)
 	if w.volume.Shared && w.replaces == 0 && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
 		w.beginNumbering()
 	}
@@ -127,6 +128,13 @@ func (w *writer) part(s frontend.Session, orderly bool) (last bool) {
 	return last
 }
 
+// lose takes note that a connection has ended without a goodbye.
+func (w *writer) lose() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.away = true
+}
+
 // withdraw removes a connection whose client never got the export.
 func (w *writer) withdraw(s frontend.Session) {
 	w.mu.Lock()
@@ -139,9 +147,7 @@ func (w *writer) withdraw(s frontend.Session) {
 func (w *writer) leave() {
 	defer close(w.left)
 	w.writes.Wait()
-	// A client that is refused as outdated may say goodbye only to connect again, and repeat its write.
-	outdated := w.refusal == wire.Owned || w.refusal == wire.Outdated
-	w.cleared = (w.orderly || w.unopened) && (!outdated || w.volume.Shared) && (w.cached == nil || !w.cached())
+	w.cleared = (w.orderly || w.unopened) && !w.turnedAway.Load() && (w.cached == nil || !w.cached())
 	if w.uncached != nil && w.cleared {
 		w.uncached()
 	}

@@ -43,6 +43,14 @@ func TCPInfo(fd uintptr, info *unix.TCPInfo) syscall.Errno {
 	return errno
 }
 
+// ReportsWindow reports whether TCPInfo gives the peer's window. Linux copies only the fields that it has, and says how many bytes those are.
+func ReportsWindow(fd uintptr) bool {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return errno == 0 && uintptr(size) > unsafe.Offsetof(info.Snd_wnd)
+}
+
 // Unacknowledged returns how many bytes a TCP socket has taken that its peer has yet to acknowledge.
 func Unacknowledged(fd uintptr) (int, syscall.Errno) { return queued(fd, unix.SIOCOUTQ) }
 

@@ -148,7 +148,7 @@ func (t *txn) register(q *wire.Register) error {
 		switch {
 		case v.Shared && !t.before(5):
 			*a = t.admitSharer(v, q)
-		case q.Plain && !v.Shared:
+		case (q.Plain || q.Guest) && !v.Shared:
 			*a = t.admitPlain(v, q)
 		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
@@ -361,7 +361,11 @@ func (t *txn) release(c *Release) error {
 	if c.NoBar {
 		t.forgetUnlisted(v.Name)
 		t.editRoster(v.Name, func(r roster) roster {
-			return r.forget(func(v visit) bool { return t.lost(v) || slices.Contains(from, v.Identity) })
+			return r.forget(func(e visit) bool {
+				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out.
+				kept := e.Start != 0 && o.Owner != nil
+				return !kept && (t.lost(e) || slices.Contains(from, e.Identity))
+			})
 		})
 	}
 	if len(from) == 0 {
@@ -397,7 +401,7 @@ func (t *txn) readmit(c *Readmit) error {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.editRoster(v.Name, func(r roster) roster {
-		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) })
+		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && e.Start == 0 })
 	})
 	unknown.clear(c.Identity)
 	o.Barred = slices.DeleteFunc(slices.Clone(o.Barred), func(barred string) bool { return barred == cluster.Principal(c.Identity) })

@@ -51,7 +51,7 @@ type visit struct {
 	Volume cluster.VolumeID
 	Lost   bool `cbor:",omitempty"`
 	Guest  bool `cbor:",omitempty"`
-	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain.
+	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain, or a guest's.
 	Socket bool `cbor:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
@@ -65,9 +65,9 @@ func (v *visit) outdatedOn(id cluster.VolumeID) bool {
 // before reports whether the visit is known to be from another start of its host.
 func (v *visit) before(boot cluster.Nonce) bool { return v.Boot != boot && v.Boot != 0 && boot != 0 }
 
-// otherStart reports whether the visit and a writer are known to be different runs of a guest.
-func (v *visit) otherStart(w cluster.Writer) bool {
-	return v.Start != w.Start && v.Start != 0 && w.Start != 0
+// mayReturnAs reports whether a connection could be that of the visit's client. A guest returns as a guest, and with its start if it has one.
+func (v *visit) mayReturnAs(w cluster.Writer, guest bool) bool {
+	return v.Identity == w.Identity && (v.Start == 0 || v.Start == w.Start) && (guest || !v.Guest)
 }
 
 func (v *visit) outdate(on cluster.VolumeID) {
@@ -83,8 +83,8 @@ func (r roster) forget(which func(visit) bool) roster { return slices.DeleteFunc
 // left takes note of a connection's end.
 func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
 	for i := range r {
-		if q.Orderly && r[i].Guest && itself(r[i].Writer) {
-			r[i].Start = 0 // any later start may be the one that resumes it
+		if q.Orderly && r[i].Guest && !r[i].Outdated && itself(r[i].Writer) {
+			r[i].Start = 0 // any later start may be the one that resumes it, but an outdated run must not shut its successor out
 		}
 	}
 	return r.forget(func(v visit) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose(itself)
@@ -114,15 +114,18 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 // connections.
 //
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
-// after its connection's end, and those visits are then all that remembers its client.
+// after its connection's end, and those visits are then all that remembers its client. So it may
+// be a guest, unless it has an incarnation: then it is a process behind an attach.
 func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
 	var own visit
-	listed := false
+	at := slices.IndexFunc(r, func(v visit) bool { return v.Is(owner) })
+	listed := at >= 0
+	if listed {
+		own = r[at]
+	}
 	for i := range r {
-		if r[i].Identity != owner.Identity || r[i].otherStart(owner) {
+		if i != at && !r[i].mayReturnAs(owner, own.Guest || !listed && owner.Incarnation == 0) {
 			r[i].outdate(id)
-		} else if r[i].Is(owner) {
-			own, listed = r[i], true
 		}
 	}
 	return r.forget(func(v visit) bool {
@@ -160,7 +163,7 @@ func (t *txn) loseEarlier(r roster, q *wire.Register) roster {
 	})
 }
 
-// admitPlain registers a plain client of a volume that is not shared.
+// admitPlain registers a plain client, or a guest, of a volume that is not shared.
 func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
 	t.editRoster(v.Name, func(r roster) roster {
@@ -193,7 +196,7 @@ func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Regis
 	}
 	for _, e := range r {
 		switch {
-		case e.Identity != q.Writer.Identity || !e.outdatedOn(id) || e.before(q.Boot) || e.otherStart(q.Writer):
+		case !e.mayReturnAs(q.Writer, q.Guest) || !e.outdatedOn(id) || e.before(q.Boot):
 		case t.lost(e):
 			return wire.Registered{Refusal: wire.Interrupted}
 		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):

@@ -37,6 +37,9 @@ func (t *txn) setShared(c *SetShared) error {
 	}
 	v.Shared = c.Shared
 	t.fenceAll(v)
+	if !t.before(5) {
+		v.SharedAt = v.Ownership.Fence.Horizon
+	}
 	for _, u := range v.Records {
 		t.edit(u, func() { u.Shared = v.Shared })
 	}

@@ -64,7 +64,7 @@ func (v *visit) replaces(e visit) bool {
 
 // outdates reports whether a sharer's first write is news to a client of another volume of its name.
 func (v *visit) outdates(e visit) bool {
-	return !e.Socket && e.Volume != v.Volume && e.Replaced != v.Volume && (v.Socket || e.Identity != v.Identity || e.otherStart(v.Writer))
+	return !e.Socket && e.Volume != v.Volume && e.Replaced != v.Volume && (v.Socket || !e.mayReturnAs(v.Writer, v.Guest))
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.
@@ -78,7 +78,7 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 		}
 		own := r[at]
 		own.Generation = began
-		if !own.Socket && t.vet(r, v.ID, &wire.Register{Writer: w, Boot: own.Boot}).Refusal == wire.Interrupted {
+		if !own.Socket && t.vet(r, v.ID, &wire.Register{Writer: w, Boot: own.Boot, Guest: own.Guest}).Refusal == wire.Interrupted {
 			refusal = wire.Interrupted
 			return r
 		}

@@ -67,6 +67,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 		<-ctx.Done()
 		_ = l.Close()
 	})
+	if err := proto.CheckKernel(l); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("accept NBD clients: %w", err)
+	}
 	handshakes := connlimit.New(maxHandshakes)
 	for {
 		socket, err := l.Accept()

@@ -87,11 +87,12 @@ func (c *deafConn) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// With its window full, the client's TCP acknowledges nothing until it has sent all its writes.
+// With its window full, the client's TCP acknowledges nothing until it has sent all its writes. The first
+// of them needs a proof, since a later connection is open. The client reads only once their deadline has passed.
 func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 	const size = 16 << 20
 	r := newRig(t)
-	r.create(admin.NewVolume{Name: "v", Size: size, Shared: true})
+	r.create(admin.NewVolume{Name: "v", Size: size})
 	socket, err := net.Dial("tcp", r.node("g1").NBD)
 	r.must(err)
 	conn := &deafConn{Conn: socket}
@@ -109,7 +110,6 @@ func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 	conn.deaf.Lock()
 	start(nbdclient.Request{Command: load.Read, Data: make([]byte, size)})
 	time.Sleep(time.Second) // for the window to fill
-	r.must(other.Write(make([]byte, 4096), 0))
 	start(nbdclient.Request{Command: load.Write, Data: make([]byte, 4096)})
 	start(nbdclient.Request{Command: load.Write, Data: make([]byte, size)})
 	for limit := time.Now().Add(time.Minute); conn.sent.Load() < size; time.Sleep(10 * time.Millisecond) {
@@ -117,6 +117,10 @@ func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 			t.Error("the gateway stopped reading")
 			break
 		}
+	}
+	time.Sleep(cluster.DefaultSettings().Deadline + 2*time.Second)
+	if v, err := r.Admin.Volume(r.Context(), "v"); err != nil || v.Owner != nil {
+		t.Errorf("the write did not wait for a proof: the owner is %+v (%v)", v.Owner, err)
 	}
 	conn.deaf.Unlock()
 	for range cap(results) {

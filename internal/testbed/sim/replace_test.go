@@ -13,6 +13,15 @@ import (
 
 // These are stories of a later connection that replaces those of its identity on a shared volume.
 
+// expectHungUpOn checks that a request ended with its connection, and had no answer.
+func (s *story) expectHungUpOn(c *nbdclient.Client, outcome error) {
+	s.Helper()
+	if _, answered := outcome.(nbd.Errno); answered || outcome == nil {
+		s.Fatalf("the request was answered: %v", outcome)
+	}
+	<-c.Closed()
+}
+
 // The old connection stays open and answers every probe, as it does behind a proxy.
 func TestAWriteOfAnEarlierConnectionNeverLandsOnALaterOnes(t *testing.T) {
 	for _, front := range []string{"g1", "w1"} { // attach cannot tell the processes of w9 apart, as on a port
@@ -31,6 +40,11 @@ func TestAWriteOfAnEarlierConnectionNeverLandsOnALaterOnes(t *testing.T) {
 					next := s.connect("w9", front)
 					s.within(100*time.Millisecond, "the first write", func() { s.write(next, '2') })
 					next.Disconnect(s.Context())
+					if !hasWritten {
+						s.expectHungUpOn(old, late())
+						s.expect(s.connect("w9", front), '2')
+						return
+					}
 					s.expectError("the late write", late(), nbd.EPERM)
 					s.expectRefused(old)
 					s.expect(old, '2')
@@ -91,7 +105,7 @@ func TestHundredsOfConnectionsOfOneIdentityAreAnsweredAtOnce(t *testing.T) {
 		before := s.Net.Sent("g1", "g2")
 		took, errs := flood(len(clients), func(i int) error { return clients[i].Write(blockOf('1'), int64(i)*4096) })
 		for i, err := range errs {
-			if err != nil && (err != nbd.EPERM || i == len(errs)-1) || took[i] > 2*time.Second {
+			if _, answered := err.(nbd.Errno); answered && err != nbd.EPERM || err != nil && i == len(errs)-1 || took[i] > 2*time.Second {
 				s.Fatalf("connection %d got %v after %v", i, err, took[i])
 			}
 		}

@@ -49,6 +49,7 @@ func TestAWriteThatWasGivenUpNeverLandsOnALaterUnit(t *testing.T) {
 	tell(t, admin.NewVolume{UnitSize: second, Shared: true}, func(s *story) {
 		old := s.connect("w1", "g1")
 		s.write(old, '1')
+		given := s.ownership().Writers[0].Generation
 		placed, err := s.Admin().Placement(s.Context(), "v")
 		s.must(err)
 		s.must(s.Pause(placed[1].Copies[0], true))
@@ -63,6 +64,9 @@ func TestAWriteThatWasGivenUpNeverLandsOnALaterUnit(t *testing.T) {
 		s.must(s.Pause(placed[1].Copies[0], false))
 		s.must(s.Pause(placed[1].Copies[1], false))
 		s.must(written())
+		if o := s.ownership(); len(o.Writers) != 1 || !o.Fence.Refuses(given) || o.Required < given {
+			s.Fatalf("a write went to a unit where one that was given up may still land: %+v", o)
+		}
 		s.must(s.Pause("g1", false))
 		time.Sleep(20 * time.Second)
 		got := make([]byte, 4096)

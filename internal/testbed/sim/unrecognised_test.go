@@ -55,3 +55,15 @@ func TestAClientBehindAForkingRelayIsKnownAgain(t *testing.T) {
 		known.Bug(s.T, known.Always, !s.connect("w1+c", "w1").Info().ReadOnly, "an outdated client got a writable export through a new process of its relay")
 	})
 }
+
+// One guest that is booted three times sends the same.
+func TestASavedGuestIsOutdatedByAnotherWithItsTag(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		for _, start := range []string{"saved", "other"} {
+			c := s.boot(s.Dial("w1", "g1"), start)
+			s.write(c, '1')
+			c.Disconnect(s.Context())
+		}
+		known.Bug(s.T, known.Always, !s.boot(s.Dial("w1", "g1"), "resumed").Info().ReadOnly, "a saved guest got a writable export after another with its tag had written")
+	})
+}

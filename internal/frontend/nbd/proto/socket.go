@@ -1,6 +1,7 @@
 package proto
 
 import (
+	"errors"
 	"math"
 	"net"
 	"syscall"
@@ -56,6 +57,22 @@ func Room(conn net.Conn) (bytes int, ample bool) {
 	room := int(info.Snd_wnd) - queued
 	bytes = max(room-room/(smallestRecord/recordOverhead)-recordOverhead, 0)
 	return bytes, bytes > 1<<scale
+}
+
+// CheckKernel refuses a TCP listener if Room could never find any on its connections.
+func CheckKernel(l net.Listener) error {
+	tcp, ok := l.(*net.TCPListener)
+	if !ok {
+		return nil
+	}
+	socket, err := tcp.SyscallConn()
+	if err == nil {
+		err = socket.Control(func(fd uintptr) { ok = rawio.ReportsWindow(fd) })
+	}
+	if err == nil && !ok {
+		return errors.New("serving NBD over TCP needs Linux 5.4 or later: this kernel does not report a client's window")
+	}
+	return err
 }
 
 // sendQueue returns a TCP socket's state, and how many bytes it holds that are not acknowledged, as of one moment.
