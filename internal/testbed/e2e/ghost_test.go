@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,7 +94,10 @@ func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 	const size = 16 << 20
 	r := newRig(t)
 	r.create(admin.NewVolume{Name: "v", Size: size})
-	socket, err := net.Dial("tcp", r.node("g1").NBD)
+	small := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { // a large window keeps a last grain, which gives the proof
+		return raw.Control(func(fd uintptr) { r.must(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 16<<10)) })
+	}}
+	socket, err := small.Dial("tcp", r.node("g1").NBD)
 	r.must(err)
 	conn := &deafConn{Conn: socket}
 	c, err := nbdclient.Connect(t.Context(), conn, "v", nbdclient.Options{})
