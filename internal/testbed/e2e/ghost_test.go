@@ -95,7 +95,9 @@ func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 	r := newRig(t)
 	r.create(admin.NewVolume{Name: "v", Size: size})
 	small := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error { // a large window keeps a last grain, which gives the proof
-		return raw.Control(func(fd uintptr) { r.must(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 16<<10)) })
+		return raw.Control(func(fd uintptr) {
+			r.must(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 16<<10))
+		})
 	}}
 	socket, err := small.Dial("tcp", r.node("g1").NBD)
 	r.must(err)
