@@ -13,8 +13,8 @@ The log could instead have ignored every goodbye to a deleted volume. But a look
 
 ## Tests
 
-`TestAGoodbyeAfterADeletionDoesNotOpenTheNamesake` and `TestAGoodbyeAfterABarDoesNotCount`. The access list's case has no test of its own.
+`TestAGoodbyeAfterADeletionDoesNotOpenTheNamesake` and `TestAGoodbyeAfterABarDoesNotCount`. `TestNobodyWritesWhileACopyIsCompared` covers an access list. It and `TestAReleasedOwnerDoesNotTakeTheVolumeBack` had expected such a client to write again, and now expect it to be kept out first.
 
 ## Cost
 
-Such a client stays listed. An owner that an access list has refused keeps the volume until it returns or is released.
+Such a client stays listed. Behind `attach` it must be a new process to write after another has, even once it is readmitted. An owner that an access list has refused keeps the volume until it returns or is released.

@@ -202,6 +202,10 @@ func TestAReleasedOwnerDoesNotTakeTheVolumeBack(t *testing.T) {
 		s.expectReadOnly(s.open(dial))
 		_, err := s.Admin().Readmit(s.Context(), "v", identity)
 		s.must(err)
+		if identity == "w1" { // an attach remembers the process that was refused
+			s.expectReadOnly(s.open(dial))
+			dial = s.Dial("w1+b", "w1")
+		}
 		s.write(s.open(dial), '3')
 	})
 }

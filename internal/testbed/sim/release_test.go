@@ -112,6 +112,9 @@ func TestNobodyWritesWhileACopyIsCompared(t *testing.T) {
 		s.must(s.useAside(s.unit().Aside[0]))
 		_, err = s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Open: true})
 		s.must(err)
+		s.expectReadOnly(s.connect("w1", "g1")) // its goodbye followed a refusal, and the data has changed since
+		_, err = s.Admin().Readmit(s.Context(), "v", simnet.Addr("w1").String())
+		s.must(err)
 		c = s.connect("w1", "g1")
 		s.expect(c, '2')
 		s.write(c, '3')
