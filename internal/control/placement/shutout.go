@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"net/netip"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -29,11 +30,25 @@ func (s *State) cutOffBy(v *volume, next *cluster.Volume) (identities []string) 
 	}
 	for _, w := range writers {
 		unknown := w.Caller == cluster.Caller{}
-		if s.shutsOut(next, w) && !s.shutsOut(&v.Volume, w) || unknown && mayShutOut(w.Identity, &v.Volume, next) {
+		if s.shutsOut(next, w) && !s.shutsOut(&v.Volume, w) || unknown && (mayShutOut(w.Identity, &v.Volume, next) || mayDemote(w.Identity, &v.Volume, next)) {
 			identities = append(identities, w.Identity)
 		}
 	}
 	return distinct(identities)
+}
+
+// mayDemote reports whether a new reader's entry may fit a writer from before format 5 more closely than the writers' entries do.
+func mayDemote(identity string, before, after *cluster.Volume) bool {
+	if addr, err := netip.ParseAddr(identity); err == nil {
+		_, was := before.Grants(cluster.Caller{Addr: addr}, cluster.Revocations{})
+		_, is := after.Grants(cluster.Caller{Addr: addr}, cluster.Revocations{})
+		return was && !is
+	}
+	name := cluster.Principal(identity)
+	return !slices.Contains(after.Writers, name) && slices.ContainsFunc(after.Readers, func(entry string) bool {
+		network, _ := netip.ParsePrefix(entry) // a name overlaps nothing
+		return !slices.Contains(before.Readers, entry) && (entry == name || slices.ContainsFunc(writerNetworks(after), network.Overlaps))
+	})
 }
 
 // closeForSwap shuts out every client that has seen the data of some units' volumes, which is about to be replaced.
