@@ -6,10 +6,12 @@
 
 **Cause.** A gateway refused a heartbeat before it counted its sender. `delete` and `set --shared` go by the same count.
 
-**Fix.** A gateway goes on counting an `attach` that it has counted, whatever its access.
+**Fix.** A gateway goes on counting an `attach` that it has counted, whatever its access. That still misses one that is cut off from every gateway. So the volume also records the epoch of its last swap, each request carries the one that its connection was given, and a gateway routes no request from before a swap.
 
-**Test.** `sim` `TestAnAttachThatLostItsAccessStillHasTheVolumeOpen`, which fails without the fix.
+**Test.** `sim` `TestAnAttachThatLostItsAccessStillHasTheVolumeOpen` and `TestNoConnectionReadsAcrossUseAside`, which fail without the fix. The second case was shown only in the simulation.
 
-**Cost.** An `attach` that has lost its access holds these commands up until it is stopped or its credential is revoked. The refusal names it.
+**Cost.** An `attach` that has lost its access holds these commands up until it is stopped or its credential is revoked. The refusal names it. Forwarded pieces grow by 8 bytes, and a volume has one more field in the log's format 5 and in catalogs.
 
 **What failed.** Counting every caller let a workstation that never had access hold up a deletion.
+
+**What remains.** A gateway can learn a unit's new record from a server. If it loses the managers between answering for `use-aside` and hearing its outcome, it still routes the earlier connections of an `attach` that was cut off meanwhile. This was found by reading, and not shown.

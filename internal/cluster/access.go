@@ -48,5 +48,5 @@ func (v *Volume) Grants(c Caller, revoked Revocations) (read, write bool) {
 // Equal reports whether two records describe one volume in the same way.
 func (v *Volume) Equal(o *Volume) bool {
 	return v.ID == o.ID && v.Name == o.Name && v.Size == o.Size && v.UnitSize == o.UnitSize && v.Shared == o.Shared && v.SharedAt == o.SharedAt &&
-		slices.Equal(v.Readers, o.Readers) && slices.Equal(v.Writers, o.Writers)
+		v.Swapped == o.Swapped && slices.Equal(v.Readers, o.Readers) && slices.Equal(v.Writers, o.Writers)
 }

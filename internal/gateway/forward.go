@@ -33,6 +33,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 	if call.From.Role == cluster.Client && p.io.Op == wire.Read { // a gateway has its own budget
 		call.Expect(int(min(max(p.io.Length, 0), cluster.ChunkSize)))
 	}
+	p.opened = origin.Opened
 	p.io.Epoch, p.deadline = 0, p.began.Add(2*g.member.View().Settings.StallAfter) // long enough to have a stalled primary replaced
 	g.pipeline.counts.forwarded.Add(1)
 	g.dispatcher.submit(p)

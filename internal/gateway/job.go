@@ -81,7 +81,7 @@ func (j *job) cut(at int64) *piece {
 	if w := j.e.writer; w != nil { // reads too, since a journal's replay reads before it writes
 		io.Fence = cluster.Generation(w.fence.Load())
 	}
-	p := &piece{io: io}
+	p := &piece{io: io, opened: j.e.volume.Swapped + 1}
 	switch j.req.Op {
 	case frontend.OpRead:
 		p.io.Op = wire.Read

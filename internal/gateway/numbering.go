@@ -160,7 +160,7 @@ func (n *numbering) resume(s *sequence, p *piece, done outcome, code wire.Code, 
 		n.finish(s, p, done, code, nil)
 		return
 	}
-	again := &piece{io: p.io, body: p.body, givenUp: p.givenUp, began: began, deadline: began.Add(p.timeout())}
+	again := &piece{io: p.io, body: p.body, opened: p.opened, givenUp: p.givenUp, began: began, deadline: began.Add(p.timeout())}
 	n.await(s, again, done, repeats)
 	n.mu.Lock()
 	again.io.Writer.Generation, again.io.Fence = n.generation, n.fence

@@ -17,6 +17,7 @@ type piece struct {
 	body     buf.Buf // borrowed until done
 	began    time.Time
 	deadline time.Time
+	opened   cluster.Epoch // see wire.Origin
 	// forwarded pieces came from another gateway or a workstation. A sender insists if it has no better gateway to try.
 	forwarded, insisted bool
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.

@@ -7,7 +7,7 @@ import (
 )
 
 // ForwardSize is the length of the header of KindForward and KindInsist: an IO, and then an Origin.
-const ForwardSize = IOSize + 32 + ed25519.SignatureSize
+const ForwardSize = IOSize + 40 + ed25519.SignatureSize
 
 // Origin is what the sender of a forwarded piece goes by.
 type Origin struct {
@@ -15,6 +15,9 @@ type Origin struct {
 	Cluster cluster.Nonce
 	// Granted is an epoch in which a workstation had access. A gateway that has yet to pass it cannot know better.
 	Granted cluster.Epoch
+	// Opened is one more than the volume's Swapped, as the piece's connection was given it, or zero if it has no connection. An attach
+	// that is cut off is not known to have a volume open. After a swap, its connections would mix the new data with their caches.
+	Opened cluster.Epoch
 	// Pass is a workstation's, if the piece needs one.
 	Pass Pass
 }
@@ -23,6 +26,7 @@ type Origin struct {
 func (o *Origin) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(o.Cluster))
 	b = le.AppendUint64(b, uint64(o.Granted))
+	b = le.AppendUint64(b, uint64(o.Opened))
 	b = le.AppendUint64(b, uint64(o.Pass.Generation))
 	b = le.AppendUint64(b, uint64(o.Pass.Fence))
 	return append(b, o.Pass.Signature[:]...)
@@ -34,6 +38,6 @@ func ParseForward(b []byte, io *IO) (Origin, Code) {
 		return Origin{}, Invalid
 	}
 	o := b[IOSize:]
-	pass := Pass{Generation: cluster.Generation(le.Uint64(o[16:])), Fence: cluster.Generation(le.Uint64(o[24:])), Signature: [ed25519.SignatureSize]byte(o[32:])}
-	return Origin{Cluster: cluster.Nonce(le.Uint64(o)), Granted: cluster.Epoch(le.Uint64(o[8:])), Pass: pass}, io.Parse(b[:IOSize])
+	pass := Pass{Generation: cluster.Generation(le.Uint64(o[24:])), Fence: cluster.Generation(le.Uint64(o[32:])), Signature: [ed25519.SignatureSize]byte(o[40:])}
+	return Origin{Cluster: cluster.Nonce(le.Uint64(o)), Granted: cluster.Epoch(le.Uint64(o[8:])), Opened: cluster.Epoch(le.Uint64(o[16:])), Pass: pass}, io.Parse(b[:IOSize])
 }

@@ -67,6 +67,8 @@ func (t *txn) closeForSwap(units []cluster.UnitID) error {
 	for _, id := range ids {
 		v := t.volumes[id]
 		t.fenceAll(v)
+		c := t.epoch()
+		v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, id) // for a client that no gateway heard: see wire.Origin
 		for i, e := range t.p.Rosters[v.Name] {
 			if e.Volume == id || v.Trash == nil {
 				t.p.Rosters[v.Name][i].outdate(id)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend/nbd"
 )
 
 // unplug cuts a workstation off from every node.
@@ -90,5 +91,22 @@ func TestADrainStopsAHandshakeThatIsUnderWay(t *testing.T) {
 		}
 		s.must(s.Pause("g2", false))
 		s.write(s.connect("w1", "g2"), '2')
+	})
+}
+
+func TestNoConnectionReadsAcrossUseAside(t *testing.T) {
+	tell(t, oneUnit, func(s *story) {
+		s.forkHistory()
+		s.editAccess(admin.AccessEdit{AddReaders: []string{"w2"}})
+		dial, detach := s.socket("w2")
+		defer detach()
+		earlier := s.open(dial)
+		s.expect(earlier, '2')
+		s.unplug(true, "w2")
+		time.Sleep(5 * time.Second)
+		s.must(s.useAside(s.a))
+		s.unplug(false, "w2")
+		s.expectError("a read", earlier.Read(blockOf(0), 0), nbd.EIO)
+		s.expect(s.open(dial), '1')
 	})
 }
