@@ -14,4 +14,4 @@
 
 **What was not done.** Binding a writer's pass to its address and certificate would close the gap below, but a writer could then not move or renew without a leader.
 
-**What remains.** Until the `attach` reaches a gateway that hears the leader, the log has the former address. A change of access in that time fences by it, and names the gateways that have not heard.
+**What remains.** Until the `attach` reaches a gateway that hears the leader, the log has the former address. A change of access in that time fences by it, and names the gateways that have not heard. `TestKnownIssueAnAttachThatMovesWhileCutOffIsJudgedByItsFormerAddress` shows it.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
@@ -116,5 +118,21 @@ func TestTheLogLearnsOfARenewalThatCameDuringAnOutage(t *testing.T) {
 		s.must(err)
 		time.Sleep(time.Second)
 		s.write(l.Client, '3')
+	})
+}
+
+func TestKnownIssueAnAttachThatMovesWhileCutOffIsJudgedByItsFormerAddress(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true, Writers: []string{networkOf("w1"), networkOf("w2")}}, func(s *story) {
+		l, detach := s.newLaptop()
+		defer detach()
+		s.write(l.Client, '1')
+		s.isolate(true, "g1")
+		l.become("w2", firstSerial)
+		time.Sleep(time.Second)
+		changed := s.editAccess(admin.AccessEdit{Remove: []string{networkOf("w2")}, Force: true})
+		if !slices.Contains(changed.Unheard, "g1") {
+			s.Errorf("the command names %q as not having heard", changed.Unheard)
+		}
+		known.Bug(s, known.Always, len(s.ownership().Writers) > 0, "a writer in a network that was removed is not fenced")
 	})
 }
