@@ -3,10 +3,13 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"causeway/outside/lab"
 )
 
 // Faults that last about as long as the cluster takes to react, so that each reaction meets the next fault.
@@ -179,7 +182,7 @@ func oneHeavyStream(t *trial) {
 	}
 }
 
-// One server's link crawls. Clients see no error, and it gets its copies back. The verdict is only noted, since a busy machine blames nobody.
+// One server's link crawls. It alone is named, as slow. Clients see no error, and it gets its copies back.
 func slowServer(t *trial) {
 	t.up(6, 2)
 	v := t.create("v", 6, 2*mib)
@@ -187,8 +190,13 @@ func slowServer(t *trial) {
 	t.expectService("at the start", loads...)
 	slow, _ := v.copies()
 	t.do("lab", "throttle", slow, "1MiB/s")
-	t.sleep(20 * time.Second)
-	t.note("verdicts: %v", t.status().Verdicts)
+	var verdicts []lab.Verdict
+	t.within(recovery, func() bool {
+		verdicts = t.status().Verdicts
+		return len(verdicts) > 0
+	})
+	t.note("verdicts: %v", verdicts)
+	t.expect(len(verdicts) == 1 && verdicts[0].Kind == "slow" && slices.Equal(verdicts[0].Servers, []string{slow}), "%s is slow, and the verdicts are %v", slow, verdicts)
 	t.expectService("beside a slow server", loads...)
 	t.do("lab", "throttle", slow, "off")
 	t.expectWhole("after the link recovered")

@@ -15,7 +15,10 @@ var guestScenarios = []scenario{
 	{"guest-volume-made-again", guestOfADeletedVolume},
 	{"guest-twins-with-tags", func(t *trial) { twins(t, alice+"/one", alice+"/two") }},
 	{"guest-twins-without-tags", func(t *trial) {
-		t.limit = "two plain NBD clients have one identity, and the owner loses its gateway (docs/guarantees.md)"
+		t.limit = limit{
+			quote: "two plain NBD clients have one identity, and the owner loses its gateway (docs/guarantees.md)",
+			signs: []string{"wrote in place of the owner", "came from a cache of"},
+		}
 		twins(t, alice, alice)
 	}},
 	{"guest-twins-behind-attach", twinsBehindAttach},

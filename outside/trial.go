@@ -29,6 +29,17 @@ const (
 	unplayed outcome = "UNPLAYED"
 )
 
+// limit is an exception that the manual makes to a promise.
+type limit struct {
+	quote string
+	// signs has a phrase from each fault that the exception explains. It excuses no other.
+	signs []string
+}
+
+func (l limit) explains(fault string) bool {
+	return slices.ContainsFunc(l.signs, func(sign string) bool { return strings.Contains(fault, sign) })
+}
+
 // trial is one playing of a scenario. The methods that can end it are for the scenario's own goroutine.
 type trial struct {
 	options
@@ -41,14 +52,15 @@ type trial struct {
 	lab     lab.Lab
 	nodes   []lab.Node
 	volumes []*volume
-	// limit, if set, quotes the manual's exception that this scenario is aimed at.
-	limit string
+	// limit, if set, is the manual's exception that this scenario is aimed at.
+	limit limit
 
 	values, requests atomic.Uint64
 
 	mu       sync.Mutex
 	steps    []string
 	faults   []string
+	excused  []string // by the limit
 	obstacle string
 	cleanups []func()
 }
@@ -97,10 +109,14 @@ func (t *trial) note(format string, args ...any) {
 
 // fault records a broken promise, and the scenario goes on.
 func (t *trial) fault(format string, args ...any) {
-	t.note("FAULT: "+format, args...)
+	fault, kind, list := fmt.Sprintf(format, args...), faulty, &t.faults
+	if t.limit.explains(fault) {
+		kind, list = limited, &t.excused
+	}
+	t.note("%s: %s", kind, fault)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.faults = append(t.faults, fmt.Sprintf(format, args...))
+	*list = append(*list, fault)
 }
 
 // expect records a fault unless ok.
@@ -147,11 +163,11 @@ func (t *trial) await(what string, done func() bool) {
 
 func (t *trial) outcome() outcome {
 	switch {
-	case len(t.faults) > 0 && t.limit == "":
+	case len(t.faults) > 0:
 		return faulty
 	case t.obstacle != "":
 		return unplayed
-	case len(t.faults) > 0:
+	case len(t.excused) > 0:
 		return limited
 	}
 	return held
@@ -167,7 +183,7 @@ func (t *trial) report() string {
 		lines = append(lines, "stopped early: "+t.obstacle)
 	}
 	if t.outcome() == limited {
-		lines = append(lines, "documented: "+t.limit)
+		lines = append(slices.Concat(lines, t.excused), "documented: "+t.limit.quote)
 	} else if t.outcome() != held && t.ctx.Err() == nil {
 		lines = append(lines, "the steps, logs and disks are in "+t.dir)
 	}

@@ -31,11 +31,17 @@ type Unit struct {
 	Degraded bool
 }
 
+// Verdict is one that stands.
+type Verdict struct {
+	Kind    string
+	Servers []string
+}
+
 // Status is part of `status`.
 type Status struct {
 	Leader     string
 	AnsweredBy string `json:"answered_by"`
-	Verdicts   []struct{ Kind string }
+	Verdicts   []Verdict
 	Units      struct{ Degraded, Moving, Unavailable int }
 	Waits      []struct{ Reason, Command string }
 	Notes      []string
