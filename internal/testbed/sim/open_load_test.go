@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/nbdclient"
+)
+
+// These are stories of open bugs, in which nodes are slow or have too much to do.
+
+// warmedUp returns the owner of a volume, once the servers know what is usual for their links.
+func (s *story) warmedUp() *nbdclient.Client {
+	c := s.connect("w1", "g1")
+	s.write(c, '1')
+	time.Sleep(2 * time.Second)
+	return c
+}
+
+// writeAround writes 64 KiB to each unit of spread in turn, twenty times a second. All must be served.
+func (s *story) writeAround(c *nbdclient.Client, lasting time.Duration) {
+	s.Helper()
+	const every = 50 * time.Millisecond
+	data := make([]byte, 64<<10)
+	_, errs := flood(int(lasting/every), func(i int) error {
+		time.Sleep(time.Duration(i) * every)
+		return c.Write(data, int64(i)*spread.UnitSize%spread.Size)
+	})
+	for _, err := range errs {
+		s.must(err)
+	}
+}
+
+func TestVerySlowDisksFailNoRequestUnderAShortDeadline(t *testing.T) {
+	const size, piece = 32 << 20, 128 << 10
+	tell(t, admin.NewVolume{Size: size, UnitSize: 1 << 20, Shared: true}, func(s *story) {
+		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": "2s"})
+		s.must(err)
+		c, data := s.connect("w1", "g1"), make([]byte, piece)
+		s.write(c, '1')
+		s.slowDisks(1200 * time.Millisecond)
+		_, errs := flood(size/piece, func(i int) error { return c.Write(data, int64(i)*piece) })
+		failed := len(errs) - len(slices.DeleteFunc(errs, s.gaveEIO))
+		known.Bug(s, known.Always, failed > 0, fmt.Sprintf("%d of %d writes got EIO, though every disk works", failed, size/piece))
+	})
+}
+
+func TestDisksThatAllTurnSlowAtOnceCostNoCopy(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		const lasting = 5 * time.Second
+		syncsTake := func(d time.Duration) {
+			for _, server := range s.named("s") {
+				s.Disk(server).SetLatency(d)
+			}
+		}
+		c := s.warmedUp()
+		syncsTake(4 * time.Second)
+		defer time.AfterFunc(lasting, func() { syncsTake(syncTime) }).Stop()
+		s.writeAround(c, lasting)
+		approvals := s.decided("degrade")
+		known.Bug(s, known.Sometimes, approvals > 0, fmt.Sprintf("copies no slower than their partners were dropped by %d degraded-write approvals", approvals))
+	})
+}
+
+func TestAServerBehindANarrowPortIsNotCalledDown(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		c := s.warmedUp()
+		s.Net.Choke(s.a, 128<<10)
+		s.writeAround(c, 10*time.Second)
+		known.Bug(s, known.Sometimes, s.decided("mark-down") > 0, "a server that runs was marked down")
+	})
+}
+
+func TestASlowDiskAmongModestOnesIsNamed(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		c := s.warmedUp()
+		for _, server := range s.named("s") {
+			s.Disk(server).SetLatency(20 * time.Millisecond)
+		}
+		s.Disk(s.a).SetLatency(400 * time.Millisecond)
+		s.writeAround(c, 10*time.Second)
+		s.expectNamedSlow("a disk whose syncs take twenty times as long as its partners' gets no verdict")
+	})
+}
+
+func TestADiskThatIsSlowOnlyForReadsIsNamed(t *testing.T) {
+	tellFilled(t, func(s *story, c *nbdclient.Client) {
+		s.Disk(s.a).InterceptReads(func(string, int64, int64) error {
+			time.Sleep(200 * time.Millisecond)
+			return nil
+		})
+		const reads = 50
+		began := time.Now()
+		for range reads {
+			s.must(c.Read(make([]byte, 4096), 0))
+		}
+		if took := time.Since(began); took < reads*200*time.Millisecond && len(s.namedSlow()) == 0 {
+			s.Fatalf("the reads took only %v", took)
+		}
+		s.expectNamedSlow("a disk whose every read takes 0.2 s gets no verdict")
+	})
+}
+
+// expectNamedSlow excuses a missing verdict on the first unit's primary, but not one on another server.
+func (s *story) expectNamedSlow(bug string) {
+	s.Helper()
+	named := s.namedSlow()
+	if len(named) > 0 && !slices.Equal(named, []string{s.a}) {
+		s.Errorf("%v are named slow, want %s", named, s.a)
+	}
+	known.Bug(s, known.Always, len(named) == 0, bug)
+}
+
+// Work takes no virtual time, so the managers' ports are narrow, and what they are sent stands for it. With 100 units the write takes 0.06 s.
+func TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits(t *testing.T) {
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}, admin.NewVolume{Size: 8000 * mib, UnitSize: mib}, func(s *story) {
+		c := s.warmedUp()
+		for _, name := range s.named("m") {
+			s.Net.Throttle(name, mib)
+		}
+		s.must(s.kill(s.a))
+		began := time.Now()
+		s.write(c, '2')
+		took := time.Since(began)
+		s.expect(c, '2')
+		known.Bug(s, known.Sometimes, took > 500*time.Millisecond, fmt.Sprintf("a write to the only unit in use waited %v", took))
+	})
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/known"
+)
+
+// These are stories of open bugs, in which a route exists and is not used.
+
+// gaveEIO reports whether a request got EIO. Any other error ends the story.
+func (s *story) gaveEIO(err error) bool {
+	s.Helper()
+	if errors.Is(err, nbd.EIO) {
+		return true
+	}
+	s.must(err)
+	return false
+}
+
+func TestAnAttachFindsItsOnlyGatewayWithinTheDeadline(t *testing.T) {
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 60}, admin.NewVolume{}, func(s *story) {
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '1')
+		s.cutBetween(true, []string{"w1"}, s.besides("g", "g60"))
+		began := time.Now()
+		failed := s.gaveEIO(c.Write(blockOf('2'), 0))
+		s.write(c, '3')
+		s.expect(c, '3')
+		known.Bug(s, known.Always, failed, fmt.Sprintf("a write that had a route got EIO; the next was served %v after the cut", time.Since(began)))
+	})
+}
+
+func TestAFencedGatewayWhoseLinksHealServesWithoutTheManagers(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		s.cutBetween(true, []string{"g1"}, s.named("s"))
+		s.await("the fence", func() bool { return s.decided("fence") > 0 })
+		time.Sleep(time.Second)
+		s.write(c, '2')
+
+		away := append(s.named("m"), s.besides("g", "g1")...)
+		s.isolate(true, away...)
+		s.cutBetween(false, []string{"g1"}, s.named("s"))
+		time.Sleep(recovery)
+		failed := s.gaveEIO(c.Write(blockOf('3'), 0))
+
+		s.isolate(false, away...)
+		s.write(c, '4')
+		s.expect(c, '4')
+		known.Bug(s, known.Always, failed, "a gateway that reaches every server gives EIO, since no manager can lift its fence")
+	})
+}
+
+func TestANodeWithANewAddressJoinsThroughItsNeighbours(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		joined := func() (at cluster.Epoch) {
+			s.View(func(state *placement.State) { at = state.Named("g3").Joined })
+			return at
+		}
+		before := joined()
+		s.must(s.kill("g3"))
+		s.cutBetween(true, []string{"g3"}, s.named("m"))
+		s.nodes["g3"].Addr = "g3:7001"
+		s.must(s.Start("g3"))
+		time.Sleep(recovery)
+		waits := joined() == before
+
+		s.cutBetween(false, []string{"g3"}, s.named("m"))
+		s.await("g3 to join", func() bool { return joined() > before })
+		known.Bug(s, known.Always, waits, "a gateway that reaches every node but the managers does not join")
+	})
+}
