@@ -14,7 +14,10 @@ import (
 // These are stories of open bugs, in which nodes are slow or have too much to do.
 
 // warmedUp returns the owner of a volume, once the servers know what is usual for their links.
+// The deadline is long, since these stories are not about it.
 func (s *story) warmedUp() *nbdclient.Client {
+	_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": "2m"})
+	s.must(err)
 	c := s.connect("w1", "g1")
 	s.write(c, '1')
 	time.Sleep(2 * time.Second)
@@ -49,18 +52,18 @@ func TestVerySlowDisksFailNoRequestUnderAShortDeadline(t *testing.T) {
 	})
 }
 
-func TestDisksThatAllTurnSlowAtOnceCostNoCopy(t *testing.T) {
+func TestEvenlyOverloadedPortsCostNoCopy(t *testing.T) {
 	tell(t, spread, func(s *story) {
-		const lasting = 5 * time.Second
-		syncsTake := func(d time.Duration) {
+		const lasting = 8 * time.Second
+		chokeAll := func(rate int64) {
 			for _, server := range s.named("s") {
-				s.Disk(server).SetLatency(d)
+				s.Net.Choke(server, rate)
 			}
 		}
 		c := s.warmedUp()
-		syncsTake(4 * time.Second)
-		defer time.AfterFunc(lasting, func() { syncsTake(syncTime) }).Stop()
-		s.writeAround(c, lasting)
+		chokeAll(256 << 10)
+		defer time.AfterFunc(lasting, func() { chokeAll(0) }).Stop()
+		s.writeAround(c, lasting/2)
 		approvals := s.decided("degrade")
 		known.Bug(s, known.Sometimes, approvals > 0, fmt.Sprintf("copies no slower than their partners were dropped by %d degraded-write approvals", approvals))
 	})
