@@ -35,6 +35,14 @@ func (t *txn) editDropping(u *Unit, change func()) *Touched {
 // inDoubt reports whether the log knows that the unit's copies may lack acknowledged writes.
 func (u *Unit) inDoubt() bool { return u.Lost || u.Lacking }
 
+// noteLacks takes back every permission if a new copy lacks blocks that could not be read for it.
+// A server that has yet to act on one may be the last to have them.
+func (u *Unit) noteLacks(lacks bool) {
+	if lacks {
+		u.Dropped = nil
+	}
+}
+
 // reviewDropped takes back the permissions that an edit has outdated. Each rested on the copies that
 // were left. If those are now in doubt, or have been passed over, an old copy may be the best there is.
 func (u *Unit) reviewDropped(before *Unit) {

@@ -24,6 +24,7 @@ func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 			u.Leaving = u.Secondary
 		}
 	}
+	u.noteLacks(lacks)
 	t.keepSource(u, lacks)
 	if u.Leaving == u.Primary {
 		u.Primary = u.Target // a stale secondary stays stale
@@ -36,6 +37,7 @@ func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 // pairUp counts the secondary as current, which makes the spares needless. But if it
 // lacks blocks that the primary could not read, a spare may be the last to have them.
 func (t *txn) pairUp(u *Unit, lacks bool) {
+	u.noteLacks(lacks)
 	var rest []cluster.Aside
 	for _, a := range u.Aside {
 		if !a.Spare {

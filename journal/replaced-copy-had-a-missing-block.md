@@ -1,0 +1,13 @@
+# A returning server deleted a block that `status` listed as missing
+
+Found by an independent tester (a model), by trying to break [the rule for deleting](deleting-by-absence.md). 54d7575 has it too.
+
+A server was away while its unit was rebuilt, so the log let it delete its copy. Later a disk was lost, and the next rebuild met a bad block.
+The first server then came back with the only good copy of that block, acted on its old permission, and deleted it.
+
+A move or resync that ends with blocks missing now takes back every permission on the unit. The returning copy is set aside, and the block is fetched from it.
+
+I first meant to have the primary refuse while it lacks blocks or a second copy. But then `give-up` would never free its room, nor `discard-aside` the server that the second copy needs.
+
+The test is `TestAReplacedCopyIsKeptForABlockThatHasGoneMissingSince`. The cost is that such a copy stays until `discard-aside`.
+A server that returns before the rebuild has ended, or before anybody has read the bad block, still deletes its copy.
