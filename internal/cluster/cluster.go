@@ -135,6 +135,7 @@ type Description struct {
 	// LastWriter is the last owner's identity. A unit that knows a generation above Accounted has had a later writer.
 	LastWriter string     `cbor:",omitempty"`
 	Accounted  Generation `cbor:",omitempty"`
+	Dates      Dates      `cbor:",omitzero"`
 }
 
 // Units returns how many units the volume has.

@@ -37,6 +37,8 @@ type Catalog struct {
 	Destroyed *cluster.Destroyed `cbor:",omitempty"`
 	// Members has all the servers and gateways. It is nil in a catalog before version 3.
 	Members []Member `cbor:",omitempty"`
+	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
+	Returned []Described `cbor:",omitempty"`
 }
 
 // Member is what an operator last decided about a server or gateway that is not removed.

@@ -199,6 +199,7 @@ func (t *txn) epoch() *changed {
 // close ends the open epoch.
 func (t *txn) close() {
 	if t.open != nil {
+		t.dateOwners()
 		t.history.add(t.open)
 		t.open, t.touched = nil, nil
 	}

@@ -116,14 +116,14 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		}
 	}
 	for _, id := range distinct(described) {
-		d.Described = append(d.Described, s.volumes[id].description())
+		d.Described = append(d.Described, s.description(s.volumes[id]))
 	}
 	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
 }
 
-func (v *volume) description() cluster.Description {
+func (s *State) description(v *volume) cluster.Description {
 	o := &v.Ownership
-	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, LastWriter: v.LastWriter, Accounted: o.accounted()}
+	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, LastWriter: s.lastWriterOf(v), Accounted: o.accounted(), Dates: v.Dates}
 	if v.Trash != nil {
 		d.InTrash, d.Trashed, d.TrashedAt = true, v.Trash.Epoch, v.Trash.Wall
 	}

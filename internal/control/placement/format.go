@@ -29,6 +29,7 @@ func (t *txn) upgrade() {
 	t.respellSerials()
 	t.listSharers()
 	t.inferDestroyed()
+	t.dateVolumes()
 	t.followBlame() // an earlier release's restore dropped the verdicts, and left their flags
 }
 

@@ -137,8 +137,10 @@ type volume struct {
 	cluster.Volume
 	Records   []*Unit
 	Ownership Ownership
-	// LastWriter is the identity of the last owner, if that is known.
+	// LastWriter is the identity of the last owner, if it is known that the data under this name has not changed since.
 	LastWriter string `cbor:",omitempty"`
+	// Dates are explained in restore_returned.go.
+	Dates cluster.Dates `cbor:",omitzero"`
 	// Trash is set while the volume is in the trash.
 	Trash *trashed `cbor:",omitempty"`
 	// Written is set while SizesUnknown.

@@ -169,9 +169,10 @@ type restoration struct {
 	hasCatalog map[cluster.NodeID]bool
 	// deleted has the volumes that the lost log destroyed, and emptied those that only this one did.
 	deleted, emptied map[cluster.VolumeID]bool
-	// accounted has each restored description's Accounted.
-	accounted map[cluster.VolumeID]cluster.Generation
-	notes     []fact.Fact
+	// accounted has the Accounted of each volume's records, and describedAt the epoch that they are of.
+	accounted   map[cluster.VolumeID]cluster.Generation
+	describedAt map[cluster.VolumeID]cluster.Epoch
+	notes       []fact.Fact
 }
 
 func (r *restoration) note(f fact.Fact) { r.notes = append(r.notes, f) }
@@ -199,7 +200,8 @@ func (t *txn) rebuild(c *Rebuild) error {
 	}
 	r := &restoration{txn: t, backup: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
 		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{},
-		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{}, accounted: map[cluster.VolumeID]cluster.Generation{}}
+		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{},
+		accounted: map[cluster.VolumeID]cluster.Generation{}, describedAt: map[cluster.VolumeID]cluster.Epoch{}}
 	for _, in := range servers {
 		for _, h := range in.Holdings {
 			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)
@@ -224,6 +226,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 
 	r.enrol(servers, gone)
+	r.recallVolumes()
 	r.restoreVolumes()
 	r.placeUnits()
 	t.derive() // also empties the history, so every node gets a full delta

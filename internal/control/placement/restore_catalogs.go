@@ -34,6 +34,7 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
 	merged.Destroyed = ahead.Destroyed
+	merged.Returned = s.describedBefore(s.lastRestore(merged), servers)
 	if s.Knows(merged.Epoch) {
 		merged.Processes = nil
 		for _, n := range s.p.Nodes {
@@ -43,6 +44,22 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 		}
 	}
 	return merged
+}
+
+// describedBefore returns the descriptions from before an epoch, oldest first.
+func (s *State) describedBefore(e cluster.Epoch, servers []Inventory) (all []wire.Described) {
+	for _, in := range servers {
+		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
+			continue
+		}
+		for _, v := range in.Catalog.Volumes {
+			if v.At < e && !v.Gone {
+				all = append(all, v)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b wire.Described) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.ID, b.ID)) })
+	return slices.CompactFunc(all, func(a, b wire.Described) bool { return a.At == b.At && a.ID == b.ID })
 }
 
 // markDestroyed marks the volumes, of this state's and of those described, that a catalog knows to be gone.

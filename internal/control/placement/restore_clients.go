@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -25,9 +24,14 @@ func (r *restoration) doubtClients() {
 	}
 	for _, v := range r.p.Volumes {
 		u := r.lastWriter(v)
-		if v.Trash == nil || r.volumeNames[v.Name] == nil && !all[v.Name].Written {
-			all[v.Name] = u
+		if v.Trash != nil {
+			continue // if it leaves the trash, nobody is vouched for
 		}
+		all[v.Name] = u
+		// Whatever the backup's roster holds against the last writer has since been cleared: see lastWriterOf.
+		r.editRoster(v.Name, func(visits roster) roster {
+			return visits.forget(func(e visit) bool { return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) })
+		})
 	}
 	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })
 	if slices.ContainsFunc(r.p.Volumes, func(v *volume) bool { _, restricted := r.Vouched(v.ID); return restricted }) {
@@ -38,23 +42,30 @@ func (r *restoration) doubtClients() {
 // lastWriter checks a volume's recorded writer against its copies. A generation there that the records
 // do not account for may be that of a later writer, of which no catalog had yet heard.
 func (r *restoration) lastWriter(v *volume) *unlisted {
-	o, u := &v.Ownership, &unlisted{Name: v.Name}
-	var highest cluster.Generation
+	o, u := &v.Ownership, &unlisted{Name: v.Name, Written: v.LastWriter != ""}
+	var highest, unaccounted cluster.Generation
 	for _, unit := range v.Records {
+		u.Written = u.Written || unit.Lost
 		for _, c := range r.copies[unit.ID] {
-			highest, u.Written = max(highest, c.Generation), u.Written || c.Head != cluster.Head{}
+			// A head shows no write: a resync leaves one too.
+			highest, u.Written = max(highest, c.Generation), u.Written || c.Generation != 0 || !c.Empty
+			if c.Generation > r.accountedOn(v, c) {
+				unaccounted = max(unaccounted, c.Generation)
+			}
 		}
 	}
 	switch {
-	case highest <= max(o.accounted(), r.accounted[v.ID]):
-		v.LastWriter = cmp.Or(o.ownerName(), v.LastWriter)
-	case o.Owner != nil && writers.Overtakable(highest):
+	case unaccounted == 0:
+	case o.Owner != nil && unaccounted < o.Owner.Generation: // it went on without a copy that somebody else may have written
+		o.Owner, v.LastWriter = nil, ""
+	case o.Owner != nil && writers.Overtakable(unaccounted):
 		owner := *o.Owner
-		owner.Generation = highest // so an attach goes on only if that generation is its own
+		owner.Generation = unaccounted // so an attach goes on only if that generation is its own
 		o.Owner, v.LastWriter = &owner, ""
 	default:
 		v.LastWriter = ""
 	}
+	r.noteUnseen(v, highest)
 	u.Last = v.LastWriter
 	return u
 }

@@ -74,8 +74,11 @@ func (r *restoration) restoreVolumes() {
 		for _, d := range r.catalog.Volumes {
 			if known(d.ID) || !r.backup.Knows(d.At) { // an old log may since have emptied it from the trash
 				r.emptied[d.ID] = !known(d.ID) && r.catalog.Processes != nil || r.backup.Destroyed(d.ID)
-				r.restoreDescribed(d, reach[d.ID] != nil && reach[d.ID].stored)
+				r.restoreDescribed(r.dated(d), reach[d.ID] != nil && reach[d.ID].stored)
 			}
+		}
+		for _, d := range r.catalog.Returned { // no entry before format 5 has any
+			r.catchUp(r.dated(d))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(reach)) {
@@ -152,8 +155,13 @@ func (r *restoration) keepDeleted(v *volume) {
 
 func (r *restoration) describe(v *volume, d wire.Described) {
 	v.Volume, v.Ownership.Owner, v.Ownership.Barred = d.Volume, d.Owner, d.Barred
-	v.LastWriter, r.accounted[v.ID] = d.LastWriter, d.Accounted
+	v.LastWriter, v.Dates = d.LastWriter, d.Dates
+	r.accounted[v.ID], r.describedAt[v.ID] = max(r.accounted[v.ID], d.Accounted), d.At
 	r.extend(v, d.Size)
+	r.describeTrash(v, d)
+}
+
+func (r *restoration) describeTrash(v *volume, d wire.Described) {
 	if !d.InTrash {
 		v.Trash = nil
 	} else if v.Trash == nil {

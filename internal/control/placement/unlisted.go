@@ -60,6 +60,25 @@ func (t *txn) noteWriter(v *volume, identity string) {
 	u.Written, u.Last = true, ""
 }
 
+// forgetWriter is called when the data under a volume's name may change without a new owner: as it is shared, or leaves the trash.
+func (t *txn) forgetWriter(v *volume) {
+	c := t.epoch()
+	v.LastWriter, c.owners = "", append(c.owners, v.ID)
+	if u := t.unlistedOn(v.Name); u != nil {
+		u.Written, u.Last = true, ""
+	}
+}
+
+// lastWriterOf returns the identity that a restore may leave a volume to, if any. It is the
+// last writer's, unless another client of that identity is outdated or may be.
+func (s *State) lastWriterOf(v *volume) string {
+	outdated := func(e visit) bool { return e.Identity == v.LastWriter && e.outdatedOn(v.ID) }
+	if s.unlistedOn(v.Name).mayBeOutdated(v.LastWriter) || slices.ContainsFunc(s.p.Rosters[v.Name], outdated) {
+		return ""
+	}
+	return v.LastWriter
+}
+
 // forgetUnlisted takes an operator's word that no client from before the restore has the volume mounted.
 func (t *txn) forgetUnlisted(name string) {
 	if at, found := t.findUnlisted(name); found {

@@ -122,6 +122,7 @@ func (t *txn) decideVolume(v *volume, action Action, f fact.Fact) {
 	f.Name, f.Size, f.UnitSize, f.Count = v.Name, v.Size, v.UnitSize, len(v.Records)
 	c := t.epoch()
 	c.volumes = append(c.volumes, v.ID)
+	t.date(v, action)
 	t.result.Volume = v.Volume
 	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Fact: f})
 }
