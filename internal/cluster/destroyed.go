@@ -15,6 +15,15 @@ type Destroyed struct {
 	Issued VolumeID `cbor:",omitempty"`
 	// Spans are in order, and no two touch.
 	Spans []VolumeSpan `cbor:",omitempty"`
+	// Surveys has one entry for each restore that knew all the servers. It is never changed in place.
+	Surveys []Survey `cbor:",omitempty"`
+}
+
+// Survey says which disks one restore accounted for. A server that last heard of an epoch from First
+// to Last had by then been removed, unless the restore read its disk or has it among Gone.
+type Survey struct {
+	First, Last Epoch
+	Gone        []string `cbor:",omitempty"`
 }
 
 // VolumeSpan is the IDs from First to Last, both included.
@@ -69,7 +78,7 @@ func (d *Destroyed) Remove(id VolumeID) {
 	d.Spans = slices.Replace(d.Spans, at, at+1, rest...)
 }
 
-// Clone returns a copy that shares no memory.
+// Clone returns a copy that later changes leave alone.
 func (d *Destroyed) Clone() *Destroyed {
-	return &Destroyed{Restored: d.Restored, Issued: d.Issued, Spans: slices.Clone(d.Spans)}
+	return &Destroyed{Restored: d.Restored, Issued: d.Issued, Spans: slices.Clone(d.Spans), Surveys: slices.Clone(d.Surveys)}
 }

@@ -130,7 +130,7 @@ func (s *Service) changeManagers(ctx context.Context, c Call, change func() erro
 		}
 	}
 	result, err := s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID})
-	if result.Err != nil { // a restore refuses every command, but the call has been noted
+	if result.Err != nil && result.Err.Error() == placement.ErrRestoring.Error() { // a restore refuses every command, but the call has been noted
 		err = nil
 	}
 	return Done{result.Epoch}, err

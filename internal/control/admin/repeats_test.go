@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"causeway/internal/cluster"
@@ -87,4 +88,25 @@ func TestConsentForEveryUnitOfAClusterFitsInOneCall(t *testing.T) {
 	if err != nil || len(args) > maxArgs || got.Risks[0].agreed() != risk.agreed() {
 		t.Errorf("the call has %d bytes (%v)", len(args), err)
 	}
+}
+
+func TestARepeatOfADeletionThatWasRefusedAsInUseIsRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		var closed atomic.Bool
+		for _, l := range f.gatewayLinks {
+			link.Answer(l, wire.KindClients, func(context.Context, cluster.Identity, wire.Clients) ([]string, wire.Code) {
+				if closed.Load() {
+					return nil, wire.OK
+				}
+				return []string{"edit1"}, wire.OK
+			})
+		}
+		f.create("a")
+		first := f.callAs(7, opDeleteVolume.name, `{"name":"a"}`)
+		closed.Store(true)
+		again := f.callAs(7, opDeleteVolume.name, `{"name":"a"}`)
+		if first.Error == nil || again.Error == nil || *first.Error != *again.Error || len(must(f.Volumes(t.Context()))(t)) != 1 {
+			t.Errorf("the answers were %v and %v", first.Error, again.Error)
+		}
+	})
 }

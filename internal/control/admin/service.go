@@ -15,6 +15,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/consensus"
 	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
 	"causeway/internal/transport/link"
 )
 
@@ -146,12 +147,29 @@ func (s *Service) asLeader(ctx context.Context, c Call) Reply {
 	if !s.manager.Status().Leading {
 		return s.failed(s.noLeader())
 	}
-	if c.ID == 0 {
+	if c.ID == 0 { // nobody can repeat it
 		c.ID = cluster.NewNonce()
+		return s.run(ctx, c)
 	}
 	// The log ignores repeats. This only spares it those that overlap.
-	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) { return s.run(ctx, c), nil })
+	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) { return s.runOnce(ctx, c), nil })
 	return reply.(Reply)
+}
+
+// runOnce runs a command whose repeats must get the same outcome. So the log also hears of a refusal that came before it.
+func (s *Service) runOnce(ctx context.Context, c Call) Reply {
+	reply := s.run(ctx, c)
+	if reply.Error == nil || reply.Error.Code != Refused || s.repeated(c) {
+		return reply
+	}
+	result, err := s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, Refusal: reply.Error.Message})
+	if result.Err == nil && err != nil {
+		return s.failed(s.noLeader())
+	}
+	if result.Err == nil { // an earlier leader's entry for the call has committed meanwhile
+		return s.run(ctx, c)
+	}
+	return reply
 }
 
 func (s *Service) noLeader() *Error {

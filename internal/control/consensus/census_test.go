@@ -71,3 +71,22 @@ func TestAMemberIsGivenNoAddressThatItDenies(t *testing.T) {
 		}
 	})
 }
+
+func TestANewManagerIsGivenNoAddressThatItDenies(t *testing.T) {
+	simulate(t, 3, 1, func(g *group) {
+		g.disks["m4"] = disk.NewMem(4)
+		g.start("m4")
+		leader := g.commit(1)
+		time.Sleep(time.Second) // it has dialled the leader
+		soon, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		mistyped := address("m4")
+		mistyped.Addr = "elsewhere:1"
+		if err := leader.Add(soon, leader.Status().Term, mistyped); err == nil || len(leader.Status().Members) != 3 {
+			g.t.Fatalf("the answer was %v, and the members are %v", err, leader.Status().Members)
+		}
+		if err := leader.Add(context.Background(), leader.Status().Term, address("m4")); err != nil {
+			g.t.Fatal(err)
+		}
+	})
+}

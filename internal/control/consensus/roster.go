@@ -111,11 +111,13 @@ func (n *Node) Add(ctx context.Context, term Term, a cluster.Address) error {
 			return pb.ConfChangeUpdateNode, Member{a, n.roster.Members[i].Learner}, n.checkMove(n.roster.Members[i], a.Addr, asked)
 		}
 		n.learn(a)
-		if p := n.peer(a.Name); p.answered.Before(asked) {
+		p := n.peer(a.Name)
+		if p.answered.Before(asked) {
 			n.greet(p)
 			return 0, Member{}, errNotYet
 		}
-		return pb.ConfChangeAddLearnerNode, Member{a, true}, nil
+		// It may have answered over a connection that it made itself.
+		return pb.ConfChangeAddLearnerNode, Member{a, true}, checkAddress(a.Name, p.addr, a.Addr)
 	})
 	if err != nil {
 		return err
@@ -148,8 +150,12 @@ func (n *Node) checkMove(m Member, to string, asked time.Time) error {
 		}
 		runsAt = p.addr
 	}
+	return checkAddress(m.Name, runsAt, to)
+}
+
+func checkAddress(name, runsAt, to string) error {
 	if runsAt != to {
-		return fmt.Errorf("%s runs at %s, and not at %s: start it at its new address first, and give the one in its settings", m.Name, runsAt, to)
+		return fmt.Errorf("%s runs at %s, and not at %s: start it at its new address first, and give the one in its settings", name, runsAt, to)
 	}
 	return nil
 }

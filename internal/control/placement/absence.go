@@ -18,15 +18,32 @@ func (t *txn) noteAbsence(n *Node, down bool) {
 		return
 	}
 	now, total := t.p.Clock.Now, time.Duration(0)
-	stale := func(u *Unit) bool { return u.Degraded && u.Secondary == n.ID }
 	switch a := n.Absence; {
-	case a == nil:
+	case a == nil, !t.hasStaleCopy(n):
 	case !down:
 		total = a.Total + now - a.Since
-	case now-a.Since < t.p.Settings.RebuildAfter && slices.ContainsFunc(t.Held(n.ID), stale):
+	case now-a.Since < t.p.Settings.RebuildAfter:
 		total = a.Total
 	}
 	n.Absence = &absence{Total: total, Since: now}
+}
+
+func (s *State) hasStaleCopy(n *Node) bool {
+	for u := range s.EachDegraded() {
+		if u.Secondary == n.ID {
+			return true
+		}
+	}
+	return false
+}
+
+// endAbsences is called when copies have caught up. A copy that falls behind after its server's last has done so is a new matter.
+func (t *txn) endAbsences() {
+	for _, n := range t.p.Nodes {
+		if n.Absence != nil && !n.Down && !t.hasStaleCopy(n) { // no entry before format 5 makes one
+			n.Absence = nil
+		}
+	}
 }
 
 // Away returns how long a server that is down has been so, with its earlier absences if it has not caught up since those.

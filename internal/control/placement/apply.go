@@ -88,6 +88,8 @@ func (t *txn) run() error {
 		return t.resume(c.Resume)
 	case t.p.Cluster == 0:
 		return ErrNotBegun
+	case c.Refusal != "":
+		return errors.New(c.Refusal)
 	case c.Key != nil:
 		return t.setKey(c.Key)
 	case c.Rebuild != nil:

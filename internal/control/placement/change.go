@@ -87,6 +87,9 @@ func (t *txn) changeGroup(group []*Change) {
 	}
 
 	c := group[0]
+	if c.Kind == wire.Rejoin || c.Kind == wire.FinishMove {
+		t.endAbsences()
+	}
 	askers = distinct(askers)
 	d := Decision{Verdict: blame, Servers: t.Names(askers), Evidence: distinct(evidence)}
 	d.Fact = fact.Fact{Names: t.Names(askers), Count: len(t.touched)}

@@ -46,6 +46,8 @@ type Command struct {
 	// Request, if not zero, names the operator's request. A repeat changes
 	// nothing, and gets the Epoch, Err and Volume that the first did.
 	Request cluster.Nonce `cbor:",omitempty"`
+	// Refusal, in a command with nothing else, is what the leader refused Request with before it came to the log.
+	Refusal string `cbor:",omitempty"`
 	// Confirmed, if set, guards TrashVolume, DeleteVolume and DiskLost.
 	Confirmed *Confirmed `cbor:",omitempty"`
 

@@ -30,7 +30,8 @@ func (t *txn) upgrade() {
 	t.listSharers()
 	t.inferDestroyed()
 	t.dateVolumes()
-	t.followBlame() // an earlier release's restore dropped the verdicts, and left their flags
+	t.separateMachines(nil) // it drains nobody, since no kernel is known yet
+	t.followBlame()         // an earlier release's restore dropped the verdicts, and left their flags
 }
 
 func encode(v any) []byte { return append([]byte{Format}, wire.Marshal(v)...) }

@@ -123,6 +123,7 @@ func (t *txn) boot(n *Node, j *Join) {
 	}
 
 	d.Servers = []string{n.Name}
+	t.separateMachines(n)
 	contested := 0
 	if overlaps {
 		contested = t.contest(n, known)

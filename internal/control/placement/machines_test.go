@@ -38,3 +38,23 @@ func TestAMachineIsKnownAfterItsReboot(t *testing.T) {
 	f.must(first)
 	known.Bug(t, known.Always, f.do(second).Err == nil, "a server joins another rack before its neighbour has run since the reboot")
 }
+
+func TestAServerThatMovesToAnotherRacksMachineIsNoSecondRack(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	start := func(machine uint64, name, rack, addr string) {
+		c := f.startAt(name, rack, addr)
+		c.Join.Machine = machine
+		f.must(c)
+	}
+	start(1, "s1", "r1", "10.0.0.1:1")
+	start(2, "s2", "r2", "10.0.0.2:1")
+	f.must(create("old", 1))
+	start(1, "s2", "r2", "10.0.0.2:1")
+	if f.Named("s1").Draining || !f.Named("s2").Draining {
+		t.Error("s2 alone should be drained, since a unit has both copies on the machine")
+	}
+	f.must(Command{Drain: &Switch{Name: "s2"}})
+	f.refuse(create("new", 1), "two racks")
+	start(2, "s2", "r2", "10.0.0.2:1")
+	f.must(create("new", 1))
+}

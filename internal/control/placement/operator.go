@@ -108,6 +108,7 @@ func (t *txn) remove(name string) error {
 	}
 	n.Removed = true
 	delete(t.named, name)
+	t.separateMachines(nil)
 	// What remains of a verdict that named the node settles again by itself.
 	verdicts := slices.DeleteFunc(slices.Clone(t.p.Verdicts), func(v Standing) bool {
 		return slices.Contains(v.Servers, n.ID) || slices.Contains(v.Gateways, n.ID)

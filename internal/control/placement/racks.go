@@ -15,7 +15,7 @@ import (
 
 // Copies are kept apart by the names of racks, so one rack under two names, or one machine in two racks, can hold
 // both copies of a unit. A server that would bring either about is refused. One that the log has already recorded
-// is still admitted, since its data must be served, and RackWarnings reports it.
+// is still admitted, since its data must be served, and RackWarnings reports it (see also machines.go).
 
 var rackPart = regexp.MustCompile(`[0-9]+|[^0-9]+`)
 
@@ -146,7 +146,7 @@ func (s *State) RackWarnings() (sentences []string) {
 	}
 	for host, names := range racks {
 		if names = distinct(names); host != "" && len(names) > 1 {
-			sentences = append(sentences, fmt.Sprintf("The machine at %s has servers in the racks %s, so it may hold both copies of a unit. %s", host, words.And(names), cure))
+			sentences = append(sentences, fmt.Sprintf("The machine at %s has servers in the racks %s, so it may hold both copies of a unit, and is given no more. %s", host, words.And(names), cure))
 		}
 	}
 	return distinct(sentences)

@@ -22,6 +22,8 @@ type Node struct {
 	Folder uint64 `cbor:",omitempty"`
 	// Machine is its wire.Join.Machine.
 	Machine uint64 `cbor:",omitempty"`
+	// Straddles is set while its machine has servers of several racks (machines.go).
+	Straddles bool `cbor:",omitempty"`
 	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.
 	Overlap cluster.Epoch `cbor:",omitempty"`
 	// Informed is the latest Overlap, of any server, that this one has reported applying.
@@ -37,7 +39,7 @@ type Node struct {
 
 // Takes reports whether the node is a server that may be given new copies.
 func (n *Node) Takes() bool {
-	return n.Role == cluster.Server && !n.Removed && !n.Down && !n.Slow && !n.Draining && !n.Maintenance && !n.DiskLost && !n.Blamed
+	return n.Role == cluster.Server && !n.Removed && !n.Down && !n.Slow && !n.Draining && !n.Maintenance && !n.DiskLost && !n.Blamed && !n.Straddles
 }
 
 // Unit is a unit, with what only the managers keep.

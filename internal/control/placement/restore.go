@@ -185,6 +185,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	if err != nil {
 		return err
 	}
+	t.survey(servers, c.Catalog)
 	for _, n := range t.Gateways() {
 		if t.gatewayRemovedSince(c.Catalog, n) {
 			t.dismiss(n)
@@ -233,6 +234,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	t.epoch()
 	if c.Catalog != nil {
 		r.restoreRules()
+		t.separateMachines(nil)
 		r.doubtClients()
 		for _, v := range t.p.Volumes {
 			t.fenceAll(v) // the lost log may have had writers that nothing remembers
@@ -252,8 +254,8 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 			return in.Join.Cluster != t.p.Cluster
 		}
 		// A disk that an earlier restore left out may be of a server that the catalog never knew, and that nobody removed.
-		removed := in.Catalog != nil && in.Join.Seen >= t.lastRestore(r.Catalog) && t.removedSince(r.Catalog, in.From.Name)
-		return removed || in.Join.Cluster != t.p.Cluster && !in.Blank()
+		removed := in.Join.Seen >= t.lastRestore(r.Catalog) && t.removedSince(r.Catalog, in.From.Name) || t.removedEarlier(r.Catalog, in)
+		return in.Catalog != nil && removed || in.Join.Cluster != t.p.Cluster && !in.Blank()
 	})
 	racks := map[string]bool{}
 	for _, in := range servers {

@@ -98,3 +98,30 @@ func (s *State) lastRestore(c *wire.Catalog) cluster.Epoch {
 	}
 	return max(s.p.Restored, c.Destroyed.Restored)
 }
+
+// surveys returns those of the restores so far, which may have come after this state's end.
+func (s *State) surveys(c *wire.Catalog) []cluster.Survey {
+	if c == nil || c.Destroyed == nil {
+		return s.p.Surveys
+	}
+	return c.Destroyed.Surveys
+}
+
+// survey records which disks a restore accounts for. After a fork, or without a list of the servers, it cannot tell.
+func (t *txn) survey(servers []Inventory, c *wire.Catalog) {
+	if t.before(5) {
+		return
+	}
+	t.p.Surveys = t.surveys(c)
+	if c != nil && c.Processes != nil && t.p.Forked == 0 {
+		t.p.Surveys = append(slices.Clip(t.p.Surveys), cluster.Survey{First: t.lastRestore(c), Last: max(t.p.Epoch, c.Epoch), Gone: t.Awaited(servers, c)})
+	}
+}
+
+// removedEarlier reports whether a disk is of a server that had been removed before an earlier restore. One that a restore
+// gave up may have the newest data, even if it has been removed since.
+func (s *State) removedEarlier(c *wire.Catalog, in Inventory) bool {
+	return c != nil && !slices.Contains(c.Servers, in.From.Name) && slices.ContainsFunc(s.surveys(c), func(v cluster.Survey) bool {
+		return v.First <= in.Join.Seen && in.Join.Seen <= v.Last && !slices.Contains(v.Gone, in.From.Name)
+	})
+}

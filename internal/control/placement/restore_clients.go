@@ -45,7 +45,6 @@ func (r *restoration) lastWriter(v *volume) *unlisted {
 	o, u := &v.Ownership, &unlisted{Name: v.Name, Written: v.LastWriter != ""}
 	var highest, unaccounted cluster.Generation
 	for _, unit := range v.Records {
-		u.Written = u.Written || unit.Lost
 		for _, c := range r.copies[unit.ID] {
 			// A head shows no write: a resync leaves one too.
 			highest, u.Written = max(highest, c.Generation), u.Written || c.Generation != 0 || !c.Empty

@@ -38,11 +38,13 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 			r.anyOld = true
 			r.note(fact.Fact{Kind: fact.OldDiskInRestore, Name: n.Name})
 		}
+		// Nothing says what became of the units of a server that the log no longer lists.
+		unlisted := !r.before(5) && r.catalog != nil && r.catalog.Processes != nil && last.Server == ""
 		for _, h := range in.Holdings {
 			if h.Head == (cluster.Head{}) && h.Empty && h.Standing == nil {
 				continue
 			}
-			c := found{server: n.ID, Holding: h, outOfTouch: old || last.Down}
+			c := found{server: n.ID, Holding: h, outOfTouch: old || last.Down || unlisted}
 			if r.before(5) {
 				c.leftOut = diskLeftOut && c.heard() < r.backup.p.Restored // or else the server was added since
 			} else {

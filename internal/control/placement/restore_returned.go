@@ -80,6 +80,7 @@ func (r *restoration) catchUp(d wire.Described) {
 	v.Dates.Unseen = slices.Clone(v.Dates.Unseen)
 	unseen := &v.Dates.Unseen[at]
 	r.catchUpSize(v, d)
+	v.Swapped = max(v.Swapped, d.Swapped)
 	if d.Dates.Listed > v.Dates.Listed {
 		v.Readers, v.Writers, v.Dates.Listed = d.Readers, d.Writers, d.Dates.Listed
 	}

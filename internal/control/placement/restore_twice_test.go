@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/known"
 )
 
 // holders names the servers of v's first unit.
@@ -145,4 +146,62 @@ func TestTheHeadThatAResyncLeavesShutsNoClientOut(t *testing.T) {
 	}
 	f.restore(backup, d)
 	f.expect("the first writer", f.session("/a"), 0)
+}
+
+func TestACopyThatIsSwappedAfterARestoreOutdatesTheLastWriter(t *testing.T) {
+	f := newFixture(t, 2, 4, 1)
+	f.must(create("v", 1))
+	backup := f.Snapshot()
+	f.expect("a's write", f.session("/a"), 0)
+	d := f.writtenBy(f.disks(), 1)
+	u := f.UnitsOf(1)[0]
+	stray := f.neighbour(u.Primary).Name
+	d.write(stray, u.ID, cluster.Head{Epoch: 1, Seq: 1})
+	f.restore(backup, d)
+	u = f.Unit(u.ID)
+	f.must(Command{Accept: &Accept{Server: stray, Units: []Ref{u.Ref()}, Closed: true}})
+	f.expect("a's return", f.session("/a"), wire.Unlisted)
+}
+
+func TestOnlyAServerThatARestoreGaveUpIsTakenBackAfterItsRemoval(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	backup, old := f.Snapshot(), f.disks()
+	f.must(Command{Remove: "s1"})
+	f.restore(backup, f.disks(), "s2")
+	f.must(Command{Remove: "s2"})
+	d := f.disks()
+	d["s1"], d["s2"] = old["s1"], old["s2"]
+	for _, backup := range [][]byte{f.Snapshot(), backup} {
+		f.restore(backup, d)
+		if f.Named("s1") != nil || f.Named("s2") == nil {
+			t.Errorf("the servers are %v and %v", f.Named("s1"), f.Named("s2"))
+		}
+	}
+}
+
+func TestTheOldCopyOfAServerThatTheLogNoLongerListsWaits(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.must(create("v", 1))
+	backup, away := f.Snapshot(), f.holders()
+	old := f.writtenBy(f.disks(), 1)
+	f.restore(backup, old, away[0])
+	f.must(Command{Remove: away[0]})
+	d := f.disks()
+	d[away[0]] = old[away[0]]
+	f.restore(backup, d, f.holders()...)
+	if !f.UnitsOf(1)[0].Lost {
+		t.Error("a copy that may lack writes is served")
+	}
+}
+
+func TestARepeatAcrossARestoreGetsItsFirstOutcome(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	backup, deletion := f.Snapshot(), destroy("v")
+	deletion.Request = 7
+	f.must(create("v", 1))
+	f.must(deletion)
+	f.must(create("v", 1))
+	f.restore(backup, f.disks())
+	f.must(deletion)
+	known.Bug(t, known.Always, f.VolumeNamed("v") == nil, "a restore forgets the keys since the backup, so a repeated deletion destroys a namesake")
 }

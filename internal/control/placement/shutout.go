@@ -69,6 +69,7 @@ func (t *txn) closeForSwap(units []cluster.UnitID) error {
 		t.fenceAll(v)
 		c := t.epoch()
 		v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, id) // for a client that no gateway heard: see wire.Origin
+		t.forgetWriter(v)
 		for i, e := range t.p.Rosters[v.Name] {
 			if e.Volume == id || v.Trash == nil {
 				t.p.Rosters[v.Name][i].outdate(id)

@@ -53,6 +53,7 @@ type persistent struct {
 	Unlisted []*unlisted `cbor:",omitempty"`
 	// Destroyed is explained in destroyed.go.
 	Destroyed []cluster.VolumeSpan `cbor:",omitempty"`
+	Surveys   []cluster.Survey     `cbor:",omitempty"`
 
 	// Format is that of the last upgrade, or zero before format 5.
 	Format byte `cbor:",omitempty"`

@@ -60,11 +60,11 @@ func (t *txn) noteWriter(v *volume, identity string) {
 	u.Written, u.Last = true, ""
 }
 
-// forgetWriter is called when the data under a volume's name may change without a new owner: as it is shared, or leaves the trash.
+// forgetWriter is called when the data under a volume's name may change without a new owner: as it is shared, leaves the trash, or has a copy swapped.
 func (t *txn) forgetWriter(v *volume) {
 	c := t.epoch()
 	v.LastWriter, c.owners = "", append(c.owners, v.ID)
-	if u := t.unlistedOn(v.Name); u != nil {
+	if u := t.unlistedOn(v.Name); u != nil && v.Trash == nil {
 		u.Written, u.Last = true, ""
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/known"
 )
 
@@ -71,4 +72,20 @@ func TestAStalledCopyIsRebuiltThoughLeadersKeepChanging(t *testing.T) {
 		w.elect()
 	}
 	known.Bug(t, known.Always, w.state.Counts().Degraded > 0, "each leader starts the wait for a copy that makes no progress afresh")
+}
+
+func TestADeadRackWithOneEmptyServerWaitsForApproval(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.must(&placement.Command{Drain: &placement.Switch{Name: "s4", On: true}})
+	w.volume("a", 12)
+	w.must(&placement.Command{Drain: &placement.Switch{Name: "s4"}})
+	copies := w.state.Load(1).Copies
+	for _, id := range w.ids("s1,s4") { // all of one rack
+		w.nodes[id].dead = true
+	}
+	w.run(20 * time.Minute)
+	if left := w.state.Load(1).Copies; left != copies || left == 0 {
+		t.Errorf("s1 has %d of its %d copies", left, copies)
+	}
 }

@@ -41,9 +41,12 @@ func (b *Planner) approved(n *placement.Node) bool {
 func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node) bool {
 	servers, failing := b.nodes(cluster.Server), 0
 	inRack, soundInRack := map[string]int{}, map[string]int{}
+	away := func(n *placement.Node) time.Duration { return b.state.Away(n, b.stamp(b.now)) }
+	var empty []*placement.Node
 	for _, n := range servers {
 		if fails(n) && b.state.Load(n.ID).Copies == 0 {
-			continue // its units have long been rebuilt, so it is no part of this fault
+			empty = append(empty, n)
+			continue
 		}
 		inRack[n.Rack]++
 		if !fails(n) {
@@ -54,7 +57,11 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 	}
 	tooMany := failing > verdict.Brake(len(servers), b.state.Settings())
 	return func(n *placement.Node) bool {
-		return !b.approved(n) && (tooMany || inRack[n.Rack] > 1 && soundInRack[n.Rack] == 0)
+		// An empty server is part of this fault unless it went so much earlier that its units have been rebuilt meanwhile.
+		together := func(o *placement.Node) bool {
+			return o.Rack == n.Rack && away(o)-away(n) < b.state.Settings().RebuildAfter
+		}
+		return !b.approved(n) && (tooMany || soundInRack[n.Rack] == 0 && (inRack[n.Rack] > 1 || slices.ContainsFunc(empty, together)))
 	}
 }
 

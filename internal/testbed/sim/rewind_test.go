@@ -173,13 +173,19 @@ func TestMadeUpGenerationShutsNobodyOut(t *testing.T) {
 	for name, shared := range map[string]bool{"one writer": false, "shared": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, admin.NewVolume{Shared: shared}, func(s *story) {
+				client, w := s.byHand("w2", cluster.Client), cluster.Writer{Token: 1}
+				w.Generation = client.ask(wire.Attach{Register: &wire.Register{Volume: 1, Writer: w, Shared: shared}}).Registered.Generation
+				pass := *client.ask(wire.Attach{Own: &wire.Own{Volume: 1, Writer: w}}).Owning.Pass
+				if code := client.forward(writeUnder(w.Generation), pass); code != wire.OK {
+					s.Fatal("a write under the client's own generation gave", code)
+				}
+				if client.forward(writeUnder(writers.MaxGeneration-1), pass) == wire.OK {
+					s.Error("a generation that the log can never reach was taken")
+				}
+				s.release(true)
 				first := s.connect("w1", "g1")
 				s.write(first, '1')
 				io := wire.IO{Op: wire.Write, Unit: cluster.UnitOf(1, 0)}
-				io.Writer = writers.Stamp{Generation: writers.MaxGeneration - 1, Seq: 1, LowWater: 1}
-				if s.byHand("w2", cluster.Client).forward(io, wire.Pass{}) == wire.OK {
-					s.Error("a generation that the log can never reach was taken")
-				}
 				gateway := s.byHand("g9", cluster.Gateway) // which needs no pass
 				send := func(stamp writers.Stamp) wire.Code {
 					io.Writer = stamp
