@@ -11,3 +11,6 @@ drops lines when that is full, and logs their number once the reader is back.
 The tests are `TestNodesServeWhateverBecomesOfTheirLogs/stalled`, on real processes, and those of `logqueue`.
 
 The cost: a process that is killed, or panics, loses the lines that were still queued, and an orderly stop waits up to a second for a stalled reader.
+
+Another tester (a model) found a twin: `attach` printed "Serving" before it took clients, so one that started on a stalled pipe served nobody. It now prints that in the background (`TestAttachServesThoughItsOutputHasStalled`).
+A process that has failed still waits to print its last line. By then it has closed its sockets.

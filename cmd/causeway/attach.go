@@ -40,7 +40,9 @@ func attachCommand(a *app) *cobra.Command {
 				if err := notifyReady(); err != nil {
 					o.Log.Warn("cannot tell systemd that the socket is ready", "err", err)
 				}
-				_ = a.emit(map[string]string{"volume": o.Volume, "listen": o.Listen}, func() { a.printf("Serving %s on %s. Ctrl-C stops it.\n", o.Volume, o.Listen) })
+				go func() { // the output may have stalled
+					_ = a.emit(map[string]string{"volume": o.Volume, "listen": o.Listen}, func() { a.printf("Serving %s on %s. Ctrl-C stops it.\n", o.Volume, o.Listen) })
+				}()
 			}
 			return node.Attach(cmd.Context(), o)
 		},

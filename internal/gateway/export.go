@@ -38,6 +38,8 @@ type export struct {
 	patience time.Duration
 	// ended is set once the connection has ended without a goodbye.
 	ended atomic.Bool
+	// reads counts the unfinished requests that do not write.
+	reads atomic.Int64
 }
 
 func (p *pipeline) newExport(name exportName, v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
@@ -57,8 +59,12 @@ func (e *export) Info() frontend.Info { return e.info }
 // Close implements frontend.Export.
 func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
-	if e.writer != nil && !orderly && e.writer.unfinished.Load() > 0 {
-		e.dispatcher.giveUp(&e.ended) // so the writer leaves at once, and is fenced if a write may still land
+	writing := e.writer != nil && e.writer.unfinished.Load() > 0
+	if !orderly && (writing || e.reads.Load() > 0) {
+		// So the writer leaves at once, and is fenced if a write may still land. Reads would hold memory until their deadline.
+		e.dispatcher.giveUp(&e.ended)
+	}
+	if !orderly && writing {
 		e.writer.dropGivenUp()
 	}
 	if e.writer != nil && !orderly {
@@ -87,6 +93,7 @@ func (e *export) Submit(req *frontend.Request) {
 		e.writer.submit(waiter{began: j.began, timeout: j.timeout, givenUp: &e.ended, job: j})
 		return
 	}
+	e.reads.Add(1)
 	j.start(j.began)
 	j.release()
 }

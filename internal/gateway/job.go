@@ -45,8 +45,8 @@ func (j *job) start(began time.Time) {
 		p.done = func(code wire.Code, header []byte, body buf.Buf) { j.finished(i, p, code, header, body) }
 		j.left.Add(1)
 		at += p.io.Length
+		p.givenUp = &e.ended
 		if p.io.Op.Writes() {
-			p.givenUp = &e.ended
 			e.writer.numbers.submit(p)
 		} else {
 			e.dispatcher.submit(p)
@@ -135,6 +135,8 @@ func (j *job) release() {
 		j.e.writer.finished(j, wire.Code(j.failure.Load()))
 		j.e.writer.unfinished.Add(-1)
 		defer j.e.writer.writes.Done()
+	} else {
+		j.e.reads.Add(-1)
 	}
 	op, code := j.req.Op, wire.Code(j.failure.Load())
 	if j.e.writer != nil && (code == wire.NotFound || resultOf(code) == frontend.Denied) {

@@ -22,7 +22,7 @@ type piece struct {
 	forwarded, insisted bool
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.
 	passedOn bool
-	// givenUp, which only a client's write has, is set once its connection has ended. See giveUp.
+	// givenUp, which only a client's own request has, is set once its connection has ended. See giveUp.
 	givenUp *atomic.Bool
 	done    outcome
 

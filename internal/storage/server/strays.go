@@ -175,7 +175,7 @@ func (s *Server) askToDrop(primary cluster.NodeID, claims []wire.Claim) {
 // answerNeedless returns the claims to copies whose units this server serves, under a record that lets them go.
 func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims []wire.Claim) ([]wire.Claim, wire.Code) {
 	asker := s.member.View().Named(from.Name)
-	if asker == nil || s.Healthy() != nil {
+	if asker == nil || s.Healthy() != nil || !store.DiskReads(s.fs) { // an idle store may not have noticed that its disk died
 		return nil, wire.Busy
 	}
 	return slices.DeleteFunc(claims, func(c wire.Claim) bool {

@@ -2,9 +2,13 @@ package e2e
 
 import (
 	"errors"
+	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"causeway/internal/control/admin"
 )
@@ -29,11 +33,7 @@ func TestNodesServeWhateverBecomesOfTheirLogs(t *testing.T) {
 		"closed": func(_ *testing.T, pipe int) { _ = syscall.Close(pipe) },
 		"stalled": func(t *testing.T, pipe int) {
 			t.Cleanup(func() { _ = syscall.Close(pipe) })
-			for _, size := range []int{4096, 1} {
-				for full := error(nil); full == nil; {
-					_, full = syscall.Write(pipe, make([]byte, size))
-				}
-			}
+			fill(pipe)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,5 +58,40 @@ func TestNodesServeWhateverBecomesOfTheirLogs(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAttachServesThoughItsOutputHasStalled(t *testing.T) {
+	r := newRig(t)
+	r.do("volume create v --size 1MiB")
+	var pipe [2]int
+	r.must(syscall.Pipe2(pipe[:], syscall.O_CLOEXEC|syscall.O_NONBLOCK))
+	reader, output := os.NewFile(uintptr(pipe[0]), "reader"), os.NewFile(uintptr(pipe[1]), "output")
+	defer func() { _ = errors.Join(reader.Close(), output.Close()) }()
+	fill(pipe[1])
+
+	socket := filepath.Join(t.TempDir(), "s")
+	attach := exec.Command(binary, "attach", "v", "--listen", "unix:"+socket, "--dir", r.Lab.Dir())
+	attach.Stdout, attach.Stderr = output, output
+	r.must(attach.Start())
+	defer func() { _ = errors.Join(attach.Process.Kill(), attach.Wait()) }()
+	r.until("a greeting", func() bool {
+		conn, err := net.Dial("unix", socket)
+		if err != nil {
+			return false
+		}
+		defer func() { _ = conn.Close() }()
+		r.must(conn.SetDeadline(time.Now().Add(time.Second)))
+		_, err = conn.Read(make([]byte, 1))
+		return err == nil
+	})
+}
+
+// fill writes to a pipe until it takes no more.
+func fill(pipe int) {
+	for _, size := range []int{4096, 1} {
+		for full := error(nil); full == nil; {
+			_, full = syscall.Write(pipe, make([]byte, size))
+		}
 	}
 }
