@@ -30,7 +30,7 @@ type Catalog struct {
 	Revoked  cluster.Revocations
 	// Servers names all the cluster's servers.
 	Servers []string `cbor:",omitempty"`
-	// Volumes are those of which it holds a unit.
+	// Volumes are those of which it holds a unit, and those that it was told of while their own servers were down.
 	Volumes []Described `cbor:",omitempty"`
 	// Processes and Destroyed are nil in a catalog of version 1, whose Volumes has its latest deletions instead.
 	Processes []Process          `cbor:",omitempty"`

@@ -81,6 +81,10 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		d.Nodes = append(d.Nodes, s.Node(id).Node)
 	}
 	var described []cluster.VolumeID
+	if server {
+		d.Entrusted = s.entrusted(&c)
+		described = slices.Clone(d.Entrusted)
+	}
 	for _, id := range distinct(c.volumes) {
 		if v := s.Volume(id); v == nil || !server && s.inTrash(id) {
 			d.DeletedVolumes = append(d.DeletedVolumes, id)
