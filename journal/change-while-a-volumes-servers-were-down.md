@@ -13,3 +13,5 @@
 **Cost.** While servers are down in two racks, a delta with such a server's record looks through the volumes, and the catalogs grow by those that have no server. Not measured.
 
 **What is left.** A change is still lost if the managers are lost before they have marked the volume's servers down, which takes seconds.
+
+**What failed.** The first version read a list of nodes after it had been compacted in place, and panicked in the property test.

@@ -64,6 +64,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		c = s.history.since(since, id, server)
 	}
 
+	if server {
+		d.Entrusted = s.entrusted(&c) // before distinct changes the lists
+	}
 	if d.Full && server {
 		d.Destroyed = s.destroyed()
 	}
@@ -80,11 +83,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(c.nodes) {
 		d.Nodes = append(d.Nodes, s.Node(id).Node)
 	}
-	var described []cluster.VolumeID
-	if server {
-		d.Entrusted = s.entrusted(&c)
-		described = slices.Clone(d.Entrusted)
-	}
+	described := slices.Clone(d.Entrusted)
 	for _, id := range distinct(c.volumes) {
 		if v := s.Volume(id); v == nil || !server && s.inTrash(id) {
 			d.DeletedVolumes = append(d.DeletedVolumes, id)
