@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -21,6 +22,28 @@ func (rs receipts) keep(io *wire.IO, header []byte) {
 }
 
 func (rs receipts) raise(id cluster.UnitID, r wire.Receipt) { wire.Receipts(rs).Raise(id, r) }
+
+// dropDestroyed forgets the volumes that are gone for good. One in the trash
+// may come back, and its receipts may be all that shows its copies to be old.
+func (rs receipts) dropDestroyed(d *cluster.Delta) {
+	if !d.Full && len(d.DeletedVolumes) == len(d.Trashed) {
+		return
+	}
+	exists := map[cluster.VolumeID]bool{}
+	for _, id := range d.DeletedVolumes {
+		exists[id] = false
+	}
+	for _, id := range d.Trashed {
+		exists[id] = true
+	}
+	for _, v := range d.Volumes {
+		exists[v.ID] = true
+	}
+	maps.DeleteFunc(rs, func(id cluster.UnitID, _ wire.Receipt) bool {
+		kept, named := exists[id.Volume()]
+		return !kept && (named || d.Full)
+	})
+}
 
 // show puts the unit's receipt in a piece. A forwarded piece keeps its sender's, since
 // this gateway's may be higher and yet from copies that lack the sender's writes.

@@ -87,6 +87,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(c.volumes) {
 		if v := s.Volume(id); v == nil || !server && s.inTrash(id) {
 			d.DeletedVolumes = append(d.DeletedVolumes, id)
+			if v != nil {
+				d.Trashed = append(d.Trashed, id)
+			}
 		} else if !server {
 			d.Volumes = append(d.Volumes, *v)
 		} else if s.holdsPartOf(n.ID, id) {

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"causeway/internal/cluster"
+)
+
+func TestOnlyADestroyedVolumesReceiptsAreDropped(t *testing.T) {
+	type ids = []cluster.VolumeID
+	for name, c := range map[string]struct {
+		delta cluster.Delta
+		kept  ids
+	}{
+		"no news":      {cluster.Delta{}, ids{1, 2, 3}},
+		"deletions":    {cluster.Delta{DeletedVolumes: ids{1, 2}, Trashed: ids{2}}, ids{2, 3}},
+		"a full delta": {cluster.Delta{Full: true, Volumes: []cluster.Volume{{ID: 1}}, DeletedVolumes: ids{2}, Trashed: ids{2}}, ids{1, 2}},
+	} {
+		rs := receipts{cluster.UnitOf(1, 0): {}, cluster.UnitOf(2, 0): {}, cluster.UnitOf(3, 0): {}}
+		rs.dropDestroyed(&c.delta)
+		var kept ids
+		for _, id := range slices.Sorted(maps.Keys(rs)) {
+			kept = append(kept, id.Volume())
+		}
+		if !slices.Equal(kept, c.kept) {
+			t.Errorf("%s: the receipts of %v are kept, want %v", name, kept, c.kept)
+		}
+	}
+}
