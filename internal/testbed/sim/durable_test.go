@@ -64,12 +64,12 @@ func TestStaleCopyNeverReplacesADownServer(t *testing.T) {
 			s.must(s.Stop(name, true))
 		}
 		time.Sleep(10 * time.Second)
+		s.must(s.Start("g1")) // it has forgotten, and no wait for it hides the stale copy
 		s.must(s.Start(s.a))
 		time.Sleep(cluster.DefaultSettings().RebuildAfter)
 		c = s.connect("w2", "g2")
 		s.expectUnavailable(c)
 		s.must(s.Start(s.b))
-		s.must(s.Start("g1")) // the only copy waits for its answer
 		s.expect(c, '2')
 	})
 }
