@@ -23,3 +23,4 @@ The contest gives the unit a new epoch, and an only copy moves its head into tha
 the right disk no longer serves by itself: an operator must accept it.
 
 **What remains.** A machine that is cloned or put back with its memory does not start again, so nothing here applies to it. That was reasoned, and not tried.
+A server that is [cloned together with a gateway](gateway-was-cloned-with-its-server.md) still serves beside its original.

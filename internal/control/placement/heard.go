@@ -8,7 +8,7 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// Why two processes in one server's name never both serve a unit.
+// Why two processes in one server's name do not both serve a unit, as long as each gateway has only one.
 //
 // An only copy asks nobody before it answers. If a second process joins in its
 // server's name, say from a clone of the machine, the first goes on answering
