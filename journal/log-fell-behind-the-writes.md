@@ -1,5 +1,7 @@
 # The log lacked more than a server's last 2 s of writes
 
+**Open.** The fix below was [undone](held-write-spent-its-deadline.md). `TestASlowLogLacksMoreThanTwoSecondsOfWrites` in `sim` finds 4.1 s, and is marked as expected to fail.
+
 **Found by** [an earlier measurement](floors-and-receipts.md#getting-heads-to-the-log) in one process, which gave no usable figure. It was now measured on real processes.
 
 **How it showed.** With 396,006 units on a busy machine, a write reached the log up to 5.2 s after its acknowledgement. The manual said 2 s.
@@ -7,13 +9,13 @@ Those writes are the ones that are lost unnoticed if every copy is put back and 
 
 **Cause.** Nothing enforced the figure. It was the sum of two periods and a commit, on managers with time to spare.
 
-**Fix.** A report numbers its floors, and the server asks the leader which number is committed. While its oldest unlogged acknowledgement is 2 s old, it holds back the later ones.
+**The fix that was tried.** A report numbers its floors, and the server asks the leader which number is committed. While its oldest unlogged acknowledgement is 2 s old, it holds back the later ones.
 A write can still take longer than 2 s to reach the log, but the writes that the log lacks span no more.
 
 Clients must go on without a leader, so nothing is held while the leader has been silent for 1 s, in a new leader's first 2 s, or once the log is 10 s behind.
 On a machine so starved that the leader is silent for that long, the bound therefore does not hold.
 
-**Tests.** `TestAcknowledgementsWaitForALogThatIsBehind` in `sim` finds 4.1 s without the fix. `TestAcknowledgementsWaitForNoLeaderThatIsGone` and `TestAcknowledgementsOutwaitALeaderThatCannotCommit` bound the price.
+Its tests went with it.
 
 ## Measurement
 
@@ -29,7 +31,7 @@ The second lab changed its leader once. Whether the one long span fell then was 
 
 Two more runs with the fix had 3 cores that other labs used too, at a load of about 160, and no control. Both dropped copies. One had spans of up to 15 s. The other had none over 1.7 s, and fio got `EIO`.
 
-**Cost.** Writes are slower while the managers are behind: by 29% above. Managers that answer but cannot commit stall all writes once, for 8 s.
+**Its cost.** Writes are slower while the managers are behind: by 29% above. Managers that answer but cannot commit stall all writes once, for 8 s.
 Each server that writes makes one or two small calls a second to the leader, and each acknowledgement takes a lock and reads the clock; that was not measured.
 
 ## What failed

@@ -20,7 +20,7 @@ This holds for what is stored today, and it is not a proof that no design could 
 | Sync each receipt on the gateway before its acknowledgement | Gateways need disks, each write a third sync, and those disks can be put back too. |
 | Have an operator confirm each restart of all copies | No service after a power cut until somebody comes. |
 
-It was narrowed instead: [a silent gateway](silent-gateway-was-given-two-seconds.md) is now waited for, and [acknowledgements wait](log-fell-behind-the-writes.md) for a log that is 2 s behind.
+It was narrowed instead: [a silent gateway](silent-gateway-was-given-two-seconds.md) is now waited for. Making [acknowledgements wait](log-fell-behind-the-writes.md) for a slow log was tried, and undone.
 
 An `attach` that knows of B, and is paused or cut off while the gateways restart, is the same case until it is heard: in the first history its workstation is switched off.
 Waiting for it as for a gateway would close that. It would also let any laptop that was carried home hold its volume after a power cut, so it was not built.
@@ -43,6 +43,6 @@ A gateway and all of a unit's current copies reach each other, and nothing else.
 No message has crossed the cut, so the write is acknowledged in both. Only a lease, which rests on clocks, or an end to service without a leader would separate them.
 `TestACutOffUnitHasNotHeardOfAForcedRelease` shows it, and an independent tester (a model) showed it on real processes.
 
-Nothing was found to narrow. The write is on every current copy, and no copy outside the cut can become current without them or an accepted loss, so an old epoch alone loses nothing.
+Nothing was found to narrow. The write is on every current copy, and no copy outside the cut can become current without them or an accepted loss, so an old epoch alone loses nothing. The exception is [clones of all of them](gateway-was-cloned-with-its-server.md).
 A release is refused while a current copy cannot be asked, unless it is forced. And the cut must be whole: `TestOneLinkOutOfACutEndsAReleasedOwnersWrites`
 gives each of the three nodes in turn one link to another gateway, and the old owner is then refused.

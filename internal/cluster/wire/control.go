@@ -114,8 +114,6 @@ type Status struct {
 	Unanswered []cluster.NodeID `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
-	// Round names these Floors in KindLogged. It is zero if the server knows that the log has all its writes.
-	Round uint64 `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
 	Generation cluster.Generation `cbor:",omitempty"`
 }

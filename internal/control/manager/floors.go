@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -15,7 +14,7 @@ import (
 
 const (
 	// floorsEvery is the pause between the leader's batches of floors. An acknowledged
-	// write is in the log after wire.ReportEvery, this, and two commits at most. If that is long, its server holds back later ones.
+	// write is in the log after wire.ReportEvery, this, and two commits at most.
 	floorsEvery = 200 * time.Millisecond
 	// floorsPerEntry keeps an entry to about 150 KiB, so that an approval behind it hardly waits.
 	floorsPerEntry = 8192
@@ -26,8 +25,6 @@ const (
 type floorBatch struct {
 	mu     sync.Mutex
 	floors map[cluster.UnitID]wire.Floor
-	// taken has the wire.Status.Round of each server's last floors here, and logged that of its last committed ones.
-	taken, logged map[string]uint64
 }
 
 // takeFloors returns those of a server's floors that the log already has. The leader keeps the rest for its next batch.
@@ -54,36 +51,6 @@ func (b *floorBatch) add(f wire.Floor) {
 	if f.Head().Compare(b.floors[f.Unit].Head()) > 0 {
 		b.floors[f.Unit] = f
 	}
-}
-
-// noteRound follows the adding of a report's floors.
-func (b *floorBatch) noteRound(server string, round uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.taken == nil {
-		b.taken = map[string]uint64{}
-	}
-	b.taken[server] = round
-}
-
-// rounds returns the rounds whose floors are committed, or will be in any later list.
-func (b *floorBatch) rounds() map[string]uint64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return maps.Clone(b.taken)
-}
-
-func (b *floorBatch) noteLogged(rounds map[string]uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.logged = rounds
-}
-
-// loggedRound tells a server how far the log has come, which holds back its acknowledgements if that is not far enough.
-func (l *leader) loggedRound(_ context.Context, from cluster.Identity, _ struct{}) (uint64, error) {
-	l.floors.mu.Lock()
-	defer l.floors.mu.Unlock()
-	return l.floors.logged[from.Name], nil
 }
 
 func (b *floorBatch) list() []wire.Floor {
@@ -114,13 +81,11 @@ func (l *leader) logFloors() {
 
 // commitFloors returns once every floor that has been reported to this leader is in the log.
 func (l *leader) commitFloors() error {
-	rounds := l.floors.rounds()
 	for floors := range slices.Chunk(l.floors.list(), floorsPerEntry) {
 		if _, err := l.propose(l.ctx, &placement.Command{Floors: floors}); err != nil {
 			return err
 		}
 		l.floors.remove(floors)
 	}
-	l.floors.noteLogged(rounds)
 	return nil
 }

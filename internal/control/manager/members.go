@@ -78,11 +78,7 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Credential, encoded
 		}
 		if n.Role == cluster.Server {
 			m.noteGeneration(s, report.Status.Generation)
-			l := m.leader.Load() // first: one that begins its term later has not been given these floors
 			reply.Logged = m.takeFloors(s, n.ID, report.Status.Floors)
-			if l != nil && report.Status.Round != 0 {
-				l.floors.noteRound(n.Name, report.Status.Round)
-			}
 			reply.CopyRate = m.copiers.share(now, &n.Node, len(report.Status.Copies) > 0, s.Settings())
 		}
 	})

@@ -108,28 +108,13 @@ func askLeader[A any](ctx context.Context, m *Member, kind wire.Kind, q any, max
 
 func (m *Member) heardLeader(name string) {
 	now := time.Now()
-	was := m.leader.Swap(&name)
-	if *was != name || !m.HearsLeader() {
-		m.ledSince.Store(&now)
-	}
+	m.leader.Store(&name)
 	m.ledAt.Store(&now)
 }
 
 // HearsLeader reports whether a leader has answered lately. An election, or one lost report, is over too soon to count.
 func (m *Member) HearsLeader() bool {
 	return time.Since(*m.ledAt.Load()) < 2*wire.ReportEvery+wire.ReportEvery/4
-}
-
-// LoggedRound asks the last known leader for this server's latest wire.Status.Round whose floors
-// are in the log. It also returns the time since which that leader has been answering.
-func (m *Member) LoggedRound(ctx context.Context) (round uint64, ledSince time.Time, err error) {
-	name := *m.leader.Load()
-	round, err = link.Ask[struct{}, uint64](ctx, m.peer(name), wire.KindLogged, struct{}{})
-	if err != nil {
-		return 0, time.Time{}, err
-	}
-	m.heardLeader(name)
-	return round, *m.ledSince.Load(), nil
 }
 
 // meetManagers adds managers that the node's settings lack. Only Join calls it,

@@ -59,8 +59,6 @@ type Member struct {
 	newLeader wait.Broadcast
 	// ledAt is when the leader last answered.
 	ledAt atomic.Pointer[time.Time]
-	// ledSince is when that leader began to answer without a break.
-	ledSince atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
 	// cutOff and smallOnly are explained in small.go.
@@ -88,7 +86,6 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.leader.Store(new(string))
 	m.cutOff.Store(new([]*link.Peer))
 	m.ledAt.Store(new(time.Time))
-	m.ledSince.Store(new(time.Time))
 	cfg.Link.Learn(cfg.Managers...)
 	stopBorrowing := m.borrowDirectory()
 	defer stopBorrowing()

@@ -74,10 +74,7 @@ func (s *Server) answer(q *request) {
 		s.keepers.owe(q.IO.Unit, q.Receipt)
 	}
 	s.counts.add(q)
-	held := q.Code == wire.OK && q.IO.Op.Writes() && s.unlogged.hold(q.call, header)
-	if !held {
-		q.call.Reply(q.Code, header, body)
-	}
+	q.call.Reply(q.Code, header, body)
 	q.read.Release()
 	if q.call, q.read = nil, (buf.Buf{}); q.Forgotten() {
 		*q = request{}

@@ -59,7 +59,6 @@ func (u *unit) perform(out replica.Output) {
 	s := u.s
 	switch out := out.(type) {
 	case replica.Answer:
-		s.census.note(u) // so that any report that begins after the answer has its floor
 		s.answer(out.Call.(*request))
 	case replica.Read:
 		u.read(out.Call.(*request))

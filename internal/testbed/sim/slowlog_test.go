@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/nbdclient"
+)
+
+// writeBesideAHungLog writes every 20 ms for 10 s. For the first 4 s the leader answers, but cannot commit.
+// It returns the longest wait for a write, and the longest time between two acknowledgements that the log lacked at once.
+func (s *story) writeBesideAHungLog(c *nbdclient.Client) (slowest, unlogged time.Duration) {
+	s.write(c, '1')
+	time.Sleep(3 * time.Second)
+	for _, m := range s.managers {
+		s.Disk(m.Name).HangSyncs(true)
+		time.AfterFunc(4*time.Second, func() { s.Disk(m.Name).HangSyncs(false) })
+	}
+	base := s.floor().Seq
+	var acked []time.Time
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		began := time.Now()
+		s.write(c, '2')
+		slowest, acked = max(slowest, time.Since(began)), append(acked, time.Now())
+		if logged := int(s.floor().Seq - base); logged < len(acked) {
+			unlogged = max(unlogged, time.Since(acked[logged]))
+		}
+	}
+	return slowest, unlogged
+}
+
+// A write that waited would spend its deadline, and then fail at the first small fault.
+func TestNoWriteWaitsForALogThatIsBehind(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		slowest, _ := s.writeBesideAHungLog(s.connect("w1", "g1"))
+		if slowest > 50*time.Millisecond {
+			s.Errorf("a write took %v", slowest)
+		}
+	})
+}
+
+func TestASlowLogLacksMoreThanTwoSecondsOfWrites(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		_, unlogged := s.writeBesideAHungLog(s.connect("w1", "g1"))
+		known.Bug(s, known.Always, unlogged > 2010*time.Millisecond, "the log lacked "+unlogged.String()+" of acknowledged writes")
+	})
+}
