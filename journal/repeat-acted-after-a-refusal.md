@@ -12,4 +12,7 @@
 
 **Cost.** One entry for each such refusal.
 
-**What failed, and what is left.** A restore forgets the keys since the backup, so a repeat across one acts again. To mend that, the servers' catalogs would have to keep the keys. `TestARepeatAcrossARestoreGetsItsFirstOutcome` is expected to fail.
+**Across a restore.** A restore forgot the keys since the backup, so a repeated deletion destroyed a namesake. The servers' catalogs now keep the keys of the last 4,096 commands
+that changed a volume, about 20 bytes each, and a restore takes them back. `TestARepeatAcrossARestoreGetsItsFirstOutcome`.
+
+**What is left.** A restore still forgets the other keys since the backup. A refusal takes no epoch, so no server hears of it. `TestARefusalOutlastsARestore` is expected to fail.

@@ -289,6 +289,8 @@ type Delta struct {
 	Described []Description `cbor:",omitempty"`
 	// Entrusted lists those of them whose own servers are all down. The catalog keeps these even if nothing of them is held.
 	Entrusted []VolumeID `cbor:",omitempty"`
+	// Done is for a server's catalog too.
+	Done []Done `cbor:",omitempty"`
 	// Destroyed goes only to servers, to keep on disk, and only if Full. DeletedVolumes adds to it.
 	Destroyed *Destroyed `cbor:",omitempty"`
 	// Fences goes only to servers. One never takes the place of a higher one.

@@ -37,6 +37,8 @@ type Catalog struct {
 	Destroyed *cluster.Destroyed `cbor:",omitempty"`
 	// Members has all the servers and gateways. It is nil in a catalog before version 3.
 	Members []Member `cbor:",omitempty"`
+	// Done is nil in a catalog before version 3.
+	Done []cluster.Done `cbor:",omitempty"`
 	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
 	Returned []Described `cbor:",omitempty"`
 }

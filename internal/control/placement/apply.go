@@ -37,7 +37,7 @@ func (s *State) Apply(c *Command) Result {
 }
 
 // keptAnswers bounds the operators' requests that are remembered, and keptRefusal the characters of each refusal.
-const keptAnswers, keptRefusal = 4096, 1024
+const keptAnswers, keptRefusal = cluster.KeptRequests, 1024
 
 // answer is what an operator's request came to.
 type answer struct {

@@ -68,7 +68,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		d.Entrusted = s.entrusted(&c) // before distinct changes the lists
 	}
 	if d.Full && server {
-		d.Destroyed = s.destroyed()
+		d.Destroyed, d.Done = s.destroyed(), s.doneSince(0)
+	} else if server {
+		d.Done = s.doneSince(since)
 	}
 	if c.settings {
 		settings := s.p.Settings

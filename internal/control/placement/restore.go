@@ -234,6 +234,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	t.epoch()
 	if c.Catalog != nil {
 		r.restoreRules()
+		r.recallDone()
 		t.separateMachines(nil)
 		r.doubtClients()
 		for _, v := range t.p.Volumes {

@@ -13,10 +13,12 @@ import (
 func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 	merged, volumes := &wire.Catalog{}, map[cluster.VolumeID]wire.Described{}
 	ahead := &wire.Catalog{} // the newest of those that know something that this state does not
+	var done []cluster.Done
 	for _, in := range servers {
 		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
 			continue
 		}
+		done = cluster.LatestDone(done, in.Catalog.Done)
 		if in.Catalog.Epoch > merged.Epoch {
 			*merged = *in.Catalog
 		}
@@ -33,7 +35,7 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 		s.markDestroyed(volumes, ahead)
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
-	merged.Destroyed = ahead.Destroyed
+	merged.Destroyed, merged.Done = ahead.Destroyed, done
 	merged.Returned = s.describedBefore(s.lastRestore(merged), servers)
 	if s.Knows(merged.Epoch) {
 		merged.Processes = nil

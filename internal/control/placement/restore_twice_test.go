@@ -203,5 +203,17 @@ func TestARepeatAcrossARestoreGetsItsFirstOutcome(t *testing.T) {
 	f.must(create("v", 1))
 	f.restore(backup, f.disks())
 	f.must(deletion)
-	known.Bug(t, known.Always, f.VolumeNamed("v") == nil, "a restore forgets the keys since the backup, so a repeated deletion destroys a namesake")
+	if f.VolumeNamed("v") == nil {
+		t.Error("the repeat destroyed a namesake")
+	}
+}
+
+func TestARefusalOutlastsARestore(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	backup, deletion := f.Snapshot(), destroy("v")
+	deletion.Request = 7
+	f.refuse(deletion, "no volume")
+	f.must(create("v", 1))
+	f.restore(backup, f.disks())
+	known.Bug(t, known.Always, f.do(deletion).Err == nil, "a restore forgets the refusals since the backup, so a repeat acts")
 }
