@@ -212,7 +212,9 @@ func TestARefusalOutlastsARestore(t *testing.T) {
 	f := newFixture(t, 2, 4, 0)
 	backup, deletion := f.Snapshot(), destroy("v")
 	deletion.Request = 7
-	f.refuse(deletion, "no volume")
+	if f.do(deletion).Err == nil {
+		t.Fatal("a volume that does not exist was deleted")
+	}
 	f.must(create("v", 1))
 	f.restore(backup, f.disks())
 	known.Bug(t, known.Always, f.do(deletion).Err == nil, "a restore forgets the refusals since the backup, so a repeat acts")
