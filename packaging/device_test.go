@@ -1,0 +1,82 @@
+package packaging
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// fakeMachine returns a folder with a copy of nbd-device, which takes that folder for the root and runs the given
+// scripts in place of programs. They find the folder in $ROOT. Its /dev/nbd0 is connected.
+func fakeMachine(t *testing.T, programs map[string]string) (root string) {
+	t.Helper()
+	root = t.TempDir()
+	t.Setenv("ROOT", root)
+	t.Setenv("PATH", root+":"+os.Getenv("PATH"))
+	run(t, ".", "sh", "-ec", `sed 's,/run/causeway\|/sys/block,$ROOT&,' nbd-device >"$ROOT/nbd-device"
+		cd "$ROOT"; chmod +x nbd-device; mkdir -p run/causeway/dev sys/block/nbd0; echo 7 >sys/block/nbd0/pid; : >calls`)
+	for name, script := range programs {
+		if err := os.WriteFile(filepath.Join(root, name), []byte("#!/bin/sh\n"+script), 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return root
+}
+
+const notesDisconnects = `if [ "$1" = -d ]; then echo "$2" >>"$ROOT/calls"; exit; fi` + "\n"
+
+func TestAUnitThatIsStillConnectingCanBeStopped(t *testing.T) {
+	const ready = `touch "$ROOT/ready"; `
+	for name, c := range map[string]struct{ client, disconnected string }{
+		"refused":        {"echo Socket failed; " + ready + "exit 1", ""},
+		"unanswered":     {ready + "exec sleep 100", ""},
+		"just connected": {"echo Connected /dev/nbd0; " + ready + "exec sleep 100", "/dev/nbd0\n"},
+	} {
+		for _, signal := range []syscall.Signal{syscall.SIGCONT, syscall.SIGTERM} { // those of the two units
+			t.Run(name+"/"+signal.String(), func(t *testing.T) {
+				root := fakeMachine(t, map[string]string{"nbd-client": notesDisconnects + c.client})
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				connect := exec.CommandContext(ctx, filepath.Join(root, "nbd-device"), "connect", "v", "gateway")
+				connect.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+				if err := connect.Start(); err != nil {
+					t.Fatal(err)
+				}
+				run(t, root, "timeout", "30", "sh", "-c", "until [ -e ready ]; do sleep 0.01; done")
+				if err := syscall.Kill(-connect.Process.Pid, signal); err != nil {
+					t.Fatal(err)
+				}
+				if err := connect.Wait(); err == nil || ctx.Err() != nil {
+					t.Errorf("it must fail at once: %v, %v", err, ctx.Err())
+				}
+				if got := run(t, root, "cat", "calls"); got != c.disconnected {
+					t.Errorf("it disconnected %q, want %q", got, c.disconnected)
+				}
+				run(t, root, "test", "!", "-L", "run/causeway/dev/v")
+			})
+		}
+	}
+}
+
+// A connection that an older package made has no record. The end of an attach must abort it only if it went through that attach.
+func TestTheEndOfAttachAbortsAnOlderPackagesConnection(t *testing.T) {
+	stop := run(t, ".", "sed", "-n", "s/%i/v/; s,^ExecStopPost=.*/nbd-device,./nbd-device,p", "systemd/causeway-attach@.service")
+	for state, want := range map[string]string{"active": "/dev/nbd0\n", "deactivating": "/dev/nbd0\n", "inactive": "", "activating": ""} {
+		t.Run(state, func(t *testing.T) {
+			root := fakeMachine(t, map[string]string{
+				"nbd-client": notesDisconnects,
+				"systemctl":  "case $* in *ActiveState\\ causeway-device@v.service) echo " + state + " ;; esac",
+			})
+			run(t, root, "ln", "-s", "/dev/nbd0", "run/causeway/dev/v")
+			run(t, root, strings.Fields(stop)...)
+			if got := run(t, root, "cat", "calls"); got != want {
+				t.Errorf("it disconnected %q, want %q", got, want)
+			}
+		})
+	}
+}
