@@ -13,4 +13,5 @@ The tests are `TestNodesServeWhateverBecomesOfTheirLogs/stalled`, on real proces
 The cost: a process that is killed, or panics, loses the lines that were still queued, and an orderly stop waits up to a second for a stalled reader.
 
 Another tester (a model) found a twin: `attach` printed "Serving" before it took clients, so one that started on a stalled pipe served nobody. It now prints that in the background (`TestAttachServesThoughItsOutputHasStalled`).
-A process that has failed still waits to print its last line. By then it has closed its sockets.
+The same tester found that a node or `attach` that had failed waited to print its last line, so that nothing restarted it.
+That line now gets a second, and is lost if the reader has not taken it by then (`TestAProcessThatHasFailedExitsThoughItsOutputHasStalled`). Operators' commands still wait, since a pager may hold their output.

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"causeway/internal/base/logqueue"
 )
 
 // app is what every command gets: the global flags and the standard streams.
@@ -48,11 +50,19 @@ func registerUnder(parent string, build func(*app) *cobra.Command) {
 func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRoot(&app{stdin: stdin, stdout: stdout, stderr: stderr})
 	root.SetArgs(args)
-	if err := root.ExecuteContext(ctx); err != nil {
-		_, _ = fmt.Fprintln(stderr, "causeway:", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; "))
-		return 1
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
 	}
-	return 0
+	report := func() {
+		_, _ = fmt.Fprintln(stderr, "causeway:", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; "))
+	}
+	if cmd.GroupID == groupNode {
+		logqueue.Finish(report) // nothing restarts a process that has not exited
+	} else {
+		report()
+	}
+	return 1
 }
 
 func newRoot(a *app) *cobra.Command {

@@ -32,11 +32,23 @@ func New(out io.Writer, handler func(io.Writer) slog.Handler) (log *slog.Logger,
 		q.drain(out, slog.New(handler(out)))
 	}()
 	return slog.New(handler(q)), func() {
-		go func() { q.lines <- nil }()
-		select {
-		case <-done:
-		case <-time.After(lastWait):
-		}
+		Finish(func() {
+			q.lines <- nil
+			<-done
+		})
+	}
+}
+
+// Finish calls write, which writes a process's last lines, and does not wait long for it.
+func Finish(write func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		write()
+	}()
+	select {
+	case <-done:
+	case <-time.After(lastWait):
 	}
 }
 
