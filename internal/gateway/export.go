@@ -36,7 +36,7 @@ type export struct {
 	writer  *writer // nil if read-only
 	// patience is the least that its requests wait for a route.
 	patience time.Duration
-	// ended is set once the connection has ended without a goodbye.
+	// ended is set once the connection has ended, and its requests are given up.
 	ended atomic.Bool
 	// reads counts the unfinished requests that do not write.
 	reads atomic.Int64
@@ -59,19 +59,29 @@ func (e *export) Info() frontend.Info { return e.info }
 // Close implements frontend.Export.
 func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
-	writing := e.writer != nil && e.writer.unfinished.Load() > 0
-	if !orderly && (writing || e.reads.Load() > 0) {
-		// So the writer leaves at once, and is fenced if a write may still land. Reads would hold memory until their deadline.
-		e.dispatcher.giveUp(&e.ended)
-	}
-	if !orderly && writing {
-		e.writer.dropGivenUp()
+	if !orderly {
+		e.giveUp()
+	} else if deadline := e.deadline(); e.patience > deadline {
+		// Requests before a goodbye are still carried out, but the volume is not free until they end. So they get only the usual time.
+		time.AfterFunc(deadline, e.giveUp)
 	}
 	if e.writer != nil && !orderly {
 		e.writer.lose()
 	}
 	if e.writer != nil && e.writer.part(e.session, orderly) && orderly {
 		e.writer.awaitLeave()
+	}
+}
+
+// giveUp fails the unfinished requests. So the writer leaves at once, and is fenced if a write may
+// still land. Reads would hold memory until their deadline.
+func (e *export) giveUp() {
+	writing := e.writer != nil && e.writer.unfinished.Load() > 0
+	if writing || e.reads.Load() > 0 {
+		e.dispatcher.giveUp(&e.ended)
+	}
+	if writing {
+		e.writer.dropGivenUp()
 	}
 }
 
