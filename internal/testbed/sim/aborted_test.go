@@ -6,30 +6,51 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
 
+func (s *story) tryExport(host, gateway, export string) (*nbdclient.Client, error) {
+	conn, err := s.Dial(host, gateway)(s.Context())
+	s.must(err)
+	return nbdclient.Connect(s.Context(), conn, export, nbdclient.Options{})
+}
+
+// abortInAnOutage has an owner that asked to wait say goodbye and hang up, with a write and that many of the largest reads unanswered.
+func (s *story) abortInAnOutage(reads int) {
+	c, err := s.tryExport("w1", "g1", "v/desk/wait")
+	s.must(err)
+	s.write(c, '1')
+	s.isolate(true, s.a, s.b)
+	s.must(c.Start(&nbdclient.Request{Command: load.Write, Data: blockOf('2'), Done: func(error) {}}))
+	for range reads {
+		s.must(c.Start(&nbdclient.Request{Command: load.Read, Data: make([]byte, nbd.MaxPayload), Done: func(error) {}}))
+	}
+	time.Sleep(time.Minute)
+	brief, cancel := context.WithTimeout(s.Context(), time.Second)
+	defer cancel()
+	c.Disconnect(brief)
+	time.Sleep(time.Minute)
+}
+
+func TestAGoodbyeBehindAFullConnectionIsNotHeard(t *testing.T) {
+	tell(t, admin.NewVolume{Size: nbd.MaxPayload, UnitSize: nbd.MaxPayload}, func(s *story) {
+		s.abortInAnOutage(2)
+		next, err := s.tryExport("w2", "g2", "v/other")
+		if err == nil {
+			defer next.Close()
+		}
+		known.Bug(s, known.Always, err != nil || next.Info().ReadOnly, "the volume is not free a minute after the goodbye")
+	})
+}
+
 func TestAGoodbyeEndsTheWaitOfAClientThatAskedToWait(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
-		open := func(host, gateway, export string) *nbdclient.Client {
-			conn, err := s.Dial(host, gateway)(s.Context())
-			s.must(err)
-			c, err := nbdclient.Connect(s.Context(), conn, export, nbdclient.Options{})
-			s.must(err)
-			return c
-		}
-		first := open("w1", "g1", "v/desk/wait")
-		s.write(first, '1')
-		s.isolate(true, s.a, s.b)
-		s.must(first.Start(&nbdclient.Request{Command: load.Write, Data: blockOf('2'), Done: func(error) {}}))
-		time.Sleep(time.Minute)
-		brief, cancel := context.WithTimeout(s.Context(), time.Second)
-		defer cancel()
-		first.Disconnect(brief)
-		time.Sleep(time.Minute)
-
-		next := open("w2", "g2", "v/other")
+		s.abortInAnOutage(0)
+		next, err := s.tryExport("w2", "g2", "v/other")
+		s.must(err)
 		defer next.Close()
 		if next.Info().ReadOnly {
 			s.Fatal("the volume is not free")
