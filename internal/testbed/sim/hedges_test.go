@@ -12,9 +12,17 @@ import (
 )
 
 // Each read that the primary's own disk answers first is still under way on the secondary's.
+// A server looks for a hung disk each second, and at whatever moment of the burst it does so, it must add no read of its own.
 func TestABusyDiskSendsFewReadsToItsPartnerAtOnce(t *testing.T) {
+	for _, after := range []time.Duration{0, 333 * time.Millisecond, 666 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) { burstOnABusyDisk(t, after) })
+	}
+}
+
+func burstOnABusyDisk(t *testing.T, after time.Duration) {
 	const reads, bound = 128, 16
 	tellFilled(t, func(s *story, c *nbdclient.Client) {
+		time.Sleep(after)
 		s.Disk(s.a).InterceptReads(func(string, int64, int64) error {
 			time.Sleep(300 * time.Millisecond)
 			return nil
