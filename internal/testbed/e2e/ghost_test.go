@@ -68,15 +68,16 @@ func (r *rig) giveUpAWrite(round int, gateway string) {
 	}
 }
 
-// deafConn reads nothing while deaf is locked, and counts what it has sent.
+// deafConn reads nothing while deaf is locked, and counts what it has sent and received.
 type deafConn struct {
 	net.Conn
-	deaf sync.RWMutex
-	sent atomic.Int64
+	deaf           sync.RWMutex
+	sent, received atomic.Int64
 }
 
 func (c *deafConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.received.Add(int64(n))
 	c.deaf.RLock()
 	defer c.deaf.RUnlock()
 	return n, err
@@ -114,7 +115,9 @@ func TestClientThatSendsAllBeforeItReadsIsServed(t *testing.T) {
 	}
 
 	conn.deaf.Lock()
+	greeting := conn.received.Load()
 	start(nbdclient.Request{Command: load.Read, Data: make([]byte, size)})
+	r.until("the reply to begin", func() bool { return conn.received.Load() > greeting })
 	time.Sleep(time.Second) // for the window to fill
 	start(nbdclient.Request{Command: load.Write, Data: make([]byte, 4096)})
 	start(nbdclient.Request{Command: load.Write, Data: make([]byte, size)})

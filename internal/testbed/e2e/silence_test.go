@@ -1,11 +1,7 @@
 package e2e
 
 import (
-	"context"
-	"os/exec"
-	"strings"
 	"testing"
-	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
@@ -37,12 +33,7 @@ func TestASilentGatewayIsNotCalledDrained(t *testing.T) {
 	r.do("lab pause g1")
 	r.awaitVerdict(cluster.VerdictDown)
 	r.until("its report to be old", func() bool { return !g1().Reporting })
-	ctx, cancel := context.WithTimeout(r.Context(), 3*time.Second)
-	defer cancel()
-	said, err := exec.CommandContext(ctx, binary, "node", "drain", "g1", "--dir", r.Lab.Dir()).CombinedOutput()
-	if err == nil || strings.Contains(string(said), "is drained") {
-		t.Errorf("the drain said %q (%v)", said, err)
-	}
+	r.keepsWaiting("node drain g1", "may still have clients")
 	r.refused("node remove g1", "--yes")
 	r.do("lab resume g1")
 }
