@@ -20,6 +20,10 @@ const throttleAt = 4 << 20
 // So they have also outrun it if, over outrunSpan, the target got outrunTimes as many of their bytes as of the move's.
 const outrunSpan, outrunTimes = 3 * time.Second, 4
 
+// A target that takes fewer bytes than this in outrunSpan is broken, and not merely outrun. The
+// writers of a unit with two sound copies do not wait for it, even if the move then never ends.
+const leastTaken = 6 << 20
+
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
 // with each packet, however long its queue is, so no queue excuses this silence.
 const throttleSilence = 3 * TickEvery
@@ -29,6 +33,9 @@ type pace struct {
 	// Since spanBegan, writes of so many bytes have been forwarded. sentThen is what had been copied by then.
 	spanBegan           time.Time
 	forwarded, sentThen int64
+	// stored is the bytes of writes that the learner has answered since then. crawls is set if it was behind, and took too little, in the last span.
+	stored int64
+	crawls bool
 	// silences are its link's, and pauses its disk's.
 	silences, pauses silences
 	// credit is the bytes that writers may add to a long backlog.
@@ -39,10 +46,15 @@ type pace struct {
 func (l *Learner) watchBacklog() {
 	p, f := l.p, l.f
 	if p.now.Sub(l.spanBegan) >= outrunSpan {
-		if l.forwarded > max(throttleAt, outrunTimes*(l.sent-l.sentThen)) {
+		copied := l.sent - l.sentThen
+		l.crawls = f.farBehind() && l.stored+copied < leastTaken
+		if l.crawls && p.outran == f.id {
+			p.outran = 0
+		}
+		if l.forwarded > max(throttleAt, outrunTimes*copied) {
 			l.noteOutrun()
 		}
-		l.spanBegan, l.forwarded, l.sentThen = p.now, 0, l.sent
+		l.spanBegan, l.forwarded, l.stored, l.sentThen = p.now, 0, 0, l.sent
 	}
 	if p.urgent() && f.farBehind() || l.owesBacklog() {
 		l.pauses.note(f.stall.stuck)
@@ -62,7 +74,7 @@ func (l *Learner) draining() bool {
 }
 
 func (l *Learner) noteOutrun() {
-	if l.f.id == l.p.rec.Target {
+	if l.f.id == l.p.rec.Target && !l.crawls {
 		l.p.outran = l.f.id
 	}
 }
@@ -137,6 +149,7 @@ func (l *Learner) spend(size int) {
 // earn takes the size of a change that a learner has stored. A backlog that grew while writers were not held can take
 // a minute to drain. So meanwhile they may add half of what leaves it, and none waits for all of that minute.
 func (l *Learner) earn(size int) {
+	l.stored += int64(size)
 	if l.f.farBehind() {
 		l.credit = min(l.credit+size/2, cluster.ChunkSize)
 	} else {
