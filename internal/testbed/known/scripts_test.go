@@ -38,6 +38,7 @@ func TestScripts(t *testing.T) {
 		{name: "eio-behind-narrow-gateway-port", chance: Sometimes},
 		{name: "trims-outgrow-the-gateways-memory", chance: Sometimes},
 		{name: "shared-blocks-wedge-servers", chance: Sometimes},
+		{name: "long-queue-leaves-the-only-copy-in-maintenance", chance: Sometimes},
 		{name: "paused-gateway-drops-healthy-clients", chance: Sometimes, alone: true},
 		{name: "gateway-memory-grows-with-attaches", chance: Sometimes, alone: true},
 		{name: "attach-overload-collapses", chance: Sometimes, alone: true},
