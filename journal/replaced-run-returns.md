@@ -9,7 +9,7 @@ Both ways to start that tag again made the roster forget the old run.
 ## Fix
 
 A release that takes the volume from an owner keeps the visits that have a start. A readmission keeps those that are not yet outdated. The next run's write outdates them, and they shut out no other start.
-An outdated run's goodbye keeps its start, or it would shut out its successor.
+An outdated run's goodbye keeps its start [if it has a successor](guest-saved-after-an-error.md), or it would shut that out.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -47,6 +48,8 @@ func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q 
 	}
 	if err == nil {
 		err = g.askForAttach(ctx, from, v, &q, &a)
+	} else if q.Leave != nil && (q.Leave.Orderly || q.Leave.Parted) {
+		err = g.partFromFormer(ctx, from, &q, err)
 	}
 	switch {
 	case errors.Is(err, wire.NotFound):
@@ -57,6 +60,18 @@ func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q 
 		return a, wire.Busy
 	}
 	return a, wire.OK
+}
+
+// partFromFormer passes on a goodbye to a volume that has lost the name. It does not count, but
+// its client may be a guest that has been saved. It returns the call's refusal once the log knows.
+func (g *Gateway) partFromFormer(ctx context.Context, from cluster.Caller, q *wire.Attach, refusal error) error {
+	if !errors.Is(refusal, wire.NotFound) && !errors.Is(refusal, wire.Denied) {
+		return refusal
+	}
+	leave := *q.Leave
+	leave.Name, leave.Identity = q.Volume, identityUnder(from.Credential.Name, leave.Identity)
+	leave.Orderly, leave.Unopened, leave.Parted = false, false, true
+	return cmp.Or(g.passOn(ctx, leave), refusal)
 }
 
 // admitAttach judges a call by what this gateway has heard, and takes what it brings.

@@ -156,7 +156,8 @@ func (w *writer) leave() {
 	if w.listed { // it retries until this process stops, or the volume is gone
 		err = w.registry.Leave(w.ctx, wire.Leave{
 			Volume: w.volume.ID, Name: w.volume.Name, Identity: w.record.Identity, Token: w.record.Token, Incarnation: w.record.Incarnation,
-			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, Unopened: w.cleared && w.unopened, Drained: !w.doubtful.Load(),
+			Generation: w.record.Generation, Orderly: w.cleared && w.orderly, Parted: !w.cleared && w.orderly,
+			Unopened: w.cleared && w.unopened, Drained: !w.doubtful.Load(),
 		})
 	}
 	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this

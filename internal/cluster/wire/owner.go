@@ -131,6 +131,8 @@ type Leave struct {
 	Unopened bool `cbor:",omitempty"`
 	// Orderly means that the client sent NBD's disconnect. Only that frees the volume.
 	Orderly bool `cbor:",omitempty"`
+	// Parted means that it sent one which does not count, since it may keep its cache. A guest may have been saved all the same.
+	Parted bool `cbor:",omitempty"`
 	// Drained means that a primary answered each of its writes, so none can still land.
 	Drained bool `cbor:",omitempty"`
 }

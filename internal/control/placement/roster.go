@@ -66,8 +66,9 @@ func (v *visit) outdatedOn(id cluster.VolumeID) bool {
 func (v *visit) before(boot cluster.Nonce) bool { return v.Boot != boot && v.Boot != 0 && boot != 0 }
 
 // mayReturnAs reports whether a connection could be that of the visit's client. A guest returns as a guest, and with its start if it has one.
+// Only a guest can return with a start that it did not have.
 func (v *visit) mayReturnAs(w cluster.Writer, guest bool) bool {
-	return v.Identity == w.Identity && (v.Start == 0 || v.Start == w.Start) && (guest || !v.Guest)
+	return v.Identity == w.Identity && (v.Start == w.Start || v.Start == 0 && v.Guest) && (guest || !v.Guest)
 }
 
 func (v *visit) outdate(on cluster.VolumeID) {
@@ -80,11 +81,24 @@ func (v *visit) outdate(on cluster.VolumeID) {
 
 func (r roster) forget(which func(visit) bool) roster { return slices.DeleteFunc(r, which) }
 
+// current reports whether nobody else has written under the volume's name since the visit began.
+func (v *visit) current() bool { return !v.Outdated && v.Replaced == 0 }
+
+// succeeded reports whether an outdated guest has a later run that is not outdated.
+func (r roster) succeeded(v visit) bool {
+	return !v.current() && slices.ContainsFunc(r, func(e visit) bool {
+		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation && e.current()
+	})
+}
+
 // left takes note of a connection's end.
+//
+// A guest that says goodbye may have been saved, whatever errors it has had, and any later start may be the one that
+// resumes it. So it gives its start up, unless it would then shut out the run that has taken its place.
 func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
 	for i := range r {
-		if q.Orderly && r[i].Guest && !r[i].Outdated && itself(r[i].Writer) {
-			r[i].Start = 0 // any later start may be the one that resumes it, but an outdated run must not shut its successor out
+		if (q.Orderly || q.Parted) && r[i].Guest && itself(r[i].Writer) && !r.succeeded(r[i]) {
+			r[i].Start = 0
 		}
 	}
 	return r.forget(func(v visit) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose(itself)

@@ -67,6 +67,7 @@ func (t *txn) closeForSwap(units []cluster.UnitID) error {
 	for _, id := range ids {
 		v := t.volumes[id]
 		t.fenceAll(v)
+		v.SharedAt = v.Ownership.Fence.Horizon // for the processes behind an attach, which no roster lists
 		c := t.epoch()
 		v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, id) // for a client that no gateway heard: see wire.Origin
 		t.forgetWriter(v)
