@@ -107,7 +107,7 @@ func examineExt4(dir *os.File) Kind {
 	return Kind{}
 }
 
-// syncTrialFile syncs a few bytes to a file with no name, and returns the room that they took. That also provokes a fast
+// syncTrialFile syncs a block to a file with no name, and returns the room that it took. That also provokes a fast
 // commit: Linux does not say that the feature is on, but it counts its uses. A sync falls back to
 // a full commit after some kinds of change, such as making the file, so there are a few.
 func syncTrialFile(dir *os.File) (room int64) {
@@ -119,7 +119,7 @@ func syncTrialFile(dir *os.File) (room int64) {
 	var empty, written unix.Stat_t // an empty file may have a block of attributes
 	_ = unix.Fstat(fd, &empty)
 	for i := 0; i < 3 && err == nil; i++ {
-		_, err = f.Write([]byte{0})
+		_, err = f.WriteAt(make([]byte, Alignment-2+i), 0) // too much to stay in the inode, and longer each time
 		err = cmp.Or(err, f.Sync())
 	}
 	_ = unix.Fstat(fd, &written)

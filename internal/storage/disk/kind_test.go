@@ -11,6 +11,7 @@ func TestWhichExt4IsFit(t *testing.T) {
 		{"-b 4096", "defaults", ""},
 		{"-b 4096 -O ^has_journal", "defaults", "without a journal"},
 		{"-b 4096 -O bigalloc -C 65536", "defaults", "bigalloc"},
+		{"-b 4096 -O bigalloc,inline_data -C 65536", "defaults", "bigalloc"},
 		{"-b 4096", "nobarrier", "nobarrier"},
 	} {
 		t.Run(c.mkfs+" "+c.mount, func(t *testing.T) {
