@@ -10,4 +10,8 @@ A move or resync that ends with blocks missing now takes back every permission o
 I first meant to have the primary refuse while it lacks blocks or a second copy. But then `give-up` would never free its room, nor `discard-aside` the server that the second copy needs.
 
 The test is `TestAReplacedCopyIsKeptForABlockThatHasGoneMissingSince`. The cost is that such a copy stays until `discard-aside`.
-A server that returns before the rebuild has ended, or before anybody has read the bad block, still deletes its copy.
+
+That left a server that returned before the rebuild had ended: it deleted its copy, and was refilled without the block. So the primary now does refuse while it lacks a second copy
+(`TestAReplacedCopyStaysWhileItsUnitIsOnOneCopy`). The kept copy can still be the rebuild's target. The cost is that `discard-aside` and `give-up` free no room until the unit has two copies.
+
+**Still open:** if the same block has gone bad on both current copies, and no move or resync has met it, a returning server deletes its copy (`TestAReplacedCopyStaysForABlockThatBothSuccessorsHaveLost`).

@@ -97,6 +97,8 @@ type Holding struct {
 	Generation cluster.Generation `cbor:",omitempty"`
 	// Chunks counts the copy's chunks, and End is where its last stored block ends.
 	Chunks, End int64 `cbor:",omitempty"`
+	// Incomplete is set unless the server knows that the unit was not, when a record last covered this copy. An Inventory lacks it.
+	Incomplete bool `cbor:",omitempty"`
 	// Standing is set only in an Inventory, and only if the disk has it.
 	Standing *Standing `cbor:",omitempty"`
 	// Kept goes with Standing.Aside.

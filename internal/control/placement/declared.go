@@ -77,8 +77,16 @@ func (t *txn) noteReturned(u *Unit, id cluster.NodeID, claim wire.Claim) {
 	u.Aside = slices.Clone(u.Aside)
 	aside := u.AsideOn(id)
 	aside.Declared = false
-	if !aside.Stale {
+	if !aside.Stale && !t.Node(id).BackEarly {
 		aside.Head, aside.Since, aside.Shown = claim.Head, claim.Since, t.p.Epoch
+	}
+}
+
+// markBackEarly runs at the upgrade. An earlier release left Declared set when the disk turned up, showed the copy to the
+// operator, and served on, perhaps for months. Such a copy stays set aside, but it is no news, and stops no unit.
+func (t *txn) markBackEarly() {
+	for _, n := range t.p.Nodes {
+		n.BackEarly = !n.DiskLost && slices.ContainsFunc(t.SetAside(n.ID), func(u *Unit) bool { return u.AsideOn(n.ID).Declared })
 	}
 }
 

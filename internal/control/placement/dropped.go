@@ -56,3 +56,12 @@ func (u *Unit) reviewDropped(before *Unit) {
 	}
 	u.Dropped = rest
 }
+
+// mayBeLastOn returns the units that a server may delete, but that have no working copy now.
+// It deletes only on a primary's word, and the log is not told when, so it may have the last copy of each.
+func (s *State) mayBeLastOn(n *Node) []*Unit {
+	if n.DiskLost && !n.Failed {
+		return nil
+	}
+	return slices.DeleteFunc(s.index.server(n.ID).dropped.sorted(), func(u *Unit) bool { return s.worksWithout(u, n.ID) })
+}

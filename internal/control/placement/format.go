@@ -30,6 +30,7 @@ func (t *txn) upgrade() {
 	t.listSharers()
 	t.inferDestroyed()
 	t.dateVolumes()
+	t.markBackEarly()
 	t.separateMachines(nil) // it drains nobody, since no kernel is known yet
 	t.followBlame()         // an earlier release's restore dropped the verdicts, and left their flags
 }

@@ -198,7 +198,7 @@ func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	t.epoch()
 	n.DiskLost = true
 	if !t.before(5) {
-		n.Declared = t.p.Epoch
+		n.Declared, n.BackEarly = t.p.Epoch, false
 	}
 	for _, u := range t.Held(n.ID) {
 		if keep && !u.Degraded && u.Current(n.ID) {

@@ -193,7 +193,8 @@ func (t *txn) accept(a *Accept) error {
 				if aside := u.AsideOn(n.ID); aside != nil {
 					incomplete = aside.Incomplete
 				}
-				incomplete = incomplete || u.incomplete(n.ID, h)
+				// A unit is Lost when its primary is on another disk, whose copy may be of another history than the record.
+				incomplete = incomplete || u.incomplete(n.ID, h) || u.Lost && u.Accepted != 0 && h.Incomplete
 				inUse := t.inUse(u, n.ID, h)
 				t.setAsideFor(u, n, allocator)
 				u.Incomplete, u.InUse = incomplete, 0

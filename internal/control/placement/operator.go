@@ -101,6 +101,9 @@ func (t *txn) remove(name string) error {
 	if aside := slices.DeleteFunc(t.SetAside(n.ID), func(u *Unit) bool { return t.forgettable(u, n.ID) }); len(aside) > 0 {
 		return fmt.Errorf("%s has copies of %s set aside: give them up with `causeway node discard-aside %[1]s` first", name, words.Count(len(aside), "unit"))
 	}
+	if last := t.mayBeLastOn(n); len(last) > 0 {
+		return fmt.Errorf("%s may still have its old copy of %s that no working server has: bring those servers back, or run `causeway node disk-lost` on them, as `causeway status` says", name, words.Count(len(last), "unit"))
+	}
 	t.touchNode(n)
 	t.forgetDeclared(n)
 	for _, u := range held {

@@ -38,7 +38,13 @@ func (s *Server) foundOrigin(id cluster.UnitID) origin {
 
 func (s *Server) mayBeIncomplete(id cluster.UnitID) bool {
 	found := s.catalog.found
-	return found == nil || found.Standings[id] == nil || found.Standings[id].Incomplete
+	switch {
+	case found == nil:
+		return true
+	case found.Standings[id] != nil:
+		return found.Standings[id].Incomplete
+	}
+	return !found.Complete[id]
 }
 
 // foundBehind is wire.Join's Behind. A copy that was set aside has no part in its unit's history, whatever it has heard of that.
@@ -82,13 +88,24 @@ func (u *unit) history() (*replica.Record, origin) {
 	return u.replica.Record(), u.origin
 }
 
-// strayOrigins returns the epoch that last covered each stray.
-func (s *Server) strayOrigins() map[cluster.UnitID]cluster.Epoch {
+// originOf returns the origin of a copy, whether or not it has a replica.
+func (s *Server) originOf(id cluster.UnitID) origin {
+	s.mu.RLock()
+	u, c := s.units[id], s.strays[id]
+	s.mu.RUnlock()
+	if u != nil {
+		_, c.origin = u.history()
+	}
+	return c.origin
+}
+
+// strayOrigins returns the strays' origins as the catalog keeps them.
+func (s *Server) strayOrigins() (covered map[cluster.UnitID]cluster.Epoch, complete map[cluster.UnitID]bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	covered := map[cluster.UnitID]cluster.Epoch{}
+	covered, complete = map[cluster.UnitID]cluster.Epoch{}, map[cluster.UnitID]bool{}
 	for id, c := range s.strays {
-		covered[id] = c.covered
+		covered[id], complete[id] = c.covered, !c.incomplete
 	}
-	return covered
+	return covered, complete
 }

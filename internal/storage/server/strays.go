@@ -19,7 +19,8 @@ import (
 //
 // A stray goes if the log has destroyed its volume, or if the record lets it and the unit's primary agrees.
 // The permission may be months old, and the copies that it rested on may have died since, unknown
-// to the log. So the primary must say that it serves the unit now. Until then the copy stays.
+// to the log. So the primary must say that it serves the unit now, from two copies: a single one may have
+// a bad block that nobody has met yet. Until then the copy stays.
 
 const (
 	// straysTogether bounds the strays in one request.
@@ -172,7 +173,7 @@ func (s *Server) askToDrop(primary cluster.NodeID, claims []wire.Claim) {
 	}
 }
 
-// answerNeedless returns the claims to copies whose units this server serves, under a record that lets them go.
+// answerNeedless returns the claims to copies whose units this server serves from two copies, under a record that lets them go.
 func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims []wire.Claim) ([]wire.Claim, wire.Code) {
 	asker := s.member.View().Named(from.Name)
 	if asker == nil || s.Healthy() != nil || !store.DiskReads(s.fs) { // an idle store may not have noticed that its disk died
@@ -181,7 +182,7 @@ func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims
 	return slices.DeleteFunc(claims, func(c wire.Claim) bool {
 		u := s.unit(c.Unit)
 		return u == nil || !look(u, func(r *replica.Replica) bool {
-			return r.Serving() && stray{origin{covered: c.Epoch}, r.Record()}.permitted(asker.ID)
+			return r.Serving() && !r.Record().Degraded && stray{origin{covered: c.Epoch}, r.Record()}.permitted(asker.ID)
 		})
 	}), wire.OK
 }

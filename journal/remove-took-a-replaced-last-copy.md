@@ -1,0 +1,11 @@
+# `remove` took the server with the last copy, and `status` does not name it
+
+Found by an independent tester (a model), by trying to break [the rule for deleting](deleting-by-absence.md).
+
+A server returned with a replaced copy, and kept it because both current servers were dead. The log knew only that it may delete, so `node remove` succeeded without a word.
+
+`remove` now refuses a server that may delete a copy of a unit which has no working one. The test is `TestAServerIsNotRemovedWithAReplacedCopyThatIsTheLastInReach`.
+The log is not told when the copy has gone, so the cost is a needless refusal during such an outage. The refusal comes only once the others count as down; `remove` itself erases nothing.
+
+**Still open:** `status` names that server only after `disk-lost` on the others has set its copy aside (`TestStatusNamesAReplacedCopyThatIsTheLastInReach`).
+Naming every server that may delete would mostly name servers that have nothing. Servers would have to report such copies, and I did not try that.
