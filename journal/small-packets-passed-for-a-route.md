@@ -16,4 +16,5 @@ Then no call was made, and only a chain of direct links between servers and gate
 **Cost.** A connection, and perhaps 18 KiB, every 2 s from such a node; not measured. A node that no large packet reaches may be marked down, once its call has blocked its reports.
 
 **What remains.** An idle unit still counts as served, until a request meets the fault, if a gateway or the leader is behind the wrong MTU with its servers, or if their links to the gateways drop everything.
+An independent tester (a model) showed the first on real processes, as `TestStatusMissesSmallPacketsThatAGatewayShares` does.
 `TestStatusMissesSmallPacketsBehindAWholeCut` shows the last; the others follow from the rule, and were not run.

@@ -1,0 +1,28 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/lab"
+)
+
+// One gateway's direct links to the servers are sound, since it is behind the wrong MTU with them.
+func TestStatusMissesSmallPacketsThatAGatewayShares(t *testing.T) {
+	r := newRig(t)
+	r.needCuts()
+	r.do("volume create a --size 1MiB")
+	r.calm()
+	c, behind := r.connect(0, "a"), append(r.units("a")[0].Copies, "g2")
+	r.must(r.Lab.Cut(strings.Join(behind, ","), r.allBut(behind...), lab.Fault{MinBytes: 1400}))
+	time.Sleep(30 * time.Second) // more than the lag that the runbook allows for an idle unit
+	status, err := r.Admin.Status(r.Context())
+	r.must(err)
+	if c.Read(make([]byte, cluster.BlockSize), 0) == nil {
+		t.Fatal("a block was read through the cut")
+	}
+	known.Bug(t, known.Sometimes, status.Units.Unavailable == 0, "status counts an idle unit as served, and a read of it then fails")
+}
