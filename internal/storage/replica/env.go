@@ -30,6 +30,8 @@ type Host interface {
 	Peer(cluster.NodeID) Peer
 	// HearsLeader reports whether the log's leader answered a moment ago. Asking has the server find out.
 	HearsLeader() bool
+	// HoldBack adds to the bytes that this server's copies keep for want of room, and reports whether they are too many.
+	HoldBack(bytes int) (tooMany bool)
 	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
 	DiskStalled() bool
 	// Slow reports whether this server has found itself far slower than its partners.

@@ -33,10 +33,16 @@ type following struct {
 	early map[uint64][]Change
 	// full is set while the next change waits for room.
 	full bool
+	// kept is the weight of early, and heldBack is how much the host has been told of.
+	kept, heldBack int
 }
+
+// weight counts a change as a block more than its data, since a connection also limits the number of its calls.
+func (c *Change) weight() int { return len(c.Data.B) + cluster.BlockSize }
 
 func (f *following) keep(c *Change) {
 	c.Data.Retain()
+	f.kept += c.weight()
 	f.early[c.Index] = append(f.early[c.Index], *c)
 }
 
@@ -124,6 +130,7 @@ func (v *receiver) close() {
 		return
 	}
 	v.following = nil
+	v.holdBack(f, 0)
 	v.out.push(Unfollowed{})
 	for _, index := range slices.Sorted(maps.Keys(f.early)) {
 		v.applyEarly(f, index) // which now refuses them
@@ -148,11 +155,34 @@ func (r *Replica) Apply(c *Change) {
 }
 
 // retry offers the store the change that waits for room.
+//
+// Changes that wait are unanswered calls, and enough of them stop the connection that all the pair's units share.
+// A leader ends the wait by dropping a copy. With none, a server that keeps too many refuses this unit's, and
+// the unit waits for the log. That is safe at any time, since none of them has been acknowledged.
 func (v *receiver) retry() {
-	if f := v.following; f != nil && f.full {
+	f := v.following
+	if f == nil {
+		return
+	}
+	if f.full {
 		f.full = false
 		v.catchUp(f)
 	}
+	if !f.full {
+		v.holdBack(f, 0)
+		return
+	}
+	tooMany, led := v.holdBack(f, f.kept), v.Host.HearsLeader() // asked each time, so that the answer is fresh
+	if tooMany && !led {
+		v.close()
+	}
+}
+
+// holdBack tells the host how much of the session now waits for room.
+func (v *receiver) holdBack(f *following, bytes int) (tooMany bool) {
+	more := bytes - f.heldBack
+	f.heldBack = bytes
+	return (more != 0 || bytes > 0) && v.Host.HoldBack(more)
 }
 
 // lacksRoomFor reports whether a change from that primary waits for room.
@@ -170,6 +200,7 @@ func (v *receiver) applyEarly(f *following, index uint64) {
 	changes := f.early[index]
 	delete(f.early, index)
 	for i := range changes {
+		f.kept -= changes[i].weight()
 		v.apply(&changes[i])
 		changes[i].Data.Release()
 	}

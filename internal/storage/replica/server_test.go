@@ -69,6 +69,7 @@ type process struct {
 	heard     cluster.Epoch    // of the newest record
 	fence     cluster.Fence
 	wantsTick bool
+	heldBack  int
 	space     [servers + 1]spaceNews
 	suspected [servers + 1]bool
 	probedAt  [servers + 1]time.Time
@@ -94,6 +95,12 @@ func (p *process) NotePause(time.Duration)               {}
 func (p *process) NoteLate()                             {}
 func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }
 func (p *process) NewVersion() store.Version             { p.w.versions++; return p.w.versions + 1 }
+
+// HoldBack allows one large write, but not two.
+func (p *process) HoldBack(bytes int) bool {
+	p.heldBack += bytes
+	return p.heldBack > 2*cluster.ChunkSize
+}
 
 type peer struct {
 	from *process

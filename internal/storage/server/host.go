@@ -64,3 +64,7 @@ func (s *Server) learnFences(d *cluster.Delta) {
 		s.fences.Delete(id)
 	}
 }
+
+func (h host) HoldBack(bytes int) bool {
+	return h.s.heldBack.Add(int64(bytes)) > h.s.link.MayHoldBack()
+}

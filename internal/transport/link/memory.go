@@ -12,6 +12,7 @@ import (
 // This cannot deadlock. A connection is held up only by its own unanswered calls, since below memoryFloor it
 // always reads. Gateways' calls wait for servers' calls, which wait only for a disk or for calls that were sent
 // before them. And each of the two has a pool of its own, so clients cannot crowd replication out.
+// Calls that wait for anything else must stay within MayHoldBack.
 const (
 	memoryFloor = 512 << 10
 	// poolShare leaves half of Config.Memory for the garbage collector, the floors and buffers that are rounded up.
@@ -21,6 +22,14 @@ const (
 type memory struct {
 	size              int64 // of each pool; zero means no limit
 	gateways, servers atomic.Int64
+}
+
+// MayHoldBack is how many bytes of servers' calls may stay unanswered for long: half of what would stop one connection.
+func (n *Node) MayHoldBack() int64 {
+	if n.memory.size == 0 {
+		return maxRequestBytes / 4
+	}
+	return min(n.memory.size, maxRequestBytes) / 4
 }
 
 // full reports whether the connection should read no more for now. It needs c.mu, and follows every change of the load.
