@@ -139,7 +139,12 @@ type Description struct {
 }
 
 // Units returns how many units the volume has.
-func (v *Volume) Units() int { return int((v.Size + v.UnitSize - 1) / v.UnitSize) }
+func (v *Volume) Units() int {
+	if v.Size == 0 { // only its ID is known
+		return 0
+	}
+	return int((v.Size + v.UnitSize - 1) / v.UnitSize)
+}
 
 // Head is a position in a unit's history of writes. Of two current copies,
 // the one with the higher head holds all that the other does.
