@@ -93,7 +93,7 @@ func (r *rig) expectRecords(was, now []map[string]any, key string, except ...str
 func (r *rig) expectReleasedState(old release, upTo cluster.Epoch) {
 	r.Helper()
 	was, now := r.wantedList("volumes.json", "volume list")
-	r.expectRecords(was, now, "name", "units", "owner")
+	r.expectRecords(was, now, "name", "units", "owner", "away") // clients have come and gone since the list was made
 	if len(now) != len(was) {
 		r.Errorf("there were %d volumes, and now: %v", len(was), now)
 	}
@@ -181,7 +181,7 @@ func (r *rig) expectReleasedTrash(old release) {
 
 func TestWhatTheReleasesStoredOpensWhole(t *testing.T) {
 	build(t)
-	for _, old := range []release{{commit: "dfbefa1"}, {"b0dc396", []string{"outtakes"}, []string{"scratch"}}} {
+	for _, old := range []release{{commit: "dfbefa1"}, {"b0dc396", []string{"outtakes"}, []string{"scratch"}}, {"54d7575", []string{"outtakes"}, []string{"scratch"}}} {
 		t.Run(old.commit, old.opensWhole)
 	}
 }
