@@ -10,3 +10,6 @@ Writers now wait only for a target that takes at least 2 MiB/s. In the tester's 
 The test is `TestACrawlingTargetHoldsUpNoWriter`. Its first draft wrote to one chunk only, and passed without the fix.
 
 The cost is that a move to such a target may never end while the writers go on, as in 54d7575. The same test marks that as an open bug. The unit keeps its two copies meanwhile.
+
+Another tester (a model) showed what a fixed limit leaves: with a target of 20 Mbit/s the writers still wait 15 to 17 s, with no error. That is open. Choosing another target would be the better cure, and was not tried.
+The script `move-target-just-above-the-crawl-limit-stalls-writers` is expected to fail.

@@ -21,6 +21,8 @@ import (
 const MinCapacity = 512 << 20
 
 // ScratchVariable lists, as PATH does, folders whose file systems hold nothing of value, and so may be of any kind.
+// It lets a trial run on whatever disk there is, and gains no speed. It is empty because those file systems have lost synced
+// writes (journal/unfit-file-systems.md). Set it only for data that you can lose, as a lab does.
 const ScratchVariable = "CAUSEWAY_SCRATCH"
 
 const minMemory = 64 << 20

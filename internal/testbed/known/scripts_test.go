@@ -39,6 +39,8 @@ func TestScripts(t *testing.T) {
 		{name: "trims-outgrow-the-gateways-memory", chance: Sometimes},
 		{name: "shared-blocks-wedge-servers", chance: Sometimes},
 		{name: "long-queue-leaves-the-only-copy-in-maintenance", chance: Sometimes},
+		{name: "second-restore-gives-a-removed-writer-its-access-back", chance: Sometimes},
+		{name: "move-target-just-above-the-crawl-limit-stalls-writers", chance: Sometimes},
 		{name: "paused-gateway-drops-healthy-clients", chance: Sometimes, alone: true},
 		{name: "gateway-memory-grows-with-attaches", chance: Sometimes, alone: true},
 		{name: "attach-overload-collapses", chance: Sometimes, alone: true},
