@@ -41,6 +41,8 @@ func TestScripts(t *testing.T) {
 		{name: "long-queue-leaves-the-only-copy-in-maintenance", chance: Sometimes},
 		{name: "second-restore-gives-a-removed-writer-its-access-back", chance: Sometimes},
 		{name: "move-target-just-above-the-crawl-limit-stalls-writers", chance: Sometimes},
+		{name: "replaced-copy-leaves-no-room-for-the-second", chance: Sometimes},
+		{name: "guest-saved-on-a-read-only-connection-is-resumed", chance: Sometimes},
 		{name: "paused-gateway-drops-healthy-clients", chance: Sometimes, alone: true},
 		{name: "gateway-memory-grows-with-attaches", chance: Sometimes, alone: true},
 		{name: "attach-overload-collapses", chance: Sometimes, alone: true},
