@@ -11,7 +11,7 @@
 3. Writers were let go when the learner answered no write for a second. On that link each write took two.
 4. After the seal the learner had less patience than a secondary, while that backlog was still on its way. It was dropped, and all was sent again.
 
-**Fix.** A move becomes urgent, like a resync, once its backlog overflows or its target has had four times as many forwarded bytes as copied ones for 3 s. An urgent copy may have as much in flight as the forwarded writes.
+**Fix.** A move becomes urgent, like a resync, once its backlog overflows or its target has had four times as many forwarded bytes as copied ones for 3 s. Where a round trip takes over a second, an urgent copy may have as much in flight as the forwarded writes.
 A learner is not stuck while pieces reach it, nor for a pause of a length that it has come back from. A sealed one gets a secondary's patience, and is not suspect while its backlog arrives.
 While a long backlog drains, writers may add half of what leaves it. Backlogs of many units to one server count together.
 
@@ -22,3 +22,6 @@ While a long backlog drains, writers may add half of what leaves it. Backlogs of
 **Wrong guesses.** A move first became urgent when its backlog stayed over 4 MiB. But a move that gives way stops advancing just where the forwarded writes fill the link, here with 1.5 MiB of backlog. Then urgency was looked at once for each chunk, and the chunk under way took a minute.
 
 The [resync that ran for three minutes](rebuild-pace.md#a-resync-that-was-still-running-after-three-minutes) had sent 206 MiB, which fits the third and fourth causes. That run cannot be repeated, so this is not proved.
+
+At first the larger window applied on every link. That doubled the longest wait of a throttled writer, from at most 330 ms to at most 630, and made
+`TestThrottledWritersDoNotWaitForALearnerThatHasGone` fail 3 runs in 60. I blamed the writers' credit first, and raising it changed nothing. With the window only on slow links, the longest wait in 96 runs was 330 ms.

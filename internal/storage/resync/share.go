@@ -22,6 +22,8 @@ const (
 	leastMinimum = 128 << 10
 	// A minimum that is too low starts from the size of the window, up to mostHeadStart. A larger one is left from an idle link.
 	mostHeadStart = 1 << 20
+	// From a round trip of this length, the minimum is steered too seldom to get the share.
+	unsteerableTrip = time.Second
 )
 
 // shareMeter measures the copies' share of a server's traffic in one direction.
@@ -62,6 +64,7 @@ func (w *Window) guarantee(begins bool) {
 func (w *Window) claim(now time.Time, trip time.Duration, share float64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.lastTrip = trip
 	if w.restoring == 0 || now.Sub(w.claimedAt) < shareSpan+trip {
 		return
 	}
@@ -89,9 +92,13 @@ func (w *Window) Forwarded() int {
 
 // limit returns the bytes that may be in flight. Forwarded writes wait in the same queue as the pieces, which on a narrow link
 // is seconds long, too long to steer by. So urgent copies may have as much in that queue, and get half of what it carries.
+// On a quicker link that would only double the writers' waits.
 func (w *Window) limit() int {
 	if w.restoring == 0 {
 		return w.size
+	}
+	if w.lastTrip < unsteerableTrip {
+		return max(w.size, w.minimum)
 	}
 	return max(w.size, w.minimum, w.forwarded)
 }

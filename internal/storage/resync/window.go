@@ -55,6 +55,7 @@ type Window struct {
 	// While any of its jobs restores a second copy, the window is at least minimum: see share.go.
 	restoring, minimum int
 	claimedAt          time.Time
+	lastTrip           time.Duration
 	// forwarded is the bytes of clients' writes that are on their way to the server's learners.
 	forwarded int
 	arrivals  uint64
