@@ -86,17 +86,29 @@ func (v *Volume) checkBlock(block int64, accesses []access) {
 			fmt.Sprintf("it held write %d before that was sent to it", invented.value)})
 		return
 	}
-	for len(events) > 0 {
-		n := firstSegment(events)
-		switch segment := events[:n]; linearize(segment, doubts, v.shared) {
+	legal := func(segment []event) bool {
+		result := linearize(segment, doubts, v.shared)
+		switch result {
 		case porcupine.Illegal:
 			v.reportSegment(NotLinearizable, block, accesses, segment)
-			return
 		case porcupine.Unknown:
 			v.reportSegment(Undecided, block, accesses, segment)
+		}
+		return result == porcupine.Ok
+	}
+	var zeroed [][]event // the segments that a failed zeroing may have landed in
+	for len(events) > 0 {
+		segment := events[:firstSegment(events)]
+		if !legal(segment) {
 			return
 		}
-		events = events[n:]
+		if slices.ContainsFunc(doubts, func(d doubt) bool { return d.mayExplain(segment) }) {
+			zeroed = append(zeroed, segment)
+		}
+		events = events[len(segment):]
+	}
+	if len(zeroed) > 1 {
+		legal(join(zeroed, doubts))
 	}
 }
 

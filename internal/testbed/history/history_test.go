@@ -69,6 +69,7 @@ func TestScripts(t *testing.T) {
 		{"failed write lands on another sharer's", "a+1 a! b+2 b. r? r=b s? s=a", true, fine, fine},
 		{"failed write lands on an earlier writer's", "a+2 a! b+1 b. r? r=a", false, fine, fine},
 		{"failed zeroing lands late", "a+1 a. z0 z! r? r=a s? s=0", false, fine, fine},
+		{"two failed zeroings land in turn", "z0 z! y0 y! a+2 a. r? r=0 b+2 b. s? s=0", true, fine, fine},
 
 		{"lost write", "a+1 a. r? r=0", false, Stale, Stale},
 		{"stale read", "a+1 a. b+2 b. r? r=a", true, Stale, Stale},
@@ -83,6 +84,8 @@ func TestScripts(t *testing.T) {
 		{"new then old", "a+1 a. b+1 r? r=b s? s=a b.", false, NotLinearizable, fine},
 		{"copies diverge", "a+1 b+2 a. b. r? r=a s? s=b", true, NotLinearizable, fine},
 		{"write lands twice", "a+1 r? r=a b+2 b. s? s=b t? t=a a.", true, NotLinearizable, fine},
+		{"failed zeroing lands twice", "z0 z! a+2 a. r? r=0 b+2 b. s? s=0", true, NotLinearizable, fine},
+		{"failed zeroing lands twice, far apart", "z0 z! a+2 a. r? r=0 b+2 b. s? s=b c+2 c. t? t=0", true, NotLinearizable, fine},
 		{"failed write is undone", "a+1 a! r? r=a s? s=0", false, NotLinearizable, fine},
 	} {
 		for mode, want := range map[Mode]Kind{Full: c.full, Light: c.light} {

@@ -23,37 +23,74 @@ type model struct {
 	shared bool
 }
 
-func (m model) step(r register, e event) (bool, register) {
+// step returns the states that e can lead to: none if it is illegal.
+func (m model) step(r register, e event) []register {
 	switch e.kind {
 	case unpin:
-		return r.pinned && r.value == e.value, register{e.value, false, r.barred}
-	case arm:
-		if i := slices.IndexFunc(m.doubts, func(d doubt) bool { return d.call == e.from }); i >= 0 {
-			r.barred = new(big.Int).SetBit(r.barred, i, 0)
+		return only(r.pinned && r.value == e.value, register{e.value, false, r.barred})
+	case arm, expire:
+		if i := slices.IndexFunc(m.doubts, func(d doubt) bool { return d.request == e.about }); i >= 0 {
+			r.barred = with(r.barred, i, e.kind == expire)
 		}
-		return true, r
+		return []register{r}
 	case readZeros:
 		if r.value == 0 {
-			return true, r
+			return []register{r}
 		}
-		// A failed zeroing may have landed just now. We cannot tell one from
-		// another, so we forgive it for landing twice.
+		// Any failed zeroing may have landed just now, and then cannot land again.
+		var next []register
 		for i, d := range m.doubts {
-			if d.kind == opZero && r.barred.Bit(i) == 0 {
-				return !r.pinned, register{0, false, r.barred}
+			if d.kind == opZero && r.barred.Bit(i) == 0 && !r.pinned {
+				next = append(next, register{0, false, with(r.barred, i, true)})
 			}
 		}
-		return false, r
+		return next
 	}
 	legal, barred := !r.pinned, r.barred
 	for i, d := range m.doubts {
 		if barred.Bit(i) == 1 {
 			legal = legal && d.request != e.write
 		} else if bars(e.write, d.request, m.shared) {
-			barred = new(big.Int).SetBit(barred, i, 1)
+			barred = with(barred, i, true)
 		}
 	}
-	return legal, register{e.value, e.kind == pin, barred}
+	return only(legal, register{e.value, e.kind == pin, barred})
+}
+
+func only(legal bool, r register) []register {
+	if !legal {
+		return nil
+	}
+	return []register{r}
+}
+
+func with(bits *big.Int, i int, set bool) *big.Int {
+	if set {
+		return new(big.Int).SetBit(bits, i, 1)
+	}
+	return new(big.Int).SetBit(bits, i, 0)
+}
+
+// mayExplain reports whether d is a failed zeroing that a read in the segment may have seen.
+func (d doubt) mayExplain(segment []event) bool {
+	return d.kind == opZero && d.deadline > segment[0].from &&
+		slices.ContainsFunc(segment, func(e event) bool { return e.kind == readZeros && d.call < e.to })
+}
+
+// join makes one segment of several, so that no failed zeroing explains reads in two of them. Of the
+// segments that lay between, it keeps only when each doubt was sent, and by when it was barred.
+func join(segments [][]event, doubts []doubt) []event {
+	events := slices.DeleteFunc(slices.Concat(segments...), func(e event) bool { return e.kind == arm })
+	for _, d := range doubts {
+		if d.kind == opZero {
+			events = append(events, event{kind: arm, from: d.call, to: d.call, about: d.request})
+		}
+		if d.deadline != never {
+			events = append(events, event{kind: expire, from: d.deadline, to: d.deadline, about: d.request})
+		}
+	}
+	slices.SortFunc(events, byStart)
+	return events
 }
 
 // linearize searches for a legal order of a segment. Every segment but a
@@ -61,10 +98,7 @@ func (m model) step(r register, e event) (bool, register) {
 func linearize(segment []event, doubts []doubt, shared bool) porcupine.CheckResult {
 	m, start := model{shared: shared}, register{barred: new(big.Int)}
 	for _, d := range doubts {
-		matters := func(e event) bool {
-			return e.write == d.request || e.kind == readZeros && d.kind == opZero && d.call < e.to && d.deadline > segment[0].from
-		}
-		if slices.ContainsFunc(segment, matters) {
+		if d.mayExplain(segment) || slices.ContainsFunc(segment, func(e event) bool { return e.write == d.request }) {
 			if d.deadline < segment[0].from || d.kind == opZero && d.call >= segment[0].from {
 				start.barred.SetBit(start.barred, len(m.doubts), 1)
 			}
@@ -73,11 +107,11 @@ func linearize(segment []event, doubts []doubt, shared bool) porcupine.CheckResu
 	}
 
 	// The order of starts respects real time, and is nearly always legal.
-	legal, r := true, start
-	for i := 0; legal && i < len(segment); i++ {
-		legal, r = m.step(r, segment[i])
+	next := []register{start}
+	for i := 0; len(next) > 0 && i < len(segment); i++ {
+		next = m.step(next[0], segment[i])
 	}
-	if legal {
+	if len(next) > 0 {
 		return porcupine.Ok
 	}
 
@@ -85,12 +119,18 @@ func linearize(segment []event, doubts []doubt, shared bool) porcupine.CheckResu
 	for i, e := range segment {
 		ops[i] = porcupine.Operation{Input: e, Call: int64(e.from), Return: int64(e.to)}
 	}
-	return porcupine.CheckOperationsTimeout(porcupine.Model{
-		Init: func() any { return start },
-		Step: func(state, input, _ any) (bool, any) { return m.step(state.(register), input.(event)) },
+	search := porcupine.NondeterministicModel{
+		Init: func() []any { return []any{start} },
+		Step: func(state, input, _ any) (next []any) {
+			for _, r := range m.step(state.(register), input.(event)) {
+				next = append(next, r)
+			}
+			return next
+		},
 		Equal: func(a, b any) bool {
 			x, y := a.(register), b.(register)
 			return x.value == y.value && x.pinned == y.pinned && x.barred.Cmp(y.barred) == 0
 		},
-	}, ops, searchTimeout)
+	}
+	return porcupine.CheckOperationsTimeout(search.ToModel(), ops, searchTimeout)
 }

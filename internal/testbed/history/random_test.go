@@ -79,7 +79,7 @@ func (w *world) advance(i int) {
 }
 
 // explains tries every order of a block's requests, straight from the package's
-// definition. A failed zeroing may land any number of times, as in the checker.
+// definition.
 func explains(v *Volume, done uint, value seq, tried map[[2]uint]bool) bool {
 	if tried[[2]uint{done, uint(value)}] {
 		return false
@@ -97,16 +97,14 @@ func explains(v *Volume, done uint, value seq, tried map[[2]uint]bool) bool {
 				possible = possible && o.writer != r.writer && (v.shared || o.writer < r.writer)
 			}
 		}
-		nextDone, nextValue := done|1<<i, value
-		switch {
-		case r.kind == opWrite:
+		nextValue := value
+		switch r.kind {
+		case opWrite:
 			nextValue = r.seq
-		case r.kind == opZero && r.ok:
+		case opZero:
 			nextValue = 0
-		case r.kind == opZero:
-			nextDone, nextValue = done, 0
 		}
-		if possible && explains(v, nextDone, nextValue, tried) {
+		if possible && explains(v, done|1<<i, nextValue, tried) {
 			return true
 		}
 	}
@@ -115,10 +113,13 @@ func explains(v *Volume, done uint, value seq, tried map[[2]uint]bool) bool {
 
 func TestAgreesWithExhaustiveSearch(t *testing.T) {
 	verdicts := map[bool]int{}
-	for seed := range uint64(15_000) {
+	for seed := range uint64(25_000) {
 		h := New(Full)
 		w := world{rand: rand.New(rand.NewPCG(seed, 0)), volume: h.Volume("v", seed%2 == 0),
 			blocks: 1, depth: 1 + int(seed%3), fails: 6, zeroes: 6, lies: 2}
+		if seed >= 15_000 { // many zeroings fail
+			w.fails, w.zeroes = 3, 2
+		}
 		w.run(12)
 		want := explains(w.volume, 0, 0, map[[2]uint]bool{})
 		if want && h.Err() != nil {

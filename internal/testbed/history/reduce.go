@@ -28,7 +28,8 @@ const (
 	pin
 	unpin
 	readZeros
-	arm // a zeroing that will fail is sent
+	arm    // a zeroing that will fail is sent
+	expire // a doubt's deadline
 )
 
 // event happens at some point from one step to another, inclusive.
@@ -37,6 +38,7 @@ type event struct {
 	from, to step
 	value    seq
 	write    *request // of a put or pin
+	about    *request // the doubt of an arm or expire
 }
 
 // doubt is an unacknowledged write or zeroing that some read may have seen.
@@ -70,12 +72,12 @@ func reduce(accesses []access, shared bool) (events []event, doubts []doubt, inv
 		case a.kind == opWrite:
 			groups = append(groups, group{a.request, never, a.call, false})
 		case a.kind == opZero && a.ok:
-			events = append(events, event{put, a.call, a.ret, 0, a.request})
+			events = append(events, event{put, a.call, a.ret, 0, a.request, nil})
 		case a.kind == opZero:
 			doubts = append(doubts, doubt{a.request, never})
-			events = append(events, event{arm, a.call, a.call, 0, nil})
+			events = append(events, event{arm, a.call, a.call, 0, nil, a.request})
 		case a.value == 0:
-			zeroReads = append(zeroReads, event{readZeros, a.call, a.ret, 0, nil})
+			zeroReads = append(zeroReads, event{readZeros, a.call, a.ret, 0, nil, nil})
 		}
 	}
 	for i, a := range accesses {
@@ -98,10 +100,10 @@ func reduce(accesses []access, shared bool) (events []event, doubts []doubt, inv
 		}
 		if g.firstReturn < g.lastCall {
 			events = append(events,
-				event{pin, g.firstReturn, g.firstReturn, g.write.seq, g.write},
-				event{unpin, g.lastCall, g.lastCall, g.write.seq, nil})
+				event{pin, g.firstReturn, g.firstReturn, g.write.seq, g.write, nil},
+				event{unpin, g.lastCall, g.lastCall, g.write.seq, nil, nil})
 		} else {
-			events = append(events, event{put, g.lastCall, g.firstReturn, g.write.seq, g.write})
+			events = append(events, event{put, g.lastCall, g.firstReturn, g.write.seq, g.write, nil})
 		}
 	}
 	slices.SortFunc(events, byStart)
