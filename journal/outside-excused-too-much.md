@@ -1,6 +1,6 @@
 # The outside check excused too much
 
-A review of the tests' history found both.
+A model found both, by reading the tests' history. No product code changed, so there is no cost in use.
 
 A scenario that was aimed at a documented limit passed with any fault, such as a stale read. Now its limit lists a phrase from each fault that it explains, and any other is a `FAULT`.
 `TestALimitExcusesOnlyItsOwnFaults` checks that.

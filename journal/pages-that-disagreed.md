@@ -8,3 +8,5 @@
 | Overwrites on a full disk | They go on until the reserve is spent. | The runbook and the alert say so. |
 | When a verdict lifts | After 5 to 20 s, but `down` after about 2 s. | The runbook gives both. |
 | Whether the page changes anything | `causeway web` never does. A lab serves a page of its own, which can cut links. | The page on monitoring tells them apart. |
+
+The only cost is one more question on a terminal.

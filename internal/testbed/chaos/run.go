@@ -35,9 +35,6 @@ type Config struct {
 	VolumeSize, UnitSize int64
 	// Rate is each client's requests a second.
 	Rate float64
-	// RealTime is for a cluster whose speed depends on its machine. Its recovery is
-	// judged by the requests that clients send, and not by how soon they work off their backlog.
-	RealTime bool
 	// CopyRate, if set, becomes the cluster's copy-rate-server. See DrawCopyRate.
 	CopyRate string
 	// Prefix starts the volumes' names.
@@ -178,7 +175,7 @@ func makeWorkstations(ctx context.Context, target Target, record *history.Histor
 		name, gateway := fmt.Sprintf("w%d", len(stations)+1), gateways[turn%len(gateways)]
 		stations = append(stations, workstation{gateway: gateway, inspect: target.Dial("inspector", gateway), Client: load.Client{
 			Volume: volumes[volume], Group: name, Dial: target.Dial(name, gateway),
-			Workload: load.Workload{Mix: mix, Depth: depth, Rate: cfg.Rate, FromSending: cfg.RealTime},
+			Workload: load.Workload{Mix: mix, Depth: depth, Rate: cfg.Rate},
 		}})
 	}
 	add("attached", load.Hostile(), writerDepth, 0)

@@ -95,7 +95,7 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 		seed, time.Now().Format(time.TimeOnly), schedule, standing.Nodes, standing.Others, lasting)
 	result, err := chaos.Run(ctx, t, chaos.Config{
 		Schedule: schedule, Standing: standing, Lasting: lasting, Seed: seed, Prefix: fmt.Sprint("seed", seed, "-"),
-		VolumeSize: 16 << 20, UnitSize: 4 << 20, Rate: rate, RealTime: true, CopyRate: chaos.DrawCopyRate(seed),
+		VolumeSize: 16 << 20, UnitSize: 4 << 20, Rate: rate, CopyRate: chaos.DrawCopyRate(seed),
 		Recovered: func() error { return t.CompareCopies(ctx) },
 	})
 	if err = errors.Join(err, t.checkRunning("all")); err == nil {

@@ -11,7 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -35,11 +35,22 @@ type Target struct {
 	nodes   map[string]lab.Node // as they were at the start
 	// cuts counts the faults of each kind on each one-way link.
 	cuts map[lab.Fault]map[lab.Pair]int
-	// stopped holds the nodes that this Target has stopped, or kept from starting.
+	// stopped holds the nodes that this Target has stopped.
 	stopped map[string]bool
+	// starts has the latest start of each node that this Target has started.
+	starts map[string]*start
 	// workstations are those that have dialled, in the order of their addresses.
 	workstations []string
 }
+
+// start is one process of a node. A server that cannot record its start is right to end, so
+// one whose disk was failed may end until it has been seen to join. No other process may.
+type start struct {
+	joined     atomic.Bool
+	diskFailed bool
+}
+
+func (s *start) mayEnd() bool { return s != nil && s.diskFailed && !s.joined.Load() }
 
 // New returns a Target for a lab whose nodes all run.
 func New(c *bench.Cluster) (*Target, error) {
@@ -47,7 +58,7 @@ func New(c *bench.Cluster) (*Target, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Target{cluster: c, lab: c.Lab, nodes: map[string]lab.Node{}, cuts: map[lab.Fault]map[lab.Pair]int{}, stopped: map[string]bool{}}
+	t := &Target{cluster: c, lab: c.Lab, nodes: map[string]lab.Node{}, cuts: map[lab.Fault]map[lab.Pair]int{}, stopped: map[string]bool{}, starts: map[string]*start{}}
 	t.fleet.GreyCuts = true
 	var racks []string
 	for _, n := range nodes {
@@ -126,14 +137,20 @@ func (t *Target) Stop(node string, _ bool) error {
 // Start implements chaos.Target.
 func (t *Target) Start(node string) error {
 	delete(t.stopped, node)
-	return t.lab.Start(node)
+	if err := t.lab.Start(node); err != nil {
+		return err
+	}
+	s := &start{}
+	t.starts[node] = s
+	go func() { s.joined.Store(t.lab.WaitJoined(context.Background(), node) == nil) }() // it ends with the process
+	return nil
 }
 
 // checkRunning fails if a node has ended by itself, which its next restart would hide.
 func (t *Target) checkRunning(names string) error {
 	nodes, err := t.lab.Select(names)
 	for _, n := range nodes {
-		if n.PID == 0 && !t.stopped[n.Name] {
+		if n.PID == 0 && !t.stopped[n.Name] && !t.starts[n.Name].mayEnd() {
 			err = errors.Join(err, fmt.Errorf("%s ended by itself: see %s", n.Name, n.Log))
 		}
 	}
@@ -164,8 +181,8 @@ func (t *Target) BreakDisk(node string, kind chaos.Kind, on bool) error {
 	if err != nil || nodes[0].PID == 0 {
 		return err
 	}
-	if on && !t.joined(node) {
-		t.stopped[node] = true // a server that cannot record its start is right to end
+	if s := t.starts[node]; on && s != nil {
+		s.diskFailed = true
 	}
 	var limit unix.Rlimit
 	if err = unix.Prlimit(nodes[0].PID, unix.RLIMIT_FSIZE, nil, &limit); err == nil {
@@ -178,10 +195,4 @@ func (t *Target) BreakDisk(node string, kind chaos.Kind, on bool) error {
 		return fmt.Errorf("fail the disk of %s: %w", node, err)
 	}
 	return nil
-}
-
-func (t *Target) joined(node string) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
-	defer cancel()
-	return t.lab.WaitJoined(ctx, node) == nil
 }

@@ -119,20 +119,6 @@ func TestOpenLoopCountsFromWhenARequestWasDue(t *testing.T) {
 	})
 }
 
-func TestABacklogIsNoStallIfLatencyCountsFromSending(t *testing.T) {
-	withRig(t, false, func(r *rig) {
-		r.stall(time.Second, 3*time.Second)
-		r.add(load.Workload{Mix: load.Small(0.5, 0), Depth: 2, Rate: 500, FromSending: true})
-		run := r.run(2 * time.Second)
-		within(r.t, "the stall so far", run.Total().LongestStall, 980*time.Millisecond, time.Second)
-		time.Sleep(4 * time.Second)
-		after := run.Window(r.start.Add(3200*time.Millisecond), r.start.Add(3500*time.Millisecond))
-		within(r.t, "the stall during the backlog", after.LongestStall, time.Millisecond, 5*time.Millisecond)
-		within(r.t, "IOPS during the backlog", after.IOPS(), 1500, 2100)
-		r.must(r.finish(run))
-	})
-}
-
 func TestSharedVolumeWithErrorsAndLostConnections(t *testing.T) {
 	withRig(t, true, func(r *rig) {
 		var mu sync.Mutex

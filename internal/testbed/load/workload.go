@@ -52,9 +52,6 @@ type Workload struct {
 	Rate float64
 	// Steady spaces the requests evenly instead, as a film's frames are.
 	Steady bool
-	// FromSending counts latency from when a request was sent. The requests are
-	// the same, but the time that a backlog takes to work off is then no stall.
-	FromSending bool
 }
 
 // Small is a mix of 4 KiB requests, of which a share are reads.

@@ -22,9 +22,12 @@ func TestRestartsUnderSteadyPatterns(t *testing.T) {
 			}
 		}
 		// A restarted manager votes only once it has heard a leader or all the others, as its disk may be old.
-		managersMayRestart := g.countReached(g.managers[0], g.managers) == len(g.managers)
+		// So where some are out of reach, the majority that is left must keep running.
+		needed := func(manager string) bool {
+			return g.reachesMostManagers(manager) && g.countReached(manager, g.managers) < len(g.managers)
+		}
 		restarted := slices.DeleteFunc(slices.Clone(g.nodes), func(name string) bool {
-			return random.IntN(3) > 0 || !managersMayRestart && slices.Contains(g.managers, name)
+			return random.IntN(3) > 0 || slices.Contains(g.managers, name) && needed(name)
 		})
 		s.restartUnder(g, time.Duration(random.Int64N(int64(8*time.Second))), restarted...)
 		for _, c := range clients[:len(clients)-1] { // the last uses attach
