@@ -29,7 +29,6 @@ func TestScripts(t *testing.T) {
 		{name: "two-guests-taken-for-one", chance: Always},
 		{name: "two-writers-at-once", chance: Sometimes},
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
-		{name: "full-connection-blocks-its-own-detour", chance: Sometimes},
 		{name: "lossy-detours-hide-the-clean-route", chance: Sometimes},
 		{name: "small-probes-hide-the-clean-route", chance: Sometimes},
 		{name: "attach-forgets-the-only-gateway-for-a-unit", chance: Sometimes},

@@ -12,6 +12,7 @@ import (
 // This cannot deadlock. A connection is held up only by its own unanswered calls, since below memoryFloor it
 // always reads. Gateways' calls wait for servers' calls, which wait only for a disk or for calls that were sent
 // before them. And each of the two has a pool of its own, so clients cannot crowd replication out.
+// Their answers may take a detour, which a stopped reader does not hold up (held.go).
 // Calls that wait for anything else must stay within MayHoldBack.
 const (
 	memoryFloor = 512 << 10

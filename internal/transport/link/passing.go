@@ -41,9 +41,17 @@ func (g *passedProbes) admit(id uint64, now, patience time.Duration) bool {
 // MayProbe implements carry.Link.
 func (c *conn) MayProbe(id uint64) bool { return c.passed.admit(id, c.node.now(), c.node.patience(1)) }
 
-// Echoed implements carry.Link.
+// Echoed implements carry.Link. The echo comes by another connection if the probe's is held.
 func (c *conn) Echoed(id uint64) {
-	g := &c.passed
+	links := &c.peer.links
+	links.mu.Lock()
+	defer links.mu.Unlock()
+	for _, each := range links.conns {
+		each.passed.echoed(id)
+	}
+}
+
+func (g *passedProbes) echoed(id uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if id == g.timedID {

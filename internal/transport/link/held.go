@@ -1,0 +1,47 @@
+package link
+
+import (
+	"cmp"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/transport/timing"
+)
+
+// A reader stops while its connection's calls tie up too much memory. The frames that the connection carries then
+// wait too, and they may be the very answers that those calls wait for. So a reader that stays stopped says so,
+// and makes sure that its node has a connection of its own to the other. That one brings it no calls, so
+// its reader never stops for them. The other node sends what it carries that way until the first has long been free.
+
+// holdNotice reports a stopped reader. Only that reader uses it.
+type holdNotice struct{ due time.Duration }
+
+// newHoldNotice leaves out the short stops of ordinary back-pressure, which no detour notices.
+func newHoldNotice(now time.Duration) holdNotice { return holdNotice{due: now + timing.Stall} }
+
+func (h *holdNotice) give(c *conn) {
+	now := c.node.now()
+	if now < h.due || !c.accepted || !c.stands() {
+		return
+	}
+	h.due = now + timing.Retry
+	c.send(frameHeld, nil, buf.Buf{})
+	c.peer.Probe()
+}
+
+// noteHeld takes the other end's notice.
+func (c *conn) noteHeld() { c.heldUntil.Store(int64(c.node.now() + timing.Memory)) }
+
+// held reports whether the other end has lately stopped reading.
+func (c *conn) held() bool {
+	until := c.heldUntil.Load()
+	return until != 0 && int64(c.node.now()) < until
+}
+
+// wayBack returns the connection on which to answer a frame that c has carried here.
+func (c *conn) wayBack() *conn {
+	if !c.held() {
+		return c
+	}
+	return cmp.Or(c.peer.standing(), c)
+}
