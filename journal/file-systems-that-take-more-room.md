@@ -6,6 +6,13 @@ Found by an independent tester (a model), by trying to get round [the new refusa
 Linux shows the feature only in the superblock, so the server now looks at how much room its trial file took. ext4 that is mounted with `nobarrier` is refused too, which the tester saw by reading.
 The test is `TestWhichExt4IsFit`, on real file systems. The cost is that no new store is made there.
 
-**XFS after `cp -a` onto the same disk: open.** The copy shares the store's blocks, so each overwrite needs new room, which the store does not expect. The disk fills, and the store stops serving and cannot start until the copy is deleted.
-The tester saw no data lost. Treating all XFS as copy-on-write would end overwrites on every full server. Looking for shared extents means walking millions of them at each start, and misses a copy that is made later. Neither was built.
-The manual now says to keep copies on another disk. The script `shared-blocks-wedge-servers` is expected to fail.
+**XFS after `cp -a` onto the same disk: fixed.** The copy shares the store's blocks, so each overwrite needs new room, which the store did not expect. The disk filled, and the store stopped serving and could not start until the copy was deleted.
+The tester saw no data lost.
+
+On XFS the store now asks Linux about 512 extents of its data files each second. While any is shared it behaves as on btrfs: a full server refuses overwrites too, and keeps room for reads and trims.
+The test is `TestOverwritesOfSharedBlocksNeverFillTheDisk`, on real XFS. The tester's script gave `EIO` before, and now gives `ENOSPC`, with reads and trims served (2 of 2).
+
+The cost is one system call a second, which was not measured, and those refusals. A copy is noticed up to a second late, which the margin and the headroom must cover.
+
+We first gave this up, because we thought that finding shared extents meant walking millions at each start. But a copy shares a whole file, so any part shows it. Only the end of the sharing needs a whole lap.
+Treating all XFS as copy-on-write would have ended overwrites on every full server. A marker file would miss a copy that was made just before an upgrade.

@@ -73,6 +73,9 @@ type File interface {
 	Allocate(off, length int64) error
 	// Punch gives a range's room back. The range then reads as zeros.
 	Punch(off, length int64) error
+	// Shares looks at some hundreds of extents from an offset on, and reports whether another file has one of them too.
+	// The next look begins at next, which is from if there was no extent.
+	Shares(from int64) (shared bool, next int64, err error)
 }
 
 // Write is the arguments of one WriteAt. Data is not empty.

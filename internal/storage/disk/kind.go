@@ -15,12 +15,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Kind is what a store has to know of a file system. The zero Kind is a sound ext4 or XFS.
+// Kind is what a store has to know of a file system. The zero Kind is a sound ext4.
 type Kind struct {
 	// Unfit, unless empty, names the file system and the promise that it cannot keep.
 	Unfit string
 	// CopyOnWrite means that an overwrite takes new room.
 	CopyOnWrite bool
+	// MayShare means that it does so only for blocks that a copy of the file shares.
+	MayShare bool
 	// AllocateFirst means that a write through the cache may find no room when it is written back, on a disk that has plenty.
 	AllocateFirst bool
 }
@@ -139,7 +141,7 @@ func examineXFS(dir *os.File) Kind {
 	var attr fsxattr
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, dir.Fd(), getXattr, uintptr(unsafe.Pointer(&attr)))
 	if errno == 0 && attr.extentSize > Alignment {
-		return Kind{Unfit: "XFS with an extent size hint, which takes far more room than is written"}
+		return Kind{Unfit: "XFS with an extent size hint, which takes far more room than is written", MayShare: true}
 	}
-	return Kind{}
+	return Kind{MayShare: true}
 }

@@ -279,6 +279,8 @@ func (f *memFile) Allocate(off, length int64) error {
 	return nil
 }
 
+func (f *memFile) Shares(from int64) (bool, int64, error) { return false, from, nil }
+
 func (f *memFile) Punch(off, length int64) error {
 	f.m.change()
 	defer f.m.mu.Unlock()

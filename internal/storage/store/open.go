@@ -28,12 +28,13 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 		small:  fetchClass{most: smallFetches},
 		large:  fetchClass{most: largeFetches},
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		space:  space{fs: folder, capacity: o.Capacity, copyOnWrite: o.Kind.CopyOnWrite, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
+		space:  space{fs: folder, capacity: o.Capacity, start: time.Now(), ballastTurn: make(chan struct{}, 1)},
 		blocks: blockFiles{dirty: dirtySlots{}, allocateFirst: o.Kind.AllocateFirst},
 		work:   make(chan struct{}, 1),
 		freed:  make(chan struct{}, 1),
 		quit:   make(chan struct{}),
 	}
+	s.space.copyOnWrite.Store(o.Kind.CopyOnWrite)
 	s.closers = append(s.closers, lock)
 	c := &committer{Store: s, journal: &journal{}, turned: time.Now()}
 	if err := c.recover(); err != nil {
@@ -42,6 +43,9 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 	s.running = true
 	s.workers.Go(c.run)
 	s.workers.Go(s.reclaim)
+	if o.Kind.MayShare {
+		s.workers.Go(s.watchSharing)
+	}
 	return s, nil
 }
 

@@ -46,7 +46,7 @@ type space struct {
 	capacity int64 // zero: no limit
 	start    time.Time
 	// copyOnWrite means that overwrites do take room. They end early, and leave the margin and the headroom to trims.
-	copyOnWrite bool
+	copyOnWrite atomic.Bool
 
 	free, total atomic.Int64
 	freshUntil  atomic.Int64 // of free and total, as time since start
@@ -118,7 +118,7 @@ func (sp *space) usage(used int64) Usage {
 		Capacity: max(used, used+left+sp.promised.Load()),
 		Full:     left <= margin,
 		Margin:   margin,
-		Spent:    sp.utmost() <= 0 || sp.copyOnWrite && sp.available() <= margin,
+		Spent:    sp.utmost() <= 0 || sp.copyOnWrite.Load() && sp.available() <= margin,
 	}
 }
 

@@ -36,7 +36,6 @@ func TestScripts(t *testing.T) {
 		{name: "attach-eio-after-needless-fence", chance: Sometimes},
 		{name: "eio-behind-narrow-gateway-port", chance: Sometimes},
 		{name: "trims-outgrow-the-gateways-memory", chance: Sometimes},
-		{name: "shared-blocks-wedge-servers", chance: Sometimes},
 		{name: "long-queue-leaves-the-only-copy-in-maintenance", chance: Sometimes},
 		{name: "second-restore-gives-a-removed-writer-its-access-back", chance: Sometimes},
 		{name: "move-target-just-above-the-crawl-limit-stalls-writers", chance: Sometimes},
