@@ -20,7 +20,10 @@ own evidence that the server is down.
 
 About 30 empty entries while a server is down. A server that fails again while catching up is rebuilt sooner.
 
-## What failed, and what is left
+## Stalled copies
 
-The wait for a copy that makes no progress on a running server is still one leader's. `TestAStalledCopyIsRebuiltThoughLeadersKeepChanging` is expected to fail. Stalled
-servers still count towards the brake, as `status` says.
+The wait for a copy that makes no progress on a running server was at first left to one leader. Now the leader tells the log of it every 10 s, and the next goes on from there.
+The test is `TestAStalledCopyIsRebuiltThoughLeadersKeepChanging`, and the cost 30 entries for each stall.
+
+Taking that over at once failed. Progress means less left than ever before, and a new leader has no "before", so it took a copy's ups and downs for progress. It now watches for 10 s first.
+Leaders that change more often than every 20 s still put such a rebuild off.

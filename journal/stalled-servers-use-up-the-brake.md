@@ -1,6 +1,13 @@
-# Two stalled servers are never rebuilt
+# Two stalled servers were never rebuilt
 
-Still open. Servers whose stale copies make no progress count towards the brake, which allows one server of six. So with two, neither is rebuilt, and their units stay on one copy.
-The brake is meant for a shared cause, and cannot tell two separate ones from that. `status` says so, and names `causeway node drain`.
+The manual admitted it, and a model that reviewed the design listed it. Servers whose stale copies make no progress counted towards the brake, which allows one server of six.
+So with two, neither was rebuilt, and their units stayed on one copy.
 
-`TestTwoStalledServersAreRebuilt` shows it, and is expected to fail. The transcript `stalled` records the same behaviour, so a fix must change that too. No fix was tried.
+**Fix.** The brake is meant for a shared cause, and cannot tell two separate ones from that. But these units are on one copy, so waiting for good is the worse guess.
+Where only the number of stalled servers brakes them, they take turns: one starts moves for `rebuild-after`, or until it has none left. Dead and blamed servers, and an ambiguous verdict, still hold them all.
+
+**Test.** `TestTwoStalledServersAreRebuilt`. The transcript `stalled` had recorded the old behaviour. It now shows the turns, and that dead servers still brake a stalled one.
+
+**Cost.** If one cause stalls a whole rack's resyncs for 5 minutes without a verdict, that rack's stale copies are rebuilt elsewhere, a server at a time, within the caps on moves.
+
+**What failed.** With turns alone, each stalled server was chosen as the target of the other's rebuilds, which stalled too. New copies now go to a stalled server only as a last resort.

@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"causeway/internal/cluster"
 )
 
 // A leader's timers end with its term, and a verdict's with each return of its server. A server that
@@ -61,4 +63,31 @@ func (s *State) absenceWantsStamp(now time.Duration) bool {
 	return now-s.p.Clock.Now >= max(time.Second, wait/30) && slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
 		return n.Down && n.Absence != nil && s.Load(n.ID).Copies > 0 && s.Away(n, Stamp{}) < wait
 	})
+}
+
+// Stall is how long a running server has had a copy that makes no progress. Only a leader can measure that, so
+// it tells the log now and then, and the next leader goes on from there. Zero ends the stall.
+type Stall struct {
+	Server cluster.NodeID
+	For    time.Duration
+}
+
+func (t *txn) noteStalls(news []Stall) { // no entry before format 5 has any
+	for _, s := range news {
+		stalls := slices.DeleteFunc(slices.Clone(t.p.Clock.Stalls), func(old Stall) bool { return old.Server == s.Server })
+		if s.For > 0 {
+			stalls = append(stalls, s)
+		}
+		t.p.Clock.Stalls = stalls
+	}
+}
+
+// Stalled returns what a leader last said of a server's stall.
+func (s *State) Stalled(server cluster.NodeID) time.Duration {
+	for _, stall := range s.p.Clock.Stalls {
+		if stall.Server == server {
+			return stall.For
+		}
+	}
+	return 0
 }

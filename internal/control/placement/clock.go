@@ -24,6 +24,8 @@ type clock struct {
 	LastMoved cluster.Epoch
 	// Marks rise in both fields.
 	Marks []mark
+	// Stalls is explained in absence.go.
+	Stalls []Stall `cbor:",omitempty"`
 }
 
 // mark says that every epoch up to Epoch had been applied by the time At.

@@ -180,6 +180,8 @@ type Reaction struct {
 	// DiskFailed is a server whose process of epoch Joined reported a failed disk.
 	DiskFailed cluster.NodeID `cbor:",omitempty"`
 	Joined     cluster.Epoch  `cbor:",omitempty"`
+	// Stalls replaces what the log has of those servers' stalls.
+	Stalls []Stall `cbor:",omitempty"`
 	// Balanced ends a rebalance.
 	Balanced bool `cbor:",omitempty"`
 

@@ -15,6 +15,7 @@ func (t *txn) react(r *Reaction) {
 		d.Servers = append(d.Servers, n.Name)
 		t.failDisk(n)
 	}
+	t.noteStalls(r.Stalls)
 	for _, ref := range r.Swap {
 		// Both copies are current, so either may order the writes.
 		if u := t.at(ref); u != nil && !u.Degraded {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 )
 
 func TestARebuildStartsWhateverRestartsItsWait(t *testing.T) {
@@ -71,7 +70,12 @@ func TestAStalledCopyIsRebuiltThoughLeadersKeepChanging(t *testing.T) {
 		w.run(2 * time.Minute)
 		w.elect()
 	}
-	known.Bug(t, known.Always, w.state.Counts().Degraded > 0, "each leader starts the wait for a copy that makes no progress afresh")
+	if left := w.state.Counts().Degraded; left > 0 {
+		t.Errorf("%d units are still on one copy", left)
+	}
+	if stall := w.state.Stalled(1); stall != 0 {
+		t.Errorf("the log still has a stall of %v, which would hasten the next rebuild", stall)
+	}
 }
 
 func TestADeadRackWithOneEmptyServerWaitsForApproval(t *testing.T) {

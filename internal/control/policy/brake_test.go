@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 func TestTwoStalledServersAreRebuilt(t *testing.T) {
@@ -19,10 +18,14 @@ func TestTwoStalledServersAreRebuilt(t *testing.T) {
 			w.boot(id, n.Identity, n.Rack)
 		}
 		w.run(15 * time.Minute)
-		return w.state.Counts().Degraded
+		return w.state.Counts().Degraded - w.state.Counts().Lost // a unit on both servers has no copy left
 	}
 	if left := leftOnOneCopy(1); left > 0 {
 		t.Fatalf("one stalled server leaves %d units on one copy", left)
 	}
-	known.Bug(t, known.Always, leftOnOneCopy(1, 4) > 0, "two servers whose copies make no progress use up the brake, so neither is rebuilt")
+	for _, stalled := range [][]cluster.NodeID{{1, 4}, {1, 2}} {
+		if left := leftOnOneCopy(stalled...); left > 0 {
+			t.Errorf("the stalled servers %v leave %d units on one copy", stalled, left)
+		}
+	}
 }

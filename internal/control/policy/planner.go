@@ -25,8 +25,8 @@ const replanEvery = 500 * time.Millisecond
 // Planner is one leader's judgement for one term. It only reads the state and
 // the matrix, apart from advancing the matrix. The caller guards all three with one lock.
 //
-// Every timer lives here and so dies with the term: a new leader inherits the
-// committed decisions, but starts every wait afresh.
+// Every timer lives here and so dies with the term: a new leader inherits the committed
+// decisions, and the long waits for a rebuild. It starts every other wait afresh.
 type Planner struct {
 	state      *placement.State
 	matrix     *matrix.Matrix
@@ -104,7 +104,7 @@ func (b *Planner) hints() *placement.Hints {
 		} else if st.Capacity > 0 {
 			h.Fullness[n.ID] = byte(min(100, max(0, 100*float64(st.Used)/float64(st.Capacity))))
 		}
-		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed || r.Status.DiskHung || r.Status.Slow != nil) {
+		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed || r.Status.DiskHung || r.Status.Slow != nil || b.state.Stalled(n.ID) > 0) {
 			h.Shun = append(h.Shun, n.ID)
 		}
 	}
@@ -146,6 +146,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 			reactions = b.moves()
 		}
 	}
+	reactions = append(reactions, b.tellStalls()...)
 	if len(reactions) == 0 && !b.state.WantsStamp(b.stamp(now)) {
 		return nil
 	}

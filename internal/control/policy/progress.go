@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"maps"
 	"time"
 
 	"causeway/internal/cluster"
@@ -56,13 +57,20 @@ func (b *Planner) watchProgress() {
 		return
 	}
 	elapsed := min(b.now-old.watched, 2*wire.ReportEvery) // a leader that was paused saw nothing
+	// A new leader goes on from what the log has, once it has learnt what is no progress. It leaves itself time to see some.
+	inherited := func(id cluster.NodeID) time.Duration {
+		if old.watched-b.start >= noticeAfter || b.now-b.start < noticeAfter {
+			return 0
+		}
+		return min(b.state.Stalled(id), b.patience()-noticeAfter)
+	}
 	b.progress = progress{b.now, map[copyID]lag{}, map[cluster.NodeID]time.Duration{}, map[cluster.UnitID]bool{}}
 	left := map[copyID]int64{}
 	for _, n := range b.nodes(cluster.Server) {
 		said := b.said(n)
 		leads := func(id cluster.UnitID) bool { u := b.state.Unit(id); return u != nil && u.Primary == n.ID }
 		if b.idles(n) {
-			b.progress.idleFor[n.ID] = old.idleFor[n.ID] + elapsed
+			b.progress.idleFor[n.ID] = max(old.idleFor[n.ID], inherited(n.ID)) + elapsed
 		}
 		for _, c := range said.Copies {
 			if c.Compared && leads(c.Unit) {
@@ -85,7 +93,7 @@ func (b *Planner) watchProgress() {
 		if n.Down || n.Maintenance || !b.sends(u) {
 			l.measured = false
 		} else if known {
-			l.idle += elapsed
+			l.idle = max(l.idle, inherited(on)) + elapsed
 		}
 		l.measured = l.measured && l.joined == joined && l.from == u.Primary
 		l.from, l.joined = u.Primary, joined
@@ -118,6 +126,31 @@ func (b *Planner) watchProgress() {
 			b.progress.lags[id] = l
 		}
 	}
+}
+
+// tellStalls returns what a change of leader should not lose of this one's waits, if the log lacks much of that.
+func (b *Planner) tellStalls() []placement.Reaction {
+	if b.now-b.start < noticeAfter || b.progress.watched != b.now {
+		return nil
+	}
+	longest := maps.Clone(b.progress.idleFor)
+	for id, l := range b.progress.lags {
+		longest[id.on] = max(longest[id.on], l.idle)
+	}
+	var news []placement.Stall
+	for _, n := range b.nodes(cluster.Server) {
+		stall := min(longest[n.ID], b.patience())
+		if stall < noticeAfter {
+			stall = 0
+		}
+		if logged := b.state.Stalled(n.ID); stall < logged || stall-logged >= max(noticeAfter, b.patience()/30) {
+			news = append(news, placement.Stall{Server: n.ID, For: stall})
+		}
+	}
+	if len(news) == 0 {
+		return nil
+	}
+	return []placement.Reaction{{Stalls: news}}
 }
 
 // behind reports whether a server's copy of a unit gives no redundancy: it is stale, or its server idles.

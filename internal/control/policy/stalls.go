@@ -14,8 +14,9 @@ import (
 // stalls returns a departure for each server whose copies are behind and may be rebuilt elsewhere, and notes what
 // holds the rest back. handled has the servers that a verdict or an operator is already dealing with.
 //
-// The brakes count these servers beside those that are down or blamed. They do not
-// count against those in turn: one full disk must not stop a dead server's rebuild.
+// The brakes count these servers beside those that are down or blamed. They do not count against those in
+// turn: one full disk must not stop a dead server's rebuild. Nor may they stop each other's for good, since
+// their units are on one copy. Where only their number brakes them, they take turns to start moves.
 func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 	servers, behind, longest := b.nodes(cluster.Server), b.copiesBehind(handled), map[cluster.NodeID]time.Duration{}
 	for id, units := range behind {
@@ -23,11 +24,13 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 			longest[id] = max(longest[id], b.idle(u, id))
 		}
 	}
-	holds := b.brakes(func(n *placement.Node) bool {
-		return blamedOrSlow(n) && b.state.Load(n.ID).Copies > 0 || longest[n.ID] >= noticeAfter
-	})
+	fails := func(n *placement.Node) bool { return blamedOrSlow(n) && b.state.Load(n.ID).Copies > 0 }
+	together := b.brakes(func(n *placement.Node) bool { return fails(n) || longest[n.ID] >= noticeAfter })
+	holds := func(n *placement.Node) bool {
+		return together(n) && b.brakes(func(o *placement.Node) bool { return fails(o) || o == n })(n)
+	}
 
-	var all []*departure
+	var all, inTurn []*departure
 	var braked, held, maintained []cluster.NodeID
 	for _, n := range servers {
 		noticed := longest[n.ID] >= noticeAfter
@@ -39,7 +42,7 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 			}
 		case n.Held && noticed:
 			held = append(held, n.ID)
-		case holds(n) && noticed:
+		case noticed && holds(n):
 			braked = append(braked, n.ID)
 		default:
 			d := &departure{Node: n, cause: placement.MoveStalled, why: fmt.Sprintf("%s for %s", b.trouble(n, behind[n.ID]), b.patience())}
@@ -51,7 +54,15 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 				b.note("%s gives %s no second copy, because %s for %s: unless that ends, its copies are rebuilt elsewhere in %s.", n.Name,
 					words.Count(len(behind[n.ID]), "unit"), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), (b.patience() - longest[n.ID]).Round(time.Second))
 			}
-			all = append(all, d)
+			if all = append(all, d); d.due && noticed && together(n) {
+				inTurn = append(inTurn, d)
+			}
+		}
+	}
+	for i, d := range inTurn {
+		if d.due = i == int(b.now/b.patience())%len(inTurn); !d.due {
+			b.note("%s gives %s no second copy, and waits its turn to have them rebuilt elsewhere, because several servers have stalled: `causeway node drain %[1]s` starts that now.",
+				d.Name, words.Count(len(d.units), "unit"))
 		}
 	}
 	noteOn := func(ids []cluster.NodeID, why string) {
