@@ -43,6 +43,8 @@ type Info struct {
 	ReadOnly bool
 	// MultiConn lets the client spread its requests over several connections.
 	MultiConn bool
+	// Stretch, if set, is the most that the export zeroes in one step, in whole blocks. Each step takes a request's memory.
+	Stretch int64
 }
 
 // Export is one connection's use of a device. A write must be durable, and

@@ -37,9 +37,8 @@ type conn struct {
 	// goodbyeAhead is set once the client's stream is known to have a goodbye in it. Only the reader uses it.
 	goodbyeAhead bool
 
-	// When the current wait for the client began, or zero. Waiting for the
-	// next request holds no memory and does not count.
-	receivingSince, sendingSince atomic.Int64
+	// Waiting for the next request holds no memory, and is no step.
+	receiving, sending step
 	// idle is set while the reader waits for the next request, and over once it has read its last.
 	idle, over atomic.Bool
 	// noRoom is set while the sender waits for the client to read, and abandoned once it is to wait no longer.
@@ -126,7 +125,7 @@ func (c *conn) linger(ctx context.Context) {
 func (c *conn) send() {
 	batch, to := new(proto.Batch), proto.NewWriter(c.conn, c.procs)
 	to.AwaitRoom = c.awaitRoom
-	step := func() { c.sendingSince.Store(c.memory.now()) }
+	step := func() { c.sending.since.Store(c.memory.now()) }
 	for range c.replied {
 		c.procs.Yield()
 		c.mu.Lock()
@@ -141,7 +140,7 @@ func (c *conn) send() {
 		if c.session.muted() || batch.Send(to, step) != nil {
 			c.hangUp()
 		}
-		c.sendingSince.Store(0)
+		c.sending.since.Store(0)
 		batch.Reset()
 		c.memory.give(finished)
 

@@ -29,10 +29,8 @@ const (
 	connRequests = 16 << 10
 	// minCost stands for a request's bookkeeping, here and in the backend.
 	minCost = 1 << 10
-
-	// A client has stopped if it takes longer than this over one proto.Step.
-	stoppedAfter = 5 * time.Second
-	evictEvery   = time.Second
+	// maxStretches is the most of an export's stretches that one request zeroes. The rest of a longer zeroing waits its turn.
+	maxStretches = reserveShare / minCost
 )
 
 // charge is what some requests hold.
@@ -54,8 +52,8 @@ type memory struct {
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
-	queued  int         // connections that wait for a pool
-	evictor *time.Timer // set while queued > 0
+	queued  int  // connections that wait for a pool
+	looking bool // the next look is planned
 }
 
 func newMemory(log *slog.Logger) *memory {
@@ -71,17 +69,6 @@ func newMemory(log *slog.Logger) *memory {
 
 // now reads the monotonic clock. It is never zero.
 func (m *memory) now() int64 { return int64(time.Since(m.start)) + 1 }
-
-func (m *memory) track(c *conn) (untrack func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.conns[c] = struct{}{}
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		delete(m.conns, c)
-	}
-}
 
 // try charges one more request to a connection that has held, or returns the zero charge.
 func (m *memory) try(held charge, cost int64) charge {
@@ -116,35 +103,13 @@ func (m *memory) queue(ctx context.Context, cost int64) (charge, error) {
 		pool, taken = m.lone, charge{requests: 1, lone: cost}
 	}
 	m.mu.Lock()
-	if m.queued++; m.queued == 1 {
-		m.evictor = time.AfterFunc(0, m.evict)
-	}
+	m.queued++
 	m.mu.Unlock()
 
 	err := pool.Acquire(ctx, cost)
 
 	m.mu.Lock()
-	if m.queued--; m.queued == 0 {
-		m.evictor.Stop()
-	}
+	m.queued--
 	m.mu.Unlock()
 	return taken, err
-}
-
-func (m *memory) evict() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.queued == 0 {
-		return
-	}
-	m.evictor.Reset(evictEvery)
-	limit := m.now() - int64(stoppedAfter)
-	stopped := func(since int64) bool { return since != 0 && since <= limit }
-	for c := range m.conns {
-		if stopped(c.receivingSince.Load()) || stopped(c.sendingSince.Load()) {
-			m.log.Warn("hanging up on an NBD client that has stopped while others wait for its memory",
-				"client", c.conn.RemoteAddr(), "export", c.name)
-			c.hangUp()
-		}
-	}
 }

@@ -55,7 +55,11 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	case h.Command == proto.CmdBlockStatus:
 		op, cost = frontend.OpStatus, 8*maxExtents
 	case h.Flags&proto.FlagNoHole != 0:
-		return c.writeZeros(ctx, h)
+		return c.inParts(ctx, h, frontend.OpWrite, proto.Step)
+	case c.info.Stretch > 0 && length > maxStretches*c.info.Stretch:
+		return c.inParts(ctx, h, frontend.OpZero, maxStretches*c.info.Stretch)
+	default:
+		cost = c.zeroingCost(int64(h.Offset), length)
 	}
 	r, err := c.admit(ctx, h, cost, payloadOf(h))
 	if err != nil {
@@ -70,6 +74,17 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 		}
 	}
 	return c.submit(r)
+}
+
+// zeroingCost stands for a request in each stretch, and for a block of zeros at each end that lies within a block.
+func (c *conn) zeroingCost(offset, length int64) (cost int64) {
+	if stretch := c.info.Stretch; stretch > 0 {
+		cost = ((offset+length-1)/stretch - offset/stretch + 1) * minCost
+	}
+	if (offset|length)%preferredBlock != 0 {
+		cost += min(length, 2*preferredBlock)
+	}
+	return cost
 }
 
 func (c *conn) submit(r *request) error {
@@ -140,20 +155,25 @@ func (c *conn) answerAtOnce(ctx context.Context, h proto.Header, errno Errno) er
 	return nil
 }
 
-// writeZeros serves a write-zeroes that forbids holes, as a run of writes.
-func (c *conn) writeZeros(ctx context.Context, h proto.Header) error {
+// inParts serves a zeroing as a run of requests of at most this size. They are writes if it forbids holes.
+func (c *conn) inParts(ctx context.Context, h proto.Header, op frontend.Op, size int64) error {
 	at, end := int64(h.Offset), int64(h.Offset)+int64(h.Length)
 	whole := &series{unfinished: end - at}
 	for at < end {
-		r, err := c.admit(ctx, h, proto.Step, 0)
+		// Parts end on round offsets, so that no block is split between two.
+		length, cost := min(end-at, size-at%size), size
+		if op == frontend.OpZero {
+			cost = c.zeroingCost(at, length)
+		}
+		r, err := c.admit(ctx, h, cost, 0)
 		if err != nil {
 			return err
 		}
-		// Pieces end on round offsets, so that no block is split between two.
-		length := min(end-at, proto.Step-at%proto.Step)
-		r.Op, r.Offset, r.Length, r.series = frontend.OpWrite, at, length, whole
-		r.Data = buf.Get(int(length))
-		clear(r.Data.B)
+		r.Op, r.Offset, r.Length, r.series = op, at, length, whole
+		if op == frontend.OpWrite {
+			r.Data = buf.Get(int(length))
+			clear(r.Data.B)
+		}
 		if err := c.submit(r); err != nil {
 			return err
 		}
@@ -212,14 +232,14 @@ func (c *conn) await(ctx context.Context, cost, payload int64) (charge, error) {
 }
 
 func (c *conn) readPayload(p []byte) error {
-	defer c.receivingSince.Store(0)
+	defer c.receiving.since.Store(0)
 	for at := 0; at < len(p); at += procs.Slice {
 		slice := p[at:min(at+procs.Slice, len(p))]
 		if len(p) > procs.Small {
 			c.procs.GiveWay(len(slice))
 		}
 		if at%proto.Step == 0 {
-			c.receivingSince.Store(c.memory.now())
+			c.receiving.since.Store(c.memory.now())
 		}
 		if _, err := io.ReadFull(c.in, slice); err != nil {
 			return err

@@ -34,6 +34,7 @@ func (b Backend) Open(_ context.Context, name string, _ frontend.ClientInfo) (fr
 // Disk is a sparse device in memory.
 type Disk struct {
 	Size     int64
+	Stretch  int64
 	ReadOnly bool
 	// Intercept, if set, gets every request in place of Serve, to delay it or do it wrong.
 	Intercept func(*frontend.Request)
@@ -44,7 +45,7 @@ type Disk struct {
 
 // Info implements frontend.Export.
 func (d *Disk) Info() frontend.Info {
-	return frontend.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true}
+	return frontend.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true, Stretch: d.Stretch}
 }
 
 // Close implements frontend.Export. The disk outlives its connections.

@@ -157,6 +157,12 @@ func HeardWithin(conn net.Conn, lately time.Duration) bool {
 // Unread reports whether bytes have arrived on a socket and wait to be read.
 func Unread(conn net.Conn) bool { return poll(conn, unix.POLLIN) }
 
+// Full reports whether a socket can take nothing more until its peer reads or acknowledges. One that cannot be asked counts as full.
+func Full(conn net.Conn) bool {
+	_, ample := Room(conn)
+	return !ample || !poll(conn, unix.POLLOUT)
+}
+
 // Broken reports whether a socket is known to have been reset or closed by its
 // peer, even if bytes that came before that are still unread. A peer that has
 // only shut down its sending side does not count.
