@@ -21,6 +21,7 @@ The prototype joined only reads of the very same range, and copied the earlier r
 The one rule for who waits for whom then does the rest. In the simulation, 200 requests for one block with 30 ms syncs took up to 2,625 ms, and now take under 180.
 
 The gateway must keep one connection's overlapping writes in flight together, or the primary never sees the queue. A version that sent them one at a time undid all this.
+It now does so after all, but [sends only the last of those that wait](overlapping-writes-after-a-needless-fence.md).
 
 ## The model
 

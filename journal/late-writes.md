@@ -124,6 +124,7 @@ whose answer was lost, so a refused piece may have landed too. The simulation re
 | **Repeat a refused piece only if no other write to its bytes was open beside it; later ones wait for it** | Chosen. Nothing can come between the two attempts, and nothing waits in health. |
 
 A piece that was overlapped gets `EIO`, unless a gateway knows that it sent the piece only once. File systems never have two writes of one block in flight, so they never meet that.
+The second option has since [replaced this one](overlapping-writes-after-a-needless-fence.md).
 
 ## A name that passes to another volume
 

@@ -11,7 +11,9 @@ import (
 // A deadline is for requests that have no route, and not for those that wait their turn. So a piece outlives its
 // deadline, by up to timing.LongestWait, while any of these holds:
 //
-//   - Its peer is heard from and has never refused it, and no piece of its flow has failed since it began.
+//   - Its peer is heard from and has not refused it, and no piece of its flow has failed since it began. To be sent elsewhere is no refusal.
+//   - This node's own port is full, so that no peer can be judged.
+//   - It has been refused, but the servers have not yet had time to tell a slow disk from a hung one. Such refusals never count.
 //   - Its flow has credit, for the time that it has spent on serving requests.
 //   - Its peer has credit, for the time that it has spent on serving them slowly.
 
@@ -19,17 +21,20 @@ import (
 // the waits that it causes. A route that comes and goes, or an outage that ends, brings only a few seconds of answers.
 const debtShare = 3
 
+// A peer that holds a piece for provingStalls times stallAfter is serving, since one that had stopped would have refused it.
+const provingStalls = cluster.StallsAtMost + 1
+
 // credit is a balance that grows during service and shrinks at all other times, both at the pace of the clock.
-// It lies between a debt and one whole deadline. It was or will be zero at until.
+// It lies between a debt and one whole deadline, or the time to prove service again if that is longer. It was or will be zero at until.
 type credit struct{ until, earnedAt time.Time }
 
 func (c credit) lasts(now time.Time) bool { return !now.After(c.until) }
 
 // earn takes service that has lasted until now. Service at the same time as other service counts once.
-func (c *credit) earn(now time.Time, served, deadline time.Duration) {
+func (c *credit) earn(now time.Time, served, deadline, stallAfter time.Duration) {
 	served = min(served, now.Sub(c.earnedAt))
 	before := max(c.until.Sub(now.Add(-served)), -deadline/debtShare)
-	c.until, c.earnedAt = later(c.until, now.Add(min(before+served, deadline))), now
+	c.until, c.earnedAt = later(c.until, now.Add(min(before+served, max(deadline, (provingStalls+1)*stallAfter)))), now
 }
 
 // deadlines applies the rule. The dispatcher's lock guards it.
@@ -39,6 +44,8 @@ type deadlines struct {
 	// behind has the credit of peers whose answers have taken longer than that. A disk that is far behind can look stopped
 	// again and again, and so refuse a unit's requests for a long time while it works through the others'.
 	behind map[*link.Peer]credit
+	// portIsFull is as of this review.
+	portIsFull bool
 }
 
 // watch is what the reviews have seen of a piece that is under way. One that is answered before a review reads no clock.
@@ -58,15 +65,15 @@ func (ds *deadlines) answered(p *piece) {
 	now := time.Now()
 	served := now.Sub(p.watch.heldSince)
 	p.flow.movedAt = now
-	p.flow.credit.earn(now, served, p.timeout())
+	p.flow.credit.earn(now, served, p.timeout(), ds.stallAfter)
 	if served >= ds.stallAfter {
 		c := ds.behind[p.watch.peer]
-		c.earn(now, served, p.timeout())
+		c.earn(now, served, p.timeout(), ds.stallAfter)
 		ds.behind[p.watch.peer] = c
 	}
 }
 
-// follow brings a piece's watch up to date. A peer that has stopped refuses its pieces, so one that holds a piece for longer is serving.
+// follow brings a piece's watch up to date.
 func (ds *deadlines) follow(p *piece, now time.Time) {
 	w := &p.watch
 	if w.since.IsZero() {
@@ -77,8 +84,8 @@ func (ds *deadlines) follow(p *piece, now time.Time) {
 		w.heldSince = time.Time{}
 	case w.heldSince.IsZero():
 		w.peer, w.heldSince = p.to.peer, now
-	case now.Sub(w.heldSince) >= (cluster.StallsAtMost+1)*ds.stallAfter:
-		p.flow.credit.earn(now, now.Sub(w.heldSince), p.timeout())
+	case now.Sub(w.heldSince) >= provingStalls*ds.stallAfter:
+		p.flow.credit.earn(now, now.Sub(w.heldSince), p.timeout(), ds.stallAfter)
 	}
 }
 
@@ -92,9 +99,12 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 }
 
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {
-	unrefused := !p.watch.heldSince.IsZero() && p.refusals == 0 && !p.began.Before(p.flow.failedAt)
+	// A disk that turns slow in one step looks hung, and its requests are refused, until the servers have seen it finish something.
+	learning := p.began.Add(cluster.StallsAtMost * ds.stallAfter)
+	tooSoon := !p.forwarded && !p.refusedAt.IsZero() && now.Before(learning)
+	unrefused := !p.watch.heldSince.IsZero() && p.refusedAt.Before(learning) && !p.began.Before(p.flow.failedAt)
 	flowServes := !p.forwarded && p.flow.credit.lasts(now) // a forwarded piece's sender counts its own flow's credit
-	return unrefused || flowServes || ds.behind[p.watch.peer].lasts(now)
+	return ds.portIsFull || tooSoon || unrefused || flowServes || ds.behind[p.watch.peer].lasts(now)
 }
 
 func later(a, b time.Time) time.Time {

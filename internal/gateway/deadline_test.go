@@ -38,7 +38,7 @@ func TestWhenAPieceFails(t *testing.T) {
 			var age time.Duration
 			for ; !ds.overdue(p, time.Now()); age = time.Since(began) {
 				if age >= c.heldUntil {
-					p.to, p.refusals = hop{}, 1
+					p.to, p.refusedAt = hop{}, time.Now()
 				}
 				if c.from < age && age <= c.until && age%c.took == 0 {
 					other := &piece{began: began, deadline: p.deadline, flow: p.flow, watch: watch{peer: peer, heldSince: time.Now().Add(-c.took)}}

@@ -13,6 +13,10 @@ import (
 // each request with all of the unit's others.
 const flowPieces, flowBytes = 256, 8 << 20
 
+// The busy flows also share this many pieces equally, though each may have one. More would be served no sooner, and every
+// review looks at them all. A flow's share does not depend on what the others hold, so those with no route starve nobody.
+const sharedPieces = 8 << 10
+
 // flow is one unit's reads, or its writes. The dispatcher's lock guards it.
 type flow struct {
 	pieces int
@@ -31,6 +35,7 @@ type flow struct {
 // flows holds those that have been used lately.
 type flows struct {
 	units   map[cluster.UnitID]*[2]flow
+	busy    int // those with pieces > 0
 	sweptAt time.Time
 }
 
@@ -43,13 +48,17 @@ func (p *piece) size() int64 {
 
 func (p *piece) timeout() time.Duration { return p.deadline.Sub(p.began) }
 
-func (f *flow) full() bool { return f.pieces >= flowPieces || f.bytes >= flowBytes }
+func (fs *flows) full(f *flow) bool {
+	return f.pieces >= flowPieces || f.bytes >= flowBytes || f.pieces*fs.busy >= sharedPieces
+}
 
-func (f *flow) count(p *piece, n int) {
+func (fs *flows) count(p *piece, n int) {
+	f := p.flow
 	if p.forwarded {
 		f.forwarded += n
 		return
 	}
+	fs.busy += min(f.pieces+n, 1) - min(f.pieces, 1)
 	f.pieces += n
 	f.bytes += int64(n) * p.size()
 }
@@ -67,8 +76,8 @@ func (fs *flows) enter(p *piece) bool {
 		f = &pair[1]
 	}
 	p.flow = f
-	if !f.full() || p.forwarded {
-		f.count(p, 1)
+	if len(f.queue) == 0 && !fs.full(f) || p.forwarded {
+		fs.count(p, 1)
 		return true
 	}
 	f.queue = append(f.queue, p)
@@ -93,9 +102,9 @@ func (f *flow) expire(now time.Time, all bool) (ended []*piece) {
 // it. One that cannot be routed is left for the next review to end.
 func (d *dispatcher) leave(p *piece) {
 	f := p.flow
-	for f.count(p, -1); len(f.queue) > 0 && !f.full(); {
+	for d.flows.count(p, -1); len(f.queue) > 0 && !d.flows.full(f); {
 		next := f.pop()
-		f.count(next, 1)
+		d.flows.count(next, 1)
 		d.pieces.push(next)
 		if to, code := d.router.route(next); code == wire.OK {
 			d.send(next, to)

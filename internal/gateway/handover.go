@@ -71,7 +71,7 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 		return hop{}, wire.OK
 	}
 	best, untried := h.best(p.io.Unit)
-	if at := p.to; at.kind == wire.KindForward && (at.peer == best.peer || !overdue(at.peer) && (!at.insist || !untried)) {
+	if at := p.to; at.kind == wire.KindForward && (at.peer == best.peer || (!overdue(at.peer) || h.waitsInLine(at.peer)) && (!at.insist || !untried)) {
 		return at, wire.OK
 	}
 	return hop{peer: best.peer, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK

@@ -98,7 +98,7 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked
 	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !happened(p.ended) })
 	a.mu.Unlock()
-	found, err := link.Ask[wire.Attach, wire.Attached](ctx, a.cfg.Link.Peer(gateway, link.Main), wire.KindAttach, q)
+	found, err := link.Ask[wire.Attach, wire.Attached](ctx, besideTheQueue(a.cfg.Link.Peer(gateway, link.Main)), wire.KindAttach, q)
 	if q.Cluster != 0 && found.Cluster != 0 && found.Cluster != q.Cluster {
 		a.failures.foreign(gateway)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -23,12 +22,9 @@ const maxRepeats = 16
 // that unit wait until all earlier ones have been answered or given up. They
 // then carry a low-water mark above the earlier ones, which the unit refuses from then on.
 //
-// A program behind attach may give one of its connections up, and carry on with the others.
-// So a write also waits for any earlier one to the same bytes that came on another connection.
-//
-// A write that a fence has refused may have landed all the same, in an attempt whose answer was lost. It is repeated under
-// a new generation only if nothing of this writer's can come between the two: no other write to its
-// bytes was open beside it, and later ones wait for it. One that was sent only once has not landed, and needs no such care.
+// No two writes to the same bytes are ever open together: the later one waits. So a program behind attach may give one of its
+// connections up, and carry on with the others. And a write that a fence has refused may be repeated under a new generation,
+// though it may have landed in an attempt whose answer was lost: nothing of this writer's can come between the two.
 type numbering struct {
 	dispatcher *dispatcher
 	shared     bool
@@ -44,10 +40,7 @@ type numbering struct {
 // sequence is the numbering for one unit.
 type sequence struct {
 	last uint64
-	open []opened     // in order
-	only *atomic.Bool // if set, every open write came on this connection, and none is displaced
-	// closed has, in order, the finished writes that were open beside one that still is. Their seq is the last number given by then.
-	closed []opened
+	open []opened // in order
 	// No write is numbered while one up to barrier is open.
 	barrier uint64
 	held    []*piece // in order
@@ -55,34 +48,37 @@ type sequence struct {
 
 // opened is a write that is numbered and unfinished.
 type opened struct {
-	seq       uint64 // the last of its numbers, which its stamp has
-	first     uint64
-	from, to  int64
-	by        *atomic.Bool // names its connection: see piece.givenUp
-	displaced bool         // a fence has refused it
+	seq      uint64 // the last of its numbers, which its stamp has
+	first    uint64
+	from, to int64
 }
 
-func (o opened) overlaps(p *piece) bool {
-	return o.from < p.io.Offset+p.io.Length && p.io.Offset < o.to
+func (p *piece) overlaps(from, to int64) bool {
+	return from < p.io.Offset+p.io.Length && p.io.Offset < to
 }
 
-func (s *sequence) find(p *piece) int {
+// hold makes a write wait. If the last held write to its bytes is just like it, it takes that one's place, and both get its
+// outcome: as if the earlier had landed an instant before. So a block that is written again and again costs two syncs, and not one for each.
+func (s *sequence) hold(p *piece) {
+	for i, earlier := range slices.Backward(s.held) {
+		if earlier.io == p.io && earlier.givenUp == p.givenUp {
+			first, second := earlier.done, p.done
+			s.held[i], p.done = p, func(code wire.Code, header []byte, body buf.Buf) {
+				first(code, header, body)
+				second(code, header, body)
+			}
+			return
+		}
+		if earlier.overlaps(p.io.Offset, p.io.Offset+p.io.Length) {
+			break
+		}
+	}
+	s.held = append(s.held, p)
+}
+
+func (s *sequence) close(p *piece) {
 	at, _ := slices.BinarySearchFunc(s.open, p.io.Writer.Seq, func(o opened, seq uint64) int { return cmp.Compare(o.seq, seq) })
-	return at
-}
-
-func (s *sequence) close(at int) {
-	o := s.open[at]
 	s.open = slices.Delete(s.open, at, at+1)
-	if len(s.open) == 0 {
-		s.closed = s.closed[:0]
-		return
-	}
-	o.seq = s.last
-	s.closed = append(s.closed, o)
-	for s.closed[0].seq < s.open[0].seq {
-		s.closed = s.closed[1:]
-	}
 }
 
 // blocks reports whether a write must wait for open ones.
@@ -90,7 +86,7 @@ func (s *sequence) blocks(p *piece) bool {
 	if len(s.open) > 0 && (s.open[0].seq <= s.barrier || s.last+p.io.Numbers()-s.open[0].first >= writers.Window) {
 		return true
 	}
-	return s.only != p.givenUp && slices.ContainsFunc(s.open, func(o opened) bool { return o.overlaps(p) && (o.by != p.givenUp || o.displaced) })
+	return slices.ContainsFunc(s.open, func(o opened) bool { return p.overlaps(o.from, o.to) })
 }
 
 // use sets the generation that writes carry from now on, and the fence that it relies on.
@@ -108,7 +104,7 @@ func (n *numbering) submit(p *piece) {
 		n.units[p.io.Unit] = s
 	}
 	if len(s.held) > 0 || s.blocks(p) {
-		s.held = append(s.held, p)
+		s.hold(p)
 		n.mu.Unlock()
 		return
 	}
@@ -120,12 +116,7 @@ func (n *numbering) submit(p *piece) {
 func (n *numbering) number(s *sequence, p *piece) {
 	first := s.last + 1
 	s.last += p.io.Numbers()
-	if len(s.open) == 0 {
-		s.only = p.givenUp
-	} else if s.only != p.givenUp {
-		s.only = nil
-	}
-	s.open = append(s.open, opened{seq: s.last, first: first, from: p.io.Offset, to: p.io.Offset + p.io.Length, by: p.givenUp})
+	s.open = append(s.open, opened{seq: s.last, first: first, from: p.io.Offset, to: p.io.Offset + p.io.Length})
 	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].first, Shared: n.shared}
 	p.io.Fence = n.fence
 	n.await(s, p, p.done, maxRepeats)
@@ -135,23 +126,12 @@ func (n *numbering) number(s *sequence, p *piece) {
 func (n *numbering) await(s *sequence, p *piece, done outcome, repeats int) {
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
 		if code == wire.Displaced {
-			n.displaced(p, n.setAside(s, p) && repeats > 0, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began, repeats-1) })
+			// On a shared volume another client may have written there since, or this one, on the connection that had it fenced.
+			n.displaced(p, !n.shared && repeats > 0, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began, repeats-1) })
 		} else {
 			n.finish(s, p, done, code, header)
 		}
 	}
-}
-
-// setAside makes later writes to the same bytes wait for a displaced one, and reports whether it may be repeated.
-func (n *numbering) setAside(s *sequence, p *piece) (repeatable bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	s.open[s.find(p)].displaced, s.only = true, nil
-	seq := p.io.Writer.Seq
-	crossed := slices.ContainsFunc(s.open, func(o opened) bool { return o.seq != seq && o.overlaps(p) }) ||
-		slices.ContainsFunc(s.closed, func(o opened) bool { return o.seq >= seq && o.overlaps(p) })
-	// On a shared volume another client may have written there since, or this one, on the connection that had it fenced.
-	return !n.shared && (!crossed || p.sentOnce())
 }
 
 // resume ends a displaced write, or sends it once more under the present generation.
@@ -174,7 +154,7 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	if code != wire.OK {
 		s.barrier = s.last
 	}
-	s.close(s.find(p))
+	s.close(p)
 	var expired, released []*piece
 	for code == wire.TimedOut && len(s.held) > 0 && time.Now().After(s.held[0].deadline) { // they have waited for the same route
 		expired, s.held = append(expired, s.held[0]), s.held[1:]

@@ -11,35 +11,42 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-func TestWhichDisplacedWritesMayBeRepeated(t *testing.T) {
-	var repeatable []bool
-	n := numbering{dispatcher: newDispatcher(nowhere{}), units: map[cluster.UnitID]*sequence{},
-		displaced: func(_ *piece, yes bool, _ func(wire.Code, time.Time)) { repeatable = append(repeatable, yes) }}
+// A displaced write may have landed. Its repeat is safe only because no other write to its bytes was open beside it.
+func TestNoWriteIsOpenBesideAnotherToItsBytes(t *testing.T) {
+	var resume func(wire.Code, time.Time)
+	d := newDispatcher(nowhere{})
+	n := numbering{dispatcher: d, units: map[cluster.UnitID]*sequence{}, displaced: func(_ *piece, repeatable bool, r func(wire.Code, time.Time)) {
+		if resume = r; !repeatable {
+			t.Error("a displaced write may not be repeated")
+		}
+	}}
 	connection := new(atomic.Bool)
-	write := func(block int64) *piece {
-		p := &piece{io: wire.IO{Op: wire.Write, Offset: block * 4096, Length: 4096}, givenUp: connection, done: func(wire.Code, []byte, buf.Buf) {}}
+	write := func(offset int64) *piece {
+		p := &piece{io: wire.IO{Op: wire.Write, Offset: offset, Length: 4096}, givenUp: connection, done: func(wire.Code, []byte, buf.Buf) {}}
 		n.submit(p)
 		return p
 	}
-	end := func(p *piece, code wire.Code) { p.done(code, nil, buf.Buf{}) }
+	end := func(p *piece, code wire.Code) { d.answer(p, p.attempt, code, nil, buf.Buf{}) }
+	expect := func(when string, want ...int64) (underWay []*piece) {
+		t.Helper()
+		var offsets []int64
+		for p := range d.pieces.all() {
+			underWay, offsets = append(underWay, p), append(offsets, p.io.Offset)
+		}
+		if !slices.Equal(offsets, want) {
+			t.Fatalf("%s, the writes under way are at %v, want %v", when, offsets, want)
+		}
+		return underWay
+	}
 
-	alone := write(0)
-	end(write(1), wire.OK)
-	afterAnother := write(1)
-	overtaken := write(2)
-	end(write(2), wire.OK)
-	earlier, overtaking := write(3), write(3)
-	end(earlier, wire.OK)
-	besideAnother, _ := write(4), write(4)
-	for _, p := range []*piece{alone, afterAnother, overtaken, overtaking, besideAnother} {
-		end(p, wire.Displaced)
-	}
-	if want := []bool{true, true, false, false, false}; !slices.Equal(repeatable, want) {
-		t.Errorf("they were repeatable: %v, want %v", repeatable, want)
-	}
-	if write(0).io.Writer.Seq != 0 {
-		t.Error("a write did not wait for a displaced one to its block")
-	}
+	first, neighbour, _ := write(4096), write(8192), write(1)
+	expect("at first", 4096, 8192)
+	end(neighbour, wire.OK)
+	end(first, wire.Displaced)
+	expect("while one is displaced")
+	resume(wire.OK, time.Now())
+	end(expect("while it is repeated", 4096)[0], wire.OK)
+	expect("once it is answered", 1)
 }
 
 func TestAWritersOpenTrimsFitItsWindow(t *testing.T) {
@@ -58,5 +65,30 @@ func TestAWritersOpenTrimsFitItsWindow(t *testing.T) {
 			t.Fatalf("trim %d has the stamp %+v", i, stamp)
 		}
 		p.done(wire.OK, nil, buf.Buf{})
+	}
+}
+
+func TestAHeldWriteIsReplacedOnlyByOneJustLikeIt(t *testing.T) {
+	d := newDispatcher(nowhere{})
+	n := numbering{dispatcher: d, units: map[cluster.UnitID]*sequence{}}
+	one, another := new(atomic.Bool), new(atomic.Bool)
+	var sent, answered []byte
+	write := func(name byte, length int64, connection *atomic.Bool) {
+		n.submit(&piece{io: wire.IO{Op: wire.Write, Length: length}, body: buf.Buf{B: []byte{name}}, givenUp: connection,
+			done: func(wire.Code, []byte, buf.Buf) { answered = append(answered, name) }})
+	}
+	for _, name := range []byte("abcd") {
+		write(name, 4096, one)
+	}
+	write('e', 512, one)
+	write('f', 4096, one)
+	write('g', 4096, another)
+	write('h', 4096, one)
+	for p := d.pieces.first; p != nil; p = d.pieces.first {
+		sent = append(sent, p.body.B...)
+		d.answer(p, p.attempt, wire.OK, nil, buf.Buf{})
+	}
+	if string(sent) != "adefgh" || string(answered) != "abcdefgh" {
+		t.Errorf("%s were sent, and %s answered", sent, answered)
 	}
 }

@@ -34,26 +34,15 @@ type piece struct {
 	lane          *link.Peer // has the call: to.peer, or another lane to its node
 	attempt       int
 	refusals      int
+	refusedAt     time.Time // the last time that it was refused, and not just sent elsewhere
 	retryAt       time.Time
 	parallel      parallel
 	watch         watch
-	sends         int
-	turn          uint64 // of the lane, at the last send
 
 	// When the piece took its epoch, and when and in which epoch a primary last said Busy.
 	stampedAt, busyAt time.Time
 	busyIn            cluster.Epoch
 }
-
-func (p *piece) noteSend() {
-	p.sends, p.turn = p.sends+1, p.lane.Turn()
-	if p.to.kind == wire.KindForward { // that gateway may send it again
-		p.sends++
-	}
-}
-
-// sentOnce reports whether the piece's answer is to the only copy of it that has ever left.
-func (p *piece) sentOnce() bool { return p.sends == 1 && p.lane.Turn() == p.turn }
 
 // outcome takes a piece's result. It runs once, with no lock held, and borrows header and body.
 type outcome func(code wire.Code, header []byte, body buf.Buf)
@@ -71,7 +60,10 @@ type hop struct {
 }
 
 // pieceList keeps pieces in the order in which they were started, so that a backlog is sent again oldest first.
-type pieceList struct{ first, last *piece }
+type pieceList struct {
+	first, last *piece
+	len         int
+}
 
 func (l *pieceList) empty() bool { return l.first == nil }
 
@@ -83,6 +75,7 @@ func (l *pieceList) push(p *piece) {
 		l.last.after = p
 	}
 	l.last = p
+	l.len++
 }
 
 func (l *pieceList) remove(p *piece) {
@@ -97,6 +90,7 @@ func (l *pieceList) remove(p *piece) {
 		p.after.before = p.before
 	}
 	p.before, p.after = nil, nil
+	l.len--
 }
 
 // all allows the piece that it yields to be removed, and others to be pushed.

@@ -1,11 +1,18 @@
 package gateway
 
-import "causeway/internal/transport/timing"
+import (
+	"time"
+
+	"causeway/internal/transport/timing"
+)
 
 // These follow from the table in package timing.
 const (
 	// reviewEvery is how often waiting pieces are looked at, so that none of the link's evidence waits longer to be used.
 	reviewEvery = timing.Tick
+	// restPerPiece makes reviews rarer when very many pieces are under way. A review holds the lock that every answer needs,
+	// and spends a small part of this on each piece.
+	restPerPiece = 2 * time.Microsecond
 	// A refused piece is sent again after its age divided by backoffShare, so a retry adds little to any stall.
 	// maxBackoff bounds that, and with it how long after a heal a piece is still waiting. It must be under one gateway's share of a timing.Lap.
 	backoffShare, maxBackoff = 16, timing.Beat / 4

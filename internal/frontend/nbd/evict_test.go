@@ -63,7 +63,7 @@ func socketPair(t *testing.T, network, address string) (client, server net.Conn)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
+	defer func() { _ = l.Close() }()
 	if client, err = net.Dial(network, l.Addr().String()); err == nil {
 		server, err = l.Accept()
 	}
@@ -71,8 +71,8 @@ func socketPair(t *testing.T, network, address string) (client, server net.Conn)
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		client.Close()
-		server.Close()
+		_ = client.Close()
+		_ = server.Close()
 	})
 	return client, server
 }

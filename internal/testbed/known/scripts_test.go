@@ -33,18 +33,11 @@ func TestScripts(t *testing.T) {
 		{name: "small-probes-hide-the-clean-route", chance: Sometimes},
 		{name: "attach-forgets-the-only-gateway-for-a-unit", chance: Sometimes},
 		{name: "drain-refuses-attach-with-no-other-gateway", chance: Sometimes},
-		{name: "attach-eio-after-needless-fence", chance: Sometimes},
-		{name: "eio-behind-narrow-gateway-port", chance: Sometimes},
-		{name: "trims-outgrow-the-gateways-memory", chance: Sometimes},
 		{name: "long-queue-leaves-the-only-copy-in-maintenance", chance: Sometimes},
 		{name: "second-restore-gives-a-removed-writer-its-access-back", chance: Sometimes},
 		{name: "move-target-just-above-the-crawl-limit-stalls-writers", chance: Sometimes},
 		{name: "replaced-copy-leaves-no-room-for-the-second", chance: Sometimes},
 		{name: "guest-saved-on-a-read-only-connection-is-resumed", chance: Sometimes},
-		{name: "paused-gateway-drops-healthy-clients", chance: Sometimes, alone: true},
-		{name: "gateway-memory-grows-with-attaches", chance: Sometimes, alone: true},
-		{name: "attach-overload-collapses", chance: Sometimes, alone: true},
-		{name: "deep-queues-collapse-gateway", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {

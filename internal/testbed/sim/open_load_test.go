@@ -38,20 +38,6 @@ func (s *story) writeAround(c *nbdclient.Client, lasting time.Duration) {
 	}
 }
 
-func TestVerySlowDisksFailNoRequestUnderAShortDeadline(t *testing.T) {
-	const size, piece = 32 << 20, 128 << 10
-	tell(t, admin.NewVolume{Size: size, UnitSize: 1 << 20, Shared: true}, func(s *story) {
-		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": "2s"})
-		s.must(err)
-		c, data := s.connect("w1", "g1"), make([]byte, piece)
-		s.write(c, '1')
-		s.slowDisks(1200 * time.Millisecond)
-		_, errs := flood(size/piece, func(i int) error { return c.Write(data, int64(i)*piece) })
-		failed := len(errs) - len(slices.DeleteFunc(errs, s.gaveEIO))
-		known.Bug(s, known.Always, failed > 0, fmt.Sprintf("%d of %d writes got EIO, though every disk works", failed, size/piece))
-	})
-}
-
 func TestEvenlyOverloadedPortsCostNoCopy(t *testing.T) {
 	tell(t, spread, func(s *story) {
 		const lasting = 8 * time.Second

@@ -12,6 +12,7 @@ import (
 // wait too, and they may be the very answers that those calls wait for. So a reader that stays stopped says so,
 // and makes sure that its node has a connection of its own to the other. That one brings it no calls, so
 // its reader never stops for them. The other node sends what it carries that way until the first has long been free.
+// A workstation is told too, so that it can wait its turn, and make its urgent calls on the other lane.
 
 // holdNotice reports a stopped reader. Only that reader uses it.
 type holdNotice struct{ due time.Duration }
@@ -21,12 +22,14 @@ func newHoldNotice(now time.Duration) holdNotice { return holdNotice{due: now + 
 
 func (h *holdNotice) give(c *conn) {
 	now := c.node.now()
-	if now < h.due || !c.accepted || !c.stands() {
+	if now < h.due || !c.accepted || !c.stands() && isNode(c.remote.Role) {
 		return
 	}
 	h.due = now + timing.Retry
 	c.send(frameHeld, nil, buf.Buf{})
-	c.peer.Probe()
+	if c.stands() {
+		c.peer.Probe()
+	}
 }
 
 // noteHeld takes the other end's notice.
@@ -36,6 +39,13 @@ func (c *conn) noteHeld() { c.heldUntil.Store(int64(c.node.now() + timing.Memory
 func (c *conn) held() bool {
 	until := c.heldUntil.Load()
 	return until != 0 && int64(c.node.now()) < until
+}
+
+// Held reports whether the peer has lately stopped reading our calls, for want of memory.
+func (p *Peer) Held() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.carrier != nil && p.carrier.held()
 }
 
 // wayBack returns the connection on which to answer a frame that c has carried here.

@@ -14,15 +14,19 @@ import (
 // before them. And each of the two has a pool of its own, so clients cannot crowd replication out.
 // Their answers may take a detour, which a stopped reader does not hold up (held.go).
 // Calls that wait for anything else must stay within MayHoldBack.
+//
+// A gateway has one pool, for workstations' calls. They wait for its calls to servers, which come by no workstation's connection.
 const (
 	memoryFloor = 512 << 10
 	// poolShare leaves half of Config.Memory for the garbage collector, the floors and buffers that are rounded up.
 	poolShare = 4
+	// workstationPool lets one workstation have all of an NBD connection's 64 MiB under way.
+	workstationPool = 128 << 20
 )
 
 type memory struct {
-	size              int64 // of each pool; zero means no limit
-	gateways, servers atomic.Int64
+	size                            int64 // of each of a server's pools; zero means no limit
+	gateways, servers, workstations atomic.Int64
 }
 
 // MayHoldBack is how many bytes of servers' calls may stay unanswered for long: half of what would stop one connection.
@@ -36,15 +40,18 @@ func (n *Node) MayHoldBack() int64 {
 // full reports whether the connection should read no more for now. It needs c.mu, and follows every change of the load.
 func (c *conn) full() bool {
 	m := &c.node.memory
-	pool := &m.gateways
-	if c.remote.Role == cluster.Server {
+	pool, size := &m.gateways, m.size
+	switch {
+	case c.remote.Role == cluster.Server:
 		pool = &m.servers
+	case c.remote.Role == cluster.Client && c.node.self.Role == cluster.Gateway:
+		pool, size = &m.workstations, workstationPool
 	}
-	if m.size == 0 || !c.accepted || c.remote.Role == cluster.Manager {
+	if size == 0 || !c.accepted || c.remote.Role == cluster.Manager {
 		return c.load.full()
 	}
 	held := c.load.requestBytes + c.load.unsent
 	taken := pool.Add(int64(held - c.load.pooled))
 	c.load.pooled = held
-	return c.load.full() || int64(held) >= max(memoryFloor, m.size-taken)
+	return c.load.full() || int64(held) >= max(memoryFloor, size-taken)
 }

@@ -33,6 +33,7 @@ type sighting struct{ longest, until time.Duration }
 type portRecord struct {
 	queuedUntil atomic.Int64 // the latest of all sightings
 	clearAt     atomic.Int64 // when a ping that came straight back was sent
+	full        fullPort
 }
 
 // sight looks for a queue on a direct connection that owes a pong. It takes
@@ -67,8 +68,9 @@ func (p *Peer) sight(c *conn) {
 // follows the reports of every segment that was only late and so arrived twice.
 func (p *Peer) noteQueue(c *conn) {
 	trip := p.clock - c.pingedAt
+	p.sight(c)
+	p.node.port.full.ponged(p.readAt, trip, p.queued())
 	if trip >= timing.Queue {
-		p.sight(c)
 		p.check = p.check || p.doubted == c && !c.rechecked
 		c.rechecked = true
 		return

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
+)
+
+// A piece that is sent again through another gateway is done twice, since the first goes on with it. That is
+// cheap after a cut. Under overload it adds to the very queue that made the piece late, and then nothing is served.
+
+// waitsInLine reports whether a queue explains a gateway's lateness, so that its pieces had better stay.
+func (h *handover) waitsInLine(gateway *link.Peer) bool {
+	silent := gateway.Silent()
+	return silent < timing.Retry && gateway.Held() || silent < timing.MaxKeep && h.link.PortIsFull()
+}
+
+func (h *handover) portIsFull() bool { return h.link.PortIsFull() }
+
+func (r *routes) portIsFull() bool { return r.link.PortIsFull() }
+
+// besideTheQueue returns the lane for an attach's questions and heartbeats. A gateway that is short of memory
+// reads its pieces only as it has room, and a live owner that answered late would be fenced.
+func besideTheQueue(main *link.Peer) *link.Peer {
+	if main.Held() {
+		return main.On(link.Bulk)
+	}
+	return main
+}
