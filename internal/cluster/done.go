@@ -8,14 +8,14 @@ import (
 // KeptRequests bounds the operators' requests that are remembered.
 const KeptRequests = 4096
 
-// Done is an operator's request that was carried out on a volume. Catalogs keep the
-// latest, so that a repeat does not act on another volume of that name after a restore.
+// Done is an operator's request that the log has answered. Catalogs keep the latest, so that a repeat does not act after a restore.
 type Done struct {
 	_ struct{} `cbor:",toarray"`
 
 	Request Nonce
 	Epoch   Epoch
-	Volume  VolumeID
+	Volume  VolumeID // zero unless it was about one
+	Refused bool
 }
 
 // LatestDone merges two lists into a new one, oldest first.

@@ -37,10 +37,18 @@ type Catalog struct {
 	Destroyed *cluster.Destroyed `cbor:",omitempty"`
 	// Members has all the servers and gateways. It is nil in a catalog before version 3.
 	Members []Member `cbor:",omitempty"`
-	// Done is nil in a catalog before version 3.
-	Done []cluster.Done `cbor:",omitempty"`
+	// Done and Vacated are nil in a catalog before version 3.
+	Done    []cluster.Done `cbor:",omitempty"`
+	Vacated []string       `cbor:",omitempty"`
 	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
 	Returned []Described `cbor:",omitempty"`
+}
+
+// Save asks a server to save its catalog now, with an operator's request in it. It is answered once that is on disk.
+type Save struct {
+	Done cluster.Done
+	// Volume is the request's, if it exists. The server keeps this even if it holds no part of it.
+	Volume *Described `cbor:",omitempty"`
 }
 
 // Member is what an operator last decided about a server or gateway that is not removed.

@@ -41,9 +41,11 @@ type Reply struct {
 	// Manager is the one whose state the reply comes from.
 	Manager string `json:"manager"`
 	// Stale is set if that manager is not the leader.
-	Stale  bool            `json:"stale"`
-	Result json.RawMessage `json:"result,omitempty"`
-	Error  *Error          `json:"error,omitempty"`
+	Stale bool `json:"stale"`
+	// Unsaved is set if no server could save a command's outcome, so that only a later backup has it for a restore.
+	Unsaved bool            `json:"unsaved,omitempty"`
+	Result  json.RawMessage `json:"result,omitempty"`
+	Error   *Error          `json:"error,omitempty"`
 }
 
 // Code sorts errors by what the caller should do next.

@@ -28,6 +28,8 @@ type Client struct {
 	Patience time.Duration
 	// OnStale, if set, is told of each stale answer before it is returned.
 	OnStale func(manager string)
+	// OnUnsaved, if set, is told of each command that succeeds and is Unsaved.
+	OnUnsaved func()
 
 	endpoints []Endpoint
 	first     atomic.Int32 // the endpoint that last gave the leader's answer
@@ -57,6 +59,8 @@ func do[Args, Result any](ctx context.Context, c *Client, o op[Args, Result], ar
 		return result, fmt.Errorf("%w; check that the managers are running", err)
 	case reply.Stale && c.OnStale != nil:
 		c.OnStale(reply.Manager)
+	case reply.Unsaved && reply.Error == nil && c.OnUnsaved != nil:
+		c.OnUnsaved()
 	}
 	if reply.Error != nil {
 		return result, reply.Error

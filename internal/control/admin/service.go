@@ -149,11 +149,23 @@ func (s *Service) asLeader(ctx context.Context, c Call) Reply {
 	}
 	if c.ID == 0 { // nobody can repeat it
 		c.ID = cluster.NewNonce()
-		return s.run(ctx, c)
+		return s.saved(ctx, c, s.run(ctx, c))
 	}
 	// The log ignores repeats. This only spares it those that overlap.
-	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) { return s.runOnce(ctx, c), nil })
+	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) { return s.saved(ctx, c, s.runOnce(ctx, c)), nil })
 	return reply.(Reply)
+}
+
+// saved holds a command's reply back until a restore would keep its outcome.
+func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
+	if reply.Error != nil && reply.Error.Code != Refused {
+		return reply
+	}
+	reply.Unsaved = !s.manager.AwaitCatalogs(ctx, c.ID)
+	if ctx.Err() != nil { // its repeats may share this reply
+		return s.failed(s.noLeader())
+	}
+	return reply
 }
 
 // runOnce runs a command whose repeats must get the same outcome. So the log also hears of a refusal that came before it.

@@ -193,7 +193,7 @@ func (t *txn) init(c *Init) error {
 func (t *txn) epoch() *changed {
 	if t.open == nil {
 		t.nextEpoch()
-		t.open = &changed{epoch: t.p.Epoch}
+		t.open = &changed{epoch: t.p.Epoch, request: t.cmd.Request}
 	}
 	return t.open
 }

@@ -21,11 +21,14 @@ type history struct {
 
 type changed struct {
 	epoch                       cluster.Epoch
+	request                     cluster.Nonce // the operator's, if any
 	settings, managers, revoked bool
 	canWait                     bool
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID
+	// vacated has the names that volumes gave up.
+	vacated []string
 	// byServer has the units that each server held before or after.
 	byServer map[cluster.NodeID][]cluster.UnitID
 }
@@ -68,9 +71,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		d.Entrusted = s.entrusted(&c) // before distinct changes the lists
 	}
 	if d.Full && server {
-		d.Destroyed, d.Done = s.destroyed(), s.doneSince(0)
+		d.Destroyed, d.Done, d.Vacated = s.destroyed(), s.doneSince(0), s.vacated()
 	} else if server {
-		d.Done = s.doneSince(since)
+		d.Done, d.Vacated = s.doneSince(since), c.vacated
 	}
 	if c.settings {
 		settings := s.p.Settings
@@ -126,7 +129,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(described) {
 		d.Described = append(d.Described, s.description(s.volumes[id]))
 	}
-	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences) > 0
+	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences)+len(d.Vacated) > 0
 }
 
 func (s *State) description(v *volume) cluster.Description {
@@ -170,7 +173,7 @@ func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed
 		all.volumes = append(all.volumes, c.volumes...)
 		if server {
 			all.fences, all.owners = append(all.fences, c.fences...), append(all.owners, c.owners...)
-			all.units = append(all.units, c.byServer[id]...)
+			all.units, all.vacated = append(all.units, c.byServer[id]...), append(all.vacated, c.vacated...)
 		} else {
 			all.units = append(all.units, c.units...)
 		}

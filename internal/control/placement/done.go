@@ -6,15 +6,20 @@ import (
 	"causeway/internal/cluster"
 )
 
-// doneSince returns, for a server's catalog, the requests that were carried out on volumes after an epoch.
+// doneSince returns, for a server's catalog, the requests that were answered after an epoch.
 func (s *State) doneSince(e cluster.Epoch) (done []cluster.Done) {
 	for i := len(s.p.Answers) - 1; i >= 0 && s.p.Answers[i].Epoch > e; i-- {
-		if a := &s.p.Answers[i]; a.Refusal == "" && a.Volume.ID != 0 {
-			done = append(done, cluster.Done{Request: a.Request, Epoch: a.Epoch, Volume: a.Volume.ID})
-		}
+		done = append(done, s.p.Answers[i].done())
 	}
 	return done
 }
+
+func (a *answer) done() cluster.Done {
+	return cluster.Done{Request: a.Request, Epoch: a.Epoch, Volume: a.Volume.ID, Refused: a.Refusal != ""}
+}
+
+// refusedBeforeRestore takes the place of a refusal's words, which no catalog keeps.
+const refusedBeforeRestore = "this command was refused before the managers were restored, so nothing was done: give it again with a new key"
 
 // recallDone adds the requests that only the catalogs remember. No entry before format 5 has any.
 func (r *restoration) recallDone() {
@@ -27,6 +32,9 @@ func (r *restoration) recallDone() {
 		a := answer{Request: d.Request, Epoch: d.Epoch, Volume: cluster.Volume{ID: d.Volume}}
 		if v := r.Volume(d.Volume); v != nil {
 			a.Volume = *v
+		}
+		if d.Refused {
+			a.Refusal = refusedBeforeRestore
 		}
 		if !known[d.Request] {
 			answers = append(answers, a)

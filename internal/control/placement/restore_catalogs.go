@@ -14,11 +14,15 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 	merged, volumes := &wire.Catalog{}, map[cluster.VolumeID]wire.Described{}
 	ahead := &wire.Catalog{} // the newest of those that know something that this state does not
 	var done []cluster.Done
+	vacated := map[string]bool{}
 	for _, in := range servers {
 		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
 			continue
 		}
 		done = cluster.LatestDone(done, in.Catalog.Done)
+		for _, name := range in.Catalog.Vacated {
+			vacated[name] = true
+		}
 		if in.Catalog.Epoch > merged.Epoch {
 			*merged = *in.Catalog
 		}
@@ -35,7 +39,7 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 		s.markDestroyed(volumes, ahead)
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
-	merged.Destroyed, merged.Done = ahead.Destroyed, done
+	merged.Destroyed, merged.Done, merged.Vacated = ahead.Destroyed, done, slices.Sorted(maps.Keys(vacated))
 	merged.Returned = s.describedBefore(s.lastRestore(merged), servers)
 	if s.Knows(merged.Epoch) {
 		merged.Processes = nil

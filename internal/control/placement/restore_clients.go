@@ -10,7 +10,21 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// doubtClients works out, for the volumes and for the backup's names that have none now, who wrote last.
+// hasClients reports whether a client may return by a name, with what it cached under that.
+func (s *State) hasClients(name string) bool {
+	return len(s.p.Rosters[name]) > 0 || s.unlistedOn(name) != nil
+}
+
+// vacated returns, for the catalogs, the names that have clients and no volume. Nothing else would tell a restore of those.
+func (s *State) vacated() []string {
+	names := slices.Collect(maps.Keys(s.p.Rosters))
+	for _, u := range s.p.Unlisted {
+		names = append(names, u.Name)
+	}
+	return distinct(slices.DeleteFunc(names, func(name string) bool { return s.volumeNames[name] != nil }))
+}
+
+// doubtClients works out, for the volumes and for the names that have none now, who wrote last.
 func (r *restoration) doubtClients() {
 	if r.before(5) {
 		return
@@ -18,6 +32,9 @@ func (r *restoration) doubtClients() {
 	all := map[string]*unlisted{}
 	for _, u := range r.p.Unlisted {
 		all[u.Name] = &unlisted{Name: u.Name}
+	}
+	for _, name := range r.catalog.Vacated {
+		all[name] = &unlisted{Name: name}
 	}
 	for _, v := range slices.Concat(r.backup.p.Volumes, r.p.Volumes) {
 		all[v.Name] = &unlisted{Name: v.Name}

@@ -6,7 +6,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/testbed/known"
 )
 
 // holders names the servers of v's first unit.
@@ -217,5 +216,7 @@ func TestARefusalOutlastsARestore(t *testing.T) {
 	}
 	f.must(create("v", 1))
 	f.restore(backup, f.disks())
-	known.Bug(t, known.Always, f.do(deletion).Err == nil, "a restore forgets the refusals since the backup, so a repeat acts")
+	if f.do(deletion).Err == nil || f.VolumeNamed("v") == nil {
+		t.Error("the repeat of a refused deletion acted")
+	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
-	"causeway/internal/testbed/known"
 )
 
 // writtenBy returns the disks with a write of one generation on the first unit of v.
@@ -60,7 +59,7 @@ func TestAWriterThatNoCatalogKnowsOutdatesTheOneBefore(t *testing.T) {
 	f.expect("a's return", f.session("/a"), wire.Unlisted)
 }
 
-// The first v is made and destroyed after the backup, so nothing that a restore reads has its name.
+// The first v is made and destroyed after the backup, so neither that nor any description has its name.
 func TestARestoreRemembersTheClientsOfANameThatItNeverSaw(t *testing.T) {
 	f := newFixture(t, 2, 4, 1)
 	backup := f.Snapshot()
@@ -70,5 +69,5 @@ func TestARestoreRemembersTheClientsOfANameThatItNeverSaw(t *testing.T) {
 	f.restore(backup, f.disks())
 	f.must(create("v", 1))
 	f.expect("b's write to the new volume", f.session("/b"), 0)
-	known.Bug(t, known.Always, f.session("/a") == 0, "a client of the destroyed volume writes to its namesake")
+	f.expect("a's return", f.session("/a"), wire.Unlisted)
 }

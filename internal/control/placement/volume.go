@@ -123,6 +123,9 @@ func (t *txn) decideVolume(v *volume, action Action, f fact.Fact) {
 	c := t.epoch()
 	c.volumes = append(c.volumes, v.ID)
 	t.date(v, action)
+	if (action == ActionTrash || action == ActionDelete) && t.hasClients(v.Name) {
+		c.vacated = append(c.vacated, v.Name)
+	}
 	t.result.Volume = v.Volume
 	t.decide(Decision{Action: action, Volumes: []string{v.Name}, Fact: f})
 }

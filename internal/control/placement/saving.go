@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Saving is what the servers' catalogs need for an operator's request to outlast the log.
+type Saving struct {
+	wire.Save
+	// Affected are the servers whose copies it changed. No other catalog can speak for those.
+	Affected []cluster.NodeID
+	// Holders are the servers of its volume, which save the description anyway.
+	Holders []cluster.NodeID
+}
+
+// Saving returns nil if the log has not had the request, or no server takes word from it.
+func (s *State) Saving(request cluster.Nonce) *Saving {
+	at := slices.IndexFunc(s.p.Answers, func(a answer) bool { return a.Request == request })
+	if at < 0 || s.p.Restoring {
+		return nil
+	}
+	saving := &Saving{Save: wire.Save{Done: s.p.Answers[at].done()}}
+	if saving.Done.Refused {
+		return saving
+	}
+	if since := s.history.epochsAfter(saving.Done.Epoch - 1); len(since) > 0 && since[0].epoch == saving.Done.Epoch && since[0].request == request {
+		saving.Affected = slices.Sorted(maps.Keys(since[0].byServer))
+	}
+	if v := s.volumes[saving.Done.Volume]; v != nil {
+		saving.Volume = &wire.Described{Description: s.description(v), At: s.p.Epoch}
+		for _, u := range v.Records {
+			saving.Holders = append(saving.Holders, u.Primary, u.Secondary)
+		}
+		saving.Holders = distinct(saving.Holders)
+	}
+	return saving
+}
