@@ -17,8 +17,9 @@ import (
 // placement/restore.go what follows.
 //
 // That stops the whole cluster, so one server's bare word must not do it at any time. A server is believed if it
-// shows the log's signature on such an epoch. That may have been too new to be saved, so it is also believed
-// while it is unheard since a gap, or if a second server says the like. Otherwise it is kept out, and nothing of it is touched.
+// shows the log's signature on such an epoch, as a running one always can. One that has restarted may not have saved
+// that, so it is also believed if a second server says the like. Otherwise it is kept out, and nothing of it is touched.
+// It then stays unheard, like one that is switched off, so no partner goes on without it.
 
 // followWait is how long a new leader waits for more followers, if that could spare it a gap in the epochs.
 const followWait = time.Second
@@ -47,16 +48,24 @@ func (l *leader) noteProcesses(starting bool) error {
 	}
 }
 
-func unheard(s *placement.State, from cluster.Identity) bool {
-	n := s.Named(from.Name)
-	return n != nil && n.Unheard
-}
-
 // noteReached is noteSeen for an epoch that comes with a signature.
 func (m *Manager) noteReached(from cluster.Identity, of cluster.Nonce, r wire.Reached) {
 	m.View(func(s *placement.State) {
 		if !s.Knows(r.Epoch) && r.By(s.Key()) {
 			m.noteSeen(s, from, of, r.Epoch)
+		}
+	})
+}
+
+// noteRecords is noteSeen for signed records, which may be nil.
+func (m *Manager) noteRecords(from cluster.Identity, of cluster.Nonce, r *wire.Signed) {
+	if r == nil {
+		return
+	}
+	m.View(func(s *placement.State) {
+		at := slices.IndexFunc(r.Units, func(u cluster.Unit) bool { return !s.Knows(u.Epoch) })
+		if at >= 0 && r.By(s.PublicKey()) {
+			m.noteSeen(s, from, of, r.Units[at].Epoch)
 		}
 	})
 }
@@ -94,18 +103,19 @@ func (l *leader) checkDisk(ctx context.Context, from cluster.Identity, q wire.Jo
 	if err := l.checkSeen(); err != nil {
 		return "", err
 	}
-	if c, _ := l.shownBy(from, q); c == nil {
+	if l.shownBy(from, q) == nil {
 		return "", nil
 	}
 	if err := l.log.Confirm(ctx, l.term); err != nil { // this manager may merely be slow
 		return "", err
 	}
-	c, believed := l.shownBy(from, q)
+	c := l.shownBy(from, q)
 	if c == nil {
 		return "", nil
 	}
 	l.mu.Lock()
-	believed, l.doubted = believed || l.doubted != "" && l.doubted != from.Name, from.Name
+	believed := l.doubted != "" && l.doubted != from.Name
+	l.doubted = from.Name
 	l.mu.Unlock()
 	if believed {
 		_, err := l.propose(l.ctx, c)
@@ -117,12 +127,11 @@ func (l *leader) checkDisk(ctx context.Context, from cluster.Identity, q wire.Jo
 }
 
 // shownBy returns the command that tells the log what a joining server's disk has and the state has not, or nil.
-func (l *leader) shownBy(from cluster.Identity, q wire.Join) (c *placement.Command, believed bool) {
+func (l *leader) shownBy(from cluster.Identity, q wire.Join) (c *placement.Command) {
 	l.View(func(s *placement.State) {
 		if from.Role != cluster.Server || q.Cluster != s.Cluster() || s.Restoring() {
 			return
 		}
-		believed = unheard(s, from)
 		if !s.Knows(q.Seen) {
 			c = &placement.Command{Seen: q.Seen}
 			return
@@ -133,5 +142,5 @@ func (l *leader) shownBy(from cluster.Identity, q wire.Join) (c *placement.Comma
 			}
 		}
 	})
-	return c, believed
+	return c
 }

@@ -54,6 +54,7 @@ type Member struct {
 	applied atomic.Uint64
 	// seen is the newest epoch of any delta or record.
 	seen   atomic.Uint64
+	proof  atomic.Pointer[proof]
 	leader atomic.Pointer[string] // a guess
 	// newLeader fires when another manager has acted as the leader.
 	newLeader wait.Broadcast

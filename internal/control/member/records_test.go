@@ -42,3 +42,22 @@ func TestServerCrossesAGapOnlyByADeltaThatKnewItsEpochs(t *testing.T) {
 		t.Error("after the gap, only a partner's record from after it may be taken")
 	}
 }
+
+func TestTheNewestRecordFromOutsideTheDeltasIsKeptAsProof(t *testing.T) {
+	public, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &Member{}
+	m.view.Store(&View{Epoch: 5, key: public})
+	for _, e := range []cluster.Epoch{7, 6} {
+		units := []cluster.Unit{{ID: 1, Epoch: e}}
+		m.fromLeader(wire.Changed{Units: units, Signatures: wire.Sign(key, 0, units)})
+	}
+	if _, proven := m.proofAfter(5).Newer(public, 1, 6); !proven {
+		t.Error("nothing proves epoch 7")
+	}
+	if m.proofAfter(7) != nil {
+		t.Error("a watch still carries the record after a delta has passed it")
+	}
+}

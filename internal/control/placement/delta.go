@@ -56,7 +56,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	if since >= s.p.Epoch {
 		return d, false
 	}
-	d.GapEnd, d.Key = s.GapEnd(), s.publicKey()
+	d.GapEnd, d.Key = s.GapEnd(), s.PublicKey()
 	n := s.Node(id)
 	server := n != nil && n.Role == cluster.Server
 	var c changed

@@ -19,7 +19,8 @@ func (t *txn) setKey(key ed25519.PrivateKey) error {
 // Key returns the key that signs records, or nil before a leader has drawn it. Only managers may have it.
 func (s *State) Key() ed25519.PrivateKey { return s.p.Key }
 
-func (s *State) publicKey() ed25519.PublicKey {
+// PublicKey returns the key that checks the signatures, or nil.
+func (s *State) PublicKey() ed25519.PublicKey {
 	if len(s.p.Key) != ed25519.PrivateKeySize {
 		return nil
 	}

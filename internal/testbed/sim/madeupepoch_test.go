@@ -11,7 +11,6 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/transport/link"
 )
 
@@ -24,11 +23,12 @@ func (s *story) showEpoch(name string) (refusal string) {
 	var id cluster.Nonce
 	s.View(func(state *placement.State) { id = state.Cluster() })
 	proof := wire.Reached{Epoch: madeUp, Signature: make([]byte, 64)}
+	record := &wire.Signed{Units: []cluster.Unit{{Epoch: madeUp}}, Signature: proof.Signature}
 	for _, m := range s.managers {
 		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
 		peer := links.Peer(m.Name, link.Main)
 		joined, _ := link.Ask[wire.Join, wire.Joined](ctx, peer, wire.KindJoin, wire.Join{Cluster: id, Boot: 1, Rack: "r1", Seen: madeUp, Reached: proof})
-		_, _ = link.Ask[wire.Watch, wire.Watched](ctx, peer, wire.KindWatch, wire.Watch{Cluster: id, After: madeUp, Seen: madeUp, Reached: proof})
+		_, _ = link.Ask[wire.Watch, wire.Watched](ctx, peer, wire.KindWatch, wire.Watch{Cluster: id, After: madeUp, Seen: madeUp, Reached: proof, Record: record})
 		cancel()
 		refusal += joined.Refusal
 	}
@@ -86,12 +86,19 @@ func TestOneServerWithProofExposesALogThatWasPutBack(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnUnheardServersBareWordStopsTheManagers(t *testing.T) {
+func TestAnUnheardServersBareWordStopsNothing(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		time.Sleep(time.Second)
 		s.must(s.kill("s1"))
 		s.restart(s.named("m")...)
 		s.showEpoch("s1")
-		known.Bug(s, known.Always, s.decided("restore") != 0, "one server's credential stopped the managers")
+		if s.decided("restore") != 0 {
+			s.Fatal("one server's credential stopped the managers")
+		}
+		s.View(func(state *placement.State) {
+			if !state.Named("s1").Unheard {
+				s.Error("its partners may go on without a server that says it knows more than the log")
+			}
+		})
 	})
 }
