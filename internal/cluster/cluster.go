@@ -276,6 +276,8 @@ type Delta struct {
 	// Key checks the log's signatures. Only a server gets Signatures, which are of Units.
 	Key        []byte   `cbor:",omitempty"`
 	Signatures [][]byte `cbor:",omitempty"`
+	// ReceiptKey, which only a gateway gets, is a wire.ReceiptKey.
+	ReceiptKey []byte `cbor:",omitempty"`
 	// Reached, which only a server gets, is the signature of Epoch: see wire.Reached.
 	Reached []byte `cbor:",omitempty"`
 	// Full means that whatever is not listed does not exist, or is not held. That is no reason to delete it.

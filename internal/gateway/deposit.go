@@ -56,7 +56,8 @@ func (dep *deposit) taken(joined cluster.Epoch, sent receipts) (more bool) {
 func (g *Gateway) takeDeposit(v *cluster.Volume, left receipts) {
 	d, now := g.dispatcher, time.Now()
 	for id, r := range left {
-		if id.Volume() != v.ID || id.Index() >= v.Units() {
+		r = g.member.View().ReceiptKey.Open(id, r)
+		if r == (wire.Receipt{}) || id.Volume() != v.ID || id.Index() >= v.Units() {
 			continue
 		}
 		d.mu.Lock()

@@ -20,6 +20,9 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code == wire.NoRoute && g.member.HearsLeader() { // see handover.home
 			code = wire.Busy
 		}
+		if code == wire.OK && call.From.Role == cluster.Client && p.io.Op.HasReceipt() {
+			header = g.member.View().ReceiptKey.Seal(p.io.Unit, wire.ParseReceipt(header)).Append(nil)
+		}
 		call.Reply(code, header, body)
 	}
 	origin, code := wire.ParseForward(call.Header, &p.io)
@@ -61,8 +64,9 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 	case !allowed:
 		return wire.NoRoute // it may be this gateway that is behind
 	case !write:
-		io.Fence, io.Seen = 0, wire.Receipt{} // a made-up one would stop the unit, which only a client that could overwrite it may do
+		io.Fence, io.Seen = 0, wire.Receipt{} // a reader has no part in stopping a unit
 	}
+	io.Seen = g.member.View().ReceiptKey.Open(io.Unit, io.Seen)
 	bearer := wire.Bearer{Name: from.Credential.Name, Volume: v.ID}
 	if io.NeedsPass() && (!origin.Pass.Covers(io) || !g.passes.genuine(g.member.View(), bearer, origin.Pass)) {
 		return wire.Denied

@@ -10,14 +10,16 @@ type Receipt struct {
 	Head cluster.Head
 	// Since names the term in which this copy has been primary. A later term, on any server, has a higher one.
 	Since cluster.Epoch
+	// Seal is zero except between a gateway and a workstation: see ReceiptKey.
+	Seal uint64 `cbor:",omitempty"`
 }
 
 // ReceiptSize is the length of an encoded Receipt.
-const ReceiptSize = HeadSize + 8
+const ReceiptSize = HeadSize + 16
 
 // Append encodes the receipt.
 func (r Receipt) Append(b []byte) []byte {
-	return le.AppendUint64(AppendHead(b, r.Head), uint64(r.Since))
+	return le.AppendUint64(le.AppendUint64(AppendHead(b, r.Head), uint64(r.Since)), r.Seal)
 }
 
 // ParseReceipt decodes the last ReceiptSize bytes of b. Too few give the zero Receipt.
@@ -26,7 +28,7 @@ func ParseReceipt(b []byte) Receipt {
 		return Receipt{}
 	}
 	b = b[len(b)-ReceiptSize:]
-	return Receipt{ParseHead(b), cluster.Epoch(le.Uint64(b[HeadSize:]))}
+	return Receipt{ParseHead(b), cluster.Epoch(le.Uint64(b[HeadSize:])), le.Uint64(b[HeadSize+8:])}
 }
 
 // HasReceipt reports whether a good reply to the operation carries a Receipt.

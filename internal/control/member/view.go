@@ -16,6 +16,8 @@ type View struct {
 	Managers []cluster.Address
 	// Reached proves Epoch. A gateway has none.
 	Reached wire.Reached
+	// ReceiptKey is only a gateway's.
+	ReceiptKey wire.ReceiptKey
 
 	gapEnd cluster.Epoch
 	key    []byte
@@ -42,6 +44,7 @@ func (v *View) Nodes() []*cluster.Node { return v.nodes }
 func (v *View) after(d *cluster.Delta) *View {
 	next := *v
 	next.Epoch, next.gapEnd, next.key = d.Epoch, d.GapEnd, d.Key
+	copy(next.ReceiptKey[:], d.ReceiptKey)
 	if d.Reached != nil {
 		next.Reached = wire.Reached{Epoch: d.Epoch, Signature: d.Reached}
 	}

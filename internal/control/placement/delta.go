@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // keptHistory bounds the records that history names. A node that is further
@@ -69,6 +70,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 
 	if server {
 		d.Entrusted = s.entrusted(&c) // before distinct changes the lists
+	} else {
+		key := wire.NewReceiptKey(s.p.Key)
+		d.ReceiptKey = key[:]
 	}
 	if d.Full && server {
 		d.Destroyed, d.Done, d.Vacated = s.destroyed(), s.doneSince(0), s.vacated()

@@ -11,7 +11,6 @@ import (
 	"causeway/internal/cluster/writers"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/transport/link"
 )
 
@@ -102,7 +101,7 @@ func TestAGoodbyeGivesAStrangerNothing(t *testing.T) {
 	})
 }
 
-func TestKnownIssueABarredWorkstationsMadeUpReceiptStopsAUnit(t *testing.T) {
+func TestAWorkstationsMadeUpReceiptStopsNothing(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		c, detach := s.attach("w1")
 		defer detach()
@@ -112,7 +111,11 @@ func TestKnownIssueABarredWorkstationsMadeUpReceiptStopsAUnit(t *testing.T) {
 		s.write(owner, '2')
 		read := wire.IO{Op: wire.Read, Unit: cluster.UnitOf(1, 0), Length: cluster.BlockSize}
 		read.Seen.Head = cluster.Head{Epoch: s.record().Epoch, Seq: 1 << 40}
-		_ = s.byHand("w1", cluster.Client).forward(read, wire.Pass{})
-		known.Bug(s, known.Always, owner.Write(blockOf('3'), 0) != nil, "a barred workstation stopped the owner's writes")
+		barred := s.byHand("w1", cluster.Client)
+		_ = barred.forward(read, wire.Pass{})
+		s.write(owner, '3')
+		barred.ask(wire.Attach{Receipts: wire.Receipts{read.Unit: read.Seen}})
+		time.Sleep(time.Second)
+		s.write(owner, '4')
 	})
 }
