@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -111,38 +110,22 @@ func (a *app) nodeRemove() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			losses, err := removalLosses(ctx, c, n)
+			s, err := c.Status(ctx)
 			if err != nil {
 				return err
 			}
-			if len(losses) > 0 {
-				if err := a.confirm(ctx, yes, strings.Join(losses, "; and ")); err != nil {
+			remove, loss := c.Remove, admin.RemovalLoss(n, s)
+			if loss != "" {
+				if err := a.confirm(ctx, yes, loss); err != nil {
 					return err
 				}
 			}
-			done, err := c.Remove(ctx, n.Name)
+			if yes || loss != "" {
+				remove = c.ForceRemove
+			}
+			done, err := remove(ctx, n.Name)
 			return a.committed(done, err, "Removed %s. Stop its process, and revoke its credential.", n.Name)
 		}), &yes)
-}
-
-// removalLosses says what the removal of a node may cost. A unit that is served has its writes on running servers.
-// Of any other, a gateway may be the last witness, even if the unit's servers have yet to start and ask it.
-func removalLosses(ctx context.Context, c *admin.Client, n admin.Node) (losses []string, err error) {
-	if n.LastClients > 0 {
-		losses = append(losses, fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name))
-	}
-	if n.Role != cluster.Gateway {
-		return losses, nil
-	}
-	s, err := c.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if s.Units.Unavailable > 0 || len(s.Waits) > 0 {
-		losses = append(losses, fmt.Sprintf("some units are not being served, and %s may be the last to know of their latest writes. "+
-			"If a server's disk was put back to an earlier state, or a running server was cloned, this loses those writes and serves old data", n.Name))
-	}
-	return losses, nil
 }
 
 func (a *app) nodeDiskLost() *cobra.Command {

@@ -57,7 +57,7 @@ func run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	report := func() {
 		_, _ = fmt.Fprintln(stderr, "causeway:", strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; "))
 	}
-	if cmd.GroupID == groupNode {
+	if cmd.GroupID == groupNode || cmd.Name() == "web" {
 		logqueue.Finish(report) // nothing restarts a process that has not exited
 	} else {
 		report()

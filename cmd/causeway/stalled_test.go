@@ -9,7 +9,7 @@ import (
 
 func TestAProcessThatHasFailedExitsThoughItsOutputHasStalled(t *testing.T) {
 	missing := filepath.Join(t.TempDir(), "missing")
-	for _, args := range [][]string{{"server", "--settings", missing}, {"attach", "v", "--listen", "unix:" + missing, "--dir", missing}} {
+	for _, args := range [][]string{{"server", "--settings", missing}, {"attach", "v", "--listen", "unix:" + missing, "--dir", missing}, {"web", "--dir", missing}} {
 		unread, output := io.Pipe()
 		status := make(chan int, 1)
 		go func() { status <- run(t.Context(), args, nil, output, output) }()

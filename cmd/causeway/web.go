@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -43,7 +42,7 @@ func init() {
 }
 
 // renewingClient returns a client of the managers that takes up a renewed credential, until ctx ends.
-func (a *app) renewingClient(ctx context.Context) (*admin.Client, error) {
+func (a *app) renewingClient(ctx context.Context, log *slog.Logger) (*admin.Client, error) {
 	file, err := config.LoadCluster(a.dir)
 	if err != nil {
 		return nil, err
@@ -52,14 +51,16 @@ func (a *app) renewingClient(ctx context.Context) (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	go node.FollowRenewals(ctx, creds, file.AdminCredential, slog.New(slog.NewTextHandler(a.stderr, nil)), func() {})
+	go node.FollowRenewals(ctx, creds, file.AdminCredential, log, func() {})
 	return admin.Dial(creds, file.Managers), nil
 }
 
 func (a *app) serveWeb(ctx context.Context, o webOptions) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	c, err := a.renewingClient(ctx)
+	log, flush := node.OpenLog(a.stderr, slog.LevelInfo, false)
+	defer flush()
+	c, err := a.renewingClient(ctx, log)
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (a *app) serveWeb(ctx context.Context, o webOptions) error {
 		ConnState:         connlimit.HTTP(web.MaxConns),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
-		ErrorLog:          log.New(a.stderr, "", log.LstdFlags),
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	scheme, serve := "http", server.Serve
 	if o.certFile != "" {
@@ -95,9 +96,9 @@ func (a *app) serveWeb(ctx context.Context, o webOptions) error {
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	url := fmt.Sprintf("%s://%s/", scheme, l.Addr())
-	if err := a.emit(map[string]string{"url": url}, func() { a.printf("The page is at %s\n", url) }); err != nil {
-		return errors.Join(err, l.Close())
-	}
+	go func() { // the output may have stalled
+		_ = a.emit(map[string]string{"url": url}, func() { a.printf("The page is at %s\n", url) })
+	}()
 	if err := serve(l); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -41,7 +41,11 @@ func (v *Volume) Grants(c Caller, revoked Revocations) (read, write bool) {
 	case len(v.Readers)+len(v.Writers) == 0:
 		return true, true
 	}
-	asReader, asWriter := c.fit(v.Readers), c.fit(v.Writers)
+	return c.rights(v.Readers, v.Writers)
+}
+
+func (c Caller) rights(readers, writers []string) (read, write bool) {
+	asReader, asWriter := c.fit(readers), c.fit(writers)
 	return max(asReader, asWriter) != noFit, asWriter != noFit && asWriter >= asReader
 }
 

@@ -1,5 +1,7 @@
 package cluster
 
+import "slices"
+
 // Dates say when the parts of a volume's description last changed. A restore leaves them as they were.
 // All are zero in a description of an earlier release.
 type Dates struct {
@@ -7,6 +9,11 @@ type Dates struct {
 	Defined, Listed, Handed Epoch
 	// Unseen has one entry for each restore that the volume has been through, oldest first.
 	Unseen []Unseen `cbor:",omitempty"`
+}
+
+// ListedAfter reports whether the lists are those that were set in an epoch, or were made from them.
+func (d *Dates) ListedAfter(e Epoch) bool {
+	return e == d.Listed || e < d.Listed && !slices.ContainsFunc(d.Unseen, func(u Unseen) bool { return u.Has(e) })
 }
 
 // Unseen is the end of a volume's history that one restore had no word of. A disk that returns may have it.

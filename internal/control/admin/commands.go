@@ -30,7 +30,7 @@ func (s *Service) handleCommands() {
 	commit(s, opRebalance, func(t toggle) cmd { return cmd{Rebalance: flip(t)} })
 	commit(s, opPauseMoves, func(t toggle) cmd { return cmd{PauseMoves: flip(t)} })
 	commit(s, opApproveRack, func(t toggle) cmd { return cmd{ApproveRack: flip(t)} })
-	commit(s, opRemove, func(n named) cmd { return cmd{Remove: n.Name} })
+	handle(s, opRemove, s.remove)
 	commit(s, opDiskLost, func(a acceptance) cmd {
 		return cmd{DiskLost: a.Name, Confirmed: &placement.Confirmed{Units: a.units(), KeepCopies: s.absent(a.Name)}}
 	})

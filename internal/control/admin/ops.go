@@ -40,7 +40,6 @@ var (
 	opSetAccess       = op[Access, AccessChange]{"set-access", command}
 	opEditAccess      = op[AccessEdit, AccessChange]{"edit-access", command}
 	opDrain           = op[toggle, Done]{"drain", command}
-	opRemove          = op[named, Done]{"remove", command}
 	opMaintenance     = op[toggle, Done]{"maintenance", command}
 	opRebalance       = op[toggle, Done]{"rebalance", command}
 	opPauseMoves      = op[toggle, Done]{"pause-moves", command}
@@ -161,11 +160,6 @@ func (c *Client) ResizeVolume(ctx context.Context, name string, size int64) (Vol
 // Drain starts or stops the draining of a server or gateway. It does not wait for it.
 func (c *Client) Drain(ctx context.Context, node string, on bool) (Done, error) {
 	return do(ctx, c, opDrain, toggle{node, on})
-}
-
-// Remove takes out a gateway, or a server that holds nothing.
-func (c *Client) Remove(ctx context.Context, node string) (Done, error) {
-	return do(ctx, c, opRemove, named{node})
 }
 
 // Maintenance says whether a server's absence moves nothing; with no name, any server's.

@@ -99,6 +99,7 @@ const (
 	DeletedButStored      Kind = "deleted-but-stored"
 	EmptiedButStored      Kind = "emptied-but-stored"
 	ClientsUnknown        Kind = "clients-unknown"
+	ListsMerged           Kind = "lists-merged"
 	AsideAfterRestore     Kind = "aside-after-restore"
 	MaintenanceInBackup   Kind = "maintenance-in-backup"
 	MovesPausedInBackup   Kind = "moves-paused-in-backup"

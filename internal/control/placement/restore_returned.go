@@ -13,7 +13,8 @@ import (
 // epochs. So when the disk returns, it does not matter which description was saved last:
 //
 //   - The larger size holds, since no volume shrinks.
-//   - Of what an operator sets, the later word holds.
+//   - Of what an operator sets, the later word holds. But if each history changed the access lists
+//     without the other's changes, only what both allow does: an edit of one entry repeats all the others.
 //   - If the volume changed hands both in the history that was missed and since, each of
 //     those writers has missed the other's writes. It then has no owner, and the bars of both.
 
@@ -67,6 +68,18 @@ func (r *restoration) dated(d wire.Described) wire.Described {
 	return d
 }
 
+// returned lists the descriptions from before the last restore, oldest first. That restore may have had an older backup than this one.
+func (r *restoration) returned() []wire.Described {
+	all := slices.Clone(r.catalog.Returned) // no entry before format 5 has any
+	if b := &r.backup.p; !r.before(5) && b.Epoch < r.backup.lastRestore(r.catalog) {
+		for _, v := range b.Volumes {
+			all = append(all, wire.Described{Description: r.description(v), At: b.Epoch})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b wire.Described) int { return cmp.Compare(a.At, b.At) })
+	return all
+}
+
 // catchUp adds what a description has that an earlier restore did not see.
 func (r *restoration) catchUp(d wire.Described) {
 	v := r.volumes[d.ID]
@@ -80,10 +93,8 @@ func (r *restoration) catchUp(d wire.Described) {
 	v.Dates.Unseen = slices.Clone(v.Dates.Unseen)
 	unseen := &v.Dates.Unseen[at]
 	r.catchUpSize(v, d)
-	v.Swapped = max(v.Swapped, d.Swapped)
-	if d.Dates.Listed > v.Dates.Listed {
-		v.Readers, v.Writers, v.Dates.Listed = d.Readers, d.Writers, d.Dates.Listed
-	}
+	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
+	r.catchUpLists(v, d)
 	if d.Dates.Defined > v.Dates.Defined {
 		v.Name, v.Shared, v.Dates.Defined = d.Name, d.Shared, d.Dates.Defined
 		r.describeTrash(v, d)
@@ -97,6 +108,22 @@ func (r *restoration) catchUp(d wire.Described) {
 	}
 	r.extend(v, v.Size)
 	unseen.After, unseen.Accounted = d.At, max(unseen.Accounted, d.Accounted)
+}
+
+func (r *restoration) catchUpLists(v *volume, d wire.Described) {
+	switch {
+	case v.Dates.ListedAfter(d.Dates.Listed):
+	case d.Dates.ListedAfter(v.Dates.Listed):
+		v.Readers, v.Writers, v.Dates.Listed = d.Readers, d.Writers, d.Dates.Listed
+	case slices.Equal(v.Readers, d.Readers) && slices.Equal(v.Writers, d.Writers):
+		v.Dates.Listed = r.p.Restored
+	default:
+		if v.Dates.Listed != r.p.Restored {
+			r.note(fact.Fact{Kind: fact.ListsMerged, Name: v.Name})
+		}
+		v.Readers, v.Writers = cluster.CommonAccess(&v.Volume, &d.Volume)
+		v.Dates.Listed = r.p.Restored // so that no description is taken to come after these
+	}
 }
 
 func (r *restoration) catchUpSize(v *volume, d wire.Described) {

@@ -11,9 +11,6 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// recoveredReader keeps a recovered volume closed: its access lists are not known.
-const recoveredReader = "nobody-until-set"
-
 // reborn reports whether a unit was made after the log lost its end. The lost
 // history may have given the same ID to a unit of another volume.
 func (r *restoration) reborn(u *Unit) bool {
@@ -71,13 +68,14 @@ func (r *restoration) restoreVolumes() {
 		return r.volumes[id] != nil || !r.Destroyed(id)
 	}
 	if r.catalog != nil {
+		returned := r.returned()
 		for _, d := range r.catalog.Volumes {
 			if known(d.ID) || !r.backup.Knows(d.At) { // an old log may since have emptied it from the trash
 				r.emptied[d.ID] = !known(d.ID) && r.catalog.Processes != nil || r.backup.Destroyed(d.ID)
 				r.restoreDescribed(r.dated(d), reach[d.ID] != nil && reach[d.ID].stored)
 			}
 		}
-		for _, d := range r.catalog.Returned { // no entry before format 5 has any
+		for _, d := range returned {
 			r.catchUp(r.dated(d))
 		}
 	}
@@ -133,6 +131,9 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 		if d.Size > v.Size && !v.SizesUnknown {
 			r.note(fact.Fact{Kind: fact.GrewAsDescribed, Name: d.Name, Size: d.Size})
 		}
+		r.describe(v, d)
+	case v.UnitSize == d.UnitSize && !r.before(5): // it grew in a history that an earlier restore missed
+		d.Size = v.Size
 		r.describe(v, d)
 	}
 }
@@ -194,7 +195,7 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 	v := r.volumes[id]
 	switch {
 	case v == nil:
-		v = &volume{Volume: cluster.Volume{ID: id, Name: r.spareName(id), UnitSize: cluster.MaxUnitSize, Readers: []string{recoveredReader}, SizesUnknown: r.catalog != nil}}
+		v = &volume{Volume: cluster.Volume{ID: id, Name: r.spareName(id), UnitSize: cluster.MaxUnitSize, Readers: []string{cluster.Nobody}, SizesUnknown: r.catalog != nil}}
 		r.volumes[id] = v
 		if !v.SizesUnknown {
 			r.note(fact.Fact{Kind: fact.UnitSizeGuessed, Name: v.Name, UnitSize: v.UnitSize})

@@ -20,7 +20,7 @@ func (s *story) expectGatewayWait(gateway string) {
 
 func (s *story) removeNode(name string) {
 	s.Helper()
-	_, err := s.Admin().Remove(s.Context(), name)
+	_, err := s.Admin().ForceRemove(s.Context(), name)
 	s.must(err)
 }
 

@@ -82,7 +82,7 @@ func TestDiskInAnotherMachineServes(t *testing.T) {
 	for name, release := range map[string]func(s *story){
 		"once every gateway has heard": func(s *story) { s.must(s.Start("g3")) },
 		"once the silent gateway is removed": func(s *story) {
-			_, err := s.Admin().Remove(s.Context(), "g3")
+			_, err := s.Admin().ForceRemove(s.Context(), "g3")
 			s.must(err)
 		},
 		"once an operator accepts it": func(s *story) { s.acceptLoss(s.a) },

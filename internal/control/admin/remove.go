@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"causeway/internal/base/words"
+	"causeway/internal/cluster"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+)
+
+var opRemove = op[removal, Done]{"remove", command}
+
+type removal struct {
+	Name  string `json:"name"`
+	Force bool   `json:"force"`
+}
+
+// Remove takes out a gateway, or a server that holds nothing. It is refused if there is a RemovalLoss.
+func (c *Client) Remove(ctx context.Context, node string) (Done, error) {
+	return do(ctx, c, opRemove, removal{Name: node})
+}
+
+// ForceRemove is Remove for an operator who accepts that loss.
+func (c *Client) ForceRemove(ctx context.Context, node string) (Done, error) {
+	return do(ctx, c, opRemove, removal{Name: node, Force: true})
+}
+
+// RemovalLoss says what the removal of a node may cost, or is empty. A unit that is served has its writes on running servers.
+// Of any other, a gateway may be the last witness, even if the unit's servers have yet to start and ask it.
+func RemovalLoss(n Node, s Status) (loss string) {
+	if n.LastClients > 0 {
+		loss = fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name)
+	}
+	if n.Role != cluster.Gateway || s.Units.Unavailable == 0 && len(s.Waits) == 0 {
+		return loss
+	}
+	if loss != "" {
+		loss += "; and "
+	}
+	return loss + fmt.Sprintf("some units are not being served, and %s may be the last to know of their latest writes. "+
+		"If a server's disk was put back to an earlier state, or a running server was cloned, this loses those writes and serves old data", n.Name)
+}
+
+func (s *Service) remove(ctx context.Context, c Call, r removal) (Done, error) {
+	if !r.Force && !s.repeated(c) {
+		var nodes []Node
+		s.manager.Inspect(func(e manager.Evidence) { nodes = describeNodes(evidence{Evidence: e}) })
+		for _, n := range nodes {
+			if n.Name != r.Name {
+				continue
+			}
+			if loss := RemovalLoss(n, s.summarise(false)); loss != "" {
+				return Done{}, fmt.Errorf(`%s. Nothing was done: add --yes, or "force": true, to go ahead`, loss)
+			}
+		}
+	}
+	result, err := s.commit(ctx, c, placement.Command{Remove: r.Name})
+	return Done{result.Epoch}, err
+}

@@ -1,0 +1,100 @@
+package placement
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"causeway/internal/cluster"
+)
+
+// changeEverything changes all that can change in v's record, and returns that.
+func (f *fixture) changeEverything() cluster.Volume {
+	before := *f.VolumeNamed("v")
+	f.must(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: before.Size + before.UnitSize}})
+	f.must(Command{SetAccess: &SetAccess{Name: "v", Readers: []string{"r1"}, Writers: []string{"w1"}}})
+	f.must(Command{SetShared: &SetShared{Name: "v", Shared: true}})
+	swap := &txn{State: f.State, cmd: &Command{}}
+	if err := swap.closeForSwap([]cluster.UnitID{cluster.UnitOf(before.ID, 0)}); err != nil {
+		f.t.Fatal(err)
+	}
+	swap.close()
+	f.must(Command{TrashVolume: &TrashVolume{Name: "v"}})
+	f.must(Command{Undelete: &Undelete{Name: "v", As: "w"}})
+
+	was, now := reflect.ValueOf(before), reflect.ValueOf(*f.Volume(before.ID))
+	for i := range was.NumField() {
+		name := was.Type().Field(i).Name
+		if reflect.DeepEqual(was.Field(i).Interface(), now.Field(i).Interface()) && !slices.Contains([]string{"ID", "UnitSize", "SizesUnknown"}, name) {
+			f.t.Fatalf("nothing here changes a volume's %s, so nothing shows that a restore keeps it", name)
+		}
+	}
+	return *f.Volume(before.ID)
+}
+
+func (f *fixture) expectRecord(want cluster.Volume) {
+	f.t.Helper()
+	if got := *f.Volume(want.ID); !reflect.DeepEqual(got, want) {
+		f.t.Errorf("the volume is %+v, want %+v", got, want)
+	}
+}
+
+func TestARestoreKeepsEveryFieldOfAVolume(t *testing.T) {
+	f := newFixture(t, 2, 4, 1)
+	f.must(create("v", 1))
+	backup := f.Snapshot()
+	want := f.changeEverything()
+	f.restore(backup, f.disks())
+	f.expectRecord(want)
+}
+
+// unaware gives the disks of all but some servers no word of any volume.
+func unaware(all disks, except []string) disks {
+	for name, in := range all {
+		if !slices.Contains(except, name) {
+			in.Catalog.Volumes, in.Holdings = nil, nil
+		}
+	}
+	return all
+}
+
+func TestASecondRestoreKeepsEveryFieldThatOnlyTheReturnedDisksKnow(t *testing.T) {
+	var want cluster.Volume
+	restoreAroundAbsence(t, func(f *fixture) disks {
+		holders := f.holders()
+		want = f.changeEverything()
+		return unaware(f.disks(), holders)
+	}, func(*fixture) {}, func(f *fixture) { f.expectRecord(want) })
+}
+
+func editAccess(e AccessEdit) Command { return Command{SetAccess: &SetAccess{Name: "v", Edit: &e}} }
+
+// The first restore's backup and disks are older than the second's backup.
+func TestASecondRestoreKeepsWhatItsBackupAndTheCatalogsEachKnow(t *testing.T) {
+	f := newFixture(t, 2, 4, 1)
+	f.must(create("v", 1))
+	f.must(editAccess(AccessEdit{AddWriters: []string{"first", "second", "kept"}}))
+	older, before, size := f.Snapshot(), f.disks(), 2*f.VolumeNamed("v").Size
+	f.must(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: size}})
+	f.must(editAccess(AccessEdit{Remove: []string{"first"}}))
+	newer := f.Snapshot()
+	f.restore(older, before)
+	f.must(editAccess(AccessEdit{Remove: []string{"second"}}))
+	f.restore(newer, f.disks())
+	if v := f.VolumeNamed("v"); v.Size != size || !slices.Equal(v.Writers, []string{"kept"}) {
+		t.Errorf("the volume is %+v", v)
+	}
+}
+
+func TestASecondRestoreGivesNoRemovedWriterItsAccessBack(t *testing.T) {
+	restoreAroundAbsence(t, func(f *fixture) disks {
+		f.must(editAccess(AccessEdit{AddWriters: []string{"kept", "removed-later"}}))
+		return f.disks()
+	}, func(f *fixture) {
+		f.must(editAccess(AccessEdit{AddWriters: []string{"kept", "not-in-the-missed-lists"}}))
+	}, func(f *fixture) {
+		if v := f.VolumeNamed("v"); len(v.Readers) > 0 || !slices.Equal(v.Writers, []string{"kept"}) {
+			f.t.Errorf("the readers are %v, and the writers %v", v.Readers, v.Writers)
+		}
+	})
+}
