@@ -113,6 +113,35 @@ type Holding struct {
 	Kept Kept `cbor:",omitempty"`
 	// InUse is the unit's, as of Standing.Accepted.
 	InUse int64 `cbor:",omitempty"`
+	// Doubts goes with Standing, and is nil for most units.
+	Doubts *Doubts `cbor:",omitempty"`
+}
+
+// Doubts is what a unit's record says of copies whose servers may have been away, and so cannot say it themselves.
+type Doubts struct {
+	Lost bool `cbor:",omitempty"`
+	// Declared has the copies that were set aside when their disks were declared lost.
+	Declared []NamedAside `cbor:",omitempty"`
+}
+
+// NamedAside names its server, which a restore may give another ID.
+type NamedAside struct {
+	cluster.Aside
+	Name string
+}
+
+// DoubtsOf returns a record's Doubts, or nil.
+func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string) *Doubts {
+	var declared []NamedAside
+	for _, a := range u.Aside {
+		if a.Declared || a.Shown != 0 {
+			declared = append(declared, NamedAside{a, name(a.Server)})
+		}
+	}
+	if !u.Lost && declared == nil {
+		return nil
+	}
+	return &Doubts{u.Lost, declared}
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

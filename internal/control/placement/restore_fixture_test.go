@@ -32,7 +32,7 @@ func (f *fixture) disks() disks {
 			Join: wire.Join{Cluster: f.Cluster(), Rack: n.Rack, Seen: f.Epoch(), Earlier: f.boots[n.Name]}}}
 		for _, u := range delta.Units {
 			standing := &wire.Standing{Epoch: u.Epoch, Accepted: u.Accepted, Floor: u.Floor, Current: u.Current(n.ID), Aside: slices.Contains(u.Retained(), n.ID)}
-			h := wire.Holding{Unit: u.ID, Empty: true, Standing: standing}
+			h := wire.Holding{Unit: u.ID, Empty: true, Standing: standing, Doubts: wire.DoubtsOf(&u, f.Name)}
 			if standing.Aside {
 				h.Kept = wire.KeptOn(&u, n.ID)
 			}

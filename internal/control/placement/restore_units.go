@@ -137,7 +137,8 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 			}
 		}
 	}
-	u.Aside, u.Sources = nil, nil
+	declared, copies := r.recallDoubts(u, copies)
+	u.Aside, u.Sources = declared, nil
 	for i, c := range copies {
 		// One that has not heard of the acceptance was passed over by it. One that
 		// an earlier restore left out may have writes that the newest never had.

@@ -1,0 +1,48 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A server that was away takes its copy for current, whatever the log has decided since. So for what the log
+// decides of absent copies, a restore goes by the unit's newest record, in the backup or in any holder's catalog.
+
+// recallDoubts marks a unit that was last known to be lost. It returns the copies that a declaration had set aside, and the others.
+// Those stay as they were, so that their heads are still weighed (declared.go).
+func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.Aside, rest []found) {
+	if r.before(5) {
+		return nil, copies
+	}
+	doubts, at := wire.DoubtsOf(&u.Unit, r.Name), u.Epoch
+	for _, c := range copies {
+		if c.Standing != nil && c.Standing.Epoch > at {
+			doubts, at = c.Doubts, c.Standing.Epoch
+		}
+	}
+	if doubts == nil {
+		doubts = &wire.Doubts{}
+	}
+	if doubts.Lost {
+		u.Lost, u.Epoch = true, at
+	}
+	for _, c := range copies {
+		name := r.Name(c.server)
+		i := slices.IndexFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name })
+		switch {
+		case c.Empty && c.Head == cluster.Head{}, c.heard() > at:
+			rest = append(rest, c)
+		case i >= 0:
+			aside := doubts.Declared[i].Aside
+			aside.Server = c.server
+			declared = append(declared, aside)
+		case u.awaits(name, c.Head.Epoch) && c.heard() < u.Awaited[name]:
+			declared = append(declared, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Declared: true})
+		default:
+			rest = append(rest, c)
+		}
+	}
+	return declared, rest
+}
