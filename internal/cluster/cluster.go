@@ -193,6 +193,8 @@ type Unit struct {
 	// Aside lists the copies that an operator passed over in accepting another, or that the log cannot account for.
 	// Nothing changes or deletes one, even on Secondary, until an operator says so.
 	Aside []Aside `cbor:",omitempty"`
+	// Awaited lists the servers whose copies were set aside by a `disk-lost`, and then forgotten.
+	Awaited []Awaited `cbor:",omitempty"`
 	// Sources have left the unit, but keep their copies: those may have blocks that
 	// could not be read for the copies that replaced them.
 	Sources []NodeID `cbor:",omitempty"`
@@ -227,6 +229,13 @@ type Aside struct {
 	Second bool `cbor:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.
 	Written Epoch `cbor:",omitempty"`
+}
+
+// Awaited goes by the name, which is on the disk: a server that was removed joins again under a new ID.
+type Awaited struct {
+	Server string
+	// Declared is no earlier than the declaration.
+	Declared Epoch
 }
 
 // AsideOn returns the copy that is set aside on a server, or nil.

@@ -121,7 +121,8 @@ type Holding struct {
 type Doubts struct {
 	Lost bool `cbor:",omitempty"`
 	// Declared has the copies that were set aside when their disks were declared lost.
-	Declared []NamedAside `cbor:",omitempty"`
+	Declared []NamedAside      `cbor:",omitempty"`
+	Awaited  []cluster.Awaited `cbor:",omitempty"`
 }
 
 // NamedAside names its server, which a restore may give another ID.
@@ -138,10 +139,10 @@ func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string) *Doubts {
 			declared = append(declared, NamedAside{a, name(a.Server)})
 		}
 	}
-	if !u.Lost && declared == nil {
+	if !u.Lost && len(declared)+len(u.Awaited) == 0 {
 		return nil
 	}
-	return &Doubts{u.Lost, declared}
+	return &Doubts{u.Lost, declared, u.Awaited}
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

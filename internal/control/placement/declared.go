@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"maps"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -38,7 +37,7 @@ func (t *txn) forgetDeclared(n *Node) {
 		if t.forgettable(u, n.ID) {
 			t.edit(u, func() {
 				if !t.before(5) && !u.AsideOn(n.ID).Stale {
-					u.await(n)
+					u.await(n.Name, n.Declared)
 				}
 				u.Aside = withoutServer(u.Aside, n.ID)
 			})
@@ -58,17 +57,15 @@ func (t *txn) keepDeclared(u *Unit) {
 	}
 }
 
-// await runs inside edit. It goes by the name, which is on the disk: a server that was removed joins again under a new ID.
-func (u *Unit) await(n *Node) {
-	awaited := map[string]cluster.Epoch{}
-	maps.Copy(awaited, u.Awaited)
-	awaited[n.Name] = max(awaited[n.Name], n.Declared)
-	u.Awaited = awaited
+// await runs inside edit.
+func (u *Unit) await(server string, declared cluster.Epoch) {
+	others := slices.DeleteFunc(slices.Clone(u.Awaited), func(a cluster.Awaited) bool { return a.Server == server && a.Declared <= declared })
+	u.Awaited = append(others, cluster.Awaited{Server: server, Declared: declared})
 }
 
 // awaits reports whether a stray may be a copy that the unit went on without, having never compared heads with it.
 func (u *Unit) awaits(server string, written cluster.Epoch) bool {
-	return written != 0 && written < u.Awaited[server]
+	return written != 0 && slices.ContainsFunc(u.Awaited, func(a cluster.Awaited) bool { return a.Server == server && written < a.Declared })
 }
 
 // noteReturned runs inside edit. The disk has turned up, so its copy is an operator's to

@@ -55,8 +55,6 @@ type Unit struct {
 	LostBoot cluster.Nonce `cbor:",omitempty"`
 	// Strayed is the last epoch at which a stray was set aside, perhaps in the place of a copy that an operator was asked about.
 	Strayed cluster.Epoch `cbor:",omitempty"`
-	// Awaited has, for each server whose copy was set aside by a `disk-lost` and then forgotten, the epoch of that declaration.
-	Awaited map[string]cluster.Epoch `cbor:",omitempty"`
 }
 
 // LostInRestore reports whether the unit waits because a restore found no copy that is known to be whole.

@@ -28,6 +28,7 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 	if doubts.Lost {
 		u.Lost, u.Epoch = true, at
 	}
+	u.Awaited = doubts.Awaited
 	for _, c := range copies {
 		name := r.Name(c.server)
 		i := slices.IndexFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name })
@@ -38,10 +39,16 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 			aside := doubts.Declared[i].Aside
 			aside.Server = c.server
 			declared = append(declared, aside)
-		case u.awaits(name, c.Head.Epoch) && c.heard() < u.Awaited[name]:
+		case u.awaits(name, c.heard()):
 			declared = append(declared, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Declared: true})
 		default:
 			rest = append(rest, c)
+		}
+	}
+	for _, a := range doubts.Declared {
+		found := slices.ContainsFunc(declared, func(kept cluster.Aside) bool { return r.Name(kept.Server) == a.Name })
+		if a.Declared && !a.Stale && !found { // a later restore may find it
+			u.await(a.Name, at)
 		}
 	}
 	return declared, rest

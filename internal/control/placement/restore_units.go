@@ -246,9 +246,9 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	})
 	*u = Unit{Unit: cluster.Unit{
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
-		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Sources: u.Sources,
+		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Awaited: u.Awaited, Sources: u.Sources,
 		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
-	}, Awaited: u.Awaited}
+	}}
 	switch {
 	case r.before(5):
 	case movedSince: // no disk says when, so its cooldown starts now
