@@ -1,7 +1,19 @@
-# A restore loses a change made just before a crash
+# A restore lost a change made just before a crash
 
-Still open. The manual admitted it, and the simulation now shows it: a writer is taken off a volume's list, every node loses power 10 ms later, and the managers are restored from an older backup. The writer is back on the list.
+**Found by** reading the manual, which admitted it, and then shown in the simulation.
 
-A command answers once the log has it, and a server rests for 0.2 s after each save of its catalog. Making commands wait for two racks' catalogs was not tried.
+**How it showed.** A writer was taken off a volume's list, every node lost power 10 ms later, and the managers were restored from an older backup. The writer was back on the list.
 
-`TestARestoreKeepsAChangeMadeJustBeforeACrash` is expected to fail. Its first form lost nothing, since an idle server saves at once. It needs another change just before.
+**Cause.** A command answered once the log had it, and a server rests for 0.2 s after each save of its catalog.
+
+**Fix.** The leader holds each command's answer until catalogs in two racks have its outcome, and those of all the servers whose copies it changed (`manager/saving.go`).
+It prefers the volume's own servers. The request carries the volume's description, so any other will do if those are slow, or dead and not yet missed. A server that is asked cuts its rest short.
+
+**Test.** `sim` `TestARestoreKeepsAChangeMadeJustBeforeACrash`, `TestARestoreKeepsAChangeThatNoneOfTheVolumesServersHeard` and `TestARestoreKeepsARevocationMadeJustBeforeACrash`.
+The first one's first form lost nothing, since an idle server saves at once. It needs another change just before.
+
+**Cost.** Each command waits for two or more saves, and for up to 3 s if a server that it needs has just died. Not measured. One new call on the wire.
+
+**What remains.** With one rack in reach, one catalog has to do. With no server in reach, only the managers' disks can have the change, and a restore is for when those are lost.
+The only other course is to refuse, but `revoke`, `disk-lost` and `managers remove` are needed in just such an outage. So the command acts, and its answer says `unsaved`.
+`TestARestoreKeepsAChangeThatNoServerCouldSave` is expected to fail.

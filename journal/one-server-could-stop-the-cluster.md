@@ -6,11 +6,13 @@
 
 **Cause.** That is how managers learn that their disks were put back, and they took any server's word for it.
 
-**Fix.** Each delta carries the log's signature on its epoch, and the catalog keeps it. A server is believed if it shows that, if it is unheard since most managers restarted, or if a second server says the like. Otherwise it alone is refused.
+**Fix.** Each delta carries the log's signature on its epoch, and the catalog keeps it. A server is believed if it shows that or a signed record, or if a second server says the like. Otherwise it alone is refused.
 
-**Test.** `sim` `TestOneServersBareWordStopsNothing`, `TestTwoServersAreBelievedWithoutProof` and `TestOneServerWithProofExposesALogThatWasPutBack`.
+**Test.** `sim` `TestOneServersBareWordStopsNothing`, `TestAnUnheardServersBareWordStopsNothing`, `TestTwoServersAreBelievedWithoutProof` and `TestOneServerWithProofExposesALogThatWasPutBack`.
 
 **Cost.** A signature for each of a server's deltas; not measured. The catalog and the wire gain a field.
 
-**What remains.** The fix is partial on purpose. A write can be newer than the catalog, so a server that is unheard since a restart of most managers is still believed without proof. `TestKnownIssueAnUnheardServersBareWordStopsTheManagers` shows that.
-The other way round, one honest server with no proof is now only refused: if it was already heard on an older disk and its catalog is lost, or if all managers were put back with their memory and have since passed its epochs.
+**What failed.** The first fix still believed a server that was unheard since most managers restarted, because a write can be newer than the catalog. That was not needed. A server that is refused stays unheard,
+so the log treats it as one that is switched off, and lets no partner go on without it. A running server has its newest epoch from a delta or a record, both signed, and now shows either.
+
+**What remains.** One honest server with no proof is only refused, and told why: if it crashed before its catalog had any of the lost epochs, or its catalog is lost, or all managers were put back with their memory and have since passed its epochs.

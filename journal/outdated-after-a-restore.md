@@ -23,9 +23,9 @@ taken for the last writer, and a recorded owner's `attach` goes on only if that 
 
 One command for each volume that changes hands after a restore. Servers also save their catalogs when a volume's fence rises. Fields in the log, the wire and the catalog.
 
-## What failed, and what is left
+## What failed
 
 Keeping the list in the catalogs was not taken: every connection would cost an epoch and a save, and the last 0.3 s would still be missing.
 
-A name that was both made and destroyed after the backup is known to nothing. If it is used again after the restore, an old client of it is not shut out.
-`TestARestoreRemembersTheClientsOfANameThatItNeverSaw` is expected to fail.
+At first a name that was both made and destroyed after the backup was known to nothing, so its old client could write to a new volume of that name. Every catalog now lists the names that have clients
+and no volume, and a restore doubts their clients like any others. `TestARestoreRemembersTheClientsOfANameThatItNeverSaw`. That costs each catalog one name for each deleted volume whose clients never said goodbye.

@@ -14,3 +14,7 @@
 **Cost.** Each writer's record grows by its certificate's name and serial and its address, in the log's format 5. A revocation now waits for servers too, for up to 5 s.
 
 **What remains.** Reads are not fenced. A connected client that was shut out can read for as long as its gateway has not heard, and still reaches servers. Servers that are cut off with it take its writes too. The commands name those nodes. `TestKnownIssueARemovedReaderReadsOnWhileCutOffFromTheManagers` shows it.
+
+**Why that stays.** In that test the gateway and both copies are cut off together. They get the same messages whether or not the list is changed, so they must act alike in both cases.
+If it is not changed, they must go on serving, since I/O is promised without the managers. So they serve in both. Only a lease would end that, and it would stop every volume whenever the managers are away.
+Having servers refuse would not help here. Where a server does hear the managers, its gateway has a detour to them through it.

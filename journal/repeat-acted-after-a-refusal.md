@@ -12,7 +12,8 @@
 
 **Cost.** One entry for each such refusal.
 
-**Across a restore.** A restore forgot the keys since the backup, so a repeated deletion destroyed a namesake. The servers' catalogs now keep the keys of the last 4,096 commands
-that changed a volume, about 20 bytes each, and a restore takes them back. `TestARepeatAcrossARestoreGetsItsFirstOutcome`.
+**Across a restore.** A restore forgot the keys since the backup, so a repeated deletion destroyed a namesake. The servers' catalogs now keep the keys of the last 4,096 commands,
+about 20 bytes each, with whether each was refused, and a restore takes them back. `TestARepeatAcrossARestoreGetsItsFirstOutcome` and `TestARefusalOutlastsARestore`.
 
-**What is left.** A restore still forgets the other keys since the backup. A refusal takes no epoch, so no server hears of it. `TestARefusalOutlastsARestore` is expected to fail.
+At first only commands that changed a volume were kept, since a refusal takes no epoch and no server heard of it. The leader now [hands each outcome to two catalogs](change-just-before-a-crash.md) before it answers.
+A refusal's words are not kept.

@@ -1,10 +1,14 @@
-# A second restore can give a removed writer its access back
+# A second restore gave a removed writer its access back
 
-Found by an independent tester (a model), by trying to break the merging of a returned disk's catalog. It is open, and no fix has been tried.
+**Found by** an independent tester (a model), by trying to break the merging of a returned disk's catalog.
 
-Only a server that was named as `--gone` knew that a writer had been removed. After the first restore a reader was added. The second restore, with that server, took the later
-access lists whole, so the removed client could read and write again, and nothing warned of it.
+**How it showed.** Only a server that was named as `--gone` knew that a writer had been removed. After the first restore a reader was added. After a second restore, with that server, the removed client could read and write again.
 
-Each list has one date, so two edits in different histories cannot be merged. Keeping only what both allow would be safe, and might shut out a client that was added.
+**Cause.** The later lists were taken whole, though an edit of one entry repeats all the others.
 
-The script `second-restore-gives-a-removed-writer-its-access-back` is expected to fail.
+**Fix.** Lists replace others only if they were made from them. If each history changed them without the other's change, only what both allow is kept, and the restore says so (`cluster.CommonAccess`).
+
+**Test.** `TestASecondRestoreGivesNoRemovedWriterItsAccessBack`, and `TestCommonAccessGivesNobodyMoreThanEitherSide`, which tries 5,000 pairs of lists.
+
+**Cost.** A client that only one history added must be added again. A merge of the edits would keep it, but nothing keeps the lists from which both began.
+Lists have no entry that denies. So if only one side names a reader, no network may write, in case that reader is in it.

@@ -12,4 +12,4 @@
 
 **Cost.** 80 bytes in each forwarded piece, a look-up in a table for each write, and a signature for each registration and claim; not measured.
 
-**What remains.** Any workstation among the writers, barred or not, can stop a unit with a made-up receipt. `TestKnownIssueABarredWorkstationsMadeUpReceiptStopsAUnit` shows that. Taking it off the list ends that.
+A barred workstation could also [stop a unit with a made-up receipt](made-up-receipt-stopped-a-unit.md).

@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
+	"causeway/internal/testbed/known"
 )
 
 // crashAndRestore cuts every node's power at once, and restores the managers without the servers that are gone.
@@ -100,5 +101,19 @@ func TestACommandThatNoServerCanSaveSaysSo(t *testing.T) {
 			s.Error("no server runs, and the caller was not told")
 		}
 		s.expectListed("kept")
+	})
+}
+
+func TestARestoreKeepsAChangeThatNoServerCouldSave(t *testing.T) {
+	tell(t, admin.NewVolume{Writers: []string{"removed", "kept"}}, func(s *story) {
+		backup := s.backUpManagers()
+		for _, name := range s.named("s") {
+			s.must(s.Stop(name, true))
+		}
+		s.editAccess(admin.AccessEdit{Remove: []string{"removed"}})
+		s.crashAndRestore(backup)
+		v, err := s.Admin().Volume(s.Context(), "v")
+		s.must(err)
+		known.Bug(s, known.Always, slices.Contains(v.Writers, "removed"), "a change that only the managers' lost disks had is undone")
 	})
 }
