@@ -8,6 +8,6 @@
 
 **Fix.** The leader makes the same check, and refuses without `force`. The command line gives that once the operator has agreed, so a risk that arises after its own look is refused too.
 
-**Test.** `sim` `TestTheAPIRemovesAGatewayThatMayBeTheLastWitnessOnlyByForce`. Three older tests that remove such a gateway on purpose now give `force`.
+**Test.** `sim` `TestTheAPIRemovesAGatewayThatMayBeTheLastWitnessOnlyByForce`. Older tests that remove such a gateway on purpose now give `force`.
 
 **Cost.** A program that removes such gateways must add `"force": true`.
