@@ -92,3 +92,13 @@ func TestThePromisesNameTestsThatExist(t *testing.T) {
 		}
 	}
 }
+
+// `disk-lost` sets aside only copies too, and no command can warn somebody who empties a disk.
+func TestNoPageAdvisesEmptyingADiskThatWasDeclaredLost(t *testing.T) {
+	files, advice := sources(t), regexp.MustCompile(`(?i)start (it|the server) on an empty disk`)
+	for _, page := range []string{"docs/runbook.md", "docs/operations.md", "CHANGELOG.md"} {
+		if found := advice.FindString(files[page]); found != "" || files[page] == "" {
+			t.Errorf("%s is missing, or says %q", page, found)
+		}
+	}
+}
