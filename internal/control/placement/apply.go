@@ -31,7 +31,7 @@ func (s *State) Apply(c *Command) Result {
 		if !t.before(5) {
 			a.Refusal = fmt.Sprintf("%.*s", keptRefusal, a.Refusal)
 		}
-		s.p.Answers = append(s.p.Answers[max(0, len(s.p.Answers)+1-keptAnswers):], a)
+		t.keepAnswers(append(s.p.Answers, a))
 	}
 	return t.result
 }
@@ -56,6 +56,9 @@ func (s *State) Answered(request cluster.Nonce) (first Result, found bool) {
 		if a := &s.p.Answers[i]; a.Request == request {
 			return s.repeat(a), true
 		}
+	}
+	if slices.Contains(s.p.Spent, request) {
+		return Result{Epoch: s.p.Epoch, Err: errSpent}, true
 	}
 	return Result{}, false
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -40,5 +41,22 @@ func (r *restoration) recallDone() {
 			answers = append(answers, a)
 		}
 	}
-	r.p.Answers = answers[max(0, len(answers)-keptAnswers):]
+	r.keepAnswers(answers)
+}
+
+// keptSpent bounds the requests that are still known once their answers have been dropped. They take 9 bytes each in a snapshot.
+const keptSpent = 1_000_000
+
+var errSpent = errors.New("this key was used so long ago that its outcome is no longer known, so nothing was done: give a new command a new key")
+
+// keepAnswers keeps the latest of some answers. Of the others it keeps enough that no repeat acts.
+func (t *txn) keepAnswers(all []answer) {
+	dropped := max(0, len(all)-keptAnswers)
+	t.p.Answers = all[dropped:]
+	if t.before(5) {
+		return
+	}
+	for _, a := range all[:dropped] {
+		t.p.Spent = append(t.p.Spent[max(0, len(t.p.Spent)+1-keptSpent):], a.Request)
+	}
 }

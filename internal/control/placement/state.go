@@ -45,6 +45,8 @@ type persistent struct {
 	Gaps      []gap           `cbor:",omitempty"`
 	Forked    cluster.Epoch   `cbor:",omitempty"`
 	Answers   []answer        // oldest first
+	// Spent has the requests from before those, oldest first.
+	Spent []cluster.Nonce `cbor:",omitempty"`
 
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
 	Rosters      rosters               `cbor:",omitempty"`
