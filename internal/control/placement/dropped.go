@@ -57,11 +57,32 @@ func (u *Unit) reviewDropped(before *Unit) {
 	u.Dropped = rest
 }
 
+// DroppedOn returns the units that a server may delete, in the order of their IDs. It may have done so already.
+func (s *State) DroppedOn(id cluster.NodeID) []*Unit { return s.index.server(id).dropped.sorted() }
+
 // mayBeLastOn returns the units that a server may delete, but that have no working copy now.
 // It deletes only on a primary's word, and the log is not told when, so it may have the last copy of each.
 func (s *State) mayBeLastOn(n *Node) []*Unit {
 	if n.DiskLost && !n.Failed {
 		return nil
 	}
-	return slices.DeleteFunc(s.index.server(n.ID).dropped.sorted(), func(u *Unit) bool { return s.worksWithout(u, n.ID) })
+	return slices.DeleteFunc(s.DroppedOn(n.ID), func(u *Unit) bool { return s.worksWithout(u, n.ID) })
+}
+
+// MayBeLast is mayBeLastOn for every server, in no order. It takes no time while all the servers work.
+func (s *State) MayBeLast() map[cluster.NodeID][]cluster.UnitID {
+	units := map[cluster.NodeID][]cluster.UnitID{}
+	for _, n := range s.p.Nodes {
+		if !n.Down && !n.DiskLost {
+			continue
+		}
+		for _, u := range s.index.server(n.ID).held {
+			for _, id := range u.Dropped {
+				if u.Primary == n.ID && !s.worksWithout(u, id) {
+					units[id] = append(units[id], u.ID)
+				}
+			}
+		}
+	}
+	return units
 }

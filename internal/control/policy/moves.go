@@ -26,6 +26,7 @@ type plan struct {
 
 func (b *Planner) moves() []placement.Reaction {
 	b.notes = nil
+	b.noteReplacedCopies()
 	departures := b.departures()
 	switches := b.state.Switches()
 	if !switches.Rebalancing {

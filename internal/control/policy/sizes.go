@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -18,10 +19,10 @@ const (
 	measureBatch = 32
 )
 
-// measurement is what one server stores of the units that the log gives it.
+// measurement is what one server stores of the units that the log gives it, or lets it delete.
 type measurement struct {
 	bytes map[cluster.UnitID]int64 // nil until it has answered
-	total int64
+	total int64                    // leaves out what it may delete
 	// due is when to ask next, and used when a plan last wanted the answer.
 	due, used time.Duration
 }
@@ -37,7 +38,7 @@ func (b *Planner) ToMeasure() map[cluster.NodeID][]cluster.UnitID {
 			delete(b.measures, n.ID)
 		case b.now >= s.due && b.matrix.Fresh(n.ID) && len(questions) < measureBatch:
 			s.due = b.now + measureEvery
-			for _, u := range b.state.Held(n.ID) {
+			for _, u := range slices.Concat(b.state.Held(n.ID), b.state.DroppedOn(n.ID)) {
 				questions[n.ID] = append(questions[n.ID], u.ID)
 			}
 		}
@@ -54,7 +55,10 @@ func (b *Planner) Measured(server cluster.NodeID, units []cluster.UnitID, bytes 
 	s.bytes, s.total = make(map[cluster.UnitID]int64, len(units)), 0
 	for i, id := range units {
 		size := min(max(bytes[i], 0), cluster.MaxUnitSize)
-		s.bytes[id], s.total = size, s.total+size
+		s.bytes[id] = size
+		if u := b.state.Unit(id); u == nil || !u.MayDelete(server) {
+			s.total += size
+		}
 	}
 	b.plannedEpoch = 0 // a plan may be waiting for this
 }
@@ -94,10 +98,10 @@ func (b *Planner) awaitsSizes(u *placement.Unit) bool {
 	return !known || b.measurement(u.Target).bytes == nil
 }
 
-// toCopy returns how many more bytes a server needs to hold all of a unit.
+// toCopy returns how many more bytes a server needs to hold all of a unit. A replaced copy that it has yet to delete is filled in place.
 func (b *Planner) toCopy(u *placement.Unit, target cluster.NodeID) int64 {
 	size, _ := b.size(u)
-	if u.Holds(target) {
+	if u.Holds(target) || u.MayDelete(target) {
 		size -= b.measurement(target).bytes[u.ID]
 	}
 	return max(0, size)

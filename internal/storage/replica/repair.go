@@ -84,12 +84,15 @@ func (r *Replica) Proven(chunk int64, proofs []wire.Proof) (blocks store.Mask) {
 	}
 	sameHistory := l.rec.AsideOn(l.Self) == nil || slices.Contains(l.rec.Sources, l.Self)
 	for _, p := range proofs {
-		if sameHistory && l.hasReached(p.Since) || version != 0 && uint64(version) == p.Version && l.durable == l.submitted {
+		if sameHistory && l.hasReached(p.Since) || version != 0 && uint64(version) == p.Version && r.Settled() {
 			blocks = blocks.Or(p.Blocks)
 		}
 	}
 	return blocks
 }
+
+// Settled reports whether the store has finished every op that the copy gave it.
+func (r *Replica) Settled() bool { return r.local.durable == r.local.submitted }
 
 // hasReached reports whether this copy was once whole at or after a head. It then has the
 // content of each block that has not been written since: a resync only ever replaces a block

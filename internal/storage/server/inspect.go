@@ -79,13 +79,38 @@ func (s *Server) missing(id cluster.UnitID, chunk int64) wire.Proof {
 // inspectFormer gives blocks of a copy that need not be current, or in any session.
 func (s *Server) inspectFormer(from cluster.Identity, q *wire.Inspect) (wire.Inspected, wire.Code) {
 	u := s.ledBy(from, q.Session.Unit)
-	if u == nil { // it may not have heard of the new primary yet
-		return wire.Inspected{}, wire.Busy
+	if u == nil {
+		return s.inspectStray(from, q)
 	}
 	proven := func(r *replica.Replica) store.Mask { return r.Proven(q.Index, q.Proofs) }
 	before := get(u, proven)
 	a, code := s.inspectBlocks(q)
 	a.Proven = before.And(get(u, proven)) // a copy that was deleted meanwhile reads as zeros
+	return a, code
+}
+
+// inspectStray is inspectFormer for a copy that waits to be deleted. Only a chunk's version proves anything of its blocks.
+func (s *Server) inspectStray(from cluster.Identity, q *wire.Inspect) (wire.Inspected, wire.Code) {
+	id, caller := q.Session.Unit, s.member.View().Named(from.Name)
+	find := func() stray {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		return s.strays[id]
+	}
+	c := find()
+	if caller == nil || c.rec == nil || c.rec.Primary != caller.ID { // it may not have heard of the new primary yet
+		return wire.Inspected{}, wire.Busy
+	}
+	version, _, err := s.store.Chunk(id, q.Index)
+	a, code := s.inspectBlocks(q)
+	if err != nil || find() != c { // a copy that was deleted meanwhile reads as zeros
+		return wire.Inspected{}, wire.Busy
+	}
+	for _, p := range q.Proofs {
+		if version != 0 && uint64(version) == p.Version && !c.unsettled {
+			a.Proven = store.Mask(a.Proven).Or(p.Blocks)
+		}
+	}
 	return a, code
 }
 

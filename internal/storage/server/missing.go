@@ -54,7 +54,8 @@ func (u *unit) fetchPass() (gained bool) {
 	}
 	failures := 0
 	for _, chunk := range chunks {
-		if repaired, _, err := u.checkChunk(chunk); err == nil && repaired > 0 {
+		found, err := u.checkChunk(chunk)
+		if err == nil && found.fetched > 0 {
 			gained, failures = true, 0
 		} else if failures++; failures == passFailures {
 			break

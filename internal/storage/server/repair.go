@@ -115,6 +115,8 @@ type readRepair struct {
 	// The donors' streams. secondary is nil if the primary is alone.
 	secondary *stream
 	learners  []*stream
+	// replaced are servers that wait to delete their copies, and are asked last.
+	replaced []cluster.NodeID
 
 	offset int64
 	p      []byte
@@ -128,6 +130,8 @@ type readRepair struct {
 	// fetched counts the blocks that a copy was missing and has been given. Rewriting one
 	// that merely failed to read is no progress: a failing disk would take that for ever.
 	fetched int
+	// listed has the blocks that either current copy lists as missing. A copy that may have those is deleted only on an operator's word.
+	listed store.Mask
 }
 
 type unprovenBlock struct {
@@ -180,8 +184,14 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 		}
 	}
 	for _, id := range m.donors.Former {
+		if node := s.member.View().Node(id); node != nil && !node.Down {
+			m.askFormer(id, missing, theirs.Missing)
+		}
+	}
+	for _, id := range m.replaced {
 		m.askFormer(id, missing, theirs.Missing)
 	}
+	m.listed = store.Mask(missing.Blocks).Or(theirs.Missing.Blocks)
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
 	var there store.Mask
 	if both {
@@ -225,7 +235,7 @@ func (m *readRepair) askCaches() {
 func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) {
 	s, want := m.u.s, m.bad.Blocks
 	version, _, err := s.store.Chunk(m.u.id, m.chunk())
-	if node := s.member.View().Node(id); want.Empty() || err != nil || node == nil || node.Down {
+	if want.Empty() || err != nil {
 		return
 	}
 	proofs := []wire.Proof{here, there, {Blocks: want, Version: uint64(version)}}

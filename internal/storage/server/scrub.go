@@ -2,7 +2,9 @@ package server
 
 import (
 	"iter"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -64,10 +66,10 @@ func (s *Server) scrubIndex() {
 }
 
 func (u *unit) scrubChunk(chunk int64) error {
-	_, unreadable, err := u.checkChunk(chunk)
+	found, err := u.checkChunk(chunk)
 	if err == nil {
 		u.s.counts.scrubbedBytes.Add(cluster.ChunkSize)
-		u.s.counts.unreadable.Add(uint64(unreadable))
+		u.s.counts.unreadable.Add(uint64(found.unreadable))
 	}
 	return err
 }
@@ -106,22 +108,44 @@ func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 			if !u.ledBy(s.id) {
 				continue
 			}
-			for region := range s.store.Regions(u.id) {
-				for i, version := range s.store.Versions(u.id, region) {
-					if version != 0 && !yield(u, region*store.RegionChunks+int64(i)) {
-						return
-					}
+			for chunk := range s.storedChunks(u.id, 0) {
+				if !yield(u, chunk) {
+					return
 				}
 			}
 		}
 	}
 }
 
-// checkChunk reads a chunk from both copies' disks, within the budget, and repairs each from any that has
-// its blocks. It returns how many missing blocks it found, and how many blocks it could not get.
-func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
+// storedChunks lists a unit's chunks in order, beginning at from.
+func (s *Server) storedChunks(id cluster.UnitID, from int64) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		for _, region := range slices.Sorted(maps.Keys(s.store.Regions(id))) {
+			if region < from/store.RegionChunks {
+				continue
+			}
+			for i, version := range s.store.Versions(id, region) {
+				if chunk := region*store.RegionChunks + int64(i); version != 0 && chunk >= from && !yield(chunk) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// checked is what came of checking a chunk.
+type checked struct {
+	// fetched counts the missing blocks that were found, and unreadable the blocks that no copy gave.
+	fetched, unreadable int
+	// undecided is set if a copy may yet give one of those, and no current copy lists it as missing.
+	undecided bool
+}
+
+// checkChunk reads a chunk from both copies' disks, within the budget, and repairs each
+// from any that has its blocks. That includes the replaced copies that are named.
+func (u *unit) checkChunk(chunk int64, replaced ...cluster.NodeID) (found checked, err error) {
 	if err := u.s.pacer.Spend(u.s.ctx, cluster.ChunkSize); err != nil {
-		return 0, 0, err
+		return found, err
 	}
 	from := chunk * cluster.ChunkSize
 	err = u.holding(u.s.ctx, chunk, func() error {
@@ -129,17 +153,18 @@ func (u *unit) checkChunk(chunk int64) (fetched, unreadable int, err error) {
 		if err != nil {
 			return err
 		}
+		m.replaced = replaced
 		data, bad, late, err := u.s.verifyChunk(u.id, chunk)
 		if err != nil {
 			return err
 		}
 		defer data.Release()
 		bad, err = m.restore(data.B, bad, true)
-		fetched, unreadable = m.fetched, bad.Blocks.Count()
-		if err == nil && late && unreadable > 0 { // nothing is known of them
+		found = checked{m.fetched, bad.Blocks.Count(), !bad.Failed.Without(m.listed).Empty()}
+		if err == nil && late && found.unreadable > 0 { // nothing is known of them
 			return errReadHangs
 		}
 		return err
 	})
-	return fetched, unreadable, err
+	return found, err
 }

@@ -19,8 +19,8 @@ import (
 //
 // A stray goes if the log has destroyed its volume, or if the record lets it and the unit's primary agrees.
 // The permission may be months old, and the copies that it rested on may have died since, unknown
-// to the log. So the primary must say that it serves the unit now, from two copies: a single one may have
-// a bad block that nobody has met yet. Until then the copy stays.
+// to the log. So the primary must say that it serves the unit now, from two copies, and that
+// they need none of this one's blocks (needless.go). Until then the copy stays.
 
 const (
 	// straysTogether bounds the strays in one request.
@@ -33,6 +33,8 @@ const (
 type stray struct {
 	origin
 	rec *replica.Record
+	// unsettled is set if its replica ended with ops still in the store, so that a chunk's version may be ahead of its blocks.
+	unsettled bool
 }
 
 // permitted reports whether the log lets the server delete this very copy.
@@ -66,7 +68,7 @@ func (u *unit) leave() {
 	delete(s.units, u.id)
 	s.droppedIn[u.id] = rec.Epoch
 	if !blank {
-		s.strays[u.id] = stray{u.origin, rec}
+		s.strays[u.id] = stray{u.origin, rec, !u.replica.Settled()}
 		wait.Signal(s.strayed)
 	}
 }
@@ -171,18 +173,4 @@ func (s *Server) askToDrop(primary cluster.NodeID, claims []wire.Claim) {
 			s.dropData(claim.Unit)
 		}
 	}
-}
-
-// answerNeedless returns the claims to copies whose units this server serves from two copies, under a record that lets them go.
-func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims []wire.Claim) ([]wire.Claim, wire.Code) {
-	asker := s.member.View().Named(from.Name)
-	if asker == nil || s.Healthy() != nil || !store.DiskReads(s.fs) { // an idle store may not have noticed that its disk died
-		return nil, wire.Busy
-	}
-	return slices.DeleteFunc(claims, func(c wire.Claim) bool {
-		u := s.unit(c.Unit)
-		return u == nil || !look(u, func(r *replica.Replica) bool {
-			return r.Serving() && !r.Record().Degraded && stray{origin{covered: c.Epoch}, r.Record()}.permitted(asker.ID)
-		})
-	}), wire.OK
 }

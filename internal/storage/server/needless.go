@@ -1,0 +1,172 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"causeway/internal/base/fifo"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
+)
+
+// Why a replaced copy never takes the last good copy of a block with it.
+//
+// The log's permission to delete may be months old, and a move reads only the chunks that its target lacks.
+// So before the primary agrees, it scrubs the unit once more, with the replaced copy among those that it may repair from.
+// After that each block can be read from a current copy, or the replaced one does not have it either.
+
+// vettingLapses is how long a vetting outlasts its server's last question. One that returns later has the unit read afresh.
+const vettingLapses = time.Minute
+
+var errMayHaveBlocks = errors.New("no current copy can read some blocks, and I/O errors hide whether the replaced copy has them")
+
+// replacedCopy names a server's copy of a unit, by the last record that covered it.
+type replacedCopy struct {
+	unit    cluster.UnitID
+	on      cluster.NodeID
+	covered cluster.Epoch
+}
+
+// vetting is the scrub that one replaced copy waits for.
+type vetting struct {
+	replacedCopy
+	next int64 // the first chunk that has not passed; only the worker uses it
+
+	askedAt, notBefore time.Time
+	pause              time.Duration
+	queued, passed     bool
+}
+
+// vettings are a primary's. They run one at a time.
+type vettings struct {
+	mu    sync.Mutex
+	all   map[replacedCopy]*vetting
+	queue fifo.Queue[*vetting]
+	wake  chan struct{}
+}
+
+func (vs *vettings) init() { vs.all, vs.wake = map[replacedCopy]*vetting{}, make(chan struct{}, 1) }
+
+// ask reports whether a copy's vetting has passed, and otherwise has it go on.
+func (vs *vettings) ask(c replacedCopy) bool {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	v, now := vs.all[c], time.Now()
+	if v == nil || v.lapsed() {
+		v = &vetting{replacedCopy: c}
+		vs.all[c] = v
+	}
+	v.askedAt = now
+	if !v.passed && !v.queued && !now.Before(v.notBefore) {
+		v.queued = true
+		vs.queue.Push(v)
+		wait.Signal(vs.wake)
+	}
+	return v.passed
+}
+
+func (v *vetting) lapsed() bool { return time.Since(v.askedAt) > vettingLapses }
+
+func (vs *vettings) wanted(v *vetting) bool {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	return !v.lapsed()
+}
+
+func (vs *vettings) pop() *vetting {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if vs.queue.Len() == 0 {
+		return nil
+	}
+	return vs.queue.Pop()
+}
+
+// end notes how a turn ended. The pause after a failure grows, to spare a failing disk.
+func (vs *vettings) end(v *vetting, passed bool) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	v.queued, v.passed, v.notBefore = false, passed, time.Now().Add(v.pause)
+	v.pause = min(max(2*v.pause, minFetchPause), maxFetchPause)
+}
+
+func (vs *vettings) forgetLapsed() {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	maps.DeleteFunc(vs.all, func(_ replacedCopy, v *vetting) bool { return v.lapsed() })
+}
+
+// answerNeedless returns the claims to copies that may go: the record lets them, this server
+// serves their units from two copies, and their vettings have passed.
+func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims []wire.Claim) ([]wire.Claim, wire.Code) {
+	asker := s.member.View().Named(from.Name)
+	if asker == nil || s.Healthy() != nil || !store.DiskReads(s.fs) { // an idle store may not have noticed that its disk died
+		return nil, wire.Busy
+	}
+	return slices.DeleteFunc(claims, func(claim wire.Claim) bool {
+		c := replacedCopy{claim.Unit, asker.ID, claim.Epoch}
+		return s.servedWithout(c) == nil || !s.vettings.ask(c)
+	}), wire.OK
+}
+
+// servedWithout returns a copy's unit if this server serves it from two others, under a record that lets that one go.
+func (s *Server) servedWithout(c replacedCopy) *unit {
+	u := s.unit(c.unit)
+	if u == nil || !look(u, func(r *replica.Replica) bool {
+		return r.Serving() && !r.Record().Degraded && stray{origin: origin{covered: c.covered}, rec: r.Record()}.permitted(c.on)
+	}) {
+		return nil
+	}
+	return u
+}
+
+// vetReplaced gives the vettings their turns.
+func (s *Server) vetReplaced() {
+	sweep := time.NewTicker(vettingLapses)
+	defer sweep.Stop()
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-sweep.C:
+			s.vettings.forgetLapsed()
+		case <-s.vettings.wake:
+		}
+		for v := s.vettings.pop(); v != nil && s.ctx.Err() == nil; v = s.vettings.pop() {
+			err := s.vet(v)
+			s.vettings.end(v, err == nil)
+			if errors.Is(err, errMayHaveBlocks) {
+				s.log.Warn("a replaced copy is kept", "unit", v.unit, "server", v.on, "chunk", v.next, "error", err)
+			}
+		}
+	}
+}
+
+// vet goes on from the chunk at which the last turn ended.
+func (s *Server) vet(v *vetting) error {
+	for chunk := range s.storedChunks(v.unit, v.next) {
+		u := s.servedWithout(v.replacedCopy)
+		if u == nil || !s.vettings.wanted(v) {
+			return wire.Busy
+		}
+		v.next = chunk
+		found, err := u.checkChunk(chunk, v.on)
+		if err != nil {
+			return err
+		}
+		if found.undecided {
+			return errMayHaveBlocks
+		}
+	}
+	if s.servedWithout(v.replacedCopy) == nil || s.Healthy() != nil { // a store that has failed, or dropped the unit, lists no chunks
+		return wire.Busy
+	}
+	return nil
+}
