@@ -9,7 +9,9 @@ import (
 // In a swap the old primary finishes the writes that it has ordered, and then says so. The heads are
 // then equal. A new primary that began sooner would have the lower head and be dropped, which leaves
 // the only copy on the very server that the swap was to relieve. So it waits for that word however
-// long the link's queue is, unless the old primary falls silent or takes as long as a stalled copy may.
+// long the link's queue is, unless the old primary is dropped or takes as long as a stalled copy may.
+// In that last case it first asks the log to drop the old primary's copy, and allows StallAfter for that.
+// Its own has every acknowledged write, and the gateways send the others again.
 // Safety does not rest on the wait: a copy closes the session that it follows before it leads.
 
 // awaitsHandover reports whether a primary whose copy is still wanted may yet finish.
@@ -23,8 +25,21 @@ func (r *Replica) awaitsHandover() bool {
 		e.out.push(HandOver{old.primary.ID, wire.Close{Session: old.session, Record: e.rec.Signed}}) // it may be cut off from the log
 	}
 	e.out.push(Probe{old.primary.ID})
-	return !e.Host.Peer(old.primary.ID).Suspect() && !e.due(r.handoverBy)
+	if !e.rec.Current(old.primary.ID) && e.Host.Peer(old.primary.ID).Suspect() { // one that stays is needed, or must be dropped, in any case
+		return false
+	}
+	if !e.due(r.handoverBy) {
+		return true
+	}
+	if !e.rec.Current(old.primary.ID) || !r.trust.trusted || e.Host.DiskStalled() || e.Host.Slow() || e.due(r.handoverBy.Add(e.Host.Settings().StallAfter)) {
+		return false
+	}
+	r.log.propose(Topic{wire.Degrade, wire.Stalled, old.primary.ID}, wire.Claim{Head: r.local.durableHead})
+	return true
 }
+
+// AwaitsHandover reports whether the copy is a new primary that serves nothing only because the old one has yet to finish.
+func (r *Replica) AwaitsHandover() bool { return !r.handoverBy.IsZero() }
 
 // yield ends the copy's time as primary. In an orderly swap or move it first
 // finishes the requests in flight, so that all heads end up equal.
