@@ -20,24 +20,29 @@ const (
 	floorsPerEntry = 8192
 )
 
-// floorBatch holds the floors that servers have reported to the leader and that are not yet
-// committed. Losing it loses nothing: a server repeats each floor until it hears that the log has it.
+// floorBatch holds the floors that servers have reported and that are not yet committed. A server repeats each until it hears that
+// the log has it, but may die first. So every manager keeps them, and whichever leads commits them before it admits that server again.
+// However far the log is behind, a disk that was put back is then held against all that this manager has heard.
 type floorBatch struct {
 	mu     sync.Mutex
 	floors map[cluster.UnitID]wire.Floor
+	// left is how many there were after the last prune.
+	left int
 }
 
-// takeFloors returns those of a server's floors that the log already has. The leader keeps the rest for its next batch.
+// takeFloors returns those of a server's floors that the log already has. It keeps the rest for the next batch.
 func (m *Manager) takeFloors(s *placement.State, from cluster.NodeID, floors []wire.Floor) (logged []wire.Floor) {
-	l := m.leader.Load()
 	for _, f := range floors {
 		switch u := s.Unit(f.Unit); {
 		case u == nil || s.Restoring() || from != u.Primary && from != u.Secondary:
 		case f.Head().Compare(u.Floor) <= 0:
 			logged = append(logged, f)
-		case l != nil && u.Raises(f.Head()) && s.Knows(f.Epoch):
-			l.floors.add(f)
+		case u.Raises(f.Head()) && s.Knows(f.Epoch):
+			m.floors.add(f)
 		}
+	}
+	if m.floors.hasDoubled() {
+		m.floors.prune(s)
 	}
 	return logged
 }
@@ -53,9 +58,22 @@ func (b *floorBatch) add(f wire.Floor) {
 	}
 }
 
-func (b *floorBatch) list() []wire.Floor {
+// hasDoubled paces the pruning on a manager that does not lead, and so commits nothing.
+func (b *floorBatch) hasDoubled() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	return len(b.floors) > max(2*b.left, floorsPerEntry)
+}
+
+// prune forgets the floors that would raise nothing, and returns the rest.
+func (b *floorBatch) prune(s *placement.State) []wire.Floor {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.floors, func(id cluster.UnitID, f wire.Floor) bool {
+		u := s.Unit(id)
+		return u == nil || s.Restoring() || !u.Raises(f.Head()) || !s.Knows(f.Epoch)
+	})
+	b.left = len(b.floors)
 	return slices.Collect(maps.Values(b.floors))
 }
 
@@ -79,9 +97,11 @@ func (l *leader) logFloors() {
 	}
 }
 
-// commitFloors returns once every floor that has been reported to this leader is in the log.
+// commitFloors returns once every floor that has been reported to this manager is in the log.
 func (l *leader) commitFloors() error {
-	for floors := range slices.Chunk(l.floors.list(), floorsPerEntry) {
+	var all []wire.Floor
+	l.View(func(s *placement.State) { all = l.floors.prune(s) })
+	for floors := range slices.Chunk(all, floorsPerEntry) {
 		if _, err := l.propose(l.ctx, &placement.Command{Floors: floors}); err != nil {
 			return err
 		}

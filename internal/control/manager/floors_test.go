@@ -147,7 +147,7 @@ func BenchmarkFloorsSecond(b *testing.B) {
 						b.Fatal(code)
 					}
 				}
-				for floors := range slices.Chunk(l.floors.list(), floorsPerEntry) {
+				for floors := range slices.Chunk(l.floors.prune(m.state), floorsPerEntry) {
 					entry := (&placement.Command{Floors: floors}).Encode()
 					if _, err := (machine{m}).Apply(seq, entry); err != nil {
 						b.Fatal(err)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,5 +46,36 @@ func TestASlowLogLacksMoreThanTwoSecondsOfWrites(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		_, unlogged := s.writeBesideAHungLog(s.connect("w1", "g1"))
 		known.Bug(s, known.Always, unlogged > 2010*time.Millisecond, "the log lacked "+unlogged.String()+" of acknowledged writes")
+	})
+}
+
+// The log never gets the last write's floor from the leader that heard it, and no gateway remembers.
+func TestANewLeaderExposesCopiesThatWerePutBackWhileTheLogHung(t *testing.T) {
+	pairOrAlone(t, func(s *story, alone bool) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		servers, leader := s.currentCopies(c, alone), s.status().Leader
+		time.Sleep(3 * time.Second)
+		for _, m := range s.managers {
+			s.Disk(m.Name).HangSyncs(true)
+		}
+		s.write(c, '1') // its floor is the entry that hangs
+		time.Sleep(1500 * time.Millisecond)
+		putBack := s.snapshot(servers...)
+		s.write(c, '2')
+		time.Sleep(2 * time.Second)
+		for _, name := range slices.Concat(servers, s.named("g")) {
+			s.must(s.Stop(name, true))
+		}
+		s.isolate(true, leader)
+		for _, m := range s.managers {
+			s.Disk(m.Name).HangSyncs(false)
+		}
+		putBack()
+		for _, name := range s.named("g") {
+			s.must(s.Start(name))
+		}
+		time.Sleep(10 * time.Second)
+		s.expectUnavailable(s.connect("w2", "g2"))
 	})
 }
