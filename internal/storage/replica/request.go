@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -17,8 +19,9 @@ type Request struct {
 	Call any
 	Result
 
-	answered bool
-	hold     Hold
+	answered    bool
+	throttledAt time.Time
+	hold        Hold
 
 	// A write is acknowledged when op is on every required copy. head is the unit's after it.
 	op   opNumber

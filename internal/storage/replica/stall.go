@@ -33,6 +33,7 @@ func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 	if len(c.parked) > 0 {
 		c.parkedFor += TickEvery
 	}
+	c.limitThrottle()
 	r.Step(now)
 	if p.stalled || c.parkedFor >= e.Host.Settings().StallAfter {
 		c.shed(p.reading())

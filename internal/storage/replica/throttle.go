@@ -24,6 +24,10 @@ const outrunSpan, outrunTimes = 3 * time.Second, 4
 // writers of a unit with two sound copies do not wait for it, even if the move then never ends.
 const leastTaken = 6 << 20
 
+// Nor do they go on waiting once a write has waited for this share of the deadline. Writers with that much in flight would
+// wait as long ever after, were the target to count. The move then stops gaining, and the managers try another target.
+const longestHeldShare = 3
+
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
 // with each packet, however long its queue is, so no queue excuses this silence.
 const throttleSilence = 3 * TickEvery
@@ -36,6 +40,8 @@ type pace struct {
 	// stored is the bytes of writes that the learner has answered since then. crawls is set if it was behind, and took too little, in the last span.
 	stored int64
 	crawls bool
+	// heldTooLong is set for good once a write has waited too long for it.
+	heldTooLong bool
 	// silences are its link's, and pauses its disk's.
 	silences, pauses silences
 	// credit is the bytes that writers may add to a long backlog.
@@ -74,7 +80,7 @@ func (l *Learner) draining() bool {
 }
 
 func (l *Learner) noteOutrun() {
-	if l.f.id == l.p.rec.Target && !l.crawls {
+	if l.f.id == l.p.rec.Target && !l.crawls && !l.heldTooLong {
 		l.p.outran = l.f.id
 	}
 }
@@ -103,9 +109,21 @@ func (p *primary) urgent() bool { return p.alone || p.outran != 0 }
 // throttle starts a write, unless it must wait. Writes start in order of arrival.
 func (c *clients) throttle(q *Request) {
 	if c.throttled.Len() > 0 || c.primary.outrunsLearners() {
+		q.throttledAt = c.now
 		c.throttled.Push(q)
 	} else {
 		c.startWrite(q)
+	}
+}
+
+// limitThrottle ends the urgency of a move that has held a write for too long.
+func (c *clients) limitThrottle() {
+	p := c.primary
+	if c.throttled.Len() == 0 || c.now.Sub(c.throttled.Peek().throttledAt) < c.Host.Settings().Deadline/longestHeldShare {
+		return
+	}
+	if f := p.follower(p.outran); f != nil && f.learner != nil && !p.alone {
+		f.learner.heldTooLong, p.outran = true, 0
 	}
 }
 
