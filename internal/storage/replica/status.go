@@ -17,6 +17,12 @@ func (r *Replica) Stopped() bool { return r.env.dropped }
 // Serving reports whether requests may start.
 func (r *Replica) Serving() bool { return r.primary.serving() }
 
+// Awaited reports whether a client is known to wait for the unit, here or at its silent primary.
+func (r *Replica) Awaited() bool {
+	c := &r.clients
+	return c.inFlight() || len(c.parked) > 0 || len(c.ranges.holds) > 0 || r.env.now.Before(r.failover.silentUntil)
+}
+
 // Backlog returns how many of the copy's ops wait for a disk, here or on a follower.
 func (r *Replica) Backlog() int {
 	return int(r.local.submitted-r.local.durable) + r.clients.writes.Len()

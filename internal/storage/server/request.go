@@ -45,6 +45,7 @@ func (s *Server) handleIO(call *link.Request) {
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
 	u.mu.Lock()
 	u.replica.Request(&q.Request)
+	s.hurry(u.id)
 	u.unlock()
 }
 

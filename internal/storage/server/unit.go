@@ -84,7 +84,7 @@ func (u *unit) perform(out replica.Output) {
 		u.ahead = resync.Buffer{}
 
 	case replica.Propose:
-		s.ask(out)
+		u.propose(out)
 	case replica.AskGateways:
 		u.doubt = out.Round
 		wait.Signal(s.doubts)

@@ -116,6 +116,9 @@ func TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits(t *testing.T) {
 		s.write(c, '2')
 		took := time.Since(began)
 		s.expect(c, '2')
-		known.Bug(s, known.Sometimes, took > 500*time.Millisecond, fmt.Sprintf("a write to the only unit in use waited %v", took))
+		if took > 500*time.Millisecond {
+			s.Errorf("a write to the only unit in use waited %v", took)
+		}
+		s.await("the idle units' approvals", func() bool { time.Sleep(time.Second); return s.status().Units.Degraded == 8000 })
 	})
 }
