@@ -214,6 +214,8 @@ type Proof struct {
 	Blocks  BlockMask
 	Since   cluster.Head
 	Version uint64
+	// Until, unless zero, leaves out a copy that went on from Since in another epoch than Until's, or past Until.
+	Until cluster.Head `cbor:",omitzero"`
 }
 
 // Inspected answers Inspect.

@@ -123,11 +123,12 @@ func (p *primary) goAlone() bool {
 	if !p.rec.Alone() || p.alone || !p.trust.trusted {
 		return false
 	}
+	until := p.local.head
 	if p.local.head.Epoch < p.rec.Epoch && p.order(&store.Op{Kind: store.Write}) != wire.OK {
 		p.wantTick()
 		return false
 	}
-	p.complete, p.alone, p.changes = true, true, newChangeLog()
+	p.complete, p.alone, p.changes = true, true, newChangeLog(cluster.MaxHead(p.acknowledged, p.inherited), until)
 	return true
 }
 

@@ -84,7 +84,7 @@ func (r *Replica) Proven(chunk int64, proofs []wire.Proof) (blocks store.Mask) {
 	}
 	sameHistory := l.rec.AsideOn(l.Self) == nil || slices.Contains(l.rec.Sources, l.Self)
 	for _, p := range proofs {
-		if sameHistory && l.hasReached(p.Since) || version != 0 && uint64(version) == p.Version && r.Settled() {
+		if sameHistory && l.hasReached(p.Since) && l.stoppedBy(p) || version != 0 && uint64(version) == p.Version && r.Settled() {
 			blocks = blocks.Or(p.Blocks)
 		}
 	}
@@ -100,6 +100,12 @@ func (r *Replica) Settled() bool { return r.local.durable == r.local.submitted }
 // Accepting a loss starts another history, so a head from before that proves nothing.
 func (l *local) hasReached(head cluster.Head) bool {
 	return head != cluster.Head{} && head.Epoch >= l.rec.Accepted && l.Store.Reached(l.rec.ID).Compare(head) >= 0
+}
+
+// stoppedBy reports whether this copy has had no write beyond those that a proof allows for.
+func (l *local) stoppedBy(p wire.Proof) bool {
+	reached := l.Store.Reached(l.rec.ID)
+	return p.Until == cluster.Head{} || reached == p.Since || reached.Epoch == p.Until.Epoch && reached.Seq <= p.Until.Seq
 }
 
 // markMissing says what becomes of the blocks that the sender of a chunk could not read.

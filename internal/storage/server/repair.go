@@ -50,20 +50,27 @@ func (u *unit) outlast(own *diskRead, offset int64) {
 	}
 }
 
-// readPatiently is readRepaired for a client. It tries again through I/O errors, and
-// returns a *store.CorruptError if some blocks stay unreadable.
+// readPatiently is readRepaired for a client. It tries again through I/O errors, and returns a *store.CorruptError if some blocks
+// stay unreadable. While a stale copy is away it returns wire.Busy instead, so that the request's own deadline decides.
 func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 	for attempts := (retries{}); ; {
+		away := u.awaitsStale()
 		data, bad, err := u.readRepaired(offset, size)
 		if err != nil || bad.Blocks.Empty() {
 			return data, err
 		}
 		data.Release()
-		if pause, again := attempts.next(retryFor(u.s.settings())); bad.Failed.Empty() || !again || !wait.Sleep(u.s.ctx, pause) {
-			u.s.log.Error("no copy can supply some blocks", "unit", u.id, "offset", offset, "error", &bad)
-			u.s.counts.unreadable.Add(uint64(bad.Blocks.Count()))
-			return buf.Buf{}, &bad
+		away = (away || u.awaitsStale()) && bad.Lost.Empty()
+		pause, again := attempts.next(retryFor(u.s.settings()))
+		if again && (away || !bad.Failed.Empty()) && wait.Sleep(u.s.ctx, pause) {
+			continue
 		}
+		u.s.log.Error("no copy can supply some blocks", "unit", u.id, "offset", offset, "error", &bad)
+		if away {
+			return buf.Buf{}, wire.Busy
+		}
+		u.s.counts.unreadable.Add(uint64(bad.Blocks.Count()))
+		return buf.Buf{}, &bad
 	}
 }
 
@@ -184,7 +191,7 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 		}
 	}
 	for _, id := range m.donors.Former {
-		if node := s.member.View().Node(id); node != nil && !node.Down {
+		if !s.away(id) {
 			m.askFormer(id, missing, theirs.Missing)
 		}
 	}
@@ -231,6 +238,20 @@ func (m *readRepair) askCaches() {
 	}
 }
 
+// away reports whether a server is not worth asking. Its verdict outlasts its fault.
+func (s *Server) away(id cluster.NodeID) bool {
+	node := s.member.View().Node(id)
+	return node == nil || node.Down && !s.partner(id).Back()
+}
+
+// awaitsStale reports whether a stale copy, which may have any block that is bad here, may yet return.
+func (u *unit) awaitsStale() bool {
+	return slices.ContainsFunc(u.record().Stale, func(id cluster.NodeID) bool {
+		node := u.s.member.View().Node(id)
+		return node != nil && !node.Removed && !node.Failed && u.s.away(id)
+	})
+}
+
 // askFormer asks a copy that is in no session. It is told what this copy and the secondary are missing.
 func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) {
 	s, want := m.u.s, m.bad.Blocks
@@ -238,7 +259,7 @@ func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) {
 	if want.Empty() || err != nil {
 		return
 	}
-	proofs := []wire.Proof{here, there, {Blocks: want, Version: uint64(version)}}
+	proofs := []wire.Proof{here, there, {Blocks: want, Version: uint64(version)}, look(m.u, func(r *replica.Replica) wire.Proof { return r.Unchanged(m.chunk()) })}
 	if _, err := m.ask(s.ctx, s.partner(id), wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectFormer, Want: want, Proofs: proofs}, false); err != nil {
 		m.bad.Failed = m.bad.Failed.Or(want)
 	}
