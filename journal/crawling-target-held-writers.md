@@ -11,5 +11,14 @@ The test is `TestACrawlingTargetHoldsUpNoWriter`. Its first draft wrote to one c
 
 The cost is that a move to such a target may never end while the writers go on, as in 54d7575. The same test marks that as an open bug. The unit keeps its two copies meanwhile.
 
-Another tester (a model) showed what a fixed limit leaves: with a target of 20 Mbit/s the writers still wait 15 to 17 s, with no error. That is open. Choosing another target would be the better cure, and was not tried.
-The script `move-target-just-above-the-crawl-limit-stalls-writers` is expected to fail.
+Another tester (a model) showed what a fixed limit leaves: with a target of 20 Mbit/s the writers still waited 15 to 17 s, with no error.
+Now they also stop waiting for a target once one write has waited a third of the deadline. The move then stops gaining, and the planner gives it to another server, as it does with any that stalls.
+In that script the longest write took 6.7 s, and the writers were back at 44 MiB/s within 20 s. The test is `TestAMoveThatWouldHoldWritersTooLongEndsElsewhere`.
+
+## Why no rule gives both
+
+Let writers keep D bytes in flight, all over the unit, and let no write wait longer than W. They then write at least D/W bytes a second. A target that takes less falls behind for ever.
+And if it were counted all the same, every write would wait for it. So with no better target, either the move waits for the writers or they wait for it, and with two sound copies the move waits.
+That is the cost: a move that only such a target can take does not end while those writers go on. Before, it ended if the target took 2 MiB/s.
+
+The limit on waits could not replace the one of 2 MiB/s. A writer with little in flight never waits long, and would be held to under 1 MiB/s for the whole move.

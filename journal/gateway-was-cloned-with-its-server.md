@@ -9,12 +9,20 @@ The clone acknowledges a write, and a later read through the original gateway gi
 
 **Cause.** [A server's clone](clone-passed-for-a-reboot.md) waits until every gateway has heard of it. The gateway's clone answers for that gateway, though the earlier process runs on.
 
-**Why it is not fixed.** Outside the cut, every disk and message is as if that machine had lost power and started again, and then the clones must serve.
-Inside, every message is as if all other nodes had lost power, and then connected clients must go on. No fix was built. Each way out changes a promise:
+**Why it cannot be closed.** Call the server and the gateway the island, and take two histories.
 
-| way out | price |
+1. The island loses power, and starts again from its disks. Everybody else runs on. The unit must be served again with no operator, or a power cut of one machine would stop it for good.
+2. The island is cut off, and runs on. Nothing else happens. Its connected clients must go on, since an outage of the managers looks the same from there.
+
+Now cut the island off, and boot clones of its disks outside. The clones and all other nodes get exactly the disks and messages of the first history, so they acknowledge a write.
+The island gets exactly those of the second, so it answers a read, and no message has told it of that write. Any rule that stops one of the two does so in its plain history too, where it gives `EIO` after an ordinary fault.
+
+The argument allows any protocol, clocks included. It assumes only that a clone cannot tell itself from a reboot, and [what was tried for that](clone-passed-for-a-reboot.md) failed. No code was written for these ways out:
+
+| way out | the history that it stops |
 | --- | --- |
-| Count a gateway's earlier process as ended only after a recorded stop, or an operator's word | Gateways need disks, and after a power cut nothing is served until somebody comes. |
-| Serve only under a lease from the leader | Safety rests on clocks, and clients stop without a leader. |
+| Count a gateway's earlier process as ended only after a recorded stop, or an operator's word | The first: after a power cut nothing is served until somebody comes. |
+| Serve only under a lease from the leader | The second: clients stop without a leader. Safety also rests on clocks. |
+| Have an only copy confirm each request with most managers, or else with every gateway | The second, as soon as the cut leaves one gateway outside. It also fails if every gateway is cloned. |
 
 To avoid it, have the hypervisor power a machine off before it starts another in its place.

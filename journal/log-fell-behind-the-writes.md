@@ -17,6 +17,20 @@ On a machine so starved that the leader is silent for that long, the bound there
 
 Its tests went with it.
 
+## Why the bound cannot hold
+
+While the managers cannot commit, a write is either acknowledged, and the log lacks it, or it waits. Their fault can outlast any deadline, and clients must go on through it.
+So the log's lag has no bound that does not stop clients.
+
+## What was done instead
+
+The lag matters only when a server returns on a disk that was put back. The leader already committed the floors that it had heard before it admitted that server. But if the leader changed, they were lost,
+and a slow log often changes its leader. Servers report to every manager, so now every manager keeps the floors that the log lacks, and the next leader commits them first.
+A write is then missed only if that manager had not heard of it, or has restarted since. No write waits.
+
+The test is `TestANewLeaderExposesCopiesThatWerePutBackWhileTheLogHung` in `sim`, which read old data before. It was not run on real processes.
+The cost is memory on managers that do not lead, up to one floor for each unit. That was not measured.
+
 ## Measurement
 
 Each lab had 3 managers, 6 servers, 3 gateways and 396,006 units of 1 MiB. For 90 s fio wrote 4 KiB blocks at random over all of them, 128 at a time. Six more units were written as probes, from 15 s earlier.

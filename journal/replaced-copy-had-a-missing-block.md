@@ -14,4 +14,4 @@ The test is `TestAReplacedCopyIsKeptForABlockThatHasGoneMissingSince`. The cost 
 That left a server that returned before the rebuild had ended: it deleted its copy, and was refilled without the block. So the primary now does refuse while it lacks a second copy
 (`TestAReplacedCopyStaysWhileItsUnitIsOnOneCopy`). The kept copy can still be the rebuild's target. The cost is that `discard-aside` and `give-up` free no room until the unit has two copies.
 
-**Still open:** if the same block has gone bad on both current copies, and no move or resync has met it, a returning server deletes its copy (`TestAReplacedCopyStaysForABlockThatBothSuccessorsHaveLost`).
+A block that has gone bad on both current copies unnoticed has [its own entry](replaced-copy-had-the-last-good-block.md).

@@ -33,9 +33,6 @@ func TestScripts(t *testing.T) {
 		{name: "small-probes-hide-the-clean-route", chance: Sometimes},
 		{name: "attach-forgets-the-only-gateway-for-a-unit", chance: Sometimes},
 		{name: "drain-refuses-attach-with-no-other-gateway", chance: Sometimes},
-		{name: "long-queue-leaves-the-only-copy-in-maintenance", chance: Sometimes},
-		{name: "move-target-just-above-the-crawl-limit-stalls-writers", chance: Sometimes},
-		{name: "replaced-copy-leaves-no-room-for-the-second", chance: Sometimes},
 		{name: "guest-saved-on-a-read-only-connection-is-resumed", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
