@@ -13,7 +13,7 @@ The cost is that a move to such a target may never end while the writers go on, 
 
 Another tester (a model) showed what a fixed limit leaves: with a target of 20 Mbit/s the writers still waited 15 to 17 s, with no error.
 Now they also stop waiting for a target once one write has waited a third of the deadline. The move then stops gaining, and the planner gives it to another server, as it does with any that stalls.
-In that script the longest write took 6.7 s, and the writers were back at 44 MiB/s within 20 s. The test is `TestAMoveThatWouldHoldWritersTooLongEndsElsewhere`.
+In that script the longest write took 6.7 s, and the writers were back at 43 MiB/s within 25 s. The test is `TestAMoveThatWouldHoldWritersTooLongEndsElsewhere`.
 
 ## Why no rule gives both
 
