@@ -82,6 +82,7 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 	v := g.named[q.Volume]
 	a.Epoch = cluster.Epoch(g.applied.Load())
 	g.mu.RUnlock()
+	g.depositForTrash(q.Receipts)
 	if v == nil {
 		return a, nil, wire.NotFound
 	}

@@ -54,7 +54,7 @@ func (dep *deposit) taken(joined cluster.Epoch, sent receipts) (more bool) {
 // takeDeposit keeps the receipts of an attach that may write to a volume. The unit's
 // copies may have asked this gateway already, so it shows them any that is news to it.
 func (g *Gateway) takeDeposit(v *cluster.Volume, left receipts) {
-	d, now := g.dispatcher, time.Now()
+	d := g.dispatcher
 	for id, r := range left {
 		r = g.member.View().ReceiptKey.Open(id, r)
 		if r == (wire.Receipt{}) || id.Volume() != v.ID || id.Index() >= v.Units() {
@@ -65,11 +65,17 @@ func (g *Gateway) takeDeposit(v *cluster.Volume, left receipts) {
 		d.receipts.raise(id, r)
 		d.mu.Unlock()
 		if known.Since != r.Since || known.Head.Compare(r.Head) < 0 {
-			d.submit(&piece{ // the cheapest request: it reads nothing from the disk
-				io:        wire.IO{Op: wire.Map, Unit: id, Length: cluster.BlockSize, Seen: r},
-				forwarded: true, began: now, deadline: now.Add(g.pipeline.deadline()),
-				done: func(wire.Code, []byte, buf.Buf) {},
-			})
+			g.showCopies(id, r)
 		}
 	}
+}
+
+// showCopies has a unit's primary weigh a receipt.
+func (g *Gateway) showCopies(id cluster.UnitID, r wire.Receipt) {
+	now := time.Now()
+	g.dispatcher.submit(&piece{ // the cheapest request: it reads nothing from the disk
+		io:        wire.IO{Op: wire.Map, Unit: id, Length: cluster.BlockSize, Seen: r},
+		forwarded: true, began: now, deadline: now.Add(g.pipeline.deadline()),
+		done: func(wire.Code, []byte, buf.Buf) {},
+	})
 }

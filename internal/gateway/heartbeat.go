@@ -19,6 +19,9 @@ func (a *Attachment) beat(ctx context.Context) {
 	var deposited deposit
 	for pause := beatEvery; wait.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, timing.Retry)
+		if a.router.named.Load() == 0 { // no gateway takes a heartbeat while the volume is in the trash, so each carries the receipts
+			deposited = deposit{}
+		}
 		owed := deposited.owed(a.dispatcher)
 		found, from, err := a.askAny(asking, a.gateways(), wire.Attach{Receipts: owed})
 		cancel()

@@ -53,7 +53,7 @@ func (rs receipts) show(p *piece) {
 	}
 }
 
-func (g *Gateway) answerSeen(ctx context.Context, _ cluster.Identity, q wire.Seen) (receipts, wire.Code) {
+func (g *Gateway) answerSeen(ctx context.Context, from cluster.Identity, q wire.Seen) (receipts, wire.Code) {
 	if young := depositsWait - time.Since(g.started); young > 0 && !wait.Sleep(ctx, young) {
 		return nil, wire.Busy
 	}
@@ -63,6 +63,9 @@ func (g *Gateway) answerSeen(ctx context.Context, _ cluster.Identity, q wire.See
 	for _, id := range q.Units {
 		if r, ok := g.dispatcher.receipts[id]; ok {
 			found[id] = r
+		}
+		if r, ok := g.trash.lodged[from.Name][id]; ok {
+			found.raise(id, r)
 		}
 	}
 	return found, wire.OK
@@ -79,6 +82,8 @@ func (g *Gateway) answerLodge(_ context.Context, from cluster.Identity, lodged w
 		switch unit := g.routes.units[id]; {
 		case unit != nil && server != nil && (server.ID == unit.primary || server.ID == unit.secondary):
 			g.dispatcher.receipts.raise(id, r)
+		case g.trash.has(id):
+			g.trash.lodge(from.Name, id, r)
 		case r.Head.Epoch > applied:
 			code = wire.Busy
 		}

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"maps"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A volume in the trash may come back, and its copies may restart meanwhile. So a gateway is a witness for it as for any other,
+// though it has neither its access lists nor its routes. An attach's receipts are sealed, and need no list. A server's are
+// not, and without a route nothing shows that the unit is its own, so they are given back to that server alone.
+
+// maxLodged bounds the receipts that one server may lodge for the trash.
+const maxLodged = 1 << 19
+
+// trash is what a gateway keeps for the volumes in it. The dispatcher's lock guards it.
+type trash struct {
+	volumes map[cluster.VolumeID]bool
+	// unshown has the attaches' receipts that the units' copies may not have seen.
+	unshown receipts
+	lodged  map[string]receipts // by server
+}
+
+func newTrash() trash {
+	return trash{volumes: map[cluster.VolumeID]bool{}, unshown: receipts{}, lodged: map[string]receipts{}}
+}
+
+func (t *trash) has(id cluster.UnitID) bool { return t.volumes[id.Volume()] }
+
+func (t *trash) lodge(server string, id cluster.UnitID, r wire.Receipt) {
+	if t.lodged[server] == nil {
+		t.lodged[server] = receipts{}
+	}
+	if len(t.lodged[server]) < maxLodged {
+		t.lodged[server].raise(id, r)
+	}
+}
+
+// follow takes a delta, and returns the unshown receipts of the volumes that have come back.
+func (t *trash) follow(d *cluster.Delta) (back receipts) {
+	if d.Full {
+		clear(t.volumes)
+	}
+	for _, id := range d.DeletedVolumes {
+		delete(t.volumes, id)
+	}
+	for _, v := range d.Volumes {
+		delete(t.volumes, v.ID)
+	}
+	for _, id := range d.Trashed {
+		t.volumes[id] = true
+	}
+	for _, lodged := range t.lodged {
+		lodged.dropDestroyed(d)
+	}
+	t.unshown.dropDestroyed(d)
+	if len(d.Volumes) > 0 {
+		back = maps.Clone(t.unshown)
+		maps.DeleteFunc(back, func(id cluster.UnitID, _ wire.Receipt) bool { return t.has(id) })
+		maps.DeleteFunc(t.unshown, func(id cluster.UnitID, _ wire.Receipt) bool { return !t.has(id) })
+	}
+	return back
+}
+
+// depositForTrash keeps those of an attach's receipts that are for volumes in the trash.
+func (g *Gateway) depositForTrash(left receipts) {
+	if len(left) == 0 {
+		return
+	}
+	d := g.dispatcher
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, sealed := range left {
+		if !g.trash.has(id) {
+			continue
+		}
+		if r := g.member.View().ReceiptKey.Open(id, sealed); r != (wire.Receipt{}) {
+			d.receipts.raise(id, r)
+			g.trash.unshown.raise(id, r)
+		}
+	}
+}
