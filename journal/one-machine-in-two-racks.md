@@ -21,5 +21,10 @@ Containers on one machine can no longer be several racks, except on loopback.
 
 ## What failed, and what is left
 
-A new server is not refused if its neighbour has not run since the machine's last boot. `status` warns once it has. `TestAMachineIsKnownAfterItsReboot` is expected to
-fail.
+At first a new server was not refused if its neighbour had not run since the machine's last boot. A Join now also has a hash of `/etc/machine-id`.
+Since clones share that, it refuses only a new server, only while the neighbour is `down`, and not once servers of several racks have the same ID.
+The tests are `TestAMachineIsKnownAfterItsReboot` and `TestClonesOfOneSystemAreSeveralMachines`. It was not tried with a real reboot.
+The cost is that the first clone in a second rack is refused while its sibling is down.
+
+The server is still admitted before its neighbour has been found `down`, as when the managers rebooted too, or where the ID is missing or shared. `TestAMachineIsKnownBeforeItsServerIsFoundDown` is expected to fail.
+Once the neighbour runs, the machine takes no new copies, and is drained if a unit has both there.

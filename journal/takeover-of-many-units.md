@@ -1,15 +1,29 @@
-# A write waits for the takeover of all of a server's units
+# A write waited for the takeover of all of a server's units
 
-Still open. [An earlier run](many-units.md) took 29 s to take over 400,000 units on two servers.
+Found by a developer (a model), by measuring. [An earlier run](many-units.md) took 29 s to take over 400,000 units on two servers.
 
 We repeated it once on real processes, on a busy machine, with a block in every unit. After one server was killed, a batch of 16 writes to random units waited 30.7 s,
 and only 80 writes were served in 45 s. None failed. The survivor had by then stopped reporting, and 398,419 units were on one copy.
 
 ## Cause
 
-The survivor is approved for all the units, whether or not anybody waits for them, and a client's unit does not go ahead. In simulation a write was answered only once all 16,000 were.
+The survivor asked for all the units in one request, whether or not anybody waited for them, and a client's unit did not go ahead. In simulation a write was answered only once all 16,000 were.
+
+## Fix
+
+A unit that a client waits for asks at once. At most 256 idle ones for each dead partner are on their way to the log, and one of those that wait goes ahead when a request or a gateway's hint reaches it.
 
 ## Test
 
-`TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits`, which is expected to fail. Work takes no virtual time, so it narrows the managers' ports instead. A write then waits 0.06 s among 100 units,
-and 1.8 to 8.7 s among 8,000. That shows what the write waits for, and not how long a real one takes. No fix was tried.
+`TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits`. Work takes no virtual time, so it narrows the managers' ports instead. Before the fix a write waited 1.8 to 8.7 s among 8,000 units, and now under 0.5 s.
+
+On real processes, two servers had 400,000 empty units, on 3 cores shared with other tests, on a machine with a load of about 100. One server was killed while a client wrote batches of 16 blocks. Each build ran once.
+
+| | writes in 45 s | longest batch | errors |
+| --- | --- | --- | --- |
+| Before | 32 | 120 s | 5 |
+| After | 896 | 14 s | 0 |
+
+## Cost
+
+A pair with more than 256 idle units takes several commits and decisions to go on alone, so `status` counts them as on one copy later. In neither run above were all approved within 150 s.

@@ -24,6 +24,8 @@ type Join struct {
 	Stopped cluster.Nonce `cbor:",omitempty"`
 	// Machine is the same for all the servers that one running kernel has, or zero.
 	Machine uint64 `cbor:",omitempty"`
+	// System is the same for all the boots of one installed system, and for its careless clones, or zero.
+	System uint64 `cbor:",omitempty"`
 	// Cluster is the cluster that the disk belongs to, or zero.
 	Cluster  cluster.Nonce
 	Capacity int64
@@ -45,8 +47,8 @@ type Join struct {
 // Site is where a server runs, as far as its rack is concerned.
 type Site struct {
 	cluster.Address
-	// Machine is as in Join.
-	Machine uint64 `cbor:",omitempty"`
+	// Machine and System are as in Join.
+	Machine, System uint64 `cbor:",omitempty"`
 }
 
 // Joined answers Join.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"causeway/internal/cluster"
 	"causeway/internal/testbed/known"
 )
 
@@ -31,12 +32,43 @@ func TestAMachineWithTwoAddressesIsInOneRack(t *testing.T) {
 	}
 }
 
+// onSystem is a server's start in one boot of an installed system.
+func (f *fixture) onSystem(system, boot uint64, name, rack, addr string) Command {
+	c := f.startAt(name, rack, addr)
+	c.Join.System, c.Join.Machine = system, boot
+	return c
+}
+
+func (f *fixture) findDown(name string) {
+	f.must(react(Reaction{Action: ActionDown, Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{f.Named(name).ID}}}))
+}
+
 func TestAMachineIsKnownAfterItsReboot(t *testing.T) {
 	f := newFixture(t, 1, 0, 0)
-	first, second := f.startAt("s1", "r1", "10.0.0.1:1"), f.startAt("s2", "r2", "10.9.0.1:1")
-	first.Join.Machine, second.Join.Machine = 1, 3 // two boots of one machine
-	f.must(first)
-	known.Bug(t, known.Always, f.do(second).Err == nil, "a server joins another rack before its neighbour has run since the reboot")
+	f.must(f.onSystem(7, 1, "s1", "r1", "10.0.0.1:1"))
+	f.findDown("s1")
+	f.reload()
+	f.refuse(f.onSystem(7, 3, "s2", "r2", "10.9.0.1:1"), "set its rack to r1")
+	f.must(f.onSystem(7, 3, "s2", "r1", "10.9.0.1:1"))
+	f.must(f.onSystem(9, 5, "s3", "r2", "10.0.0.3:1"))
+	f.must(f.onSystem(7, 3, "lab", "r3", "127.0.0.1:1"))
+}
+
+func TestClonesOfOneSystemAreSeveralMachines(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	f.must(f.onSystem(7, 1, "s1", "r1", "10.0.0.1:1"))
+	f.must(f.onSystem(7, 3, "s2", "r2", "10.0.0.2:1"))
+	f.findDown("s1")
+	f.must(f.onSystem(7, 5, "s3", "r3", "10.0.0.3:1"))
+	f.must(f.onSystem(7, 9, "s2", "r2", "10.0.0.2:1"))
+	f.must(create("v", 1))
+}
+
+// The managers see the same when a clone of a running server's system joins.
+func TestAMachineIsKnownBeforeItsServerIsFoundDown(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	f.must(f.onSystem(7, 1, "s1", "r1", "10.0.0.1:1"))
+	known.Bug(t, known.Always, f.do(f.onSystem(7, 3, "s2", "r2", "10.9.0.1:1")).Err == nil, "a server joins another rack before its neighbour has been missed since the reboot")
 }
 
 func TestAServerThatMovesToAnotherRacksMachineIsNoSecondRack(t *testing.T) {

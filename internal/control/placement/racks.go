@@ -58,7 +58,7 @@ func sameMachine(a, b wire.Site) bool {
 func (n *Node) site() wire.Site { return wire.Site{Address: n.Address, Machine: n.Machine} }
 
 func (j *Join) site() wire.Site {
-	return wire.Site{Address: cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}, Machine: j.Machine}
+	return wire.Site{Address: cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}, Machine: j.Machine, System: j.System}
 }
 
 func (s *State) servers() []*Node {
@@ -84,8 +84,19 @@ func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 			return fmt.Errorf("%s names the rack %s, but is at %s with %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[5]s; if the machine has changed racks, stop %[4]s first; if %[4]s has left that address, restart or remove it",
 				a.Name, a.Rack, machine(other.Addr), other.Name, other.Rack)
 		}
+		if was == nil && rebootedWithout(a, other, servers) {
+			return fmt.Errorf("%s names the rack %s, but has the /etc/machine-id of %s of rack %s, which is down, so one machine could hold both copies of a unit: set its rack to %[4]s; if this is another machine, give it an ID of its own, or start %[3]s first",
+				a.Name, a.Rack, other.Name, other.Rack)
+		}
 	}
 	return nil
+}
+
+// rebootedWithout reports whether a site may be another server's machine, on which that one has not run since a reboot. Clones
+// share the system's ID. So it counts only while that server is down, and unless servers of several racks already have it.
+func rebootedWithout(a wire.Site, other *Node, servers []*Node) bool {
+	return other.Down && a.System != 0 && a.System == other.System && machine(a.Addr) != "" && machine(other.Addr) != "" &&
+		!slices.ContainsFunc(servers, func(n *Node) bool { return n.System == a.System && n.Rack != other.Rack })
 }
 
 // mayShareMachine reports whether a server, recorded as was, may join at the host of another rack's server.

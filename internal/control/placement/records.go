@@ -22,8 +22,8 @@ type Node struct {
 	Over []cluster.Nonce
 	// Folder is the running process's wire.Join.Folder, which only the entries of earlier formats read.
 	Folder uint64 `cbor:",omitempty"`
-	// Machine is its wire.Join.Machine.
-	Machine uint64 `cbor:",omitempty"`
+	// Machine and System are as in its wire.Join.
+	Machine, System uint64 `cbor:",omitempty"`
 	// Straddles is set while its machine has servers of several racks (machines.go).
 	Straddles bool `cbor:",omitempty"`
 	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.

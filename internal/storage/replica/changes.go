@@ -17,7 +17,7 @@ const maxChanged = 1 << 18
 type changeLog struct {
 	// It has every write after since. until was the head when it began: no other copy has a later write of this history.
 	since, until cluster.Head
-	chunks map[uint32]*chunkChange
+	chunks       map[uint32]*chunkChange
 	// trimmed chunks are resynced whole, which is just the blocks that have been written since. Forgetting their
 	// entries would not do: until the trim is durable, a write would take the old version from the store as its base.
 	trimmed roaring.Bitmap
