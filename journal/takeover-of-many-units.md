@@ -13,6 +13,8 @@ The survivor asked for all the units in one request, whether or not anybody wait
 
 A unit that a client waits for asks at once. At most 256 idle ones for each dead partner are on their way to the log, and one of those that wait goes ahead when a request or a gateway's hint reaches it.
 
+A profile then showed a second cause: each hint had the survivor visit all its units again, and the visits piled up until it stopped reporting. Now none begins while one runs, or once the partner is `down`.
+
 ## Test
 
 `TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits`. Work takes no virtual time, so it narrows the managers' ports instead. Before the fix a write waited 1.8 to 8.7 s among 8,000 units, and now under 0.5 s.
@@ -22,8 +24,9 @@ On real processes, two servers had 400,000 empty units, on 3 cores shared with o
 | | writes in 45 s | longest batch | errors |
 | --- | --- | --- | --- |
 | Before | 32 | 120 s | 5 |
-| After | 896 | 14 s | 0 |
+| Clients' units first | 896 | 14 s | 0 |
+| And one visit | 1,120 | 7 s | 0 |
 
 ## Cost
 
-A pair with more than 256 idle units takes several commits and decisions to go on alone, so `status` counts them as on one copy later. In neither run above were all approved within 150 s.
+A pair with more than 256 idle units takes several commits and decisions to go on alone, so `status` counts them as on one copy later. In none of the runs above were all approved within 150 s.
