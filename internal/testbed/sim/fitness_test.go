@@ -46,6 +46,26 @@ func TestATargetThatDiesWithNoLeaderStopsNothing(t *testing.T) {
 	})
 }
 
+// The leader keeps its office while its followers' disks hang.
+func TestATargetThatDiesWhileTheLogHangsStopsNothing(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.fill(c, 4, '1')
+		target := s.moveSlowly(s.b)
+		s.awaitCopying()
+		for _, name := range s.besides("m", s.status().Leader) {
+			s.Disk(name).HangSyncs(true)
+			defer s.Disk(name).HangSyncs(false)
+		}
+		time.Sleep(10 * time.Second)
+		s.must(s.kill(target))
+		s.within(2*time.Second, "a write and a read", func() {
+			s.write(c, '2')
+			s.expect(c, '2')
+		})
+	})
+}
+
 func TestAMoveThatCaughtUpWithNoLeaderEndsUnderTheNext(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		c, target := s.catchUpUnseen()
