@@ -11,5 +11,4 @@ The test is `TestAGoodbyeEndsTheWaitOfAClientThatAskedToWait`.
 The cost: a client that says goodbye in an outage with writes unanswered has them fail after the usual deadline. The package's units flush before they disconnect.
 `attach --deadline 1h` is unchanged, and gives such writes its hour.
 
-Still open: a gateway reads nothing from a connection that has 64 MiB of requests unanswered. So it does not act on a goodbye behind those until they end, or their hour does.
-`TestAGoodbyeBehindAFullConnectionIsNotHeard` shows it. No fix was tried.
+A goodbye behind a full connection was [fixed later](goodbye-behind-a-full-connection.md).

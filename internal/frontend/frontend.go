@@ -56,6 +56,8 @@ type Export interface {
 	// order, and must not block. Every request must be finished in the end,
 	// even after Close: until then its memory counts against the front end.
 	Submit(*Request)
+	// Parting may be called once, if a goodbye is known to follow requests that have yet to be submitted.
+	Parting()
 	// Close is called once, as soon as the client is known to have left, and
 	// after the last Submit. Requests may still be unfinished, and replies are sent while it blocks.
 	// The socket is closed only after it. orderly means that the client said goodbye.

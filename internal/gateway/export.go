@@ -56,14 +56,21 @@ func describe(v *cluster.Volume, readOnly, joinable bool) frontend.Info {
 // Info implements frontend.Export.
 func (e *export) Info() frontend.Info { return e.info }
 
+// Parting implements frontend.Export. Requests before a goodbye are still carried
+// out, but the volume is not free until they end. So they get only the usual time.
+func (e *export) Parting() {
+	if deadline := e.deadline(); e.patience > deadline {
+		time.AfterFunc(deadline, e.giveUp)
+	}
+}
+
 // Close implements frontend.Export.
 func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
 	if !orderly {
 		e.giveUp()
-	} else if deadline := e.deadline(); e.patience > deadline {
-		// Requests before a goodbye are still carried out, but the volume is not free until they end. So they get only the usual time.
-		time.AfterFunc(deadline, e.giveUp)
+	} else {
+		e.Parting()
 	}
 	if e.writer != nil && !orderly {
 		e.writer.lose()

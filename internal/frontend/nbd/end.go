@@ -23,6 +23,7 @@ func (c *conn) checkEnd(payload int64) error {
 		return io.EOF
 	}
 	c.goodbyeAhead = true
+	c.export.Parting()
 	return nil
 }
 

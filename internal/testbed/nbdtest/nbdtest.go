@@ -48,6 +48,9 @@ func (d *Disk) Info() frontend.Info {
 	return frontend.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true, Stretch: d.Stretch}
 }
 
+// Parting implements frontend.Export.
+func (d *Disk) Parting() {}
+
 // Close implements frontend.Export. The disk outlives its connections.
 func (d *Disk) Close(bool) {}
 

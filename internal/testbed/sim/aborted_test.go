@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -35,30 +34,31 @@ func (s *story) abortInAnOutage(reads int) {
 	time.Sleep(time.Minute)
 }
 
-func TestAGoodbyeBehindAFullConnectionIsNotHeard(t *testing.T) {
+func TestAGoodbyeBehindAFullConnectionIsHeard(t *testing.T) {
 	tell(t, admin.NewVolume{Size: nbd.MaxPayload, UnitSize: nbd.MaxPayload}, func(s *story) {
 		s.abortInAnOutage(2)
-		next, err := s.tryExport("w2", "g2", "v/other")
-		if err == nil {
-			defer next.Close()
-		}
-		known.Bug(s, known.Always, err != nil || next.Info().ReadOnly, "the volume is not free a minute after the goodbye")
+		s.takeOverAfterTheOutage()
 	})
 }
 
 func TestAGoodbyeEndsTheWaitOfAClientThatAskedToWait(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		s.abortInAnOutage(0)
-		next, err := s.tryExport("w2", "g2", "v/other")
-		s.must(err)
-		defer next.Close()
-		if next.Info().ReadOnly {
-			s.Fatal("the volume is not free")
-		}
-		s.isolate(false, s.a, s.b)
-		time.Sleep(time.Minute)
-		s.write(next, '3')
-		time.Sleep(time.Minute)
-		s.expect(next, '3')
+		s.takeOverAfterTheOutage()
 	})
+}
+
+// takeOverAfterTheOutage expects the volume to be free already, and no earlier write to land late.
+func (s *story) takeOverAfterTheOutage() {
+	next, err := s.tryExport("w2", "g2", "v/other")
+	s.must(err)
+	defer next.Close()
+	if next.Info().ReadOnly {
+		s.Fatal("the volume is not free")
+	}
+	s.isolate(false, s.a, s.b)
+	time.Sleep(time.Minute)
+	s.write(next, '3')
+	time.Sleep(time.Minute)
+	s.expect(next, '3')
 }
