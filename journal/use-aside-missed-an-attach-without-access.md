@@ -14,4 +14,4 @@
 
 **What failed.** Counting every caller let a workstation that never had access hold up a deletion.
 
-**What remains.** A gateway can learn a unit's new record from a server. If it loses the managers between answering for `use-aside` and hearing its outcome, it still routes the earlier connections of an `attach` that was cut off meanwhile. So may a gateway that was removed while it reaches no manager: in the simulation its client could not write, but still read. Neither was shown across a swap.
+**What remains.** A gateway can learn a unit's new record from a server. If it loses the managers between answering for `use-aside` and hearing its outcome, it still routes the earlier connections of an `attach` that was cut off meanwhile. So may a gateway that was removed while it reaches no manager: in the simulation its client could not write, but still read. That was [shown and fixed later](swap-that-a-gateway-missed.md).

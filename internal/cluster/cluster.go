@@ -185,6 +185,9 @@ type Unit struct {
 	// Accepted is the epoch at which an operator last told Primary to serve what it has,
 	// whatever writes the floor and the gateways' receipts show it to lack.
 	Accepted Epoch
+	// Swapped is the last of those that went back to a copy which was set aside. It is here, and not only on
+	// the volume, so that a gateway which has the record from a server routes no earlier connection to that copy.
+	Swapped Epoch `cbor:",omitempty"`
 	// Incomplete is set once an operator has accepted a copy that was empty or
 	// partly filled. A chunk that the unit does not have is then an error, not zeros.
 	Incomplete bool `cbor:",omitempty"`

@@ -209,6 +209,9 @@ func (t *txn) accept(a *Accept) error {
 			}
 			u.degradeOnto(n.ID)
 			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch
+			if a.Closed {
+				u.Swapped = t.p.Epoch
+			}
 			if u.Target != 0 {
 				t.endMove(u)
 			}
