@@ -20,7 +20,7 @@ The log hears of a goodbye that does not count, as `Leave.Parted`. A guest then 
 
 One more field in the log and on the wire. A guest that is shut down after it was outdated needs `volume readmit` before it boots, as one that was shut down earlier does.
 
-## Still open
+## What remained
 
-A guest that is saved with no connection says no goodbye, and looks like one that crashed. `TestAGuestThatIsSavedWithNoConnectionIsOutdated` shows that, and is marked as expected to fail. The tester saw it by reading. No fix was built.
+A guest that is saved with no connection says no goodbye, and looks like one that crashed. That was [fixed later](guest-saved-on-a-read-only-connection.md).
 On a shared volume a later run counts once it has opened the volume, even if it has yet to write.

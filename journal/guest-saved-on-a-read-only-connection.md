@@ -1,8 +1,13 @@
-# A guest that is saved on a read-only connection can be resumed
+# A guest that was saved unheard could be resumed
 
-Found by an independent tester (a model), with a bare client. It is open, and no fix has been tried.
+**Found by** an independent tester (a model), with a bare client, and by reading.
 
-An outdated guest reconnected, got a read-only export, and disconnected there in order. Resumed under a new start, it overwrote another client's block.
-By reading, the log does not list read-only connections, so it never hears that goodbye. It is a twin of the guest that is saved with no connection.
+**How it showed.** An outdated guest reconnected, got a read-only export, and disconnected there in order. Resumed under a new start, it overwrote another client's block. So did one that was saved with no connection.
 
-The script `guest-saved-on-a-read-only-connection-is-resumed` is expected to fail.
+**Cause.** A run shut out its tag's other starts only once the log had heard its goodbye. The log does not list read-only connections, and a guest with no connection says none.
+
+**Fix.** The goodbye no longer matters to that. An outdated run shuts out every start of its tag, unless a later run has taken its place and is not outdated itself.
+
+**Test.** `sim` `TestAGuestThatIsSavedOnAReadOnlyConnectionIsOutdated` and `TestAGuestThatIsSavedWithNoConnectionIsOutdated`. The tester's script passes on real processes.
+
+**Cost.** A guest that crashed, and whose volume another client then wrote, needs `volume readmit` before it boots, as one that shut down in order does.

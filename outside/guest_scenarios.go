@@ -10,17 +10,11 @@ import (
 )
 
 var guestScenarios = []scenario{
-	{"guest-outdated", func(t *trial) { outdatedGuests(t, alice, bob) }},
+	{"guest-outdated", func(t *trial) { outdatedGuests(t, alice+untagged, bob+untagged) }},
 	{"guest-outdated-with-tags", func(t *trial) { outdatedGuests(t, alice+"/one", alice+"/two") }},
 	{"guest-volume-made-again", guestOfADeletedVolume},
 	{"guest-twins-with-tags", func(t *trial) { twins(t, alice+"/one", alice+"/two") }},
-	{"guest-twins-without-tags", func(t *trial) {
-		t.limit = limit{
-			quote: "two plain NBD clients have one identity, and the owner loses its gateway (docs/guarantees.md)",
-			signs: []string{"wrote in place of the owner", "came from a cache of"},
-		}
-		twins(t, alice, alice)
-	}},
+	{"guest-twins-without-tags", untaggedTwins},
 	{"guest-twins-behind-attach", twinsBehindAttach},
 	{"guest-tag-at-a-new-address", tagAtANewAddress},
 	{"guest-random-processes", func(t *trial) { guestsUnder(t, killSome, pauseSome, killAll) }},
@@ -72,7 +66,7 @@ func outdatedGuests(t *trial, sleeper, visitor string) {
 			c.goodbye()
 		}
 		first.Drop()
-		g.v.readmit(first.writer.Identity)
+		g.v.readmit(sleeper)
 		g.v.connect(sleeper, "g1").works("after it was restarted and readmitted")
 		g.v.audit("g2")
 	}
@@ -111,6 +105,21 @@ func twins(t *trial, one, two string) {
 	v.audit("g2")
 }
 
+// Nothing tells the owner's return from its twin's, so both can only read until an operator says that neither has a cache.
+func untaggedTwins(t *trial) {
+	t.up(3, 2)
+	v := t.create("v", 1, mib)
+	owner, twin := &guest{v: v, identity: alice + untagged}, &guest{v: v, identity: alice + untagged}
+	twin.connect("g1").look()
+	owner.connect("g1").put(0)
+	t.restart("g1")
+	twin.connect("g1").shutOut("in place of the owner")
+	owner.connect("g2").shutOut("though it could be its twin")
+	t.must(v.release(""))
+	v.connect(alice+untagged, "g2").works("after a release")
+	v.audit("g2")
+}
+
 // Both have attach's certificate. It is killed, and later one of them writes while the other is away.
 func twinsBehindAttach(t *trial) {
 	t.up(3, 2)
@@ -140,7 +149,7 @@ func tagAtANewAddress(t *trial) {
 	v.connect(bob+"/one", "g2").shutOut("beside a live owner with the same tag")
 	owner.works("after a client with its tag had come")
 	owner.Drop()
-	v.connect(alice, "g2").shutOut("without the owner's tag")
+	v.connect(alice+untagged, "g2").shutOut("without the owner's tag")
 	v.connect(bob+"/one", "g2").works("from a new address")
 	t.must(v.release("/one"))
 	v.connect(carol+"/one", "g1").shutOut("from a new address, though its tag was barred")

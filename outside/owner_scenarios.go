@@ -39,7 +39,7 @@ func ownerAndRivals(t *trial) {
 		}
 	}
 	owner.works("after rivals had come and gone")
-	t.expect(v.owner() == alice, "volume show does not name the owner")
+	t.expect(v.owner() == listed(alice), "volume show does not name the owner")
 	owner.goodbye()
 	early.shutOut("on the strength of a read from before the last owner")
 	next := v.connect(bob, "g2")

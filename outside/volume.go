@@ -23,6 +23,23 @@ const (
 	auditor = "127.0.0.99" // never writes
 )
 
+// untagged follows the address of a workstation that gives no tag.
+const untagged = "/"
+
+// listed returns the identity that the cluster lists for one that dial takes. Any other is as it is.
+func listed(identity string) string {
+	source, tag, named := strings.Cut(identity, "/")
+	switch {
+	case net.ParseIP(source) == nil:
+		return identity
+	case !named:
+		return "/" + source
+	case tag == "":
+		return source
+	}
+	return "/" + strings.TrimSuffix(tag, "/own")
+}
+
 // volume is a volume, and the record of all that its clients did.
 type volume struct {
 	t      *trial
@@ -90,12 +107,13 @@ func (v *volume) release(barred string) error {
 			return
 		}
 		h.Releases = append(h.Releases, history.Span{Start: start, End: v.t.now()})
-		h.Bars = append(h.Bars, history.Bar{Identity: barred, Span: history.Span{Start: v.t.now(), End: history.Never}})
+		h.Bars = append(h.Bars, history.Bar{Identity: listed(barred), Span: history.Span{Start: v.t.now(), End: history.Never}})
 	})
 	return err
 }
 
 func (v *volume) readmit(identity string) {
+	identity = listed(identity)
 	v.change(func(h *history.History) {
 		for i, b := range h.Bars {
 			if b.Identity == identity {
@@ -117,19 +135,19 @@ func dialFrom(source, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}).Dial("tcp", address)
 }
 
-// dial makes one attempt at a plain connection. The identity is an address, ADDRESS/TAG or ADDRESS/TAG/own.
+// dial makes one attempt at a plain connection. The identity is ADDRESS/TAG, ADDRESS/TAG/own, an address
+// that is its own tag, or an address followed by untagged.
 func (v *volume) dial(identity, gateway string) (*client, error) {
-	source, tag, tagged := strings.Cut(identity, "/")
+	source, tag, named := strings.Cut(identity, "/")
+	if !named {
+		tag = source
+	}
 	socket, err := dialFrom(source, v.t.node(gateway).NBD)
 	if err != nil {
 		return nil, err
 	}
-	if !tagged {
-		return v.handshake(socket, v.name, v.newWriter(identity, gateway))
-	}
-	bare, claims := strings.CutSuffix(tag, "/own")
-	c, err := v.handshake(socket, v.name+"/"+tag, v.newWriter("/"+bare, gateway))
-	if err == nil && claims && !c.ReadOnly {
+	c, err := v.handshake(socket, strings.TrimSuffix(v.name+"/"+tag, untagged), v.newWriter(listed(identity), gateway))
+	if err == nil && strings.HasSuffix(tag, "/own") && !c.ReadOnly {
 		v.change(func(h *history.History) { h.Claimants = append(h.Claimants, c.writer) })
 	}
 	return c, err

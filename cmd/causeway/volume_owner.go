@@ -217,6 +217,9 @@ func (a *app) printOwnership(v admin.Volume) {
 		a.printf("Owner: none. The next client to write takes it.\n")
 	case v.Owner.Connected:
 		a.printf("Owner: %s, connected through %s%s.\n", v.Owner.Identity, v.Owner.Gateway, since)
+	case v.OwnerUntagged:
+		a.printf("Owner: %s, not connected%s (last through %s). It has no tag, so it cannot be told from another client, and even its own return can only read. "+
+			"Once it has unmounted the volume or ended, run `causeway volume release %s --no-bar`, and have it open %[4]s/TAG from then on.\n", v.Owner.Identity, since, v.Owner.Gateway, v.Name)
 	default:
 		a.printf("Owner: %s, not connected%s (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`.\n",
 			v.Owner.Identity, since, v.Owner.Gateway, v.Name)
@@ -241,5 +244,8 @@ func (a *app) printBarred(v admin.Volume) {
 	if len(v.Outdated) > 0 {
 		a.printf("Outdated, since another wrote after they opened the volume: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",
 			some(v.Outdated), v.Name)
+	}
+	if slices.ContainsFunc(slices.Concat(v.Barred, v.Outdated), cluster.IsAddress) {
+		a.printf("A client can change its address, so until then others with no certificate may need a tag to write: open %s/TAG.\n", v.Name)
 	}
 }

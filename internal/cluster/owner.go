@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 )
@@ -17,6 +18,12 @@ func Principal(identity string) string {
 	return identity
 }
 
+// IsAddress reports whether an identity is that of a client with neither a certificate nor a tag.
+func IsAddress(identity string) bool {
+	_, err := netip.ParseAddr(identity)
+	return err == nil
+}
+
 // Writer is a client that may write to a volume: one NBD connection, or one
 // program behind `causeway attach`.
 type Writer struct {
@@ -29,6 +36,8 @@ type Writer struct {
 	Incarnation Nonce `cbor:",omitempty"`
 	// Start stands for the name that a guest gave to this run of itself, if it gave one. It lasts through reconnections.
 	Start Nonce `cbor:",omitempty"`
+	// Untagged marks a plain client with no tag. Every other program with its certificate or its address has its identity.
+	Untagged bool `cbor:",omitempty"`
 	// Generation stamps its writes. A restarted attach takes a new one.
 	Generation Generation
 	// Gateway is the one to ask whether the writer is alive, and Joined names
@@ -46,9 +55,15 @@ func (w *Writer) Is(o Writer) bool { return w.Identity == o.Identity && w.Token 
 // Same reports whether two records are of one incarnation of a client, which alone numbers its writes.
 func (w *Writer) Same(o Writer) bool { return w.Is(o) && w.Incarnation == o.Incarnation }
 
-// MayReturnAs reports whether a new connection could be this writer's client, coming back.
+// MayReturnAs reports whether a new connection is taken for this writer's client, coming back.
+// Without a tag, a return and another program's arrival send the same bytes, so no other connection is.
 func (w *Writer) MayReturnAs(o Writer) bool {
-	return w.Identity == o.Identity && w.Start == o.Start
+	return w.Identity == o.Identity && w.Start == o.Start && (w.Token == o.Token || !w.Untagged && !o.Untagged)
+}
+
+// MayHaveMovedFrom reports whether nothing but its address tells this writer from a client of another identity.
+func (w *Writer) MayHaveMovedFrom(identity string) bool {
+	return w.Untagged && w.Identity != identity && IsAddress(w.Identity) && IsAddress(identity)
 }
 
 // Fence says which of a volume's writers may never write again. Of two fences of one volume, the

@@ -190,7 +190,11 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
 	found, err := a.lookUp(ctx)
 	var w *writer
-	if err == nil && !found.ReadOnly {
+	writable := err == nil && !found.ReadOnly
+	if writable && found.Volume.Shared && name.own && client.Process != "" {
+		writable, err = a.listGuest(ctx, found.Volume, client.Session)
+	}
+	if writable {
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}
 	if err != nil {

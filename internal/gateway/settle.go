@@ -50,6 +50,9 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		for i, w := range earlier {
 			settled[w.Generation] = true
 			if signs[i].Life == wire.Alive {
+				if last.Refusal != wire.Owned && q.Writer.MayHaveMovedFrom(w.Identity) {
+					q.Alive, again = append(q.Alive, w.Generation), true
+				}
 				continue
 			}
 			again = true

@@ -52,7 +52,7 @@ func splitExport(export string) (exportName, error) {
 
 // describe adds to a plain client's registration what its export's name says of it.
 func (name exportName) describe(q *wire.Register) {
-	q.Guest = name.own
+	q.Guest, q.Writer.Untagged = name.own, name.tag == "" && !name.own
 	if name.own {
 		q.Boot = 0 // a saved guest outlasts a restart of its host
 	}

@@ -10,7 +10,7 @@ type Register struct {
 	Volume cluster.VolumeID
 	// Name, if set, is the name that the client asked for. A volume that has another by now counts as gone.
 	Name string `cbor:",omitempty"`
-	// Writer needs only its Identity, Token, Incarnation, Start and Attach.
+	// Writer needs only its Identity, Token, Incarnation, Start, Untagged and Attach.
 	Writer cluster.Writer
 	// Shared is what the gateway takes the volume for. If it is wrong, the volume counts as gone.
 	Shared bool `cbor:",omitempty"`
@@ -24,7 +24,7 @@ type Register struct {
 	Since cluster.Generation `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
 	Fence []cluster.Generation `cbor:",omitempty"`
-	// Alive counts only in log entries from before format 5. It lists the outdated connections that showed life.
+	// Alive lists the outdated connections that showed life. From format 5 on, only those at other addresses count.
 	Alive []cluster.Generation `cbor:",omitempty"`
 }
 
@@ -69,6 +69,8 @@ const (
 	Replaced
 	// Contested: a later connection has the volume open, so this one's client must first show that it is still there.
 	Contested
+	// Untagged: the client has no tag, and may be a rival of the owner, or a barred or outdated client at a new address.
+	Untagged
 )
 
 func (r Refusal) Error() string {
@@ -87,6 +89,8 @@ func (r Refusal) Error() string {
 		return "the volume has as many writers as it may: disconnect some, or run `causeway volume release`"
 	case Interrupted:
 		return "another has written to the volume since this identity opened it: unmount and disconnect it here, then run `causeway volume readmit` if `causeway volume show` still lists it"
+	case Untagged:
+		return "this client has no tag, so it cannot be told from another that owns the volume, or is barred or outdated: open VOLUME/TAG from now on, and see `causeway volume show`"
 	case Replaced:
 		return "a later connection of the same identity has written to this shared volume: give each connection a tag of its own, as VOLUME/TAG"
 	}
@@ -98,7 +102,7 @@ func (r Refusal) Error() string {
 // A call to the leader carries a list of them, and its answer one Owning for each.
 type Own struct {
 	Volume cluster.VolumeID
-	// Writer needs only its Identity, Token, Incarnation, Start, Generation and Attach.
+	// Writer needs only its Identity, Token, Incarnation, Start, Untagged, Generation and Attach.
 	Writer cluster.Writer
 	// Unproven means that the client may have given the write up. The claim then yields to any later connection.
 	Unproven bool `cbor:",omitempty"`

@@ -24,6 +24,8 @@ type Ownership struct {
 	Owner *Writer `json:"owner"`
 	// OwnerSince is since when it has been connected, or has not. It is left out if that is not known.
 	OwnerSince *time.Time `json:"owner_since,omitempty"`
+	// OwnerUntagged means that it is a plain client with no tag, which cannot write again once it has lost its connection.
+	OwnerUntagged bool `json:"owner_untagged,omitempty"`
 	// Sharers are a shared volume's writers.
 	Sharers []Writer `json:"sharers"`
 	// Barred lists the identities that the volume was released from.
@@ -95,6 +97,7 @@ func describeOwnership(state *placement.State, id cluster.VolumeID, service poli
 		return described
 	}
 	described.Owner = &Writer{Identity: o.Owner.Identity, Gateway: state.Name(o.Owner.Gateway)}
+	described.OwnerUntagged = o.Owner.Untagged
 	if o.Changed != 0 {
 		described.OwnerSince = new(time.Unix(0, o.Changed).UTC())
 	}

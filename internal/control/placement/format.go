@@ -28,6 +28,7 @@ func (t *txn) upgrade() {
 	t.p.Format = Format
 	t.respellSerials()
 	t.listSharers()
+	t.markUntagged()
 	t.inferDestroyed()
 	t.dateVolumes()
 	t.markBackEarly()

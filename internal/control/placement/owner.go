@@ -105,6 +105,11 @@ func (o *Ownership) bars(identity string) bool {
 	return slices.Contains(o.Barred, cluster.Principal(identity))
 }
 
+// mayBar reports whether a writer may be a barred client at a new address.
+func (o *Ownership) mayBar(w cluster.Writer) bool {
+	return slices.ContainsFunc(o.Barred, w.MayHaveMovedFrom)
+}
+
 // admits reports whether the owner, if there is one, has lost its connection and may be this writer.
 func (o *Ownership) admits(w cluster.Writer) bool {
 	return o.Owner == nil || o.Owner.MayReturnAs(w) && len(o.Writers) == 0
@@ -137,6 +142,8 @@ func (t *txn) register(q *wire.Register) error {
 	switch {
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
+	case o.mayBar(w):
+		a.Refusal = wire.Untagged
 	case t.shutsOut(&v.Volume, w):
 		a.Refusal = wire.ShutOut
 	case t.outdated(v, q):
@@ -183,6 +190,8 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	switch at := o.find(w); {
 	case at >= 0:
 		return o.Writers[at].Generation, 0
+	case !o.admits(w) && w.Untagged && o.Owner.Identity == w.Identity:
+		return 0, wire.Untagged
 	case !o.admits(w):
 		return 0, wire.Owned
 	case len(o.Writers) >= writers.MaxShared:
@@ -218,6 +227,8 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 	switch at := o.find(w); {
 	case o.bars(w.Identity):
 		a.Refusal = wire.Barred
+	case o.mayBar(w):
+		a.Refusal = wire.Untagged
 	case t.shutsOut(&v.Volume, w):
 		a.Refusal = wire.ShutOut
 	case at >= 0 && o.Writers[at].Generation == w.Generation:
@@ -244,7 +255,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 			t.decideOwner(v, ActionOwn, fact.Fact{Kind: fact.Owned, Other: w.Identity, Value: t.Name(w.Gateway)})
 		}
 		o.Owner = &w
-		t.noteWriter(v, w.Identity)
+		t.noteWriter(v, w)
 		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w) })
 	}
 	a.Owner = o.ownerName()
@@ -362,7 +373,7 @@ func (t *txn) release(c *Release) error {
 		t.forgetUnlisted(v.Name)
 		t.editRoster(v.Name, func(r roster) roster {
 			return r.forget(func(e visit) bool {
-				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out.
+				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out unless a stranger writes first.
 				kept := e.Start != 0 && o.Owner != nil
 				return !kept && (t.lost(e) || slices.Contains(from, e.Identity))
 			})

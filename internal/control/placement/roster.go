@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,6 +25,9 @@ const (
 // connection is listed before its client can read, and every first write marks those of the other identities.
 // A marked connection shuts its identity out until it says goodbye. No sign of life can show that a new connection is
 // another client's: a proxy answers for a client that has gone, and a client may reconnect before it closes.
+//
+// An identity with no tag may be several programs. So there every connection counts as a client of its own when
+// it writes, and marks the others. But any of them may be a marked one's return, even at another address.
 //
 // A guest is saved with its cache, and says goodbye as it is. Its return looks like a boot. So its goodbye counts as a lost connection.
 //
@@ -71,6 +75,11 @@ func (v *visit) mayReturnAs(w cluster.Writer, guest bool) bool {
 	return v.Identity == w.Identity && (v.Start == w.Start || v.Start == 0 && v.Guest) && (guest || !v.Guest)
 }
 
+// returnsAs reports whether a writer is taken for the visit's client, so that its write is no news to that.
+func (v *visit) returnsAs(w cluster.Writer, guest bool) bool {
+	return v.mayReturnAs(w, guest) && !v.Untagged && !w.Untagged
+}
+
 func (v *visit) outdate(on cluster.VolumeID) {
 	if v.Volume == on {
 		v.Outdated = true
@@ -89,6 +98,12 @@ func (r roster) succeeded(v visit) bool {
 	return !v.current() && slices.ContainsFunc(r, func(e visit) bool {
 		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation && e.current()
 	})
+}
+
+// mayResume reports whether a new start of a guest may go on from an outdated run's memory. That run may have been saved
+// with no goodbye that the log heard, so its start shows nothing. Only a later run that is not outdated does.
+func (r roster) mayResume(v visit, q *wire.Register) bool {
+	return v.Guest && q.Guest && v.Identity == q.Writer.Identity && !r.succeeded(v)
 }
 
 // left takes note of a connection's end.
@@ -138,7 +153,7 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
 		own = r[at]
 	}
 	for i := range r {
-		if i != at && !r[i].mayReturnAs(owner, own.Guest || !listed && owner.Incarnation == 0) {
+		if i != at && !r[i].returnsAs(owner, own.Guest || !listed && owner.Incarnation == 0) {
 			r[i].outdate(id)
 		}
 	}
@@ -148,9 +163,9 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
 }
 
 // standsFor reports whether a visit that has written to a volume may take the place of another of its identity.
-// It may not if that one is outdated and may still return. Only a guest takes a guest's place.
+// It may not if that one may still return, and is outdated or has no tag. Only a guest takes a guest's place.
 func (v *visit) standsFor(e visit, id cluster.VolumeID) bool {
-	return (!e.outdatedOn(id) || e.before(v.Boot)) && (v.Guest || !e.Guest)
+	return (!e.outdatedOn(id) && !e.Untagged || e.before(v.Boot)) && (v.Guest || !e.Guest)
 }
 
 func (t *txn) editRoster(name string, edit func(roster) roster) {
@@ -209,8 +224,13 @@ func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Regis
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	for _, e := range r {
+		moved := e.outdatedOn(id) && q.Writer.MayHaveMovedFrom(e.Identity)
 		switch {
-		case !e.mayReturnAs(q.Writer, q.Guest) || !e.outdatedOn(id) || e.before(q.Boot):
+		case moved && t.lost(e):
+			return wire.Registered{Refusal: wire.Untagged}
+		case moved && !t.volumes[id].Shared && !slices.Contains(q.Alive, e.Generation): // one that still answers at its address has not moved
+			a.Refusal, a.Earlier = wire.Untagged, append(a.Earlier, e.Writer)
+		case !e.outdatedOn(id) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
 		case t.lost(e):
 			return wire.Registered{Refusal: wire.Interrupted}
 		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):
@@ -242,6 +262,19 @@ func (t *txn) returnToRosters(v *volume, name string) {
 	for i, e := range t.p.Rosters[v.Name] {
 		if e.Volume == v.ID && name != v.Name {
 			t.p.Rosters[v.Name][i].outdate(v.ID)
+		}
+	}
+}
+
+// markUntagged marks an earlier release's plain clients that have no tag.
+func (t *txn) markUntagged() {
+	for _, r := range t.p.Rosters {
+		for i, e := range r {
+			r[i].Untagged = !e.Guest && !e.Socket && !strings.Contains(e.Identity, "/")
+			if v := t.volumes[e.Volume]; v != nil && v.Ownership.ownedBy(e.Writer) {
+				v.Ownership.Owner = new(*v.Ownership.Owner)
+				v.Ownership.Owner.Untagged = r[i].Untagged
+			}
 		}
 	}
 }

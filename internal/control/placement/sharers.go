@@ -64,7 +64,7 @@ func (v *visit) replaces(e visit) bool {
 
 // outdates reports whether a sharer's first write is news to a client of another volume of its name.
 func (v *visit) outdates(e visit) bool {
-	return !e.Socket && e.Volume != v.Volume && e.Replaced != v.Volume && (v.Socket || !e.mayReturnAs(v.Writer, v.Guest))
+	return !e.Socket && e.Volume != v.Volume && e.Replaced != v.Volume && (v.Socket || !e.returnsAs(v.Writer, v.Guest))
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.

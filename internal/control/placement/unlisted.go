@@ -45,17 +45,18 @@ func (u *unlisted) clear(identity string) {
 }
 
 // noteWriter is called when a writer becomes a volume's owner.
-func (t *txn) noteWriter(v *volume, identity string) {
+func (t *txn) noteWriter(v *volume, w cluster.Writer) {
 	if t.before(5) {
 		return
 	}
-	v.LastWriter = identity
+	v.LastWriter = w.Identity
 	u := t.unlistedOn(v.Name)
 	if u == nil {
 		return
 	}
-	if !u.mayBeOutdated(identity) { // or else it is an attach, which shows nothing about plain clients of its identity
-		u.clear(identity)
+	// An attach, or a client with no tag, shows nothing about the other plain clients of its identity.
+	if !u.mayBeOutdated(w.Identity) && !w.Untagged {
+		u.clear(w.Identity)
 	}
 	u.Written, u.Last = true, ""
 }

@@ -49,7 +49,7 @@ func expect(client *nbdclient.Client, room, want []byte, offset int64) error {
 
 // dial connects to a volume through the i-th gateway, until ctx ends.
 func (w *wide) dial(ctx context.Context, i int, volume string) (*nbdclient.Client, error) {
-	client, err := nbdclient.Dial(ctx, "tcp", w.Gateway(i).NBD, volume)
+	client, err := nbdclient.DialTagged(ctx, w.Gateway(i).NBD, volume)
 	if err == nil {
 		context.AfterFunc(ctx, client.Close)
 	}

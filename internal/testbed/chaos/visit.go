@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 
 	"causeway/internal/cluster"
@@ -17,9 +18,10 @@ type visit struct {
 }
 
 func beginVisit(ctx context.Context, dial load.Dialer, volume *history.Volume) (*visit, error) {
-	return beginVisitTo(ctx, dial, volume, volume.Name())
+	return beginVisitTo(ctx, dial, volume, "")
 }
 
+// beginVisitTo takes an empty export for the volume with its host's tag.
 func beginVisitTo(ctx context.Context, dial load.Dialer, volume *history.Volume, export string) (*visit, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -27,7 +29,7 @@ func beginVisitTo(ctx context.Context, dial load.Dialer, volume *history.Volume,
 	if err != nil {
 		return nil, err
 	}
-	client, err := nbdclient.Connect(ctx, conn, export, nbdclient.Options{})
+	client, err := nbdclient.Connect(ctx, conn, cmp.Or(export, nbdclient.Tagged(volume.Name(), conn)), nbdclient.Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func (r *rig) giveUpAWrite(round int, gateway string) {
 	socket, err := net.Dial("tcp", r.node("g1").NBD)
 	r.must(err)
 	conn := &deafConn{Conn: socket}
-	old, err := nbdclient.Connect(r.Context(), conn, "v", nbdclient.Options{})
+	old, err := nbdclient.Connect(r.Context(), conn, "v/desk", nbdclient.Options{})
 	r.must(err)
 	defer old.Close()
 	r.must(old.Write(stamp("first", round), 0))
@@ -56,7 +56,7 @@ func (r *rig) giveUpAWrite(round int, gateway string) {
 	if gateway == "g1" { // it finds the old write and the new connection together
 		r.must(r.Lab.Resume("g1"))
 	}
-	c, err := nbdclient.Connect(r.Context(), next, "v", nbdclient.Options{})
+	c, err := nbdclient.Connect(r.Context(), next, "v/desk", nbdclient.Options{})
 	r.must(err)
 	defer c.Close()
 	r.must(c.Write(stamp("newer", round), 0))

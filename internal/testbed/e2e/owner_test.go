@@ -79,7 +79,7 @@ func TestAnOperatorTakesAVolumeFromItsOwner(t *testing.T) {
 	r.awaitShown("barred", "["+editor+"]")
 	r.expectReadOnly(r.connectFrom(editor, 2, "v"), "the barred owner")
 
-	second := r.connectFrom(colourist, 1, "v")
+	second := r.connectFrom(colourist, 1, "v/"+colourist) // with no tag it could be the barred owner
 	r.must(second.Write(stamp("colourist", 0), 0))
 	if first.Write(stamp("editor", 2), 0) == nil {
 		t.Fatal("the old owner's connection still writes")
@@ -88,9 +88,9 @@ func TestAnOperatorTakesAVolumeFromItsOwner(t *testing.T) {
 
 	// A lost connection frees nothing.
 	second.Close()
-	r.awaitShown("owner", "map[connected:false gateway:g2 identity:"+colourist+"]")
+	r.awaitShown("owner", "map[connected:false gateway:g2 identity:/"+colourist+"]")
 	r.expectSaid("volume show v", "causeway volume release v")
-	r.refused("volume readmit v "+colourist, "not barred")
+	r.refused("volume readmit v /"+colourist, "not barred")
 	r.do("volume readmit v " + editor)
 	r.awaitShown("barred", "[]")
 	r.expectReadOnly(r.connectFrom(editor, 0, "v"), "a readmitted workstation, while another owns the volume")

@@ -15,7 +15,6 @@ import (
 	"causeway/internal/testbed/bench"
 	"causeway/internal/testbed/lab"
 	"causeway/internal/testbed/labchaos"
-	"causeway/internal/testbed/nbdclient"
 )
 
 // These tests start today's program on labs that releases stored, and
@@ -136,8 +135,11 @@ func (r *rig) useReleasedVolumes() {
 		image := r.wanted(volume + ".img")
 		images[volume] = image
 		r.expectImage(0, volume, image)
-		c, err := nbdclient.Dial(r.Context(), "tcp", r.Gateway(0).NBD, volume)
-		r.must(err)
+		if v, err := r.Admin.Volume(r.Context(), volume); err == nil && v.Owner != nil { // as the changelog says of an owner with no tag
+			r.expectReadOnly(r.connectFrom(v.Owner.Identity, 0, volume), "another client at the owner's address")
+			r.do("volume release " + volume + " --no-bar --yes")
+		}
+		c := r.connect(0, volume)
 		if readOnly := volume == "masters"; c.Info().ReadOnly != readOnly {
 			r.Fatalf("%s: read-only is %v", volume, !readOnly)
 		}
@@ -218,7 +220,7 @@ func (old release) opensWhole(t *testing.T) {
 		r.decode([]byte(r.do("volume list --json")), &volumes)
 		for _, v := range volumes {
 			if v.Restricted && v.Owner == nil { // the releases kept no record of a free volume's last writer
-				r.do("volume readmit " + v.Name + " 127.0.0.1")
+				r.do("volume readmit " + v.Name + " " + connected)
 			}
 		}
 		r.useReleasedVolumes()

@@ -236,9 +236,12 @@ func (r *rig) until(what string, ok func() bool) {
 	}
 }
 
+// connected is the identity that connect has.
+var connected = "/" + nbdclient.HostTag("127.0.0.1")
+
 func (r *rig) connect(gateway int, volume string) *nbdclient.Client {
 	r.Helper()
-	c, err := nbdclient.Dial(r.Context(), "tcp", r.Gateway(gateway).NBD, volume)
+	c, err := nbdclient.DialTagged(r.Context(), r.Gateway(gateway).NBD, volume)
 	r.must(err)
 	r.Cleanup(c.Close)
 	return c

@@ -14,10 +14,10 @@ func TestARepeatedReleaseByOwnerWaitsForTheFence(t *testing.T) {
 	r.must(r.connect(0, "v").Write(stamp("owner", 1), 0))
 	r.isolate(append(r.units("v")[0].Copies, "g1")...)
 	r.do("volume release v --no-bar --force --yes")
-	r.refused("volume release --owner 127.0.0.1 --yes", "may still take writes")
+	r.refused("volume release --yes --owner "+connected, "may still take writes")
 	r.do("lab heal")
 	r.calm()
-	r.expectSaid("volume release --owner 127.0.0.1 --yes", "nothing to release")
+	r.expectSaid("volume release --yes --owner "+connected, "nothing to release")
 }
 
 func TestASilentGatewayIsNotCalledDrained(t *testing.T) {

@@ -108,7 +108,7 @@ func TestFioThroughEveryGateway(t *testing.T) {
 	r.causeway("volume", "create", "disk", "--size", "48MiB", "--unit-size", "4MiB")
 	fio := func(gateway, part int, more ...string) {
 		r.run("fio", append([]string{
-			"--name=verify", "--ioengine=nbd", "--uri=" + r.uri(gateway, "disk"), fmt.Sprintf("--offset=%dm", 16*part), "--size=16m",
+			"--name=verify", "--ioengine=nbd", "--uri=" + r.uri(gateway, "disk/fio"), fmt.Sprintf("--offset=%dm", 16*part), "--size=16m",
 			"--rw=randwrite", "--bsrange=512-128k", "--iodepth=16", "--randseed=1", "--verify=crc32c", "--verify_fatal=1",
 		}, more...)...)
 	}

@@ -29,8 +29,8 @@ func TestAnOpenVolumeIsNotDeleted(t *testing.T) {
 	r.do("volume create owned --size 1MiB")
 	owner := r.connect(0, "owned")
 	r.must(owner.Write(stamp("owned", 1), 0))
-	r.refused("volume delete owned --yes", "in use by 127.0.0.1")
-	r.refused("volume delete owned --yes --now", "in use by 127.0.0.1")
+	r.refused("volume delete owned --yes", "in use by "+connected)
+	r.refused("volume delete owned --yes --now", "in use by "+connected)
 	r.do("volume delete owned --yes --force")
 	r.do("volume undelete owned")
 	if owner.Write(stamp("owned", 2), 0) == nil {
@@ -41,7 +41,7 @@ func TestAnOpenVolumeIsNotDeleted(t *testing.T) {
 
 	r.do("volume create viewed --size 1MiB --readers 127.0.0.0/8")
 	viewer := r.connect(2, "viewed")
-	r.refused("volume delete viewed --yes", "in use by 127.0.0.1")
+	r.refused("volume delete viewed --yes", "in use by "+connected)
 	viewer.Close()
 	r.do("volume delete viewed --yes")
 

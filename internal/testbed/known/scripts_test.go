@@ -26,14 +26,11 @@ func TestScripts(t *testing.T) {
 		chance Chance
 		alone  bool // it takes many cores, or gigabytes
 	}{
-		{name: "two-guests-taken-for-one", chance: Always},
-		{name: "two-writers-at-once", chance: Sometimes},
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
 		{name: "lossy-detours-hide-the-clean-route", chance: Sometimes},
 		{name: "small-probes-hide-the-clean-route", chance: Sometimes},
 		{name: "attach-forgets-the-only-gateway-for-a-unit", chance: Sometimes},
 		{name: "drain-refuses-attach-with-no-other-gateway", chance: Sometimes},
-		{name: "guest-saved-on-a-read-only-connection-is-resumed", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {

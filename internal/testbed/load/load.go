@@ -47,7 +47,7 @@ type Client struct {
 	Group string
 	Workload
 
-	tag string // of a shared volume's client, with its slash
+	export string // of a shared volume's client, with a tag of its own
 }
 
 func (c *Client) connect(ctx context.Context, toWrite bool) (*nbdclient.Client, error) {
@@ -55,7 +55,7 @@ func (c *Client) connect(ctx context.Context, toWrite bool) (*nbdclient.Client, 
 	if err != nil {
 		return nil, fmt.Errorf("connect to volume %s: %w", c.Volume.Name(), err)
 	}
-	client, err := nbdclient.Connect(ctx, conn, c.Volume.Name()+c.tag, c.Options)
+	client, err := nbdclient.Connect(ctx, conn, cmp.Or(c.export, nbdclient.Tagged(c.Volume.Name(), conn)), c.Options)
 	switch {
 	case err != nil:
 		return nil, err
@@ -103,7 +103,7 @@ func Start(ctx context.Context, config Config) (*Run, error) {
 			return nil, fmt.Errorf("client %d: %w", i, err)
 		}
 		if c.Volume.Shared() { // the clients of one host, or of one credential, would replace each other
-			config.Clients[i].tag = "/" + rand.Text()
+			config.Clients[i].export = c.Volume.Name() + "/" + rand.Text()
 		}
 		if r.groups[c.Group] == nil {
 			r.groups[c.Group] = &timeline{resolution: config.Resolution}

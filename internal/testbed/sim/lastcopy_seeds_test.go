@@ -167,7 +167,7 @@ func (h *hoard) writeMore(string) {
 	if err != nil {
 		return
 	}
-	c, err := nbdclient.Connect(h.soon(), conn, "v", nbdclient.Options{})
+	c, err := nbdclient.Connect(h.soon(), conn, nbdclient.Tagged("v", conn), nbdclient.Options{})
 	if err != nil {
 		return
 	}

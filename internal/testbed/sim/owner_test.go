@@ -18,11 +18,16 @@ func (s *story) ownership() (o placement.Ownership) {
 	return o
 }
 
+// identityOf returns the identity that connect gives a workstation.
+func identityOf(workstation string) string {
+	return "/" + nbdclient.HostTag(simnet.Addr(workstation).String())
+}
+
 // expectOwner takes a workstation that connects plainly or through attach, or "" for nobody.
 func (s *story) expectOwner(workstation string) {
 	s.Helper()
 	owner := s.ownership().Owner
-	if (owner == nil) != (workstation == "") || owner != nil && owner.Identity != workstation && owner.Identity != simnet.Addr(workstation).String() {
+	if (owner == nil) != (workstation == "") || owner != nil && owner.Identity != workstation && owner.Identity != identityOf(workstation) {
 		s.Fatalf("the owner is %+v, want %q", owner, workstation)
 	}
 }

@@ -30,7 +30,7 @@ func (s *story) begin(c *nbdclient.Client, r nbdclient.Request) (outcome func() 
 
 // lookAsOwner opens the volume with the identity of "w1", and leaves if it got in.
 func (s *story) lookAsOwner() (writable bool) {
-	c, err := s.openExport(s.Dial("w1+b", "g2"), "v")
+	c, err := s.openExport(s.Dial("w1+b", "g2"), "v"+identityOf("w1"))
 	if err != nil {
 		return false
 	}

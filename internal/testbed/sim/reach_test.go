@@ -126,7 +126,7 @@ func (c *steadyClient) round(ctx context.Context, b byte) error {
 		if err != nil {
 			return err
 		}
-		if c.conn, err = nbdclient.Connect(ctx, conn, c.volume, nbdclient.Options{}); err != nil {
+		if c.conn, err = nbdclient.Connect(ctx, conn, nbdclient.Tagged(c.volume, conn), nbdclient.Options{}); err != nil {
 			return err
 		}
 	}

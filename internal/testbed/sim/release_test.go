@@ -113,7 +113,7 @@ func TestNobodyWritesWhileACopyIsCompared(t *testing.T) {
 		_, err = s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Open: true})
 		s.must(err)
 		s.expectReadOnly(s.connect("w1", "g1")) // its goodbye followed a refusal, and the data has changed since
-		_, err = s.Admin().Readmit(s.Context(), "v", simnet.Addr("w1").String())
+		_, err = s.Admin().Readmit(s.Context(), "v", identityOf("w1"))
 		s.must(err)
 		c = s.connect("w1", "g1")
 		s.expect(c, '2')

@@ -58,7 +58,7 @@ func TestAnAttachReplacesAnEarlierConnectionOfItsIdentity(t *testing.T) {
 	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
 		dial, detach := s.socket("w1")
 		defer detach()
-		onPort, tagged := s.connect("w9", "w1"), s.tagged(s.Dial("w9", "w1"), "other")
+		onPort, tagged := s.untagged(s.Dial("w9", "w1")), s.tagged(s.Dial("w9", "w1"), "other")
 		first, second := s.open(dial), s.open(dial)
 		s.write(onPort, '1')
 		s.write(first, '2')

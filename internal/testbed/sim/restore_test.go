@@ -71,7 +71,7 @@ func (s *story) deleteVolume(name string, now bool) {
 func (s *story) tryToOpen(volume string) (*nbdclient.Client, error) {
 	conn, err := s.Dial("w1", "g1")(s.Context())
 	s.must(err)
-	c, err := nbdclient.Connect(s.Context(), conn, volume, nbdclient.Options{})
+	c, err := nbdclient.Connect(s.Context(), conn, nbdclient.Tagged(volume, conn), nbdclient.Options{})
 	if err == nil {
 		s.Cleanup(c.Close)
 	}

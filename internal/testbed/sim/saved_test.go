@@ -6,7 +6,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 )
 
@@ -108,7 +107,30 @@ func TestASavedGuestOnASocketStaysOutdatedOnceTheVolumeIsShared(t *testing.T) {
 		s.must(err)
 		_, detach = s.socket("w1")
 		defer detach()
-		known.Bug(s.T, known.Always, !s.openToOwn(s.Dial("w1+b", "w1")).Info().ReadOnly, "a saved guest that was outdated got a writable export of the shared volume")
+		s.expectReadOnly(s.openToOwn(s.Dial("w1+b", "w1")))
+		s.readmit("w1")
+		for _, process := range []string{"w1+c", "w1+d"} { // guests of one socket do not disturb each other
+			guest := s.openToOwn(s.Dial(process, "w1"))
+			s.write(guest, '2')
+			defer s.write(guest, '3')
+		}
+	})
+}
+
+func TestAGuestThatIsSavedOnASharedVolumesSocketIsOutdatedOnceThatEnds(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		dial, detach := s.socket("w1")
+		guest := s.openToOwn(dial)
+		s.write(guest, '1')
+		guest.Disconnect(s.Context())
+		detach()
+		time.Sleep(10 * time.Second)
+		_, err := s.Admin().SetShared(s.Context(), "v", false)
+		s.must(err)
+		s.takeTurn('2')
+		_, detach = s.socket("w1")
+		defer detach()
+		s.expectReadOnly(s.openToOwn(s.Dial("w1+b", "w1")))
 	})
 }
 
@@ -118,6 +140,22 @@ func TestAGuestThatIsSavedWithNoConnectionIsOutdated(t *testing.T) {
 		s.boot(dial, "first").Close()
 		s.makeAgain(false)
 		s.takeTurn('1')
-		known.Bug(s.T, known.Always, !s.boot(dial, "second").Info().ReadOnly, "a guest that was saved with no connection got a writable export after another had written")
+		s.expectReadOnly(s.boot(dial, "second"))
+		s.readmit("/guest")
+		s.write(s.boot(dial, "third"), '2')
+	})
+}
+
+func TestAGuestThatIsSavedOnAReadOnlyConnectionIsOutdated(t *testing.T) {
+	everyWay(t, func(s *story, dial load.Dialer, _ func()) {
+		c := s.boot(dial, "first")
+		s.write(c, '1')
+		s.release(true)
+		s.takeTurn('2')
+		c.Close()
+		c = s.boot(dial, "first")
+		s.expectReadOnly(c)
+		c.Disconnect(s.Context())
+		s.expectReadOnly(s.boot(dial, "second"))
 	})
 }

@@ -130,7 +130,7 @@ func TestNoClientSlipsInBeforeADeletion(t *testing.T) {
 			deleted <- err
 		}()
 		time.Sleep(200 * time.Millisecond)
-		_, opened := s.openExport(s.Dial("w1", "g1"), "v")
+		_, opened := s.openExport(s.Dial("w1", "g1"), "v"+identityOf("w1"))
 		if err := <-deleted; (err == nil) == (opened == nil) {
 			s.Fatalf("the deletion gave %v, and the handshake %v", err, opened)
 		}

@@ -84,7 +84,7 @@ func TestADrainStopsAHandshakeThatIsUnderWay(t *testing.T) {
 			_, err := s.Admin().Drain(s.Context(), "g1", true)
 			drained <- err
 		})
-		_, err := s.openExport(s.Dial("w1", "g1"), "v")
+		_, err := s.openExport(s.Dial("w1", "g1"), "v"+identityOf("w1"))
 		s.must(<-drained)
 		if err == nil {
 			s.Error("the drained gateway took a client")

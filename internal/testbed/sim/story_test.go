@@ -93,7 +93,7 @@ func (s *story) open(dial load.Dialer) *nbdclient.Client {
 	s.Helper()
 	conn, err := dial(s.Context())
 	s.must(err)
-	c, err := nbdclient.Connect(s.Context(), conn, "v", nbdclient.Options{})
+	c, err := nbdclient.Connect(s.Context(), conn, nbdclient.Tagged("v", conn), nbdclient.Options{})
 	s.must(err)
 	s.Cleanup(c.Close)
 	return c

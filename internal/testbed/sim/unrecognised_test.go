@@ -56,6 +56,15 @@ func TestAClientBehindAForkingRelayIsKnownAgain(t *testing.T) {
 	})
 }
 
+// Another host's tool sends the same, beside a reader that is still there.
+func TestAnUntaggedClientThatMovesBehindAProxyIsKnownAgain(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.untagged(s.Dial("w1", "g1"))
+		s.takeTurn('1')
+		known.Bug(s.T, known.Always, !s.untagged(s.Dial("w3", "g1")).Info().ReadOnly, "an outdated client got a writable export at a new address, while its old connection still answered")
+	})
+}
+
 // One guest that is booted three times sends the same.
 func TestASavedGuestIsOutdatedByAnotherWithItsTag(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
