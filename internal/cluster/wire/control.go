@@ -32,8 +32,9 @@ type Join struct {
 	// Seen is the highest epoch in any head on a server's disk. A log that has
 	// not reached it has lost its end.
 	Seen cluster.Epoch
-	// Reached is from the server's catalog.
+	// Reached and Record, as in Watch, are from the server's catalog.
 	Reached Reached `cbor:",omitzero"`
+	Record  *Signed `cbor:",omitempty"`
 	// Written has that epoch for each unit. It exposes such a log even after it has passed Seen again.
 	Written map[cluster.UnitID]cluster.Epoch `cbor:",omitempty"`
 	// Damaged is as in Status.

@@ -146,7 +146,9 @@ func TestRestoreRefusesBadInput(t *testing.T) {
 }
 
 func TestRewoundLogDecidesNothing(t *testing.T) {
-	for name, serversRestart := range map[string]bool{"servers run on": false, "servers restart": true} {
+	for name, c := range map[string]struct{ serversRestart, noCatalogs bool }{
+		"servers run on": {}, "servers restart": {serversRestart: true}, "servers restart with no catalogs": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(f *fleet) {
 				old := map[string]*disk.Mem{}
@@ -155,16 +157,29 @@ func TestRewoundLogDecidesNothing(t *testing.T) {
 				}
 				epoch, id := f.create("a", 12).Epoch, f.nodes["s1"].Joined().Cluster
 				time.Sleep(time.Second)
-				if f.crash("m1", "m2", "m3"); serversRestart {
+				reached := f.nodes["s1"].View().Reached // a server's catalog has this
+				if f.crash("m1", "m2", "m3"); c.serversRestart {
 					f.crashAll()
 				}
 				f.disks = old
 				for _, address := range f.addresses {
 					f.startManager(address)
 				}
-				if serversRestart {
+				server := serverAddress(1)
+				if c.noCatalogs { // the first is only kept out, and the second is believed
+					if err := f.join(server, wire.Join{Cluster: id, Seen: epoch}, nil); err == nil || !strings.Contains(err.Error(), "never issued") {
+						t.Errorf("the first server's join ends with %v", err)
+					}
+					f.leader().View(func(s *placement.State) {
+						if !s.Named(server.Name).Unheard {
+							t.Error("its partners may go on without it")
+						}
+					})
+					server, reached = serverAddress(2), wire.Reached{}
+				}
+				if c.serversRestart {
 					go func() {
-						if f.join(serverAddress(1), wire.Join{Cluster: id, Seen: epoch}, nil) == nil {
+						if f.join(server, wire.Join{Cluster: id, Seen: epoch, Reached: reached}, nil) == nil {
 							t.Error("a server joined, and would have deleted its units")
 						}
 					}()

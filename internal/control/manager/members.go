@@ -45,7 +45,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	}
 	j := &placement.Join{From: from, Join: q}
 	l.View(func(s *placement.State) { j.Strays = s.Strays(from, &q) })
-	j.Written, j.Incomplete, j.Behind, j.Reached = nil, nil, nil, wire.Reached{} // too long for the log
+	j.Written, j.Incomplete, j.Behind, j.Reached, j.Record = nil, nil, nil, wire.Reached{}, nil // too long for the log
 	result, err := l.propose(ctx, &placement.Command{Join: j})
 	if errors.Is(result.Err, placement.ErrRestoring) {
 		err = wire.Busy

@@ -48,6 +48,12 @@ func (l *leader) noteProcesses(starting bool) error {
 	}
 }
 
+// mayBeLost reports whether a server that is unheard since a gap has reported an epoch that the state lacks.
+func (m *Manager) mayBeLost(id cluster.NodeID, reported cluster.Epoch) (lost bool) {
+	m.View(func(s *placement.State) { lost = s.Node(id).Unheard && !s.Knows(reported) })
+	return lost
+}
+
 // noteReached is noteSeen for an epoch that comes with a signature.
 func (m *Manager) noteReached(from cluster.Identity, of cluster.Nonce, r wire.Reached) {
 	m.View(func(s *placement.State) {
@@ -100,6 +106,7 @@ func (l *leader) checkSeen() error {
 // checkDisk is checkSeen for a joining server. It returns a refusal if its disk is ahead of the log, and it is not believed.
 func (l *leader) checkDisk(ctx context.Context, from cluster.Identity, q wire.Join) (refusal string, _ error) {
 	l.noteReached(from, q.Cluster, q.Reached)
+	l.noteRecords(from, q.Cluster, q.Record)
 	if err := l.checkSeen(); err != nil {
 		return "", err
 	}

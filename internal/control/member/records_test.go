@@ -54,10 +54,10 @@ func TestTheNewestRecordFromOutsideTheDeltasIsKeptAsProof(t *testing.T) {
 		units := []cluster.Unit{{ID: 1, Epoch: e}}
 		m.fromLeader(wire.Changed{Units: units, Signatures: wire.Sign(key, 0, units)})
 	}
-	if _, proven := m.proofAfter(5).Newer(public, 1, 6); !proven {
+	if _, proven := m.ProofAfter(5).Newer(public, 1, 6); !proven {
 		t.Error("nothing proves epoch 7")
 	}
-	if m.proofAfter(7) != nil {
+	if m.ProofAfter(7) != nil {
 		t.Error("a watch still carries the record after a delta has passed it")
 	}
 }
