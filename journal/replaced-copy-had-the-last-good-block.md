@@ -10,6 +10,7 @@
 While I/O errors hide whether it has a needed block, the copy stays. The scrub begins afresh if its server has not asked for a minute.
 
 **Tests.** `TestAReplacedCopyGivesUpABlockThatBothSuccessorsHaveLost` and `TestAReplacedCopyNeverGivesABlockThatWasWrittenWithoutIt` in `sim`. The first replaces a test that expected the copy to stay. It now goes, once the block has been repaired.
+On real processes the block gave `EIO` for good before the fix, and read rightly after it, one run each.
 
 **Cost.** Each deleted copy costs one read of the unit on both servers, out of the budget for moves. So a drain or rebalance that this budget limits can take twice as long, and room is freed later. That was not measured.
 A rebuild off a dead server pays only when that server returns.
