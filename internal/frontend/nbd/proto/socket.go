@@ -54,9 +54,16 @@ func Room(conn net.Conn) (bytes int, ample bool) {
 		return math.MaxInt, true
 	}
 	scale := *(*byte)(unsafe.Add(unsafe.Pointer(&info.Options), 1)) & 0xf // tcpi_snd_wscale is a bit field, for which Go has no name
-	room := int(info.Snd_wnd) - queued
+	return usable(int(info.Snd_wnd)-queued, 1<<scale)
+}
+
+// coarseGrain is that of a peer whose buffer may grow to 128 MiB. While that buffer is small, one
+// grain may be all that the peer offers though it reads everything. And if it does not read, it can take many more.
+const coarseGrain = 4096
+
+func usable(room, grain int) (bytes int, ample bool) {
 	bytes = max(room-room/(smallestRecord/recordOverhead)-recordOverhead, 0)
-	return bytes, bytes > 1<<scale
+	return bytes, bytes > grain || bytes > 0 && grain >= coarseGrain
 }
 
 // CheckKernel refuses a TCP listener if Room could never find any on its connections.
