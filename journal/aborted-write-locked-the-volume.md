@@ -9,6 +9,6 @@ After a goodbye, what is left now gets the cluster's usual deadline, and is then
 The test is `TestAGoodbyeEndsTheWaitOfAClientThatAskedToWait`.
 
 The cost: a client that says goodbye in an outage with writes unanswered has them fail after the usual deadline. The package's units flush before they disconnect.
-`attach --deadline 1h` is unchanged, and gives such writes its hour.
+`attach --deadline 1h` was left as it was, and [had the same fault](goodbye-locked-a-patient-attach.md).
 
 A goodbye behind a full connection was [fixed later](goodbye-behind-a-full-connection.md).

@@ -108,7 +108,8 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	}
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	a.stop = stop
-	a.pipeline = newPipeline(running, a.dispatcher, func() time.Duration { return cmp.Or(cfg.Deadline, time.Duration(a.deadline.Load())) }, cfg.Log)
+	a.pipeline = newPipeline(running, a.dispatcher, func() time.Duration { return time.Duration(a.deadline.Load()) }, cfg.Log)
+	a.pipeline.deadline = func() time.Duration { return cmp.Or(cfg.Deadline, a.pipeline.usualDeadline()) }
 	a.pipeline.failures = a.failures
 	cfg.Link.OnSuspect(func(string) { a.dispatcher.review(false) }) // and not up to a tick later
 	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })

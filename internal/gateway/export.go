@@ -17,14 +17,16 @@ type pipeline struct {
 	tasks      sync.WaitGroup
 	dispatcher *dispatcher
 	deadline   func() time.Duration
-	counts     counters
-	pacer      pacer
-	failures   *failureLog // nil on a gateway, which has metrics
-	log        *slog.Logger
+	// usualDeadline is the cluster's deadline. Only an attach has another.
+	usualDeadline func() time.Duration
+	counts        counters
+	pacer         pacer
+	failures      *failureLog // nil on a gateway, which has metrics
+	log           *slog.Logger
 }
 
 func newPipeline(ctx context.Context, d *dispatcher, deadline func() time.Duration, log *slog.Logger) *pipeline {
-	return &pipeline{ctx: ctx, dispatcher: d, deadline: deadline, log: log}
+	return &pipeline{ctx: ctx, dispatcher: d, deadline: deadline, usualDeadline: deadline, log: log}
 }
 
 // export is one connection's use of a volume.
@@ -59,8 +61,8 @@ func (e *export) Info() frontend.Info { return e.info }
 // Parting implements frontend.Export. Requests before a goodbye are still carried
 // out, but the volume is not free until they end. So they get only the usual time.
 func (e *export) Parting() {
-	if deadline := e.deadline(); e.patience > deadline {
-		time.AfterFunc(deadline, e.giveUp)
+	if usual := e.usualDeadline(); max(e.deadline(), e.patience) > usual {
+		time.AfterFunc(usual, e.giveUp)
 	}
 }
 

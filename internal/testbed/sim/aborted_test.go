@@ -21,6 +21,10 @@ func (s *story) tryExport(host, gateway, export string) (*nbdclient.Client, erro
 func (s *story) abortInAnOutage(reads int) {
 	c, err := s.tryExport("w1", "g1", "v/desk/wait")
 	s.must(err)
+	s.abort(c, reads)
+}
+
+func (s *story) abort(c *nbdclient.Client, reads int) {
 	s.write(c, '1')
 	s.isolate(true, s.a, s.b)
 	s.must(c.Start(&nbdclient.Request{Command: load.Write, Data: blockOf('2'), Done: func(error) {}}))
@@ -44,6 +48,15 @@ func TestAGoodbyeBehindAFullConnectionIsHeard(t *testing.T) {
 func TestAGoodbyeEndsTheWaitOfAClientThatAskedToWait(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		s.abortInAnOutage(0)
+		s.takeOverAfterTheOutage()
+	})
+}
+
+func TestAGoodbyeEndsTheWaitOfAnAttachWithALongDeadline(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c, _, detach := s.attachWatched(time.Hour)
+		defer detach()
+		s.abort(c, 0)
 		s.takeOverAfterTheOutage()
 	})
 }
