@@ -39,6 +39,8 @@ type Process string
 
 // Info describes an export. It holds for the life of a connection.
 type Info struct {
+	// Device is a comparable value that is the same for all connections to one device.
+	Device   any
 	Size     int64
 	ReadOnly bool
 	// MultiConn lets the client spread its requests over several connections.

@@ -52,7 +52,7 @@ func (p *pipeline) newExport(name exportName, v cluster.Volume, w *writer, s fro
 // describe offers multi-conn only where a second connection would not be refused as a
 // second writer. joinable means that it would count as the same writer.
 func describe(v *cluster.Volume, readOnly, joinable bool) frontend.Info {
-	return frontend.Info{Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || joinable, Stretch: v.UnitSize}
+	return frontend.Info{Device: v.ID, Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || joinable, Stretch: v.UnitSize}
 }
 
 // Info implements frontend.Export.

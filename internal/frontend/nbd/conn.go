@@ -26,7 +26,7 @@ type conn struct {
 	in         *proto.Reader
 	hangUp     func()
 	session    *session
-	memory     *memory
+	memory     *account
 	procs      *procs.Governor
 	name       string
 	export     frontend.Export
@@ -55,7 +55,7 @@ type conn struct {
 	pingers  int          // probes that want keepalives
 }
 
-func newConn(socket net.Conn, h *handshake, m *memory, hangUp func()) *conn {
+func newConn(socket net.Conn, h *handshake, m *account, hangUp func()) *conn {
 	return &conn{
 		socket:     socket,
 		conn:       h.conn,

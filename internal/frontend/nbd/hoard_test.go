@@ -10,28 +10,47 @@ import (
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/nbdtest"
 )
+
+// waitBehind returns how long a read of 8 MiB from a healthy volume waits, while 16 clients of other volumes have the largest reads and no route.
+func (r *rig) waitBehind(volumes int) time.Duration {
+	const clients = 16 // half fill the shared pool, and the rest could fill the last one
+	r.countReads()
+	for i := range volumes {
+		r.Backend[fmt.Sprint("lost", i)] = &nbdtest.Disk{Size: diskSize, Intercept: func(q *frontend.Request) {
+			time.AfterFunc(15*time.Second, func() { q.Done(frontend.IOError) })
+		}}
+	}
+	results, p := make(chan error, clients), make([]byte, nbd.MaxPayload)
+	for i := range clients {
+		c := r.client(fmt.Sprint("lost", i%volumes), nbdclient.Options{})
+		go func() { results <- c.Read(p, 0) }()
+		synctest.Wait()
+	}
+	if took := r.timeReads(1, 4<<20); took != 0 {
+		r.t.Errorf("a read of 4 MiB took %v", took)
+	}
+	took := r.timeReads(1, 8<<20)
+	for range clients {
+		if err := <-results; err != nbd.EIO {
+			r.t.Errorf("a read with no route gave %v", err)
+		}
+	}
+	return took
+}
 
 func TestRequestsWithNoRouteDoNotDelayAnotherVolume(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
-		r.countReads()
-		r.Backend["ro"].Intercept = func(q *frontend.Request) { time.AfterFunc(15*time.Second, func() { q.Done(frontend.IOError) }) }
-		const clients = 16 // half fill the shared pool, and half the last one
-		results, p := make(chan error, clients), make([]byte, nbd.MaxPayload)
-		for range clients {
-			c := r.client("ro", nbdclient.Options{})
-			go func() { results <- c.Read(p, 0) }()
+		if took := r.waitBehind(1); took != 0 {
+			t.Errorf("a read of 8 MiB from a healthy volume waited %v", took)
 		}
-		synctest.Wait()
-		if took := r.timeReads(1, 4<<20); took != 0 {
-			t.Errorf("a read of 4 MiB took %v", took)
-		}
-		took := r.timeReads(1, 8<<20)
-		for range clients {
-			if err := <-results; err != nbd.EIO {
-				t.Errorf("a read with no route gave %v", err)
-			}
-		}
+	})
+}
+
+func TestSeveralVolumesWithNoRouteDoNotDelayAnother(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		took := r.waitBehind(2)
 		known.Bug(t, known.Always, took > 0, fmt.Sprintf("a read of 8 MiB from a healthy volume waited %v", took))
 	})
 }

@@ -18,12 +18,14 @@ import (
 // first reserveShare bytes come from the reserve, which it takes 128 stuck ones to empty. Anything
 // more comes from the shared pool, if that has room. The last pool gives one request, of any size, to a
 // connection that holds nothing. So while the shared pool is hoarded, everyone else still runs, at a
-// lower depth. For as long as anyone must queue, clients that have stopped are hung up on.
+// lower depth. At most half of the last pool waits for one device, since all its clients may lose their route together.
+// For as long as anyone must queue, clients that have stopped are hung up on.
 const (
 	reserveBytes = 512 << 20
 	sharedBytes  = 256 << 20
 	loneBytes    = 256 << 20
 	reserveShare = 4 << 20
+	deviceShare  = loneBytes / 2
 
 	connBytes    = 2 * MaxPayload
 	connRequests = 16 << 10
@@ -52,6 +54,7 @@ type memory struct {
 
 	mu      sync.Mutex
 	conns   map[*conn]struct{}
+	devices map[any]*account
 	queued  int  // connections that wait for a pool
 	looking bool // the next look is planned
 }
@@ -64,6 +67,32 @@ func newMemory(log *slog.Logger) *memory {
 		log:     log,
 		start:   time.Now(),
 		conns:   make(map[*conn]struct{}),
+		devices: make(map[any]*account),
+	}
+}
+
+// account is the memory as the connections to one device see it.
+type account struct {
+	*memory
+	share *semaphore.Weighted // of the last pool, for the requests that the device has yet to serve
+	users int                 // the memory's lock guards it
+}
+
+// open returns a device's account, for use until done is called. Charges may be given back after that.
+func (m *memory) open(device any) (a *account, done func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if a = m.devices[device]; a == nil {
+		a = &account{memory: m, share: semaphore.NewWeighted(deviceShare)}
+		m.devices[device] = a
+	}
+	a.users++
+	return a, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if a.users--; a.users == 0 {
+			delete(m.devices, device)
+		}
 	}
 }
 
@@ -71,17 +100,27 @@ func newMemory(log *slog.Logger) *memory {
 func (m *memory) now() int64 { return int64(time.Since(m.start)) + 1 }
 
 // try charges one more request to a connection that has held, or returns the zero charge.
-func (m *memory) try(held charge, cost int64) charge {
+func (m *account) try(held charge, cost int64) charge {
 	switch {
 	case held.requests >= connRequests || held.reserve+held.shared+held.lone+cost > connBytes:
 	case held.reserve+cost <= reserveShare && m.reserve.TryAcquire(cost):
 		return charge{requests: 1, reserve: cost}
 	case m.shared.TryAcquire(cost):
 		return charge{requests: 1, shared: cost}
-	case held.requests == 0 && m.lone.TryAcquire(cost):
-		return charge{requests: 1, lone: cost}
+	case held.requests == 0 && m.share.TryAcquire(cost):
+		if m.lone.TryAcquire(cost) {
+			return charge{requests: 1, lone: cost}
+		}
+		m.share.Release(cost)
 	}
 	return charge{}
+}
+
+// served takes a request out of its device's share. It keeps its memory until give.
+func (m *account) served(c charge) {
+	if c.lone > 0 {
+		m.share.Release(c.lone)
+	}
 }
 
 func (m *memory) give(c charge) {
@@ -97,19 +136,24 @@ func (m *memory) give(c charge) {
 }
 
 // queue waits its turn to charge a request to a connection that holds nothing.
-func (m *memory) queue(ctx context.Context, cost int64) (charge, error) {
-	pool, taken := m.reserve, charge{requests: 1, reserve: cost}
-	if cost > reserveShare {
-		pool, taken = m.lone, charge{requests: 1, lone: cost}
+func (m *account) queue(ctx context.Context, cost int64) (charge, error) {
+	m.countQueued(1)
+	defer m.countQueued(-1)
+	if cost <= reserveShare {
+		return charge{requests: 1, reserve: cost}, m.reserve.Acquire(ctx, cost)
 	}
-	m.mu.Lock()
-	m.queued++
-	m.mu.Unlock()
+	if err := m.share.Acquire(ctx, cost); err != nil {
+		return charge{}, err
+	}
+	if err := m.lone.Acquire(ctx, cost); err != nil {
+		m.share.Release(cost)
+		return charge{}, err
+	}
+	return charge{requests: 1, lone: cost}, nil
+}
 
-	err := pool.Acquire(ctx, cost)
-
+func (m *memory) countQueued(more int) {
 	m.mu.Lock()
-	m.queued--
-	m.mu.Unlock()
-	return taken, err
+	defer m.mu.Unlock()
+	m.queued += more
 }

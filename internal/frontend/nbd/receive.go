@@ -194,6 +194,7 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (
 			return nil, err
 		}
 		if err := cmp.Or(ctx.Err(), c.checkEnd(payload)); err != nil {
+			c.memory.served(taken)
 			c.memory.give(taken)
 			return nil, err
 		}

@@ -151,6 +151,7 @@ func (r *request) appendChunk(b []byte, kind uint16, length int) []byte {
 // finish queues a reply and recycles the request.
 func (r *request) finish(head []byte, body []buf.Buf) {
 	c := r.conn
+	c.memory.served(r.charge)
 	c.mu.Lock()
 	if c.out == nil {
 		c.memory.give(r.charge)

@@ -112,7 +112,9 @@ func (s *Server) serveSocket(serving, ctx context.Context, socket net.Conn, nego
 		negotiated()
 		proto.Patient(socket)
 		proto.Widen(socket)
-		err = newConn(socket, &h, s.memory, hangUp).run(ctx)
+		memory, done := s.memory.open(h.export.Info().Device)
+		defer done()
+		err = newConn(socket, &h, memory, hangUp).run(ctx)
 	} else {
 		h.withdraw()
 	}

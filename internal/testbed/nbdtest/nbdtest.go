@@ -45,7 +45,7 @@ type Disk struct {
 
 // Info implements frontend.Export.
 func (d *Disk) Info() frontend.Info {
-	return frontend.Info{Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true, Stretch: d.Stretch}
+	return frontend.Info{Device: d, Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true, Stretch: d.Stretch}
 }
 
 // Parting implements frontend.Export.
