@@ -14,6 +14,11 @@ func (h *handover) waitsInLine(gateway *link.Peer) bool {
 	return silent < timing.Retry && gateway.Held() || silent < timing.MaxKeep && h.link.PortIsFull()
 }
 
+// waitsAtServer reports whether a unit's primary is behind a long queue that any other gateway would meet too.
+func (r *routes) waitsAtServer(unit *route) bool {
+	return !r.portIsFull() && r.peer(unit.primary).BehindQueue()
+}
+
 func (h *handover) portIsFull() bool { return h.link.PortIsFull() }
 
 func (r *routes) portIsFull() bool { return r.link.PortIsFull() }

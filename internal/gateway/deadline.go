@@ -12,7 +12,7 @@ import (
 // deadline, by up to timing.LongestWait, while any of these holds:
 //
 //   - Its peer is heard from and has not refused it, and no piece of its flow has failed since it began. To be sent elsewhere is no refusal.
-//   - This node's own port is full, so that no peer can be judged.
+//   - This node's port or its peer's has a long queue, which explains any silence, and stalls the peer's own writes.
 //   - It has been refused, but the servers have not yet had time to tell a slow disk from a hung one. Such refusals never count.
 //   - Its flow has credit, for the time that it has spent on serving requests.
 //   - Its peer has credit, for the time that it has spent on serving them slowly.
@@ -104,7 +104,14 @@ func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {
 	tooSoon := !p.forwarded && !p.refusedAt.IsZero() && now.Before(learning)
 	unrefused := !p.watch.heldSince.IsZero() && p.refusedAt.Before(learning) && !p.began.Before(p.flow.failedAt)
 	flowServes := !p.forwarded && p.flow.credit.lasts(now) // a forwarded piece's sender counts its own flow's credit
-	return ds.portIsFull || tooSoon || unrefused || flowServes || ds.behind[p.watch.peer].lasts(now)
+	return tooSoon || unrefused || flowServes || ds.behind[p.watch.peer].lasts(now) || ds.inTheNetworksQueue(p)
+}
+
+func (ds *deadlines) inTheNetworksQueue(p *piece) bool {
+	if ds.portIsFull {
+		return !p.forwarded || p.insisted // otherwise its sender has a better gateway to try
+	}
+	return p.lane != nil && p.lane.BehindQueue()
 }
 
 func later(a, b time.Time) time.Time {

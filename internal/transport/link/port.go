@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/transport/timing"
 )
 
@@ -35,4 +36,16 @@ func (n *Node) PortIsFull() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return n.now() < f.until
+}
+
+// BehindQueue reports whether this peer's packets have lately waited in a long queue, and the link has not been cut since.
+func (p *Peer) BehindQueue() (yes bool) {
+	if p.queue.Load().until == 0 {
+		return false
+	}
+	p.update(func() {
+		p.sight(p.observed())
+		yes = p.readAt < p.longUntil && p.queued() && p.Cell() != cluster.Cut
+	})
+	return yes
 }

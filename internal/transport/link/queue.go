@@ -24,6 +24,8 @@ type queueRecord struct {
 	// While doubted is non-nil, the sightings since earlier may yet prove to be loss on that connection.
 	doubted *conn
 	earlier *sighting
+	// longUntil is when a queue of timing.MaxPatience or more will be forgotten, on the node's clock.
+	longUntil time.Duration
 }
 
 // sighting is immutable. Its until is on the node's clock.
@@ -47,8 +49,12 @@ func (p *Peer) sight(c *conn) {
 		return
 	}
 	c.sightedAt, c.sightedReads = p.clock, c.reads.Load() // so that a long silence costs few system calls
-	if c.sock.roundTrip(waited-timing.Queue/2) < timing.Queue {
+	trip := c.sock.roundTrip(waited - timing.Queue/2)
+	if trip < timing.Queue {
 		return
+	}
+	if trip >= timing.MaxPatience {
+		p.longUntil = p.readAt + timing.Memory
 	}
 	last := p.queue.Load()
 	if p.doubted == nil {
