@@ -1,8 +1,18 @@
 # Requests with no route hold up other volumes' large ones
 
-Still open, and stated in [the limits](../docs/nbd.md#limits).
+Fixed for one volume, and still open for several. It was known from the simulation.
 
-A request holds its memory while it waits for a route. Sixteen connections with one such read of 32 MiB each fill both pools that a request of over 4 MiB can use.
-A read of 8 MiB from a healthy volume then waits for their deadline, 15 s. A read of 4 MiB does not wait. Clients that only stop reading are hung up on after 5 s, but these have done no wrong.
+**How it showed.** Sixteen connections with one read of 32 MiB each, and no route, filled both pools that a request of over 4 MiB can use. A read of 8 MiB from a healthy volume then waited for their deadline, 15 s.
 
-`TestRequestsWithNoRouteDoNotDelayAnotherVolume` shows it, and is expected to fail. No fix was tried.
+**Cause.** A request holds its memory while it waits for a route. Clients that only stop reading are hung up on after 5 s, but these have done no wrong.
+
+**Fix.** At most half of the last pool waits for any one volume. It was not tried on real processes.
+
+**Tests.** `TestRequestsWithNoRouteDoNotDelayAnotherVolume`. `TestSeveralVolumesWithNoRouteDoNotDelayAnother` shows what is left, and is expected to fail.
+
+**Cost.** While the shared pool is full, one volume's large requests are read at half the former depth. If it has no route, the last of them get their `EIO` up to twice as late.
+
+**What failed.** Counting a request in its volume's half until its reply was sent doubled the wait behind clients that had stopped reading.
+
+**Not built.** A smaller share only moves the line, and makes those errors later still. A whole cure must take memory back from a request that waits.
+A read could be withdrawn and made again, but a write's data has nowhere to go. And a large read cannot be answered in parts, since a simple reply has no way to report an error after its header.

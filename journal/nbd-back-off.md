@@ -16,6 +16,19 @@ With the cap the client was reset, and without it the read was served. The kerne
 
 A larger cap only moves the line. Lifting the cap when the window closes would race with the kernel's 2 s, and was not built.
 
+## Linear time-outs do not help
+
+`TCP_THIN_LINEAR_TIMEOUTS` drops nobody, and by Linux's source would pass the test below. But it applies only while under four packets are in flight.
+We compared the options on plain loopback sockets, with 30 connections each for 60 s: up to 50 requests a second at depth 64, replies of three packets, and random loss both ways. This is one run of each.
+
+| at the server's end | gaps over 3 s, and the longest, at 12% loss | at 20% |
+| --- | --- | --- |
+| Nothing | 5, 7.3 s | 33, 12.5 s |
+| Linear time-outs | 3, 3.5 s | 38, 34.1 s |
+| The cap | 0, 2.7 s | 27, 17.2 s |
+
+So it was not adopted. Even the cap is no cure at the higher loss, presumably because the client's TCP backs off too, which no server can change.
+
 ## Tests
 
 `TestALostReplyIsSentAgainEverySecond` shows the back-off, and is expected to fail. `TestAClientThatTookBackItsWindowOutlastsACut` keeps that experiment, as a check on any later fix.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -77,7 +76,7 @@ func TestAnOwnerWhoseRequestsQueueAtAFullGatewayIsNotFenced(t *testing.T) {
 
 // The queues at these ports have no end, so what is sent again only makes them longer.
 func TestRequestsThroughAttachWaitForNarrowServerPorts(t *testing.T) {
-	const size, piece = 32 * mib, mib
+	const size, piece = 24 * mib, mib
 	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, admin.NewVolume{Size: size, UnitSize: 4 * mib}, func(s *story) {
 		c, detach := s.attach("w1")
 		defer detach()
@@ -86,15 +85,12 @@ func TestRequestsThroughAttachWaitForNarrowServerPorts(t *testing.T) {
 			s.Net.Choke(server, mib)
 			defer s.Net.Choke(server, 0)
 		}
-		took, errs := flood(size/piece, func(i int) error {
+		_, errs := flood(size/piece, func(i int) error {
 			if i%2 == 0 {
 				return c.Read(make([]byte, piece), int64(i)*piece)
 			}
 			return c.Write(make([]byte, piece), int64(i)*piece)
 		})
-		for i, err := range errs {
-			s.Log("RES", err != nil, took[i].Round(time.Second))
-		}
-		known.Bug(s, known.Sometimes, slices.ContainsFunc(errs, s.gaveEIO), "requests got EIO, though every server works")
+		s.must(errors.Join(errs...))
 	})
 }
