@@ -66,7 +66,7 @@ func (r *restoration) placeUnits() {
 			}
 		default:
 			r.replace(u, copies, present, false)
-			if r.catalog != nil && r.anyGone && len(copies) == 1 {
+			if r.catalog != nil && r.anyGone && (len(copies) == 1 || !r.before(5) && len(contemporaries(copies)) == 1) {
 				unconfirmed = append(unconfirmed, u.ID)
 			}
 		}
@@ -209,8 +209,14 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 
 // onlyOutOfTouch reports whether just one copy takes itself for current, and may not have heard otherwise.
 func onlyOutOfTouch(copies []found) bool {
-	current := slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !c.current() })
+	current := slices.DeleteFunc(contemporaries(copies), func(c found) bool { return !c.current() })
 	return len(current) == 1 && current[0].outOfTouch
+}
+
+// contemporaries leaves out the copies that have heard less than the first. Such a
+// copy may have been replaced long ago, so it shows nothing of who had the unit last.
+func contemporaries(copies []found) []found {
+	return slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return c.heard() < copies[0].heard() })
 }
 
 // replace puts a unit on the first of the copies. present spans two racks.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -52,5 +53,37 @@ func TestARestoreWeighsADiskThatWasDeclaredLost(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Both copies that the restore finds take themselves for current: one was replaced, and the other left behind.
+func TestAReplacedCopyDoesNotVouchForAStaleOneInARestore(t *testing.T) {
+	for name, returns := range map[string]bool{"its server is still down": false, "its server is back": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, oneUnit, func(s *story) {
+				c := s.connect("w1", "g1")
+				s.write(c, '1')
+				backup := s.backUpManagers()
+				rebuildAfter := func(wait string) {
+					_, err := s.Admin().Set(s.Context(), map[string]string{"rebuild-after": wait})
+					s.must(err)
+				}
+				rebuildAfter("2s")
+				s.must(s.Stop(s.a, true))
+				s.awaitRebuild(s.a)
+				rebuildAfter("5m")
+				last := slices.DeleteFunc(s.unit().Copies, func(name string) bool { return name == s.b })[0]
+				s.write(c, '2')
+				time.Sleep(2 * time.Second)
+				s.must(s.Stop(s.b, true))
+				s.write(c, '3')
+				if returns {
+					s.must(s.Start(s.a))
+				}
+				time.Sleep(6 * time.Second)
+				s.crashAndRestore(backup, last)
+				s.expectIn("v", map[int64]byte{0: failing})
+			})
+		})
 	}
 }
