@@ -14,3 +14,4 @@
 
 **What remains.** The tester's first form had three servers, so only the one that was gone had heard that the partner was down. The disks are then just as if both had run until the end, and the stale copy is served.
 That is the case of `--gone` that the guarantees list: the command asks first, and its decision now names the volume. Only stopping every unit of a server that is gone would close it.
+`TestARestoreWithoutTheOnlyServerThatKnewACopyWasStale` is expected to fail.

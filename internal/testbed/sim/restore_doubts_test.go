@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"causeway/internal/testbed/known"
 )
 
 // The server that is down never hears that its copy is stale, and the log never hears of the last write.
@@ -86,4 +88,22 @@ func TestAReplacedCopyDoesNotVouchForAStaleOneInARestore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every other server stops first, so only the one that is given up has heard that it wrote alone.
+func TestARestoreWithoutTheOnlyServerThatKnewACopyWasStale(t *testing.T) {
+	tell(t, oneUnit, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		time.Sleep(3 * time.Second)
+		backup := s.backUpManagers()
+		for _, name := range s.named("s") {
+			if name != s.a {
+				s.must(s.Stop(name, true))
+			}
+		}
+		s.write(c, '2')
+		s.crashAndRestore(backup, s.a)
+		known.Bug(s, known.Always, s.readsAs(s.connect("w2", "g2"), '1', '2'), "a restore serves a copy that only a server that is gone knew to be stale")
+	})
 }
