@@ -43,7 +43,7 @@ func (p *pipe) send(s segment) {
 	if p.reader.closed {
 		return
 	}
-	if !p.net.cut[p.route] {
+	if !p.net.cut[p.route] && !p.tooLarge(len(s.data)) {
 		s.delay = p.net.delay() + p.net.delays[p.route.from] + p.net.delays[p.route.to] + max(0, time.Until(p.clearAt))
 		s.due = time.Now().Add(s.delay)
 	}

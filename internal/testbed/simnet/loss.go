@@ -16,9 +16,30 @@ func (n *Network) Lose(host string, share float64) {
 	n.losses[host] = share
 }
 
+// Damage is what a link that is not cut does to packets.
+type Damage struct {
+	// Loss is as in Lose.
+	Loss float64
+	// A write of over MaxPacket bytes, unless that is zero, never arrives. Nor does what follows it on its connection.
+	MaxPacket int
+}
+
+// Impair damages both directions of the link between two hosts.
+func (n *Network) Impair(a, b string, d Damage) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.damage[route{a, b}], n.damage[route{b, a}] = d, d
+}
+
+// tooLarge reports whether a write of so many bytes is lost for good.
+func (p *pipe) tooLarge(bytes int) bool {
+	limit := p.net.damage[p.route].MaxPacket
+	return limit > 0 && bytes > limit
+}
+
 // lose delays a pipe by the time that it takes to send some bytes again.
 func (p *pipe) lose(bytes int) {
-	share := max(p.net.losses[p.route.from], p.net.losses[p.route.to])
+	share := max(p.net.losses[p.route.from], p.net.losses[p.route.to], p.net.damage[p.route].Loss)
 	for ; share > 0 && bytes > 0; bytes -= lossyPacket {
 		for pause := firstResend; p.net.rng.Float64() < share; pause = min(2*pause, lastResend) {
 			p.clearAt = time.Now().Add(max(0, time.Until(p.clearAt)) + pause)

@@ -56,4 +56,4 @@ func (p *Peer) answerAskers() {
 	}
 }
 
-func (h host) Dial(next string) { h.n.testLinks([]string{next}) }
+func (h host) Dial(next string) { h.n.testLinks(nameList{Names: []string{next}}) }

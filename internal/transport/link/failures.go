@@ -56,6 +56,7 @@ func (f *detourFailures) pause(now time.Duration) time.Duration {
 func (s *steering) detourFailed(c *conn) {
 	s.peer.node.routing(func(r *route.Router, now time.Duration) { r.Failed(now, c.relays) })
 	s.failures.note(s.peer.clock)
+	s.mending.mishap(s.peer.clock)
 }
 
 // checkFailures gives up on detours for a while if none is any good.

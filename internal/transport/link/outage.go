@@ -142,6 +142,7 @@ func (p *Peer) strike() {
 // blame records that the outage is the link's fault.
 func (p *Peer) blame() {
 	p.strike()
+	p.lostPackets()
 	busy := p.node.lateness()+p.slack(p.carrier) >= timing.Stall || p.queued()
 	if !p.outage.blamed && p.Cell() != cluster.Unknown && !busy {
 		p.outage.blamed = true

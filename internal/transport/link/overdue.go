@@ -76,7 +76,7 @@ func (s *steering) need() (need route.Need, needed bool) {
 		return 0, false
 	}
 	if !p.wanted || !s.overdue() || s.search == nil && c.unread() {
-		return route.Optional, s.outOfFavour()
+		return route.Optional, s.outOfFavour() || s.triesSound()
 	}
 	if c == nil && s.search == nil && !p.held() && !p.bad() && (p.clock-p.stalledAt < 2*tick || p.dialIsPromising()) {
 		return 0, false // nothing is known against the direct link

@@ -91,6 +91,8 @@ func (p *Peer) noteTrip(c *conn) {
 	if lost <= c.lostAtLastTrip {
 		c.queueing.note(p.clock, again)
 		c.lastTrip = trip
+	} else if !c.relayed {
+		p.lostPackets()
 	}
 	c.lostAtLastTrip = lost
 }

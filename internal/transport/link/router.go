@@ -29,6 +29,7 @@ func (n *Node) routing(f func(r *route.Router, now time.Duration)) {
 	n.router.mu.Lock()
 	defer n.router.mu.Unlock()
 	n.router.core.SetFleet(fleet)
+	n.router.core.SetLateness(n.lateness())
 	f(n.router.core, n.now())
 }
 

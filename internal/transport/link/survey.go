@@ -11,8 +11,12 @@ import (
 	"causeway/internal/transport/route"
 )
 
-// A query's body and an answer's are lists of names, in CBOR. Nothing vouches for
+// nameList is a query's body or an answer's, in CBOR. Nothing vouches for
 // either, and nothing rests on them: they suggest paths, which a probe then tests.
+type nameList struct {
+	Names []string
+	Sound bool // as in route.Query
+}
 
 // runSurvey sends the router's queries.
 func (n *Node) runSurvey() {
@@ -36,10 +40,9 @@ func (n *Node) runSurvey() {
 		n.outbox.cork()
 		for _, q := range queries {
 			if q.To == n.self.Name {
-				n.testLinks(q.Missing)
-				n.learnLinks(q.To, nil, n.workingLinks())
+				n.learnLinks(q.To, nil, n.listLinks(nameList{q.Missing, q.Sound}))
 			} else {
-				n.sendQuery(q.To, q.Path, encodeNames(n.fewDown(q.Missing)))
+				n.sendQuery(q.To, q.Path, encodeNames(nameList{n.fewDown(q.Missing), q.Sound}))
 			}
 		}
 		n.outbox.uncork()
@@ -83,8 +86,7 @@ func (n *Node) trustsDown() (yes bool) {
 
 // queried answers another node's survey.
 func (n *Node) queried(_ string, body []byte) (answer []byte) {
-	n.testLinks(decodeNames(body))
-	return encodeNames(n.workingLinks())
+	return encodeNames(n.listLinks(decodeNames(body)))
 }
 
 // surveyed takes an answer to our own.
@@ -92,9 +94,9 @@ func (n *Node) surveyed(from string, relays []string, answer []byte) {
 	n.learnLinks(from, relays, decodeNames(answer))
 }
 
-func (n *Node) learnLinks(from string, path route.Path, links []string) {
+func (n *Node) learnLinks(from string, path route.Path, links nameList) {
 	var targets []string
-	n.routing(func(r *route.Router, _ time.Duration) { targets = r.Answered(from, path, links) })
+	n.routing(func(r *route.Router, _ time.Duration) { targets = r.Answered(from, path, links.Sound, links.Names) })
 	for _, name := range targets {
 		for _, lane := range []Lane{Main, Bulk} {
 			if p := n.knownPeer(name, lane); p != nil {
@@ -105,40 +107,49 @@ func (n *Node) learnLinks(from string, path route.Path, links []string) {
 	wait.Signal(n.router.survey)
 }
 
-func (n *Node) testLinks(names []string) {
-	for _, name := range names {
-		if to, known := n.lookUp(name); known && isNode(to.Role) && name != n.self.Name {
+func (n *Node) testLinks(asked nameList) {
+	for _, name := range asked.Names {
+		to, known := n.lookUp(name)
+		switch {
+		case !known || !isNode(to.Role) || name == n.self.Name:
+		case asked.Sound:
+			p := n.Peer(name, Main)
+			p.update(p.testSound)
+		default:
 			n.Knock(name)
 		}
 	}
 }
 
-func (n *Node) workingLinks() (names []string) {
+// listLinks starts the tests that a query asks for, and returns the links that work as far as is known.
+func (n *Node) listLinks(asked nameList) nameList {
+	links := nameList{Sound: asked.Sound}
 	for _, p := range n.peersWhere(func(string) bool { return true }) {
-		if p.lane == Main && p.standing() != nil && p.Cell() != cluster.Cut {
-			names = append(names, p.name)
+		if p.lane == Main && p.standing() != nil && p.Cell() != cluster.Cut && (!asked.Sound || p.isSound()) {
+			links.Names = append(links.Names, p.name)
 		}
 	}
-	return names
+	n.testLinks(asked)
+	return links
 }
 
 // maxNames is the most bytes in a query or an answer.
 const maxNames = 60 << 10
 
 // encodeNames leaves out a random part of a list that is too long. A later pass has another part.
-func encodeNames(names []string) []byte {
-	encoded := wire.Marshal(names)
+func encodeNames(list nameList) []byte {
+	encoded := wire.Marshal(list)
 	for len(encoded) > maxNames {
-		names = slices.DeleteFunc(slices.Clone(names), func(string) bool { return rand.N(4) == 0 })
-		encoded = wire.Marshal(names)
+		list.Names = slices.DeleteFunc(slices.Clone(list.Names), func(string) bool { return rand.N(4) == 0 })
+		encoded = wire.Marshal(list)
 	}
 	return encoded
 }
 
 // decodeNames takes a malformed list as empty.
-func decodeNames(encoded []byte) (names []string) {
-	if wire.Unmarshal(encoded, &names) != nil {
-		return nil
+func decodeNames(encoded []byte) (list nameList) {
+	if wire.Unmarshal(encoded, &list) != nil {
+		return nameList{}
 	}
-	return names
+	return list
 }

@@ -78,8 +78,8 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 		c.listed++
 	}
 	// A node that misses a whole rack runs out of this budget, which is enough for one target on both lanes.
-	size := float64(r.fleet.Size())
-	for len(probes) < firstCanvassed+3*c.sent && len(c.paths) > 0 && r.canvassed.Take(now, size/timing.Survey.Seconds(), 1, 2*size) {
+	size, yield := float64(r.fleet.Size()), r.yield(now)
+	for len(probes) < firstCanvassed+3*c.sent && len(c.paths) > 0 && r.canvassed.Take(now, size/timing.Survey.Seconds(), yield, 2*size) {
 		probes = append(probes, Probe{ID: r.probes.add(sentProbe{search: s, path: c.paths[0], at: now, bare: true}), Path: c.paths[0], Kind: Bare})
 		c.paths = c.paths[1:]
 	}

@@ -1,11 +1,9 @@
 package route_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/transport/route"
 )
 
@@ -30,5 +28,7 @@ func TestSurveysYieldInAStarvedFleet(t *testing.T) {
 		t.Fatalf("the gateway takes a round trip for %v", usual)
 	}
 	rate := gateways * n.queries / int(lasting/time.Second)
-	known.Bug(t, known.Always, rate > fleetBudget, fmt.Sprintf("with round trips of 0.2 s, gateways that wait for one server send %d queries a second in all", rate))
+	if rate == 0 || rate > fleetBudget {
+		t.Errorf("with round trips of 0.2 s, gateways that wait for one server send %d queries a second in all", rate)
+	}
 }

@@ -151,7 +151,7 @@ func (n *network) survey() {
 		}
 		links := n.answer(q)
 		n.after(time.Duration(len(q.Path)+1)*hopTrip, func() {
-			n.router.Answered(q.To, q.Path, links)
+			n.router.Answered(q.To, q.Path, q.Sound, links)
 			n.survey()
 		})
 	}

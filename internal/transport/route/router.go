@@ -4,6 +4,7 @@
 // should stand, and that finds nearly every detour within a round trip. When
 // guesses have failed it canvasses all nodes for a link to the target. Last, the node's
 // survey asks one node after another for its working links, and that finds any path there is.
+// A second survey asks only for links that lose no packets, for a target whose detours keep failing.
 //
 // The package has no locks, clocks or I/O. Each time is a reading of one clock
 // that starts at zero, and the caller sends what is returned.
@@ -40,16 +41,21 @@ type Router struct {
 	trips  tripLog
 	relays relayLog
 	probes probeLog
-	// These are the budgets of probes: of guesses, and of canvasses.
-	budget, canvassed Bucket
-	early             Bucket // of searches; see MayStartEarly
-	survey            survey
-	ledAt             time.Duration // see NoteLeader
+	// These are the budgets of guesses, of canvasses, and of both surveys.
+	budget, canvassed, queries Bucket
+	early                      Bucket // of searches; see MayStartEarly
+
+	// One survey walks all the links that work at all, and the other only those that are sound.
+	survey, soundSurvey survey
+	soundFirst          bool // they take turns
+
+	ledAt    time.Duration // see NoteLeader
+	lateness time.Duration
 }
 
 // New returns a Router for a fleet of one. It calls link for the present state of a link.
 func New(self cluster.Identity, link func(name string) Link, random *rand.Rand) *Router {
-	return &Router{self: self, link: link, random: random, fleet: NewFleet(nil), relays: relayLog{}}
+	return &Router{self: self, link: link, random: random, fleet: NewFleet(nil), relays: relayLog{}, soundSurvey: survey{sound: true}}
 }
 
 // SetFleet replaces the list of nodes.

@@ -39,6 +39,8 @@ const (
 	// Those of a search that finds a path are given back.
 	probeBurst, fleetProbes = 256, 20_000
 	maxOffers               = 8
+	// Each later wave has a free probe, so a slow node spaces them out, by up to maxWaveYield.
+	maxWaveYield = 8
 	// A node may have earlyBurst searches that began early and have found nothing, and its share of fleetEarly more a second.
 	earlyBurst, fleetEarly = 8, 200
 )
@@ -117,7 +119,32 @@ func (s *Search) Won() {
 }
 
 // End stops the survey's work for this search.
-func (s *Search) End() { s.router.survey.leave(s) }
+func (s *Search) End() {
+	s.router.survey.leave(s)
+	s.router.soundSurvey.leave(s)
+}
+
+// Prefer has a path probed first, and holds the guesses back. A lossy path is shorter than a sound one, and may echo sooner.
+func (s *Search) Prefer(path Path) {
+	s.Offer(path)
+	s.nextAt += timing.Routine
+	s.began, s.wavesBegan = s.nextAt, s.nextAt
+}
+
+// SeekSound returns a search for a path of sound links. It takes no steps, and only waits until a survey has Found one.
+func (r *Router) SeekSound(now time.Duration, target string) *Search {
+	s := r.Search(now, target, Sought)
+	r.soundSurvey.join(now, s)
+	return s
+}
+
+// Found returns the first path that a survey has offered, or nil.
+func (s *Search) Found() Path {
+	if len(s.offers) == 0 {
+		return nil
+	}
+	return s.offers[0]
+}
 
 // Step returns the probes that are due, and how long the next step may wait.
 func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.Duration) {
@@ -233,21 +260,22 @@ func (s *Search) gap(now time.Duration) time.Duration {
 		return max(trips.Patience(2)-2*trips.Floor, timing.MinPatience)
 	}
 	gap := max((now-s.wavesBegan)/2, trips.Patience(2))
+	yield := min(s.router.yield(now), maxWaveYield)
 	switch s.need {
 	case Queued, Routine:
-		return min(max(gap, timing.Routine), 2*timing.Retry)
+		return time.Duration(float64(min(max(gap, timing.Routine), 2*timing.Retry)) * yield)
 	case Optional:
 		return min(2*gap, 2*timing.Retry)
 	}
 	gap = min(gap, timing.Retry/2)
 	if s.need == Late && s.waves >= firstWaves {
-		return time.Duration(float64(gap) * s.router.Trips(now).Crowding())
+		yield = max(yield, trips.Crowding())
 	}
-	return gap
+	return time.Duration(float64(gap) * yield)
 }
 
 func (r *Router) mayProbe(now time.Duration, limit float64) bool {
-	return r.budget.Take(now, fleetProbes/float64(max(r.fleet.Size(), 40))/r.Trips(now).Crowding(), 1, limit)
+	return r.budget.Take(now, fleetProbes/float64(max(r.fleet.Size(), 40))/r.Trips(now).Crowding()/r.yield(now), 1, limit)
 }
 
 func (s *Search) probe(now time.Duration, path Path, insist bool) Probe {

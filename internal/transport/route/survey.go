@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// A survey sends up to queryBurst queries at once. After that it asks minQueries nodes a second, and the whole fleet in timing.Survey.
-	queryBurst, minQueries = 16, 40
-	// While nobody waits for any of its searches, it has only its share of fleetQueries a second.
-	fleetQueries = 1500
+	// queryBurst is the most queries that a node sends at once.
+	queryBurst = 16
 	// MaxRelays bounds a path.
 	MaxRelays = 250
 	// maxUnlisted bounds the nodes that a pass takes from answers although they are not in the Fleet.
@@ -24,6 +22,8 @@ type Query struct {
 	Path Path
 	// Missing is the nodes that it should test its links to, and dial if it has none.
 	Missing []string
+	// Sound asks only for links that lose no packets, and for tests that would show a loss.
+	Sound bool
 }
 
 // survey is a breadth-first search of the working links, which all of a node's long searches share.
@@ -39,8 +39,8 @@ type Query struct {
 //
 // Every pass has to ask every node in reach: a limit may slow the survey, but must not skip a node.
 type survey struct {
+	sound    bool
 	searches []*Search
-	budget   Bucket
 
 	queue    []Query
 	answered map[string]bool // has every node that this pass has queued; nil before the first pass
@@ -63,45 +63,65 @@ func (v *survey) join(now time.Duration, s *Search) {
 func (v *survey) leave(s *Search) {
 	v.searches = slices.DeleteFunc(v.searches, func(other *Search) bool { return other == s })
 	if len(v.searches) == 0 {
-		*v = survey{budget: v.budget}
+		*v = survey{sound: v.sound}
 	}
 }
 
 // Surveying reports whether Queries has work to do.
-func (r *Router) Surveying() bool { return len(r.survey.searches) > 0 }
+func (r *Router) Surveying() bool { return len(r.survey.searches)+len(r.soundSurvey.searches) > 0 }
+
+func (r *Router) surveyOf(sound bool) *survey {
+	if sound {
+		return &r.soundSurvey
+	}
+	return &r.survey
+}
 
 // Queries returns those that are due. While Surveying, call it again after the wait, and after each answer.
 func (r *Router) Queries(now time.Duration) (queries []Query, wait time.Duration) {
-	v := &r.survey
-	if !r.Surveying() {
-		return nil, timing.Retry
+	wait = timing.Retry
+	for _, sound := range []bool{r.soundFirst, !r.soundFirst} {
+		if v := r.surveyOf(sound); len(v.searches) > 0 {
+			due, next := r.queriesOf(v, now)
+			if len(due) > 0 {
+				r.soundFirst = !sound
+			}
+			queries, wait = append(queries, due...), min(wait, next)
+		}
 	}
-	trips := r.Trips(now)
+	return queries, wait
+}
+
+func (r *Router) queriesOf(v *survey, now time.Duration) (queries []Query, wait time.Duration) {
 	if len(v.queue) == 0 {
 		// The pause is for late answers, and for the links that the last pass asked for.
-		pause := max(min(10*timing.Tick<<min(v.passes, 8), timing.Retry), 4*trips.Patience(2))
+		pause := max(min(10*timing.Tick<<min(v.passes, 8), timing.Retry), 4*r.Trips(now).Patience(2))
 		if v.answered != nil && now < v.askedAt+pause {
 			return nil, v.askedAt + pause - now
 		}
-		r.beginPass(now)
+		r.beginPass(v, now)
 	}
-	rate := r.queryRate() / min(trips.Crowding(), 2)
-	for len(v.queue) > 0 && v.budget.Take(now, rate, 1, min(1+rate, queryBurst)) {
+	rate := r.queryRate(now)
+	for len(v.queue) > 0 && r.queries.Take(now, rate, 1, min(1+rate, queryBurst)) {
 		queries, v.queue, v.askedAt = append(queries, v.queue[0]), v.queue[1:], now
 	}
 	if len(queries) > 0 {
 		missing := v.stillMissing()
 		for i, q := range queries {
+			queries[i].Sound = v.sound
 			if !v.newlyFound(q.To) {
 				queries[i].Missing = missing
+			}
+			if v.sound { // that the query arrives does not show that its last link is sound
+				came := append(Path{r.self.Name}, q.Path...)
+				queries[i].Missing = append(slices.Clip(queries[i].Missing), came[len(came)-1])
 			}
 		}
 	}
 	return queries, max(time.Duration(float64(time.Second)/rate), 4*timing.Tick)
 }
 
-func (r *Router) beginPass(now time.Duration) {
-	v := &r.survey
+func (r *Router) beginPass(v *survey, now time.Duration) {
 	v.missing = map[string]bool{}
 	if v.answered != nil {
 		for _, name := range r.fleet.names {
@@ -114,13 +134,17 @@ func (r *Router) beginPass(now time.Duration) {
 	v.queue, v.answered, v.began = []Query{{To: r.self.Name}}, map[string]bool{r.self.Name: false}, now
 }
 
-func (r *Router) queryRate() float64 {
-	size := float64(r.fleet.Size())
-	rate := minQueries + size/timing.Survey.Seconds()
-	if slices.ContainsFunc(r.survey.searches, func(s *Search) bool { return s.need <= Sought }) {
-		return rate
+func (r *Router) queryRate(now time.Duration) float64 {
+	rate, least := r.queryRates()
+	rate /= r.yield(now)
+	if !r.survey.awaited() && !r.soundSurvey.awaited() {
+		rate = least
 	}
-	return min(rate, fleetQueries/size)
+	return rate / min(r.Trips(now).Crowding(), 2)
+}
+
+func (v *survey) awaited() bool {
+	return slices.ContainsFunc(v.searches, func(s *Search) bool { return s.need <= Sought })
 }
 
 // newlyFound reports whether the last pass missed a node, and this one has yet to hear from it.
@@ -145,8 +169,8 @@ func (v *survey) stillMissing() (names []string) {
 }
 
 // Answered takes a node's answer to a query that went along path. It returns the targets whose searches have a new path to probe.
-func (r *Router) Answered(from string, path Path, links []string) (targets []string) {
-	v := &r.survey
+func (r *Router) Answered(from string, path Path, sound bool, links []string) (targets []string) {
+	v := r.surveyOf(sound)
 	if v.answered == nil || len(path) >= MaxRelays {
 		return nil
 	}

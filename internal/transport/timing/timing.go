@@ -51,9 +51,9 @@ const (
 	// Beat is how often an attach calls its gateway, and a spare gateway is pinged. An attach must answer
 	// for a program's life within 2 s, even if some calls are lost.
 	Beat = 400 * time.Millisecond
-	// Lap is how long it takes to try every gateway, which leaves the last one time for a survey within P4's 30 s. Any faster,
-	// and an outage would have every workstation shake hands with every gateway at once.
-	Lap = 20 * time.Second
+	// Lap is how long it takes to try every gateway. It is within the default deadline, and leaves the last one time for the longest
+	// search within P4's 30 s. It is no shorter, since in an outage every workstation shakes hands with every gateway in each lap.
+	Lap = 10 * time.Second
 	// Grace is the least time that a request gets to find a route, after a wait in which it could try none: a pause
 	// of its gateway, or its writer's claim. It outlasts a failover, so a unit that stands still for longer is reported as stuck.
 	Grace = 3 * time.Second

@@ -1,0 +1,148 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/transport/route"
+	"causeway/internal/transport/timing"
+)
+
+// A search takes the first path that echoes. TCP lets a lossy path do that, and a path that drops only large packets does it at once.
+// So when one detour after another goes wrong, the node also surveys the links that are sound: they have not lately held up a packet by losing it.
+// The calls keep whatever route they have meanwhile, and move to the path that the survey finds.
+
+// mending is a Peer's search for a sound path. It needs the Peer's lock.
+type mending struct {
+	// The run of mishaps: each came within timing.Memory of the last.
+	mishaps         int
+	firstAt, lastAt time.Duration
+
+	survey *route.Search // may be nil
+	// path is the last that the survey found, if any. It is given until tryUntil to take the calls, and searches begin with it until preferUntil.
+	path                  route.Path
+	tryUntil, preferUntil time.Duration
+	settled               bool // the calls have had no mishap since they took it
+}
+
+// mishap notes that a detour has failed or has stood still. A long silence counts again every timing.Cut.
+func (m *mending) mishap(now time.Duration) {
+	if m.recent(now) == 0 {
+		m.mishaps, m.firstAt = 0, now
+	}
+	m.mishaps, m.lastAt, m.settled = m.mishaps+1, now, false
+}
+
+func (m *mending) recent(now time.Duration) int {
+	if now-m.lastAt >= timing.Memory {
+		return 0
+	}
+	return m.mishaps
+}
+
+func (m *mending) uses(c *conn) bool { return c != nil && c.relayed && slices.Equal(c.relays, m.path) }
+
+// mend keeps the survey running while it is needed, and returns when to look again.
+func (s *steering) mend() time.Duration {
+	p, m := s.peer, &s.mending
+	c := p.carrier
+	silent := s.standsStill()
+	if silent && p.clock-m.lastAt >= timing.Cut {
+		m.mishap(p.clock)
+	}
+	if m.uses(c) {
+		m.preferUntil = p.clock + timing.Memory
+	}
+	switch {
+	case m.recent(p.clock) < manyFailures, m.settled, !s.makesDo(), m.lastAt-m.firstAt < timing.Retry+2*p.node.fleet().Spread():
+		s.endMending()
+		return never
+	case p.clock < m.tryUntil:
+		return m.tryUntil - p.clock
+	case m.survey == nil:
+		p.node.routing(func(r *route.Router, now time.Duration) { m.survey = r.SeekSound(now, p.name) })
+		wait.Signal(p.node.router.survey)
+	}
+	var found route.Path
+	p.node.routing(func(*route.Router, time.Duration) { found = m.survey.Found() })
+	if found != nil {
+		s.endMending()
+		s.endSearch() // the next one begins with this path
+		m.path, m.tryUntil, m.preferUntil = found, p.clock+timing.Retry, p.clock+timing.Memory
+		m.settled = m.uses(c) && !silent
+	}
+	return timing.Retry
+}
+
+// standsStill reports whether the calls wait on a silent route although packets get through. A peer that is dead or cut off needs no such survey.
+func (s *steering) standsStill() bool {
+	p := s.peer
+	c, m := p.carrier, &s.mending
+	switch {
+	case p.stalled && m.recent(p.clock) > severalFailures && p.clock-m.firstAt < timing.Memory:
+		return true // those detours have left their links stuck, so that none echoes
+	case c == nil || !p.wanted || p.quiet(c) < suspectAfter:
+		return false
+	case c.relayed || s.allLossy():
+		return true
+	}
+	passes := c.lossy || p.queued() || s.search != nil && s.search.heard
+	return passes && p.muteFor(c) >= suspectAfter
+}
+
+func (s *steering) endMending() {
+	if m := &s.mending; m.survey != nil {
+		s.peer.node.routing(func(*route.Router, time.Duration) { m.survey.End() })
+		m.survey = nil
+	}
+}
+
+// makesDo reports whether the peer is in use, by anything but a direct link that is in good standing.
+func (s *steering) makesDo() bool {
+	p := s.peer
+	c := p.carrier
+	return p.clock < p.usedUntil && (c == nil || c.relayed || p.stalled || p.held() || s.allLossy())
+}
+
+// triesSound reports whether the calls should move to a path that has just been found.
+func (s *steering) triesSound() bool {
+	m := &s.mending
+	return s.peer.clock < m.tryUntil && !m.uses(s.peer.carrier) && s.makesDo()
+}
+
+// tookDetour follows any change to a detour. A sound one disproves that every route is lossy.
+func (s *steering) tookDetour(c *conn) {
+	if m := &s.mending; m.uses(c) && s.peer.clock < m.preferUntil {
+		m.settled, s.failures.count, s.failures.until = true, 0, 0
+	}
+}
+
+// keepsSound reports whether the calls are on the sound path, and the direct link is no match for it.
+func (s *steering) keepsSound() bool {
+	return s.mending.settled && s.mending.uses(s.peer.carrier) && !s.peer.sound()
+}
+
+// isSound is sound, for a caller without the lock.
+func (p *Peer) isSound() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sound()
+}
+
+// sound reports whether the direct link is. Heavy loss can pass for a queue.
+func (p *Peer) sound() bool {
+	return p.outage == nil && p.node.now() >= max(p.unsoundUntil, p.queue.Load().until)
+}
+
+// lostPackets notes that the direct link has held up a packet by losing it.
+func (p *Peer) lostPackets() { p.unsoundUntil = p.readAt + timing.Memory }
+
+// testSound is testDirect with the largest probes. A link that is known to lose packets needs none.
+func (p *Peer) testSound() {
+	if p.clock < p.largeUntil-timing.Retry/2 || p.readAt < p.unsoundUntil-timing.Memory/2 {
+		return
+	}
+	p.largeUntil = p.clock + timing.Retry
+	p.testDirect()
+}
