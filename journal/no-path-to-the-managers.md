@@ -1,10 +1,11 @@
 # Nodes whose links work wait for the managers
 
-Still open. Both cases were known, and neither had a test. These two are expected to fail. No fix was tried.
+Two cases were listed as bugs. Neither breaks a promise, so we changed nothing. Both end by themselves when the cut heals, which the tests check.
 
-| test | what happens | cause |
-| --- | --- | --- |
-| `TestAFencedGatewayWhoseLinksHealServesWithoutTheManagers` | A fenced gateway reaches every server again, but no manager and no other gateway. Its client gets `EIO`. | Only the log lifts a fence, and primaries must refuse a fenced gateway. |
-| `TestANodeWithANewAddressJoinsThroughItsNeighbours` | A gateway restarts at a new address, cut from the managers alone. It has not joined after 30 s. | A node that is new or has moved needs a direct link to a manager. |
+**A fenced gateway reaches every server again, but no manager and no other gateway.** Its client gets `EIO`. P3 says that a primary refuses every request from a fenced gateway,
+and the released P4 that a gateway with no path to the managers acts on what it last heard, which is its fence. Only the log lifts that. If a server had a path to the managers, the gateway would have one through it.
+To serve here, primaries would have to overrule a committed decision, which P3 forbids. `TestAFencedGatewayWhoseLinksHealWaitsForTheManagers` checks that the write fails and does not land.
 
-Both end by themselves when the cut heals, which the tests check.
+**A gateway restarts at a new address, cut from the managers alone.** It does not join. The released P4 says that a node which is new, or has a new address, needs a direct link to a manager.
+It knows only the managers' addresses, and nobody knows its own, so no first connection can be made. Keeping the other nodes' addresses on disk would help a node that has moved, and not a new one.
+`TestANodeWithANewAddressJoinsOnceItReachesAManager` checks that it joins with no restart, and serves.

@@ -33,6 +33,10 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		call.Reply(code, nil, buf.Buf{})
 		return
 	}
+	if call.From.Role == cluster.Client && !insisted && g.self().Draining && g.anotherServes() {
+		p.done(wire.NoRoute, nil, buf.Buf{}) // it insists if it finds no other
+		return
+	}
 	if call.From.Role == cluster.Client && p.io.Op == wire.Read { // a gateway has its own budget
 		call.Expect(int(min(max(p.io.Length, 0), cluster.ChunkSize)))
 	}
@@ -72,13 +76,10 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 		return wire.Denied
 	}
 	g.attached.note(from.Credential.Name, now) // even if refused: a drain is not over while it keeps asking
-	if g.self().Draining && g.anotherServes() {
-		return wire.NoRoute
-	}
 	return wire.OK
 }
 
-// anotherServes reports whether a workstation that is turned away has somewhere to go.
+// anotherServes reports whether a workstation that is turned away may have somewhere to go.
 func (g *Gateway) anotherServes() bool {
 	for _, node := range g.member.View().Nodes() {
 		if node.Role == cluster.Gateway && !node.Draining && !node.Down && node.Fenced == 0 {

@@ -18,6 +18,8 @@ const (
 	maxNear = 3
 	// quickTries is how many gateways are tried in quick succession, before the pace of a lap applies.
 	quickTries = 4
+	// maxAwaited bounds the gateways whose first answer is still looked for after their turn: a second's worth among 120.
+	maxAwaited = 12
 )
 
 // handover routes pieces through other gateways. It is the whole router of an Attachment, and the router of a Gateway that is fenced.
@@ -38,6 +40,9 @@ type handover struct {
 	// home is the last gateway to have given a piece back although it hears the leader. It may only need longer to find a
 	// detour, so pieces wait there, and not at one that hears no leader, until the next gateway's turn.
 	home *candidate
+	// awaited have lost their place in near before they could answer. A distant gateway's handshake outlasts its turn.
+	awaited []*candidate
+	keepers keepers
 	// When it last tried a gateway, and when it must next ping the spares.
 	triedAt, pingAt time.Time
 }
@@ -58,8 +63,11 @@ func (h *handover) offer(gateways []string) {
 		return
 	}
 	h.gateways, h.next, h.pingAt, h.home = gateways, 0, time.Time{}, nil
-	h.pace = rate.NewLimiter(max(rate.Limit(float64(len(gateways))/timing.Lap.Seconds()), 1), quickTries)
+	paced := len(gateways) - quickTries - 2 // the current one and the spare need no turn
+	h.pace = rate.NewLimiter(max(rate.Limit(float64(paced)/timing.Lap.Seconds()), 1), quickTries)
 	h.near = slices.DeleteFunc(h.near, func(c *candidate) bool { return !slices.Contains(gateways, c.name) })
+	h.keepers = slices.DeleteFunc(h.keepers, func(k *keeper) bool { return !slices.Contains(gateways, k.peer.Name()) })
+	h.awaited = nil
 }
 
 // route leaves a piece with its gateway while that answers, unless it is there only for want of a better one.
@@ -70,16 +78,25 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 	if len(h.near) == 0 {
 		return hop{}, wire.OK
 	}
-	best, untried := h.best(p.io.Unit)
-	if at := p.to; at.kind == wire.KindForward && (at.peer == best.peer || (!overdue(at.peer) || h.waitsInLine(at.peer)) && (!at.insist || !untried)) {
+	best, untried := h.best(p)
+	if at := p.to; at.kind == wire.KindForward && (at.peer == best || (!overdue(at.peer) || h.waitsInLine(at.peer)) && (!at.insist || !untried)) {
 		return at, wire.OK
 	}
-	return hop{peer: best.peer, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK
+	return hop{peer: best, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK
 }
 
-// best returns the current gateway, unless that is late or has given the unit back, and another that answers is neither.
+// best returns the gateway for a piece, and whether that has yet to give its unit back.
+func (h *handover) best(p *piece) (_ *link.Peer, untried bool) {
+	if keeper := h.keepers.choose(p); keeper != nil {
+		return keeper, true
+	}
+	c, untried := h.nearest(p.io.Unit)
+	return c.peer, untried
+}
+
+// nearest returns the current gateway, unless that is late or has given the unit back, and another that answers is neither.
 // Lateness moves only the pieces. If the gateway answers before it is suspect, it has cost no handshake and stays the current one.
-func (h *handover) best(unit cluster.UnitID) (_ *candidate, untried bool) {
+func (h *handover) nearest(unit cluster.UnitID) (_ *candidate, untried bool) {
 	current := h.near[0]
 	switch {
 	case current.gaveBack[unit]:
@@ -96,9 +113,13 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
 		delete(home.gaveBack, p.io.Unit)
 		home.failed = len(home.gaveBack) > 0
 	}
+	if code == wire.OK {
+		h.keepers.served(p)
+	}
 	if !retriable(code) || len(h.near) == 0 {
 		return false
 	}
+	h.keepers.gaveBack(p, code == wire.Busy)
 	for _, c := range h.near {
 		if c.peer == p.to.peer {
 			c.failed, c.gaveBack[p.io.Unit] = true, true
@@ -109,7 +130,7 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
 		h.use(h.home)
 	}
 	h.tend(time.Now())
-	_, untried := h.best(p.io.Unit)
+	_, untried := h.best(p)
 	return untried || h.insists && !p.to.insist
 }
 
@@ -121,12 +142,30 @@ func (h *handover) noteHome(c *candidate, hearsLeader bool) {
 	}
 }
 
-func (h *handover) waiting([]*piece, time.Time) {}
+// waiting ends the pause of a piece that was given back, once it can go to a new gateway or back home. The lap sets that pace.
+func (h *handover) waiting(slow []*piece, now time.Time) {
+	if len(h.near) == 0 {
+		return
+	}
+	if h.near[0].failed {
+		h.tend(now)
+	}
+	current := h.near[0]
+	for _, p := range slow {
+		paused := p.to.peer == nil && p.refusals > 0
+		if paused && (!current.gaveBack[p.io.Unit] || current == h.home && p.lane.Name() != current.name) {
+			p.retryAt = now
+		}
+	}
+}
 
 // tend changes gateways if that would help, and sees to it that there is a spare.
 func (h *handover) tend(now time.Time) {
 	if len(h.near) == 0 && !h.tryNext() {
 		return
+	}
+	if i := slices.IndexFunc(h.awaited, h.answers); i >= 0 && h.spare(fresh) == nil {
+		h.bringNear(h.awaited[i])
 	}
 	current := h.near[0]
 	lost, spare := suspect(current.peer), h.spare(fresh)
@@ -177,8 +216,9 @@ func fresh(c *candidate) bool { return !c.failed }
 
 // use makes a gateway the current one.
 func (h *handover) use(c *candidate) {
-	h.near = slices.DeleteFunc(h.near, func(other *candidate) bool { return other.name == c.name })
+	h.near = slices.DeleteFunc(h.near, c.sameGateway)
 	h.near = slices.Insert(h.near, 0, c)
+	h.awaited = slices.DeleteFunc(h.awaited, c.sameGateway)
 	h.near = h.near[:min(len(h.near), maxNear)]
 }
 
@@ -190,17 +230,27 @@ func (h *handover) tryNext() bool {
 		if len(h.near) > 0 && name == h.near[0].name {
 			continue
 		}
-		h.near = slices.DeleteFunc(h.near, func(c *candidate) bool { return c.name == name })
-		if len(h.near) == maxNear {
-			h.near = slices.Delete(h.near, 1, 2)
-		}
 		c := h.candidate(name)
-		h.near = append(h.near, c)
+		h.bringNear(c)
 		c.peer.Probe()
 		return true
 	}
 	return false
 }
+
+// bringNear adds a gateway that is not the current one, in place of the oldest other.
+func (h *handover) bringNear(c *candidate) {
+	h.near, h.awaited = slices.DeleteFunc(h.near, c.sameGateway), slices.DeleteFunc(h.awaited, c.sameGateway)
+	if len(h.near) == maxNear {
+		if oldest := h.near[1]; !oldest.failed {
+			h.awaited = append(h.awaited[max(len(h.awaited)+1-maxAwaited, 0):], oldest)
+		}
+		h.near = slices.Delete(h.near, 1, 2)
+	}
+	h.near = append(h.near, c)
+}
+
+func (c *candidate) sameGateway(other *candidate) bool { return other.name == c.name }
 
 func (h *handover) candidate(name string) *candidate {
 	return &candidate{name: name, peer: h.link.Peer(name, link.Main), gaveBack: map[cluster.UnitID]bool{}}

@@ -14,7 +14,7 @@ const (
 	// and spends a small part of this on each piece.
 	restPerPiece = 2 * time.Microsecond
 	// A refused piece is sent again after its age divided by backoffShare, so a retry adds little to any stall.
-	// maxBackoff bounds that, and with it how long after a heal a piece is still waiting. It must be under one gateway's share of a timing.Lap.
+	// maxBackoff bounds that, and with it how long after a heal a piece is still waiting.
 	backoffShare, maxBackoff = 16, timing.Beat / 4
 	// askNextAfter is how long one gateway has to answer before the next is tried as well. It covers a handshake on a busy host.
 	askNextAfter = timing.Beat / 4

@@ -27,10 +27,6 @@ func TestScripts(t *testing.T) {
 		alone  bool // it takes many cores, or gigabytes
 	}{
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
-		{name: "lossy-detours-hide-the-clean-route", chance: Sometimes},
-		{name: "small-probes-hide-the-clean-route", chance: Sometimes},
-		{name: "attach-forgets-the-only-gateway-for-a-unit", chance: Sometimes},
-		{name: "drain-refuses-attach-with-no-other-gateway", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {

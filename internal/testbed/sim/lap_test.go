@@ -49,7 +49,8 @@ func TestAnAttachFindsTheOneGatewayInAFleetThatCanServe(t *testing.T) {
 				}
 				cut := time.Now()
 				links := s.mostLinks(func() {
-					for client.Write(blockOf('2'), 0) != nil && time.Since(cut) < recovery { // the lap outlasts a deadline
+					if err := client.Write(blockOf('2'), 0); err != nil {
+						s.Errorf("the write failed: %v", err)
 					}
 					if took := time.Since(cut); took >= recovery {
 						s.Errorf("no write was served for %v", took)
