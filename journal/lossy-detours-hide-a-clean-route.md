@@ -12,15 +12,15 @@ A survey would have walked the damaged links anyway, and a detour that answered 
 
 The link counts a peer's mishaps: detours that fail, and silences although packets get through (`link/sound.go`).
 
-- After two, its probes have 64 KiB. So do those of a direct link in use that has failed twice.
 - After six, over at least a second, a second survey walks only the **sound** links: those that have not lately held up a packet by losing it.
   Whoever is asked tests its links to the missing nodes, and the one that the query came by, with 64 KiB.
 - The calls keep any route meanwhile. They move to the path that it finds, and later searches try that first.
+- They stay there until the direct link is sound. One that is in use and has failed twice is probed with 64 KiB.
 
 Both surveys draw on one allowance: see [the starved fleet](starved-fleet.md).
 
-`TestASoundRouteIsFoundAmongDamagedOnes` has both forms in virtual time. It fails without the fix. With it, the longest call took under 6 s in 30 runs of each.
-Both scripts pass: no `EIO`, and from 30 s on no request over 0.3 s.
+`TestASoundRouteIsFoundAmongDamagedOnes` has both forms in virtual time. It fails without the fix. With it, the longest call took under 7 s in 30 runs of each.
+Both scripts pass: no `EIO`, and from 30 s on no request over 0.4 s.
 
 ## Cost
 
@@ -34,4 +34,6 @@ The first version passed both scripts, with 4 early `EIO`s in one, and failed th
 
 - We counted only detours' mishaps. A lossy direct link could then keep the calls for 14 s with none.
 - We took a link for sound unless its losses were proved. Heavy loss passes for a queue, so the survey walked such links.
+- We also padded a search's probes to 64 KiB after two mishaps. Behind a port of 1 MiB/s that gave `EIO` in a third of the runs of `TestRequestsBehindANarrowGatewayPortOnlyWait`,
+  also when only nodes that had seen no queue did it. The survey needs no such probes, and takes about 2 s longer without them.
 - Four mishaps were enough at first. Three resets in a row then began a survey, which `TestCallsGoBackWhenEveryDetourFails` caught.

@@ -18,7 +18,7 @@ func TestAnEchoSaysWhetherTheEndsArePaired(t *testing.T) {
 	m := newMesh(t, "a", "r", "q", "b")
 	probe := func(want string, relays ...string) {
 		t.Helper()
-		m.nodes["a"].Probe("b", relays, 1, 7, false, MaxBody)
+		m.nodes["a"].Probe("b", relays, 1, 7, false, probeSize)
 		if crossed := m.settle(); crossed != 2*(len(relays)+1) {
 			t.Errorf("%d frames crossed a link", crossed)
 		}
@@ -39,8 +39,8 @@ func TestAShyRelayPassesOnlyWhatInsists(t *testing.T) {
 	m := newMesh(t, "a", "r", "q", "b")
 	m.nodes["q"].shy = true
 	a, relays := m.nodes["a"], []string{"r", "q"}
-	a.Probe("b", relays, 0, 1, false, MaxBody)
-	a.Probe("b", relays, 0, 2, true, MaxBody)
+	a.Probe("b", relays, 0, 1, false, probeSize)
+	a.Probe("b", relays, 0, 2, true, probeSize)
 	m.settle()
 	a.Query("b", relays, []byte("who?"))
 	m.settle()
@@ -51,14 +51,14 @@ func TestAPathThatCannotBeFollowedIsRefused(t *testing.T) {
 	m := newMesh(t, "a", "r", "q", "b")
 	a := m.nodes["a"]
 	for _, relays := range [][]string{{"unknown"}, {"r", ""}, {"r", strings.Repeat("x", 256)}, slices.Repeat([]string{"r"}, 254)} {
-		if a.Probe("b", relays, 0, 1, true, MaxBody) || a.Query("b", relays, nil) || a.Open("b", relays, 0, nil) != nil {
+		if a.Probe("b", relays, 0, 1, true, probeSize) || a.Query("b", relays, nil) || a.Open("b", relays, 0, nil) != nil {
 			t.Errorf("sent along %q", relays)
 		}
 	}
 	if a.Query("b", nil, make([]byte, MaxBody+1)) {
 		t.Error("sent a query that is too large")
 	}
-	a.Probe("b", []string{"r", "q", "r", "q"}, 0, 1, true, MaxBody)
+	a.Probe("b", []string{"r", "q", "r", "q"}, 0, 1, true, probeSize)
 	if crossed := m.settle(); crossed != 1 {
 		t.Errorf("a probe that goes round in circles crossed %d links", crossed)
 	}
@@ -299,7 +299,7 @@ func TestProbesCannotCrowdOutAStream(t *testing.T) {
 	a, b := m.connect("a", "r", "b")
 	m.nodes["r"].links["b"].stuck = true
 	for id := range uint64(2000) {
-		m.nodes["a"].Probe("b", []string{"r"}, 0, id, true, MaxBody)
+		m.nodes["a"].Probe("b", []string{"r"}, 0, id, true, probeSize)
 		m.settle()
 	}
 	if used := m.nodes["r"].pool.used.Load(); used > 2*Window {
@@ -357,13 +357,13 @@ func TestARelayWithNoLinkAnswersACanvassAndDialsOnlyWhenTold(t *testing.T) {
 	m := newMesh(t, "a", "r", "b")
 	a, r := m.nodes["a"], m.nodes["r"]
 	r.links["b"].end()
-	a.Probe("b", []string{"r"}, 0, 1, true, MaxBody)
+	a.Probe("b", []string{"r"}, 0, 1, true, probeSize)
 	a.Canvass("b", []string{"r"}, 0, 2, 0)
 	m.settle()
 	if !slices.Equal(a.events, []string{"echo b 0 2 false"}) || len(r.events) > 0 {
 		t.Fatalf("after a bare probe: a saw %q, and the relay %q", a.events, r.events)
 	}
-	a.Canvass("b", []string{"r"}, 0, 3, MaxBody)
+	a.Canvass("b", []string{"r"}, 0, 3, probeSize)
 	m.settle()
 	if len(a.events) > 1 || !slices.Equal(r.events, []string{"dial b"}) {
 		t.Fatalf("after a full one: a saw %q, and the relay %q", a.events, r.events)

@@ -43,8 +43,10 @@ type Host interface {
 	Accept(*Stream)
 }
 
-// padding lets a path that drops large packets fail its probes.
-var padding [MaxBody]byte
+// probeSize outgrows a jumbo frame, so that a path which drops large packets fails its probes.
+const probeSize = 9 << 10
+
+var padding [probeSize]byte
 
 // Forwarder is one node's part in all paths: as their origin, relay or target.
 type Forwarder struct {
@@ -68,7 +70,7 @@ func (r *Forwarder) Probe(to string, relays []string, lane uint8, id uint64, ins
 	if insist {
 		h.flags = flagInsist
 	}
-	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, MaxBody)]}))
+	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
 }
 
 // Canvass is a Probe that insists, and whose last relay may have no link to the node. With no padding, that relay
@@ -76,7 +78,7 @@ func (r *Forwarder) Probe(to string, relays []string, lane uint8, id uint64, ins
 func (r *Forwarder) Canvass(to string, relays []string, lane uint8, id uint64, size uint32) bool {
 	first, h := r.start(to, relays, lane)
 	h.flags = flagInsist | flagDial
-	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, MaxBody)]}))
+	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
 }
 
 // Query asks a node a question, as Probe does with insist. The body must not change afterwards.
@@ -192,7 +194,7 @@ func (r *Forwarder) reachTarget(a *arrival, origin []byte) {
 		if r.host.Behind(string(origin), a.lane) {
 			flags = flagBehind
 		}
-		a.reply(flags, voucher, buf.Buf{B: padding[:min(len(a.Body.B), MaxBody)]})
+		a.reply(flags, voucher, buf.Buf{B: padding[:min(len(a.Body.B), probeSize)]})
 	case Query:
 		if answer := r.host.Queried(string(origin), a.Body.B); len(answer) <= MaxBody {
 			a.reply(0, nil, buf.Buf{B: answer})

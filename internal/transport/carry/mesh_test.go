@@ -129,7 +129,7 @@ func (m *mesh) connect(path ...string) (opened, accepted *Stream) {
 	m.Helper()
 	from, to, relays := m.nodes[path[0]], m.nodes[path[len(path)-1]], path[1:len(path)-1]
 	m.pair(from.name, to.name)
-	from.Probe(to.name, relays, 0, 1, false, MaxBody)
+	from.Probe(to.name, relays, 0, 1, false, probeSize)
 	m.settle()
 	before := len(to.accepted)
 	opened = from.Open(to.name, relays, 0, from.Pairing(to.name))
