@@ -13,3 +13,5 @@
 **Cost.** A copy is counted up to one commit later, and the log gets up to two empty entries a second meanwhile.
 
 **What remains.** If the log stops within about 0.75 s before it is asked, and the target then dies, the unit still waits for one of them. The request may yet commit, so going on would not be safe.
+
+`TestNoWriteAloneWhileARejoinMayCommit` hung the log seconds before the request, which is now not sent. It hangs it as the last chunk goes out, and asserts what it did before.

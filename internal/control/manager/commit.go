@@ -36,7 +36,11 @@ func (l *leader) commit(ctx context.Context, a admitted) (wire.Changed, error) {
 // the log has one confirmation and one entry in hand at a time, so they do not hold up its heartbeats.
 func (l *leader) commitWaiting() {
 	// Without a quorum an entry would lie uncommitted, and might take effect under a later cut that it does not suit.
+	// So it would while the managers' disks hang, which a confirmation does not show.
 	err := l.log.Confirm(l.ctx, l.term)
+	if err == nil {
+		err = l.awaitCommit(l.ctx)
+	}
 	for waiting := l.commits.take(); len(waiting) > 0; {
 		c := nextEntry(waiting)
 		var result placement.Result

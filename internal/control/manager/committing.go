@@ -11,6 +11,7 @@ import (
 
 // A primary that has asked the log to count a copy needs that copy until the log has decided. So it first sends an empty request.
 // A leader whose followers' disks have hung keeps its office and decides nothing, so only a commit shows that it could.
+// The same check comes before any server's change enters the log, where it could lie until it no longer suits.
 
 // commitLasts is how long a commit shows that. It also paces the empty entries.
 const commitLasts = 500 * time.Millisecond

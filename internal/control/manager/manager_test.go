@@ -101,7 +101,8 @@ func TestDeadServerIsWitnessedInOneEntry(t *testing.T) {
 		}
 		askers.Wait()
 		took, entries := time.Since(began), f.leader().Status().Applied-before
-		if v := f.verdicts(); took > 150*time.Millisecond || entries != 1 || len(v) != 1 || v[0].Kind != cluster.VerdictDown {
+		// The log has been idle, so an empty entry goes first, to show that it commits.
+		if v := f.verdicts(); took > 150*time.Millisecond || entries != 2 || len(v) != 1 || v[0].Kind != cluster.VerdictDown {
 			t.Errorf("after %v of virtual time and %d entries, the verdicts are %+v", took, entries, v)
 		}
 	})

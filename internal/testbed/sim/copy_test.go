@@ -71,7 +71,13 @@ func (s *story) hangLog(on bool) {
 func TestNoWriteAloneWhileARejoinMayCommit(t *testing.T) {
 	tellOfASlowRejoin(t, func(s *story, c *nbdclient.Client) {
 		s.must(s.Start(s.b))
-		time.Sleep(4 * time.Second)
+		// A primary asks only a log that has just committed something, so the log works until the last chunk has been sent.
+		for i := 0; s.copied(s.a) < 8<<20; i++ {
+			if i%50 == 0 {
+				s.set("copy-rate-server", "1MiB")
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
 		if !s.unit().Degraded {
 			s.Fatal("the resync was over too soon")
 		}

@@ -79,3 +79,30 @@ func TestANewLeaderExposesCopiesThatWerePutBackWhileTheLogHung(t *testing.T) {
 		s.expectUnavailable(s.connect("w2", "g2"))
 	})
 }
+
+// The secondary is cut off for a second while the log hangs, and returns. Had that request committed later, the dead primary would be the only copy.
+func TestAHungLogLeavesNoApprovalBehind(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		time.Sleep(3 * time.Second)
+		followers := s.besides("m", s.status().Leader)
+		for _, name := range followers {
+			s.Disk(name).HangSyncs(true)
+		}
+		time.Sleep(3 * time.Second)
+		s.isolate(true, s.b)
+		healed := make(chan struct{})
+		time.AfterFunc(time.Second, func() { s.isolate(false, s.b); close(healed) })
+		s.write(c, '2')
+		<-healed
+		time.Sleep(10 * time.Second)
+		s.write(c, '3')
+		s.must(s.kill(s.a))
+		time.Sleep(time.Second)
+		for _, name := range followers {
+			s.Disk(name).HangSyncs(false)
+		}
+		s.expect(c, '3')
+	})
+}
