@@ -131,3 +131,20 @@ func TestAnUntaggedSharerIsNotForgottenForAnotherAtItsAddress(t *testing.T) {
 		s.expectReadOnly(s.untagged(dial))
 	})
 }
+
+// The backup does not list the first client, which may return at any time.
+func TestAfterARestoreAnUntaggedWriterVouchesForNoOtherAtItsAddress(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		dial := s.Dial("w1", "g1")
+		s.runTool(dial, '1')
+		restore := s.backUp()
+		s.untagged(dial).Close()
+		restore(true)
+		s.finishRestore()
+		s.runTool(dial, '2')
+		s.expectReadOnly(s.untagged(dial))
+		s.readmit(simnet.Addr("w1").String())
+		s.runTool(dial, '3')
+		s.runTool(dial, '4')
+	})
+}
