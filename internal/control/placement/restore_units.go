@@ -66,7 +66,7 @@ func (r *restoration) placeUnits() {
 			}
 		default:
 			r.replace(u, copies, present, false)
-			if r.catalog != nil && r.anyGone && (len(copies) == 1 || !r.before(5) && len(contemporaries(copies)) == 1) {
+			if r.catalog != nil && r.anyGone && len(r.contemporaries(copies)) == 1 {
 				unconfirmed = append(unconfirmed, u.ID)
 			}
 		}
@@ -191,7 +191,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && !c.outOfTouch && c.heard() >= best.heard() }):
 		return true
-	case !r.before(5) && r.anyGone && onlyOutOfTouch(copies):
+	case !r.before(5) && r.anyGone && onlyOutOfTouch(r.contemporaries(copies)):
 		return true // a server that is gone may have written alone meanwhile
 	case !r.before(5) && (len(copies) == 0 || best.Head == cluster.Head{} && r.emptied[u.ID.Volume()]):
 		return true // its data may have been deleted
@@ -209,13 +209,17 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 
 // onlyOutOfTouch reports whether just one copy takes itself for current, and may not have heard otherwise.
 func onlyOutOfTouch(copies []found) bool {
-	current := slices.DeleteFunc(contemporaries(copies), func(c found) bool { return !c.current() })
+	current := slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !c.current() })
 	return len(current) == 1 && current[0].outOfTouch
 }
 
 // contemporaries leaves out the copies that have heard less than the first. Such a
 // copy may have been replaced long ago, so it shows nothing of who had the unit last.
-func contemporaries(copies []found) []found {
+// Where no disk has a catalog, nothing says what any has heard, and only the heads count.
+func (r *restoration) contemporaries(copies []found) []found {
+	if r.before(5) || r.catalog.Epoch == 0 {
+		return copies
+	}
 	return slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return c.heard() < copies[0].heard() })
 }
 
