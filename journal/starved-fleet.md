@@ -7,10 +7,20 @@ Still open. An independent tester (a model) showed it with 120 servers and 36 ga
 By that tester's patched builds, the search for detours feeds the lateness that starts it. Surveys are one part: while a call waits, each node asks at a rate that
 grows with the fleet, and lateness at most halves it. Without surveys the fleet served more, and still did not recover.
 
-## Test
+## What is fixed
 
-`TestSurveysYieldInAStarvedFleet` shows that part alone, in the model of routes, and is expected to fail. With round trips of 0.2 s, one gateway's rate times 120 is
-18,000 queries a second, where surveys that no call waits for share 1,500. It does not show the collapse, so a fix must also pass the script.
+Both surveys, the canvass and the later waves now share one allowance (`route/yield.go`). It shrinks with the square of the node's lateness and round trips beyond 20 ms,
+down to the node's share of 1,500 queries a second. `TestSurveysYieldInAStarvedFleet` went from 18,000 queries a second to about 600.
+
+The cost is that a large fleet whose round trips really are that long finds a long route more slowly: at 520 nodes and 0.2 s, one pass takes minutes. Clusters of up to 30 nodes survey as fast as before.
+
+## What remains
+
+That did not end the collapse. With the fix, the script's set-up failed in its one run, because the managers stopped answering. A second lab of that size, with no volume or client, came up and
+took 2.4 of its 3 cores when idle. After a power cut it had not settled in 55 s. Other work could run on those cores, so neither run was clean.
+
+A short profile of that lab had no one cause. Carried frames took 9% of the servers' time and 18% of the gateways', where the tester had found 29% overall. Dials took 4% and 14%.
+We did not try dropping the dials that a query asks for while a node is late, since some routes are found only by them. No test in CI shows the collapse.
 
 ## What failed
 
