@@ -113,6 +113,14 @@ func (a *app) managersBackup() *cobra.Command {
 		})
 }
 
+// checkListed refuses to restore into a manager that the new log would not have, and that could then give it to nobody.
+func checkListed(self string, managers []cluster.Address) error {
+	if !slices.ContainsFunc(managers, func(m cluster.Address) bool { return m.Name == self }) {
+		return fmt.Errorf("these settings do not list %s itself under managers, so nothing was restored: list all the managers, in each one's settings", self)
+	}
+	return nil
+}
+
 func (a *app) managersRestore() *cobra.Command {
 	var path string
 	cmd := &cobra.Command{
@@ -126,6 +134,10 @@ func (a *app) managersRestore() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			managers := config.Addresses(cluster.Manager, settings.Managers)
+			if err := checkListed(settings.Self.Name, managers); err != nil {
+				return err
+			}
 			if err := node.CheckDisk(settings); err != nil {
 				return err
 			}
@@ -136,7 +148,7 @@ func (a *app) managersRestore() *cobra.Command {
 			if err := os.MkdirAll(settings.Dir, 0o700); err != nil {
 				return settings.Blame("dir", err)
 			}
-			if err := manager.Restore(disk.OS(settings.Dir), config.Addresses(cluster.Manager, settings.Managers), backup); err != nil {
+			if err := manager.Restore(disk.OS(settings.Dir), managers, backup); err != nil {
 				return err
 			}
 			return a.emit(map[string]string{"dir": settings.Dir}, func() {

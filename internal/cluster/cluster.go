@@ -217,6 +217,8 @@ type Unit struct {
 type Aside struct {
 	Server     NodeID
 	Incomplete bool `cbor:",omitempty"`
+	// InUse, unless zero, is as its unit's was too.
+	InUse int64 `cbor:",omitempty"`
 	// Declared is set if it was kept in case the server's disk, which an operator declared lost, turns up.
 	Declared bool `cbor:",omitempty"`
 	// Stale is set if the unit had already gone on without it, so that its head says nothing of acknowledged writes.

@@ -43,7 +43,11 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
 	aside, goingBack := slices.Clone(u.Aside), u.AsideOn(accepted.ID) != nil && !t.before(5)
 	for i, id := range passed {
 		if u.AsideOn(id) == nil && !slices.Contains(passed[:i], id) {
-			aside = append(aside, cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary})
+			kept := cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary}
+			if u.Current(id) {
+				kept.InUse = u.InUse // zero before format 5
+			}
+			aside = append(aside, kept)
 		}
 	}
 	u.Aside = withoutServer(aside, accepted.ID)

@@ -9,11 +9,14 @@ import (
 // Too high a figure gives errors for bytes that were never written, but too low a one would give zeros for lost data.
 func (s *State) inUse(u *Unit, server cluster.NodeID, h wire.Holding) int64 {
 	v := s.volumes[u.ID.Volume()]
-	switch {
+	switch aside := u.AsideOn(server); {
 	case v.SizesUnknown:
 		return 0
-	case u.AsideOn(server) == nil && !u.incomplete(server, h): // it is a whole copy of the present history, and lacks nothing new
+	case u.incomplete(server, h):
+	case aside == nil: // it is a whole copy of the present history, and lacks nothing new
 		return u.InUse
+	case aside.InUse != 0: // or of the history that it was set aside with
+		return aside.InUse
 	}
 	return roundUp(min(v.UnitSize, v.Size-int64(u.ID.Index())*v.UnitSize), cluster.BlockSize)
 }

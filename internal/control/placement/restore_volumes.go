@@ -57,7 +57,7 @@ func (r *restoration) restoreVolumes() {
 	reach, unseen := map[cluster.VolumeID]*reach{}, map[cluster.VolumeID]bool{}
 	for _, id := range slices.Sorted(maps.Keys(r.copies)) {
 		for _, c := range r.copies[id] {
-			reach[id.Volume()] = reach[id.Volume()].with(c)
+			reach[id.Volume()] = reach[id.Volume()].with(c, r.surelyUsed(c))
 			unseen[id.Volume()] = unseen[id.Volume()] || c.leftOut
 		}
 	}
@@ -89,21 +89,34 @@ func (r *restoration) restoreVolumes() {
 	r.separateNames()
 }
 
+// surelyUsed returns how much of its unit a copy shows the volume to have had. A write to an
+// Incomplete unit may have marked the rest of its chunk as missing, even beyond the volume's end.
+func (r *restoration) surelyUsed(c found) int64 {
+	u := r.Unit(c.Unit)
+	incomplete := c.Standing != nil && c.Standing.Incomplete || u != nil && u.Incomplete
+	if r.before(5) || !incomplete || c.End == 0 {
+		return c.End
+	}
+	return (c.End-1)/cluster.ChunkSize*cluster.ChunkSize + cluster.BlockSize
+}
+
 // reach is how far the copies of one volume's units go.
 type reach struct {
 	written
 	units  int
-	stored bool // some copy has data
+	used   int64 // how much of the last unit the volume surely had
+	stored bool  // some copy has data
 }
 
 // with takes copies in the order of their units.
-func (r *reach) with(c found) *reach {
+func (r *reach) with(c found, used int64) *reach {
 	if r == nil {
 		r = &reach{}
 	}
 	if c.Unit.Index() >= r.units {
-		r.units, r.Last = c.Unit.Index()+1, 0
+		r.units, r.Last, r.used = c.Unit.Index()+1, 0, 0
 	}
+	r.used = max(r.used, used)
 	r.Last, r.Longest, r.stored = max(r.Last, c.End), max(r.Longest, c.End), r.stored || !c.Empty
 	return r
 }
@@ -201,7 +214,7 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 			r.note(fact.Fact{Kind: fact.UnitSizeGuessed, Name: v.Name, UnitSize: v.UnitSize})
 		}
 	case v.SizesUnknown:
-	case found.units > len(v.Records), int64(found.units-1)*v.UnitSize+found.Last > roundUp(v.Size, cluster.BlockSize):
+	case found.units > len(v.Records), int64(found.units-1)*v.UnitSize+found.used > roundUp(v.Size, cluster.BlockSize):
 		r.note(fact.Fact{Kind: fact.GrewToLastUnit, Name: v.Name})
 	default:
 		return

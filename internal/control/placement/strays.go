@@ -98,7 +98,7 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray) {
 		if kept := u.AsideOn(n.ID); kept != nil && !kept.Spare {
 			aside = *kept // of another disk, whose head still counts
 		}
-		aside.Incomplete, aside.Written = c.Incomplete && u.Accepted != 0, c.Written
+		aside.Incomplete, aside.InUse, aside.Written = c.Incomplete && u.Accepted != 0, 0, c.Written
 		t.edit(u, func() {
 			u.dropSource(n.ID)
 			u.Aside, u.Strayed = append(withoutServer(u.Aside, n.ID), aside), t.p.Epoch
