@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/verdict"
 )
 
 // Wait is a group of units that may not be served, and why.
@@ -60,6 +61,13 @@ func (g waitGroups) addWhileHeard(u *placement.Unit, server, awaited *placement.
 // inTouch reports whether a server is there to compare its copies with a partner's.
 func (b *Planner) inTouch(n *placement.Node, partner cluster.NodeID) bool {
 	return !b.Absent(n) && !b.hung(n.ID) && !b.matrix.NoRoute(partner, n.ID) && !b.matrix.NoRoute(n.ID, partner)
+}
+
+// heardSinceDown reports whether a server is back, though its verdict still stands. A dead one's last report stays fresh for a while too.
+func (b *Planner) heardSinceDown(id cluster.NodeID) bool {
+	_, at := b.matrix.Latest(id)
+	f := b.standing(verdict.Key{Kind: cluster.VerdictDown, Server: id})
+	return f != nil && b.matrix.Fresh(id) && at >= f.since
 }
 
 // waits groups the units that cannot be served by what they wait for.
@@ -119,7 +127,7 @@ func (b *Planner) waits() []Wait {
 		for _, u := range b.state.Held(n.ID) {
 			switch w := (Wait{Server: u.Secondary, For: n.ID}); {
 			case u.Primary != n.ID || u.Lost:
-			case u.Degraded && n.Down && b.matrix.Fresh(n.ID):
+			case u.Degraded && n.Down && b.heardSinceDown(n.ID):
 				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
 				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
 			case addForSpare(u, u.Secondary):
