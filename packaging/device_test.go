@@ -19,7 +19,7 @@ func fakeMachine(t *testing.T, programs map[string]string) (root string) {
 	t.Setenv("ROOT", root)
 	t.Setenv("PATH", root+":"+os.Getenv("PATH"))
 	run(t, ".", "sh", "-ec", `sed 's,/run/causeway\|/sys/block,$ROOT&,' nbd-device >"$ROOT/nbd-device"
-		cd "$ROOT"; chmod +x nbd-device; mkdir -p run/causeway/dev sys/block/nbd0; echo 7 >sys/block/nbd0/pid; : >calls`)
+		cd "$ROOT"; chmod +x nbd-device; mkdir -p run/causeway/dev sys/block/nbd0/queue; echo 7 >sys/block/nbd0/pid; : >calls`)
 	for name, script := range programs {
 		if err := os.WriteFile(filepath.Join(root, name), []byte("#!/bin/sh\n"+script), 0o700); err != nil {
 			t.Fatal(err)
@@ -78,5 +78,13 @@ func TestTheEndOfAttachAbortsAnOlderPackagesConnection(t *testing.T) {
 				t.Errorf("it disconnected %q, want %q", got, want)
 			}
 		})
+	}
+}
+
+func TestADeviceIsConnectedWithNoScheduler(t *testing.T) {
+	root := fakeMachine(t, map[string]string{"nbd-client": "echo Connected /dev/nbd0"})
+	run(t, root, "./nbd-device", "connect", "v", "gateway")
+	if got := run(t, root, "cat", "sys/block/nbd0/queue/scheduler"); got != "none\n" {
+		t.Errorf("its scheduler is %q", got)
 	}
 }
