@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/verdict"
 )
@@ -63,11 +64,12 @@ func (b *Planner) inTouch(n *placement.Node, partner cluster.NodeID) bool {
 	return !b.Absent(n) && !b.hung(n.ID) && !b.matrix.NoRoute(partner, n.ID) && !b.matrix.NoRoute(n.ID, partner)
 }
 
-// heardSinceDown reports whether a server is back, though its verdict still stands. A dead one's last report stays fresh for a while too.
+// heardSinceDown reports whether a server is back, though its verdict still stands. A dead one's last report stays fresh
+// for a while too, but the next is overdue by then. A new leader may get a report before it has looked at the verdict.
 func (b *Planner) heardSinceDown(id cluster.NodeID) bool {
 	_, at := b.matrix.Latest(id)
 	f := b.standing(verdict.Key{Kind: cluster.VerdictDown, Server: id})
-	return f != nil && b.matrix.Fresh(id) && at >= f.since
+	return b.matrix.Fresh(id) && (b.now-at < 2*wire.ReportEvery || f != nil && at >= f.since)
 }
 
 // waits groups the units that cannot be served by what they wait for.
