@@ -55,7 +55,11 @@ func openStore(folder disk.FS, log *slog.Logger) (*store, error) {
 // load takes the records up to the first bad one. What is left after rot is
 // what the disk held at some earlier time, which recovery.go already allows for.
 func (s *store) load(log *slog.Logger) error {
-	data, err := disk.ReadFile(s.fs, logFile)
+	data, err := readLog(s.fs)
+	if disk.Unreadable(err) {
+		log.Error("part of the managers' log cannot be read; it is kept as "+logFile+".unreadable-*, and will be copied from the other managers", "offset", len(data), "error", err)
+		err = setLogAside(s.fs, data)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
