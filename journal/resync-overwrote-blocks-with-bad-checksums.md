@@ -15,9 +15,7 @@ The primary now takes that as proof, in reads and resyncs. It also asks a stale 
 
 **Cost.** None in speed. A question between servers has one more field.
 
-**What remains.** The log of changes is in memory. If the primary restarts between that write and the resync, the blocks are lost as before.
-So they are if the stale copy is a former primary with an unacknowledged write to that chunk.
-`TestAResyncKeepsBlocksWithBadChecksumsThoughThePrimaryHasRestarted` is expected to fail. Keeping the log on disk would close the first, and was not tried.
+That log was in memory, and covered no former primary. [Another entry](resync-destroyed-what-it-could-not-prove.md) has the rest.
 
 **What was rejected.** The tester suggested accepting a block that equals the primary's unchecked bytes. But a write whose checksum reached the disk, and whose data did not, leaves the same picture:
 old bytes, equal to the stale copy's, under a checksum that fits nothing. That would turn an error into old data.

@@ -107,6 +107,8 @@ type Status struct {
 	Margin int64 `cbor:",omitempty"`
 	// Damaged is set while the folder keeps the files of a store that would not open.
 	Damaged bool `cbor:",omitempty"`
+	// Kept is set while it keeps blocks that a resync has overwritten with unreadable ones.
+	Kept bool `cbor:",omitempty"`
 	// DiskHung is set while the disk has work, and has finished none for seconds.
 	DiskHung bool `cbor:",omitempty"`
 	// Unfit names a file system that cannot keep a store's promises, if the server's is one.

@@ -103,7 +103,7 @@ const (
 )
 
 // ApplySize is the length of an encoded Apply without Detail.
-const ApplySize = SessionSize + 33 + HeadSize + stampSize
+const ApplySize = SessionSize + 37 + HeadSize + stampSize
 
 // Apply is the header of KindApply: one change in a session.
 type Apply struct {
@@ -113,9 +113,11 @@ type Apply struct {
 	Op             ApplyOp
 	Offset, Length int64
 	Version        uint64
-	Head           cluster.Head
-	Writer         writers.Stamp
-	Detail         []byte // CBOR
+	// Unagreed counts the writes before this one that some current copy may still lack.
+	Unagreed uint32
+	Head     cluster.Head
+	Writer   writers.Stamp
+	Detail   []byte // CBOR
 }
 
 // Append encodes the message.
@@ -124,7 +126,7 @@ func (m *Apply) Append(b []byte) []byte {
 	b = append(b, byte(m.Op))
 	b = le.AppendUint64(b, uint64(m.Offset))
 	b = le.AppendUint64(b, uint64(m.Length))
-	b = le.AppendUint64(b, m.Version)
+	b = le.AppendUint32(le.AppendUint64(b, m.Version), m.Unagreed)
 	return append(appendStamp(AppendHead(b, m.Head), m.Writer), m.Detail...)
 }
 
@@ -135,15 +137,16 @@ func (m *Apply) Parse(b []byte) Code {
 	}
 	rest := b[SessionSize:]
 	*m = Apply{
-		Session: ParseSession(b),
-		Index:   le.Uint64(rest),
-		Op:      ApplyOp(rest[8]),
-		Offset:  int64(le.Uint64(rest[9:])),
-		Length:  int64(le.Uint64(rest[17:])),
-		Version: le.Uint64(rest[25:]),
-		Head:    ParseHead(rest[33:]),
-		Writer:  parseStamp(rest[33+HeadSize:]),
-		Detail:  b[ApplySize:],
+		Session:  ParseSession(b),
+		Index:    le.Uint64(rest),
+		Op:       ApplyOp(rest[8]),
+		Offset:   int64(le.Uint64(rest[9:])),
+		Length:   int64(le.Uint64(rest[17:])),
+		Version:  le.Uint64(rest[25:]),
+		Unagreed: le.Uint32(rest[33:]),
+		Head:     ParseHead(rest[37:]),
+		Writer:   parseStamp(rest[37+HeadSize:]),
+		Detail:   b[ApplySize:],
 	}
 	return OK
 }
@@ -214,7 +217,7 @@ type Proof struct {
 	Blocks  BlockMask
 	Since   cluster.Head
 	Version uint64
-	// Until, unless zero, leaves out a copy that went on from Since in another epoch than Until's, or past Until.
+	// Until, unless zero, leaves out the blocks that a copy has written after Since in another epoch than Until's, or past Until.
 	Until cluster.Head `cbor:",omitzero"`
 }
 

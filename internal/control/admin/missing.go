@@ -126,10 +126,18 @@ func (e evidence) nextForMissing(m *Missing) string {
 	return "Both copies lack blocks, and no other is kept. Those that neither has give I/O errors: write them again from a backup."
 }
 
-// noteDamaged names the servers that keep the files of a damaged store.
+// noteDamaged names the servers that keep the files of a damaged store, or blocks that a resync has overwritten.
 func (s *Status) noteDamaged(e evidence) {
 	for _, n := range e.State.Nodes() {
-		if report, _ := e.Matrix.Latest(n.ID); report != nil && report.Status.Damaged && !n.Removed {
+		report, _ := e.Matrix.Latest(n.ID)
+		if report == nil || n.Removed {
+			continue
+		}
+		if report.Status.Kept {
+			s.Notes = append(s.Notes, fmt.Sprintf("%s had blocks that the current copy could not read for its resync, and keeps them as kept-* in its folder. They may be old. "+
+				"To put them back, see docs/runbook.md#bad-blocks. To give them up, delete them.", n.Name))
+		}
+		if report.Status.Damaged {
 			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps the files of a store that would not open, as damaged-* in its folder. They go once its units are whole "+
 				"without them. If a unit waits or has lost data, they may have it: see docs/disk-format.md#damage. To give them up, delete them.", n.Name))
 		}

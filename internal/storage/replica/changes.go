@@ -1,79 +1,47 @@
 package replica
 
 import (
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/store"
 )
 
-// maxChanged bounds a changeLog. Chunks beyond it are resynced whole.
-const maxChanged = 1 << 18
+// While a primary is alone, its store logs which blocks change, so that a resync sends those and not their whole chunks.
+// Without the log, the chunks' versions still find every change. But only it can show that a stale copy has a block whose
+// checksum is bad here. It goes on through restarts, until the unit has two copies and no source, or this one is overwritten.
 
-// changeLog remembers which blocks have changed since a primary went alone, so
-// that a resync sends those and not their whole chunks. Without it, as after a restart, the chunks'
-// versions still find every change. But only it can show that a stale copy has a block whose checksum is bad here.
-type changeLog struct {
-	// It has every write after since. until was the head when it began: no other copy has a later write of this history.
-	since, until cluster.Head
-	chunks       map[uint32]*chunkChange
-	// trimmed chunks are resynced whole, which is just the blocks that have been written since. Forgetting their
-	// entries would not do: until the trim is durable, a write would take the old version from the store as its base.
-	trimmed roaring.Bitmap
+// beginLog leaves alone a log that may have begun when the stale copy left.
+func (p *primary) beginLog() {
+	if !p.local.logsChanges || p.paired {
+		p.setLog(store.BeginLog)
+	}
+	p.paired = false
 }
 
-func newChangeLog(since, until cluster.Head) *changeLog {
-	return &changeLog{since: since, until: until, chunks: map[uint32]*chunkChange{}}
+// endLog runs while the unit has two copies. A source is a stale copy that the log may still prove blocks of.
+func (p *primary) endLog() {
+	p.paired = true
+	if p.local.logsChanges && len(p.rec.Sources) == 0 {
+		p.setLog(store.EndLog)
+	}
 }
 
-// Unchanged returns the blocks of a chunk that have not been written since the primary went alone, and which copies have them.
-// The caller has a Hold on those that it asks for. A copy with writes that this one never had is left out, since any block may have one.
-func (r *Replica) Unchanged(chunk int64) wire.Proof {
-	l := r.primary.changes
-	if l == nil || l.trimmed.Contains(uint32(chunk)) {
-		return wire.Proof{}
-	}
-	blocks := store.Span(0, store.ChunkBlocks)
-	if c := l.chunks[uint32(chunk)]; c != nil {
-		blocks = blocks.Without(c.blocks)
-	} else if len(l.chunks) >= maxChanged {
-		return wire.Proof{}
-	}
-	return wire.Proof{Blocks: blocks, Since: l.since, Until: l.until}
+// setLog may be refused by the store. Having no log, or an old one, is safe.
+func (p *primary) setLog(op store.LogOp) {
+	_ = p.local.submit(&store.Op{Kind: store.SetState, Head: p.local.head, Log: op}, then{})
 }
 
-// of returns nil unless all of a chunk's changes are known.
-func (l *changeLog) of(chunk uint32) *chunkChange {
-	if l == nil || l.trimmed.Contains(chunk) {
-		return nil
-	}
-	return l.chunks[chunk]
+// unagreed counts the writes so far that some current copy may lack.
+func (p *primary) unagreed() uint32 {
+	agreed := cluster.MaxHead(p.acknowledged, p.inherited)
+	return uint32(p.local.head.Seq - min(agreed.Seq, p.local.head.Seq))
 }
 
-// chunkChange says that a chunk differs from its version base only in blocks.
-type chunkChange struct {
-	base   store.Version
-	blocks store.Mask
-}
-
-// noteChange is called before a write is submitted.
-func (p *primary) noteChange(from, to int64) {
-	if p.changes == nil || from == to {
-		return
+// Unchanged says which blocks of a chunk have not been written since the copies parted, and so which copies have them.
+// The caller has a Hold on those that it asks for.
+func (r *Replica) Unchanged(chunk int64) (proofs []wire.Proof) {
+	for _, c := range r.env.Store.Changes(r.env.rec.ID, chunk) {
+		proofs = append(proofs, wire.Proof{Blocks: store.Span(0, store.ChunkBlocks).Without(c.Blocks), Since: c.Since, Until: c.Until, Version: uint64(c.Base)})
 	}
-	if to-from > cluster.ChunkSize { // only a trim of whole chunks is so long
-		p.changes.trimmed.AddRange(uint64(from/cluster.ChunkSize), uint64(to/cluster.ChunkSize))
-		return
-	}
-	chunk := from / cluster.ChunkSize
-	c := p.changes.chunks[uint32(chunk)]
-	if c == nil {
-		if len(p.changes.chunks) >= maxChanged {
-			return
-		}
-		c = &chunkChange{base: store.VersionIn(p.Store.Versions(p.rec.ID, chunk/store.RegionChunks), chunk)}
-		p.changes.chunks[uint32(chunk)] = c
-	}
-	c.blocks = c.blocks.Or(blocksOf(from, to))
+	return proofs
 }

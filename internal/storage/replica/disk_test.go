@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"maps"
-	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -38,10 +37,12 @@ type content struct {
 	versions      [chunks]store.Version
 	values        map[int]value // holes are absent
 	bad           [blocks]bool
+	changes       store.ChangeLog
 }
 
 func (c content) clone() content {
 	c.writers, c.values = c.writers.Clone(), maps.Clone(c.values)
+	c.changes.Chunks = maps.Clone(c.changes.Chunks)
 	return c
 }
 
@@ -68,6 +69,13 @@ func (d *disk) sync() store.Op {
 		d.values = map[int]value{}
 	}
 	chunk := int(op.Offset / cluster.ChunkSize)
+	if op.Log == store.BeginLog {
+		d.changes = store.ChangeLog{Chunks: map[int64]store.Change{}}
+	} else if op.Log == store.EndLog {
+		d.changes = store.ChangeLog{}
+	} else if size := max(op.Length, int64(len(op.Data.B))); (op.Kind == store.Write || op.Kind == store.Zero) && size > 0 && size < cluster.ChunkSize {
+		d.changes.Note(int64(chunk), d.versions[chunk], store.Span(store.BlockIn(op.Offset), int(size/cluster.BlockSize)))
+	}
 	switch op.Kind {
 	case store.Write, store.Repair:
 		if len(op.Data.B) > 0 {
@@ -118,7 +126,16 @@ func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table) { return d.he
 func (d *disk) Terms(cluster.UnitID) cluster.Terms                 { return d.terms }
 func (d *disk) Reached(cluster.UnitID) cluster.Head                { return d.reached }
 func (d *disk) Shortfall(cluster.UnitID) store.Shortfall           { return store.Shortfall{} }
-func (d *disk) Versions(cluster.UnitID, int64) []store.Version     { return slices.Clone(d.versions[:]) }
+func (d *disk) LogsChanges(cluster.UnitID) bool                    { return d.changes.Chunks != nil }
+
+// Unwritten claims nothing, since no test here reads from a stale copy.
+func (d *disk) Unwritten(cluster.UnitID, int64, func(cluster.Head) bool) store.Mask {
+	return store.Mask{}
+}
+
+func (d *disk) Changes(_ cluster.UnitID, chunk int64) []store.LoggedChange {
+	return d.changes.Of(chunk, d.versions[chunk])
+}
 
 func (d *disk) Chunk(_ cluster.UnitID, chunk int64) (version store.Version, stored store.Mask, _ error) {
 	for i := range perChunk {

@@ -97,8 +97,10 @@ type Store interface {
 	Terms(cluster.UnitID) cluster.Terms
 	Reached(cluster.UnitID) cluster.Head
 	Shortfall(cluster.UnitID) store.Shortfall
+	Unwritten(id cluster.UnitID, chunk int64, shared func(cluster.Head) bool) store.Mask
+	LogsChanges(cluster.UnitID) bool
+	Changes(id cluster.UnitID, chunk int64) []store.LoggedChange
 	Chunk(id cluster.UnitID, index int64) (store.Version, store.Mask, error)
-	Versions(id cluster.UnitID, region int64) []store.Version
 }
 
 // env is what all the parts of a Replica share.

@@ -20,6 +20,8 @@ type local struct {
 	terms              cluster.Terms
 	submitted, durable opNumber
 	pending            fifo.Queue[pendingOp]
+	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
+	logsChanges bool
 	// writingTerm is the term whose writes the copy takes, as primary or follower.
 	writingTerm cluster.Epoch
 	// horizonAt is the op that last changed the writer table's horizon.
@@ -69,6 +71,9 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	}
 	if op.Terms != nil {
 		l.terms = *op.Terms
+	}
+	if op.Log != 0 {
+		l.logsChanges = op.Log == store.BeginLog
 	}
 	l.pending.Push(pendingOp{l.head, after})
 	l.noteSetChunk(op)

@@ -36,6 +36,8 @@ type primary struct {
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.
 	alone bool
+	// paired is set if this process has led two copies since it last went alone.
+	paired bool
 	// stalled is set while a disk has stopped, here or on a required follower.
 	stalled bool
 
@@ -45,8 +47,7 @@ type primary struct {
 	// fenced is the writer table's horizon as every required copy has it on disk.
 	fenced cluster.Generation
 
-	changes *changeLog
-	fillAt  time.Time // no learner starts before this
+	fillAt time.Time // no learner starts before this
 	// outran is the move's target, once writers have outrun it.
 	outran cluster.NodeID
 	// sentBefore has the bytes sent to each learner that will go on in a new session.
@@ -60,7 +61,7 @@ func (p *primary) begin() {
 }
 
 func (p *primary) end() {
-	p.leading, p.complete, p.alone, p.stalled, p.changes = false, false, false, false, nil
+	p.leading, p.complete, p.alone, p.stalled = false, false, false, false
 	for len(p.followers) > 0 {
 		p.drop(p.followers[0])
 	}
@@ -103,7 +104,8 @@ func (p *primary) reviewFollowers() {
 		p.complete = p.alone
 		return
 	}
-	p.complete, p.alone, p.changes = true, false, nil
+	p.complete, p.alone = true, false
+	p.endLog()
 	for _, id := range p.rec.secondaries() {
 		f := p.follower(id)
 		if f == nil {
@@ -117,19 +119,18 @@ func (p *primary) reviewFollowers() {
 	}
 }
 
-// goAlone starts to use an approval to write alone, and reports whether it did. It first
+// goAlone starts to use an approval to write alone. It first
 // moves the head into the approval's epoch, above any write that a stale copy had in flight.
-func (p *primary) goAlone() bool {
+func (p *primary) goAlone() {
 	if !p.rec.Alone() || p.alone || !p.trust.trusted {
-		return false
+		return
 	}
-	until := p.local.head
+	p.beginLog()
 	if p.local.head.Epoch < p.rec.Epoch && p.order(&store.Op{Kind: store.Write}) != wire.OK {
 		p.wantTick()
-		return false
+		return
 	}
-	p.complete, p.alone, p.changes = true, true, newChangeLog(cluster.MaxHead(p.acknowledged, p.inherited), until)
-	return true
+	p.complete, p.alone = true, true
 }
 
 // retryNow ends the pauses that follow failures.
@@ -187,12 +188,12 @@ func (p *primary) order(op *store.Op) wire.Code {
 	if p.rec.Incomplete && op.Kind == store.Zero && op.Length >= cluster.ChunkSize {
 		return p.zeroByHalves(op)
 	}
-	op.Head, op.Version = p.nextHead(), p.Host.NewVersion()
+	op.Head, op.Version, op.Unagreed = p.nextHead(), p.Host.NewVersion(), p.unagreed()
 	if code := p.local.submit(op, then{}); code != wire.OK {
 		return code
 	}
 	p.lastOrdered = p.local.submitted
-	msg := wire.Apply{Op: wire.ApplyWrite, Offset: op.Offset, Length: op.Length, Version: uint64(op.Version), Head: op.Head, Writer: op.Writer}
+	msg := wire.Apply{Op: wire.ApplyWrite, Offset: op.Offset, Length: op.Length, Version: uint64(op.Version), Head: op.Head, Unagreed: op.Unagreed, Writer: op.Writer}
 	if op.Kind == store.Zero {
 		msg.Op = wire.ApplyZero
 	}

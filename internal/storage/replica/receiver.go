@@ -116,7 +116,7 @@ func (v *receiver) begin(from *cluster.Node, msg *wire.Open, op *store.Op) {
 	v.lastEpoch, v.lastSession, v.local.writingTerm = msg.Epoch, msg.Session, msg.Term
 	if !v.rec.Current(v.Self) {
 		// Until it is sealed this copy is a mixture, so it forgets its head and loses every comparison.
-		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}, Terms: new(cluster.Terms)}
+		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}, Terms: new(cluster.Terms), Log: store.EndLog}
 		v.trust.trusted = false
 	} else if !v.trust.compare(from.ID, msg.Head, msg.Trusted) {
 		return
@@ -243,7 +243,7 @@ func (v *receiver) apply(c *Change) {
 
 // toOp turns a change into an op for the store.
 func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
-	*op = store.Op{Offset: c.Offset, Length: c.Length, Version: store.Version(c.Version), Head: c.Head, Writer: c.Writer}
+	*op = store.Op{Offset: c.Offset, Length: c.Length, Version: store.Version(c.Version), Head: c.Head, Unagreed: c.Unagreed, Writer: c.Writer}
 	switch c.Op {
 	case wire.ApplyWrite:
 		op.Kind, op.Data = store.Write, c.Data

@@ -11,10 +11,11 @@ import (
 
 // A job that cannot read some blocks for a learner sends the rest, so that one bad
 // sector does not keep a whole unit on one copy. The learner lists those blocks as
-// missing, and is counted. Three rules keep that from becoming loss:
+// missing, and is counted. Four rules keep that from becoming loss:
 //
 //   - A move to such a copy keeps the one that it replaces, in the record's Sources.
 //   - A resync leaves a stale copy's blocks alone where it is known to have them.
+//   - Any other block that it overwrites so, it first has the server keep for an operator.
 //   - The primary fetches missing blocks for every copy, from wherever they can
 //     be read. Only then, or at an operator's word, does the log let a source go.
 
@@ -84,8 +85,11 @@ func (r *Replica) Proven(chunk int64, proofs []wire.Proof) (blocks store.Mask) {
 	}
 	sameHistory := l.rec.AsideOn(l.Self) == nil || slices.Contains(l.rec.Sources, l.Self)
 	for _, p := range proofs {
-		if sameHistory && l.hasReached(p.Since) && l.stoppedBy(p) || version != 0 && uint64(version) == p.Version && r.Settled() {
+		switch {
+		case version != 0 && uint64(version) == p.Version && r.Settled():
 			blocks = blocks.Or(p.Blocks)
+		case sameHistory && l.hasReached(p.Since):
+			blocks = blocks.Or(l.unwritten(chunk, p).And(p.Blocks))
 		}
 	}
 	return blocks
@@ -102,10 +106,12 @@ func (l *local) hasReached(head cluster.Head) bool {
 	return head != cluster.Head{} && head.Epoch >= l.rec.Accepted && l.Store.Reached(l.rec.ID).Compare(head) >= 0
 }
 
-// stoppedBy reports whether this copy has had no write beyond those that a proof allows for.
-func (l *local) stoppedBy(p wire.Proof) bool {
-	reached := l.Store.Reached(l.rec.ID)
-	return p.Until == cluster.Head{} || reached == p.Since || reached.Epoch == p.Until.Epoch && reached.Seq <= p.Until.Seq
+// unwritten leaves out the blocks that this copy has written beyond the heads that a proof allows for. A former primary
+// may have writes that its successor never had. An epoch has one order of writes, so up to Until the copies share theirs.
+func (l *local) unwritten(chunk int64, p wire.Proof) store.Mask {
+	return l.Store.Unwritten(l.rec.ID, chunk, func(h cluster.Head) bool {
+		return p.Until == cluster.Head{} || h == p.Since || h.Compare(p.Since) > 0 && h.Epoch == p.Until.Epoch && h.Seq <= p.Until.Seq
+	})
 }
 
 // markMissing says what becomes of the blocks that the sender of a chunk could not read.
@@ -121,6 +127,17 @@ func (l *local) markMissing(op *store.Op, c *wire.Chunk) {
 	} else if !op.Bad.Empty() && op.Bad.Without(c.Missing).Empty() {
 		op.Head = c.Since // the earlier the head, the more copies have reached it
 	}
+}
+
+// Spoils returns the blocks that this copy stores, and that a chunk would make unreadable. The caller keeps them before it calls Apply.
+func (r *Replica) Spoils(c *Change) (blocks store.Mask) {
+	if c.Chunk == nil || store.Mask(c.Chunk.Bad).Empty() {
+		return blocks
+	}
+	op := store.Op{Bad: c.Chunk.Bad}
+	r.local.markMissing(&op, c.Chunk)
+	_, stored, _ := r.env.Store.Chunk(r.env.rec.ID, c.Offset/cluster.ChunkSize) // a failed store takes no chunk anyway
+	return op.Bad.And(stored)
 }
 
 func (l *local) missesBlocks() bool { return l.Store.Shortfall(l.rec.ID).Blocks > 0 }

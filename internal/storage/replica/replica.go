@@ -37,6 +37,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.local = local{env: e}
 	r.local.head, r.local.writers = cfg.Store.State(rec.ID)
 	r.local.durableHead, r.local.terms = r.local.head, cfg.Store.Terms(rec.ID)
+	r.local.logsChanges = cfg.Store.LogsChanges(rec.ID)
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust}
 	r.primary = primary{env: e, log: &r.log, local: &r.local, trust: &r.trust}
@@ -108,11 +109,7 @@ func (r *Replica) lead() {
 		}
 	}
 	r.primary.reviewFollowers()
-	if r.primary.goAlone() {
-		for _, q := range r.clients.writes.All() {
-			r.primary.noteChange(q.Range())
-		}
-	}
+	r.primary.goAlone()
 	r.primary.startLearners()
 	r.reviewMissing()
 }

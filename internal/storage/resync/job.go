@@ -51,8 +51,8 @@ type Source interface {
 	Hold(chunk uint32, f func() error) error
 	// Read returns blocks of one chunk, which the caller releases, and those that no copy could supply.
 	Read(offset int64, size int) (buf.Buf, store.CorruptError, error)
-	// Retry says whether to read again after an I/O error, and how much later. Calls do not overlap.
-	Retry() (pause time.Duration, again bool)
+	// Retry says whether to read a chunk again after an I/O error, and how much later. Calls do not overlap.
+	Retry(chunk uint32) (pause time.Duration, again bool)
 	// Send gives a chunk its place in the session. The channel is closed when the learner has it on disk.
 	Send(replica.Chunk) (<-chan struct{}, error)
 }
@@ -180,10 +180,10 @@ func (j *Job) setUrgent(urgent bool) {
 }
 
 // retry reports whether a chunk that met I/O errors should stay needed. The job then pauses, and the other chunks go first.
-func (j *Job) retry() bool {
+func (j *Job) retry(chunk uint32) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	pause, again := j.Source.Retry()
+	pause, again := j.Source.Retry(chunk)
 	if again {
 		j.pause = pause
 	}

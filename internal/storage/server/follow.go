@@ -65,6 +65,11 @@ func (u *unit) assemble(call *link.Request, change *replica.Change) {
 	switch {
 	case change.Op == wire.ApplyChunk:
 		change.Chunk, change.Data = u.ahead.Complete(change.Detail, call.Body)
+		if spoilt := u.replica.Spoils(change); !spoilt.Empty() {
+			held := *change
+			u.s.spawn(func() { u.applyKeeping(held, spoilt, call) })
+			return
+		}
 		defer change.Data.Release()
 		u.replica.Apply(change)
 	case u.ahead.Add(change.Detail, call.Body):

@@ -56,7 +56,7 @@ func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Cod
 		first, end = store.Mask(q.Want).Bounds()
 		data, bad, err = s.readPromptly(s.store.Read, q.Session.Unit, q.Index*cluster.ChunkSize+int64(first)*cluster.BlockSize, (end-first)*cluster.BlockSize)
 	}
-	if (errors.Is(err, errReadHangs) || errors.Is(err, errReadsHang)) && q.Op != wire.InspectChunk {
+	if (errors.Is(err, errReadHangs) || errors.Is(err, errReadsHang)) && q.Op == wire.InspectBlocks {
 		a.Bad, a.Failed = q.Want, q.Want
 		return a, wire.OK
 	} else if err != nil {

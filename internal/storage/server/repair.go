@@ -20,10 +20,16 @@ const (
 	maxHedges = 16
 )
 
+// unread is the blocks that no copy gave. awaited is set if one that may have them has not answered, and may yet return.
+type unread struct {
+	store.CorruptError
+	awaited bool
+}
+
 // readRepaired reads blocks on the primary, and takes any that are bad or late
 // from other copies. The caller holds the range, and unless there is an error,
 // releases the data. bad lists what no copy gave.
-func (u *unit) readRepaired(offset int64, size int) (data buf.Buf, bad store.CorruptError, err error) {
+func (u *unit) readRepaired(offset int64, size int) (data buf.Buf, bad unread, err error) {
 	own := u.s.beginRead(u.s.store.Read, u.id, offset, size)
 	if !own.endsWithin(u.s.settings().StallAfter / hedgeShare) {
 		if data, ok := u.readElsewhere(own.running, offset, size); ok {
@@ -31,12 +37,13 @@ func (u *unit) readRepaired(offset int64, size int) (data buf.Buf, bad store.Cor
 			return data, bad, nil
 		}
 	}
-	if data, bad, err = u.s.result(own); err != nil || bad.Blocks.Empty() {
+	if data, bad.CorruptError, err = u.s.result(own); err != nil || bad.Blocks.Empty() {
 		return data, bad, err
 	}
 	m, err := u.newReadRepair(offset)
 	if err == nil {
-		bad, err = m.restore(data.B, bad, false)
+		bad.CorruptError, err = m.restore(data.B, bad.CorruptError, false)
+		bad.awaited = m.awaited
 	}
 	return data, bad, err
 }
@@ -51,26 +58,25 @@ func (u *unit) outlast(own *diskRead, offset int64) {
 }
 
 // readPatiently is readRepaired for a client. It tries again through I/O errors, and returns a *store.CorruptError if some blocks
-// stay unreadable. While a stale copy is away it returns wire.Busy instead, so that the request's own deadline decides.
+// stay unreadable. While a copy that may have them is away it returns wire.Busy at once. The request's own
+// deadline then decides, and it waits at its gateway, where it holds up no write to the sound blocks in its range.
 func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 	for attempts := (retries{}); ; {
-		away := u.awaitsStale()
 		data, bad, err := u.readRepaired(offset, size)
 		if err != nil || bad.Blocks.Empty() {
 			return data, err
 		}
 		data.Release()
-		away = (away || u.awaitsStale()) && bad.Lost.Empty()
-		pause, again := attempts.next(retryFor(u.s.settings()))
-		if again && (away || !bad.Failed.Empty()) && wait.Sleep(u.s.ctx, pause) {
-			continue
-		}
-		u.s.log.Error("no copy can supply some blocks", "unit", u.id, "offset", offset, "error", &bad)
-		if away {
+		if bad.awaited && bad.Lost.Empty() {
 			return buf.Buf{}, wire.Busy
 		}
+		pause, again := attempts.next(retryFor(u.s.settings()))
+		if again && !bad.Failed.Empty() && wait.Sleep(u.s.ctx, pause) {
+			continue
+		}
+		u.s.log.Error("no copy can supply some blocks", "unit", u.id, "offset", offset, "error", &bad.CorruptError)
 		u.s.counts.unreadable.Add(uint64(bad.Blocks.Count()))
-		return buf.Buf{}, &bad
+		return buf.Buf{}, &bad.CorruptError
 	}
 }
 
@@ -139,6 +145,8 @@ type readRepair struct {
 	fetched int
 	// listed has the blocks that either current copy lists as missing. A copy that may have those is deleted only on an operator's word.
 	listed store.Mask
+	// awaited is as in unread.
+	awaited bool
 }
 
 type unprovenBlock struct {
@@ -191,9 +199,8 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 		}
 	}
 	for _, id := range m.donors.Former {
-		if !s.away(id) {
-			m.askFormer(id, missing, theirs.Missing)
-		}
+		answered := !s.away(id) && m.askFormer(id, missing, theirs.Missing)
+		m.awaited = m.awaited || !answered && m.u.mayReturn(id)
 	}
 	for _, id := range m.replaced {
 		m.askFormer(id, missing, theirs.Missing)
@@ -244,25 +251,26 @@ func (s *Server) away(id cluster.NodeID) bool {
 	return node == nil || node.Down && !s.partner(id).Back()
 }
 
-// awaitsStale reports whether a stale copy, which may have any block that is bad here, may yet return.
-func (u *unit) awaitsStale() bool {
-	return slices.ContainsFunc(u.record().Stale, func(id cluster.NodeID) bool {
-		node := u.s.member.View().Node(id)
-		return node != nil && !node.Removed && !node.Failed && u.s.away(id)
-	})
+// mayReturn reports whether a copy that has not answered is worth a read's wait. A stale copy or a source may have any block that is bad here.
+func (u *unit) mayReturn(id cluster.NodeID) bool {
+	rec, node := u.record(), u.s.member.View().Node(id)
+	return (slices.Contains(rec.Stale, id) || slices.Contains(rec.Sources, id)) && node != nil && !node.Removed && !node.Failed
 }
 
 // askFormer asks a copy that is in no session. It is told what this copy and the secondary are missing.
-func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) {
+func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) (answered bool) {
 	s, want := m.u.s, m.bad.Blocks
 	version, _, err := s.store.Chunk(m.u.id, m.chunk())
 	if want.Empty() || err != nil {
-		return
+		return false
 	}
-	proofs := []wire.Proof{here, there, {Blocks: want, Version: uint64(version)}, look(m.u, func(r *replica.Replica) wire.Proof { return r.Unchanged(m.chunk()) })}
+	proofs := look(m.u, func(r *replica.Replica) []wire.Proof { return r.Unchanged(m.chunk()) })
+	proofs = append(proofs, here, there, wire.Proof{Blocks: want, Version: uint64(version)})
 	if _, err := m.ask(s.ctx, s.partner(id), wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectFormer, Want: want, Proofs: proofs}, false); err != nil {
 		m.bad.Failed = m.bad.Failed.Or(want)
+		return false
 	}
+	return true
 }
 
 // ask puts into p what another copy has of q.Want. Unless that copy is current, a block counts only

@@ -25,6 +25,8 @@ type unit struct {
 	terms   cluster.Terms
 	regions map[int64]*region // none is empty
 	missing missingChunks
+	changes loggedChanges
+	recent  recentWrites
 	// reached is the highest that head has been. A resync sets head to zero, but not this.
 	reached cluster.Head
 
@@ -84,12 +86,22 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		return effect{}
 	case Write, Zero:
 		u := x.touch(r.Unit)
+		u.recent.add(r, u.head, x.get(r.Unit, r.chunk()).version)
 		u.setHead(r.Head)
 		u.writers.Record(r.Writer)
 	case SetState:
 		u := x.touch(r.Unit)
+		if u.head != (cluster.Head{}) && r.Head.Compare(u.head) > 0 { // a fence, and not the end of a resync
+			u.recent.add(r, u.head, 0)
+		}
 		if u.setHead(r.Head); r.Writers != nil {
 			u.writers = *r.Writers
+		}
+		switch r.Log {
+		case BeginLog:
+			u.changes.replace(ChangeLog{u.recent.upTo(u.head).clone(), map[int64]Change{}})
+		case EndLog:
+			u.changes.replace(ChangeLog{})
 		}
 	}
 	if r.Terms != nil {
@@ -103,6 +115,10 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	if !r.creates() && (c.version == 0 || r.Changed.Empty()) {
 		return effect{}
 	}
+	u := x.touch(r.Unit)
+	if r.Kind != Repair {
+		u.changes.note(r.chunk(), c.version, r.Changed)
+	}
 	placed := c.version == 0 || r.staged() && r.whole()
 	if placed {
 		if c.version != 0 {
@@ -115,7 +131,6 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	}
 	had := c.blocks
 	c.blocks = had.Without(r.Changed).Or(r.Blocks).Or(r.Bad)
-	u := x.touch(r.Unit)
 	x.set(u, r.chunk(), c)
 	u.missing.apply(r)
 	return effect{place: c.place, present: true, placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}

@@ -99,7 +99,7 @@ const (
 	// unreadable and the rest become holes. With Patch, blocks outside Changed
 	// keep their content. Unless Head is zero, Bad are Missing as of Head and Version.
 	SetChunk
-	// SetState sets Head and, unless Writers is nil, the writer table.
+	// SetState sets Head, and the writer table unless Writers is nil. It also carries out Log.
 	SetState
 	// Repair is a Write that changes no Version, Head or writer table. It
 	// leaves an absent chunk absent.
@@ -130,6 +130,10 @@ type Op struct {
 	Writers *writers.Table
 	// Terms, unless nil, replaces the unit's in a Write, Zero or SetState.
 	Terms *cluster.Terms
+	// Unagreed, in a Write, Zero or SetState, counts the writes before it that some current copy may still lack.
+	Unagreed uint32
+	// Log is for a SetState.
+	Log LogOp
 
 	// Done, if not nil, runs once the op is durable and visible, or with
 	// ErrFailed. A unit's run in submission order. It must not block.

@@ -53,6 +53,8 @@ func (r *record) check() error {
 	switch {
 	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState:
 		return r.invalid("cannot set terms")
+	case r.Log > EndLog || r.Log != 0 && r.Kind != SetState:
+		return r.invalid("cannot set the log of changes")
 	case !inUnit(r.Offset, r.Length):
 		return r.invalid("is not whole blocks within a unit")
 	case r.Length == 0, r.removes():
@@ -134,20 +136,29 @@ func (r *record) size() int {
 	return fields + r.Blocks.Count()*blockSize
 }
 
-// The flags of a record in the journal. Each format added one.
+// The flags of a record in the journal. Format 1 has only the first.
 const (
 	stagedFlag = 1 << iota
 	termsFlag
 	badSumsFlag
+	logFlag
+	unagreedFlag
 )
 
 func (r *record) appendTo(b []byte) []byte {
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
-		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag)
+		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
+			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
+	}
+	if r.Log != 0 {
+		b = appendNumbers(b, uint64(r.Log))
+	}
+	if r.Unagreed != 0 {
+		b = appendNumbers(b, uint64(r.Unagreed))
 	}
 	switch r.Kind {
 	case SetChunk:
@@ -181,9 +192,15 @@ func (d *decoder) record() *record {
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
-	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag)
+	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag)
 	if flags&termsFlag != 0 {
 		r.Terms = new(d.terms())
+	}
+	if flags&logFlag != 0 {
+		r.Log = LogOp(d.atMost(uint64(EndLog)))
+	}
+	if flags&unagreedFlag != 0 {
+		r.Unagreed = uint32(d.atMost(math.MaxUint32))
 	}
 	switch r.Kind {
 	case SetChunk:

@@ -27,6 +27,8 @@ type unitSnapshot struct {
 	regions map[int64]*region // nil for one that was removed
 	reached cluster.Head
 	missing map[int64]Missing // nil if the items before say it all
+	changes changesSnapshot
+	recent  recentWrites
 }
 
 // fate says how an item of the index file relates to the items before it.
@@ -52,6 +54,8 @@ func (x *index) snapshot(whole bool) snapshot {
 		}
 		us := unitSnapshot{id: id, head: u.head, writers: u.writers.Clone(), terms: u.terms, regions: map[int64]*region{}}
 		us.reached, us.missing = u.reached, u.missing.snapshot(whole || u.fresh)
+		us.changes = u.changes.snapshot(whole || u.fresh)
+		us.recent = u.recent.clone()
 		numbers := maps.Keys(u.changed)
 		if whole || u.fresh {
 			us.fate, numbers = replaced, maps.Keys(u.regions)
@@ -74,7 +78,7 @@ func (x *index) wholeSize() int64 {
 	const perUnit, perEntry, perMask, perMissing = 256, 16, 32, 64
 	var missing int64
 	for _, u := range x.units {
-		missing += int64(len(u.missing.chunks))
+		missing += int64(len(u.missing.chunks) + len(u.changes.Chunks) + len(u.recent.writes))
 	}
 	sparse := min(x.chunks, x.chunks*ChunkBlocks-x.blocks.Load())
 	return int64(len(x.units))*perUnit + x.chunks*perEntry + sparse*perMask + missing*perMissing
@@ -91,6 +95,11 @@ const (
 	missingItem
 	// termsItem has the terms, if there are any.
 	termsItem
+	// logItem begins or ends a ChangeLog, and each changeItem sets one of its chunks.
+	logItem
+	changeItem
+	// recentItem has the recent writes, if there are any.
+	recentItem
 )
 
 // sparseFlag on an entry's index says that a mask follows.
@@ -112,8 +121,20 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			if u.missing != nil && u.fate == amended {
 				b = appendNumbers(b, completeItem, uint64(u.id))
 			}
+			if len(u.recent.writes) > 0 {
+				b = appendRecent(appendNumbers(b, recentItem, uint64(u.id)), u.recent)
+			}
+			if u.changes.replaces {
+				b = appendLogStart(appendNumbers(b, logItem, uint64(u.id)), &u.changes.ChangeLog)
+			}
 			if !yield(b) {
 				return
+			}
+			for _, n := range slices.Sorted(maps.Keys(u.changes.Chunks)) {
+				b = appendChange(appendNumbers(b[:0], changeItem, uint64(u.id)), n, u.changes.Chunks[n])
+				if !yield(b) {
+					return
+				}
 			}
 			for _, n := range slices.Sorted(maps.Keys(u.missing)) {
 				m := u.missing[n]
@@ -184,7 +205,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(termsItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(recentItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -215,6 +236,12 @@ func (x *index) load(items []byte) error {
 			x.touch(id).missing.set(int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Version: Version(d.number()), Blocks: d.mask()})
 		case termsItem:
 			x.touch(id).terms = d.terms()
+		case recentItem:
+			x.touch(id).recent = d.recent()
+		case logItem:
+			x.touch(id).changes.replace(d.logStart())
+		case changeItem:
+			d.changeInto(&x.touch(id).changes.ChangeLog)
 		}
 	}
 	if d.bad {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -17,12 +16,18 @@ const lastBlock = mib - 4096
 func (s *story) spoilChecksums() {
 	s.Helper()
 	s.must(s.Stop(s.a, false))
-	f, err := s.Disk(s.a).Open("sums")
+	s.spoilChecksumsOn(s.a)
+	s.must(s.Start(s.a))
+}
+
+// spoilChecksumsOn is for a server that has stopped.
+func (s *story) spoilChecksumsOn(server string) {
+	s.Helper()
+	f, err := s.Disk(server).Open("sums")
 	s.must(err)
 	_, err = f.WriteAt(bytes.Repeat([]byte{0x5a}, 512), 0)
 	s.must(err)
 	s.must(f.Sync())
-	s.must(s.Start(s.a))
 }
 
 // leaveWithSpoiltChecksums has the secondary die while the first chunk's last block is written.
@@ -66,13 +71,13 @@ func TestAStaleCopyNeverGivesABlockThatWasWrittenAsItLeft(t *testing.T) {
 	})
 }
 
-// A restart forgets which of the chunk's blocks were written, and a bad checksum looks like a write that the disk lost.
+// A bad checksum looks like a write that the disk lost, so the primary must still know which of the chunk's blocks were written.
 func TestAResyncKeepsBlocksWithBadChecksumsThoughThePrimaryHasRestarted(t *testing.T) {
 	tellSettled(t, func(s *story, c *nbdclient.Client) {
 		s.leaveWithSpoiltChecksums(c)
 		s.restart(s.a)
 		s.resyncSecondary()
-		known.Bug(s, known.Always, c.Read(blockOf(0), 0) != nil, "a block that was sound on the stale copy, and never overwritten, cannot be read")
+		s.expectAt(c, map[int64]byte{0: 'a', 127 * 4096: 'a', lastBlock: 'x'})
 	})
 }
 

@@ -1,0 +1,165 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/disk"
+	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
+	"causeway/internal/transport/link"
+)
+
+// Why a resync destroys no readable block for an unreadable one.
+//
+// A primary sends a block as bad if it cannot read it, and nothing proves that the learner's is up to date. The learner
+// must not serve its own, which may be old. But it may also be the last good copy. So before the learner takes
+// such a chunk, it writes what it can read of those blocks to files, and it refuses the chunk if that fails.
+// Only an operator puts them back. A file goes once its blocks can be read again, or its volume is destroyed.
+
+const (
+	keptPrefix = "kept-"
+	// keptSuffix ends a file's name: the cluster, the unit, the offset in that, the size, and a checksum of the content.
+	keptSuffix = ".%x-%x-%x-%x-%x"
+	// keptWhenFull is how many files may take of the room that a full server has left.
+	keptWhenFull   = 16
+	clearKeptEvery = 5 * time.Second
+)
+
+// keptFiles counts the files. Its lock is held while they are written or deleted.
+type keptFiles struct {
+	mu    sync.Mutex
+	count atomic.Int64
+}
+
+// keptRun is the range of a unit that one file holds.
+type keptRun struct {
+	unit   cluster.UnitID
+	offset int64
+	size   int
+}
+
+// keptName begins with what an operator needs: the volume, and the offset in it.
+func (s *Server) keptName(run keptRun, data []byte) string {
+	s.catalog.mu.Lock()
+	v, described := s.catalog.volumes[run.unit.Volume()]
+	s.catalog.mu.Unlock()
+	where := fmt.Sprintf("unit-%d-of-volume-%d-at-%d", run.unit.Index(), run.unit.Volume(), run.offset)
+	if described && !v.SizesUnknown {
+		where = fmt.Sprintf("%s-at-%d", url.PathEscape(v.Name), int64(run.unit.Index())*v.UnitSize+run.offset)
+	}
+	return keptPrefix + where + fmt.Sprintf(keptSuffix, uint64(s.member.Joined().Cluster), uint64(run.unit), run.offset, run.size, crc32.ChecksumIEEE(data))
+}
+
+// parseKept returns false for a file that is not this cluster's.
+func (s *Server) parseKept(name string) (run keptRun, ok bool) {
+	var of, sum uint64
+	_, err := fmt.Sscanf(name[max(strings.LastIndex(name, "."), 0):], keptSuffix, &of, &run.unit, &run.offset, &run.size, &sum)
+	return run, err == nil && strings.HasPrefix(name, keptPrefix) && of == uint64(s.member.Joined().Cluster) && 0 < run.size && run.size <= cluster.ChunkSize
+}
+
+// applyKeeping gives the replica a chunk once the blocks that it spoils are in files. Later changes wait for it there.
+func (u *unit) applyKeeping(change replica.Change, spoilt store.Mask, call *link.Request) {
+	defer change.Data.Release()
+	if err := u.s.keep(u.id, change.Offset, spoilt); err != nil {
+		u.s.log.Warn("a resync cannot go on until it has kept the blocks that the primary cannot read", "unit", u.id, "offset", change.Offset, "error", err)
+		call.Reply(wire.NoSession, nil, buf.Buf{})
+		return
+	}
+	u.do(func(r *replica.Replica) { r.Apply(&change) })
+}
+
+// keep writes what can be read of some blocks of the chunk at offset to files.
+func (s *Server) keep(id cluster.UnitID, offset int64, blocks store.Mask) error {
+	for attempts := (retries{}); ; {
+		data, bad, err := s.readPromptly(s.store.Read, id, offset, cluster.ChunkSize)
+		if err != nil {
+			return err
+		}
+		err = s.writeKept(id, offset, data.B, blocks.Without(bad.Blocks))
+		data.Release()
+		blocks = blocks.And(bad.Failed)
+		pause, again := attempts.next(s.settings().StallAfter) // the primary has been asking for them for longer
+		if err != nil || blocks.Empty() || !again {
+			return err
+		}
+		if !wait.Sleep(s.ctx, pause) {
+			return s.ctx.Err()
+		}
+	}
+}
+
+func (s *Server) writeKept(id cluster.UnitID, offset int64, chunk []byte, blocks store.Mask) error {
+	s.kept.mu.Lock()
+	defer s.kept.mu.Unlock()
+	for first, n := range blocks.Runs() {
+		if s.store.Usage().Full && s.kept.count.Load() >= keptWhenFull {
+			return store.ErrNoSpace
+		}
+		data := chunk[first*cluster.BlockSize:][:n*cluster.BlockSize]
+		name := s.keptName(keptRun{id, offset + int64(first)*cluster.BlockSize, len(data)}, data)
+		if err := disk.WriteFile(s.fs, name, data); err != nil {
+			return err
+		}
+		s.kept.count.Add(1)
+		s.log.Warn("the primary cannot read some blocks; this copy's, which may be old, are kept in a file", "file", name)
+	}
+	return nil
+}
+
+// clearKept counts the files, and deletes those that are needless.
+func (s *Server) clearKept() {
+	for err := s.clearKeptOnce(); wait.Sleep(s.ctx, clearKeptEvery); {
+		if err != nil || s.kept.count.Load() > 0 {
+			err = s.clearKeptOnce()
+		}
+	}
+}
+
+func (s *Server) clearKeptOnce() error {
+	s.kept.mu.Lock()
+	defer s.kept.mu.Unlock()
+	names, err := s.fs.List()
+	if err != nil {
+		return err
+	}
+	var count int64
+	for _, name := range names {
+		run, ok := s.parseKept(name)
+		if ok && s.needless(run) {
+			err = errors.Join(err, s.fs.Remove(name))
+		} else if ok {
+			count++
+		}
+	}
+	s.kept.count.Store(count)
+	return err
+}
+
+// needless reports whether a range's volume is destroyed, or this server can read it from a current copy: it has been fetched, or written anew.
+func (s *Server) needless(run keptRun) bool {
+	s.catalog.mu.Lock()
+	destroyed := s.catalog.destroyed.Has(run.unit.Volume())
+	s.catalog.mu.Unlock()
+	u := s.unit(run.unit)
+	current := func(r *replica.Replica) bool { return r.Record().Current(s.id) && !r.InDoubt() && !r.Stopped() }
+	if destroyed || u == nil || !look(u, current) {
+		return destroyed
+	}
+	data, bad, err := s.readPromptly(s.store.Read, run.unit, run.offset, run.size)
+	if err != nil {
+		return false
+	}
+	data.Release()
+	return bad.Blocks.Empty() && look(u, current) // a copy that was deleted meanwhile reads as zeros
+}

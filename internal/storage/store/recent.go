@@ -1,0 +1,101 @@
+package store
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// maxUnagreed bounds the writes that a unit remembers. To remember too few is safe.
+const maxUnagreed = 1 << 15
+
+// recentWrites lists a unit's writes after the head from, in order. It reaches back at least to the last that every
+// copy was known to have. So after any failure, both copies can say which blocks they have written since they last agreed.
+type recentWrites struct {
+	from   cluster.Head
+	writes []recentWrite
+}
+
+type recentWrite struct {
+	head           cluster.Head
+	offset, length int64
+	before         Version // of the chunk at offset
+}
+
+// blocksIn returns the blocks of a chunk that the write changed.
+func (w *recentWrite) blocksIn(chunk int64) Mask {
+	from, to := max(w.offset, chunk*chunkSize), min(w.offset+w.length, (chunk+1)*chunkSize)
+	if from >= to {
+		return Mask{}
+	}
+	return Span(BlockIn(from), int((to-from)/blockSize))
+}
+
+// upTo returns the list if it ends at a head. Otherwise a resync has set that head, and no earlier write is known.
+func (l recentWrites) upTo(head cluster.Head) recentWrites {
+	if l.end() != head {
+		return recentWrites{from: head}
+	}
+	return l
+}
+
+// headAfter returns the head after the list's first n writes.
+func (l recentWrites) headAfter(n int) cluster.Head {
+	if n == 0 {
+		return l.from
+	}
+	return l.writes[n-1].head
+}
+
+// add takes a record that moves the head on, with the head and the version that it replaces.
+func (l *recentWrites) add(r *record, last cluster.Head, before Version) {
+	if r.Head == (cluster.Head{}) { // it is part of a resync
+		return
+	}
+	*l = l.upTo(last)
+	l.writes = append(l.writes, recentWrite{r.Head, r.Offset, r.Length, before})
+	keep := int(min(r.Unagreed, maxUnagreed)) + 1
+	if drop := len(l.writes) - keep; drop >= keep { // so that each write is moved once
+		l.from, l.writes = l.headAfter(drop), slices.Delete(l.writes, 0, drop)
+		if cap(l.writes) > 64*keep {
+			l.writes = slices.Clone(l.writes)
+		}
+	}
+}
+
+// clone leaves the list free to change.
+func (l recentWrites) clone() recentWrites { return recentWrites{l.from, slices.Clone(l.writes)} }
+
+func (l recentWrites) end() cluster.Head { return l.headAfter(len(l.writes)) }
+
+func appendRecent(b []byte, l recentWrites) []byte {
+	b = appendNumbers(b, uint64(l.from.Epoch), l.from.Seq, uint64(len(l.writes)))
+	for _, w := range l.writes {
+		b = appendNumbers(b, uint64(w.head.Epoch), w.head.Seq, uint64(w.offset), uint64(w.length), uint64(w.before))
+	}
+	return b
+}
+
+func (d *decoder) recent() recentWrites {
+	l := recentWrites{from: d.head()}
+	for range d.count() {
+		l.writes = append(l.writes, recentWrite{d.head(), int64(d.atMost(cluster.MaxUnitSize)), int64(d.atMost(cluster.MaxUnitSize)), Version(d.number())})
+	}
+	return l
+}
+
+// Unwritten goes back from the highest head that a unit has reached, to the first that is shared. It returns the blocks
+// of a chunk that no write after that has changed, apart from a resync's. It returns none if it remembers no such head.
+func (s *Store) Unwritten(id cluster.UnitID, chunk int64, shared func(cluster.Head) bool) (blocks Mask) {
+	s.index.inspect(id, func(u *unit) {
+		l, n := u.recent.upTo(u.reached), 0
+		for blocks, n = fullMask, len(l.writes); !shared(l.headAfter(n)); n-- {
+			if n == 0 {
+				blocks = Mask{}
+				return
+			}
+			blocks = blocks.Without(l.writes[n-1].blocksIn(chunk))
+		}
+	})
+	return blocks
+}
