@@ -13,5 +13,5 @@ A heartbeat would then wait behind the unread pieces, and a live owner would be 
 
 **Cost.** A second connection for each workstation that a gateway holds up. Many busy workstations each have less under way; its effect on speed was not measured.
 
-**What is left.** Each busy workstation may hold up to 1.5 MiB beyond the pool. A fenced gateway's pieces are bounded only by its connection's 128 MiB.
-While many workstations have pieces with no route, their other pieces queue behind those, each of which can hold its place for 2 s.
+**What is left.** Each busy workstation may hold up to 1.5 MiB beyond the pool.
+Two other gaps were closed later: [fenced gateways' pieces](fenced-gateways-and-memory.md), and [pieces with no route](pieces-with-no-route-fill-a-gateway.md).

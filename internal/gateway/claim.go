@@ -296,13 +296,15 @@ func (w *writer) finished(j *job, code wire.Code) {
 // The writer may only have been cut off for a while, and fenced on suspicion. So it asks the log for a new
 // generation. It gets one if nobody else has owned the volume since, and then repeats the piece if
 // numbering finds that safe. On a shared volume it never is.
+//
+// The refusal shows that the piece had a route, however long it waited its turn. So its deadline starts again.
 func (w *writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {
 	w.mu.Lock()
 	if w.writing && w.record.Generation == p.io.Writer.Generation {
 		w.writing, w.fenced = false, true
 	}
 	w.mu.Unlock()
-	w.submit(waiter{began: p.began, timeout: p.timeout(), givenUp: p.givenUp, resume: func(code wire.Code, began time.Time) {
+	w.submit(waiter{began: time.Now(), timeout: p.timeout(), givenUp: p.givenUp, resume: func(code wire.Code, began time.Time) {
 		if code == wire.OK && !repeatable {
 			code = wire.Superseded // EIO and not EPERM, since its next write may succeed
 		}

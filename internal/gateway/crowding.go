@@ -23,8 +23,8 @@ func (h *handover) portIsFull() bool { return h.link.PortIsFull() }
 
 func (r *routes) portIsFull() bool { return r.link.PortIsFull() }
 
-// besideTheQueue returns the lane for an attach's questions and heartbeats. A gateway that is short of memory
-// reads its pieces only as it has room, and a live owner that answered late would be fenced.
+// besideTheQueue returns the lane for questions and heartbeats to a gateway. One that is short of memory
+// reads pieces only as it has room, and a live owner that answered late would be fenced.
 func besideTheQueue(main *link.Peer) *link.Peer {
 	if main.Held() {
 		return main.On(link.Bulk)

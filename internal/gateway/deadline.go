@@ -59,6 +59,7 @@ type watch struct {
 // answered credits a piece's flow, and perhaps its peer, with the time that its answer took.
 func (ds *deadlines) answered(p *piece) {
 	p.flow.answers++
+	p.flow.refused = false
 	if p.watch.heldSince.IsZero() {
 		return
 	}

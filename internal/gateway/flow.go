@@ -30,6 +30,8 @@ type flow struct {
 	movedAt time.Time
 	// failedAt is when a piece that was not forwarded last timed out.
 	failedAt time.Time
+	// refused is set from a piece's refusal until the next answer to any.
+	refused bool
 }
 
 // flows holds those that have been used lately.

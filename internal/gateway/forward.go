@@ -12,7 +12,7 @@ import (
 // handleForward serves a piece for a workstation or a fenced gateway. It goes
 // out under this gateway's name and epoch, with its own writer's numbers.
 func (g *Gateway) handleForward(call *link.Request, insisted bool) {
-	p := &piece{body: call.Body, forwarded: true, passedOn: true, insisted: insisted, began: time.Now()}
+	p := &piece{request: call, body: call.Body, forwarded: true, passedOn: true, insisted: insisted, began: time.Now()}
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		if code == wire.TimedOut { // the sender keeps its own deadline, and this gateway may only be stopping
 			code = wire.NoRoute
@@ -37,7 +37,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		p.done(wire.NoRoute, nil, buf.Buf{}) // it insists if it finds no other
 		return
 	}
-	if call.From.Role == cluster.Client && p.io.Op == wire.Read { // a gateway has its own budget
+	if p.io.Op == wire.Read {
 		call.Expect(int(min(max(p.io.Length, 0), cluster.ChunkSize)))
 	}
 	p.opened = origin.Opened

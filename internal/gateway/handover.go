@@ -116,6 +116,9 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
 	if code == wire.OK {
 		h.keepers.served(p)
 	}
+	if code == wire.Stale { // see makeWay
+		return true
+	}
 	if !retriable(code) || len(h.near) == 0 {
 		return false
 	}

@@ -138,7 +138,7 @@ func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLif
 		sign, _ := g.answerLife(ctx, cluster.Identity{}, q)
 		return sign
 	}
-	peer := g.routes.link.Peer(n.Name, link.Main)
+	peer := besideTheQueue(g.routes.link.Peer(n.Name, link.Main))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

@@ -92,7 +92,7 @@ func (w *writer) registered(granted wire.Registered) {
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)
 	w.listed = w.listed || w.holds || granted.Generation != 0 && (w.request.Plain || w.request.Guest)
-	if w.volume.Shared && w.replaces == 0 && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
+	if granted.Generation != 0 && w.volume.Shared && w.replaces == 0 && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
 		w.beginNumbering()
 	}
 }

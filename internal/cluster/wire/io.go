@@ -39,6 +39,7 @@ func (op IOOp) Writes() bool { return op == Write || op == Zero }
 const IOSize = 50 + stampSize + ReceiptSize
 
 // IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
+// A gateway's has none, and asks for the piece again.
 type IO struct {
 	Op             IOOp
 	Unit           cluster.UnitID

@@ -76,7 +76,7 @@ func TestAnOwnerWhoseRequestsQueueAtAFullGatewayIsNotFenced(t *testing.T) {
 
 // The queues at these ports have no end, so what is sent again only makes them longer.
 func TestRequestsThroughAttachWaitForNarrowServerPorts(t *testing.T) {
-	const size, piece = 24 * mib, mib
+	const size, piece = 32 * mib, mib
 	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, admin.NewVolume{Size: size, UnitSize: 4 * mib}, func(s *story) {
 		c, detach := s.attach("w1")
 		defer detach()

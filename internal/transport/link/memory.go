@@ -15,13 +15,14 @@ import (
 // Their answers may take a detour, which a stopped reader does not hold up (held.go).
 // Calls that wait for anything else must stay within MayHoldBack.
 //
-// A gateway has one pool, for workstations' calls. They wait for its calls to servers, which come by no workstation's connection.
+// A gateway has a pool for workstations' calls, and one for fenced gateways'. The latter wait only for its calls to
+// servers, and the former for those or the latter.
 const (
 	memoryFloor = 512 << 10
 	// poolShare leaves half of Config.Memory for the garbage collector, the floors and buffers that are rounded up.
 	poolShare = 4
-	// workstationPool lets one workstation have all of an NBD connection's 64 MiB under way.
-	workstationPool = 128 << 20
+	// forwardedPool, the size of each of a gateway's, lets one workstation have all of an NBD connection's 64 MiB under way.
+	forwardedPool = 128 << 20
 )
 
 type memory struct {
@@ -44,8 +45,10 @@ func (c *conn) full() bool {
 	switch {
 	case c.remote.Role == cluster.Server:
 		pool = &m.servers
-	case c.remote.Role == cluster.Client && c.node.self.Role == cluster.Gateway:
-		pool, size = &m.workstations, workstationPool
+	case c.node.self.Role == cluster.Gateway && c.remote.Role == cluster.Client:
+		pool, size = &m.workstations, forwardedPool
+	case c.node.self.Role == cluster.Gateway:
+		size = forwardedPool
 	}
 	if size == 0 || !c.accepted || c.remote.Role == cluster.Manager {
 		return c.load.full()

@@ -43,3 +43,26 @@ func TestWorkstationsShareAGatewaysMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestFencedGatewaysShareAGatewaysMemory(t *testing.T) {
+	const fenced, each, size, pool = 4, 64, 1 << 20, 128 << 20
+	simulate(t, 1+fenced, 1, func(t *testing.T, f *fleet) {
+		reads := make(chan *link.Request, fenced*each)
+		f.nodes["g1"].Handle(wire.KindForward, func(r *link.Request) {
+			r.Expect(size)
+			reads <- r
+		})
+		for _, g := range f.gateways[1:] {
+			for range each {
+				f.peer(g, "g1").Call(wire.KindForward, nil, buf.Buf{}, nil)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		if held := len(reads) * size; held > pool+fenced*size {
+			t.Errorf("reads hold %d MiB", held>>20)
+		}
+		for range cap(reads) {
+			(<-reads).Reply(wire.OK, nil, buf.Buf{})
+		}
+	})
+}

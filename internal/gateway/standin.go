@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
+)
+
+// A gateway reads a sender's pieces in order, and only as it has memory for them. Those with no route must not hold
+// that memory, or the pieces behind them would wait too. Nor can they just be given back, since they would come again at once.
+//
+// So such a piece gives its memory up, and a read of its first byte stands in for it. That looks for a route, prompts a failover
+// and uses up the gateway's turn as the piece would have. If it is answered, the sender hears Stale, and sends the piece here again.
+//
+// The sender never gets the stand-in's own answer. To it this is one more attempt that may or may not have taken effect.
+// And that answer ends both signs of a missing route, so the next attempt is made in full.
+
+// hasNoRoute reports whether a piece's unit is refusing requests or its peer is silent, and no queue explains that.
+func (ds *deadlines) hasNoRoute(p *piece) bool {
+	silent := p.to.peer != nil && p.to.peer.Silent() >= ds.stallAfter
+	return (silent || p.flow.refused) && !ds.inTheNetworksQueue(p)
+}
+
+// makeWay replaces a forwarded piece with its stand-in, if it has no route and holds its sender's other pieces up.
+func (d *dispatcher) makeWay(p *piece) {
+	if p.request == nil || !d.deadlines.hasNoRoute(p) || !p.request.HoldsUpOthers() {
+		return
+	}
+	d.recall(p)
+	p.io = wire.IO{Op: wire.Read, Unit: p.io.Unit, Epoch: p.io.Epoch, Offset: p.io.Offset, Length: min(p.io.Length, 1), Seen: p.io.Seen}
+	p.request.DropBody()
+	p.request, p.body = nil, buf.Buf{}
+	done := p.done
+	p.done = func(code wire.Code, _ []byte, _ buf.Buf) {
+		if code != wire.TimedOut && !retriable(code) {
+			code = wire.Stale
+		}
+		done(code, nil, buf.Buf{})
+	}
+}
