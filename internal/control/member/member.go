@@ -63,7 +63,7 @@ type Member struct {
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
 	// cutOff and smallOnly are explained in small.go.
-	cutOff    atomic.Pointer[[]*link.Peer]
+	cutOff    atomic.Bool
 	smallOnly atomic.Bool
 	deltas    chan offer
 	wake      chan struct{} // asks for a report
@@ -85,7 +85,6 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	}
 	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
 	m.leader.Store(new(string))
-	m.cutOff.Store(new([]*link.Peer))
 	m.ledAt.Store(new(time.Time))
 	cfg.Link.Learn(cfg.Managers...)
 	stopBorrowing := m.borrowDirectory()

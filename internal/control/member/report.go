@@ -100,7 +100,7 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 			troubled = true
 		}
 	}
-	m.cutOff.Store(new(m.cutOffFrom(r)))
+	m.cutOff.Store(m.isCutOff(r))
 	return report, troubled
 }
 

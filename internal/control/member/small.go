@@ -2,20 +2,18 @@ package member
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
-	"causeway/internal/transport/timing"
 )
 
 // A gateway and a server that both reach the leader also reach each other, so `status` takes their reports for a route.
 // But reports are small, and pass where a wrong MTU stops every request. Only a large call can tell, and one that does not
 // pass blocks the connections that it tries, which reports and approvals need too. So a node makes one only when it has little
-// to lose: every direct link to the other side has failed its padded probes, and one of them still accepts connections.
+// to lose: at least half of its direct links to the other side have failed their padded probes.
 
 const (
 	lookForSmallEvery = 2 * time.Second
@@ -25,31 +23,23 @@ const (
 
 func (m *Member) lookForSmallOnly() {
 	for wait.Sleep(m.ctx, lookForSmallEvery) {
-		cut := *m.cutOff.Load()
-		suspect := len(cut) > 0 && m.HearsLeader() && (m.smallOnly.Load() || m.accepts(cut[rand.IntN(len(cut))]))
-		m.smallOnly.Store(suspect && !m.largePacketsPass())
+		m.smallOnly.Store(m.cutOff.Load() && m.HearsLeader() && !m.largePacketsPass())
 	}
 }
 
-// cutOffFrom returns the other side's nodes that are not down, if the direct link to each is cut.
-func (m *Member) cutOffFrom(r *row) (cut []*link.Peer) {
-	v := m.View()
+// isCutOff reports whether the direct links to at least half of the other side's nodes are cut. Those that are down do not count.
+func (m *Member) isCutOff(r *row) bool {
+	v, all, cut := m.View(), 0, 0
 	for i, p := range r.peers {
-		switch n := v.Node(r.ids[i]); {
-		case n == nil || n.Down || n.Role == m.cfg.Self.Role:
-		case p.Cell() != cluster.Cut:
-			return nil
-		default:
-			cut = append(cut, p)
+		if n := v.Node(r.ids[i]); n == nil || n.Down || n.Role == m.cfg.Self.Role {
+			continue
+		}
+		all++
+		if p.Cell() == cluster.Cut {
+			cut++
 		}
 	}
-	return cut
-}
-
-func (m *Member) accepts(p *link.Peer) bool {
-	ctx, cancel := context.WithTimeout(m.ctx, timing.Retry)
-	defer cancel()
-	return p.Listens(ctx)
+	return cut > 0 && 2*cut >= all
 }
 
 func (m *Member) largePacketsPass() bool {

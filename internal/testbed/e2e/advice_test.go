@@ -10,7 +10,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/lab"
 )
 
@@ -60,7 +59,7 @@ func TestAUnitThatLargePacketsReachThroughManagersCountsAsServed(t *testing.T) {
 }
 
 // No link that the servers report on shows the wrong MTU, since the gateways' drop everything.
-func TestStatusMissesSmallPacketsBehindAWholeCut(t *testing.T) {
+func TestStatusNoticesSmallPacketsBehindAWholeCut(t *testing.T) {
 	r := newRig(t)
 	r.needCuts()
 	r.do("volume create a --size 1MiB")
@@ -75,5 +74,7 @@ func TestStatusMissesSmallPacketsBehindAWholeCut(t *testing.T) {
 	if c.Read(make([]byte, cluster.BlockSize), 0) == nil {
 		t.Fatal("a block was read through the cut")
 	}
-	known.Bug(t, known.Sometimes, status.Units.Unavailable == 0, "status counts an idle unit as served, and a read of it then fails")
+	if status.Units.Unavailable == 0 {
+		t.Error("status counts an idle unit as served, and a read of it then fails")
+	}
 }

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/lab"
 )
 
 // One gateway's direct links to the servers are sound, since it is behind the wrong MTU with them.
-func TestStatusMissesSmallPacketsThatAGatewayShares(t *testing.T) {
+func TestStatusNoticesSmallPacketsThatAGatewayShares(t *testing.T) {
 	r := newRig(t)
 	r.needCuts()
 	r.do("volume create a --size 1MiB")
@@ -24,5 +23,7 @@ func TestStatusMissesSmallPacketsThatAGatewayShares(t *testing.T) {
 	if c.Read(make([]byte, cluster.BlockSize), 0) == nil {
 		t.Fatal("a block was read through the cut")
 	}
-	known.Bug(t, known.Sometimes, status.Units.Unavailable == 0, "status counts an idle unit as served, and a read of it then fails")
+	if status.Units.Unavailable == 0 {
+		t.Error("status counts an idle unit as served, and a read of it then fails")
+	}
 }
