@@ -130,10 +130,11 @@ func TestFlappingGivesFewChanges(t *testing.T) {
 	for name, tc := range map[string]struct {
 		cuts     []pattern.Cut
 		down, up time.Duration
+		most     int // changes
 	}{
-		"fast storm":      {[]pattern.Cut{block}, 300 * time.Millisecond, 300 * time.Millisecond},
-		"slow storm":      {[]pattern.Cut{block}, 4 * time.Second, 12 * time.Second},
-		"scattered links": {sparse, 4 * time.Second, 12 * time.Second},
+		"fast storm":      {[]pattern.Cut{block}, 300 * time.Millisecond, 300 * time.Millisecond, 4},
+		"slow storm":      {[]pattern.Cut{block}, 4 * time.Second, 12 * time.Second, 4},
+		"scattered links": {sparse, 4 * time.Second, 12 * time.Second, len(sparse)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play := func(periods time.Duration) pattern.Outcome {
@@ -145,7 +146,7 @@ func TestFlappingGivesFewChanges(t *testing.T) {
 				return pattern.Play(&p, false)
 			}
 			short, long := play(6), play(18)
-			if long.Changes == 0 || long.Changes > short.Changes || long.Left > 0 || long.Harm != (pattern.Harm{}) {
+			if long.Changes == 0 || long.Changes > min(short.Changes, tc.most) || long.Left > 0 || long.Harm != (pattern.Harm{}) {
 				t.Errorf("%d changes in 6 periods and %d in 18; %d verdicts left, harm %+v", short.Changes, long.Changes, long.Left, long.Harm)
 			}
 		})

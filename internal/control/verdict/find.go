@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"causeway/internal/cluster"
@@ -38,6 +39,11 @@ func (r *round) find() {
 		}
 	}
 
+	// A node that misses several held ones is most likely about to join them.
+	held := r.live.without(r.live.without(c.held).without(r.sure.held).without(r.possible.held))
+	toHeld := sync.OnceValue(func() tally { return r.possible.count(held) })
+	joins := func(n, far *matrix.Node) bool { return held.has(far) && toHeld()[n.Side][n.Index] > 1 }
+
 	rows := r.m.Rows()
 	r.seen.links(func(i, j int) {
 		server, gateway := r.nodes[servers][i], r.nodes[gateways][j]
@@ -48,7 +54,8 @@ func (r *round) find() {
 			return
 		}
 		v := verdictOn(cluster.VerdictLink, server, gateway)
-		if r.sure.link(server, gateway) && r.possible.link(server, gateway) && r.weighed(server) && r.weighed(gateway) && !r.remnant(v) {
+		early := joins(server, gateway) || joins(gateway, server)
+		if r.sure.link(server, gateway) && r.possible.link(server, gateway) && r.weighed(server) && r.weighed(gateway) && !r.remnant(v) && !early {
 			r.New = append(r.New, r.explainLink(server, gateway))
 		} else {
 			wait(v)

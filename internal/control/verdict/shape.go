@@ -63,6 +63,36 @@ func (f *fleet) alone(side matrix.Side, own, shared int) bool {
 }
 
 func (f *fleet) shapeOf(g *graph) *shape {
+	s := f.shapeOfHeavy(g)
+	f.holdSpeckledRacks(s)
+	return s
+}
+
+// holdSpeckledRacks holds each rack of which many servers, and most, miss several gateways that are otherwise well connected.
+// That is all that shows of outages too brief for a sweep, since only the busy links meet each one. It changes nobody's blame.
+func (f *fleet) holdSpeckledRacks(s *shape) {
+	const several = 2
+	unblamed, light := f.live.without(s.blamed), f.live.without(s.heavy)
+	missing := func(misses tally) nodeSet {
+		return unblamed.where(func(side matrix.Side, i int) bool { return side == servers && misses[side][i] >= several })
+	}
+	if missing(s.misses)[servers].Count() < f.many[gateways] {
+		return
+	}
+	toLight := s.count(light)
+	inRack, rackSize := f.byRack(missing(toLight)), f.byRack(f.live)
+	speckled := unblamed.where(func(side matrix.Side, i int) bool {
+		rack := f.nodes[side][i].Rack
+		return side == servers && toLight[side][i] > 0 && inRack[rack] >= f.many[gateways] && 2*inRack[rack] > rackSize[rack]
+	})
+	toSpeckled := s.count(speckled)
+	s.held = f.live.where(func(side matrix.Side, i int) bool {
+		return s.held[side].Has(i) || speckled[side].Has(i) || light[side].Has(i) && toSpeckled[side][i] > 0
+	})
+}
+
+// shapeOfHeavy finds what follows from the nodes that miss many.
+func (f *fleet) shapeOfHeavy(g *graph) *shape {
 	s := &shape{graph: g, misses: g.count(f.live)}
 	s.heavy = f.live.where(func(side matrix.Side, i int) bool { return s.misses[side][i] >= f.many[side] })
 	if s.heavy.empty() {

@@ -1,12 +1,10 @@
 package pattern
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 // A rack's links to all gateways are down for 0.4 s in every 2.9 s. Most are idle, so each outage is seen on only some.
@@ -23,14 +21,18 @@ func TestABrieflyFlappingRackGetsOneVerdict(t *testing.T) {
 	p.Cuts = []Cut{cut}
 	p.Labels = []Label{{cluster.Verdict{Kind: cluster.VerdictAmbiguous, Servers: cut.Servers, Gateways: cut.Gateways}, cut.From}}
 
-	out, links := Play(&p, false), 0
-	for _, a := range out.Answers {
-		if a.Got == cluster.VerdictLink {
-			links++
+	for p.Seed = range 3 {
+		out, given := Play(&p, false), map[cluster.VerdictKind]int{}
+		for _, a := range out.Answers {
+			if a.Got != None {
+				given[a.Got]++
+			}
+		}
+		if out.Harm != (Harm{}) || out.Left > 0 {
+			t.Errorf("seed %d: a healthy node was blamed, or a verdict outlasted its fault: %+v", p.Seed, out)
+		}
+		if len(given) != 1 || given[cluster.VerdictAmbiguous] != 1 {
+			t.Errorf("seed %d: the verdicts were %v", p.Seed, given)
 		}
 	}
-	if out.Harm != (Harm{}) || out.Left > 0 {
-		t.Errorf("a healthy node was blamed, or a verdict outlasted its fault: %+v", out)
-	}
-	known.Bug(t, known.Always, links > 0, fmt.Sprintf("%d of the rack's links got verdicts of their own", links))
 }
