@@ -39,6 +39,8 @@ func (w Work) Trial(times int64, longest time.Duration) Trial {
 type Slowness struct {
 	// Link is set if it is the server's network that is slow, and not its disk.
 	Link bool `cbor:",omitempty"`
+	// Reads is set if it is only its disk's reads. Those are then the Steps.
+	Reads bool `cbor:",omitempty"`
 	Work
 	// Quicker lists the servers that did SlowTimes as much. It is empty if an earlier process made the finding.
 	Quicker []cluster.NodeID
@@ -57,6 +59,8 @@ const (
 // with Link, round trips to a third server. The answer is a bool, or Busy if it cannot tell.
 type Trial struct {
 	Link bool
+	// Reads has a disk read in place of writing.
+	Reads bool `cbor:",omitempty"`
 	// OneWay has a link's bytes only sent, since they are compared with the busier direction of another.
 	OneWay bool `cbor:",omitempty"`
 	Size   int

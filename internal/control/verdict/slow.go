@@ -60,6 +60,8 @@ func (r *round) explainSlow(n *matrix.Node, slow int) Finding {
 	part, step := "disk", "sync"
 	if found.Link {
 		part, step = "network link", "round trip"
+	} else if found.Reads {
+		step = "read"
 	}
 	f := Finding{
 		Verdict: verdictOn(cluster.VerdictSlow, n),

@@ -55,9 +55,16 @@ func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff)
 	if found.Link {
 		work.Steps *= wire.TrialDepth
 	}
-	// However little the doubtful server did, a witness has only half the allowance for its steps.
-	trial := work.Trial(wire.SlowTimes, min(wire.Allowance(wire.Work{Steps: wire.TrialSteps / 2}, s.settings().StallAfter), wire.MaxTrialTime))
+	// However little the doubtful server did, a witness must keep within the allowance. Against
+	// a short spell, which may be one checkpoint of a disk no worse than its own, it has only half.
+	stallAfter := s.settings().StallAfter
+	longest := wire.Allowance(wire.Work{Steps: wire.TrialSteps}, stallAfter)
+	if found.Link || found.Took < cluster.StallsAtMost*stallAfter {
+		longest /= 2
+	}
+	trial := work.Trial(wire.SlowTimes, min(longest, wire.MaxTrialTime))
 	trial.Link, trial.OneWay, trial.Calm = found.Link, found.Link, found.Took/wire.SlowTimes
+	trial.Reads = found.Reads
 	defer b.rest()
 	if s.watchdog.late.worst() > trial.Calm {
 		return nil
@@ -71,12 +78,12 @@ func (s *Server) compare(found wire.Slowness, panel []*cluster.Node, b *backoff)
 }
 
 // passesBurst reports whether the disk or the link is quick, or else no longer far slower than the partners'.
-func (s *Server) passesBurst(ofLink bool) bool {
+func (s *Server) passesBurst(trial wire.Trial) bool {
 	stallAfter := s.settings().StallAfter
-	if _, doubtful := s.diskWork(); doubtful && !ofLink {
+	if _, doubtful := s.diskWork(); doubtful && !trial.Link {
 		return false
 	}
-	work, err := s.burst(s.ctx, s.longestTrial(ofLink), 0)
+	work, err := s.burst(s.ctx, trial, 0)
 	if err != nil {
 		return false
 	}
@@ -85,7 +92,8 @@ func (s *Server) passesBurst(ofLink bool) bool {
 	}
 	// The partners get the time in which they would do a whole burst at returnTimes this rate.
 	within := work.Took * wire.TrialSteps / time.Duration(returnTimes*max(work.Steps, 1))
-	passed, failed := s.try(s.panel(0), wire.Trial{Link: ofLink, Size: wire.MaxTrialSize, Within: min(within, wire.MaxTrialTime)})
+	trial.Within = min(within, wire.MaxTrialTime)
+	passed, failed := s.try(s.panel(0), trial)
 	return len(failed) > len(passed)
 }
 
@@ -126,13 +134,13 @@ func (s *Server) try(panel []*cluster.Node, trial wire.Trial) (passed, failed []
 }
 
 func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial wire.Trial) (bool, wire.Code) {
-	w, suspect := &s.watchdog, s.spokenOf(from, trial.Suspect)
+	suspect := s.spokenOf(from, trial.Suspect)
 	switch {
 	case trial.Size < 0 || trial.Size > wire.MaxTrialSize || trial.Within > wire.MaxTrialTime:
 		return false, wire.Invalid
 	case suspect == nil || s.speed.finding.Load() != nil:
 		return false, wire.Busy
-	case trial.Calm > 0 && (w.late.worst() > trial.Calm || !trial.Link && max(w.diskPauses.worst(), w.diskLag().behind) > trial.Calm):
+	case trial.Calm > 0 && s.hasPaused(trial):
 		s.log.Info("this server has lately paused, and so cannot bear witness", "for", suspect.Name)
 		return false, wire.OK
 	}
@@ -142,6 +150,19 @@ func (s *Server) answerTrial(ctx context.Context, from cluster.Identity, trial w
 	}
 	s.log.Info("did a trial", "for", suspect.Name, "link", trial.Link, "steps", work.Steps, "size", trial.Size, "took", work.Took, "within", trial.Within)
 	return work.Steps == wire.TrialSteps && work.Took <= trial.Within, wire.OK
+}
+
+// hasPaused reports whether this process, or the part to be tried, has lately been late itself. When an overload
+// of all servers ends, their queues empty one after another, and the first must not testify against the last.
+func (s *Server) hasPaused(trial wire.Trial) bool {
+	w := &s.watchdog
+	switch {
+	case w.late.worst() > trial.Calm:
+		return true
+	case trial.Link:
+		return s.link.PortIsFull()
+	}
+	return max(w.diskPauses.worst(), w.diskLag().behind) > trial.Calm
 }
 
 // burst does a trial's steps, until it is clearly too late. A link's go to any server but the one named.
@@ -169,6 +190,9 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 		defer func() { _, _ = f.Close(), s.speed.fs.Remove(burstFile) }()
 		step = func() error { return writeAndSync(f, data.B) }
 		err = s.store.Reserved(ctx, step) // the first also gives the file its blocks
+		if trial.Reads {
+			step = func() error { return readPastCache(f, data.B) }
+		}
 	}
 	const slack = wire.TrialSteps / 4
 	for began := time.Now(); err == nil && work.Steps < wire.TrialSteps && work.Took*(wire.TrialSteps+slack) <= trial.Within*time.Duration(work.Steps+slack); work.Steps++ {

@@ -19,7 +19,9 @@ const cachedRead = time.Millisecond
 type watchdog struct {
 	syncs, reads meter
 	// ops and bytes count the disk's reads since the last tick.
-	ops, bytes  atomic.Int64
+	ops, bytes atomic.Int64
+	// moved counts all the bytes that the disk has read or written, as of the last tick.
+	moved       atomic.Int64
 	diskStalled atomic.Bool
 	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
 	late, diskPauses, followerPauses pauses
@@ -27,6 +29,7 @@ type watchdog struct {
 	awake     atomic.Bool
 	wake      chan struct{}
 	readDoubt chan struct{} // wakes probeReads
+	lateRead  chan struct{} // wakes judgeSpeed
 
 	mu    sync.Mutex
 	units []*unit
@@ -65,9 +68,13 @@ func (w *watchdog) beginRead() time.Time {
 
 func (w *watchdog) endRead(began time.Time, size int) {
 	w.reads.finished.Add(1)
-	if time.Since(began) > cachedRead {
+	took := time.Since(began)
+	if took > cachedRead {
 		w.ops.Add(1)
 		w.bytes.Add(int64(size))
+	}
+	if took > slowRead {
+		wait.Signal(w.lateRead)
 	}
 }
 
@@ -112,6 +119,7 @@ func (s *Server) weighDisk(passed time.Duration) {
 	w, stallAfter := &s.watchdog, s.settings().StallAfter
 	syncs, ops, bytes := s.store.TakeWork()
 	done := wire.Work{Steps: syncs, Ops: ops + w.ops.Swap(0), Bytes: bytes + w.bytes.Swap(0)}
+	w.moved.Add(done.Bytes)
 	busy := w.syncs.busy() && !s.store.Usage().Failed
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -140,12 +148,16 @@ func (w *watchdog) forgetLag() {
 // comparison: where everything is late, a wait that is a little longer is no reason to go on with one copy.
 func (s *Server) patience(heard bool) time.Duration {
 	w, settings := &s.watchdog, s.settings()
+	most := max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter)
+	if s.link.PortIsFull() { // the wait may be in this server's own queue
+		return most
+	}
 	usual := max(w.late.worst(), w.diskPauses.worst(), w.followerPauses.worst())
 	patience := max(wire.SlowTimes*usual, settings.StallAfter)
 	if heard {
 		patience *= cluster.StallsAtMost
 	}
-	return min(patience, max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter))
+	return min(patience, most)
 }
 
 // work returns this server's wire.FlagsWork.

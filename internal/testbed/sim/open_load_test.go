@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +11,7 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-// These are stories of open bugs, in which nodes are slow or have too much to do.
+// In these stories nodes are slow or have too much to do.
 
 // warmedUp returns the owner of a volume, once the servers know what is usual for their links.
 // The deadline is long, since these stories are not about it.
@@ -50,8 +50,7 @@ func TestEvenlyOverloadedPortsCostNoCopy(t *testing.T) {
 		chokeAll(256 << 10)
 		defer time.AfterFunc(lasting, func() { chokeAll(0) }).Stop()
 		s.writeAround(c, lasting/2)
-		approvals := s.decided("degrade")
-		known.Bug(s, known.Sometimes, approvals > 0, fmt.Sprintf("copies no slower than their partners were dropped by %d degraded-write approvals", approvals))
+		s.blamesNobody()
 	})
 }
 
@@ -72,7 +71,7 @@ func TestASlowDiskAmongModestOnesIsNamed(t *testing.T) {
 		}
 		s.Disk(s.a).SetLatency(400 * time.Millisecond)
 		s.writeAround(c, 10*time.Second)
-		s.expectNamedSlow("a disk whose syncs take twenty times as long as its partners' gets no verdict")
+		s.expectNamedSlow()
 	})
 }
 
@@ -87,21 +86,40 @@ func TestADiskThatIsSlowOnlyForReadsIsNamed(t *testing.T) {
 		for range reads {
 			s.must(c.Read(make([]byte, 4096), 0))
 		}
-		if took := time.Since(began); took < reads*200*time.Millisecond && len(s.namedSlow()) == 0 {
-			s.Fatalf("the reads took only %v", took)
-		}
-		s.expectNamedSlow("a disk whose every read takes 0.2 s gets no verdict")
+		time.Sleep(time.Until(began.Add(reads * 200 * time.Millisecond)))
+		s.expectNamedSlow()
+		s.Disk(s.a).InterceptReads(nil)
+		s.await("the verdict to be lifted", func() bool { return len(s.namedSlow()) == 0 })
 	})
 }
 
-// expectNamedSlow excuses a missing verdict on the first unit's primary, but not one on another server.
-func (s *story) expectNamedSlow(bug string) {
+// A disk with many reads in its queue answers each one late.
+func TestADiskThatIsBusyWithReadsIsNotNamed(t *testing.T) {
+	tellFilled(t, func(s *story, c *nbdclient.Client) {
+		arm := make(chan struct{}, 1)
+		s.Disk(s.a).InterceptReads(func(string, int64, int64) error {
+			arm <- struct{}{}
+			time.Sleep(10 * time.Millisecond)
+			<-arm
+			return nil
+		})
+		_, errs := flood(20, func(i int) (err error) {
+			for n := 0; n < 50 && err == nil; n++ {
+				err = c.Read(make([]byte, 4096), int64(i)*4096)
+			}
+			return err
+		})
+		s.must(errors.Join(errs...))
+		s.blamesNobody()
+	})
+}
+
+// expectNamedSlow wants a verdict on the first unit's primary alone.
+func (s *story) expectNamedSlow() {
 	s.Helper()
-	named := s.namedSlow()
-	if len(named) > 0 && !slices.Equal(named, []string{s.a}) {
+	if named := s.namedSlow(); !slices.Equal(named, []string{s.a}) {
 		s.Errorf("%v are named slow, want %s", named, s.a)
 	}
-	known.Bug(s, known.Always, len(named) == 0, bug)
 }
 
 // Work takes no virtual time, so the managers' ports are narrow, and what they are sent stands for it. With 100 units the write takes 0.06 s.

@@ -45,14 +45,10 @@ func eitherWay(t *testing.T, v admin.NewVolume, script func(s *story, dial load.
 	})
 }
 
-// slowDisks makes every server's syncs take longer, by 100 ms a second. A disk
-// whose first sign of trouble is a second of silence has hung, for all that anyone can tell.
-func (s *story) slowDisks(until time.Duration) {
-	for sync := 100 * time.Millisecond; sync <= until; sync += 100 * time.Millisecond {
-		for _, name := range s.Fleet().Servers {
-			s.Disk(name).SetLatency(sync)
-		}
-		time.Sleep(time.Second)
+// slowDisks makes every server's syncs take longer, in one step.
+func (s *story) slowDisks(sync time.Duration) {
+	for _, name := range s.Fleet().Servers {
+		s.Disk(name).SetLatency(sync)
 	}
 }
 
@@ -64,7 +60,7 @@ func TestRequestsQueuedForASlowDiskDoNotFail(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			eitherWay(t, admin.NewVolume{Size: size, UnitSize: unitSize, Shared: true}, func(s *story, dial load.Dialer) {
 				clients, data := []*nbdclient.Client{s.tagged(dial, "a"), s.tagged(dial, "b")}, make([]byte, piece)
-				go s.slowDisks(600 * time.Millisecond)
+				s.slowDisks(600 * time.Millisecond)
 				s.allServed(flood(size/piece, func(i int) error { return clients[i%2].Write(data, int64(i)*piece) }))
 			})
 		})
@@ -78,7 +74,7 @@ func TestAShortDeadlineFailsNoQueuedRequest(t *testing.T) {
 		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": "2s"})
 		s.must(err)
 		clients, data := []*nbdclient.Client{s.tagged(dial, "a"), s.tagged(dial, "b")}, make([]byte, piece)
-		go s.slowDisks(600 * time.Millisecond)
+		s.slowDisks(600 * time.Millisecond)
 		s.allServed(flood(size/piece, func(i int) error { return clients[i%2].Write(data, int64(i)*piece) }))
 	})
 }
