@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -59,7 +58,9 @@ func TestAServerBehindANarrowPortIsNotCalledDown(t *testing.T) {
 		c := s.warmedUp()
 		s.Net.Choke(s.a, 128<<10)
 		s.writeAround(c, 10*time.Second)
-		known.Bug(s, known.Sometimes, s.decided("mark-down") > 0, "a server that runs was marked down")
+		if s.decided("mark-down") > 0 {
+			s.Error("a server that runs was marked down")
+		}
 	})
 }
 
