@@ -38,7 +38,7 @@ We put the leftovers down to checkpoints. A trace showed gaps of up to 4.7 s in 
 going round its other units. We had once rejected asking it, because the question would wait behind the writes on the link. The window keeps that queue short. The answer is five spare bits of a count,
 so the follower keeps no state, and older servers, which send zeros, are judged as before.
 
-A disk that goes from 2 ms to over a second of silence in one step still counts as hung. Nothing tells the two apart, so the test slows its disks over a few seconds.
+A disk that goes from 2 ms to over a second of silence in one step still counts as hung. Nothing tells the two apart, so the test slowed its disks over a few seconds. [It takes one step again](weakened-tests.md).
 
 [Slow servers](slow-servers.md#the-old-rule) has how these waits have since become comparisons.
 

@@ -65,7 +65,7 @@ silence of five such gaps, up to 0.9 s, is excused.
 | the survivor does too | 1 |
 
 On real processes, with the witnesses' half alone, the same check then gave no `down` in 12 labs. One of them still gave a `link`
-verdict at 2 MiB/s, which moves nothing. That simulation is not among the tests, since it does not pass every time; the rule itself is tested in `link`.
+verdict at 2 MiB/s, which moves nothing. That simulation was left out of the tests, since it did not pass every time. [It is back](weakened-tests.md).
 
 ## Late is not lost
 

@@ -15,6 +15,17 @@ Then no call was made, and only a chain of direct links between servers and gate
 
 **Cost.** A connection, and perhaps 18 KiB, every 2 s from such a node; not measured. A node that no large packet reaches may be marked down, once its call has blocked its reports.
 
-**What remains.** An idle unit still counts as served, until a request meets the fault, if a gateway or the leader is behind the wrong MTU with its servers, or if their links to the gateways drop everything.
-An independent tester (a model) showed the first on real processes, as `TestStatusMissesSmallPacketsThatAGatewayShares` does.
-`TestStatusMissesSmallPacketsBehindAWholeCut` shows the last; the others follow from the rule, and were not run.
+## Two more shapes
+
+**Found by** an independent tester (a model), on real processes. An idle unit still counted as served if a gateway was behind the wrong MTU with its servers. So it did if their links to the gateways dropped everything.
+
+**Cause.** The padded call needed every link to be cut, and one to accept connections.
+
+**Fix.** A node makes it when at least half of its links to the other side are cut, in any way. A node that is cut from fewer still makes none, so a leader behind a wrong MTU loses no such node.
+
+**Tests.** `TestStatusNoticesSmallPacketsThatAGatewayShares` and `TestStatusNoticesSmallPacketsBehindAWholeCut`, on real processes.
+
+**Cost.** More nodes make the call in a wide cut; not measured. If the leader changes meanwhile, their units can be unknown for some seconds.
+
+**What remains.** The call tests the way to the leader. So an idle unit counts as served, until a request meets the fault, if the leader is behind the wrong MTU with its servers, and no gateway misses half of the servers.
+That follows from the rule, and was not run.
