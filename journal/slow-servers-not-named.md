@@ -35,7 +35,8 @@ We did not judge by the clients' reads, since one bad sector or a deep queue mak
 Waiting with the approval too would have made clients stall that long at every loss of power.
 
 `TestDropoutsAsAMatterOfCourseEarnPatience` had wanted one `down` from six dropouts of 140 ms. It now wants none, and approvals against the first server only.
+`TestDeadServerIsWitnessedInOneEntry` keeps its limits for the approvals, and wants the verdict in one more entry. `TestNewsOfAFailoverWaitsUnlessThereIsOther` keeps its times, counted from the verdict.
 
-**Cost.** `down` comes 0.75 s later after a loss of power or a cut, in a log entry of its own.
+**Cost.** `down` comes 0.75 s later after a loss of power or a cut, in a log entry of its own. On real processes, in one trial on a loaded machine, a rack that was cut off stalled clients for 120 ms, and was called `down`.
 
 **What remains.** Such a server was named `slow` within the test's 10 s in 5 runs of 8. In the others it had no verdict yet, and its units were on one copy.

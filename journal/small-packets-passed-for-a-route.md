@@ -23,6 +23,8 @@ Then no call was made, and only a chain of direct links between servers and gate
 
 **Fix.** A node makes it when at least half of its links to the other side are cut, in any way. A node that is cut from fewer still makes none, so a leader behind a wrong MTU loses no such node.
 
+**What failed.** The call was first made at the first look. Its handshake delayed a new cut's detour by 8 ms, which failed `TestReportsAndWitnessesTellACutFromADeath`. The cut must now last for two looks.
+
 **Tests.** `TestStatusNoticesSmallPacketsThatAGatewayShares` and `TestStatusNoticesSmallPacketsBehindAWholeCut`, on real processes.
 
 **Cost.** More nodes make the call in a wide cut; not measured. If the leader changes meanwhile, their units can be unknown for some seconds.

@@ -22,8 +22,11 @@ const (
 )
 
 func (m *Member) lookForSmallOnly() {
-	for wait.Sleep(m.ctx, lookForSmallEvery) {
-		m.smallOnly.Store(m.cutOff.Load() && m.HearsLeader() && !m.largePacketsPass())
+	for was := false; wait.Sleep(m.ctx, lookForSmallEvery); {
+		is := m.cutOff.Load()
+		lasting := was && is // a new cut needs its detours first, and the call's handshake would delay them
+		was = is
+		m.smallOnly.Store(lasting && m.HearsLeader() && !m.largePacketsPass())
 	}
 }
 
