@@ -16,6 +16,6 @@ We had blamed the rule for copies that make no progress. The decisions showed th
 
 **Cost.** For some 10 s after its own port was full, a server waits 7.5 s for a hung partner, not 1 to 3 s, and helps to name no slow link. A server that goes deaf within 10 s of having a long queue is dropped as stalled, not at once. Neither was measured.
 
-**What remains.** Queues that are longer than half the `deadline` still cost copies, since a request must have time left to be served by one. The test's deadline is 2 minutes.
+**What remains.** Queues that are longer than half the `deadline` still cost copies, since a request must have time left to be served by one. The test's deadline is 2 minutes. With the default, 1 run of 8 lost a copy: `TestQueuesOfHalfTheDeadlineCostNoCopy` is expected to fail at times.
 
 All disks can also [turn slow in one step](weakened-tests.md) to 0.6 s a sync, and cost no copy. In an earlier trial, a step to 4 s did in 5 runs of 20. That is longer than a hung disk is waited for, and nothing tells the two apart.

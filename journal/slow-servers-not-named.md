@@ -39,4 +39,4 @@ Waiting with the approval too would have made clients stall that long at every l
 
 **Cost.** `down` comes 0.75 s later after a loss of power or a cut, in a log entry of its own. On real processes, in one trial on a loaded machine, a rack that was cut off stalled clients for 120 ms, and was called `down`.
 
-**What remains.** Such a server was named `slow` within the test's 10 s in 5 runs of 8. In the others it had no verdict yet, and its units were on one copy.
+**What remains.** Such a server was named `slow` within the test's 10 s in 5 runs of 8. In another 8 runs, of 30 s, it was named in 2. We think that a server with no copy to serve raises no doubt of its own, while the leader takes under 32 KiB in 0.1 s for no evidence. No fix was tried, and the test excuses that.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -37,19 +38,33 @@ func (s *story) writeAround(c *nbdclient.Client, lasting time.Duration) {
 	}
 }
 
+// overloadPorts chokes every server's port for 8 s, and writes far more than they pass.
+func (s *story) overloadPorts(c *nbdclient.Client) {
+	const lasting = 8 * time.Second
+	chokeAll := func(rate int64) {
+		for _, server := range s.named("s") {
+			s.Net.Choke(server, rate)
+		}
+	}
+	chokeAll(256 << 10)
+	defer time.AfterFunc(lasting, func() { chokeAll(0) }).Stop()
+	s.writeAround(c, lasting/2)
+}
+
 func TestEvenlyOverloadedPortsCostNoCopy(t *testing.T) {
 	tell(t, spread, func(s *story) {
-		const lasting = 8 * time.Second
-		chokeAll := func(rate int64) {
-			for _, server := range s.named("s") {
-				s.Net.Choke(server, rate)
-			}
-		}
-		c := s.warmedUp()
-		chokeAll(256 << 10)
-		defer time.AfterFunc(lasting, func() { chokeAll(0) }).Stop()
-		s.writeAround(c, lasting/2)
+		s.overloadPorts(s.warmedUp())
 		s.blamesNobody()
+	})
+}
+
+func TestQueuesOfHalfTheDeadlineCostNoCopy(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		c := s.warmedUp()
+		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": deadline.String()})
+		s.must(err)
+		s.overloadPorts(c)
+		known.Bug(s, known.Sometimes, s.decided("degrade") > 0, "a copy no slower than its partner was dropped")
 	})
 }
 
@@ -61,6 +76,7 @@ func TestAServerBehindANarrowPortIsNotCalledDown(t *testing.T) {
 		if s.decided("mark-down") > 0 {
 			s.Error("a server that runs was marked down")
 		}
+		known.Bug(s, known.Sometimes, len(s.namedSlow()) == 0, "a server that was dropped for its narrow port gets no verdict")
 	})
 }
 
@@ -139,5 +155,17 @@ func TestAWriteDoesNotWaitForTheTakeoverOfOtherUnits(t *testing.T) {
 			s.Errorf("a write to the only unit in use waited %v", took)
 		}
 		s.await("the idle units' approvals", func() bool { time.Sleep(time.Second); return s.status().Units.Degraded == 8000 })
+	})
+}
+
+// Full ports excuse a silence, but must leave time to serve the requests without a server that has died.
+func TestADeathAmongFullPortsFailsNoRequest(t *testing.T) {
+	tell(t, spread, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		time.Sleep(2 * time.Second)
+		defer time.AfterFunc(3500*time.Millisecond, func() { s.isolate(true, s.a) }).Stop()
+		s.overloadPorts(c)
+		s.await("the verdict", func() bool { return s.stateOf(s.a) == "down" })
 	})
 }
