@@ -38,9 +38,8 @@ func (s *story) writeAround(c *nbdclient.Client, lasting time.Duration) {
 	}
 }
 
-// overloadPorts chokes every server's port for 8 s, and writes far more than they pass.
-func (s *story) overloadPorts(c *nbdclient.Client) {
-	const lasting = 8 * time.Second
+// overloadPorts chokes every server's port for a time, and writes far more than they pass.
+func (s *story) overloadPorts(c *nbdclient.Client, lasting time.Duration) {
 	chokeAll := func(rate int64) {
 		for _, server := range s.named("s") {
 			s.Net.Choke(server, rate)
@@ -53,18 +52,18 @@ func (s *story) overloadPorts(c *nbdclient.Client) {
 
 func TestEvenlyOverloadedPortsCostNoCopy(t *testing.T) {
 	tell(t, spread, func(s *story) {
-		s.overloadPorts(s.warmedUp())
+		s.overloadPorts(s.warmedUp(), 8*time.Second)
 		s.blamesNobody()
 	})
 }
 
-func TestQueuesOfHalfTheDeadlineCostNoCopy(t *testing.T) {
+func TestAnOverloadOfPortsThatOutlastsTheDeadlineCostsNoCopy(t *testing.T) {
 	tell(t, spread, func(s *story) {
 		c := s.warmedUp()
 		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": deadline.String()})
 		s.must(err)
-		s.overloadPorts(c)
-		known.Bug(s, known.Sometimes, s.decided("degrade") > 0, "a copy no slower than its partner was dropped")
+		s.overloadPorts(c, 20*time.Second)
+		s.blamesNobody()
 	})
 }
 
@@ -165,7 +164,7 @@ func TestADeathAmongFullPortsFailsNoRequest(t *testing.T) {
 		s.write(c, '1')
 		time.Sleep(2 * time.Second)
 		defer time.AfterFunc(3500*time.Millisecond, func() { s.isolate(true, s.a) }).Stop()
-		s.overloadPorts(c)
+		s.overloadPorts(c, 8*time.Second)
 		s.await("the verdict", func() bool { return s.stateOf(s.a) == "down" })
 	})
 }
