@@ -18,7 +18,7 @@ import (
 //
 // That stops the whole cluster, so one server's bare word must not do it at any time. A server is believed if it
 // shows the log's signature on such an epoch, as a running one always can. One that has restarted may not have saved
-// that, so it is also believed if a second server says the like. Otherwise it is kept out, and nothing of it is touched.
+// that, and the log may be from before its key, so it is also believed if a second server says the like. Otherwise it is kept out, and nothing of it is touched.
 // It then stays unheard, like one that is switched off, so no partner goes on without it.
 
 // followWait is how long a new leader waits for more followers, if that could spare it a gap in the epochs.
@@ -110,27 +110,48 @@ func (l *leader) checkDisk(ctx context.Context, from cluster.Identity, q wire.Jo
 	if err := l.checkSeen(); err != nil {
 		return "", err
 	}
+	doubted, err := l.believe(ctx, from, q)
+	if doubted == 0 {
+		return "", err
+	}
+	l.cfg.Log.Error("kept out a server whose disk shows an epoch that the log never had, with no proof", "server", from.Name, "epoch", doubted)
+	return fmt.Sprintf("its disk shows epoch %d, which the managers never issued: if their disks were put back, take a backup and restore it with this server running; "+
+		"otherwise give it an empty folder", doubted), nil
+}
+
+// believe tells the log of an epoch that it lacks, if a second server has shown one. It returns the epoch if none has.
+func (l *leader) believe(ctx context.Context, from cluster.Identity, q wire.Join) (doubted cluster.Epoch, _ error) {
 	if l.shownBy(from, q) == nil {
-		return "", nil
+		return 0, nil
 	}
 	if err := l.log.Confirm(ctx, l.term); err != nil { // this manager may merely be slow
-		return "", err
+		return 0, err
 	}
 	c := l.shownBy(from, q)
 	if c == nil {
-		return "", nil
+		return 0, nil
 	}
 	l.mu.Lock()
 	believed := l.doubted != "" && l.doubted != from.Name
 	l.doubted = from.Name
 	l.mu.Unlock()
-	if believed {
-		_, err := l.propose(l.ctx, c)
-		return "", err
+	if !believed {
+		return c.Seen, nil
 	}
-	l.cfg.Log.Error("kept out a server whose disk shows an epoch that the log never had, with no proof", "server", from.Name, "epoch", c.Seen)
-	return fmt.Sprintf("its disk shows epoch %d, which the managers never issued: if their disks were put back, take a backup and restore it with this server running; "+
-		"otherwise give it an empty folder", c.Seen), nil
+	_, err := l.propose(l.ctx, c)
+	return 0, err
+}
+
+// noteUnproven takes a running server's word as a joining one's. A log from before the key was drawn knows none of its signatures.
+func (m *Manager) noteUnproven(ctx context.Context, from cluster.Identity, q wire.Watch) {
+	l := m.leader.Load()
+	if l == nil {
+		return
+	}
+	_, err := l.believe(ctx, from, wire.Join{Cluster: q.Cluster, Seen: max(q.After, q.Seen)})
+	if err != nil {
+		l.cfg.Log.Debug("a server's epoch was not checked", "server", from.Name, "error", err)
+	}
 }
 
 // shownBy returns the command that tells the log what a joining server's disk has and the state has not, or nil.
