@@ -287,6 +287,8 @@ type Delta struct {
 	Epoch   Epoch
 	// GapEnd is the epoch that followed the log's last gap, or zero.
 	GapEnd Epoch `cbor:"Leap,omitempty"`
+	// Gaps goes only to servers, to keep on disk. It has them all if Full, or if there is a new one.
+	Gaps []Gap `cbor:",omitempty"`
 	// Key checks the log's signatures. Only a server gets Signatures, which are of Units.
 	Key        []byte   `cbor:",omitempty"`
 	Signatures [][]byte `cbor:",omitempty"`

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -76,6 +77,14 @@ func (r Revocations) Covers(c Credential) bool {
 	}
 	i, found := slices.BinarySearchFunc(r.Names, c.Name, func(n RevokedName, name string) int { return strings.Compare(n.Name, name) })
 	return found && r.Names[i].Covers(c)
+}
+
+// With returns the revocations of both lists. Of a name's, the later covers all that the earlier does.
+func (r Revocations) With(o Revocations) Revocations {
+	serials, names := slices.Concat(r.Serials, o.Serials), slices.Concat(r.Names, o.Names)
+	slices.Sort(serials)
+	slices.SortFunc(names, func(a, b RevokedName) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Epoch, a.Epoch)) })
+	return Revocations{slices.Compact(serials), slices.CompactFunc(names, func(a, b RevokedName) bool { return a.Name == b.Name })}
 }
 
 // Equal reports whether two lists revoke the same certificates.

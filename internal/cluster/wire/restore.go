@@ -40,6 +40,12 @@ type Catalog struct {
 	// Done and Vacated are nil in a catalog before version 3.
 	Done    []cluster.Done `cbor:",omitempty"`
 	Vacated []string       `cbor:",omitempty"`
+	// Gaps are those of the log that Epoch is of.
+	Gaps []cluster.Gap `cbor:",omitempty"`
+	// Forked is set only in merged catalogs, and only if the log had two histories. It is the last epoch
+	// that they share, and Branches has the descriptions from after it that the backup lacks.
+	Forked   cluster.Epoch `cbor:",omitempty"`
+	Branches []Described   `cbor:",omitempty"`
 	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
 	Returned []Described `cbor:",omitempty"`
 }

@@ -74,6 +74,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		key := wire.NewReceiptKey(s.p.Key)
 		d.ReceiptKey = key[:]
 	}
+	if server && (d.Full || d.GapEnd > since) {
+		d.Gaps = slices.Clone(s.p.Gaps)
+	}
 	if d.Full && server {
 		d.Destroyed, d.Done, d.Vacated = s.destroyed(), s.doneSince(0), s.vacated()
 	} else if server {

@@ -34,9 +34,6 @@ type Resume struct {
 	Await bool `cbor:",omitempty"`
 }
 
-// gap is the epochs between two that followed each other.
-type gap struct{ After, Before cluster.Epoch }
-
 func (t *txn) resume(r *Resume) error {
 	t.p.Processes = r.Processes
 	if r.Skip != 0 {
@@ -65,7 +62,7 @@ func (s *State) GapEnd() cluster.Epoch {
 func (s *State) nextEpoch() {
 	last := s.p.Epoch
 	if s.p.Epoch += 1 + s.p.Skip; s.p.Skip != 0 {
-		s.p.Skip, s.p.Gaps = 0, append(s.p.Gaps[max(0, len(s.p.Gaps)+1-keptGaps):], gap{last, s.p.Epoch})
+		s.p.Skip, s.p.Gaps = 0, append(s.p.Gaps[max(0, len(s.p.Gaps)+1-keptGaps):], cluster.Gap{After: last, Before: s.p.Epoch})
 	}
 }
 
@@ -74,13 +71,13 @@ func (s *State) Processes() []cluster.Nonce { return s.p.Processes }
 
 // Knows reports whether an epoch is of this state's history, or from before its last restore.
 func (s *State) Knows(e cluster.Epoch) bool {
-	return e <= s.p.Restored || e <= s.p.Epoch && !slices.ContainsFunc(s.p.Gaps, func(g gap) bool { return g.After < e && e < g.Before })
+	return e <= s.p.Restored || e <= s.p.Epoch && !slices.ContainsFunc(s.p.Gaps, func(g cluster.Gap) bool { return g.Has(e) })
 }
 
 // fork returns the last epoch that this history shares with the lost one that had e, or zero.
 func (s *State) fork(e cluster.Epoch) (last cluster.Epoch) {
 	for _, g := range s.p.Gaps {
-		if last = g.After; g.After < e && e < g.Before {
+		if last = g.After; g.Has(e) {
 			break
 		}
 	}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -281,9 +280,13 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 	return servers, t.checkRacks(servers)
 }
 
-// restoreRules takes the drains, settings and revocations that came after the backup.
+// restoreRules takes the drains and settings that came after the backup, and every revocation.
 func (r *restoration) restoreRules() {
 	c := r.catalog
+	if !r.before(5) || !r.backup.Knows(c.Epoch) {
+		revoked := r.Revoked().With(c.Revoked)
+		r.p.Revoked, r.p.RevokedNames = revoked.Serials, revoked.Names
+	}
 	if r.backup.Knows(c.Epoch) {
 		return
 	}
@@ -295,12 +298,6 @@ func (r *restoration) restoreRules() {
 	if c.Settings != nil && c.Settings.Validate() == nil {
 		r.p.Settings = *c.Settings
 	}
-	r.p.Revoked = distinct(slices.Concat(r.p.Revoked, c.Revoked.Serials))
-	names := slices.Concat(r.p.RevokedNames, c.Revoked.Names)
-	slices.SortFunc(names, func(a, b cluster.RevokedName) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Epoch, a.Epoch))
-	})
-	r.p.RevokedNames = slices.CompactFunc(names, func(a, b cluster.RevokedName) bool { return a.Name == b.Name })
 }
 
 // noteSwitches tells of what the backup has switched on, since no catalog says whether it still should be.

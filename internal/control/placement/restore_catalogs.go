@@ -10,27 +10,32 @@ import (
 )
 
 // MergeCatalogs returns the newest of all that the servers' disks remember of this cluster's log.
+// No revocation is ever lifted, so it has those of every catalog.
 func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
+	var catalogs []*wire.Catalog
+	for _, in := range servers {
+		if in.Catalog != nil && in.Join.Cluster == s.p.Cluster {
+			catalogs = append(catalogs, in.Catalog)
+		}
+	}
 	merged, volumes := &wire.Catalog{}, map[cluster.VolumeID]wire.Described{}
 	ahead := &wire.Catalog{} // the newest of those that know something that this state does not
 	var done []cluster.Done
+	var revoked cluster.Revocations
 	vacated := map[string]bool{}
-	for _, in := range servers {
-		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
-			continue
-		}
-		done = cluster.LatestDone(done, in.Catalog.Done)
-		for _, name := range in.Catalog.Vacated {
+	for _, c := range catalogs {
+		done, revoked = cluster.LatestDone(done, c.Done), revoked.With(c.Revoked)
+		for _, name := range c.Vacated {
 			vacated[name] = true
 		}
-		if in.Catalog.Epoch > merged.Epoch {
-			*merged = *in.Catalog
+		if s.outranks(c.Epoch, merged.Epoch) {
+			*merged = *c
 		}
-		if in.Catalog.Epoch > ahead.Epoch && in.Catalog.Destroyed != nil && !s.Knows(in.Catalog.Epoch) {
-			ahead = in.Catalog
+		if c.Epoch > ahead.Epoch && c.Destroyed != nil && !s.Knows(c.Epoch) {
+			ahead = c
 		}
-		for _, v := range in.Catalog.Volumes {
-			if v.At > volumes[v.ID].At {
+		for _, v := range c.Volumes {
+			if s.outranks(v.At, volumes[v.ID].At) {
 				volumes[v.ID] = v
 			}
 		}
@@ -39,8 +44,9 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 		s.markDestroyed(volumes, ahead)
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
-	merged.Destroyed, merged.Done, merged.Vacated = ahead.Destroyed, done, slices.Sorted(maps.Keys(vacated))
-	merged.Returned = s.describedBefore(s.lastRestore(merged), servers)
+	merged.Destroyed, merged.Done, merged.Vacated, merged.Revoked = ahead.Destroyed, done, slices.Sorted(maps.Keys(vacated)), revoked
+	s.addBranches(merged, catalogs)
+	merged.Returned = descriptions(catalogs, func(at cluster.Epoch) bool { return at < s.lastRestore(merged) })
 	if s.Knows(merged.Epoch) {
 		merged.Processes = nil
 		for _, n := range s.p.Nodes {
@@ -52,14 +58,20 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 	return merged
 }
 
-// describedBefore returns the descriptions from before an epoch, oldest first.
-func (s *State) describedBefore(e cluster.Epoch, servers []Inventory) (all []wire.Described) {
-	for _, in := range servers {
-		if in.Catalog == nil || in.Join.Cluster != s.p.Cluster {
-			continue
-		}
-		for _, v := range in.Catalog.Volumes {
-			if v.At < e && !v.Gone {
+// outranks reports whether word from one epoch is to be preferred to word from another.
+// What this state knows adds nothing to it, however high the epoch.
+func (s *State) outranks(a, b cluster.Epoch) bool {
+	if s.Knows(a) != s.Knows(b) {
+		return s.Knows(b)
+	}
+	return a > b
+}
+
+// descriptions returns those from some epochs, oldest first.
+func descriptions(catalogs []*wire.Catalog, wanted func(cluster.Epoch) bool) (all []wire.Described) {
+	for _, c := range catalogs {
+		for _, v := range c.Volumes {
+			if wanted(v.At) && !v.Gone {
 				all = append(all, v)
 			}
 		}
@@ -73,7 +85,7 @@ func (s *State) describedBefore(e cluster.Epoch, servers []Inventory) (all []wir
 func (s *State) markDestroyed(volumes map[cluster.VolumeID]wire.Described, c *wire.Catalog) {
 	// A mixed set says nothing of a volume that was last heard of before its restore.
 	mark := func(id cluster.VolumeID, heard cluster.Epoch) {
-		if c.Destroyed.Has(id) && volumes[id].At < c.Epoch && (!mixed(c.Destroyed) || heard >= c.Destroyed.Restored) {
+		if c.Destroyed.Has(id) && s.outranks(c.Epoch, volumes[id].At) && (!mixed(c.Destroyed) || heard >= c.Destroyed.Restored) {
 			volumes[id] = wire.Described{Description: cluster.Description{Volume: cluster.Volume{ID: id}}, At: c.Epoch, Gone: true}
 		}
 	}
@@ -88,13 +100,13 @@ func (s *State) markDestroyed(volumes map[cluster.VolumeID]wire.Described, c *wi
 // removedSince reports whether a catalog shows that a server was removed after this state's end.
 // After a fork it cannot: the server may have been given units in the history that the catalog lacks.
 func (s *State) removedSince(c *wire.Catalog, name string) bool {
-	return c != nil && c.Processes != nil && s.p.Forked == 0 && !s.Knows(c.Epoch) && !slices.Contains(c.Servers, name)
+	return c != nil && c.Processes != nil && s.forked(c) == 0 && !s.Knows(c.Epoch) && !slices.Contains(c.Servers, name)
 }
 
 // gatewayRemovedSince does the same for a gateway.
 func (s *State) gatewayRemovedSince(c *wire.Catalog, n *Node) bool {
 	listed := func(m wire.Member) bool { return m.Name == n.Name && m.Role == n.Role }
-	return c != nil && c.Members != nil && s.p.Forked == 0 && !s.Knows(c.Epoch) && !slices.ContainsFunc(c.Members, listed)
+	return c != nil && c.Members != nil && s.forked(c) == 0 && !s.Knows(c.Epoch) && !slices.ContainsFunc(c.Members, listed)
 }
 
 // lastRestore returns the epoch of the last restore, which may have come after this state's end.
@@ -119,7 +131,7 @@ func (t *txn) survey(servers []Inventory, c *wire.Catalog) {
 		return
 	}
 	t.p.Surveys = t.surveys(c)
-	if c != nil && c.Processes != nil && t.p.Forked == 0 {
+	if c != nil && c.Processes != nil && t.forked(c) == 0 {
 		t.p.Surveys = append(slices.Clip(t.p.Surveys), cluster.Survey{First: t.lastRestore(c), Last: max(t.p.Epoch, c.Epoch), Gone: t.Awaited(servers, c)})
 	}
 }

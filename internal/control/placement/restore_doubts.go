@@ -17,6 +17,9 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 		return nil, copies
 	}
 	doubts, at := wire.DoubtsOf(&u.Unit, r.Name), u.Epoch
+	if r.merelyRepeated(at, u.Accepted, cluster.Head{}, doubts) {
+		at = r.backup.p.Forked
+	}
 	for _, c := range copies {
 		if c.Standing != nil && c.Standing.Epoch > at {
 			doubts, at = c.Doubts, c.Standing.Epoch

@@ -16,7 +16,7 @@ func (f *fixture) disks() disks {
 	all := disks{}
 	for _, n := range f.servers() {
 		delta, _ := f.Delta(n.ID, 0)
-		catalog := &wire.Catalog{Epoch: f.Epoch(), Destroyed: delta.Destroyed, Done: delta.Done, Vacated: delta.Vacated}
+		catalog := &wire.Catalog{Epoch: f.Epoch(), Destroyed: delta.Destroyed, Done: delta.Done, Vacated: delta.Vacated, Gaps: delta.Gaps, Revoked: f.Revoked()}
 		for _, other := range f.servers() {
 			catalog.Servers, catalog.Processes = append(catalog.Servers, other.Name), append(catalog.Processes, wire.ProcessOf(&other.Node))
 		}

@@ -50,6 +50,7 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 			} else {
 				c.leftOut = c.heard() < r.backup.lastRestore(r.catalog)
 				c.heedHead()
+				r.backdate(&c)
 			}
 			r.copies[h.Unit] = append(r.copies[h.Unit], c)
 		}

@@ -92,28 +92,37 @@ func (r *restoration) catchUp(d wire.Described) {
 	}
 	v.Dates.Unseen = slices.Clone(v.Dates.Unseen)
 	unseen := &v.Dates.Unseen[at]
+	r.merge(v, d, *unseen)
+	unseen.After, unseen.Accounted = d.At, max(unseen.Accounted, d.Accounted)
+}
+
+// merge adds a description of another history to a volume. Neither knew what the other changed in the epochs that are apart.
+func (r *restoration) merge(v *volume, d wire.Described, apart cluster.Unseen) {
+	both := func(ours, theirs cluster.Epoch) bool {
+		return ours != theirs && ours > apart.After && apart.Has(theirs)
+	}
 	r.catchUpSize(v, d)
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
-	r.catchUpLists(v, d)
+	r.catchUpLists(v, d, both(v.Dates.Listed, d.Dates.Listed))
 	if d.Dates.Defined > v.Dates.Defined {
 		v.Name, v.Shared, v.Dates.Defined = d.Name, d.Shared, d.Dates.Defined
 		r.describeTrash(v, d)
 	}
 	switch o := &v.Ownership; {
+	case both(v.Dates.Handed, d.Dates.Handed):
+		o.Owner, o.Barred, v.LastWriter = nil, distinct(slices.Concat(o.Barred, d.Barred)), ""
+		v.Dates.Handed = r.p.Restored // so that no description is taken to come after this
 	case d.Dates.Handed > v.Dates.Handed:
 		o.Owner, o.Barred, v.LastWriter, v.Dates.Handed = d.Owner, d.Barred, d.LastWriter, d.Dates.Handed
 		r.accounted[v.ID] = d.Accounted
-	case unseen.Has(d.Dates.Handed):
-		o.Owner, o.Barred, v.LastWriter = nil, distinct(slices.Concat(o.Barred, d.Barred)), ""
 	}
 	r.extend(v, v.Size)
-	unseen.After, unseen.Accounted = d.At, max(unseen.Accounted, d.Accounted)
 }
 
-func (r *restoration) catchUpLists(v *volume, d wire.Described) {
+func (r *restoration) catchUpLists(v *volume, d wire.Described, bothChanged bool) {
 	switch {
-	case v.Dates.ListedAfter(d.Dates.Listed):
-	case d.Dates.ListedAfter(v.Dates.Listed):
+	case !bothChanged && v.Dates.ListedAfter(d.Dates.Listed):
+	case !bothChanged && d.Dates.ListedAfter(v.Dates.Listed):
 		v.Readers, v.Writers, v.Dates.Listed = d.Readers, d.Writers, d.Dates.Listed
 	case slices.Equal(v.Readers, d.Readers) && slices.Equal(v.Writers, d.Writers):
 		v.Dates.Listed = r.p.Restored

@@ -68,7 +68,7 @@ func (r *restoration) restoreVolumes() {
 		return r.volumes[id] != nil || !r.Destroyed(id)
 	}
 	if r.catalog != nil {
-		returned := r.returned()
+		returned, branches := r.returned(), r.branches()
 		for _, d := range r.catalog.Volumes {
 			if known(d.ID) || !r.backup.Knows(d.At) { // an old log may since have emptied it from the trash
 				r.emptied[d.ID] = !known(d.ID) && r.catalog.Processes != nil || r.backup.Destroyed(d.ID)
@@ -77,6 +77,9 @@ func (r *restoration) restoreVolumes() {
 		}
 		for _, d := range returned {
 			r.catchUp(r.dated(d))
+		}
+		for _, d := range branches {
+			r.rejoin(r.dated(d))
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(reach)) {

@@ -42,7 +42,7 @@ type persistent struct {
 	// Processes, Skip, Gaps and Forked are explained in gap.go.
 	Processes []cluster.Nonce `cbor:",omitempty"`
 	Skip      cluster.Epoch   `cbor:",omitempty"`
-	Gaps      []gap           `cbor:",omitempty"`
+	Gaps      []cluster.Gap   `cbor:",omitempty"`
 	Forked    cluster.Epoch   `cbor:",omitempty"`
 	Answers   []answer        // oldest first
 	// Spent has the requests from before those, oldest first.

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/member"
+	"causeway/internal/storage/disk"
+)
+
+func TestAnEntrustedDescriptionOutlastsRestarts(t *testing.T) {
+	for name, end := range map[string]*cluster.Destroyed{
+		"until its volume is destroyed": {Spans: []cluster.VolumeSpan{{First: 7, Last: 7}}},
+		"until a restore has read it":   {Restored: 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			folder := disk.NewMem(1)
+			run := func(d *cluster.Delta) (kept int) {
+				s := &Server{}
+				s.catalog, _ = openCatalog(t.Context(), folder)
+				s.catalog.note(&member.View{Epoch: d.Epoch}, d)
+				if _, err := s.writeCatalog(folder); err != nil {
+					t.Fatal(err)
+				}
+				next, _ := openCatalog(t.Context(), folder)
+				return len(next.found.Volumes)
+			}
+			run(&cluster.Delta{Epoch: 5, Described: []cluster.Description{{Volume: cluster.Volume{ID: 7}}}, Entrusted: []cluster.VolumeID{7}})
+			for range 2 {
+				if run(&cluster.Delta{Epoch: 6, Full: true, Destroyed: &cluster.Destroyed{}}) != 1 {
+					t.Fatal("a restart dropped the description")
+				}
+			}
+			if run(&cluster.Delta{Epoch: 10, Full: true, Destroyed: end}) != 0 {
+				t.Error("the description is kept for ever")
+			}
+		})
+	}
+}
