@@ -12,6 +12,5 @@
 
 **Cost.** With `--gone`, a true pair also waits if the server of its newest copy was down, and the other's catalog is behind.
 
-**What remains.** The tester's first form had three servers, so only the one that was gone had heard that the partner was down. The disks are then just as if both had run until the end, and the stale copy is served.
-That is the case of `--gone` that the guarantees list: the command asks first, and its decision now names the volume. Only stopping every unit of a server that is gone would close it.
-`TestARestoreWithoutTheOnlyServerThatKnewACopyWasStale` is expected to fail.
+**What that missed.** The tester's first form had three servers, so only the one that was gone had heard that the partner was down. The disks are then just as if both had run until the end.
+[A later fix](lone-copy-served-after-a-restore.md) makes every such unit wait.

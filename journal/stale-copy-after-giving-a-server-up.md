@@ -20,5 +20,5 @@ Such a unit needs `accept-loss` even if its partner wrote nothing alone.
 
 ## What failed, and what is left
 
-A copy that fell behind without being marked down, and never heard so, is still served. The command asks first, and names the volumes. To serve a waiting unit unasked
+A copy that fell behind without being marked down, and never heard so, was still served, until [every lone copy was made to wait](lone-copy-served-after-a-restore.md). To serve a waiting unit unasked
 once the missing disk is restored was written and dropped: the record does not say why a unit waits, and it may have diverged.

@@ -167,7 +167,7 @@ func (a *app) managersFinishRestore() *cobra.Command {
 	cmd := a.operate("finish-restore", "End a restore: place each unit on its newest copy, and serve again", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			if len(gone) > 0 {
-				loss := fmt.Sprintf("this loses every write that is only on %s. A unit that is known to lack some gives I/O errors until `causeway node accept-loss`, and the disks that are given up are left as they are", strings.Join(gone, ", "))
+				loss := fmt.Sprintf("this loses every write that is only on %s. Every unit that may have had a copy there gives I/O errors until `causeway node accept-loss`, and the disks that are given up are left as they are", strings.Join(gone, ", "))
 				if err := a.confirm(ctx, yes, loss); err != nil {
 					return err
 				}

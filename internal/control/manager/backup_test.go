@@ -23,13 +23,14 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 
 		// Since the backup: s7 was added, units moved, a grew, and a volume was created. s6 is gone.
 		moved, partial, grown, created := cluster.UnitOf(a, 0), cluster.UnitOf(a, 1), cluster.UnitOf(a, 5), cluster.UnitOf(a+1, 2)
+		alone := cluster.UnitOf(a, 2)
 		stale, newest := cluster.Head{Epoch: 400, Seq: 9}, cluster.Head{Epoch: 500, Seq: 1}
 		holdings := map[int][]wire.Holding{
 			1: {{Unit: moved, Head: stale}, {Unit: created, Head: stale}},
 			2: {{Unit: moved, Head: stale}, {Unit: partial}},
 			3: {{Unit: grown, Head: stale}},
-			4: nil,
-			5: nil,
+			4: {{Unit: grown, Head: stale}, {Unit: created, Head: stale}},
+			5: {{Unit: alone, Head: stale}},
 			7: {{Unit: moved, Head: newest, Generation: 7000}},
 		}
 		var joining sync.WaitGroup
@@ -58,6 +59,9 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 				if u := s.Unit(unit); u == nil || s.Name(u.Primary) != server || !u.Degraded || u.Lost || u.Epoch <= newest.Epoch {
 					t.Errorf("unit %s belongs on %s alone, and is %+v", unit, server, u)
 				}
+			}
+			if !s.Unit(alone).Lost {
+				t.Error("a copy would be served that s6 may have left behind")
 			}
 			if !s.Unit(partial).Lost {
 				t.Error("a half-filled copy would be served")

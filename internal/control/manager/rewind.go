@@ -142,16 +142,25 @@ func (l *leader) believe(ctx context.Context, from cluster.Identity, q wire.Join
 	return 0, err
 }
 
-// noteUnproven takes a running server's word as a joining one's. A log from before the key was drawn knows none of its signatures.
-func (m *Manager) noteUnproven(ctx context.Context, from cluster.Identity, q wire.Watch) {
-	l := m.leader.Load()
-	if l == nil {
-		return
-	}
-	_, err := l.believe(ctx, from, wire.Join{Cluster: q.Cluster, Seen: max(q.After, q.Seen)})
-	if err != nil {
-		l.cfg.Log.Debug("a server's epoch was not checked", "server", from.Name, "error", err)
-	}
+// noteUnproven keeps a running server's word for checkUnproven. This manager may lead by then, while the watch is still held.
+func (m *Manager) noteUnproven(from cluster.Identity, q wire.Watch) {
+	m.View(func(s *placement.State) {
+		if e := max(q.After, q.Seen); from.Role == cluster.Server && !s.Knows(e) {
+			m.unproven.Store(from, &wire.Join{Cluster: q.Cluster, Seen: e})
+		}
+	})
+}
+
+// checkUnproven weighs running servers' word as it does joining ones'. A log from before its key knows none of their signatures.
+func (l *leader) checkUnproven() (err error) {
+	l.unproven.Range(func(from, q any) bool {
+		_, err = l.believe(l.ctx, from.(cluster.Identity), *q.(*wire.Join))
+		if err == nil {
+			l.unproven.CompareAndDelete(from, q)
+		}
+		return err == nil
+	})
+	return err
 }
 
 // shownBy returns the command that tells the log what a joining server's disk has and the state has not, or nil.

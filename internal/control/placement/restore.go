@@ -24,6 +24,7 @@ import (
 //   - Each disk has a catalog of what the log last told its server. That says which
 //     servers to wait for, what became of the volumes, and which copies were stale.
 //     A unit whose newest copy is known to lack writes waits for an operator.
+//   - If a server is gone, so does a unit of which only one current copy is found.
 //   - The catalogs also name each server's last start. A disk that lacks it was put back, and may have
 //     been a unit's only copy since. Neither it nor a server that was down then shows that a unit is whole.
 //   - A unit reads as zeros only if a catalog lists a copy that was never written. A server
@@ -161,6 +162,9 @@ type restoration struct {
 	backup  *State
 	catalog *wire.Catalog
 	anyGone bool
+	// gone names those servers, and wentOnWithout has the units that had set the copies of them all aside.
+	gone          []string
+	wentOnWithout map[cluster.UnitID]bool
 	// anyOld is set if some server's disk was put back to before its last start.
 	anyOld bool
 
@@ -198,7 +202,9 @@ func (t *txn) rebuild(c *Rebuild) error {
 			gone = append(gone, id)
 		}
 	}
-	r := &restoration{txn: t, backup: &State{p: t.p, named: t.named}, catalog: c.Catalog, anyGone: len(t.Awaited(servers, c.Catalog)) > 0,
+	awaited := t.Awaited(servers, c.Catalog)
+	r := &restoration{txn: t, backup: &State{p: t.p, named: t.named}, catalog: c.Catalog,
+		anyGone: len(awaited) > 0, gone: awaited, wentOnWithout: map[cluster.UnitID]bool{},
 		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{},
 		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{},
 		accounted: map[cluster.VolumeID]cluster.Generation{}, describedAt: map[cluster.VolumeID]cluster.Epoch{}}

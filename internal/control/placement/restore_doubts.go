@@ -32,6 +32,9 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 		u.Lost, u.Epoch = true, at
 	}
 	u.Awaited = doubts.Awaited
+	r.wentOnWithout[u.ID] = !slices.ContainsFunc(r.gone, func(name string) bool {
+		return !slices.ContainsFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name && a.Declared })
+	})
 	for _, c := range copies {
 		name := r.Name(c.server)
 		i := slices.IndexFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name })

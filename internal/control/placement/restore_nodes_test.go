@@ -63,8 +63,8 @@ func TestEmptyServersGiveARestoreItsSecondRack(t *testing.T) {
 	d.write("s1", u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
 	d["s2"].Inventory = wire.Inventory{Join: wire.Join{Rack: "r2"}}
 	f.refuse(f.beginRestore(backup, d), "the disks of s2 have not been seen")
-	f.restore(backup, d, "s2")
-	if now := f.Unit(u.ID); now.Lost || now.Primary != 1 || now.Secondary != 2 || f.Node(2).DiskLost {
+	f.restore(backup, d, "s2") // it may have written alone, so s1's copy is only offered
+	if now := f.Unit(u.ID); !now.Lost || now.Primary != 2 || now.Secondary != 1 || f.Node(2).DiskLost {
 		t.Errorf("the unit is %+v, and s2 is %+v", now, f.Node(2))
 	}
 }

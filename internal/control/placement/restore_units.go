@@ -66,7 +66,7 @@ func (r *restoration) placeUnits() {
 			}
 		default:
 			r.replace(u, copies, present, false)
-			if r.catalog != nil && r.anyGone && len(r.contemporaries(copies)) == 1 {
+			if r.catalog != nil && r.anyGone && len(copies) == 1 { // only in entries before format 5
 				unconfirmed = append(unconfirmed, u.ID)
 			}
 		}
@@ -191,8 +191,8 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && !c.outOfTouch && c.heard() >= best.heard() }):
 		return true
-	case !r.before(5) && r.anyGone && onlyOutOfTouch(r.contemporaries(copies)):
-		return true // a server that is gone may have written alone meanwhile
+	case !r.before(5) && r.anyGone && !paired(r.contemporaries(copies)) && (best.outOfTouch || !r.wentOnWithout[u.ID]):
+		return true // a server that is gone may have been its partner, and have written alone
 	case !r.before(5) && (len(copies) == 0 || best.Head == cluster.Head{} && r.emptied[u.ID.Volume()]):
 		return true // its data may have been deleted
 	case len(copies) == 0:
@@ -207,10 +207,10 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 	return !best.current() && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && c.heard() >= best.heard() })
 }
 
-// onlyOutOfTouch reports whether just one copy takes itself for current, and may not have heard otherwise.
-func onlyOutOfTouch(copies []found) bool {
-	current := slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !c.current() })
-	return len(current) == 1 && current[0].outOfTouch
+// paired reports whether two copies take themselves for current. One alone shows nothing: it is
+// not told that it has been left behind, and the other servers may have stopped before they heard.
+func paired(copies []found) bool {
+	return len(slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !c.current() })) >= 2
 }
 
 // contemporaries leaves out the copies that have heard less than the first. Such a

@@ -43,6 +43,7 @@ func TestRestoringTheSameBackupAgainSetsAReturnedCopyAside(t *testing.T) {
 	first.write(away, u.ID, cluster.Head{Epoch: u.Epoch + 1, Seq: 9})
 	first.write(f.Name(u.Secondary), u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
 	f.restore(backup, first, away)
+	f.must(Command{Accept: &Accept{Server: f.Name(u.Secondary), Units: []Ref{f.Unit(u.ID).Ref()}}})
 	second := f.disks()
 	second.write(f.Name(u.Secondary), u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 1})
 	second[away] = first[away]
@@ -122,6 +123,7 @@ func TestRecoveredUnitsThatOnlyAGoneServerMayHaveAreNotZeros(t *testing.T) {
 	f := newFixture(t, 2, 4, 0)
 	d, first := f.disks(), cluster.UnitOf(1, 0)
 	d.write("s1", first, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
+	d.write("s2", first, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
 	f.restore(f.Snapshot(), d, "s4")
 	f.must(Command{StateSizes: &StateSizes{Name: "recovered-1", Size: 2 << 20, UnitSize: 1 << 20}})
 	if units := f.UnitsOf(1); units[0].Lost || !units[1].Lost || f.Check() != nil {

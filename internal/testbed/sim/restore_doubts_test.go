@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"causeway/internal/testbed/known"
 )
 
 // The server that is down never hears that its copy is stale, and the log never hears of the last write.
@@ -104,6 +102,8 @@ func TestARestoreWithoutTheOnlyServerThatKnewACopyWasStale(t *testing.T) {
 		}
 		s.write(c, '2')
 		s.crashAndRestore(backup, s.a)
-		known.Bug(s, known.Always, s.readsAs(s.connect("w2", "g2"), '1', '2'), "a restore serves a copy that only a server that is gone knew to be stale")
+		s.expectIn("v", map[int64]byte{0: failing})
+		s.acceptLoss(s.b)
+		s.expectIn("v", map[int64]byte{0: '1'})
 	})
 }
