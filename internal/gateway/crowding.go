@@ -14,10 +14,16 @@ func (h *handover) waitsInLine(gateway *link.Peer) bool {
 	return silent < timing.Retry && gateway.Held() || silent < timing.MaxKeep && h.link.PortIsFull()
 }
 
-// waitsAtServer reports whether a unit's primary is behind a long queue that any other gateway would meet too.
-func (r *routes) waitsAtServer(unit *route) bool {
-	return !r.portIsFull() && r.peer(unit.primary).BehindQueue()
+// waitsInLine reports whether a forwarded piece is in a long queue, and would do no better through another gateway.
+func (r *routes) waitsInLine(p *piece, unit *route) bool {
+	if r.portIsFull() {
+		return p.queuesAtFullPort()
+	}
+	return r.peer(unit.primary).BehindQueue()
 }
+
+// queuesAtFullPort lets a forwarded piece try one other gateway, whose port may be wider. If all are full, any more tries only fill them further.
+func (p *piece) queuesAtFullPort() bool { return !p.forwarded || p.insisted || p.again }
 
 func (h *handover) portIsFull() bool { return h.link.PortIsFull() }
 

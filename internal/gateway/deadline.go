@@ -110,7 +110,7 @@ func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {
 
 func (ds *deadlines) inTheNetworksQueue(p *piece) bool {
 	if ds.portIsFull {
-		return !p.forwarded || p.insisted // otherwise its sender has a better gateway to try
+		return p.queuesAtFullPort()
 	}
 	return p.lane != nil && p.lane.BehindQueue()
 }

@@ -40,7 +40,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 	if p.io.Op == wire.Read {
 		call.Expect(int(min(max(p.io.Length, 0), cluster.ChunkSize)))
 	}
-	p.opened = origin.Opened
+	p.opened, p.again = origin.Opened, origin.Again
 	p.io.Epoch, p.deadline = 0, p.began.Add(2*g.member.View().Settings.StallAfter) // long enough to have a stalled primary replaced
 	g.pipeline.counts.forwarded.Add(1)
 	g.dispatcher.submit(p)

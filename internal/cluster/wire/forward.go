@@ -7,7 +7,7 @@ import (
 )
 
 // ForwardSize is the length of the header of KindForward and KindInsist: an IO, and then an Origin.
-const ForwardSize = IOSize + 40 + ed25519.SignatureSize
+const ForwardSize = IOSize + 41 + ed25519.SignatureSize
 
 // Origin is what the sender of a forwarded piece goes by.
 type Origin struct {
@@ -20,6 +20,8 @@ type Origin struct {
 	Opened cluster.Epoch
 	// Pass is a workstation's, if the piece needs one.
 	Pass Pass
+	// Again is set once the piece has been given back. A gateway whose port is full then lets it queue.
+	Again bool
 }
 
 // Append encodes the origin, after an IO.
@@ -29,7 +31,11 @@ func (o *Origin) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(o.Opened))
 	b = le.AppendUint64(b, uint64(o.Pass.Generation))
 	b = le.AppendUint64(b, uint64(o.Pass.Fence))
-	return append(b, o.Pass.Signature[:]...)
+	b = append(b, o.Pass.Signature[:]...)
+	if o.Again {
+		return append(b, 1)
+	}
+	return append(b, 0)
 }
 
 // ParseForward decodes the header of a forwarded piece.
@@ -39,5 +45,5 @@ func ParseForward(b []byte, io *IO) (Origin, Code) {
 	}
 	o := b[IOSize:]
 	pass := Pass{Generation: cluster.Generation(le.Uint64(o[24:])), Fence: cluster.Generation(le.Uint64(o[32:])), Signature: [ed25519.SignatureSize]byte(o[40:])}
-	return Origin{Cluster: cluster.Nonce(le.Uint64(o)), Granted: cluster.Epoch(le.Uint64(o[8:])), Opened: cluster.Epoch(le.Uint64(o[16:])), Pass: pass}, io.Parse(b[:IOSize])
+	return Origin{Cluster: cluster.Nonce(le.Uint64(o)), Granted: cluster.Epoch(le.Uint64(o[8:])), Opened: cluster.Epoch(le.Uint64(o[16:])), Pass: pass, Again: b[ForwardSize-1] != 0}, io.Parse(b[:IOSize])
 }
