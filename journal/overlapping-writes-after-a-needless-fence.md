@@ -13,6 +13,6 @@ This deleted the records of closed writes, and of how often a piece was sent.
 **Tests.** `TestAFencedAttachRepeatsWritesThatOverlap`, `TestNoWriteIsOpenBesideAnotherToItsBytes`, `TestAHeldWriteIsReplacedOnlyByOneJustLikeIt`. `TestAHotBlockCostsAFewSyncs` passes unchanged.
 
 **Cost.** A write that overlaps an open one waits for it, and the unit's later writes wait behind it. That slows deep random writes to a small range; not measured.
-A write that is replaced has the later one's deadline. On a shared volume a refused write still gets `EIO`, since another client may have written there.
+A write that is replaced has the later one's deadline, so that happens [only while there is a route](merged-writes-failed-late.md). On a shared volume a refused write still gets `EIO`, since another client may have written there.
 
 **Not built.** A gateway could tell `attach` that it sent a piece only once. That helps after a stall, but not after a cut, when the link sends it again.

@@ -57,23 +57,28 @@ func (p *piece) overlaps(from, to int64) bool {
 	return from < p.io.Offset+p.io.Length && p.io.Offset < to
 }
 
-// hold makes a write wait. If the last held write to its bytes is just like it, it takes that one's place, and both get its
-// outcome: as if the earlier had landed an instant before. So a block that is written again and again costs two syncs, and not one for each.
-func (s *sequence) hold(p *piece) {
-	for i, earlier := range slices.Backward(s.held) {
-		if earlier.io == p.io && earlier.givenUp == p.givenUp {
-			first, second := earlier.done, p.done
-			s.held[i], p.done = p, func(code wire.Code, header []byte, body buf.Buf) {
-				first(code, header, body)
-				second(code, header, body)
+// merge lets later held writes that are just like the first take its place, if no other write to its bytes comes between. All get
+// the last one's outcome: as if the rest had landed an instant before. So a block that is written again and again costs two syncs, and not one for each.
+//
+// They also get its deadline. So they are merged only when a write has just shown that there is a route.
+func (s *sequence) merge() {
+	for i := 1; i < len(s.held); {
+		switch first, p := s.held[0], s.held[i]; {
+		case p.io == first.io && p.givenUp == first.givenUp:
+			earlier, own := first.done, p.done
+			p.done = func(code wire.Code, header []byte, body buf.Buf) {
+				earlier(code, header, body)
+				own(code, header, body)
 			}
+			copy(s.held[2:i+1], s.held[1:i])
+			s.held = s.held[1:]
+			s.held[0] = p
+		case p.overlaps(first.io.Offset, first.io.Offset+first.io.Length):
 			return
-		}
-		if earlier.overlaps(p.io.Offset, p.io.Offset+p.io.Length) {
-			break
+		default:
+			i++
 		}
 	}
-	s.held = append(s.held, p)
 }
 
 func (s *sequence) close(p *piece) {
@@ -104,7 +109,7 @@ func (n *numbering) submit(p *piece) {
 		n.units[p.io.Unit] = s
 	}
 	if len(s.held) > 0 || s.blocks(p) {
-		s.hold(p)
+		s.held = append(s.held, p)
 		n.mu.Unlock()
 		return
 	}
@@ -160,6 +165,9 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 		expired, s.held = append(expired, s.held[0]), s.held[1:]
 	}
 	for len(s.held) > 0 && !s.blocks(s.held[0]) {
+		if code == wire.OK {
+			s.merge()
+		}
 		next := s.held[0]
 		s.held = s.held[1:]
 		n.number(s, next)

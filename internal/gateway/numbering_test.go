@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -91,4 +94,29 @@ func TestAHeldWriteIsReplacedOnlyByOneJustLikeIt(t *testing.T) {
 	if string(sent) != "adefgh" || string(answered) != "abcdefgh" {
 		t.Errorf("%s were sent, and %s answered", sent, answered)
 	}
+}
+
+func TestWritesToOneBlockWithNoRouteEachFailAtTheirOwnDeadline(t *testing.T) {
+	const deadline, writes = 15 * time.Second, 4
+	synctest.Test(t, func(t *testing.T) {
+		d := newDispatcher(nowhere{})
+		n := numbering{dispatcher: d, units: map[cluster.UnitID]*sequence{}}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer stop()
+		running.Go(func() { d.run(ctx) })
+		took := make(chan time.Duration, writes)
+		for range writes {
+			began := time.Now()
+			n.submit(&piece{io: wire.IO{Op: wire.Write, Length: 4096}, began: began, deadline: began.Add(deadline),
+				done: func(wire.Code, []byte, buf.Buf) { took <- time.Since(began) }})
+			time.Sleep(2 * time.Second)
+		}
+		for i := range writes {
+			if took := <-took; took < deadline || took > deadline+2*reviewEvery {
+				t.Errorf("write %d failed after %v", i, took)
+			}
+		}
+	})
 }

@@ -76,7 +76,7 @@ func TestAnOwnerWhoseRequestsQueueAtAFullGatewayIsNotFenced(t *testing.T) {
 
 // The queues at these ports have no end, so what is sent again only makes them longer.
 func TestRequestsThroughAttachWaitForNarrowServerPorts(t *testing.T) {
-	const size, piece = 32 * mib, mib
+	const size = 32 * mib
 	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, admin.NewVolume{Size: size, UnitSize: 4 * mib}, func(s *story) {
 		c, detach := s.attach("w1")
 		defer detach()
@@ -85,12 +85,35 @@ func TestRequestsThroughAttachWaitForNarrowServerPorts(t *testing.T) {
 			s.Net.Choke(server, mib)
 			defer s.Net.Choke(server, 0)
 		}
-		_, errs := flood(size/piece, func(i int) error {
-			if i%2 == 0 {
-				return c.Read(make([]byte, piece), int64(i)*piece)
-			}
-			return c.Write(make([]byte, piece), int64(i)*piece)
-		})
-		s.must(errors.Join(errs...))
+		s.overload(c, size)
 	})
+}
+
+func TestRequestsThroughAttachWaitWhenEveryGatewaysPortIsNarrow(t *testing.T) {
+	const size = 32 * mib
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, admin.NewVolume{Size: size, UnitSize: 4 * mib}, func(s *story) {
+		c, detach := s.attach("w1")
+		defer detach()
+		s.write(c, '1')
+		for _, gateway := range s.named("g") {
+			s.Net.Choke(gateway, mib)
+			defer s.Net.Choke(gateway, 0)
+		}
+		s.overload(c, size)
+	})
+}
+
+// overload reads and writes a volume's MiBs in turn, all at once. None may fail, though some must wait past the deadline.
+func (s *story) overload(c *nbdclient.Client, size int) {
+	s.Helper()
+	took, errs := flood(size/mib, func(i int) error {
+		if i%2 == 0 {
+			return c.Read(make([]byte, mib), int64(i)*mib)
+		}
+		return c.Write(make([]byte, mib), int64(i)*mib)
+	})
+	s.must(errors.Join(errs...))
+	if slices.Max(took) < deadline {
+		s.Errorf("the longest wait was %v, which is no overload", slices.Max(took))
+	}
 }
