@@ -13,4 +13,8 @@ so the live copy, which had every write, was called stale. The unit waited for `
 
 **Cost.** A failover takes one more commit if there has been none for 0.5 s. That was not measured. `TestDeadServerIsWitnessedInOneEntry` counts that empty entry too.
 
-**What remains.** A request that comes within 0.5 s of the last commit before a hang can still lie in the log.
+**What remains.** A request that comes within 0.5 s of the last commit before a hang can still lie in the log. Another tester (a model) showed that on real processes, and
+`TestAnApprovalThatEntersTheLogAsItHangsCommitsLate` is expected to fail. Nothing is lost: the unit waits for its primary, or for `accept-loss`.
+
+No check before the entry can close it, since the disks can hang just after any check, and no later entry can overtake it. Once it has committed, the log cannot know that the dead primary never used it.
+The primary could promise its partner, on disk, never to use that approval, and the partner could show the log that promise. That was not tried.

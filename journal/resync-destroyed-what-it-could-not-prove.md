@@ -23,5 +23,6 @@ A block is proven if neither copy has written it since a head that both had.
 A resync after a restart now sends changed blocks, and not whole chunks. A full server keeps at most 16 files, and its resync then waits for room.
 
 **What is still left to an operator.** Blocks that were written since, whose only new copy is bad. And blocks of a chunk beyond the log's 262,144, or of a unit that was on one copy before the upgrade.
+A primary that restarts while it keeps a log for a source goes on with that log, which proves less of the next copy to go stale.
 
 **A wrong guess.** The log first began at the unit's floor, as a head that both copies had. But the request to write alone raises the floor to the primary's own head, which includes the writes in flight.

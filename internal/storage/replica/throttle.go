@@ -26,6 +26,7 @@ const leastTaken = 6 << 20
 
 // Nor do they go on waiting once a write has waited for this share of the deadline. Writers with that much in flight would
 // wait as long ever after, were the target to count. The move then stops gaining, and the managers try another target.
+// A target that has become twice as quick gets another chance.
 const longestHeldShare = 3
 
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
@@ -40,8 +41,8 @@ type pace struct {
 	// stored is the bytes of writes that the learner has answered since then. crawls is set if it was behind, and took too little, in the last span.
 	stored int64
 	crawls bool
-	// heldTooLong is set for good once a write has waited too long for it.
-	heldTooLong bool
+	// took is the bytes that it took in the last span. Once a write has waited too long for it, it must take needs in a span before any waits again.
+	took, needs int64
 	// silences are its link's, and pauses its disk's.
 	silences, pauses silences
 	// credit is the bytes that writers may add to a long backlog.
@@ -53,7 +54,11 @@ func (l *Learner) watchBacklog() {
 	p, f := l.p, l.f
 	if p.now.Sub(l.spanBegan) >= outrunSpan {
 		copied := l.sent - l.sentThen
-		l.crawls = f.farBehind() && l.stored+copied < leastTaken
+		l.took = l.stored + copied
+		l.crawls = f.farBehind() && l.took < leastTaken
+		if l.took >= l.needs {
+			l.needs = 0
+		}
 		if l.crawls && p.outran == f.id {
 			p.outran = 0
 		}
@@ -75,12 +80,13 @@ func (l *Learner) owesBacklog() bool {
 }
 
 // draining reports whether those writes are still arriving. On a narrow link they crowd out the main connection's answers.
+// From the seal on, new writes share that link with them, so there an unusual silence proves nothing either.
 func (l *Learner) draining() bool {
-	return l.owesBacklog() && l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence)
+	return l.owesBacklog() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.Trickling())
 }
 
 func (l *Learner) noteOutrun() {
-	if l.f.id == l.p.rec.Target && !l.crawls && !l.heldTooLong {
+	if l.f.id == l.p.rec.Target && !l.crawls && l.needs == 0 {
 		l.p.outran = l.f.id
 	}
 }
@@ -123,7 +129,7 @@ func (c *clients) limitThrottle() {
 		return
 	}
 	if f := p.follower(p.outran); f != nil && f.learner != nil && !p.alone {
-		f.learner.heldTooLong, p.outran = true, 0
+		f.learner.needs, p.outran = 2*max(f.learner.took, leastTaken), 0
 	}
 }
 

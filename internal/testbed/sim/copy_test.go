@@ -66,23 +66,28 @@ func (s *story) hangLog(on bool) {
 	s.eachManager(func(name string) error { return s.BreakDisk(name, chaos.HangDisk, on) })
 }
 
+// leaveARejoinInAHungLog goes on from tellOfASlowRejoin.
+func (s *story) leaveARejoinInAHungLog() {
+	s.must(s.Start(s.b))
+	// A primary asks only a log that has just committed something, so the log works until the last chunk has been sent.
+	for i := 0; s.copied(s.a) < 8<<20; i++ {
+		if i%50 == 0 {
+			s.set("copy-rate-server", "1MiB")
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+	if !s.unit().Degraded {
+		s.Fatal("the resync was over too soon")
+	}
+	s.hangLog(true)
+	time.Sleep(30 * time.Second)
+}
+
 // A copy catches up, and dies while the request to count it waits in a slow
 // log. That request may yet commit, so the primary must not go back to writing alone.
 func TestNoWriteAloneWhileARejoinMayCommit(t *testing.T) {
 	tellOfASlowRejoin(t, func(s *story, c *nbdclient.Client) {
-		s.must(s.Start(s.b))
-		// A primary asks only a log that has just committed something, so the log works until the last chunk has been sent.
-		for i := 0; s.copied(s.a) < 8<<20; i++ {
-			if i%50 == 0 {
-				s.set("copy-rate-server", "1MiB")
-			}
-			time.Sleep(2 * time.Millisecond)
-		}
-		if !s.unit().Degraded {
-			s.Fatal("the resync was over too soon")
-		}
-		s.hangLog(true)
-		time.Sleep(30 * time.Second)
+		s.leaveARejoinInAHungLog()
 		s.must(s.Stop(s.b, false))
 		s.expectError("a write", c.Write(blockOf('1'), 0), nbd.EIO)
 		s.hangLog(false)

@@ -157,24 +157,31 @@ func TestEachPassingErrorInAResyncIsWaitedOut(t *testing.T) {
 		s.must(s.kill(s.b))
 		s.fill(c, filledChunks, 'x')
 		time.Sleep(time.Minute / 3)
-		s.Net.Throttle(s.b, filledChunks*mib/40)
+		s.Net.Throttle(s.b, filledChunks*mib/60)
 		var failing atomic.Bool
+		var failures atomic.Int64
 		s.Disk(s.a).InterceptReads(func(name string, _, _ int64) error {
 			if failing.Load() && strings.HasPrefix(name, "data") {
+				failures.Add(1)
 				return syscall.EIO
 			}
 			return nil
 		})
 		s.must(s.Start(s.b))
 		for range 2 {
+			before := failures.Load()
 			failing.Store(true)
+			s.await("a failed read", func() bool { return failures.Load() > before })
 			time.Sleep(7 * time.Second)
 			failing.Store(false)
-			if kept := s.keptFiles(s.b); len(kept) > 0 || !s.unit().Degraded {
-				s.Fatalf("the resync has given up on %v, and the unit is %+v", kept, s.unit())
-			}
-			time.Sleep(7 * time.Second)
+			time.Sleep(4 * time.Second)
 		}
+		s.await("the resync", func() bool {
+			if kept := s.keptFiles(s.b); len(kept) > 0 {
+				s.Fatalf("the resync has given up on %v", kept)
+			}
+			return !s.unit().Degraded
+		})
 	})
 }
 

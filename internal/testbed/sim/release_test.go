@@ -125,14 +125,14 @@ func TestNobodyWritesWhileACopyIsCompared(t *testing.T) {
 func TestAFenceIsNotConfirmedWhileARejoinMayCommit(t *testing.T) {
 	tellOfASlowRejoin(t, func(s *story, _ *nbdclient.Client) {
 		s.release(false)
-		s.must(s.Start(s.b))
-		time.Sleep(2 * time.Second)
-		s.hangLog(true)
-		time.Sleep(30 * time.Second)
+		s.leaveARejoinInAHungLog()
 		if behind, err := s.Admin().Unfenced(s.Context(), "v"); !slices.Equal(behind, []string{s.a}) {
 			s.Errorf("the unfenced servers are %q (%v), want %s", behind, err, s.a)
 		}
+		s.isolate(true, s.a, s.b)
 		s.hangLog(false)
+		s.await("the rejoin that was in the log", func() bool { return s.decided("rejoin") > 0 })
+		s.isolate(false, s.a, s.b)
 		s.whole()
 		if behind, err := s.Admin().Unfenced(s.Context(), "v"); len(behind) > 0 || err != nil {
 			s.Errorf("after the rejoin, the unfenced servers are %q (%v)", behind, err)

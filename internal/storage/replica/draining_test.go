@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+// lull is a peer that is suspect, and has been silent on both connections for a fifth of a second.
+type lull struct {
+	Peer
+	behindAQueue bool
+}
+
+func (lull) Suspect() bool                 { return true }
+func (lull) Silent() time.Duration         { return 200 * time.Millisecond }
+func (lull) BulkUnanswered() time.Duration { return 200 * time.Millisecond }
+func (p lull) Trickling() bool             { return p.behindAQueue }
+
+type plainHost struct{ Host }
+
+func (plainHost) Settings() *cluster.Settings       { return new(cluster.DefaultSettings()) }
+func (plainHost) Node(cluster.NodeID) *cluster.Node { return &cluster.Node{} }
+func (plainHost) Patience(bool) time.Duration       { return time.Second }
+
+func TestASealedLearnerOutlastsALullOnlyBehindAQueue(t *testing.T) {
+	for _, c := range []struct {
+		behindAQueue bool
+		stuck        time.Duration
+		fails        bool
+	}{{true, 0, false}, {false, 0, true}, {true, time.Second, true}} {
+		e := &env{Config: Config{Host: plainHost{}}}
+		f := &follower{env: e, peer: lull{behindAQueue: c.behindAQueue}, required: true, state: streaming, stall: stallTimer{stuck: c.stuck}}
+		f.unacked.Push(unacked{index: 1})
+		l := &Learner{p: &primary{env: e}, f: f, sealIndex: 2}
+		l.silences.longestEnded = 70 * time.Millisecond
+		if l.failed() != c.fails {
+			t.Errorf("%+v: the learner has failed: %v", c, l.failed())
+		}
+	}
+}
