@@ -21,4 +21,4 @@ To vet only the writer's registration would miss a guest that joins a writer whi
 ## Cost
 
 Two more log entries for each such handshake, and the socket's first write waits for the managers. Speed was not measured.
-The log cannot tell which of the socket's processes wrote. So if the name passes to another shared volume, even the guest's own writes there outdate its earlier run, and its next connection needs `volume readmit`.
+The log cannot tell which of the socket's processes wrote. So if the name passes to another shared volume, the guest [needs `volume readmit`](stale-writes-into-a-shared-namesake.md) before it writes there.

@@ -6,3 +6,5 @@ Nothing remembered a shared volume's clients. [Now the roster does](lost-sharers
 A first write there now goes through the log if the roster has clients of an earlier volume that it must outdate, and those are refused, even on a connection that was opened before that write.
 
 The tests are `TestAClientOfASharedVolumeDoesNotWriteIntoItsNamesake` and `TestAClientOfAnOwnedVolumeDoesNotWriteIntoASharedNamesake`. The cost is a `readmit` for such a client, as on any other volume.
+
+That check at the first write had holes, and [a simpler rule](stale-writes-into-a-shared-namesake.md) has replaced it.

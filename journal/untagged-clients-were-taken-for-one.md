@@ -22,5 +22,13 @@ One more field in the log and on the wire. Speed was not measured.
 
 **What was considered.** Letting the newcomer in and refusing the owner's return still has both write during a cut. Letting a connection that answers a probe excuse its own address is unsafe, since a proxy answers for a client that has gone.
 
-**What remains.** A probe does excuse other addresses, or one reader would stop every host's tools. So an outdated client that has never owned the volume, and returns at a new address while a proxy still answers for it, is not known again. Neither is one on a shared volume whose old connection is not known to be lost.
-`TestAnUntaggedClientThatMovesBehindAProxyIsKnownAgain` shows the first, and is expected to fail.
+**What remains.** A probe does excuse other addresses, or one reader would stop every host's tools. So an outdated client that has never owned the volume, and returns at a new address while a proxy still answers for it, is not known again. [On a shared volume](moved-client-on-a-shared-volume.md) nothing excuses them.
+`TestAnUntaggedClientThatMovesBehindAProxyIsKnownAgain` shows that, and is expected to fail.
+
+**Three prices that orderly tools pay.** Each was looked at again, by reading, to see whether it could be removed. None can, since a client with an old cache sends the same bytes.
+
+| the tool is refused | and so must be |
+| --- | --- |
+| While a connection from its address, which was open during another's write, stays open | That connection's own client, which reconnects before it closes, or while a proxy answers for it |
+| After it lost a race to write, got `EPERM` and sent `DISC` | A client that disconnects after an error only to repeat the write |
+| After a restore, once one connection from its address has written | A client at that address that opened the volume after the backup, and lost its connection |

@@ -40,6 +40,7 @@ func (a *app) volumeCreate() *cobra.Command {
 			}
 			return a.emit(v, func() {
 				a.printf("Created %s: %s in %s of %s.\n", v.Name, formatSize(v.Size), words.Count(v.Units.Total, "unit"), formatSize(v.UnitSize))
+				a.printBarred(v)
 			})
 		})
 	sizeFlag(cmd, &spec.Size, "size", "the volume's size; it takes no space until written")

@@ -242,7 +242,7 @@ func (a *app) printBarred(v admin.Volume) {
 			"Once all have, `causeway volume release %[2]s --no-bar` ends this.\n", cmp.Or(some(v.Vouched), "none"), v.Name)
 	}
 	if len(v.Outdated) > 0 {
-		a.printf("Outdated, since another wrote after they opened the volume: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",
+		a.printf("Outdated, since another wrote after they opened the volume, or they had an earlier one of its name: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",
 			some(v.Outdated), v.Name)
 	}
 	if slices.ContainsFunc(slices.Concat(v.Barred, v.Outdated), cluster.IsAddress) {

@@ -59,6 +59,8 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 			if w.MayReturnAs(q.Writer) {
 				q.Fence = append(q.Fence, w.Generation)
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)
+			} else if w.Identity != q.Writer.Identity { // the log fences none of those, but may forget one that its client has left for another
+				q.Fence = append(q.Fence, w.Generation)
 			}
 		}
 		if !again {

@@ -23,6 +23,7 @@ type Register struct {
 	// Since is the generation that the writer had under this Token, before a fence or a restart of its attach.
 	Since cluster.Generation `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
+	// It also lists those of other identities that showed none, which are not fenced.
 	Fence []cluster.Generation `cbor:",omitempty"`
 	// Alive lists the outdated connections that showed life. From format 5 on, only those at other addresses count.
 	Alive []cluster.Generation `cbor:",omitempty"`
@@ -39,9 +40,9 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
-	// Follows means that the first write to a shared volume changes what the log knows of other clients, and so needs an Own.
+	// Follows means that the first write to a shared volume replaces earlier connections, and so needs an Own.
 	Follows bool `cbor:",omitempty"`
-	// Earlier lists the writers to ask for a sign of life: the owner's, or those of the same identity.
+	// Earlier lists the writers to ask for a sign of life: the owner's, those of the same identity, or those that the answer or a first write depends on.
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
 }

@@ -161,6 +161,9 @@ func (t *txn) register(q *wire.Register) error {
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
 		a.Earlier = append(a.Earlier, t.toSettle(v, w)...)
+		if a.Refusal == 0 && !v.Shared {
+			a.Earlier = append(a.Earlier, t.settleCovered(v, q)...)
+		}
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
 	t.close()
@@ -256,7 +259,7 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
-		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w) })
+		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, !t.before(5)) })
 	}
 	a.Owner = o.ownerName()
 	return a
@@ -402,7 +405,9 @@ func (t *txn) readmit(c *Readmit) error {
 	}
 	o := &v.Ownership
 	t.result.Volume = v.Volume
-	outdated := func(e visit) bool { return e.Identity == c.Identity && e.outdatedOn(v.ID) }
+	outdated := func(e visit) bool {
+		return e.Identity == c.Identity && (e.outdatedOn(v.ID) || v.outdates(e) && !t.before(5))
+	}
 	barred := o.bars(c.Identity)
 	if t.replayedBefore(4) { // there were no tags
 		barred = slices.Contains(o.Barred, c.Identity)

@@ -55,6 +55,11 @@ type visit struct {
 	Volume cluster.VolumeID
 	Lost   bool `cbor:",omitempty"`
 	Guest  bool `cbor:",omitempty"`
+	// Ousted means that a later connection of its identity has written to its shared volume. Its own goodbye still ends it.
+	Ousted bool `cbor:",omitempty"`
+	// Covered means that its identity has written on another connection while this one was open. Its client
+	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.
+	Covered bool `cbor:",omitempty"`
 	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain, or a guest's.
 	Socket bool `cbor:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
@@ -81,6 +86,7 @@ func (v *visit) returnsAs(w cluster.Writer, guest bool) bool {
 }
 
 func (v *visit) outdate(on cluster.VolumeID) {
+	v.Covered = false
 	if v.Volume == on {
 		v.Outdated = true
 	} else {
@@ -126,6 +132,10 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 		if v.Lost || !which(v.Writer) {
 			continue
 		}
+		if v.Covered {
+			r = slices.Delete(r, i, i+1)
+			continue
+		}
 		at := slices.IndexFunc(r, func(o visit) bool {
 			return o.Lost && !o.Socket && !v.Socket && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
 		})
@@ -140,26 +150,28 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 }
 
 // wrote takes note of a new owner. It has taken the place of its identity's other
-// connections.
+// connections. One that is still open stays listed, since another's write is news to whoever has it.
 //
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those visits are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach.
-func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer) roster {
+func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) roster {
 	var own visit
 	at := slices.IndexFunc(r, func(v visit) bool { return v.Is(owner) })
 	listed := at >= 0
 	if listed {
 		own = r[at]
 	}
+	followed := func(v visit) bool {
+		return listed && v.Identity == owner.Identity && !v.Is(owner) && own.standsFor(v, id)
+	}
 	for i := range r {
 		if i != at && !r[i].returnsAs(owner, own.Guest || !listed && owner.Incarnation == 0) {
 			r[i].outdate(id)
 		}
+		r[i].Covered = keepOpen && !r[i].Lost && r[i].current() && (r[i].Covered || followed(r[i]))
 	}
-	return r.forget(func(v visit) bool {
-		return listed && v.Identity == owner.Identity && !v.Is(owner) && own.standsFor(v, id)
-	})
+	return r.forget(func(v visit) bool { return followed(v) && !v.Covered })
 }
 
 // standsFor reports whether a visit that has written to a volume may take the place of another of its identity.
@@ -185,6 +197,21 @@ func (s *State) lost(v visit) bool {
 	return v.Lost || !v.Attach && !s.runs(v.Writer) || s.volumes[v.Volume] == nil || s.inTrash(v.Volume)
 }
 
+// settleCovered returns the covered connections that a new writer would outdate, to be asked for a sign of life.
+// One that showed none is forgotten, just as if it had been lost before its identity returned.
+func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) {
+	t.editRoster(v.Name, func(r roster) roster {
+		r = r.forget(func(e visit) bool { return e.Covered && slices.Contains(q.Fence, e.Generation) })
+		for _, e := range r {
+			if e.Covered && e.Identity != q.Writer.Identity {
+				ask = append(ask, e.Writer)
+			}
+		}
+		return r
+	})
+	return ask
+}
+
 // loseEarlier marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
 func (t *txn) loseEarlier(r roster, q *wire.Register) roster {
 	return r.lose(func(old cluster.Writer) bool {
@@ -203,7 +230,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 			a.Generation = r[at].Generation
 			return r
 		case q.Since == 0 && v.Ownership.admits(w):
-			a = t.vet(r, v.ID, q)
+			a = t.vet(r, v, q)
 		}
 		if a.Refusal == 0 {
 			a.Generation, a.Refusal = t.admitWriter(v, q)
@@ -219,25 +246,25 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 }
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
-func (t *txn) vet(r roster, id cluster.VolumeID, q *wire.Register) (a wire.Registered) {
-	if v := t.volumes[id]; !v.Shared && t.unlistedOn(v.Name).mayBeOutdated(q.Writer.Identity) {
+func (t *txn) vet(r roster, v *volume, q *wire.Register) (a wire.Registered) {
+	if !v.Shared && t.unlistedOn(v.Name).mayBeOutdated(q.Writer.Identity) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	for _, e := range r {
-		moved := e.outdatedOn(id) && q.Writer.MayHaveMovedFrom(e.Identity)
+		moved := v.outdates(e) && q.Writer.MayHaveMovedFrom(e.Identity)
 		switch {
-		case moved && t.lost(e):
+		case moved && (t.lost(e) || v.Shared):
 			return wire.Registered{Refusal: wire.Untagged}
-		case moved && !t.volumes[id].Shared && !slices.Contains(q.Alive, e.Generation): // one that still answers at its address has not moved
+		case moved && !slices.Contains(q.Alive, e.Generation): // one that still answers at its address has not moved
 			a.Refusal, a.Earlier = wire.Untagged, append(a.Earlier, e.Writer)
-		case !e.outdatedOn(id) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
+		case !v.outdates(e) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
 		case t.lost(e):
 			return wire.Registered{Refusal: wire.Interrupted}
 		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):
 			a.Refusal, a.Earlier = wire.Interrupted, append(a.Earlier, e.Writer)
 		}
 	}
-	if len(r) >= maxVisits && !t.volumes[id].Shared { // there it is asked about listed connections too
+	if len(r) >= maxVisits && !v.Shared { // there it is asked about listed connections too
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
@@ -313,9 +340,9 @@ func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
 	}
 	for _, e := range s.p.Rosters[v.Name] {
 		switch {
-		case e.outdatedOn(id):
+		case v.outdates(e):
 			all.Outdated = append(all.Outdated, e.Identity)
-		case v.Shared, e.Socket:
+		case v.Shared, e.Socket, e.Covered:
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)
 		case e.Generation > v.Ownership.Fence.Horizon:

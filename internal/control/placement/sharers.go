@@ -10,14 +10,25 @@ import (
 // A shared volume's writers are on the roster too. They do not outdate each other. But a release must bar
 // one that has lost its connection, and a later volume of the name must keep it out.
 //
+// The log does not see who writes to a shared volume, or when. So it takes one for written to from the start:
+// every client of another volume of its name is outdated there. No client becomes so while it is one of the writers.
+//
 // The roster also orders an identity's plain connections. A client may give a write up, connect again, and write the same
 // blocks. Nothing tells its old write, when that arrives late, from one that was sent late: a proxy may hold it, and answer
-// for the client. So a writer's first write replaces the earlier connections of its identity. They are fenced, and count as
-// lost, and only a connection that is open gets another generation. One that only opens the volume replaces nobody, so a
+// for the client. So a writer's first write replaces the earlier connections of its identity. They are fenced, and
+// only a connection that is open and has not been replaced gets another generation. One that only opens the volume replaces nobody, so a
 // migration's source writes to the end.
 //
 // An attach's socket is one writer, which is never replaced or outdated. Its writes are numbered before they enter the
 // network, and the attach remembers its processes.
+
+// outdates reports whether a visit's client may have a cache that is not of this volume's data.
+func (v *volume) outdates(e visit) bool {
+	return e.outdatedOn(v.ID) || v.Shared && !e.Socket && e.Volume != v.ID
+}
+
+// retired reports whether a sharer's connection may never write again.
+func (v *visit) retired() bool { return v.Lost || v.Ousted }
 
 // admitSharer registers a writer of a shared volume.
 func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
@@ -29,13 +40,13 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
 		switch {
 		case !q.Plain:
-		case q.Since != 0 && (at < 0 || r[at].Lost || r[at].Generation > q.Since): // the last comes of a late copy of its first registration
+		case q.Since != 0 && (at < 0 || r[at].retired() || r[at].Generation > q.Since): // the last comes of a late copy of its first registration
 			a.Refusal = wire.Replaced
-		case at >= 0 && r[at].Lost: // this is such a copy
+		case at >= 0 && r[at].retired(): // this is such a copy
 			a.Generation = r[at].Generation
 			return r
 		default:
-			a = t.vet(r, v.ID, q)
+			a = t.vet(r, v, q)
 		}
 		if at < 0 && len(r) >= maxVisits {
 			a.Refusal = wire.Crowded
@@ -51,7 +62,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		if own.Socket || at < 0 {
 			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 		}
-		a.Follows = slices.ContainsFunc(r, func(e visit) bool { return own.replaces(e) || own.outdates(e) })
+		a.Follows = slices.ContainsFunc(r, own.replaces)
 		return r
 	})
 	return a
@@ -59,12 +70,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 
 // replaces reports whether a sharer's first write takes the place of another visit.
 func (v *visit) replaces(e visit) bool {
-	return !e.Socket && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && !v.outdates(e)
-}
-
-// outdates reports whether a sharer's first write is news to a client of another volume of its name.
-func (v *visit) outdates(e visit) bool {
-	return !e.Socket && e.Volume != v.Volume && e.Replaced != v.Volume && (v.Socket || !e.returnsAs(v.Writer, v.Guest))
+	return !e.Socket && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.
@@ -72,25 +78,18 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 	replaced := map[cluster.Nonce]bool{}
 	t.editRoster(v.Name, func(r roster) roster {
 		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
-		if at < 0 || r[at].Lost {
+		if at < 0 || r[at].retired() {
 			refusal = wire.Replaced
 			return r
 		}
 		own := r[at]
 		own.Generation = began
-		if !own.Socket && t.vet(r, v.ID, &wire.Register{Writer: w, Boot: own.Boot, Guest: own.Guest}).Refusal == wire.Interrupted {
-			refusal = wire.Interrupted
-			return r
-		}
 		for i, e := range r {
-			if own.outdates(e) {
-				r[i].outdate(v.ID)
-			} else if own.replaces(e) {
-				replaced[e.Token] = true
+			if own.replaces(e) {
+				replaced[e.Token], r[i].Ousted = true, true
 			}
 		}
-		r = r.forget(func(e visit) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) })
-		return r.lose(func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
+		return r.forget(func(e visit) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) })
 	})
 	t.endWriters(v, true, func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
 	return refusal
@@ -116,7 +115,7 @@ func (t *txn) toSettle(v *volume, w cluster.Writer) (earlier []cluster.Writer) {
 // absentSharers returns the identities that may return to a shared volume with a cache, or with a write to repeat.
 func (s *State) absentSharers(v *volume) (identities []string) {
 	for _, e := range s.p.Rosters[v.Name] {
-		absent := s.lost(e) || e.Generation <= v.Ownership.Ended
+		absent := s.lost(e) || e.Ousted || e.Generation <= v.Ownership.Ended
 		if v.Shared && e.Volume == v.ID && absent && !e.Outdated && !v.Ownership.bars(e.Identity) {
 			identities = append(identities, e.Identity)
 		}

@@ -84,7 +84,7 @@ func (c *conn) run(ctx context.Context) error {
 	err := c.receive(ctx)
 	c.over.Store(true)
 	c.in.Release()
-	c.export.Close(err == nil)
+	c.export.Close(err == nil || c.goodbyeAhead) // a client that has closed takes no replies, so the reader may never get that far
 	if err == nil || errors.Is(err, io.EOF) {
 		c.linger(ctx)
 	} else {

@@ -38,6 +38,8 @@ type Disk struct {
 	ReadOnly bool
 	// Intercept, if set, gets every request in place of Serve, to delay it or do it wrong.
 	Intercept func(*frontend.Request)
+	// OnParting, if set, is called when a goodbye is found ahead.
+	OnParting func()
 
 	mu     sync.Mutex
 	blocks map[int64]*[blockSize]byte
@@ -49,7 +51,11 @@ func (d *Disk) Info() frontend.Info {
 }
 
 // Parting implements frontend.Export.
-func (d *Disk) Parting() {}
+func (d *Disk) Parting() {
+	if d.OnParting != nil {
+		d.OnParting()
+	}
+}
 
 // Close implements frontend.Export. The disk outlives its connections.
 func (d *Disk) Close(bool) {}

@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"testing"
+
+	"causeway/internal/cluster/wire"
+)
+
+func TestAnOpenConnectionIsOutdatedThoughItsIdentityHasWrittenOnAnother(t *testing.T) {
+	f := withVolume(t, false, 1)
+	viewer := f.connect("a")
+	f.expect("a write on a second connection", f.session("a", viewer), 0)
+	f.expect("a third", f.session("a", viewer), 0)
+	f.expect("another's turn", f.session("b", viewer), 0)
+	viewer.end(false)
+	f.expect("the viewer's return", f.session("a"), wire.Interrupted)
+}
+
+func TestAConnectionThatItsClientHasLeftForAnotherEndsWithoutATrace(t *testing.T) {
+	for name, end := range map[string]func(*fixture, *plain){
+		"reset":             func(_ *fixture, c *plain) { c.end(false) },
+		"gateway restarted": func(f *fixture, _ *plain) { f.must(f.start("g1", "")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := withVolume(t, false, 1)
+			old := f.connect("a")
+			f.expect("its return", f.session("a"), 0)
+			end(f, old)
+			f.expect("another's turn", f.session("b"), 0)
+			f.expect("a fresh start", f.session("a"), 0)
+		})
+	}
+}
+
+func TestAnOutdatedAddressShutsOutOthersOnASharedVolumeThoughItIsNotLost(t *testing.T) {
+	f := withVolume(t, true, 1)
+	old := f.client("10.0.0.1").Writer
+	old.Untagged = true
+	f.must(Command{Register: &wire.Register{Volume: 1, Shared: true, Plain: true, Writer: old}})
+	f.p.Rosters["v"][0].Outdated = true
+	moved := f.client("10.0.0.2").Writer
+	moved.Untagged = true
+	f.expect("another address", f.must(Command{Register: &wire.Register{Volume: 1, Shared: true, Plain: true, Writer: moved}}).Registered.Refusal, wire.Untagged)
+	f.expect("a tag", f.share("/a").answer.Refusal, 0)
+}
