@@ -377,7 +377,8 @@ func (t *txn) release(c *Release) error {
 		t.editRoster(v.Name, func(r roster) roster {
 			return r.forget(func(e visit) bool {
 				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out unless a stranger writes first.
-				kept := e.Start != 0 && o.Owner != nil
+				// It is also how a tool that sends no goodbye is ended, which says nothing of a guest that the tool has outdated.
+				kept := o.Owner != nil && (e.Start != 0 || e.Guest && e.outdatedOn(v.ID) && !t.before(5))
 				return !kept && (t.lost(e) || slices.Contains(from, e.Identity))
 			})
 		})

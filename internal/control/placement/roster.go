@@ -298,7 +298,7 @@ func (t *txn) markUntagged() {
 	for _, r := range t.p.Rosters {
 		for i, e := range r {
 			r[i].Untagged = !e.Guest && !e.Socket && !strings.Contains(e.Identity, "/")
-			if v := t.volumes[e.Volume]; v != nil && v.Ownership.ownedBy(e.Writer) {
+			if v := t.volumes[e.Volume]; v != nil && v.Ownership.ownerName() == e.Identity && (v.Ownership.ownedBy(e.Writer) || !v.Ownership.Owner.Attach) {
 				v.Ownership.Owner = new(*v.Ownership.Owner)
 				v.Ownership.Owner.Untagged = r[i].Untagged
 			}
@@ -338,8 +338,10 @@ func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
 	if v == nil || v.Trash != nil {
 		return all
 	}
-	for _, e := range s.p.Rosters[v.Name] {
+	r := s.p.Rosters[v.Name]
+	for _, e := range r {
 		switch {
+		case e.Start != 0 && r.succeeded(e): // it shuts out only itself, and should never be readmitted
 		case v.outdates(e):
 			all.Outdated = append(all.Outdated, e.Identity)
 		case v.Shared, e.Socket, e.Covered:

@@ -43,3 +43,24 @@ func TestAnOutdatedAddressShutsOutOthersOnASharedVolumeThoughItIsNotLost(t *test
 	f.expect("another address", f.must(Command{Register: &wire.Register{Volume: 1, Shared: true, Plain: true, Writer: moved}}).Registered.Refusal, wire.Untagged)
 	f.expect("a tag", f.share("/a").answer.Refusal, 0)
 }
+
+func TestAnUpgradeLetsOnlyATaggedOwnerReturn(t *testing.T) {
+	for identity, want := range map[string]wire.Refusal{"/desk": 0, "10.0.0.1": wire.Untagged} {
+		f := withVolume(t, false, 1)
+		f.p.Format = 0
+		for i := range 2 { // it loses the connection on which it wrote, and one more
+			w := f.client(identity).Writer
+			w.Generation = f.old(Command{Register: &wire.Register{Volume: 1, Plain: true, Writer: w}}).Registered.Generation
+			if i == 0 {
+				f.old(Command{Owns: []wire.Own{{Volume: 1, Writer: w}}})
+			}
+			f.old(Command{Leave: &wire.Leave{Volume: 1, Name: "v", Identity: identity, Token: w.Token, Generation: w.Generation}})
+		}
+		back := f.client(identity).Writer
+		back.Untagged = want != 0
+		f.expect("its return", f.must(Command{Register: &wire.Register{Volume: 1, Plain: true, Writer: back}}).Registered.Refusal, want)
+		if owner := f.Ownership(1).Owner; owner.Untagged != back.Untagged {
+			t.Errorf("the owner is %+v", owner)
+		}
+	}
+}

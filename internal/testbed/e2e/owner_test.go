@@ -84,6 +84,7 @@ func TestAnOperatorTakesAVolumeFromItsOwner(t *testing.T) {
 	if first.Write(stamp("editor", 2), 0) == nil {
 		t.Fatal("the old owner's connection still writes")
 	}
+	r.expectReadOnly(r.connectFrom(colourist, 2, "v/"+colourist), "a second program with the live owner's tag")
 	r.expectBlock("v", stamp("colourist", 0))
 
 	// A lost connection frees nothing.

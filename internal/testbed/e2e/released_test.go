@@ -135,7 +135,10 @@ func (r *rig) useReleasedVolumes() {
 		image := r.wanted(volume + ".img")
 		images[volume] = image
 		r.expectImage(0, volume, image)
-		if v, err := r.Admin.Volume(r.Context(), volume); err == nil && v.Owner != nil { // as the changelog says of an owner with no tag
+		v, err := r.Admin.Volume(r.Context(), volume)
+		r.must(err)
+		if v.Owner != nil { // as the changelog says of an owner with no tag
+			r.expectReadOnly(r.connect(0, volume), "a client of another identity")
 			r.expectReadOnly(r.connectFrom(v.Owner.Identity, 0, volume), "another client at the owner's address")
 			r.do("volume release " + volume + " --no-bar --yes")
 		}
