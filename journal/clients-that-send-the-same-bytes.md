@@ -1,7 +1,7 @@
 # Clients that send the same bytes
 
 These five bugs are open. Independent testers (models) found them. In each, two histories give the cluster the same bytes, from the same addresses, at the same moments. One must be refused, and the other served.
-No rule can do both, so each has a test that is expected to fail. Refusing both was weighed each time, as it was [for clients with no tag](untagged-clients-were-taken-for-one.md).
+No rule can do both, so each has a test that is expected to fail. That does not show that no fix exists: refusing both is one, as it was [for clients with no tag](untagged-clients-were-taken-for-one.md). The last column has its price.
 
 | test | must be refused | must be served | refusing both would |
 | --- | --- | --- | --- |
@@ -11,5 +11,16 @@ No rule can do both, so each has a test that is expected to fail. Refusing both 
 | `TestAClientBehindAForkingRelayIsKnownAgain` | A relay's child ends without `DISC`. Another client writes. A new child connects for the old client. | A shell's child, such as fio, ends without `DISC`. Another client writes. The shell runs it again. | Need an operator after any program on a socket is killed. Both are new children of one parent, and the cache is in a process that `attach` never sees. |
 | `TestAWriteGivenUpOnALaterConnectionNeverLandsOnAnEarlierOnes` | B's first write is held on its way. The client gives it up, and writes on the earlier connection A. B's write arrives, and B's TCP answers. | A migration's source A writes. Its target B, which was already open, then sends its first write. | Fail the first write after every live migration. |
 
-The last has a way out that was designed and not built: fence A, hang up on B without carrying its write out, and let a client that still wants the write repeat it on a new connection.
-But a client that does not reconnect would get an error for a migration. And where A's gateway cannot be asked whether A has written, so would any client that has only changed gateways under a cut.
+## What was tried
+
+Another tester (a model) argued that four of these prices could be paid. Each of the four was then built in its smallest form, a few lines, and run in the simulation. Each made its bug's test stop showing the bug.
+None was kept, since each gives an error to a client that follows the released manual and does nothing wrong.
+
+| attempt | what it broke |
+| --- | --- |
+| `/own` with no start never takes a lost owner's place | The guest's own return after its gateway restarts got `EPERM` (`TestAGuestWithAStartIsNoReturnOfOneWithout`). That is the released recipe. |
+| A first write that replaces a connection fences it, and is hung up on in place of being carried out | A tool that does not reconnect lost its connection at its first write, if its identity had another that was open or lost (`TestASharedVolumeForgetsUntaggedReadersThatLeaveInOrder`, `TestASharedVolumeForgetsThoseThatReturnAndSayGoodbye`). Asking whether the earlier one has written would spare some. It was not built, since it would not spare a migration without `reconnect-delay`, or a new client whose predecessor's gateway is dead. |
+| `attach` keeps a process's token past its goodbye | None of the tests that were run. But a program that stays running, closes the volume and opens it for a later turn is just what the bug's test does, and it got a read-only export, which no `readmit` clears. It does nothing for TCP either. |
+| A socket's processes are treated as clients of a port | Processes were no longer told apart (`TestASecondProcessOnOneSocketIsReadOnly`, and others). Doing so only for a lost process was not built: a killed program would need an operator once another had written, and the manual promises that a new process needs none. |
+
+The saved guest could be told from the others if a resumed guest kept its start, and the log remembered every start that had been followed. That needs a recipe which stores the start with the saved state, and does nothing for the present one. It was not built.
