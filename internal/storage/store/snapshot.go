@@ -78,7 +78,7 @@ func (x *index) wholeSize() int64 {
 	const perUnit, perEntry, perMask, perMissing = 256, 16, 32, 64
 	var missing int64
 	for _, u := range x.units {
-		missing += int64(len(u.missing.chunks) + len(u.changes.Chunks) + len(u.recent.writes))
+		missing += int64(len(u.missing.chunks) + len(u.changes.Chunks) + max(len(u.recent.writes)-1, 0)) // perUnit allows for the last write
 	}
 	sparse := min(x.chunks, x.chunks*ChunkBlocks-x.blocks.Load())
 	return int64(len(x.units))*perUnit + x.chunks*perEntry + sparse*perMask + missing*perMissing
