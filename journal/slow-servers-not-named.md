@@ -27,16 +27,14 @@ We did not judge by the clients' reads, since one bad sector or a deep queue mak
 
 ## A narrow port
 
-`TestAServerBehindANarrowPortIsNotCalledDown`: one port passes 128 KiB/s.
+Still open. `TestAServerBehindANarrowPortIsNotCalledDown`: one port passes 128 KiB/s.
 
-**Cause.** The verdict came 65 ms after the port narrowed. Its first packet took 125 ms, so nothing could have told it from a dead machine.
+**Cause.** The verdict comes 65 ms after the port narrows. Its first packet takes 125 ms, so nothing can tell it from a dead machine by then.
 
-**Fix.** The partners of a machine from which nothing comes still go on alone at once, which is right in both cases. The verdict waits for 750 ms more of silence. `TestASilentMachineIsCalledDownWithinASecond` checks that it comes.
-Waiting with the approval too would have made clients stall that long at every loss of power.
+**What failed.** We let the partners of a wholly silent machine go on alone at once, as before, and gave the verdict only after 750 ms more of silence. The test then passed, in 40 runs of 40. We undid that, for three reasons.
 
-`TestDropoutsAsAMatterOfCourseEarnPatience` had wanted one `down` from six dropouts of 140 ms. It now wants none, and approvals against the first server only.
-`TestDeadServerIsWitnessedInOneEntry` keeps its limits for the approvals, and wants the verdict in one more entry. `TestNewsOfAFailoverWaitsUnlessThereIsOther` keeps its times, counted from the verdict.
+- Policy acts on `down`. A drain that began in those 750 ms took another course, and `TestDrainDuringReadErrorsLosesNothing` failed in 11 runs of 24: `status` listed one server as keeping the missing blocks, not two.
+- Three other tests require the verdict to come with the approval, and had to be changed.
+- The server still lost its copies, and was named `slow` in only 7 runs of 16. In the rest it had no verdict at all.
 
-**Cost.** `down` comes 0.75 s later after a loss of power or a cut, in a log entry of its own. On real processes, in one trial on a loaded machine, a rack that was cut off stalled clients for 120 ms, and was called `down`.
-
-**What remains.** Such a server was named `slow` within the test's 10 s in 5 runs of 8. In another 8 runs, of 30 s, it was named in 2. We think that a server with no copy to serve raises no doubt of its own, while the leader takes under 32 KiB in 0.1 s for no evidence. No fix was tried, and the test excuses that.
+Waiting with the approval too would stall clients that long at every loss of power. It was not built.

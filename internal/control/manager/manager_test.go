@@ -102,13 +102,8 @@ func TestDeadServerIsWitnessedInOneEntry(t *testing.T) {
 		askers.Wait()
 		took, entries := time.Since(began), f.leader().Status().Applied-before
 		// The log has been idle, so an empty entry goes first, to show that it commits.
-		if v := f.verdicts(); took > 150*time.Millisecond || entries != 2 || len(v) != 0 {
+		if v := f.verdicts(); took > 150*time.Millisecond || entries != 2 || len(v) != 1 || v[0].Kind != cluster.VerdictDown {
 			t.Errorf("after %v of virtual time and %d entries, the verdicts are %+v", took, entries, v)
-		}
-		time.Sleep(queueSilence + 50*time.Millisecond)
-		entries = f.leader().Status().Applied - before
-		if v := f.verdicts(); entries != 3 || len(v) != 1 || v[0].Kind != cluster.VerdictDown {
-			t.Errorf("once the silence has lasted, there are %d entries, and the verdicts are %+v", entries, v)
 		}
 	})
 }
@@ -284,14 +279,11 @@ func TestNewsOfAFailoverWaitsUnlessThereIsOther(t *testing.T) {
 			}
 			return count
 		}
-		for earlier, dead := range []string{"s1", "s4"} { // of one rack, so neither is the partner that has to ask
+		for _, dead := range []string{"s1", "s4"} { // of one rack, so neither is the partner that has to ask
 			partner := f.partnerOf(dead)
 			f.crash(dead)
 			if asked, granted := f.degrade(partner, dead, wire.Unreachable, time.Second); asked == 0 || granted != asked {
 				t.Fatalf("got %d of %d units", granted, asked)
-			}
-			for began := time.Now(); len(f.verdicts()) <= earlier && time.Since(began) < time.Second; {
-				time.Sleep(time.Millisecond)
 			}
 			if time.Sleep(30 * time.Millisecond); informed() > 0 {
 				t.Errorf("%d nodes were told at once", informed())

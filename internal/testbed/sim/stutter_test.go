@@ -20,16 +20,3 @@ func TestAStutteringServerIsNotCalledDown(t *testing.T) {
 		}
 	})
 }
-
-// Its copies are dropped at once, but nothing tells it from a narrow port until the silence has lasted.
-func TestASilentMachineIsCalledDownWithinASecond(t *testing.T) {
-	tell(t, busyVolume, func(s *story) {
-		s.underLoad(func() {
-			s.isolate(true, "s1")
-			time.Sleep(time.Second)
-			if down := s.decided("mark-down"); down != 1 {
-				s.Errorf("there were %d verdicts", down)
-			}
-		})
-	})
-}
