@@ -6,9 +6,10 @@ import (
 	"hash/crc32"
 	"net/url"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
@@ -36,9 +37,9 @@ const (
 	clearKeptEvery = 5 * time.Second
 )
 
-// keptFiles counts the files. Its lock is held while they are written or deleted.
+// keptFiles counts the files. Its turn is held while they are written or deleted, which waits for the disk.
 type keptFiles struct {
-	mu    sync.Mutex
+	turn  *semaphore.Weighted
 	count atomic.Int64
 }
 
@@ -100,8 +101,10 @@ func (s *Server) keep(id cluster.UnitID, offset int64, blocks store.Mask) error 
 }
 
 func (s *Server) writeKept(id cluster.UnitID, offset int64, chunk []byte, blocks store.Mask) error {
-	s.kept.mu.Lock()
-	defer s.kept.mu.Unlock()
+	if err := s.kept.turn.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
+	defer s.kept.turn.Release(1)
 	for first, n := range blocks.Runs() {
 		if s.store.Usage().Full && s.kept.count.Load() >= keptWhenFull {
 			return store.ErrNoSpace
@@ -127,8 +130,10 @@ func (s *Server) clearKept() {
 }
 
 func (s *Server) clearKeptOnce() error {
-	s.kept.mu.Lock()
-	defer s.kept.mu.Unlock()
+	if err := s.kept.turn.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
+	defer s.kept.turn.Release(1)
 	names, err := s.fs.List()
 	if err != nil {
 		return err
