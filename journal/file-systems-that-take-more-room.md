@@ -16,3 +16,5 @@ The cost is one system call a second, which was not measured, and those refusals
 
 We first gave this up, because we thought that finding shared extents meant walking millions at each start. But a copy shares a whole file, so any part shows it. Only the end of the sharing needs a whole lap.
 Treating all XFS as copy-on-write would have ended overwrites on every full server. A marker file would miss a copy that was made just before an upgrade.
+
+Another independent tester (a model) then filled the disk after a restart. Overwrites had ended the sharing where the looks begin, so they took seconds to reach any. The first look is now a whole lap, in the background.

@@ -88,3 +88,15 @@ func TestADeviceIsConnectedWithNoScheduler(t *testing.T) {
 		t.Errorf("its scheduler is %q", got)
 	}
 }
+
+// A pipe stands for the kernel's file, which takes no change while a read waits for the cluster.
+func TestADeviceCanBeAbortedWhileItsSchedulerIsTurnedOff(t *testing.T) {
+	root := fakeMachine(t, map[string]string{"nbd-client": notesDisconnects + "echo Connected /dev/nbd0"})
+	run(t, root, "timeout", "30", "sh", "-ec", `mkfifo sys/block/nbd0/queue/scheduler
+		./nbd-device connect v gateway >/dev/null 2>&1 &
+		until [ -s calls ]; do ./nbd-device abort v; sleep 0.01; done
+		cat sys/block/nbd0/queue/scheduler; wait $!`)
+	if got := run(t, root, "cat", "calls"); got != "/dev/nbd0\n" {
+		t.Errorf("it disconnected %q", got)
+	}
+}

@@ -44,7 +44,7 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 	s.workers.Go(c.run)
 	s.workers.Go(s.reclaim)
 	if o.Kind.MayShare {
-		s.workers.Go(s.watchSharing)
+		s.workers.Go(func() { s.watchSharing(sharingRest) })
 	}
 	return s, nil
 }

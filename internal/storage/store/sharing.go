@@ -9,12 +9,13 @@ const sharingRest = time.Second
 // copy that way, and an overwrite of such a block then takes new room.
 //
 // A copy shares all of a file, so a look at any part finds it. The looks go round the files, a few
-// hundred extents at a time. Only a whole lap that finds nothing shows that the sharing has ended.
-func (s *Store) watchSharing() {
+// hundred extents at a time. Overwrites end the sharing bit by bit, so only a whole lap shows
+// that none is left. That goes for the first look too, since a copy may be older than this process.
+func (s *Store) watchSharing(rest time.Duration) {
 	var at extentCursor
-	for {
+	for first := true; ; first = false {
 		was := s.space.copyOnWrite.Load()
-		shared, err := at.findShared(s, was)
+		shared, err := at.findShared(s, was || first)
 		switch {
 		case err != nil: // the last finding stands, and a disk that is bad fails its reads too
 		case shared && !was:
@@ -24,7 +25,7 @@ func (s *Store) watchSharing() {
 			s.space.copyOnWrite.Store(false)
 		}
 		select {
-		case <-time.After(sharingRest):
+		case <-time.After(rest):
 		case <-s.quit:
 			return
 		}

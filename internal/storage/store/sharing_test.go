@@ -44,4 +44,10 @@ func TestOverwritesOfSharedBlocksNeverFillTheDisk(t *testing.T) {
 
 	must(t, os.RemoveAll(copied))
 	await("overwrites are refused, though the copy has gone", func() bool { return !s.Usage().Spent })
+
+	must(t, s.Close())
+	must(t, exec.Command("cp", "--reflink=always", folder+"/"+dataName(stripes-1), copied).Run())
+	s = open(t, disk.OS(folder), Options{})
+	s.workers.Go(func() { s.watchSharing(time.Hour) })
+	await("the first look missed an older copy, of which only a part is still shared", func() bool { return s.Usage().Spent })
 }
