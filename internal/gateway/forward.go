@@ -80,7 +80,11 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 }
 
 // anotherServes reports whether a workstation that is turned away may have somewhere to go.
+// A gateway that hears no leader cannot tell: it may be the only one on its side of a partition, and nobody insists at it.
 func (g *Gateway) anotherServes() bool {
+	if !g.member.HearsLeader() {
+		return false
+	}
 	for _, node := range g.member.View().Nodes() {
 		if node.Role == cluster.Gateway && !node.Draining && !node.Down && node.Fenced == 0 {
 			return true

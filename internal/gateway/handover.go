@@ -79,10 +79,22 @@ func (h *handover) route(p *piece) (hop, wire.Code) {
 		return hop{}, wire.OK
 	}
 	best, untried := h.best(p)
-	if at := p.to; at.kind == wire.KindForward && (at.peer == best || (!overdue(at.peer) || h.waitsInLine(at.peer)) && (!at.insist || !untried)) {
+	if at := p.to; at.kind == wire.KindForward && (at.peer == best || h.stays(p, untried)) {
 		return at, wire.OK
 	}
 	return hop{peer: best, kind: wire.KindForward, insist: h.insists && !untried}, wire.OK
+}
+
+// stays reports whether a piece had better stay with a gateway that is not the best one.
+//
+// Once it has been given back, the best is only a guess. And a piece that is taken out of a long queue must cross all
+// of it again, so one that needs longer than a turn would never get through. It stays until that gateway gives it back.
+func (h *handover) stays(p *piece, untried bool) bool {
+	at := p.to
+	if (!overdue(at.peer) || h.waitsInLine(at.peer)) && (!at.insist || !untried) {
+		return true
+	}
+	return p.refusals > 0 && at.peer.Silent() < timing.MaxKeep && at.peer.BehindQueue()
 }
 
 // best returns the gateway for a piece, and whether that has yet to give its unit back.
@@ -226,10 +238,17 @@ func (h *handover) use(c *candidate) {
 }
 
 // tryNext gives the next gateway its turn, unless there is none but the current one.
+//
+// Home's turn lasts until it gives a piece back again. Between the others' turns it may never have a piece for long enough to serve it.
 func (h *handover) tryNext() bool {
 	for range h.gateways {
 		name := h.gateways[h.next%len(h.gateways)]
 		h.next++
+		if home := h.home; home != nil && home.failed && home.name == name && home == h.near[0] {
+			home.failed = false
+			clear(home.gaveBack)
+			return true
+		}
 		if len(h.near) > 0 && name == h.near[0].name {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/transport/timing"
 )
 
@@ -17,15 +18,18 @@ type work struct {
 
 	probing    bool // until the peer is heard from, or until probeUntil
 	probeUntil time.Duration
+	seekUntil  time.Duration // see Seek
+	seeking    bool          // the peer has not been heard from since
+	foundAt    time.Time     // see Found
 	waiters    int           // in Reach
 	reached    chan struct{} // closed for them when the peer is heard from; may be nil
 }
 
 func (w *work) noteWork(now time.Duration, hasCalls bool) {
-	w.probing = w.probing && (now < w.probeUntil || w.waiters > 0)
+	w.probing = w.probing && (now < w.probeUntil || w.seeking && now < w.seekUntil || w.waiters > 0)
 	wanted := hasCalls || w.probing
 	if wanted || w.wanted {
-		w.usedUntil = now + watchFor
+		w.usedUntil = max(now, w.seekUntil) + watchFor
 	}
 	w.wanted = wanted
 }
@@ -33,11 +37,14 @@ func (w *work) noteWork(now time.Duration, hasCalls bool) {
 func (w *work) probe(now time.Duration) { w.probing, w.probeUntil = true, now+probeFor }
 
 // answered notes that the peer has been heard from, by some route.
-func (w *work) answered() {
-	w.probing = false
-	if w.reached != nil {
-		close(w.reached)
-		w.reached = nil
+func (p *Peer) answered() {
+	if healed := p.Cell() == cluster.Cut && p.carrier == p.direct; p.sought() && !healed {
+		p.foundAt = time.Now()
+	}
+	p.probing, p.seeking = false, false
+	if p.reached != nil {
+		close(p.reached)
+		p.reached = nil
 	}
 }
 
@@ -47,6 +54,24 @@ func (p *Peer) Probe() {
 		p.probe(p.clock)
 		p.check = true
 	})
+}
+
+// Seek is for a caller that gives up now and will be back within the time given. Until then the link
+// looks for a route as hard as if somebody waited, and it keeps the one that it finds.
+func (p *Peer) Seek(within time.Duration) {
+	p.update(func() {
+		p.probe(p.clock)
+		p.seeking, p.seekUntil = true, p.clock+within
+	})
+}
+
+func (p *Peer) sought() bool { return p.seeking && p.clock < p.seekUntil }
+
+// Found returns when a Seek last showed that its caller had given up too soon: the peer was only late, or there was a detour.
+func (p *Peer) Found() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.foundAt
 }
 
 // Reach probes the peer afresh and reports whether it answered, by any route, before ctx ended.
@@ -75,7 +100,7 @@ func (p *Peer) Reach(ctx context.Context) (answered bool) {
 }
 
 // awaited reports whether somebody waits for the peer: there is more than a Probe.
-func (p *Peer) awaited() bool { return p.calls.first != nil || p.waiters > 0 }
+func (p *Peer) awaited() bool { return p.calls.first != nil || p.waiters > 0 || p.sought() }
 
 // routine reports whether the peer is wanted only for reports, sweeps and watches.
 func (p *Peer) routine() bool { return p.calls.routine() && p.waiters == 0 }
