@@ -26,7 +26,7 @@ Both scripts pass: no `EIO`, and from 30 s on no request over 0.4 s.
 
 A peer to which every route is lossy is surveyed for as long as it is in use. A detour on a sound path that is then cut is replaced 0.2 s later than others.
 Calls return to a healed direct link up to 20 s later. Queries and answers have a new field. Speed was not measured.
-A clean route that is congested counts as unsound, so only the ordinary search can find it.
+A clean route that is congested needed [a further fix](narrow-clean-route.md).
 
 ## Wrong guesses
 

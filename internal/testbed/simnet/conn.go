@@ -33,6 +33,7 @@ type pipe struct {
 	unread             int           // bytes in segments
 	ended              bool          // the last segment is an end
 	sent, acknowledged uint64        // bytes; acknowledged is as of the last Delivered
+	packets, resent    uint32        // packets includes those that were resent
 	lastDelay          time.Duration // of the last segment that was read
 	takenAt            time.Time     // when it was
 	clearAt            time.Time     // when a throttled link has carried what was written

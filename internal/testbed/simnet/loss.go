@@ -40,9 +40,18 @@ func (p *pipe) tooLarge(bytes int) bool {
 // lose delays a pipe by the time that it takes to send some bytes again.
 func (p *pipe) lose(bytes int) {
 	share := max(p.net.losses[p.route.from], p.net.losses[p.route.to], p.net.damage[p.route].Loss)
-	for ; share > 0 && bytes > 0; bytes -= lossyPacket {
-		for pause := firstResend; p.net.rng.Float64() < share; pause = min(2*pause, lastResend) {
+	for ; bytes > 0; bytes -= lossyPacket {
+		p.packets++
+		for pause := firstResend; share > 0 && p.net.rng.Float64() < share; pause = min(2*pause, lastResend) {
+			p.packets, p.resent = p.packets+1, p.resent+1
 			p.clearAt = time.Now().Add(max(0, time.Until(p.clearAt)) + pause)
 		}
 	}
+}
+
+// Resent counts the packets that this end has sent, and how many of those were lost ones sent again.
+func (c *conn) Resent() (packets, again uint32) {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	return c.out.packets, c.out.resent
 }

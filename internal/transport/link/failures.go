@@ -57,6 +57,9 @@ func (s *steering) detourFailed(c *conn) {
 	s.peer.node.routing(func(r *route.Router, now time.Duration) { r.Failed(now, c.relays) })
 	s.failures.note(s.peer.clock)
 	s.mending.mishap(s.peer.clock)
+	if s.mending.uses(c) {
+		s.mending.left++
+	}
 }
 
 // checkFailures gives up on detours for a while if none is any good.

@@ -120,7 +120,7 @@ func (s *steering) overdue() bool {
 		p.sight(c)
 	}
 	switch {
-	case quiet < timing.MinPatience:
+	case quiet < timing.MinPatience+s.soundLeeway():
 		return false
 	case s.waitsForRepairs():
 		return quiet >= timing.Cut // by then a new direct connection has had its chance

@@ -43,6 +43,7 @@ type pulse struct {
 
 	flushesAtVisit uint64
 	atLastProbe    sendCount
+	sampled        resends
 }
 
 // listen reports whether bytes have arrived on c since it was last asked.

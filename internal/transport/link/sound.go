@@ -17,6 +17,7 @@ import (
 type mending struct {
 	// The run of mishaps: each came within timing.Memory of the last.
 	mishaps         int
+	left            int // how many were failures of the sound path
 	firstAt, lastAt time.Duration
 
 	survey *route.Search // may be nil
@@ -29,7 +30,7 @@ type mending struct {
 // mishap notes that a detour has failed or has stood still. A long silence counts again every timing.Cut.
 func (m *mending) mishap(now time.Duration) {
 	if m.recent(now) == 0 {
-		m.mishaps, m.firstAt = 0, now
+		m.mishaps, m.left, m.firstAt = 0, 0, now
 	}
 	m.mishaps, m.lastAt, m.settled = m.mishaps+1, now, false
 }
@@ -82,7 +83,7 @@ func (s *steering) standsStill() bool {
 	switch {
 	case p.stalled && m.recent(p.clock) > severalFailures && p.clock-m.firstAt < timing.Memory:
 		return true // those detours have left their links stuck, so that none echoes
-	case c == nil || !p.wanted || p.quiet(c) < suspectAfter:
+	case c == nil || !p.wanted || p.quiet(c) < suspectAfter+s.soundLeeway():
 		return false
 	case c.relayed || s.allLossy():
 		return true
@@ -130,9 +131,46 @@ func (p *Peer) isSound() bool {
 	return p.sound()
 }
 
-// sound reports whether the direct link is. Heavy loss can pass for a queue.
+// sound reports whether the direct link is. Heavy loss can pass for a queue, and a queue for some loss,
+// so a link with a queue is judged by the share of its packets that TCP has had to send again.
 func (p *Peer) sound() bool {
-	return p.outage == nil && p.node.now() >= max(p.unsoundUntil, p.queue.Load().until)
+	now := p.node.now()
+	if now < p.queue.Load().until {
+		return !p.bad() && now < p.seldomLosesUntil && now >= p.oftenLosesUntil
+	}
+	return p.outage == nil && now >= p.unsoundUntil
+}
+
+// A link seldom loses packets if under one in oftenLost is sent again, out of at least fairSample.
+const oftenLost, fairSample = 8, 8
+
+// sampleResends takes a pong on a direct connection.
+func (p *Peer) sampleResends(c *conn) {
+	if !p.queued() {
+		c.sampled = resends{}
+		return
+	}
+	now := c.sock.resends()
+	sent, again := now.sent-c.sampled.sent, now.again-c.sampled.again
+	switch {
+	case c.sampled == resends{}: // what was sent before the queue says nothing of it
+	case sent < fairSample:
+		return
+	case again*oftenLost < sent:
+		p.seldomLosesUntil = p.readAt + timing.Memory
+	default:
+		p.oftenLosesUntil = p.readAt + timing.Memory
+	}
+	c.sampled = now
+}
+
+// soundLeeway is the extra patience with the sound path. It may be narrow, and the paths that would echo sooner are known to be worse.
+// Calls that leave it start again from their first byte, so the patience doubles until they get through.
+func (s *steering) soundLeeway() time.Duration {
+	if s.mending.uses(s.peer.carrier) {
+		return min(2*timing.Retry<<min(s.mending.left, 2), timing.MaxKeep)
+	}
+	return 0
 }
 
 // lostPackets notes that the direct link has held up a packet by losing it.
@@ -140,7 +178,7 @@ func (p *Peer) lostPackets() { p.unsoundUntil = p.readAt + timing.Memory }
 
 // testSound is testDirect with the largest probes. A link that is known to lose packets needs none.
 func (p *Peer) testSound() {
-	if p.clock < p.largeUntil-timing.Retry/2 || p.readAt < p.unsoundUntil-timing.Memory/2 {
+	if p.clock < p.largeUntil-timing.Retry/2 || p.readAt < p.unsoundUntil-timing.Memory/2 && !p.sound() {
 		return
 	}
 	p.largeUntil = p.clock + timing.Retry

@@ -1,0 +1,24 @@
+# A narrow clean route lost to lossy detours
+
+An independent tester (a model) found it on real processes, while checking [the survey of sound links](lossy-detours-hide-a-clean-route.md). One node of the clean chain had a port of 4 MiB/s.
+Requests got `EIO` up to 50 s into the fault. With the lossy links dead, nothing waited over 7 s.
+
+## Cause
+
+Heavy loss can pass for a queue, so no link with a queue counted as sound. And the calls left the sound path when its queue held them for 0.2 s, for a lossy path that echoed sooner.
+
+## Fix
+
+- A link with a queue is sound if TCP has sent fewer than one in eight of its packets again since the queue appeared (`link/sound.go`).
+- The sound path may be silent for 2 s before it is doubted. That doubles each time that it is left, up to 8 s.
+
+`TestANarrowRouteIsFoundAmongLossyOnes` fails without the fix at 1 MiB/s. The tester's script passes.
+
+## Cost
+
+If the sound path is then cut, or its server dies, the calls wait that much longer for another route. In `TestASoundRouteIsFoundAmongDamagedOnes` the longest call took up to 7 s in 32 runs.
+
+## What failed
+
+- We first counted the packets from before the queue too. Links that had just turned lossy then passed for sound, and the longest call in that test went from 3 s to 12 s.
+- With a patience of 1 s, or one that began at 0.5 s, calls kept leaving a path of 1 MiB/s, and the new survey's probes filled it further.
