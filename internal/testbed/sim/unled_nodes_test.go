@@ -9,9 +9,10 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/known"
 )
 
-// These are stories of nodes that must wait for the managers, although their other links work.
+// These are stories of nodes that wait for the managers, although their other links work.
 
 // gaveEIO reports whether a request got EIO. Any other error ends the story.
 func (s *story) gaveEIO(err error) bool {
@@ -23,7 +24,7 @@ func (s *story) gaveEIO(err error) bool {
 	return false
 }
 
-func TestAFencedGatewayWhoseLinksHealWaitsForTheManagers(t *testing.T) {
+func TestAFencedGatewayWhoseLinksHealServesWithoutTheManagers(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		c := s.connect("w1", "g1")
 		s.write(c, '1')
@@ -36,9 +37,8 @@ func TestAFencedGatewayWhoseLinksHealWaitsForTheManagers(t *testing.T) {
 		s.isolate(true, away...)
 		s.cutBetween(false, []string{"g1"}, s.named("s"))
 		time.Sleep(recovery)
-		if !s.gaveEIO(c.Write(blockOf('3'), 0)) {
-			s.Error("a fenced gateway wrote")
-		}
+		failed := s.gaveEIO(c.Write(blockOf('3'), 0))
+		known.Bug(s, known.Always, failed, "a gateway that reaches every server gives EIO, since no manager can lift its fence")
 
 		s.isolate(false, away...)
 		s.expect(c, '2')
@@ -59,6 +59,9 @@ func TestANodeWithANewAddressJoinsOnceItReachesAManager(t *testing.T) {
 		s.nodes["g3"].Addr = "g3:7001"
 		s.must(s.Start("g3"))
 		time.Sleep(recovery)
+		if joined() != before {
+			s.Error("g3 joined with no link to a manager, so the cut did not hold")
+		}
 
 		s.cutBetween(false, []string{"g3"}, s.named("m"))
 		s.await("g3 to join", func() bool { return joined() > before })
