@@ -7,4 +7,11 @@ The drain waits for that workstation, as it does for a plain client. A draining 
 
 `TestADrainingGatewayServesAnAttachThatReachesNoOther` fails without the fix, and also checks that the attach leaves once it can. The tester's script passes.
 
-The cost is that such a workstation may send each piece twice, first without insisting. That was not measured.
+## Beyond a partition
+
+Another independent tester (a model) then put the draining gateway on the far side of a partition, with both copies. Every read gave `EIO`, since an attach insists only at a gateway that hears the leader, if it has one.
+A gateway that hears no leader cannot know that another serves, so it now turns nobody away. `TestADrainingGatewayBeyondAPartitionServesAnAttach` fails without that, and the tester's script passes.
+
+## Cost
+
+A workstation that insists may send each piece twice, first without insisting. That was not measured.

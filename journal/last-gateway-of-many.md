@@ -19,5 +19,4 @@ In an outage each waiting workstation shakes hands with up to 12 gateways a seco
 
 - With the shorter turns alone, a piece was still pausing when the next gateway was ready. So it never went back to the one that hears the leader, which only needed a detour.
 - At 2 gateways a second, an outage of 5 s linked an attach to 15 of 20, which `TestAnOutageLinksAnAttachToFewGateways` caught. The pace now leaves out the six that need no turn.
-- The lap and the longest search were not run together at full size. From reading the code: a gateway that hears no leader searches for only 2 s at each turn,
-  so among 120 it may miss a route to both copies that takes longer to find.
+- The lap and the longest search were not run together at full size. [A search now outlasts its turn](search-ended-with-a-turn.md).
