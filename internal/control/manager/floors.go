@@ -69,12 +69,15 @@ func (b *floorBatch) hasDoubled() bool {
 func (b *floorBatch) prune(s *placement.State) []wire.Floor {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.floors, func(id cluster.UnitID, f wire.Floor) bool {
-		u := s.Unit(id)
-		return u == nil || s.Restoring() || !u.Raises(f.Head()) || !s.Knows(f.Epoch)
-	})
+	maps.DeleteFunc(b.floors, func(_ cluster.UnitID, f wire.Floor) bool { return !raises(s, f) })
 	b.left = len(b.floors)
 	return slices.Collect(maps.Values(b.floors))
+}
+
+// raises reports whether a floor is of this state's history, and above its unit's.
+func raises(s *placement.State, f wire.Floor) bool {
+	u := s.Unit(f.Unit)
+	return u != nil && !s.Restoring() && u.Raises(f.Head()) && s.Knows(f.Epoch)
 }
 
 // remove forgets committed floors, unless they have risen since.

@@ -40,6 +40,9 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 		return wire.Joined{Replace: replace}, nil
 	}
 	// The new process reads its floors once, so its predecessor's last report goes first.
+	if from.Role == cluster.Server && q.Cluster != 0 {
+		<-l.gathered
+	}
 	if err := l.commitFloors(); err != nil {
 		return wire.Joined{}, err
 	}

@@ -77,11 +77,16 @@ func (m *Manager) askAll(ctx context.Context, q peerCall) ([]consensus.Member, [
 }
 
 // peerCall asks a manager for its status, and perhaps first to end its wait.
-type peerCall struct{ Release bool }
+// With FloorsFrom it also asks for the floors that it has and the log may lack, from that unit on.
+type peerCall struct {
+	Release    bool
+	FloorsFrom cluster.UnitID `cbor:",omitempty"`
+}
 
 type peerReply struct {
 	Status consensus.Status
 	Error  string
+	Floors *savedFloors `cbor:",omitempty"`
 }
 
 func (m *Manager) askManager(ctx context.Context, name string, q peerCall) (peerReply, error) {
@@ -97,6 +102,9 @@ func (m *Manager) answerPeer(ctx context.Context, _ cluster.Identity, q peerCall
 		if err := m.log.Release(ctx); err != nil {
 			reply.Error = err.Error()
 		}
+	}
+	if q.FloorsFrom != 0 {
+		reply.Floors = m.floorsFrom(q.FloorsFrom)
 	}
 	reply.Status = m.Status()
 	return reply, wire.OK

@@ -1,10 +1,8 @@
 package server
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"slices"
 
@@ -40,7 +38,7 @@ func readBoots(fsys disk.FS, prefix, server string) (*boots, error) {
 	var failure error
 	for _, file := range []string{prefix + bootsFile, prefix + bootsCopy} {
 		data, err := disk.ReadFile(fsys, file)
-		if b := new(boots); err == nil && unseal(data, b) {
+		if b := new(boots); err == nil && wire.UnmarshalFile(data, b) {
 			return b, b.check(file, server)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -108,21 +106,9 @@ func (b *boots) confirm(id cluster.Nonce, server string) (changed bool) {
 
 func (b *boots) save(fsys disk.FS) error {
 	for _, file := range []string{bootsFile, bootsCopy} {
-		if err := disk.WriteFile(fsys, file, seal(b)); err != nil {
+		if err := disk.WriteFile(fsys, file, wire.MarshalFile(b)); err != nil {
 			return fmt.Errorf("record this server's starts on the disk: %w", err)
 		}
 	}
 	return nil
-}
-
-// seal encodes one of the server's small files: CBOR, followed by its CRC-32.
-func seal(v any) []byte {
-	data := wire.Marshal(v)
-	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-}
-
-// unseal undoes seal, and reports whether the data was intact.
-func unseal(data []byte, v any) bool {
-	end := len(data) - crc32.Size
-	return end >= 0 && crc32.ChecksumIEEE(data[:end]) == binary.LittleEndian.Uint32(data[end:]) && wire.Unmarshal(data[:end], v) == nil
 }

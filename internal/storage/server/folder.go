@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"causeway/internal/base/words"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/store"
 )
@@ -32,7 +33,7 @@ func checkFolder(fsys disk.FS) error {
 			continue
 		}
 		data, err := disk.ReadFile(fsys, name)
-		if err != nil || unseal(data, new(struct{ Version int })) {
+		if err != nil || wire.UnmarshalFile(data, new(struct{ Version int })) {
 			return err
 		}
 	}

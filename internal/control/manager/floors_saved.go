@@ -1,0 +1,150 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/placement"
+	"causeway/internal/storage/disk"
+)
+
+// While the log takes nothing, a manager may be alone in knowing of a write, for any time. So it then keeps its floors in a file,
+// and a leader asks every manager for theirs before it admits its first server. No write waits for either.
+
+const (
+	floorsFile    = "floors"
+	floorsVersion = 1
+	// floorsRest is how many times as long as a save took the log then has its disk to itself.
+	floorsRest = 4
+)
+
+// savedFloors is the content of the file.
+type savedFloors struct {
+	Version int
+	Cluster cluster.Nonce
+	Floors  []wire.Floor
+}
+
+// floorKeeper has what the file does.
+type floorKeeper struct {
+	saved atomic.Pointer[savedFloors] // nil if there is no file
+}
+
+// load does without a file that cannot be read: a manager's disk may always be empty.
+func (k *floorKeeper) load(folder disk.FS) error {
+	var saved savedFloors
+	data, err := disk.ReadFile(folder, floorsFile)
+	if err != nil || !wire.UnmarshalFile(data, &saved) {
+		return nil //nolint:nilerr // as above
+	}
+	if saved.Version != floorsVersion {
+		return errors.New("the file " + floorsFile + " is of a later format: run the version of causeway that wrote it, or a newer one")
+	}
+	k.saved.Store(&saved)
+	return nil
+}
+
+// unlogged returns the saved floors that a state lacks, or may lack because it has yet to catch up.
+func (k *floorKeeper) unlogged(s *placement.State) []wire.Floor {
+	saved := k.saved.Load()
+	if saved == nil || s.Cluster() != 0 && s.Cluster() != saved.Cluster {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(saved.Floors), func(f wire.Floor) bool { return f.Epoch <= s.Epoch() && !raises(s, f) })
+}
+
+// knownFloors returns the highest floor of each unit that this manager has and the log may lack, in the order of their units.
+func (m *Manager) knownFloors() (known savedFloors) {
+	m.View(func(s *placement.State) {
+		known = savedFloors{floorsVersion, s.Cluster(), append(m.floors.prune(s), m.keeper.unlogged(s)...)}
+	})
+	if saved := m.keeper.saved.Load(); known.Cluster == 0 && saved != nil {
+		known.Cluster = saved.Cluster
+	}
+	slices.SortFunc(known.Floors, func(a, b wire.Floor) int { return cmp.Or(cmp.Compare(a.Unit, b.Unit), b.Head().Compare(a.Head())) })
+	known.Floors = slices.CompactFunc(known.Floors, func(a, b wire.Floor) bool { return a.Unit == b.Unit })
+	return known
+}
+
+// keepFloors runs until the manager stops. It writes nothing while the log works.
+func (m *Manager) keepFloors() {
+	ctx, cancel := context.WithCancel(context.Background())
+	m.tasks.Go(func() { <-m.log.Done(); cancel() })
+	for failing, took := false, time.Duration(0); wait.Sleep(ctx, floorsEvery+floorsRest*took); {
+		began := time.Now()
+		err := m.saveFloors()
+		took = min(time.Since(began), time.Second)
+		if err != nil && !failing {
+			m.cfg.Log.Warn("cannot save the file "+floorsFile+", which exposes servers' disks that were put back; trying again", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (m *Manager) saveFloors() error {
+	saved := m.keeper.saved.Load()
+	if m.Healthy() != nil {
+		known := m.knownFloors()
+		if len(known.Floors) == 0 || saved != nil && slices.Equal(known.Floors, saved.Floors) {
+			return nil
+		}
+		if err := disk.WriteFile(m.cfg.FS, floorsFile, wire.MarshalFile(known)); err != nil {
+			return err
+		}
+		m.keeper.saved.Store(&known)
+		return nil
+	}
+	needed := false
+	m.View(func(s *placement.State) { needed = len(m.keeper.unlogged(s)) > 0 })
+	if saved == nil || needed {
+		return nil
+	}
+	if err := m.cfg.FS.Remove(floorsFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	m.keeper.saved.Store(nil)
+	return nil
+}
+
+// floorsFrom returns one page of knownFloors.
+func (m *Manager) floorsFrom(first cluster.UnitID) *savedFloors {
+	known := m.knownFloors()
+	at, _ := slices.BinarySearchFunc(known.Floors, first, func(f wire.Floor, id cluster.UnitID) int { return cmp.Compare(f.Unit, id) })
+	known.Floors = known.Floors[at:min(at+floorsPerEntry, len(known.Floors))]
+	return &known
+}
+
+// gatherFloors adds to the batch what the managers in reach know, this one's file included.
+func (l *leader) gatherFloors() {
+	defer close(l.gathered)
+	var own cluster.Nonce
+	l.View(func(s *placement.State) { own = s.Cluster() })
+	var asking sync.WaitGroup
+	for _, member := range l.log.Status().Members {
+		asking.Go(func() {
+			for next, full := cluster.UnitID(1), true; full; {
+				ctx, cancel := context.WithTimeout(l.ctx, peerWait)
+				reply, _ := l.askManager(ctx, member.Name, peerCall{FloorsFrom: next})
+				cancel()
+				page := reply.Floors
+				if page == nil || page.Cluster != own || len(page.Floors) == 0 {
+					return
+				}
+				for _, f := range page.Floors {
+					l.floors.add(f)
+				}
+				next, full = page.Floors[len(page.Floors)-1].Unit+1, len(page.Floors) == floorsPerEntry
+			}
+		})
+	}
+	asking.Wait()
+}
