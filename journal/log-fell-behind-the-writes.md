@@ -26,7 +26,7 @@ So the log's lag has no bound that does not stop clients.
 
 The lag matters only when a server returns on a disk that was put back. The leader already committed the floors that it had heard before it admitted that server. But if the leader changed, they were lost,
 and a slow log often changes its leader. Servers report to every manager, so now every manager keeps the floors that the log lacks, and the next leader commits them first.
-A write is then missed only if that manager had not heard of it, or has restarted since. No write waits.
+A write is then missed only if that manager had not heard of it, or has restarted since, which was [narrowed later](floors-lost-at-a-managers-restart.md). No write waits.
 
 The test is `TestANewLeaderExposesCopiesThatWerePutBackWhileTheLogHung` in `sim`, which read old data before. It was not run on real processes.
 The cost is memory on managers that do not lead, up to one floor for each unit. That was not measured.
