@@ -8,5 +8,5 @@
 
 **Cause.** That release kept no list of destroyed volumes, and its restores skip IDs. So the upgrade counts as destroyed only the absent IDs after the last skip (`placement/destroyed.go`).
 
-**Why it stays.** The records are the same if the volume is alive, and its only disks were left out of a restore from a still older backup. To call it destroyed would have those disks [delete it](restore-condemned-a-live-volume.md).
+**Why it stays.** The records are the same if the volume is alive, and its only disks were left out of a restore from a still older backup. To call it destroyed was [a worse bug](restore-condemned-a-live-volume.md).
 Delete it again, or restore from a backup that was taken after the upgrade.

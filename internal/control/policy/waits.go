@@ -156,6 +156,8 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: u.Secondary},
 					"No copy is known to have every write, but the one that is set aside on %s was written after the others: accept it.", name(newest))
 			case addForSpare(u, u.Secondary):
+			case staleCopyServes(u) && u.LostInRestore():
+				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, "%s, or accept %s's copy, which may lack the latest writes and, unless it was whole, older data too.", lost, name(u.Secondary))
 			case staleCopyServes(u):
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, "%s, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", lost, name(u.Secondary))
 			case !b.state.Node(u.Secondary).DiskLost:
