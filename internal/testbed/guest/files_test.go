@@ -70,12 +70,16 @@ func (a *archive) saveUnsynced(w *workstation, busy int) {
 
 // saveAtExit leaves files in the page cache, and a program that has nothing open there until it is told to end. It then saves one more.
 // systemd also signals the processes that appear while it ends the others, so those of the save ignore that.
-// Another program keeps the ext4 volume busy. The other volume stays idle, since a busy mount would hide an unmount that comes too early.
+// Another program keeps one volume busy. The other stays idle, since a busy mount would hide an unmount that comes too early.
 func (a *archive) saveAtExit(w *workstation) {
 	a.Helper()
+	busy := "ext4"
+	if a.way == plain {
+		busy = "xfs"
+	}
 	a.save(w, false, `clip; clip
 		type=$(findmnt --noheadings --output FSTYPE --target .)
-		if [[ $type == ext4 ]]; then sleep 3600 & fi
+		if [[ $type == `+busy+` ]]; then sleep 3600 & fi
 		cd /
 		(trap 'trap "" TERM; sleep 3; cd "$OLDPWD" && clip; exit' TERM; touch /job/$name.waits; while :; do sleep 3600 & wait || true; done) >/job/$name.errors 2>&1 &
 		until [[ -e /job/$name.waits ]]; do sleep 0.1; done`)

@@ -154,7 +154,10 @@ func TestSignedRecordServesThoseThatHearNoManager(t *testing.T) {
 		time.Sleep(2 * time.Second) // for the leader to have a report from the secondary
 		s.isolate(true, s.a, "g1")
 		go func() { _, _ = s.Admin().Maintenance(s.Context(), s.a, true) }() // it answers only once catalogs have it, which may be too late
-		for s.unit().Copies[0] != s.b {
+		for began := time.Now(); s.unit().Copies[0] != s.b; {
+			if time.Since(began) > time.Minute {
+				s.Fatal("maintenance did not hand the unit over")
+			}
 			time.Sleep(5 * time.Millisecond)
 		}
 		time.Sleep(20 * time.Millisecond)
