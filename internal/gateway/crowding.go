@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
@@ -24,6 +25,12 @@ func (r *routes) waitsInLine(p *piece, unit *route) bool {
 
 // queuesAtFullPort lets a forwarded piece try one other gateway, whose port may be wider. If all are full, any more tries only fill them further.
 func (p *piece) queuesAtFullPort() bool { return !p.forwarded || p.insisted || p.again }
+
+// feedsTheQueue reports whether a write that a server has just refused would do harm if it were sent again now. A long queue at a port keeps a
+// primary from its secondary, so it refuses. If the same data keeps coming, that queue never drains.
+func (p *piece) feedsTheQueue() bool {
+	return p.to.kind == wire.KindIO && len(p.body.B) > 0 && p.lane.BehindQueue()
+}
 
 func (h *handover) portIsFull() bool { return h.link.PortIsFull() }
 

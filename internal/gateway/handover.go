@@ -125,10 +125,10 @@ func (h *handover) answered(p *piece, code wire.Code, _ []byte) (again bool) {
 		delete(home.gaveBack, p.io.Unit)
 		home.failed = len(home.gaveBack) > 0
 	}
-	if code == wire.OK {
+	if code == wire.OK || code == wire.Stale {
 		h.keepers.served(p)
 	}
-	if code == wire.Stale { // see makeWay
+	if code == wire.Stale { // its stand-in was served
 		return true
 	}
 	if !retriable(code) || len(h.near) == 0 {

@@ -39,6 +39,7 @@ type piece struct {
 	refusals      int
 	refusedAt     time.Time // the last time that it was refused, and not just sent elsewhere
 	retryAt       time.Time
+	probing       bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
 	parallel      parallel
 	watch         watch
 

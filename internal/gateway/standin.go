@@ -3,6 +3,7 @@ package gateway
 import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
 )
 
 // A gateway reads a sender's pieces in order, and only as it has memory for them. Those with no route must not hold
@@ -22,11 +23,20 @@ func (ds *deadlines) hasNoRoute(p *piece) bool {
 
 // makeWay replaces a forwarded piece with its stand-in, if it has no route and holds its sender's other pieces up.
 func (d *dispatcher) makeWay(p *piece) {
-	if p.request == nil || !d.deadlines.hasNoRoute(p) || !p.request.HoldsUpOthers() {
-		return
+	if p.request != nil && d.deadlines.hasNoRoute(p) && p.request.HoldsUpOthers() {
+		d.recall(p)
+		p.useStandIn()
 	}
-	d.recall(p)
-	p.io = wire.IO{Op: wire.Read, Unit: p.io.Unit, Epoch: p.io.Epoch, Offset: p.io.Offset, Length: min(p.io.Length, 1), Seen: p.io.Seen}
+}
+
+// wouldPileUp reports whether a large piece that has just come may be in a late peer's queue already. A queue that is
+// new looks like a cut until something comes through it. Meanwhile a piece goes round the gateways, and would leave a copy at each turn.
+func (ds *deadlines) wouldPileUp(p *piece, to *link.Peer) bool {
+	return p.request != nil && p.again && p.attempt == 0 && p.size() > parallelLimit && overdue(to) && !ds.portIsFull && !to.BehindQueue()
+}
+
+func (p *piece) useStandIn() {
+	p.io, p.probing = p.firstByte(), false
 	p.request.DropBody()
 	p.request, p.body = nil, buf.Buf{}
 	done := p.done
@@ -36,4 +46,8 @@ func (d *dispatcher) makeWay(p *piece) {
 		}
 		done(code, nil, buf.Buf{})
 	}
+}
+
+func (p *piece) firstByte() wire.IO {
+	return wire.IO{Op: wire.Read, Unit: p.io.Unit, Epoch: p.io.Epoch, Offset: p.io.Offset, Length: min(p.io.Length, 1), Joined: p.io.Joined, Seen: p.io.Seen}
 }
