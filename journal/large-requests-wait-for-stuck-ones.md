@@ -1,16 +1,18 @@
 # Requests with no route hold up other volumes' large ones
 
-Fixed for one volume, and still open for several. It was known from the simulation.
+Fixed for one volume, and for requests that come during an outage. Still open for those that lose their route while they hold the last pool. It was known from the simulation.
 
 **How it showed.** Sixteen connections with one read of 32 MiB each, and no route, filled both pools that a request of over 4 MiB can use. A read of 8 MiB from a healthy volume then waited for their deadline, 15 s.
 
 **Cause.** A request holds its memory while it waits for a route. Clients that only stop reading are hung up on after 5 s, but these have done no wrong.
 
-**Fix.** At most half of the last pool waits for any one volume. It was not tried on real processes.
+**Fix.** At most half of the last pool waits for any one volume. And a request of over 4 MiB enters that pool only once one byte of each of its units has answered. If none does by the deadline, it gets `EIO`, and has held nothing.
+On real processes, behind 18 connections to three volumes with no route, a healthy read of 8 MiB had waited 14 s, and now does not wait. Their last `EIO` came after 15 s, in place of 30.
 
-**Tests.** `TestRequestsWithNoRouteDoNotDelayAnotherVolume`. `TestSeveralVolumesWithNoRouteDoNotDelayAnother` shows what is left, and is expected to fail.
+**Tests.** `TestRequestsWithNoRouteDoNotDelayAnotherVolume`. `TestSeveralVolumesWithNoRouteDoNotDelayAnother`, `TestLargeRequestsWithNoRouteLeaveTheLastPoolFree`.
+`TestVolumesThatLoseTheirRouteMidRequestDoNotDelayAnother` shows what is left, and is expected to fail.
 
-**Cost.** While the shared pool is full, one volume's large requests are read at half the former depth. If it has no route, the last of them get their `EIO` up to twice as late.
+**Cost.** While the shared pool is full, one volume's large requests are read at half the former depth, and each takes one more round trip. If it loses its route under them, the last of them get their `EIO` up to twice as late.
 
 **What failed.** Counting a request in its volume's half until its reply was sent doubled the wait behind clients that had stopped reading.
 

@@ -12,4 +12,7 @@ By reading, those reads and the garbage collector's slack explain the peak. We d
 With 120 gateways on 3 cores, a server's heap was 365 MiB, and its next collection was due at 640. So the collector's slack is about half of the peak. The gateways were so starved that most reads failed, so that is only a rough guide.
 
 The floors count in the pool, so 120 of them hold about 120 MiB. A hard cap at half of the default `memory` would never be reached, and would pass the test without lowering that peak.
-A lower cap can be held by the unsent replies of gateways that are cut off, and would then stop every other gateway's large reads. Neither was built.
+A lower cap can be held by the unsent replies of gateways that are cut off, and would then stop every other gateway's large reads.
+
+A cap at half of `memory`, checked before each of a gateway's calls is read, was tried in the simulation. The test's reads then held 32 MiB in place of 90.
+But while they were stuck, one small call from a quiet gateway got no answer in 10 s, where now it is served. That trades memory for an outage of healthy units, so it was taken out.

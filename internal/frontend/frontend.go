@@ -58,6 +58,9 @@ type Export interface {
 	// order, and must not block. Every request must be finished in the end,
 	// even after Close: until then its memory counts against the front end.
 	Submit(*Request)
+	// Reach tells, once, whether a range answered before a request for it would have failed for want of a
+	// route. It changes nothing, and needs next to no memory. It is called as Submit is, and must not block.
+	Reach(offset, length int64) <-chan bool
 	// Parting may be called once, if a goodbye is known to follow requests that have yet to be submitted.
 	Parting()
 	// Close is called once, as soon as the client is known to have left, and

@@ -58,10 +58,13 @@ func describe(v *cluster.Volume, readOnly, joinable bool) frontend.Info {
 // Info implements frontend.Export.
 func (e *export) Info() frontend.Info { return e.info }
 
+// timeout is how long its requests wait for a route.
+func (e *export) timeout() time.Duration { return max(e.deadline(), e.patience) }
+
 // Parting implements frontend.Export. Requests before a goodbye are still carried
 // out, but the volume is not free until they end. So they get only the usual time.
 func (e *export) Parting() {
-	if usual := e.usualDeadline(); max(e.deadline(), e.patience) > usual {
+	if usual := e.usualDeadline(); e.timeout() > usual {
 		time.AfterFunc(usual, e.giveUp)
 	}
 }
@@ -104,7 +107,7 @@ func (e *export) Withdraw() {
 
 // Submit implements frontend.Export.
 func (e *export) Submit(req *frontend.Request) {
-	j := &job{e: e, req: req, began: time.Now(), timeout: max(e.deadline(), e.patience)}
+	j := &job{e: e, req: req, began: time.Now(), timeout: e.timeout()}
 	j.left.Store(1)
 	if j.writes() {
 		e.writer.writes.Add(1)

@@ -14,13 +14,18 @@ import (
 )
 
 // waitBehind returns how long a read of 8 MiB from a healthy volume waits, while 16 clients of other volumes have the largest reads and no route.
-func (r *rig) waitBehind(volumes int) time.Duration {
+// With lostFirst it was gone before they came.
+func (r *rig) waitBehind(volumes int, lostFirst bool) time.Duration {
 	const clients = 16 // half fill the shared pool, and the rest could fill the last one
 	r.countReads()
 	for i := range volumes {
-		r.Backend[fmt.Sprint("lost", i)] = &nbdtest.Disk{Size: diskSize, Intercept: func(q *frontend.Request) {
+		disk := &nbdtest.Disk{Size: diskSize, Intercept: func(q *frontend.Request) {
 			time.AfterFunc(15*time.Second, func() { q.Done(frontend.IOError) })
 		}}
+		if lostFirst {
+			disk.Unreachable = 15 * time.Second
+		}
+		r.Backend[fmt.Sprint("lost", i)] = disk
 	}
 	results, p := make(chan error, clients), make([]byte, nbd.MaxPayload)
 	for i := range clients {
@@ -42,15 +47,25 @@ func (r *rig) waitBehind(volumes int) time.Duration {
 
 func TestRequestsWithNoRouteDoNotDelayAnotherVolume(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
-		if took := r.waitBehind(1); took != 0 {
+		if took := r.waitBehind(1, false); took != 0 {
 			t.Errorf("a read of 8 MiB from a healthy volume waited %v", took)
 		}
 	})
 }
 
 func TestSeveralVolumesWithNoRouteDoNotDelayAnother(t *testing.T) {
+	for _, volumes := range []int{2, 16} {
+		withRig(t, func(t *testing.T, r *rig) {
+			if took := r.waitBehind(volumes, true); took != 0 {
+				t.Errorf("behind %d volumes, a read of 8 MiB from a healthy one waited %v", volumes, took)
+			}
+		})
+	}
+}
+
+func TestVolumesThatLoseTheirRouteMidRequestDoNotDelayAnother(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
-		took := r.waitBehind(2)
+		took := r.waitBehind(2, false)
 		known.Bug(t, known.Always, took > 0, fmt.Sprintf("a read of 8 MiB from a healthy volume waited %v", took))
 	})
 }

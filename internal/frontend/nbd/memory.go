@@ -19,6 +19,7 @@ import (
 // more comes from the shared pool, if that has room. The last pool gives one request, of any size, to a
 // connection that holds nothing. So while the shared pool is hoarded, everyone else still runs, at a
 // lower depth. At most half of the last pool waits for one device, since all its clients may lose their route together.
+// And a request that is too large for the reserve enters it only once its range has answered, so those that come in an outage hold none of it.
 // For as long as anyone must queue, clients that have stopped are hung up on.
 const (
 	reserveBytes = 512 << 20
@@ -107,7 +108,7 @@ func (m *account) try(held charge, cost int64) charge {
 		return charge{requests: 1, reserve: cost}
 	case m.shared.TryAcquire(cost):
 		return charge{requests: 1, shared: cost}
-	case held.requests == 0 && m.share.TryAcquire(cost):
+	case held.requests == 0 && cost <= reserveShare && m.share.TryAcquire(cost):
 		if m.lone.TryAcquire(cost) {
 			return charge{requests: 1, lone: cost}
 		}

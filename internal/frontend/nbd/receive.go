@@ -62,7 +62,9 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 		cost = c.zeroingCost(int64(h.Offset), length)
 	}
 	r, err := c.admit(ctx, h, cost, payloadOf(h))
-	if err != nil {
+	if errors.Is(err, errNoRoute) {
+		return c.answerAtOnce(ctx, h, EIO)
+	} else if err != nil {
 		return err
 	}
 	r.Op, r.Offset, r.Length = op, int64(h.Offset), length
@@ -190,7 +192,7 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (
 	taken := c.memory.try(c.holding(), cost)
 	if taken.requests == 0 {
 		var err error
-		if taken, err = c.await(ctx, cost, payload); err != nil {
+		if taken, err = c.await(ctx, h, cost, payload); err != nil {
 			return nil, err
 		}
 		if err := cmp.Or(ctx.Err(), c.checkEnd(payload)); err != nil {
@@ -209,7 +211,7 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (
 
 // await waits for the connection's own requests to make room, and queues behind
 // other connections only when it has none.
-func (c *conn) await(ctx context.Context, cost, payload int64) (charge, error) {
+func (c *conn) await(ctx context.Context, h proto.Header, cost, payload int64) (charge, error) {
 	look := time.NewTicker(lookForEndEvery)
 	defer look.Stop()
 	for held := c.holding(); held.requests > 0; held = c.holding() {
@@ -229,7 +231,34 @@ func (c *conn) await(ctx context.Context, cost, payload int64) (charge, error) {
 	if taken := c.memory.try(charge{}, cost); taken.requests > 0 {
 		return taken, nil
 	}
+	if cost > reserveShare && (h.Command == proto.CmdRead || h.Command == proto.CmdWrite) {
+		if err := c.reach(ctx, h, look.C); err != nil {
+			return charge{}, err
+		}
+	}
 	return c.memory.queue(ctx, cost)
+}
+
+var errNoRoute = errors.New("the request has no route")
+
+// reach waits until a request's range has answered.
+func (c *conn) reach(ctx context.Context, h proto.Header, look <-chan time.Time) error {
+	answer := c.export.Reach(int64(h.Offset), int64(h.Length))
+	for {
+		select {
+		case reached := <-answer:
+			if !reached {
+				return errNoRoute
+			}
+			return nil
+		case <-look:
+			if err := c.checkEnd(payloadOf(h)); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func (c *conn) readPayload(p []byte) error {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/frontend"
@@ -38,6 +39,8 @@ type Disk struct {
 	ReadOnly bool
 	// Intercept, if set, gets every request in place of Serve, to delay it or do it wrong.
 	Intercept func(*frontend.Request)
+	// Unreachable, if set, is how long Reach takes to fail.
+	Unreachable time.Duration
 	// OnParting, if set, is called when a goodbye is found ahead.
 	OnParting func()
 
@@ -48,6 +51,13 @@ type Disk struct {
 // Info implements frontend.Export.
 func (d *Disk) Info() frontend.Info {
 	return frontend.Info{Device: d, Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true, Stretch: d.Stretch}
+}
+
+// Reach implements frontend.Export.
+func (d *Disk) Reach(_, _ int64) <-chan bool {
+	reached := make(chan bool, 1)
+	time.AfterFunc(d.Unreachable, func() { reached <- d.Unreachable == 0 })
+	return reached
 }
 
 // Parting implements frontend.Export.

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Reach implements frontend.Export. It reads one byte of each unit in the range. Any answer shows
+// a route, even an error: a write can mend a block that cannot be read.
+func (e *export) Reach(offset, length int64) <-chan bool {
+	v, began, reached := &e.volume, time.Now(), make(chan bool, 1)
+	first, last := offset/v.UnitSize, (offset+length-1)/v.UnitSize
+	var left atomic.Int64
+	var missed atomic.Bool
+	left.Store(last - first + 1)
+	e.reads.Add(1)
+	done := func(code wire.Code, _ []byte, _ buf.Buf) {
+		if code == wire.TimedOut {
+			missed.Store(true)
+		}
+		if left.Add(-1) > 0 {
+			return
+		}
+		e.reads.Add(-1)
+		if missed.Load() {
+			e.counts.finished(nil, wire.TimedOut, time.Since(began))
+		}
+		reached <- !missed.Load()
+	}
+	for i := first; i <= last; i++ {
+		e.dispatcher.submit(&piece{
+			io:     wire.IO{Op: wire.Read, Unit: cluster.UnitOf(v.ID, int(i)), Offset: max(offset-i*v.UnitSize, 0), Length: 1},
+			opened: v.Swapped + 1, began: began, deadline: began.Add(e.timeout()), givenUp: &e.ended, done: done,
+		})
+	}
+	return reached
+}
