@@ -12,4 +12,6 @@
 
 **Cost.** One byte in a forwarded piece's header. If two ports are full, a piece can wait at the second though a third is free.
 
-**What is left.** Each piece may still be sent twice or more, so such ports serve well under their rate. The limit of the deadline plus 105 s still holds.
+**What is left.** At 1 MiB/s one run served nothing, and every request got `EIO` at the limit of 120 s. `eio-behind-very-narrow-gateway-ports` shows that, and is expected to fail.
+In a trace, one read was sent to its server 7 times in the first 2 s, before any gateway had measured its queue. Each copy's answer then had to cross a narrow port.
+The next thing to try is a [stand-in](pieces-with-no-route-fill-a-gateway.md) before every further copy of a large piece, and not only when its primary is late.

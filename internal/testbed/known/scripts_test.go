@@ -27,6 +27,7 @@ func TestScripts(t *testing.T) {
 		alone  bool // it takes many cores, or gigabytes
 	}{
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
+		{name: "eio-behind-very-narrow-gateway-ports", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {
