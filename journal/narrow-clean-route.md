@@ -10,15 +10,17 @@ Heavy loss can pass for a queue, so no link with a queue counted as sound. And t
 ## Fix
 
 - A link with a queue is sound if TCP has sent fewer than one in eight of its packets again since the queue appeared (`link/sound.go`).
-- The sound path may be silent for 2 s before it is doubted. That doubles each time that it is left, up to 8 s.
+- The sound path may be silent for 2 s before a new survey begins, and for 4 s before the calls leave it. Both double once it has been left.
 
 `TestANarrowRouteIsFoundAmongLossyOnes` fails without the fix at 1 MiB/s. The tester's script passes.
 
 ## Cost
 
-If the sound path is then cut, or its server dies, the calls wait that much longer for another route. In `TestASoundRouteIsFoundAmongDamagedOnes` the longest call took up to 7 s in 32 runs.
+If the sound path is then cut, or its server dies, the calls wait that much longer for another route. In `TestASoundRouteIsFoundAmongDamagedOnes` the longest call took up to 10 s in 50 runs.
 
 ## What failed
 
 - We first counted the packets from before the queue too. Links that had just turned lossy then passed for sound, and the longest call in that test went from 3 s to 12 s.
 - With a patience of 1 s, or one that began at 0.5 s, calls kept leaving a path of 1 MiB/s, and the new survey's probes filled it further.
+- At first the survey began only when the calls left. They then took the same path again at once, which ended it. If the last survey had been wrong, nothing was ever served:
+  `TestASoundRouteIsFoundAmongDamagedOnes` caught that in about one run of 50.

@@ -83,7 +83,7 @@ func (s *steering) standsStill() bool {
 	switch {
 	case p.stalled && m.recent(p.clock) > severalFailures && p.clock-m.firstAt < timing.Memory:
 		return true // those detours have left their links stuck, so that none echoes
-	case c == nil || !p.wanted || p.quiet(c) < suspectAfter+s.soundLeeway():
+	case c == nil || !p.wanted || p.quiet(c) < suspectAfter+s.soundLeeway()/2:
 		return false
 	case c.relayed || s.allLossy():
 		return true
@@ -165,10 +165,11 @@ func (p *Peer) sampleResends(c *conn) {
 }
 
 // soundLeeway is the extra patience with the sound path. It may be narrow, and the paths that would echo sooner are known to be worse.
-// Calls that leave it start again from their first byte, so the patience doubles until they get through.
+// Calls that leave it start again from their first byte, so the patience then doubles.
+// The survey may be wrong about the path, so the next one begins halfway, in time to find another before this one is taken again.
 func (s *steering) soundLeeway() time.Duration {
 	if s.mending.uses(s.peer.carrier) {
-		return min(2*timing.Retry<<min(s.mending.left, 2), timing.MaxKeep)
+		return timing.MaxKeep / 2 << min(s.mending.left, 1)
 	}
 	return 0
 }
