@@ -10,13 +10,13 @@ Heavy loss can pass for a queue, so no link with a queue counted as sound. And t
 ## Fix
 
 - A link with a queue is sound if TCP has sent fewer than one in eight of its packets again since the queue appeared (`link/sound.go`).
-- The sound path may be silent for 2 s before a new survey begins, and for 4 s before the calls leave it. Both double once it has been left.
+- The sound path may be silent for 4 s before the calls leave it. If two surveys running have found it, the next waits for half of that. Both double once it has been left.
 
 `TestANarrowRouteIsFoundAmongLossyOnes` fails without the fix at 1 MiB/s. The tester's script passes.
 
 ## Cost
 
-If the sound path is then cut, or its server dies, the calls wait that much longer for another route. In `TestASoundRouteIsFoundAmongDamagedOnes` the longest call took up to 10 s in 50 runs.
+If the sound path is then cut, or its server dies, the calls wait that much longer for another route. In `TestASoundRouteIsFoundAmongDamagedOnes` the longest call took up to 8.3 s in 50 runs.
 
 ## What failed
 

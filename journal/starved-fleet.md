@@ -20,7 +20,13 @@ That did not end the collapse. With the fix, the script's set-up failed in its o
 took 2.4 of its 3 cores when idle. After a power cut it had not settled in 55 s. Other work could run on those cores, so neither run was clean.
 
 A short profile of that lab had no one cause. Carried frames took 9% of the servers' time and 18% of the gateways', where the tester had found 29% overall. Dials took 4% and 14%.
-We did not try dropping the dials that a query asks for while a node is late, since some routes are found only by them. No test in CI shows the collapse.
+We did not try dropping the dials that a query asks for while a node is late, since some routes are found only by them.
+
+Later the script ran twice on cores with no other lab or test. Its set-up held, and both runs collapsed: no prompt read 51 and 92 s after the cut, with memory still rising. A lab of that size with no volume or client settled within a minute.
+The profile was as flat as before: carried frames 13%, dials 8%, handshakes 8%, answers to queries 6%. The logs had over 5,000 moves to a detour, with no fault in the network.
+
+No test in CI shows the collapse. `TestAStarvedFleetAddsNoWork`, which is expected to fail, shows what feeds it: with no link cut, 16 nodes whose connections are served only in turns exchange six times the frames that they do when healthy.
+Their timers are on time there, so it leaves out what a node saves when it notices its own lateness.
 
 ## What failed
 

@@ -24,6 +24,7 @@ type mending struct {
 	// path is the last that the survey found, if any. It is given until tryUntil to take the calls, and searches begin with it until preferUntil.
 	path                  route.Path
 	tryUntil, preferUntil time.Duration
+	confirmed             bool // the survey before found it too
 	settled               bool // the calls have had no mishap since they took it
 }
 
@@ -70,6 +71,7 @@ func (s *steering) mend() time.Duration {
 	if found != nil {
 		s.endMending()
 		s.endSearch() // the next one begins with this path
+		m.confirmed = slices.Equal(found, m.path)
 		m.path, m.tryUntil, m.preferUntil = found, p.clock+timing.Retry, p.clock+timing.Memory
 		m.settled = m.uses(c) && !silent
 	}
@@ -83,7 +85,7 @@ func (s *steering) standsStill() bool {
 	switch {
 	case p.stalled && m.recent(p.clock) > severalFailures && p.clock-m.firstAt < timing.Memory:
 		return true // those detours have left their links stuck, so that none echoes
-	case c == nil || !p.wanted || p.quiet(c) < suspectAfter+s.soundLeeway()/2:
+	case c == nil || !p.wanted || p.quiet(c) < suspectAfter, m.confirmed && p.quiet(c) < suspectAfter+s.soundLeeway()/2:
 		return false
 	case c.relayed || s.allLossy():
 		return true
@@ -166,7 +168,8 @@ func (p *Peer) sampleResends(c *conn) {
 
 // soundLeeway is the extra patience with the sound path. It may be narrow, and the paths that would echo sooner are known to be worse.
 // Calls that leave it start again from their first byte, so the patience then doubles.
-// The survey may be wrong about the path, so the next one begins halfway, in time to find another before this one is taken again.
+// The survey may be wrong about the path, so the next one begins at once, or halfway if the path is confirmed:
+// in time to find another before this one is taken again.
 func (s *steering) soundLeeway() time.Duration {
 	if s.mending.uses(s.peer.carrier) {
 		return timing.MaxKeep / 2 << min(s.mending.left, 1)

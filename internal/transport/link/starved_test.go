@@ -1,0 +1,57 @@
+package link_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/known"
+)
+
+// No link is cut, and every process gets a moment's turn about twice a second. A fleet
+// that answers this with more work than it does when all is well keeps itself starved.
+func TestAStarvedFleetAddsNoWork(t *testing.T) {
+	const spell = 20 * time.Second
+	simulate(t, 4, 12, func(t *testing.T, f *fleet) {
+		f.monitorAll()
+		time.Sleep(5 * time.Second)
+		var calls []*traffic
+		for _, g := range f.gateways {
+			for _, s := range f.servers {
+				calls = append(calls, drive(t, f.peer(g, s), 2*time.Second, 4096))
+			}
+		}
+		total := func() (frames, detours uint64) {
+			for _, n := range f.nodes {
+				frames, detours = frames+n.Stats().Frames, detours+n.Stats().Detours
+			}
+			return frames, detours
+		}
+		before, _ := total()
+		time.Sleep(spell)
+		healthy, _ := total()
+
+		var turns sync.WaitGroup
+		for i, a := range f.addresses {
+			turns.Go(func() {
+				host, random := f.Host(a.Name), rand.New(rand.NewPCG(1, uint64(i)))
+				for end := time.Now().Add(spell); time.Now().Before(end); time.Sleep(20 * ms) {
+					host.Pause()
+					time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
+					host.Resume()
+				}
+			})
+		}
+		turns.Wait()
+		starved, detours := total()
+		for _, tr := range calls {
+			tr.stop()
+		}
+		time.Sleep(10 * time.Second)
+		calls[0].finish(spell)
+		known.Bug(t, known.Always, starved-healthy > healthy-before,
+			fmt.Sprintf("a fleet that took %d frames while healthy took %d, and %d detours, while starved for as long", healthy-before, starved-healthy, detours))
+	})
+}
