@@ -38,3 +38,5 @@ We could not make a small simulation collapse for this reason. Most cases had on
 | All hosts' writes take turns in one queue, with 8 to 40 servers | Each fleet that kept up before its restart recovered within 30 s, with clients or without. One run did not end in the time that we gave it. |
 
 We also guessed that a node would count such round trips as crowding. After 20 s it has taken them for its distance, and does not slow down at all.
+
+On real processes we also tried a build in which a node that is late, or whose round trips are, searches only round links that are proved cut. The script's set-up collapsed in its one run, so we dropped that.
