@@ -15,7 +15,7 @@ So that an operator is rarely needed, the proofs now live in the store, and a re
 - Every unit lists its writes back to the last that both copies had (`store/recent.go`). Each write says how far back that is.
 - A lone primary's store logs the blocks written since, and takes that list over (`store/changes.go`). It goes on after a rebuild, for as long as the replaced copy is kept as a source.
 
-A block is proven if neither copy has written it since a head that both had.
+A block is proven if neither copy has written it since a version of its chunk that both had. At first a head did instead, and [that served wrong data](lost-write-was-proven-on-a-learner.md).
 
 **Tests.** In `sim`: `TestAResyncKeepsBlocksWithBadChecksumsThoughThePrimaryHasRestarted`, which was expected to fail, and those in `kept_test.go`. In `store`: `changes_test.go`.
 

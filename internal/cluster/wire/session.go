@@ -217,8 +217,6 @@ type Proof struct {
 	Blocks  BlockMask
 	Since   cluster.Head
 	Version uint64
-	// Until, unless zero, leaves out the blocks that a copy has written after Since in another epoch than Until's, or past Until.
-	Until cluster.Head `cbor:",omitzero"`
 }
 
 // Inspected answers Inspect.

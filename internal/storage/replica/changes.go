@@ -37,11 +37,12 @@ func (p *primary) unagreed() uint32 {
 	return uint32(p.local.head.Seq - min(agreed.Seq, p.local.head.Seq))
 }
 
-// Unchanged says which blocks of a chunk have not been written since the copies parted, and so which copies have them.
+// Unchanged says which blocks of a chunk are as they were at each of its versions since the copies last agreed.
+// It names no head: a learner may have taken a write that this copy then lost in a crash, and only the chunk's version shows that.
 // The caller has a Hold on those that it asks for.
 func (r *Replica) Unchanged(chunk int64) (proofs []wire.Proof) {
 	for _, c := range r.env.Store.Changes(r.env.rec.ID, chunk) {
-		proofs = append(proofs, wire.Proof{Blocks: store.Span(0, store.ChunkBlocks).Without(c.Blocks), Since: c.Since, Until: c.Until, Version: uint64(c.Base)})
+		proofs = append(proofs, wire.Proof{Blocks: store.Span(0, store.ChunkBlocks).Without(c.Blocks), Version: uint64(c.Base)})
 	}
 	return proofs
 }

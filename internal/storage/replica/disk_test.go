@@ -129,11 +129,11 @@ func (d *disk) Shortfall(cluster.UnitID) store.Shortfall           { return stor
 func (d *disk) LogsChanges(cluster.UnitID) bool                    { return d.changes.Chunks != nil }
 
 // Unwritten claims nothing, since no test here reads from a stale copy.
-func (d *disk) Unwritten(cluster.UnitID, int64, func(cluster.Head) bool) store.Mask {
+func (d *disk) Unwritten(cluster.UnitID, int64, store.Version) store.Mask {
 	return store.Mask{}
 }
 
-func (d *disk) Changes(_ cluster.UnitID, chunk int64) []store.LoggedChange {
+func (d *disk) Changes(_ cluster.UnitID, chunk int64) []store.Change {
 	return d.changes.Of(chunk, d.versions[chunk])
 }
 

@@ -97,9 +97,9 @@ type Store interface {
 	Terms(cluster.UnitID) cluster.Terms
 	Reached(cluster.UnitID) cluster.Head
 	Shortfall(cluster.UnitID) store.Shortfall
-	Unwritten(id cluster.UnitID, chunk int64, shared func(cluster.Head) bool) store.Mask
+	Unwritten(id cluster.UnitID, chunk int64, since store.Version) store.Mask
 	LogsChanges(cluster.UnitID) bool
-	Changes(id cluster.UnitID, chunk int64) []store.LoggedChange
+	Changes(id cluster.UnitID, chunk int64) []store.Change
 	Chunk(id cluster.UnitID, index int64) (store.Version, store.Mask, error)
 }
 

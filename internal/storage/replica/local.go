@@ -33,6 +33,8 @@ type local struct {
 // pendingOp is an op that is not yet durable.
 type pendingOp struct {
 	head cluster.Head
+	// chunk is the one that it changes, or -1. A trim of several only removes them, and nothing is proven of an absent chunk.
+	chunk int64
 	then
 }
 
@@ -75,7 +77,11 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	if op.Log != 0 {
 		l.logsChanges = op.Log == store.BeginLog
 	}
-	l.pending.Push(pendingOp{l.head, after})
+	chunk := op.Offset / cluster.ChunkSize
+	if op.Kind == store.Barrier || op.Kind == store.SetState {
+		chunk = -1
+	}
+	l.pending.Push(pendingOp{l.head, chunk, after})
 	l.noteSetChunk(op)
 	if table.Record(op.Writer); table.Horizon != l.writers.Horizon {
 		l.horizonAt = l.submitted

@@ -74,22 +74,24 @@ func (r *Replica) Repair(from *Donors, repairs []Repair, waiter any) wire.Code {
 // Proven returns the blocks of a chunk that some proof shows this copy to have up to date, whatever
 // else it lacks. The caller asks before and after it reads them, and trusts those in both answers.
 //
-// A chunk's version names the last write to it, so equal versions mean equal content. The
-// store shows a new version before the new blocks, so that counts only while no op is pending.
+// A chunk's version names the last write to it, so equal versions mean equal content. A proof by version says in which blocks the
+// primary still has that version's content, and the store says in which this copy has. Neither rests on what the other copy did.
+// The store shows a new version before the new blocks, so that counts only while no op on the chunk is pending.
 // A copy that is set aside may be of another history, where heads mean something else.
 func (r *Replica) Proven(chunk int64, proofs []wire.Proof) (blocks store.Mask) {
 	l := &r.local
-	version, _, err := l.Store.Chunk(l.rec.ID, chunk)
+	_, _, err := l.Store.Chunk(l.rec.ID, chunk)
 	if l.dropped || err != nil {
 		return blocks
 	}
 	sameHistory := l.rec.AsideOn(l.Self) == nil || slices.Contains(l.rec.Sources, l.Self)
+	settled := !slices.ContainsFunc(l.pending.All(), func(op pendingOp) bool { return op.chunk == chunk })
 	for _, p := range proofs {
 		switch {
-		case version != 0 && uint64(version) == p.Version && r.Settled():
-			blocks = blocks.Or(p.Blocks)
 		case sameHistory && l.hasReached(p.Since):
-			blocks = blocks.Or(l.unwritten(chunk, p).And(p.Blocks))
+			blocks = blocks.Or(p.Blocks)
+		case settled:
+			blocks = blocks.Or(l.Store.Unwritten(l.rec.ID, chunk, store.Version(p.Version)).And(p.Blocks))
 		}
 	}
 	return blocks
@@ -104,14 +106,6 @@ func (r *Replica) Settled() bool { return r.local.durable == r.local.submitted }
 // Accepting a loss starts another history, so a head from before that proves nothing.
 func (l *local) hasReached(head cluster.Head) bool {
 	return head != cluster.Head{} && head.Epoch >= l.rec.Accepted && l.Store.Reached(l.rec.ID).Compare(head) >= 0
-}
-
-// unwritten leaves out the blocks that this copy has written beyond the heads that a proof allows for. A former primary
-// may have writes that its successor never had. An epoch has one order of writes, so up to Until the copies share theirs.
-func (l *local) unwritten(chunk int64, p wire.Proof) store.Mask {
-	return l.Store.Unwritten(l.rec.ID, chunk, func(h cluster.Head) bool {
-		return p.Until == cluster.Head{} || h == p.Since || h.Compare(p.Since) > 0 && h.Epoch == p.Until.Epoch && h.Seq <= p.Until.Seq
-	})
 }
 
 // markMissing says what becomes of the blocks that the sender of a chunk could not read.

@@ -121,15 +121,9 @@ func (s *Store) LogsChanges(id cluster.UnitID) (logs bool) {
 	return logs
 }
 
-// LoggedChange is a Change, whose chunk was at Base from the head Since on. Until is the head at which its log began.
-type LoggedChange struct {
-	Change
-	Since, Until cluster.Head
-}
-
 // Of compares a chunk, which is at some version, with what it was when the log began, and before each recent
 // write up to then. It returns nothing if the chunk is absent, or may have had writes that the log does not list.
-func (l *ChangeLog) Of(chunk int64, at Version) (all []LoggedChange) {
+func (l *ChangeLog) Of(chunk int64, at Version) (all []Change) {
 	c, listed := l.Chunks[chunk]
 	if at == 0 || l.Chunks == nil || !listed && len(l.Chunks) >= maxChanged {
 		return nil
@@ -139,19 +133,19 @@ func (l *ChangeLog) Of(chunk int64, at Version) (all []LoggedChange) {
 	}
 	for _, w := range slices.Backward(l.before.writes) {
 		blocks := w.blocksIn(chunk)
-		if blocks.Empty() {
+		if blocks.Empty() || w.after != c.Base {
 			continue
 		}
-		all = append(all, LoggedChange{c, w.head, l.before.end()})
+		all = append(all, c)
 		if c = (Change{w.before, c.Blocks.Or(blocks)}); c.Base == 0 || c.Blocks == fullMask {
 			return all
 		}
 	}
-	return append(all, LoggedChange{c, l.before.from, l.before.end()})
+	return append(all, c)
 }
 
 // Changes asks a unit's ChangeLog about a chunk.
-func (s *Store) Changes(id cluster.UnitID, chunk int64) (all []LoggedChange) {
+func (s *Store) Changes(id cluster.UnitID, chunk int64) (all []Change) {
 	s.index.inspect(id, func(u *unit) { all = u.changes.Of(chunk, s.index.get(id, chunk).version) })
 	return all
 }

@@ -19,7 +19,7 @@ type recentWrites struct {
 type recentWrite struct {
 	head           cluster.Head
 	offset, length int64
-	before         Version // of the chunk at offset
+	before, after  Version // of the chunk at offset
 }
 
 // blocksIn returns the blocks of a chunk that the write changed.
@@ -53,7 +53,7 @@ func (l *recentWrites) add(r *record, last cluster.Head, before Version) {
 		return
 	}
 	*l = l.upTo(last)
-	l.writes = append(l.writes, recentWrite{r.Head, r.Offset, r.Length, before})
+	l.writes = append(l.writes, recentWrite{r.Head, r.Offset, r.Length, before, r.Version})
 	keep := int(min(r.Unagreed, maxUnagreed)) + 1
 	if drop := len(l.writes) - keep; drop >= keep { // so that each write is moved once
 		l.from, l.writes = l.headAfter(drop), slices.Delete(l.writes, 0, drop)
@@ -71,7 +71,7 @@ func (l recentWrites) end() cluster.Head { return l.headAfter(len(l.writes)) }
 func appendRecent(b []byte, l recentWrites) []byte {
 	b = appendNumbers(b, uint64(l.from.Epoch), l.from.Seq, uint64(len(l.writes)))
 	for _, w := range l.writes {
-		b = appendNumbers(b, uint64(w.head.Epoch), w.head.Seq, uint64(w.offset), uint64(w.length), uint64(w.before))
+		b = appendNumbers(b, uint64(w.head.Epoch), w.head.Seq, uint64(w.offset), uint64(w.length), uint64(w.before), uint64(w.after))
 	}
 	return b
 }
@@ -79,22 +79,26 @@ func appendRecent(b []byte, l recentWrites) []byte {
 func (d *decoder) recent() recentWrites {
 	l := recentWrites{from: d.head()}
 	for range d.count() {
-		l.writes = append(l.writes, recentWrite{d.head(), int64(d.atMost(cluster.MaxUnitSize)), int64(d.atMost(cluster.MaxUnitSize)), Version(d.number())})
+		l.writes = append(l.writes, recentWrite{d.head(), int64(d.atMost(cluster.MaxUnitSize)), int64(d.atMost(cluster.MaxUnitSize)), Version(d.number()), Version(d.number())})
 	}
 	return l
 }
 
-// Unwritten goes back from the highest head that a unit has reached, to the first that is shared. It returns the blocks
-// of a chunk that no write after that has changed, apart from a resync's. It returns none if it remembers no such head.
-func (s *Store) Unwritten(id cluster.UnitID, chunk int64, shared func(cluster.Head) bool) (blocks Mask) {
+// Unwritten returns the blocks of a chunk that are as they were at some version. It goes back from the chunk's present version,
+// through the recent writes that led to it. It returns none if they lead elsewhere, as after a change that is not among them.
+func (s *Store) Unwritten(id cluster.UnitID, chunk int64, since Version) (blocks Mask) {
 	s.index.inspect(id, func(u *unit) {
-		l, n := u.recent.upTo(u.reached), 0
-		for blocks, n = fullMask, len(l.writes); !shared(l.headAfter(n)); n-- {
-			if n == 0 {
-				blocks = Mask{}
-				return
+		at, same := s.index.get(id, chunk).version, fullMask
+		for _, w := range slices.Backward(u.recent.writes) {
+			if at == since || at == 0 {
+				break
 			}
-			blocks = blocks.Without(l.writes[n-1].blocksIn(chunk))
+			if written := w.blocksIn(chunk); w.after == at && !written.Empty() {
+				at, same = w.before, same.Without(written)
+			}
+		}
+		if at == since && at != 0 {
+			blocks = same
 		}
 	})
 	return blocks
