@@ -1,8 +1,9 @@
-# A drain moved an only copy while its partner was catching up
+# A drain can move an only copy while its partner is catching up
 
-The check from outside found this by chance, in `last-copy-move-loses-targets` on a busy machine. A unit's second copy lost its disk while the first was being drained. The move ended before the refill,
-so the unit had left its server and was still on one copy. The old server kept a spare, so nothing was lost until the scenario erased both.
+This is no bug, though we first took it for one. `last-copy-move-loses-targets`, in the check from outside, failed once on a busy machine. A unit's second copy lost its disk while the first was being drained.
+The move ended before the refill, so the unit had left its server and was still on one copy. The old server kept a spare, as the manual promises, and nothing was lost until the scenario erased both.
 
-The planner let the two race. Now an only copy does not move while its partner is catching up, and a move that is under way pauses. A partner that stalls or is out of reach is replaced first, as before.
+**What failed.** We made an only copy wait until its partner had caught up. An independent tester (a model) then put the partner behind a 1 MiB/s port. The drain waited for minutes with the data on one disk,
+where it had been on two within 2 s. That is worse, so we undid it.
 
-The test is `TestAnOnlyCopyStaysWhileItsPartnerCatchesUp`. The cost is that such a drain waits for the resync. A move that ends within a tick of the loss can still get through, and leaves its spare.
+The scenario was wrong to demand two current copies at that moment. If it finds one, it now erases that disk and demands every block back from the partner or the spare.

@@ -10,7 +10,8 @@ An I/O scheduler then gives it another tag, though the header has gone out with 
 
 **Test.** `TestADeviceIsConnectedWithNoScheduler` checks the setting. The tester's guest served 16 interrupted saves of 16 with it.
 
-**Cost.** The kernel merges and sorts fewer requests, which was not measured. People who run nbd-client themselves must make the setting, as the manual says.
+**Cost.** The kernel merges and sorts fewer requests, which was not measured, on every NBD device that was free. People who run nbd-client themselves must make the setting, as the manual says.
 
 **What failed.** We first turned the scheduler off before making the device's link. Another independent tester (a model) showed that the change waits for udev's first read, and so for a whole outage.
-If `attach` died meanwhile, `abort` found no link and the units hung for ever. The link now comes first: `TestADeviceCanBeAbortedWhileItsSchedulerIsTurnedOff`. A device's unit still starts only once that read has ended.
+If `attach` died meanwhile, `abort` found no link and the units hung for ever. The link now comes first: `TestADeviceCanBeAbortedWhileItsSchedulerIsTurnedOff`.
+The device's unit then still waited for that read, and the guests' test of an early boot failed. So free devices now lose their schedulers before one is connected.

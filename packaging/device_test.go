@@ -82,16 +82,20 @@ func TestTheEndOfAttachAbortsAnOlderPackagesConnection(t *testing.T) {
 }
 
 func TestADeviceIsConnectedWithNoScheduler(t *testing.T) {
-	root := fakeMachine(t, map[string]string{"nbd-client": "echo Connected /dev/nbd0"})
+	root := fakeMachine(t, map[string]string{"nbd-client": `cat "$ROOT/sys/block/nbd1/queue/scheduler" >"$ROOT/calls"; echo Connected /dev/nbd0`})
+	run(t, root, "mkdir", "-p", "sys/block/nbd1/queue")
 	run(t, root, "./nbd-device", "connect", "v", "gateway")
+	if got := run(t, root, "cat", "calls"); got != "none\n" {
+		t.Errorf("before it connected, a free device's scheduler was %q", got)
+	}
 	if got := run(t, root, "cat", "sys/block/nbd0/queue/scheduler"); got != "none\n" {
-		t.Errorf("its scheduler is %q", got)
+		t.Errorf("a new device's scheduler is %q", got)
 	}
 }
 
 // A pipe stands for the kernel's file, which takes no change while a read waits for the cluster.
 func TestADeviceCanBeAbortedWhileItsSchedulerIsTurnedOff(t *testing.T) {
-	root := fakeMachine(t, map[string]string{"nbd-client": notesDisconnects + "echo Connected /dev/nbd0"})
+	root := fakeMachine(t, map[string]string{"nbd-client": notesDisconnects + "echo Connected /dev/nbd0", "grep": `[ "$1" != -qF ] && exec /bin/grep "$@"`})
 	run(t, root, "timeout", "30", "sh", "-ec", `mkfifo sys/block/nbd0/queue/scheduler
 		./nbd-device connect v gateway >/dev/null 2>&1 &
 		until [ -s calls ]; do ./nbd-device abort v; sleep 0.01; done

@@ -69,9 +69,6 @@ func (p *plan) depart(d *departure, trash bool, o *obstacles) {
 			o.stalled = append(o.stalled, u.Target)
 		}
 		leaving := p.firstToLeave(d, u)
-		if p.awaitsSecond(u, leaving) {
-			continue
-		}
 		target := p.chooseTarget(d, u, leaving, o)
 		if target == 0 {
 			continue
@@ -93,19 +90,13 @@ func (p *plan) depart(d *departure, trash bool, o *obstacles) {
 // firstToLeave returns the copy that a departure replaces next. A unit on one copy gets a second
 // before it gives up the first, if its stale copy is not catching up and another server can replace that.
 func (p *plan) firstToLeave(d *departure, u *placement.Unit) cluster.NodeID {
-	if !u.Degraded || u.Primary != d.ID || p.awaitsSecond(u, d.ID) {
+	if !u.Degraded || u.Primary != d.ID || p.reaches(u, p.state.Node(u.Secondary)) && !p.stalled(u, u.Secondary) {
 		return d.ID
 	}
 	if p.allocator.Partner(u.Primary, func(n *placement.Node) bool { return n.ID != u.Secondary && p.offered(u, n) }) == 0 {
 		return d.ID
 	}
 	return u.Secondary
-}
-
-// awaitsSecond reports whether the copy that would leave is the only current one, and the stale one is catching up.
-// A move would take the sender's rate from that resync, and if it ended first, leave the unit on one copy again.
-func (p *plan) awaitsSecond(u *placement.Unit, leaving cluster.NodeID) bool {
-	return u.Degraded && u.Primary == leaving && p.reaches(u, p.state.Node(u.Secondary)) && !p.stalled(u, u.Secondary)
 }
 
 // chooseTarget returns the server that a unit may move to now. Otherwise it counts the obstacle, and returns zero.

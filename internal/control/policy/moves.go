@@ -124,8 +124,6 @@ func (p *plan) tend() {
 			paused = append(paused, u)
 		case !wanted:
 			pause("Moves off %s pause, keeping what they have copied, because their cause has cleared or is in doubt.", leaving)
-		case p.awaitsSecond(u, u.Leaving):
-			pause("Moves off %s pause until their units' other copies have caught up.", leaving)
 		case !target.Takes() || target.Held || p.progress.idleFor[u.Target] >= noticeAfter:
 			pause("Moves to %s pause, because it is not fit to take them.", target.Name)
 		case p.matrix.NoRoute(u.Primary, u.Target):
@@ -144,7 +142,7 @@ func (p *plan) tend() {
 
 	for _, u := range paused {
 		d, target := p.reasonFor(u), p.state.Node(u.Target)
-		if d == nil || !d.due || !p.sends(u) || p.awaitsSecond(u, u.Leaving) {
+		if d == nil || !d.due || !p.sends(u) {
 			continue
 		}
 		if !p.receives(u, target) {

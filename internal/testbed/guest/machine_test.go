@@ -65,7 +65,8 @@ func (m *machine) boot() {
 func (m *machine) switchOn() {
 	m.t.Helper()
 	// One CPU only: with two, the emulator can miss a change that the kernel makes to its own code, and the guest panics.
-	m.qemu = exec.Command("qemu-system-x86_64", "-accel", "tcg", "-m", "512", "-nodefaults", "-display", "none", "-no-reboot",
+	// No cmpxchg16b: a guest has panicked with a pointer in its flags, in the allocator's loop around that instruction.
+	m.qemu = exec.Command("qemu-system-x86_64", "-accel", "tcg", "-cpu", "qemu64,-cx16", "-m", "512", "-nodefaults", "-display", "none", "-no-reboot",
 		"-kernel", m.image.kernel, "-initrd", m.image.initrd,
 		"-append", "root=/dev/vda rw console=ttyS0 panic=-1 quiet net.ifnames=0 mitigations=off cryptomgr.notests no_timer_check "+
 			"systemd.show_status=no systemd.journald.forward_to_console=yes systemd.machine_id="+m.id(),
