@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // lull is a peer that is suspect, and has been silent on both connections for a fifth of a second.
@@ -38,5 +41,26 @@ func TestASealedLearnerOutlastsALullOnlyBehindAQueue(t *testing.T) {
 		if l.failed() != c.fails {
 			t.Errorf("%+v: the learner has failed: %v", c, l.failed())
 		}
+	}
+}
+
+func TestWritesAfterASealGoBehindItsBacklog(t *testing.T) {
+	e := &env{Config: Config{Host: plainHost{}}}
+	f := &follower{env: e, state: streaming}
+	f.learner = &Learner{p: &primary{env: e}, f: f}
+	send := func() { f.send(&wire.Apply{}, buf.Buf{}, 0, nil) }
+	send()
+	f.required = true
+	send()
+	f.learner.sealIndex = f.sent
+	send()
+	f.unacked.Pop()
+	send()
+	var bulk []bool
+	for _, sent := range e.out.sends {
+		bulk = append(bulk, sent.Bulk)
+	}
+	if want := []bool{true, false, true, false}; !slices.Equal(bulk, want) {
+		t.Fatalf("the changes took the bulk connection %v, want %v", bulk, want)
 	}
 }

@@ -75,7 +75,9 @@ func (f *follower) send(msg *wire.Apply, data buf.Buf, op opNumber, waiter any) 
 	msg.Session, msg.Index = f.session, f.sent
 	f.unacked.Push(unacked{f.sent, len(data.B), op, waiter})
 	f.backlog += len(data.B)
-	f.out.send(Send{To: f.id, Bulk: !f.required, Msg: *msg, Data: data})
+	// A change that must wait for a backlog goes behind it. On a narrow link, it would otherwise hold up what it waits for.
+	bulk := !f.required || f.learner != nil && f.learner.owesBacklog()
+	f.out.send(Send{To: f.id, Bulk: bulk, Msg: *msg, Data: data})
 	f.wantTick()
 }
 

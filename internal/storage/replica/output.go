@@ -31,7 +31,7 @@ type (
 	// Send carries a change. Unless it is refused, the answer goes to Acked.
 	Send struct {
 		To cluster.NodeID
-		// Bulk is set if no client waits for the change.
+		// Bulk is set if no client waits for the change, or the change itself waits for such ones.
 		Bulk bool
 		Msg  wire.Apply
 		Data buf.Buf

@@ -80,7 +80,7 @@ func (l *Learner) owesBacklog() bool {
 }
 
 // draining reports whether those writes are still arriving. On a narrow link they crowd out the main connection's answers.
-// From the seal on, new writes share that link with them, so there an unusual silence proves nothing either.
+// Behind such a queue, an unusual silence proves nothing either.
 func (l *Learner) draining() bool {
 	return l.owesBacklog() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.Trickling())
 }

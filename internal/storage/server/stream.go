@@ -31,7 +31,7 @@ type call struct {
 	index uint64
 	peer  *link.Peer
 	id    link.CallID
-	// forwarded is the size of a change that no client waits for.
+	// forwarded is the size of a change on the bulk connection.
 	forwarded int
 }
 
