@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -106,18 +107,21 @@ func (s *Server) writeKept(id cluster.UnitID, offset int64, chunk []byte, blocks
 	}
 	defer s.kept.turn.Release(1)
 	for first, n := range blocks.Runs() {
+		data := chunk[first*cluster.BlockSize:][:n*cluster.BlockSize]
+		name := s.keptName(keptRun{id, offset + int64(first)*cluster.BlockSize, len(data)}, data)
+		if earlier, err := disk.ReadFile(s.fs, name); err == nil && bytes.Equal(earlier, data) {
+			continue // many files can take longer than a session lasts, so the next one must not begin again
+		}
 		if s.store.Usage().Full && s.kept.count.Load() >= keptWhenFull {
 			return store.ErrNoSpace
 		}
-		data := chunk[first*cluster.BlockSize:][:n*cluster.BlockSize]
-		name := s.keptName(keptRun{id, offset + int64(first)*cluster.BlockSize, len(data)}, data)
 		if err := disk.WriteFile(s.fs, name, data); err != nil {
 			return err
 		}
 		s.kept.count.Add(1)
 		s.log.Warn("the primary cannot read some blocks; this copy's, which may be old, are kept in a file", "file", name)
 	}
-	return nil
+	return s.fs.SyncDir() // an earlier process may have ended before it did that
 }
 
 // clearKept counts the files, and deletes those that are needless.
