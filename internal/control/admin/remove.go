@@ -30,6 +30,10 @@ func (c *Client) ForceRemove(ctx context.Context, node string) (Done, error) {
 // RemovalLoss says what the removal of a node may cost, or is empty. A unit that is served has its writes on running servers.
 // Of any other, a gateway may be the last witness, even if the unit's servers have yet to start and ask it.
 func RemovalLoss(n Node, s Status) (loss string) {
+	if n.KeptFiles {
+		return fmt.Sprintf("the kept-* files in the folder of %s may be the last good copy of some blocks: "+
+			"copy them elsewhere before its disk goes, and see docs/runbook.md#bad-blocks", n.Name)
+	}
 	if n.LastClients > 0 {
 		loss = fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name)
 	}

@@ -197,6 +197,8 @@ type Node struct {
 	LastClients int `json:"last_clients"`
 	// Spares counts the only copies that have moved off a server, and that it keeps until their units have two again.
 	Spares int `json:"spares"`
+	// KeptFiles is set if a server had kept-* files at its last report.
+	KeptFiles bool `json:"kept_files,omitempty"`
 }
 
 // Unit says where one unit lives.
