@@ -22,8 +22,8 @@ type flow struct {
 	pieces int
 	bytes  int64
 	queue  []*piece // in order of arrival; empty unless pieces > 0
-	// forwarded pieces are not among those. They never queue, so they could keep the flow full for ever.
-	forwarded int
+	// uncounted pieces are not among those. Forwarded ones never queue, so they could keep the flow full for ever. The others await a copy.
+	uncounted int
 	credit    credit
 	// answers counts them all, and movedAt is the time of the last that a review had seen wait.
 	answers uint64
@@ -56,8 +56,8 @@ func (fs *flows) full(f *flow) bool {
 
 func (fs *flows) count(p *piece, n int) {
 	f := p.flow
-	if p.forwarded {
-		f.forwarded += n
+	if p.forwarded || p.awaitsCopy {
+		f.uncounted += n
 		return
 	}
 	fs.busy += min(f.pieces+n, 1) - min(f.pieces, 1)
@@ -114,12 +114,19 @@ func (d *dispatcher) leave(p *piece) {
 	}
 }
 
+// awaitCopy gives up a read's room in its flow, so that reads of sound blocks do not wait for the absent copy too.
+func (d *dispatcher) awaitCopy(p *piece) {
+	d.leave(p)
+	p.awaitsCopy = true
+	d.flows.count(p, 1)
+}
+
 // sweep now and then forgets the flows that are idle and have no credit.
 func (fs *flows) sweep(now time.Time) {
 	if now.Sub(fs.sweptAt) < forgetAfter {
 		return
 	}
 	fs.sweptAt = now
-	idle := func(f *flow) bool { return f.pieces+f.forwarded == 0 && !f.credit.lasts(now) }
+	idle := func(f *flow) bool { return f.pieces+f.uncounted == 0 && !f.credit.lasts(now) }
 	maps.DeleteFunc(fs.units, func(_ cluster.UnitID, pair *[2]flow) bool { return idle(&pair[0]) && idle(&pair[1]) })
 }

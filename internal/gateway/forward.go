@@ -20,6 +20,9 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code == wire.NoRoute && g.member.HearsLeader() { // see handover.home
 			code = wire.Busy
 		}
+		if code == wire.Busy && p.awaitsCopy {
+			header = []byte(wire.AwaitsCopy)
+		}
 		if code == wire.OK && call.From.Role == cluster.Client && p.io.Op.HasReceipt() {
 			header = g.member.View().ReceiptKey.Seal(p.io.Unit, wire.ParseReceipt(header)).Append(nil)
 		}

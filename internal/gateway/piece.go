@@ -40,6 +40,7 @@ type piece struct {
 	refusedAt     time.Time // the last time that it was refused, and not just sent elsewhere
 	retryAt       time.Time
 	probing       bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
+	awaitsCopy    bool // it has been refused with wire.AwaitsCopy
 	parallel      parallel
 	watch         watch
 

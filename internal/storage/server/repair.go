@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"causeway/internal/base/buf"
@@ -19,6 +20,8 @@ const (
 	// maxHedges bounds those reads, so that an overloaded disk does not overload its partners too.
 	maxHedges = 16
 )
+
+var errAwaited = errors.New("a copy that may have some blocks is away")
 
 // unread is the blocks that no copy gave. awaited is set if one that may have them has not answered, and may yet return.
 type unread struct {
@@ -58,7 +61,7 @@ func (u *unit) outlast(own *diskRead, offset int64) {
 }
 
 // readPatiently is readRepaired for a client. It tries again through I/O errors, and returns a *store.CorruptError if some blocks
-// stay unreadable. While a copy that may have them is away it returns wire.Busy at once. The request's own
+// stay unreadable. While a copy that may have them is away it returns errAwaited at once. The request's own
 // deadline then decides, and it waits at its gateway, where it holds up no write to the sound blocks in its range.
 func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 	for attempts := (retries{}); ; {
@@ -68,7 +71,7 @@ func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 		}
 		data.Release()
 		if bad.awaited && bad.Lost.Empty() {
-			return buf.Buf{}, wire.Busy
+			return buf.Buf{}, errAwaited
 		}
 		pause, again := attempts.next(retryFor(u.s.settings()))
 		if again && !bad.Failed.Empty() && wait.Sleep(u.s.ctx, pause) {

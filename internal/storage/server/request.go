@@ -17,6 +17,8 @@ type request struct {
 	replica.Request
 	call *link.Request // nil once answered
 	read buf.Buf       // a read's data, which waits for the answer
+	// awaits is set for a read that is refused with wire.AwaitsCopy.
+	awaits bool
 }
 
 // bytesPerHalf is about the memory that an Incomplete unit takes for each half chunk of a trim.
@@ -62,6 +64,8 @@ func (s *Server) answer(q *request) {
 	switch {
 	case q.Code == wire.Stale:
 		header = wire.Marshal(q.Record)
+	case q.Code == wire.Busy && q.awaits:
+		header = append(header, wire.AwaitsCopy...)
 	case q.Code != wire.OK:
 	case q.IO.Op == wire.Map:
 		header = wire.Marshal(q.Extents)
