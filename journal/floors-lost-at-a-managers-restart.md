@@ -14,4 +14,4 @@
 
 **What failed.** The first version asked at the first join, under a `sync.Once`. A second join then waited on a mutex, which stops the simulation's clock.
 
-**What remains.** A manager whose disk hangs saves nothing, nor does one whose log is slow but works. One that returns after a leader has begun is asked only by the next.
+**What remains.** A manager whose disk hangs saves nothing, nor does one whose log is slow but works. One that returns after a leader has begun [is asked later](returning-managers-floors-were-not-asked-for.md).

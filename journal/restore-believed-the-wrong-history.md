@@ -17,4 +17,5 @@ and `TestALogThatWasPutBackDoesNotVouchForACopyThatItsLostEndDoubted`.
 **Cost.** A server's catalog and full delta grow by up to 1,024 pairs of epochs. If both histories changed a volume's lists or hands, an operator must add or readmit some clients again.
 
 **What remains.** Settings and drains have no dates, so they come from one history: the lost end, unless the restore is from a backup.
+No fix was tried; `TestARestoreKeepsTheSettingsOfBothHistories` and `TestARestoreKeepsTheDrainsOfBothHistories` show it.
 From a backup, the units' copies are still compared by their heads alone, and a volume that only the lost end destroyed can come back.

@@ -46,6 +46,8 @@ type Catalog struct {
 	// that they share, and Branches has the descriptions from after it that the backup lacks.
 	Forked   cluster.Epoch `cbor:",omitempty"`
 	Branches []Described   `cbor:",omitempty"`
+	// Replaced goes with Forked. It has the volumes that the backup's own history has described again in Branches.
+	Replaced []cluster.VolumeID `cbor:",omitempty"`
 	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
 	Returned []Described `cbor:",omitempty"`
 }

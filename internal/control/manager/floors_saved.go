@@ -18,13 +18,14 @@ import (
 )
 
 // While the log takes nothing, a manager may be alone in knowing of a write, for any time. So it then keeps its floors in a file,
-// and a leader asks every manager for theirs before it admits its first server. No write waits for either.
+// and a leader asks every manager for theirs before it admits its first server, and from time to time after that. No write waits for either.
 
 const (
 	floorsFile    = "floors"
 	floorsVersion = 1
 	// floorsRest is how many times as long as a save took the log then has its disk to itself.
-	floorsRest = 4
+	floorsRest  = 4
+	gatherEvery = time.Second
 )
 
 // savedFloors is the content of the file.
@@ -123,9 +124,17 @@ func (m *Manager) floorsFrom(first cluster.UnitID) *savedFloors {
 	return &known
 }
 
-// gatherFloors adds to the batch what the managers in reach know, this one's file included.
+// gatherFloors runs for the whole term, since a manager may come back at any time.
 func (l *leader) gatherFloors() {
-	defer close(l.gathered)
+	l.askForFloors()
+	close(l.gathered)
+	for wait.Sleep(l.ctx, gatherEvery) {
+		l.askForFloors()
+	}
+}
+
+// askForFloors adds to the batch what the managers in reach know, this one's file included.
+func (l *leader) askForFloors() {
 	var own cluster.Nonce
 	l.View(func(s *placement.State) { own = s.Cluster() })
 	var asking sync.WaitGroup

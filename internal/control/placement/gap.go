@@ -16,6 +16,8 @@ import (
 // a random number of values. The gap is remembered, so a server that shows an epoch in it, however much later,
 // has it from a history that is lost. That history may have a gap at the same place, but not of the same length.
 //
+// Volume IDs skip too, or a restore would take two histories' volumes for one. IDs have only 32 bits, so their gaps are shorter.
+//
 // Until a server has been heard after a gap, it may hold decisions and writes
 // from the lost end. So the log lets no partner go on without it. Nor is its copy
 // overwritten or deleted: it takes no record from after the gap until a manager
@@ -24,6 +26,8 @@ const (
 	// MinSkip and MaxSkip bound the length of a gap.
 	MinSkip, MaxSkip = 1 << 20, 1 << 25
 	keptGaps         = 1024
+	// A gap skips minVolumeGap IDs and up to volumeGapSpread more, while half of all IDs are left.
+	minVolumeGap, volumeGapSpread = 1 << 12, 1 << 16
 )
 
 // Resume records the managers' running processes.
@@ -45,6 +49,9 @@ func (t *txn) resume(r *Resume) error {
 	}
 	for _, n := range t.p.Nodes {
 		n.Unheard = n.Role == cluster.Server && !n.Removed
+	}
+	if !t.before(5) && t.p.LastVolume < 1<<31 {
+		t.p.LastVolume += cluster.VolumeID(minVolumeGap + r.Skip%volumeGapSpread)
 	}
 	t.epoch()
 	t.decide(Decision{Action: ActionManagers, Fact: fact.Fact{Kind: fact.ManagersRestarted}})
@@ -71,7 +78,11 @@ func (s *State) Processes() []cluster.Nonce { return s.p.Processes }
 
 // Knows reports whether an epoch is of this state's history, or from before its last restore.
 func (s *State) Knows(e cluster.Epoch) bool {
-	return e <= s.p.Restored || e <= s.p.Epoch && !slices.ContainsFunc(s.p.Gaps, func(g cluster.Gap) bool { return g.Has(e) })
+	return e <= s.p.Restored || e <= s.p.Epoch && !inGap(s.p.Gaps, e)
+}
+
+func inGap(gaps []cluster.Gap, e cluster.Epoch) bool {
+	return slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.Has(e) })
 }
 
 // fork returns the last epoch that this history shares with the lost one that had e, or zero.

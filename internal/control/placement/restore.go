@@ -188,6 +188,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	if err != nil {
 		return err
 	}
+	t.heedFork(c.Catalog)
 	t.survey(servers, c.Catalog)
 	for _, n := range t.Gateways() {
 		if t.gatewayRemovedSince(c.Catalog, n) {

@@ -20,32 +20,75 @@ func (s *State) forked(c *wire.Catalog) cluster.Epoch {
 	return cmp.Or(c.Forked, s.p.Forked)
 }
 
-// findFork looks for a history that has skipped an epoch which another had. The backup may be from before both.
+// findFork looks for the first gap that one history has left and another has not. The backup may be from before both.
 func (s *State) findFork(catalogs []*wire.Catalog, restored cluster.Epoch) cluster.Epoch {
-	gaps, epochs := map[cluster.Gap]bool{}, []cluster.Epoch{}
-	for _, c := range append(slices.Clip(catalogs), &wire.Catalog{Epoch: s.p.Epoch, Gaps: s.p.Gaps}) {
+	histories := append(slices.Clip(catalogs), &wire.Catalog{Epoch: s.p.Epoch, Gaps: s.p.Gaps})
+	gaps := map[cluster.Gap]bool{}
+	for _, c := range histories {
 		for _, g := range c.Gaps {
 			gaps[g] = true
 		}
-		epochs = append(epochs, c.Epoch)
 	}
 	fork := s.p.Forked
 	for g := range gaps {
-		if g.After >= restored && (fork == 0 || g.After < fork) && slices.ContainsFunc(epochs, g.Has) {
+		if g.After >= restored && (fork == 0 || g.After < fork) && slices.ContainsFunc(histories, func(c *wire.Catalog) bool { return wentPast(c, g) }) {
 			fork = g.After
 		}
 	}
 	return fork
 }
 
+// wentPast reports whether a history went on from the start of a gap without leaving it.
+// A catalog of an earlier release lists no gaps, and a full list may have dropped this one.
+func wentPast(c *wire.Catalog, g cluster.Gap) bool {
+	if len(c.Gaps) == 0 || len(c.Gaps) == keptGaps && g.After < c.Gaps[0].After {
+		return g.Has(c.Epoch)
+	}
+	at, _ := slices.BinarySearchFunc(c.Gaps, g.After, func(o cluster.Gap, e cluster.Epoch) int { return cmp.Compare(o.After, e) })
+	return c.Epoch > g.After && (at == len(c.Gaps) || c.Gaps[at] != g)
+}
+
+// heedFork corrects the fork of a log that was exposed. It had only one epoch to go by, and may have taken a later gap for the fork.
+func (t *txn) heedFork(c *wire.Catalog) {
+	if !t.before(5) && t.p.Forked != 0 {
+		t.p.Forked = t.forked(c)
+	}
+}
+
+// replaced returns a test of whether a volume was described again after some epoch, in a history that has that epoch.
+// The earlier description is then no rival of the later one.
+func replaced(catalogs []*wire.Catalog) func(cluster.VolumeID, cluster.Epoch) bool {
+	type word struct {
+		at   cluster.Epoch
+		gaps []cluster.Gap
+	}
+	words := map[cluster.VolumeID][]word{}
+	for _, c := range catalogs {
+		for _, v := range c.Volumes {
+			if c.Members != nil && v.At <= c.Epoch && !inGap(c.Gaps, v.At) { // a catalog without Members lists no gaps
+				words[v.ID] = append(words[v.ID], word{v.At, c.Gaps})
+			}
+		}
+	}
+	return func(id cluster.VolumeID, at cluster.Epoch) bool {
+		return slices.ContainsFunc(words[id], func(w word) bool { return w.at > at && !inGap(w.gaps, at) })
+	}
+}
+
 // addBranches adds to a merged catalog what every history has had since a fork.
 func (s *State) addBranches(merged *wire.Catalog, catalogs []*wire.Catalog) {
-	merged.Gaps, merged.Branches, merged.Forked = nil, nil, s.findFork(catalogs, s.lastRestore(merged))
+	merged.Gaps, merged.Branches, merged.Replaced, merged.Forked = nil, nil, nil, s.findFork(catalogs, s.lastRestore(merged))
 	if merged.Forked == 0 {
 		return
 	}
 	news := func(e cluster.Epoch) bool { return e > merged.Forked && !s.Knows(e) }
-	merged.Branches = descriptions(catalogs, news)
+	old := replaced(catalogs)
+	merged.Branches = slices.DeleteFunc(descriptions(catalogs, news), func(d wire.Described) bool { return old(d.ID, d.At) })
+	for _, v := range s.p.Volumes {
+		if s.p.Epoch > merged.Forked && old(v.ID, s.p.Epoch) {
+			merged.Replaced = append(merged.Replaced, v.ID)
+		}
+	}
 	merged.Servers, merged.Processes = slices.Clone(merged.Servers), slices.Clone(merged.Processes)
 	for _, c := range catalogs {
 		if !news(c.Epoch) {
@@ -64,7 +107,9 @@ func (r *restoration) branches() (all []wire.Described) {
 		return nil
 	}
 	for _, v := range r.backup.p.Volumes {
-		all = append(all, wire.Described{Description: r.description(v), At: r.backup.p.Epoch})
+		if !slices.Contains(r.catalog.Replaced, v.ID) {
+			all = append(all, wire.Described{Description: r.description(v), At: r.backup.p.Epoch})
+		}
 	}
 	return append(all, r.catalog.Branches...)
 }
