@@ -173,6 +173,9 @@ func TestEachPassingErrorInAResyncIsWaitedOut(t *testing.T) {
 			failing.Store(true)
 			s.await("a failed read", func() bool { return failures.Load() > before })
 			time.Sleep(7 * time.Second)
+			if kept := s.keptFiles(s.b); len(kept) > 0 { // now, since they go once the blocks can be read
+				s.Fatalf("the resync has given up on %v", kept)
+			}
 			failing.Store(false)
 			time.Sleep(4 * time.Second)
 		}
