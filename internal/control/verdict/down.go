@@ -19,8 +19,9 @@ const (
 	panelEvery = time.Second
 	// lostFor is how long they must find none, since a detour takes time to find.
 	lostFor = 500 * time.Millisecond
-	// staleFor is how long most of a busy fleet may go on reporting idle links to a dead node as up.
-	staleFor = 10 * time.Second
+	// staleFor is how long most of a busy fleet may go on reporting links to a dead node as up. Idle links take
+	// seconds to notice. One that has had a queue takes no silence for a cut until it forgets that, after 20 s.
+	staleFor = 30 * time.Second
 	// For starvedMemory after a sign of starvation, a node that is only late gets starvedPatience more.
 	starvedMemory, starvedPatience = time.Minute, 6 * time.Second
 )
