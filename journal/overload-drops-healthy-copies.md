@@ -1,5 +1,7 @@
 # Overload took healthy units to one copy
 
+**This is open again.** Only the first of the five fixes below stands. The other four [made clients fail](deaf-server-among-full-ports.md), and were undone.
+
 **Found by** the project's own labs, with every server's port throttled.
 
 **How it showed.** `TestEvenlyOverloadedPortsCostNoCopy` chokes every server's port to 256 KiB/s for 8 s. Ten runs had 10 to 19 degraded-write approvals.
@@ -19,8 +21,8 @@ The last rule first needed queues at both ports, but the leader may have had no 
 
 **Cost.** For some 10 s after its own port was full, a server waits 7.5 s for a hung partner, not 1 to 3 s, and helps to name no slow link. It leaves a silent partner to the others' requests or reports; `TestADeathAmongFullPortsFailsNoRequest` checks that this is in time. A server that goes deaf within 10 s of having a long queue is dropped as stalled, not at once. None of this was measured.
 
-`TestAnOverloadOfPortsThatOutlastsTheDeadlineCostsNoCopy` has the default deadline, and 20 s of overload. These rates were run in simulation only. On real processes, ports of 20 MiB/s cost no copy, as before.
+`TestAnOverloadOfPortsThatOutlastsTheDeadlineCostsNoCopy` has the default deadline, and 20 s of overload. On real processes, ports of 20 MiB/s cost no copy, as before. At 256 KiB/s an independent tester (a model) saw copies dropped in 2 runs of 2, with all five fixes.
 
-**What remains.** A copy that answers nothing for half the `deadline` is still dropped if the leader sees no queue at its partner's port. That follows from the rule, and no run showed it.
+**What remains.** With the first fix alone, the 20 s overload cost copies in 39 runs of 39. The 8 s one did in none of 10, but the same load with the default deadline sometimes has a false `down`. Both tests are expected to fail.
 
 All disks can also [turn slow in one step](weakened-tests.md) to 0.6 s a sync, and cost no copy. In an earlier trial, a step to 4 s did in 5 runs of 20. That is longer than a hung disk is waited for, and nothing tells the two apart.

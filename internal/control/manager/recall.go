@@ -38,8 +38,7 @@ func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, heard wire.He
 		heard.Packet, heard.Acknowledges = heard.Answer, false
 	}
 	// An answer counts if it came well within the round, even from a node that was last heard in the middle of a frame.
-	// A machine that still sends is not deaf if our packets to it are known to wait in a long queue.
-	if 3*heard.Answer < age || heard.Acknowledges || heard.Queued && t.shut() && heard.Packet < age {
+	if 3*heard.Answer < age || heard.Acknowledges {
 		l.noise.noteQueue(l.now(), suspect)
 		go l.examinePort(suspect)
 	}

@@ -148,16 +148,12 @@ func (w *watchdog) forgetLag() {
 // comparison: where everything is late, a wait that is a little longer is no reason to go on with one copy.
 func (s *Server) patience(heard bool) time.Duration {
 	w, settings := &s.watchdog, s.settings()
-	most := max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter)
-	if s.link.PortIsFull() { // the wait may be in this server's own queue
-		return most
-	}
 	usual := max(w.late.worst(), w.diskPauses.worst(), w.followerPauses.worst())
 	patience := max(wire.SlowTimes*usual, settings.StallAfter)
 	if heard {
 		patience *= cluster.StallsAtMost
 	}
-	return min(patience, most)
+	return min(patience, max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter))
 }
 
 // work returns this server's wire.FlagsWork.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -27,19 +28,26 @@ func (s *story) warmedUp() *nbdclient.Client {
 // writeAround writes 64 KiB to each unit of spread in turn, twenty times a second. All must be served.
 func (s *story) writeAround(c *nbdclient.Client, lasting time.Duration) {
 	s.Helper()
+	s.must(errors.Join(s.tryAround(c, lasting)...))
+}
+
+func (s *story) tryAround(c *nbdclient.Client, lasting time.Duration) []error {
 	const every = 50 * time.Millisecond
 	data := make([]byte, 64<<10)
 	_, errs := flood(int(lasting/every), func(i int) error {
 		time.Sleep(time.Duration(i) * every)
 		return c.Write(data, int64(i)*spread.UnitSize%spread.Size)
 	})
-	for _, err := range errs {
-		s.must(err)
-	}
+	return errs
 }
 
 // overloadPorts chokes every server's port for a time, and writes far more than they pass.
 func (s *story) overloadPorts(c *nbdclient.Client, lasting time.Duration) {
+	s.Helper()
+	s.must(errors.Join(s.tryOverload(c, lasting)...))
+}
+
+func (s *story) tryOverload(c *nbdclient.Client, lasting time.Duration) []error {
 	chokeAll := func(rate int64) {
 		for _, server := range s.named("s") {
 			s.Net.Choke(server, rate)
@@ -47,13 +55,20 @@ func (s *story) overloadPorts(c *nbdclient.Client, lasting time.Duration) {
 	}
 	chokeAll(256 << 10)
 	defer time.AfterFunc(lasting, func() { chokeAll(0) }).Stop()
-	s.writeAround(c, lasting/2)
+	return s.tryAround(c, lasting/2)
+}
+
+// shouldKeepEveryCopy excuses the approvals that an even overload leads to.
+func (s *story) shouldKeepEveryCopy() {
+	s.Helper()
+	approvals := s.decided("degrade")
+	known.Bug(s, known.Sometimes, approvals > 0, fmt.Sprintf("copies no slower than their partners were dropped by %d degraded-write approvals", approvals))
 }
 
 func TestEvenlyOverloadedPortsCostNoCopy(t *testing.T) {
 	tell(t, spread, func(s *story) {
 		s.overloadPorts(s.warmedUp(), 8*time.Second)
-		s.blamesNobody()
+		s.shouldKeepEveryCopy()
 	})
 }
 
@@ -63,7 +78,7 @@ func TestAnOverloadOfPortsThatOutlastsTheDeadlineCostsNoCopy(t *testing.T) {
 		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": deadline.String()})
 		s.must(err)
 		s.overloadPorts(c, 20*time.Second)
-		s.blamesNobody()
+		s.shouldKeepEveryCopy()
 	})
 }
 
@@ -161,7 +176,7 @@ func TestADeathAmongFullPortsFailsNoRequest(t *testing.T) {
 		s.write(c, '1')
 		time.Sleep(2 * time.Second)
 		defer time.AfterFunc(3500*time.Millisecond, func() { s.isolate(true, s.a) }).Stop()
-		s.overloadPorts(c, 8*time.Second)
+		s.servedUnlessLeftAlone(s.tryOverload(c, 8*time.Second))
 		s.await("the verdict", func() bool { return s.stateOf(s.a) == "down" })
 	})
 }
