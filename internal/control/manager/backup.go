@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -89,7 +90,7 @@ func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, oper
 	if l == nil {
 		return placement.Result{}, ErrNotLeader
 	}
-	r := &placement.Rebuild{Servers: l.inventoriesHeard(), Gone: gone}
+	r := &placement.Rebuild{Servers: l.inventoriesHeard(), Gone: gone, Spread: uint16(rand.Uint32())}
 	m.View(func(s *placement.State) { r.Catalog = s.MergeCatalogs(r.Servers) })
 	for i := range r.Servers {
 		if in := &r.Servers[i]; in.Catalog != nil {

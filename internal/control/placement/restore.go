@@ -51,6 +51,9 @@ type Rebuild struct {
 	// Catalog is State.MergeCatalogs of Servers, whose own may then be left empty.
 	// Entries of formats 1 and 2 have none, and go by the backup and the heads alone.
 	Catalog *wire.Catalog `cbor:",omitempty"`
+	// Spread is a random number of further volume IDs to skip, since another restore may have had the same backup
+	// and none of these disks. Entries before format 5 lack it.
+	Spread uint16 `cbor:",omitempty"`
 }
 
 // plainRebuild has the default encoding, which entries before format 4 use.
@@ -229,6 +232,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	}
 	r.recallDestroyed()
 	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreSkip, t.p.Generation+restoreSkip, t.p.LastVolume+volumeSkip
+	t.p.LastVolume += cluster.VolumeID(c.Spread)
 	t.p.Restoring, t.p.Restored = false, t.p.Epoch
 	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 

@@ -111,3 +111,60 @@ func TestARestoreKeepsTheSettingsOfBothHistories(t *testing.T) {
 		known.Bug(f.t, known.Always, f.p.Settings == lost || f.p.Settings == since, "one history's setting is undone")
 	})
 }
+
+// Each of two restores of one backup gives up the servers that the other has. A third has them all.
+func TestTwoRestoresGiveTheirVolumesDifferentIDs(t *testing.T) {
+	f := newFixture(t, 2, 4, 1)
+	backup, before, after := f.Snapshot(), f.disks(), disks{}
+	halves := [][]string{{"s1", "s2"}, {"s3", "s4"}}
+	for i, name := range []string{"masters", "trial"} {
+		finish := f.beginRestore(backup, before, halves[1-i]...)
+		finish.Rebuild.Spread = uint16(100 * i)
+		f.must(finish)
+		f.must(create(name, 1))
+		for _, server := range halves[i] {
+			after[server] = f.disks()[server]
+		}
+	}
+	f.restore(backup, after)
+	if f.VolumeNamed("masters") == nil || f.VolumeNamed("trial") == nil {
+		t.Errorf("the volumes are %+v and %+v", f.VolumeNamed("masters"), f.VolumeNamed("trial"))
+	}
+}
+
+// The first restore sees a pair and serves it. The server that it gave up has a write that the pair never had.
+func TestASecondRestoreSetsAReturnedCopyAsideThoughNoLossWasAccepted(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup, first := f.Snapshot(), f.disks()
+	var away string
+	for name := range first {
+		if !slices.Contains(f.holders(), name) {
+			away = max(away, name)
+		}
+	}
+	pair := f.holders()
+	first.write(away, u.ID, cluster.Head{Epoch: u.Epoch + 1, Seq: 9})
+	for _, name := range pair {
+		first.write(name, u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	}
+	f.restore(backup, first, away)
+	second := f.disks()
+	second.write(f.Name(f.Unit(u.ID).Primary), u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 1})
+	second[away] = first[away]
+	f.restore(backup, second)
+	if now := f.Unit(u.ID); now.Lost || now.AsideOn(f.named[away].ID) == nil || now.AsideOn(f.named[away].ID).Spare {
+		t.Errorf("the unit is %+v", now)
+	}
+}
+
+func TestARestoreServesNoHalfFilledCopyThoughNoServerIsGone(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	d := f.disks()
+	for _, name := range f.holders() {
+		d.write(name, u.ID, cluster.Head{})
+	}
+	f.restore(f.Snapshot(), d)
+	if now := f.Unit(u.ID); !now.Lost {
+		t.Errorf("the unit is %+v", now)
+	}
+}
