@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -41,7 +42,14 @@ func (t *trial) putLogBack(others ...string) {
 }
 
 // finishIfAsked does what the managers ask for once they have found their log to be old.
+// A server that was killed before it had saved any proof of that is kept out, and asks for a restore from a new backup.
 func (t *trial) finishIfAsked() {
+	if _, err := t.try("lab", "start", "all"); err != nil && strings.Contains(err.Error(), "take a backup and restore it") {
+		t.note("a server had no proof")
+		t.backUp()
+		t.restore()
+		return
+	}
 	t.inflict("start", "all")
 	t.sleep(time.Second)
 	t.restart("servers", "gateways")
