@@ -136,6 +136,9 @@ type Description struct {
 	LastWriter string     `cbor:",omitempty"`
 	Accounted  Generation `cbor:",omitempty"`
 	Dates      Dates      `cbor:",omitzero"`
+	// Outdated lists the identities that may not write to a shared volume. Restricted means that a restore has left others in doubt.
+	Outdated   []string `cbor:",omitempty"`
+	Restricted bool     `cbor:",omitempty"`
 }
 
 // Units returns how many units the volume has.

@@ -61,6 +61,9 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)
 			} else if w.Identity != q.Writer.Identity { // the log fences none of those, but may forget one that its client has left for another
 				q.Fence = append(q.Fence, w.Generation)
+				if signs[i].Unheard {
+					q.Unheard = append(q.Unheard, w.Generation)
+				}
 			}
 		}
 		if !again {
@@ -127,12 +130,15 @@ func (g *Gateway) askLife(ctx context.Context, q wire.AskLife, patience time.Dur
 	if asked == 0 && g.member.View().Node(q.Writer.Gateway) == nil {
 		return wire.LifeSign{Life: wire.Unsure} // this gateway has yet to hear of that one
 	}
+	unheard := true
 	for range asked {
-		if sign := <-answers; sign.Life != wire.Silent {
+		sign := <-answers
+		if sign.Life != wire.Silent {
 			return sign
 		}
+		unheard = unheard && sign.Unheard
 	}
-	return wire.LifeSign{Life: wire.Silent}
+	return wire.LifeSign{Life: wire.Silent, Unheard: unheard}
 }
 
 func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLife, patience time.Duration) wire.LifeSign {
@@ -147,7 +153,8 @@ func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLif
 		defer cancel()
 		awaitSilence(ctx, peer, patience)
 	}()
-	sign, _ := link.Ask[wire.AskLife, wire.LifeSign](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients
+	sign, err := link.Ask[wire.AskLife, wire.LifeSign](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients
+	sign.Unheard = err != nil
 	return sign
 }
 

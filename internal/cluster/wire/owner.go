@@ -25,6 +25,8 @@ type Register struct {
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
 	// It also lists those of other identities that showed none, which are not fenced.
 	Fence []cluster.Generation `cbor:",omitempty"`
+	// Unheard lists those of the latter whose gateway did not answer.
+	Unheard []cluster.Generation `cbor:",omitempty"`
 	// Alive lists the outdated connections that showed life. From format 5 on, only those at other addresses count.
 	Alive []cluster.Generation `cbor:",omitempty"`
 }

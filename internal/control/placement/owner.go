@@ -373,6 +373,10 @@ func (t *txn) release(c *Release) error {
 	}
 	t.noteReleased(o)
 	if c.NoBar {
+		if d := t.description(v); (d.Restricted || len(d.Outdated) > 0) && !t.before(5) {
+			open := t.epoch()
+			open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
+		}
 		t.forgetUnlisted(v.Name)
 		t.editRoster(v.Name, func(r roster) roster {
 			return r.forget(func(e visit) bool {

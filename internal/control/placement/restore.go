@@ -178,7 +178,9 @@ type restoration struct {
 	// accounted has the Accounted of each volume's records, and describedAt the epoch that they are of.
 	accounted   map[cluster.VolumeID]cluster.Generation
 	describedAt map[cluster.VolumeID]cluster.Epoch
-	notes       []fact.Fact
+	// sharing has what the records say of each shared volume's outdated clients.
+	sharing map[cluster.VolumeID]cluster.Description
+	notes   []fact.Fact
 }
 
 func (r *restoration) note(f fact.Fact) { r.notes = append(r.notes, f) }
@@ -211,7 +213,8 @@ func (t *txn) rebuild(c *Rebuild) error {
 		anyGone: len(awaited) > 0, gone: awaited, wentOnWithout: map[cluster.UnitID]bool{},
 		copies: map[cluster.UnitID][]found{}, hasCatalog: map[cluster.NodeID]bool{},
 		deleted: map[cluster.VolumeID]bool{}, emptied: map[cluster.VolumeID]bool{},
-		accounted: map[cluster.VolumeID]cluster.Generation{}, describedAt: map[cluster.VolumeID]cluster.Epoch{}}
+		accounted: map[cluster.VolumeID]cluster.Generation{}, describedAt: map[cluster.VolumeID]cluster.Epoch{},
+		sharing: map[cluster.VolumeID]cluster.Description{}}
 	for _, in := range servers {
 		for _, h := range in.Holdings {
 			t.p.Epoch = max(t.p.Epoch, h.Head.Epoch)

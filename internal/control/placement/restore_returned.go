@@ -26,6 +26,9 @@ func (t *txn) date(v *volume, action Action) {
 	switch now := t.epoch().epoch; action {
 	case ActionCreate:
 		v.Dates = datedAt(now)
+		if v.Shared && t.unlistedOn(v.Name) != nil {
+			t.forgetWriter(v)
+		}
 	case ActionAccess:
 		v.Dates.Listed = now
 	case ActionTrash:
@@ -111,10 +114,12 @@ func (r *restoration) merge(v *volume, d wire.Described, apart cluster.Unseen) {
 	switch o := &v.Ownership; {
 	case both(v.Dates.Handed, d.Dates.Handed):
 		o.Owner, o.Barred, v.LastWriter = nil, distinct(slices.Concat(o.Barred, d.Barred)), ""
+		ours := r.sharing[v.ID]
+		r.sharing[v.ID] = cluster.Description{Outdated: distinct(slices.Concat(ours.Outdated, d.Outdated)), Restricted: ours.Restricted || d.Restricted}
 		v.Dates.Handed = r.p.Restored // so that no description is taken to come after this
 	case d.Dates.Handed > v.Dates.Handed:
 		o.Owner, o.Barred, v.LastWriter, v.Dates.Handed = d.Owner, d.Barred, d.LastWriter, d.Dates.Handed
-		r.accounted[v.ID] = d.Accounted
+		r.accounted[v.ID], r.sharing[v.ID] = d.Accounted, d.Description
 	}
 	r.extend(v, v.Size)
 }
@@ -159,6 +164,7 @@ func (r *restoration) recallVolumes() {
 		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.accounted(), cmp.Or(r.backup.p.Forked, r.backup.p.Epoch)
 		if !r.before(5) {
 			v.LastWriter = r.lastWriterOf(v)
+			r.sharing[v.ID] = cluster.Description{Restricted: v.Shared && r.keepsUnlistedOut(v)} // the backup's roster has the outdated
 		}
 	}
 }

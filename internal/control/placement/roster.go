@@ -60,6 +60,8 @@ type visit struct {
 	// Covered means that its identity has written on another connection while this one was open. Its client
 	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.
 	Covered bool `cbor:",omitempty"`
+	// Beside means that the covering connection came through the same gateway. So its client has not left that gateway.
+	Beside bool `cbor:",omitempty"`
 	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain, or a guest's.
 	Socket bool `cbor:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
@@ -83,6 +85,11 @@ func (v *visit) mayReturnAs(w cluster.Writer, guest bool) bool {
 // returnsAs reports whether a writer is taken for the visit's client, so that its write is no news to that.
 func (v *visit) returnsAs(w cluster.Writer, guest bool) bool {
 	return v.mayReturnAs(w, guest) && !v.Untagged && !w.Untagged
+}
+
+// sharesGateway reports whether two plain connections lead to one process of a gateway.
+func (v *visit) sharesGateway(e visit) bool {
+	return !v.Attach && !e.Attach && v.Gateway == e.Gateway && v.Joined == e.Joined
 }
 
 func (v *visit) outdate(on cluster.VolumeID) {
@@ -170,6 +177,9 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) 
 			r[i].outdate(id)
 		}
 		r[i].Covered = keepOpen && !r[i].Lost && r[i].current() && (r[i].Covered || followed(r[i]))
+		if r[i].Covered && followed(r[i]) {
+			r[i].Beside = own.sharesGateway(r[i])
+		}
 	}
 	return r.forget(func(v visit) bool { return followed(v) && !v.Covered })
 }
@@ -199,8 +209,15 @@ func (s *State) lost(v visit) bool {
 
 // settleCovered returns the covered connections that a new writer would outdate, to be asked for a sign of life.
 // One that showed none is forgotten, just as if it had been lost before its identity returned.
+//
+// A gateway's silence says nothing of a client that has not left that gateway. Such a connection is an ordinary one again.
 func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) {
 	t.editRoster(v.Name, func(r roster) roster {
+		for i, e := range r {
+			if e.Beside && t.runs(e.Writer) && slices.Contains(q.Unheard, e.Generation) {
+				r[i].Covered = false
+			}
+		}
 		r = r.forget(func(e visit) bool { return e.Covered && slices.Contains(q.Fence, e.Generation) })
 		for _, e := range r {
 			if e.Covered && e.Identity != q.Writer.Identity {
@@ -211,6 +228,9 @@ func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) 
 	})
 	return ask
 }
+
+// abandoned reports whether a covered connection has ended with its gateway.
+func (s *State) abandoned(v visit) bool { return v.Covered && !v.Attach && !s.runs(v.Writer) }
 
 // loseEarlier marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
 func (t *txn) loseEarlier(r roster, q *wire.Register) roster {
@@ -247,7 +267,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
 func (t *txn) vet(r roster, v *volume, q *wire.Register) (a wire.Registered) {
-	if !v.Shared && t.unlistedOn(v.Name).mayBeOutdated(q.Writer.Identity) {
+	if t.unlistedFor(v).mayBeOutdated(q.Writer.Identity) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	for _, e := range r {

@@ -45,6 +45,7 @@ func (t *txn) setShared(c *SetShared) error {
 	}
 	if !v.Shared || t.before(5) { // the log does not see a shared volume's writes
 		t.editRoster(v.Name, func(r roster) roster {
+			r = r.forget(t.abandoned)
 			for i := range r {
 				r[i].outdate(v.ID)
 			}

@@ -35,8 +35,11 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
 	t.editRoster(v.Name, func(r roster) roster {
 		r = t.loseEarlier(r, q).forget(func(e visit) bool {
-			return e.Socket && (t.volumes[e.Volume] == nil || e.Lost && e.Identity == w.Identity && e.before(q.Boot))
+			return t.abandoned(e) || e.Socket && (t.volumes[e.Volume] == nil || e.Lost && e.Identity == w.Identity && e.before(q.Boot))
 		})
+		for i, e := range r { // this writer is news to the clients of other volumes, so their connections' ends no longer clear them
+			r[i].Covered = e.Covered && (e.Volume == v.ID || e.Identity == w.Identity)
+		}
 		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
 		switch {
 		case !q.Plain:
@@ -84,12 +87,15 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 		}
 		own := r[at]
 		own.Generation = began
+		followed := func(e visit) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) }
 		for i, e := range r {
 			if own.replaces(e) {
 				replaced[e.Token], r[i].Ousted = true, true
+				r[i].Beside = own.sharesGateway(e)
+				r[i].Covered = followed(e) && r[i].Beside && !e.Lost && e.current()
 			}
 		}
-		return r.forget(func(e visit) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) })
+		return r.forget(func(e visit) bool { return followed(e) && !e.Covered })
 	})
 	t.endWriters(v, true, func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
 	return refusal
@@ -116,7 +122,7 @@ func (t *txn) toSettle(v *volume, w cluster.Writer) (earlier []cluster.Writer) {
 func (s *State) absentSharers(v *volume) (identities []string) {
 	for _, e := range s.p.Rosters[v.Name] {
 		absent := s.lost(e) || e.Ousted || e.Generation <= v.Ownership.Ended
-		if v.Shared && e.Volume == v.ID && absent && !e.Outdated && !v.Ownership.bars(e.Identity) {
+		if v.Shared && e.Volume == v.ID && absent && !e.Outdated && !e.Covered && !v.Ownership.bars(e.Identity) {
 			identities = append(identities, e.Identity)
 		}
 	}

@@ -20,6 +20,8 @@ type unlisted struct {
 	Last    string `cbor:",omitempty"`
 	// Cleared lists, in order, the identities that it no longer stands for.
 	Cleared []string `cbor:",omitempty"`
+	// Spared is the volume that was shared at the restore. Its writers do not outdate each other, and its description named the outdated.
+	Spared cluster.VolumeID `cbor:",omitempty"`
 }
 
 func (s *State) findUnlisted(name string) (at int, found bool) {
@@ -31,6 +33,20 @@ func (s *State) unlistedOn(name string) *unlisted {
 		return s.p.Unlisted[at]
 	}
 	return nil
+}
+
+// unlistedFor returns the clients that a volume must keep out, or nil.
+func (s *State) unlistedFor(v *volume) *unlisted {
+	if u := s.unlistedOn(v.Name); u != nil && u.Spared != v.ID {
+		return u
+	}
+	return nil
+}
+
+// keepsUnlistedOut reports whether only the identities that are vouched for may write to a volume.
+func (s *State) keepsUnlistedOut(v *volume) bool {
+	u := s.unlistedFor(v)
+	return u != nil && u.Written && v.Trash == nil
 }
 
 // mayBeOutdated reports whether an identity may have had the volume open before another wrote.
@@ -61,19 +77,22 @@ func (t *txn) noteWriter(v *volume, w cluster.Writer) {
 	u.Written, u.Last = true, ""
 }
 
-// forgetWriter is called when the data under a volume's name may change without a new owner: as it is shared, leaves the trash, or has a copy swapped.
+// forgetWriter is called when the data under a volume's name may change without a new owner: as a volume is shared or made as a shared one, leaves the trash, or has a copy swapped.
 func (t *txn) forgetWriter(v *volume) {
 	c := t.epoch()
 	v.LastWriter, c.owners = "", append(c.owners, v.ID)
 	if u := t.unlistedOn(v.Name); u != nil && v.Trash == nil {
-		u.Written, u.Last = true, ""
+		u.Written, u.Last, u.Spared = true, "", 0
 	}
 }
 
 // lastWriterOf returns the identity that a restore may leave a volume to, if any. It is the
-// last writer's, unless another client of that identity is outdated or may be.
+// last writer's, unless another client is outdated or may be, and could return with that identity.
 func (s *State) lastWriterOf(v *volume) string {
-	outdated := func(e visit) bool { return e.Identity == v.LastWriter && e.outdatedOn(v.ID) }
+	last := cluster.Writer{Identity: v.LastWriter, Untagged: v.Ownership.Owner == nil || v.Ownership.Owner.Untagged}
+	outdated := func(e visit) bool {
+		return e.outdatedOn(v.ID) && (e.Identity == last.Identity || last.MayHaveMovedFrom(e.Identity))
+	}
 	if s.unlistedOn(v.Name).mayBeOutdated(v.LastWriter) || slices.ContainsFunc(s.p.Rosters[v.Name], outdated) {
 		return ""
 	}
@@ -90,13 +109,10 @@ func (t *txn) forgetUnlisted(name string) {
 // Vouched reports whether a restore keeps plain clients from writing to a volume, and lists the identities that it does not.
 func (s *State) Vouched(id cluster.VolumeID) (identities []string, restricted bool) {
 	v := s.volumes[id]
-	if v == nil || v.Shared || v.Trash != nil {
+	if v == nil || !s.keepsUnlistedOut(v) {
 		return nil, false
 	}
 	u := s.unlistedOn(v.Name)
-	if u == nil || !u.Written {
-		return nil, false
-	}
 	if u.Last != "" {
 		identities = append(identities, u.Last)
 	}

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
+)
+
+// Two of the largest reads fill a connection, as 16,384 small requests do.
+func TestAGoodbyeBehindAFullConnectionIsHeardThoughTheSocketStaysOpen(t *testing.T) {
+	tell(t, admin.NewVolume{Size: nbd.MaxPayload, UnitSize: nbd.MaxPayload}, func(s *story) {
+		c, err := s.tryExport("w1", "g1", "v/desk/wait")
+		s.must(err)
+		s.write(c, '1')
+		s.isolate(true, s.a, s.b)
+		for range 3 {
+			s.must(c.Start(&nbdclient.Request{Command: load.Read, Data: make([]byte, nbd.MaxPayload), Done: func(error) {}}))
+		}
+		gone := make(chan struct{})
+		go func() {
+			defer close(gone)
+			c.Disconnect(s.Context())
+		}()
+		time.Sleep(2 * time.Minute)
+		known.Bug(s, known.Always, s.volume().Owner != nil, "a client still owned the volume two minutes after its goodbye")
+		s.isolate(false, s.a, s.b)
+		<-gone
+		s.await("a free volume", func() bool { return s.volume().Owner == nil })
+	})
+}
+
+func TestARemovedReaderGetsNoLaterWriteWhenItsGatewaysCutHeals(t *testing.T) {
+	tell(t, admin.NewVolume{Readers: []string{networkOf("w1")}, Writers: []string{networkOf("w2")}}, func(s *story) {
+		reader := s.connect("w1", "g1")
+		s.expect(reader, 0)
+		s.isolate(true, "g1")
+		s.editAccess(admin.AccessEdit{Remove: []string{networkOf("w1")}})
+		s.takeTurn('2')
+		s.must(s.Cut([][2]string{{"g1", s.a}, {s.a, "g1"}, {"g1", s.b}, {s.b, "g1"}}, false))
+		got := blockOf(0)
+		err := reader.Read(got, 0)
+		known.Bug(s, known.Sometimes, err == nil && got[0] == '2', "a reader was given what was written after its removal")
+	})
+}
