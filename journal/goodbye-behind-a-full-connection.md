@@ -10,4 +10,7 @@
 
 **Test.** `sim` `TestAGoodbyeBehindAFullConnectionIsHeard`.
 
-**Cost.** None that is known. A client that says goodbye and keeps its side open is still waiting for its replies, and keeps its hour.
+**Cost.** None that is known.
+
+**What remains.** A client that says goodbye behind a full connection and keeps its side open stays the owner until the outage ends, or for its hour. An independent tester (a model) showed that with 16,390 small writes.
+Nothing is lost. `TestAGoodbyeBehindAFullConnectionIsHeardThoughTheSocketStaysOpen` shows it.

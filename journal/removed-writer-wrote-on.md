@@ -17,6 +17,6 @@
 
 **Why that stays.** In that test the gateway and both copies are cut off together. They get the same messages whether or not the list is changed, so they must act alike in both cases.
 If it is not changed, they must go on serving, since I/O is promised without the managers. So they serve in both. Only a lease would end that, and it would stop every volume whenever the managers are away.
-That argument does not cover a gateway that is cut off alone. An independent tester (a model) showed that when such a cut heals, servers that have heard give the removed reader later writes, for the 0.1 s until its gateway hears too.
-That can be fixed: reads could carry their gateway's epoch, and a server could put off those from before the volume's lists last changed. It was not tried, for lack of time.
+That argument does not cover a gateway that is cut off alone. An independent tester (a model) showed that when such a cut heals, servers that have heard give the removed reader later writes, for the 0.1 s until its gateway hears too. `TestARemovedReaderGetsNoLaterWriteWhenItsGatewaysCutHeals` shows it.
+That can be fixed: reads could carry their gateway's epoch, and a server could put off those from before the volume's lists last changed. It was not tried: it changes every read's path, and there was no time left to test that.
 It must not stop the other clients of a gateway that reaches servers while no manager runs, so the server would have to pass the lists on.
