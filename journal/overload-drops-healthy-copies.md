@@ -23,6 +23,6 @@ The last rule first needed queues at both ports, but the leader may have had no 
 
 `TestAnOverloadOfPortsThatOutlastsTheDeadlineCostsNoCopy` has the default deadline, and 20 s of overload. On real processes, ports of 20 MiB/s cost no copy, as before. At 256 KiB/s an independent tester (a model) saw copies dropped in 2 runs of 2, with all five fixes.
 
-**What remains.** With the first fix alone, the 20 s overload cost copies in 39 runs of 39. The 8 s one did in none of 10, but the same load with the default deadline sometimes has a false `down`. Both tests are expected to fail.
+**What remains.** With the first fix alone, the 20 s overload cost copies in 190 runs of 191, and the 8 s one in 25 of 194. Both tests are expected to fail for that. They still allow no `slow` verdict, and had none.
 
 All disks can also [turn slow in one step](weakened-tests.md) to 0.6 s a sync, and cost no copy. In an earlier trial, a step to 4 s did in 5 runs of 20. That is longer than a hung disk is waited for, and nothing tells the two apart.

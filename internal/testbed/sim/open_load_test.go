@@ -58,9 +58,12 @@ func (s *story) tryOverload(c *nbdclient.Client, lasting time.Duration) []error 
 	return s.tryAround(c, lasting/2)
 }
 
-// shouldKeepEveryCopy excuses the approvals that an even overload leads to.
+// shouldKeepEveryCopy excuses the approvals that an even overload leads to, but no slow verdict.
 func (s *story) shouldKeepEveryCopy() {
 	s.Helper()
+	if slow := s.decided("sideline"); slow > 0 {
+		s.Errorf("there were %d slow verdicts", slow)
+	}
 	approvals := s.decided("degrade")
 	known.Bug(s, known.Sometimes, approvals > 0, fmt.Sprintf("copies no slower than their partners were dropped by %d degraded-write approvals", approvals))
 }
