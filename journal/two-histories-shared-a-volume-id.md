@@ -15,5 +15,5 @@ The tester also suspected two restores of one backup that each give up the serve
 **Cost.** IDs, as in `recovered-ID`, are larger. They stop skipping once half are used, after about 58,000 restarts of most managers.
 
 **What remains.** IDs have 32 bits, so the gap makes a clash unlikely and not impossible. The lost end must have made over 4,096 volumes, or have had a gap of its own. In that case the chance is about
-1 in 65,536 for each volume made since the fork. An ID that an earlier release has already given out twice is not mended.
+1 in 65,536 for each volume made since the fork. `TestTwoHistoriesWithAGapEachNeverShareAVolumeID` picks such gaps, and is expected to fail. An ID that an earlier release has already given out twice is not mended.
 Two such restores can still give out the same epochs. What a third makes of a unit that was written after both was not tried.
