@@ -10,13 +10,13 @@ Heavy loss can pass for a queue, so no link with a queue counted as sound. And t
 ## Fix
 
 - A link with a queue is sound if TCP has sent fewer than one in eight of its packets again since the queue appeared (`link/sound.go`).
-- The sound path may be silent for 4 s before the calls leave it. If two surveys running have found it, the next waits for half of that. Both double once it has been left.
+- A sound path that has shown a queue may be silent for 4 s before the calls leave it. If two surveys running have found it, the next waits for half of that. Both double once it has been left.
 
 `TestANarrowRouteIsFoundAmongLossyOnes` fails without the fix at 1 MiB/s. The tester's script passes.
 
 ## Cost
 
-If the sound path is then cut, or its server dies, the calls wait that much longer for another route. In `TestASoundRouteIsFoundAmongDamagedOnes` the longest call took up to 8.3 s in 50 runs.
+If such a path is then cut, or its server dies, the calls wait that much longer for another route.
 
 ## What failed
 
@@ -24,3 +24,5 @@ If the sound path is then cut, or its server dies, the calls wait that much long
 - With a patience of 1 s, or one that began at 0.5 s, calls kept leaving a path of 1 MiB/s, and the new survey's probes filled it further.
 - At first the survey began only when the calls left. They then took the same path again at once, which ended it. If the last survey had been wrong, nothing was ever served:
   `TestASoundRouteIsFoundAmongDamagedOnes` caught that in about one run of 50.
+- We first gave that patience to every sound path. Flapping links make one too, so a plain cut after some flaps stalled calls for 8 s. Seed 9 of `TestSeeds` broke a promise in about one run of 20, and in none of 146 now.
+  Taking the patience away only where the direct link was up, or for managers, did not cure the seed. `TestASoundRouteThatIsCutIsLeftAtOnce` tests the rule.

@@ -170,8 +170,9 @@ func (p *Peer) sampleResends(c *conn) {
 // Calls that leave it start again from their first byte, so the patience then doubles.
 // The survey may be wrong about the path, so the next one begins at once, or halfway if the path is confirmed:
 // in time to find another before this one is taken again.
+// A path that has shown no queue is not narrow, so its silence is a cut like any other.
 func (s *steering) soundLeeway() time.Duration {
-	if s.mending.uses(s.peer.carrier) {
+	if s.mending.uses(s.peer.carrier) && s.peer.queued() {
 		return timing.MaxKeep / 2 << min(s.mending.left, 1)
 	}
 	return 0
