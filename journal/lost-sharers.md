@@ -14,7 +14,7 @@ The list of plain connections that had just been added for [late writes](late-wr
 An `attach`'s socket is one entry. `attach` now stores a token for each process on a shared volume, and its writer's goodbye counts only when none of those is left.
 
 One rule now judges a new connection on both kinds of volume. So `volume set --shared` no longer marks the roster, the reverse does, and a client that was outdated stays so.
-The first entry of log format 5 removes the marks that earlier releases left on shared volumes, and lists the writers that they had. Writers that those releases had already forgotten cannot be known.
+The first entry of log format 5 lists the writers that earlier releases had on shared volumes. It [used to remove](upgrade-clears-a-client-outdated-before-sharing.md) their marks too. Writers that those releases had already forgotten cannot be known.
 
 ## Tests
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"causeway/internal/cluster/wire"
-	"causeway/internal/testbed/known"
 )
 
 func TestAnUpgradeKeepsAClientOutdatedOnAVolumeThatWasSharedSince(t *testing.T) {
@@ -15,5 +14,8 @@ func TestAnUpgradeKeepsAClientOutdatedOnAVolumeThatWasSharedSince(t *testing.T) 
 	f.p.Format = 0
 	f.old(Command{SetShared: &SetShared{Name: "v", Shared: true}})
 	f.must(f.start("g1", ""))
-	known.Bug(t, known.Always, f.share("/a").answer.Refusal == 0, "the outdated client may write after the upgrade")
+	f.expect("its return after the upgrade", f.share("/a").answer.Refusal, wire.Interrupted)
+	f.expect("the client that left in order", f.share("/b").answer.Refusal, 0)
+	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/a"}})
+	f.expect("its return once readmitted", f.share("/a").answer.Refusal, 0)
 }

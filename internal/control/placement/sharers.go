@@ -130,19 +130,15 @@ func (s *State) absentSharers(v *volume) (identities []string) {
 }
 
 // listSharers puts the writers of an earlier release's shared volumes on their rosters.
-// That release marked a roster as its volume became shared, and heeded the marks only if that ended.
+//
+// That release marked every client as its volume became shared, and heeded the marks only if that ended. Nothing
+// tells those marks from the ones that another's write had left. So all stay, and count from now on.
 func (t *txn) listSharers() {
 	for _, v := range t.p.Volumes {
 		if !v.Shared || v.Trash != nil {
 			continue
 		}
 		t.editRoster(v.Name, func(r roster) roster {
-			for i, e := range r {
-				r[i].Outdated = e.Outdated && e.Volume != v.ID
-				if e.Replaced == v.ID {
-					r[i].Replaced = 0
-				}
-			}
 			for _, w := range v.Ownership.Writers {
 				r = append(r, visit{Writer: w, Socket: w.Attach, Volume: v.ID})
 			}

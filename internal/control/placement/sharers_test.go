@@ -13,17 +13,18 @@ func (f *fixture) old(c Command) Result {
 	return f.must(c)
 }
 
-func TestAnUpgradeListsASharedVolumesWritersAndOutdatesNobody(t *testing.T) {
+func TestAnUpgradeListsASharedVolumesWritersAndOutdatesNoneOfThem(t *testing.T) {
 	f := withVolume(t, false, 1)
 	f.connect("a").end(false)
 	f.p.Format = 0
 	f.old(Command{SetShared: &SetShared{Name: "v", Shared: true}})
 	f.old(Command{Register: &wire.Register{Volume: 1, Shared: true, Plain: true, Writer: f.client("b").Writer}})
 	f.must(f.start("g1", ""))
-	if got := f.Visitors(1); !slices.Equal(got.Away, []string{"a", "b"}) || len(got.Outdated) > 0 {
+	if got := f.Visitors(1); !slices.Equal(got.Away, []string{"b"}) || !slices.Equal(got.Outdated, []string{"a"}) {
 		t.Fatalf("the visitors are %+v", got)
 	}
-	f.expect("a client from before the volume was shared", f.share("a").answer.Refusal, 0)
+	f.expect("a writer of the shared volume", f.share("b").answer.Refusal, 0)
+	f.expect("a client from before the volume was shared", f.share("a").answer.Refusal, wire.Interrupted)
 }
 
 func (f *fixture) share(identity string) *plain {
