@@ -67,13 +67,7 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Missing = append(status.Missing, wire.Shortfall{Unit: e.rec.ID, Bytes: blocks * cluster.BlockSize})
 		listed = true
 	}
-	for _, f := range r.primary.followers {
-		if !f.required && f.state != opening { // most may be waiting their turn
-			status.Copies = append(status.Copies, f.learner.progress())
-			listed = true
-		}
-	}
-	return listed
+	return r.primary.reportCopies(status) || listed
 }
 
 // UnloggedAlone returns an only copy's latest receipt, or the zero Receipt if the log is known to have its head.

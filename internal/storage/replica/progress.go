@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// The leader gives up on a copy that has long had no less left than before. So a report must show progress when it
+// happens, and only then. A chunk is left until it has landed. And a learner that fails leaves word of what has landed
+// since its last report, or the leader would hear of that whenever a report happened to fall inside a later attempt.
+
+func (l *Learner) progress() wire.CopyProgress {
+	rec := l.p.rec
+	left := (int64(l.need.GetCardinality()) + int64(len(l.flying))) * cluster.ChunkSize
+	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Move: l.f.id == rec.Target, Sent: l.sent, Left: left, Compared: l.compared}
+}
+
+// leaveWord keeps a failed learner's progress for the next report.
+func (l *Learner) leaveWord() {
+	if !l.unreported {
+		return
+	}
+	if l.p.lastWords == nil {
+		l.p.lastWords = map[cluster.NodeID]wire.CopyProgress{}
+	}
+	l.p.lastWords[l.f.id] = l.progress()
+}
+
+// reportCopies lists each learner once, and says whether there was any.
+func (p *primary) reportCopies(status *wire.Status) (listed bool) {
+	before := len(status.Copies)
+	for _, word := range p.lastWords {
+		status.Copies = append(status.Copies, word)
+	}
+	for _, f := range p.followers {
+		if _, told := p.lastWords[f.id]; !told && !f.required && f.state != opening { // most may be waiting their turn
+			status.Copies = append(status.Copies, f.learner.progress())
+			f.learner.unreported = false
+		}
+	}
+	p.lastWords = nil
+	return len(status.Copies) > before
+}
