@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"causeway/outside/lab"
 )
 
 var mendingScenarios = []scenario{
@@ -29,6 +31,23 @@ func (t *trial) shrink(server string) {
 	file := t.node(server).Settings
 	text, err := os.ReadFile(file)
 	t.must(errors.Join(err, os.WriteFile(file, append([]byte("capacity = '512MiB'\n"), text...), 0o600)))
+}
+
+// awaitNoGrowth returns once a server has stored nothing more for so long. How soon its disk fills is up to the machine.
+func (t *trial) awaitNoGrowth(server string, still time.Duration) {
+	for last := int64(-1); ; {
+		grown := func() bool {
+			var uses []lab.Use
+			t.must(t.lab.Ask(&uses, "node", "list"))
+			was := last
+			last = uses[slices.IndexFunc(uses, func(u lab.Use) bool { return u.Name == server })].Used
+			return last > was
+		}
+		if !t.within(still, grown) {
+			t.note("%s has stayed at %d MiB for %v", server, last/mib, still)
+			return
+		}
+	}
 }
 
 func (t *trial) expectWhole(when string) {
@@ -181,7 +200,7 @@ func copyThatDoesNotFit(t *trial) {
 	stall()
 	t.expectWhole("after a copy stalled")
 	small := stall()
-	t.sleep(20 * time.Second)
+	t.awaitNoGrowth(small, 15*time.Second)
 	s := t.status()
 	t.expect(s.Units.Degraded == 1 && s.Units.Moving == 0, "the unit moved twice within the cooldown: %+v", s)
 	t.expect(strings.Contains(strings.Join(s.Notes, " "), small), "status does not name %s as the obstacle: %+v", small, s)

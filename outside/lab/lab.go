@@ -23,6 +23,12 @@ type Node struct {
 	PID                                          int
 }
 
+// Use is part of a row of `node list`.
+type Use struct {
+	Name string
+	Used int64 `json:"used_bytes"`
+}
+
 // Unit is a row of `placement`.
 type Unit struct {
 	Volume   string
