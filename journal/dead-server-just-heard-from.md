@@ -1,5 +1,7 @@
 # `status` said that a dead server had just been heard from
 
+**Found by** a developer (a model), in a run of the tests.
+
 `TestStatusNamesTheCommandThatReleasesAWait` failed once on a busy machine: `status` offered `accept-loss`, and the command then said that no unit waits. 24 more runs passed, and the logs were not kept, so the cause below is inferred.
 
 While a `down` server has a fresh report, no loss is offered, since the verdict outlasts a return. But a dead server's last report also stays fresh for a moment after its verdict.

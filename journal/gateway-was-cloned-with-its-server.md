@@ -26,3 +26,5 @@ The argument allows any protocol, clocks included. It assumes only that a clone 
 | Have an only copy confirm each request with most managers, or else with every gateway | The second, as soon as the cut leaves one gateway outside. It also fails if every gateway is cloned. |
 
 To avoid it, have the hypervisor power a machine off before it starts another in its place.
+
+**Cost.** None, as the product is unchanged.

@@ -10,3 +10,5 @@ A move fills such a copy in place, so only the difference needs room.
 
 The test is `TestAReplacedCopyCountsAsRoomForItsUnit` in `sim`, and the tester's script got its second copy on real processes.
 An answer can be 5 s old, so a move may start towards a copy that has just been deleted, and is then paused if it does not fit. A server that is over `full-percent` still takes no move.
+
+**Cost.** The leader's questions about sizes name more units. That was not measured.

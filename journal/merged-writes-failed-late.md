@@ -11,3 +11,5 @@
 **Test.** `TestWritesToOneBlockWithNoRouteEachFailAtTheirOwnDeadline`. The scenario held in 3 runs of 3.
 
 **What is left.** If the route is lost just after a merge, the earlier write's `EIO` is late by the time between the two.
+
+**Cost.** With no route, each waiting write keeps its own data until its deadline. That was not measured.

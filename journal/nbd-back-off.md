@@ -32,3 +32,5 @@ So it was not adopted. Even the cap is no cure at the higher loss, presumably be
 ## Tests
 
 `TestALostReplyIsSentAgainEverySecond` shows the back-off, and is expected to fail. `TestAClientThatTookBackItsWindowOutlastsACut` keeps that experiment, as a check on any later fix.
+
+**Cost.** None, as the product is unchanged.

@@ -1,5 +1,7 @@
 # One machine with two addresses counted as two racks
 
+**Found by** the project's developers (models), who listed it in the manual as a limit.
+
 The manual left it to the operator, and nobody had shown it. A mistyped rack could put both copies of a unit on one machine.
 
 ## Cause

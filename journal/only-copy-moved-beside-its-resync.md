@@ -1,5 +1,7 @@
 # A drain can move an only copy while its partner is catching up
 
+**Found by** the check from outside.
+
 This is no bug, though we first took it for one. `last-copy-move-loses-targets`, in the check from outside, failed once on a busy machine. A unit's second copy lost its disk while the first was being drained.
 The move ended before the refill, so the unit had left its server and was still on one copy. The old server kept a spare, as the manual promises, and nothing was lost until the scenario erased both.
 
@@ -7,3 +9,5 @@ The move ended before the refill, so the unit had left its server and was still 
 where it had been on two within 2 s. That is worse, so we undid it.
 
 The scenario was wrong to demand two current copies at that moment. If it finds one, it now erases that disk and demands every block back from the partner or the spare.
+
+**Cost.** None, as the product is unchanged.

@@ -1,5 +1,7 @@
 # A restore forgot which clients were outdated
 
+**Found by** the project's developers (models), who listed it in the manual as a limit.
+
 The manual admitted it. A plain client that lost its connection after the backup, and was overtaken by another writer, could write from its old cache after a restore.
 
 ## Cause

@@ -1,5 +1,7 @@
 # A quick flap once went unnoticed in a test
 
+**Found by** a developer (a model), in a run of the tests.
+
 `TestAQuickFlapNeverPassesForCalm` failed once on a loaded machine: the link was still up after 301 flaps. We have not found why, and the test is unchanged.
 
 | what we tried | result |
@@ -11,3 +13,5 @@
 
 The last row is the only state that we found with the same symptom. From reading the code, calls that stay on the link take its delays for a queue,
 because the simulated network counts no retransmissions. A kernel does count them. We found no way for the test itself to lose its relays.
+
+**Cost.** None, as the product is unchanged.

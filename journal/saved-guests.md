@@ -1,5 +1,7 @@
 # A guest that was saved wrote from its old cache
 
+**Found by** the project's developers (models), who listed it in the manual as a limit.
+
 The manual admitted this, and it had been seen on real processes. Saving a guest ends its QEMU in order. Another client could then write, and the guest, once resumed, went on from what it had read before.
 
 ## Cause and fix

@@ -1,5 +1,7 @@
 # A second guest took a running guest's volume
 
+**Found by** the project's developers (models), who listed it in the manual as a limit.
+
 The manual admitted this, and it had been seen on real processes: a second QEMU with the same tag took the volume while the first one's gateway paused for 0.15 s, or at any time after that gateway's restart, since an idle QEMU does not reconnect.
 The first could come back once the second had left or lost its own connection, and write from its old cache.
 

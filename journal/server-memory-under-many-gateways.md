@@ -1,5 +1,7 @@
 # Many gateways take a server past its memory
 
+**Found by** the project's developers (models), in a benchmark.
+
 Still open. Overloaded by 120 gateways' large reads, a server with a `memory` of 512 MiB [peaked at 780](../docs/performance.md).
 
 A connection is always read until it holds 512 KiB, so that nothing can deadlock. One read of 1 MiB gets in under that floor, whatever the budget has left.
@@ -16,3 +18,5 @@ A lower cap can be held by the unsent replies of gateways that are cut off, and 
 
 A cap at half of `memory`, checked before each of a gateway's calls is read, was tried in the simulation. The test's reads then held 32 MiB in place of 90.
 But while they were stuck, one small call from a quiet gateway got no answer in 10 s, where now it is served. That trades memory for an outage of healthy units, so it was taken out.
+
+**Cost.** None, as the product is unchanged.

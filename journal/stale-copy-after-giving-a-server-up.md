@@ -1,5 +1,7 @@
 # A restore served a stale copy whose partner was given up
 
+**Found by** the project's developers (models), who listed it in the manual as a limit.
+
 The manual admitted it. A server that was down had not heard that its partner went on alone, and `--gone` for that partner had its copy served.
 
 ## Cause

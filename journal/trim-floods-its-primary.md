@@ -11,3 +11,5 @@ so that many units or writers make it stop reading, as large reads do.
 The test is `TestAWritersOpenTrimsFitItsWindow`, for the first bound. The charge has no test of its own.
 
 In the tester's script a server now peaks at 204 MiB, and the other volume waits 0.1 s (one run).
+
+**Cost.** A writer's trims beyond 8 GiB on one unit wait their turn. Their speed was not measured.

@@ -10,3 +10,5 @@
 
 **Why it stays.** The records are the same if the volume is alive, and its only disks were left out of a restore from a still older backup. To call it destroyed was [a worse bug](restore-condemned-a-live-volume.md).
 Delete it again, or restore from a backup that was taken after the upgrade.
+
+**Cost.** None, as the product is unchanged.
