@@ -109,9 +109,21 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 		} else if outdated {
 			return a.readOnly(client, wire.Outdated)
 		}
+	} else if !q.Writer.Untagged {
+		q.Open = a.stillOpen(q.Writer.Identity)
 	}
 	a.addProgram(v, client.Session, p, q)
 	return p.open(ctx, client.Session, name.own)
+}
+
+// stillOpen returns the generations of an identity's connections that have not ended.
+func (a *Attachment) stillOpen(identity string) (open []cluster.Generation) {
+	for _, p := range a.allPrograms() {
+		if w := p.identity(); w.Identity == identity && !happened(p.ended) {
+			open = append(open, w.Generation)
+		}
+	}
+	return open
 }
 
 // joined ends the handshake of a process's further connection, which may ask to own the volume.

@@ -28,7 +28,35 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	if err != nil {
 		return granted, err
 	}
-	return g.settleEarlier(ctx, q, granted)
+	granted, err = g.settleEarlier(ctx, q, granted)
+	if err == nil && len(granted.Elsewhere) > 0 {
+		g.reportOpen(ctx, q, granted.Elsewhere)
+	}
+	return granted, err
+}
+
+// reportOpen tells the log which of an identity's connections at other gateways are still open there. The handshake
+// neither fails nor waits long for this: a client that has left a dead gateway comes this way too.
+func (g *Gateway) reportOpen(ctx context.Context, q wire.Register, elsewhere []cluster.Writer) {
+	signs := make([]wire.LifeSign, len(elsewhere))
+	brief, cancel := context.WithTimeout(ctx, pauseWait)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, w := range elsewhere {
+		asking.Go(func() {
+			signs[i] = g.askLife(brief, wire.AskLife{Volume: q.Volume, Writer: w, Passive: true}, pauseWait)
+		})
+	}
+	asking.Wait()
+	q.Open = nil
+	for i, w := range elsewhere {
+		if signs[i].Life == wire.Alive {
+			q.Open = append(q.Open, w.Generation)
+		}
+	}
+	if len(q.Open) > 0 {
+		_, _ = g.member.Register(ctx, q) // to the log this is a repeat, so the first answer stands
+	}
 }
 
 // settleEarlier asks whether each earlier writer of the client's identity is still connected,
@@ -59,9 +87,9 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 			if w.MayReturnAs(q.Writer) {
 				q.Fence = append(q.Fence, w.Generation)
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)
-			} else if w.Identity != q.Writer.Identity { // the log fences none of those, but may forget one that its client has left for another
-				q.Fence = append(q.Fence, w.Generation)
-				if signs[i].Unheard {
+			} else { // the log does not fence it, but may forget it if its client has left it for another
+				q.Silent = append(q.Silent, w.Generation)
+				if signs[i].Unheard || w.Attach && signs[i].Life == wire.Silent { // an attach that answers never says that
 					q.Unheard = append(q.Unheard, w.Generation)
 				}
 			}
@@ -197,6 +225,8 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	switch {
 	case q.Writer.Attach:
 		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
+	case w != nil && q.Passive && !happened(w.ended):
+		return wire.LifeSign{Life: wire.Alive}, wire.OK
 	case w != nil:
 		return wire.LifeSign{Life: w.life(ctx, q.Prove)}, wire.OK
 	}

@@ -9,6 +9,8 @@ type AskLife struct {
 	// Prove is set if the writer will be fenced unless it is alive. Otherwise
 	// all that matters is whether it has disconnected in order.
 	Prove bool `cbor:",omitempty"`
+	// Passive leaves the client alone. Alive then means only that the gateway has not seen its connection end.
+	Passive bool `cbor:",omitempty"`
 }
 
 // LifeSign answers AskLife.

@@ -23,10 +23,13 @@ type Register struct {
 	// Since is the generation that the writer had under this Token, before a fence or a restart of its attach.
 	Since cluster.Generation `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
-	// It also lists those of other identities that showed none, which are not fenced.
 	Fence []cluster.Generation `cbor:",omitempty"`
-	// Unheard lists those of the latter whose gateway did not answer.
+	// Silent lists the writers that showed no life, and that this one may not be the return of. They are not fenced.
+	Silent []cluster.Generation `cbor:",omitempty"`
+	// Unheard lists those of the latter whose gateway or attach did not answer.
 	Unheard []cluster.Generation `cbor:",omitempty"`
+	// Open lists connections of the same identity that their gateway or attach still had as this one opened.
+	Open []cluster.Generation `cbor:",omitempty"`
 	// Alive lists the outdated connections that showed life. From format 5 on, only those at other addresses count.
 	Alive []cluster.Generation `cbor:",omitempty"`
 }
@@ -47,6 +50,8 @@ type Registered struct {
 	// Earlier lists the writers to ask for a sign of life: the owner's, those of the same identity, or those that the answer or a first write depends on.
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
+	// Elsewhere lists connections of the same identity at other gateways. If any is still open, register again with those in Open.
+	Elsewhere []cluster.Writer `cbor:",omitempty"`
 }
 
 // Refusal is why a client may not write.

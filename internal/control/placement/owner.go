@@ -152,6 +152,7 @@ func (t *txn) register(q *wire.Register) error {
 		t.endWriters(v, true, func(old cluster.Writer) bool {
 			return old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation) || v.Shared && !old.Attach && !t.runs(old)
 		})
+		repeated := slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool { return e.Is(w) })
 		switch {
 		case v.Shared && !t.before(5):
 			*a = t.admitSharer(v, q)
@@ -163,6 +164,9 @@ func (t *txn) register(q *wire.Register) error {
 		a.Earlier = append(a.Earlier, t.toSettle(v, w)...)
 		if a.Refusal == 0 && !v.Shared {
 			a.Earlier = append(a.Earlier, t.settleCovered(v, q)...)
+		}
+		if a.Refusal == 0 && q.Plain && q.Since == 0 && !t.before(5) {
+			a.Elsewhere = t.noteKept(v, q, repeated)
 		}
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
@@ -379,10 +383,12 @@ func (t *txn) release(c *Release) error {
 		}
 		t.forgetUnlisted(v.Name)
 		t.editRoster(v.Name, func(r roster) roster {
+			followed := r.followedRuns()
 			return r.forget(func(e visit) bool {
 				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out unless a stranger writes first.
 				// It is also how a tool that sends no goodbye is ended, which says nothing of a guest that the tool has outdated.
-				kept := o.Owner != nil && (e.Start != 0 || e.Guest && e.outdatedOn(v.ID) && !t.before(5))
+				// A run that has taken the place of one that is kept stays too, or that one would shut every start out.
+				kept := o.Owner != nil && (e.Start != 0 || e.Guest && (e.outdatedOn(v.ID) || followed[e.Identity]) && !t.before(5))
 				return !kept && (t.lost(e) || slices.Contains(from, e.Identity))
 			})
 		})

@@ -60,7 +60,9 @@ type visit struct {
 	// Covered means that its identity has written on another connection while this one was open. Its client
 	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.
 	Covered bool `cbor:",omitempty"`
-	// Beside means that the covering connection came through the same gateway. So its client has not left that gateway.
+	// Kept means that its gateway or attach still had it when its identity last opened another connection.
+	Kept bool `cbor:",omitempty"`
+	// Beside means that the covering connection came through the same gateway, or while this one was Kept. So its client has not left a dead gateway.
 	Beside bool `cbor:",omitempty"`
 	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain, or a guest's.
 	Socket bool `cbor:",omitempty"`
@@ -111,6 +113,17 @@ func (r roster) succeeded(v visit) bool {
 	return !v.current() && slices.ContainsFunc(r, func(e visit) bool {
 		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation && e.current()
 	})
+}
+
+// followedRuns returns the identities that have an outdated run with a start, whose place a later run has taken.
+func (r roster) followedRuns() map[string]bool {
+	identities := map[string]bool{}
+	for _, e := range r {
+		if e.Start != 0 && r.succeeded(e) {
+			identities[e.Identity] = true
+		}
+	}
+	return identities
 }
 
 // mayResume reports whether a new start of a guest may go on from an outdated run's memory. That run may have been saved
@@ -178,7 +191,7 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) 
 		}
 		r[i].Covered = keepOpen && !r[i].Lost && r[i].current() && (r[i].Covered || followed(r[i]))
 		if r[i].Covered && followed(r[i]) {
-			r[i].Beside = own.sharesGateway(r[i])
+			r[i].Beside = r[i].Kept || own.sharesGateway(r[i])
 		}
 	}
 	return r.forget(func(v visit) bool { return followed(v) && !v.Covered })
@@ -214,13 +227,13 @@ func (s *State) lost(v visit) bool {
 func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) {
 	t.editRoster(v.Name, func(r roster) roster {
 		for i, e := range r {
-			if e.Beside && t.runs(e.Writer) && slices.Contains(q.Unheard, e.Generation) {
+			if e.Beside && !t.abandoned(e) && slices.Contains(q.Unheard, e.Generation) {
 				r[i].Covered = false
 			}
 		}
-		r = r.forget(func(e visit) bool { return e.Covered && slices.Contains(q.Fence, e.Generation) })
+		r = r.forget(func(e visit) bool { return e.Covered && slices.Contains(q.Silent, e.Generation) })
 		for _, e := range r {
-			if e.Covered && e.Identity != q.Writer.Identity {
+			if e.Covered && !e.MayReturnAs(q.Writer) && !e.returnsAs(q.Writer, q.Guest) {
 				ask = append(ask, e.Writer)
 			}
 		}

@@ -32,8 +32,10 @@ func (f *fixture) connectAfter(boot cluster.Nonce, identity string, alive ...*pl
 		for _, w := range c.answer.Earlier {
 			if slices.ContainsFunc(alive, func(o *plain) bool { return o.Writer.Is(w) }) {
 				c.Alive = append(c.Alive, w.Generation)
-			} else {
+			} else if w.MayReturnAs(c.Writer) {
 				c.Fence = append(c.Fence, w.Generation)
+			} else {
+				c.Silent = append(c.Silent, w.Generation)
 			}
 		}
 	}

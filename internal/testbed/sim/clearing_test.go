@@ -44,3 +44,15 @@ func TestAGuestThatRunsAgainAfterACrashIsNotShownAsOutdated(t *testing.T) {
 		}
 	})
 }
+
+func TestAGuestThatCrashesWithAStartAndThenWithoutBootsAfterARelease(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		dial := s.Dial("w1", "g1")
+		s.boot(dial, "crashed").Close()
+		s.release(true)
+		s.openToOwn(dial).Close()
+		s.release(true)
+		s.expectReadOnly(s.boot(dial, "crashed"))
+		s.write(s.openToOwn(dial), '1')
+	})
+}

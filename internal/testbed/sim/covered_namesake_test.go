@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 )
 
 func TestAConnectionBesideAWriterIsOutdatedOnASharedNamesake(t *testing.T) {
@@ -81,8 +80,9 @@ func TestAGatewaysSilenceEndsNoConnectionThatItsClientDidNotLeave(t *testing.T) 
 
 func TestAClientWithConnectionsAtTwoGatewaysIsOutdatedWhileOneIsSilent(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
-		writable := s.mayWriteAfterSilence("g2", func(on bool) { s.isolate(on, "g1") })
-		known.Bug(s, known.Always, writable, "an outdated client was offered a writable export")
+		if s.mayWriteAfterSilence("g2", func(on bool) { s.isolate(on, "g1") }) {
+			s.Error("an outdated client was offered a writable export")
+		}
 	})
 }
 
@@ -95,6 +95,6 @@ func TestASharerWithConnectionsAtTwoGatewaysIsOutdatedOnANamesake(t *testing.T) 
 		s.takeTurn('2')
 		idle.Close()
 		time.Sleep(time.Second)
-		known.Bug(s, known.Always, !s.tagged(s.Dial("w1", "g1"), "desk").Info().ReadOnly, "a client of the deleted volume was offered a writable export")
+		s.expectReadOnly(s.tagged(s.Dial("w1", "g1"), "desk"))
 	})
 }
