@@ -80,6 +80,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 		}
 	}
 	e := &guarded{export: g.pipeline.newExport(name, *v, w, client.Session, false), g: g, who: who, read: true, write: !readOnly}
+	e.reader = &e.who.Caller
 	if client.Certificate != nil {
 		e.expiry = time.AfterFunc(time.Until(client.Certificate.NotAfter), func() {
 			g.pipeline.log.Warn("hung up on a client whose credential has expired", "client", who.identity(), "volume", v.Name)
@@ -113,7 +114,6 @@ type guarded struct {
 	who    caller
 	expiry *time.Timer // nil without a certificate
 
-	checkedIn   cluster.Epoch
 	read, write bool
 }
 
@@ -139,11 +139,11 @@ func (e *guarded) unlist() {
 
 // Submit implements frontend.Export.
 func (e *guarded) Submit(req *frontend.Request) {
-	if epoch := cluster.Epoch(e.g.applied.Load()); epoch != e.checkedIn {
+	if now := e.g.judged(); now != e.judged {
 		if v := e.g.volume(e.volume.ID); v != nil {
 			e.read, e.write = e.g.may(e.who.Caller, v)
 		}
-		e.checkedIn = epoch
+		e.judged = now
 	}
 	if !e.read || !e.write && req.Op.Writes() {
 		if e.writer != nil {

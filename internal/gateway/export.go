@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
 )
 
@@ -36,6 +37,9 @@ type export struct {
 	info    frontend.Info
 	session frontend.Session
 	writer  *writer // nil if read-only
+	// reader is its client, and judged is what its access was last checked by. An attach leaves both to its gateway.
+	reader *cluster.Caller
+	judged wire.Judged
 	// patience is the least that its requests wait for a route.
 	patience time.Duration
 	// ended is set once the connection has ended, and its requests are given up.

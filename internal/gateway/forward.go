@@ -20,6 +20,9 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code == wire.NoRoute && g.member.HearsLeader() { // see handover.home
 			code = wire.Busy
 		}
+		if code != wire.OK && p.reader != nil { // the access lists are not for clients
+			header = nil
+		}
 		if code == wire.Busy && p.awaitsCopy {
 			header = []byte(wire.AwaitsCopy)
 		}
@@ -29,8 +32,12 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		call.Reply(code, header, body)
 	}
 	origin, code := wire.ParseForward(call.Header, &p.io)
+	from := call.Caller()
+	if call.From.Role == cluster.Client && !p.io.Op.Writes() { // a gateway that hands a read over judges that itself
+		p.io.Judged, p.reader = g.judged(), &from
+	}
 	if code == wire.OK {
-		code = g.admitForward(call.Caller(), origin, &p.io, p.began)
+		code = g.admitForward(from, origin, &p.io, p.began)
 	}
 	if code != wire.OK {
 		call.Reply(code, nil, buf.Buf{})

@@ -82,6 +82,9 @@ func (j *job) cut(at int64) *piece {
 		io.Fence = cluster.Generation(w.fence.Load())
 	}
 	p := &piece{io: io, opened: j.e.volume.Swapped + 1}
+	if !j.writes() { // a read is cut as it is submitted
+		p.io.Judged, p.reader = j.e.judged, j.e.reader
+	}
 	switch j.req.Op {
 	case frontend.OpRead:
 		p.io.Op = wire.Read

@@ -36,7 +36,7 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 50 + stampSize + ReceiptSize
+const IOSize = 66 + stampSize + ReceiptSize
 
 // IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
 // A gateway's has none, and asks for the piece again.
@@ -53,6 +53,8 @@ type IO struct {
 	Writer writers.Stamp
 	// Trims marks a Write that is the edge of a trim. Only such a one may leave a hole, if its block is then all zeros.
 	Trims bool
+	// Judged is what a gateway knew as it let a client's read in. It is zero if no client gets the data.
+	Judged Judged
 	// Seen is the highest Receipt that the sender has for the unit.
 	Seen Receipt
 }
@@ -66,6 +68,8 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Length))
 	b = le.AppendUint64(b, uint64(m.Fence))
 	b = le.AppendUint64(b, uint64(m.Joined))
+	b = le.AppendUint64(b, uint64(m.Judged.Epoch))
+	b = le.AppendUint64(b, m.Judged.Revoked)
 	return m.Seen.Append(appendStamp(appendBool(b, m.Trims), m.Writer))
 }
 
@@ -82,8 +86,9 @@ func (m *IO) Parse(b []byte) Code {
 		Length: int64(le.Uint64(b[25:])),
 		Fence:  cluster.Generation(le.Uint64(b[33:])),
 		Joined: cluster.Epoch(le.Uint64(b[41:])),
-		Trims:  b[49] != 0,
-		Writer: parseStamp(b[50:]),
+		Judged: Judged{cluster.Epoch(le.Uint64(b[49:])), le.Uint64(b[57:])},
+		Trims:  b[65] != 0,
+		Writer: parseStamp(b[66:]),
 		Seen:   ParseReceipt(b),
 	}
 	return OK

@@ -61,7 +61,10 @@ func (s *Server) noteSize(bytes int64) {
 func (s *Server) answer(q *request) {
 	var space [wire.SessionSize + wire.ReceiptSize]byte
 	header, body := space[:0], buf.Buf{}
+	news, missed := s.access.missedBy(&q.IO)
 	switch {
+	case q.Code == wire.OK && missed:
+		q.Code, header = wire.Rejudge, wire.Marshal(news)
 	case q.Code == wire.Stale:
 		header = wire.Marshal(q.Record)
 	case q.Code == wire.Busy && q.awaits:

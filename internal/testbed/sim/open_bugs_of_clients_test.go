@@ -33,17 +33,3 @@ func TestAGoodbyeBehindAFullConnectionIsHeardThoughTheSocketStaysOpen(t *testing
 		s.await("a free volume", func() bool { return s.volume().Owner == nil })
 	})
 }
-
-func TestARemovedReaderGetsNoLaterWriteWhenItsGatewaysCutHeals(t *testing.T) {
-	tell(t, admin.NewVolume{Readers: []string{networkOf("w1")}, Writers: []string{networkOf("w2")}}, func(s *story) {
-		reader := s.connect("w1", "g1")
-		s.expect(reader, 0)
-		s.isolate(true, "g1")
-		s.editAccess(admin.AccessEdit{Remove: []string{networkOf("w1")}})
-		s.takeTurn('2')
-		s.must(s.Cut([][2]string{{"g1", s.a}, {s.a, "g1"}, {"g1", s.b}, {s.b, "g1"}}, false))
-		got := blockOf(0)
-		err := reader.Read(got, 0)
-		known.Bug(s, known.Sometimes, err == nil && got[0] == '2', "a reader was given what was written after its removal")
-	})
-}
