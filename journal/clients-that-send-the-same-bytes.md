@@ -23,4 +23,14 @@ None was kept, since each gives an error to a client that follows the released m
 | `attach` keeps a process's token past its goodbye | None of the tests that were run. But a program that stays running, closes the volume and opens it for a later turn is just what the bug's test does, and it got a read-only export, which no `readmit` clears. It does nothing for TCP either. |
 | A socket's processes are treated as clients of a port | Processes were no longer told apart (`TestASecondProcessOnOneSocketIsReadOnly`, and others). Doing so only for a lost process was not built: a killed program would need an operator once another had written, and the manual promises that a new process needs none. |
 
+Three narrower rules were built later, each in a few lines. Each also made its bug's test stop showing the bug, and was dropped for the same reason.
+
+| attempt | what it broke |
+| --- | --- |
+| A first write is hung up on only if an earlier connection of its identity has written since this one opened. It was built for one gateway. | Every live migration whose source writes meanwhile (`TestAGuestMigratesWithOneTag`, with both ends at that gateway). On real processes, with two `qemu-io` as source and target, the target got `EIO` for every write. With `reconnect-delay` it went on unharmed. |
+| `/own` with no start takes a lost owner's place only from the owner's address | The guest's own return at a new address got `EPERM`, in the simulation. That return is what a tag is for. |
+| A guest's run outdates the runs before it, and no later run excuses those | A guest that was shut down in order each time got a read-only export at its third boot, in the simulation. |
+
+None of the five has a fix, so none has a cost.
+
 The saved guest could be told from the others if a resumed guest kept its start, and the log remembered every start that had been followed. That needs a recipe which stores the start with the saved state, and does nothing for the present one. It was not built.

@@ -13,5 +13,6 @@ The first closed, reconnected and overwrote that write, though `volume show` had
 
 **Cost.** A tag whose abandoned connection the log still takes for open needs `volume readmit` on the namesake. Speed was not measured.
 
-**What remains.** On a shared volume, a connection that is replaced through another gateway, or through `attach`'s port, is still forgotten at once (`TestASharerWithConnectionsAtTwoGatewaysIsOutdatedOnANamesake`).
-Keeping those of other gateways was built, and closed that test. But it locked out a client that had only left a dead gateway (`TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere`).
+**What it left.** On a shared volume, a connection that was replaced through another gateway, or through `attach`'s port, was still forgotten at once. That was [mended later](connection-at-another-gateway-was-forgotten.md).
+
+**What failed.** Keeping all those of other gateways locked out a client that had only left a dead gateway (`TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere`).

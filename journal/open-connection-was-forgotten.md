@@ -14,5 +14,5 @@
 
 **What failed.** Keeping every connection whose gateway is not down, with no question asked, locked out a client that had only changed gateways. An existing test showed that.
 
-**What remains.** Two programs with one tag are still taken for one: if the viewer's connection ends or is silent before the other client comes, the second connection counts as its return. On a shared volume it does so at once, unless both came through one gateway.
-A [silent gateway](silent-gateway-ended-a-covered-connection.md) and a [shared namesake](covered-connection-wrote-into-a-shared-namesake.md) were mended later, in part.
+**What remains.** Two programs with one tag are still taken for one: if the viewer's connection ends or is silent before the other client comes, the second connection counts as its return.
+A [silent gateway](silent-gateway-ended-a-covered-connection.md), a [shared namesake](covered-connection-wrote-into-a-shared-namesake.md) and [two gateways](connection-at-another-gateway-was-forgotten.md) were mended later.

@@ -13,10 +13,8 @@
 
 **Cost.** Each writer's record grows by its certificate's name and serial and its address, in the log's format 5. A revocation now waits for servers too, for up to 5 s.
 
-**What remains.** Reads are not fenced. A connected client that was shut out can read for as long as its gateway has not heard, and still reaches servers. Servers that are cut off with it take its writes too. The commands name those nodes. `TestKnownIssueARemovedReaderReadsOnWhileCutOffFromTheManagers` shows it.
+**What remains.** A connected client that was shut out can read for as long as neither its gateway nor the server has heard. Such servers take its writes too. The commands name those nodes. `TestKnownIssueARemovedReaderReadsOnWhileCutOffFromTheManagers` shows it.
 
 **Why that stays.** In that test the gateway and both copies are cut off together. They get the same messages whether or not the list is changed, so they must act alike in both cases.
 If it is not changed, they must go on serving, since I/O is promised without the managers. So they serve in both. Only a lease would end that, and it would stop every volume whenever the managers are away.
-That argument does not cover a gateway that is cut off alone. An independent tester (a model) showed that when such a cut heals, servers that have heard give the removed reader later writes, for the 0.1 s until its gateway hears too. `TestARemovedReaderGetsNoLaterWriteWhenItsGatewaysCutHeals` shows it.
-That can be fixed: reads could carry their gateway's epoch, and a server could put off those from before the volume's lists last changed. It was not tried: it changes every read's path, and there was no time left to test that.
-It must not stop the other clients of a gateway that reaches servers while no manager runs, so the server would have to pass the lists on.
+That argument does not cover a gateway that is cut off alone, which was [mended later](removed-reader-read-later-writes.md).

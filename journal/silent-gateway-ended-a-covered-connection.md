@@ -12,7 +12,6 @@
 
 **Cost.** Such a tag needs `volume readmit` if its gateway really had died, as a tag with one connection does. One field in a registration, and one in the snapshot.
 
-**What remains.** If the second connection came through another gateway, or both through `attach`'s port, silence still counts as an end (`TestAClientWithConnectionsAtTwoGatewaysIsOutdatedWhileOneIsSilent`).
+**What it left.** If the second connection came through another gateway, or both through `attach`'s port, silence still counted as an end. That was [mended later](connection-at-another-gateway-was-forgotten.md).
 
-**What failed.** Keeping the connections of other gateways too closed that test, but gave `EPERM` to a client that had only left a dead gateway (`TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere`). The log hears the same of both.
-Asking the first connection for life as the second opens would tell them apart, unless its gateway is silent then too. That was not built: it puts a probe, and up to 2 s, into every such handshake.
+**What failed.** Keeping all the connections of other gateways gave `EPERM` to a client that had only left a dead gateway (`TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere`). The log heard the same of both.
