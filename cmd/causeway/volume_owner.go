@@ -41,10 +41,11 @@ func (a *app) volumeRelease() *cobra.Command {
 			if err := a.confirmRelease(ctx, yes, how, "volume "+v.Name, from); err != nil {
 				return err
 			}
-			if v, err = a.release(ctx, c, v, how); err != nil {
+			after, err := a.release(ctx, c, v, how)
+			if err != nil {
 				return err
 			}
-			return a.emit(v, func() { a.printReleased(v, from) })
+			return a.emit(after, func() { a.printReleased(after, cmp.Or(clearedBy(v, after, how), from)) })
 		})
 	cmd.Flags().StringVar(&owner, "owner", "", "release every volume that this `identity` owns; a certificate's name covers its tags")
 	cmd.Flags().BoolVar(&how.NoBar, "no-bar", false, "let the old owner write again, and any client that lost a connection; only if they are known to have unmounted the volume")
@@ -106,6 +107,12 @@ func releasedFrom(v admin.Volume, how admin.Releasing) string {
 		return some(distinct(slices.Concat(writersOf(v), v.Away)))
 	}
 	return some(writersOf(v))
+}
+
+// clearedBy leaves out the outdated guests that a release has kept.
+func clearedBy(before, after admin.Volume, how admin.Releasing) string {
+	before.Outdated = slices.DeleteFunc(slices.Clone(before.Outdated), func(identity string) bool { return slices.Contains(after.Outdated, identity) })
+	return releasedFrom(before, how)
 }
 
 func (a *app) confirmRelease(ctx context.Context, yes bool, how admin.Releasing, what, from string) error {
