@@ -34,6 +34,8 @@ type Host interface {
 	HoldBack(bytes int) (tooMany bool)
 	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
 	DiskStalled() bool
+	// ProbeHangs reports whether it has no other work, and has not finished its probe for seconds.
+	ProbeHangs() bool
 	// Slow reports whether this server has found itself far slower than its partners.
 	Slow() bool
 	// Patience is how long another copy may finish nothing: StallAfter, or more where long waits have lately

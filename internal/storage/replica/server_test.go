@@ -87,6 +87,7 @@ func (p *process) Named(name string) *cluster.Node {
 }
 func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
 func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
+func (p *process) ProbeHangs() bool                      { return false }
 func (p *process) DiskStalled() bool                     { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
 func (p *process) HearsLeader() bool                     { return !p.w.leaderless }
 func (p *process) Slow() bool                            { return p.slow }

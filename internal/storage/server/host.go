@@ -18,13 +18,16 @@ func (h host) Settings() *cluster.Settings          { return h.s.settings() }
 func (h host) Node(id cluster.NodeID) *cluster.Node { return h.s.member.View().Node(id) }
 func (h host) Named(name string) *cluster.Node      { return h.s.member.View().Named(name) }
 func (h host) DiskStalled() bool                    { return h.s.watchdog.diskStalled.Load() }
-func (h host) HearsLeader() bool                    { return h.s.hearsLeader() }
-func (h host) Slow() bool                           { return h.s.speed.finding.Load() != nil }
-func (h host) Patience(heard bool) time.Duration    { return h.s.patience(heard) }
-func (h host) NotePause(pause time.Duration)        { h.s.watchdog.followerPauses.note(pause) }
-func (h host) NoteLate()                            { wait.Signal(h.s.speed.linkDoubt) }
-func (h host) NewSession() uint64                   { return h.s.sessions.Add(1) }
-func (h host) NewVersion() store.Version            { return store.Version(h.s.versions.Add(1)) }
+func (h host) ProbeHangs() bool {
+	return h.s.hangs.probing.Load() && h.s.hangs.writesHungFor.Load() > 0
+}
+func (h host) HearsLeader() bool                 { return h.s.hearsLeader() }
+func (h host) Slow() bool                        { return h.s.speed.finding.Load() != nil }
+func (h host) Patience(heard bool) time.Duration { return h.s.patience(heard) }
+func (h host) NotePause(pause time.Duration)     { h.s.watchdog.followerPauses.note(pause) }
+func (h host) NoteLate()                         { wait.Signal(h.s.speed.linkDoubt) }
+func (h host) NewSession() uint64                { return h.s.sessions.Add(1) }
+func (h host) NewVersion() store.Version         { return store.Version(h.s.versions.Add(1)) }
 
 func (h host) Peer(id cluster.NodeID) replica.Peer {
 	if p := h.s.partner(id); p != nil {
