@@ -93,6 +93,11 @@ func (s *State) staleCopy(u *Unit, copies Copies) *fact.Fact {
 // Risks is the dry run of Accept. policy.Planner.Stuck chooses the units, or
 // SetAside does. copies has what the server holds of them.
 func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copies) []Risk {
+	return s.risks(server, units, copies, false)
+}
+
+// risks words them as entries before format 5 did, if released is set.
+func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copies, released bool) []Risk {
 	var risks []Risk
 	for _, id := range units {
 		u := s.Unit(id)
@@ -112,7 +117,7 @@ func (s *State) Risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind, loss.Other = fact.RisksGoingBack, s.Name(u.Primary)
 		case !u.Degraded:
 			loss.Kind = fact.RisksOldDisk
-		case server == u.Secondary:
+		case server == u.Secondary && (released || !asked || !u.LostInRestore()): // after a restore, Primary only fills the place
 			loss.Kind = fact.RisksWritesAlone
 		case asked:
 			loss.Kind = fact.RisksLaterWrites
@@ -178,7 +183,7 @@ func (t *txn) accept(a *Accept) error {
 	}
 	d := Decision{Action: ActionAccept, Servers: []string{n.Name},
 		Fact: fact.Fact{Kind: fact.Accepted, Name: n.Name, Count: len(ids)}}
-	for _, r := range t.Risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}) {
+	for _, r := range t.risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}, t.before(5)) {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.RangeAtRisk, Name: r.Volume, Offset: r.Offset, Size: r.Length, Cause: &r.Loss})
 	}
 	allocator := t.NewAllocator(t.cmd.Hints)

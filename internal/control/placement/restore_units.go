@@ -22,6 +22,9 @@ type found struct {
 // current reports whether the copy last heard that it had every write, or cannot say.
 func (c found) current() bool { return c.Standing == nil || c.Standing.Current }
 
+// inTouch reports whether the copy is current, and would have heard if it were not.
+func (c found) inTouch() bool { return c.current() && !c.outOfTouch }
+
 // heard returns the last epoch of its unit that the copy is known to have had.
 func (c found) heard() cluster.Epoch {
 	if c.Standing == nil {
@@ -189,10 +192,12 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return len(copies) == 0 && vanished && len(here) == 0 || behind && (len(copies) > 0 || vanished)
 	case behind || r.deleted[u.ID.Volume()]:
 		return true
-	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && !c.outOfTouch && c.heard() >= best.heard() }):
+	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.inTouch() && c.heard() >= best.heard() }):
 		return true
 	case !r.before(5) && r.anyGone && !paired(r.contemporaries(copies)) && (best.outOfTouch || !r.wentOnWithout[u.ID]):
 		return true // a server that is gone may have been its partner, and have written alone
+	case !r.before(5) && r.anyGone && len(copies) > 0 && !slices.ContainsFunc(r.contemporaries(copies), found.inTouch):
+		return true // or the unit may have moved there, as the last thing that these servers did
 	case !r.before(5) && (len(copies) == 0 || best.Head == cluster.Head{} && r.emptied[u.ID.Volume()]):
 		return true // its data may have been deleted
 	case len(copies) == 0:
