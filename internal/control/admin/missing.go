@@ -130,14 +130,14 @@ func (e evidence) nextForMissing(m *Missing) string {
 func (s *Status) noteDamaged(e evidence) {
 	for _, n := range e.State.Nodes() {
 		report, _ := e.Matrix.Latest(n.ID)
-		if report == nil || n.Removed {
+		if n.Removed {
 			continue
 		}
-		if report.Status.Kept {
+		if n.KeptFiles || report != nil && report.Status.Kept {
 			s.Notes = append(s.Notes, fmt.Sprintf("%s had blocks that the current copy could not read for its resync, and keeps them as kept-* in its folder. They may be old. "+
 				"To put them back, see docs/runbook.md#bad-blocks. To give them up, delete them.", n.Name))
 		}
-		if report.Status.Damaged {
+		if report != nil && report.Status.Damaged {
 			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps the files of a store that would not open, as damaged-* in its folder. They go once its units are whole "+
 				"without them. If a unit waits or has lost data, they may have it: see docs/disk-format.md#damage. To give them up, delete them.", n.Name))
 		}

@@ -59,7 +59,7 @@ func describeNode(e evidence, n *placement.Node) Node {
 	load := e.State.Load(n.ID)
 	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Addr: n.Addr,
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
-		Copies: load.Copies, Primaries: load.Primaries, Spares: len(e.State.SpareFor(n.ID)), KeptFiles: said.Kept,
+		Copies: load.Copies, Primaries: load.Primaries, Spares: len(e.State.SpareFor(n.ID)), KeptFiles: said.Kept || n.KeptFiles,
 		Used: said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
 }
 

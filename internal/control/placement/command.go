@@ -182,6 +182,8 @@ type Reaction struct {
 	Joined     cluster.Epoch  `cbor:",omitempty"`
 	// Stalls replaces what the log has of those servers' stalls.
 	Stalls []Stall `cbor:",omitempty"`
+	// KeptFiles replaces those servers' Node.KeptFiles.
+	KeptFiles []Switch `cbor:",omitempty"`
 	// Balanced ends a rebalance.
 	Balanced bool `cbor:",omitempty"`
 

@@ -16,6 +16,11 @@ func (t *txn) react(r *Reaction) {
 		t.failDisk(n)
 	}
 	t.noteStalls(r.Stalls)
+	for _, kept := range r.KeptFiles { // no entry before format 5 has any
+		if n := t.named[kept.Name]; n != nil {
+			n.KeptFiles = kept.On
+		}
+	}
 	for _, ref := range r.Swap {
 		// Both copies are current, so either may order the writes.
 		if u := t.at(ref); u != nil && !u.Degraded {

@@ -33,6 +33,8 @@ type Node struct {
 	// Unheard is set from a gap in the epochs (gap.go) until the server has shown the managers its epochs.
 	// Contests is set until every gateway has heard of an Overlap that held units back.
 	Unheard, Contests bool `cbor:",omitempty"`
+	// KeptFiles is what the server last reported of its kept-* files, for the leaders that never hear from it.
+	KeptFiles bool `cbor:",omitempty"`
 	// Absence is explained in absence.go.
 	Absence *absence `cbor:",omitempty"`
 	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.

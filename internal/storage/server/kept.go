@@ -28,11 +28,13 @@ import (
 // must not serve its own, which may be old. But it may also be the last good copy. So before the learner takes
 // such a chunk, it writes what it can read of those blocks to files, and it refuses the chunk if that fails.
 // Only an operator puts them back. A file goes once its blocks can be read again, or its volume is destroyed.
+// Reading them in another history of the unit shows nothing, since an operator may go back to the first. So a file
+// names the last loss that had been accepted when it was written, and after the next only an operator deletes it.
 
 const (
 	keptPrefix = "kept-"
-	// keptSuffix ends a file's name: the cluster, the unit, the offset in that, the size, and a checksum of the content.
-	keptSuffix = ".%x-%x-%x-%x-%x"
+	// keptSuffix ends a file's name: the cluster, the unit, its history, the offset in it, the size, and a checksum of the content.
+	keptSuffix = ".%x-%x-%x-%x-%x-%x"
 	// keptWhenFull is how many files may take of the room that a full server has left.
 	keptWhenFull   = 16
 	clearKeptEvery = 5 * time.Second
@@ -46,34 +48,36 @@ type keptFiles struct {
 
 // keptRun is the range of a unit that one file holds.
 type keptRun struct {
-	unit   cluster.UnitID
-	offset int64
-	size   int
+	unit cluster.UnitID
+	// history is the unit's Accepted.
+	history cluster.Epoch
+	offset  int64
+	size    int
 }
 
-// keptName begins with what an operator needs: the volume, and the offset in it.
+// keptName begins with what an operator needs: the volume, and the offset in it. The ID tells it from a later one of its name.
 func (s *Server) keptName(run keptRun, data []byte) string {
 	s.catalog.mu.Lock()
 	v, described := s.catalog.volumes[run.unit.Volume()]
 	s.catalog.mu.Unlock()
 	where := fmt.Sprintf("unit-%d-of-volume-%d-at-%d", run.unit.Index(), run.unit.Volume(), run.offset)
 	if described && !v.SizesUnknown {
-		where = fmt.Sprintf("%s-at-%d", url.PathEscape(v.Name), int64(run.unit.Index())*v.UnitSize+run.offset)
+		where = fmt.Sprintf("%s-id-%d-at-%d", url.PathEscape(v.Name), v.ID, int64(run.unit.Index())*v.UnitSize+run.offset)
 	}
-	return keptPrefix + where + fmt.Sprintf(keptSuffix, uint64(s.member.Joined().Cluster), uint64(run.unit), run.offset, run.size, crc32.ChecksumIEEE(data))
+	return keptPrefix + where + fmt.Sprintf(keptSuffix, uint64(s.member.Joined().Cluster), uint64(run.unit), run.history, run.offset, run.size, crc32.ChecksumIEEE(data))
 }
 
 // parseKept returns false for a file that is not this cluster's.
 func (s *Server) parseKept(name string) (run keptRun, ok bool) {
 	var of, sum uint64
-	_, err := fmt.Sscanf(name[max(strings.LastIndex(name, "."), 0):], keptSuffix, &of, &run.unit, &run.offset, &run.size, &sum)
+	_, err := fmt.Sscanf(name[max(strings.LastIndex(name, "."), 0):], keptSuffix, &of, &run.unit, &run.history, &run.offset, &run.size, &sum)
 	return run, err == nil && strings.HasPrefix(name, keptPrefix) && of == uint64(s.member.Joined().Cluster) && 0 < run.size && run.size <= cluster.ChunkSize
 }
 
 // applyKeeping gives the replica a chunk once the blocks that it spoils are in files. Later changes wait for it there.
 func (u *unit) applyKeeping(change replica.Change, spoilt store.Mask, call *link.Request) {
 	defer change.Data.Release()
-	if err := u.s.keep(u.id, change.Offset, spoilt); err != nil {
+	if err := u.s.keep(keptRun{u.id, u.record().Accepted, change.Offset, cluster.ChunkSize}, spoilt); err != nil {
 		u.s.log.Warn("a resync cannot go on until it has kept the blocks that the primary cannot read", "unit", u.id, "offset", change.Offset, "error", err)
 		call.Reply(wire.NoSession, nil, buf.Buf{})
 		return
@@ -81,14 +85,14 @@ func (u *unit) applyKeeping(change replica.Change, spoilt store.Mask, call *link
 	u.do(func(r *replica.Replica) { r.Apply(&change) })
 }
 
-// keep writes what can be read of some blocks of the chunk at offset to files.
-func (s *Server) keep(id cluster.UnitID, offset int64, blocks store.Mask) error {
+// keep writes what can be read of some blocks of a chunk to files.
+func (s *Server) keep(chunk keptRun, blocks store.Mask) error {
 	for attempts := (retries{}); ; {
-		data, bad, err := s.readPromptly(s.store.Read, id, offset, cluster.ChunkSize)
+		data, bad, err := s.readPromptly(s.store.Read, chunk.unit, chunk.offset, chunk.size)
 		if err != nil {
 			return err
 		}
-		err = s.writeKept(id, offset, data.B, blocks.Without(bad.Blocks))
+		err = s.writeKept(chunk, data.B, blocks.Without(bad.Blocks))
 		data.Release()
 		blocks = blocks.And(bad.Failed)
 		pause, again := attempts.next(s.settings().StallAfter) // the primary has been asking for them for longer
@@ -101,14 +105,14 @@ func (s *Server) keep(id cluster.UnitID, offset int64, blocks store.Mask) error 
 	}
 }
 
-func (s *Server) writeKept(id cluster.UnitID, offset int64, chunk []byte, blocks store.Mask) error {
+func (s *Server) writeKept(chunk keptRun, content []byte, blocks store.Mask) error {
 	if err := s.kept.turn.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
 	defer s.kept.turn.Release(1)
 	for first, n := range blocks.Runs() {
-		data := chunk[first*cluster.BlockSize:][:n*cluster.BlockSize]
-		name := s.keptName(keptRun{id, offset + int64(first)*cluster.BlockSize, len(data)}, data)
+		data := content[first*cluster.BlockSize:][:n*cluster.BlockSize]
+		name := s.keptName(keptRun{chunk.unit, chunk.history, chunk.offset + int64(first)*cluster.BlockSize, len(data)}, data)
 		if earlier, err := disk.ReadFile(s.fs, name); err == nil && bytes.Equal(earlier, data) {
 			continue // many files can take longer than a session lasts, so the next one must not begin again
 		}
@@ -124,7 +128,19 @@ func (s *Server) writeKept(id cluster.UnitID, offset int64, chunk []byte, blocks
 	return s.fs.SyncDir() // an earlier process may have ended before it did that
 }
 
-// clearKept counts the files, and deletes those that are needless.
+// findKept counts the files before the first report, which would otherwise deny them.
+func (s *Server) findKept() error {
+	names, err := s.fs.List()
+	for _, name := range names {
+		if strings.HasPrefix(name, keptPrefix) {
+			s.kept.count.Add(1)
+		}
+	}
+	return err
+}
+
+// clearKept counts this cluster's files, and deletes those that are needless.
+// So is one that a crash left half written: the resync had yet to overwrite its blocks.
 func (s *Server) clearKept() {
 	for err := s.clearKeptOnce(); wait.Sleep(s.ctx, clearKeptEvery); {
 		if err != nil || s.kept.count.Load() > 0 {
@@ -144,8 +160,9 @@ func (s *Server) clearKeptOnce() error {
 	}
 	var count int64
 	for _, name := range names {
-		run, ok := s.parseKept(name)
-		if ok && s.needless(run) {
+		whole, halfWritten := strings.CutSuffix(name, ".tmp")
+		run, ok := s.parseKept(whole)
+		if ok && (halfWritten || s.needless(run)) {
 			err = errors.Join(err, s.fs.Remove(name))
 		} else if ok {
 			count++
@@ -155,13 +172,15 @@ func (s *Server) clearKeptOnce() error {
 	return err
 }
 
-// needless reports whether a range's volume is destroyed, or this server can read it from a current copy: it has been fetched, or written anew.
+// needless reports whether a range's volume is destroyed, or this server can read it from a current copy of its history: it has been fetched, or written anew.
 func (s *Server) needless(run keptRun) bool {
 	s.catalog.mu.Lock()
 	destroyed := s.catalog.destroyed.Has(run.unit.Volume())
 	s.catalog.mu.Unlock()
 	u := s.unit(run.unit)
-	current := func(r *replica.Replica) bool { return r.Record().Current(s.id) && !r.InDoubt() && !r.Stopped() }
+	current := func(r *replica.Replica) bool {
+		return r.Record().Current(s.id) && r.Record().Accepted == run.history && !r.InDoubt() && !r.Stopped()
+	}
 	if destroyed || u == nil || !look(u, current) {
 		return destroyed
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 )
 
 // A server has a block's last readable version in a file, and no copy of the unit. During a comparison it is given a copy of the other history.
@@ -31,17 +30,8 @@ func TestAKeptFileOutlastsALookAtTheOtherHistory(t *testing.T) {
 		time.Sleep(time.Minute / 3) // for a checkpoint
 		s.rot(partner, blockOf('x'))
 		s.resyncSecondary()
-		_, err := s.Admin().Drain(s.Context(), s.b, true)
-		s.must(err)
-		s.awaitWithin(time.Minute, "the move", func() bool {
-			risks, err := s.Admin().Sources(s.Context(), s.b)
-			if err != nil || len(risks) == 0 {
-				return false
-			}
-			_, err = s.Admin().GiveUp(s.Context(), s.b, risks)
-			return err == nil
-		})
-		_, err = s.Admin().Drain(s.Context(), s.b, false)
+		s.drainKeeper()
+		_, err := s.Admin().Drain(s.Context(), s.b, false)
 		s.must(err)
 		c.Disconnect(s.Context())
 		time.Sleep(10 * time.Second)
@@ -54,6 +44,6 @@ func TestAKeptFileOutlastsALookAtTheOtherHistory(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		s.must(s.useAside(partner))
 		s.expectError("a read of the bad block after changing back", s.connect("w1", "g1").Read(blockOf(0), 0), nbd.EIO)
-		known.Bug(s.T, known.Sometimes, len(s.keptFiles(s.b)) == 0, "the file is deleted, though its block cannot be read")
+		s.expectKeptFile("after changing back")
 	})
 }
