@@ -26,4 +26,4 @@ The wait for a copy that makes no progress on a running server was at first left
 The test is `TestAStalledCopyIsRebuiltThoughLeadersKeepChanging`, and the cost 30 entries for each stall.
 
 Taking that over at once failed. Progress means less left than ever before, and a new leader has no "before", so it took a copy's ups and downs for progress. It now watches for 10 s first.
-Leaders that change more often than every 20 s still put such a rebuild off.
+Leaders that changed more often than every 20 s [still put such a rebuild off](short-terms-put-a-rebuild-off.md).

@@ -67,6 +67,9 @@ func (stuck stuckFlows) find(d *dispatcher) (units []cluster.UnitID) {
 	now := time.Now()
 	maps.DeleteFunc(stuck, func(f *flow, s stuckFlow) bool { return f.answers != s.answers || now.After(s.until) })
 	for p := range d.pieces.all() {
+		if p.awaitsCopy { // it has met a bad block, and the unit serves its other requests
+			continue
+		}
 		f, limit := p.flow, min(grace, p.timeout()/2)
 		if p.forwarded { // its deadline is only this gateway's turn, and its sender knows how long it has waited
 			limit = grace

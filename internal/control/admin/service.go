@@ -27,7 +27,6 @@ type Service struct {
 	name     string
 	handlers map[string]handler
 	running  singleflight.Group // commands, by ID
-	speeds   speeds
 }
 
 type handler struct {

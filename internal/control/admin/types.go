@@ -163,7 +163,7 @@ type Copy struct {
 	Paused bool   `json:"paused"`
 	Sent   int64  `json:"bytes_sent"`
 	Left   int64  `json:"bytes_left"`
-	// SecondsLeft is an estimate, and zero unless the copy is under way.
+	// SecondsLeft is an estimate, and zero until the copy has been seen to advance for a few seconds.
 	SecondsLeft float64 `json:"seconds_left"`
 }
 

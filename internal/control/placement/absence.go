@@ -70,6 +70,10 @@ func (s *State) absenceWantsStamp(now time.Duration) bool {
 type Stall struct {
 	Server cluster.NodeID
 	For    time.Duration
+	// Upto is the latest epoch of the units whose copies have waited about that long. One that has changed since is a new matter.
+	Upto cluster.Epoch `cbor:",omitempty"`
+	// Idles is set if the server itself has done nothing for about that long, so that the wait is that of all its copies.
+	Idles bool `cbor:",omitempty"`
 }
 
 func (t *txn) noteStalls(news []Stall) { // no entry before format 5 has any
@@ -83,11 +87,11 @@ func (t *txn) noteStalls(news []Stall) { // no entry before format 5 has any
 }
 
 // Stalled returns what a leader last said of a server's stall.
-func (s *State) Stalled(server cluster.NodeID) time.Duration {
+func (s *State) Stalled(server cluster.NodeID) Stall {
 	for _, stall := range s.p.Clock.Stalls {
 		if stall.Server == server {
-			return stall.For
+			return stall
 		}
 	}
-	return 0
+	return Stall{}
 }

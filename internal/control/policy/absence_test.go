@@ -73,7 +73,7 @@ func TestAStalledCopyIsRebuiltThoughLeadersKeepChanging(t *testing.T) {
 	if left := w.state.Counts().Degraded; left > 0 {
 		t.Errorf("%d units are still on one copy", left)
 	}
-	if stall := w.state.Stalled(1); stall != 0 {
+	if stall := w.state.Stalled(1).For; stall != 0 {
 		t.Errorf("the log still has a stall of %v, which would hasten the next rebuild", stall)
 	}
 }

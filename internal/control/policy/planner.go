@@ -104,7 +104,7 @@ func (b *Planner) hints() *placement.Hints {
 		} else if st.Capacity > 0 {
 			h.Fullness[n.ID] = byte(min(100, max(0, 100*float64(st.Used)/float64(st.Capacity))))
 		}
-		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed || r.Status.DiskHung || r.Status.Slow != nil || b.state.Stalled(n.ID) > 0) {
+		if r.Joined == n.Joined && (!b.matrix.Fresh(n.ID) || r.Status.DiskFailed || r.Status.DiskHung || r.Status.Slow != nil || b.state.Stalled(n.ID).For >= noticeAfter) {
 			h.Shun = append(h.Shun, n.ID)
 		}
 	}
@@ -147,6 +147,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 		}
 	}
 	reactions = append(reactions, b.tellStalls()...)
+	reactions = append(reactions, b.tellKeptFiles()...)
 	if len(reactions) == 0 && !b.state.WantsStamp(b.stamp(now)) {
 		return nil
 	}

@@ -19,6 +19,9 @@ import (
 // is also the least patience, as progress takes a few reports to show.
 const noticeAfter = 10 * wire.ReportEvery
 
+// glance is how long a new leader watches a copy before it acts on a wait that it has inherited, or adds to that.
+const glance = noticeAfter / 2
+
 // copyID names one server's copy of a unit.
 type copyID struct {
 	unit cluster.UnitID
@@ -31,11 +34,16 @@ type lag struct {
 	// idle is the time since its last progress. The clock stops while something
 	// else explains that: its server is down or in maintenance, or its primary cannot send.
 	idle time.Duration
+	// inherited is how long it had waited under earlier leaders.
+	inherited time.Duration
 	// least is the fewest bytes that it has had left, if measured, since the later of the two servers joined.
 	least    int64
 	measured bool
 	joined   cluster.Epoch
+	meter    speedometer
 }
+
+func (l lag) waited() time.Duration { return l.inherited + l.idle }
 
 // progress follows the copies that are behind, and the disks that hang.
 type progress struct {
@@ -57,20 +65,17 @@ func (b *Planner) watchProgress() {
 		return
 	}
 	elapsed := min(b.now-old.watched, 2*wire.ReportEvery) // a leader that was paused saw nothing
-	// A new leader goes on from what the log has, once it has learnt what is no progress. It leaves itself time to see some.
-	inherited := func(id cluster.NodeID) time.Duration {
-		if old.watched-b.start >= noticeAfter || b.now-b.start < noticeAfter {
-			return 0
-		}
-		return min(b.state.Stalled(id), b.patience()-noticeAfter)
-	}
 	b.progress = progress{b.now, map[copyID]lag{}, map[cluster.NodeID]time.Duration{}, map[cluster.UnitID]bool{}}
 	left := map[copyID]int64{}
 	for _, n := range b.nodes(cluster.Server) {
 		said := b.said(n)
 		leads := func(id cluster.UnitID) bool { u := b.state.Unit(id); return u != nil && u.Primary == n.ID }
 		if b.idles(n) {
-			b.progress.idleFor[n.ID] = max(old.idleFor[n.ID], inherited(n.ID)) + elapsed
+			idle, known := old.idleFor[n.ID]
+			if stall := b.inheritance(n.ID); !known && stall.Idles && b.isNew() {
+				idle = stall.For
+			}
+			b.progress.idleFor[n.ID] = idle + elapsed
 		}
 		for _, c := range said.Copies {
 			if c.Compared && leads(c.Unit) {
@@ -90,10 +95,13 @@ func (b *Planner) watchProgress() {
 		id, n := copyID{u.ID, on}, b.state.Node(on)
 		l, known := old.lags[id]
 		joined := max(n.Joined, b.state.Node(u.Primary).Joined)
+		if stall := b.inheritance(on); old.watched == b.start && u.Epoch <= stall.Upto {
+			l.inherited = stall.For
+		}
 		if n.Down || n.Maintenance || !b.sends(u) {
 			l.measured = false
 		} else if known {
-			l.idle = max(l.idle, inherited(on)) + elapsed
+			l.idle += elapsed
 		}
 		l.measured = l.measured && l.joined == joined && l.from == u.Primary
 		l.from, l.joined = u.Primary, joined
@@ -102,6 +110,11 @@ func (b *Planner) watchProgress() {
 				advanced[[2]cluster.NodeID{l.from, on}] = true
 			}
 			l.least, l.measured = bytes, true
+		}
+		if bytes, reported := left[id]; reported {
+			l.meter = l.meter.with(reading{b.now, bytes})
+		} else {
+			l.meter = speedometer{}
 		}
 		b.progress.lags[id] = l
 	}
@@ -123,28 +136,61 @@ func (b *Planner) watchProgress() {
 	for id, l := range b.progress.lags {
 		if pair := [2]cluster.NodeID{l.from, id.on}; advanced[pair] || l.idle <= ended[pair] {
 			l.idle = 0
+			if !b.isNew() {
+				l.inherited = 0
+			}
 			b.progress.lags[id] = l
 		}
 	}
 }
 
-// tellStalls returns what a change of leader should not lose of this one's waits, if the log lacks much of that.
-func (b *Planner) tellStalls() []placement.Reaction {
-	if b.now-b.start < noticeAfter || b.progress.watched != b.now {
-		return nil
-	}
+// isNew reports whether this leader has yet to learn what is no progress. Until then it takes a copy's ups and downs for some.
+func (b *Planner) isNew() bool { return b.now-b.start < noticeAfter }
+
+// inheritance returns what a new leader goes on from. It leaves itself time to see progress.
+func (b *Planner) inheritance(server cluster.NodeID) placement.Stall {
+	stall := b.state.Stalled(server)
+	stall.For = min(stall.For, b.patience()-glance)
+	return stall
+}
+
+// stallsSeen returns each server's longest wait.
+func (b *Planner) stallsSeen() map[cluster.NodeID]placement.Stall {
 	longest := maps.Clone(b.progress.idleFor)
 	for id, l := range b.progress.lags {
-		longest[id.on] = max(longest[id.on], l.idle)
+		longest[id.on] = max(longest[id.on], l.waited())
 	}
+	stalls := map[cluster.NodeID]placement.Stall{}
+	for id, wait := range longest {
+		idle, idles := b.progress.idleFor[id]
+		stalls[id] = placement.Stall{Server: id, For: min(wait, b.patience()), Idles: idles && wait-idle < noticeAfter}
+	}
+	for id, l := range b.progress.lags {
+		if stall := stalls[id.on]; longest[id.on]-l.waited() < noticeAfter {
+			stall.Upto = max(stall.Upto, b.state.Unit(id.unit).Epoch)
+			stalls[id.on] = stall
+		}
+	}
+	return stalls
+}
+
+// tellStalls returns what a change of leader should not lose of this one's waits, if the log lacks much of that.
+func (b *Planner) tellStalls() []placement.Reaction {
+	if b.progress.watched != b.now {
+		return nil
+	}
+	much := min(max(glance, (b.now-b.start)/4), max(noticeAfter, b.patience()/30)) // less while the term may yet be a short one
+	stalls := b.stallsSeen()
 	var news []placement.Stall
 	for _, n := range b.nodes(cluster.Server) {
-		stall := min(longest[n.ID], b.patience())
-		if stall < noticeAfter {
-			stall = 0
-		}
-		if logged := b.state.Stalled(n.ID); stall < logged || stall-logged >= max(noticeAfter, b.patience()/30) {
-			news = append(news, placement.Stall{Server: n.ID, For: stall})
+		switch stall, logged := stalls[n.ID], b.state.Stalled(n.ID).For; {
+		case stall.For-logged >= much:
+			news = append(news, stall)
+		case stall.For >= logged || b.isNew():
+		case stall.For < noticeAfter:
+			news = append(news, placement.Stall{Server: n.ID})
+		default:
+			news = append(news, stall)
 		}
 	}
 	if len(news) == 0 {
@@ -163,7 +209,7 @@ func (b *Planner) idle(u *placement.Unit, on cluster.NodeID) time.Duration {
 	if u.Current(on) {
 		return b.progress.idleFor[on]
 	}
-	return max(b.progress.lags[copyID{u.ID, on}].idle, b.progress.idleFor[on])
+	return max(b.progress.lags[copyID{u.ID, on}].waited(), b.progress.idleFor[on])
 }
 
 // stalled reports whether patience with a copy has run out. One that is set aside never catches up, so it gets none.

@@ -51,6 +51,8 @@ type Move struct {
 	From, Leaving cluster.NodeID
 	Cause         placement.MoveCause // empty for a resync
 	Paused        bool
+	// Speed is how fast Left has lately fallen, in bytes a second. It is zero until that has been measured.
+	Speed float64
 }
 
 // Status describes the cluster: the log as it is, and the evidence as of the last Step.
@@ -134,7 +136,11 @@ func (b *Planner) copying() []Move {
 		c.Unit, c.To, c.Move = u.ID, u.Target, true
 		moves = append(moves, Move{CopyProgress: c, From: u.Primary, Leaving: u.Leaving, Cause: u.Cause, Paused: u.Paused})
 	}
-	return append(moves, resyncs...)
+	moves = append(moves, resyncs...)
+	for i, m := range moves {
+		moves[i].Speed = b.progress.lags[copyID{m.Unit, m.To}].meter.speed()
+	}
+	return moves
 }
 
 // said returns what a node's running process says of itself, if that is fresh.

@@ -133,7 +133,7 @@ function showWaits(s) {
 
 function showCopies(s) {
   const unit = u => `${u.volume} #${u.index}`;
-  const left = c => c.paused ? "paused" : c.seconds_left > 0 ? `${bytes(c.bytes_left)}, ${duration(c.seconds_left)}` : "starting";
+  const left = c => c.paused ? "paused" : c.seconds_left > 0 ? `${bytes(c.bytes_left)}, ${duration(c.seconds_left)}` : c.bytes_left > 0 ? bytes(c.bytes_left) : "starting";
   const rest = (total, shown) => total > shown && el("p.dim", `and ${number(total - shown)} more; causeway placement lists them all`);
   const copies = s.copies.slice(0, 12), alone = s.one_copy.slice(0, 12);
   fill($("moves"), copies.length === 0 ? el("p.dim", "Nothing is being copied.") : table(

@@ -1,0 +1,14 @@
+# A copy that had just fallen behind inherited another's stall
+
+It was suspected by a model, from reading the planner.
+
+**How it showed.** The log has a server's long stall. Its copies catch up and fall behind again as the leader changes. They were rebuilt within two minutes, and not after `rebuild-after`.
+
+**Cause.** The log has one wait for each server, and a new leader gave it to every copy there, and to the server's silence too.
+
+**Fix.** The entry has the latest epoch of the units that have waited that long, and says whether the server itself idled. A unit that has changed since inherits nothing.
+An older one that has waited less still inherits the wait, until it makes progress.
+
+**Test.** `policy` `TestACopyThatHasJustFallenBehindInheritsNoOthersStall`.
+
+**Cost.** A unit whose record changes just as the leader does begins its wait again. Two fields in log format 5.
