@@ -8,6 +8,7 @@
 
 **Fix.** It takes the wait up at once, and keeps it apart from its own. Progress in its first 10 s, which may be only a copy's ups and downs, ends its own wait and not the inherited one.
 It acts, or adds to the log, after 5 s without progress.
+At first a new leader never lowered the logged wait, so an old one that no copy inherited kept the next from adding up (`TestAnOldStallInTheLogDoesNotPutOffTheNext`).
 
 **What stays open.** Leaders that never last that long, plus the time for their first reports, see too little to tell a stall from progress. The sender could measure it instead; that was not tried.
 

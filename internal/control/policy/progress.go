@@ -30,7 +30,8 @@ type copyID struct {
 
 // lag is what this leader has seen of a copy that is behind.
 type lag struct {
-	from cluster.NodeID
+	from  cluster.NodeID
+	epoch cluster.Epoch // its unit's
 	// idle is the time since its last progress. The clock stops while something
 	// else explains that: its server is down or in maintenance, or its primary cannot send.
 	idle time.Duration
@@ -104,7 +105,7 @@ func (b *Planner) watchProgress() {
 			l.idle += elapsed
 		}
 		l.measured = l.measured && l.joined == joined && l.from == u.Primary
-		l.from, l.joined = u.Primary, joined
+		l.from, l.epoch, l.joined = u.Primary, u.Epoch, joined
 		if bytes, reported := left[id]; reported && (!l.measured || bytes < l.least) {
 			if l.measured {
 				advanced[[2]cluster.NodeID{l.from, on}] = true
@@ -167,7 +168,7 @@ func (b *Planner) stallsSeen() map[cluster.NodeID]placement.Stall {
 	}
 	for id, l := range b.progress.lags {
 		if stall := stalls[id.on]; longest[id.on]-l.waited() < noticeAfter {
-			stall.Upto = max(stall.Upto, b.state.Unit(id.unit).Epoch)
+			stall.Upto = max(stall.Upto, l.epoch)
 			stalls[id.on] = stall
 		}
 	}
@@ -183,10 +184,11 @@ func (b *Planner) tellStalls() []placement.Reaction {
 	stalls := b.stallsSeen()
 	var news []placement.Stall
 	for _, n := range b.nodes(cluster.Server) {
-		switch stall, logged := stalls[n.ID], b.state.Stalled(n.ID).For; {
-		case stall.For-logged >= much:
+		switch stall, logged := stalls[n.ID], b.state.Stalled(n.ID); {
+		case stall.For-logged.For >= much:
 			news = append(news, stall)
-		case stall.For >= logged || b.isNew():
+		case stall.For >= logged.For:
+		case b.isNew() && (stall.For < glance || stall.Upto <= logged.Upto): // too soon to call it over, unless a later one has taken its place
 		case stall.For < noticeAfter:
 			news = append(news, placement.Stall{Server: n.ID})
 		default:

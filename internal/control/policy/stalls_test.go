@@ -68,3 +68,22 @@ func TestAStalledCopyIsRebuiltThoughLeadersLastOnlySeconds(t *testing.T) {
 	}
 	known.Bug(t, known.Always, w.state.Counts().Degraded > 0, "after 16 minutes the units are still on one copy")
 }
+
+func TestAnOldStallInTheLogDoesNotPutOffTheNext(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.volume("a", 12)
+	w.refuseResyncs("s1")
+	w.run(w.state.Settings().RebuildAfter - time.Minute)
+	for w.nodes[1].refuses = false; w.state.Counts().Degraded > 0; w.run(4 * time.Second) {
+		w.elect()
+	}
+	w.refuseResyncs("s1")
+	for range 120 {
+		w.elect()
+		w.run(8 * time.Second)
+	}
+	if left := w.state.Counts().Degraded; left > 0 {
+		t.Errorf("%d units are still on one copy", left)
+	}
+}
