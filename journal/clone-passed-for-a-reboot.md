@@ -22,5 +22,5 @@ In the tester's script the clone is now held back.
 The contest gives the unit a new epoch, and an only copy moves its head into that when it serves. So if a late `attach` then shows that its disk was old,
 the right disk no longer serves by itself: an operator must accept it.
 
-**What remains.** A machine that is cloned or put back with its memory does not start again, so nothing here applies to it. That was reasoned, and not tried.
+**What remains.** A machine that is cloned or [put back with its memory](put-back-with-its-memory.md) does not start again, so nothing here applies to it.
 A server that is [cloned together with a gateway](gateway-was-cloned-with-its-server.md) still serves beside its original.

@@ -150,9 +150,12 @@ func (t *trust) needed() cluster.Head {
 // the copy's list. If writes have been acknowledged since, the history has forked: no disk has
 // both branches, and only an operator can choose. The same goes if the head has passed the
 // receipt's, since no floor could then tell the disks apart.
+//
+// No receipt of the present term is above the head, unless this process was put back together with its memory.
 func (t *trust) weigh(receipt wire.Receipt, term *term) (refuted bool) {
+	harmless := receipt.Since > term.since || receipt.Since == term.since && receipt.Head.Compare(t.local.head) <= 0
 	switch {
-	case t.trusted && (!term.leading || receipt.Since >= term.since) || !t.rec.Counts(receipt.Head):
+	case t.trusted && (!term.leading || harmless) || !t.rec.Counts(receipt.Head):
 		return false
 	case receipt.Head.Compare(t.shown) <= 0 && t.local.head.Compare(t.shown) < 0 && !t.trusted:
 		return false // it is known to lack more
