@@ -28,5 +28,10 @@ Since clones share that, it refuses only a new server, only while the neighbour 
 The tests are `TestAMachineIsKnownAfterItsReboot` and `TestClonesOfOneSystemAreSeveralMachines`. It was not tried with a real reboot.
 The cost is that the first clone in a second rack is refused while its sibling is down.
 
-The server is still admitted before its neighbour has been found `down`, as when the managers rebooted too, or where the ID is missing or shared. `TestAMachineIsKnownBeforeItsServerIsFoundDown` is expected to fail.
+That still admitted the server before its neighbour had been found `down`, as when the managers rebooted too. The leader now holds such a join until the neighbour's recorded process reports,
+which shows two boots running at once, and so two machines. After 10 s of silence it refuses. The tests are `manager` `TestAMachineIsKnownBeforeItsServerIsFoundDown` and
+`TestACloneOfARunningServersSystemJoinsAnotherRack`. The first clone in a second rack waits about a second.
+
+The server is still admitted where the ID is missing, or shared by several racks. The managers then see the same as when one more clone joins while another is down, so a refusal would
+keep new servers out of such a fleet whenever one is away. `TestAMachineIsKnownAfterItsRebootThoughClonesShareItsID` is expected to fail.
 Once the neighbour runs, the machine takes no new copies, and is drained if a unit has both there.

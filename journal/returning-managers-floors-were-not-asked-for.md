@@ -12,4 +12,4 @@
 
 **Cost.** One small call a second to each other manager. Not measured.
 
-**What remains.** A server that joins before that manager has been asked is not held against its floors. To wait for every manager would stop all restarts while one is away.
+**What remained** was [a join between two rounds](join-came-before-a-managers-floors.md).

@@ -18,7 +18,7 @@ import (
 )
 
 // While the log takes nothing, a manager may be alone in knowing of a write, for any time. So it then keeps its floors in a file,
-// and a leader asks every manager for theirs before it admits its first server, and from time to time after that. No write waits for either.
+// and a leader asks every manager for theirs before it admits a server, and from time to time besides. No write waits for either.
 
 const (
 	floorsFile    = "floors"
@@ -126,9 +126,7 @@ func (m *Manager) floorsFrom(first cluster.UnitID) *savedFloors {
 
 // gatherFloors runs for the whole term, since a manager may come back at any time.
 func (l *leader) gatherFloors() {
-	l.askForFloors()
-	close(l.gathered)
-	for wait.Sleep(l.ctx, gatherEvery) {
+	for asking := true; asking; asking = wait.Sleep(l.ctx, gatherEvery) {
 		l.askForFloors()
 	}
 }

@@ -39,14 +39,17 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if replace != 0 {
 		return wire.Joined{Replace: replace}, nil
 	}
-	// The new process reads its floors once, so its predecessor's last report goes first.
+	j := &placement.Join{From: from, Join: q}
+	if refusal, err := l.checkReboot(ctx, j); err != nil || refusal != "" {
+		return wire.Joined{Refusal: refusal}, err
+	}
+	// The new process reads its floors once, so its predecessor's last report goes first, whichever manager has it.
 	if from.Role == cluster.Server && q.Cluster != 0 {
-		<-l.gathered
+		l.askForFloors()
 	}
 	if err := l.commitFloors(); err != nil {
 		return wire.Joined{}, err
 	}
-	j := &placement.Join{From: from, Join: q}
 	l.View(func(s *placement.State) { j.Strays = s.Strays(from, &q) })
 	j.Written, j.Incomplete, j.Behind, j.Reached, j.Record = nil, nil, nil, wire.Reached{}, nil // too long for the log
 	result, err := l.propose(ctx, &placement.Command{Join: j})

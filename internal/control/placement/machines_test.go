@@ -64,11 +64,13 @@ func TestClonesOfOneSystemAreSeveralMachines(t *testing.T) {
 	f.must(create("v", 1))
 }
 
-// The managers see the same when a clone of a running server's system joins.
-func TestAMachineIsKnownBeforeItsServerIsFoundDown(t *testing.T) {
+// The managers see the same when another clone joins while one is down.
+func TestAMachineIsKnownAfterItsRebootThoughClonesShareItsID(t *testing.T) {
 	f := newFixture(t, 1, 0, 0)
 	f.must(f.onSystem(7, 1, "s1", "r1", "10.0.0.1:1"))
-	known.Bug(t, known.Always, f.do(f.onSystem(7, 3, "s2", "r2", "10.9.0.1:1")).Err == nil, "a server joins another rack before its neighbour has been missed since the reboot")
+	f.must(f.onSystem(7, 3, "s2", "r2", "10.0.0.2:1"))
+	f.findDown("s1")
+	known.Bug(t, known.Always, f.do(f.onSystem(7, 5, "s3", "r2", "10.9.0.1:1")).Err == nil, "a server on s1's machine joins another rack")
 }
 
 func TestAServerThatMovesToAnotherRacksMachineIsNoSecondRack(t *testing.T) {

@@ -84,19 +84,38 @@ func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 			return fmt.Errorf("%s names the rack %s, but is at %s with %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[5]s; if the machine has changed racks, stop %[4]s first; if %[4]s has left that address, restart or remove it",
 				a.Name, a.Rack, machine(other.Addr), other.Name, other.Rack)
 		}
-		if was == nil && rebootedWithout(a, other, servers) {
-			return fmt.Errorf("%s names the rack %s, but has the /etc/machine-id of %s of rack %s, which is down, so one machine could hold both copies of a unit: set its rack to %[4]s; if this is another machine, give it an ID of its own, or start %[3]s first",
-				a.Name, a.Rack, other.Name, other.Rack)
+		if was == nil && other.Down && mayHaveRebooted(a, other, servers) {
+			return errRebooted(a, other, "is down")
 		}
 	}
 	return nil
 }
 
-// rebootedWithout reports whether a site may be another server's machine, on which that one has not run since a reboot. Clones
-// share the system's ID. So it counts only while that server is down, and unless servers of several racks already have it.
-func rebootedWithout(a wire.Site, other *Node, servers []*Node) bool {
-	return other.Down && a.System != 0 && a.System == other.System && machine(a.Addr) != "" && machine(other.Addr) != "" &&
+// mayHaveRebooted reports whether a site may be another server's machine, in a later boot. Clones share the system's ID.
+// So it counts only while that server is not known to run, and unless servers of several racks already have it.
+func mayHaveRebooted(a wire.Site, other *Node, servers []*Node) bool {
+	return a.System != 0 && a.System == other.System && machine(a.Addr) != "" && machine(other.Addr) != "" &&
 		!slices.ContainsFunc(servers, func(n *Node) bool { return n.System == a.System && n.Rack != other.Rack })
+}
+
+func errRebooted(a wire.Site, other *Node, state string) error {
+	return fmt.Errorf("%s names the rack %s, but has the /etc/machine-id of %s of rack %s, which %s, so one machine could hold both copies of a unit: set its rack to %[4]s; if this is another machine, give it an ID of its own, or start %[3]s first",
+		a.Name, a.Rack, other.Name, other.Rack, state)
+}
+
+// CheckReboot says why a Join that CheckRack allows must not enter the log yet, if so. Only the leader knows which servers run.
+func (s *State) CheckReboot(j *Join, runs func(*Node) bool) error {
+	a := j.site()
+	if a.Role != cluster.Server || s.named[a.Name] != nil || s.CheckRack(a) != nil {
+		return nil
+	}
+	servers := s.servers()
+	for _, other := range servers {
+		if other.Rack != a.Rack && mayHaveRebooted(a, other, servers) && !runs(other) {
+			return errRebooted(a, other, "is silent")
+		}
+	}
+	return nil
 }
 
 // mayShareMachine reports whether a server, recorded as was, may join at the host of another rack's server.

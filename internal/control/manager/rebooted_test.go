@@ -1,0 +1,57 @@
+package manager
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// joinOnSystem starts a server in one boot of the system that all such servers have.
+func (f *fleet) joinOnSystem(name, rack string, boot uint64) error {
+	a := addressOf(name, cluster.Server)
+	a.Rack = rack
+	return f.join(a, wire.Join{System: 7, Machine: boot}, nil)
+}
+
+func TestAMachineIsKnownBeforeItsServerIsFoundDown(t *testing.T) {
+	for name, managersToo := range map[string]bool{"it reboots alone": false, "the managers reboot too": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(f *fleet) {
+				if err := f.joinOnSystem("first", "r1", 1); err != nil {
+					t.Fatal(err)
+				}
+				time.Sleep(3 * time.Second)
+				f.crash("first")
+				if managersToo {
+					f.crashAll()
+					for _, a := range f.addresses {
+						f.startManager(a)
+					}
+				}
+				if err := f.joinOnSystem("second", "r2", 3); err == nil || !strings.Contains(err.Error(), "set its rack to r1") {
+					t.Errorf("a server on the same machine joins another rack: %v", err)
+				}
+				if err := f.joinOnSystem("third", "r1", 3); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestACloneOfARunningServersSystemJoinsAnotherRack(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		began := time.Now()
+		for i, rack := range []string{"r1", "r2", "r3"} {
+			if err := f.joinOnSystem("in-"+rack, rack, uint64(2*i+1)); err != nil {
+				t.Error(err)
+			}
+		}
+		if took := time.Since(began); took > 2*wire.ReportEvery {
+			t.Errorf("that took %v", took)
+		}
+	})
+}
