@@ -16,6 +16,9 @@ and `TestALogThatWasPutBackDoesNotVouchForACopyThatItsLostEndDoubted`.
 
 **Cost.** A server's catalog and full delta grow by up to 1,024 pairs of epochs. If both histories changed a volume's lists or hands, an operator must add or readmit some clients again.
 
-**What remains.** Settings and drains have no dates, so they come from one history: the lost end, unless the restore is from a backup.
-No fix was tried; `TestARestoreKeepsTheSettingsOfBothHistories` and `TestARestoreKeepsTheDrainsOfBothHistories` show it.
+**Settings and drains** at first had no dates, and came from one history. Each is now dated, in the log and the catalogs, and a restore repeats those from after the fork (`placement/choices.go`).
+The tests are `TestARestoreKeepsTheSettingsOfBothHistories`, `TestARestoreKeepsTheDrainsOfBothHistories` and `TestARestoreKeepsTheEndOfADrainFromEitherHistory`; it was not run on real processes.
+A catalog grows by one entry for each setting that was ever set, and each node that was ever drained.
+
+**What remains.** Where both histories changed one setting or drain, the higher epoch holds, which need not be the later. Settings that are invalid together come from one history.
 From a backup, the units' copies are still compared by their heads alone, and a volume that only the lost end destroyed can come back.

@@ -14,6 +14,14 @@ The tester also suspected two restores of one backup that each give up the serve
 
 **Cost.** IDs, as in `recovered-ID`, are larger. They stop skipping once half are used, after about 58,000 restarts of most managers.
 
-**What remains.** IDs have 32 bits, so the gap makes a clash unlikely and not impossible. The lost end must have made over 4,096 volumes, or have had a gap of its own. In that case the chance is about
-1 in 65,536 for each volume made since the fork. `TestTwoHistoriesWithAGapEachNeverShareAVolumeID` picks such gaps, and is expected to fail. An ID that an earlier release has already given out twice is not mended.
-Two such restores can still give out the same epochs. What a third makes of a unit that was written after both was not tried.
+**The gap was not enough.** IDs have 32 bits. If the lost end had a gap of its own, two volumes still had about 1 chance in 65,536 of one ID, and two histories cannot agree on who takes which.
+So each volume now also has the 64-bit series of its ID, which changes at every gap and restore, and the log remembers in which series it has destroyed IDs (`placement/restore_series.go`).
+A restore keeps a volume whose ID was destroyed in another series. If two volumes with one ID both exist, it refuses, and names them and the way out.
+
+Setting one volume's copies aside was thought through and dropped: they could not be read if the two volumes' sizes differed. Renumbering would need a change to the store.
+
+The tests are `TestARestoreNeverTakesTwoVolumesWithOneIDForOne`, which also takes the way out, `TestADestroyedVolumeTakesNoOtherWithItsIDAlong` and
+`TestWhatIsLeftOfADestroyedVolumeIsNoCopyOfAnotherWithItsID`. None of this was run on real processes, where the clash cannot be arranged.
+It costs 8 bytes in each description, and one span in each catalog for each series in which a volume was destroyed. After a clash the operator needs two restores.
+
+**What remains.** An ID that an earlier release has already given out twice is not mended. A volume that has once clashed can come back, as one that waits, if it is destroyed and an older backup is restored.

@@ -139,6 +139,7 @@ type Description struct {
 	// Outdated lists the identities that may not write to a shared volume. Restricted means that a restore has left others in doubt.
 	Outdated   []string `cbor:",omitempty"`
 	Restricted bool     `cbor:",omitempty"`
+	Series     Series   `cbor:",omitempty"`
 }
 
 // Units returns how many units the volume has.
@@ -321,6 +322,10 @@ type Delta struct {
 	Vacated []string `cbor:",omitempty"`
 	// Destroyed goes only to servers, to keep on disk, and only if Full. DeletedVolumes adds to it.
 	Destroyed *Destroyed `cbor:",omitempty"`
+	// DestroyedIn is the whole list, and comes with Destroyed or DeletedVolumes.
+	DestroyedIn SeriesSpans `cbor:",omitempty"`
+	// Choices is for a server's catalog too. A full delta has them all.
+	Choices []Choice `cbor:",omitempty"`
 	// Fences goes only to servers. One never takes the place of a higher one.
 	Fences map[VolumeID]Fence `cbor:",omitempty"`
 }

@@ -40,6 +40,9 @@ type Catalog struct {
 	// Done and Vacated are nil in a catalog before version 3.
 	Done    []cluster.Done `cbor:",omitempty"`
 	Vacated []string       `cbor:",omitempty"`
+	// DestroyedIn and Choices are nil there too.
+	DestroyedIn cluster.SeriesSpans `cbor:",omitempty"`
+	Choices     []cluster.Choice    `cbor:",omitempty"`
 	// Gaps are those of the log that Epoch is of.
 	Gaps []cluster.Gap `cbor:",omitempty"`
 	// Forked is set only in merged catalogs, and only if the log had two histories. It is the last epoch
@@ -50,6 +53,11 @@ type Catalog struct {
 	Replaced []cluster.VolumeID `cbor:",omitempty"`
 	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
 	Returned []Described `cbor:",omitempty"`
+	// Spared and Clash are too. Spared has the volumes that share an ID with a destroyed one, and Clash names two that both exist.
+	Spared []cluster.VolumeID `cbor:",omitempty"`
+	Clash  string             `cbor:",omitempty"`
+	// Rivals is too. It names the servers that ran under a restore of which the last one knew nothing.
+	Rivals []string `cbor:",omitempty"`
 }
 
 // Save asks a server to save its catalog now, with an operator's request in it. It is answered once that is on disk.

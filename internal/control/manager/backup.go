@@ -91,6 +91,9 @@ func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, oper
 		return placement.Result{}, ErrNotLeader
 	}
 	r := &placement.Rebuild{Servers: l.inventoriesHeard(), Gone: gone, Spread: uint16(rand.Uint32())}
+	if len(gone) > 0 {
+		r.Leap = rand.N(cluster.Epoch(placement.MaxLeap))
+	}
 	m.View(func(s *placement.State) { r.Catalog = s.MergeCatalogs(r.Servers) })
 	for i := range r.Servers {
 		if in := &r.Servers[i]; in.Catalog != nil {

@@ -79,8 +79,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	}
 	if d.Full && server {
 		d.Destroyed, d.Done, d.Vacated = s.destroyed(), s.doneSince(0), s.vacated()
+		d.DestroyedIn, d.Choices = s.p.DestroyedIn, s.p.Choices
 	} else if server {
-		d.Done, d.Vacated = s.doneSince(since), c.vacated
+		d.Done, d.Vacated, d.Choices = s.doneSince(since), c.vacated, s.choicesAfter(since)
 	}
 	if c.settings {
 		settings := s.p.Settings
@@ -107,6 +108,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		} else if s.holdsPartOf(n.ID, id) {
 			described = append(described, id)
 		}
+	}
+	if server && len(d.DeletedVolumes) > 0 {
+		d.DestroyedIn = s.p.DestroyedIn
 	}
 	if !d.Full { // a full delta describes every volume that is held
 		c.owners = append(c.owners, c.fences...)
@@ -141,7 +145,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 
 func (s *State) description(v *volume) cluster.Description {
 	o := &v.Ownership
-	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, LastWriter: s.lastWriterOf(v), Accounted: o.accounted(), Dates: v.Dates}
+	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, LastWriter: s.lastWriterOf(v), Accounted: o.accounted(), Dates: v.Dates, Series: v.Series}
 	if v.Shared {
 		d.Outdated, d.Restricted = s.Visitors(v.ID).Outdated, s.keepsUnlistedOut(v)
 	}

@@ -20,10 +20,13 @@ func (s *State) destroyed() *cluster.Destroyed {
 	return &cluster.Destroyed{Restored: s.p.Restored, Issued: s.p.LastVolume, Spans: slices.Clone(s.p.Destroyed), Surveys: s.p.Surveys}
 }
 
-func (t *txn) noteDestroyed(id cluster.VolumeID) {
+func (t *txn) noteDestroyed(v *volume) {
+	if v.Series != 0 {
+		t.p.DestroyedIn = t.p.DestroyedIn.With(cluster.SeriesSpan{Series: v.Series, First: v.ID, Last: v.ID})
+	}
 	if !t.before(5) {
 		d := cluster.Destroyed{Spans: t.p.Destroyed}
-		d.Add(id)
+		d.Add(v.ID)
 		t.p.Destroyed = d.Spans
 	}
 }

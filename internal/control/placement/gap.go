@@ -16,7 +16,7 @@ import (
 // a random number of values. The gap is remembered, so a server that shows an epoch in it, however much later,
 // has it from a history that is lost. That history may have a gap at the same place, but not of the same length.
 //
-// Volume IDs skip too, or a restore would take two histories' volumes for one. IDs have only 32 bits, so their gaps are shorter.
+// Volume IDs skip too, so that a restore can keep both histories' volumes. IDs have only 32 bits, so their gaps are shorter (see restore_series.go).
 //
 // Until a server has been heard after a gap, it may hold decisions and writes
 // from the lost end. So the log lets no partner go on without it. Nor is its copy
@@ -54,6 +54,7 @@ func (t *txn) resume(r *Resume) error {
 		t.p.LastVolume += cluster.VolumeID(minVolumeGap + r.Skip%volumeGapSpread)
 	}
 	t.epoch()
+	t.startSeries(r.Processes...)
 	t.decide(Decision{Action: ActionManagers, Fact: fact.Fact{Kind: fact.ManagersRestarted}})
 	return nil
 }

@@ -38,6 +38,7 @@ func (t *txn) join(j *Join) error {
 		t.p.Nodes = append(t.p.Nodes, n)
 		t.named[j.From.Name] = n
 		t.index.addNode()
+		t.undrainName(j.From.Name)
 	}
 	if n.Boot != j.Boot {
 		t.boot(n, j)

@@ -139,6 +139,7 @@ func (l Load) Surplus() int { return 2*l.Primaries - l.Copies }
 
 type volume struct {
 	cluster.Volume
+	Series    cluster.Series `cbor:",omitempty"`
 	Records   []*Unit
 	Ownership Ownership
 	// LastWriter is the identity of the last owner, if it is known that the data under this name has not changed since.

@@ -54,6 +54,8 @@ type Rebuild struct {
 	// Spread is a random number of further volume IDs to skip, since another restore may have had the same backup
 	// and none of these disks. Entries before format 5 lack it.
 	Spread uint16 `cbor:",omitempty"`
+	// Leap is the same for epochs (restore_rivals.go). It is needed only if servers are gone.
+	Leap cluster.Epoch `cbor:",omitempty"`
 }
 
 // plainRebuild has the default encoding, which entries before format 4 use.
@@ -234,8 +236,10 @@ func (t *txn) rebuild(c *Rebuild) error {
 		}
 	}
 	r.recallDestroyed()
+	r.spare()
 	t.p.Epoch, t.p.Generation, t.p.LastVolume = t.p.Epoch+restoreSkip, t.p.Generation+restoreSkip, t.p.LastVolume+volumeSkip
-	t.p.LastVolume += cluster.VolumeID(c.Spread)
+	t.p.Epoch, t.p.LastVolume = t.p.Epoch+c.Leap, t.p.LastVolume+cluster.VolumeID(c.Spread)
+	t.startSeries(servers[0].Join.Boot)
 	t.p.Restoring, t.p.Restored = false, t.p.Epoch
 	t.p.Skip, t.p.Gaps, t.p.Forked = 0, nil, 0
 
@@ -247,6 +251,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	t.epoch()
 	if c.Catalog != nil {
 		r.restoreRules()
+		r.repeatChoices()
 		r.recallDone()
 		t.separateMachines(nil)
 		r.doubtClients()
@@ -271,6 +276,9 @@ func (t *txn) checkRebuild(r *Rebuild) ([]Inventory, error) {
 		removed := in.Join.Seen >= t.lastRestore(r.Catalog) && t.removedSince(r.Catalog, in.From.Name) || t.removedEarlier(r.Catalog, in)
 		return in.Catalog != nil && removed || in.Join.Cluster != t.p.Cluster && !in.Blank()
 	})
+	if err := checkClash(r.Catalog); err != nil {
+		return nil, err
+	}
 	racks := map[string]bool{}
 	for _, in := range servers {
 		if n := t.named[in.From.Name]; n != nil && n.Role != cluster.Server && !t.gatewayRemovedSince(r.Catalog, n) || in.Join.Rack == "" {

@@ -12,11 +12,10 @@ import (
 // MergeCatalogs returns the newest of all that the servers' disks remember of this cluster's log.
 // No revocation is ever lifted, so it has those of every catalog.
 func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
+	servers = slices.DeleteFunc(slices.Clone(servers), func(in Inventory) bool { return in.Catalog == nil || in.Join.Cluster != s.p.Cluster })
 	var catalogs []*wire.Catalog
 	for _, in := range servers {
-		if in.Catalog != nil && in.Join.Cluster == s.p.Cluster {
-			catalogs = append(catalogs, in.Catalog)
-		}
+		catalogs = append(catalogs, in.Catalog)
 	}
 	merged, volumes := &wire.Catalog{}, map[cluster.VolumeID]wire.Described{}
 	ahead := &wire.Catalog{} // the newest of those that know something that this state does not
@@ -40,11 +39,13 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 			}
 		}
 	}
+	s.compareSeries(merged, servers)
 	if ahead.Destroyed != nil {
-		s.markDestroyed(volumes, ahead)
+		s.markDestroyed(volumes, ahead, merged.Spared)
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
 	merged.Destroyed, merged.Done, merged.Vacated, merged.Revoked = ahead.Destroyed, done, slices.Sorted(maps.Keys(vacated)), revoked
+	merged.Choices, merged.Rivals = mergeChoices(catalogs), s.rivalServers(merged, servers)
 	s.addBranches(merged, catalogs)
 	merged.Returned = descriptions(catalogs, func(at cluster.Epoch) bool { return at < s.lastRestore(merged) })
 	if s.Knows(merged.Epoch) {
@@ -82,10 +83,10 @@ func descriptions(catalogs []*wire.Catalog, wanted func(cluster.Epoch) bool) (al
 
 // markDestroyed marks the volumes, of this state's and of those described, that a catalog knows to be gone.
 // Every server hears of every deletion, so one catalog speaks for the whole cluster.
-func (s *State) markDestroyed(volumes map[cluster.VolumeID]wire.Described, c *wire.Catalog) {
+func (s *State) markDestroyed(volumes map[cluster.VolumeID]wire.Described, c *wire.Catalog, spared []cluster.VolumeID) {
 	// A mixed set says nothing of a volume that was last heard of before its restore.
 	mark := func(id cluster.VolumeID, heard cluster.Epoch) {
-		if c.Destroyed.Has(id) && s.outranks(c.Epoch, volumes[id].At) && (!mixed(c.Destroyed) || heard >= c.Destroyed.Restored) {
+		if c.Destroyed.Has(id) && !slices.Contains(spared, id) && s.outranks(c.Epoch, volumes[id].At) && (!mixed(c.Destroyed) || heard >= c.Destroyed.Restored) {
 			volumes[id] = wire.Described{Description: cluster.Description{Volume: cluster.Volume{ID: id}}, At: c.Epoch, Gone: true}
 		}
 	}

@@ -16,7 +16,8 @@ func (f *fixture) disks() disks {
 	all := disks{}
 	for _, n := range f.servers() {
 		delta, _ := f.Delta(n.ID, 0)
-		catalog := &wire.Catalog{Epoch: f.Epoch(), Destroyed: delta.Destroyed, Done: delta.Done, Vacated: delta.Vacated, Gaps: delta.Gaps, Revoked: f.Revoked()}
+		catalog := &wire.Catalog{Epoch: f.Epoch(), Destroyed: delta.Destroyed, Done: delta.Done, Vacated: delta.Vacated, Gaps: delta.Gaps, Revoked: f.Revoked(),
+			DestroyedIn: delta.DestroyedIn, Choices: delta.Choices}
 		for _, other := range f.servers() {
 			catalog.Servers, catalog.Processes = append(catalog.Servers, other.Name), append(catalog.Processes, wire.ProcessOf(&other.Node))
 		}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 // restartManagers leaves a gap that is longer than the one that putBack does.
@@ -90,7 +89,45 @@ func TestARestoreKeepsTheDrainsOfBothHistories(t *testing.T) {
 	}
 	putBack(t, drain(0), drain(1), func(f *fixture, log []byte, d disks) {
 		f.restore(log, d)
-		known.Bug(f.t, known.Always, !f.servers()[0].Draining || !f.servers()[1].Draining, "one history's drain is undone")
+		if !f.servers()[0].Draining || !f.servers()[1].Draining {
+			f.t.Error("one history's drain is undone")
+		}
+	})
+}
+
+func TestARestoreKeepsTheEndOfADrainFromEitherHistory(t *testing.T) {
+	for _, lostEnd := range []bool{false, true} {
+		f := newFixture(t, 2, 4, 1)
+		f.must(Command{Drain: &Switch{Name: "s1", On: true}})
+		backup := f.Snapshot()
+		history := func(extra uint64, undrain bool) disks {
+			if err := f.Restore(backup); err != nil {
+				t.Fatal(err)
+			}
+			f.restartManagers(extra)
+			f.must(Command{Drain: &Switch{Name: "s1", On: !undrain}})
+			return f.disks()
+		}
+		d := history(0, lostEnd)
+		d["s2"] = history(1000, !lostEnd)["s2"]
+		f.restore(backup, d)
+		if f.Named("s1").Draining {
+			t.Errorf("the drain is back (ended in the lost end: %v)", lostEnd)
+		}
+	}
+}
+
+func TestARestoreGivesNoServerTheDrainOfARemovedNamesake(t *testing.T) {
+	putBack(t, func(f *fixture) {
+		f.must(f.start("added", "r1"))
+		f.must(Command{Drain: &Switch{Name: "added", On: true}})
+		f.must(Command{Remove: "added"})
+		f.must(f.start("added", "r1"))
+	}, func(*fixture) {}, func(f *fixture, log []byte, d disks) {
+		f.restore(log, d)
+		if f.Named("added").Draining {
+			f.t.Error("the new server is drained")
+		}
 	})
 }
 
@@ -108,7 +145,11 @@ func TestARestoreKeepsTheSettingsOfBothHistories(t *testing.T) {
 		}
 		d[f.holders()[1]].Catalog.Settings = &since
 		f.restore(log, d)
-		known.Bug(f.t, known.Always, f.p.Settings == lost || f.p.Settings == since, "one history's setting is undone")
+		want := lost
+		want.Deadline = since.Deadline
+		if f.p.Settings != want {
+			f.t.Errorf("the settings are %+v", f.p.Settings)
+		}
 	})
 }
 

@@ -105,6 +105,7 @@ func (r *restoration) merge(v *volume, d wire.Described, apart cluster.Unseen) {
 		return ours != theirs && ours > apart.After && apart.Has(theirs)
 	}
 	r.catchUpSize(v, d)
+	v.Series = cmp.Or(v.Series, d.Series)
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
 	r.catchUpLists(v, d, both(v.Dates.Listed, d.Dates.Listed))
 	if d.Dates.Defined > v.Dates.Defined {

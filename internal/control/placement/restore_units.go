@@ -61,7 +61,7 @@ func (r *restoration) placeUnits() {
 		case rivals != nil:
 			r.replace(u, rivals, present, true)
 			diverged++
-		case r.lacksWrites(u, copies):
+		case r.lacksWrites(u, copies) || r.hasRivalData(u):
 			r.replace(u, copies, present, true)
 			lost = append(lost, u.ID)
 			if r.catalog != nil && len(copies) > 0 { // an operator is offered the secondary's copy

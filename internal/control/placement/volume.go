@@ -75,7 +75,7 @@ func (t *txn) createVolume(c *CreateVolume) error {
 		return err
 	}
 	v := &volume{Volume: cluster.Volume{ID: t.p.LastVolume + 1, Name: c.Name, UnitSize: unitSize,
-		Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}}
+		Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}, Series: t.series()}
 	if err := t.grow(v, c.Size); err != nil {
 		return err
 	}
@@ -177,6 +177,6 @@ func (t *txn) destroy(v *volume, why fact.Kind) {
 	i, _ := slices.BinarySearchFunc(t.p.Volumes, v.ID, func(v *volume, id cluster.VolumeID) int { return cmp.Compare(v.ID, id) })
 	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
 	t.withdraw(v)
-	t.noteDestroyed(v.ID)
+	t.noteDestroyed(v)
 	t.decideVolume(v, ActionDelete, fact.Fact{Kind: why})
 }

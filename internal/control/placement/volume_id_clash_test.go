@@ -1,23 +1,87 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
-// The gaps' lengths are random. These two differ, and yet skip as many volume IDs.
-func TestTwoHistoriesWithAGapEachNeverShareAVolumeID(t *testing.T) {
-	f := withVolume(t, false, 1)
-	fork := f.Snapshot()
-	makeAfterGap := func(name string, extra uint64) cluster.VolumeID {
-		if err := f.Restore(fork); err != nil {
+// clash is a log with two histories, whose gaps differ and yet skip as many volume IDs.
+// s1 and s2 have the first history's volume, masters. s3 and s4 have the second's, trial.
+type clash struct {
+	*fixture
+	id     cluster.VolumeID
+	d      disks
+	backup map[string][]byte
+}
+
+func newClash(t *testing.T, afterTrial func(*fixture)) *clash {
+	c := &clash{fixture: newFixture(t, 2, 4, 1), d: disks{}}
+	c.backup = map[string][]byte{"an older backup": c.Snapshot()}
+	history := func(name string, extra uint64, then func(*fixture), holders, others []string) {
+		if err := c.Restore(c.backup["an older backup"]); err != nil {
 			t.Fatal(err)
 		}
-		f.restartManagers(extra)
-		f.must(create(name, 1))
-		return f.VolumeNamed(name).ID
+		c.restartManagers(extra)
+		for _, other := range others {
+			c.findDown(other)
+		}
+		c.must(create(name, 1))
+		u := c.UnitsOf(c.VolumeNamed(name).ID)[0]
+		if c.id != 0 && c.id != u.ID.Volume() {
+			t.Fatal("the IDs differ")
+		}
+		c.id = u.ID.Volume()
+		then(c.fixture)
+		c.backup["a backup with "+name] = c.Snapshot()
+		for _, server := range holders {
+			if c.d[server] = c.disks()[server]; c.Unit(u.ID) != nil {
+				c.d.write(server, u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+			}
+		}
 	}
-	known.Bug(t, known.Always, makeAfterGap("masters", 0) == makeAfterGap("trial", volumeGapSpread), "the two volumes have one ID")
+	history("masters", 0, func(*fixture) {}, []string{"s1", "s2"}, []string{"s3", "s4"})
+	history("trial", volumeGapSpread, afterTrial, []string{"s3", "s4"}, []string{"s1", "s2"})
+	return c
+}
+
+func (c *clash) expectMasters() {
+	c.t.Helper()
+	v, u := c.VolumeNamed("masters"), c.Unit(cluster.UnitOf(c.id, 0))
+	if v == nil || v.ID != c.id || c.Destroyed(c.id) || !slices.Contains([]string{"s1", "s2"}, c.Name(u.Primary)) && !u.Lost {
+		c.t.Fatalf("the volume is %+v, and its unit %+v", v, u)
+	}
+}
+
+func destroyTrial(f *fixture) { f.must(Command{DeleteVolume: "trial"}) }
+
+func TestARestoreNeverTakesTwoVolumesWithOneIDForOne(t *testing.T) {
+	c := newClash(t, func(*fixture) {})
+	for _, backup := range c.backup {
+		c.refuse(c.beginRestore(backup, c.d), "gave one ID to")
+	}
+	c.refuse(c.beginRestore(c.backup["a backup with trial"], c.d, "s3", "s4"), "trial (in the managers' log), and masters (in s1 and s2)")
+
+	// The way out that the refusal names.
+	c.restore(c.backup["an older backup"], c.d, "s1", "s2")
+	destroyTrial(c.fixture)
+	c.d["s3"], c.d["s4"] = c.disks()["s3"], c.disks()["s4"]
+	c.restore(c.Snapshot(), c.d)
+	c.expectMasters()
+}
+
+func TestADestroyedVolumeTakesNoOtherWithItsIDAlong(t *testing.T) {
+	c := newClash(t, destroyTrial)
+	for name, backup := range c.backup {
+		t.Log(name)
+		c.restore(backup, c.d)
+		c.expectMasters()
+	}
+}
+
+func TestWhatIsLeftOfADestroyedVolumeIsNoCopyOfAnotherWithItsID(t *testing.T) {
+	c := newClash(t, destroyTrial)
+	c.d.write("s3", cluster.UnitOf(c.id, 0), cluster.Head{Epoch: c.Epoch(), Seq: 1})
+	c.refuse(c.beginRestore(c.backup["an older backup"], c.d), "a destroyed volume (in s3)")
 }

@@ -1,0 +1,56 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A restore takes the settings and drains as a whole from the newest catalog. After a fork no catalog has them
+// all, so each is dated as well, and those from after the fork are made again. Where both histories made one, the higher epoch holds.
+
+// choose records a choice of the open epoch.
+func (t *txn) choose(c cluster.Choice) {
+	if !t.before(5) {
+		c.At = t.epoch().epoch
+		t.p.Choices = cluster.LatestChoices(t.p.Choices, []cluster.Choice{c})
+	}
+}
+
+// undrainName keeps a new node from inheriting the drain of a removed namesake.
+func (t *txn) undrainName(name string) {
+	if slices.ContainsFunc(t.p.Choices, func(c cluster.Choice) bool { return c.Node == name && c.Draining }) {
+		t.choose(cluster.Choice{Node: name})
+	}
+}
+
+func (s *State) choicesAfter(e cluster.Epoch) []cluster.Choice {
+	return slices.DeleteFunc(slices.Clone(s.p.Choices), func(c cluster.Choice) bool { return c.At <= e })
+}
+
+func mergeChoices(catalogs []*wire.Catalog) (all []cluster.Choice) {
+	for _, c := range catalogs {
+		all = cluster.LatestChoices(all, c.Choices)
+	}
+	return all
+}
+
+// repeatChoices leaves the settings as they are if those of the two histories do not go together.
+func (r *restoration) repeatChoices() {
+	r.p.Choices = cluster.LatestChoices(r.p.Choices, r.catalog.Choices) // no entry before format 5 has any
+	if r.catalog.Forked == 0 {
+		return
+	}
+	settings := r.p.Settings
+	for _, c := range r.choicesAfter(r.catalog.Forked) {
+		if n := r.named[c.Node]; n != nil {
+			n.Draining = c.Draining
+		} else if c.Setting != "" {
+			_ = settings.Set(c.Setting, c.Value) // what it refuses stays as it is
+		}
+	}
+	if settings.Validate() == nil {
+		r.p.Settings = settings
+	}
+}

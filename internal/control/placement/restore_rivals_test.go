@@ -1,0 +1,60 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+
+	"causeway/internal/cluster"
+)
+
+// Each of two restores of one backup gives up the servers that the other has, and the unit is written after both.
+func TestAUnitThatWasWrittenAfterTwoOppositeRestoresWaits(t *testing.T) {
+	for _, leaps := range [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}, {0, 1}} {
+		for _, from := range []string{"the same backup", "a backup of the first", "a backup of the second"} {
+			t.Run(fmt.Sprint(leaps, from), func(t *testing.T) {
+				f, u := withOneUnit(t, 2, 4)
+				pair := []cluster.NodeID{u.Primary, u.Secondary}
+				halves := [][]string{f.Names([]cluster.NodeID{pair[0], f.neighbour(pair[1]).ID}), f.Names([]cluster.NodeID{pair[1], f.neighbour(pair[0]).ID})}
+				backups, before, after := map[string][]byte{"the same backup": f.Snapshot()}, f.disks(), disks{}
+				for _, half := range halves {
+					before.write(half[0], u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+				}
+				for i, name := range []string{"a backup of the first", "a backup of the second"} {
+					finish := f.beginRestore(backups["the same backup"], before, halves[1-i]...)
+					finish.Rebuild.Leap = leaps[i]
+					f.must(finish)
+					f.must(Command{Accept: &Accept{Server: halves[i][0], Units: []Ref{f.Unit(u.ID).Ref()}}})
+					backups[name] = f.Snapshot()
+					for _, server := range halves[i] {
+						after[server] = f.disks()[server]
+						after.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 5})
+					}
+				}
+				f.restore(backups[from], after)
+				now := f.Unit(u.ID)
+				if !now.Lost {
+					t.Errorf("one history is served unasked: %+v", now)
+				}
+				for _, half := range halves {
+					if !now.Holds(f.Named(half[0]).ID) {
+						t.Errorf("%s's copy is not kept: %+v", half[0], now)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestADiskFromAnEarlierRestoreOfTheSameLineIsNoRival(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup, away := f.Snapshot(), f.neighbour(u.Primary).Name
+	f.restore(backup, f.disks())
+	first := f.disks()
+	f.restore(backup, first, away)
+	f.restore(backup, f.disks(), away)
+	d := f.disks()
+	d[away] = first[away]
+	if rivals := f.beginRestore(backup, d).Rebuild.Catalog.Rivals; rivals != nil {
+		t.Errorf("the rivals are %v", rivals)
+	}
+}

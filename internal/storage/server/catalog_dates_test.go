@@ -1,0 +1,31 @@
+package server
+
+import (
+	"slices"
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/member"
+	"causeway/internal/storage/disk"
+)
+
+func TestACatalogKeepsWhatTellsTwoHistoriesApart(t *testing.T) {
+	folder, s := disk.NewMem(1), &Server{}
+	s.catalog, _ = openCatalog(t.Context(), folder)
+	spans := cluster.SeriesSpans{{Series: 3, First: 7, Last: 7}}
+	setting, undrain := cluster.Choice{Setting: "deadline", Value: "9s", At: 2}, cluster.Choice{Node: "s1", At: 7}
+	for _, d := range []*cluster.Delta{
+		{Epoch: 5, Full: true, Choices: []cluster.Choice{{Node: "s1", Draining: true, At: 3}, setting}},
+		{Epoch: 6, DeletedVolumes: []cluster.VolumeID{7}, DestroyedIn: spans},
+		{Epoch: 7, Choices: []cluster.Choice{undrain}},
+	} {
+		s.catalog.note(&member.View{Epoch: d.Epoch}, d)
+	}
+	if _, err := s.writeCatalog(folder); err != nil {
+		t.Fatal(err)
+	}
+	next, _ := openCatalog(t.Context(), folder)
+	if c := next.found; !slices.Equal(c.DestroyedIn, spans) || !slices.Equal(c.Choices, []cluster.Choice{undrain, setting}) {
+		t.Errorf("the catalog has %v and %v", c.DestroyedIn, c.Choices)
+	}
+}
