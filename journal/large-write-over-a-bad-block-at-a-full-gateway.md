@@ -1,9 +1,16 @@
-# A large write over a bad block gets EIO at a full gateway
+# A large write over a bad block got EIO at a full gateway
 
-**Open.** An independent tester (a model) found it on real processes. It came with `cedf418`.
+**Found by** an independent tester (a model), on real processes. It came with `cedf418`, and was never released.
 
-**How it shows.** A unit is on one copy, which has a bad block. Reads with no route fill the gateway's shared pool. An 8 MiB write that begins at the bad block gets `EIO` after 15 s. A 4 KiB write there succeeds.
+**How it showed.** A unit was on one copy, which had a bad block. Waiting reads filled the gateway's shared pool. An 8 MiB write that began at the bad block got `EIO` after 15 s. A 4 KiB write there succeeded.
 
-**Cause**, by reading. The gateway looks for a route by reading the range's first byte. That read waits for the other copy, which passes for having no route.
+**Cause.** The gateway looks for a route by reading the range's first byte. That read was refused until the other copy returned, which passed for having no route.
 
-**Test.** The tester's script, `large-write-over-a-bad-block-gives-eio-at-a-full-gateway` in `TestScripts`, expected to fail. No fix was tried. The tester suggests a probe that reads no data.
+**Fix.** That refusal says that the unit serves its other requests. So it now counts as an answer to every read that only looks for a route:
+this one, a [stand-in](pieces-with-no-route-fill-a-gateway.md), and the one that goes before a refused write behind a narrow port. A gateway that hears no leader passes the reason on too.
+
+**Test.** `TestALargeWriteMendsABadBlockAtAFullGateway` gets `EIO` without the fix. On real processes the tester's write now takes 0.1 s. The other two kinds of read have no test at a bad first block.
+
+**Cost.** A large read that begins at such a block now waits in the last pool, as one with a bad block in its middle always did. Through `attach`, the answer can take one turn of a gateway, 2 s.
+
+**Not chosen.** A probe that maps the range and reads no data would also be answered by a server whose disk hangs.

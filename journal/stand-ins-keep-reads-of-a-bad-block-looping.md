@@ -1,9 +1,15 @@
-# Reads of a bad block wait two minutes at a full gateway
+# Reads of a bad block waited two minutes at a full gateway
 
-**Open.** An independent tester (a model) found it on real processes. It came with `9710816`.
+**Found by** an independent tester (a model), on real processes. It came with `9710816`, and was never released.
 
-**How it shows.** 24 `attach` processes fill a gateway's pool with reads that have a bad block in mid-range, whose other copy is away. `EIO` comes after 120 s, and not 15 s. Sound reads stay fast.
+**How it showed.** 24 `attach` processes filled a gateway's pool with reads that had a bad block in mid-range, whose other copy was away. `EIO` came after 120 s, and not 15 s.
 
-**Cause**, by reading. The read is refused as busy, but its stand-in's first byte is served. So the sender hears `Stale` and sends it again, and the piece counts as queued, not as refused.
+**Cause.** The read was refused, but its stand-in's first byte was served. So the sender heard `Stale` and sent it again, and never heard a refusal. The refusal also marked the whole unit as having no route.
 
-**Test.** The tester's script, `stand-ins-keep-reads-of-a-bad-block-looping` in `TestScripts`, expected to fail. No fix was tried. The tester suggests counting a repeated `Stale` as a refusal.
+**Fix.** A refusal that awaits a copy no longer marks the unit. The read still gives its memory up, but its stand-in waits out the gateway's turn, unless the placement changes. The sender then hears the refusal.
+
+**Tests.** `TestReadsOfABadBlockFailOnTimeAtAFullGateway`, and `TestReadsOfABadBlockAtAFullGatewayAreServedWhenTheCopyReturns` for the way back. The tester's script passes.
+
+**Cost.** At a full gateway, such a read can be served up to 2 s after the copy could have supplied the block.
+
+**Not chosen.** To count a repeated `Stale` as a refusal would end the wait, but until then each read would go round as fast as the server could refuse it.

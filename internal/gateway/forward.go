@@ -23,7 +23,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code != wire.OK && p.reader != nil { // the access lists are not for clients
 			header = nil
 		}
-		if code == wire.Busy && p.awaitsCopy {
+		if (code == wire.Busy || code == wire.NoRoute) && p.awaitsCopy {
 			header = []byte(wire.AwaitsCopy)
 		}
 		if code == wire.OK && call.From.Role == cluster.Client && p.io.Op.HasReceipt() {

@@ -23,6 +23,8 @@ type piece struct {
 	// forwarded pieces came from another gateway or a workstation. A sender insists if it has no better gateway to try.
 	forwarded, insisted bool
 	again               bool // see wire.Origin
+	// seeksRoute is set for a read whose data nobody wants. A bad block is as good an answer to it as any.
+	seeksRoute bool
 	// request is the call that brought a forwarded piece, until the piece has given its memory up. See makeWay.
 	request *link.Request
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.

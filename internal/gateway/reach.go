@@ -34,7 +34,7 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 	for i := first; i <= last; i++ {
 		e.dispatcher.submit(&piece{
 			io:     wire.IO{Op: wire.Read, Unit: cluster.UnitOf(v.ID, int(i)), Offset: max(offset-i*v.UnitSize, 0), Length: 1},
-			opened: v.Swapped + 1, began: began, deadline: began.Add(e.timeout()), givenUp: &e.ended, done: done,
+			opened: v.Swapped + 1, began: began, deadline: began.Add(e.timeout()), givenUp: &e.ended, seeksRoute: true, done: done,
 		})
 	}
 	return reached

@@ -14,6 +14,9 @@ import (
 //
 // The sender never gets the stand-in's own answer. To it this is one more attempt that may or may not have taken effect.
 // And that answer ends both signs of a missing route, so the next attempt is made in full.
+//
+// A read that awaits an absent copy has a route, so its stand-in would be answered at once, and the read would come again and again.
+// That stand-in goes only if the placement changes. Otherwise the gateway's turn runs out, and the sender hears the refusal.
 
 // hasNoRoute reports whether a piece's unit is refusing requests or its peer is silent, and no queue explains that.
 func (ds *deadlines) hasNoRoute(p *piece) bool {
@@ -21,11 +24,15 @@ func (ds *deadlines) hasNoRoute(p *piece) bool {
 	return (silent || p.flow.refused) && !ds.inTheNetworksQueue(p)
 }
 
-// makeWay replaces a forwarded piece with its stand-in, if it has no route and holds its sender's other pieces up.
+// makeWay replaces a forwarded piece with its stand-in, if it cannot be served and holds its sender's other pieces up.
 func (d *dispatcher) makeWay(p *piece) {
-	if p.request != nil && d.deadlines.hasNoRoute(p) && p.request.HoldsUpOthers() {
-		d.recall(p)
-		p.useStandIn()
+	if p.request == nil || !p.awaitsCopy && !d.deadlines.hasNoRoute(p) || !p.request.HoldsUpOthers() {
+		return
+	}
+	d.recall(p)
+	p.useStandIn()
+	if p.awaitsCopy {
+		p.retryAt = p.deadline
 	}
 }
 
@@ -36,7 +43,7 @@ func (ds *deadlines) wouldPileUp(p *piece, to *link.Peer) bool {
 }
 
 func (p *piece) useStandIn() {
-	p.io, p.probing = p.firstByte(), false
+	p.io, p.probing, p.seeksRoute = p.firstByte(), false, true
 	p.request.DropBody()
 	p.request, p.body = nil, buf.Buf{}
 	done := p.done

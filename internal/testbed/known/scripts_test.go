@@ -28,8 +28,6 @@ func TestScripts(t *testing.T) {
 	}{
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
 		{name: "eio-behind-very-narrow-gateway-ports", chance: Sometimes},
-		{name: "large-write-over-a-bad-block-gives-eio-at-a-full-gateway", chance: Sometimes, alone: true},
-		{name: "stand-ins-keep-reads-of-a-bad-block-looping", chance: Sometimes, alone: true},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {
