@@ -12,5 +12,15 @@
 
 **Cost.** None that is known.
 
-**What remains.** A client that says goodbye behind a full connection and keeps its side open stays the owner until the outage ends, or for its hour. An independent tester (a model) showed that with 16,390 small writes.
-Nothing is lost. `TestAGoodbyeBehindAFullConnectionIsHeardThoughTheSocketStaysOpen` shows it.
+## With the socket still open
+
+**Found by** an independent tester (a model), with 16,390 small writes. The client stayed the owner until the outage ended, since the front end looked ahead only in a stream that had ended.
+
+**Fix.** A connection that has waited a second for room peeks at its socket, and again each second. A goodbye there starts the usual deadline, and changes nothing else.
+
+**Tests.** `TestAGoodbyeBehindAFullConnectionIsHeardThoughTheSocketStaysOpen` in the simulation, and `TestAGoodbyeIsFoundInASocketThatStaysOpen` on the kernel's TCP and Unix sockets.
+
+**Cost.** One copy a second of what a stuck connection's socket holds. It was not measured.
+
+**What remains.** TLS records cannot be read without taking them from the socket, so a goodbye in them is not found. Nothing is lost. `TestAGoodbyeIsFoundInATLSConnectionThatStaysOpen` is expected to fail.
+To read ahead would take memory that no pool counts, and the socket would fill again behind it, so we did not build that. No server can hear a goodbye that is still on the client's machine.

@@ -34,8 +34,8 @@ type conn struct {
 	structured bool
 	status     bool // the client may ask for block status
 
-	// goodbyeAhead is set once the client's stream is known to have a goodbye in it. Only the reader uses it.
-	goodbyeAhead bool
+	// parting is set once the client's stream is known to have a goodbye in it, and goodbyeAhead once that stream has ended too. Only the reader uses them.
+	parting, goodbyeAhead bool
 
 	// Waiting for the next request holds no memory, and is no step.
 	receiving, sending step

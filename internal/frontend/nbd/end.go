@@ -10,6 +10,9 @@ import (
 // lookForEndEvery is how often a connection that waits for room, and so reads nothing, looks for its client's end.
 const lookForEndEvery = 20 * time.Millisecond
 
+// lookForGoodbyeEvery is how often it looks through the requests that have arrived, which copies them all.
+const lookForGoodbyeEvery = time.Second
+
 // checkEnd returns io.EOF if the client has left without a goodbye, even if requests that it sent before that are
 // still unread. Those must not start: the client, or one that took its place, may have written the same blocks since.
 //
@@ -23,8 +26,23 @@ func (c *conn) checkEnd(payload int64) error {
 		return io.EOF
 	}
 	c.goodbyeAhead = true
-	c.export.Parting()
+	c.part()
 	return nil
+}
+
+// lookForGoodbye finds one that has arrived on a stream that has not ended. That only shortens the wait
+// of the requests before it. Whether they may start is still for checkEnd to say.
+func (c *conn) lookForGoodbye(payload int64) {
+	if !c.parting && hasGoodbye(c.in.Peek(), payload) {
+		c.part()
+	}
+}
+
+func (c *conn) part() {
+	if !c.parting {
+		c.parting = true
+		c.export.Parting()
+	}
 }
 
 // hasGoodbye looks through the requests in a stream, from an offset.

@@ -212,8 +212,9 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (
 // await waits for the connection's own requests to make room, and queues behind
 // other connections only when it has none.
 func (c *conn) await(ctx context.Context, h proto.Header, cost, payload int64) (charge, error) {
-	look := time.NewTicker(lookForEndEvery)
+	look, lookAhead := time.NewTicker(lookForEndEvery), time.NewTicker(lookForGoodbyeEvery)
 	defer look.Stop()
+	defer lookAhead.Stop()
 	for held := c.holding(); held.requests > 0; held = c.holding() {
 		if taken := c.memory.try(held, cost); taken.requests > 0 {
 			return taken, nil
@@ -224,6 +225,8 @@ func (c *conn) await(ctx context.Context, h proto.Header, cost, payload int64) (
 			if err := c.checkEnd(payload); err != nil {
 				return charge{}, err
 			}
+		case <-lookAhead.C:
+			c.lookForGoodbye(payload)
 		case <-ctx.Done():
 			return charge{}, ctx.Err()
 		}
@@ -232,7 +235,7 @@ func (c *conn) await(ctx context.Context, h proto.Header, cost, payload int64) (
 		return taken, nil
 	}
 	if cost > reserveShare && (h.Command == proto.CmdRead || h.Command == proto.CmdWrite) {
-		if err := c.reach(ctx, h, look.C); err != nil {
+		if err := c.reach(ctx, h, look.C, lookAhead.C); err != nil {
 			return charge{}, err
 		}
 	}
@@ -242,7 +245,7 @@ func (c *conn) await(ctx context.Context, h proto.Header, cost, payload int64) (
 var errNoRoute = errors.New("the request has no route")
 
 // reach waits until a request's range has answered.
-func (c *conn) reach(ctx context.Context, h proto.Header, look <-chan time.Time) error {
+func (c *conn) reach(ctx context.Context, h proto.Header, look, lookAhead <-chan time.Time) error {
 	answer := c.export.Reach(int64(h.Offset), int64(h.Length))
 	for {
 		select {
@@ -255,6 +258,8 @@ func (c *conn) reach(ctx context.Context, h proto.Header, look <-chan time.Time)
 			if err := c.checkEnd(payloadOf(h)); err != nil {
 				return err
 			}
+		case <-lookAhead:
+			c.lookForGoodbye(payloadOf(h))
 		case <-ctx.Done():
 			return ctx.Err()
 		}

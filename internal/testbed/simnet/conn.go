@@ -190,6 +190,19 @@ func (c *conn) Ended() bool {
 	return c.closed || c.wasReset || c.in.ended && !onItsWay
 }
 
+// Peek is a socket's MSG_PEEK: it returns a copy of the bytes that have arrived, and leaves them to be read.
+func (c *conn) Peek() (arrived []byte) {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	for _, s := range c.in.segments {
+		if s.due.IsZero() || s.due.After(time.Now()) {
+			break
+		}
+		arrived = append(arrived, s.data...)
+	}
+	return arrived
+}
+
 // Delivered counts the bytes written, and those that the peer's TCP has acknowledged.
 func (c *conn) Delivered() (sent, acknowledged uint64) {
 	c.host.net.mu.Lock()

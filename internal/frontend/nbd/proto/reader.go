@@ -5,7 +5,10 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/rawio"
@@ -82,6 +85,25 @@ func (r *Reader) ReadAhead() []byte {
 	r.Release()
 	r.unread, r.err = rest, cmp.Or(err, io.EOF)
 	return rest
+}
+
+// Peek returns a copy of what has arrived, and leaves it to be read. Through TLS it sees only what has been decrypted.
+func (r *Reader) Peek() []byte {
+	ahead := slices.Clone(r.unread)
+	if simulated, ok := r.conn.(interface{ Peek() []byte }); ok {
+		return append(ahead, simulated.Peek()...)
+	}
+	if r.socket != nil {
+		_ = r.socket.Control(func(fd uintptr) { // it fails only on a closed socket
+			if queued, err := unix.IoctlGetInt(int(fd), unix.SIOCINQ); err == nil && queued > 0 {
+				at := len(ahead)
+				ahead = append(ahead, make([]byte, queued)...)
+				n, _, _ := unix.Recvfrom(int(fd), ahead[at:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+				ahead = ahead[:at+max(n, 0)]
+			}
+		})
+	}
+	return ahead
 }
 
 // readSocket reads straight into a large p, and returns how much. For a small one it fills the buffer.
