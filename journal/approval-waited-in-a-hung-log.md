@@ -18,3 +18,5 @@ so the live copy, which had every write, was called stale. The unit waited for `
 
 No check before the entry can close it, since the disks can hang just after any check, and no later entry can overtake it. Once it has committed, the log cannot know that the dead primary never used it.
 The primary could promise its partner, on disk, never to use that approval, and the partner could show the log that promise. That was not tried.
+A second step in the log would not do, since the disks can hang under that one too. The promise would make a stale copy current again on its own word, and a later, real request names the same epoch.
+So a primary that had promised would need one more commit before it wrote alone, and a mistake there would lose writes where today a unit only waits.
