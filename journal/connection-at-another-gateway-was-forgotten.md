@@ -23,4 +23,4 @@ Three fields in a registration and its answer, one in a question, and one in the
 | Has a gateway that is silent as the second opens, and again as another client comes. On a shared volume the first silence is enough. | One that has left a gateway which is cut off | `TestAConnectionIsRememberedThoughItsGatewayIsSilentThroughout` |
 
 Refusing the second kind was built earlier, and locked out a client that had only left a dead gateway (`TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere`).
-A first connection on `attach`'s port is not asked about if the second comes by another way, since `attach` answers only with its heartbeats. That was not tried, and has no test.
+A first connection on `attach`'s port was not asked about if the second came by another way. That was [mended later](connection-to-a-port-was-forgotten.md).

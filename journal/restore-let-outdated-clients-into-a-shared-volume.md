@@ -12,4 +12,4 @@ Only the volumes that were shared at the restore are spared like that. One that 
 **Test.** `placement` `TestARestoreKeepsASharedVolumesOutdatedClientsAndNoOthersOut` and `TestSharingANameAfterARestoreLetsNoForgottenClientIn`.
 
 **Cost.** After a restore, the plain clients of a shared volume that is made under an old name, set to shared, undeleted or given another copy's data need `volume readmit`, or one `volume release --no-bar`.
-A description is not rewritten when an outdated client says goodbye, and keeps no start of a host or guest, so a restore may ask for a `readmit` that was not needed before it. Two fields in the catalog, and one in the snapshot.
+A description is not rewritten when an outdated client says goodbye, and [at first](restore-let-an-old-run-into-a-shared-volume.md) kept no start of a host or guest, so a restore may ask for a `readmit` that was not needed before it. Two fields in the catalog, and one in the snapshot.

@@ -103,6 +103,9 @@ func releasedFrom(v admin.Volume, how admin.Releasing) string {
 	if how.NoBar {
 		return some(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)))
 	}
+	if v.UnlistedSharers {
+		return some(append(distinct(slices.Concat(writersOf(v), v.Away)), "any client from before the restore"))
+	}
 	if v.Shared {
 		return some(distinct(slices.Concat(writersOf(v), v.Away)))
 	}

@@ -136,10 +136,33 @@ type Description struct {
 	LastWriter string     `cbor:",omitempty"`
 	Accounted  Generation `cbor:",omitempty"`
 	Dates      Dates      `cbor:",omitzero"`
-	// Outdated lists the identities that may not write to a shared volume. Restricted means that a restore has left others in doubt.
-	Outdated   []string `cbor:",omitempty"`
+	Clients    Clients    `cbor:",omitzero"`
+	Series     Series     `cbor:",omitempty"`
+}
+
+// Clients is what a restore must know of a volume's plain clients and guests, besides its last writer.
+type Clients struct {
+	// Listed has a shared volume's outdated clients, and the guests that have taken their places.
+	// Of any other volume it has the guests that are not outdated. Complete means that none is missing.
+	Listed   []Remembered `cbor:",omitempty"`
+	Complete bool         `cbor:",omitempty"`
+	// Restricted means that a restore has left a shared volume only to the identities in Vouched.
 	Restricted bool     `cbor:",omitempty"`
-	Series     Series   `cbor:",omitempty"`
+	Vouched    []string `cbor:",omitempty"`
+	// Released is the last generation from which an attach's socket may then not go on either.
+	Released Generation `cbor:",omitempty"`
+}
+
+// Remembered is a client that may return with its cache, as the log lists it.
+type Remembered struct {
+	Identity    string
+	Start, Boot Nonce `cbor:",omitempty"`
+	Generation  Generation
+	// Volume is the one that it opened. Outdated means that another has written there since, and Replaced says that of a later one of its name.
+	Volume          VolumeID
+	Outdated        bool     `cbor:",omitempty"`
+	Replaced        VolumeID `cbor:",omitempty"`
+	Guest, Untagged bool     `cbor:",omitempty"`
 }
 
 // Units returns how many units the volume has.

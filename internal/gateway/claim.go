@@ -254,7 +254,7 @@ func (w *writer) claimAtOpen(ctx context.Context) error {
 // renew gets a fenced writer a new generation. The log refuses if another has owned the volume since the last.
 func (w *writer) renew(ctx context.Context) error {
 	q := w.request
-	q.Since = w.identity().Generation
+	q.Since, q.Rival = w.identity().Generation, 0
 	q.Fence = []cluster.Generation{q.Since}
 	granted, err := w.registry.Register(ctx, q)
 	if err = refusalOr(err, granted); err == nil {

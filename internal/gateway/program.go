@@ -87,8 +87,9 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 			break
 		}
 		if other.life(ctx, true) == wire.Alive {
-			if !same {
-				return a.readOnly(client, wire.Owned)
+			if !same { // only the log knows whether the volume has since been taken from it
+				q.Rival = other.request.Writer.Token
+				break
 			}
 			joined, refusal := other.join(client.Session)
 			if joined {
@@ -144,7 +145,7 @@ func (p *program) joined(client frontend.ClientInfo, name exportName) (*writer, 
 	return nil, unsettled(p.volume.Name)
 }
 
-// inTheWay returns a program that a new connection must join, if it is the same, or else yield to while it writes.
+// inTheWay returns a program that a new connection must join, if it is the same, or else yield to while that is the owner.
 func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plain bool) (other *program, same bool) {
 	for _, p := range a.allPrograms() {
 		if p.volume.ID != v || happened(p.left) {

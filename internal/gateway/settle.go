@@ -35,15 +35,19 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	return granted, err
 }
 
-// reportOpen tells the log which of an identity's connections at other gateways are still open there. The handshake
+// reportOpen tells the log which of an identity's connections at other gateways or attaches are still open there. The handshake
 // neither fails nor waits long for this: a client that has left a dead gateway comes this way too.
 func (g *Gateway) reportOpen(ctx context.Context, q wire.Register, elsewhere []cluster.Writer) {
 	signs := make([]wire.LifeSign, len(elsewhere))
-	brief, cancel := context.WithTimeout(ctx, pauseWait)
-	defer cancel()
 	var asking sync.WaitGroup
 	for i, w := range elsewhere {
 		asking.Go(func() {
+			patience := pauseWait
+			if w.Attach { // it finds the question in the answer to its next heartbeat
+				patience += beatEvery
+			}
+			brief, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
 			signs[i] = g.askLife(brief, wire.AskLife{Volume: q.Volume, Writer: w, Passive: true}, pauseWait)
 		})
 	}

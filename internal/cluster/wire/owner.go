@@ -22,6 +22,8 @@ type Register struct {
 	Guest bool `cbor:",omitempty"`
 	// Since is the generation that the writer had under this Token, before a fence or a restart of its attach.
 	Since cluster.Generation `cbor:",omitempty"`
+	// Rival is the Token of a client of the same attach that has written, and is still there. While that is the owner, this one is refused.
+	Rival cluster.Nonce `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
 	Fence []cluster.Generation `cbor:",omitempty"`
 	// Silent lists the writers that showed no life, and that this one may not be the return of. They are not fenced.
@@ -50,7 +52,7 @@ type Registered struct {
 	// Earlier lists the writers to ask for a sign of life: the owner's, those of the same identity, or those that the answer or a first write depends on.
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
-	// Elsewhere lists connections of the same identity at other gateways. If any is still open, register again with those in Open.
+	// Elsewhere lists connections of the same identity at other gateways or attaches. If any is still open, register again with those in Open.
 	Elsewhere []cluster.Writer `cbor:",omitempty"`
 }
 

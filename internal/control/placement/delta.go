@@ -146,9 +146,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 func (s *State) description(v *volume) cluster.Description {
 	o := &v.Ownership
 	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, LastWriter: s.lastWriterOf(v), Accounted: o.accounted(), Dates: v.Dates, Series: v.Series}
-	if v.Shared {
-		d.Outdated, d.Restricted = s.Visitors(v.ID).Outdated, s.keepsUnlistedOut(v)
-	}
+	d.Clients = s.describeClients(v)
 	if v.Trash != nil {
 		d.InTrash, d.Trashed, d.TrashedAt = true, v.Trash.Epoch, v.Trash.Wall
 	}

@@ -21,7 +21,7 @@ func (t *txn) noteKept(v *volume, q *wire.Register, repeated bool) (ask []cluste
 			continue
 		}
 		r[i].Kept = repeated && e.Kept || slices.Contains(q.Open, e.Generation)
-		if !e.Attach && !own.sharesGateway(e) && len(ask) < maxElsewhere {
+		if !r[i].Kept && !own.sharesGateway(e) && len(ask) < maxElsewhere {
 			ask = append(ask, e.Writer)
 		}
 	}

@@ -146,6 +146,8 @@ func (t *txn) register(q *wire.Register) error {
 		a.Refusal = wire.Untagged
 	case t.shutsOut(&v.Volume, w):
 		a.Refusal = wire.ShutOut
+	case q.Rival != 0 && o.Owner != nil && o.Owner.Token == q.Rival: // even if it was fenced on suspicion: its attach knows better
+		a.Refusal = wire.Owned
 	case t.outdated(v, q):
 		a.Refusal = wire.Outdated
 	default:
@@ -377,7 +379,7 @@ func (t *txn) release(c *Release) error {
 	}
 	t.noteReleased(o)
 	if c.NoBar {
-		if d := t.description(v); (d.Restricted || len(d.Outdated) > 0) && !t.before(5) {
+		if d := t.describeClients(v); (d.Restricted || len(d.Listed) > 0) && !t.before(5) {
 			open := t.epoch()
 			open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
 		}
@@ -392,6 +394,8 @@ func (t *txn) release(c *Release) error {
 				return !kept && (t.lost(e) || slices.Contains(from, e.Identity))
 			})
 		})
+	} else {
+		t.releaseUnlisted(v)
 	}
 	if len(from) == 0 {
 		return nil

@@ -45,9 +45,7 @@ func (r *restoration) doubtClients() {
 			continue // if it leaves the trash, nobody is vouched for
 		}
 		all[v.Name] = u
-		if v.Shared {
-			r.doubtSharers(v, u)
-		}
+		r.recallClients(v, u)
 		// Whatever the backup's roster holds against the last writer has since been cleared: see lastWriterOf.
 		r.editRoster(v.Name, func(visits roster) roster {
 			return visits.forget(func(e visit) bool { return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) })
@@ -57,24 +55,6 @@ func (r *restoration) doubtClients() {
 	if slices.ContainsFunc(r.p.Volumes, func(v *volume) bool { _, restricted := r.Vouched(v.ID); return restricted }) {
 		r.note(fact.Fact{Kind: fact.ClientsUnknown})
 	}
-}
-
-// doubtSharers keeps out of a shared volume those that were kept out before. Each may return as a guest, or not.
-func (r *restoration) doubtSharers(v *volume, u *unlisted) {
-	d := r.sharing[v.ID]
-	if d.Restricted {
-		u.Written, u.Last = true, ""
-	} else {
-		u.Spared = v.ID
-	}
-	r.editRoster(v.Name, func(visits roster) roster {
-		for _, identity := range d.Outdated {
-			for _, guest := range []bool{false, true} {
-				visits = append(visits, visit{Writer: cluster.Writer{Identity: identity}, Volume: v.ID, Guest: guest, Lost: true, Outdated: true})
-			}
-		}
-		return visits
-	})
 }
 
 // lastWriter checks a volume's recorded writer against its copies. A generation there that the records

@@ -115,8 +115,7 @@ func (r *restoration) merge(v *volume, d wire.Described, apart cluster.Unseen) {
 	switch o := &v.Ownership; {
 	case both(v.Dates.Handed, d.Dates.Handed):
 		o.Owner, o.Barred, v.LastWriter = nil, distinct(slices.Concat(o.Barred, d.Barred)), ""
-		ours := r.sharing[v.ID]
-		r.sharing[v.ID] = cluster.Description{Outdated: distinct(slices.Concat(ours.Outdated, d.Outdated)), Restricted: ours.Restricted || d.Restricted}
+		r.sharing[v.ID] = clientsOfBoth(r.sharing[v.ID].Clients, d.Clients)
 		v.Dates.Handed = r.p.Restored // so that no description is taken to come after this
 	case d.Dates.Handed > v.Dates.Handed:
 		o.Owner, o.Barred, v.LastWriter, v.Dates.Handed = d.Owner, d.Barred, d.LastWriter, d.Dates.Handed
@@ -164,8 +163,8 @@ func (r *restoration) recallVolumes() {
 	for _, v := range r.backup.p.Volumes {
 		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.accounted(), cmp.Or(r.backup.p.Forked, r.backup.p.Epoch)
 		if !r.before(5) {
-			v.LastWriter = r.lastWriterOf(v)
-			r.sharing[v.ID] = cluster.Description{Restricted: v.Shared && r.keepsUnlistedOut(v)} // the backup's roster has the outdated
+			r.sharing[v.ID] = r.description(v)
+			v.LastWriter = r.sharing[v.ID].LastWriter
 		}
 	}
 }

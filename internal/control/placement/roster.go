@@ -280,7 +280,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
 func (t *txn) vet(r roster, v *volume, q *wire.Register) (a wire.Registered) {
-	if t.unlistedFor(v).mayBeOutdated(q.Writer.Identity) {
+	if t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	for _, e := range r {

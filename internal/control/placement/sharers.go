@@ -42,6 +42,8 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		}
 		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
 		switch {
+		case !q.Plain && t.unlistedFor(v).refusesSocket(q):
+			a.Refusal = wire.Unlisted
 		case !q.Plain:
 		case q.Since != 0 && (at < 0 || r[at].retired() || r[at].Generation > q.Since): // the last comes of a late copy of its first registration
 			a.Refusal = wire.Replaced

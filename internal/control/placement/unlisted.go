@@ -5,12 +5,14 @@ import (
 	"strings"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // A backup's rosters lack the plain clients that connected after it, and any of those may return with
 // its cache. So after a restore every identity is taken for one that lost a connection before the
 // restore. It is outdated once another has written, which leaves the volume to its last writer.
-// An identity that has written since, or has been readmitted, is the roster's concern again.
+// An identity that has been readmitted is the roster's concern again. A write makes only those clients so
+// whose place it would take on the roster, and outdates the others of its identity.
 
 // unlisted stands for those clients of one volume's name. Like a roster, it outlasts its volume.
 type unlisted struct {
@@ -20,8 +22,27 @@ type unlisted struct {
 	Last    string `cbor:",omitempty"`
 	// Cleared lists, in order, the identities that it no longer stands for.
 	Cleared []string `cbor:",omitempty"`
+	// GuestsListed means that the restore put every guest that was not outdated on the roster.
+	GuestsListed bool `cbor:",omitempty"`
+	// First is the first to write since the restore, unless its identity was outdated by then.
+	First *firstWriter `cbor:",omitempty"`
 	// Spared is the volume that was shared at the restore. Its writers do not outdate each other, and its description named the outdated.
-	Spared cluster.VolumeID `cbor:",omitempty"`
+	// If it was Restricted then, only the identities in Vouched are spared.
+	Spared     cluster.VolumeID `cbor:",omitempty"`
+	Restricted bool             `cbor:",omitempty"`
+	Vouched    []string         `cbor:",omitempty"`
+	// Released is the last generation before a release of the shared volume after a restore. Swept means that this was after the last restore.
+	Released cluster.Generation `cbor:",omitempty"`
+	Swept    bool               `cbor:",omitempty"`
+}
+
+type firstWriter struct {
+	Identity string
+	Start    cluster.Nonce `cbor:",omitempty"`
+	Guest    bool          `cbor:",omitempty"`
+	// Plain means that it is taken for the return of its identity's plain client. An attach's
+	// socket, a client with no tag and a guest with a start show nothing about those.
+	Plain bool `cbor:",omitempty"`
 }
 
 func (s *State) findUnlisted(name string) (at int, found bool) {
@@ -37,8 +58,11 @@ func (s *State) unlistedOn(name string) *unlisted {
 
 // unlistedFor returns the clients that a volume must keep out, or nil.
 func (s *State) unlistedFor(v *volume) *unlisted {
-	if u := s.unlistedOn(v.Name); u != nil && u.Spared != v.ID {
+	switch u := s.unlistedOn(v.Name); {
+	case u == nil || u.Spared != v.ID:
 		return u
+	case u.Restricted:
+		return &unlisted{Name: u.Name, Written: true, Released: u.Released, Cleared: slices.Concat(u.Cleared, u.Vouched)}
 	}
 	return nil
 }
@@ -52,6 +76,19 @@ func (s *State) keepsUnlistedOut(v *volume) bool {
 // mayBeOutdated reports whether an identity may have had the volume open before another wrote.
 func (u *unlisted) mayBeOutdated(identity string) bool {
 	return u != nil && u.Written && (identity != u.Last || u.Last == "") && !slices.Contains(u.Cleared, identity)
+}
+
+// refuses reports whether a new connection may be the return of a client that is outdated, and not on the roster.
+func (u *unlisted) refuses(q *wire.Register) bool {
+	switch {
+	case !u.mayBeOutdated(q.Writer.Identity):
+		return false
+	case u.First == nil || u.First.Identity != q.Writer.Identity:
+		return true
+	case q.Guest:
+		return !u.GuestsListed && (!u.First.Guest || u.First.Start != q.Writer.Start)
+	}
+	return !u.First.Plain
 }
 
 func (u *unlisted) clear(identity string) {
@@ -70,9 +107,12 @@ func (t *txn) noteWriter(v *volume, w cluster.Writer) {
 	if u == nil {
 		return
 	}
-	// An attach, or a client with no tag, shows nothing about the other plain clients of its identity.
-	if !u.mayBeOutdated(w.Identity) && !w.Untagged {
-		u.clear(w.Identity)
+	if !u.mayBeOutdated(w.Identity) && !slices.Contains(u.Cleared, w.Identity) {
+		guest := slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool { return e.Is(w) && e.Guest })
+		u.First = &firstWriter{Identity: w.Identity, Start: w.Start, Guest: guest, Plain: !w.Untagged && w.Start == 0 && w.Incarnation == 0}
+		if u.First.Plain && u.GuestsListed {
+			u.clear(w.Identity)
+		}
 	}
 	u.Written, u.Last = true, ""
 }
@@ -99,6 +139,33 @@ func (s *State) lastWriterOf(v *volume) string {
 	return v.LastWriter
 }
 
+// HasUnlistedSharers reports whether a shared volume may have writers from before a restore that a release has yet to stop.
+func (s *State) HasUnlistedSharers(id cluster.VolumeID) bool {
+	v := s.volumes[id]
+	if v == nil || !v.Shared || v.Trash != nil {
+		return false
+	}
+	u := s.unlistedOn(v.Name)
+	return u != nil && !u.Swept
+}
+
+// releaseUnlisted takes a shared volume from the writers that a restore has forgotten. A release cannot
+// bar them by name, so any identity may be one until it is readmitted. The restore has fenced them already.
+func (t *txn) releaseUnlisted(v *volume) {
+	if t.before(5) || !t.HasUnlistedSharers(v.ID) {
+		return
+	}
+	u, open := t.unlistedOn(v.Name), t.epoch()
+	u.Written, u.Last, u.First, u.Restricted, u.Vouched = true, "", nil, true, nil
+	u.Released, u.Swept = t.p.Generation, true
+	open.owners = append(open.owners, v.ID)
+}
+
+// refusesSocket reports whether an attach's socket goes on from a generation that such a release has ended.
+func (u *unlisted) refusesSocket(q *wire.Register) bool {
+	return u.mayBeOutdated(q.Writer.Identity) && q.Since != 0 && q.Since <= u.Released
+}
+
 // forgetUnlisted takes an operator's word that no client from before the restore has the volume mounted.
 func (t *txn) forgetUnlisted(name string) {
 	if at, found := t.findUnlisted(name); found {
@@ -112,9 +179,12 @@ func (s *State) Vouched(id cluster.VolumeID) (identities []string, restricted bo
 	if v == nil || !s.keepsUnlistedOut(v) {
 		return nil, false
 	}
-	u := s.unlistedOn(v.Name)
+	u := s.unlistedFor(v)
 	if u.Last != "" {
 		identities = append(identities, u.Last)
+	}
+	if first := u.First; first != nil && (first.Plain || first.Guest) && !v.Shared {
+		identities = append(identities, first.Identity)
 	}
 	return distinct(append(identities, u.Cleared...)), true
 }

@@ -1,0 +1,89 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// One identity can be several clients: a tool and a guest, or two runs of a guest. So a volume's description has
+// the roster's own entries, and a restore puts them back. The roster's rules then hold for them as they did before.
+//
+// A description is saved when the owner changes, and not for each connection. But a guest becomes the owner as it opens,
+// so the guests are all there. So are a shared volume's outdated clients, since no write there outdates anybody.
+
+func (v *visit) remembered() cluster.Remembered {
+	return cluster.Remembered{
+		Identity: v.Identity, Start: v.Start, Boot: v.Boot, Generation: v.Generation,
+		Volume: v.Volume, Outdated: v.Outdated, Replaced: v.Replaced, Guest: v.Guest, Untagged: v.Untagged,
+	}
+}
+
+func lostVisit(c cluster.Remembered) visit {
+	return visit{
+		Writer: cluster.Writer{Identity: c.Identity, Start: c.Start, Generation: c.Generation, Untagged: c.Untagged},
+		Boot:   c.Boot, Volume: c.Volume, Outdated: c.Outdated, Replaced: c.Replaced, Guest: c.Guest, Lost: true,
+	}
+}
+
+func (s *State) describeClients(v *volume) (d cluster.Clients) {
+	if v.Trash != nil {
+		return d
+	}
+	r, u := s.p.Rosters[v.Name], s.unlistedOn(v.Name)
+	described := func(e visit) bool { return e.Guest && !e.outdatedOn(v.ID) }
+	if v.Shared {
+		followed := r.followedRuns() // without its successor, such a run would shut every start out
+		described = func(e visit) bool { return v.outdates(e) || e.Guest && followed[e.Identity] }
+	}
+	for _, e := range r {
+		if described(e) {
+			d.Listed = append(d.Listed, e.remembered())
+		}
+	}
+	d.Complete = v.Shared || u == nil || u.GuestsListed || slices.Contains(u.Cleared, v.LastWriter)
+	if v.Shared && u != nil {
+		d.Vouched, d.Restricted = s.Vouched(v.ID)
+		d.Released = u.Released
+	}
+	return d
+}
+
+// clientsOfBoth describes the clients of a volume that changed hands in two histories. It holds against them what either does.
+func clientsOfBoth(ours, theirs cluster.Clients) cluster.Description {
+	return cluster.Description{Clients: cluster.Clients{
+		Listed: slices.Concat(ours.Listed, theirs.Listed), Restricted: ours.Restricted || theirs.Restricted, Released: max(ours.Released, theirs.Released),
+	}}
+}
+
+// recallClients brings the backup's roster up to date with a volume's description.
+func (r *restoration) recallClients(v *volume, u *unlisted) {
+	d := r.sharing[v.ID].Clients
+	complete := d.Complete && r.sharing[v.ID].Shared == v.Shared
+	u.GuestsListed = complete && !v.Shared
+	if v.Shared {
+		u.Spared, u.Restricted, u.Vouched, u.Released = v.ID, d.Restricted, d.Vouched, d.Released
+	}
+	if v.Shared && d.Restricted {
+		u.Written, u.Last = true, ""
+	}
+	described, guests := map[cluster.Remembered]bool{}, map[string]bool{}
+	for _, c := range d.Listed {
+		described[c], guests[c.Identity] = true, guests[c.Identity] || c.Guest
+	}
+	r.editRoster(v.Name, func(visits roster) roster {
+		visits = visits.forget(func(e visit) bool { // it has since been readmitted, or the description has it as it is now
+			return v.Shared && complete && !described[e.remembered()] && (v.outdates(e) || e.Guest && guests[e.Identity])
+		})
+		for _, e := range visits {
+			delete(described, e.remembered())
+		}
+		for _, c := range d.Listed {
+			if described[c] {
+				visits = append(visits, lostVisit(c))
+			}
+			delete(described, c)
+		}
+		return visits
+	})
+}
