@@ -147,17 +147,20 @@ func (a *app) volumeSet() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.emit(v, func() {
-				if v.Shared {
-					a.printf("%s is shared. Nothing stops two machines from mounting it, which destroys an ordinary file system.\n", v.Name)
-				} else {
-					a.printf("%s is not shared. The first client to write owns it.\n", v.Name)
-				}
-			})
+			return a.emit(v, func() { a.printSharing(v) })
 		})
 	cmd.Flags().BoolVar(&shared, "shared", false, "allow several writers at once, as a live migration needs")
 	_ = cmd.MarkFlagRequired("shared") // it fails only for a flag that does not exist
 	return cmd
+}
+
+func (a *app) printSharing(v admin.Volume) {
+	if v.Shared {
+		a.printf("%s is shared. Nothing stops two machines from mounting it, which destroys an ordinary file system.\n", v.Name)
+	} else {
+		a.printf("%s is not shared. The first client to write owns it.\n", v.Name)
+	}
+	a.printBarred(v)
 }
 
 // checkFence fails, or with force warns, while a server may still take the writes of a volume's earlier writers.
