@@ -40,7 +40,7 @@ func (r *routes) portIsFull() bool { return r.link.PortIsFull() }
 // reads pieces only as it has room, and a live owner that answered late would be fenced.
 func besideTheQueue(main *link.Peer) *link.Peer {
 	if main.Held() {
-		return main.On(link.Bulk)
+		return main.On(link.Urgent)
 	}
 	return main
 }

@@ -47,7 +47,7 @@ func (ss spreads) choose(p *piece, main *link.Peer) *link.Peer {
 		s.endWindow(p.began, main)
 	}
 	s.bytes += p.io.Length
-	if s.busy < 2 || main.Cell() != cluster.Up || p.to.kind == wire.KindForward && main.Held() { // see besideTheQueue
+	if s.busy < 2 || main.Cell() != cluster.Up {
 		return main
 	}
 	s.second = !s.second

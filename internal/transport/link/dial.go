@@ -165,7 +165,7 @@ func (p *Peer) dial(to cluster.Address) {
 	ctx, cancel := context.WithTimeout(o.ctx, handshakeTimeout)
 	h := &handshake{cancel: cancel}
 	why, pad := forMain, p.probeSize()
-	if p.lane == Bulk {
+	if p.lane != Main {
 		why = forBulk
 	}
 	n.spawn(func() {

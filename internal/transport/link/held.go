@@ -12,7 +12,7 @@ import (
 // wait too, and they may be the very answers that those calls wait for. So a reader that stays stopped says so,
 // and makes sure that its node has a connection of its own to the other. That one brings it no calls, so
 // its reader never stops for them. The other node sends what it carries that way until the first has long been free.
-// A workstation is told too, so that it can wait its turn, and make its urgent calls on the other lane.
+// A workstation is told too, so that it can wait its turn, and make its urgent calls on a lane of their own.
 
 // holdNotice reports a stopped reader. Only that reader uses it.
 type holdNotice struct{ due time.Duration }

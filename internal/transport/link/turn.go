@@ -35,7 +35,7 @@ type newestTurn struct {
 // caller is the last process of a name to have announced a turn.
 type caller struct {
 	nonce string
-	lanes [Bulk + 1]newestTurn
+	lanes [Urgent + 1]newestTurn
 }
 
 // beginTurn needs p.mu.
@@ -65,7 +65,7 @@ func (c *conn) turnHeard() bool {
 }
 
 func (c *conn) readTurn(f prefix) error {
-	if f.header != 0 || f.body != 0 || Lane(f.tag) > Bulk {
+	if f.header != 0 || f.body != 0 || Lane(f.tag) > Urgent {
 		return errProtocol
 	}
 	c.mu.Lock()
