@@ -14,6 +14,7 @@ Past half of what would stop a connection, and with no leader, a copy that keeps
 **Cost.** A unit whose changes were refused has unequal heads. It serves nothing, not even reads, until a leader is back, though room may return sooner. Speed was not measured.
 
 **A leader that cannot commit** [counts as none](hung-log-passed-for-a-leader.md). The tester's script passes with two managers' disks hung in place of their deaths.
+`TestAFullSecondaryStopsNoOtherUnitWhileTheLogHangs` has that case. It also found [a twin at the primary](writes-with-no-session-held-a-gateways-connection.md).
 
 **A test that had weakened.** The same tester found that no transcript failed any more when the handover's time limit was removed.
 `deposed-primary` now has an old primary that answers but never finishes, and fails without the limit.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/base/fifo"
@@ -16,7 +17,7 @@ type clients struct {
 	primary *primary
 
 	ranges ranges
-	// parked requests wait for the primary to serve, and have done so for parkedFor.
+	// parked requests wait for the primary to serve, and have done so for parkedFor. Writes that it had already taken count too.
 	parked    []*Request
 	parkedFor time.Duration
 	throttled fifo.Queue[*Request] // writes that wait for a learner: see throttle.go
@@ -130,6 +131,10 @@ func (c *clients) finish() {
 }
 
 func (c *clients) inFlight() bool { return c.writes.Len() > 0 || c.reads.Len() > 0 }
+
+func (c *clients) writeIsUnanswered() bool {
+	return slices.ContainsFunc(c.ranges.holds, func(h *Hold) bool { return h.request != nil && h.request.IO.Op.Writes() && !h.request.answered })
+}
 
 // answer does nothing to a request that has been answered.
 func (c *clients) answer(q *Request, code wire.Code) {

@@ -30,8 +30,10 @@ func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 		p.stalled = p.stalled || f.required && f.stall.stuck >= limit
 		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted
 	}
-	if len(c.parked) > 0 {
+	if len(c.parked) > 0 || p.isPrimary() && !p.inStep() && c.writeIsUnanswered() { // a follower with no session may still work for other units
 		c.parkedFor += TickEvery
+	} else {
+		c.parkedFor = 0
 	}
 	c.limitThrottle()
 	r.Step(now)
