@@ -18,3 +18,6 @@ On real processes, behind 18 connections to three volumes with no route, a healt
 
 **Not built.** A smaller share only moves the line, and makes those errors later still. A whole cure must take memory back from a request that waits.
 A read could be withdrawn and made again, but a write's data has nowhere to go. And a large read cannot be answered in parts, since a simple reply has no way to report an error after its header.
+
+A cure that we designed and did not build has two parts. Large writes would go in parts from their connection's own 4 MiB, so that the last pool holds only reads. A read there that loses its route would be withdrawn, and made again once its units answer.
+The first lets part of a write land before all its data has arrived. The second needs a way to cancel one request, and to tell a lost route from a slow one.

@@ -14,4 +14,20 @@
 
 **What is left.** At 1 MiB/s one run served nothing, and every request got `EIO` at the limit of 120 s. `eio-behind-very-narrow-gateway-ports` shows that, and is expected to fail.
 In a trace, one read was sent to its server 7 times in the first 2 s, before any gateway had measured its queue. Each copy's answer then had to cross a narrow port.
-The next thing to try is a [stand-in](pieces-with-no-route-fill-a-gateway.md) before every further copy of a large piece, and not only when its primary is late.
+The copies have three sources. `attach` moves a piece back and forth between two late gateways, dozens of times in the first second. Gateways give pieces back before they know that their own port is full.
+And the managers, who see links come and go, change primaries up to 25 times in a run, and each change sends every waiting read again.
+
+**What failed.** None of these is in the code. The simulation had nine workstations with one 8 MiB request each, and failed without them. The real runs were on a loaded machine, up to three at a time.
+
+| rule | simulation, runs with no `EIO` | real processes |
+| --- | --- | --- |
+| A large piece that has moved stays for 1 s, then 2, 4 and 8 | 0 of 3 | not run |
+| That, and it counts as given back, and stays behind a known queue | 2 of 3 | 0 of 1 |
+| From its second move, one byte goes in its place until a gateway answers | 4 of 4 | not run |
+| That, and it counts as given back, and stays for 1 s once it is sent whole | 8 of 8 | 0 of 1 |
+| That, and it stays behind a known queue | 3 of 4 | 1 of 2 |
+| That, and one byte also goes after a give-back, and a read behind a full port stays with a former primary | not run | 1 of 1, with a wait of 118 s of the 120 |
+
+The last is four new rules for a margin of 2 s, and can leave a read with a server that has died. The runs that passed had at most two changes of primary, so the next thing to try is for the managers to change none for a gateway whose port is full.
+
+**A copy in a new queue.** A gateway uses a stand-in for a large piece that comes again while its primary is late. `TestAPieceThatComesAgainLeavesNoCopyInANewQueue` counts six copies without that rule, and one with it.

@@ -8,7 +8,7 @@
 
 **Fix.** A refusal that awaits a copy no longer marks the unit. The read still gives its memory up, but its stand-in waits out the gateway's turn, unless the placement changes. The sender then hears the refusal.
 
-**Tests.** `TestReadsOfABadBlockFailOnTimeAtAFullGateway`, and `TestReadsOfABadBlockAtAFullGatewayAreServedWhenTheCopyReturns` for the way back. The tester's script passes.
+**Tests.** `TestReadsOfABadBlockFailOnTimeAtAFullGateway`, in which even a sound block gives `EIO` without the fix, and `TestReadsOfABadBlockAtAFullGatewayAreServedWhenTheCopyReturns` for the way back. The tester's script passes.
 
 **Cost.** At a full gateway, such a read can be served up to 2 s after the copy could have supplied the block.
 
