@@ -17,6 +17,7 @@ A gateway that gives a piece back goes on searching for longer than a lap, as ha
 
 While a unit is out of reach, every gateway that an attach has tried searches for it, as if each had a plain client. That was not measured.
 The route is used only at the gateway's next turn. So if that gateway comes last and its search takes over a lap, service can take three laps, and so just over 30 s. We did not reproduce that.
+With that chain at the last of 120 gateways, and 3 to 12 ms of delay at each relay, four simulated runs were all served after 21 s: two laps.
 
 ## What failed
 

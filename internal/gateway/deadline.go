@@ -59,7 +59,7 @@ type watch struct {
 // answered credits a piece's flow, and perhaps its peer, with the time that its answer took.
 func (ds *deadlines) answered(p *piece) {
 	p.flow.answers++
-	p.flow.refused = false
+	p.flow.refused, p.flow.copyAway = false, p.flow.copyAway && !p.awaitsCopy
 	if p.watch.heldSince.IsZero() {
 		return
 	}
@@ -96,7 +96,7 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 	if now.Before(p.deadline) {
 		return false
 	}
-	return !ds.waitsItsTurn(p, now) || now.Sub(p.watch.since) > p.timeout()+timing.LongestWait
+	return p.restsForCopy() || !ds.waitsItsTurn(p, now) || now.Sub(p.watch.since) > p.timeout()+timing.LongestWait
 }
 
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {

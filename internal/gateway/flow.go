@@ -32,6 +32,9 @@ type flow struct {
 	failedAt time.Time
 	// refused is set from a piece's refusal until the next answer to any.
 	refused bool
+	// copyAway is set from a refusal that awaits a copy until such a piece is answered. trying is the one that is being tried again.
+	copyAway bool
+	trying   *piece
 }
 
 // flows holds those that have been used lately.
@@ -92,8 +95,11 @@ func (f *flow) pop() *piece {
 	return p
 }
 
-// expire takes the overdue pieces out of the queue, or all of them.
-func (f *flow) expire(now time.Time, all bool) (ended []*piece) {
+// fail notes that a piece has timed out, and takes the overdue pieces out of the queue, or all of them.
+func (f *flow) fail(p *piece, now time.Time, all bool) (ended []*piece) {
+	if !p.forwarded {
+		f.failedAt = now
+	}
 	for len(f.queue) > 0 && (all || !f.credit.lasts(now) && now.After(f.queue[0].deadline)) {
 		ended = append(ended, f.pop())
 	}
@@ -114,12 +120,19 @@ func (d *dispatcher) leave(p *piece) {
 	}
 }
 
-// awaitCopy gives up a read's room in its flow, so that reads of sound blocks do not wait for the absent copy too.
+// awaitCopy gives up a piece's room in its flow, so that those for sound blocks do not wait for the absent copy too.
+// It goes to the end of the list, so that all such pieces take turns.
 func (d *dispatcher) awaitCopy(p *piece) {
 	d.leave(p)
-	p.awaitsCopy = true
+	p.awaitsCopy, p.flow.copyAway = true, true
 	d.flows.count(p, 1)
+	d.pieces.remove(p)
+	d.pieces.push(p)
 }
+
+// restsForCopy reports whether a piece is between tries, and the last word is that its copy is still away. Each try
+// may cost the disk a bad sector's time, so a flow makes one at a time. And such a piece is in no queue, so its deadline holds.
+func (p *piece) restsForCopy() bool { return p.awaitsCopy && p.to.peer == nil && p.flow.copyAway }
 
 // sweep now and then forgets the flows that are idle and have no credit.
 func (fs *flows) sweep(now time.Time) {

@@ -44,6 +44,8 @@ type sequence struct {
 	// No write is numbered while one up to barrier is open.
 	barrier uint64
 	held    []*piece // in order
+	// aside are the writes that await an absent copy, and behind are the later ones that they hold up, in order. See standAside.
+	aside, behind []*piece
 }
 
 // opened is a write that is numbered and unfinished.
@@ -108,6 +110,10 @@ func (n *numbering) submit(p *piece) {
 		s = &sequence{}
 		n.units[p.io.Unit] = s
 	}
+	if len(s.held) == 0 && s.putBehind(p) {
+		n.mu.Unlock()
+		return
+	}
 	if len(s.held) > 0 || s.blocks(p) {
 		s.held = append(s.held, p)
 		n.mu.Unlock()
@@ -129,8 +135,11 @@ func (n *numbering) number(s *sequence, p *piece) {
 
 // await takes the outcome of one attempt at a write.
 func (n *numbering) await(s *sequence, p *piece, done outcome, repeats int) {
+	p.standsAside = !n.shared
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
-		if code == wire.Displaced {
+		if code == wire.Busy && p.standsAside && time.Now().Before(p.deadline) {
+			n.standAside(s, p, done)
+		} else if code == wire.Displaced {
 			// On a shared volume another client may have written there since, or this one, on the connection that had it fenced.
 			n.displaced(p, !n.shared && repeats > 0, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began, repeats-1) })
 		} else {
@@ -160,19 +169,11 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 		s.barrier = s.last
 	}
 	s.close(p)
-	var expired, released []*piece
+	var expired []*piece
 	for code == wire.TimedOut && len(s.held) > 0 && time.Now().After(s.held[0].deadline) { // they have waited for the same route
 		expired, s.held = append(expired, s.held[0]), s.held[1:]
 	}
-	for len(s.held) > 0 && !s.blocks(s.held[0]) {
-		if code == wire.OK {
-			s.merge()
-		}
-		next := s.held[0]
-		s.held = s.held[1:]
-		n.number(s, next)
-		released = append(released, next)
-	}
+	released := n.release(s, code == wire.OK)
 	n.mu.Unlock()
 	done(code, header, buf.Buf{})
 	for _, next := range expired {
@@ -181,4 +182,25 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	for _, next := range released {
 		n.dispatcher.submit(next)
 	}
+}
+
+// release numbers the held writes that may now go. The caller holds the lock, and submits them once it has let go.
+func (n *numbering) release(s *sequence, merge bool) (released []*piece) {
+	for len(s.held) > 0 {
+		if s.putBehind(s.held[0]) {
+			s.held = s.held[1:]
+			continue
+		}
+		if s.blocks(s.held[0]) {
+			break
+		}
+		if merge {
+			s.merge()
+		}
+		next := s.held[0]
+		s.held = s.held[1:]
+		n.number(s, next)
+		released = append(released, next)
+	}
+	return released
 }

@@ -25,6 +25,8 @@ type piece struct {
 	again               bool // see wire.Origin
 	// seeksRoute is set for a read whose data nobody wants. A bad block is as good an answer to it as any.
 	seeksRoute bool
+	// standsAside is set for a write that ends with Busy if it must await a copy. See numbering.standAside.
+	standsAside bool
 	// request is the call that brought a forwarded piece, until the piece has given its memory up. See makeWay.
 	request *link.Request
 	// passedOn is set if done only hands the answer's body to another link, so that it need not be opened here.

@@ -76,7 +76,7 @@ func (u *unit) readCarefully(q *request, from int64, size int) {
 	defer u.unlock()
 	switch {
 	case err != nil:
-		q.awaits = errors.Is(err, errAwaited) && !q.IO.Op.Writes()
+		q.awaits = errors.Is(err, errAwaited)
 		u.replica.ReadDone(&q.Request, readCode(err))
 	case q.IO.Op.Writes():
 		u.replica.Merge(&q.Request, blocks)

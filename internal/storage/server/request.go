@@ -17,7 +17,7 @@ type request struct {
 	replica.Request
 	call *link.Request // nil once answered
 	read buf.Buf       // a read's data, which waits for the answer
-	// awaits is set for a read that is refused with wire.AwaitsCopy.
+	// awaits is set for a request that is refused with wire.AwaitsCopy.
 	awaits bool
 }
 

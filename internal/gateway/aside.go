@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"slices"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A write to part of a bad block must wait while the copy that may have the rest is away. If it stayed open, the unit's other
+// writes would soon wait too: at a barrier, at the end of the window, or behind the next write to the same bytes.
+//
+// So it gives its number up, as a write that fails does, and takes a new one once the block can be read. That is safe for the reason
+// that a displaced write may be repeated. Later writes to its bytes stay behind it, and the barrier keeps its first number from
+// landing on top of them. On a shared volume another client's write could come between the two, so there it stays open.
+
+// standAside takes a write that has been told to await a copy.
+func (n *numbering) standAside(s *sequence, p *piece, done outcome) {
+	again := &piece{io: p.io, body: p.body, opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline, done: done}
+	n.mu.Lock()
+	s.barrier = s.last
+	s.close(p)
+	s.aside = append(s.aside, again)
+	released := n.release(s, false)
+	n.mu.Unlock()
+	for _, next := range released {
+		n.dispatcher.submit(next)
+	}
+	n.awaitEdges(s, again, edges(&p.io))
+}
+
+// edges returns an offset in each block that a write covers only in part.
+func edges(io *wire.IO) (offsets []int64) {
+	if io.Offset%cluster.BlockSize != 0 {
+		offsets = append(offsets, io.Offset)
+	}
+	if end := io.Offset + io.Length; end%cluster.BlockSize != 0 {
+		offsets = append(offsets, end-1)
+	}
+	return offsets
+}
+
+// awaitEdges reads a byte of each in turn. Those reads wait for the copy in the write's place.
+func (n *numbering) awaitEdges(s *sequence, p *piece, offsets []int64) {
+	if len(offsets) == 0 {
+		n.comeBack(s, p, wire.OK)
+		return
+	}
+	n.dispatcher.submit(&piece{
+		io:     wire.IO{Op: wire.Read, Unit: p.io.Unit, Offset: offsets[0], Length: 1},
+		opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline,
+		done: func(code wire.Code, _ []byte, _ buf.Buf) {
+			if code == wire.OK {
+				n.awaitEdges(s, p, offsets[1:])
+			} else {
+				n.comeBack(s, p, code)
+			}
+		},
+	})
+}
+
+// comeBack has the write sent again, or fails it. Those that it held up go back to the head of the line,
+// and step behind again if they must. No two writes that stand aside overlap, so the order of each byte's writes is kept.
+func (n *numbering) comeBack(s *sequence, p *piece, code wire.Code) {
+	n.mu.Lock()
+	s.aside = slices.DeleteFunc(s.aside, func(other *piece) bool { return other == p })
+	s.held, s.behind = append(s.behind, s.held...), nil
+	if code == wire.OK {
+		s.held = slices.Insert(s.held, 0, p)
+	}
+	released := n.release(s, false)
+	n.mu.Unlock()
+	if code != wire.OK {
+		p.done(code, nil, buf.Buf{})
+	}
+	for _, next := range released {
+		n.dispatcher.submit(next)
+	}
+}
+
+// putBehind takes the next write in line, if it overlaps one that stands aside or is behind such a one.
+func (s *sequence) putBehind(p *piece) bool {
+	overlaps := func(other *piece) bool { return other.overlaps(p.io.Offset, p.io.Offset+p.io.Length) }
+	if !slices.ContainsFunc(s.aside, overlaps) && !slices.ContainsFunc(s.behind, overlaps) {
+		return false
+	}
+	s.behind = append(s.behind, p)
+	return true
+}
