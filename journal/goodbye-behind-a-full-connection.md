@@ -18,7 +18,7 @@
 
 **Fix.** A connection that has waited a second for room peeks at its socket, and again each second. A goodbye there starts the usual deadline, and changes nothing else.
 
-**Tests.** `TestAGoodbyeBehindAFullConnectionIsHeardThoughTheSocketStaysOpen` in the simulation, and `TestAGoodbyeIsFoundInASocketThatStaysOpen` on the kernel's TCP and Unix sockets.
+**Tests.** `TestAGoodbyeBehindAFullConnectionIsHeardThoughTheSocketStaysOpen` in the simulation, and `TestAGoodbyeIsFoundInASocketThatStaysOpen` on the kernel's TCP and Unix sockets. On real processes the volume is now freed, at a gateway and through `attach`.
 
 **Cost.** One copy a second of what a stuck connection's socket holds. It was not measured.
 
