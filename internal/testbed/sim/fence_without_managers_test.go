@@ -19,7 +19,9 @@ func TestAFenceOutlastsTheManagers(t *testing.T) {
 		s.await("the fence", func() bool { return s.decided("fence") > 0 })
 		time.Sleep(time.Second)
 		var generation cluster.Generation
-		s.View(func(state *placement.State) { generation = state.Ownership(state.VolumeNamed("v").ID).Writers[0].Generation })
+		s.View(func(state *placement.State) {
+			generation = state.Ownership(state.VolumeNamed("v").ID).Writers[0].Generation
+		})
 		g := s.impersonate("g1")
 		g.generation = generation
 		s.isolate(true, s.named("m")...)
