@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/cluster"
@@ -14,6 +15,7 @@ import (
 // A server that loses most of its packets still answers a ping now and then, so no witness convicts it. Yet no write gets
 // through, and each of two copies finds the other silent or stalled. So when such a request is not settled at once, witnesses
 // exchange a body with both servers. If only one of them carries that, its requests are granted and the other's are not.
+// That one must have carried it with time to spare. Of two ports that are equally narrow, one just passes and the other just fails.
 //
 // None of this bears on safety.
 
@@ -34,6 +36,7 @@ type carriage struct {
 type carrier struct {
 	testing             bool
 	doubtedAt, passedAt time.Time
+	briskAt             time.Time
 	failures            int
 	failedAt            time.Time
 	// Its requests have been held back from heldSince to heldAt.
@@ -41,7 +44,7 @@ type carrier struct {
 }
 
 func (c *carrier) doubtful() bool { return time.Since(c.failedAt) < forgiveAfter }
-func (c *carrier) fit() bool      { return !c.doubtful() && time.Since(c.passedAt) < doubtLasts }
+func (c *carrier) fit() bool      { return !c.doubtful() && time.Since(c.briskAt) < doubtLasts }
 func (c *carrier) failing() bool  { return c.doubtful() && c.failedAt.After(c.passedAt) }
 
 // of needs mu.
@@ -103,9 +106,9 @@ func (l *leader) doubt(asker, partner cluster.NodeID) {
 func (l *leader) keepTesting(c *carrier, id, other cluster.NodeID) {
 	for again := true; again; {
 		ctx, cancel := context.WithTimeout(l.ctx, carryWait+carryWait/4)
-		passed, known := l.testCarriage(ctx, id, other)
+		outcome := l.testCarriage(ctx, id, other)
 		l.carriage.mu.Lock()
-		c.note(passed, known)
+		c.note(outcome)
 		l.carriage.mu.Unlock()
 		<-ctx.Done()
 		cancel()
@@ -116,10 +119,22 @@ func (l *leader) keepTesting(c *carrier, id, other cluster.NodeID) {
 	}
 }
 
-func (c *carrier) note(passed, known bool) {
+// carried is the outcome of one test.
+type carried uint8
+
+const (
+	carriedUnknown carried = iota
+	carriedNothing
+	carriedInTime
+	carriedBriskly // to some witness
+)
+
+func (c *carrier) note(outcome carried) {
 	switch {
-	case !known:
-	case passed:
+	case outcome == carriedUnknown:
+	case outcome == carriedBriskly:
+		c.passedAt, c.briskAt = time.Now(), time.Now()
+	case outcome == carriedInTime:
 		c.passedAt = time.Now()
 	case c.doubtful():
 		c.failures, c.failedAt = c.failures+1, time.Now()
@@ -130,18 +145,20 @@ func (c *carrier) note(passed, known bool) {
 
 // testCarriage goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
 // A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
-func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) (passed, known bool) {
+func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) carried {
 	quick := make(chan bool, 1)
 	go func() { quick <- l.hasQuickPort(ctx, id) }()
 	panel := l.chooseWitnesses(id, other)
 	panel = panel[:min(len(panel), carryWitnesses)]
 	votes := make(chan int, len(panel))
+	var brisk atomic.Bool
 	for _, w := range panel {
 		go func() {
 			switch a, err := link.Ask[wire.Witness, wire.Witnessed](ctx, l.peer(w.id), wire.KindWitness, wire.Witness{Node: id, For: carryWait, Loaded: true}); {
 			case err != nil:
 				votes <- 0
 			case a.Reached:
+				brisk.CompareAndSwap(false, a.Brisk)
 				votes <- 1
 			default:
 				votes <- -1
@@ -152,7 +169,15 @@ func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) (pa
 	for left := len(panel); left > 0 && max(lead, -lead) <= left; left-- {
 		lead += <-votes
 	}
-	return lead > 0, lead > 0 || lead < 0 && <-quick
+	switch {
+	case lead > 0 && brisk.Load():
+		return carriedBriskly
+	case lead > 0:
+		return carriedInTime
+	case lead < 0 && <-quick:
+		return carriedNothing
+	}
+	return carriedUnknown
 }
 
 func (l *leader) hasQuickPort(ctx context.Context, id cluster.NodeID) bool {
