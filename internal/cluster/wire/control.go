@@ -133,6 +133,7 @@ type Shortfall struct {
 type CopyProgress struct {
 	Unit       cluster.UnitID
 	To         cluster.NodeID
+	Joined     cluster.Epoch // of the process there
 	Move       bool
 	Sent, Left int64 // bytes
 	// Compared is set once every difference has been found, so that Left is all there is.

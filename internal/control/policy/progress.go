@@ -79,7 +79,7 @@ func (b *Planner) watchProgress() {
 			b.progress.idleFor[n.ID] = idle + elapsed
 		}
 		for _, c := range said.Copies {
-			if c.Compared && leads(c.Unit) {
+			if to := b.state.Node(c.To); c.Compared && leads(c.Unit) && to != nil && c.Joined >= to.Joined {
 				left[copyID{c.Unit, c.To}] = c.Left
 			}
 		}

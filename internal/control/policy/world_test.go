@@ -262,7 +262,7 @@ func (w *world) used(server cluster.NodeID) int64 {
 func (w *world) copying(from cluster.NodeID) (copies []wire.CopyProgress) {
 	for j := range w.copied {
 		if u := w.state.Unit(j.unit); u.Primary == from && w.learns(u, j.to) {
-			c := wire.CopyProgress{Unit: j.unit, To: j.to, Move: j.to == u.Target, Sent: w.sent(j), Left: w.sizes[j.unit] - w.sent(j)}
+			c := wire.CopyProgress{Unit: j.unit, To: j.to, Joined: w.state.Node(j.to).Joined, Move: j.to == u.Target, Sent: w.sent(j), Left: w.sizes[j.unit] - w.sent(j)}
 			if w.nodes[j.to].refuses { // each new session gets a few chunks on their way
 				c.Sent = int64(w.nodes[from].seq%3) << 20
 				c.Left += 8<<20 - c.Sent

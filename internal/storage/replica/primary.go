@@ -52,7 +52,7 @@ type primary struct {
 	outran cluster.NodeID
 	// sentBefore has the bytes sent to each learner that will go on in a new session.
 	sentBefore map[cluster.NodeID]int64
-	// lastWords has the progress of the learners that have failed since the last report.
+	// lastWords has the progress of the learners that have failed, until their successors have compared themselves.
 	lastWords map[cluster.NodeID]wire.CopyProgress
 }
 

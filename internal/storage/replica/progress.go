@@ -1,23 +1,25 @@
 package replica
 
 import (
+	"maps"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
 // The leader gives up on a copy that has long had no less left than before. So a report must show progress when it
-// happens, and only then. A chunk is left until it has landed. And a learner that fails leaves word of what has landed
-// since its last report, or the leader would hear of that whenever a report happened to fall inside a later attempt.
+// happens, and only then. A chunk is left until it has landed. And what a failed learner had left stands until the next has
+// compared itself, or the leader would hear of its last progress whenever it happened to read a report from inside a later attempt.
 
 func (l *Learner) progress() wire.CopyProgress {
 	rec := l.p.rec
 	left := (int64(l.need.GetCardinality()) + int64(len(l.flying))) * cluster.ChunkSize
-	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Move: l.f.id == rec.Target, Sent: l.sent, Left: left, Compared: l.compared}
+	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Joined: l.f.joined, Move: l.f.id == rec.Target, Sent: l.sent, Left: left, Compared: l.compared}
 }
 
-// leaveWord keeps a failed learner's progress for the next report.
+// leaveWord keeps a failed learner's progress for the reports.
 func (l *Learner) leaveWord() {
-	if !l.unreported {
+	if !l.compared || l.f.required {
 		return
 	}
 	if l.p.lastWords == nil {
@@ -28,6 +30,9 @@ func (l *Learner) leaveWord() {
 
 // reportCopies lists each learner once, and says whether there was any.
 func (p *primary) reportCopies(status *wire.Status) (listed bool) {
+	maps.DeleteFunc(p.lastWords, func(id cluster.NodeID, word wire.CopyProgress) bool {
+		return !p.leading || !p.wantsFilled(id) || p.Host.Node(id).Joined > word.Joined
+	})
 	before := len(status.Copies)
 	for _, word := range p.lastWords {
 		status.Copies = append(status.Copies, word)
@@ -35,9 +40,7 @@ func (p *primary) reportCopies(status *wire.Status) (listed bool) {
 	for _, f := range p.followers {
 		if _, told := p.lastWords[f.id]; !told && !f.required && f.state != opening { // most may be waiting their turn
 			status.Copies = append(status.Copies, f.learner.progress())
-			f.learner.unreported = false
 		}
 	}
-	p.lastWords = nil
 	return len(status.Copies) > before
 }

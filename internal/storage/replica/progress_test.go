@@ -22,9 +22,10 @@ func TestProgressIsReportedWhenItHappensAndOnlyThen(t *testing.T) {
 	e := &env{Config: Config{Host: steadyHost{}}, rec: &Record{}}
 	e.rec.Epoch, e.rec.Stale = 1, []cluster.NodeID{2}
 	p := &primary{env: e, local: &local{}}
+	p.leading = true
 	attempt := func(needed ...uint32) *Learner {
 		f := &follower{env: e, id: 2, peer: lull{}, state: streaming}
-		f.learner = &Learner{p: p, f: f, need: roaring.BitmapOf(needed...), compared: true}
+		f.learner = &Learner{p: p, f: f, need: roaring.BitmapOf(needed...)}
 		p.followers = append(p.followers, f)
 		return f.learner
 	}
@@ -42,17 +43,24 @@ func TestProgressIsReportedWhenItHappensAndOnlyThen(t *testing.T) {
 	}
 
 	l := attempt(0, 1, 2)
+	l.Next(0)
 	l.Send(&Chunk{Index: 0}, nil)
 	l.Send(&Chunk{Index: 1}, nil)
 	expect("with two chunks on their way", 3)
 	l.landed(1)
 	refuse(l)
 	expect("after one has landed and one was refused", 2)
-	expect("a report later")
+	expect("a report later, as the leader may have missed one", 2)
 
-	l = attempt(1, 2)
+	l = attempt(1)
+	expect("while the next attempt compares", 2)
+	l.Differ(2, 0)
+	l.Next(0)
 	l.Send(&Chunk{Index: 1}, nil)
-	expect("inside the next attempt", 2)
+	expect("inside that attempt", 2)
+	l.landed(1)
+	expect("once it has landed a chunk", 1)
 	refuse(l)
-	expect("after an attempt that landed nothing")
+	e.rec.Stale = nil
+	expect("once the copy is no longer wanted")
 }
