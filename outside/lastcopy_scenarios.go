@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -67,12 +68,14 @@ func moveLosesTargets(t *trial) {
 	v.connect(alice, "g1").fill()
 	t.do("settings", "set", "copy-rate-server=8MiB")
 	t.do("node", "drain", source, "--no-wait")
+	var wiped []string
 	for wipes := 0; wipes < 5 && slices.Contains(v.units()[0].Copies, source); wipes++ {
 		others := slices.DeleteFunc(t.named("server"), func(n string) bool { return n == source || n == stale })
 		t.inflict("pause", source) // so that the move cannot end between the look and the wipe
 		t.sleep(100 * time.Millisecond)
 		if slices.Contains(v.units()[0].Copies, source) {
-			t.between("wipe", "start", t.pick(others))()
+			wiped = append(wiped, t.pick(others))
+			t.between("wipe", "start", wiped[len(wiped)-1])()
 		}
 		t.inflict("resume", source)
 		t.sleep(time.Duration(t.random.Int64N(int64(2 * time.Second))))
@@ -81,8 +84,17 @@ func moveLosesTargets(t *trial) {
 	// Either way the data must be on two disks. A move can end while the partner is being refilled, and the source then keeps a spare.
 	if u := v.units()[0]; !u.Degraded {
 		t.inflict("wipe", source, u.Copies[0])
-	} else if t.between("wipe", "start", u.Copies[0])(); !t.within(recovery/6, t.whole) {
-		v.goBack(source)
+	} else {
+		t.expect(slices.Contains(wiped, u.Copies[1]), "the only copy has left, and its partner, which kept its disk, is behind: %v", u)
+		t.between("wipe", "start", u.Copies[0])()
+		offered := func() bool {
+			waits := t.status().Waits
+			return len(waits) == 1 && waits[0].Command == "causeway node accept-loss "+source && strings.Contains(waits[0].Reason, "spare")
+		}
+		if !t.within(recovery/6, t.whole) {
+			t.expect(t.within(recovery/2, offered), "status does not offer the spare on %s: %+v", source, t.status())
+			t.do("node", "accept-loss", source, "--yes")
+		}
 	}
 	v.audit("g1")
 }

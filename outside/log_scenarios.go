@@ -42,14 +42,7 @@ func (t *trial) putLogBack(others ...string) {
 }
 
 // finishIfAsked does what the managers ask for once they have found their log to be old.
-// A server that was killed before it had saved any proof of that is kept out, and asks for a restore from a new backup.
 func (t *trial) finishIfAsked() {
-	if _, err := t.try("lab", "start", "all"); err != nil && strings.Contains(err.Error(), "take a backup and restore it") {
-		t.note("a server had no proof")
-		t.backUp()
-		t.restore()
-		return
-	}
 	t.inflict("start", "all")
 	t.sleep(time.Second)
 	t.restart("servers", "gateways")
@@ -212,7 +205,13 @@ func oldLogAndUnheardPartner(t *trial) {
 	t.do("lab", "heal")
 	t.sleep(3 * time.Second)
 	v.look("g2")
-	t.finishIfAsked()
+	// A server that was killed before it had saved any proof of the lost end is kept out, and asks for a restore from a new backup.
+	if _, err := t.try("lab", "start", "all"); err != nil && strings.Contains(err.Error(), "take a backup and restore it") {
+		t.backUp()
+		t.restore()
+	} else {
+		t.finishIfAsked()
+	}
 	v.audit("g2")
 }
 

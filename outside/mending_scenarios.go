@@ -35,7 +35,7 @@ func (t *trial) shrink(server string) {
 
 // awaitNoGrowth returns once a server has stored nothing more for so long. How soon its disk fills is up to the machine.
 func (t *trial) awaitNoGrowth(server string, still time.Duration) {
-	for last := int64(-1); ; {
+	for last, began := int64(-1), t.now(); t.now()-began < 2*recovery; {
 		grown := func() bool {
 			var uses []lab.Use
 			t.must(t.lab.Ask(&uses, "node", "list"))
@@ -48,6 +48,7 @@ func (t *trial) awaitNoGrowth(server string, still time.Duration) {
 			return
 		}
 	}
+	t.fault("%s is still being filled after %v", server, 2*recovery)
 }
 
 func (t *trial) expectWhole(when string) {
