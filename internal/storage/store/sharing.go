@@ -13,9 +13,10 @@ const sharingRest = time.Second
 // that none is left. That goes for the first look too, since a copy may be older than this process.
 func (s *Store) watchSharing(rest time.Duration) {
 	var at extentCursor
-	for first := true; ; first = false {
+	for lapped := false; ; {
 		was := s.space.copyOnWrite.Load()
-		shared, err := at.findShared(s, was || first)
+		shared, err := at.findShared(s, was || !lapped)
+		lapped = lapped || err == nil
 		switch {
 		case err != nil: // the last finding stands, and a disk that is bad fails its reads too
 		case shared && !was:
