@@ -7,8 +7,8 @@ It was suspected by a model, from reading the planner.
 **Cause.** The log has one wait for each server, and a new leader gave it to every copy there, and to the server's silence too.
 
 **Fix.** The entry has the latest epoch of the units that have waited that long, and says whether the server itself idled. A unit that has changed since inherits nothing.
-An older one that has waited less still inherits the wait, until it makes progress.
+An older one whose primary had been away still inherited it, so the entry also lists the primaries of those units. The first fix [made a rebuild wait again](rebuild-waited-again-after-a-new-leader.md).
 
-**Test.** `policy` `TestACopyThatHasJustFallenBehindInheritsNoOthersStall`.
+**Tests.** `policy` `TestACopyThatHasJustFallenBehindInheritsNoOthersStall` and `TestAnOlderCopyWhosePrimaryWasAwayInheritsNoOthersStall`.
 
-**Cost.** A unit whose record changes just as the leader does begins its wait again. Two fields in log format 5.
+**Cost.** A unit whose record changes just as the leader does begins its wait again. Three fields in log format 5.

@@ -72,6 +72,8 @@ type Stall struct {
 	For    time.Duration
 	// Upto is the latest epoch of the units whose copies have waited about that long. One that has changed since is a new matter.
 	Upto cluster.Epoch `cbor:",omitempty"`
+	// From lists those units' primaries, in order. Another's copies may have made progress, or have had nobody to send them.
+	From []cluster.NodeID `cbor:",omitempty"`
 	// Idles is set if the server itself has done nothing for about that long, so that the wait is that of all its copies.
 	Idles bool `cbor:",omitempty"`
 }

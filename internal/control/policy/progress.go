@@ -2,6 +2,7 @@ package policy
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -96,7 +97,7 @@ func (b *Planner) watchProgress() {
 		id, n := copyID{u.ID, on}, b.state.Node(on)
 		l, known := old.lags[id]
 		joined := max(n.Joined, b.state.Node(u.Primary).Joined)
-		if stall := b.inheritance(on); old.watched == b.start && u.Epoch <= stall.Upto {
+		if stall := b.inheritance(on); old.watched == b.start && isPartOf(stall, u) {
 			l.inherited = stall.For
 		}
 		if n.Down || n.Maintenance || !b.sends(u) {
@@ -155,6 +156,11 @@ func (b *Planner) inheritance(server cluster.NodeID) placement.Stall {
 	return stall
 }
 
+// isPartOf reports whether a unit's copy is one of those that have waited. One that is being rebuilt for that is, whatever has changed since.
+func isPartOf(stall placement.Stall, u *placement.Unit) bool {
+	return u.Cause == placement.MoveStalled && u.Leaving == stall.Server || u.Epoch <= stall.Upto && slices.Contains(stall.From, u.Primary)
+}
+
 // stallsSeen returns each server's longest wait.
 func (b *Planner) stallsSeen() map[cluster.NodeID]placement.Stall {
 	longest := maps.Clone(b.progress.idleFor)
@@ -169,6 +175,9 @@ func (b *Planner) stallsSeen() map[cluster.NodeID]placement.Stall {
 	for id, l := range b.progress.lags {
 		if stall := stalls[id.on]; longest[id.on]-l.waited() < noticeAfter {
 			stall.Upto = max(stall.Upto, l.epoch)
+			if at, listed := slices.BinarySearch(stall.From, l.from); !listed {
+				stall.From = slices.Insert(stall.From, at, l.from)
+			}
 			stalls[id.on] = stall
 		}
 	}
@@ -188,6 +197,9 @@ func (b *Planner) tellStalls() []placement.Reaction {
 		case stall.For-logged.For >= much:
 			news = append(news, stall)
 		case stall.For >= logged.For:
+			if logged.For == b.patience() && (stall.Upto > logged.Upto || !slices.Equal(stall.From, logged.From)) { // it grows no more, so nothing else would renew it
+				news = append(news, stall)
+			}
 		case b.isNew() && (stall.For < glance || stall.Upto <= logged.Upto): // too soon to call it over, unless a later one has taken its place
 		case stall.For < noticeAfter:
 			news = append(news, placement.Stall{Server: n.ID})

@@ -1,9 +1,12 @@
 package policy
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/known"
 )
 
@@ -85,5 +88,47 @@ func TestAnOldStallInTheLogDoesNotPutOffTheNext(t *testing.T) {
 	}
 	if left := w.state.Counts().Degraded; left > 0 {
 		t.Errorf("%d units are still on one copy", left)
+	}
+}
+
+func TestARebuildThatHasBegunOutlastsItsLeaderAndAPause(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.volume("a", 12)
+	w.refuseResyncs("s1")
+	w.run(w.state.Settings().RebuildAfter - time.Minute)
+	for end := w.now + 2*time.Minute; len(w.state.Moves()) == 0; w.tick() {
+		if w.now > end {
+			t.Fatal("no rebuild has begun")
+		}
+	}
+	unit, target := w.state.Moves()[0].ID, w.state.Moves()[0].Target
+	w.elect()
+	w.nodes[target].dead = true
+	w.run(15 * time.Second)
+	w.nodes[target].dead = false
+	w.run(time.Minute)
+	if w.state.Unit(unit).Secondary == 1 {
+		t.Error("a minute after its target's return, the rebuild has not ended")
+	}
+}
+
+func TestAnOlderCopyWhosePrimaryWasAwayInheritsNoOthersStall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.volume("a", 24)
+	w.refuseResyncs("s1")
+	w.run(2 * time.Second)
+	oldest := slices.MinFunc(slices.Collect(w.state.EachDegraded()), func(a, b *placement.Unit) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	w.nodes[oldest.Primary].muted = true
+	w.run(w.state.Settings().RebuildAfter - time.Minute)
+	w.nodes[oldest.Primary].muted = false
+	w.elect()
+	w.run(2 * time.Minute)
+	if u := w.state.Unit(oldest.ID); u.Secondary != 1 || u.Target != 0 {
+		t.Error("a copy was replaced 2 minutes after its primary could first send it anything")
+	}
+	if w.state.Totals().Moves == 0 {
+		t.Error("the copies that had waited were not rebuilt")
 	}
 }
