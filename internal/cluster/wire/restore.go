@@ -1,6 +1,10 @@
 package wire
 
-import "causeway/internal/cluster"
+import (
+	"cmp"
+
+	"causeway/internal/cluster"
+)
 
 // Inventory tells managers that were restored from a backup what a server's
 // disk holds. They ask for it by answering its Join with Stale.
@@ -139,6 +143,8 @@ type Doubts struct {
 	// Declared has the copies that were set aside when their disks were declared lost.
 	Declared []NamedAside      `cbor:",omitempty"`
 	Awaited  []cluster.Awaited `cbor:",omitempty"`
+	// Target is that of a move that was running, and so may have ended since.
+	Target string `cbor:",omitempty"`
 }
 
 // NamedAside names its server, which a restore may give another ID.
@@ -155,10 +161,14 @@ func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string) *Doubts {
 			declared = append(declared, NamedAside{a, name(a.Server)})
 		}
 	}
-	if !u.Lost && len(declared)+len(u.Awaited) == 0 {
+	target := ""
+	if u.Target != 0 && !u.Paused {
+		target = cmp.Or(name(u.Target), "?") // a record can come ahead of the delta that names its servers
+	}
+	if !u.Lost && len(declared)+len(u.Awaited) == 0 && target == "" {
 		return nil
 	}
-	return &Doubts{u.Lost, declared, u.Awaited}
+	return &Doubts{u.Lost, declared, u.Awaited, target}
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

@@ -179,6 +179,8 @@ type Chunk struct {
 	Round uint64
 	// Sums has the checksums that the primary knows for Bad, by which a stale copy's blocks can be recognised. It may be nil.
 	Sums *[cluster.ChunkSize / cluster.BlockSize]uint32
+	// Proofs are the primary's for Bad, by version. The copy keeps them while it misses those blocks.
+	Proofs []Proof `cbor:",omitempty"`
 }
 
 // InspectOp is what an Inspect asks for.
@@ -229,6 +231,8 @@ type Inspected struct {
 	Bad, Failed, Lost BlockMask
 	// Missing is the part that the copy was never given.
 	Missing Proof
+	// Earlier has the proofs by version that came with those.
+	Earlier []Proof `cbor:",omitempty"`
 	// Sums has the checksums that the copy knows for Bad blocks.
 	Sums *[cluster.ChunkSize / cluster.BlockSize]uint32 `cbor:",omitempty"`
 	// Proven are the blocks that an InspectFormer's Proofs show to be up to date. The others may be old.

@@ -134,7 +134,7 @@ func (s *Status) noteDamaged(e evidence) {
 			continue
 		}
 		if n.KeptFiles || report != nil && report.Status.Kept {
-			s.Notes = append(s.Notes, fmt.Sprintf("%s had blocks that the current copy could not read for its resync, and keeps them as kept-* in its folder. They may be old. "+
+			s.Notes = append(s.Notes, fmt.Sprintf("%s keeps a stale copy's blocks, which no current copy could read, as kept-* in its folder. They may be old. "+
 				"To put them back, see docs/runbook.md#bad-blocks. To give them up, delete them.", n.Name))
 		}
 		if report != nil && report.Status.Damaged {

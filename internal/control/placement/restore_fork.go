@@ -128,7 +128,8 @@ func (r *restoration) rejoin(d wire.Described) {
 // Such a record is no answer to what the lost history decided, though its epoch is higher.
 func (r *restoration) merelyRepeated(e, accepted cluster.Epoch, head cluster.Head, doubts *wire.Doubts) bool {
 	fork := r.backup.p.Forked
-	return !r.before(5) && fork != 0 && e > fork && r.backup.Knows(e) && accepted <= fork && head.Epoch <= fork && doubts == nil
+	return !r.before(5) && fork != 0 && e > fork && r.backup.Knows(e) && accepted <= fork && head.Epoch <= fork &&
+		(doubts == nil || !doubts.Lost && len(doubts.Declared)+len(doubts.Awaited) == 0)
 }
 
 // backdate corrects the standing of a copy that only the log that was put back has called current.

@@ -196,7 +196,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case !r.before(5) && r.anyGone && !paired(r.contemporaries(copies)) && (best.outOfTouch || !r.wentOnWithout[u.ID]):
 		return true // a server that is gone may have been its partner, and have written alone
-	case !r.before(5) && r.anyGone && len(copies) > 0 && !slices.ContainsFunc(r.contemporaries(copies), found.inTouch):
+	case !r.before(5) && r.anyGone && len(copies) > 0 && !r.stayed(copies):
 		return true // or the unit may have moved there, as the last thing that these servers did
 	case !r.before(5) && (len(copies) == 0 || best.Head == cluster.Head{} && r.emptied[u.ID.Volume()]):
 		return true // its data may have been deleted
@@ -210,6 +210,27 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.
 	return !best.current() && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && c.heard() >= best.heard() })
+}
+
+// stayed reports whether some copy shows that its unit has not moved to servers of which nothing is found.
+//
+// Before a move can end, the heads of the current copies enter the epoch of the record that it ends in (replica/learner.go).
+// So a catalog either has that record, which names the target, or a later one, or it is older than its own copy's head.
+func (r *restoration) stayed(copies []found) bool {
+	return slices.ContainsFunc(r.contemporaries(copies), func(c found) bool {
+		switch {
+		case !c.inTouch():
+			return false
+		case c.Standing == nil:
+			return !r.hasCatalog[c.server]
+		case c.Doubts != nil && c.Doubts.Target != "":
+			isTarget := func(o found) bool {
+				return r.Name(o.server) == c.Doubts.Target && (!o.Empty || o.Head != cluster.Head{})
+			}
+			return c.Standing.Epoch >= c.Head.Epoch && slices.ContainsFunc(copies, isTarget)
+		}
+		return c.Standing.Epoch >= c.Head.Epoch
+	})
 }
 
 // paired reports whether two copies take themselves for current. One alone shows nothing: it is

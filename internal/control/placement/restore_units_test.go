@@ -120,14 +120,20 @@ func TestARestoreNeverAdvisesDeletingALiveNamesake(t *testing.T) {
 }
 
 func TestRecoveredUnitsThatOnlyAGoneServerMayHaveAreNotZeros(t *testing.T) {
-	f := newFixture(t, 2, 4, 0)
-	d, first := f.disks(), cluster.UnitOf(1, 0)
-	d.write("s1", first, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
-	d.write("s2", first, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
-	f.restore(f.Snapshot(), d, "s4")
-	f.must(Command{StateSizes: &StateSizes{Name: "recovered-1", Size: 2 << 20, UnitSize: 1 << 20}})
-	if units := f.UnitsOf(1); units[0].Lost || !units[1].Lost || f.Check() != nil {
-		t.Errorf("the units are %+v and %+v", units[0], units[1])
+	for _, recorded := range []bool{true, false} { // if no catalog has the first unit's record, that too may have moved to s4
+		f := newFixture(t, 2, 4, 0)
+		d, first := f.disks(), cluster.UnitOf(1, 0)
+		for _, name := range []string{"s1", "s2"} {
+			d.write(name, first, cluster.Head{Epoch: f.Epoch() + 1, Seq: 1})
+			if recorded {
+				d[name].Holdings[0].Standing = &wire.Standing{Epoch: f.Epoch() + 1, Current: true}
+			}
+		}
+		f.restore(f.Snapshot(), d, "s4")
+		f.must(Command{StateSizes: &StateSizes{Name: "recovered-1", Size: 2 << 20, UnitSize: 1 << 20}})
+		if units := f.UnitsOf(1); units[0].Lost == recorded || !units[1].Lost || f.Check() != nil {
+			t.Errorf("recorded is %v, and the units are %+v and %+v", recorded, units[0], units[1])
+		}
 	}
 }
 

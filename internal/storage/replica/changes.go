@@ -8,7 +8,8 @@ import (
 
 // While a primary is alone, its store logs which blocks change, so that a resync sends those and not their whole chunks.
 // Without the log, the chunks' versions still find every change. But only it can show that a stale copy has a block whose
-// checksum is bad here. It goes on through restarts, until the unit has two copies and no source, or this one is overwritten.
+// checksum is bad here. It goes on through restarts, until the unit has two copies and no source, or this one is overwritten,
+// or the unit goes on alone once more. A source may be away for longer, so a learner gets what the log shows along with each bad block.
 
 // beginLog leaves alone a log that may have begun when the stale copy left.
 func (p *primary) beginLog() {
@@ -37,12 +38,32 @@ func (p *primary) unagreed() uint32 {
 	return uint32(p.local.head.Seq - min(agreed.Seq, p.local.head.Seq))
 }
 
-// Unchanged says which blocks of a chunk are as they were at each of its versions since the copies last agreed.
+// Unchanged says which blocks of a chunk are as they were at each of its versions since the copies last agreed, or since they went missing here.
 // It names no head: a learner may have taken a write that this copy then lost in a crash, and only the chunk's version shows that.
 // The caller has a Hold on those that it asks for.
-func (r *Replica) Unchanged(chunk int64) (proofs []wire.Proof) {
-	for _, c := range r.env.Store.Changes(r.env.rec.ID, chunk) {
+func (r *Replica) Unchanged(chunk int64) []wire.Proof { return r.env.unchanged(chunk) }
+
+func (e *env) unchanged(chunk int64) []wire.Proof {
+	proofs := SentProofs(e.Store.Missing(e.rec.ID, chunk).Proofs())
+	for _, c := range e.Store.Changes(e.rec.ID, chunk) {
 		proofs = append(proofs, wire.Proof{Blocks: store.Span(0, store.ChunkBlocks).Without(c.Blocks), Version: uint64(c.Base)})
 	}
 	return proofs
+}
+
+// SentProofs returns a store's proofs as another server gets them.
+func SentProofs(stored []store.Proof) (proofs []wire.Proof) {
+	for _, p := range stored {
+		proofs = append(proofs, wire.Proof{Blocks: p.Blocks, Version: uint64(p.Version)})
+	}
+	return proofs
+}
+
+// storedProofs returns what a store can keep of some blocks' proofs.
+func storedProofs(sent []wire.Proof, of store.Mask) []store.Proof {
+	var proofs []store.Proof
+	for _, p := range sent {
+		proofs = append(proofs, store.Proof{Version: store.Version(p.Version), Blocks: p.Blocks})
+	}
+	return store.AppendProofs(nil, proofs, of)
 }

@@ -145,3 +145,5 @@ func (d *disk) Chunk(_ cluster.UnitID, chunk int64) (version store.Version, stor
 	}
 	return d.versions[chunk], stored, nil
 }
+
+func (d *disk) Missing(cluster.UnitID, int64) store.Missing { return store.Missing{} }

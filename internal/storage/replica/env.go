@@ -101,6 +101,7 @@ type Store interface {
 	Shortfall(cluster.UnitID) store.Shortfall
 	Unwritten(id cluster.UnitID, chunk int64, since store.Version) store.Mask
 	LogsChanges(cluster.UnitID) bool
+	Missing(id cluster.UnitID, chunk int64) store.Missing
 	Changes(id cluster.UnitID, chunk int64) []store.Change
 	Chunk(id cluster.UnitID, index int64) (store.Version, store.Mask, error)
 }

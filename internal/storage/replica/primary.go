@@ -128,11 +128,18 @@ func (p *primary) goAlone() {
 		return
 	}
 	p.beginLog()
+	if p.enterEpoch() {
+		p.complete, p.alone = true, true
+	}
+}
+
+// enterEpoch moves the head into the record's epoch, with a write of nothing. If it returns false, a tick follows.
+func (p *primary) enterEpoch() bool {
 	if p.local.head.Epoch < p.rec.Epoch && p.order(&store.Op{Kind: store.Write}) != wire.OK {
 		p.wantTick()
-		return
+		return false
 	}
-	p.complete, p.alone = true, true
+	return true
 }
 
 // retryNow ends the pauses that follow failures.

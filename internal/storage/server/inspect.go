@@ -46,6 +46,7 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 
 func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Code) {
 	a.Missing = s.missing(q.Session.Unit, q.Index)
+	a.Earlier = replica.SentProofs(s.store.Missing(q.Session.Unit, q.Index).Earlier)
 	var data buf.Buf
 	var bad store.CorruptError
 	var err error

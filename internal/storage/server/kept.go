@@ -85,6 +85,19 @@ func (u *unit) applyKeeping(change replica.Change, spoilt store.Mask, call *link
 	u.do(func(r *replica.Replica) { r.Apply(&change) })
 }
 
+// keepDoomed writes to files the blocks of a chunk that a replaced copy is about to delete.
+func (u *unit) keepDoomed(chunk int64, doomed []unprovenBlock) error {
+	if len(doomed) == 0 {
+		return nil
+	}
+	content, blocks := make([]byte, cluster.ChunkSize), store.Mask{}
+	for _, b := range doomed {
+		copy(store.Block(content, b.number), b.data)
+		blocks = blocks.Or(store.Span(b.number, 1))
+	}
+	return u.s.writeKept(keptRun{u.id, u.record().Accepted, chunk * cluster.ChunkSize, cluster.ChunkSize}, content, blocks)
+}
+
 // keep writes what can be read of some blocks of a chunk to files.
 func (s *Server) keep(chunk keptRun, blocks store.Mask) error {
 	for attempts := (retries{}); ; {
@@ -123,7 +136,7 @@ func (s *Server) writeKept(chunk keptRun, content []byte, blocks store.Mask) err
 			return err
 		}
 		s.kept.count.Add(1)
-		s.log.Warn("the primary cannot read some blocks; this copy's, which may be old, are kept in a file", "file", name)
+		s.log.Warn("the primary cannot read some blocks; a stale copy's, which may be old, are kept in a file", "file", name)
 	}
 	return s.fs.SyncDir() // an earlier process may have ended before it did that
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -20,12 +21,14 @@ import (
 //
 // The log's permission to delete may be months old, and a move reads only the chunks that its target lacks.
 // So before the primary agrees, it scrubs the unit once more, with the replaced copy among those that it may repair from.
-// After that each block can be read from a current copy, or the replaced one does not have it either.
+// After that each block can be read from a current copy, or the replaced one does not have it either. If it has one that nothing
+// proves to be up to date, the primary first saves that in a file (kept.go). The replaced copy's server may be about to be removed.
 
 // vettingLapses is how long a vetting outlasts its server's last question. One that returns later has the unit read afresh.
 const vettingLapses = time.Minute
 
 var errMayHaveBlocks = errors.New("no current copy can read some blocks, and I/O errors hide whether the replaced copy has them")
+var errNotKept = errors.New("no current copy can read some blocks, and the replaced copy's cannot be saved in a file")
 
 // replacedCopy names a server's copy of a unit, by the last record that covered it.
 type replacedCopy struct {
@@ -142,7 +145,7 @@ func (s *Server) vetReplaced() {
 		for v := s.vettings.pop(); v != nil && s.ctx.Err() == nil; v = s.vettings.pop() {
 			err := s.vet(v)
 			s.vettings.end(v, err == nil)
-			if errors.Is(err, errMayHaveBlocks) {
+			if errors.Is(err, errMayHaveBlocks) || errors.Is(err, errNotKept) {
 				s.log.Warn("a replaced copy is kept", "unit", v.unit, "server", v.on, "chunk", v.next, "error", err)
 			}
 		}
@@ -163,6 +166,9 @@ func (s *Server) vet(v *vetting) error {
 		}
 		if found.undecided {
 			return errMayHaveBlocks
+		}
+		if err := u.keepDoomed(chunk, found.doomed); err != nil {
+			return fmt.Errorf("%w: %w", errNotKept, err)
 		}
 	}
 	if s.servedWithout(v.replacedCopy) == nil || s.Healthy() != nil { // a store that has failed, or dropped the unit, lists no chunks

@@ -133,6 +133,9 @@ type readRepair struct {
 	learners  []*stream
 	// replaced are servers that wait to delete their copies, and are asked last.
 	replaced []cluster.NodeID
+	// doomed has what they gave of the blocks that stay bad, and unasked is set if one has not said what it has of those.
+	doomed  []unprovenBlock
+	unasked bool
 
 	offset int64
 	p      []byte
@@ -201,13 +204,12 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 			m.bad.Failed = m.bad.Blocks
 		}
 	}
+	proofs := append(theirs.Earlier, missing, theirs.Missing)
 	for _, id := range m.donors.Former {
-		answered := !s.away(id) && m.askFormer(id, missing, theirs.Missing)
+		answered := !s.away(id) && m.askFormer(id, proofs)
 		m.awaited = m.awaited || !answered && m.u.mayReturn(id)
 	}
-	for _, id := range m.replaced {
-		m.askFormer(id, missing, theirs.Missing)
-	}
+	m.askReplaced(proofs)
 	m.listed = store.Mask(missing.Blocks).Or(theirs.Missing.Blocks)
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
 	var there store.Mask
@@ -261,19 +263,34 @@ func (u *unit) mayReturn(id cluster.NodeID) bool {
 }
 
 // askFormer asks a copy that is in no session. It is told what this copy and the secondary are missing.
-func (m *readRepair) askFormer(id cluster.NodeID, here, there wire.Proof) (answered bool) {
+func (m *readRepair) askFormer(id cluster.NodeID, ofMissing []wire.Proof) (answered bool) {
 	s, want := m.u.s, m.bad.Blocks
 	version, _, err := s.store.Chunk(m.u.id, m.chunk())
 	if want.Empty() || err != nil {
 		return false
 	}
 	proofs := look(m.u, func(r *replica.Replica) []wire.Proof { return r.Unchanged(m.chunk()) })
-	proofs = append(proofs, here, there, wire.Proof{Blocks: want, Version: uint64(version)})
+	proofs = append(append(proofs, ofMissing...), wire.Proof{Blocks: want, Version: uint64(version)})
 	if _, err := m.ask(s.ctx, s.partner(id), wire.Inspect{Session: wire.Session{Unit: m.u.id}, Op: wire.InspectFormer, Want: want, Proofs: proofs}, false); err != nil {
 		m.bad.Failed = m.bad.Failed.Or(want)
 		return false
 	}
 	return true
+}
+
+// askReplaced comes last, and notes what would go with those copies.
+func (m *readRepair) askReplaced(ofMissing []wire.Proof) {
+	others := len(m.unproven)
+	for _, id := range m.replaced {
+		wanted := !m.bad.Blocks.Empty()
+		m.unasked = !m.askFormer(id, ofMissing) && wanted || m.unasked
+	}
+	for _, b := range m.unproven[others:] {
+		hole := !slices.ContainsFunc(b.data, func(x byte) bool { return x != 0 })
+		if m.bad.Blocks.Without(m.bad.Lost).Has(b.number) && !hole {
+			m.doomed = append(m.doomed, b)
+		}
+	}
 }
 
 // ask puts into p what another copy has of q.Want. Unless that copy is current, a block counts only

@@ -137,8 +137,10 @@ func (s *Server) storedChunks(id cluster.UnitID, from int64) iter.Seq[int64] {
 type checked struct {
 	// fetched counts the missing blocks that were found, and unreadable the blocks that no copy gave.
 	fetched, unreadable int
-	// undecided is set if a copy may yet give one of those, and no current copy lists it as missing.
+	// undecided is set if a copy may yet give one of those, and no current copy lists it as missing, or a replaced copy has not answered.
 	undecided bool
+	// doomed is as in readRepair.
+	doomed []unprovenBlock
 }
 
 // checkChunk reads a chunk from both copies' disks, within the budget, and repairs each
@@ -160,7 +162,7 @@ func (u *unit) checkChunk(chunk int64, replaced ...cluster.NodeID) (found checke
 		}
 		defer data.Release()
 		bad, err = m.restore(data.B, bad, true)
-		found = checked{m.fetched, bad.Blocks.Count(), !bad.Failed.Without(m.listed).Empty()}
+		found = checked{m.fetched, bad.Blocks.Count(), !bad.Failed.Without(m.listed).Empty() || m.unasked, m.doomed}
 		if err == nil && late && found.unreadable > 0 { // nothing is known of them
 			return errReadHangs
 		}

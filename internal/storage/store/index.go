@@ -119,6 +119,7 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	if r.Kind != Repair {
 		u.changes.note(r.chunk(), c.version, r.Changed)
 	}
+	u.missing.apply(r, u.recent.stillBad(r, c.version))
 	placed := c.version == 0 || r.staged() && r.whole()
 	if placed {
 		if c.version != 0 {
@@ -132,7 +133,6 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	had := c.blocks
 	c.blocks = had.Without(r.Changed).Or(r.Blocks).Or(r.Bad)
 	x.set(u, r.chunk(), c)
-	u.missing.apply(r)
 	return effect{place: c.place, present: true, placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"slices"
 
 	"causeway/internal/cluster"
 )
@@ -16,6 +17,17 @@ type Missing struct {
 	// Version is one that the chunk has had since the blocks were last written. So
 	// a copy whose chunk is at that version has their content too.
 	Version Version
+	// Earlier has what the source could show of earlier versions, at which a stale copy may be. It is never changed in place.
+	Earlier []Proof
+}
+
+// Proofs returns all that is known of the blocks by version.
+func (m Missing) Proofs() []Proof {
+	return AppendProofs(nil, append([]Proof{{m.Version, m.Blocks}}, m.Earlier...), m.Blocks)
+}
+
+func (m Missing) equal(o Missing) bool {
+	return m.Blocks == o.Blocks && m.Since == o.Since && m.Version == o.Version && slices.Equal(m.Earlier, o.Earlier)
 }
 
 // Shortfall sums up the blocks that a copy is missing.
@@ -35,7 +47,7 @@ type missingChunks struct {
 
 func (m *missingChunks) set(number int64, now Missing) {
 	was := m.chunks[number]
-	if was == now || was.Blocks.Empty() && now.Blocks.Empty() {
+	if was.equal(now) || was.Blocks.Empty() && now.Blocks.Empty() {
 		return
 	}
 	m.changed = true
@@ -51,15 +63,18 @@ func (m *missingChunks) set(number int64, now Missing) {
 	m.chunks[number] = now
 }
 
-// apply takes a record that changes blocks of a present chunk.
-func (m *missingChunks) apply(r *record) {
+// apply takes a record that changes blocks of a present chunk. same has those that it replaces with the content that they had.
+func (m *missingChunks) apply(r *record, same Mask) {
 	adds := !r.Bad.Empty() && r.Head != cluster.Head{}
 	if !adds && len(m.chunks) == 0 {
 		return
 	}
-	now := m.chunks[r.chunk()]
-	now.Blocks = now.Blocks.Without(r.Changed)
+	was := m.chunks[r.chunk()]
+	now := was
+	now.Blocks = was.Blocks.Without(r.Changed)
+	now.Earlier = AppendProofs(nil, was.Earlier, now.Blocks)
 	if adds {
+		now.Earlier = AppendProofs(AppendProofs(nil, was.Proofs(), now.Blocks.Or(same)), r.Proofs, r.Bad)
 		if now.Blocks.Empty() || r.Head.Compare(now.Since) > 0 {
 			now.Since = r.Head
 		}

@@ -125,6 +125,8 @@ type Op struct {
 	Patch                bool
 	// BadSums, unless nil, has the checksums that are known for Bad. A read reports them while the blocks are Missing.
 	BadSums *Sums
+	// Proofs, of which there are at most MaxProofs, are for the Bad of a SetChunk.
+	Proofs []Proof
 
 	// Writers belongs to the store once submitted.
 	Writers *writers.Table

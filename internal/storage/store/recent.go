@@ -87,19 +87,22 @@ func (d *decoder) recent() recentWrites {
 // Unwritten returns the blocks of a chunk that are as they were at some version. It goes back from the chunk's present version,
 // through the recent writes that led to it. It returns none if they lead elsewhere, as after a change that is not among them.
 func (s *Store) Unwritten(id cluster.UnitID, chunk int64, since Version) (blocks Mask) {
-	s.index.inspect(id, func(u *unit) {
-		at, same := s.index.get(id, chunk).version, fullMask
-		for _, w := range slices.Backward(u.recent.writes) {
-			if at == since || at == 0 {
-				break
-			}
-			if written := w.blocksIn(chunk); w.after == at && !written.Empty() {
-				at, same = w.before, same.Without(written)
-			}
-		}
-		if at == since && at != 0 {
-			blocks = same
-		}
-	})
+	s.index.inspect(id, func(u *unit) { blocks = u.recent.unwritten(chunk, s.index.get(id, chunk).version, since) })
 	return blocks
+}
+
+func (l recentWrites) unwritten(chunk int64, at, since Version) Mask {
+	same := fullMask
+	for _, w := range slices.Backward(l.writes) {
+		if at == since || at == 0 {
+			break
+		}
+		if written := w.blocksIn(chunk); w.after == at && !written.Empty() {
+			at, same = w.before, same.Without(written)
+		}
+	}
+	if at != since || at == 0 {
+		return Mask{}
+	}
+	return same
 }

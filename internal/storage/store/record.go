@@ -55,6 +55,8 @@ func (r *record) check() error {
 		return r.invalid("cannot set terms")
 	case r.Log > EndLog || r.Log != 0 && r.Kind != SetState:
 		return r.invalid("cannot set the log of changes")
+	case len(r.Proofs) > MaxProofs || len(r.Proofs) > 0 && r.Kind != SetChunk:
+		return r.invalid("cannot have these proofs")
 	case !inUnit(r.Offset, r.Length):
 		return r.invalid("is not whole blocks within a unit")
 	case r.Length == 0, r.removes():
@@ -122,8 +124,8 @@ func (r *record) data() iter.Seq2[int, []byte] {
 
 // size estimates the record's bytes in the journal.
 func (r *record) size() int {
-	const perWriter, perTerm = 64, 32
-	fields := 256 + r.Bad.Count()*sumSize
+	const perWriter, perTerm, perProof = 64, 32, 48
+	fields := 256 + r.Bad.Count()*sumSize + len(r.Proofs)*perProof
 	if r.Terms != nil {
 		fields += perTerm * len(*r.Terms)
 	}
@@ -143,6 +145,7 @@ const (
 	badSumsFlag
 	logFlag
 	unagreedFlag
+	proofsFlag
 )
 
 func (r *record) appendTo(b []byte) []byte {
@@ -150,7 +153,7 @@ func (r *record) appendTo(b []byte) []byte {
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
-			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag)
+			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -159,6 +162,9 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if r.Unagreed != 0 {
 		b = appendNumbers(b, uint64(r.Unagreed))
+	}
+	if len(r.Proofs) > 0 {
+		b = encodeProofs(b, r.Proofs)
 	}
 	switch r.Kind {
 	case SetChunk:
@@ -192,7 +198,7 @@ func (d *decoder) record() *record {
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
-	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag)
+	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag | proofsFlag)
 	if flags&termsFlag != 0 {
 		r.Terms = new(d.terms())
 	}
@@ -201,6 +207,9 @@ func (d *decoder) record() *record {
 	}
 	if flags&unagreedFlag != 0 {
 		r.Unagreed = uint32(d.atMost(math.MaxUint32))
+	}
+	if flags&proofsFlag != 0 {
+		r.Proofs = d.proofs()
 	}
 	switch r.Kind {
 	case SetChunk:

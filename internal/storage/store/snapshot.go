@@ -90,7 +90,7 @@ const (
 	regionItem
 	// reachedItem has the highest head, where that is not the present one.
 	reachedItem
-	// completeItem forgets a unit's missing blocks. A missingItem for each chunk that has some follows.
+	// completeItem forgets a unit's missing blocks. A provenItem, or in format 2 a missingItem, for each chunk that has some follows.
 	completeItem
 	missingItem
 	// termsItem has the terms, if there are any.
@@ -100,6 +100,8 @@ const (
 	changeItem
 	// recentItem has the recent writes, if there are any.
 	recentItem
+	// provenItem is a missingItem with proofs.
+	provenItem
 )
 
 // sparseFlag on an entry's index says that a mask follows.
@@ -138,8 +140,8 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			}
 			for _, n := range slices.Sorted(maps.Keys(u.missing)) {
 				m := u.missing[n]
-				b = appendNumbers(b[:0], missingItem, uint64(u.id), uint64(n), uint64(m.Since.Epoch), m.Since.Seq, uint64(m.Version))
-				if b = appendMask(b, m.Blocks); !yield(b) {
+				b = appendNumbers(b[:0], provenItem, uint64(u.id), uint64(n), uint64(m.Since.Epoch), m.Since.Seq, uint64(m.Version))
+				if b = encodeProofs(appendMask(b, m.Blocks), m.Earlier); !yield(b) {
 					return
 				}
 			}
@@ -205,7 +207,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(recentItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(provenItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -232,8 +234,12 @@ func (x *index) load(items []byte) error {
 			u.reached = reached
 		case completeItem:
 			x.touch(id).missing = missingChunks{}
-		case missingItem:
-			x.touch(id).missing.set(int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Version: Version(d.number()), Blocks: d.mask()})
+		case missingItem, provenItem:
+			chunk, m := int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Version: Version(d.number()), Blocks: d.mask()}
+			if kind == provenItem {
+				m.Earlier = d.proofs()
+			}
+			x.touch(id).missing.set(chunk, m)
 		case termsItem:
 			x.touch(id).terms = d.terms()
 		case recentItem:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 )
 
 // loseTheTargetOfAnUnsavedMove stops both of the unit's servers before their catalogs have any of a move, and returns
@@ -46,7 +45,7 @@ func TestARestoreDoubtsAPairThatWasDownWhileAServerThatIsGoneRan(t *testing.T) {
 
 func TestARestoreKnowsOfAMoveThatOnlyAServerThatIsGoneOutlived(t *testing.T) {
 	tell(t, oneUnit, func(s *story) {
-		known.Bug(s.T, known.Sometimes, s.loseTheTargetOfAnUnsavedMove(false) == nil, "the old pair is served without a question")
+		s.expectError("a read of what only the target had", s.loseTheTargetOfAnUnsavedMove(false), nbd.EIO)
 	})
 }
 
