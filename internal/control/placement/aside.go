@@ -36,6 +36,7 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
 	case !t.before(5):
 		// Both copies of a pair are kept, since either may have a bad block or lose its disk. So are the
 		// sources: the accepted copy may lack no blocks, and would release what the others still need.
+		passed = slices.DeleteFunc(passed, func(id cluster.NodeID) bool { return slices.Contains(u.StandIns, id) })
 		passed, u.Sources = append(passed, u.Sources...), nil
 	case !u.Degraded && accepted.ID != u.Primary && accepted.ID != u.Secondary:
 		passed = passed[:1]

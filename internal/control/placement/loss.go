@@ -214,6 +214,7 @@ func (t *txn) accept(a *Accept) error {
 			}
 			u.degradeOnto(n.ID)
 			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch
+			u.StandIns = nil
 			if a.Closed {
 				u.Swapped = t.p.Epoch
 			}

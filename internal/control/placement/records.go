@@ -57,6 +57,8 @@ type Unit struct {
 	LostBoot cluster.Nonce `cbor:",omitempty"`
 	// Strayed is the last epoch at which a stray was set aside, perhaps in the place of a copy that an operator was asked about.
 	Strayed cluster.Epoch `cbor:",omitempty"`
+	// StandIns, while LostInRestore, are those of Primary and Secondary that only fill the place: the restore found nothing on them.
+	StandIns []cluster.NodeID `cbor:",omitempty"`
 }
 
 // LostInRestore reports whether the unit waits because a restore found no copy that is known to be whole.

@@ -247,6 +247,7 @@ func (t *txn) rebuild(c *Rebuild) error {
 	r.recallVolumes()
 	r.restoreVolumes()
 	r.placeUnits()
+	r.markStandIns()
 	t.derive() // also empties the history, so every node gets a full delta
 	t.epoch()
 	if c.Catalog != nil {

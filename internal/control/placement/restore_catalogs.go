@@ -39,13 +39,16 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 			}
 		}
 	}
+	merged.Destroyed = ahead.Destroyed
+	merged.Rivals = s.rivalServers(merged, servers)
 	s.compareSeries(merged, servers)
+	merged.Spared = distinct(append(merged.Spared, keptByRivals(merged.Rivals, servers)...))
 	if ahead.Destroyed != nil {
 		s.markDestroyed(volumes, ahead, merged.Spared)
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
-	merged.Destroyed, merged.Done, merged.Vacated, merged.Revoked = ahead.Destroyed, done, slices.Sorted(maps.Keys(vacated)), revoked
-	merged.Choices, merged.Rivals = mergeChoices(catalogs), s.rivalServers(merged, servers)
+	merged.Done, merged.Vacated, merged.Revoked = done, slices.Sorted(maps.Keys(vacated)), revoked
+	merged.Choices = mergeChoices(catalogs)
 	s.addBranches(merged, catalogs)
 	merged.Returned = descriptions(catalogs, func(at cluster.Epoch) bool { return at < s.lastRestore(merged) })
 	if s.Knows(merged.Epoch) {

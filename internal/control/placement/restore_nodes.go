@@ -93,3 +93,16 @@ func (r *restoration) lastProcess(server string) wire.Process {
 	}
 	return r.catalog.Processes[i]
 }
+
+// markStandIns lets an acceptance tell a copy that it passes over from a server that has none.
+// If such a server returns on another disk, the copy there is set aside as it joins (strays.go).
+func (r *restoration) markStandIns() {
+	for u := range r.Units() {
+		for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
+			written := func(c found) bool { return c.server == id && (!c.Empty || c.Head != cluster.Head{}) }
+			if u.Lost && !r.before(5) && !slices.ContainsFunc(r.copies[u.ID], written) {
+				u.StandIns = append(u.StandIns, id)
+			}
+		}
+	}
+}

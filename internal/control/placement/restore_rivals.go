@@ -15,7 +15,7 @@ import (
 const MaxLeap = 1 << 40
 
 // rivalServers names those that last ran under a restore of which the last one knew nothing. A restore
-// after a fork keeps no survey, so the one before it can pass for a rival. That costs only a wait.
+// after a fork keeps no survey, so the one before it can pass for a rival. That costs only a wait, or a second deletion.
 func (s *State) rivalServers(merged *wire.Catalog, servers []Inventory) (names []string) {
 	for _, in := range servers {
 		c := in.Catalog
@@ -29,6 +29,22 @@ func (s *State) rivalServers(merged *wire.Catalog, servers []Inventory) (names [
 		}
 	}
 	return names
+}
+
+// keptByRivals lists the volumes of which a rival's disk has data, and which its own side has not destroyed.
+// Whoever destroyed one on the other side could not know what was written to it here, so that word does not hold.
+func keptByRivals(rivals []string, servers []Inventory) (ids []cluster.VolumeID) {
+	for _, in := range servers {
+		if !slices.Contains(rivals, in.From.Name) {
+			continue
+		}
+		for _, h := range in.Holdings {
+			if !h.Empty && !in.Catalog.Destroyed.Has(h.Unit.Volume()) {
+				ids = append(ids, h.Unit.Volume())
+			}
+		}
+	}
+	return ids
 }
 
 func (r *restoration) fromRival(server string) bool {

@@ -58,3 +58,47 @@ func TestADiskFromAnEarlierRestoreOfTheSameLineIsNoRival(t *testing.T) {
 		t.Errorf("the rivals are %v", rivals)
 	}
 }
+
+// One side has both copies and writes. The other has none, and destroys what is left of the volume.
+func TestADeletionAfterOneOfTwoOppositeRestoresSparesTheOthersData(t *testing.T) {
+	for _, leaps := range [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}} {
+		for _, from := range []string{"before the volume", "before both", "the user's", "the destroyer's"} {
+			t.Run(fmt.Sprint(leaps, from), func(t *testing.T) {
+				f := newFixture(t, 2, 4, 0)
+				backups := map[string][]byte{"before the volume": f.Snapshot()}
+				u := *f.UnitsOf(f.must(create("v", 1)).Volume.ID)[0]
+				holders := f.Names([]cluster.NodeID{u.Primary, u.Secondary})
+				others := []string{f.neighbour(u.Primary).Name, f.neighbour(u.Secondary).Name}
+				backups["before both"] = f.Snapshot()
+				before, after := f.disks(), disks{}
+				side := func(leap cluster.Epoch, gone []string) {
+					finish := f.beginRestore(backups["before both"], before, gone...)
+					finish.Rebuild.Leap = leap
+					f.must(finish)
+				}
+				side(leaps[0], others)
+				backups["the user's"] = f.Snapshot()
+				for _, server := range holders {
+					after[server] = f.disks()[server]
+					after.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 5})
+				}
+				side(leaps[1], holders)
+				f.must(Command{DeleteVolume: "v"})
+				backups["the destroyer's"] = f.Snapshot()
+				for _, server := range others {
+					after[server] = f.disks()[server]
+				}
+
+				f.restore(backups[from], after)
+				if f.VolumeNamed("v") == nil || f.Destroyed(u.ID.Volume()) {
+					t.Fatal("the volume is destroyed")
+				}
+				for _, server := range holders {
+					if now := f.Unit(u.ID); !now.Holds(f.Named(server).ID) {
+						t.Errorf("%s's copy is not kept: %+v", server, now)
+					}
+				}
+			})
+		}
+	}
+}

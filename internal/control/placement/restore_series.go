@@ -109,7 +109,7 @@ func checkClash(c *wire.Catalog) error {
 		"then copy the other volume out, delete it, empty the trash, and restore a new backup with all the servers", c.Clash)
 }
 
-// spare takes back the word that a volume was destroyed, where that was said of another series.
+// spare takes back the word that a volume was destroyed, where that was said of another series, or on the other side of opposite restores.
 func (r *restoration) spare() {
 	if r.catalog == nil {
 		return

@@ -28,9 +28,13 @@ func (s *State) cutOffBy(v *volume, next *cluster.Volume) (identities []string) 
 	if owner := v.Ownership.Owner; owner != nil {
 		writers = append(writers, *owner)
 	}
+	// One whose serial number alone is revoked may return with a renewed certificate.
+	revoked := cluster.Revocations{Names: s.p.RevokedNames}
 	for _, w := range writers {
 		unknown := w.Caller == cluster.Caller{}
-		if s.shutsOut(next, w) && !s.shutsOut(&v.Volume, w) || unknown && (mayShutOut(w.Identity, &v.Volume, next) || mayDemote(w.Identity, &v.Volume, next)) {
+		_, was := v.Grants(w.Caller, revoked)
+		_, is := next.Grants(w.Caller, revoked)
+		if !unknown && was && !is || unknown && (mayShutOut(w.Identity, &v.Volume, next) || mayDemote(w.Identity, &v.Volume, next)) {
 			identities = append(identities, w.Identity)
 		}
 	}
