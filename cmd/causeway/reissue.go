@@ -51,7 +51,7 @@ func (a *app) lastRevoked(ctx context.Context) func(name string, had cluster.Cre
 			return logged[name]
 		}
 		text, _ := os.ReadFile(a.revocationPath(name)) // most names have none
-		known := []cluster.RevokedName{logged[name], cluster.ParseMark(name, strings.TrimSpace(string(text))), {Name: name, Epoch: had.After, Cluster: had.Cluster}}
+		known := []cluster.RevokedName{logged[name], cluster.ParseMark(name, strings.TrimSpace(string(text))), had.LastRevoked()}
 		return slices.MaxFunc(known, func(a, b cluster.RevokedName) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	}
 }

@@ -62,7 +62,7 @@ func IdentityOf(cert *x509.Certificate) (cluster.Identity, error) {
 func CredentialOf(cert *x509.Certificate) (cluster.Credential, error) {
 	id, err := IdentityOf(cert)
 	after := cluster.ParseMark(id.Name, cert.Subject.SerialNumber)
-	return cluster.Credential{Identity: id, Serial: Serial(cert), After: after.Epoch, Cluster: after.Cluster}, err
+	return cluster.Credential{Identity: id, Serial: Serial(cert), After: after.Epoch, Cluster: after.Cluster, Earlier: after.Earlier}, err
 }
 
 // Serial returns the serial number as it appears in revocation lists: lower-case hexadecimal.

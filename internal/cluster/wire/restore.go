@@ -57,11 +57,13 @@ type Catalog struct {
 	Replaced []cluster.VolumeID `cbor:",omitempty"`
 	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
 	Returned []Described `cbor:",omitempty"`
-	// Spared and Clash are too. Spared has the volumes that share an ID with a destroyed one, and Clash names two that both exist.
+	// Spared and Clash are too. Spared has the volumes that share an ID with a destroyed one or that Rivals keep, and Clash names two that both exist.
 	Spared []cluster.VolumeID `cbor:",omitempty"`
 	Clash  string             `cbor:",omitempty"`
 	// Rivals is too. It names the servers that ran under a restore of which the last one knew nothing.
 	Rivals []string `cbor:",omitempty"`
+	// Contested is too: see cluster.Contested.
+	Contested []cluster.RevokedName `cbor:",omitempty"`
 }
 
 // Save asks a server to save its catalog now, with an operator's request in it. It is answered once that is on disk.

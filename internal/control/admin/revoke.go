@@ -76,7 +76,14 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (_ Revoked, 
 	unheard := s.unheard(ctx, result.Epoch, cluster.Server, cluster.Gateway)
 	unheard = slices.DeleteFunc(unheard, func(name string) bool { return slices.Contains(r.Names, name) })
 	revoked := cluster.RevokedName{Epoch: result.Epoch}
-	s.manager.View(func(state *placement.State) { revoked.Cluster = state.Cluster() })
+	s.manager.View(func(state *placement.State) {
+		revoked.Cluster = state.Cluster()
+		for _, n := range state.Revoked().Names {
+			if n.Epoch == result.Epoch { // the names of one command share a mark
+				revoked = n
+			}
+		}
+	})
 	return Revoked{Done{result.Epoch}, unheard, revoked.Mark()}, nil
 }
 

@@ -100,6 +100,7 @@ const (
 	EmptiedButStored      Kind = "emptied-but-stored"
 	ClientsUnknown        Kind = "clients-unknown"
 	ListsMerged           Kind = "lists-merged"
+	RevokedAgain          Kind = "revoked-again"
 	AsideAfterRestore     Kind = "aside-after-restore"
 	MaintenanceInBackup   Kind = "maintenance-in-backup"
 	MovesPausedInBackup   Kind = "moves-paused-in-backup"

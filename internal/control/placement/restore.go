@@ -309,6 +309,7 @@ func (r *restoration) restoreRules() {
 	if !r.before(5) || !r.backup.Knows(c.Epoch) {
 		revoked := r.Revoked().With(c.Revoked)
 		r.p.Revoked, r.p.RevokedNames = revoked.Serials, revoked.Names
+		r.revokeContested()
 	}
 	if r.backup.Knows(c.Epoch) {
 		return

@@ -21,9 +21,10 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 	ahead := &wire.Catalog{} // the newest of those that know something that this state does not
 	var done []cluster.Done
 	var revoked cluster.Revocations
+	lists := []cluster.Revocations{s.Revoked()}
 	vacated := map[string]bool{}
 	for _, c := range catalogs {
-		done, revoked = cluster.LatestDone(done, c.Done), revoked.With(c.Revoked)
+		done, revoked, lists = cluster.LatestDone(done, c.Done), revoked.With(c.Revoked), append(lists, c.Revoked)
 		for _, name := range c.Vacated {
 			vacated[name] = true
 		}
@@ -48,7 +49,7 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 	}
 	merged.Volumes = slices.SortedFunc(maps.Values(volumes), func(a, b wire.Described) int { return cmp.Compare(a.ID, b.ID) })
 	merged.Done, merged.Vacated, merged.Revoked = done, slices.Sorted(maps.Keys(vacated)), revoked
-	merged.Choices = mergeChoices(catalogs)
+	merged.Choices, merged.Contested = mergeChoices(catalogs), cluster.Contested(lists...)
 	s.addBranches(merged, catalogs)
 	merged.Returned = descriptions(catalogs, func(at cluster.Epoch) bool { return at < s.lastRestore(merged) })
 	if s.Knows(merged.Epoch) {

@@ -34,25 +34,48 @@ func (t *txn) revoke(serials, names []string) error {
 	if names = distinct(slices.Clone(names)); len(names) > 0 {
 		revoked.Names = names
 		t.epoch().revoked = true
-		all := slices.DeleteFunc(slices.Clone(t.p.RevokedNames), func(n cluster.RevokedName) bool {
-			_, again := slices.BinarySearch(names, n.Name)
-			return again
-		})
-		for _, name := range names {
-			n := cluster.RevokedName{Name: name, Epoch: t.p.Epoch}
-			if !t.before(5) {
-				n.Cluster = t.p.Cluster
-			}
-			all = append(all, n)
-		}
-		slices.SortFunc(all, func(a, b cluster.RevokedName) int { return strings.Compare(a.Name, b.Name) })
-		t.p.RevokedNames = all
+		t.revokeNames(names, nil)
 	}
 	for _, v := range t.p.Volumes {
 		t.fenceShutOut(v)
 	}
 	t.decide(Decision{Action: ActionRevoke, Evidence: slices.Concat(serials, names), Fact: revoked})
 	return nil
+}
+
+// revokeNames takes sorted names. Their revocations take the place of those in the state, and of some from other histories.
+func (t *txn) revokeNames(names []string, foreign []cluster.RevokedName) {
+	var all []cluster.RevokedName
+	replaced := slices.Clone(foreign)
+	for _, n := range t.p.RevokedNames {
+		if _, again := slices.BinarySearch(names, n.Name); again {
+			replaced = append(replaced, n)
+		} else {
+			all = append(all, n)
+		}
+	}
+	next := cluster.RevokedName{Epoch: t.p.Epoch}
+	if !t.before(5) {
+		next.Cluster, next.Earlier = t.p.Cluster, cluster.LineageOf(replaced)
+	}
+	for _, name := range names {
+		next.Name = name
+		all = append(all, next)
+	}
+	slices.SortFunc(all, func(a, b cluster.RevokedName) int { return strings.Compare(a.Name, b.Name) })
+	t.p.RevokedNames = all
+}
+
+// revokeContested revokes anew each name that two histories revoked, since no one entry covers all that theirs did.
+func (r *restoration) revokeContested() {
+	var names []string
+	for _, n := range r.catalog.Contested { // no entry before format 5 has any
+		names = append(names, n.Name)
+	}
+	if names = distinct(names); len(names) > 0 {
+		r.revokeNames(names, r.catalog.Contested)
+		r.note(fact.Fact{Kind: fact.RevokedAgain, Names: names})
+	}
 }
 
 // respellSerials gives effect to serial numbers that an earlier release stored as they were typed.

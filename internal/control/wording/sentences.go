@@ -75,6 +75,7 @@ var sentences = map[fact.Kind]string{
 	fact.EmptiedButStored:      "A volume called {{.Name}} was destroyed after the backup, but some of its data is left. It is in the trash, and serves nothing.",
 	fact.ClientsUnknown:        "Which plain NBD clients are outdated is not known, so only each volume's last writer, and `causeway attach`, may write: `causeway volume show` says how to let others.",
 	fact.ListsMerged:           "The access lists of volume {{.Name}} were changed both before and after an earlier restore, which missed the first change. Only what both allowed is kept: check `causeway volume show {{.Name}}`.",
+	fact.RevokedAgain:          "Two histories of the log each revoked {{some .Names}}, so every credential issued so far under such a name is revoked: renew those that you still need.",
 	fact.AsideAfterRestore:     "Copies of {{count .Count \"unit\"}} are set aside, and may have writes that the others lack: see `causeway status`.",
 	fact.MaintenanceInBackup:   "Maintenance was on at the backup, and is on again: end it if the work is done.",
 	fact.MovesPausedInBackup:   "Moves were paused at the backup, and are paused again: `causeway moves resume` lets rebuilds go on.",
