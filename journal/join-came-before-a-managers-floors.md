@@ -13,4 +13,8 @@
 **Cost.** One call to each manager for each start of a server. While a manager is away, that start takes 0.5 s longer.
 
 **What remains.** A manager that does not answer then is not heard: `TestTheOnlyManagerThatHeardOfAWriteIsAwayAsItsCopiesArePutBack` is expected to fail.
-The others see the same as after a power cut. To wait for every manager would stop all restarts while one is away.
+
+No rule closes that and keeps the promises. Take two runs. In both, one manager is cut off from the others together with all servers and gateways, and then all of those lose power.
+In the first, nothing was written meanwhile. In the second, a write was acknowledged, and the disks of the servers are put back to before it. Then all but that manager start.
+Every disk and every message is the same in both runs, so the cluster does the same in both. It must serve in the first, since most managers and both copies are there. So it serves old data in the second.
+Only a change to the runs helps: to wait for every manager stops all restarts while one is dead, and to acknowledge only what most managers have heard of stops all writes while they are away. Neither was built.

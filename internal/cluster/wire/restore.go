@@ -62,6 +62,9 @@ type Catalog struct {
 	Clash  string             `cbor:",omitempty"`
 	// Rivals is too. It names the servers that ran under a restore of which the last one knew nothing.
 	Rivals []string `cbor:",omitempty"`
+	// Opposed is too, if there are Rivals or the backup is of such a restore. Disputed then has the volumes that only one side has destroyed.
+	Opposed  bool               `cbor:",omitempty"`
+	Disputed []cluster.VolumeID `cbor:",omitempty"`
 	// Contested is too: see cluster.Contested.
 	Contested []cluster.RevokedName `cbor:",omitempty"`
 }

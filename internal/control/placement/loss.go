@@ -119,6 +119,8 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind = fact.RisksOldDisk
 		case server == u.Secondary && (released || !asked || !u.LostInRestore()): // after a restore, Primary only fills the place
 			loss.Kind = fact.RisksWritesAlone
+		case asked && u.Incomplete && !released:
+			loss.Kind = fact.RisksStillIncomplete
 		case asked:
 			loss.Kind = fact.RisksLaterWrites
 		case server == u.Primary:

@@ -246,7 +246,9 @@ func (t *txn) rebuild(c *Rebuild) error {
 	r.enrol(servers, gone)
 	r.recallVolumes()
 	r.restoreVolumes()
+	r.holdDisputed()
 	r.placeUnits()
+	r.trustWhole()
 	r.markStandIns()
 	t.derive() // also empties the history, so every node gets a full delta
 	t.epoch()

@@ -41,9 +41,8 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 		}
 	}
 	merged.Destroyed = ahead.Destroyed
-	merged.Rivals = s.rivalServers(merged, servers)
 	s.compareSeries(merged, servers)
-	merged.Spared = distinct(append(merged.Spared, keptByRivals(merged.Rivals, servers)...))
+	s.weighRivals(merged, servers)
 	if ahead.Destroyed != nil {
 		s.markDestroyed(volumes, ahead, merged.Spared)
 	}

@@ -209,3 +209,23 @@ func TestARestoreServesNoHalfFilledCopyThoughNoServerIsGone(t *testing.T) {
 		t.Errorf("the unit is %+v", now)
 	}
 }
+
+func TestTheDrainsOfTwoHistoriesLeaveTwoRacks(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	first := f.Named("s1")
+	backup, d := f.Snapshot(), disks{}
+	for i, name := range []string{first.Name, f.neighbour(first.ID).Name} {
+		if err := f.Restore(backup); err != nil {
+			t.Fatal(err)
+		}
+		f.restartManagers(uint64(i) * MinSkip)
+		f.must(Command{Drain: &Switch{Name: name, On: true}})
+		for _, server := range [][]string{{"s1", "s2"}, {"s3", "s4"}}[i] {
+			d[server] = f.disks()[server]
+		}
+	}
+	f.restore(backup, d)
+	if draining := slices.DeleteFunc(f.servers(), func(n *Node) bool { return !n.Draining }); len(draining) != 1 {
+		t.Errorf("%d servers of a rack of two are draining", len(draining))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // Each of two restores of one backup gives up the servers that the other has, and the unit is written after both.
@@ -84,6 +85,7 @@ func TestADeletionAfterOneOfTwoOppositeRestoresSparesTheOthersData(t *testing.T)
 				}
 				side(leaps[1], holders)
 				f.must(Command{DeleteVolume: "v"})
+				f.must(Command{Drain: &Switch{Name: others[0], On: true}})
 				backups["the destroyer's"] = f.Snapshot()
 				for _, server := range others {
 					after[server] = f.disks()[server]
@@ -93,6 +95,12 @@ func TestADeletionAfterOneOfTwoOppositeRestoresSparesTheOthersData(t *testing.T)
 				if f.VolumeNamed("v") == nil || f.Destroyed(u.ID.Volume()) {
 					t.Fatal("the volume is destroyed")
 				}
+				if !f.Unit(u.ID).Lost {
+					t.Error("the volume is served unasked")
+				}
+				if !f.Named(others[0]).Draining {
+					t.Error("the drain is undone")
+				}
 				for _, server := range holders {
 					if now := f.Unit(u.ID); !now.Holds(f.Named(server).ID) {
 						t.Errorf("%s's copy is not kept: %+v", server, now)
@@ -100,5 +108,45 @@ func TestADeletionAfterOneOfTwoOppositeRestoresSparesTheOthersData(t *testing.T)
 				}
 			})
 		}
+	}
+}
+
+func TestACopyStaysWholeThoughTheOtherSideAcceptedAnEmptyOne(t *testing.T) {
+	for _, leaps := range [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}} {
+		t.Run(fmt.Sprint(leaps), func(t *testing.T) {
+			f, u := withOneUnit(t, 2, 4)
+			holders := f.Names([]cluster.NodeID{u.Primary, u.Secondary})
+			others := []string{f.neighbour(u.Primary).Name, f.neighbour(u.Secondary).Name}
+			backup, before, after := f.Snapshot(), f.disks(), disks{}
+			accept := func(server string, h wire.Holding) {
+				f.must(Command{Accept: &Accept{Server: server, Units: []Ref{f.Unit(u.ID).Ref()}, Copies: []wire.Holding{h}}})
+			}
+			for i, side := range [][]string{holders, others} {
+				finish := f.beginRestore(backup, before, [][]string{others, holders}[i]...)
+				finish.Rebuild.Leap = leaps[i]
+				f.must(finish)
+				if i == 1 {
+					accept(others[0], wire.Holding{Unit: u.ID, Empty: true})
+				}
+				for _, server := range side {
+					after[server] = f.disks()[server]
+					for _, h := range after[server].Holdings {
+						h.Standing.Incomplete = f.Unit(u.ID).Incomplete
+						after.write(server, u.ID, cluster.Head{Epoch: f.Unit(u.ID).Epoch, Seq: 5})
+					}
+				}
+			}
+			f.restore(backup, after)
+			for _, server := range []string{holders[0], others[0]} {
+				decided := f.Snapshot()
+				accept(server, after[server].Holdings[0])
+				if got := f.Unit(u.ID).Incomplete; got != (server == others[0]) {
+					t.Errorf("with %s's copy, incomplete is %v", server, got)
+				}
+				if err := f.Restore(decided); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/fact"
 )
 
 func TestAnAcceptanceAfterARestoreSetsAsideOnlyCopiesThatExist(t *testing.T) {
@@ -32,5 +34,19 @@ func TestAnAcceptanceAfterARestoreSetsAsideOnlyCopiesThatExist(t *testing.T) {
 	f.must(Command{Accept: accept})
 	if now := f.Unit(u.ID); !slices.Equal(now.Retained(), []cluster.NodeID{other.ID}) {
 		t.Errorf("%s's copy is not kept: %+v", other.Name, now)
+	}
+}
+
+func TestACopyOfAnIncompleteUnitIsNotCalledWhole(t *testing.T) {
+	f, u := withOneUnit(t, 2, 6)
+	gone, heir := f.Names([]cluster.NodeID{u.Primary, u.Secondary}), f.neighbour(u.Primary)
+	f.restore(f.Snapshot(), f.disks(), gone...)
+	f.must(Command{Accept: &Accept{Server: heir.Name, Units: []Ref{f.Unit(u.ID).Ref()}, Copies: []wire.Holding{{Unit: u.ID, Empty: true}}}})
+	d := f.disks()
+	d.write(heir.Name, u.ID, cluster.Head{Epoch: f.Unit(u.ID).Epoch, Seq: 1})
+	f.restore(f.Snapshot(), d, append(gone, f.Name(f.Unit(u.ID).Secondary))...)
+	risks := f.Risks(heir.ID, []cluster.UnitID{u.ID}, Copies{heir.ID: {u.ID: d[heir.Name].Holdings[0]}})
+	if len(risks) != 1 || risks[0].Loss.Kind != fact.RisksStillIncomplete {
+		t.Errorf("the risks are %+v", risks)
 	}
 }

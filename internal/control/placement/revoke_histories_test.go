@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/fact"
+	"causeway/internal/testbed/known"
 )
 
 // reissue revokes a name, and returns a credential that is issued afterwards.
@@ -83,4 +84,20 @@ func TestEveryOldListOfOneHistoryAdmitsTheNewestCredential(t *testing.T) {
 			t.Errorf("backup %d refuses %+v", i, newest)
 		}
 	}
+}
+
+func TestRevokingANameCoversOneThatALostHistoryRevokedNineTimes(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	backup := f.Snapshot()
+	f.restartManagers(MinSkip)
+	var held cluster.Credential
+	for range 9 {
+		held = f.reissue("op")
+	}
+	if err := f.Restore(backup); err != nil {
+		t.Fatal(err)
+	}
+	f.restartManagers(0)
+	f.reissue("op")
+	known.Bug(t, known.Always, !f.Revoked().Covers(held), "the credential still works")
 }
