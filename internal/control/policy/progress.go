@@ -136,7 +136,8 @@ func (b *Planner) watchProgress() {
 		}
 	}
 	for id, l := range b.progress.lags {
-		if pair := [2]cluster.NodeID{l.from, id.on}; advanced[pair] || l.idle <= ended[pair] {
+		pair := [2]cluster.NodeID{l.from, id.on}
+		if waited, anyEnded := ended[pair]; advanced[pair] || anyEnded && l.idle <= waited {
 			l.idle = 0
 			if !b.isNew() {
 				l.inherited = 0

@@ -132,3 +132,19 @@ func TestAnOlderCopyWhosePrimaryWasAwayInheritsNoOthersStall(t *testing.T) {
 		t.Error("the copies that had waited were not rebuilt")
 	}
 }
+
+func TestAnInheritedWaitOutlastsAPauseEarlyInTheTerm(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 6, 3)
+	w.volume("a", 12)
+	w.refuseResyncs("s1")
+	w.run(w.state.Settings().RebuildAfter - time.Minute)
+	w.must(&placement.Command{Maintenance: &placement.Switch{Name: "s1", On: true}})
+	w.elect()
+	w.run(20 * time.Second)
+	w.must(&placement.Command{Maintenance: &placement.Switch{Name: "s1"}})
+	w.run(2 * time.Minute)
+	if w.state.Totals().Moves == 0 {
+		t.Error("after 6 minutes without progress, no copy has been rebuilt")
+	}
+}
