@@ -154,7 +154,6 @@ func (t *txn) register(q *wire.Register) error {
 		t.endWriters(v, true, func(old cluster.Writer) bool {
 			return old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation) || v.Shared && !old.Attach && !t.runs(old)
 		})
-		repeated := slices.ContainsFunc(t.p.Rosters[v.Name], func(e visit) bool { return e.Is(w) })
 		switch {
 		case v.Shared && !t.before(5):
 			*a = t.admitSharer(v, q)
@@ -168,7 +167,7 @@ func (t *txn) register(q *wire.Register) error {
 			a.Earlier = append(a.Earlier, t.settleCovered(v, q)...)
 		}
 		if a.Refusal == 0 && q.Plain && q.Since == 0 && !t.before(5) {
-			a.Elsewhere = t.noteKept(v, q, repeated)
+			a.Elsewhere = t.noteKept(v, q, a.Generation)
 		}
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
@@ -432,7 +431,11 @@ func (t *txn) readmit(c *Readmit) error {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.editRoster(v.Name, func(r roster) roster {
-		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && e.Start == 0 })
+		return r.forget(func(e visit) bool {
+			// A guest that was not shut out is not what the operator speaks for. It may be saved, and the next write must outdate it.
+			kept := e.Start != 0 || e.Guest && e.current() && !barred && !t.before(5)
+			return outdated(e) || e.Identity == c.Identity && t.lost(e) && !kept
+		})
 	})
 	unknown.clear(c.Identity)
 	o.Barred = slices.DeleteFunc(slices.Clone(o.Barred), func(barred string) bool { return barred == cluster.Principal(c.Identity) })

@@ -60,9 +60,11 @@ type visit struct {
 	// Covered means that its identity has written on another connection while this one was open. Its client
 	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.
 	Covered bool `cbor:",omitempty"`
-	// Kept means that its gateway or attach still had it when its identity last opened another connection.
-	Kept bool `cbor:",omitempty"`
-	// Beside means that the covering connection came through the same gateway, or while this one was Kept. So its client has not left a dead gateway.
+	// First is the generation that it opened with, if it has since been given another.
+	First cluster.Generation `cbor:",omitempty"`
+	// Seen is the generation of the last connection of its identity to open while its gateway or attach still had it.
+	Seen cluster.Generation `cbor:",omitempty"`
+	// Beside means that it was beside the covering connection. So its client has not left a dead gateway.
 	Beside bool `cbor:",omitempty"`
 	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain, or a guest's.
 	Socket bool `cbor:",omitempty"`
@@ -191,7 +193,7 @@ func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) 
 		}
 		r[i].Covered = keepOpen && !r[i].Lost && r[i].current() && (r[i].Covered || followed(r[i]))
 		if r[i].Covered && followed(r[i]) {
-			r[i].Beside = r[i].Kept || own.sharesGateway(r[i])
+			r[i].Beside = own.beside(r[i])
 		}
 	}
 	return r.forget(func(v visit) bool { return followed(v) && !v.Covered })
@@ -272,8 +274,11 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		r = r.forget(func(e visit) bool { return e.Is(w) })
-		return append(r, visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID})
+		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID}
+		if at >= 0 && !t.before(5) {
+			own.First = r[at].opened()
+		}
+		return append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 	})
 	return a
 }

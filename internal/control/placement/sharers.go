@@ -93,7 +93,7 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 		for i, e := range r {
 			if own.replaces(e) {
 				replaced[e.Token], r[i].Ousted = true, true
-				r[i].Beside = e.Kept || own.sharesGateway(e)
+				r[i].Beside = own.beside(e)
 				r[i].Covered = followed(e) && r[i].Beside && !e.Lost && e.current()
 			}
 		}
