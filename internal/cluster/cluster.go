@@ -321,6 +321,8 @@ type Delta struct {
 	Signatures [][]byte `cbor:",omitempty"`
 	// ReceiptKey, which only a gateway gets, is a wire.ReceiptKey.
 	ReceiptKey []byte `cbor:",omitempty"`
+	// Restored, which only a gateway gets, is the last epoch before the last restore, or zero.
+	Restored Epoch `cbor:",omitempty"`
 	// Reached, which only a server gets, is the signature of Epoch: see wire.Reached.
 	Reached []byte `cbor:",omitempty"`
 	// Full means that whatever is not listed does not exist, or is not held. That is no reason to delete it.

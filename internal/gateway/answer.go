@@ -76,8 +76,8 @@ func (g *Gateway) partFromFormer(ctx context.Context, from cluster.Caller, q *wi
 
 // admitAttach judges a call by what this gateway has heard, and takes what it brings.
 func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attached, *cluster.Volume, error) {
-	joined, settings := g.member.Joined(), g.member.View().Settings
-	a := wire.Attached{Cluster: joined.Cluster, Joined: joined.Epoch, Deadline: settings.Deadline, StallAfter: settings.StallAfter}
+	joined, view := g.member.Joined(), g.member.View()
+	a := wire.Attached{Cluster: joined.Cluster, Joined: joined.Epoch, Restored: view.Restored, Deadline: view.Settings.Deadline, StallAfter: view.Settings.StallAfter}
 	g.mu.RLock()
 	v := g.named[q.Volume]
 	a.Epoch = cluster.Epoch(g.applied.Load())

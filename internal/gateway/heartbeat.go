@@ -34,6 +34,9 @@ func (a *Attachment) beat(ctx context.Context) {
 			}
 		}
 		if err == nil && !found.ReadOnly {
+			for _, p := range a.allPrograms() {
+				p.noteRestore(found.Restored)
+			}
 			a.keepRecorded(ctx, &recorded, from, found.Caller)
 		}
 	}

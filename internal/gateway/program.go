@@ -32,6 +32,8 @@ type program struct {
 	exited atomic.Bool
 	// recorded is the caller that the log was last given for it.
 	recorded atomic.Pointer[cluster.Caller]
+	// restored is wire.Attached.Restored as of its last registration.
+	restored atomic.Uint64
 }
 
 // watchExits runs until ctx ends. Where /proc hides other users' processes and Linux is older than 6.9, a process
@@ -228,12 +230,27 @@ func (a *Attachment) forgetPrograms() {
 func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	found, err := p.a.ask(ctx, wire.Attach{Register: &q})
 	p.noteRecorded(found, err)
+	if err == nil {
+		p.restored.Store(uint64(found.Restored))
+	}
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
 	return found.Registered, p.a.changeTokens(p.volume.ID, func(list []token) []token {
 		return p.a.withToken(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
 	})
+}
+
+// noteRestore makes a shared volume's socket ask for a new generation before its next write, if a restore has fenced its last.
+// That write would be refused otherwise, and on a shared volume a refused write cannot be repeated. The log still decides whether it goes on.
+//
+// A renewal fences the writes that are open. So it is left to those to find the fence, in case the registration was answered by a gateway that lagged.
+func (p *program) noteRestore(restored cluster.Epoch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.volume.Shared && !p.request.Plain && p.writing && p.unfinished.Load() == 0 && uint64(restored) > p.restored.Load() {
+		p.writing, p.fenced = false, true
+	}
 }
 
 // withToken gives a process a token in place of its last, and drops those of the processes that have ended.

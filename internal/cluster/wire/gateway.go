@@ -82,6 +82,8 @@ type Attached struct {
 	Joined   cluster.Epoch // names the gateway's process
 	Volume   cluster.Volume
 	ReadOnly bool
+	// Restored is the last epoch before the last restore that the gateway knows of.
+	Restored cluster.Epoch `cbor:",omitempty"`
 	// Caller is how the gateway sees the attach, and what it gives the log with a Register or an Own.
 	Caller cluster.Caller `cbor:",omitzero"`
 	// HearsLeader is false at a gateway that may have missed revocations, such as its own.

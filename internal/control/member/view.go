@@ -18,6 +18,8 @@ type View struct {
 	Reached wire.Reached
 	// ReceiptKey is only a gateway's.
 	ReceiptKey wire.ReceiptKey
+	// Restored is the last epoch before the last restore. Only a gateway has it.
+	Restored cluster.Epoch
 
 	gapEnd cluster.Epoch
 	key    []byte
@@ -43,7 +45,7 @@ func (v *View) Nodes() []*cluster.Node { return v.nodes }
 // after returns the view that a delta leads to.
 func (v *View) after(d *cluster.Delta) *View {
 	next := *v
-	next.Epoch, next.gapEnd, next.key = d.Epoch, d.GapEnd, d.Key
+	next.Epoch, next.gapEnd, next.key, next.Restored = d.Epoch, d.GapEnd, d.Key, d.Restored
 	copy(next.ReceiptKey[:], d.ReceiptKey)
 	if d.Reached != nil {
 		next.Reached = wire.Reached{Epoch: d.Epoch, Signature: d.Reached}

@@ -72,7 +72,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 		d.Entrusted = s.entrusted(&c) // before distinct changes the lists
 	} else {
 		key := wire.NewReceiptKey(s.p.Key)
-		d.ReceiptKey = key[:]
+		d.ReceiptKey, d.Restored = key[:], s.p.Restored
 	}
 	if server && (d.Full || d.GapEnd > since) {
 		d.Gaps = slices.Clone(s.p.Gaps)
