@@ -8,7 +8,7 @@ The move ended before the refill, so the unit had left its server and was still 
 **What failed.** We made an only copy wait until its partner had caught up. An independent tester (a model) then put the partner behind a 1 MiB/s port. The drain waited for minutes with the data on one disk,
 where it had been on two within 2 s. That is worse, so we undid it.
 
-The scenario was wrong to demand two current copies at that moment. If it finds one, the partner must be a server that lost its disk. It then erases the only copy, and demands every block back from the partner or from the spare, which `status` must offer.
+The scenario was wrong to demand two current copies at that moment. If it finds one, the partner must be a server that lost its disk. It then erases the only copy, and demands every block back from the partner or from the old server's copy, which `status` must offer: as a spare, or as set aside if the partner's loss came just after the move.
 An independent tester (a model) found the first replacement too loose. It would have allowed only `use-aside`, but a spare is taken with `accept-loss`.
 
 **Cost.** None, as the product is unchanged.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -87,13 +88,13 @@ func moveLosesTargets(t *trial) {
 	} else {
 		t.expect(slices.Contains(wiped, u.Copies[1]), "the only copy has left, and its partner, which kept its disk, is behind: %v", u)
 		t.between("wipe", "start", u.Copies[0])()
-		offered := func() bool {
-			waits := t.status().Waits
-			return len(waits) == 1 && waits[0].Command == "causeway node accept-loss "+source && strings.Contains(waits[0].Reason, "spare")
+		offered := func() bool { // as a spare, or as a copy that is set aside if the partner was wiped only after the move
+			said := fmt.Sprint(t.status())
+			return strings.Contains(said, "node accept-loss "+source) || strings.Contains(said, "node use-aside "+source)
 		}
 		if !t.within(recovery/6, t.whole) {
-			t.expect(t.within(recovery/2, offered), "status does not offer the spare on %s: %+v", source, t.status())
-			t.do("node", "accept-loss", source, "--yes")
+			t.expect(t.within(recovery/2, offered), "status does not offer the copy on %s: %+v", source, t.status())
+			v.goBack(source)
 		}
 	}
 	v.audit("g1")
