@@ -4,26 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/known"
 )
 
 // deafAt overloads every port for 8 s, and makes the first unit's primary deaf at a time from the start.
-// It then writes to every unit once more, and returns the results of all the writes.
-func (s *story) deafAt(at time.Duration) []error {
+// It then writes to every unit once more, and returns the results of both rounds of writes.
+func (s *story) deafAt(at time.Duration) (later, earlier []error) {
 	c := s.connect("w1", "g1")
 	s.write(c, '1')
 	time.Sleep(2 * time.Second)
-	earlier := make(chan []error)
-	go func() { earlier <- s.tryOverload(c, 8*time.Second) }()
+	overloaded := make(chan []error)
+	go func() { overloaded <- s.tryOverload(c, 8*time.Second) }()
 	time.Sleep(at)
 	s.deafen(s.a)
-	return append(s.tryAround(c, time.Second), <-earlier...)
+	later = s.tryAround(c, time.Second)
+	return later, <-overloaded
 }
 
 // countEIO allows no other error.
@@ -39,20 +38,21 @@ func (s *story) countEIO(errs []error) (n int) {
 	return n
 }
 
-// servedUnlessLeftAlone wants every write served. It excuses EIO only if the overload has
-// first cost the partner of the server that fails a copy, since that unit then has none in reach.
-func (s *story) servedUnlessLeftAlone(errs []error) {
+// servedUnlessLeftAlone wants every write of some rounds of tryAround served. It excuses EIO only on a unit
+// that the overload has left with one current copy, on the server that then fails.
+func (s *story) servedUnlessLeftAlone(rounds ...[]error) {
 	s.Helper()
-	decisions, err := s.Admin().Decisions(s.Context(), admin.DecisionFilter{})
+	units, err := s.Admin().Placement(s.Context(), "v")
 	s.must(err)
-	alone := slices.ContainsFunc(decisions, func(d admin.Decision) bool {
-		who, _, _ := strings.Cut(d.Reason, " may write alone")
-		return d.Action == "degrade" && strings.Contains(who, s.a)
-	})
-	failed := s.countEIO(errs)
-	if failed > 0 && !alone {
-		s.Fatalf("%d writes got EIO, though every unit had a current copy in reach", failed)
+	for _, errs := range rounds {
+		for i, err := range errs {
+			u := units[i%len(units)]
+			if alone := u.Degraded && u.Copies[0] == s.a; err != nil && !alone {
+				s.Errorf("write %d failed, though %s had not the only current copy of %+v: %v", i, s.a, u, err)
+			}
+		}
 	}
+	failed := s.countEIO(slices.Concat(rounds...))
 	known.Bug(s, known.Sometimes, failed > 0, fmt.Sprintf("%d writes got EIO, as %s had been left with an only copy", failed, s.a))
 }
 
@@ -62,7 +62,7 @@ func TestAServerThatGoesDeafAmongFullPortsFailsNoRequest(t *testing.T) {
 
 func TestAServerThatGoesDeafAsAnOverloadEndsFailsNoRequest(t *testing.T) {
 	tell(t, spread, func(s *story) {
-		failed := s.countEIO(s.deafAt(10 * time.Second))
+		failed := s.countEIO(slices.Concat(s.deafAt(10 * time.Second)))
 		known.Bug(s, known.Sometimes, failed > 0, fmt.Sprintf("%d writes got EIO before the deaf server was given up", failed))
 	})
 }
