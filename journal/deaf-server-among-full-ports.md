@@ -14,7 +14,8 @@ The leader did not take its word for a stall, nor a machine that still sent for 
 On real processes, deafness after the overload then gave no error in 6 runs, and waits of 0.8 to 4.5 s. During the overload it gave none in 4 runs of 5.
 
 **Cost.** Overload drops healthy copies again, and that can cause `EIO` too. In the fifth run a healthy copy was dropped a second before its partner went deaf, and the unit was unavailable.
-In simulation a false `down` did the same in 4 runs of about 150. So this test and `TestADeathAmongFullPortsFailsNoRequest`, which was strict, excuse `EIO` if the failing server had been approved to write alone, and only then.
+In simulation a false `down` did the same in 4 runs of about 150. So this test and `TestADeathAmongFullPortsFailsNoRequest`, which was strict, excuse `EIO` on a unit whose only current copy is on the failing server, and only there.
+At first any approval for that server excused errors on all 24 units, which an independent tester (a model) found by reading the tests.
 
 **What remains.** In simulation, with ports of 256 KiB/s, a server that goes deaf 2 s after the overload can be given up 11 s later, when the oldest writes have had `EIO`.
 That happened in 45 runs of 124, and the test failed in 3 of 5 before the fixes for overload. We have not found which wait is to blame. `TestAServerThatGoesDeafAsAnOverloadEndsFailsNoRequest` is expected to fail.

@@ -26,3 +26,4 @@ If such a path is then cut, or its server dies, the calls wait that much longer 
   `TestASoundRouteIsFoundAmongDamagedOnes` caught that in about one run of 50.
 - We first gave that patience to every sound path. Flapping links make one too, so a plain cut after some flaps stalled calls for 8 s. Seed 9 of `TestSeeds` broke a promise in about one run of 20, and in none of 146 now.
   Taking the patience away only where the direct link was up, or for managers, did not cure the seed. `TestASoundRouteThatIsCutIsLeftAtOnce` tests the rule.
+  That rule asked only the direct link about the queue, which was [a bug of its own](narrow-route-with-a-dead-direct-link.md).

@@ -26,6 +26,8 @@ type mending struct {
 	tryUntil, preferUntil time.Duration
 	confirmed             bool // the survey before found it too
 	settled               bool // the calls have had no mishap since they took it
+	// narrowUntil is how long a slow round trip along the path counts as a queue.
+	narrowUntil time.Duration
 }
 
 // mishap notes that a detour has failed or has stood still. A long silence counts again every timing.Cut.
@@ -170,10 +172,11 @@ func (p *Peer) sampleResends(c *conn) {
 // Calls that leave it start again from their first byte, so the patience then doubles.
 // The survey may be wrong about the path, so the next one begins at once, or halfway if the path is confirmed:
 // in time to find another before this one is taken again.
-// A path that has shown no queue is not narrow, so its silence is a cut like any other.
+// A path that has shown no queue, itself or on the direct link with which it shares two ports, is not narrow,
+// so its silence is a cut like any other.
 func (s *steering) soundLeeway() time.Duration {
-	if s.mending.uses(s.peer.carrier) && s.peer.queued() {
-		return timing.MaxKeep / 2 << min(s.mending.left, 1)
+	if p, m := s.peer, &s.mending; m.uses(p.carrier) && (p.queued() || p.clock < m.narrowUntil) {
+		return timing.MaxKeep / 2 << min(m.left, 1)
 	}
 	return 0
 }
