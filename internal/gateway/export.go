@@ -44,8 +44,11 @@ type export struct {
 	patience time.Duration
 	// ended is set once the connection has ended, and its requests are given up.
 	ended atomic.Bool
-	// reads counts the unfinished requests that do not write.
-	reads atomic.Int64
+	// reads and writes count the unfinished requests, and served the pieces that have succeeded.
+	reads, writes atomic.Int64
+	served        atomic.Uint64
+	// parting is set once its client is known to have said goodbye, and closed once no more requests will come.
+	parting, closed atomic.Bool
 }
 
 func (p *pipeline) newExport(name exportName, v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
@@ -65,17 +68,10 @@ func (e *export) Info() frontend.Info { return e.info }
 // timeout is how long its requests wait for a route.
 func (e *export) timeout() time.Duration { return max(e.deadline(), e.patience) }
 
-// Parting implements frontend.Export. Requests before a goodbye are still carried
-// out, but the volume is not free until they end. So they get only the usual time.
-func (e *export) Parting() {
-	if usual := e.usualDeadline(); e.timeout() > usual {
-		time.AfterFunc(usual, e.giveUp)
-	}
-}
-
 // Close implements frontend.Export.
 func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
+	e.closed.Store(true)
 	if !orderly {
 		e.giveUp()
 	} else {
@@ -114,6 +110,7 @@ func (e *export) Submit(req *frontend.Request) {
 	j := &job{e: e, req: req, began: time.Now(), timeout: e.timeout()}
 	j.left.Store(1)
 	if j.writes() {
+		e.writes.Add(1)
 		e.writer.writes.Add(1)
 		e.writer.unfinished.Add(1)
 		e.writer.submit(waiter{began: j.began, timeout: j.timeout, givenUp: &e.ended, job: j})

@@ -125,6 +125,8 @@ func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.
 	}
 	if code != wire.OK {
 		j.fail(code)
+	} else {
+		j.e.served.Add(1)
 	}
 	j.release()
 }
@@ -137,6 +139,7 @@ func (j *job) release() {
 	if j.writes() {
 		j.e.writer.finished(j, wire.Code(j.failure.Load()))
 		j.e.writer.unfinished.Add(-1)
+		j.e.writes.Add(-1)
 		defer j.e.writer.writes.Done()
 	} else {
 		j.e.reads.Add(-1)

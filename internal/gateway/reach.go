@@ -21,6 +21,8 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 	done := func(code wire.Code, _ []byte, _ buf.Buf) {
 		if code == wire.TimedOut {
 			missed.Store(true)
+		} else {
+			e.served.Add(1)
 		}
 		if left.Add(-1) > 0 {
 			return
