@@ -10,6 +10,7 @@
 
 **Test.** `TestReadsOfASlowBadSectorTakeTurnsAndFailOnTime` takes 131 s of simulated time without the fix, and 15 s with it. On real processes the errors came after 15 s, and the disk failed 146 reads in place of 1,300.
 
-**Cost.** If a write mends one of many bad blocks, a read that waits for it is served only at its turn.
+**Cost.** If a write mends one of many bad blocks, a read that waits for it is served only at its turn. Through `attach` that [gave `EIO`](a-read-of-a-mended-block-missed-its-turn.md) at first.
 
 **What remains.** Each read's first try still takes the disk's time, and a sound read waits its turn behind those. That was 8 s in the tester's case, and 23 s with a bad sector in each of 32 MiB, which the tester's limit of 10 s counts as a fault.
+`TestASoundReadDoesNotWaitForReadsOfManyBadSectors` shows it, and is expected to fail. We built no fix: nobody knows that a sector is bad before its first try, so the server would have to share its disk's time between clients.

@@ -130,6 +130,30 @@ func (d *dispatcher) awaitCopy(p *piece) {
 	d.pieces.push(p)
 }
 
+// endTurn takes the refusal of a try for an answer to all that ask the same, so that the next turn goes to other bytes.
+func (d *dispatcher) endTurn(tried *piece) {
+	var alike []*piece
+	for p := range d.pieces.all() {
+		if p.flow == tried.flow && p.restsForCopy() && p.io.Offset == tried.io.Offset && p.io.Length == tried.io.Length {
+			d.pieces.remove(p)
+			alike = append(alike, p)
+		}
+	}
+	for _, p := range alike {
+		d.pieces.push(p)
+	}
+}
+
+// awaitsItsTry reports whether a piece must let another's try end first. A try through a gateway lasts that gateway's whole turn,
+// so many pieces would fail untried, though a write had mended their blocks. So all go for the last turn, and take their turns there.
+func (ds *deadlines) awaitsItsTry(p *piece, now time.Time) bool {
+	trying := p.flow.trying
+	if !p.restsForCopy() || trying == nil {
+		return false
+	}
+	return trying.to.kind != wire.KindForward || p.deadline.Sub(now) > turnOf(ds.stallAfter)
+}
+
 // restsForCopy reports whether a piece is between tries, and the last word is that its copy is still away. Each try
 // may cost the disk a bad sector's time, so a flow makes one at a time. And such a piece is in no queue, so its deadline holds.
 func (p *piece) restsForCopy() bool { return p.awaitsCopy && p.to.peer == nil && p.flow.copyAway }

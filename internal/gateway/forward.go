@@ -9,6 +9,9 @@ import (
 	"causeway/internal/transport/link"
 )
 
+// turnOf is how long a gateway keeps a forwarded piece that is refused: long enough to have a stalled primary replaced.
+func turnOf(stallAfter time.Duration) time.Duration { return 2 * stallAfter }
+
 // handleForward serves a piece for a workstation or a fenced gateway. It goes
 // out under this gateway's name and epoch, with its own writer's numbers.
 func (g *Gateway) handleForward(call *link.Request, insisted bool) {
@@ -51,7 +54,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		call.Expect(int(min(max(p.io.Length, 0), cluster.ChunkSize)))
 	}
 	p.opened, p.again = origin.Opened, origin.Again
-	p.io.Epoch, p.deadline = 0, p.began.Add(2*g.member.View().Settings.StallAfter) // long enough to have a stalled primary replaced
+	p.io.Epoch, p.deadline = 0, p.began.Add(turnOf(g.member.View().Settings.StallAfter))
 	g.pipeline.counts.forwarded.Add(1)
 	g.dispatcher.submit(p)
 }
