@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
@@ -27,7 +28,7 @@ func (n *numbering) standAside(s *sequence, p *piece, done outcome) {
 	for _, next := range released {
 		n.dispatcher.submit(next)
 	}
-	n.awaitEdges(s, again, edges(&p.io))
+	n.dispatcher.submit(n.readEdges(s, again, edges(&p.io)))
 }
 
 // edges returns an offset in each block that a write covers only in part.
@@ -41,29 +42,47 @@ func edges(io *wire.IO) (offsets []int64) {
 	return offsets
 }
 
-// awaitEdges reads a byte of each in turn. Those reads wait for the copy in the write's place.
-func (n *numbering) awaitEdges(s *sequence, p *piece, offsets []int64) {
-	if len(offsets) == 0 {
-		n.comeBack(s, p, wire.OK)
-		return
-	}
-	n.dispatcher.submit(&piece{
+// readEdges returns the first of the reads that wait for the copy in a write's place, one byte at each offset in turn.
+func (n *numbering) readEdges(s *sequence, p *piece, offsets []int64) *piece {
+	return &piece{
 		io:     wire.IO{Op: wire.Read, Unit: p.io.Unit, Offset: offsets[0], Length: 1},
 		opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline,
 		done: func(code wire.Code, _ []byte, _ buf.Buf) {
-			if code == wire.OK {
-				n.awaitEdges(s, p, offsets[1:])
+			if code == wire.OK && len(offsets) > 1 {
+				n.dispatcher.submit(n.readEdges(s, p, offsets[1:]))
 			} else {
-				n.comeBack(s, p, code)
+				n.comeBack(s, p, code, offsets[0])
 			}
 		},
+	}
+}
+
+// stillBad takes the news that the block at an offset could not be read in time. The writes behind that need it too would
+// each be refused in turn, and hold the line meanwhile. So the overdue ones are taken out to fail, and the others will stand aside unsent.
+func (s *sequence) stillBad(offset int64) (overdue []*piece) {
+	now := time.Now()
+	inBlock := func(edge int64) bool { return edge/cluster.BlockSize == offset/cluster.BlockSize }
+	s.behind = slices.DeleteFunc(s.behind, func(p *piece) bool {
+		if !slices.ContainsFunc(edges(&p.io), inBlock) {
+			return false
+		}
+		p.readsFirst = now.Before(p.deadline)
+		if !p.readsFirst {
+			overdue = append(overdue, p)
+		}
+		return !p.readsFirst
 	})
+	return overdue
 }
 
 // comeBack has the write sent again, or fails it. Those that it held up go back to the head of the line,
 // and step behind again if they must. No two writes that stand aside overlap, so the order of each byte's writes is kept.
-func (n *numbering) comeBack(s *sequence, p *piece, code wire.Code) {
+func (n *numbering) comeBack(s *sequence, p *piece, code wire.Code, lastRead int64) {
+	var overdue []*piece
 	n.mu.Lock()
+	if code == wire.TimedOut {
+		overdue = s.stillBad(lastRead)
+	}
 	s.aside = slices.DeleteFunc(s.aside, func(other *piece) bool { return other == p })
 	s.held, s.behind = append(s.behind, s.held...), nil
 	if code == wire.OK {
@@ -73,6 +92,9 @@ func (n *numbering) comeBack(s *sequence, p *piece, code wire.Code) {
 	n.mu.Unlock()
 	if code != wire.OK {
 		p.done(code, nil, buf.Buf{})
+	}
+	for _, next := range overdue {
+		next.done(code, nil, buf.Buf{})
 	}
 	for _, next := range released {
 		n.dispatcher.submit(next)

@@ -135,7 +135,7 @@ func (n *numbering) number(s *sequence, p *piece) {
 
 // await takes the outcome of one attempt at a write.
 func (n *numbering) await(s *sequence, p *piece, done outcome, repeats int) {
-	p.standsAside = !n.shared
+	p.standsAside = !n.shared && (p.io.Offset|p.io.Length)%cluster.BlockSize != 0 // only one with edges
 	p.done = func(code wire.Code, header []byte, _ buf.Buf) {
 		if code == wire.Busy && p.standsAside && time.Now().Before(p.deadline) {
 			n.standAside(s, p, done)
@@ -193,6 +193,11 @@ func (n *numbering) release(s *sequence, merge bool) (released []*piece) {
 		}
 		if s.blocks(s.held[0]) {
 			break
+		}
+		if p := s.held[0]; p.readsFirst {
+			p.readsFirst, s.held, s.aside = false, s.held[1:], append(s.aside, p)
+			released = append(released, n.readEdges(s, p, edges(&p.io)))
+			continue
 		}
 		if merge {
 			s.merge()
