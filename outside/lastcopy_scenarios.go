@@ -81,18 +81,24 @@ func moveLosesTargets(t *trial) {
 		t.inflict("resume", source)
 		t.sleep(time.Duration(t.random.Int64N(int64(2 * time.Second))))
 	}
-	t.await("the move", func() bool { return !slices.Contains(v.units()[0].Copies, source) })
+	offered := func() bool {
+		said := fmt.Sprint(t.status())
+		return strings.Contains(said, "node accept-loss "+source) || strings.Contains(said, "node use-aside "+source)
+	}
+	t.await("the move", func() bool {
+		// During a pause the new copy may be let go on alone. If that one is then wiped, the unit rightly waits, and the source must still be whole.
+		if u := v.units()[0]; u.Degraded && u.Copies[1] == source && slices.Contains(wiped, u.Copies[0]) && offered() {
+			v.goBack(source)
+		}
+		return !slices.Contains(v.units()[0].Copies, source)
+	})
 	// Either way the data must be on two disks. A move can end while the partner is being refilled, and the source then keeps a spare.
 	if u := v.units()[0]; !u.Degraded {
 		t.inflict("wipe", source, u.Copies[0])
 	} else {
 		t.expect(slices.Contains(wiped, u.Copies[1]), "the only copy has left, and its partner, which kept its disk, is behind: %v", u)
 		t.between("wipe", "start", u.Copies[0])()
-		offered := func() bool { // as a spare, or as a copy that is set aside if the partner was wiped only after the move
-			said := fmt.Sprint(t.status())
-			return strings.Contains(said, "node accept-loss "+source) || strings.Contains(said, "node use-aside "+source)
-		}
-		if !t.within(recovery/6, t.whole) {
+		if !t.within(recovery/6, t.whole) { // the copy is a spare, or set aside if the partner was wiped only after the move
 			t.expect(t.within(recovery/2, offered), "status does not offer the copy on %s: %+v", source, t.status())
 			v.goBack(source)
 		}
