@@ -13,10 +13,11 @@ A unit could stay on one copy for two or three times as long as promised.
 Each report names the process that it measured, so that word from before a restart is not taken for the start of a refill.
 
 **What failed.** At first that word went in one report only. An independent tester (a model) still saw the wait restart in 2 rounds of 95: the leader reads only the latest report, and can miss one.
+The second form had `status` show such a copy as running, which `TestSeeds` caught. The word is now marked as stopped.
 
 **Test.** `TestProgressIsReportedWhenItHappensAndOnlyThen` fails without either half. The scenario with narrow ports failed before the fix, and held in 4 runs of 4 after it.
 
 **The scenario was wrong too.** Its 20 s included the time to write 512 MiB, which is up to the machine's disk: at 40 MiB/s a correct system fails it. It now looks 15 s after the server has stopped growing.
 The old wait left at most 17 s for that, as the copy takes 2.6 s at `copy-rate-server`. Its check that nothing moves now always comes after `rebuild-after`.
 
-**Cost.** `status` lists a copy that keeps failing, and its server keeps a share of the rack's copying rate. Speed was not measured.
+**Cost.** Reports list the copies that keep failing. Speed was not measured.

@@ -89,6 +89,12 @@ func moveLosesTargets(t *trial) {
 		// During a pause the new copy may be let go on alone. If that one is then wiped, the unit rightly waits, and the source must still be whole.
 		if u := v.units()[0]; u.Degraded && u.Copies[1] == source && slices.Contains(wiped, u.Copies[0]) && offered() {
 			v.goBack(source)
+			t.await("two copies", func() bool { return !v.units()[0].Degraded })
+			for _, name := range t.named("server") { // a copy that is set aside keeps its server from taking the unit
+				if strings.Contains(fmt.Sprint(t.status()), "node discard-aside "+name) {
+					t.do("node", "discard-aside", name, "--yes")
+				}
+			}
 		}
 		return !slices.Contains(v.units()[0].Copies, source)
 	})

@@ -138,6 +138,8 @@ type CopyProgress struct {
 	Sent, Left int64 // bytes
 	// Compared is set once every difference has been found, so that Left is all there is.
 	Compared bool `cbor:",omitempty"`
+	// Stopped means that the last attempt has failed, and that this is what it left.
+	Stopped bool `cbor:",omitempty"`
 }
 
 // Wait names a current copy that may not serve yet.

@@ -3,6 +3,7 @@ package manager
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -85,7 +86,7 @@ func (m *Manager) takeReport(now time.Duration, from cluster.Credential, encoded
 		if n.Role == cluster.Server {
 			m.noteGeneration(s, report.Status.Generation)
 			reply.Logged = m.takeFloors(s, n.ID, report.Status.Floors)
-			reply.CopyRate = m.copiers.share(now, &n.Node, len(report.Status.Copies) > 0, s.Settings())
+			reply.CopyRate = m.copiers.share(now, &n.Node, slices.ContainsFunc(report.Status.Copies, func(c wire.CopyProgress) bool { return !c.Stopped }), s.Settings())
 		}
 	})
 	return reply, code

@@ -123,7 +123,7 @@ func (b *Planner) copying() []Move {
 	for _, n := range b.nodes(cluster.Server) {
 		for _, c := range b.said(n).Copies {
 			switch u := b.state.Unit(c.Unit); {
-			case u == nil || u.Primary != n.ID:
+			case u == nil || u.Primary != n.ID || c.Stopped:
 			case c.Move && c.To == u.Target:
 				progress[c.Unit] = c
 			case !c.Move && u.Degraded:

@@ -25,7 +25,9 @@ func (l *Learner) leaveWord() {
 	if l.p.lastWords == nil {
 		l.p.lastWords = map[cluster.NodeID]wire.CopyProgress{}
 	}
-	l.p.lastWords[l.f.id] = l.progress()
+	word := l.progress()
+	word.Stopped = true
+	l.p.lastWords[l.f.id] = word
 }
 
 // reportCopies lists each learner once, and says whether there was any.
