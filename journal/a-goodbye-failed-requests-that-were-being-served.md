@@ -12,4 +12,4 @@
 
 **Cost.** One atomic count for each piece and two for each write, which was not measured. A client that has said goodbye keeps the volume for as long as its requests are being served.
 
-**What remains.** As before, the front end closes the socket 30 s after it starts to wait for the last replies to a client that has said goodbye. Our first tests met that limit, with 64 MiB at 2 MiB/s.
+Our first tests met [an older limit](goodbye-cut-a-long-backlog-short.md), with 64 MiB at 2 MiB/s.

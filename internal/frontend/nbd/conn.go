@@ -15,7 +15,7 @@ import (
 	"causeway/internal/frontend/nbd/proto"
 )
 
-// lingerTimeout bounds the wait for the replies to a client that has said goodbye.
+// lingerTimeout bounds the wait for each next reply to a client that has said goodbye.
 const lingerTimeout = 30 * time.Second
 
 // conn is a connection in the transmission phase. It has two goroutines: one
@@ -112,10 +112,12 @@ func (c *conn) holding() charge {
 
 // linger waits until every request has been answered.
 func (c *conn) linger(ctx context.Context) {
-	defer time.AfterFunc(lingerTimeout, c.hangUp).Stop()
+	patience := time.AfterFunc(lingerTimeout, c.hangUp)
+	defer patience.Stop()
 	for c.holding().requests > 0 {
 		select {
 		case <-c.freed:
+			patience.Reset(lingerTimeout)
 		case <-ctx.Done():
 			return
 		}

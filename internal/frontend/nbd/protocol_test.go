@@ -319,7 +319,7 @@ func TestGoodbyeClosesTheExportAtOnceAndStillAnswers(t *testing.T) {
 				t.Errorf("got cookie %d, want %d", cookie, want)
 			}
 		}
-		c.wantHangUp(28 * time.Second)
+		c.wantHangUp(30 * time.Second)
 		time.Sleep(time.Minute) // for the third, which nobody hears of
 	})
 }
