@@ -97,7 +97,7 @@ func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, h
 }
 
 func releasedFrom(v admin.Volume, how admin.Releasing) string {
-	if how.NoBar && v.Restricted {
+	if how.NoBar && (v.Restricted || v.UnlistedSharers) {
 		return some(append(distinct(slices.Concat(writersOf(v), v.Away, v.Outdated)), "any client from before the restore"))
 	}
 	if how.NoBar {
@@ -246,13 +246,22 @@ func (a *app) printOwnership(v admin.Volume) {
 	a.printBarred(v)
 }
 
+// vouchedFor names the plain clients that a restore lets write.
+func vouchedFor(v admin.Volume) string {
+	clients := v.Vouched
+	if v.VouchedGuest != "" {
+		clients = slices.Concat([]string{"the guest of " + v.VouchedGuest + " (but no tool with that identity)"}, clients)
+	}
+	return cmp.Or(some(clients), "none")
+}
+
 func (a *app) printBarred(v admin.Volume) {
 	if len(v.Barred) > 0 {
 		a.printf("Barred from writing: %s. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n", some(v.Barred), v.Name)
 	}
 	if v.Restricted {
 		a.printf("Since the managers were restored, the only plain clients that may write are: %s. Once another has unmounted the volume, run `causeway volume readmit %s IDENTITY`. "+
-			"Once all have, `causeway volume release %[2]s --no-bar` ends this.\n", cmp.Or(some(v.Vouched), "none"), v.Name)
+			"Once all have, `causeway volume release %[2]s --no-bar` ends this.\n", vouchedFor(v), v.Name)
 	}
 	if len(v.Outdated) > 0 {
 		a.printf("Outdated, since another wrote after they opened the volume, or they had an earlier one of its name: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",

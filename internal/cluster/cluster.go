@@ -135,15 +135,17 @@ type Description struct {
 	// LastWriter is the last owner's identity. A unit that knows a generation above Accounted has had a later writer.
 	LastWriter string     `cbor:",omitempty"`
 	Accounted  Generation `cbor:",omitempty"`
-	Dates      Dates      `cbor:",omitzero"`
-	Clients    Clients    `cbor:",omitzero"`
-	Series     Series     `cbor:",omitempty"`
+	// GuestsOnly means that an earlier restore has left the volume to LastWriter's guests, and not to its other clients.
+	GuestsOnly bool    `cbor:",omitempty"`
+	Dates      Dates   `cbor:",omitzero"`
+	Clients    Clients `cbor:",omitzero"`
+	Series     Series  `cbor:",omitempty"`
 }
 
 // Clients is what a restore must know of a volume's plain clients and guests, besides its last writer.
 type Clients struct {
 	// Listed has a shared volume's outdated clients, and the guests that have taken their places.
-	// Of any other volume it has the guests that are not outdated. Complete means that none is missing.
+	// Of any other volume it has the guests. Complete means that none is missing, but for outdated ones that an earlier restore did not know.
 	Listed   []Remembered `cbor:",omitempty"`
 	Complete bool         `cbor:",omitempty"`
 	// Restricted means that a restore has left a shared volume only to the identities in Vouched.

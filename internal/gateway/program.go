@@ -19,6 +19,8 @@ const endedKept = 16
 // errUnknownProcess is why a client of a Unix socket may need a tag. The manual promises such clients that they are told apart without one.
 var errUnknownProcess = errors.New("this attach cannot tell the client's process from others, since it is in another PID namespace and Linux is older than 6.9: run both in one namespace, or open VOLUME/TAG")
 
+var errRestored = errors.New("the managers were restored, so its connection was closed: it must connect again")
+
 // program is a writer behind an attach, and its registry.
 //
 // On a Unix socket it is one local process, which is known again when it reconnects, by a stored token. On a
@@ -231,6 +233,7 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	found, err := p.a.ask(ctx, wire.Attach{Register: &q})
 	p.noteRecorded(found, err)
 	if err == nil {
+		err = p.hangUpIfRestored(q, found)
 		p.restored.Store(uint64(found.Restored))
 	}
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
@@ -239,6 +242,18 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	return found.Registered, p.a.changeTokens(p.volume.ID, func(list []token) []token {
 		return p.a.withToken(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
 	})
+}
+
+// hangUpIfRestored ends a plain connection to a shared volume if a restore has cost it its generation. A gateway's connections end
+// as it restarts, but here the client would never learn that it must connect again. The log vets its return, as after any lost connection.
+func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
+	if !q.Plain || !q.Shared || q.Since == 0 || found.Registered.Refusal != wire.Outdated || uint64(found.Restored) <= p.restored.Load() {
+		return nil
+	}
+	for _, s := range p.connections() {
+		s.HangUp()
+	}
+	return errRestored
 }
 
 // noteRestore makes a shared volume's socket ask for a new generation before its next write, if a restore has fenced its last.

@@ -39,6 +39,8 @@ type Ownership struct {
 	// Restricted is set while a restore keeps plain clients from writing, except those in Vouched.
 	Restricted bool     `json:"restricted"`
 	Vouched    []string `json:"vouched"`
+	// VouchedGuest is a further identity whose guest may write then, though its other plain clients may not.
+	VouchedGuest string `json:"vouched_guest,omitempty"`
 	// UnlistedSharers means that a shared volume may have writers from before a restore, which Sharers and Away lack.
 	UnlistedSharers bool `json:"unlisted_sharers,omitempty"`
 }
@@ -94,6 +96,7 @@ func describeOwnership(state *placement.State, id cluster.VolumeID, service poli
 	described := Ownership{Sharers: []Writer{}, Barred: list(o.Barred), Released: list(o.Released), Away: list(visitors.Away), Outdated: list(visitors.Outdated)}
 	vouched, restricted := state.Vouched(id)
 	described.Vouched, described.Restricted, described.UnlistedSharers = list(vouched), restricted, state.HasUnlistedSharers(id)
+	described.VouchedGuest = state.VouchedGuest(id)
 	if o.Owner == nil {
 		described.Sharers = each(o.Writers, describe)
 		return described

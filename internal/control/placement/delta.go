@@ -145,7 +145,8 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 
 func (s *State) description(v *volume) cluster.Description {
 	o := &v.Ownership
-	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, LastWriter: s.lastWriterOf(v), Accounted: o.accounted(), Dates: v.Dates, Series: v.Series}
+	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, Accounted: o.accounted(), Dates: v.Dates, Series: v.Series}
+	d.LastWriter, d.GuestsOnly = s.lastWriterOf(v)
 	d.Clients = s.describeClients(v)
 	if v.Trash != nil {
 		d.InTrash, d.Trashed, d.TrashedAt = true, v.Trash.Epoch, v.Trash.Wall

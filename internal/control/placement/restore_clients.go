@@ -50,6 +50,9 @@ func (r *restoration) doubtClients() {
 		r.editRoster(v.Name, func(visits roster) roster {
 			return visits.forget(func(e visit) bool { return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) })
 		})
+		if r.sharing[v.ID].GuestsOnly && u.Last != "" { // as if one of its guests had been the first to write
+			u.First, u.Last = &firstWriter{Identity: u.Last}, ""
+		}
 	}
 	r.p.Unlisted = slices.SortedFunc(maps.Values(all), func(a, b *unlisted) int { return strings.Compare(a.Name, b.Name) })
 	if slices.ContainsFunc(r.p.Volumes, func(v *volume) bool { _, restricted := r.Vouched(v.ID); return restricted }) {

@@ -91,6 +91,11 @@ func (u *unlisted) refuses(q *wire.Register) bool {
 	return !u.First.Plain
 }
 
+// sparesGuestsOf reports whether the roster alone decides about the guests of an identity that may be outdated.
+func (u *unlisted) sparesGuestsOf(identity string) bool {
+	return u.GuestsListed && u.First != nil && u.First.Identity == identity
+}
+
 func (u *unlisted) clear(identity string) {
 	if u != nil {
 		u.Cleared = distinct(append(slices.Clone(u.Cleared), identity))
@@ -128,15 +133,18 @@ func (t *txn) forgetWriter(v *volume) {
 
 // lastWriterOf returns the identity that a restore may leave a volume to, if any. It is the
 // last writer's, unless another client is outdated or may be, and could return with that identity.
-func (s *State) lastWriterOf(v *volume) string {
+// If an earlier restore doubts only those of its clients that are no guests, the next one does just the same.
+func (s *State) lastWriterOf(v *volume) (identity string, guestsOnly bool) {
 	last := cluster.Writer{Identity: v.LastWriter, Untagged: v.Ownership.Owner == nil || v.Ownership.Owner.Untagged}
 	outdated := func(e visit) bool {
 		return e.outdatedOn(v.ID) && (e.Identity == last.Identity || last.MayHaveMovedFrom(e.Identity))
 	}
-	if s.unlistedOn(v.Name).mayBeOutdated(v.LastWriter) || slices.ContainsFunc(s.p.Rosters[v.Name], outdated) {
-		return ""
+	u := s.unlistedOn(v.Name)
+	doubted := u.mayBeOutdated(v.LastWriter)
+	if doubted && !u.sparesGuestsOf(v.LastWriter) || slices.ContainsFunc(s.p.Rosters[v.Name], outdated) {
+		return "", false
 	}
-	return v.LastWriter
+	return v.LastWriter, doubted
 }
 
 // HasUnlistedSharers reports whether a shared volume may have writers from before a restore that a release has yet to stop.
@@ -183,10 +191,25 @@ func (s *State) Vouched(id cluster.VolumeID) (identities []string, restricted bo
 	if u.Last != "" {
 		identities = append(identities, u.Last)
 	}
-	if first := u.First; first != nil && (first.Plain || first.Guest) && !v.Shared {
+	if first := u.First; first != nil && first.Plain && !v.Shared {
 		identities = append(identities, first.Identity)
 	}
 	return distinct(append(identities, u.Cleared...)), true
+}
+
+// VouchedGuest returns the identity, if any, whose guest a restore lets write while it keeps the other plain clients of that identity out.
+func (s *State) VouchedGuest(id cluster.VolumeID) string {
+	v := s.volumes[id]
+	if v == nil || v.Shared || !s.keepsUnlistedOut(v) {
+		return ""
+	}
+	u := s.unlistedFor(v)
+	for _, e := range s.p.Rosters[v.Name] {
+		if e.Guest && u.mayBeOutdated(e.Identity) && u.sparesGuestsOf(e.Identity) {
+			return e.Identity
+		}
+	}
+	return ""
 }
 
 // accounted returns the highest generation that the volume's units can know while its writers are as the log has them.

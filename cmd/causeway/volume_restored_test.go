@@ -1,0 +1,28 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"causeway/internal/control/admin"
+)
+
+func TestEitherReleaseOfARestoredSharedVolumeHasSomethingToDo(t *testing.T) {
+	var v admin.Volume
+	v.Shared, v.UnlistedSharers = true, true
+	for _, how := range []admin.Releasing{{}, {NoBar: true}} {
+		if from := releasedFrom(v, how); !strings.Contains(from, "before the restore") {
+			t.Errorf("with %+v it is released from %q", how, from)
+		}
+	}
+}
+
+func TestAGuestThatMayWriteAfterARestoreIsNamedAsAGuest(t *testing.T) {
+	var v admin.Volume
+	v.Restricted, v.VouchedGuest, v.Vouched = true, "/vm", []string{"/desk"}
+	var out strings.Builder
+	(&app{stdout: &out}).printBarred(v)
+	if !strings.Contains(out.String(), "the guest of /vm") || !strings.Contains(out.String(), "/desk") {
+		t.Errorf("it prints %q", out.String())
+	}
+}

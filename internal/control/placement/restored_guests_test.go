@@ -1,0 +1,80 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"causeway/internal/cluster/wire"
+)
+
+func TestAReleaseAfterARestoreKeepsAnOutdatedGuest(t *testing.T) {
+	for name, next := range map[string]string{"its next run": "/vm", "another guest": "/other"} {
+		for restores := range 3 {
+			f := withVolume(t, false, 1)
+			backup := f.Snapshot()
+			f.freeze(1)
+			crashed := f.arrive(next, asRun(2))
+			f.expect("the write of "+name, crashed.write(), 0)
+			crashed.end(false)
+			for range restores {
+				f.restore(backup, f.writtenBy(f.disks(), 1))
+			}
+			f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+			f.mustTurn(next, asRun(3))
+			f.expect("the run that was outdated by "+name, f.arrive("/vm", asRun(1)).answer.Refusal, wire.Interrupted)
+		}
+	}
+}
+
+// restoredGuest returns a volume whose guest has written after a restore, and has been saved or shut down.
+func restoredGuest(t *testing.T) (f *fixture, backup []byte) {
+	f = withVolume(t, false, 1)
+	backup = f.Snapshot()
+	f.mustTurn("/vm", asRun(1))
+	f.arrive("/vm", asTool) // the restore does not learn of it
+	f.restore(backup, f.writtenBy(f.disks(), 1))
+	f.mustTurn("/vm", asRun(2))
+	return f, backup
+}
+
+func TestLaterRestoresLeaveAVolumeToItsGuestAndNotToAToolOfItsTag(t *testing.T) {
+	for _, newBackup := range []bool{true, false} {
+		f, backup := restoredGuest(t)
+		for range 2 {
+			if newBackup {
+				backup = f.Snapshot()
+			}
+			f.restore(backup, f.writtenBy(f.disks(), 1))
+			f.expect("the tool", f.arrive("/vm", asTool).answer.Refusal, wire.Unlisted)
+			f.expect("another guest", f.arrive("/other", asRun(9)).answer.Refusal, wire.Unlisted)
+		}
+		f.mustTurn("/vm", asRun(3))
+		f.expect("the tool, after the guest's write", f.arrive("/vm", asTool).answer.Refusal, wire.Unlisted)
+	}
+}
+
+func TestALaterRestoreKeepsOutAGuestAfterWhichAnotherWrote(t *testing.T) {
+	for _, saved := range []bool{true, false} {
+		f, backup := restoredGuest(t)
+		d := f.disks()
+		f.mustTurn("ws", asProcess)
+		if saved {
+			d = f.disks()
+		}
+		f.restore(backup, f.writtenBy(d, f.p.Generation))
+		f.expect("the guest", f.arrive("/vm", asRun(3)).answer.Refusal, wire.Unlisted)
+	}
+}
+
+func TestARestoreVouchesForNoIdentityWhoseToolItRefuses(t *testing.T) {
+	f, _ := restoredGuest(t)
+	f.expect("the tool", f.arrive("/vm", asTool).answer.Refusal, wire.Unlisted)
+	if all, restricted := f.Vouched(1); len(all) > 0 || !restricted || f.VouchedGuest(1) != "/vm" {
+		t.Errorf("it vouches for %q and the guest of %q, and restricted is %t", all, f.VouchedGuest(1), restricted)
+	}
+	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+	if all, _ := f.Vouched(1); !slices.Equal(all, []string{"/vm"}) || f.VouchedGuest(1) != "" {
+		t.Errorf("after a readmission it vouches for %q and the guest of %q", all, f.VouchedGuest(1))
+	}
+	f.mustTurn("/vm", asTool)
+}
