@@ -13,7 +13,7 @@ Where no description lists the guests, as for a name whose volume was destroyed,
 
 **Test.** `placement` `TestAWriteAfterARestoreOutdatesTheOtherClientsOfItsIdentity` and `TestAWriteAfterARestoreOutdatesTheGuestsOfADestroyedNamesake`. `TestAGuestReconnectsAndStartsAgainAfterARestore` guards plain use. The tester's script passes in all four forms.
 
-**Cost.** After a restore, a tool needs `volume readmit` once a guest with its tag and a start has written. So does a client with a certificate and no tag, once that certificate's socket has. If the identity was not readmitted, its guest needs that after a second restore.
+**Cost.** After a restore, a tool needs `volume readmit` once a guest with its tag and a start has written. So does a client with a certificate and no tag, once that certificate's socket has. Its guest needed that after a second restore too, which was [fixed later](second-restore-shut-out-a-guest.md).
 On a volume that is made under a name from before the restore, so does the first guest's second start. The catalog has about 100 bytes more for each listed guest. Speed was not measured.
 
 **Its limit.** A guest that opened so late that no server saved it, and that wrote nothing, is unknown. That is the README's known issue of a change that no server could save.

@@ -12,7 +12,7 @@ import (
 // But the first one's old gateway cannot say that it still has the connection. So a visit records how late it was
 // known to be open. That only rises, so no other handshake can undo it, and it only makes the log slower to forget the visit.
 
-// maxElsewhere bounds the questions of one handshake, however many connections share its tag.
+// maxElsewhere bounds the questions of one handshake, however many connections share its tag. The rest are taken for open.
 const maxElsewhere = 8
 
 // opened returns the generation that the visit's connection first had.
@@ -34,8 +34,12 @@ func (t *txn) noteKept(v *volume, q *wire.Register, granted cluster.Generation) 
 		if slices.Contains(q.Open, e.Generation) {
 			r[i].Seen = max(e.Seen, granted)
 		}
-		if !own.beside(r[i]) && len(ask) < maxElsewhere {
+		switch {
+		case own.beside(r[i]):
+		case len(ask) < maxElsewhere:
 			ask = append(ask, e.Writer)
+		default:
+			r[i].Seen = granted
 		}
 	}
 	return ask

@@ -431,10 +431,16 @@ func (t *txn) readmit(c *Readmit) error {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
 	t.editRoster(v.Name, func(r roster) roster {
+		// A run whose place a later one has taken shuts out only itself, and may only be frozen. So both stay.
+		staying := slices.Clone(r).forget(outdated)
+		succeeded := func(e visit) bool {
+			return e.Identity == c.Identity && e.Start != 0 && staying.succeeded(e) && !t.before(5)
+		}
+		followed := slices.ContainsFunc(r, succeeded)
 		return r.forget(func(e visit) bool {
 			// A guest that was not shut out is not what the operator speaks for. It may be saved, and the next write must outdate it.
-			kept := e.Start != 0 || e.Guest && e.current() && !barred && !t.before(5)
-			return outdated(e) || e.Identity == c.Identity && t.lost(e) && !kept
+			kept := e.Start != 0 || e.Guest && e.current() && (!barred || followed) && !t.before(5)
+			return outdated(e) && !succeeded(e) || e.Identity == c.Identity && t.lost(e) && !kept
 		})
 	})
 	unknown.clear(c.Identity)

@@ -76,6 +76,11 @@ func TestAWriteAfterARestoreOutdatesTheOtherClientsOfItsIdentity(t *testing.T) {
 				t.Errorf("%s may write after %d restores", name, restores)
 			}
 			f.must(Command{Readmit: &Readmit{Name: "v", Identity: c.identity}})
+			if name == "a frozen run" { // its next run has taken its place, so the guest comes back only with a new start
+				f.expect(name+", readmitted", f.arrive(c.identity, c.returns).answer.Refusal, wire.Interrupted)
+				f.mustTurn(c.identity, asRun(3))
+				continue
+			}
 			f.expect(name+", readmitted", f.turn(c.identity, c.returns), 0)
 		}
 	}

@@ -275,8 +275,12 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 		}
 		w.Generation = a.Generation
 		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID}
-		if at >= 0 && !t.before(5) {
+		switch {
+		case t.before(5):
+		case at >= 0:
 			own.First = r[at].opened()
+		case q.Plain && q.Since != 0: // its visit was merged or forgotten, so it may have opened before any other
+			own.First = 1
 		}
 		return append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 	})
