@@ -69,6 +69,9 @@ func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, h
 			return err
 		}
 	}
+	if left := sharedWith(volumes, meant); len(left) > 0 {
+		a.notef("Warning: a shared volume has no owner, so %s may still write to %s. `causeway volume release NAME` takes one from all of its writers.\n", owner, some(left))
+	}
 	volumes = slices.DeleteFunc(volumes, func(v admin.Volume) bool { return !owned(v) })
 	if len(volumes) == 0 {
 		return a.emit(volumes, func() { a.printf("%s owns no volume, so there was nothing to release.\n", owner) })
@@ -94,6 +97,16 @@ func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, h
 			a.printReleased(v, owner)
 		}
 	})
+}
+
+// sharedWith names the shared volumes that have such a writer, or may have one that a restore has forgotten.
+func sharedWith(volumes []admin.Volume, meant func(identity string) bool) (names []string) {
+	for _, v := range volumes {
+		if v.Shared && (v.UnlistedSharers || slices.ContainsFunc(slices.Concat(writersOf(v), v.Away), meant)) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
 }
 
 func releasedFrom(v admin.Volume, how admin.Releasing) string {

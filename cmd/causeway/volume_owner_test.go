@@ -24,3 +24,23 @@ func TestEndingTheSharingNamesWhomToReadmit(t *testing.T) {
 		t.Errorf("it prints %q", out.String())
 	}
 }
+
+func TestAReleaseByOwnerFindsTheSharedVolumesThatItLeaves(t *testing.T) {
+	var volumes []admin.Volume
+	for _, c := range []struct {
+		name string
+		has  admin.Ownership
+	}{
+		{"open", admin.Ownership{Sharers: []admin.Writer{{Identity: "lost"}}}},
+		{"away", admin.Ownership{Away: []string{"lost"}}},
+		{"restored", admin.Ownership{UnlistedSharers: true}},
+		{"others", admin.Ownership{Sharers: []admin.Writer{{Identity: "other"}}}},
+		{"owned", admin.Ownership{Owner: &admin.Writer{Identity: "lost"}}},
+	} {
+		volumes = append(volumes, admin.Volume{Name: c.name, Shared: c.has.Owner == nil, Ownership: c.has})
+	}
+	got := sharedWith(volumes, func(identity string) bool { return identity == "lost" })
+	if want := "open away restored"; strings.Join(got, " ") != want {
+		t.Errorf("it finds %q, and not %q", got, want)
+	}
+}
