@@ -427,7 +427,7 @@ func TestAQuickFlapNeverPassesForCalm(t *testing.T) {
 func TestAPeerThatIsBehindOnOneConnectionIsNotGoneRound(t *testing.T) {
 	simulate(t, 3, 6, func(t *testing.T, f *fleet) {
 		f.nodes["s1"].Handle(wire.KindIO, func(r *link.Request) {
-			time.Sleep(50 * ms)
+			f.holdReader(50 * ms)
 			echo(r)
 		})
 		f.linkUp()
