@@ -179,7 +179,7 @@ type Chunk struct {
 	Round uint64
 	// Sums has the checksums that the primary knows for Bad, by which a stale copy's blocks can be recognised. It may be nil.
 	Sums *[cluster.ChunkSize / cluster.BlockSize]uint32
-	// Proofs are the primary's for Bad, by version. The copy keeps them while it misses those blocks.
+	// Proofs are the current copies' for Bad, by version. The copy keeps them while it misses those blocks.
 	Proofs []Proof `cbor:",omitempty"`
 }
 

@@ -59,8 +59,8 @@ func SentProofs(stored []store.Proof) (proofs []wire.Proof) {
 	return proofs
 }
 
-// storedProofs returns what a store can keep of some blocks' proofs.
-func storedProofs(sent []wire.Proof, of store.Mask) []store.Proof {
+// StoredProofs returns what a store can keep of some blocks' proofs.
+func StoredProofs(sent []wire.Proof, of store.Mask) []store.Proof {
 	var proofs []store.Proof
 	for _, p := range sent {
 		proofs = append(proofs, store.Proof{Version: store.Version(p.Version), Blocks: p.Blocks})

@@ -111,7 +111,7 @@ func (l *local) hasReached(head cluster.Head) bool {
 // markMissing says what becomes of the blocks that the sender of a chunk could not read.
 // The op's Head is one since which none has been written, or zero if no copy will ever have them.
 func (l *local) markMissing(op *store.Op, c *wire.Chunk) {
-	op.BadSums, op.Proofs = (*store.Sums)(c.Sums), storedProofs(c.Proofs, op.Bad)
+	op.BadSums, op.Proofs = (*store.Sums)(c.Sums), StoredProofs(c.Proofs, op.Bad)
 	if l.hasReached(c.Since) {
 		if !op.Patch {
 			op.Patch, op.Changed = true, store.Span(0, store.ChunkBlocks)

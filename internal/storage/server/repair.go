@@ -210,6 +210,7 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 		m.awaited = m.awaited || !answered && m.u.mayReturn(id)
 	}
 	m.askReplaced(proofs)
+	m.bad.Proofs = replica.StoredProofs(proofs, m.bad.Blocks)
 	m.listed = store.Mask(missing.Blocks).Or(theirs.Missing.Blocks)
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
 	var there store.Mask

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"reflect"
 	"syscall"
 	"testing"
 
@@ -21,7 +22,7 @@ func TestMissingBlocksLastUntilTheyAreReplaced(t *testing.T) {
 			corrupt := &CorruptError{}
 			_ = errors.As(s.Read(1, 0, make([]byte, chunkSize)), &corrupt)
 			got := s.Missing(1, 0)
-			if got.Blocks != want || *corrupt != (CorruptError{Blocks: want}) || !want.Empty() && (got.Since != since || got.Version != 9) {
+			if got.Blocks != want || !reflect.DeepEqual(*corrupt, CorruptError{Blocks: want}) || !want.Empty() && (got.Since != since || got.Version != 9) {
 				t.Fatalf("after %s, %v is missing and a read gives %+v, want %v", after, got, *corrupt, want)
 			}
 			if all := s.Shortfall(1); all.Blocks != inAll || (all.Digest == 0) != (inAll == 0) || s.Reached(1) != reached {

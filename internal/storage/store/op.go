@@ -75,6 +75,8 @@ type CorruptError struct {
 	Lost Mask
 	// Sums has the checksums that are known for Blocks. It is nil if none is.
 	Sums *Sums
+	// Proofs has what another current copy keeps for Blocks. A store's own read gives none.
+	Proofs []Proof
 }
 
 func (e *CorruptError) Error() string {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"reflect"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -120,7 +121,7 @@ func TestBadSectorOfChecksumsCostsOnlyThose(t *testing.T) {
 				for _, m := range []*disk.Mem{m, twin} {
 					s = open(t, m, Options{})
 					holds(t, s, op)
-					if got := badBlocks(s, 0); got != (CorruptError{Blocks: Span(written, perSector-written)}) || m.BrokenSectors() > 0 {
+					if got := badBlocks(s, 0); !reflect.DeepEqual(got, CorruptError{Blocks: Span(written, perSector-written)}) || m.BrokenSectors() > 0 {
 						t.Errorf("%d sectors are still bad, and a read gives %+v", m.BrokenSectors(), got)
 					}
 					for _, chunk := range chunks[1:] {
@@ -179,10 +180,10 @@ func TestZeroedChecksumIsNotALostBlock(t *testing.T) {
 	m := disk.NewMem(1)
 	s := reopened(t, m, write(1, 0, ChunkBlocks, 100), Op{Kind: SetChunk, Unit: 1, Offset: chunkSize, Version: 1, Bad: fullMask})
 	change(t, m, sumsName, overwrite(0, make([]byte, 3*sumSize)))
-	if got := badBlocks(s, 0); got != (CorruptError{Blocks: Span(0, 3)}) {
+	if got := badBlocks(s, 0); !reflect.DeepEqual(got, CorruptError{Blocks: Span(0, 3)}) {
 		t.Errorf("blocks with zeroed checksums read as %+v", got)
 	}
-	if got := badBlocks(s, 1); got != (CorruptError{Blocks: fullMask, Lost: fullMask}) {
+	if got := badBlocks(s, 1); !reflect.DeepEqual(got, CorruptError{Blocks: fullMask, Lost: fullMask}) {
 		t.Errorf("blocks that no copy has read as %+v", got)
 	}
 }
