@@ -16,5 +16,5 @@ Waiting for a catalog to be saved was not tried: it would stop the drain of a se
 **Tests.** `sim` `TestARestoreDoubtsAPairThatWasDownWhileAServerThatIsGoneRan`, `TestARestoreKnowsOfAMoveThatOnlyAServerThatIsGoneOutlived` and `TestARestoreDoubtsAPairWhoseCatalogsLackTheEndOfAMove`.
 The tester's two forms pass on real processes, in one run each.
 
-**Cost.** After `--gone`, a unit waits for `accept-loss` if its two servers went down together before the rest, if it was moving to a server of which no copy is found, or if both its catalogs are older than its last write.
+**Cost.** After `--gone`, a unit waits for `accept-loss` if its two servers went down together before the rest, if it was moving to a server of which no copy is found ([an empty one may do](restore-doubted-a-move-that-had-not-begun.md)), or if both its catalogs are older than its last write.
 A move costs one more sync on each current copy, and an unwritten unit that moves gets a head. One field in catalog format 3. Speed was not measured.

@@ -216,6 +216,9 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 //
 // Before a move can end, the heads of the current copies enter the epoch of the record that it ends in (replica/learner.go).
 // So a catalog either has that record, which names the target, or a later one, or it is older than its own copy's head.
+//
+// A target that lists the unit under that record and has nothing of it has not begun, unless it has deleted the copy since and
+// saved no catalog. It deletes only while two other servers have the unit. With one server gone, one of those is found, and has heard more.
 func (r *restoration) stayed(copies []found) bool {
 	return slices.ContainsFunc(r.contemporaries(copies), func(c found) bool {
 		switch {
@@ -225,7 +228,8 @@ func (r *restoration) stayed(copies []found) bool {
 			return !r.hasCatalog[c.server]
 		case c.Doubts != nil && c.Doubts.Target != "":
 			isTarget := func(o found) bool {
-				return r.Name(o.server) == c.Doubts.Target && (!o.Empty || o.Head != cluster.Head{})
+				unbegun := len(r.gone) == 1 && !o.outOfTouch && o.Standing != nil && o.Standing.Epoch == c.Standing.Epoch
+				return r.Name(o.server) == c.Doubts.Target && (!o.Empty || o.Head != cluster.Head{} || unbegun)
 			}
 			return c.Standing.Epoch >= c.Head.Epoch && slices.ContainsFunc(copies, isTarget)
 		}
