@@ -88,7 +88,7 @@ func (a *app) nodeAcceptLoss() *cobra.Command {
 		list: (*admin.Client).Stuck, act: (*admin.Client).AcceptLoss,
 		none:    "no such unit waits for a decision about %s's copy: `causeway status` names those that do",
 		warning: "this may lose acknowledged writes to %[2]s, under any client that has them open: unmount there first, or it goes on from a cache that no longer fits",
-		done:    "%s now serves its copies of %s. Check the file systems on them. The other copies are set aside: see `causeway status`.",
+		done:    "%s now serves its copies of %s. Check the file systems on them. If other copies were set aside, `causeway status` names them.",
 	})
 }
 
