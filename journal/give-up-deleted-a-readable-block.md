@@ -11,4 +11,4 @@ The files are on the primary, because the other server is usually about to be re
 
 **Test.** `sim` `TestASourceThatIsGivenUpGoesOnlyOnceItsBlocksAreInAFile`. This part was not run on real processes.
 
-**Cost.** Such a copy stays while the primary can write no file. A source that is dead at `give-up` is saved from only if it returns before it is removed.
+**Cost.** Such a copy stays while the primary can write no file. A source that is dead at `give-up` is saved from only if it returns before it is removed, so [its removal asks first](removal-outran-give-up.md).

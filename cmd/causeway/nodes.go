@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -88,6 +89,9 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 			return fmt.Sprintf("%s keeps a spare of %s until each has two current copies: see `causeway status`", name, words.Count(n.Spares, "unit")), false, nil
 		}
 		kept, err := c.Sources(ctx, name)
+		if err == nil && len(kept) == 0 && n.GivenUp && n.Reporting && !strings.Contains(n.State, "disk-failed") {
+			return fmt.Sprintf("%s keeps the copies that were given up until their blocks are saved, which needs their units on two copies: see `causeway status`", name), false, nil
+		}
 		return fmt.Sprintf("%s keeps %s until it can read the blocks that the new copies are missing: see `causeway status`", name, words.Count(len(kept), "unit")), len(kept) == 0, err
 	}
 	s, err := c.Status(ctx)

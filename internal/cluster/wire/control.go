@@ -109,6 +109,8 @@ type Status struct {
 	Damaged bool `cbor:",omitempty"`
 	// Kept is set while it keeps blocks that a resync has overwritten with unreadable ones.
 	Kept bool `cbor:",omitempty"`
+	// Bare is set while a working disk has no copy, not even one that waits to be deleted.
+	Bare bool `cbor:",omitempty"`
 	// DiskHung is set while the disk has work, and has finished none for seconds.
 	DiskHung bool `cbor:",omitempty"`
 	// Unfit names a file system that cannot keep a store's promises, if the server's is one.

@@ -56,11 +56,12 @@ func describeNode(e evidence, n *placement.Node) Node {
 			states = append(states, s.name)
 		}
 	}
-	load := e.State.Load(n.ID)
+	load, declaredLost := e.State.Load(n.ID), n.DiskLost && !n.Failed
 	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Addr: n.Addr,
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
 		Copies: load.Copies, Primaries: load.Primaries, Spares: len(e.State.SpareFor(n.ID)), KeptFiles: said.Kept || n.KeptFiles,
-		Used: said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
+		GivenUp: n.GivenUp && !declaredLost && (!reporting || !said.Bare),
+		Used:    said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
 }
 
 func describeMatrix(e evidence, _ none) (Matrix, error) {

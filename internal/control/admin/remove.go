@@ -34,6 +34,10 @@ func RemovalLoss(n Node, s Status) (loss string) {
 		return fmt.Sprintf("the kept-* files in the folder of %s may be the last good copy of some blocks: "+
 			"copy them elsewhere before its disk goes, and see docs/runbook.md#bad-blocks", n.Name)
 	}
+	if n.GivenUp && n.Copies == 0 { // with copies, it is refused in any case
+		return fmt.Sprintf("%s may have the last good copy of some blocks, in the copies that were given up or in kept-* files in its folder: "+
+			"keep it running until it has deleted those copies, or keep its disk, and see docs/runbook.md#bad-blocks", n.Name)
+	}
 	if n.LastClients > 0 {
 		loss = fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name)
 	}

@@ -199,6 +199,8 @@ type Node struct {
 	Spares int `json:"spares"`
 	// KeptFiles is set if a server had kept-* files at its last report.
 	KeptFiles bool `json:"kept_files,omitempty"`
+	// GivenUp is set from a give-up until the server reports that it has no copy left, or its disk is declared lost.
+	GivenUp bool `json:"given_up,omitempty"`
 }
 
 // Unit says where one unit lives.

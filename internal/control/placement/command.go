@@ -184,6 +184,8 @@ type Reaction struct {
 	Stalls []Stall `cbor:",omitempty"`
 	// KeptFiles replaces those servers' Node.KeptFiles.
 	KeptFiles []Switch `cbor:",omitempty"`
+	// Bare names the servers whose Node.GivenUp ends.
+	Bare []string `cbor:",omitempty"`
 	// Balanced ends a rebalance.
 	Balanced bool `cbor:",omitempty"`
 

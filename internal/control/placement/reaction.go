@@ -21,6 +21,11 @@ func (t *txn) react(r *Reaction) {
 			n.KeptFiles = kept.On
 		}
 	}
+	for _, name := range r.Bare { // nor any of these
+		if n := t.named[name]; n != nil {
+			n.GivenUp = false
+		}
+	}
 	for _, ref := range r.Swap {
 		// Both copies are current, so either may order the writes.
 		if u := t.at(ref); u != nil && !u.Degraded {

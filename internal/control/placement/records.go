@@ -35,6 +35,8 @@ type Node struct {
 	Unheard, Contests bool `cbor:",omitempty"`
 	// KeptFiles is what the server last reported of its kept-* files, for the leaders that never hear from it.
 	KeptFiles bool `cbor:",omitempty"`
+	// GivenUp is set from a GiveUp until the server has reported a bare disk (sources.go).
+	GivenUp bool `cbor:",omitempty"`
 	// Absence is explained in absence.go.
 	Absence *absence `cbor:",omitempty"`
 	// Blamed is set while a server verdict names this server, and Held while an ambiguous one does.

@@ -11,6 +11,9 @@ import (
 // A move finishes even if some blocks could not be read for the new copy, so that
 // the rest of the unit has its two copies. The copy that leaves may be the only
 // one with those blocks, so it stays on its server as one of the unit's Sources.
+//
+// A source that is given up is deleted only once the primary has saved those blocks in a file. Until its server
+// reports a bare disk, nothing shows that this is done, or that the server has no such file itself. So its removal asks first.
 
 // GiveUp deletes a server's copies that are kept as sources. It is refused whole
 // if one of them has changed since the dry run.
@@ -74,6 +77,7 @@ func (t *txn) giveUp(c *GiveUp) error {
 		u := t.Unit(id)
 		t.editDropping(u, func() { u.dropSource(n.ID) })
 	}
+	n.GivenUp = !t.before(5)
 	t.decideAbout(n, ActionGiveUp, fact.Fact{Kind: fact.SourcesGivenUp, Count: len(ids)})
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"causeway/internal/storage/disk"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -50,6 +49,11 @@ func TestWhatProvesASourcesBlocksOutlastsThePrimaryThatKnewIt(t *testing.T) {
 			_, err := s.Admin().Maintenance(s.Context(), s.a, true)
 			s.must(err)
 			s.await("the handover", func() bool { return s.unit().Copies[0] == fresh })
+		},
+		"the new copy restarts, and then both are replaced": func(s *story, c *nbdclient.Client, fresh string) {
+			away(s, c, fresh)
+			s.drainAway(s.a)
+			s.drainAway(fresh)
 		},
 		"both copies are replaced": func(s *story, c *nbdclient.Client, fresh string) {
 			for _, server := range []string{s.a, fresh} {
@@ -123,6 +127,8 @@ func TestAKeptFileThatNoLeaderHeardOfStopsItsServersRemoval(t *testing.T) {
 		}
 		s.giveUpSource(s.b)
 		_, err := s.Admin().Remove(s.Context(), s.b)
-		known.Bug(s.T, known.Sometimes, err == nil, "after give-up, the server is removed with no word of its file")
+		if err == nil || !strings.Contains(err.Error(), "kept-*") {
+			s.Fatalf("after give-up, the removal gives %v", err)
+		}
 	})
 }
