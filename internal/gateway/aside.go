@@ -61,18 +61,45 @@ func (n *numbering) readEdges(s *sequence, p *piece, offsets []int64) *piece {
 // each be refused in turn, and hold the line meanwhile. So the overdue ones are taken out to fail, and the others will stand aside unsent.
 func (s *sequence) stillBad(offset int64) (overdue []*piece) {
 	now := time.Now()
-	inBlock := func(edge int64) bool { return edge/cluster.BlockSize == offset/cluster.BlockSize }
-	s.behind = slices.DeleteFunc(s.behind, func(p *piece) bool {
-		if !slices.ContainsFunc(edges(&p.io), inBlock) {
-			return false
-		}
+	for _, p := range needing(s.behind, offset) {
 		p.readsFirst = now.Before(p.deadline)
 		if !p.readsFirst {
 			overdue = append(overdue, p)
 		}
-		return !p.readsFirst
+	}
+	taken := 0 // overdue is in the same order
+	s.behind = slices.DeleteFunc(s.behind, func(p *piece) bool {
+		if taken == len(overdue) || p != overdue[taken] {
+			return false
+		}
+		taken++
+		return true
 	})
 	return overdue
+}
+
+// suspect takes a write that has timed out. It may have been sent too late to hear that it must await a copy, and so may
+// the next, for as long as they keep coming. So those in line that need the same blocks will stand aside unsent.
+func (s *sequence) suspect(failed *piece) {
+	for _, offset := range edges(&failed.io) {
+		for _, p := range needing(s.held, offset) {
+			p.readsFirst = true
+		}
+	}
+}
+
+// needing returns the writes in a line that need the block at an offset as it is now. Those behind one that covers it do not.
+func needing(line []*piece, offset int64) (found []*piece) {
+	from := offset - offset%cluster.BlockSize
+	inBlock := func(edge int64) bool { return edge/cluster.BlockSize == offset/cluster.BlockSize }
+	for _, p := range line {
+		if slices.ContainsFunc(edges(&p.io), inBlock) {
+			found = append(found, p)
+		} else if p.overlaps(from, from+cluster.BlockSize) {
+			break
+		}
+	}
+	return found
 }
 
 // comeBack has the write sent again, or fails it. Those that it held up go back to the head of the line,

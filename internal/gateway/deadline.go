@@ -104,9 +104,15 @@ func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {
 	// A disk that turns slow in one step looks hung, and its requests are refused, until the servers have seen it finish something.
 	learning := p.began.Add(cluster.StallsAtMost * ds.stallAfter)
 	tooSoon := !p.forwarded && !p.refusedAt.IsZero() && now.Before(learning)
-	unrefused := !p.watch.heldSince.IsZero() && p.refusedAt.Before(learning) && !p.began.Before(p.flow.failedAt)
 	flowServes := !p.forwarded && p.flow.credit.lasts(now) // a forwarded piece's sender counts its own flow's credit
-	return tooSoon || unrefused || flowServes || ds.behind[p.watch.peer].lasts(now) || ds.inTheNetworksQueue(p)
+	return tooSoon || flowServes || ds.behind[p.watch.peer].lasts(now) || ds.inAQueue(p)
+}
+
+// inAQueue reports whether a piece waits at its peer, or on the way there. Unlike credit, that ends when an outage begins.
+func (ds *deadlines) inAQueue(p *piece) bool {
+	learning := p.began.Add(cluster.StallsAtMost * ds.stallAfter)
+	unrefused := !p.watch.heldSince.IsZero() && p.refusedAt.Before(learning) && !p.began.Before(p.flow.failedAt)
+	return unrefused || ds.inTheNetworksQueue(p)
 }
 
 func (ds *deadlines) inTheNetworksQueue(p *piece) bool {

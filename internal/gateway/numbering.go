@@ -173,6 +173,9 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 	for code == wire.TimedOut && len(s.held) > 0 && time.Now().After(s.held[0].deadline) { // they have waited for the same route
 		expired, s.held = append(expired, s.held[0]), s.held[1:]
 	}
+	if code == wire.TimedOut && p.standsAside {
+		s.suspect(p)
+	}
 	released := n.release(s, code == wire.OK)
 	n.mu.Unlock()
 	done(code, header, buf.Buf{})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"causeway/internal/transport/timing"
 )
 
 // Requests before a goodbye are still carried out, but the volume is not free until they end. So they wait for a route only for
@@ -25,7 +27,8 @@ func (e *export) watchParting(usual, still time.Duration, served uint64) {
 		case closed && idle, e.ctx.Err() != nil:
 		case idle, latest != served: // an idle one waits for memory, or for its client to take replies
 			e.watchParting(usual, 0, latest)
-		case still+beatEvery < usual, e.dispatcher.inMovingFlow(&e.ended, time.Now().Add(-usual)):
+		case still+beatEvery < usual, e.dispatcher.inMovingFlow(&e.ended, time.Now().Add(-usual)),
+			still < usual+timing.LongestWait && e.dispatcher.hasQueued(&e.ended):
 			e.watchParting(usual, still+beatEvery, served)
 		default:
 			e.giveUp()
@@ -45,6 +48,19 @@ func (d *dispatcher) inMovingFlow(flag *atomic.Bool, since time.Time) bool {
 			return true
 		}
 		seen[f] = true
+	}
+	return false
+}
+
+// hasQueued reports whether one of a connection's pieces is under way, and in a queue that would spare it at a deadline.
+// Credit does not count: it is measured by the long deadline, so it could keep the volume far into an outage.
+func (d *dispatcher) hasQueued(flag *atomic.Bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for p := range d.pieces.all() {
+		if p.givenUp == flag && !p.awaitsCopy && d.deadlines.inAQueue(p) {
+			return true
+		}
 	}
 	return false
 }

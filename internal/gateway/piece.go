@@ -27,7 +27,7 @@ type piece struct {
 	seeksRoute bool
 	// standsAside is set for a write that ends with Busy if it must await a copy. See numbering.standAside.
 	standsAside bool
-	// readsFirst is set for a write that will stand aside before it is sent. See sequence.stillBad.
+	// readsFirst is set for a write that will stand aside before it is sent. See sequence.stillBad and suspect.
 	readsFirst bool
 	// request is the call that brought a forwarded piece, until the piece has given its memory up. See makeWay.
 	request *link.Request

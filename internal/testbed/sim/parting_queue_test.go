@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/nbdclient"
+)
+
+func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherVolumes(t *testing.T) {
+	const size = 8 * mib
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}, admin.NewVolume{}, func(s *story) {
+		open := func(export string) *nbdclient.Client {
+			c, err := s.tryExport("w1", "g1", export)
+			s.must(err)
+			s.write(c, '1')
+			return c
+		}
+		var others []*nbdclient.Client
+		for i := range 6 {
+			name := fmt.Sprint("other", i)
+			s.create(admin.NewVolume{Name: name, Size: size, UnitSize: size})
+			others = append(others, open(name+"/desk"))
+			defer others[i].Close()
+		}
+		c := open("v/desk/wait")
+		defer c.Close()
+		s.Net.Throttle(s.a, 2*mib)
+		s.Net.Throttle(s.b, 2*mib)
+		for _, other := range others {
+			s.beginWrite(other, 0, size, 'o')
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		outcome := s.beginWrite(c, 0, mib, '2')
+		c.Disconnect(s.Context())
+		s.must(outcome())
+		if took := time.Since(began); took < deadline+2*time.Second {
+			s.Errorf("the write waited only %v, which shows nothing", took)
+		}
+	})
+}
