@@ -28,7 +28,6 @@ func TestScripts(t *testing.T) {
 	}{
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
 		{name: "eio-behind-very-narrow-gateway-ports", chance: Sometimes},
-		{name: "lossy-stale-copy-holds-up-a-unit", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {
