@@ -220,7 +220,10 @@ func TestDeadSectorCostsOneBlock(t *testing.T) {
 		}
 		_, err = s.Admin().GiveUp(s.Context(), s.a, risks)
 		s.must(err)
-		_, err = s.Admin().Remove(s.Context(), s.a)
+		s.await("the removal", func() bool { // it is refused until the server has deleted what was given up
+			_, err = s.Admin().Remove(s.Context(), s.a)
+			return err == nil || !strings.Contains(err.Error(), "given up")
+		})
 		s.must(err)
 		s.must(s.kill(s.a))
 		if n := s.unreadable(c); n != 1 {
