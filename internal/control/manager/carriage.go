@@ -145,6 +145,7 @@ func (c *carrier) note(outcome carried) {
 
 // testCarriage goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
 // A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
+// A refused one does not count: that process has ended, and its failures must not be held against the next.
 func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) carried {
 	quick := make(chan bool, 1)
 	go func() { quick <- l.hasQuickPort(ctx, id) }()
@@ -184,5 +185,5 @@ func (l *leader) hasQuickPort(ctx context.Context, id cluster.NodeID) bool {
 	var stallAfter time.Duration
 	l.View(func(s *placement.State) { stallAfter = s.Settings().StallAfter })
 	awaitQuickPort(ctx, l.peer(id), wire.Allowance(wire.Work{Steps: 1}, stallAfter))
-	return ctx.Err() == nil
+	return ctx.Err() == nil && l.peer(id).Listens(ctx)
 }
