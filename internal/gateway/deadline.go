@@ -13,7 +13,6 @@ import (
 //
 //   - Its peer is heard from and has not refused it, and no piece of its flow has failed since it began. To be sent elsewhere is no refusal.
 //   - This node's port or its peer's has a long queue, which explains any silence, and stalls the peer's own writes.
-//   - It needs a detour, and this node's detours are slow: the queue may be at a relay. A forwarded piece can try another gateway.
 //   - It has been refused, but the servers have not yet had time to tell a slow disk from a hung one. Such refusals never count.
 //   - Its flow has credit, for the time that it has spent on serving requests.
 //   - Its peer has credit, for the time that it has spent on serving them slowly.
@@ -119,7 +118,7 @@ func (ds *deadlines) inTheNetworksQueue(p *piece) bool {
 	if ds.portIsFull {
 		return p.queuesAtFullPort()
 	}
-	return p.lane != nil && (p.lane.BehindQueue() || !p.forwarded && p.lane.BehindSlowDetour())
+	return p.lane != nil && p.lane.BehindQueue()
 }
 
 func later(a, b time.Time) time.Time {

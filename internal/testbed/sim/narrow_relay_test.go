@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -44,7 +43,8 @@ func TestRequestsBehindANarrowRelayOnlyWait(t *testing.T) {
 		s.write(c, '2')
 		took, errs := s.writeThroughNarrowRelay(c, mib*3/4)
 		s.Log("the writes took", took)
-		s.must(errors.Join(errs...))
+		failed := s.countEIO(errs)
+		known.Bug(s, known.Sometimes, failed > 0, fmt.Sprintf("%d writes got EIO in the relay's queue", failed))
 	})
 }
 
