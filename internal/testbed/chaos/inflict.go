@@ -38,9 +38,9 @@ type Target interface {
 	Throttle(node string, rate int64) error
 }
 
-// GreyTarget is a Target whose Fleet has GreyCuts.
+// GreyTarget is a Target that can lose some packets. If its Fleet has GreyCuts, Draw gives it Lossy, LargeOnly and Reject cuts.
 type GreyTarget interface {
-	// Impair begins or ends a Lossy, LargeOnly or Reject cut on what the first
+	// Impair begins or ends such a cut on what the first
 	// of each pair sends to the second. Each beginning has its own end.
 	Impair(pairs [][2]string, kind Kind, on bool) error
 }
@@ -93,7 +93,7 @@ func (s *stage) inflict(ctx context.Context, f Fault) {
 		s.cut(f, 1)
 		wait.Sleep(ctx, f.For)
 		s.cut(f, -1)
-	case Lossy, LargeOnly, Reject:
+	case Lossy, HalfLost, LargeOnly, Reject:
 		s.impair(f, true)
 		wait.Sleep(ctx, f.For)
 		s.impair(f, false)

@@ -20,6 +20,7 @@ const (
 	OneWay    Kind = "one-way"    // from Nodes to Others
 	Flap      Kind = "flap"       // a Cut that comes and goes each Period
 	Lossy     Kind = "lossy"      // a Cut of some packets
+	HalfLost  Kind = "half-lost"  // a Cut of half of the packets
 	LargeOnly Kind = "large-only" // a Cut of large packets
 	Reject    Kind = "reject"     // a Cut that answers with resets
 	Kill      Kind = "kill"       // and start again
@@ -130,6 +131,19 @@ func (s Schedule) WithLostCaches(seed uint64, fleet Fleet, duration time.Duratio
 	for range d.IntN(3) {
 		at := d.between(time.Second, max(duration, 2*time.Second))
 		s = append(s, Fault{At: at, For: min(d.between(time.Second, 20*time.Second), duration-at), Kind: LoseCache, Nodes: d.one(fleet.Servers)})
+	}
+	slices.SortStableFunc(s, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return s
+}
+
+// WithLossyLinks adds some HalfLost cuts, for a GreyTarget. The seed's other faults stay as they are.
+func (s Schedule) WithLossyLinks(seed uint64, fleet Fleet, duration time.Duration) Schedule {
+	d := drawer{Rand: rand.New(rand.NewPCG(seed, 7)), Fleet: fleet}
+	for range 2 + d.IntN(4) {
+		f := Fault{At: d.between(time.Second, max(duration, 2*time.Second)), Kind: HalfLost}
+		f.For = min(d.between(time.Second, 30*time.Second), duration-f.At)
+		f.Nodes, f.Others = d.sides()
+		s = append(s, f)
 	}
 	slices.SortStableFunc(s, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return s

@@ -106,6 +106,9 @@ func (w workstation) excused(schedule Schedule, at time.Duration) bool {
 		if at+2*time.Second < f.At || at > f.At+f.For+aftermath {
 			return false
 		}
+		if f.Kind == HalfLost { // its packets take as long as in a queue, where a request may wait for longer than these clients do
+			return true
+		}
 		if f.Others == nil {
 			return slices.Contains(f.Nodes, w.gateway)
 		}

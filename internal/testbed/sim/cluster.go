@@ -54,6 +54,8 @@ type Cluster struct {
 	names    []string // managers, servers, gateways
 	managers []cluster.Address
 	gateways []cluster.Address
+	// lossy counts the HalfLost cuts of each link, by its sorted ends.
+	lossy map[[2]string]int
 }
 
 type node struct {

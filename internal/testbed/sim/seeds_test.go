@@ -32,13 +32,22 @@ var shapes = []Shape{
 // TestSeeds runs random schedules of faults. For more of them:
 //
 //	go test ./internal/testbed/sim -run TestSeeds -timeout 0 -seed 1000 -seeds 10000
-func TestSeeds(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+func TestSeeds(t *testing.T) { runSeeds(t, *seeds, false) }
+
+// The same schedules, while some links lose half of their packets. It runs a quarter of -seeds.
+func TestLossySeeds(t *testing.T) { runSeeds(t, *seeds/4, true) }
+
+func runSeeds(t *testing.T, count uint64, lossy bool) {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			simulate(t, seed, shapes[seed%uint64(len(shapes))], func(t *testing.T, c *Cluster) {
+				schedule := chaos.Draw(seed, c.Fleet(), *faultsFor).WithLostCaches(seed, c.Fleet(), *faultsFor)
+				if lossy {
+					schedule = schedule.WithLossyLinks(seed, c.Fleet(), *faultsFor)
+				}
 				runSchedule(t, c, chaos.Config{
-					Seed: seed, Schedule: chaos.Draw(seed, c.Fleet(), *faultsFor).WithLostCaches(seed, c.Fleet(), *faultsFor),
+					Seed: seed, Schedule: schedule,
 					Standing: chaos.DrawStanding(seed, c.Fleet()), Lasting: chaos.DrawLasting(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
 				})
 			})

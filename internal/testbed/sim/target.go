@@ -10,6 +10,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/simnet"
 )
 
 // plenty is the size of a disk that is not full.
@@ -45,6 +46,28 @@ func (c *Cluster) Cut(pairs [][2]string, on bool) error {
 		} else {
 			c.Net.Heal(p[0], p[1])
 		}
+	}
+	return nil
+}
+
+// Impair implements chaos.GreyTarget for HalfLost cuts, which act both ways.
+func (c *Cluster) Impair(pairs [][2]string, kind chaos.Kind, on bool) error {
+	if kind != chaos.HalfLost {
+		return fmt.Errorf("the simulation has no %s cut", kind)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lossy == nil {
+		c.lossy = map[[2]string]int{}
+	}
+	for _, p := range pairs {
+		link := [2]string{min(p[0], p[1]), max(p[0], p[1])}
+		if on {
+			c.lossy[link]++
+		} else {
+			c.lossy[link]--
+		}
+		c.Net.Impair(p[0], p[1], simnet.Damage{Loss: 0.5 * float64(min(c.lossy[link], 1))})
 	}
 	return nil
 }
