@@ -10,6 +10,6 @@ where it had been on two within 2 s. That is worse, so we undid it.
 
 The scenario was wrong to demand two current copies at that moment. If it finds one, the partner must be a server that lost its disk. It then erases the only copy, and demands every block back from the partner or from the old server's copy, which `status` must offer: as a spare, or as set aside if the partner's loss came just after the move.
 In 1 run of 64 the scenario could not be played at all: its pause of the source let the new copy go on alone, and it then wiped that one. The unit rightly waited. It now takes the source's copy back, and reads every block.
-An independent tester (a model) found the first replacement too loose. It would have allowed only `use-aside`, but a spare is taken with `accept-loss`.
+An independent tester (a model) found the first replacement too loose. It would have allowed only `use-aside`, but a spare is taken with `accept-loss`. On a second tester's advice the scenario runs just the command that is offered.
 
 **Cost.** None, as the product is unchanged.

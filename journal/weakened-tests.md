@@ -20,5 +20,6 @@ Those that a failed zeroing may have landed in are now also checked together.
 
 Once CI ran `outside`, two of its scenarios had to follow the product. [One demanded too much](only-copy-moved-beside-its-resync.md) of a drain.
 In `old-log-unheard-partner` a server is killed before it has saved the proof that a lost epoch now needs. It is refused, so the scenario does the restore that the refusal asks for, and then reads everything back as before.
+`old-log-unheard-partner-with-proof` gives the server time to save it, and allows no such refusal.
 
 **Cost.** None to the product, beyond what the linked entries give.

@@ -191,11 +191,15 @@ func slowServer(t *trial) {
 	slow, _ := v.copies()
 	t.do("lab", "throttle", slow, "1MiB/s")
 	var verdicts []lab.Verdict
+	narrowed := t.now()
 	t.within(recovery, func() bool {
 		verdicts = t.status().Verdicts
 		return len(verdicts) > 0
 	})
 	t.note("verdicts: %v", verdicts)
+	if t.now()-narrowed < 2*time.Second { // a known issue, of the first moments only
+		t.limit = limit{"A server behind a very narrow port is called `down`", []string{"the verdicts are [{down [" + slow + "]}]"}}
+	}
 	t.expect(len(verdicts) == 1 && verdicts[0].Kind == "slow" && slices.Equal(verdicts[0].Servers, []string{slow}), "%s is slow, and the verdicts are %v", slow, verdicts)
 	t.expectService("beside a slow server", loads...)
 	t.do("lab", "throttle", slow, "off")

@@ -66,7 +66,8 @@ func moveLosesTargets(t *trial) {
 	v := t.create("v", 1, 8*mib)
 	source, stale := v.copies()
 	t.inflict("kill", stale)
-	v.connect(alice, "g1").fill()
+	c := v.connect(alice, "g1")
+	c.fill()
 	t.do("settings", "set", "copy-rate-server=8MiB")
 	t.do("node", "drain", source, "--no-wait")
 	var wiped []string
@@ -81,14 +82,22 @@ func moveLosesTargets(t *trial) {
 		t.inflict("resume", source)
 		t.sleep(time.Duration(t.random.Int64N(int64(2 * time.Second))))
 	}
-	offered := func() bool {
+	// takeOffer runs the command by which status offers the source's copy, if it does.
+	takeOffer := func() bool {
 		said := fmt.Sprint(t.status())
-		return strings.Contains(said, "node accept-loss "+source) || strings.Contains(said, "node use-aside "+source)
+		for _, verb := range []string{"accept-loss", "use-aside"} {
+			if strings.Contains(said, "node "+verb+" "+source) {
+				c.goodbye() // as the commands demand
+				t.do("node", verb, source, "--yes")
+				return true
+			}
+		}
+		return false
 	}
 	t.await("the move", func() bool {
 		// During a pause the new copy may be let go on alone. If that one is then wiped, the unit rightly waits, and the source must still be whole.
-		if u := v.units()[0]; u.Degraded && u.Copies[1] == source && slices.Contains(wiped, u.Copies[0]) && offered() {
-			v.goBack(source)
+		if u := v.units()[0]; u.Degraded && u.Copies[1] == source && slices.Contains(wiped, u.Copies[0]) && takeOffer() {
+			v.audit("g1")
 			t.await("two copies", func() bool { return !v.units()[0].Degraded })
 			for _, name := range t.named("server") { // a copy that is set aside keeps its server from taking the unit
 				if strings.Contains(fmt.Sprint(t.status()), "node discard-aside "+name) {
@@ -105,8 +114,7 @@ func moveLosesTargets(t *trial) {
 		t.expect(slices.Contains(wiped, u.Copies[1]), "the only copy has left, and its partner, which kept its disk, is behind: %v", u)
 		t.between("wipe", "start", u.Copies[0])()
 		if !t.within(recovery/6, t.whole) { // the copy is a spare, or set aside if the partner was wiped only after the move
-			t.expect(t.within(recovery/2, offered), "status does not offer the copy on %s: %+v", source, t.status())
-			v.goBack(source)
+			t.expect(t.within(recovery/2, takeOffer), "status does not offer the copy on %s: %+v", source, t.status())
 		}
 	}
 	v.audit("g1")

@@ -22,7 +22,8 @@ var logScenarios = []scenario{
 	{"restore-keeps-the-owner", restoreKeepsTheOwner},
 	{"restore-keeps-the-bar", func(t *trial) { barOutlasts(t, t.backUp, func() { t.restore() }) }},
 	{"old-log-keeps-the-bar", func(t *trial) { barOutlasts(t, t.snapshotLog, func() { t.putLogBack(t.named("")...) }) }},
-	{"old-log-unheard-partner", oldLogAndUnheardPartner},
+	{"old-log-unheard-partner", func(t *trial) { oldLogAndUnheardPartner(t, false) }},
+	{"old-log-unheard-partner-with-proof", func(t *trial) { oldLogAndUnheardPartner(t, true) }},
 	{"old-log-shows-one-copy", func(t *trial) { oldLogShowsOneCopy(t, true) }},
 	{"old-log-gateways-know", func(t *trial) { oldLogShowsOneCopy(t, false) }},
 	{"old-log-empties-the-trash", oldLogEmptiesTheTrash},
@@ -191,7 +192,7 @@ func restoreJustAfterACreation(t *trial) {
 }
 
 // The stale copy slept through its partner's writes, and its partner is away when the old log starts.
-func oldLogAndUnheardPartner(t *trial) {
+func oldLogAndUnheardPartner(t *trial, timeToSave bool) {
 	t.up(2, 2)
 	v := t.create("v", 1, mib)
 	c := v.own(alice, "g1")
@@ -200,13 +201,16 @@ func oldLogAndUnheardPartner(t *trial) {
 	t.isolate(stale)
 	c.put(0) // TCP delivers this one to the stale copy after the heal
 	c.put(0)
+	if timeToSave {
+		t.sleep(2 * floorWindow)
+	}
 	t.inflict("kill", newest)
 	t.putLogBack("gateways")
 	t.do("lab", "heal")
 	t.sleep(3 * time.Second)
 	v.look("g2")
 	// A server that was killed before it had saved any proof of the lost end is kept out, and asks for a restore from a new backup.
-	if _, err := t.try("lab", "start", "all"); err != nil && strings.Contains(err.Error(), "take a backup and restore it") {
+	if _, err := t.try("lab", "start", "all"); !timeToSave && err != nil && strings.Contains(err.Error(), "take a backup and restore it") {
 		t.backUp()
 		t.restore()
 	} else {
