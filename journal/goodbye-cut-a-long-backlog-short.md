@@ -6,7 +6,9 @@
 
 **Cause.** The front end waited 30 s in all for the replies after a goodbye.
 
-**Fix.** The 30 s count from the last reply.
+**Fix.** The 30 s count from the last piece of a reply that was sent.
+
+**What failed.** At first they counted from the end of a batch of replies, which can be 64 MiB. An independent tester (a model) was still cut off when it read 1 MiB a second. `TestASlowReaderGetsEveryReplyAfterItsGoodbye` has that.
 
 **Test.** `TestALongBacklogBeforeAGoodbyeIsAnsweredWhileItMoves` fails without the fix. `TestGoodbyeClosesTheExportAtOnceAndStillAnswers` had the old moment of the hang-up, and now demands the new one as exactly.
 

@@ -127,7 +127,12 @@ func (c *conn) linger(ctx context.Context) {
 func (c *conn) send() {
 	batch, to := new(proto.Batch), proto.NewWriter(c.conn, c.procs)
 	to.AwaitRoom = c.awaitRoom
-	step := func() { c.sending.since.Store(c.memory.now()) }
+	step := func() {
+		c.sending.since.Store(c.memory.now())
+		if c.over.Load() {
+			wait.Signal(c.freed) // linger is patient while a large batch moves
+		}
+	}
 	for range c.replied {
 		c.procs.Yield()
 		c.mu.Lock()

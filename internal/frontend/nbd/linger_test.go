@@ -28,3 +28,20 @@ func TestALongBacklogBeforeAGoodbyeIsAnsweredWhileItMoves(t *testing.T) {
 		c.wantHangUp(0)
 	})
 }
+
+func TestASlowReaderGetsEveryReplyAfterItsGoodbye(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		const requests, size = 60, 1 << 20
+		c := r.opened()
+		var b []byte
+		for cookie := range uint64(requests) {
+			b = proto.Header{Command: proto.CmdRead, Cookie: cookie, Length: size}.Append(b)
+		}
+		c.write(proto.Header{Command: proto.CmdDisconnect}.Append(b))
+		for range requests {
+			time.Sleep(time.Second)
+			c.read(16 + size)
+		}
+		c.wantHangUp(0)
+	})
+}
