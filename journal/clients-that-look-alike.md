@@ -15,3 +15,5 @@ Two guests with different tags and no start on one workstation's socket differ t
 
 An independent tester (a model) also saw by reading that a workstation which is put back to a snapshot of its memory reuses write numbers under one generation. A unit would refuse those below its low-water mark, and acknowledge the last few as duplicates without storing them.
 That was not run, and no fix was built. It has no test: the simulation can copy a disk, but not a running process's memory. A unit could tell such a write from a repeat only by keeping a checksum with each number, and the workstation's own cache would be out of date all the same.
+
+**Cost.** No fix, so no cost. [What a fix of each would cost](clients-that-send-the-same-bytes.md), and what four attempts broke, is recorded separately.

@@ -1,6 +1,6 @@
 # A first look for shared blocks counted though it had failed
 
-It was suspected by a model, from reading the store.
+**Found by** an independent tester (a model), by reading the store.
 
 **How it showed.** Only in a test: after one error in the first lap over the data files, the store went on with short looks, and so could be slow to find an older copy that shares some of its blocks.
 

@@ -1,6 +1,7 @@
 # A copy that had just fallen behind inherited another's stall
 
-It was suspected by a model, from reading the planner.
+**Found by** a model, by reading the planner. Whether it was testing or developing then was not recorded.
+The developer (a model) of the first fix showed it in a test, and noted the case of the older copy.
 
 **How it showed.** The log has a server's long stall. Its copies catch up and fall behind again as the leader changes. They were rebuilt within two minutes, and not after `rebuild-after`.
 

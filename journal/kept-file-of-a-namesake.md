@@ -6,7 +6,7 @@ An independent tester (a model) found it by reading the server.
 
 **Cause.** The volume's ID was only in the name's hexadecimal end.
 
-**Fix.** The name has the ID as `volume trash` prints it, and the runbook says to look there. Nothing stops a `dd` to the wrong volume.
+**Fix.** The name has the ID as `volume list --trash` prints it, and the runbook says to look there. Nothing stops a `dd` to the wrong volume.
 
 **Test.** `sim` `TestAKeptFileOfATrashedVolumeStaysAndIsToldFromItsNamesakes`.
 

@@ -1,6 +1,8 @@
 # Requests with no route hold up other volumes' large ones
 
-Fixed for one volume, and for requests that come during an outage. Still open for those that lose their route while they hold the last pool. It was known from the simulation.
+Fixed for one volume, and for requests that come during an outage. Still open for those that lose their route while they hold the last pool.
+
+**Found by** the developers (models) of 54d7575, whose manual gave it as a limit. It was known from the simulation.
 
 **How it showed.** Sixteen connections with one read of 32 MiB each, and no route, filled both pools that a request of over 4 MiB can use. A read of 8 MiB from a healthy volume then waited for their deadline, 15 s.
 

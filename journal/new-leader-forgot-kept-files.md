@@ -1,6 +1,6 @@
 # A new leader let a dead server with `kept-*` files be removed without a question
 
-The developer (a model) who added the question noted the gap.
+**Found by** the developer (a model) who added the question, as a gap in it.
 
 **How it showed.** A drained server with a kept file stops, and the leader changes. `status` no longer named it, and `node remove` did not ask.
 

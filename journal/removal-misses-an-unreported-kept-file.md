@@ -1,6 +1,6 @@
 # `node remove` did not know of a kept file that was never reported
 
-It was suspected by a model, from reading the code. The simulation shows it.
+**Found by** the developer (a model) of [the fix for a new leader](new-leader-forgot-kept-files.md), as what that left open. Another developer (a model) showed it in the simulation.
 
 **How it shows.** A server writes a `kept-*` file, and dies before a leader has its next report. The rebuild lacks the block, so the server stays a source and its removal is refused.
 `give-up` warns that it may have the only copy. After that, `node remove` says nothing of the file. It deletes nothing, but an operator may then wipe the disk.

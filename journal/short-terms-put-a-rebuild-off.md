@@ -1,6 +1,6 @@
 # Short terms put a stalled copy's rebuild off
 
-**Partly open.** The developer (a model) of the [first fix](rebuild-never-started.md) noted the limit.
+**Partly open.** **Found by** the developer (a model) of the [first fix](rebuild-never-started.md), as its limit.
 
 **How it showed.** With a new leader every 8, 12 or 18 s, a copy that made no progress was never rebuilt.
 

@@ -1,6 +1,8 @@
 # Two stalled servers were never rebuilt
 
-The manual admitted it, and a model that reviewed the design listed it. Servers whose stale copies make no progress counted towards the brake, which allows one server of six.
+**Found by** a model that reviewed the design, on paper: the rule was [already written down](stalled-copies.md). An independent tester (a model) then showed it on real processes, once.
+
+**How it showed.** Servers whose stale copies make no progress counted towards the brake, which allows one server of six.
 So with two, neither was rebuilt, and their units stayed on one copy.
 
 **Fix.** The brake is meant for a shared cause, and cannot tell two separate ones from that. But these units are on one copy, so waiting for good is the worse guess.
