@@ -10,6 +10,8 @@
 
 **Test.** `TestAProcessThatHasEndedIsNotFoundLossy` fails without it.
 
-**Cost.** One more bare connection for each test.
+**What failed.** At first a second connection checked that. Over a lossy link it was usually lost, so few failures counted. An independent tester (a model) saw a lossy rack hold clients for up to 15 s where it had been 6, with `EIO`.
+
+**Cost.** None.
 
 **What is left.** A process that was paused accepts connections, so its failures still count for 3 s after it runs again.

@@ -184,6 +184,5 @@ func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) car
 func (l *leader) hasQuickPort(ctx context.Context, id cluster.NodeID) bool {
 	var stallAfter time.Duration
 	l.View(func(s *placement.State) { stallAfter = s.Settings().StallAfter })
-	awaitQuickPort(ctx, l.peer(id), wire.Allowance(wire.Work{Steps: 1}, stallAfter))
-	return ctx.Err() == nil && l.peer(id).Listens(ctx)
+	return awaitQuickPort(ctx, l.peer(id), wire.Allowance(wire.Work{Steps: 1}, stallAfter))
 }

@@ -86,13 +86,15 @@ func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
 }
 
 // awaitQuickPort returns when a machine accepts or refuses a connection in time, or when ctx ends. It looks less often as time passes.
-func awaitQuickPort(ctx context.Context, peer *link.Peer, within time.Duration) {
+func awaitQuickPort(ctx context.Context, peer *link.Peer, within time.Duration) (accepted bool) {
 	for began, answered := time.Now(), false; !answered && wait.Sleep(ctx, time.Since(began)/8); {
 		due := time.Now().Add(within)
 		look, cancel := context.WithDeadline(ctx, due)
-		answered = peer.Listens(look) || time.Now().Before(due)
+		accepted = peer.Listens(look)
+		answered = accepted || time.Now().Before(due)
 		cancel()
 	}
+	return accepted
 }
 
 // speaksFor reports whether the leader has found a server slow, and has yet to hear from it.
