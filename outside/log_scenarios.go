@@ -210,7 +210,8 @@ func oldLogAndUnheardPartner(t *trial, timeToSave bool) {
 	t.sleep(3 * time.Second)
 	v.look("g2")
 	// A server that was killed before it had saved any proof of the lost end is kept out, and asks for a restore from a new backup.
-	if _, err := t.try("lab", "start", "all"); !timeToSave && err != nil && strings.Contains(err.Error(), "take a backup and restore it") {
+	if _, err := t.try("lab", "start", "all"); err != nil && strings.Contains(err.Error(), "take a backup and restore it") {
+		t.expect(!timeToSave, "a server that had time to save its proof was kept out: %v", err)
 		t.backUp()
 		t.restore()
 	} else {

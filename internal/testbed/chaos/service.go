@@ -87,7 +87,7 @@ func checkFailures(run *load.Run, stations []workstation, schedule Schedule, beg
 		for at := time.Duration(0); at < time.Since(began); at += time.Second {
 			s := run.Window(began.Add(at), began.Add(at+time.Second), w.Group)
 			var what string
-			if s.Hangs+s.Dropped > 0 && !w.excused(schedule, at) {
+			if s.Hangs+s.Dropped > 0 && !w.excused(schedule, at, s.Hangs > 0, stations) {
 				what = "a connection hung or ended, though its gateway was running and in reach"
 			} else if errors.Is(s.LastError, nbd.EIO) && s.LongestStall < deadline {
 				what = "EIO came before the deadline"
@@ -101,18 +101,23 @@ func checkFailures(run *load.Run, stations []workstation, schedule Schedule, beg
 	return errors.Join(broken, checkNeverLockedOut(run, stations))
 }
 
-func (w workstation) excused(schedule Schedule, at time.Duration) bool {
+// excused reports whether a fault explains a connection's end. gaveUp says that the client ended it, for want of an answer.
+func (w workstation) excused(schedule Schedule, at time.Duration, gaveUp bool, stations []workstation) bool {
+	isWorkstation := func(name string) bool {
+		return slices.ContainsFunc(stations, func(o workstation) bool { return o.Group == name })
+	}
 	return slices.ContainsFunc(schedule, func(f Fault) bool {
 		if at+2*time.Second < f.At || at > f.At+f.For+aftermath {
 			return false
 		}
-		if f.Kind == HalfLost { // its packets take as long as in a queue, where a request may wait for longer than these clients do
+		ends := slices.Concat(f.Nodes, f.Others)
+		// Its packets take as long as in a queue, where a request may wait for longer than these clients do.
+		if f.Kind == HalfLost && gaveUp && (slices.Contains(ends, w.Group) || !slices.ContainsFunc(ends, isWorkstation)) {
 			return true
 		}
 		if f.Others == nil {
 			return slices.Contains(f.Nodes, w.gateway)
 		}
-		ends := slices.Concat(f.Nodes, f.Others)
 		return slices.Contains(ends, w.Group) && slices.Contains(ends, w.gateway)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
@@ -32,7 +33,13 @@ func (s *story) leaveOneChain() {
 func (s *story) writeThroughNarrowRelay(c *nbdclient.Client, rate int64) ([]time.Duration, []error) {
 	s.Net.Choke("m2", rate)
 	defer s.Net.Choke("m2", 0)
-	return flood(6, func(i int) error { return c.Write(make([]byte, mib), int64(i)*mib) })
+	took, errs := flood(6, func(i int) error { return c.Write(make([]byte, mib), int64(i)*mib) })
+	for i, err := range errs {
+		if err != nil && took[i] < cluster.DefaultSettings().Deadline {
+			s.Errorf("a write gave %v after only %v", err, took[i])
+		}
+	}
+	return took, errs
 }
 
 func TestRequestsBehindANarrowRelayOnlyWait(t *testing.T) {

@@ -220,9 +220,11 @@ func TestDeadSectorCostsOneBlock(t *testing.T) {
 		}
 		_, err = s.Admin().GiveUp(s.Context(), s.a, risks)
 		s.must(err)
-		s.await("the removal", func() bool { // it is refused until the server has deleted what was given up
-			_, err = s.Admin().Remove(s.Context(), s.a)
-			return err == nil || !strings.Contains(err.Error(), "given up")
+		s.within(30*time.Second, "the removal", func() {
+			s.await("the removal", func() bool { // it is refused until the server has deleted what was given up
+				_, err = s.Admin().Remove(s.Context(), s.a)
+				return err == nil || !strings.Contains(err.Error(), "given up")
+			})
 		})
 		s.must(err)
 		s.must(s.kill(s.a))

@@ -32,13 +32,16 @@ var shapes = []Shape{
 // TestSeeds runs random schedules of faults. For more of them:
 //
 //	go test ./internal/testbed/sim -run TestSeeds -timeout 0 -seed 1000 -seeds 10000
-func TestSeeds(t *testing.T) { runSeeds(t, *seeds, false) }
+func TestSeeds(t *testing.T) { runSeeds(t, *firstSeed, *seeds, false) }
 
 // The same schedules, while some links lose half of their packets. It runs a quarter of -seeds.
-func TestLossySeeds(t *testing.T) { runSeeds(t, *seeds/4, true) }
+func TestLossySeeds(t *testing.T) { runSeeds(t, *firstSeed, *seeds/4, true) }
 
-func runSeeds(t *testing.T, count uint64, lossy bool) {
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+// In this schedule a detour's answer waits out a cut, and requests then lose every route.
+func TestADetourThatWasCutPutsOffNoError(t *testing.T) { runSeeds(t, 493, 1, false) }
+
+func runSeeds(t *testing.T, first, count uint64, lossy bool) {
+	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			simulate(t, seed, shapes[seed%uint64(len(shapes))], func(t *testing.T, c *Cluster) {
