@@ -79,6 +79,9 @@ func TestAWriteAfterARestoreOutdatesTheOtherClientsOfItsIdentity(t *testing.T) {
 			if name == "a frozen run" { // its next run has taken its place, so the guest comes back only with a new start
 				f.expect(name+", readmitted", f.arrive(c.identity, c.returns).answer.Refusal, wire.Interrupted)
 				f.mustTurn(c.identity, asRun(3))
+				f.expect(name+", after a third run", f.arrive(c.identity, c.returns).answer.Refusal, wire.Interrupted)
+				f.mustTurn(c.identity, asTool)
+				f.expect(name+", after a tool", f.arrive(c.identity, c.returns).answer.Refusal, wire.Interrupted)
 				continue
 			}
 			f.expect(name+", readmitted", f.turn(c.identity, c.returns), 0)

@@ -136,12 +136,17 @@ func (t *txn) forgetWriter(v *volume) {
 // If an earlier restore doubts only those of its clients that are no guests, the next one does just the same.
 func (s *State) lastWriterOf(v *volume) (identity string, guestsOnly bool) {
 	last := cluster.Writer{Identity: v.LastWriter, Untagged: v.Ownership.Owner == nil || v.Ownership.Owner.Untagged}
+	r := s.p.Rosters[v.Name]
 	outdated := func(e visit) bool {
+		// A run whose place a later one has taken shuts out only itself. The description lists both, so it still does after a restore.
+		if e.Identity == last.Identity && e.Guest && e.Start != 0 && r.succeeded(e) {
+			return false
+		}
 		return e.outdatedOn(v.ID) && (e.Identity == last.Identity || last.MayHaveMovedFrom(e.Identity))
 	}
 	u := s.unlistedOn(v.Name)
 	doubted := u.mayBeOutdated(v.LastWriter)
-	if doubted && !u.sparesGuestsOf(v.LastWriter) || slices.ContainsFunc(s.p.Rosters[v.Name], outdated) {
+	if doubted && !u.sparesGuestsOf(v.LastWriter) || slices.ContainsFunc(r, outdated) {
 		return "", false
 	}
 	return v.LastWriter, doubted
