@@ -31,7 +31,8 @@ func (r *Replica) awaitsHandover() bool {
 	if !e.due(r.handoverBy) {
 		return true
 	}
-	if !e.rec.Current(old.primary.ID) || !r.trust.trusted || e.Host.DiskStalled() || e.Host.Slow() || e.due(r.handoverBy.Add(e.Host.Settings().StallAfter)) {
+	ails := e.Host.DiskStalled() || e.Host.ProbeHangs() || e.Host.Slow() // so this copy could not serve alone
+	if !e.rec.Current(old.primary.ID) || !r.trust.trusted || ails || e.due(r.handoverBy.Add(e.Host.Settings().StallAfter)) {
 		return false
 	}
 	r.log.propose(Topic{wire.Degrade, wire.Stalled, old.primary.ID}, wire.Claim{Head: r.local.durableHead})

@@ -21,6 +21,7 @@ type server struct {
 	crashedAt time.Time
 	hung      bool // its disk finishes nothing
 	unnoticed bool // that has not lasted long enough to count as stalled
+	probing   bool // only its probe shows that
 	paused    bool // its background tasks wait
 	synced    uint32
 	slow      bool // it has found itself slow, and has said so
@@ -87,7 +88,7 @@ func (p *process) Named(name string) *cluster.Node {
 }
 func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
 func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
-func (p *process) ProbeHangs() bool                      { return false }
+func (p *process) ProbeHangs() bool                      { return p.hung && p.probing }
 func (p *process) DiskStalled() bool                     { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
 func (p *process) HearsLeader() bool                     { return !p.w.leaderless }
 func (p *process) Slow() bool                            { return p.slow }

@@ -33,6 +33,7 @@ import (
 //	exchange S                   swaps the disk with the saved one
 //	hang S, pause S, resume S    stops a disk, or background tasks
 //	hang S unnoticed             the same, but its server does not find the disk stalled
+//	hang S probing               the same, but its probe is known to hang
 //	slow S..., quick S...        what a server says of its speed
 //	disk S roomy|full|spent      how much room it has
 //	hint S [stalled]             a gateway's complaint to a secondary
@@ -123,6 +124,7 @@ func (s *script) do(words []string, verbose bool) {
 		server().disk.content, s.saved[server().id] = s.saved[server().id], server().disk.content
 	case "hang":
 		server().hung, server().unnoticed = true, len(words) > 2
+		server().probing = slices.Contains(words, "probing")
 	case "pause":
 		server().paused = true
 	case "resume":
