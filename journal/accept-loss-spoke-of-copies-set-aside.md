@@ -4,6 +4,8 @@ An independent tester (a model) found it on real processes.
 
 **How it showed, and the cause.** The command always ended with "The other copies are set aside". The sentence was fixed text.
 
-**Fix.** It now says that `status` names any that were. Only the wording changed, and it has no test of its own.
+**Fix.** It now says that `status` names any that were. Only the wording changed.
+
+**Test.** `e2e` `TestAcceptLossDoesNotClaimThatCopiesWereSetAside`.
 
 **Cost.** None.
