@@ -89,13 +89,25 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 			return fmt.Sprintf("%s keeps a spare of %s until each has two current copies: see `causeway status`", name, words.Count(n.Spares, "unit")), false, nil
 		}
 		kept, err := c.Sources(ctx, name)
-		if err == nil && len(kept) == 0 && n.GivenUp && n.Reporting && !strings.Contains(n.State, "disk-failed") {
-			return fmt.Sprintf("%s keeps the copies that were given up until their blocks are saved, which needs their units on two copies: see `causeway status`", name), false, nil
+		if err == nil && len(kept) == 0 {
+			return givenUpProgress(n)
 		}
-		return fmt.Sprintf("%s keeps %s until it can read the blocks that the new copies are missing: see `causeway status`", name, words.Count(len(kept), "unit")), len(kept) == 0, err
+		return fmt.Sprintf("%s keeps %s until it can read the blocks that the new copies are missing: see `causeway status`", name, words.Count(len(kept), "unit")), false, err
 	}
 	s, err := c.Status(ctx)
 	return fmt.Sprintf("%s still holds %s; %s", name, words.Count(n.Copies, "unit"), moveProgress(s)), false, err
+}
+
+// givenUpProgress is the last step of a drain, once a server has no units, spares or sources.
+func givenUpProgress(n admin.Node) (progress string, done bool, err error) {
+	switch {
+	case !n.GivenUp || !n.Reporting || strings.Contains(n.State, "disk-failed"):
+		return "", true, nil
+	case n.Aside > 0: // no wait would empty its disk
+		return "", false, fmt.Errorf("%s has copies of %s set aside, so its drain cannot finish: see `causeway status`, "+
+			"give them up with `causeway node discard-aside %[1]s`, and drain it again", n.Name, words.Count(n.Aside, "unit"))
+	}
+	return fmt.Sprintf("%s keeps the copies that were given up until their blocks are saved, which needs their units on two copies: see `causeway status`", n.Name), false, nil
 }
 
 func (a *app) nodeUndrain() *cobra.Command {

@@ -57,9 +57,10 @@ func describeNode(e evidence, n *placement.Node) Node {
 		}
 	}
 	load, declaredLost := e.State.Load(n.ID), n.DiskLost && !n.Failed
+	spares := len(e.State.SpareFor(n.ID))
 	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Addr: n.Addr,
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
-		Copies: load.Copies, Primaries: load.Primaries, Spares: len(e.State.SpareFor(n.ID)), KeptFiles: said.Kept || n.KeptFiles,
+		Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.SetAside(n.ID)) - spares, KeptFiles: said.Kept || n.KeptFiles,
 		GivenUp: n.GivenUp && !declaredLost && (!reporting || !said.Bare),
 		Used:    said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
 }

@@ -35,8 +35,12 @@ func RemovalLoss(n Node, s Status) (loss string) {
 			"copy them elsewhere before its disk goes, and see docs/runbook.md#bad-blocks", n.Name)
 	}
 	if n.GivenUp && n.Copies == 0 { // with copies, it is refused in any case
+		advice := "keep it running until it has deleted those copies, or keep its disk"
+		if n.Aside > 0 {
+			advice = fmt.Sprintf("it keeps those that are set aside, so run `causeway node discard-aside %s` and drain it again", n.Name)
+		}
 		return fmt.Sprintf("%s may have the last good copy of some blocks, in the copies that were given up or in kept-* files in its folder: "+
-			"keep it running until it has deleted those copies, or keep its disk, and see docs/runbook.md#bad-blocks", n.Name)
+			"%s, and see docs/runbook.md#bad-blocks", n.Name, advice)
 	}
 	if n.LastClients > 0 {
 		loss = fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name)

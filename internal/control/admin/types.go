@@ -197,6 +197,8 @@ type Node struct {
 	LastClients int `json:"last_clients"`
 	// Spares counts the only copies that have moved off a server, and that it keeps until their units have two again.
 	Spares int `json:"spares"`
+	// Aside counts the copies that are set aside on a server, other than spares.
+	Aside int `json:"aside,omitempty"`
 	// KeptFiles is set if a server had kept-* files at its last report.
 	KeptFiles bool `json:"kept_files,omitempty"`
 	// GivenUp is set from a give-up until the server reports that it has no copy left, or its disk is declared lost.
