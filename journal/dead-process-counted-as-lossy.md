@@ -10,7 +10,7 @@
 
 **Test.** `TestAProcessThatHasEndedIsNotFoundLossy` fails without it.
 
-**What failed.** At first a second connection checked that. Over a lossy link it was usually lost, so few failures counted. An independent tester (a model) saw a lossy rack hold clients for up to 15 s where it had been 6, with `EIO`.
+**What failed.** At first a second connection checked that. Over a lossy link it was usually lost, so few failures counted. An independent tester (a model) saw a lossy rack hold clients for up to 15 s where it had been 6, with `EIO`. `TestOneQuickConnectionShowsThatAPortIsNotFull` fails with that form.
 
 **Cost.** None.
 

@@ -13,4 +13,6 @@ The echo has to count. In a trace, many connections were left before their first
 **Test.** `TestANarrowRouteIsKeptThoughTheDirectLinkIsDead` counts the changes of route. There were 22 to 30 in a minute without the fix, and at most 2 in 50 runs with it.
 The tester's script passed 3 runs of 3, and its control 1 of 1. Seed 9 of `TestSeeds`, for which the faulty rule was made, passed 120 runs of 120.
 
+Those runs also had [a rule that was undone](queue-at-a-relay.md). Without it the script fails again, for that open bug, with 2 errors a run where it had 6.
+
 **Cost.** If such a path is cut within those 20 s, the calls wait 4 or 8 s before they leave it. A round trip that waited for a cut to heal looks the same as one that waited in a queue.

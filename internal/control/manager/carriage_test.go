@@ -3,9 +3,11 @@ package manager
 import (
 	"context"
 	"testing"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
 )
 
@@ -42,6 +44,22 @@ func TestAProcessThatHasEndedIsNotFoundLossy(t *testing.T) {
 		delete(f.stops, "s1")
 		if got := test(); got != carriedUnknown {
 			t.Errorf("a server that has ended has outcome %d", got)
+		}
+	})
+}
+
+// Over a lossy link most connections fail, so one that has got through must be enough.
+func TestOneQuickConnectionShowsThatAPortIsNotFull(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		l := f.leader().leader.Load()
+		ctx, cancel := context.WithTimeout(l.ctx, carryWait)
+		defer cancel()
+		f.net.SetConditions(simnet.Conditions{Latency: time.Millisecond}) // no jitter, so that every connection takes as long
+		began := time.Now()
+		l.peer(f.id("s1")).Listens(ctx)
+		time.AfterFunc(time.Since(began)*9/8, func() { f.cut("s1", "m1", "m2", "m3") })
+		if !l.hasQuickPort(ctx, f.id("s1")) {
+			t.Error("the port does not count as quick")
 		}
 	})
 }
