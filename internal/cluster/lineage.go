@@ -1,43 +1,54 @@
 package cluster
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// Lineage lists the epochs of revocations in rising order, with dots between them. It is text because certificates carry it.
+// Lineage says which revocations one comes after. It is text because certificates carry it.
+//
+// A log's history parts from another only at a gap or a restore, so the stretch from one of those to the next has
+// one order. A Lineage has FIRST:LAST for each stretch with a revocation, with dots between them: the epoch
+// that began the stretch, and that of its last revocation. Nothing is ever dropped, so no answer is a guess.
 type Lineage string
 
-// lineageLength bounds a Lineage, which keeps the latest.
-const lineageLength = 8
-
-// LineageOf returns that of a revocation which takes the place of some others.
-func LineageOf(replaced []RevokedName) Lineage {
-	var epochs []Epoch
+// LineageOf returns that of a revocation in an epoch of the stretch that began with first, which takes the place of some others.
+func LineageOf(first, epoch Epoch, replaced []RevokedName) Lineage {
+	all := map[Epoch]Epoch{first: epoch}
 	for _, n := range replaced {
-		epochs = append(append(epochs, n.Earlier.epochs()...), n.Epoch)
+		for began, last := range n.Earlier.stretches() {
+			all[began] = max(all[began], last)
+		}
 	}
-	slices.Sort(epochs)
-	epochs = slices.Compact(epochs)
 	var texts []string
-	for _, e := range epochs[max(0, len(epochs)-lineageLength):] {
-		texts = append(texts, strconv.FormatUint(uint64(e), 10))
+	for _, began := range slices.Sorted(maps.Keys(all)) {
+		texts = append(texts, fmt.Sprintf("%d:%d", began, all[began]))
 	}
 	return Lineage(strings.Join(texts, "."))
 }
 
-func (l Lineage) epochs() (epochs []Epoch) {
+// stretches returns the last epoch of each by its first. Any other text shows no revocation.
+func (l Lineage) stretches() map[Epoch]Epoch {
+	all := map[Epoch]Epoch{}
 	for text := range strings.SplitSeq(string(l), ".") {
-		if e, err := strconv.ParseUint(text, 10, 64); err == nil {
-			epochs = append(epochs, Epoch(e))
-		}
+		first, last, _ := strings.Cut(text, ":")
+		began, _ := strconv.ParseUint(first, 10, 64)
+		epoch, _ := strconv.ParseUint(last, 10, 64)
+		all[Epoch(began)] = Epoch(epoch)
 	}
-	return epochs
+	return all
 }
 
-// mayHave reports whether an epoch is listed, or may have been dropped for later ones.
-func (l Lineage) mayHave(e Epoch) bool {
-	epochs := l.epochs()
-	return slices.Contains(epochs, e) || len(epochs) == lineageLength && e < epochs[0]
+// follows reports whether a lineage has got at least as far as another in each of that one's stretches.
+func (l Lineage) follows(o Lineage) bool {
+	own := l.stretches()
+	for began, last := range o.stretches() {
+		if own[began] < last {
+			return false
+		}
+	}
+	return true
 }

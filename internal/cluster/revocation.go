@@ -48,14 +48,14 @@ type RevokedName struct {
 	Epoch Epoch
 	// Cluster is the one that revoked it. Revocations before the log's format 5 lack it.
 	Cluster Nonce `cbor:",omitempty"`
-	// Earlier goes with Cluster. It has the revocations that this one took the place of.
+	// Earlier goes with Cluster. It has this revocation, and those that it took the place of.
 	Earlier Lineage `cbor:",omitempty"`
 }
 
 // Covers reports whether a certificate of the name is revoked. A higher epoch may be a later revocation's, which an old list, such as a
 // backup's, lacks. But it proves nothing unless that one followed this: it may be of an earlier cluster, or of a history that the log has lost.
 func (n RevokedName) Covers(c Credential) bool {
-	return c.After < n.Epoch || c.After > n.Epoch && n.Cluster != 0 && (c.Cluster != n.Cluster || !c.Earlier.mayHave(n.Epoch))
+	return c.After < n.Epoch || c.After > n.Epoch && n.Cluster != 0 && (c.Cluster != n.Cluster || !c.Earlier.follows(n.Earlier))
 }
 
 // Shown returns what a certificate that is issued after this revocation says of it.

@@ -56,7 +56,7 @@ func (t *txn) revokeNames(names []string, foreign []cluster.RevokedName) {
 	}
 	next := cluster.RevokedName{Epoch: t.p.Epoch}
 	if !t.before(5) {
-		next.Cluster, next.Earlier = t.p.Cluster, cluster.LineageOf(replaced)
+		next.Cluster, next.Earlier = t.p.Cluster, cluster.LineageOf(max(t.GapEnd(), t.p.Restored), t.p.Epoch, replaced)
 	}
 	for _, name := range names {
 		next.Name = name

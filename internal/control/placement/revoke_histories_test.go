@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/control/fact"
-	"causeway/internal/testbed/known"
 )
 
 // reissue revokes a name, and returns a credential that is issued afterwards.
@@ -99,5 +98,42 @@ func TestRevokingANameCoversOneThatALostHistoryRevokedNineTimes(t *testing.T) {
 	}
 	f.restartManagers(0)
 	f.reissue("op")
-	known.Bug(t, known.Always, !f.Revoked().Covers(held), "the credential still works")
+	if !f.Revoked().Covers(held) {
+		t.Error("the credential still works")
+	}
+}
+
+func TestRevocationsAreToldApartHoweverManyRestartsCameBetween(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.reissue("op")
+	backup, oldList := f.Snapshot(), f.Revoked()
+	var held cluster.Credential
+	for range 40 {
+		f.restartManagers(MinSkip)
+		held = f.reissue("op")
+	}
+	if oldList.Covers(held) {
+		t.Error("an old list refuses the newest credential")
+	}
+	if err := f.Restore(backup); err != nil {
+		t.Fatal(err)
+	}
+	f.restartManagers(0)
+	if f.reissue("op"); !f.Revoked().Covers(held) {
+		t.Error("the lost history's credential still works")
+	}
+}
+
+func TestAMarkDoesNotGrowWhileTheManagersRun(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.restartManagers(0)
+	first, last := f.reissue("op"), cluster.Credential{}
+	for i := range 100 {
+		other := fmt.Sprint("edit", i)
+		f.reissue(other)
+		last = f.reissue("op", other)
+	}
+	if len(last.LastRevoked().Mark()) != len(first.LastRevoked().Mark()) {
+		t.Errorf("%+v has become %+v", first, last)
+	}
 }
