@@ -9,12 +9,17 @@ import (
 )
 
 // A restore takes the settings and drains as a whole from the newest catalog. After a fork or opposite restores no catalog has them
-// all, so each is dated as well, and those from after the fork are made again. Where both histories made one, the higher epoch holds.
+// all, so each is dated as well, and those from after the fork are made again. Where both histories made one, the later holds.
 
 // choose records a choice of the open epoch.
 func (t *txn) choose(c cluster.Choice) {
 	if !t.before(5) {
-		c.At = t.epoch().epoch
+		c.At, c.Wall = t.epoch().epoch, t.cmd.Stamp.Wall
+		for _, last := range t.p.Choices {
+			if last.Setting == c.Setting && last.Node == c.Node {
+				c.Wall = max(c.Wall, last.Wall)
+			}
+		}
 		t.p.Choices = cluster.LatestChoices(t.p.Choices, []cluster.Choice{c})
 	}
 }
