@@ -21,3 +21,15 @@ func TestADrainWaitsForAGivenUpCopyOnlyIfItCanGo(t *testing.T) {
 		t.Errorf("with nothing given up it gives %v, %v", done, err)
 	}
 }
+
+// A give-up marks the server, so the copies that are set aside there may be of other units, and the only ones with some writes.
+func TestNoDrainOrRemovalTakesASetAsideCopyForGivenUp(t *testing.T) {
+	n := admin.Node{Name: "s1", State: "draining", Reporting: true, GivenUp: true, Aside: 1}
+	_, _, err := givenUpProgress(n)
+	for _, advice := range []string{err.Error(), admin.RemovalLoss(n, admin.Status{})} {
+		before, _, _ := strings.Cut(advice, "discard-aside")
+		if !strings.Contains(before, "may have writes that no other copy has") || !strings.Contains(before, "`causeway node use-aside s1`") {
+			t.Errorf("the advice is %q", advice)
+		}
+	}
+}

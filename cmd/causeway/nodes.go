@@ -11,6 +11,7 @@ import (
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 )
 
 func init() {
@@ -104,8 +105,8 @@ func givenUpProgress(n admin.Node) (progress string, done bool, err error) {
 	case !n.GivenUp || !n.Reporting || strings.Contains(n.State, "disk-failed"):
 		return "", true, nil
 	case n.Aside > 0: // no wait would empty its disk
-		return "", false, fmt.Errorf("%s has copies of %s set aside, so its drain cannot finish: see `causeway status`, "+
-			"give them up with `causeway node discard-aside %[1]s`, and drain it again", n.Name, words.Count(n.Aside, "unit"))
+		return "", false, fmt.Errorf("%s has copies of %s set aside, so its drain cannot finish: %s; then drain it again",
+			n.Name, words.Count(n.Aside, "unit"), placement.AsideChoice(n.Name))
 	}
 	return fmt.Sprintf("%s keeps the copies that were given up until their blocks are saved, which needs their units on two copies: see `causeway status`", n.Name), false, nil
 }

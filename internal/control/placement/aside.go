@@ -25,6 +25,13 @@ func (s *State) SetAside(id cluster.NodeID) []*Unit {
 	return slices.DeleteFunc(s.index.server(id).retained.sorted(), func(u *Unit) bool { return u.AsideOn(id) == nil })
 }
 
+// AsideChoice is the advice for a server that cannot go while it has copies set aside. Whatever else
+// was given up on it, nothing shows that those are needless.
+func AsideChoice(server string) string {
+	return fmt.Sprintf("they may have writes that no other copy has, so look at them first (docs/runbook.md#compare-a-copy-that-was-set-aside): "+
+		"`causeway node use-aside %s` goes back to them, and `causeway node discard-aside %[1]s` destroys them", server)
+}
+
 // Incomplete returns the units whose absent chunks are errors, in the order of their IDs.
 func (s *State) Incomplete() []*Unit { return s.index.incomplete.sorted() }
 

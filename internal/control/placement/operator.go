@@ -100,7 +100,7 @@ func (t *txn) remove(name string) error {
 		return fmt.Errorf("%s keeps a spare of %s that moved while on one copy: give them a second copy first, as `causeway status` says", name, words.Count(len(spares), "unit"))
 	}
 	if aside := slices.DeleteFunc(t.SetAside(n.ID), func(u *Unit) bool { return t.forgettable(u, n.ID) }); len(aside) > 0 {
-		return fmt.Errorf("%s has copies of %s set aside: give them up with `causeway node discard-aside %[1]s` first", name, words.Count(len(aside), "unit"))
+		return fmt.Errorf("%s has copies of %s set aside: %s", name, words.Count(len(aside), "unit"), AsideChoice(name))
 	}
 	if last := t.mayBeLastOn(n); len(last) > 0 {
 		return fmt.Errorf("%s may still have its old copy of %s that no working server has: bring those servers back, or run `causeway node disk-lost` on them, as `causeway status` says", name, words.Count(len(last), "unit"))
