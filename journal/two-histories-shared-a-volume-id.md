@@ -22,6 +22,11 @@ Setting one volume's copies aside was thought through and dropped: they could no
 
 The tests are `TestARestoreNeverTakesTwoVolumesWithOneIDForOne`, which also takes the way out, `TestADestroyedVolumeTakesNoOtherWithItsIDAlong` and
 `TestWhatIsLeftOfADestroyedVolumeIsNoCopyOfAnotherWithItsID`. None of this was run on real processes, where the clash cannot be arranged.
-It costs 8 bytes in each description, and one span in each catalog for each series in which a volume was destroyed. After a clash the operator needs two restores.
+It costs 8 bytes in each description, and one span in each catalog for each run of IDs that were destroyed in one series. After a clash the operator needs two restores.
 
-**What remains.** An ID that an earlier release has already given out twice is not mended. A volume that has once clashed can come back, as one that waits, if it is destroyed and an older backup is restored.
+**A volume that had once clashed came back**, as one that waits, if it was destroyed and an older backup was restored. A series had one span, from its first destroyed ID to its last, which could not say that a given volume was gone.
+The spans are now exact, and a volume is spared only if its own series has not destroyed it. That costs up to one span for each volume that is left, so a delta carries only those that have changed.
+The tests are `TestAVolumeWhoseIDOnceClashedStaysDestroyed`, and `TestAVolumeIsSparedThoughItsNeighboursWereDestroyed` against sparing too little.
+
+**What remains.** An ID that an earlier release has already given out twice is not mended, and cannot be. Its descriptions have no series, and one volume's name and size can change as well.
+`TestTwoVolumesThatAnEarlierReleaseGaveOneIDAreToldApart` is expected to fail.

@@ -1,6 +1,6 @@
 # A volume that an older release destroyed came back as waiting
 
-**Not changed.** It has no test of its own.
+**Not changed.** `TestAVolumeThatAnEarlierReleaseDestroyedBeforeARestoreStaysDestroyed` is expected to fail.
 
 **Found by** an independent tester (a model), once, in random histories. It was then repeated on real processes in two forms.
 

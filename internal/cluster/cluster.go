@@ -349,7 +349,7 @@ type Delta struct {
 	Vacated []string `cbor:",omitempty"`
 	// Destroyed goes only to servers, to keep on disk, and only if Full. DeletedVolumes adds to it.
 	Destroyed *Destroyed `cbor:",omitempty"`
-	// DestroyedIn is the whole list, and comes with Destroyed or DeletedVolumes.
+	// DestroyedIn is the whole list if it comes with Destroyed, and otherwise has the spans of DeletedVolumes.
 	DestroyedIn SeriesSpans `cbor:",omitempty"`
 	// Choices is for a server's catalog too. A full delta has them all.
 	Choices []Choice `cbor:",omitempty"`

@@ -1,34 +1,58 @@
 package cluster
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Series names the volume IDs that a log gave out between two gaps or restores. Two histories may
 // give out one ID, but not in one series. It is zero for a volume that an earlier release made.
 type Series uint64
 
-// SeriesSpan covers the IDs that were destroyed in one series. Every ID in it was given out in that series.
+// SeriesSpan is a run of IDs that were all destroyed in one series.
 type SeriesSpan struct {
 	Series      Series
 	First, Last VolumeID
 }
 
-// SeriesSpans has one span for each series. It is never changed in place.
+// SeriesSpans are in order, and no two of a series touch. The list is never changed in place.
 type SeriesSpans []SeriesSpan
 
 // With returns spans that cover some more.
-func (s SeriesSpans) With(more ...SeriesSpan) SeriesSpans {
-	s = slices.Clone(s)
-	for _, m := range more {
-		if at := slices.IndexFunc(s, func(o SeriesSpan) bool { return o.Series == m.Series }); at >= 0 {
-			s[at].First, s[at].Last = min(s[at].First, m.First), max(s[at].Last, m.Last)
+func (s SeriesSpans) With(more ...SeriesSpan) (joined SeriesSpans) {
+	all := slices.Concat(s, more)
+	slices.SortFunc(all, func(a, b SeriesSpan) int {
+		return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.First, b.First))
+	})
+	joined = all[:0]
+	for _, span := range all {
+		if n := len(joined) - 1; n >= 0 && joined[n].Series == span.Series && span.First-1 <= joined[n].Last {
+			joined[n].Last = max(joined[n].Last, span.Last)
 		} else {
-			s = append(s, m)
+			joined = append(joined, span)
 		}
 	}
-	return s
+	return joined
 }
 
-// HasOther reports whether a volume's ID was also given out in another series.
+func (s SeriesSpan) has(id VolumeID) bool { return s.First <= id && id <= s.Last }
+
+// Has reports whether the volume with an ID in one series was destroyed.
+func (s SeriesSpans) Has(id VolumeID, own Series) bool {
+	return slices.ContainsFunc(s, func(o SeriesSpan) bool { return o.Series == own && o.has(id) })
+}
+
+// HasOther reports whether one with the same ID in another series was.
 func (s SeriesSpans) HasOther(id VolumeID, own Series) bool {
-	return own != 0 && slices.ContainsFunc(s, func(o SeriesSpan) bool { return o.Series != own && o.First <= id && id <= o.Last })
+	return own != 0 && slices.ContainsFunc(s, func(o SeriesSpan) bool { return o.Series != own && o.has(id) })
+}
+
+// Around returns the spans that have any of some sorted IDs.
+func (s SeriesSpans) Around(ids []VolumeID) (spans SeriesSpans) {
+	for _, span := range s {
+		if at, _ := slices.BinarySearch(ids, span.First); at < len(ids) && span.has(ids[at]) {
+			spans = append(spans, span)
+		}
+	}
+	return spans
 }

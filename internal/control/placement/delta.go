@@ -109,8 +109,8 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 			described = append(described, id)
 		}
 	}
-	if server && len(d.DeletedVolumes) > 0 {
-		d.DestroyedIn = s.p.DestroyedIn
+	if server && !d.Full && len(d.DeletedVolumes) > 0 {
+		d.DestroyedIn = s.p.DestroyedIn.Around(d.DeletedVolumes)
 	}
 	if !d.Full { // a full delta describes every volume that is held
 		c.owners = append(c.owners, c.fences...)

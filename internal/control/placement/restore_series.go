@@ -69,7 +69,7 @@ func (s *State) compareSeries(merged *wire.Catalog, servers []Inventory) {
 	claims := s.claims(servers)
 	for _, id := range slices.Sorted(maps.Keys(claims)) {
 		all := claims[id]
-		if merged.DestroyedIn.HasOther(id, all[0].series) {
+		if merged.DestroyedIn.HasOther(id, all[0].series) && !merged.DestroyedIn.Has(id, all[0].series) {
 			merged.Spared = append(merged.Spared, id)
 			all = append(all, leftovers(servers, id, all[0].series)...)
 		}

@@ -85,3 +85,44 @@ func TestWhatIsLeftOfADestroyedVolumeIsNoCopyOfAnotherWithItsID(t *testing.T) {
 	c.d.write("s3", cluster.UnitOf(c.id, 0), cluster.Head{Epoch: c.Epoch(), Seq: 1})
 	c.refuse(c.beginRestore(c.backup["an older backup"], c.d), "a destroyed volume (in s3)")
 }
+
+func TestAVolumeWhoseIDOnceClashedStaysDestroyed(t *testing.T) {
+	for _, backup := range []string{"an older backup", "a backup with masters"} {
+		t.Run(backup, func(t *testing.T) {
+			c := newClash(t, destroyTrial)
+			c.restore(c.backup["an older backup"], c.d)
+			c.must(Command{DeleteVolume: "masters"})
+			c.restore(c.backup[backup], c.disks())
+			if v := c.VolumeNamed("masters"); v != nil || !c.Destroyed(c.id) {
+				t.Errorf("the volume is back: %+v", v)
+			}
+		})
+	}
+}
+
+func TestAVolumeIsSparedThoughItsNeighboursWereDestroyed(t *testing.T) {
+	f := newFixture(t, 2, 4, 1)
+	backup := f.Snapshot()
+	history := func(extra uint64, destroyed ...string) disks {
+		if err := f.Restore(backup); err != nil {
+			t.Fatal(err)
+		}
+		f.restartManagers(extra)
+		for _, name := range []string{"a", "b", "c"} {
+			f.must(create(name, 1))
+		}
+		for _, name := range destroyed {
+			f.must(Command{DeleteVolume: name})
+		}
+		return f.disks()
+	}
+	d, kept := history(0, "c", "a"), *f.UnitsOf(f.VolumeNamed("b").ID)[0]
+	for server, in := range history(volumeGapSpread, "a", "b", "c") {
+		if !kept.Holds(f.Named(server).ID) {
+			d[server] = in
+		}
+	}
+	if f.restore(backup, d); f.VolumeNamed("b") == nil {
+		t.Error("the volume is destroyed")
+	}
+}
