@@ -43,3 +43,30 @@ func TestARestoreServesAPairWhoseMoveHasNotBegun(t *testing.T) {
 		})
 	}
 }
+
+// The move has ended, and its target is gone. The old pair's catalogs cannot say so.
+func TestACopyWithNoCatalogDoesNotShowThatItsUnitStayed(t *testing.T) {
+	for name, rotten := range map[string]func(server, primary string) bool{
+		"one has rotted":  func(server, primary string) bool { return server == primary },
+		"all have rotted": func(string, string) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, u := withOneUnit(t, 2, 6)
+			backup := f.Snapshot()
+			f.must(f.move(&u, u.Secondary, MoveEvacuate))
+			moving, d := *f.Unit(u.ID), f.disks()
+			for server, in := range d {
+				if rotten(server, f.Name(u.Primary)) {
+					in.Catalog, in.Holdings = nil, nil
+				}
+			}
+			for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
+				d.write(f.Name(id), u.ID, cluster.Head{Epoch: moving.Epoch, Seq: 1})
+			}
+			f.restore(backup, d, f.Name(moving.Target))
+			if now := f.Unit(u.ID); !now.Lost {
+				t.Errorf("the old pair is served: %+v", now)
+			}
+		})
+	}
+}

@@ -51,11 +51,13 @@ func (r *restoration) placeUnits() {
 	}
 	var lost, unconfirmed []cluster.UnitID
 	diverged, withAside := 0, 0
+	written := r.writtenBesideRivals()
 	for u := range r.Units() {
-		copies := r.copies[u.ID]
+		opposed, copies := r.opposedCopies(r.copies[u.ID], written)
 		if r.catalog != nil {
 			copies = r.recall(u, copies)
 		}
+		u.Aside = append(u.Aside, opposed...)
 		rivals := r.backup.rivals(copies)
 		switch {
 		case rivals != nil:
@@ -75,7 +77,7 @@ func (r *restoration) placeUnits() {
 		}
 		if !r.before(5) {
 			keepUnplaced(u, copies)
-			r.dateAside(u)
+			r.dateAside(u, opposed)
 			if len(u.Aside) > len(u.Spares()) {
 				withAside++
 			}
@@ -113,10 +115,10 @@ func keepUnplaced(u *Unit, copies []found) {
 	}
 }
 
-// dateAside notes when each copy that is set aside was last written.
-func (r *restoration) dateAside(u *Unit) {
+// dateAside notes when each copy that is set aside was last written. The epochs of those that are opposed do not compare with the others'.
+func (r *restoration) dateAside(u *Unit, opposed []cluster.Aside) {
 	for _, c := range r.copies[u.ID] {
-		if aside := u.AsideOn(c.server); aside != nil {
+		if aside := u.AsideOn(c.server); aside != nil && !slices.Contains(opposed, *aside) {
 			aside.Written = c.Head.Epoch
 		}
 	}
@@ -216,16 +218,15 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 //
 // Before a move can end, the heads of the current copies enter the epoch of the record that it ends in (replica/learner.go).
 // So a catalog either has that record, which names the target, or a later one, or it is older than its own copy's head.
+// A copy with no catalog shows nothing: the file that is missing or has rotted may have been any of those.
 //
 // A target that lists the unit under that record and has nothing of it has not begun, unless it has deleted the copy since and
 // saved no catalog. It deletes only while two other servers have the unit. With one server gone, one of those is found, and has heard more.
 func (r *restoration) stayed(copies []found) bool {
 	return slices.ContainsFunc(r.contemporaries(copies), func(c found) bool {
 		switch {
-		case !c.inTouch():
+		case !c.inTouch() || c.Standing == nil:
 			return false
-		case c.Standing == nil:
-			return !r.hasCatalog[c.server]
 		case c.Doubts != nil && c.Doubts.Target != "":
 			isTarget := func(o found) bool {
 				unbegun := len(r.gone) == 1 && !o.outOfTouch && o.Standing != nil && o.Standing.Epoch == c.Standing.Epoch

@@ -1,0 +1,13 @@
+# A copy with no catalog showed that its unit had not moved
+
+**Found by** a model, from reading. It was then shown on real processes.
+
+**How it showed.** A unit was rebuilt on a third server, which wrote alone and was lost with the managers. The old pair's catalogs had rotted. After `finish-restore --gone` the old data was served without `accept-loss`.
+
+**Cause.** [The rule for moves](unsaved-move-to-a-gone-server.md) took a server with no catalog at its word, even beside a partner whose catalog named the target.
+
+**Fix.** Such a copy shows nothing. The exception is gone.
+
+**Test.** `placement` `TestACopyWithNoCatalogDoesNotShowThatItsUnitStayed`.
+
+**Cost.** With `--gone`, a unit waits for `accept-loss` if neither of its servers has a catalog.
