@@ -15,9 +15,6 @@ import (
 	"causeway/internal/frontend/nbd/proto"
 )
 
-// lingerTimeout bounds the wait for each next reply to a client that has said goodbye.
-const lingerTimeout = 30 * time.Second
-
 // conn is a connection in the transmission phase. It has two goroutines: one
 // reads and submits requests, and one sends whatever replies have gathered.
 type conn struct {
@@ -110,14 +107,12 @@ func (c *conn) holding() charge {
 	return c.held
 }
 
-// linger waits until every request has been answered.
+// linger waits until every request has been answered. It needs no limit of its own: the export finishes
+// every request, and a client that takes no replies is hung up on when others need its memory, as before its goodbye.
 func (c *conn) linger(ctx context.Context) {
-	patience := time.AfterFunc(lingerTimeout, c.hangUp)
-	defer patience.Stop()
 	for c.holding().requests > 0 {
 		select {
 		case <-c.freed:
-			patience.Reset(lingerTimeout)
 		case <-ctx.Done():
 			return
 		}
@@ -127,12 +122,7 @@ func (c *conn) linger(ctx context.Context) {
 func (c *conn) send() {
 	batch, to := new(proto.Batch), proto.NewWriter(c.conn, c.procs)
 	to.AwaitRoom = c.awaitRoom
-	step := func() {
-		c.sending.since.Store(c.memory.now())
-		if c.over.Load() {
-			wait.Signal(c.freed) // linger is patient while a large batch moves
-		}
-	}
+	step := func() { c.sending.since.Store(c.memory.now()) }
 	for range c.replied {
 		c.procs.Yield()
 		c.mu.Lock()

@@ -45,3 +45,17 @@ func TestASlowReaderGetsEveryReplyAfterItsGoodbye(t *testing.T) {
 		c.wantHangUp(0)
 	})
 }
+
+func TestAReaderOfAnyPaceGetsEveryReplyAfterItsGoodbye(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		const size, sip = 4 << 20, 16 << 10
+		c := r.opened()
+		c.write(proto.Header{Command: proto.CmdDisconnect}.Append(proto.Header{Command: proto.CmdRead, Length: size}.Append(nil)))
+		c.read(16)
+		for range size / sip {
+			time.Sleep(time.Second)
+			c.read(sip)
+		}
+		c.wantHangUp(0)
+	})
+}

@@ -314,13 +314,12 @@ func TestGoodbyeClosesTheExportAtOnceAndStillAnswers(t *testing.T) {
 		if r.open.Load() != 0 {
 			t.Error("the export is still open")
 		}
-		for _, want := range []uint64{1, 2} {
+		for _, want := range []uint64{1, 2, 40} {
 			if cookie := proto.Order.Uint64(c.read(16)[8:]); cookie != want {
 				t.Errorf("got cookie %d, want %d", cookie, want)
 			}
 		}
-		c.wantHangUp(30 * time.Second)
-		time.Sleep(time.Minute) // for the third, which nobody hears of
+		c.wantHangUp(0)
 	})
 }
 
