@@ -12,4 +12,4 @@
 
 **Cost.** A client that has said goodbye can keep the volume for up to 105 s longer, while one of its requests is in such a queue.
 
-**What remains.** By reading, a plain deadline is still more patient with a request that a slow disk has refused, since it counts credit. Credit is measured by the request's own deadline, here an hour, so it could keep the volume far into an outage. No test shows that case.
+A plain deadline was still more patient with a request that a slow disk had refused. That was [fixed later](a-goodbye-failed-a-write-on-a-slow-disk.md).

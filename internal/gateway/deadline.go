@@ -34,7 +34,11 @@ func (c credit) lasts(now time.Time) bool { return !now.After(c.until) }
 func (c *credit) earn(now time.Time, served, deadline, stallAfter time.Duration) {
 	served = min(served, now.Sub(c.earnedAt))
 	before := max(c.until.Sub(now.Add(-served)), -deadline/debtShare)
-	c.until, c.earnedAt = later(c.until, now.Add(min(before+served, max(deadline, (provingStalls+1)*stallAfter)))), now
+	c.until, c.earnedAt = later(c.until, now.Add(min(before+served, mostCredit(deadline, stallAfter)))), now
+}
+
+func mostCredit(deadline, stallAfter time.Duration) time.Duration {
+	return max(deadline, (provingStalls+1)*stallAfter)
 }
 
 // deadlines applies the rule. The dispatcher's lock guards it.
@@ -100,11 +104,20 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 }
 
 func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {
-	// A disk that turns slow in one step looks hung, and its requests are refused, until the servers have seen it finish something.
-	learning := p.began.Add(cluster.StallsAtMost * ds.stallAfter)
-	tooSoon := !p.forwarded && !p.refusedAt.IsZero() && now.Before(learning)
 	flowServes := !p.forwarded && p.flow.credit.lasts(now) // a forwarded piece's sender counts its own flow's credit
-	return tooSoon || flowServes || ds.behind[p.watch.peer].lasts(now) || ds.inAQueue(p)
+	return ds.refusedTooSoon(p, now) || flowServes || ds.behind[p.watch.peer].lasts(now) || ds.inAQueue(p)
+}
+
+// mayWaitItsTurn holds wherever waitsItsTurn would, had the piece been given this shorter deadline. Its credit is
+// measured by its own, so that cannot be used. Instead any service counts for as long as the most credit would last.
+func (ds *deadlines) mayWaitItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
+	servedAt := later(p.flow.credit.earnedAt, ds.behind[p.watch.peer].earnedAt)
+	return ds.refusedTooSoon(p, now) || now.Sub(servedAt) <= mostCredit(deadline, ds.stallAfter) || ds.inAQueue(p)
+}
+
+// A disk that turns slow in one step looks hung, and its requests are refused, until the servers have seen it finish something.
+func (ds *deadlines) refusedTooSoon(p *piece, now time.Time) bool {
+	return !p.forwarded && !p.refusedAt.IsZero() && now.Before(p.began.Add(cluster.StallsAtMost*ds.stallAfter))
 }
 
 // inAQueue reports whether a piece waits at its peer, or on the way there. Unlike credit, that ends when an outage begins.

@@ -28,7 +28,7 @@ func (e *export) watchParting(usual, still time.Duration, served uint64) {
 		case idle, latest != served: // an idle one waits for memory, or for its client to take replies
 			e.watchParting(usual, 0, latest)
 		case still+beatEvery < usual, e.dispatcher.inMovingFlow(&e.ended, time.Now().Add(-usual)),
-			still < usual+timing.LongestWait && e.dispatcher.hasQueued(&e.ended):
+			still < usual+timing.LongestWait && e.dispatcher.hasQueued(&e.ended, usual):
 			e.watchParting(usual, still+beatEvery, served)
 		default:
 			e.giveUp()
@@ -52,13 +52,13 @@ func (d *dispatcher) inMovingFlow(flag *atomic.Bool, since time.Time) bool {
 	return false
 }
 
-// hasQueued reports whether one of a connection's pieces is under way, and in a queue that would spare it at a deadline.
-// Credit does not count: it is measured by the long deadline, so it could keep the volume far into an outage.
-func (d *dispatcher) hasQueued(flag *atomic.Bool) bool {
+// hasQueued reports whether one of a connection's pieces is under way, and might be spared at the usual deadline.
+func (d *dispatcher) hasQueued(flag *atomic.Bool, usual time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	now := time.Now()
 	for p := range d.pieces.all() {
-		if p.givenUp == flag && !p.awaitsCopy && d.deadlines.inAQueue(p) {
+		if p.givenUp == flag && !p.awaitsCopy && d.deadlines.mayWaitItsTurn(p, now, usual) {
 			return true
 		}
 	}
