@@ -23,3 +23,14 @@ A read could be withdrawn and made again, but a write's data has nowhere to go. 
 
 A cure that we designed and did not build has two parts. Large writes would go in parts from their connection's own 4 MiB, so that the last pool holds only reads. A read there that loses its route would be withdrawn, and made again once its units answer.
 The first lets part of a write land before all its data has arrived. The second needs a way to cancel one request, and to tell a lost route from a slow one.
+
+## Two small cures that were built and not kept
+
+Both were run in virtual time, with reads of 32 MiB that lose their route, spread over 1 to 16 volumes.
+
+| change | a healthy read of 8 MiB | why it was not kept |
+| --- | --- | --- |
+| A volume's share of the last pool is one largest request. | Does not wait behind 4 volumes, but waits 15 s behind 8. | With 16 clients of one volume, the last `EIO` comes after 120 s in place of 30. |
+| A volume that holds none of the last pool may borrow from the reserve, while half of that stays free. | Does not wait behind 16 clients of any number of volumes, but waits 15 s behind 24 clients of 16. | Large requests could take half of what keeps small ones running. It also fails `TestStoppedClientsAreEvictedWhenOthersWait`, whose read no longer queues. |
+
+Each only moves the line.
