@@ -64,3 +64,46 @@ func TestARestoreKeepsTheReadmissionOfARunThatItsBackupHasAsOutdated(t *testing.
 	f.restore(backup, f.writtenBy(f.disks(), 1))
 	f.expect("its return", f.arrive("/vm", asRun(1)).write(), 0)
 }
+
+func TestARestoreLeavesAVolumeToAGuestAndNotToTheToolThatItOutdated(t *testing.T) {
+	for _, backedUp := range []string{"at the start", "before each restore"} {
+		t.Run(backedUp, func(t *testing.T) {
+			f := withVolume(t, false, 1)
+			backup := f.Snapshot()
+			f.arrive("/vm", asTool).end(false)
+			f.mustTurn("/vm", asRun(1))
+			for start := range cluster.Nonce(2) {
+				for range 2 {
+					if backedUp == "before each restore" {
+						backup = f.Snapshot()
+					}
+					f.restore(backup, f.writtenBy(f.disks(), 1))
+					f.expect("the tool", f.arrive("/vm", asTool).answer.Refusal, wire.Unlisted)
+					f.expect("a guest with no start", f.arrive("/vm", asRun(0)).answer.Refusal, wire.Interrupted)
+					f.expect("a stranger", f.arrive("/other", asRun(9)).answer.Refusal, wire.Unlisted)
+				}
+				f.mustTurn("/vm", asRun(start+2))
+				f.expect("the tool, after the guest's write", f.arrive("/vm", asTool).answer.Refusal, wire.Unlisted)
+			}
+			f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/vm"}})
+			f.mustTurn("/vm", asTool)
+			f.expect("the guest, after the tool's write", f.arrive("/vm", asRun(4)).answer.Refusal, wire.Interrupted)
+		})
+	}
+}
+
+func TestARestoreKeepsOutAGuestWithAnOutdatedToolOnceAnotherHasWritten(t *testing.T) {
+	for _, saved := range []bool{true, false} {
+		f := withVolume(t, false, 1)
+		f.arrive("/vm", asTool).end(false)
+		f.mustTurn("/vm", asRun(1))
+		backup, d := f.Snapshot(), f.disks()
+		f.mustTurn("/other", asTool)
+		if saved {
+			d = f.disks()
+		}
+		f.restore(backup, f.writtenBy(d, f.p.Generation))
+		f.expect("the guest", f.arrive("/vm", asRun(2)).answer.Refusal, wire.Unlisted)
+		f.expect("the tool", f.arrive("/vm", asTool).answer.Refusal, wire.Unlisted)
+	}
+}

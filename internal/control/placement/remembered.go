@@ -31,7 +31,8 @@ func (s *State) describeClients(v *volume) (d cluster.Clients) {
 		return d
 	}
 	r, u := s.p.Rosters[v.Name], s.unlistedOn(v.Name)
-	described := func(e visit) bool { return e.Guest } // the outdated too: a release with no bar keeps those, and nothing that only stands for them
+	tool := s.outdatedBesideGuest(v)
+	described := func(e visit) bool { return e.Guest || tool(e) } // outdated guests too: a release with no bar keeps those, and nothing that only stands for them
 	if v.Shared {
 		followed := r.followedRuns() // without its successor, such a run would shut every start out
 		described = func(e visit) bool { return v.outdates(e) || e.Guest && followed[e.Identity] }

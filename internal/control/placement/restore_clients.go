@@ -47,7 +47,7 @@ func (r *restoration) doubtClients() {
 		all[v.Name] = u
 		r.recallClients(v, u)
 		// Whatever the backup's roster holds against the last writer has since been cleared: see lastWriterOf.
-		// What the description lists has not. That is an earlier run, which may only be frozen.
+		// What the description lists has not. That is an earlier run, which may only be frozen, or a client that is no guest.
 		r.editRoster(v.Name, func(visits roster) roster {
 			return visits.forget(func(e visit) bool {
 				return u.Last != "" && e.Identity == u.Last && e.outdatedOn(v.ID) && !slices.Contains(r.sharing[v.ID].Clients.Listed, e.remembered())

@@ -133,23 +133,30 @@ func (t *txn) forgetWriter(v *volume) {
 
 // lastWriterOf returns the identity that a restore may leave a volume to, if any. It is the
 // last writer's, unless another client is outdated or may be, and could return with that identity.
-// If an earlier restore doubts only those of its clients that are no guests, the next one does just the same.
+// If only those of its clients that are no guests are outdated, or doubted by an earlier restore, the volume is left to its guests.
 func (s *State) lastWriterOf(v *volume) (identity string, guestsOnly bool) {
 	last := cluster.Writer{Identity: v.LastWriter, Untagged: v.Ownership.Owner == nil || v.Ownership.Owner.Untagged}
-	r := s.p.Rosters[v.Name]
+	r, tool := s.p.Rosters[v.Name], s.outdatedBesideGuest(v)
 	outdated := func(e visit) bool {
 		// A run whose place a later one has taken shuts out only itself. The description lists both, so it still does after a restore.
 		if e.Identity == last.Identity && e.Guest && e.Start != 0 && r.succeeded(e) {
 			return false
 		}
-		return e.outdatedOn(v.ID) && (e.Identity == last.Identity || last.MayHaveMovedFrom(e.Identity))
+		return e.outdatedOn(v.ID) && !tool(e) && (e.Identity == last.Identity || last.MayHaveMovedFrom(e.Identity))
 	}
 	u := s.unlistedOn(v.Name)
 	doubted := u.mayBeOutdated(v.LastWriter)
 	if doubted && !u.sparesGuestsOf(v.LastWriter) || slices.ContainsFunc(r, outdated) {
 		return "", false
 	}
-	return v.LastWriter, doubted
+	return v.LastWriter, doubted || slices.ContainsFunc(r, tool)
+}
+
+// outdatedBesideGuest picks the last writer's outdated clients that are no guests, if it has a guest that is not outdated.
+// The description lists them with the guests, so after a restore they shut out all that they did before.
+func (s *State) outdatedBesideGuest(v *volume) func(visit) bool {
+	hasGuest := slices.ContainsFunc(s.p.Rosters[v.Name], func(e visit) bool { return e.Identity == v.LastWriter && e.Guest && e.current() })
+	return func(e visit) bool { return hasGuest && e.Identity == v.LastWriter && !e.Guest && e.outdatedOn(v.ID) }
 }
 
 // HasUnlistedSharers reports whether a shared volume may have writers from before a restore that a release has yet to stop.
