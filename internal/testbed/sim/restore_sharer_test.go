@@ -45,3 +45,26 @@ func TestAWriteToASharedVolumeOutwaitsARestore(t *testing.T) {
 		known.Bug(s, known.Always, failed, "a write got EIO long before its deadline")
 	})
 }
+
+func TestAWriteThatLandedOnASharedVolumeIsNotRepeatedAfterARestore(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		backup := s.backUpManagers()
+		c, _, detach := s.attachWatched(time.Hour)
+		defer detach()
+		s.write(c, '1')
+		other := s.connect("w2", "g2")
+		var answers [][2]string
+		for _, name := range s.names {
+			answers = append(answers, [2]string{name, "w1"})
+		}
+		s.must(s.Cut(answers, true))
+		outcome := s.beginWrite(c, 0, 4096, '2')
+		time.Sleep(time.Second)
+		s.expect(other, '2')
+		s.write(other, '3')
+		s.crashAndRestore(backup)
+		s.must(s.Cut(answers, false))
+		s.gaveEIO(outcome())
+		s.expect(c, '3')
+	})
+}
