@@ -244,10 +244,14 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	})
 }
 
-// hangUpIfRestored ends a plain connection to a shared volume if a restore has cost it its generation. A gateway's connections end
+// hangUpIfRestored ends a plain connection if a restore has cost it its generation. A gateway's connections end
 // as it restarts, but here the client would never learn that it must connect again. The log vets its return, as after any lost connection.
+//
+// Unless the volume is shared, it must still be the owner. Another may have written otherwise, and
+// the log would not know its return if the volume was released with no bar, or if that other has its tag.
 func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
-	if !q.Plain || !q.Shared || q.Since == 0 || found.Registered.Refusal != wire.Outdated || uint64(found.Restored) <= p.restored.Load() {
+	fenced := q.Since != 0 && found.Registered.Refusal == wire.Outdated && uint64(found.Restored) > p.restored.Load()
+	if !q.Plain || !fenced || !q.Shared && !found.Registered.Owns {
 		return nil
 	}
 	for _, s := range p.connections() {

@@ -170,7 +170,7 @@ func (t *txn) register(q *wire.Register) error {
 			a.Elsewhere = t.noteKept(v, q, a.Generation)
 		}
 	}
-	a.Fence, a.Owner = o.Required, o.ownerName()
+	a.Fence, a.Owner, a.Owns = o.Required, o.ownerName(), o.ownedBy(w)
 	t.close()
 	return nil
 }

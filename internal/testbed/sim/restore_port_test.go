@@ -8,7 +8,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -40,25 +39,52 @@ func TestAttachHangsUpOnAPlainSharerThatARestoreHasFenced(t *testing.T) {
 func TestAttachHangsUpOnAPlainOwnerThatARestoreHasFenced(t *testing.T) {
 	tell(t, admin.NewVolume{}, func(s *story) {
 		backup := s.backUpManagers()
-		ctx, detach := context.WithCancel(s.Context())
+		dial, detach := s.socket("w1")
 		defer detach()
-		dial, err := s.Attach(ctx, "w1", "v")
-		s.must(err)
 		c := s.connectGuest(dial)
 		s.write(c, '1')
-		time.Sleep(3 * time.Second) // for the servers to save who owns the volume
-		s.crashAndRestore(backup)
-		err = c.Write(blockOf('2'), 0)
-		var reply nbd.Errno
-		if errors.As(err, &reply) && reply != nbd.EPERM {
-			s.Fatalf("its write gave %v", err)
+		for _, b := range []byte("23") {
+			time.Sleep(3 * time.Second) // for the servers to save who owns the volume
+			s.crashAndRestore(backup)
+			s.expect(c, b-1)
+			var reply nbd.Errno
+			if err := c.Write(blockOf(b), 0); err == nil || errors.As(err, &reply) {
+				s.Fatalf("its write ended with %v, and not with the connection", err)
+			}
+			c = s.connectGuest(dial)
+			s.write(c, b)
+			s.expect(c, b)
 		}
-		known.Bug(s, known.Always, reply == nbd.EPERM, "the guest got EPERM on a connection that stays open, so it never reconnects")
-		c.Close()
-		c = s.connectGuest(dial)
-		s.write(c, '3')
-		s.expect(c, '3')
 	})
+}
+
+// In both histories a new connection would be let in, so a hang-up would have the client write from its old cache.
+func TestAttachDoesNotHangUpAfterARestoreOnAClientThatIsNotTheOwner(t *testing.T) {
+	for name, released := range map[string]bool{"it was released": true, "another with its tag has written": false} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				backup := s.backUpManagers()
+				_, detach := s.socket("w1")
+				defer detach()
+				port := s.Dial("w9", "w1")
+				c := s.tagged(port, "desk")
+				if released {
+					s.write(c, '1')
+				} else {
+					s.write(s.tagged(port, "desk"), '2')
+				}
+				time.Sleep(3 * time.Second)
+				s.crashAndRestore(backup)
+				if released {
+					_, err := s.Admin().ReleaseVolume(s.Context(), s.volume(), admin.Releasing{NoBar: true, Force: true})
+					s.must(err)
+					s.takeTurn('2')
+				}
+				s.expectRefused(c)
+				s.expect(c, '2')
+			})
+		})
+	}
 }
 
 func (s *story) connectGuest(dial load.Dialer) *nbdclient.Client {
