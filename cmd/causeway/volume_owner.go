@@ -273,7 +273,7 @@ func (a *app) printBarred(v admin.Volume) {
 		a.printf("Barred from writing: %s. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n", some(v.Barred), v.Name)
 	}
 	if v.Restricted {
-		a.printf("Since the managers were restored, the only plain clients that may write are: %s. Once another has unmounted the volume, run `causeway volume readmit %s IDENTITY`. "+
+		a.printf("Since the managers were restored, the only plain clients that may write are: %s. Once another with a tag or a certificate has unmounted the volume, run `causeway volume readmit %s IDENTITY`. "+
 			"Once all have, `causeway volume release %[2]s --no-bar` ends this.\n", vouchedFor(v), v.Name)
 	}
 	if len(v.Outdated) > 0 {

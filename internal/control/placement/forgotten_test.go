@@ -42,6 +42,20 @@ func TestARestoreLeavesNoVolumeToAnAddressThatAnOutdatedClientMayTake(t *testing
 	}
 }
 
+func TestNoAddressIsReadmittedWhileAClientThatARestoreForgotMayTakeIt(t *testing.T) {
+	f := withVolume(t, false, 1)
+	backup := f.Snapshot()
+	f.untaggedAt("10.0.0.1").end(false)
+	f.mustTurn("/other", asTool)
+	f.restore(backup, f.writtenBy(f.disks(), 1))
+	f.refuse(Command{Readmit: &Readmit{Name: "v", Identity: "10.0.0.2"}}, "could return at any address")
+	f.expect("the outdated client, at that address", f.untaggedAt("10.0.0.2").answer.Refusal, wire.Unlisted)
+	f.must(Command{Readmit: &Readmit{Name: "v", Identity: "/tag"}})
+	f.mustTurn("/tag", asTool)
+	f.must(Command{Release: &Release{Name: "v", NoBar: true}})
+	f.expect("a client with no tag, once all have unmounted", f.untaggedAt("10.0.0.2").write(), 0)
+}
+
 func TestARestoreKeepsASharedVolumesOutdatedClientsAndNoOthersOut(t *testing.T) {
 	readmit, release := Command{Readmit: &Readmit{Name: "v", Identity: "/x"}}, Command{Release: &Release{Name: "v", NoBar: true}}
 	for name, c := range map[string]struct {

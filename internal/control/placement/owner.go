@@ -427,6 +427,13 @@ func (t *txn) readmit(c *Readmit) error {
 		barred = slices.Contains(o.Barred, c.Identity)
 	}
 	unknown := t.unlistedOn(v.Name)
+	if cluster.IsAddress(c.Identity) { // the operator speaks for the client that has it now, but any that a restore has forgotten may move there
+		if t.unlistedFor(v).mayBeOutdated(c.Identity) {
+			return fmt.Errorf("since the managers were restored, an outdated client of volume %s could return at any address, so %s cannot be readmitted: "+
+				"give that client a tag and readmit /TAG, or run `causeway volume release %[1]s --no-bar` once all clients have unmounted", v.Name, c.Identity)
+		}
+		unknown = nil
+	}
 	if !barred && !unknown.mayBeOutdated(c.Identity) && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}

@@ -11,7 +11,7 @@ import (
 // A backup's rosters lack the plain clients that connected after it, and any of those may return with
 // its cache. So after a restore every identity is taken for one that lost a connection before the
 // restore. It is outdated once another has written, which leaves the volume to its last writer.
-// An identity that has been readmitted is the roster's concern again. A write makes only those clients so
+// An identity that has been readmitted is the roster's concern again. An address never is: see readmit. A write makes only those clients so
 // whose place it would take on the roster, and outdates the others of its identity.
 
 // unlisted stands for those clients of one volume's name. Like a roster, it outlasts its volume.

@@ -143,7 +143,12 @@ func TestAfterARestoreAnUntaggedWriterVouchesForNoOtherAtItsAddress(t *testing.T
 		s.finishRestore()
 		s.runTool(dial, '2')
 		s.expectReadOnly(s.untagged(dial))
-		s.readmit(simnet.Addr("w1").String())
+		if _, err := s.Admin().Readmit(s.Context(), "v", simnet.Addr("w1").String()); err == nil {
+			s.Error("an address was readmitted, though a client that the restore forgot may move there")
+		}
+		s.expectReadOnly(s.untagged(dial))
+		_, err := s.Admin().ReleaseVolume(s.Context(), s.volume(), admin.Releasing{NoBar: true})
+		s.must(err)
 		s.runTool(dial, '3')
 		s.runTool(dial, '4')
 	})
