@@ -22,5 +22,8 @@ Three fields in a registration and its answer, one in a question, and one in the
 | Ends, or its client is silent, after the second has written and before another client comes | One that reconnects before it closes, or whose proxy closes late | `TestAConnectionThatEndsAfterItsTagHasWrittenOnAnotherIsRemembered` |
 | Has a gateway that is silent as the second opens, and again as another client comes. On a shared volume the first silence is enough. | One that has left a gateway which is cut off | `TestAConnectionIsRememberedThoughItsGatewayIsSilentThroughout` |
 
+Refusing the first kind was built, in two lines: a connection that had been beside the writer was remembered when it ended. That closed its test.
+But a client that reconnected before it closed was locked out once another had written (`TestAConnectionThatItsClientHasLeftForAnotherEndsWithoutATrace`). So was a migrated guest whose source was killed, once its volume was no longer shared (`TestAMigrationBetweenGatewaysLeavesNoTraceOfItsSource`). It was dropped.
+
 Refusing the second kind was built earlier, and locked out a client that had only left a dead gateway (`TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere`).
 A first connection on `attach`'s port was not asked about if the second came by another way. That was [mended later](connection-to-a-port-was-forgotten.md).

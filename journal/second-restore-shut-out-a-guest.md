@@ -12,4 +12,4 @@
 
 **Cost.** One field in a description. Speed was not measured.
 
-**Its limit.** A guest still needs `volume readmit` after any restore if another client of its identity is outdated, or if no description had listed the volume's guests.
+**Its limit.** A guest still needs `volume readmit` after any restore if no description had listed the volume's guests. It also did if a tool of its identity was outdated, which was [fixed later](restore-shut-out-a-guest-for-its-tool.md).

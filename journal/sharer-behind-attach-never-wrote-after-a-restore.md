@@ -13,4 +13,4 @@ To close it at the heartbeat that shows the restore was considered and not built
 
 **Cost.** A client that does not reconnect loses its connection at that write, where it could still read before. Speed was not measured.
 
-**Its limit.** On a volume that is not shared, such a client still gets `EPERM`, and must connect again by itself.
+**Its limit.** On a volume that is not shared, such a client still got `EPERM`. That was [fixed later](owner-behind-attach-is-refused-after-a-restore.md) for the owner.
