@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What is left.** A process that was paused accepts connections, so its failures still count for 3 s after it runs again.
+**What is left.** A process that was paused accepts connections, so its failures still count for 3 s after it runs again. That has [its own entry](paused-process-counted-as-lossy.md).

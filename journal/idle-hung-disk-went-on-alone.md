@@ -11,4 +11,4 @@ A hang that the probe has yet to find, which takes about 10 s, is like one that 
 
 **Test.** `sim` `TestAnIdleServerWithAHungDiskDoesNotBecomeTheOnlyCopy`. A first form passed without the fix: with working managers, the partner drops the hung copy in time.
 
-**Cost.** If the partner is really dead, reads wait for the hung disk too.
+**Cost.** If the partner is really dead, reads wait for the hung disk too. That is [an open bug](hung-survivor-fails-reads.md).

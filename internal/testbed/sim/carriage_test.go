@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 )
 
 // The rack answers many pings in time, and carries next to no data.
@@ -39,5 +40,30 @@ func TestALossyRackCostsNoRequestAndGetsNoOnlyCopy(t *testing.T) {
 				s.Errorf("the only copy of unit %d is behind the fault, on %s", u.Index, u.Copies[0])
 			}
 		}
+	})
+}
+
+// The first hiccup has the server tested, and the pause fails those tests.
+func TestAServerThatWasPausedIsNotDroppedAsLossy(t *testing.T) {
+	const hiccup = 250 * time.Millisecond
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		time.Sleep(10 * time.Second)
+		pause := func(d time.Duration) {
+			s.must(s.Pause(s.b, true))
+			startWrite(s, c, '2')
+			time.Sleep(d)
+			s.must(s.Pause(s.b, false))
+		}
+		pause(hiccup)
+		time.Sleep(50 * time.Millisecond)
+		pause(3600 * time.Millisecond)
+		s.whole()
+		time.Sleep(hiccup)
+		before := s.decided("degrade")
+		pause(hiccup)
+		time.Sleep(time.Second)
+		known.Bug(s, known.Sometimes, s.decided("degrade") > before, "a hiccup cost the server its copy")
 	})
 }

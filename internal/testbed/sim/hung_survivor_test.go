@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -33,4 +35,24 @@ func TestAnIdleServerWithAHungDiskDoesNotBecomeTheOnlyCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The managers decide nothing until the partner is dead, or it would have the hung copy dropped first. Only syncs hang.
+func TestAnIdleServerWithAHungDiskServesReadsOnceItsPartnerIsDead(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		time.Sleep(30 * time.Second)
+		s.hangLog(true)
+		s.Disk(s.a).HangSyncs(true)
+		time.Sleep(20 * time.Second)
+		s.must(s.kill(s.b))
+		time.Sleep(5 * time.Second)
+		s.hangLog(false)
+		time.Sleep(10 * time.Second)
+		known.Bug(s, known.Sometimes, s.byteAt(c, 0) == failing, "a read failed, though the live copy has every write and can be read")
+		s.Disk(s.a).HangSyncs(false)
+		time.Sleep(10 * time.Second)
+		s.expect(c, '1')
+	})
 }

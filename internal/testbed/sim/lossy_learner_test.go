@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,6 +48,43 @@ func TestAStaleCopyBehindALossyLinkHoldsUpNoWriter(t *testing.T) {
 		s.Net.Lose(s.b, 0)
 		over.Store(true)
 		writers.Wait()
+		s.whole()
+	})
+}
+
+// The losses begin when the target lacks only one block, so it is sealed behind the writes that were forwarded meanwhile.
+func TestAMoveToALossyServerHoldsUpNoWriter(t *testing.T) {
+	const size, piece, tooLong = 2 << 20, 256 << 10, 10 * time.Second
+	tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.must(c.Write(chunkOf(0), 0))
+		s.must(c.Write(blockOf('1'), mib))
+		s.set("copy-rate-server", "64KiB")
+		_, err := s.Admin().Drain(s.Context(), s.b, true)
+		s.must(err)
+		s.await("the first chunk", func() bool { return s.copied(s.a) >= mib })
+		target := s.unit().MovingTo
+		s.Net.Lose(target, 0.36)
+
+		var longest atomic.Int64
+		var writers sync.WaitGroup
+		for at := int64(0); at < mib; at += piece {
+			writers.Go(func() {
+				for began, p := time.Now(), make([]byte, piece); time.Since(began) < time.Minute && s.decided("finish-move") == 0; time.Sleep(500 * time.Millisecond) {
+					sent := time.Now()
+					_ = c.Write(p, at) // one that fails has taken too long
+					longest.Store(max(longest.Load(), int64(time.Since(sent))))
+				}
+			})
+		}
+		time.Sleep(1200 * time.Millisecond)
+		s.set("copy-rate-server", "100MiB")
+		writers.Wait()
+		waited := time.Duration(longest.Load())
+		known.Bug(s, known.Sometimes, waited >= tooLong, fmt.Sprintf("a write to a unit with two clean copies took %v", waited))
+
+		s.Net.Lose(target, 0)
+		s.await("the drain's end", func() bool { return !slices.Contains(s.unit().Copies, s.b) })
 		s.whole()
 	})
 }
