@@ -20,3 +20,6 @@ No check before the entry can close it, since the disks can hang just after any 
 The primary could promise its partner, on disk, never to use that approval, and the partner could show the log that promise. That was not tried.
 A second step in the log would not do, since the disks can hang under that one too. The promise would make a stale copy current again on its own word, and a later, real request names the same epoch.
 So a primary that had promised would need one more commit before it wrote alone, and a mistake there would lose writes where today a unit only waits.
+
+**An attempt that was not kept.** The leader committed an empty entry before every change, and no longer went by a commit of the last 0.5 s. The test then stopped showing the bug, but only because its disks hang before the request.
+Disks that hang between the two entries leave the approval in the log as before. So it narrows the window to one commit, closes nothing, and adds a commit to every change that a server asks for.

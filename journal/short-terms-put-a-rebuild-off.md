@@ -15,3 +15,6 @@ At first a new leader never lowered the logged wait, so an old one that no copy 
 **Tests.** `policy` `TestAStalledCopyIsRebuiltThoughNoLeaderLastsLong`, and `TestAStalledCopyIsRebuiltThoughLeadersLastOnlySeconds`, expected to fail. Both run on the model of a cluster only.
 
 **Cost.** A few more log entries early in a term. Under nothing but terms of less than 10 s, a copy's pauses of 5 s add up, and it may be rebuilt though it advances.
+
+**An attempt that was not kept.** A new leader acted, or added to the log, after 2 s without progress in place of 5 s. Terms of 4 s then led to a rebuild, and the package's other tests passed. Terms of 2 s still did not, so the limit only moved.
+And progress takes two reports to show, which is those 2 s: a new leader could take a copy that advances for a stalled one, and start its copying afresh elsewhere.
