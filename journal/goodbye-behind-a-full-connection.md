@@ -22,5 +22,17 @@
 
 **Cost.** One copy a second of what a stuck connection's socket holds. It was not measured.
 
-**What remains.** TLS records cannot be read without taking them from the socket, so a goodbye in them is not found. Nothing is lost. `TestAGoodbyeIsFoundInATLSConnectionThatStaysOpen` is expected to fail.
-To read ahead would take memory that no pool counts, and the socket would fill again behind it, so we did not build that. No server can hear a goodbye that is still on the client's machine.
+No server can hear a goodbye that is still on the client's machine.
+
+## Through TLS
+
+**How it showed.** TLS records cannot be read without taking them from the socket, so that look found nothing in them. On real processes, a client with 16,390 small writes and `DISC` was still the owner 35 s into an outage. With 100 writes it was freed after 15 s.
+
+**Fix, in part.** The look first decrypts up to 128 KiB, which is what the reader of a plain socket may hold too. That client is now freed after 16 s.
+
+**Tests.** `TestAGoodbyeIsFoundInATLSConnectionThatStaysOpen` fails without the fix. `TestLookingForAGoodbyeThroughTLSSpoilsNoWrite` has a look end within a record.
+
+**Cost.** A TLS connection that has been full for a second holds 128 KiB more, and its reader spends up to 10 ms a second on the look.
+
+**What remains.** A goodbye that lies further on is not found, as with 16,434 small writes. Nothing is lost. `TestAGoodbyeIsFoundFarIntoATLSConnectionThatStaysOpen` is expected to fail.
+To read all that a socket holds would take megabytes for each connection that no pool counts, and the socket would fill again behind it.

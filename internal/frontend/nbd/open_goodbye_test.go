@@ -1,8 +1,11 @@
 package nbd_test
 
 import (
+	"bytes"
+	"crypto/rand"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -83,8 +86,8 @@ func TestAGoodbyeIsFoundInASocketThatStaysOpen(t *testing.T) {
 	}
 }
 
-func TestAGoodbyeIsFoundInATLSConnectionThatStaysOpen(t *testing.T) {
-	t.Parallel()
+// dialTLS serves a disk through TLS, and returns a socket to it, and a client's options.
+func dialTLS(t *testing.T, disk *nbdtest.Disk) (net.Conn, nbdclient.Options) {
 	ca, err := pki.NewCA()
 	must(t, err)
 	gateway := cluster.Identity{Name: "g1", Role: cluster.Gateway}
@@ -92,9 +95,66 @@ func TestAGoodbyeIsFoundInATLSConnectionThatStaysOpen(t *testing.T) {
 	must(t, err)
 	editor, err := ca.Issue(cluster.Identity{Name: "editor", Role: cluster.Client})
 	must(t, err)
-	d := newStuckDisk()
-	socket, err := net.Dial("tcp", serveTCP(t, &nbd.Server{Backend: nbdtest.Backend{"a": d.Disk}, TLS: server.ServerTLS()}))
+	socket, err := net.Dial("tcp", serveTCP(t, &nbd.Server{Backend: nbdtest.Backend{"a": disk}, TLS: server.ServerTLS()}))
 	must(t, err)
-	go d.fill(t, socket, nbdclient.Options{TLS: editor.ClientTLS(gateway)}).Disconnect(t.Context())
-	known.Bug(t, known.Sometimes, !d.partsWithin(3*time.Second), "a goodbye behind a full connection was not found through TLS")
+	return socket, nbdclient.Options{TLS: editor.ClientTLS(gateway)}
+}
+
+func TestAGoodbyeIsFoundInATLSConnectionThatStaysOpen(t *testing.T) {
+	t.Parallel()
+	d := newStuckDisk()
+	socket, options := dialTLS(t, d.Disk)
+	go d.fill(t, socket, options).Disconnect(t.Context())
+	if !d.partsWithin(time.Minute) {
+		t.Error("the goodbye was not found")
+	}
+}
+
+func TestAGoodbyeIsFoundFarIntoATLSConnectionThatStaysOpen(t *testing.T) {
+	t.Parallel()
+	d := newStuckDisk()
+	socket, options := dialTLS(t, d.Disk)
+	c := d.fill(t, socket, options)
+	must(t, c.Start(&nbdclient.Request{Command: proto.CmdWrite, Data: make([]byte, 132<<10), Done: func(error) {}}))
+	go c.Disconnect(t.Context())
+	known.Bug(t, known.Sometimes, !d.partsWithin(3*time.Second), "a goodbye behind 132 KiB of unread requests was not found through TLS")
+}
+
+// halting sends half of a write, and the rest much later, when it is told to.
+type halting struct {
+	net.Conn
+	next atomic.Bool
+}
+
+func (h *halting) Write(p []byte) (n int, err error) {
+	if h.next.Swap(false) {
+		n, _ = h.Conn.Write(p[:len(p)/2])
+		time.Sleep(1500 * time.Millisecond)
+	}
+	rest, err := h.Conn.Write(p[n:])
+	return n + rest, err
+}
+
+// The first look ends within a record, and a later one with the buffer full.
+func TestLookingForAGoodbyeThroughTLSSpoilsNoWrite(t *testing.T) {
+	t.Parallel()
+	disk, resume := &nbdtest.Disk{Size: diskSize}, time.Now().Add(3500*time.Millisecond)
+	disk.Intercept = func(q *frontend.Request) { time.AfterFunc(time.Until(resume), func() { disk.Serve(q) }) }
+	plain, options := dialTLS(t, disk)
+	socket := &halting{Conn: plain}
+	c, err := nbdclient.Connect(t.Context(), socket, "a", options)
+	must(t, err)
+	defer c.Close()
+	for range 3 {
+		must(t, c.Start(&nbdclient.Request{Command: proto.CmdRead, Data: make([]byte, nbd.MaxPayload), Done: func(error) {}}))
+	}
+	time.Sleep(100 * time.Millisecond)
+	want, got := make([]byte, 300<<10), make([]byte, 300<<10)
+	_, _ = rand.Read(want)
+	socket.next.Store(true)
+	must(t, c.Write(want, 0))
+	must(t, c.Read(got, 0))
+	if !bytes.Equal(got, want) {
+		t.Error("the write was changed")
+	}
 }

@@ -2,11 +2,14 @@ package proto
 
 import (
 	"cmp"
+	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +24,8 @@ const (
 	streamBuffer = 8 << 10
 	// directRead is the length from which a read bypasses the buffer.
 	directRead = 32 << 10
+	// decryptWait stands for no wait at all: a read whose deadline has passed is not even tried.
+	decryptWait = 10 * time.Millisecond
 )
 
 // Reader buffers a connection. Unlike a bufio.Reader it holds no memory while
@@ -87,8 +92,11 @@ func (r *Reader) ReadAhead() []byte {
 	return rest
 }
 
-// Peek returns a copy of what has arrived, and leaves it to be read. Through TLS it sees only what has been decrypted.
+// Peek returns a copy of what has arrived, and leaves it to be read. Through TLS it sees only as far as socketBuffer.
 func (r *Reader) Peek() []byte {
+	if _, ok := r.conn.(*tls.Conn); ok {
+		r.decryptAhead()
+	}
 	ahead := slices.Clone(r.unread)
 	if simulated, ok := r.conn.(interface{ Peek() []byte }); ok {
 		return append(ahead, simulated.Peek()...)
@@ -104,6 +112,25 @@ func (r *Reader) Peek() []byte {
 		})
 	}
 	return ahead
+}
+
+// decryptAhead buffers as much as a plain socket's reader may. A read that times out leaves TLS as it was, even within a record.
+func (r *Reader) decryptAhead() {
+	if r.err != nil || len(r.unread) >= socketBuffer || r.conn.SetReadDeadline(time.Now().Add(decryptWait)) != nil {
+		return
+	}
+	mem := buf.Get(socketBuffer)
+	filled := copy(mem.B, r.unread)
+	for filled < socketBuffer && r.err == nil {
+		var n int
+		n, r.err = r.conn.Read(mem.B[filled:])
+		filled += n
+	}
+	r.Release()
+	r.mem, r.unread, r.refilled = mem, mem.B[:filled], true
+	if r.err == nil || errors.Is(r.err, os.ErrDeadlineExceeded) {
+		r.err = r.conn.SetReadDeadline(time.Time{})
+	}
 }
 
 // readSocket reads straight into a large p, and returns how much. For a small one it fills the buffer.
