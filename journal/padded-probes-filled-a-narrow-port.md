@@ -11,10 +11,23 @@ In the runs that failed they took about two thirds of the port. The other gatewa
 **Fix.** Probes are also left bare while the node's own port is full.
 
 **Tests.** `TestASearchBehindAFullPortLeavesThePortToTheCalls` counts about 700 KB of probes in 5 s without the fix, and 7 KB with it.
-The older test had no `EIO` in 136 runs with the fix. In the 16 that were timed, the longest wait was 47 s. It was not tried on real processes.
+The older test had no `EIO` in 136 runs with the fix. In the 16 that were timed, the longest wait was 47 s.
 
 **Cost.** While its port is full, a node may choose a detour that drops large packets, and has to leave it again. Not measured.
 
 **What else was tried.** Counting every peer as congested behind a full port also slows the searches. It did no better, with waits of up to 49 s in 30 runs.
 
 **What is left.** Probes are still padded for the seconds that it takes to see that the port is full.
+
+## On real processes
+
+One gateway of three had its port capped at 1 MiB/s, and a plain client sent it writes of 1 MiB, all at once. Several labs shared four cores. Without the cap, 64 writes take 1 s.
+
+| writes | before the fix | with only the fix | with later changes too |
+| --- | --- | --- | --- |
+| 24 | 84 to 116 s in 6 runs, no `EIO` | 66 to 100 s in 4 runs, no `EIO` | 38 to 91 s in 4 runs, no `EIO` |
+| 32 | `EIO` in 2 runs of 3 | not run | `EIO` in 1 run of 3 |
+| 64 | not run | not run | `EIO` in 2 runs of 3 |
+
+So the `EIO` is real, and the fix seems to shorten the waits, but **it does not cure them**. With the fix, other nodes still relayed 34 to 230 MB in all for 24 MiB of writes, against 145 to 283 MB before. We did not find out how much of that was probes, and how much was pieces sent again.
+No further fix was tried, for lack of time. The script `eio-behind-one-narrow-gateway-port` shows what is left, and is expected to fail. The simulation served 64 writes in all of 6 runs.

@@ -17,3 +17,16 @@ The older test's handler now stops waiting when a detour is taken, so that the t
 
 **What was not done.** The peer could ignore bytes that it has only just sent. But it would then say "behind" at first when a cut has blocked its writer, and that would slow an ordinary detour.
 A peer that always has bytes in flight still never says that it is behind.
+
+## On real processes
+
+We could not reach the bug there, so only the simulated network shows what the fix gains.
+
+Six fio clients overloaded four servers on four cores, with nothing cut. In 30 s the fix's parent took 1 detour and the later code 2, which tells nothing. So both sides of the fix were built again with a log line that lists a search's echoes.
+
+| in 130 s | searches that heard "behind" | and then a denial | detours after such a denial | other detours |
+| --- | --- | --- | --- | --- |
+| before | 87 | 3 | 0 | 5 |
+| after | 97 | 0 | 0 | 10 |
+
+Real servers do say that they are behind, and then deny it. But no detour followed in those three searches. Every detour that was taken followed a single echo that did not say "behind", which the fix does not touch.

@@ -28,6 +28,7 @@ func TestScripts(t *testing.T) {
 	}{
 		{name: "cloned-machine-with-gateway-diverges", chance: Sometimes},
 		{name: "eio-behind-very-narrow-gateway-ports", chance: Sometimes},
+		{name: "eio-behind-one-narrow-gateway-port", chance: Sometimes},
 	} {
 		t.Run(script.name, func(t *testing.T) {
 			if !script.alone {
