@@ -11,3 +11,6 @@
 **Test.** `placement` `TestACopyWithNoCatalogDoesNotShowThatItsUnitStayed`.
 
 **Cost.** With `--gone`, a unit waits for `accept-loss` if neither of its servers has a catalog.
+
+**An old test was wrong.** `TestRestoreFollowsTheDisks` gave its servers no catalogs, gave one up, and expected the others' copies to be served, which is this bug. It failed after the fix, unseen by the fix's author.
+It now runs twice: with catalogs and all its old checks, and with none, where those units must wait with the same copies on offer.

@@ -15,6 +15,12 @@ import (
 )
 
 func TestRestoreFollowsTheDisks(t *testing.T) {
+	t.Run("with catalogs", func(t *testing.T) { restoreFollowsTheDisks(t, true) })
+	// Nothing then shows that a unit has not moved on to the server that is gone.
+	t.Run("with none, its units wait", func(t *testing.T) { restoreFollowsTheDisks(t, false) })
+}
+
+func restoreFollowsTheDisks(t *testing.T, catalogs bool) {
 	simulate(t, func(f *fleet) {
 		ctx := context.Background()
 		a, id := f.create("a", 3).Volume.ID, f.nodes["s1"].Joined().Cluster
@@ -35,6 +41,11 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 		}
 		var joining sync.WaitGroup
 		for i, held := range holdings {
+			for k, h := range held {
+				if catalogs && h.Unit != partial {
+					held[k].Standing = &wire.Standing{Epoch: h.Head.Epoch, Current: true}
+				}
+			}
 			joining.Go(func() {
 				if err := f.join(serverAddress(i), wire.Join{Cluster: id, Seen: 500, Earlier: starts}, held); err != nil {
 					t.Error(err)
@@ -56,8 +67,13 @@ func TestRestoreFollowsTheDisks(t *testing.T) {
 				t.Error(err)
 			}
 			for unit, server := range map[cluster.UnitID]string{moved: "s7", grown: "s3", created: "s1"} {
-				if u := s.Unit(unit); u == nil || s.Name(u.Primary) != server || !u.Degraded || u.Lost || u.Epoch <= newest.Epoch {
+				u := s.Unit(unit)
+				if u == nil || !u.Degraded || u.Epoch <= newest.Epoch {
+					t.Errorf("unit %s belongs on one copy in a new epoch, and is %+v", unit, u)
+				} else if catalogs && (u.Lost || s.Name(u.Primary) != server) {
 					t.Errorf("unit %s belongs on %s alone, and is %+v", unit, server, u)
+				} else if !catalogs && (!u.Lost || s.Name(u.Secondary) != server) {
+					t.Errorf("unit %s must wait, with the copy on %s offered, and is %+v", unit, server, u)
 				}
 			}
 			if !s.Unit(alone).Lost {
