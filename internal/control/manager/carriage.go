@@ -58,6 +58,13 @@ func (c *carriage) of(id cluster.NodeID) *carrier {
 	return c.servers[id]
 }
 
+// fails reports whether a server has lately failed a test, and has passed none since.
+func (c *carriage) fails(id cluster.NodeID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.servers[id] != nil && c.servers[id].failing()
+}
+
 // outcarries reports whether the asker passes the tests that its partner keeps failing.
 func (c *carriage) outcarries(asker, partner cluster.NodeID) bool {
 	c.mu.Lock()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 )
 
 // The rack answers many pings in time, and carries next to no data.
@@ -64,6 +63,8 @@ func TestAServerThatWasPausedIsNotDroppedAsLossy(t *testing.T) {
 		before := s.decided("degrade")
 		pause(hiccup)
 		time.Sleep(time.Second)
-		known.Bug(s, known.Sometimes, s.decided("degrade") > before, "a hiccup cost the server its copy")
+		if s.decided("degrade") > before {
+			s.Error("a hiccup cost the server its copy")
+		}
 	})
 }
