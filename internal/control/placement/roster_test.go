@@ -99,6 +99,35 @@ func TestAnOutdatedConnectionShutsItsIdentityOutUntilItsGoodbye(t *testing.T) {
 	f.expect("the same, after its goodbye", f.session("a"), 0)
 }
 
+// A registration that lists another identity's connections to be fenced leaves the state as if it had not.
+func TestARegistrationFencesNoOtherIdentity(t *testing.T) {
+	for name, shape := range map[string]func(*wire.Register){"a tool": asTool, "a guest": asRun(1), "a process": asProcess} {
+		for _, shared := range []bool{false, true} {
+			after := func(identity string, fence bool) []byte {
+				f := withVolume(t, shared, 1)
+				idle, writer := f.arrive("/a", shape), f.arrive("/a", shape)
+				f.expect(name+": the write", writer.write(), 0)
+				newcomer := func(q *wire.Register) {
+					shape(q)
+					if fence {
+						q.Fence = []cluster.Generation{idle.Writer.Generation, writer.Writer.Generation}
+					}
+				}
+				f.arrive(identity, newcomer)
+				whileWriting := f.Snapshot()
+				writer.end(true)
+				f.arrive(identity, newcomer)
+				return slices.Concat(whileWriting, f.Snapshot())
+			}
+			for identity, want := range map[string]bool{"/a": true, "/b": false} {
+				if got := !bytes.Equal(after(identity, true), after(identity, false)); got != want {
+					t.Errorf("%s of %s, shared %v: its fence of /a took effect: %v, want %v", name, identity, shared, got, want)
+				}
+			}
+		}
+	}
+}
+
 func TestTheRosterOutlastsItsVolume(t *testing.T) {
 	for _, now := range []bool{false, true} {
 		f := withVolume(t, false, 1)
