@@ -10,6 +10,7 @@ With working managers the partner had the hung copy dropped as soon as the hang 
 
 **What failed.** Asking all the same once the log has the partner down. The reads were then served, but `TestAnIdleServerWithAHungDiskDoesNotBecomeTheOnlyCopy` failed in both roles: a partner that is only cut off is down too.
 When that one returns it is stale, and no write is served until the hung disk recovers. Nothing tells the two cases apart in time, so we kept the rule under which either server's recovery is enough.
+The old bug was worse: it needed only a moment's cut, and left a unit's only current copy on a disk that had hung.
 
 **Test.** `sim` `TestAnIdleServerWithAHungDiskServesReadsOnceItsPartnerIsDead` is expected to fail. It always requires that reads are served once the disk recovers.
 
