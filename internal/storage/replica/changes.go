@@ -9,7 +9,8 @@ import (
 // While a primary is alone, its store logs which blocks change, so that a resync sends those and not their whole chunks.
 // Without the log, the chunks' versions still find every change. But only it can show that a stale copy has a block whose
 // checksum is bad here. It goes on through restarts, until the unit has two copies and no source, or this one is overwritten,
-// or the unit goes on alone once more. A source may be away for longer, so a learner gets what the log shows along with each bad block.
+// or the unit goes on alone once more. A source may be away for longer, so a learner gets what the log shows along with each bad block,
+// and the primary stores the same. Either may be the only one left when the source returns, and is overwritten by a rebuild.
 
 // beginLog leaves alone a log that may have begun when the stale copy left.
 func (p *primary) beginLog() {
@@ -30,6 +31,13 @@ func (p *primary) endLog() {
 // setLog may be refused by the store. Having no log, or an old one, is safe.
 func (p *primary) setLog(op store.LogOp) {
 	_ = p.local.submit(&store.Op{Kind: store.SetState, Head: p.local.head, Log: op}, then{})
+}
+
+// keepProofs stores here what a learner is told of a chunk's bad blocks. The caller has a Hold on the chunk, so every
+// write that the proofs do not allow for comes later in the store, and ends them. If the store refuses, too few is safe.
+func (p *primary) keepProofs(c *Chunk) {
+	proofs := append([]wire.Proof{{Blocks: c.Detail.Bad, Version: uint64(c.Version)}}, c.Detail.Proofs...)
+	_ = p.local.submit(&store.Op{Kind: store.Repair, Offset: int64(c.Index) * cluster.ChunkSize, Proofs: StoredProofs(proofs, c.Detail.Bad)}, then{})
 }
 
 // unagreed counts the writes so far that some current copy may lack.

@@ -112,6 +112,9 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		return effect{}
 	}
 	c := x.get(r.Unit, r.chunk())
+	if r.Kind == Repair && len(r.Proofs) > 0 && c.version != 0 {
+		x.touch(r.Unit).missing.prove(r.chunk(), r.Proofs)
+	}
 	if !r.creates() && (c.version == 0 || r.Changed.Empty()) {
 		return effect{}
 	}

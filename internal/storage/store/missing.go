@@ -18,13 +18,16 @@ type Missing struct {
 	// a copy whose chunk is at that version has their content too.
 	Version Version
 	// Earlier has what the source could show of earlier versions, at which a stale copy may be. It is never changed in place.
+	// It may name other blocks too: those that this copy could not read for a learner.
 	Earlier []Proof
 }
 
 // Proofs returns all that is known of the blocks by version.
 func (m Missing) Proofs() []Proof {
-	return AppendProofs(nil, append([]Proof{{m.Version, m.Blocks}}, m.Earlier...), m.Blocks)
+	return AppendProofs(nil, append([]Proof{{m.Version, m.Blocks}}, m.Earlier...), fullMask)
 }
+
+func (m Missing) empty() bool { return m.Blocks.Empty() && len(m.Earlier) == 0 }
 
 func (m Missing) equal(o Missing) bool {
 	return m.Blocks == o.Blocks && m.Since == o.Since && m.Version == o.Version && slices.Equal(m.Earlier, o.Earlier)
@@ -47,13 +50,16 @@ type missingChunks struct {
 
 func (m *missingChunks) set(number int64, now Missing) {
 	was := m.chunks[number]
-	if was.equal(now) || was.Blocks.Empty() && now.Blocks.Empty() {
+	if now.Blocks.Empty() {
+		now = Missing{Earlier: now.Earlier}
+	}
+	if was.equal(now) {
 		return
 	}
 	m.changed = true
 	m.Blocks += int64(now.Blocks.Count() - was.Blocks.Count())
 	m.Digest ^= was.Blocks.digest(number) ^ now.Blocks.digest(number)
-	if now.Blocks.Empty() {
+	if now.empty() {
 		delete(m.chunks, number)
 		return
 	}
@@ -70,17 +76,24 @@ func (m *missingChunks) apply(r *record, same Mask) {
 		return
 	}
 	was := m.chunks[r.chunk()]
-	now := was
-	now.Blocks = was.Blocks.Without(r.Changed)
-	now.Earlier = AppendProofs(nil, was.Earlier, now.Blocks)
+	now, untouched := was, fullMask.Without(r.Changed)
+	now.Blocks = was.Blocks.And(untouched)
+	now.Earlier = AppendProofs(nil, was.Earlier, untouched)
 	if adds {
-		now.Earlier = AppendProofs(AppendProofs(nil, was.Proofs(), now.Blocks.Or(same)), r.Proofs, r.Bad)
+		now.Earlier = AppendProofs(AppendProofs(nil, was.Proofs(), untouched.Or(same)), r.Proofs, r.Bad)
 		if now.Blocks.Empty() || r.Head.Compare(now.Since) > 0 {
 			now.Since = r.Head
 		}
 		now.Blocks, now.Version = now.Blocks.Or(r.Bad), r.Version
 	}
 	m.set(r.chunk(), now)
+}
+
+// prove adds proofs to a chunk's. It lists no block as missing, since one that failed to read may yet be read.
+func (m *missingChunks) prove(number int64, proofs []Proof) {
+	now := m.chunks[number]
+	now.Earlier = AppendProofs(slices.Clone(now.Earlier), proofs, fullMask)
+	m.set(number, now)
 }
 
 // remove forgets the chunks from first up to end.
@@ -143,11 +156,13 @@ func (s *Store) Shortfall(id cluster.UnitID) (all Shortfall) {
 // MissingChunks lists up to limit of the chunks with missing blocks. Each call chooses and orders them anew.
 func (s *Store) MissingChunks(id cluster.UnitID, limit int) (chunks []int64) {
 	s.index.inspect(id, func(u *unit) {
-		for number := range u.missing.chunks {
+		for number, m := range u.missing.chunks {
 			if len(chunks) == limit {
 				return
 			}
-			chunks = append(chunks, number)
+			if !m.Blocks.Empty() {
+				chunks = append(chunks, number)
+			}
 		}
 	})
 	return chunks

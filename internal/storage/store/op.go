@@ -127,7 +127,7 @@ type Op struct {
 	Patch                bool
 	// BadSums, unless nil, has the checksums that are known for Bad. A read reports them while the blocks are Missing.
 	BadSums *Sums
-	// Proofs, of which there are at most MaxProofs, are for the Bad of a SetChunk.
+	// Proofs, of which there are at most MaxProofs, are for the Bad of a SetChunk. A Repair with no Data adds them to its chunk's.
 	Proofs []Proof
 
 	// Writers belongs to the store once submitted.

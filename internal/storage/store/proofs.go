@@ -6,7 +6,7 @@ import "slices"
 const MaxProofs = 256
 
 // Proof says that some blocks of a chunk have not been written since it was at Version. So any copy
-// that has them as of that version has their content. It stays with the blocks for as long as they are missing.
+// that has them as of that version has their content. It stays with the blocks until they are written or repaired.
 type Proof struct {
 	Version Version
 	Blocks  Mask

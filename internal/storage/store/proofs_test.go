@@ -48,3 +48,34 @@ func TestAProofLastsExactlyAsLongAsItsBlocksAreUnwritten(t *testing.T) {
 		t.Errorf("too many proofs give %v", err)
 	}
 }
+
+func TestAProofOfABlockThatIsNotMissingEndsWithAnyChangeToIt(t *testing.T) {
+	m := disk.NewMem(1)
+	s := open(t, m, Options{})
+	expect := func(after string, want Mask) {
+		t.Helper()
+		s = reopening(t, m, s, func(s *Store) {
+			if got := s.Missing(1, 0).Proofs(); !slices.Equal(got, AppendProofs(nil, []Proof{{5, want}}, fullMask)) {
+				t.Fatalf("after %s, the proofs are %v, want %v", after, got, want)
+			}
+			if err := s.Read(1, 0, make([]byte, chunkSize)); err != nil || s.Shortfall(1) != (Shortfall{}) || len(s.MissingChunks(1, 1)) > 0 {
+				t.Fatalf("after %s, blocks are missing (%v)", after, err)
+			}
+		})
+	}
+	prove := Op{Kind: Repair, Unit: 1, Proofs: []Proof{{5, Span(0, 5)}}}
+	do(t, s, write(1, 0, 8, 9), prove)
+	expect("the proof", Span(0, 5))
+	do(t, s, write(1, 0, 1, 10))
+	expect("a write", Span(1, 4))
+	do(t, s, Op{Kind: Zero, Unit: 1, Offset: blockSize, Length: blockSize, Version: 11})
+	expect("a trim", Span(2, 3))
+	do(t, s, Op{Kind: SetChunk, Unit: 1, Version: 12, Data: tagged(1, 7), Patch: true, Changed: Span(2, 1), Blocks: Span(2, 1)})
+	expect("a patch", Span(3, 2))
+	do(t, s, Op{Kind: SetChunk, Unit: 1, Version: 13, Data: tagged(ChunkBlocks, 100), Blocks: fullMask})
+	expect("a whole copy", Mask{})
+	do(t, s, prove, Op{Kind: Zero, Unit: 1, Length: chunkSize})
+	expect("the chunk's removal", Mask{})
+	do(t, s, prove)
+	expect("a proof for an absent chunk", Mask{})
+}

@@ -55,7 +55,7 @@ func (r *record) check() error {
 		return r.invalid("cannot set terms")
 	case r.Log > EndLog || r.Log != 0 && r.Kind != SetState:
 		return r.invalid("cannot set the log of changes")
-	case len(r.Proofs) > MaxProofs || len(r.Proofs) > 0 && r.Kind != SetChunk:
+	case len(r.Proofs) > MaxProofs || len(r.Proofs) > 0 && r.Kind != SetChunk && (r.Kind != Repair || r.Length > 0):
 		return r.invalid("cannot have these proofs")
 	case !inUnit(r.Offset, r.Length):
 		return r.invalid("is not whole blocks within a unit")

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
 	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/nbdclient"
 )
@@ -72,6 +74,42 @@ func TestWhatProvesASourcesBlocksOutlastsThePrimaryThatKnewIt(t *testing.T) {
 				s.must(s.Start(s.b))
 				s.awaitWithin(time.Minute, "the fetch", func() bool { return s.status().MissingBytes == 0 })
 				s.expectAt(c, map[int64]byte{0: 'a', 4096: 'z', 127 * 4096: 'a'})
+			})
+		})
+	}
+}
+
+func TestARebuildOntoASourceFirstTakesItsBlocks(t *testing.T) {
+	for name, event := range map[string]func(s *story, c *nbdclient.Client){
+		"the primary stays": func(*story, *nbdclient.Client) {},
+		"the primary was resynced": func(s *story, c *nbdclient.Client) {
+			time.Sleep(time.Minute) // for a checkpoint
+			s.must(s.kill(s.a))
+			s.must(c.Write(blockOf('y'), lastBlock))
+			s.must(s.Start(s.a))
+			s.await("the resync", func() bool { return !s.unit().Degraded })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			threeServers := shapes[1] // which leaves only b to rebuild on
+			tellOn(t, threeServers, admin.NewVolume{Size: cluster.ChunkSize, UnitSize: cluster.ChunkSize}, func(s *story) {
+				c := s.connect("w1", "g1")
+				s.must(c.Write(chunkOf(0), 0))
+				time.Sleep(time.Minute) // for a checkpoint
+				s.leaveWithSpoiltChecksums(c)
+				fresh := s.rebuildWithoutB()
+				event(s, c)
+				for range 8 { // so that the latest writes no longer reach back to when b left
+					s.must(c.Write(blockOf('w'), lastBlock))
+				}
+				s.must(c.Write(blockOf('z'), 4096))
+				s.must(s.kill(fresh))
+				s.must(c.Write(blockOf('y'), lastBlock))
+				s.set("rebuild-after", "3s")
+				s.set("cooldown", "1s")
+				s.must(s.Start(s.b))
+				s.awaitWithin(2*time.Minute, "the rebuild on b", func() bool { return !s.unit().Degraded && slices.Contains(s.unit().Copies, s.b) })
+				s.expectAt(c, map[int64]byte{0: 'a', 4096: 'z', 127 * 4096: 'a', lastBlock: 'y'})
 			})
 		})
 	}
