@@ -42,6 +42,8 @@ type Source interface {
 	Seal() (sealed bool, err error)
 	// Urgent reports whether the copy must not give way to clients: the unit has one current copy, or writers have outrun its move.
 	Urgent() bool
+	// InTrash reports whether the unit's volume is in the trash.
+	InTrash() bool
 
 	// Changed returns the only blocks in which the learner's chunk differs, if they are known.
 	// Outside Hold, a write may add to them at any time.
@@ -131,7 +133,7 @@ func (j *Job) pass(ctx context.Context, next func(from uint32) (uint32, bool, er
 			}
 			from = chunk + 1
 			j.waitOutErrors(ctx)
-			if err := j.Pacer.inTurn(ctx, j.noteUrgency(), func(givesWay bool) (err error) {
+			if err := j.Pacer.inTurn(ctx, j.rank(), func(givesWay bool) (err error) {
 				if last, err = j.admit(ctx, chunk, last); err != nil {
 					return err
 				}
@@ -161,6 +163,16 @@ func work(ctx context.Context, t *transfer, more <-chan *transfer) error {
 		}
 	}
 	return nil
+}
+
+func (j *Job) rank() rank {
+	switch {
+	case !j.noteUrgency():
+		return moving
+	case j.Source.InTrash():
+		return restoringTrash
+	}
+	return restoring
 }
 
 // noteUrgency is called for each piece, since a chunk that gives way can take a minute.

@@ -21,7 +21,7 @@ func TestResyncGoesBeforeMoves(t *testing.T) {
 		var copies sync.WaitGroup
 		start := func(restores bool, size int, sent *atomic.Int64) {
 			copies.Go(func() {
-				for p.inTurn(ctx, restores, func(bool) error { return p.Spend(ctx, size) }) == nil {
+				for p.inTurn(ctx, map[bool]rank{false: moving, true: restoring}[restores], func(bool) error { return p.Spend(ctx, size) }) == nil {
 					sent.Add(int64(size))
 				}
 			})
