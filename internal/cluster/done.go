@@ -16,6 +16,11 @@ type Done struct {
 	Epoch   Epoch
 	Volume  VolumeID // zero unless it was about one
 	Refused bool
+
+	// The rest is that volume as the answer described it. Its access lists are left out, since each answer's can have 1,024 entries.
+	Name           string
+	Size, UnitSize int64
+	Shared         bool
 }
 
 // LatestDone merges two lists into a new one, oldest first.

@@ -116,9 +116,14 @@ func (s *Service) commitForGateways(ctx context.Context, c Call, cmd placement.C
 }
 
 // repeated reports whether the log has had a call. The log then gives it its first outcome, so no check may come before that.
-func (s *Service) repeated(c Call) (found bool) {
-	s.manager.View(func(state *placement.State) { _, found = state.Answered(c.ID) })
+func (s *Service) repeated(c Call) bool {
+	_, found := s.answered(c)
 	return found
+}
+
+func (s *Service) answered(c Call) (first placement.Result, found bool) {
+	s.manager.View(func(state *placement.State) { first, found = state.Answered(c.ID) })
+	return first, found
 }
 
 // changeManagers makes a change of membership once. Those are Raft's own entries, which carry no call's ID, so an

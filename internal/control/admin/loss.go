@@ -134,15 +134,27 @@ func (s *Service) risks(ctx context.Context, c Call, server string, offered offe
 // so both are checked here. Units that have changed are left to the log, which
 // knows a repeat of this call from a late one.
 func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offer) (Done, error) {
+	accept := &placement.Accept{Server: a.Name, Units: a.units(), Closed: len(c.closed.volumes) > 0}
+	if !s.repeated(c) {
+		var err error
+		if accept.Copies, err = s.agreedCopies(ctx, c, a, offered); err != nil {
+			return Done{}, err
+		}
+	}
+	result, err := s.commitForGateways(ctx, c, placement.Command{Accept: accept})
+	return Done{result.Epoch}, err
+}
+
+// agreedCopies returns what the server holds of each unit, unless that is no longer what the operator agreed to.
+func (s *Service) agreedCopies(ctx context.Context, c Call, a acceptance, offered offer) (copies []wire.Holding, _ error) {
 	risks, held, err := s.risks(ctx, c, a.Name, offered)
 	if err != nil {
-		return Done{}, err
+		return nil, err
 	}
 	now := map[cluster.UnitID]Risk{}
 	for _, r := range risks {
 		now[r.Unit] = r
 	}
-	accept := &placement.Accept{Server: a.Name, Units: a.units(), Closed: len(c.closed.volumes) > 0}
 	s.manager.View(func(state *placement.State) {
 		for _, r := range a.Risks {
 			switch u := state.Unit(r.Unit); {
@@ -154,14 +166,10 @@ func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offe
 			}
 			h := held[r.Unit]
 			h.Unit = r.Unit
-			accept.Copies = append(accept.Copies, h)
+			copies = append(copies, h)
 		}
 	})
-	if err != nil {
-		return Done{}, err
-	}
-	result, err := s.commitForGateways(ctx, c, placement.Command{Accept: accept})
-	return Done{result.Epoch}, err
+	return copies, err
 }
 
 // aside answers even if the server does not, since its copies must be discarded before it can be removed.

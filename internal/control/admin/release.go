@@ -62,12 +62,12 @@ func (c *Client) Unfenced(ctx context.Context, volume string) ([]string, error) 
 func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume, error) {
 	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown}}
 	id, before := s.ownership(r.Name)
-	if r.Force || id == 0 {
+	first, repeated := s.answered(c)
+	if r.Force || id == 0 || first.Fenced {
 		return s.commitVolume(ctx, c, cmd)
 	}
-	// If the writers are gone, this may be the repeat of a call that took effect, and must not say that nothing was done.
 	meant := func(w cluster.Writer) bool { return r.Owner == "" || r.Owner == w.Identity }
-	if before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant) {
+	if !repeated && (before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant)) {
 		if away := s.awaitFence(ctx, id, 0); len(away) > 0 {
 			return Volume{}, fmt.Errorf("%s cannot be reached, and could go on taking the old owner's writes to %s, so nothing was done: "+
 				"bring those servers back, or stop that workstation and add --force", someOf(away), r.Name)
@@ -81,7 +81,9 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 		return Volume{}, errorf(Unavailable, "the release of %s has not reached %s, where the old owner may still write: do not mount it elsewhere until this command succeeds",
 			r.Name, someOf(behind))
 	}
-	return v, nil
+	// A repeat may find the servers away. It succeeds without them only if the log says that they have had the fence.
+	_, err = s.manager.Propose(ctx, &placement.Command{Fenced: c.ID})
+	return v, err
 }
 
 func (s *Service) unfenced(ctx context.Context, _ Call, n named) ([]string, error) {

@@ -167,17 +167,22 @@ func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
 	return reply
 }
 
-// runOnce runs a command whose repeats must get the same outcome. So the log also hears of a refusal that came before it.
+// runOnce runs a command whose repeats must get the same outcome. So the log also hears of a refusal that came before it,
+// and no refusal stands against a success in the log.
 func (s *Service) runOnce(ctx context.Context, c Call) Reply {
 	reply := s.run(ctx, c)
-	if reply.Error == nil || reply.Error.Code != Refused || s.repeated(c) {
+	if reply.Error == nil || reply.Error.Code != Refused {
 		return reply
 	}
-	result, err := s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, Refusal: reply.Error.Message})
-	if result.Err == nil && err != nil {
-		return s.failed(s.noLeader())
+	first, found := s.answered(c)
+	if !found {
+		var err error
+		first, err = s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, Refusal: reply.Error.Message})
+		if first.Err == nil && err != nil {
+			return s.failed(s.noLeader())
+		}
 	}
-	if result.Err == nil { // an earlier leader's entry for the call has committed meanwhile
+	if first.Err == nil { // an earlier leader's entry for the call has committed meanwhile
 		return s.run(ctx, c)
 	}
 	return reply

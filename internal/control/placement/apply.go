@@ -45,6 +45,7 @@ type answer struct {
 	Epoch   cluster.Epoch
 	Refusal string `cbor:",omitempty"`
 	Volume  cluster.Volume
+	Fenced  bool `cbor:",omitempty"`
 }
 
 // Answered returns what an operator's request came to, if the log has had it.
@@ -64,7 +65,7 @@ func (s *State) Answered(request cluster.Nonce) (first Result, found bool) {
 }
 
 func (s *State) repeat(a *answer) Result {
-	r := Result{Epoch: a.Epoch, Volume: a.Volume}
+	r := Result{Epoch: a.Epoch, Volume: a.Volume, Fenced: a.Fenced}
 	if a.Refusal != "" {
 		r.Err = errors.New(a.Refusal)
 	}
@@ -93,6 +94,8 @@ func (t *txn) run() error {
 		return ErrNotBegun
 	case c.Refusal != "":
 		return errors.New(c.Refusal)
+	case c.Fenced != 0:
+		return t.noteFenced(c.Fenced)
 	case c.Key != nil:
 		return t.setKey(c.Key)
 	case c.Rebuild != nil:

@@ -48,6 +48,8 @@ type Command struct {
 	Request cluster.Nonce `cbor:",omitempty"`
 	// Refusal, in a command with nothing else, is what the leader refused Request with before it came to the log.
 	Refusal string `cbor:",omitempty"`
+	// Fenced, in a command with nothing else, names the request of a release whose fence has reached all the volume's servers.
+	Fenced cluster.Nonce `cbor:",omitempty"`
 	// Confirmed, if set, guards TrashVolume, DeleteVolume and DiskLost.
 	Confirmed *Confirmed `cbor:",omitempty"`
 
@@ -242,6 +244,8 @@ type Result struct {
 	// Epoch is the state's epoch after the command.
 	Epoch     cluster.Epoch
 	Decisions []*Decision
+	// Fenced is set for the repeat of a request that a Command's Fenced has named.
+	Fenced bool
 	// Joined answers Join; a refusal is in it as well as in Err.
 	Joined wire.Joined
 	// Changed answers Changes, one for one.

@@ -16,7 +16,16 @@ func (s *State) doneSince(e cluster.Epoch) (done []cluster.Done) {
 }
 
 func (a *answer) done() cluster.Done {
-	return cluster.Done{Request: a.Request, Epoch: a.Epoch, Volume: a.Volume.ID, Refused: a.Refusal != ""}
+	v := &a.Volume
+	return cluster.Done{Request: a.Request, Epoch: a.Epoch, Refused: a.Refusal != "", Volume: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared}
+}
+
+// noteFenced completes the answer to a release. No entry before format 5 asks for that.
+func (t *txn) noteFenced(request cluster.Nonce) error {
+	if at := slices.IndexFunc(t.p.Answers, func(a answer) bool { return a.Request == request }); at >= 0 {
+		t.p.Answers[at].Fenced = true
+	}
+	return nil
 }
 
 // refusedBeforeRestore takes the place of a refusal's words, which no catalog keeps.
@@ -30,9 +39,9 @@ func (r *restoration) recallDone() {
 	}
 	answers := slices.Clone(r.p.Answers)
 	for _, d := range r.catalog.Done {
-		a := answer{Request: d.Request, Epoch: d.Epoch, Volume: cluster.Volume{ID: d.Volume}}
+		a := answer{Request: d.Request, Epoch: d.Epoch, Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Shared: d.Shared}}
 		if v := r.Volume(d.Volume); v != nil {
-			a.Volume = *v
+			a.Volume.Readers, a.Volume.Writers = v.Readers, v.Writers
 		}
 		if d.Refused {
 			a.Refusal = refusedBeforeRestore

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+)
+
+// repeatable returns a function that makes one call, with the same key each time.
+func (s *story) repeatable(op string, args any) func() *admin.Error {
+	text, err := json.Marshal(args)
+	s.must(err)
+	return func() *admin.Error {
+		s.Helper()
+		reply, err := s.runningManagers()[0].service.Call(s.Context(), admin.Call{Op: op, Args: text, ID: 7})
+		s.must(err)
+		return reply.Error
+	}
+}
+
+func TestARepeatedReleaseSucceedsWhileTheServersAreAway(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.write(s.connect("w1", "g1"), '1')
+		release := s.repeatable("release-volume", map[string]any{"name": "v"})
+		if e := release(); e != nil {
+			s.Fatal(e)
+		}
+		s.write(s.connect("w2", "g2"), '2')
+		s.must(s.kill(s.a))
+		s.must(s.kill(s.b))
+		if e := release(); e != nil || s.volume().Owner == nil {
+			s.Errorf("the repeat got %v, and the owner is %v", e, s.volume().Owner)
+		}
+	})
+}
+
+// The release is in the log, but nobody has seen its fence arrive.
+func TestARepeatedReleaseWaitsForAFenceThatHasNotArrived(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.write(s.connect("w1", "g1"), '1')
+		s.must(s.kill(s.a))
+		s.must(s.kill(s.b))
+		if e := s.repeatable("release-volume", map[string]any{"name": "v", "force": true})(); e != nil {
+			s.Fatal(e)
+		}
+		release := s.repeatable("release-volume", map[string]any{"name": "v"})
+		if e := release(); e == nil || e.Code != admin.Unavailable {
+			s.Errorf("with the servers away, the repeat got %v", e)
+		}
+		s.must(s.Start(s.a))
+		s.must(s.Start(s.b))
+		s.await("the repeat to succeed", func() bool { return release() == nil })
+	})
+}
+
+// One of two units is accepted, so that the server is still on offer for the other.
+func TestARepeatedAcceptanceSucceedsWhileItsServerIsAway(t *testing.T) {
+	for _, op := range []string{"accept-loss", "use-aside"} {
+		t.Run(op, func(t *testing.T) {
+			tellOn(t, twoServers, admin.NewVolume{Size: 2 * mib, UnitSize: mib}, func(s *story) {
+				c := s.connect("w1", "g1")
+				s.fill(c, 2, '1')
+				s.must(s.kill(s.b))
+				s.fill(c, 2, '2')
+				c.Close()
+				s.release(true)
+				s.must(s.kill(s.a))
+				s.must(s.Start(s.b))
+				time.Sleep(10 * time.Second)
+				server, list := s.b, s.Admin().Stuck
+				if op == "use-aside" {
+					s.acceptLoss(s.b)
+					s.must(s.Start(s.a))
+					time.Sleep(10 * time.Second)
+					server, list = s.a, s.Admin().Aside
+				}
+				risks, err := list(s.Context(), server)
+				if s.must(err); len(risks) != 2 {
+					s.Fatalf("the risks are %+v", risks)
+				}
+				accept := s.repeatable(op, map[string]any{"name": server, "risks": risks[:1]})
+				if e := accept(); e != nil {
+					s.Fatal(e)
+				}
+				s.must(s.kill(server))
+				if e := accept(); e != nil {
+					s.Errorf("the repeat got %v", e)
+				}
+			})
+		})
+	}
+}
