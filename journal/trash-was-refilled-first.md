@@ -12,4 +12,4 @@ The trash also has its own line, so that it cannot take all 256 places. The test
 
 **Cost.** Up to 512 jobs can run between two servers. Each sender orders only its own copies, and a chunk that has begun is finished. A resync that already waits in a line stays there if its volume is deleted or undeleted.
 
-**Test.** `TestAVolumeInUseIsRefilledBeforeTheTrash` took 37 s with few units in the trash and 68 s with many. It takes 6 to 9 s now.
+**Test.** `TestAVolumeInUseIsRefilledBeforeTheTrash` has a volume in use with 8 s of data. That took 72 s, with few units in the trash or many. It now takes 8 to 29 s, by how many chunks of the trash began first.

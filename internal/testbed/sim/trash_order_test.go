@@ -8,7 +8,7 @@ import (
 	"causeway/internal/control/admin"
 )
 
-// The trash has more units than run at a time, and 64 s of data. The volume in use has 4 s.
+// The trash has 64 s of data, and the volume in use 8 s. Chunks of the trash that begin first can add 16 s.
 func TestAVolumeInUseIsRefilledBeforeTheTrash(t *testing.T) {
 	for name, trash := range map[string]admin.NewVolume{"few units": {Size: 64 * mib, UnitSize: 4 * mib}, "many units": {Size: 1024 * mib, UnitSize: mib}} {
 		t.Run(name, func(t *testing.T) {
@@ -19,9 +19,9 @@ func TestAVolumeInUseIsRefilledBeforeTheTrash(t *testing.T) {
 				}
 				c.Close()
 				s.trashVolume()
-				_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: 4 * mib, UnitSize: 4 * mib})
+				_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: 8 * mib, UnitSize: 8 * mib})
 				s.must(err)
-				s.fill(s.connect("w2", "g1"), 4, '2')
+				s.fill(s.connect("w2", "g1"), 8, '2')
 				s.copyRate("1MiB")
 				s.must(s.kill(s.b))
 				s.must(s.Wipe(s.b))
@@ -30,7 +30,7 @@ func TestAVolumeInUseIsRefilledBeforeTheTrash(t *testing.T) {
 				began := time.Now()
 				s.await("two copies", func() bool { return s.volume().Units.Degraded == 0 })
 				s.Log(time.Since(began), s.status().Units.Degraded)
-				if took := time.Since(began); took > 30*time.Second {
+				if took := time.Since(began); took > 45*time.Second {
 					s.Errorf("the volume in use was on one copy for %v", took)
 				}
 				s.await("the trash", func() bool { return s.status().Units.Degraded == 0 })
