@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
 )
 
 // A shared volume's writers are on the roster too. They do not outdate each other. But a release must bar
@@ -57,6 +58,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 			a.Refusal = wire.Crowded
 		}
 		if a.Refusal == 0 {
+			t.makeRoom(v, w)
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
 		if a.Refusal != 0 {
@@ -71,6 +73,14 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		return r
 	})
 	return a
+}
+
+// makeRoom lets a client return to a full volume in place of its own connections to gateways that are down.
+// Its first write would fence those anyway. If the verdict is wrong they are refused, and none of their writes lands late.
+func (t *txn) makeRoom(v *volume, w cluster.Writer) {
+	if o := &v.Ownership; len(o.Writers) >= writers.MaxShared && o.find(w) < 0 {
+		t.endWriters(v, true, func(old cluster.Writer) bool { return old.Identity == w.Identity && !t.Connected(old) })
+	}
 }
 
 // replaces reports whether a sharer's first write takes the place of another visit.

@@ -1,0 +1,35 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/cluster/writers"
+)
+
+func TestASharerOfADeadGatewayReturnsToAFullVolume(t *testing.T) {
+	f := withVolume(t, true, 1)
+	f.must(f.start("g2", ""))
+	atSecond := func(identity string) *client {
+		c, g := f.client(identity), f.Named("g2")
+		c.Gateway, c.Joined = g.ID, g.Joined
+		return c
+	}
+	old, other := f.client("a"), f.client("b")
+	old.register()
+	other.register()
+	for i := range writers.MaxShared - 2 {
+		f.expect("a writer within the limit", atSecond(fmt.Sprint(i)).register().Refusal, 0)
+	}
+	f.expect("a second connection", atSecond("a").register().Refusal, wire.Crowded)
+	f.must(react(Reaction{Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Gateways: []cluster.NodeID{old.Gateway}}}))
+	f.expect("a stranger", atSecond("c").register().Refusal, wire.Crowded)
+	back := atSecond("a").register()
+	f.expect("the return", back.Refusal, 0)
+	o := f.Ownership(1)
+	if !o.Fence.Refuses(old.Generation) || o.Fence.Refuses(other.Generation) || back.Fence != o.Fence.Horizon || len(o.Writers) != writers.MaxShared {
+		t.Fatalf("after the return: %d writers, and %+v", len(o.Writers), back)
+	}
+}
