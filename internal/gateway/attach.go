@@ -196,6 +196,7 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 		writable, err = a.listGuest(ctx, found.Volume, client.Session)
 	}
 	if writable {
+		a.checkSharers(ctx)
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}
 	if err != nil {

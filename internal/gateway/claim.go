@@ -96,6 +96,9 @@ func (w *writer) claim() {
 		for i, next := range ending { // none has tried a route yet
 			ending[i].began = later(next.began, time.Now().Add(min(grace-next.timeout, 0)))
 			codes[i] = w.start(ending[i])
+			if codes[i] == wire.TimedOut && errors.Is(err, wire.Denied) { // an attach has lost its access, which it may get back
+				codes[i] = wire.Denied
+			}
 		}
 		w.mu.Unlock()
 		for i, next := range ending {
@@ -291,6 +294,15 @@ func (w *writer) finished(j *job, code wire.Code) {
 	}
 }
 
+// noteFenced has later writes wait for a new generation, if the writer still uses this one.
+func (w *writer) noteFenced(generation cluster.Generation) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.writing && w.record.Generation == generation {
+		w.writing, w.fenced = false, true
+	}
+}
+
 // displaced takes a piece that a fence has refused.
 //
 // The writer may only have been cut off for a while, and fenced on suspicion. So it asks the log for a new
@@ -299,11 +311,7 @@ func (w *writer) finished(j *job, code wire.Code) {
 //
 // The refusal shows that the piece had a route, however long it waited its turn. So its deadline starts again.
 func (w *writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {
-	w.mu.Lock()
-	if w.writing && w.record.Generation == p.io.Writer.Generation {
-		w.writing, w.fenced = false, true
-	}
-	w.mu.Unlock()
+	w.noteFenced(p.io.Writer.Generation)
 	w.submit(waiter{began: time.Now(), timeout: p.timeout(), givenUp: p.givenUp, resume: func(code wire.Code, began time.Time) {
 		if code == wire.OK && !repeatable {
 			code = wire.Superseded // EIO and not EPERM, since its next write may succeed

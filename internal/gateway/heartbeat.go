@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
@@ -17,6 +18,7 @@ import (
 func (a *Attachment) beat(ctx context.Context) {
 	recorded := record{gateway: a.gateways()[0]}
 	var deposited deposit
+	answered := time.Now().Round(0) // by the time of day, which goes on while the machine sleeps
 	for pause := beatEvery; wait.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, timing.Retry)
 		if a.router.named.Load() == 0 { // no gateway takes a heartbeat while the volume is in the trash, so each carries the receipts
@@ -34,6 +36,10 @@ func (a *Attachment) beat(ctx context.Context) {
 			}
 		}
 		if err == nil && !found.ReadOnly {
+			if time.Since(answered) >= frontend.SilentAfter/2 { // it may have missed a question, or lost its access for a while
+				a.doubtSharers()
+			}
+			answered = time.Now().Round(0)
 			for _, p := range a.allPrograms() {
 				p.noteRestore(found.Restored)
 			}

@@ -267,7 +267,7 @@ func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
 func (p *program) noteRestore(restored cluster.Epoch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.volume.Shared && !p.request.Plain && p.writing && p.unfinished.Load() == 0 && uint64(restored) > p.restored.Load() {
+	if p.isSharedSocket() && p.writing && p.unfinished.Load() == 0 && uint64(restored) > p.restored.Load() {
 		p.writing, p.fenced = false, true
 	}
 }

@@ -53,11 +53,36 @@ func (a *Attachment) record(ctx context.Context, programs []*program) {
 	defer cancel()
 	for _, p := range programs {
 		if p.isWriting() {
-			found, _, err := a.askAny(ctx, a.gateways(), wire.Attach{Own: &wire.Own{Volume: p.volume.ID, Writer: p.identity()}})
+			w := p.identity()
+			found, _, err := a.askAny(ctx, a.gateways(), wire.Attach{Own: &wire.Own{Volume: p.volume.ID, Writer: w}})
 			p.noteRecorded(found, err)
+			if refusal := found.Owning.Refusal; p.isSharedSocket() && (refusal == wire.Outdated || refusal == wire.Barred) {
+				p.noteFenced(w.Generation)
+			}
 		}
 	}
 }
+
+// doubtSharers has the heartbeat record a shared volume's socket again, which shows whether it has been fenced. It returns those writers.
+//
+// On a shared volume a write that meets a fence cannot be repeated, so it is better to hear of the fence first. That only
+// spares an error: no write is sent again, and the log still decides whether the writer gets another generation.
+func (a *Attachment) doubtSharers() []*program {
+	programs := slices.DeleteFunc(a.writingPrograms(), func(p *program) bool { return !p.isSharedSocket() })
+	for _, p := range programs {
+		p.recorded.Store(new(cluster.Caller))
+	}
+	return programs
+}
+
+// checkSharers asks at once, for a client that is about to join. That does not wait long for a log that hangs.
+func (a *Attachment) checkSharers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
+	defer cancel()
+	a.record(ctx, a.doubtSharers())
+}
+
+func (p *program) isSharedSocket() bool { return p.volume.Shared && !p.request.Plain }
 
 // writingPrograms have all registered, and so have a recorded caller.
 func (a *Attachment) writingPrograms() []*program {
