@@ -16,9 +16,16 @@ type Session struct {
 }
 
 // SessionSize is the length of an encoded Session. The header of KindConfirm
-// is a run of them. Its reply is a byte of flags, then a byte for each that is
-// 1 if the session is still open.
+// is a run of them. Its reply is a byte of flags, then a byte for each.
 const SessionSize = 24
+
+// What a reply to KindConfirm says of a session.
+const (
+	SessionClosed = iota
+	SessionOpen
+	// SessionOvertaken is open too, but waits for a write that the follower's disk has left behind.
+	SessionOvertaken
+)
 
 // Flags are in the first byte of a reply to KindApply or KindConfirm.
 const (

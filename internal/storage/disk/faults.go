@@ -93,6 +93,9 @@ func (m *Mem) interceptor() (f func(name string, off, length int64) error) {
 	return f
 }
 
+// DelayWriteSyncs has f called before each WriteSync, with the name that the file was opened by. It may wait. Nil ends that.
+func (m *Mem) DelayWriteSyncs(f func(name string)) { m.set(func() { m.writeWait = f }) }
+
 // HangSyncs makes syncs wait, or lets them go.
 func (m *Mem) HangSyncs(hang bool) {
 	m.set(func() {

@@ -23,6 +23,7 @@ type Mem struct {
 	syncErr   error
 	openErr   error
 	readFault func(name string, off, length int64) error
+	writeWait func(name string)
 	hang      chan struct{} // non-nil while syncs hang
 	observer  func()
 }

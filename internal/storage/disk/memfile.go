@@ -323,6 +323,10 @@ func (f *memFile) WriteSync(p []byte, off int64) error {
 	if off%Alignment != 0 || len(p)%Alignment != 0 {
 		return syscall.EINVAL
 	}
+	var wait func(string)
+	if f.m.set(func() { wait = f.m.writeWait }); wait != nil {
+		wait(f.name)
+	}
 	if _, err := f.writeAt(p, off, true); err != nil {
 		return err
 	}

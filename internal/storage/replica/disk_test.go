@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"maps"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -126,6 +127,7 @@ func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table) { return d.he
 func (d *disk) Terms(cluster.UnitID) cluster.Terms                 { return d.terms }
 func (d *disk) Reached(cluster.UnitID) cluster.Head                { return d.reached }
 func (d *disk) Shortfall(cluster.UnitID) store.Shortfall           { return store.Shortfall{} }
+func (d *disk) Overtaken(cluster.UnitID) time.Duration             { return 0 }
 func (d *disk) LogsChanges(cluster.UnitID) bool                    { return d.changes.Chunks != nil }
 
 // Unwritten claims nothing, since no test here reads from a stale copy.

@@ -95,6 +95,7 @@ type Store interface {
 	Submit(store.Op) wire.Code
 
 	Usage() store.Usage
+	Overtaken(cluster.UnitID) time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)
 	Terms(cluster.UnitID) cluster.Terms
 	Reached(cluster.UnitID) cluster.Head

@@ -144,7 +144,7 @@ func (r *Replica) Acked(session wire.Session, index uint64) {
 	}
 	for f.unacked.Len() > 0 && f.unacked.Peek().index <= index {
 		c := f.unacked.Pop()
-		f.backlog, f.acked = f.backlog-c.size, max(f.acked, c.op)
+		f.backlog, f.acked, f.stall.overtaken = f.backlog-c.size, max(f.acked, c.op), false
 		if c.waiter != nil {
 			f.out.push(Wake{c.waiter})
 		}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 const (
@@ -14,20 +16,25 @@ const (
 	lateAfter = 3 * TickEvery
 	// askWorkEvery is how often a late follower is asked whether its disk finishes anything.
 	askWorkEvery = 5 * TickEvery
+	// askOvertakenEvery is how often it is asked while it does, in case this unit's write is stuck.
+	askOvertakenEvery = 15 * TickEvery
+	// overtakenShare of StallAfter is how far a write is overtaken before its disk's other work no longer speaks for it.
+	overtakenShare = 4
 )
 
-// Tick counts the time that the replica has waited. ownDiskWaits says that
-// this server's disk has work, and has finished none since the last tick.
-func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
+// Tick counts the time that the replica has waited. diskWaited is
+// how long this server's disk has had work and finished none.
+func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	e, p, c := &r.env, &r.primary, &r.clients
 	e.now, e.ticking = now, false
 	// Requests are refused sooner than a copy may be dropped, so that a gateway can tell a unit that is stuck from a long queue.
 	limit := min(e.Host.Patience(false), cluster.StallsAtMost*e.Host.Settings().StallAfter)
-	p.stalled = p.leading && e.Host.DiskStalled()
+	ownWait := max(diskWaited, e.Store.Overtaken(e.rec.ID))
+	p.stalled = p.leading && p.diskStalled()
 	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0
 	for _, f := range p.followers {
-		f.tick(p.lastRead, ownDiskWaits, limit)
-		p.stalled = p.stalled || f.required && f.stall.stuck >= limit
+		f.tick(p.lastRead, ownWait, limit)
+		p.stalled = p.stalled || f.required && f.stall.stuck >= limit && !f.stall.overtaken // that one may be only slow
 		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted
 	}
 	if len(c.parked) > 0 || p.isPrimary() && !p.inStep() && c.writeIsUnanswered() { // a follower with no session may still work for other units
@@ -45,10 +52,35 @@ func (r *Replica) Tick(now time.Time, ownDiskWaits bool) {
 	}
 }
 
+// DiskStalled reports whether the disk has stopped, altogether or for this unit. A refusal uses up a request's
+// deadline, so one stuck write counts only where another copy can take over: there is one, and it has stored everything.
+func (r *Replica) DiskStalled() bool { return r.primary.diskStalled() }
+
+func (p *primary) diskStalled() bool {
+	return p.Host.DiskStalled() || !p.rec.Alone() && p.Store.Overtaken(p.rec.ID) >= p.Host.Patience(true) &&
+		!slices.ContainsFunc(p.followers, func(f *follower) bool { return f.required && f.unacked.Len() > 0 })
+}
+
+// Overtaken reports whether this copy waits for a write that its disk has left behind. Its primary is told so.
+func (r *Replica) Overtaken() bool {
+	e := &r.env
+	return e.Store.Overtaken(e.rec.ID) >= e.Host.Settings().StallAfter/overtakenShare
+}
+
+// SaysOvertaken takes that word from a follower. Safety does not rest on it: it can only lead to an ordinary Degrade.
+func (r *Replica) SaysOvertaken(session wire.Session, overtaken bool) {
+	if f := r.primary.in(session); f != nil {
+		f.stall.overtaken = overtaken
+	}
+}
+
 // stallTimer tells a follower that has stopped from one that is only slow. That one is for its own server to find.
 type stallTimer struct {
-	// stuck is how long it has owed answers and its server has given none, less the allowances.
-	stuck time.Duration
+	// waited is how long it has owed answers and its server has given none, less the allowances.
+	// stuck is the part of that which had passed when this server's own disk last finished something.
+	waited, stuck time.Duration
+	// overtaken is its word that it waits for a write which its disk has left behind. An answer to a change ends that.
+	overtaken bool
 	// excused is the time for which its answers may have been in the network's queue.
 	excused time.Duration
 	// What the last tick saw.
@@ -63,7 +95,8 @@ type stallTimer struct {
 // tick counts how long the follower has owed answers while its disk finished nothing.
 // A disk that many units share can work for seconds before it comes round to this
 // primary's changes. So a follower that is late is asked whether it finishes anyone's.
-func (f *follower) tick(lastRead ReadNumber, ownDiskWaits bool, limit time.Duration) {
+// That counts unless it says that this unit's turn has come, and its write is stuck.
+func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
 	t := &f.stall
 	acks, work := f.peer.Progress()
 	if !f.required { // its changes may be queued behind that data
@@ -71,26 +104,33 @@ func (f *follower) tick(lastRead ReadNumber, ownDiskWaits bool, limit time.Durat
 	}
 	writing := f.required && f.state == streaming && f.unacked.Len() > 0
 	f.timeChange(writing)
-	worked := acks != t.acks || writing && work != t.work
+	t.overtaken = t.overtaken && writing
+	worked := !t.overtaken && (acks != t.acks || writing && work != t.work)
 	confirmed := f.state != opening && f.unacked.Len() == 0 && f.confirmed != t.confirmed
 	t.acks, t.work, t.confirmed = acks, work, f.confirmed
 	if (worked || confirmed) && f.required && t.stuck > 0 {
 		f.Host.NotePause(t.stuck)
 	}
 	if worked || confirmed || !f.owes(lastRead) {
-		t.stuck, t.excused = 0, 0
+		t.waited, t.stuck, t.excused = 0, 0, 0
+		if t.awaitedFor > 0 && t.awaitedFor%askOvertakenEvery == 0 {
+			f.confirm(lastRead)
+		}
 		return
 	}
-	if writing && f.peer.Silent() < TickEvery && t.stuck%askWorkEvery == 0 {
+	if writing && f.peer.Silent() < TickEvery && t.waited%askWorkEvery == 0 {
 		f.confirm(lastRead)
 	}
 	most := cluster.StallsAtMost * f.Host.Settings().StallAfter
 	switch {
-	case t.stuck+TickEvery >= limit && limit+t.excused < most && f.peer.Silent() < limit*3/4 && f.peer.Trickling():
+	case t.waited+TickEvery >= limit && limit+t.excused < most && f.peer.Silent() < limit*3/4 && f.peer.Trickling():
 		t.excused += TickEvery
-	case !ownDiskWaits: // two disks that stop together are no reason to choose one
-		t.stuck += TickEvery
+	case ownWait >= limit: // two disks that stop together are no reason to choose one
+		t.waited = t.stuck
+	default:
+		t.waited += TickEvery
 	}
+	t.stuck = max(t.stuck, (t.waited - ownWait).Truncate(TickEvery))
 }
 
 // timeChange follows one change at a time. If it is late, the cause may be this server's own link.

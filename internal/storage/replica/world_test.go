@@ -169,7 +169,11 @@ func (w *world) tick() {
 	for _, s := range w.servers[1:] {
 		if p := s.process; p != nil && p.wantsTick {
 			p.wantsTick = false
-			p.do(func(r *replica.Replica) { r.Tick(w.now, s.hung && len(s.disk.pending) > 0) })
+			var waited time.Duration
+			if s.hung && len(s.disk.pending) > 0 {
+				waited = time.Hour
+			}
+			p.do(func(r *replica.Replica) { r.Tick(w.now, waited) })
 		}
 	}
 }

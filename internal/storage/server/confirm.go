@@ -46,7 +46,11 @@ func (p *partner) ask() {
 			p.work.Store(uint32(reply[0] & wire.FlagsWork))
 		}
 		for i, c := range batch {
-			c.settle(answered && reply[1+i] == 1)
+			if answered {
+				c.settle(reply[1+i])
+			} else {
+				c.settle(wire.SessionClosed)
+			}
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -56,11 +60,12 @@ func (p *partner) ask() {
 	})
 }
 
-func (c confirmation) settle(open bool) {
+func (c confirmation) settle(state byte) {
 	u := c.stream.u
 	u.mu.Lock()
 	defer u.unlock()
-	if open {
+	if state == wire.SessionOpen || state == wire.SessionOvertaken {
+		u.replica.SaysOvertaken(c.stream.session, state == wire.SessionOvertaken)
 		u.replica.Confirmed(c.stream.session, c.upTo)
 	} else {
 		u.replica.Refused(time.Now(), c.stream.session)
@@ -71,11 +76,7 @@ func (s *Server) handleConfirm(call *link.Request) {
 	var space [64]byte
 	reply := append(space[:0], s.flags()|s.watchdog.work())
 	for rest := call.Header; len(rest) >= wire.SessionSize; rest = rest[wire.SessionSize:] {
-		var open byte
-		if s.follows(call.From, wire.ParseSession(rest)) {
-			open = 1
-		}
-		reply = append(reply, open)
+		reply = append(reply, s.sessionState(call.From, wire.ParseSession(rest)))
 	}
 	call.Reply(wire.OK, reply, buf.Buf{})
 }
@@ -95,13 +96,19 @@ func (s *Server) handleVouch(call *link.Request) {
 	call.Reply(wire.OK, reply, buf.Buf{})
 }
 
-// follows reports whether the caller's session is open at this moment.
-func (s *Server) follows(from cluster.Identity, session wire.Session) bool {
+// sessionState says whether the caller's session is open at this moment.
+func (s *Server) sessionState(from cluster.Identity, session wire.Session) byte {
 	u := s.unit(session.Unit)
 	if u == nil {
-		return false
+		return wire.SessionClosed
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.replica.Follows(from.Name, session)
+	switch {
+	case !u.replica.Follows(from.Name, session):
+		return wire.SessionClosed
+	case u.replica.Overtaken():
+		return wire.SessionOvertaken
+	}
+	return wire.SessionOpen
 }

@@ -38,7 +38,7 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 		return a, wire.Invalid
 	}
 	// Checked last: a session that is open now was open for the whole read.
-	if !s.follows(from, q.Session) {
+	if s.sessionState(from, q.Session) == wire.SessionClosed {
 		return wire.Inspected{}, wire.NoSession
 	}
 	return a, code

@@ -94,9 +94,10 @@ func (s *Server) watch() {
 		s.weighDisk(now.Sub(last))
 		last = now
 
+		w.followerPauses.note(s.store.TakeOvertaken()) // what is usual here is no fault in another copy
 		limit := min(s.patience(false), cluster.StallsAtMost*s.settings().StallAfter)
-		syncWaits, syncsStopped := w.syncs.tick(&w.diskPauses, limit)
-		readWaits, readsStopped := w.reads.tick(&w.diskPauses, limit)
+		syncsStopped := w.syncs.tick(&w.diskPauses, limit)
+		readsStopped := w.reads.tick(&w.diskPauses, limit)
 		if w.reads.waited >= limit/2 {
 			s.doubtReads()
 		}
@@ -108,7 +109,7 @@ func (s *Server) watch() {
 		for _, u := range units {
 			u.mu.Lock()
 			u.watched = false
-			u.replica.Tick(time.Now(), syncWaits || readWaits)
+			u.replica.Tick(time.Now(), max(w.syncs.waited, w.reads.waited))
 			u.unlock()
 		}
 	}
@@ -168,13 +169,13 @@ type meter struct {
 
 func (m *meter) busy() bool { return m.finished.Load() < m.started.Load() }
 
-// tick reports whether the disk has work and has finished none since the last tick, and whether it has stopped.
-func (m *meter) tick(ended *pauses, limit time.Duration) (waits, stopped bool) {
+// tick counts how long the disk has had work and finished none, and reports whether it has stopped.
+func (m *meter) tick(ended *pauses, limit time.Duration) (stopped bool) {
 	if finished := m.finished.Load(); finished != m.seen || !m.busy() {
 		ended.note(m.waited)
 		m.seen, m.waited = finished, 0
-		return false, false
+		return false
 	}
 	m.waited += replica.TickEvery
-	return true, m.waited >= limit
+	return m.waited >= limit
 }

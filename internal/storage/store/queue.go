@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
@@ -24,6 +25,8 @@ type task struct {
 	borrowed int64
 	due      rank
 	staging  bool // under queue.mu: its data is not yet durable in its place
+	// began is when that data went to the disk, if it has. It is under queue.mu.
+	began time.Time
 }
 
 var tasks = sync.Pool{New: func() any { return new(task) }}
@@ -38,6 +41,7 @@ type queue struct {
 	toStage []*task // by due
 	stagers int
 	closed  bool
+	passing passing
 }
 
 // Submit queues an op. It never blocks and never calls Done. An error means
@@ -135,13 +139,14 @@ func (s *Store) stage() {
 	defer q.mu.Unlock()
 	for len(q.toStage) > 0 {
 		t := q.toStage[0]
-		q.toStage = q.toStage[1:]
+		q.toStage, t.began = q.toStage[1:], time.Now()
 		q.mu.Unlock()
 		if s.failure() == nil {
 			s.fail(s.withRoom(func() error { return s.blocks.stage(&t.record) }))
 		}
 		q.mu.Lock()
 		t.staging = false
+		q.passing.ended(t)
 		wait.Signal(s.work)
 	}
 	q.stagers--
@@ -169,6 +174,7 @@ func (q *queue) take(batch []*task) (_ []*task, drained bool) {
 		}
 		batch, q.fair.now = append(batch, t), max(q.fair.now, t.due)
 	}
+	q.passing.took(batch, held)
 	clear(q.tasks[len(left):])
 	if q.tasks, q.taken = left, batch; len(left) == 0 {
 		clear(q.fair.last)
@@ -181,4 +187,5 @@ func (q *queue) committed() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.taken = nil
+	q.passing.committed()
 }

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/nbdclient"
+)
+
+var pairOfServers = Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}
+
+// keepBusy writes small blocks at an offset, four at a time, until stop is called.
+func (s *story) keepBusy(c *nbdclient.Client, offset int64) (stop func()) {
+	ctx, cancel := context.WithCancel(s.Context())
+	var writers sync.WaitGroup
+	for i := range int64(4) {
+		writers.Go(func() {
+			for time.Sleep(time.Duration(i) * 7 * ms); ctx.Err() == nil; time.Sleep(10 * ms) {
+				if err := c.Write(blockOf('o'), offset+i*4096); err != nil {
+					s.Errorf("a write to another unit: %v", err)
+				}
+			}
+		})
+	}
+	return func() { cancel(); writers.Wait() }
+}
+
+// Every disk is slow, so no trial names the hung one.
+func TestAHungSecondaryIsDroppedThoughItsPrimarysDiskIsBusy(t *testing.T) {
+	for _, sync := range []time.Duration{100 * ms, 400 * ms} {
+		t.Run(sync.String(), func(t *testing.T) {
+			tell(t, spread, func(s *story) {
+				units, err := s.Admin().Placement(s.Context(), "v")
+				s.must(err)
+				other := slices.IndexFunc(units, func(u admin.Unit) bool { return slices.Contains(u.Copies, s.a) && !slices.Contains(u.Copies, s.b) })
+				c := s.connect("w1", "g1")
+				s.write(c, '1')
+				s.slowDisks(sync)
+				defer s.keepBusy(c, int64(other)*mib)()
+				time.Sleep(5 * time.Second)
+				s.Disk(s.b).HangSyncs(true)
+				defer s.Disk(s.b).HangSyncs(false)
+				time.AfterFunc(2*deadline, func() { s.Disk(s.b).HangSyncs(false) })
+				s.within(deadline/2+time.Second+2*sync, "the write", func() { s.write(c, '2') })
+				s.expect(c, '2')
+			})
+		})
+	}
+}
+
+// The secondary's patience runs from the primary's first refusal, which slow syncs put off too.
+func TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.slowDisks(800 * ms)
+		for range 10 {
+			s.write(c, '1')
+		}
+		s.Disk(s.a).HangSyncs(true)
+		defer s.Disk(s.a).HangSyncs(false)
+		began := time.Now()
+		s.write(c, '2')
+		known.Bug(s, known.Sometimes, time.Since(began) > deadline/2+time.Second, "the write took "+time.Since(began).String())
+	})
+}
+
+func TestACopyWithOneStuckWriteIsDroppedThoughItsDiskDoesOtherWork(t *testing.T) {
+	for _, role := range []string{"primary", "secondary"} {
+		t.Run(role, func(t *testing.T) {
+			tellOn(t, pairOfServers, admin.NewVolume{Size: 8 * mib, UnitSize: 4 * mib}, func(s *story) {
+				bad := map[string]string{"primary": s.a, "secondary": s.b}[role]
+				c := s.connect("w1", "g1")
+				s.write(c, '1')
+				stop := s.keepBusy(c, 4*mib)
+				defer stop()
+				time.Sleep(time.Second)
+				var stuck atomic.Bool
+				s.Disk(bad).DelayWriteSyncs(func(name string) {
+					if strings.HasPrefix(name, "data-") && !stuck.Swap(true) {
+						time.Sleep(2 * deadline)
+					}
+				})
+				s.within(deadline/2, "the write", func() { s.must(c.Write(slices.Repeat([]byte{'2'}, mib), mib)) })
+				if u := s.unit(); !stuck.Load() || !u.Degraded || u.Copies[0] == bad {
+					s.Errorf("a write is stuck on %s: %v; the unit is %+v", bad, stuck.Load(), u)
+				}
+				if units := s.status().Units.Degraded; units != 1 {
+					s.Errorf("%d units have one copy", units)
+				}
+				s.write(c, '3')
+				time.Sleep(2 * deadline)
+				stop()
+				s.whole()
+				s.must(s.CompareCopies())
+				s.expect(c, '3')
+			})
+		})
+	}
+}
+
+// Small writes pass the large ones on both disks, as where a disk's rate is capped.
+func TestLargeWritesThatAreLateOnEveryDiskCostNoCopy(t *testing.T) {
+	for name, takes := range map[string][2]time.Duration{
+		"evenly":            {6 * time.Second, 6 * time.Second},
+		"most on one":       {6 * time.Second, 2 * time.Second},
+		"most on the other": {2 * time.Second, 6 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOn(t, pairOfServers, admin.NewVolume{Size: 48 * mib, UnitSize: 8 * mib}, func(s *story) {
+				c := s.connect("w1", "g1")
+				s.write(c, '1')
+				defer s.keepBusy(c, 40*mib)()
+				for i, server := range []string{s.a, s.b} {
+					s.Disk(server).DelayWriteSyncs(func(name string) {
+						if strings.HasPrefix(name, "data-") {
+							time.Sleep(takes[i])
+						}
+					})
+				}
+				_, errs := flood(39, func(i int) error { return c.Write(slices.Repeat([]byte{'2'}, mib), int64(1+i)*mib) })
+				s.must(cmp.Or(errs...))
+				s.blamesNobody()
+			})
+		})
+	}
+}

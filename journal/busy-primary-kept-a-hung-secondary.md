@@ -1,0 +1,18 @@
+# A busy primary kept a hung secondary
+
+**Found by** an independent tester (a model), by reading.
+
+**How it showed.** On real processes whose syncs took 0.1 s, a hung secondary was dropped after 28 to 34 s, and the client got `EIO`. Its primary's disk was busy with another unit.
+
+**Cause.** Two disks that stop together are no reason to choose one, so a tick counted against a follower only if the primary's own disk was idle or had just finished something.
+A busy disk with syncs of 0.1 s does that in one tick of five.
+
+**Fix.** The wait counts up to the moment at which the primary's disk last finished something. What passes while that disk stands still for long enough to be called stalled is thrown away.
+Crediting the wait only in ticks in which the disk finishes was rejected: slow reads and slow syncs seldom end in the same tick.
+
+**Test.** `TestAHungSecondaryIsDroppedThoughItsPrimarysDiskIsBusy`. Without the fix its write takes 12 s and 30 s. On real processes the drop now comes after 5.8 s, and after 8.4 s with syncs of 0.3 s.
+
+**Cost.** None was seen.
+
+**Still open.** With syncs of 0.3 s, a hung *primary* is dropped after 9.6 s, and 10.2 s before this fix. It refuses requests after 3 s, and its secondary's patience allows for only 1 s of that.
+No fix was tried: a shorter patience there could drop a healthy primary under overload. `TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline` shows it.
