@@ -32,6 +32,9 @@ func (e *export) watchParting(usual, still time.Duration, served uint64) {
 			e.watchParting(usual, still+beatEvery, served)
 		default:
 			e.giveUp()
+			if !e.ended.Load() { // the requests finished just now, and more may be buffered
+				e.watchParting(usual, 0, latest)
+			}
 		}
 	})
 }
