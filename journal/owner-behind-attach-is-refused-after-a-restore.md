@@ -16,3 +16,18 @@ On real processes, `qemu-io` on the socket got `EPERM` before, and now writes th
 **Cost.** One field in a registration's answer. An owner that does not reconnect loses its connection at that write, where it could still read before. Speed was not measured.
 
 **Its limit.** A connection that was not the owner at the restore still gets `EPERM`, and must connect again by itself.
+
+## It hung up on an owner that could not return
+
+**Found by** an independent tester (a model), by reading the fix, and then with QEMU on real processes.
+
+**How it showed.** A guest wrote and shut down, and a tool with its tag then owned the volume. After a restore `attach` hung up on the tool, and the log gave its return a read-only export.
+QEMU then held writes and reads for its whole `reconnect-delay`. Before the fix it got `EPERM`, and could read.
+
+**Cause.** Being the owner does not mean being let in again. This restore named no last writer. An owner with no tag can never return.
+
+**Fix.** The log answers whether it would admit the return, by the checks that it makes of a new connection, and `attach` hangs up only then. The same rule holds on a shared volume.
+
+**Test.** `TestAttachDoesNotHangUpAfterARestoreOnAnOwnerThatCouldNotReturn` fails without the fix, in both histories. The real tool gets `EPERM` and reads on. A refused return to a shared volume has no test.
+
+**Cost.** Such a client must connect again by itself after `volume readmit`.

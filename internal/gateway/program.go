@@ -247,11 +247,10 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 // hangUpIfRestored ends a plain connection if a restore has cost it its generation. A gateway's connections end
 // as it restarts, but here the client would never learn that it must connect again. The log vets its return, as after any lost connection.
 //
-// Unless the volume is shared, it must still be the owner. Another may have written otherwise, and
-// the log would not know its return if the volume was released with no bar, or if that other has its tag.
+// A client whose return would be refused keeps its connection, and can still read. QEMU would hold every request while it tried to come back.
 func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
 	fenced := q.Since != 0 && found.Registered.Refusal == wire.Outdated && uint64(found.Restored) > p.restored.Load()
-	if !q.Plain || !fenced || !q.Shared && !found.Registered.Owns {
+	if !fenced || !found.Registered.MayReturn {
 		return nil
 	}
 	for _, s := range p.connections() {

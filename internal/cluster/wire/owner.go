@@ -47,8 +47,8 @@ type Registered struct {
 	Fence cluster.Generation
 	// Owner is the owner's identity, if the volume has one.
 	Owner string `cbor:",omitempty"`
-	// Owns means that this very writer is the owner, even if it is refused.
-	Owns bool `cbor:",omitempty"`
+	// MayReturn comes with Outdated. It means that this plain writer's client would be let in on a new connection, and rightly so.
+	MayReturn bool `cbor:",omitempty"`
 	// Follows means that the first write to a shared volume replaces earlier connections, and so needs an Own.
 	Follows bool `cbor:",omitempty"`
 	// Earlier lists the writers to ask for a sign of life: the owner's, those of the same identity, or those that the answer or a first write depends on.

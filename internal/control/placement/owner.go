@@ -149,7 +149,7 @@ func (t *txn) register(q *wire.Register) error {
 	case q.Rival != 0 && o.Owner != nil && o.Owner.Token == q.Rival: // even if it was fenced on suspicion: its attach knows better
 		a.Refusal = wire.Owned
 	case t.outdated(v, q):
-		a.Refusal = wire.Outdated
+		a.Refusal, a.MayReturn = wire.Outdated, q.Plain && t.mayReturn(v, *q)
 	default:
 		t.endWriters(v, true, func(old cluster.Writer) bool {
 			return old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation) || v.Shared && !old.Attach && !t.runs(old)
@@ -170,7 +170,7 @@ func (t *txn) register(q *wire.Register) error {
 			a.Elsewhere = t.noteKept(v, q, a.Generation)
 		}
 	}
-	a.Fence, a.Owner, a.Owns = o.Required, o.ownerName(), o.ownedBy(w)
+	a.Fence, a.Owner = o.Required, o.ownerName()
 	t.close()
 	return nil
 }
@@ -190,6 +190,16 @@ func (t *txn) outdated(v *volume, q *wire.Register) bool {
 		return o.find(q.Writer) < 0 && (q.Since <= o.Fence.Horizon || o.Owner != nil)
 	}
 	return q.Since <= o.Fence.Horizon || !o.admits(q.Writer)
+}
+
+// mayReturn reports whether a writer's client would be let in if it connected again. It only foretells: the return is vetted too.
+//
+// Unless the volume is shared, the writer must still be the owner. Another may have written otherwise, and
+// the log would not know its return if the volume was released with no bar, or if that other has its tag.
+func (t *txn) mayReturn(v *volume, q wire.Register) bool {
+	owns := v.Ownership.ownedBy(q.Writer)
+	q.Writer.Token++ // a new connection has another
+	return (v.Shared || owns && v.Ownership.admits(q.Writer)) && t.vet(t.p.Rosters[v.Name], v, &q).Refusal == 0
 }
 
 // admitWriter returns a writer's generation, or why it gets none.

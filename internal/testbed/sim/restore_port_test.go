@@ -87,6 +87,34 @@ func TestAttachDoesNotHangUpAfterARestoreOnAClientThatIsNotTheOwner(t *testing.T
 	}
 }
 
+// QEMU holds every request, reads too, for as long as its return gets a read-only export.
+func TestAttachDoesNotHangUpAfterARestoreOnAnOwnerThatCouldNotReturn(t *testing.T) {
+	for name, export := range map[string]string{"a guest had its tag": "v/vm", "it has no tag": "v"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				_, detach := s.socket("w1")
+				defer detach()
+				port := s.Dial("w9", "w1")
+				if export != "v" {
+					guest := s.connectGuest(port)
+					s.write(guest, '1')
+					guest.Disconnect(s.Context())
+				}
+				conn, err := port(s.Context())
+				s.must(err)
+				c, err := nbdclient.Connect(s.Context(), conn, export, nbdclient.Options{})
+				s.must(err)
+				defer c.Close()
+				s.write(c, '2')
+				time.Sleep(3 * time.Second)
+				s.crashAndRestore(s.backUpManagers())
+				s.expectRefused(c)
+				s.expect(c, '2')
+			})
+		})
+	}
+}
+
 func (s *story) connectGuest(dial load.Dialer) *nbdclient.Client {
 	conn, err := dial(s.Context())
 	s.must(err)
