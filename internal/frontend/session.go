@@ -9,6 +9,8 @@ import (
 type Session interface {
 	// HangUp ends the connection.
 	HangUp()
+	// AfterEnd calls f once nothing more can be sent. After a goodbye, that may be long after the export was closed.
+	AfterEnd(f func())
 	// Closed reports whether the client has closed the connection, even if
 	// requests that it sent before that are still unread.
 	Closed() bool

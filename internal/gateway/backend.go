@@ -87,7 +87,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 			client.Session.HangUp()
 		})
 	}
-	g.connections.change(func() { g.connections.open[e] = struct{}{} })
+	g.connections.change(func() { g.connections.open[e], g.connections.connected[e] = struct{}{}, struct{}{} })
 	if err := g.turnsAway(); err != nil { // again, now that it is listed: a drain or a removal either sees the client or stops it
 		e.Withdraw()
 		return nil, err
@@ -120,19 +120,26 @@ type guarded struct {
 // Close implements frontend.Export.
 func (e *guarded) Close(orderly bool) {
 	e.unlist()
+	e.session.AfterEnd(e.unguard)
 	e.export.Close(orderly)
 }
 
 // Withdraw implements frontend.Export.
 func (e *guarded) Withdraw() {
 	e.unlist()
+	e.unguard()
 	e.export.Withdraw()
 }
 
-func (e *guarded) unlist() {
+// unguard is called once the client can be sent no more of the volume's data.
+func (e *guarded) unguard() {
 	if e.expiry != nil {
 		e.expiry.Stop()
 	}
+	e.g.connections.change(func() { delete(e.g.connections.connected, e) })
+}
+
+func (e *guarded) unlist() {
 	e.g.connections.change(func() { delete(e.g.connections.open, e) })
 	e.g.member.Report() // or its last report might show this client as stranded
 }

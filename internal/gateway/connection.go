@@ -18,6 +18,8 @@ import (
 type connections struct {
 	mu   sync.Mutex
 	open map[*guarded]struct{}
+	// connected has those that are open, and those that have closed their volume but may still be sent replies.
+	connected map[*guarded]struct{}
 	// writers has each by its token, from before the log lists it until the log knows of its end.
 	writers map[cluster.Nonce]*writer
 }
@@ -26,6 +28,13 @@ func (c *connections) all() []*guarded {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Keys(c.open))
+}
+
+// allConnected returns the clients that a hang-up must reach.
+func (c *connections) allConnected() []*guarded {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.connected))
 }
 
 func (c *connections) writer(token cluster.Nonce) *writer {
@@ -55,7 +64,7 @@ func (g *Gateway) answerClients(_ context.Context, _ cluster.Identity, q wire.Cl
 
 // hangUpRevoked closes the connections whose certificates are no longer good.
 func (g *Gateway) hangUpRevoked(view *member.View) {
-	for _, e := range g.connections.all() {
+	for _, e := range g.connections.allConnected() {
 		if view.Revoked.Covers(e.who.Credential) {
 			g.pipeline.log.Warn("hung up on a client whose credential was revoked", "client", e.who.identity(), "volume", e.volume.Name)
 			e.session.HangUp()

@@ -11,7 +11,7 @@ func (g *Gateway) retire() {
 		return
 	}
 	g.pipeline.log.Error(errRetired.Error())
-	for _, e := range g.connections.all() { // first, so that they reconnect elsewhere and get no errors
+	for _, e := range g.connections.allConnected() { // first, so that they reconnect elsewhere and get no errors
 		e.session.HangUp()
 	}
 	g.stop()

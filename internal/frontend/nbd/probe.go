@@ -42,6 +42,7 @@ const (
 type session struct {
 	socket net.Conn
 	local  bool
+	ctx    context.Context // ends with the connection
 	hangUp func()
 	// muted reports whether the socket is about to be closed. It looks at Serve's own context too,
 	// since the contexts below that end one by one, and the backend's may be the first.
@@ -52,6 +53,9 @@ type session struct {
 
 // HangUp ends the connection.
 func (s *session) HangUp() { s.hangUp() }
+
+// AfterEnd implements frontend.Session.
+func (s *session) AfterEnd(f func()) { context.AfterFunc(s.ctx, f) }
 
 // Closed reports whether the client has closed the connection, even if requests that it
 // sent before that are still unread. Only a Unix socket tells that from a close of one direction.

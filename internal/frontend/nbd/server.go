@@ -97,7 +97,7 @@ func (s *Server) serveSocket(serving, ctx context.Context, socket net.Conn, nego
 
 	h := handshake{server: s, conn: socket}
 	h.client.Process, h.client.Local = processOf(socket)
-	h.session = &session{socket: socket, local: h.client.Local, hangUp: hangUp}
+	h.session = &session{socket: socket, local: h.client.Local, ctx: ctx, hangUp: hangUp}
 	h.session.muted = func() bool { return serving.Err() != nil || ctx.Err() != nil }
 	h.client.Session = h.session
 	if peer, ok := socket.RemoteAddr().(interface{ AddrPort() netip.AddrPort }); ok {
