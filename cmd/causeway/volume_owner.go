@@ -281,6 +281,10 @@ func (a *app) printBarred(v admin.Volume) {
 			some(v.Outdated), v.Name)
 	}
 	if slices.ContainsFunc(slices.Concat(v.Barred, v.Outdated), cluster.IsAddress) {
+		if v.Restricted {
+			a.printf("Since the restore, `readmit` refuses an address that is not among those that may write. Once all clients have unmounted, run `causeway volume release %s --no-bar`, "+
+				"and then `readmit` if the address is still listed.\n", v.Name)
+		}
 		a.printf("A client can change its address, so until then others with no certificate may need a tag to write: open %s/TAG.\n", v.Name)
 	}
 }

@@ -26,3 +26,15 @@ func TestAGuestThatMayWriteAfterARestoreIsNamedAsAGuest(t *testing.T) {
 		t.Errorf("it prints %q", out.String())
 	}
 }
+
+func TestABarredAddressIsAdvisedTheReleaseThatARestoreRequires(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		var v admin.Volume
+		v.Name, v.Restricted, v.Barred = "disk", restored, []string{"10.0.0.1"}
+		var out strings.Builder
+		(&app{stdout: &out}).printBarred(v)
+		if strings.Contains(out.String(), "`causeway volume release disk --no-bar`, and then `readmit`") != restored {
+			t.Errorf("restored: %v, and it prints %q", restored, out.String())
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# After a restore, `volume show` advised a command that was refused
+
+**Found by** a model, after [an earlier fix](outdated-client-moved-to-a-readmitted-address.md).
+
+**How it showed.** An address was barred, and the managers were restored. `volume show` advised `volume readmit`, which refused the address.
+
+**Cause.** That fix changed only the sentence about the restore, and not those about barred and outdated clients.
+
+**Fix.** While a restore restricts a volume and an address is listed, the advice adds `volume release --no-bar`, and then `readmit`. Only the wording changes.
+
+**Test.** `cmd/causeway` `TestABarredAddressIsAdvisedTheReleaseThatARestoreRequires` fails without the fix.
