@@ -17,3 +17,6 @@ A write is told by its generation. To go by heads would have passed over the onl
 **What remains.** If the higher side has no copy of a unit, and never accepted an empty one, the lower side's is offered. The only unmixed offer from that side would be an empty copy, which [was a worse bug](advised-acceptance-took-empty-copies.md).
 The lower side may lack other units, so no rule always has a whole side to offer. `TestAVolumeIsOfferedFromOneSideThoughThatLacksAUnit` is expected to fail.
 The side is also known only to the third restore, so choose before you make a fourth.
+On real processes a fourth gave a volume with both sides' writes, and the same run without it did not. `TestAFourthRestoreStillOffersOneSide` is expected to fail.
+The third restore gives every server a catalog of one history, so a cure must save each copy's side in the catalogs. That was not built.
+[The rule for a side that wrote nothing](advice-preferred-a-side-that-wrote-nothing.md) cures neither case.

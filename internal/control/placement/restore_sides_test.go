@@ -77,3 +77,31 @@ func TestAVolumeIsOfferedFromOneSideThoughThatLacksAUnit(t *testing.T) {
 	got := s.offers()
 	known.Bug(t, known.Always, got[0] != got[1], "the offers mix the two sides")
 }
+
+// s2 has accepted the second unit, which moved its head, and has written nothing.
+func TestASideThatOnlyAcceptedAUnitIsNotOfferedOverTheOneThatWroteIt(t *testing.T) {
+	s := newSides(t, "s1")
+	first, second := &s.after["s1"].Holdings[0], &s.after["s1"].Holdings[1]
+	second.Head, second.Generation = first.Head, first.Generation
+	if got := s.offers(); !slices.Equal(got, []string{"s1", "s1"}) {
+		t.Errorf("the offers are %v", got)
+	}
+}
+
+func TestAFourthRestoreStillOffersOneSide(t *testing.T) {
+	s := newSides(t, "s1", "s2")
+	s.after["s1"].Holdings[0].Head.Epoch++ // the unit had another record after its acceptance, as a resync gives it
+	if got := s.offers(); got[0] != got[1] {
+		t.Fatalf("the third restore offers %v", got)
+	}
+	earlier := s.after
+	s.after = s.disks() // with the third restore's catalogs, and the same data
+	for _, server := range []string{"s1", "s2"} {
+		for i, h := range earlier[server].Holdings {
+			s.after.write(server, h.Unit, h.Head)
+			s.after[server].Holdings[i].Generation = h.Generation
+		}
+	}
+	got := s.offers()
+	known.Bug(t, known.Always, got[0] != got[1], "the offers mix the two sides")
+}

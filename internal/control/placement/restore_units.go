@@ -51,7 +51,7 @@ func (r *restoration) placeUnits() {
 	}
 	var lost, unconfirmed []cluster.UnitID
 	diverged, withAside := 0, 0
-	written := r.writtenBesideRivals()
+	written, idle := r.writtenBesideRivals()
 	for u := range r.Units() {
 		opposed, copies := r.opposedCopies(r.copies[u.ID], written)
 		if r.catalog != nil {
@@ -78,6 +78,7 @@ func (r *restoration) placeUnits() {
 		if !r.before(5) {
 			keepUnplaced(u, copies)
 			r.dateAside(u, opposed)
+			r.offerOnlyWriter(u, idle)
 			if len(u.Aside) > len(u.Spares()) {
 				withAside++
 			}
