@@ -9,3 +9,5 @@
 **Fix.** While a restore restricts a volume and an address is listed, the advice adds `volume release --no-bar`, and then `readmit`. Only the wording changes.
 
 **Test.** `cmd/causeway` `TestABarredAddressIsAdvisedTheReleaseThatARestoreRequires` fails without the fix.
+
+**Cost.** None: only the advice changes.
