@@ -19,4 +19,4 @@ The tester's script fails before the fix and passes after it, in one run each. T
 
 **Cost.** One small journal record on the primary for each chunk that it sends with bad blocks, and the same room in its index as on the learner, until those blocks are written or repaired. Both are in store format 3. Speed was not measured.
 
-**Not covered.** A secondary that stays through a move, and cannot read the same block either, gets no proofs. If it is then left alone, a source's block that fits no checksum is [kept in a file](give-up-deleted-a-readable-block.md). A tester later [reproduced it](secondary-got-no-proofs.md).
+**Not covered.** A secondary that stays through a move, and cannot read the same block either, gets no proofs. If it is then left alone, a source's block that fits no checksum is [kept in a file](give-up-deleted-a-readable-block.md). A tester later reproduced it with a drain, and [that form is fixed](secondary-got-no-proofs.md).

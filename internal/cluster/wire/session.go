@@ -238,7 +238,7 @@ type Inspected struct {
 	Bad, Failed, Lost BlockMask
 	// Missing is the part that the copy was never given.
 	Missing Proof
-	// Earlier has the proofs by version that came with those.
+	// Earlier has the copy's proofs by version for the wanted blocks: those that it stores, and those of its change log.
 	Earlier []Proof `cbor:",omitempty"`
 	// Sums has the checksums that the copy knows for Bad blocks.
 	Sums *[cluster.ChunkSize / cluster.BlockSize]uint32 `cbor:",omitempty"`

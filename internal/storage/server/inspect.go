@@ -46,7 +46,7 @@ func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.
 
 func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Code) {
 	a.Missing = s.missing(q.Session.Unit, q.Index)
-	a.Earlier = replica.SentProofs(s.store.Missing(q.Session.Unit, q.Index).Earlier)
+	a.Earlier = s.unchanged(q)
 	var data buf.Buf
 	var bad store.CorruptError
 	var err error
@@ -69,6 +69,18 @@ func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Cod
 		a.Data = append(a.Data, data.B[(at-first)*cluster.BlockSize:][:n*cluster.BlockSize]...)
 	}
 	return a, wire.OK
+}
+
+// unchanged returns what this copy can prove of the wanted blocks. A secondary that used to lead may have the only change log.
+// That lists every write that its store took since, in any role. The primary uses only a current copy's answer, and
+// has a Hold on those blocks, so no write to them is missing from it. If one were, the blocks given here would be old too.
+func (s *Server) unchanged(q *wire.Inspect) []wire.Proof {
+	u := s.unit(q.Session.Unit)
+	if u == nil {
+		return nil
+	}
+	proofs := look(u, func(r *replica.Replica) []wire.Proof { return r.Unchanged(q.Index) })
+	return replica.SentProofs(replica.StoredProofs(proofs, q.Want))
 }
 
 // missing returns the blocks that a chunk is missing here, and which copies have them.

@@ -71,8 +71,7 @@ func TestADrainedPrimaryPassesOnWhatProvesASourcesBlocks(t *testing.T) {
 				s.must(err)
 				s.awaitWithin(time.Minute, "the move", func() bool { return !slices.Contains(s.unit().Copies, s.a) })
 				event(s)
-				err = s.readFromSource(c)
-				known.Bug(s, known.Always, err != nil, fmt.Sprint("a block that the source has gives ", err))
+				s.must(s.readFromSource(c))
 			})
 		})
 	}
