@@ -13,6 +13,6 @@ No write is sent again, and the log still refuses a writer that is barred.
 
 **Cost.** One entry in the log for each further connection to such a socket. If the log hangs, the handshake waits 1 s longer and goes on. Speed was not measured.
 
-**What remains.** A program that stays connected through a release, and writes before any other connects, still gets one `EIO`.
+**What remains.** A program that stays connected through a release, and writes before any other connects, still gets one `EIO`. `TestAClientThatStaysThroughAReleaseWritesOnToASharedVolume` is expected to fail.
 
 **Not built.** To repeat a write that the `attach` sent only once is not safe: the link and the gateway send it again unseen.

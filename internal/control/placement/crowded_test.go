@@ -7,22 +7,29 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/testbed/known"
 )
 
-func TestASharerOfADeadGatewayReturnsToAFullVolume(t *testing.T) {
-	f := withVolume(t, true, 1)
+// fullVolume has the writers a and b on the first gateway, and all the rest on a second.
+func fullVolume(t *testing.T) (f *fixture, old, other *client, atSecond func(identity string) *client) {
+	f = withVolume(t, true, 1)
 	f.must(f.start("g2", ""))
-	atSecond := func(identity string) *client {
+	atSecond = func(identity string) *client {
 		c, g := f.client(identity), f.Named("g2")
 		c.Gateway, c.Joined = g.ID, g.Joined
 		return c
 	}
-	old, other := f.client("a"), f.client("b")
+	old, other = f.client("a"), f.client("b")
 	old.register()
 	other.register()
 	for i := range writers.MaxShared - 2 {
 		f.expect("a writer within the limit", atSecond(fmt.Sprint(i)).register().Refusal, 0)
 	}
+	return f, old, other, atSecond
+}
+
+func TestASharerOfADeadGatewayReturnsToAFullVolume(t *testing.T) {
+	f, old, other, atSecond := fullVolume(t)
 	f.expect("a second connection", atSecond("a").register().Refusal, wire.Crowded)
 	f.must(react(Reaction{Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Gateways: []cluster.NodeID{old.Gateway}}}))
 	f.expect("a stranger", atSecond("c").register().Refusal, wire.Crowded)
@@ -32,4 +39,13 @@ func TestASharerOfADeadGatewayReturnsToAFullVolume(t *testing.T) {
 	if !o.Fence.Refuses(old.Generation) || o.Fence.Refuses(other.Generation) || back.Fence != o.Fence.Horizon || len(o.Writers) != writers.MaxShared {
 		t.Fatalf("after the return: %d writers, and %+v", len(o.Writers), back)
 	}
+}
+
+// A gateway that is called down may only be paused.
+func TestALookAtAFullVolumeFencesNobody(t *testing.T) {
+	f, old, _, atSecond := fullVolume(t)
+	f.must(react(Reaction{Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Gateways: []cluster.NodeID{old.Gateway}}}))
+	atSecond("a").register()
+	fence := f.Ownership(1).Fence
+	known.Bug(t, known.Always, fence.Refuses(old.Generation), "a connection that has not written has fenced the old one")
 }

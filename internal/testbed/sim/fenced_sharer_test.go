@@ -28,6 +28,20 @@ func TestANewClientOfAFencedSocketWritesToASharedVolume(t *testing.T) {
 	}
 }
 
+func TestAClientThatStaysThroughAReleaseWritesOnToASharedVolume(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		dial, detach := s.socket("w1")
+		defer detach()
+		c := s.open(dial)
+		s.write(c, '1')
+		s.release(true)
+		failed := s.gaveEIO(s.beginWrite(c, 0, 4096, '2')())
+		s.write(c, '3')
+		s.expect(c, '3')
+		known.Bug(s, known.Always, failed, "its first write got EIO")
+	})
+}
+
 func TestANewClientLetsNoBarredSocketWriteToASharedVolume(t *testing.T) {
 	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
 		dial, detach := s.socket("w1")
