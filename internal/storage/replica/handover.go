@@ -31,7 +31,7 @@ func (r *Replica) awaitsHandover() bool {
 	if !e.due(r.handoverBy) {
 		return true
 	}
-	ails := r.DiskStalled() || e.Host.ProbeHangs() || e.Host.Slow() // so this copy could not serve alone
+	ails := e.Host.DiskStalled() || e.Host.ProbeHangs() || e.Host.Slow() // so this copy could not serve alone
 	if !e.rec.Current(old.primary.ID) || !r.trust.trusted || ails || e.due(r.handoverBy.Add(e.Host.Settings().StallAfter)) {
 		return false
 	}
@@ -52,7 +52,7 @@ func (r *Replica) yield() {
 	case !r.primary.leading:
 	case e.rec.Alone() || e.rec.Lost || e.rec.stale(e.Self):
 		r.clients.stopLeading()
-	case r.clients.inFlight() && !r.DiskStalled():
+	case r.clients.inFlight() && !e.Host.DiskStalled():
 		e.wantTick()
 	default:
 		r.primary.handOver()

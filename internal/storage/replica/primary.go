@@ -74,7 +74,7 @@ func (p *primary) serving() bool { return p.isPrimary() && p.trust.trusted && !p
 
 // reading reports whether reads may start. They need a follower's word, and not its disk.
 func (p *primary) reading() bool {
-	return p.isPrimary() && p.trust.trusted && (!p.stalled || !p.diskStalled()) && p.inStep()
+	return p.isPrimary() && p.trust.trusted && (!p.stalled || !p.Host.DiskStalled()) && p.inStep()
 }
 
 // inStep reports whether every current copy has on disk all that the term inherited, and gets what is ordered now.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -29,11 +28,10 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	e.now, e.ticking = now, false
 	// Requests are refused sooner than a copy may be dropped, so that a gateway can tell a unit that is stuck from a long queue.
 	limit := min(e.Host.Patience(false), cluster.StallsAtMost*e.Host.Settings().StallAfter)
-	ownWait := max(diskWaited, e.Store.Overtaken(e.rec.ID))
-	p.stalled = p.leading && p.diskStalled()
+	p.stalled = p.leading && e.Host.DiskStalled()
 	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0
 	for _, f := range p.followers {
-		f.tick(p.lastRead, ownWait, limit)
+		f.tick(p.lastRead, diskWaited, limit)
 		p.stalled = p.stalled || f.required && f.stall.stuck >= limit && !f.stall.overtaken // that one may be only slow
 		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted
 	}
@@ -50,15 +48,6 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	if waiting || p.stalled {
 		e.wantTick()
 	}
-}
-
-// DiskStalled reports whether the disk has stopped, altogether or for this unit. A refusal uses up a request's
-// deadline, so one stuck write counts only where another copy can take over: there is one, and it has stored everything.
-func (r *Replica) DiskStalled() bool { return r.primary.diskStalled() }
-
-func (p *primary) diskStalled() bool {
-	return p.Host.DiskStalled() || !p.rec.Alone() && p.Store.Overtaken(p.rec.ID) >= p.Host.Patience(true) &&
-		!slices.ContainsFunc(p.followers, func(f *follower) bool { return f.required && f.unacked.Len() > 0 })
 }
 
 // Overtaken reports whether this copy waits for a write that its disk has left behind. Its primary is told so.
@@ -120,6 +109,9 @@ func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
 	}
 	if writing && f.peer.Silent() < TickEvery && t.waited%askWorkEvery == 0 {
 		f.confirm(lastRead)
+	}
+	if t.overtaken { // that is no fault of its own while this disk does the same
+		ownWait = max(ownWait, f.Store.Overtaken(f.rec.ID))
 	}
 	most := cluster.StallsAtMost * f.Host.Settings().StallAfter
 	switch {

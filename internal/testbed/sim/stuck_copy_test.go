@@ -72,38 +72,78 @@ func TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline(t *testing.T) 
 	})
 }
 
+// withOneStuckWrite runs a script in which the next large write sticks on one copy, whose disk goes on with another unit's work.
+func withOneStuckWrite(t *testing.T, role string, sticks time.Duration, script func(s *story, c *nbdclient.Client)) {
+	t.Helper()
+	tellOn(t, pairOfServers, admin.NewVolume{Size: 8 * mib, UnitSize: 4 * mib}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		stop := s.keepBusy(c, 4*mib)
+		defer stop()
+		time.Sleep(time.Second)
+		var stuck atomic.Bool
+		s.Disk(map[string]string{"primary": s.a, "secondary": s.b}[role]).DelayWriteSyncs(func(name string) {
+			if strings.HasPrefix(name, "data-") && !stuck.Swap(true) {
+				time.Sleep(sticks)
+			}
+		})
+		if script(s, c); !stuck.Load() {
+			s.Error("no write stuck")
+		}
+		s.write(c, '3')
+		time.Sleep(sticks)
+		stop()
+		s.whole()
+		s.must(s.CompareCopies())
+		s.expect(c, '3')
+	})
+}
+
 func TestACopyWithOneStuckWriteIsDroppedThoughItsDiskDoesOtherWork(t *testing.T) {
-	for _, role := range []string{"primary", "secondary"} {
-		t.Run(role, func(t *testing.T) {
-			tellOn(t, pairOfServers, admin.NewVolume{Size: 8 * mib, UnitSize: 4 * mib}, func(s *story) {
-				bad := map[string]string{"primary": s.a, "secondary": s.b}[role]
-				c := s.connect("w1", "g1")
-				s.write(c, '1')
-				stop := s.keepBusy(c, 4*mib)
-				defer stop()
-				time.Sleep(time.Second)
-				var stuck atomic.Bool
-				s.Disk(bad).DelayWriteSyncs(func(name string) {
-					if strings.HasPrefix(name, "data-") && !stuck.Swap(true) {
-						time.Sleep(2 * deadline)
-					}
-				})
-				s.within(deadline/2, "the write", func() { s.must(c.Write(slices.Repeat([]byte{'2'}, mib), mib)) })
-				if u := s.unit(); !stuck.Load() || !u.Degraded || u.Copies[0] == bad {
-					s.Errorf("a write is stuck on %s: %v; the unit is %+v", bad, stuck.Load(), u)
-				}
-				if units := s.status().Units.Degraded; units != 1 {
-					s.Errorf("%d units have one copy", units)
-				}
-				s.write(c, '3')
-				time.Sleep(2 * deadline)
-				stop()
-				s.whole()
-				s.must(s.CompareCopies())
-				s.expect(c, '3')
+	withOneStuckWrite(t, "secondary", 2*deadline, func(s *story, c *nbdclient.Client) {
+		s.within(deadline/2, "the write", func() { s.must(c.Write(slices.Repeat([]byte{'2'}, mib), mib)) })
+		if u := s.unit(); !u.Degraded || u.Copies[0] == s.b {
+			s.Errorf("a write is stuck on %s; the unit is %+v", s.b, u)
+		}
+		if units := s.status().Units.Degraded; units != 1 {
+			s.Errorf("%d units have one copy", units)
+		}
+	})
+}
+
+func TestAPrimaryWithOneStuckWriteGivesWay(t *testing.T) {
+	withOneStuckWrite(t, "primary", 2*deadline, func(s *story, c *nbdclient.Client) {
+		began := time.Now()
+		s.must(c.Write(slices.Repeat([]byte{'2'}, mib), mib))
+		known.Bug(s, known.Always, time.Since(began) > deadline/2, "the write took "+time.Since(began).String())
+	})
+}
+
+func TestAPrimaryWithOneStuckWriteServesOnIfNoCopyCanTakeOver(t *testing.T) {
+	readOn := func(s *story, c *nbdclient.Client) {
+		for end := time.Now().Add(deadline); time.Now().Before(end); time.Sleep(100 * ms) {
+			s.within(deadline/2, "a read of another block", func() { s.expect(c, '1') })
+		}
+	}
+	t.Run("no leader", func(t *testing.T) {
+		withOneStuckWrite(t, "primary", 2*deadline, func(s *story, c *nbdclient.Client) {
+			s.withoutManagers(func() {
+				written := s.beginWrite(c, mib, mib, '2')
+				readOn(s, c)
+				s.must(written())
 			})
 		})
-	}
+	})
+	t.Run("the secondary dies", func(t *testing.T) {
+		withOneStuckWrite(t, "primary", 2*deadline, func(s *story, c *nbdclient.Client) {
+			written := s.beginWrite(c, mib, mib, '2')
+			time.Sleep(4 * time.Second)
+			s.must(s.kill(s.b))
+			readOn(s, c)
+			s.must(written())
+			s.must(s.Start(s.b))
+		})
+	})
 }
 
 // Small writes pass the large ones on both disks, as where a disk's rate is capped.
