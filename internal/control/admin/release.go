@@ -63,7 +63,7 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown}}
 	id, before := s.ownership(r.Name)
 	first, repeated := s.answered(c)
-	if r.Force || id == 0 || first.Fenced {
+	if r.Force || first.Fenced {
 		return s.commitVolume(ctx, c, cmd)
 	}
 	meant := func(w cluster.Writer) bool { return r.Owner == "" || r.Owner == w.Identity }
@@ -77,7 +77,8 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 	if err != nil {
 		return Volume{}, err
 	}
-	if behind, _ := s.unfenced(ctx, c, named{r.Name}); len(behind) > 0 {
+	// The log says which volume was released. By the time of a repeat, its name may be another's, or nobody's.
+	if behind := s.lackingFence(ctx, v.ID); len(behind) > 0 {
 		return Volume{}, errorf(Unavailable, "the release of %s has not reached %s, where the old owner may still write: do not mount it elsewhere until this command succeeds",
 			r.Name, someOf(behind))
 	}
@@ -87,14 +88,21 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 }
 
 func (s *Service) unfenced(ctx context.Context, _ Call, n named) ([]string, error) {
-	id, o := s.ownership(n.Name)
-	switch {
-	case id == 0:
+	id, _ := s.ownership(n.Name)
+	if id == 0 {
 		return nil, errorf(NotFound, "there is no volume %q: `causeway volume list` shows them", n.Name)
-	case o.Required == 0:
-		return []string{}, nil
 	}
-	return list(s.awaitFence(ctx, id, o.Required)), nil
+	return list(s.lackingFence(ctx, id)), nil
+}
+
+// lackingFence returns the servers that do not get a volume's latest fence in time.
+func (s *Service) lackingFence(ctx context.Context, id cluster.VolumeID) []string {
+	var required cluster.Generation
+	s.manager.View(func(state *placement.State) { required = state.Ownership(id).Required })
+	if required == 0 {
+		return nil
+	}
+	return s.awaitFence(ctx, id, required)
 }
 
 // ownership returns a zero ID if there is no such volume.

@@ -32,12 +32,17 @@ func (t *txn) noteFenced(request cluster.Nonce) error {
 const refusedBeforeRestore = "this command was refused before the managers were restored, so nothing was done: give it again with a new key"
 
 // recallDone adds the requests that only the catalogs remember. No entry before format 5 has any.
+// A success outweighs a refusal, which can only be of a repeat that met a log without the first outcome.
 func (r *restoration) recallDone() {
-	known := map[cluster.Nonce]bool{}
-	for _, a := range r.p.Answers {
+	known, succeeded := map[cluster.Nonce]bool{}, map[cluster.Nonce]bool{}
+	for _, d := range r.catalog.Done {
+		succeeded[d.Request] = succeeded[d.Request] || !d.Refused
+	}
+	outweighed := func(a answer) bool { return a.Refusal != "" && succeeded[a.Request] }
+	answers := slices.DeleteFunc(slices.Clone(r.p.Answers), outweighed)
+	for _, a := range answers {
 		known[a.Request] = true
 	}
-	answers := slices.Clone(r.p.Answers)
 	for _, d := range r.catalog.Done {
 		a := answer{Request: d.Request, Epoch: d.Epoch, Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Shared: d.Shared}}
 		if v := r.Volume(d.Volume); v != nil {
@@ -46,7 +51,7 @@ func (r *restoration) recallDone() {
 		if d.Refused {
 			a.Refusal = refusedBeforeRestore
 		}
-		if !known[d.Request] {
+		if !known[d.Request] && !outweighed(a) {
 			answers = append(answers, a)
 		}
 	}

@@ -44,6 +44,21 @@ func TestARepeatAfterARestoreDescribesTheVolumeAsItWas(t *testing.T) {
 	}
 }
 
+func TestARepeatDuringARestoreDoesNotHideTheFirstOutcome(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	backup, creation := f.Snapshot(), create("v", 1)
+	creation.Request = 7
+	first := f.must(creation).Volume
+	rebuild := f.beginRestore(backup, f.disks())
+	if f.do(creation).Err == nil {
+		t.Fatal("a command was taken during the restore")
+	}
+	f.must(rebuild)
+	if again := f.must(creation).Volume; again.ID != first.ID {
+		t.Errorf("first %+v, then %+v", first, again)
+	}
+}
+
 func TestARepeatAfterARestoreHasTheAccessListsAsTheyWere(t *testing.T) {
 	f := newFixture(t, 2, 4, 0)
 	backup, creation := f.Snapshot(), create("v", 1)

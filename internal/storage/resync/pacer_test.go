@@ -36,3 +36,25 @@ func TestResyncGoesBeforeMoves(t *testing.T) {
 		}
 	})
 }
+
+// inTrash is a Source that knows nothing else.
+type inTrash struct{ Source }
+
+func (inTrash) InTrash() bool { return true }
+
+func TestAVolumeInUseDoesNotQueueBehindTheTrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond = 1 << 20
+		p := NewPacer(func() int64 { return perSecond }, nil)
+		var copies sync.WaitGroup
+		defer copies.Wait()
+		for range maxJobs {
+			copies.Go(func() { _ = p.spendOn(t.Context(), inTrash{}, perSecond) })
+		}
+		synctest.Wait()
+		began := time.Now()
+		if err := p.Spend(t.Context(), perSecond); err != nil || time.Since(began) > 3*time.Second {
+			t.Errorf("a second of the budget took %v: %v", time.Since(began), err)
+		}
+	})
+}

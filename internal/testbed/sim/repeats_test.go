@@ -55,6 +55,34 @@ func TestARepeatedReleaseWaitsForAFenceThatHasNotArrived(t *testing.T) {
 	})
 }
 
+func TestARepeatedReleaseWaitsForItsOwnVolumeInTheTrash(t *testing.T) {
+	for name, reused := range map[string]bool{"no such name": false, "namesake": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				s.write(s.connect("w1", "g1"), '1')
+				s.must(s.kill(s.a))
+				s.must(s.kill(s.b))
+				if e := s.repeatable("release-volume", map[string]any{"name": "v", "force": true})(); e != nil {
+					s.Fatal(e)
+				}
+				s.trashVolume()
+				if reused {
+					time.Sleep(10 * time.Second)
+					_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: mib})
+					s.must(err)
+				}
+				release := s.repeatable("release-volume", map[string]any{"name": "v"})
+				if e := release(); e == nil || e.Code != admin.Unavailable {
+					s.Errorf("with the servers away, the repeat got %v", e)
+				}
+				s.must(s.Start(s.a))
+				s.must(s.Start(s.b))
+				s.await("the repeat to succeed", func() bool { return release() == nil })
+			})
+		})
+	}
+}
+
 // One of two units is accepted, so that the server is still on offer for the other.
 func TestARepeatedAcceptanceSucceedsWhileItsServerIsAway(t *testing.T) {
 	for _, op := range []string{"accept-loss", "use-aside"} {
