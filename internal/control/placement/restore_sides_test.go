@@ -105,3 +105,29 @@ func TestAFourthRestoreStillOffersOneSide(t *testing.T) {
 	got := s.offers()
 	known.Bug(t, known.Always, got[0] != got[1], "the offers mix the two sides")
 }
+
+// s1 has written the first unit, and trimmed all of the second. s2 has written nothing.
+func TestTheOnlySideThatWroteIsOfferedThoughItEmptiedAUnit(t *testing.T) {
+	s := newSides(t, "s1")
+	first, second := &s.after["s1"].Holdings[0], &s.after["s1"].Holdings[1]
+	second.Head, second.Generation = first.Head, first.Generation
+	second.Empty, second.Chunks, second.End = true, 0, 0
+	s.restore(s.Snapshot(), s.after)
+	u := s.Unit(s.units[1])
+	known.Bug(t, known.Always, !u.Lost && s.Name(u.Primary) == "s2", "the trimmed unit is served from the other side")
+}
+
+// Both sides have written, s1 with the later generation. Then s2's side is restored again by itself.
+func TestASideThatWasRestoredTwiceIsStillOfferedThroughout(t *testing.T) {
+	s := newSides(t, "s1", "s2")
+	s.after["s1"].Holdings[0].Generation += 1 << 40
+	s.must(s.beginRestore(s.Snapshot(), s.after, "s1", "s3"))
+	earlier, later := s.after["s2"], s.disks()
+	s.after["s2"], s.after["s4"] = later["s2"], later["s4"]
+	for i, h := range earlier.Holdings {
+		s.after.write("s2", h.Unit, h.Head)
+		s.after["s2"].Holdings[i].Generation = h.Generation
+	}
+	got := s.offers()
+	known.Bug(t, known.Always, got[0] != got[1], "the offers mix the two sides")
+}

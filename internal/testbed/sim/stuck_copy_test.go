@@ -172,3 +172,26 @@ func TestLargeWritesThatAreLateOnEveryDiskCostNoCopy(t *testing.T) {
 		})
 	}
 }
+
+// Each disk takes 2 MiB a second, shared among the writes that are under way.
+func TestLargeWritesToEvenlyCappedDisksOnlyWait(t *testing.T) {
+	tellOn(t, pairOfServers, admin.NewVolume{Size: 64 * mib, UnitSize: 8 * mib}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.write(c, '1')
+		for _, server := range []string{s.a, s.b} {
+			var writing atomic.Int64
+			s.Disk(server).DelayWriteSyncs(func(name string) {
+				if strings.HasPrefix(name, "data-") {
+					writing.Add(1)
+					defer writing.Add(-1)
+					for range 10 {
+						time.Sleep(time.Duration(writing.Load()) * 50 * ms)
+					}
+				}
+			})
+		}
+		_, errs := flood(63, func(i int) error { return c.Write(slices.Repeat([]byte{'2'}, mib), int64(1+i)*mib) })
+		failed := slices.ContainsFunc(errs, s.gaveEIO)
+		known.Bug(s, known.Sometimes, failed || s.decided("degrade") > 0, "a write got EIO, or a healthy copy was dropped")
+	})
+}
