@@ -1,6 +1,6 @@
 # After opposite restores, `status` offered a mix of the two sides
 
-**Found by** a model, from reading. It was then shown on real processes.
+**Found by** a developer (a model) who was working on restores. It followed up a lead from reading the code, and showed the mix on real processes.
 
 **How it showed.** Each of [two opposite restores](third-restore-overwrote-a-rival-history.md) accepted and wrote other units of one volume. After a third, the commands that `status` printed gave a volume that neither side ever had.
 Two first tries did not show it: a side that accepts every unit moves all its heads, so the higher is offered throughout.
@@ -14,9 +14,4 @@ A write is told by its generation. To go by heads would have passed over the onl
 
 **Cost.** Following `status` now leaves out the lower side's writes to such a volume. They stay set aside.
 
-**What remains.** If the higher side has no copy of a unit, and never accepted an empty one, the lower side's is offered. The only unmixed offer from that side would be an empty copy, which [was a worse bug](advised-acceptance-took-empty-copies.md).
-The lower side may lack other units, so no rule always has a whole side to offer. `TestAVolumeIsOfferedFromOneSideThoughThatLacksAUnit` is expected to fail.
-The side is also known only to the third restore, so choose before you make a fourth.
-On real processes a fourth gave a volume with both sides' writes, and the same run without it did not. `TestAFourthRestoreStillOffersOneSide` is expected to fail.
-The third restore gives every server a catalog of one history, so a cure must save each copy's side in the catalogs. That was not built.
-[The rule for a side that wrote nothing](advice-preferred-a-side-that-wrote-nothing.md) cures neither case.
+**What followed.** This fix still gave a mix if the higher side lacked a unit, or after a fourth restore. [A recorded choice](one-side-is-recorded-for-each-volume.md) has replaced it.

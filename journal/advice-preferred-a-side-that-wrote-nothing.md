@@ -12,4 +12,6 @@ To set the idle side's copies aside was considered and not built: its acceptance
 **Test.** `placement` `TestASideThatOnlyAcceptedAUnitIsNotOfferedOverTheOneThatWroteIt` fails without the fix.
 On real processes two runs of two gave the mix before. Four of four now give the written volume, as do two in which the idle side accepted every unit.
 
-**Cost.** None is known. A unit that neither side wrote is still offered by its highest head.
+**Cost.** Two regressions, which we had not foreseen. [A side that was restored twice](twice-restored-side-counted-as-idle.md) counted as idle, so its writes were mixed with the other's.
+And where the writing side had [emptied a unit](emptied-unit-of-a-rival-did-not-wait.md), the offered copies were mixed with the idle side's old data.
+[A recorded choice](one-side-is-recorded-for-each-volume.md) has since replaced `offerOnlyWriter`, and both are fixed.

@@ -86,7 +86,7 @@ func (a *app) nodeAcceptLoss() *cobra.Command {
 	return a.chooseCopies(copyChoice{
 		use: "accept-loss SERVER", short: "Release waiting units: serve this server's copies, even if they are old",
 		list: (*admin.Client).Stuck, act: (*admin.Client).AcceptLoss,
-		none:    "no such unit waits for a decision about %s's copy: `causeway status` names those that do",
+		none:    "no such unit waits for a decision about %s's copy: `causeway status` names those that do; while it offers that server's copies of other units, accept those first",
 		warning: "this may lose acknowledged writes to %[2]s, under any client that has them open: unmount there first, or it goes on from a cache that no longer fits",
 		done:    "%s now serves its copies of %s. Check the file systems on them. If other copies were set aside, `causeway status` names them.",
 	})

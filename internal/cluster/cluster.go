@@ -227,6 +227,8 @@ type Unit struct {
 	Aside []Aside `cbor:",omitempty"`
 	// Awaited lists the servers whose copies were set aside by a `disk-lost`, and then forgotten.
 	Awaited []Awaited `cbor:",omitempty"`
+	// Side, while Lost, limits which copies are offered to an operator. It is set if two restores went on without each other's servers.
+	Side *Side `cbor:",omitempty"`
 	// Sources have left the unit, but keep their copies: those may have blocks that
 	// could not be read for the copies that replaced them.
 	Sources []NodeID `cbor:",omitempty"`
@@ -263,6 +265,12 @@ type Aside struct {
 	Second bool `cbor:",omitempty"`
 	// Written is the epoch of its last write, if a Join or a restore has shown that.
 	Written Epoch `cbor:",omitempty"`
+}
+
+// Side is the part of a cluster whose copies are offered for a whole volume. It never changes once it is in a record.
+type Side struct {
+	// Servers names those with its best copy of the unit. There are none if it has no copy.
+	Servers []string `cbor:",omitempty"`
 }
 
 // Awaited goes by the name, which is on the disk: a server that was removed joins again under a new ID.

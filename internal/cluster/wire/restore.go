@@ -150,6 +150,8 @@ type Doubts struct {
 	Awaited  []cluster.Awaited `cbor:",omitempty"`
 	// Target is that of a move that was running, and so may have ended since.
 	Target string `cbor:",omitempty"`
+	// Side goes with Lost.
+	Side *cluster.Side `cbor:",omitempty"`
 }
 
 // NamedAside names its server, which a restore may give another ID.
@@ -173,7 +175,7 @@ func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string) *Doubts {
 	if !u.Lost && len(declared)+len(u.Awaited) == 0 && target == "" {
 		return nil
 	}
-	return &Doubts{u.Lost, declared, u.Awaited, target}
+	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side}
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

@@ -78,7 +78,7 @@ func (s *Service) handleLosses() {
 type offer func(manager.Evidence, cluster.NodeID) []cluster.UnitID
 
 func stuck(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {
-	return e.Planner.Stuck(server, 0)
+	return e.Planner.Stuck(server)
 }
 
 func setAside(e manager.Evidence, server cluster.NodeID) []cluster.UnitID {

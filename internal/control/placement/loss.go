@@ -216,7 +216,7 @@ func (t *txn) accept(a *Accept) error {
 			}
 			u.degradeOnto(n.ID)
 			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch
-			u.StandIns = nil
+			u.StandIns, u.Side = nil, nil
 			if a.Closed {
 				u.Swapped = t.p.Epoch
 			}

@@ -31,7 +31,10 @@ func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.
 	if doubts.Lost {
 		u.Lost, u.Epoch = true, at
 	}
-	u.Awaited = doubts.Awaited
+	u.Awaited, u.Side = doubts.Awaited, doubts.Side
+	if slices.ContainsFunc(copies, func(c found) bool { return c.Head.Epoch >= at }) { // it has been served since
+		u.Side = nil
+	}
 	r.wentOnWithout[u.ID] = !slices.ContainsFunc(r.gone, func(name string) bool {
 		return !slices.ContainsFunc(doubts.Declared, func(a wire.NamedAside) bool { return a.Name == name && a.Declared })
 	})

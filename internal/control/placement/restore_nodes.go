@@ -48,7 +48,8 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 			if r.before(5) {
 				c.leftOut = diskLeftOut && c.heard() < r.backup.p.Restored // or else the server was added since
 			} else {
-				c.leftOut = c.heard() < r.backup.lastRestore(r.catalog) || r.fromRival(n.Name)
+				c.rival = r.fromRival(n.Name)
+				c.leftOut = c.heard() < r.backup.lastRestore(r.catalog) || c.rival
 				c.heedHead()
 				r.backdate(&c)
 			}

@@ -122,5 +122,5 @@ func (r *restoration) fromRival(server string) bool {
 
 // hasRivalData reports whether a rival's disk has data of a unit.
 func (r *restoration) hasRivalData(u *Unit) bool {
-	return slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return !c.Empty && r.fromRival(r.Name(c.server)) })
+	return slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return c.rival && c.hasData() })
 }

@@ -1,45 +1,42 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
-// After opposite restores (restore_rivals.go), a unit's highest head may be on either side. If clients have written a volume on
-// both, to offer each unit's highest would make a volume that neither side ever had. So the last restore's side is offered.
-// The rival's copies are set aside whole, and an operator can still accept them.
+// After opposite restores (restore_rivals.go), a unit's highest head may be on either side, so to offer each unit's highest
+// would make a volume that neither side ever had. Instead, one side is chosen for each volume that a client has written since
+// they parted: the last restore's, unless only the rival wrote. A unit that either wrote is offered from that side or not at all.
+//
+// The choice is recorded in each unit's Side, and so in the catalogs, because no later restore can tell the sides apart.
+// It is only advice. The unit waits, both sides' copies are kept, and an operator can accept any of them.
 
-// opposedCopies takes out of a unit's copies those that a client has written on the rival side, if the
-// other side has written the volume too. It leaves them if that side has no copy of this unit to offer.
-func (r *restoration) opposedCopies(copies []found, written map[cluster.VolumeID]cluster.Generation) (opposed []cluster.Aside, rest []found) {
-	if !slices.ContainsFunc(copies, func(c found) bool { return !c.leftOut && c.offerable() }) {
-		return nil, copies
-	}
-	for _, c := range copies {
-		if accounted, both := written[c.Unit.Volume()]; both && r.fromRival(r.Name(c.server)) && c.Generation > accounted {
-			opposed = append(opposed, cluster.Aside{Server: c.server, Incomplete: c.Standing == nil || c.Standing.Incomplete})
-		} else {
-			rest = append(rest, c)
-		}
-	}
-	return opposed, rest
+type side int
+
+const (
+	lastSide side = iota + 1
+	rivalSide
+	noSide // only rivals wrote, and they are of several sides
+)
+
+// parting is what became of a volume after the sides parted. It is zero unless a client has written the volume since.
+type parting struct {
+	chosen side
+	// accounted is the highest generation until then. Only a higher one shows a write, since a resync moves a head too.
+	accounted cluster.Generation
 }
 
-// offerOnlyWriter has status offer the rival's copy of a unit, if a client has written that and the other side has not written the volume.
-// An acceptance alone gives that side the higher head. Only the advice changes: the unit waits, and every copy stays where it is.
-func (r *restoration) offerOnlyWriter(u *Unit, idle map[cluster.VolumeID]cluster.Generation) {
-	accounted, isIdle := idle[u.ID.Volume()]
-	newest := slices.IndexFunc(r.copies[u.ID], func(c found) bool {
-		return r.fromRival(r.Name(c.server)) && c.Generation > accounted && c.offerable()
-	})
-	if !isIdle || newest < 0 {
-		return
+func (p parting) wrote(c found) bool { return c.Generation > p.accounted }
+
+func (c found) side() side {
+	if c.rival {
+		return rivalSide
 	}
-	if aside := u.AsideOn(r.copies[u.ID][newest].server); aside != nil {
-		aside.Written = r.p.Epoch // later than any head, which is what NewestAside goes by
-	}
+	return lastSide
 }
 
 // offerable reports whether a copy has been filled, and its own side has not set it aside.
@@ -47,29 +44,147 @@ func (c found) offerable() bool {
 	return c.Head != cluster.Head{} && c.Standing != nil && !c.Standing.Aside
 }
 
-// writtenBesideRivals returns the volumes that a client has written on the last restore's side, and those that none has. Each comes with
-// the highest generation that that restore knew it to have. A head shows no write, since a resync leaves one too.
-func (r *restoration) writtenBesideRivals() (written, idle map[cluster.VolumeID]cluster.Generation) {
+// chooseSides returns the partings of the volumes that both sides had.
+func (r *restoration) chooseSides() map[cluster.VolumeID]parting {
 	if r.catalog == nil || len(r.catalog.Rivals) == 0 { // as in every entry before format 5
-		return nil, nil
+		return nil
 	}
-	written, idle = map[cluster.VolumeID]cluster.Generation{}, map[cluster.VolumeID]cluster.Generation{}
+	earlier := map[cluster.VolumeID][]wire.Described{}
+	for _, d := range r.catalog.Returned {
+		earlier[d.ID] = append(earlier[d.ID], d)
+	}
+	partings := map[cluster.VolumeID]parting{}
 	for _, d := range r.catalog.Volumes {
-		for _, unseen := range d.Dates.Unseen {
-			switch {
-			case unseen.Before != r.backup.lastRestore(r.catalog):
-			case r.writtenAfter(d, unseen.Accounted):
-				written[d.ID] = unseen.Accounted
-			default:
-				idle[d.ID] = unseen.Accounted
+		shared, rivals := sharedRestores(d.Dates.Unseen, earlier[d.ID])
+		if r.volumes[d.ID] == nil || rivals == 0 {
+			continue
+		}
+		p := parting{accounted: d.Dates.Unseen[shared].Accounted}
+		switch {
+		case r.anyCopy(d.ID, func(c found) bool { return !c.leftOut && p.wrote(c) }):
+			p.chosen = lastSide
+		case !r.anyCopy(d.ID, func(c found) bool { return c.rival && p.wrote(c) }):
+			continue
+		case rivals == 1:
+			p.chosen = rivalSide
+		default:
+			p.chosen = noSide
+		}
+		partings[d.ID] = p
+	}
+	return partings
+}
+
+// sharedRestores compares the restores that a volume has been through with those in its other descriptions.
+// It returns how many came before the first parting, and how many sides parted from these.
+func sharedRestores(ours []cluster.Unseen, others []wire.Described) (shared, rivals int) {
+	shared = len(ours)
+	firsts := map[cluster.Epoch]bool{}
+	for _, d := range others {
+		for i, theirs := range d.Dates.Unseen[:min(len(ours), len(d.Dates.Unseen))] {
+			if theirs.Before != ours[i].Before {
+				shared, firsts[theirs.Before] = min(shared, i), true
+				break
 			}
 		}
 	}
-	return written, idle
+	return shared, len(firsts)
 }
 
-func (r *restoration) writtenAfter(d wire.Described, accounted cluster.Generation) bool {
-	return r.volumes[d.ID] != nil && slices.ContainsFunc(r.UnitsOf(d.ID), func(u *Unit) bool {
-		return slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return !c.leftOut && c.Generation > accounted })
-	})
+func (r *restoration) anyCopy(id cluster.VolumeID, is func(found) bool) bool {
+	return slices.ContainsFunc(r.UnitsOf(id), func(u *Unit) bool { return slices.ContainsFunc(r.copies[u.ID], is) })
+}
+
+// opposedCopies takes out of a unit's copies those that the rival has written, if the last restore's side is chosen and has one
+// to offer. The unit then takes nothing from their history, such as that it is incomplete.
+func (p parting) opposedCopies(copies []found) (opposed []cluster.Aside, rest []found) {
+	if p.chosen != lastSide || !slices.ContainsFunc(copies, func(c found) bool { return !c.leftOut && c.offerable() }) {
+		return nil, copies
+	}
+	for _, c := range copies {
+		if c.rival && p.wrote(c) {
+			opposed = append(opposed, c.aside())
+		} else {
+			rest = append(rest, c)
+		}
+	}
+	return opposed, rest
+}
+
+func (c found) aside() cluster.Aside {
+	return cluster.Aside{Server: c.server, Incomplete: c.Standing == nil || c.Standing.Incomplete}
+}
+
+// offerSides records the Side of the units that wait. An earlier restore's choice for a volume stands.
+func (r *restoration) offerSides(partings map[cluster.VolumeID]parting) {
+	for _, v := range r.p.Volumes {
+		chosenBefore := slices.ContainsFunc(v.Records, func(u *Unit) bool { return u.Side != nil })
+		for _, u := range v.Records {
+			switch p := partings[v.ID]; {
+			case !u.Lost:
+			case chosenBefore:
+				r.withholdRivals(u)
+			case p.chosen != 0:
+				u.Side = r.sideOf(r.copies[u.ID], p)
+			}
+			r.keepOffered(u)
+		}
+	}
+}
+
+// sideOf names the chosen side's best copies of a unit. It returns nil if neither side wrote the unit, and the
+// chosen one never served it whole. The newest copy then fits as well as any, and may have more.
+func (r *restoration) sideOf(copies []found, p parting) *cluster.Side {
+	own := slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return c.side() != p.chosen || !c.offerable() })
+	slices.SortStableFunc(own, func(a, b found) int { return cmp.Compare(b.Standing.Accepted, a.Standing.Accepted) })
+	served := len(own) > 0 && own[0].current() && !own[0].Standing.Incomplete
+	if !served && !slices.ContainsFunc(copies, p.wrote) {
+		return nil
+	}
+	offer := &cluster.Side{}
+	for _, c := range own {
+		if c.Head == own[0].Head {
+			offer.Servers = append(offer.Servers, r.Name(c.server))
+		}
+	}
+	return offer
+}
+
+// withholdRivals offers nothing in place of a rival's copy, of which the earlier choice may have known nothing.
+func (r *restoration) withholdRivals(u *Unit) {
+	offered := []string{r.Name(cmp.Or(u.NewestAside(), u.Secondary))}
+	if u.Side != nil {
+		offered = u.Side.Servers
+	}
+	if slices.ContainsFunc(offered, r.fromRival) {
+		u.Side = &cluster.Side{Servers: slices.DeleteFunc(slices.Clone(offered), r.fromRival)}
+	}
+}
+
+// keepOffered sets aside an offered copy that has no place in the record, as one with no chunks may not.
+func (r *restoration) keepOffered(u *Unit) {
+	for _, c := range r.copies[u.ID] {
+		if u.Side != nil && slices.Contains(u.Side.Servers, r.Name(c.server)) && c.Head != (cluster.Head{}) && !u.Holds(c.server) {
+			u.Aside = append(u.Aside, c.aside())
+		}
+	}
+}
+
+// SideCopies lists the servers that still have a copy of a unit that waits with a Side: those
+// of the chosen side, and the others. In each list the best comes first.
+func (s *State) SideCopies(u *Unit) (chosen, others []cluster.NodeID) {
+	has := func(n *Node) bool {
+		return n != nil && !n.DiskLost && u.Holds(n.ID) && (!slices.Contains(u.StandIns, n.ID) || u.AsideOn(n.ID) != nil)
+	}
+	for _, name := range u.Side.Servers {
+		if n := s.Named(name); has(n) {
+			chosen = append(chosen, n.ID)
+		}
+	}
+	for _, id := range slices.Concat([]cluster.NodeID{u.NewestAside(), u.Secondary, u.Primary}, u.Retained()) {
+		if has(s.Node(id)) && !slices.Contains(chosen, id) && !slices.Contains(others, id) {
+			others = append(others, id)
+		}
+	}
+	return chosen, others
 }

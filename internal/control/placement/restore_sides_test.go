@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
+	"causeway/internal/cluster/wire"
 )
 
 // sides is a volume of two units. After opposite restores s1 and s2 each have a copy of both, and s2's epochs are the higher.
@@ -45,7 +45,7 @@ func newSides(t *testing.T, writers ...string) *sides {
 	return s
 }
 
-// offers restores with all the servers, and returns whose copy status offers for each unit.
+// offers restores with all the servers, and returns whose copy status offers for each unit, or "" for none.
 func (s *sides) offers() (servers []string) {
 	s.restore(s.Snapshot(), s.after)
 	for _, id := range s.units {
@@ -53,9 +53,36 @@ func (s *sides) offers() (servers []string) {
 		if !u.Lost || !u.Holds(s.Named("s1").ID) {
 			s.t.Errorf("the unit is %+v", u)
 		}
-		servers = append(servers, s.Name(cmp.Or(u.NewestAside(), u.Secondary)))
+		offer := cmp.Or(u.NewestAside(), u.Secondary)
+		if u.Side != nil {
+			chosen, _ := s.SideCopies(u)
+			offer = cmp.Or(chosen...)
+		}
+		servers = append(servers, s.Name(offer))
 	}
 	return servers
+}
+
+func (s *sides) expectOffers(want ...string) {
+	s.t.Helper()
+	if got := s.offers(); !slices.Equal(got, want) {
+		s.t.Errorf("the offers are %q, want %q", got, want)
+	}
+}
+
+// saveCatalogs gives some servers the catalogs of the present log, and leaves their data as it is.
+func (s *sides) saveCatalogs(servers ...string) {
+	for _, server := range servers {
+		earlier := s.after[server]
+		s.after[server] = s.disks()[server]
+		for i := range s.after[server].Holdings {
+			h := &s.after[server].Holdings[i]
+			if at := slices.IndexFunc(earlier.Holdings, func(o wire.Holding) bool { return o.Unit == h.Unit }); at >= 0 {
+				o := earlier.Holdings[at]
+				h.Head, h.Generation, h.Empty, h.Chunks, h.End = o.Head, o.Generation, o.Empty, o.Chunks, o.End
+			}
+		}
+	}
 }
 
 func TestAVolumeThatBothSidesWroteIsOfferedFromOne(t *testing.T) {
@@ -74,8 +101,9 @@ func TestAVolumeIsOfferedFromOneSideThoughThatLacksAUnit(t *testing.T) {
 	s := newSides(t, "s1", "s2")
 	lacking := &s.after["s2"].Holdings[0]
 	lacking.Head, lacking.Empty, lacking.Chunks, lacking.End = cluster.Head{}, true, 0, 0
-	got := s.offers()
-	known.Bug(t, known.Always, got[0] != got[1], "the offers mix the two sides")
+	s.expectOffers("", "s2")
+	s.saveCatalogs("s1", "s2", "s3", "s4")
+	s.expectOffers("", "s2")
 }
 
 // s2 has accepted the second unit, which moved its head, and has written nothing.
@@ -94,16 +122,33 @@ func TestAFourthRestoreStillOffersOneSide(t *testing.T) {
 	if got := s.offers(); got[0] != got[1] {
 		t.Fatalf("the third restore offers %v", got)
 	}
-	earlier := s.after
-	s.after = s.disks() // with the third restore's catalogs, and the same data
-	for _, server := range []string{"s1", "s2"} {
-		for i, h := range earlier[server].Holdings {
-			s.after.write(server, h.Unit, h.Head)
-			s.after[server].Holdings[i].Generation = h.Generation
-		}
+	s.saveCatalogs("s1", "s2", "s3", "s4")
+	s.expectOffers("s2", "s2")
+}
+
+// The third restore sees nothing of s1's write, since it gives s1 up. The fourth has s1 again.
+func TestARivalThatReturnsAfterTheChoiceIsNotOffered(t *testing.T) {
+	s := newSides(t, "s1", "s2")
+	s.after["s3"].Catalog.Volumes = s.after["s1"].Catalog.Volumes
+	s.restore(s.Snapshot(), s.after, "s1")
+	s.saveCatalogs("s2", "s3", "s4")
+	if got := s.offers(); got[0] == "s1" || got[1] != "s2" {
+		t.Errorf("the offers are %q", got)
 	}
-	got := s.offers()
-	known.Bug(t, known.Always, got[0] != got[1], "the offers mix the two sides")
+}
+
+// The operator takes the side that was not offered, and a client writes there before any catalog has been saved.
+func TestARecordedSideIsNotOfferedOverLaterWrites(t *testing.T) {
+	s := newSides(t, "s1", "s2")
+	s.expectOffers("s2", "s2")
+	s.saveCatalogs("s1", "s2", "s3", "s4")
+	backup := s.Snapshot()
+	s.must(Command{Accept: &Accept{Server: "s1", Units: []Ref{s.Unit(s.units[0]).Ref()}}})
+	s.after.write("s1", s.units[0], cluster.Head{Epoch: s.Epoch(), Seq: 1})
+	s.restore(backup, s.after, "s4")
+	if u := s.Unit(s.units[0]); u.Side != nil {
+		t.Errorf("the unit is offered from %v", u.Side.Servers)
+	}
 }
 
 // s1 has written the first unit, and trimmed all of the second. s2 has written nothing.
@@ -112,9 +157,9 @@ func TestTheOnlySideThatWroteIsOfferedThoughItEmptiedAUnit(t *testing.T) {
 	first, second := &s.after["s1"].Holdings[0], &s.after["s1"].Holdings[1]
 	second.Head, second.Generation = first.Head, first.Generation
 	second.Empty, second.Chunks, second.End = true, 0, 0
-	s.restore(s.Snapshot(), s.after)
-	u := s.Unit(s.units[1])
-	known.Bug(t, known.Always, !u.Lost && s.Name(u.Primary) == "s2", "the trimmed unit is served from the other side")
+	s.expectOffers("s1", "s1")
+	s.saveCatalogs("s1", "s2", "s3", "s4")
+	s.expectOffers("s1", "s1")
 }
 
 // Both sides have written, s1 with the later generation. Then s2's side is restored again by itself.
@@ -122,12 +167,6 @@ func TestASideThatWasRestoredTwiceIsStillOfferedThroughout(t *testing.T) {
 	s := newSides(t, "s1", "s2")
 	s.after["s1"].Holdings[0].Generation += 1 << 40
 	s.must(s.beginRestore(s.Snapshot(), s.after, "s1", "s3"))
-	earlier, later := s.after["s2"], s.disks()
-	s.after["s2"], s.after["s4"] = later["s2"], later["s4"]
-	for i, h := range earlier.Holdings {
-		s.after.write("s2", h.Unit, h.Head)
-		s.after["s2"].Holdings[i].Generation = h.Generation
-	}
-	got := s.offers()
-	known.Bug(t, known.Always, got[0] != got[1], "the offers mix the two sides")
+	s.saveCatalogs("s2", "s4")
+	s.expectOffers("s2", "s2")
 }

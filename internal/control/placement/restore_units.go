@@ -15,12 +15,17 @@ type found struct {
 	wire.Holding
 	// leftOut is set if an earlier restore did not see this disk.
 	leftOut bool
+	// rival is set if the disk ran under a restore of which the last one knew nothing (restore_rivals.go).
+	rival bool
 	// outOfTouch is set if the disk was put back or its server was down, so that it may not have heard that it is stale.
 	outOfTouch bool
 }
 
 // current reports whether the copy last heard that it had every write, or cannot say.
 func (c found) current() bool { return c.Standing == nil || c.Standing.Current }
+
+// hasData reports whether the copy has chunks, or is a rival's that a client has emptied. Its zeros are then what that side wrote.
+func (c found) hasData() bool { return !c.Empty || c.rival && c.Generation != 0 }
 
 // inTouch reports whether the copy is current, and would have heard if it were not.
 func (c found) inTouch() bool { return c.current() && !c.outOfTouch }
@@ -51,9 +56,9 @@ func (r *restoration) placeUnits() {
 	}
 	var lost, unconfirmed []cluster.UnitID
 	diverged, withAside := 0, 0
-	written, idle := r.writtenBesideRivals()
+	partings := r.chooseSides()
 	for u := range r.Units() {
-		opposed, copies := r.opposedCopies(r.copies[u.ID], written)
+		opposed, copies := partings[u.ID.Volume()].opposedCopies(r.copies[u.ID])
 		if r.catalog != nil {
 			copies = r.recall(u, copies)
 		}
@@ -77,13 +82,13 @@ func (r *restoration) placeUnits() {
 		}
 		if !r.before(5) {
 			keepUnplaced(u, copies)
-			r.dateAside(u, opposed)
-			r.offerOnlyWriter(u, idle)
+			r.dateAside(u)
 			if len(u.Aside) > len(u.Spares()) {
 				withAside++
 			}
 		}
 	}
+	r.offerSides(partings)
 	if withAside > 0 {
 		r.note(fact.Fact{Kind: fact.AsideAfterRestore, Count: withAside})
 	}
@@ -110,16 +115,16 @@ func keepUnplaced(u *Unit, copies []found) {
 		}
 	}
 	for _, c := range copies {
-		if !c.Empty && !u.Holds(c.server) {
+		if c.hasData() && !u.Holds(c.server) {
 			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
 		}
 	}
 }
 
-// dateAside notes when each copy that is set aside was last written. The epochs of those that are opposed do not compare with the others'.
-func (r *restoration) dateAside(u *Unit, opposed []cluster.Aside) {
+// dateAside notes when each copy that is set aside was last written.
+func (r *restoration) dateAside(u *Unit) {
 	for _, c := range r.copies[u.ID] {
-		if aside := u.AsideOn(c.server); aside != nil && !slices.Contains(opposed, *aside) {
+		if aside := u.AsideOn(c.server); aside != nil {
 			aside.Written = c.Head.Epoch
 		}
 	}
@@ -152,7 +157,7 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 		// One that is to be refilled from the accepted copy, and is still ahead of it, has the history that was passed over.
 		unfilled := !r.before(5) && !c.current() && c.Head.Epoch < u.Accepted &&
 			slices.ContainsFunc(copies[i+1:], func(o found) bool { return o.current() && o.heard() >= u.Accepted })
-		passedOver := !c.Empty && (c.heard() < u.Accepted || rival || unfilled)
+		passedOver := c.hasData() && (c.heard() < u.Accepted || rival || unfilled)
 		switch s := c.Standing; {
 		case !passedOver && c.Kept == wire.KeptAsSource && len(rest) > 0:
 			u.Sources = append(u.Sources, c.server)
@@ -282,7 +287,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	if len(copies) > 0 {
 		head = copies[0].Head
 	}
-	moved := u.Moved
+	moved, side := u.Moved, u.Side
 	movedSince := u.Primary != 0 && slices.ContainsFunc(copies, func(c found) bool {
 		return c.current() && c.server != u.Primary && c.server != u.Secondary
 	})
@@ -291,6 +296,9 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Awaited: u.Awaited, Sources: u.Sources,
 		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
 	}}
+	if lost {
+		u.Side = side
+	}
 	switch {
 	case r.before(5):
 	case movedSince: // no disk says when, so its cooldown starts now

@@ -155,7 +155,7 @@ func (s *script) do(t *testing.T, words []string) {
 		operate(placement.Command{Set: map[string]string{words[1]: words[2]}})
 	case "accept":
 		a, id := &placement.Accept{Server: words[1]}, s.ids(words[1])[0]
-		for _, r := range s.state.Risks(id, s.planner.Stuck(id, 0), nil) {
+		for _, r := range s.state.Risks(id, s.planner.Stuck(id), nil) {
 			s.printf("risk: %s, %d bytes at %d: %s", r.Volume, r.Length, r.Offset, wording.Sentence(r.Loss))
 			a.Units = append(a.Units, r.Ref)
 		}

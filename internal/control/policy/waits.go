@@ -152,6 +152,8 @@ func (b *Planner) waits() []Wait {
 			}
 			switch newest := u.NewestAside(); {
 			case !u.Lost:
+			case u.Side != nil:
+				b.addForSide(groups, u, out)
 			case newest != 0 && !out(newest) && !b.state.Node(newest).DiskLost:
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: u.Secondary},
 					"No copy is known to have every write, but the one that is set aside on %s was written after the others: accept it.", name(newest))
@@ -177,21 +179,38 @@ func (b *Planner) waits() []Wait {
 	return waits
 }
 
-// Stuck returns the units, of one volume or with zero of all, that cannot be
-// served until an operator accepts this server's copy. Pass them to State.Risks.
+// addForSide adds a unit that waits after opposite restores. It offers only the side that is offered for the rest of the volume.
+func (b *Planner) addForSide(g waitGroups, u *placement.Unit, out func(cluster.NodeID) bool) {
+	const parted = "Two restores went on without each other's servers, and one side's copies are offered for each volume"
+	chosen, others := b.state.SideCopies(u)
+	w, name := Wait{Server: u.Primary}, b.state.Name
+	switch at := slices.IndexFunc(chosen, func(id cluster.NodeID) bool { return !out(id) }); {
+	case at >= 0:
+		w.Offer = chosen[at]
+		g.add(u, w, "%s: accept %s's. The other side's writes are kept.", parted, name(w.Offer))
+	case len(chosen) > 0:
+		w.For = chosen[0]
+		g.add(u, w, "%s: bring back %s, which has them.", parted, name(w.For))
+	case len(others) > 0:
+		g.add(u, w, "%s. No copy of these units is known to be of that side, so to accept %s's can mix the two: see docs/managers.md#opposite-restores.", parted, name(others[0]))
+	default:
+		g.add(u, w, "%s. No working disk has these units: bring one back, or accept the loss on %s, where they give I/O errors.", parted, name(u.Primary))
+	}
+}
+
+// Stuck returns the units that cannot be served until an operator accepts this server's copy. Pass them to State.Risks.
 //
 // While status offers the server's copy of any unit, those are the only ones. An operator who
 // follows that advice must not also take its copies of units for which another's is better.
-func (b *Planner) Stuck(server cluster.NodeID, volume cluster.VolumeID) []cluster.UnitID {
+func (b *Planner) Stuck(server cluster.NodeID) []cluster.UnitID {
 	var offered, possible []cluster.UnitID
 	for _, w := range b.waits() {
 		for _, id := range w.Units {
 			// What is left of a lost unit on its primary may be newer than the stale
 			// copy, and so may a copy that is set aside. Any other server starts it afresh, so only if that copy is gone too.
 			u := b.state.Unit(id)
-			lastResort := u.Lost && (server == u.Primary || u.AsideOn(server) != nil || b.state.Node(u.Secondary).DiskLost)
+			lastResort := u.Lost && (server == u.Primary || u.AsideOn(server) != nil || b.state.Node(u.Secondary).DiskLost || u.Side != nil && server == u.Secondary)
 			switch {
-			case volume != 0 && id.Volume() != volume:
 			case server == w.Offer:
 				offered = append(offered, id)
 			case server == w.Or || w.Absent && server == u.Other(w.For) || w.Gateway && u.Current(server) || lastResort:

@@ -28,12 +28,12 @@ func TestOnlyAServerThatIsBackIsSaidToHaveBeenHeardFrom(t *testing.T) {
 			t.Fatal("a dead server counts as heard")
 		}
 	}
-	if len(w.planner.Stuck(stale.ID, 0)) != 1 {
+	if len(w.planner.Stuck(stale.ID)) != 1 {
 		t.Fatalf("the stale copy is not offered: %+v", w.planner.waits())
 	}
 	w.nodes[only.ID].dead = false
 	w.matrix.Report(w.now, only.ID, w.report(only.ID))
-	if !saysHeard() || len(w.planner.Stuck(stale.ID, 0)) != 0 {
+	if !saysHeard() || len(w.planner.Stuck(stale.ID)) != 0 {
 		t.Errorf("a server that is back does not count as heard: %+v", w.planner.waits())
 	}
 }
