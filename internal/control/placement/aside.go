@@ -48,7 +48,8 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
 	case !u.Degraded && accepted.ID != u.Primary && accepted.ID != u.Secondary:
 		passed = passed[:1]
 	}
-	aside, goingBack := slices.Clone(u.Aside), u.AsideOn(accepted.ID) != nil && !t.before(5)
+	// No copy of a lost unit has served, so none is second to another. Its primary may have the worse.
+	aside, goingBack := slices.Clone(u.Aside), u.AsideOn(accepted.ID) != nil && !u.Lost && !t.before(5)
 	for i, id := range passed {
 		if u.AsideOn(id) == nil && !slices.Contains(passed[:i], id) {
 			kept := cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary}
