@@ -33,6 +33,7 @@ func (w *writer) submit(next waiter) {
 	w.away = w.away && next.givenUp.Load()
 	if w.holdsBack(next) {
 		if w.waiting = append(w.waiting, next); len(w.waiting) == 1 {
+			w.pauses.begin(time.Now())
 			w.writes.Go(w.claim)
 		}
 		w.mu.Unlock()
@@ -77,6 +78,9 @@ func (next waiter) release(code wire.Code) {
 
 // claim asks the log for the volume, for as long as any write waits.
 func (w *writer) claim() {
+	watching, stop := context.WithCancel(w.ctx)
+	defer stop()
+	go w.watchPauses(watching)
 	for more := true; more; {
 		w.mu.Lock()
 		ctx, cancel := context.WithCancel(w.ctx)
@@ -132,7 +136,7 @@ func (w *writer) claimed(err error) (ending []waiter) {
 		w.turnedAway.Store(true)
 	}
 	w.waiting = slices.DeleteFunc(w.waiting, func(next waiter) bool {
-		ends := hopeless || !w.holdsBack(next) || time.Since(next.began) >= next.timeout
+		ends := hopeless || !w.holdsBack(next) || !time.Now().Before(w.deadlineOf(next))
 		if ends {
 			ending = append(ending, next)
 		}
@@ -196,7 +200,21 @@ func (w *writer) own(wanted context.Context) error {
 func (w *writer) untilDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return context.WithDeadline(ctx, w.waiting[0].began.Add(w.waiting[0].timeout))
+	return context.WithDeadline(ctx, w.deadlineOf(w.waiting[0]))
+}
+
+// deadlineOf returns when a waiting write will have had its time. The caller holds w.mu.
+func (w *writer) deadlineOf(next waiter) time.Time {
+	return later(next.began.Add(next.timeout), w.pauses.look(time.Now(), beatEvery))
+}
+
+// watchPauses keeps looking until ctx ends, since a claim has no reviews.
+func (w *writer) watchPauses(ctx context.Context) {
+	for wait.Sleep(ctx, beatEvery) {
+		w.mu.Lock()
+		w.pauses.look(time.Now(), beatEvery)
+		w.mu.Unlock()
+	}
 }
 
 // discount gives the waiting writes back the time since a moment.

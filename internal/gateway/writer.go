@@ -69,6 +69,7 @@ type writer struct {
 	replaces cluster.Generation
 	waiting  []waiter           // for the claim, in order
 	rethink  context.CancelFunc // makes the claim look at waiting again
+	pauses   ownPauses          // while a claim runs
 }
 
 func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, first frontend.Session) *writer {
