@@ -7,6 +7,7 @@
 **Cause.** A restore fences every writer, and the `attach` learnt of that only from a refused write. On a shared volume such a write is [never repeated](overlapping-writes-after-a-needless-fence.md): an earlier attempt may have landed, and another client may have written there since.
 
 **Fix.** A heartbeat's answer now names the last restore. A socket's writer that registered before it, and has no write open, asks for a new generation before its next write. The log decides as it did before.
+That rule has since been [widened to releases](new-client-of-a-fenced-shared-socket.md), and compares generations.
 The log's last gap, which gateways already knew, was considered and not used. A restart of the managers leaves one too, and the next write would then have needed a leader.
 
 **Test.** `sim` `TestAnIdleAttachWritesToASharedVolumeAfterARestore`. On real processes that write got `EIO` before, and succeeds now.

@@ -347,6 +347,8 @@ type Delta struct {
 	DeletedVolumes []VolumeID
 	// Trashed goes only to gateways: those of DeletedVolumes that are in the trash, and so may come back.
 	Trashed []VolumeID `cbor:",omitempty"`
+	// Ended goes only to gateways. For each of Volumes that is shared, it has the fence's horizon as of the last release, restore or the like.
+	Ended map[VolumeID]Generation `cbor:",omitempty"`
 	// Described goes only to servers: the volumes of the units that they hold, to keep on disk.
 	Described []Description `cbor:",omitempty"`
 	// Entrusted lists those of them whose own servers are all down. The catalog keeps these even if nothing of them is held.

@@ -81,6 +81,9 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 	g.mu.RLock()
 	v := g.named[q.Volume]
 	a.Epoch = cluster.Epoch(g.applied.Load())
+	if v != nil {
+		a.Ended = g.ended[v.ID]
+	}
 	g.mu.RUnlock()
 	g.depositForTrash(q.Receipts)
 	if v == nil {

@@ -41,7 +41,7 @@ func (a *Attachment) beat(ctx context.Context) {
 			}
 			answered = time.Now().Round(0)
 			for _, p := range a.allPrograms() {
-				p.noteRestore(found.Restored)
+				p.noteEnded(found.Volume.ID, found.Ended)
 			}
 			a.keepRecorded(ctx, &recorded, from, found.Caller)
 		}

@@ -259,14 +259,14 @@ func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
 	return errRestored
 }
 
-// noteRestore makes a shared volume's socket ask for a new generation before its next write, if a restore has fenced its last.
+// noteEnded makes a shared volume's socket ask for a new generation before its next write, if a release, a restore or the like has fenced its last.
 // That write would be refused otherwise, and on a shared volume a refused write cannot be repeated. The log still decides whether it goes on.
 //
-// A renewal fences the writes that are open. So it is left to those to find the fence, in case the registration was answered by a gateway that lagged.
-func (p *program) noteRestore(restored cluster.Epoch) {
+// A renewal fences the writes that are open. So it is left to those to find the fence.
+func (p *program) noteEnded(volume cluster.VolumeID, ended cluster.Generation) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.isSharedSocket() && p.writing && p.unfinished.Load() == 0 && uint64(restored) > p.restored.Load() {
+	if p.isSharedSocket() && p.writing && p.unfinished.Load() == 0 && volume == p.volume.ID && p.record.Generation <= ended {
 		p.writing, p.fenced = false, true
 	}
 }

@@ -84,6 +84,8 @@ type Attached struct {
 	ReadOnly bool
 	// Restored is the last epoch before the last restore that the gateway knows of.
 	Restored cluster.Epoch `cbor:",omitempty"`
+	// Ended is the volume's, as in cluster.Delta.
+	Ended cluster.Generation `cbor:",omitempty"`
 	// Caller is how the gateway sees the attach, and what it gives the log with a Register or an Own.
 	Caller cluster.Caller `cbor:",omitzero"`
 	// HearsLeader is false at a gateway that may have missed revocations, such as its own.

@@ -105,6 +105,12 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 			}
 		} else if !server {
 			d.Volumes = append(d.Volumes, *v)
+			if ended := s.Ownership(id).Ended; v.Shared && ended != 0 {
+				if d.Ended == nil {
+					d.Ended = map[cluster.VolumeID]cluster.Generation{}
+				}
+				d.Ended[id] = ended
+			}
 		} else if s.holdsPartOf(n.ID, id) {
 			described = append(described, id)
 		}

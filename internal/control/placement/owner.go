@@ -411,6 +411,10 @@ func (t *txn) release(c *Release) error {
 	}
 	o.Owner = nil
 	t.fenceAll(v)
+	if v.Shared && !t.before(5) {
+		open := t.epoch()
+		open.volumes = append(open.volumes, v.ID) // for the attaches: see cluster.Delta.Ended
+	}
 	if !c.NoBar {
 		barred := slices.Clone(o.Barred)
 		for _, identity := range from {

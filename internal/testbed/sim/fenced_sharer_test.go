@@ -9,11 +9,14 @@ import (
 	"causeway/internal/testbed/known"
 )
 
+// releases fence a shared volume's writers, and let w1 in again.
+var releases = map[string]func(*story){
+	"released with no bar": func(s *story) { s.release(true) },
+	"readmitted":           func(s *story) { s.release(false); s.readmit("w1") },
+}
+
 func TestANewClientOfAFencedSocketWritesToASharedVolume(t *testing.T) {
-	for name, fence := range map[string]func(*story){
-		"released with no bar": func(s *story) { s.release(true) },
-		"readmitted":           func(s *story) { s.release(false); s.readmit("w1") },
-	} {
+	for name, fence := range releases {
 		t.Run(name, func(t *testing.T) {
 			tell(t, admin.NewVolume{Shared: true}, func(s *story) {
 				dial, detach := s.socket("w1")
@@ -29,16 +32,49 @@ func TestANewClientOfAFencedSocketWritesToASharedVolume(t *testing.T) {
 }
 
 func TestAClientThatStaysThroughAReleaseWritesOnToASharedVolume(t *testing.T) {
+	for name, fence := range releases {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+				dial, detach := s.socket("w1")
+				defer detach()
+				c := s.open(dial)
+				s.write(c, '1')
+				fence(s)
+				s.write(c, '2')
+				s.expect(c, '2')
+			})
+		})
+	}
+}
+
+// Its attach hears of neither change, so only the write finds the fence.
+func TestAClientThatStaysThroughABriefLossOfAccessWritesOnToASharedVolume(t *testing.T) {
 	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
 		dial, detach := s.socket("w1")
 		defer detach()
 		c := s.open(dial)
 		s.write(c, '1')
-		s.release(true)
+		for _, writer := range []string{"w2", "w1"} {
+			_, err := s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Writers: []string{writer}, Force: true})
+			s.must(err)
+		}
+		time.Sleep(time.Second)
 		failed := s.gaveEIO(s.beginWrite(c, 0, 4096, '2')())
 		s.write(c, '3')
 		s.expect(c, '3')
-		known.Bug(s, known.Always, failed, "its first write got EIO")
+		known.Bug(s, known.Sometimes, failed, "its first write got EIO")
+	})
+}
+
+func TestAClientThatStaysThroughABarWritesNoMoreToASharedVolume(t *testing.T) {
+	tell(t, admin.NewVolume{Shared: true}, func(s *story) {
+		dial, detach := s.socket("w1")
+		defer detach()
+		c := s.open(dial)
+		s.write(c, '1')
+		s.release(false)
+		s.expectRefused(c)
+		s.expect(c, '1')
 	})
 }
 
