@@ -7,7 +7,11 @@ When the gateway ran again, that client got `EPERM` for good if the second conne
 
 **Cause.** On a full volume, a registration fences its identity's writers on gateways that are down. It cannot tell a return from a look.
 
-**Why it is open.** No fix was built. To fence only at the first write, a volume would have to hold more writers than its limit.
+**What was tried.** Such a connection got a generation that was fenced from the start, and so took no place. Its first write would have asked for another, and only that would have fenced the old connection.
+In `placement` the look then fenced nobody. But a true return held no place either: once its dead gateway had restarted, strangers could fill the volume, and its renewal was refused. That is `EPERM` on an export that was opened for writing.
+`TestAReturnToAFullVolumeHoldsItsPlaceBeforeItWrites` shows that, and stays as a guard. The attempt was dropped.
+
+**Why it is open.** To fence only at the first write, and keep a place meanwhile, a volume would have to hold more writers than its limit, which is also that of every unit's table.
 We kept the earlier fix because the old bug was worse: after a plain death of a gateway, none of its clients could return.
 
 **Test.** `placement` `TestALookAtAFullVolumeFencesNobody` is expected to fail.

@@ -49,3 +49,16 @@ func TestALookAtAFullVolumeFencesNobody(t *testing.T) {
 	fence := f.Ownership(1).Fence
 	known.Bug(t, known.Always, fence.Refuses(old.Generation), "a connection that has not written has fenced the old one")
 }
+
+// It has a writable export, and can no longer be turned away but with an error.
+func TestAReturnToAFullVolumeHoldsItsPlaceBeforeItWrites(t *testing.T) {
+	f, old, _, atSecond := fullVolume(t)
+	f.must(react(Reaction{Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Gateways: []cluster.NodeID{old.Gateway}}}))
+	back := atSecond("a")
+	f.expect("the return", back.register().Refusal, 0)
+	f.must(f.start("g1", ""))
+	f.expect("a stranger in the place of b", atSecond("c").register().Refusal, 0)
+	stranger := atSecond("d").register().Refusal
+	f.expect("the return's renewal", back.register().Refusal, 0)
+	f.expect("one more stranger", stranger, wire.Crowded)
+}
