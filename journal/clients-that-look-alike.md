@@ -13,7 +13,6 @@ These bugs are open. In each, two histories put the same bytes on the same conne
 The first version of this table claimed too much. An independent tester (a model) found four histories in it that do differ, and those are [fixed](look-alikes-that-differed.md).
 Two guests with different tags and no start on one workstation's socket differ too, but are still one identity, since the socket ignores tags. No fix was built for that.
 
-An independent tester (a model) also saw by reading that a workstation which is put back to a snapshot of its memory reuses write numbers under one generation. A unit would refuse those below its low-water mark, and acknowledge the last few as duplicates without storing them.
-That was not run, and no fix was built. It has no test: the simulation can copy a disk, but not a running process's memory. A unit could tell such a write from a repeat only by keeping a checksum with each number, and the workstation's own cache would be out of date all the same.
+A workstation that is put back to a snapshot of its memory reused write numbers, and lost acknowledged writes. That is [fixed](writer-put-back-with-its-memory.md).
 
 **Cost.** No fix, so no cost. [What a fix of each would cost](clients-that-send-the-same-bytes.md), and what four attempts broke, is recorded separately.

@@ -303,6 +303,13 @@ func (w *writer) refuse(why wire.Refusal) {
 	}
 }
 
+// rewound refuses the writer for good. Its client's cache lacks writes that the volume has, and a new generation would not mend that.
+func (w *writer) rewound() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.refuse(wire.Rewound)
+}
+
 // finished takes note of a write's end.
 func (w *writer) finished(j *job, code wire.Code) {
 	if code == wire.OK {

@@ -25,12 +25,17 @@ const maxRepeats = 16
 // No two writes to the same bytes are ever open together: the later one waits. So a program behind attach may give one of its
 // connections up, and carry on with the others. And a write that a fence has refused may be repeated under a new generation,
 // though it may have landed in an attempt whose answer was lost: nothing of this writer's can come between the two.
+//
+// A unit calls a write superseded if its number is below a low-water mark of this writer, or has landed with another mark. No low-water mark
+// passes an open write, and every attempt at one has the same mark. So if an open write is called so, another history of this process has written.
 type numbering struct {
 	dispatcher *dispatcher
 	shared     bool
 	// displaced takes a write that a fence has refused, which stays open. It calls resume once: with OK to have
 	// a repeatable write repeated as if it had begun at that time, or else with the write's outcome.
 	displaced func(p *piece, repeatable bool, resume func(wire.Code, time.Time))
+	// rewound is called when a unit shows that this process was put back to an earlier state, or cloned.
+	rewound func()
 
 	mu                sync.Mutex
 	generation, fence cluster.Generation
@@ -128,7 +133,7 @@ func (n *numbering) number(s *sequence, p *piece) {
 	first := s.last + 1
 	s.last += p.io.Numbers()
 	s.open = append(s.open, opened{seq: s.last, first: first, from: p.io.Offset, to: p.io.Offset + p.io.Length})
-	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].first, Shared: n.shared}
+	p.io.Writer = writers.Stamp{Generation: n.generation, Seq: s.last, LowWater: s.open[0].first, Mark: markOf(p), Shared: n.shared}
 	p.io.Fence = n.fence
 	n.await(s, p, p.done, maxRepeats)
 }
@@ -142,6 +147,9 @@ func (n *numbering) await(s *sequence, p *piece, done outcome, repeats int) {
 		} else if code == wire.Displaced {
 			// On a shared volume another client may have written there since, or this one, on the connection that had it fenced.
 			n.displaced(p, !n.shared && repeats > 0, func(code wire.Code, began time.Time) { n.resume(s, p, done, code, began, repeats-1) })
+		} else if code == wire.Superseded && !p.givenUp.Load() { // so it is a unit's word
+			n.rewound()
+			n.finish(s, p, done, wire.Denied, nil)
 		} else {
 			n.finish(s, p, done, code, header)
 		}

@@ -78,7 +78,7 @@ func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, firs
 		log:    p.log.With("volume", v.Name, "client", q.Writer.Identity),
 		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
 	}
-	w.numbers = numbering{dispatcher: p.dispatcher, shared: v.Shared, displaced: w.displaced, units: map[cluster.UnitID]*sequence{}}
+	w.numbers = numbering{dispatcher: p.dispatcher, shared: v.Shared, displaced: w.displaced, rewound: w.rewound, units: map[cluster.UnitID]*sequence{}}
 	return w
 }
 

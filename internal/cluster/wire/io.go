@@ -127,13 +127,13 @@ type Extent struct {
 	Hole   bool
 }
 
-const stampSize = 25
+const stampSize = 29
 
 func appendStamp(b []byte, s writers.Stamp) []byte {
 	b = le.AppendUint64(b, uint64(s.Generation))
 	b = le.AppendUint64(b, s.Seq)
 	b = le.AppendUint64(b, s.LowWater)
-	return appendBool(b, s.Shared)
+	return appendBool(le.AppendUint32(b, s.Mark), s.Shared)
 }
 
 func appendBool(b []byte, set bool) []byte {
@@ -148,7 +148,8 @@ func parseStamp(b []byte) writers.Stamp {
 		Generation: cluster.Generation(le.Uint64(b)),
 		Seq:        le.Uint64(b[8:]),
 		LowWater:   le.Uint64(b[16:]),
-		Shared:     b[24] != 0,
+		Mark:       le.Uint32(b[24:]),
+		Shared:     b[28] != 0,
 	}
 }
 

@@ -83,6 +83,8 @@ const (
 	Contested
 	// Untagged: the client has no tag, and may be a rival of the owner, or a barred or outdated client at a new address.
 	Untagged
+	// Rewound: the writer has used a number twice, so it was put back to an earlier state. It finds that itself.
+	Rewound
 )
 
 func (r Refusal) Error() string {
@@ -103,6 +105,8 @@ func (r Refusal) Error() string {
 		return "another has written to the volume since this identity opened it: unmount and disconnect it here, then run `causeway volume readmit` if `causeway volume show` still lists it"
 	case Untagged:
 		return "this client has no tag, so it cannot be told from another that owns the volume, or is barred or outdated: open VOLUME/TAG from now on, and see `causeway volume show`"
+	case Rewound:
+		return "the volume has later writes of this very writer, so its machine was put back to a snapshot or cloned: unmount the volume, and connect afresh"
 	case Replaced:
 		return "a later connection of the same identity has written to this shared volume: give each connection a tag of its own, as VOLUME/TAG"
 	}

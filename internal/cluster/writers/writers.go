@@ -7,6 +7,8 @@
 //
 //   - A write that is re-sent, by any route, is found in the table and takes
 //     effect once.
+//   - Another write with the same number has another mark, and is refused. It comes
+//     from a writer that was put back to an earlier state of its memory.
 //   - A write that was given up is below the low-water mark that any later write
 //     carries, so it cannot land on top of one.
 //   - A write from an older generation cannot land on top of a newer one's,
@@ -41,7 +43,9 @@ type Stamp struct {
 	Seq        uint64
 	// LowWater is at most Seq, and less than Window below it. All lower numbers were answered or given up.
 	LowWater uint64
-	Shared   bool
+	// Mark tells the write from others with its number. The writer sets it with the number, so every repeat has the same.
+	Mark   uint32
+	Shared bool
 }
 
 // Valid reports whether a write may carry the stamp.
@@ -56,6 +60,7 @@ type Ruling uint8
 const (
 	Fresh Ruling = iota
 	Duplicate
+	// Superseded: the number is spent, and not by this write as far as the table knows. Its writer cannot be waiting for it.
 	Superseded
 	Displaced
 )
@@ -74,6 +79,15 @@ type Writer struct {
 	LowWater uint64   `cbor:"Floor"`
 	Applied  []uint64 // sorted; none below LowWater
 	LastUsed uint64
+	// Marks has the mark of each of Applied, or is empty if all are zero, as those of an earlier release are.
+	Marks []uint32 `cbor:",omitempty"`
+}
+
+func (w *Writer) mark(at int) uint32 {
+	if len(w.Marks) == 0 {
+		return 0
+	}
+	return w.Marks[at]
 }
 
 // Rule says what to do with a write.
@@ -87,10 +101,13 @@ func (t *Table) Rule(s Stamp) Ruling {
 	case s.Seq < w.LowWater:
 		return Superseded
 	}
-	if _, found := slices.BinarySearch(w.Applied, s.Seq); found {
-		return Duplicate
+	switch at, found := slices.BinarySearch(w.Applied, s.Seq); {
+	case !found:
+		return Fresh
+	case w.mark(at) != s.Mark:
+		return Superseded
 	}
-	return Fresh
+	return Duplicate
 }
 
 // Record notes that a Fresh write took effect. It is deterministic, so copies
@@ -107,10 +124,18 @@ func (t *Table) Record(s Stamp) {
 	w.LastUsed = t.Clock
 	w.LowWater = max(w.LowWater, s.LowWater)
 	passed, _ := slices.BinarySearch(w.Applied, w.LowWater)
-	w.Applied = slices.Delete(w.Applied, 0, passed)
-	if at, found := slices.BinarySearch(w.Applied, s.Seq); !found {
-		w.Applied = slices.Insert(w.Applied, at, s.Seq)
+	w.Applied, w.Marks = slices.Delete(w.Applied, 0, passed), slices.Delete(w.Marks, 0, min(passed, len(w.Marks)))
+	at, found := slices.BinarySearch(w.Applied, s.Seq)
+	if found {
+		return
 	}
+	if s.Mark != 0 && len(w.Marks) == 0 {
+		w.Marks = append(w.Marks, make([]uint32, len(w.Applied))...)
+	}
+	if s.Mark != 0 || len(w.Marks) > 0 {
+		w.Marks = slices.Insert(w.Marks, at, s.Mark)
+	}
+	w.Applied = slices.Insert(w.Applied, at, s.Seq)
 }
 
 func (t *Table) admit(s Stamp) *Writer {
@@ -167,7 +192,7 @@ func (t *Table) Highest() cluster.Generation {
 func (t *Table) Clone() Table {
 	c := Table{Horizon: t.Horizon, Clock: t.Clock, Writers: maps.Clone(t.Writers)}
 	for g, w := range c.Writers {
-		c.Writers[g] = &Writer{LowWater: w.LowWater, Applied: slices.Clone(w.Applied), LastUsed: w.LastUsed}
+		c.Writers[g] = &Writer{LowWater: w.LowWater, Applied: slices.Clone(w.Applied), LastUsed: w.LastUsed, Marks: slices.Clone(w.Marks)}
 	}
 	return c
 }
@@ -175,7 +200,7 @@ func (t *Table) Clone() Table {
 // Valid reports whether a decoded table is well formed.
 func (t *Table) Valid() bool {
 	for _, w := range t.Writers {
-		if w == nil || !slices.IsSorted(w.Applied) {
+		if w == nil || !slices.IsSorted(w.Applied) || len(w.Marks) != 0 && len(w.Marks) != len(w.Applied) {
 			return false
 		}
 	}

@@ -81,3 +81,32 @@ func TestForgottenSharedWriterIsDisplaced(t *testing.T) {
 		t.Errorf("%d writers are remembered", len(table.Writers))
 	}
 }
+
+// Whatever mixture of marks and none a table has, it takes for a duplicate just the write that had the number.
+func TestOnlyTheWriteThatLandedIsADuplicate(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var table Table
+		var lowWater uint64
+		landed := map[uint64]uint32{}
+		for range 100 {
+			s := Stamp{Generation: 1, Seq: rapid.Uint64Range(1, 20).Draw(t, "seq"), Mark: rapid.Uint32Range(0, 2).Draw(t, "mark")}
+			s.LowWater = rapid.Uint64Range(1, s.Seq).Draw(t, "low water")
+			want := Fresh
+			if mark, found := landed[s.Seq]; s.Seq < lowWater || found && mark != s.Mark {
+				want = Superseded
+			} else if found {
+				want = Duplicate
+			}
+			if got := table.Rule(s); got != want {
+				t.Fatalf("%+v: ruled %d, want %d", s, got, want)
+			}
+			if want == Fresh {
+				table.Record(s)
+				table, landed[s.Seq], lowWater = table.Clone(), s.Mark, max(lowWater, s.LowWater)
+			}
+			if !table.Valid() {
+				t.Fatalf("the table is not valid after %+v", s)
+			}
+		}
+	})
+}

@@ -94,6 +94,11 @@ func (p *primary) zeroByHalves(whole *store.Op) wire.Code {
 	if stamp.Seq-stamp.LowWater < halves-1 {
 		return wire.Invalid
 	}
+	for half := stamp; half.Seq+halves > stamp.Seq+1; { // only a half that has this write's mark may be passed over
+		if half.Seq--; p.local.writers.Rule(half) == writers.Superseded {
+			return wire.Superseded
+		}
+	}
 	stamp.Seq -= halves
 	for at := whole.Offset; at < whole.Offset+whole.Length; at += wire.HalfChunk {
 		stamp.Seq++

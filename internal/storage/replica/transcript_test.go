@@ -161,7 +161,7 @@ func (s *script) do(words []string, verbose bool) {
 }
 
 // request sends `write S BLOCK VALUE`, `zero S CHUNK` or `read S BLOCK`. The options are epoch=N (the log's
-// by default), writer=N (1), seq=N (the next), floor=N, fence=N, joined=N, partial (only the
+// by default), writer=N (1), seq=N (the next), floor=N, mark=N, fence=N, joined=N, partial (only the
 // block's second byte), large (a write with a chunk's worth of data), chunks=N (a longer zero)
 // and beside (the gateway offers to confirm the read).
 func (s *script) request(words []string) {
@@ -192,6 +192,8 @@ func (s *script) request(words []string) {
 			io.Writer.Seq = uint64(s.number(n))
 		case "floor":
 			io.Writer.LowWater = uint64(s.number(n))
+		case "mark":
+			io.Writer.Mark = uint32(s.number(n))
 		case "partial":
 			io.Offset, io.Length, data = io.Offset+1, 1, data[:1]
 		case "large":

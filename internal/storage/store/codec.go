@@ -69,6 +69,27 @@ func appendTable(b []byte, t *writers.Table) []byte {
 	return b
 }
 
+// hasMarks reports whether appendMarks has anything to add to appendTable, whose layout is older.
+func hasMarks(t *writers.Table) bool {
+	for _, w := range t.Writers {
+		if len(w.Marks) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func appendMarks(b []byte, t *writers.Table) []byte {
+	for _, g := range slices.Sorted(maps.Keys(t.Writers)) {
+		marks := t.Writers[g].Marks
+		b = appendNumbers(b, uint64(len(marks)))
+		for _, mark := range marks {
+			b = le.AppendUint32(b, mark)
+		}
+	}
+	return b
+}
+
 func appendTerms(b []byte, terms cluster.Terms) []byte {
 	b = appendNumbers(b, uint64(len(terms)))
 	for _, t := range terms {
@@ -138,6 +159,17 @@ func (d *decoder) terms() (terms cluster.Terms) {
 		terms = append(terms, cluster.Term{Since: cluster.Epoch(d.number()), Inherited: d.head(), Wrote: d.bit()})
 	}
 	return terms
+}
+
+// marksInto completes a table that has just been read.
+func (d *decoder) marksInto(t *writers.Table) {
+	for _, g := range slices.Sorted(maps.Keys(t.Writers)) {
+		w, n := t.Writers[g], d.count()
+		d.require(n == 0 || n == len(w.Applied))
+		for range n {
+			w.Marks = append(w.Marks, le.Uint32(d.bytes(4)))
+		}
+	}
 }
 
 func (d *decoder) table() writers.Table {

@@ -195,7 +195,7 @@ func (g *opSource) next(id cluster.UnitID) Op {
 	op := Op{
 		Unit: id, Offset: modelChunks[g.IntN(len(modelChunks))] * chunkSize,
 		Version: Version(mix(g.count)), Head: cluster.Head{Epoch: cluster.Epoch(g.count / 50), Seq: g.count},
-		Writer: writers.Stamp{Generation: cluster.Generation(g.count/100 + g.Uint64N(3)), Seq: g.count, LowWater: g.count / 8 * 8, Shared: id%2 == 0},
+		Writer: writers.Stamp{Generation: cluster.Generation(g.count/100 + g.Uint64N(3)), Seq: g.count, LowWater: g.count / 8 * 8, Mark: uint32(mix(g.count)), Shared: id%2 == 0},
 	}
 	first, n := g.Span()
 	switch dice := g.IntN(100); {

@@ -146,14 +146,17 @@ const (
 	logFlag
 	unagreedFlag
 	proofsFlag
+	markFlag       // the write's own
+	tableMarksFlag // those of a SetState's table
 )
 
 func (r *record) appendTo(b []byte) []byte {
+	tableMarks := r.Writers != nil && hasMarks(r.Writers)
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
-			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag)
+			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -166,6 +169,9 @@ func (r *record) appendTo(b []byte) []byte {
 	if len(r.Proofs) > 0 {
 		b = encodeProofs(b, r.Proofs)
 	}
+	if r.Writer.Mark != 0 {
+		b = le.AppendUint32(b, r.Writer.Mark)
+	}
 	switch r.Kind {
 	case SetChunk:
 		b = appendMask(appendMask(appendMask(b, r.Changed), r.Blocks), r.Bad)
@@ -175,6 +181,9 @@ func (r *record) appendTo(b []byte) []byte {
 	case SetState:
 		if b = appendNumbers(b, bit(r.Writers != nil)); r.Writers != nil {
 			b = appendTable(b, r.Writers)
+		}
+		if tableMarks {
+			b = appendMarks(b, r.Writers)
 		}
 	}
 	if r.staged() {
@@ -198,7 +207,7 @@ func (d *decoder) record() *record {
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
-	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag | proofsFlag)
+	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag | proofsFlag | markFlag | tableMarksFlag)
 	if flags&termsFlag != 0 {
 		r.Terms = new(d.terms())
 	}
@@ -211,6 +220,9 @@ func (d *decoder) record() *record {
 	if flags&proofsFlag != 0 {
 		r.Proofs = d.proofs()
 	}
+	if flags&markFlag != 0 {
+		r.Writer.Mark = le.Uint32(d.bytes(4))
+	}
 	switch r.Kind {
 	case SetChunk:
 		r.Patch, r.Changed, r.Blocks, r.Bad = true, d.mask(), d.mask(), d.mask()
@@ -222,7 +234,9 @@ func (d *decoder) record() *record {
 		}
 	case SetState:
 		if d.bit() {
-			r.Writers = new(d.table())
+			if r.Writers = new(d.table()); flags&tableMarksFlag != 0 {
+				d.marksInto(r.Writers)
+			}
 		}
 	}
 	if d.require(r.check() == nil); d.bad {

@@ -102,6 +102,8 @@ const (
 	recentItem
 	// provenItem is a missingItem with proofs.
 	provenItem
+	// marksItem has the marks of the writers' numbers, if there are any.
+	marksItem
 )
 
 // sparseFlag on an entry's index says that a mask follows.
@@ -114,6 +116,9 @@ func (s snapshot) items() iter.Seq[[]byte] {
 		for _, u := range s.units {
 			b = appendNumbers(b[:0], unitItem, uint64(u.id), uint64(u.fate), uint64(u.head.Epoch), u.head.Seq)
 			b = appendTable(b, &u.writers)
+			if hasMarks(&u.writers) {
+				b = appendMarks(appendNumbers(b, marksItem, uint64(u.id)), &u.writers)
+			}
 			if u.reached != u.head {
 				b = appendNumbers(b, reachedItem, uint64(u.id), uint64(u.reached.Epoch), u.reached.Seq)
 			}
@@ -207,7 +212,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(provenItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(marksItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -240,6 +245,8 @@ func (x *index) load(items []byte) error {
 				m.Earlier = d.proofs()
 			}
 			x.touch(id).missing.set(chunk, m)
+		case marksItem:
+			d.marksInto(&x.touch(id).writers)
 		case termsItem:
 			x.touch(id).terms = d.terms()
 		case recentItem:

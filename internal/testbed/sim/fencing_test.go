@@ -53,7 +53,12 @@ func (s *story) impersonate(name string) *impostor {
 
 func (g *impostor) send(server string, b byte, seq, floor uint64, want wire.Code) {
 	g.Helper()
-	g.io.Writer = writers.Stamp{Generation: g.generation, Seq: seq, LowWater: floor}
+	g.sendMarked(server, b, seq, floor, 0, want)
+}
+
+func (g *impostor) sendMarked(server string, b byte, seq, floor uint64, mark uint32, want wire.Code) {
+	g.Helper()
+	g.io.Writer = writers.Stamp{Generation: g.generation, Seq: seq, LowWater: floor, Mark: mark}
 	answer := make(chan wire.Code, 1)
 	g.links.Peer(server, link.Main).Call(wire.KindIO, g.io.Append(nil), buf.Buf{B: blockOf(b)},
 		func(code wire.Code, _ []byte, _ buf.Buf) { answer <- code })
