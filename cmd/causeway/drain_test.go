@@ -33,3 +33,12 @@ func TestNoDrainOrRemovalTakesASetAsideCopyForGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainDoesNotEndWhileACopyKeepsTheServerFromBeingRemoved(t *testing.T) {
+	for _, reporting := range []bool{true, false} {
+		n := admin.Node{Name: "s1", State: "draining", Reporting: reporting, Aside: 1, Undecided: 1}
+		if _, done, err := givenUpProgress(n); done || err == nil || !strings.Contains(err.Error(), "`causeway node discard-aside s1`") {
+			t.Errorf("it gives %v, %v", done, err)
+		}
+	}
+}

@@ -101,12 +101,13 @@ func drainProgress(ctx context.Context, c *admin.Client, name string) (progress 
 
 // givenUpProgress is the last step of a drain, once a server has no units, spares or sources.
 func givenUpProgress(n admin.Node) (progress string, done bool, err error) {
+	saving := n.GivenUp && n.Reporting && !strings.Contains(n.State, "disk-failed")
 	switch {
-	case !n.GivenUp || !n.Reporting || strings.Contains(n.State, "disk-failed"):
-		return "", true, nil
-	case n.Aside > 0: // no wait would empty its disk
+	case n.Undecided > 0, saving && n.Aside > 0: // no wait would empty its disk
 		return "", false, fmt.Errorf("%s has copies of %s set aside, so its drain cannot finish: %s; then drain it again",
 			n.Name, words.Count(n.Aside, "unit"), placement.AsideChoice(n.Name))
+	case !saving:
+		return "", true, nil
 	}
 	return fmt.Sprintf("%s keeps the copies that were given up until their blocks are saved, which needs their units on two copies: see `causeway status`", n.Name), false, nil
 }

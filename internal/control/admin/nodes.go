@@ -61,8 +61,9 @@ func describeNode(e evidence, n *placement.Node) Node {
 	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Addr: n.Addr,
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
 		Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.SetAside(n.ID)) - spares, KeptFiles: said.Kept || n.KeptFiles,
-		GivenUp: n.GivenUp && !declaredLost && (!reporting || !said.Bare),
-		Used:    said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
+		Undecided: e.State.Undecided(n.ID),
+		GivenUp:   n.GivenUp && !declaredLost && (!reporting || !said.Bare),
+		Used:      said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
 }
 
 func describeMatrix(e evidence, _ none) (Matrix, error) {

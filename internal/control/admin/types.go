@@ -199,6 +199,8 @@ type Node struct {
 	Spares int `json:"spares"`
 	// Aside counts the copies that are set aside on a server, other than spares.
 	Aside int `json:"aside,omitempty"`
+	// Undecided counts those of them that keep the server from being removed.
+	Undecided int `json:"undecided,omitempty"`
 	// KeptFiles is set if a server had kept-* files at its last report.
 	KeptFiles bool `json:"kept_files,omitempty"`
 	// GivenUp is set from a give-up until the server reports that it has no copy left, or its disk is declared lost.

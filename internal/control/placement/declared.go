@@ -27,7 +27,16 @@ func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
 // forgettable reports whether a server's copy is set aside only in case its disk turns up, and the unit
 // has done without it: the others have passed every check, and no loss has been accepted since.
 func (t *txn) forgettable(u *Unit, id cluster.NodeID) bool {
-	return u.AsideOn(id).Declared && (t.before(5) || !u.inDoubt() && u.Accepted <= t.Node(id).Declared)
+	return u.AsideOn(id).Declared && t.before(5) || t.doneWithout(u, id)
+}
+
+func (s *State) doneWithout(u *Unit, id cluster.NodeID) bool {
+	return u.AsideOn(id).Declared && !u.inDoubt() && u.Accepted <= s.Node(id).Declared
+}
+
+// Undecided counts the copies that are set aside on a server, and that keep it from being removed until an operator has chosen.
+func (s *State) Undecided(id cluster.NodeID) int {
+	return len(slices.DeleteFunc(s.SetAside(id), func(u *Unit) bool { return u.AsideOn(id).Spare || s.doneWithout(u, id) }))
 }
 
 // forgetDeclared takes such copies out of the records once the declaration seems true: the server is removed, or is back

@@ -69,7 +69,12 @@ func (b *budget) fit(n *placement.Node) bool {
 
 // reaches reports whether a server is fit, and the unit's primary could send it the unit.
 func (b *budget) reaches(u *placement.Unit, n *placement.Node) bool {
-	return b.fit(n) && u.AsideOn(n.ID) == nil && !b.matrix.NoRoute(u.Primary, n.ID) && !b.setbacks[copyID{u.ID, n.ID}].stalled
+	return u.AsideOn(n.ID) == nil && b.inReach(u, n)
+}
+
+// inReach is reaches, but for a copy that is set aside on the server, and that a move there would replace.
+func (b *budget) inReach(u *placement.Unit, n *placement.Node) bool {
+	return b.fit(n) && !b.matrix.NoRoute(u.Primary, n.ID) && !b.setbacks[copyID{u.ID, n.ID}].stalled
 }
 
 // receives reports whether reaches holds, and the server has room for

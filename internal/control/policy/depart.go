@@ -20,6 +20,9 @@ type obstacles struct {
 	bytes   int64
 	// stalled has the targets that made no progress.
 	stalled []cluster.NodeID
+	// occupied counts the units whose only targets have a copy of them set aside, and keeper is one of those.
+	occupied int
+	keeper   cluster.NodeID
 }
 
 // departAll starts the moves that are due. Volumes in the trash come last, and
@@ -132,7 +135,7 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 		case target != 0:
 			queue()
 		case !reached:
-			o.homeless++
+			p.countHomeless(u, leaving, o)
 		case !known:
 			o.unsized++
 		default:
@@ -140,6 +143,17 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 		}
 	}
 	return 0
+}
+
+// countHomeless counts a unit that no server can take, apart if one could but for its copy that is set aside.
+func (p *plan) countHomeless(u *placement.Unit, leaving cluster.NodeID, o *obstacles) {
+	for _, a := range u.Aside {
+		if n := p.state.Node(a.Server); !a.Spare && n.ID != leaving && n.Rack != p.state.Node(u.Other(leaving)).Rack && p.inReach(u, n) {
+			o.occupied, o.keeper = o.occupied+1, n.ID
+			return
+		}
+	}
+	o.homeless++
 }
 
 func (p *plan) noteObstacles(d *departure, o *obstacles) {
@@ -162,6 +176,10 @@ func (p *plan) noteObstacles(d *departure, o *obstacles) {
 	}
 	note(o.tooBig, ", because no working server in a suitable rack has room%s below %d%%: add one, or %s.", data, p.settings.FullPercent, free)
 	note(o.homeless, ", because no other server in a suitable rack is working and in reach of the data: bring one back, or add one.")
+	if o.occupied > 0 {
+		keeper := p.state.Name(o.keeper)
+		note(o.occupied, ", because the servers that could take the data, such as %s, have copies of it set aside: %s. Or add a server.", keeper, placement.AsideChoice(keeper))
+	}
 	note(o.silent, " until a current copy is back to send the data.")
 	note(o.held, " while an ambiguous verdict holds the sender: mend the cut, or run `causeway node drain %s`.", d.Name)
 	note(o.unsized, " until the sender has said how much there is to move.")

@@ -238,6 +238,20 @@ func TestServerIsNotRemovedWithACopyThatMayBeTheOnlyOne(t *testing.T) {
 	})
 }
 
+func TestTheListOfNodesCountsTheCopiesThatKeepAServerFromBeingRemoved(t *testing.T) {
+	tell(t, oneUnit, func(s *story) {
+		s.acceptNothing()
+		s.restart(s.a)
+		nodes, err := s.Admin().Nodes(s.Context())
+		s.must(err)
+		for _, n := range nodes {
+			if n.Name == s.a && n.Undecided != 1 {
+				s.Errorf("the server is %+v", n)
+			}
+		}
+	})
+}
+
 func TestMendedDiskIsNotRefilledFromItsReplacement(t *testing.T) {
 	tell(t, oneUnit, func(s *story) {
 		s.writeTo("v", map[int64]byte{0: '1'})
