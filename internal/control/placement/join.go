@@ -68,7 +68,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 		return nil, fmt.Errorf("%s sent a malformed request to join", name)
 	case j.Cluster != 0 && j.Cluster != t.p.Cluster:
 		return nil, fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or if those have lost their disks, keep this one as it is and run `causeway managers restore`; only if its data is not wanted, give it an empty folder", name)
-	case t.leftOut(j), t.hasUnknownUnits(j):
+	case t.leftOut(j) && !t.removedSinceRestore(j), t.hasUnknownUnits(j):
 		return nil, fmt.Errorf("%s's disk was not seen when the managers were restored, and may hold newer data than they know: restore again with it running, or give it an empty folder", name)
 	case t.namesManager(name):
 		return nil, errManagersName(name)

@@ -160,6 +160,13 @@ func (s *State) leftOut(j *Join) bool {
 	return s.p.Restored != 0 && j.Cluster != 0 && (n == nil || n.Joined < s.p.Restored)
 }
 
+// removedSinceRestore reports whether a Join comes from the very disk with which a server ran after the last restore, until it was removed.
+func (t *txn) removedSinceRestore(j *Join) bool {
+	return !t.before(5) && slices.ContainsFunc(t.p.Nodes, func(n *Node) bool {
+		return n.Removed && n.Name == j.From.Name && n.Joined >= t.p.Restored && slices.Contains(j.Earlier, n.Boot)
+	})
+}
+
 // restoration is the work of one Rebuild.
 type restoration struct {
 	*txn

@@ -69,6 +69,28 @@ func TestEmptyServersGiveARestoreItsSecondRack(t *testing.T) {
 	}
 }
 
+func TestAServerThatWasRemovedAfterARestoreJoinsOnTheDiskThatItSaw(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	backup, unseen := f.Snapshot(), f.boots["s2"]
+	f.restore(backup, f.disks(), "s2")
+	f.must(Command{Remove: "s1"})
+	f.must(Command{Remove: "s2"})
+	start := func(name, rack string) Command {
+		c := f.start(name, rack)
+		c.Join.Cluster = f.Cluster()
+		return c
+	}
+	f.must(start("s1", "r1"))
+	f.refuse(start("s2", "r2"), "was not seen")
+
+	// Nor does it help the disk that was not seen if its server has run on another.
+	f.boots["s2"] = nil
+	f.must(f.start("s2", "r2"))
+	f.must(Command{Remove: "s2"})
+	f.boots["s2"] = unseen
+	f.refuse(start("s2", "r2"), "was not seen")
+}
+
 func TestARestoreTakesBackNoRemovedServerThatStillRuns(t *testing.T) {
 	f := newFixture(t, 2, 4, 0)
 	backup, removed := f.Snapshot(), f.disks()["s1"]
