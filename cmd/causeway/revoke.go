@@ -101,10 +101,9 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 	if len(unknown) > 0 {
 		warnings = append(warnings, fmt.Sprintf("%s has no credential of %s, so check the spelling: a misspelt name revokes nothing", a.dir, some(unknown)))
 	}
-	if len(warnings) > 0 {
-		if err := a.confirm(ctx, yes, strings.Join(warnings, ", and ")); err != nil {
-			return err
-		}
+	volumes, _ := c.Volumes(ctx) // a failure here is no reason to leave anybody in
+	if err := a.confirmRevocation(ctx, yes, warnings, writtenBy(volumes, r.Names)); err != nil {
+		return err
 	}
 	done, err := c.Revoke(ctx, r)
 	if err != nil {
@@ -115,6 +114,30 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 		a.printf("Revoked %s.\n", strings.Join(said, ", "))
 		a.printUnheard(done.Unheard)
 	})
+}
+
+// confirmRevocation asks a person before it cuts writers off. A script is only told of those: if it were
+// stopped, it would fail to shut a workstation out just when that is at work.
+func (a *app) confirmRevocation(ctx context.Context, yes bool, warnings, written []string) error {
+	yes = yes || len(warnings) == 0 && !isTerminal(a.stdin)
+	if len(written) > 0 {
+		warnings = append(warnings, fmt.Sprintf("this cuts off a writer of %s: if it is still mounted there, what has not been written yet is lost", some(written)))
+	}
+	if len(warnings) == 0 {
+		return nil
+	}
+	return a.confirm(ctx, yes, strings.Join(warnings, ", and "))
+}
+
+// writtenBy names the volumes that the holders of some credentials own or share.
+func writtenBy(volumes []admin.Volume, holders []string) (names []string) {
+	holds := func(w admin.Writer) bool { return slices.Contains(holders, cluster.Principal(w.Identity)) }
+	for _, v := range volumes {
+		if v.Owner != nil && holds(*v.Owner) || slices.ContainsFunc(v.Sharers, holds) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
 }
 
 func (a *app) printUnheard(nodes []string) {
