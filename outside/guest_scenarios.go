@@ -17,6 +17,7 @@ var guestScenarios = []scenario{
 	{"guest-twins-without-tags", untaggedTwins},
 	{"guest-twins-behind-attach", twinsBehindAttach},
 	{"guest-tag-at-a-new-address", tagAtANewAddress},
+	{"guest-opens-during-a-release", opensDuringARelease},
 	{"guest-random-processes", func(t *trial) { guestsUnder(t, killSome, pauseSome, killAll) }},
 	{"guest-random-cuts", func(t *trial) { guestsUnder(t, cutSome, isolateSome, pauseGateways) }},
 }
@@ -154,6 +155,30 @@ func tagAtANewAddress(t *trial) {
 	t.must(v.release("/one"))
 	v.connect(carol+"/one", "g1").shutOut("from a new address, though its tag was barred")
 	v.connect(bob+"/two", "g1").works("from the address of a barred tag")
+	v.audit("g2")
+}
+
+// A guest opens the volume once the log has a release, but before the unit has it. So the old owner writes once more.
+// That outdates no cache, since the unit has not answered the guest, and it is the last.
+func opensDuringARelease(t *trial) {
+	t.up(4, 2)
+	v := t.create("v", 1, mib)
+	old := v.own(alice, "g1")
+	primary, secondary := v.copies()
+	t.isolate("g1", primary, secondary)
+	v.change(func(h *history.History) {
+		h.Releases = append(h.Releases, history.Span{Start: t.now(), End: history.Never})
+	})
+	t.do("volume", "release", v.name, "--yes", "--force")
+	g := &guest{v: v, identity: bob}
+	first := g.connect("g2")
+	t.note("the old owner's write: %v", old.briefly().write(0, 1))
+	t.heal()
+	_, err := first.read(0, 1)
+	t.must(err)
+	old.shutOut("on a unit that had answered the next writer")
+	first.Drop()
+	g.connect("g2").works("after it had read the old owner's last write")
 	v.audit("g2")
 }
 

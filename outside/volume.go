@@ -100,7 +100,10 @@ func (v *volume) release(barred string) error {
 	if barred == "" {
 		args = append(args, "--no-bar")
 	}
-	_, err := v.t.try(args...)
+	out, err := v.t.try(args...)
+	if err != nil && strings.Contains(out, "nothing was done") {
+		return err
+	}
 	v.change(func(h *history.History) {
 		if err != nil { // it may yet take effect
 			h.Releases = append(h.Releases, history.Span{Start: start, End: history.Never})
@@ -128,7 +131,7 @@ func (v *volume) newWriter(identity, route string) *history.Writer {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.writers++
-	return &history.Writer{Name: fmt.Sprintf("%s/%d via %s", identity, v.writers, route), Identity: identity, Client: identity, Opened: history.Never, Goodbye: history.Never}
+	return &history.Writer{Name: fmt.Sprintf("%s/%d via %s", identity, v.writers, route), Identity: identity, Client: identity, Asked: v.t.now(), Opened: history.Never, Goodbye: history.Never}
 }
 
 func dialFrom(source, address string) (net.Conn, error) {

@@ -16,9 +16,9 @@ type Writer struct {
 	Name, Identity string
 	// Client is the same for a writer that gave a connection up, and the one that carries on its work.
 	Client string
-	// Opened is when its first handshake ended.
-	Opened   time.Duration
-	ReadOnly bool
+	// Asked is when its first handshake began, and Opened when it ended.
+	Asked, Opened time.Duration
+	ReadOnly      bool
 	// Goodbye is when it began an orderly disconnect, or Never.
 	Goodbye time.Duration
 	// Mount, if set, is the connection that filled the cache which this one still trusts.
@@ -72,13 +72,17 @@ type History struct {
 	Ops        []*Op
 	// Claimants are the writers that asked to own the volume as they opened it.
 	Claimants []*Writer
-	// Releases are the runs of `volume release`. One that failed has no end.
+	// Releases are the runs of `volume release`. One that failed, and may yet take effect, has no end.
 	Releases []Span
 	Bars     []Bar
 }
 
 // Check returns a sentence for each broken promise.
-func (h *History) Check() (faults []string) {
+func (h *History) Check() []string {
+	return h.withClaimsInOrder(h.check)
+}
+
+func (h *History) check() (faults []string) {
 	owners := h.owners()
 	faults = append(h.checkBlocks(owners), h.checkRefusals()...)
 	faults = append(faults, h.checkReleases(owners)...)

@@ -78,6 +78,63 @@ func TestPlantedHistories(t *testing.T) {
 	}
 }
 
+// The next writer can open a volume as soon as the log has a release, which the units hear of a moment later.
+func TestPlantedHistoriesOfARelease(t *testing.T) {
+	type cast struct{ old, mount, back *Writer }
+	during := []Span{{5, 20}}
+	for name, c := range map[string]struct {
+		releases []Span
+		// answered is when the old owner's handshake ended, if it was a claim.
+		answered time.Duration
+		ops      func(cast) []*Op
+		want     string
+	}{
+		"a last write": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12), read(w.mount, 2, 13, 14)}
+		}, ""},
+		"a last write to another unit": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(2, write(w.old, 2, 13, 14))}
+		}, ""},
+		"to a unit that has answered": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(1, write(w.old, 2, 13, 14))}
+		}, "from a cache"},
+		"and then to another": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), write(w.old, 2, 13, 14), in(2, write(w.old, 3, 15, 16))}
+		}, "from a cache"},
+		"behind a read at the same time": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 14), write(w.old, 2, 12, 13)}
+		}, "from a cache"},
+		"before a read at the same time": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 2, 11, 14), write(w.old, 2, 12, 13)}
+		}, ""},
+		"a first write":            {during, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 11, 12)} }, "from a cache"},
+		"before the release began": {[]Span{{15, 20}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12)} }, "from a cache"},
+		"after it returned":        {[]Span{{5, 11}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 13, 14)} }, "from a cache"},
+		"a claim answered late": {during, 11, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 12, 13), write(w.mount, 2, 14, 15)}
+		}, ""},
+		"a late claim with no release": {nil, 11, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 12, 13), write(w.mount, 2, 14, 15)}
+		}, "both wrote"},
+		"a late claim that outlasts it": {during, 11, func(w cast) []*Op {
+			return []*Op{write(w.mount, 1, 14, 15), in(2, write(w.old, 2, 21, 22))}
+		}, "both wrote"},
+		"a late claim past a fence": {during, 11, func(w cast) []*Op {
+			return []*Op{write(w.mount, 1, 12, 13), write(w.old, 2, 14, 15)}
+		}, "from a cache"},
+	} {
+		w := cast{writer("old", "A", c.answered, Never), writer("mount", "B", 10, Never), writer("back", "B", 30, Never)}
+		w.back.Mount = w.mount
+		h := History{UnitBlocks: 2, Releases: c.releases, Ops: append(c.ops(w), write(w.back, 9, 31, 32))}
+		if c.answered != 0 {
+			h.Claimants = []*Writer{w.old}
+		}
+		if got := strings.Join(h.Check(), "\n"); (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
 // linearizable tries every order.
 func linearizable(ops []*Op, holds Value) bool {
 	for i, o := range ops {

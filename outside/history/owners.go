@@ -121,32 +121,3 @@ func (h *History) checkReleases(owners map[*Writer]*tenure) (faults []string) {
 	}
 	return faults
 }
-
-// checkCaches finds connections that wrote from a cache which another's write had outdated before they were opened.
-func (h *History) checkCaches(owners map[*Writer]*tenure) (faults []string) {
-	read := map[Value]bool{}
-	for _, o := range h.Ops {
-		if !o.Write {
-			read[o.Value] = true
-		}
-	}
-	lastLanded := map[*Writer]*Op{}
-	for _, o := range h.Ops {
-		if last := lastLanded[o.By]; o.Write && (o.OK || read[o.Value]) && (last == nil || o.Start > last.Start) {
-			lastLanded[o.By] = o
-		}
-	}
-	for w, write := range lastLanded {
-		if w.Mount == nil || owners[w] == nil {
-			continue
-		}
-		for other, between := range lastLanded {
-			if other != w.Mount && other.Mount != w.Mount && other.Opened < w.Opened && between.Start > w.Mount.Opened {
-				faults = append(faults, fmt.Sprintf("%v came from a cache of %.3f s, which lacks %v", write, w.Mount.Opened.Seconds(), between))
-				break
-			}
-		}
-	}
-	slices.Sort(faults)
-	return faults
-}

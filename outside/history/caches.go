@@ -1,0 +1,65 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// checkCaches finds connections that wrote from a cache which another's write had outdated before they were opened.
+func (h *History) checkCaches(owners map[*Writer]*tenure) (faults []string) {
+	read := map[Value]bool{}
+	for _, o := range h.Ops {
+		if !o.Write {
+			read[o.Value] = true
+		}
+	}
+	landed := map[*Writer][]*Op{} // the latest first
+	for _, o := range h.Ops {
+		if o.Write && (o.OK || read[o.Value]) {
+			landed[o.By] = append(landed[o.By], o)
+		}
+	}
+	for _, writes := range landed {
+		slices.SortStableFunc(writes, func(a, b *Op) int { return cmp.Compare(b.Start, a.Start) })
+	}
+	for w, writes := range landed {
+		if w.Mount == nil || owners[w] == nil {
+			continue
+		}
+		for other, theirs := range landed {
+			if other == w.Mount || other.Mount == w.Mount || other.Opened >= w.Opened || theirs[0].Start <= w.Mount.Opened {
+				continue
+			}
+			at := slices.IndexFunc(theirs, func(o *Op) bool {
+				return o.Start > w.Mount.Opened && (!h.beingReleased(owners[other], w.Mount, o) || h.passedOver(w.Mount, o))
+			})
+			if at >= 0 {
+				faults = append(faults, fmt.Sprintf("%v came from a cache of %.3f s, which lacks %v", writes[0], w.Mount.Opened.Seconds(), theirs[at]))
+				break
+			}
+		}
+	}
+	slices.Sort(faults)
+	return faults
+}
+
+// beingReleased reports whether a write is an earlier owner's, and one release was under way from before a mount until that write.
+// The next writer may open the volume then, while units that have not answered it still take the old owner's writes.
+func (h *History) beingReleased(old *tenure, mount *Writer, write *Op) bool {
+	return old != nil && old.claimed < mount.Opened &&
+		slices.ContainsFunc(h.Releases, func(r Span) bool { return r.Start < mount.Opened && write.Start < r.End })
+}
+
+// passedOver reports whether a write landed in a unit that had already answered a mount, or in a block whose older data the mount has read.
+func (h *History) passedOver(mount *Writer, write *Op) bool {
+	older := func(v Value) bool {
+		return v == Zeros || slices.ContainsFunc(h.Ops, func(o *Op) bool { return o.Write && o.OK && o.Value == v && o.End < write.Start })
+	}
+	return slices.ContainsFunc(h.Ops, func(o *Op) bool {
+		if o.By != mount && o.By.Mount != mount || !o.OK || o.Block/h.UnitBlocks != write.Block/h.UnitBlocks {
+			return false
+		}
+		return o.End < write.Start || !o.Write && o.Block == write.Block && older(o.Value)
+	})
+}
