@@ -173,10 +173,12 @@ func opensDuringARelease(t *trial) {
 	g := &guest{v: v, identity: bob}
 	first := g.connect("g2")
 	t.note("the old owner's write: %v", old.briefly().write(0, 1))
+	t.inflict("kill", "managers") // so only the guest's read can bring the fence
 	t.heal()
 	_, err := first.read(0, 1)
 	t.must(err)
 	old.shutOut("on a unit that had answered the next writer")
+	t.inflict("start", "managers")
 	first.Drop()
 	g.connect("g2").works("after it had read the old owner's last write")
 	v.audit("g2")

@@ -8,15 +8,19 @@ import (
 
 // checkCaches finds connections that wrote from a cache which another's write had outdated before they were opened.
 func (h *History) checkCaches(owners map[*Writer]*tenure) (faults []string) {
-	read := map[Value]bool{}
+	type content struct { // a write that spans two units may land in only one
+		block int64
+		value Value
+	}
+	read := map[content]bool{}
 	for _, o := range h.Ops {
 		if !o.Write {
-			read[o.Value] = true
+			read[content{o.Block, o.Value}] = true
 		}
 	}
 	landed := map[*Writer][]*Op{} // the latest first
 	for _, o := range h.Ops {
-		if o.Write && (o.OK || read[o.Value]) {
+		if o.Write && (o.OK || read[content{o.Block, o.Value}]) {
 			landed[o.By] = append(landed[o.By], o)
 		}
 	}

@@ -107,6 +107,12 @@ func TestPlantedHistoriesOfARelease(t *testing.T) {
 		"before a read at the same time": {during, 0, func(w cast) []*Op {
 			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 2, 11, 14), write(w.old, 2, 12, 13)}
 		}, ""},
+		"half of a write": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(1, givenUp(w.old, 2, 13, 14)), in(2, givenUp(w.old, 2, 13, 14)), in(2, read(w.mount, 2, 15, 16))}
+		}, ""},
+		"the wrong half": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(1, givenUp(w.old, 2, 13, 14)), in(2, givenUp(w.old, 2, 13, 14)), in(1, read(w.mount, 2, 15, 16))}
+		}, "from a cache"},
 		"a first write":            {during, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 11, 12)} }, "from a cache"},
 		"before the release began": {[]Span{{15, 20}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12)} }, "from a cache"},
 		"after it returned":        {[]Span{{5, 11}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 13, 14)} }, "from a cache"},
