@@ -63,6 +63,53 @@ func TestAUnitThatIsStillConnectingCanBeStopped(t *testing.T) {
 	}
 }
 
+// asUnit returns a command that runs a unit's ExecStart for volume v, with the unit's environment.
+func asUnit(t *testing.T, unit string) string {
+	t.Helper()
+	lines := run(t, ".", "sed", "-n", "s/%n/"+unit+"v.service/; s/%i/v/; s/^Environment=/export /p; s,^ExecStart=.*/nbd-device,exec ./nbd-device,p", "systemd/"+unit+".service")
+	return "export GATEWAY=gateway\n" + lines
+}
+
+// systemd runs no ExecStop for a unit that is stopped before its start has ended, so the script must hear of every such stop.
+func TestAStopIsObeyedAtEitherEndOfAStart(t *testing.T) {
+	for _, unit := range []string{"causeway-device@", "causeway-nbd@"} {
+		for name, c := range map[string]struct{ systemctl, disconnected string }{
+			"before the trap":  {"case $* in *ActiveState\\ " + unit + "v.service) echo deactivating ;; esac", ""},
+			"at the last step": {"[ $1 != start ] || kill -CONT $PPID", "/dev/nbd0\n"},
+		} {
+			t.Run(unit+"/"+name, func(t *testing.T) {
+				root := fakeMachine(t, map[string]string{"nbd-client": notesDisconnects + "echo Connected /dev/nbd0", "systemctl": c.systemctl})
+				if status := run(t, root, "sh", "-c", "("+asUnit(t, unit)+") 2>/dev/null; echo $?"); status != "1\n" {
+					t.Errorf("it must fail, but its status is %s", status)
+				}
+				if got := run(t, root, "cat", "calls"); got != c.disconnected {
+					t.Errorf("it disconnected %q, want %q", got, c.disconnected)
+				}
+				run(t, root, "test", "!", "-L", "run/causeway/dev/v")
+			})
+		}
+		if text := run(t, "systemd", "cat", unit+".service"); strings.Contains(text, "\nExecStartPost=") {
+			t.Errorf("%s has a step after the script, in which a stop leaves the device connected", unit)
+		}
+	}
+}
+
+// While one unit waits for the cluster, the other connects the volume on /dev/nbd0. The first then gets /dev/nbd1.
+func TestAUnitThatConnectsSecondLeavesTheFirstAlone(t *testing.T) {
+	root := fakeMachine(t, map[string]string{"nbd-client": notesDisconnects + `case $1 in
+		first) echo Connected /dev/nbd0 ;;
+		*) ./nbd-device connect v first; echo Connected /dev/nbd1 ;;
+		esac`})
+	run(t, root, "sh", "-ec", `mkdir -p sys/block/nbd1/queue; echo 8 >sys/block/nbd1/pid
+		if ./nbd-device connect v second 2>said; then exit 1; fi; grep -q "already connected" said`)
+	if got := run(t, root, "cat", "calls"); got != "/dev/nbd1\n" {
+		t.Errorf("it disconnected %q, and not its own device", got)
+	}
+	if got := run(t, root, "sh", "-ec", ": >calls; ./nbd-device abort v first; cat calls"); got != "/dev/nbd0\n" {
+		t.Errorf("the first unit's connection is no longer known: abort disconnected %q", got)
+	}
+}
+
 // A connection that an older package made has no record. The end of an attach must abort it only if it went through that attach.
 func TestTheEndOfAttachAbortsAnOlderPackagesConnection(t *testing.T) {
 	stop := run(t, ".", "sed", "-n", "s/%i/v/; s,^ExecStopPost=.*/nbd-device,./nbd-device,p", "systemd/causeway-attach@.service")

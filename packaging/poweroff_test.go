@@ -22,7 +22,12 @@ func TestTheGeneratorCompletesAMountBehindALink(t *testing.T) {
 // Each unit that serves a volume starts one that, at a poweroff, stops after users' programs and before it.
 func TestAPoweroffStopsProgramsBeforeWhatServesThem(t *testing.T) {
 	for _, unit := range []string{"causeway-attach@", "causeway-device@", "causeway-nbd@"} {
-		started := regexp.MustCompile(`(?m)^ExecStartPost=.* start --no-block (.*@)%i`).FindStringSubmatch(run(t, "systemd", "cat", unit+".service"))
+		calls := run(t, "systemd", "sed", "-n", "s/%i/v/; s/^ExecStartPost=.*systemctl //p", unit+".service")
+		if unit != "causeway-attach@" {
+			root := fakeMachine(t, map[string]string{"nbd-client": "echo Connected /dev/nbd0", "systemctl": `echo "$*" >>"$ROOT/calls"`})
+			calls += run(t, root, "sh", "-c", "("+asUnit(t, unit)+") && cat calls")
+		}
+		started := regexp.MustCompile(`(?m)^start --no-block (.*@)v\.service$`).FindStringSubmatch(calls)
 		if started == nil {
 			t.Errorf("%s starts no other unit", unit)
 			continue
