@@ -79,7 +79,7 @@ func (j *job) count() (n int) {
 func (j *job) cut(at int64) *piece {
 	io, inUnit := j.locate(at)
 	if w := j.e.writer; w != nil { // reads too, since a journal's replay reads before it writes
-		io.Fence = cluster.Generation(w.fence.Load())
+		io.Fence, io.Writer.Shared = cluster.Generation(w.fence.Load()), j.e.volume.Shared
 	}
 	p := &piece{io: io, opened: j.e.volume.Swapped + 1}
 	if !j.writes() { // a read is cut as it is submitted

@@ -32,6 +32,10 @@ func (r *Replica) Request(q *Request) {
 		c.answer(q, wire.Invalid)
 		return
 	}
+	if q.IO.Writer.Shared && !c.rec.Shared && q.IO.Epoch > c.rec.Epoch {
+		c.answer(q, wire.Busy) // until the managers tell this server: by the old record, each sharer would displace the others
+		return
+	}
 	q.IO.Writer.Shared = c.rec.Shared
 	c.start(q)
 }

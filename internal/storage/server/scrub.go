@@ -15,28 +15,29 @@ import (
 const (
 	// scrubNap is the longest that the scrub sleeps before it looks at its setting again.
 	scrubNap = 5 * time.Second
+	// scrubRecounts is how often a pass counts its chunks, which set its pace. The bytes in use miss those that are sparse.
+	scrubRecounts = 16
 	// The index is small, and all the units depend on it, so it is checked more often than they are.
 	indexScrubEvery = time.Hour
 	maxSuspects     = 64
 )
 
 // scrub checks both copies of every chunk that this server is primary for,
-// spread evenly over ScrubEvery. Each pass takes a new random order, so
-// frequent restarts starve no unit.
+// spread evenly over ScrubEvery. Each pass takes a new random order, of the units
+// and within each, so frequent restarts starve no chunk.
 func (s *Server) scrub() {
 	var owed float64 // chunks
 	for wait.Sleep(s.ctx, scrubNap) {
-		units := s.allUnits()
-		rand.Shuffle(len(units), func(i, j int) { units[i], units[j] = units[j], units[i] })
-		var chunks float64
+		units := shuffled(s.allUnits())
+		chunks, counted := s.countChunks(units), time.Now()
 		skipped, cause := 0, error(nil)
-		for range s.chunksToScrub(units) {
-			chunks++
-		}
 		for u, chunk := range s.chunksToScrub(units) {
 			for owed < 1 {
 				if !wait.Sleep(s.ctx, scrubNap) {
 					return
+				}
+				if time.Since(counted) >= s.settings().ScrubEvery/scrubRecounts {
+					chunks, counted = max(chunks, s.countChunks(units)), time.Now()
 				}
 				pass := max(chunks, 1, float64(s.store.Usage().Used/cluster.ChunkSize))
 				owed += pass * float64(scrubNap) / float64(s.settings().ScrubEvery)
@@ -53,6 +54,13 @@ func (s *Server) scrub() {
 			s.log.Warn("this pass of the scrub could not check some chunks", "chunks", skipped, "last error", cause)
 		}
 	}
+}
+
+func (s *Server) countChunks(units []*unit) (n float64) {
+	for range s.chunksToScrub(units) {
+		n++
+	}
+	return n
 }
 
 // scrubIndex checks the files that only a start would otherwise read.
@@ -108,9 +116,11 @@ func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 			if !u.ledBy(s.id) {
 				continue
 			}
-			for chunk := range s.storedChunks(u.id, 0) {
-				if !yield(u, chunk) {
-					return
+			for _, region := range shuffled(s.storedRegions(u.id)) {
+				for _, chunk := range shuffled(s.chunksIn(u.id, region)) {
+					if !yield(u, chunk) {
+						return
+					}
 				}
 			}
 		}
@@ -120,17 +130,35 @@ func (s *Server) chunksToScrub(units []*unit) iter.Seq2[*unit, int64] {
 // storedChunks lists a unit's chunks in order, beginning at from.
 func (s *Server) storedChunks(id cluster.UnitID, from int64) iter.Seq[int64] {
 	return func(yield func(int64) bool) {
-		for _, region := range slices.Sorted(maps.Keys(s.store.Regions(id))) {
+		for _, region := range s.storedRegions(id) {
 			if region < from/store.RegionChunks {
 				continue
 			}
-			for i, version := range s.store.Versions(id, region) {
-				if chunk := region*store.RegionChunks + int64(i); version != 0 && chunk >= from && !yield(chunk) {
+			for _, chunk := range s.chunksIn(id, region) {
+				if chunk >= from && !yield(chunk) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func (s *Server) storedRegions(id cluster.UnitID) []int64 {
+	return slices.Sorted(maps.Keys(s.store.Regions(id)))
+}
+
+func (s *Server) chunksIn(id cluster.UnitID, region int64) (chunks []int64) {
+	for i, version := range s.store.Versions(id, region) {
+		if version != 0 {
+			chunks = append(chunks, region*store.RegionChunks+int64(i))
+		}
+	}
+	return chunks
+}
+
+func shuffled[T any](s []T) []T {
+	rand.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
+	return s
 }
 
 // checked is what came of checking a chunk.

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -183,4 +185,48 @@ func TestStoreThatABadSectorKeepsShutIsRefilled(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each run of the servers has time for three chunks of eight. The odds that 60 runs all miss the last are below one in a billion.
+func TestTheScrubReachesAUnitsEndThroughRestarts(t *testing.T) {
+	tellSettled(t, func(s *story, c *nbdclient.Client) {
+		s.set("scrub-every", "64s")
+		s.Disk(s.a).BreakSector("data-7", 0, 0)
+		s.Disk(s.b).BreakSector("data-7", cluster.BlockSize, 0)
+		broken := func() int { return s.Disk(s.a).BrokenSectors() + s.Disk(s.b).BrokenSectors() }
+		for runs := 0; broken() > 0; runs++ {
+			if runs == 60 {
+				s.Fatalf("%d sectors are still bad after 30 periods of the scrub", broken())
+			}
+			s.restart(s.a, s.b)
+			time.Sleep(27 * time.Second)
+		}
+		s.expectFilled(c)
+	})
+}
+
+// The pass begins with a chunk in each unit. At that pace, the 32 that each has soon afterwards would take it many periods.
+func TestTheScrubKeepsUpWithAVolumeThatFillsSparsely(t *testing.T) {
+	const units, chunks = 16, 32
+	tell(t, admin.NewVolume{Size: units * chunks * cluster.ChunkSize, UnitSize: chunks * cluster.ChunkSize}, func(s *story) {
+		s.set("scrub-every", "60s")
+		c := s.connect("w1", "g1")
+		touch := func(every int64) {
+			for at := int64(0); at < c.Info().Size; at += every {
+				s.must(c.Write(blockOf('1'), at))
+			}
+		}
+		touch(chunks * cluster.ChunkSize)
+		s.restart(s.named("s")...)
+		time.Sleep(3 * time.Second)
+		touch(cluster.ChunkSize)
+		time.Sleep(30 * time.Second)
+		for slot := range int64(chunks) {
+			s.Disk(s.a).BreakSector(fmt.Sprint("data-", slot%8), slot/8*cluster.ChunkSize, 0)
+		}
+		time.Sleep(150 * time.Second) // a chunk may come first in one pass, and last in the next
+		if n := s.Disk(s.a).BrokenSectors(); n > 0 {
+			s.Fatalf("%d of %d sectors are still bad", n, chunks)
+		}
+	})
 }
