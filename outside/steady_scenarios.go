@@ -92,7 +92,8 @@ func (t *trial) drawCuts(nodes []string, share float64) map[string][]string {
 func denseCuts(t *trial, p pattern) {
 	t.up(5, 3)
 	v := t.create("v", 5, mib, "--shared")
-	loads := []*load{v.plainLoad(alice, habits{writes: true}, "g1"), v.plainLoad(bob, habits{writes: true}, "g2"), v.plainLoad(carol, habits{writes: true}, "g3")}
+	// The new clients are alice's. A load with their tag would shut them out each time that it reconnected, and they it.
+	loads := []*load{v.plainLoad(alice+"/load", habits{writes: true}, "g1"), v.plainLoad(bob, habits{writes: true}, "g2"), v.plainLoad(carol, habits{writes: true}, "g3")}
 	for began := t.now(); t.now() < began+time.Minute && t.outcome() == held; {
 		t.expectService("with no cut", loads...)
 		t.awaitWhole()
