@@ -8,7 +8,7 @@
 
 **Fix.** Once its trap is set, the script asks systemd whether its unit is already stopping. It also starts `causeway-hold@` itself, so the units have no step after it.
 
-**What failed.** The first attempt undid the connection in `ExecStopPost`. systemd runs that only after nbd-client's TLS process has ended, which waits for the disconnect.
+**What failed.** The first attempt undid the connection in `ExecStopPost`. It was dropped by reading: systemd runs that only after nbd-client's TLS process has ended, which waits for the disconnect.
 
 **Test.** `packaging` `TestAStopIsObeyedAtEitherEndOfAStart`. The tester's script passes in a guest, with and without an outage.
 

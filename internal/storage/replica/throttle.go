@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/transport/timing"
 )
 
 // A learner gets each write to a chunk that it already has. If clients write faster than it takes them, the
@@ -28,6 +29,10 @@ const leastTaken = 6 << 20
 // wait as long ever after, were the target to count. The move then stops gaining, and the managers try another target.
 // A target that has become twice as quick gets another chance.
 const longestHeldShare = 3
+
+// longestHeld bounds the wait of any one write, well short of the point at which its gateway gives it up. The writers of an only copy are
+// then slowed to what they have in flight for each such span. A learner that cannot take even that gains nothing, and is replaced as stalled.
+const longestHeld = timing.LongestWait / 4
 
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
 // with each packet, however long its queue is, so no queue excuses this silence.
@@ -135,7 +140,7 @@ func (c *clients) limitThrottle() {
 
 // unthrottle starts the next write that need wait no longer, and reports whether there was one.
 func (c *clients) unthrottle() bool {
-	if c.throttled.Len() == 0 || c.primary.outrunsLearners() {
+	if c.throttled.Len() == 0 || c.primary.outrunsLearners() && c.now.Sub(c.throttled.Peek().throttledAt) < longestHeld {
 		return false
 	}
 	c.startWrite(c.throttled.Pop())

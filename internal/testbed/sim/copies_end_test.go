@@ -2,10 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/nbdclient"
 )
 
 func (s *story) awaitWithin(limit time.Duration, what string, done func() bool) {
@@ -71,5 +74,41 @@ func TestAResyncEndsBehindACrawlingLink(t *testing.T) {
 			s.must(c.Write(bytes.Repeat([]byte{byte(n)}, 1<<20), n<<20%size))
 			time.Sleep(100 * time.Millisecond)
 		}
+	})
+}
+
+// The writers have more in flight than the stale copy's link carries in two minutes.
+func TestAnOnlyCopyFailsNoWriteForAStaleCopyBehindANarrowPort(t *testing.T) {
+	const units, depth = 12, 8
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}, admin.NewVolume{}, func(s *story) {
+		var clients []*nbdclient.Client
+		for i := range units {
+			name := fmt.Sprint("v", i)
+			_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: name, Size: 2 * depth << 20})
+			s.must(err)
+			c, err := s.openExport(s.Dial("w1", "g1"), name+"/w1")
+			s.must(err)
+			clients = append(clients, c)
+		}
+		s.must(s.kill(s.b))
+		for _, c := range clients {
+			s.fill(c, 1, 1)
+		}
+		s.Net.Throttle(s.b, 512<<10)
+		s.must(s.Start(s.b))
+		time.Sleep(3 * time.Second)
+		var writers sync.WaitGroup
+		for i := range int64(units * depth) {
+			writers.Go(func() {
+				for round := range int64(3) {
+					if err := clients[i%units].Write(chunkOf(i), (i/units+round%2*depth)<<20); err != nil {
+						s.Errorf("a write failed: %v", err)
+						return
+					}
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		writers.Wait()
 	})
 }
