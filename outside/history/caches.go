@@ -50,20 +50,26 @@ func (h *History) checkCaches(owners map[*Writer]*tenure) (faults []string) {
 
 // beingReleased reports whether a write is an earlier owner's, and one release was under way from before a mount until that write.
 // The next writer may open the volume then, while units that have not answered it still take the old owner's writes.
+// A release that failed excuses nothing, since it has no end.
 func (h *History) beingReleased(old *tenure, mount *Writer, write *Op) bool {
 	return old != nil && old.claimed < mount.Opened &&
-		slices.ContainsFunc(h.Releases, func(r Span) bool { return r.Start < mount.Opened && write.Start < r.End })
+		slices.ContainsFunc(h.Releases, func(r Span) bool { return r.Start < mount.Opened && write.Start < r.End && r.End != Never })
 }
 
-// passedOver reports whether a write landed in a unit that had already answered a mount, or in a block whose older data the mount has read.
+// passedOver reports whether a write landed in a unit that had already answered a mount, or on top of what the mount read or wrote.
 func (h *History) passedOver(mount *Writer, write *Op) bool {
-	older := func(v Value) bool {
-		return v == Zeros || slices.ContainsFunc(h.Ops, func(o *Op) bool { return o.Write && o.OK && o.Value == v && o.End < write.Start })
+	precedes := func(o *Op) bool {
+		return o.Value == Zeros || slices.ContainsFunc(h.Ops, func(p *Op) bool {
+			if p.Block != write.Block || !p.OK {
+				return false
+			}
+			return p.Write && p.Value == o.Value && p.End < write.Start || !p.Write && p.Value == write.Value && p.Start > o.End
+		})
 	}
 	return slices.ContainsFunc(h.Ops, func(o *Op) bool {
 		if o.By != mount && o.By.Mount != mount || !o.OK || o.Block/h.UnitBlocks != write.Block/h.UnitBlocks {
 			return false
 		}
-		return o.End < write.Start || !o.Write && o.Block == write.Block && older(o.Value)
+		return o.End < write.Start || o.Block == write.Block && o.Value != write.Value && precedes(o)
 	})
 }

@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // withClaimsInOrder returns the faults that remain when each claim is put where it fits best in its handshake.
 //
@@ -12,6 +15,7 @@ func (h *History) withClaimsInOrder(check func() []string) []string {
 		if len(faults) == 0 {
 			break
 		}
+		defer func(recorded time.Duration) { w.Opened = recorded }(w.Opened)
 		for _, next := range h.overtakers(w) {
 			before := w.Opened
 			w.Opened = next.Opened - 1
@@ -32,7 +36,7 @@ func (h *History) overtakers(w *Writer) (found []*Writer) {
 			return
 		}
 		if slices.ContainsFunc(h.Releases, func(r Span) bool {
-			return r.Start < next.Opened && w.Asked < r.End &&
+			return r.Start < next.Opened && w.Asked < r.End && r.End != Never &&
 				!slices.ContainsFunc(h.Ops, func(o *Op) bool { return o.By == w && o.Write && o.OK && o.Start > r.End })
 		}) {
 			found = append(found, next)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/transport/timing"
 )
 
 // A learner gets each write to a chunk that it already has. If clients write faster than it takes them, the
@@ -30,9 +29,9 @@ const leastTaken = 6 << 20
 // A target that has become twice as quick gets another chance.
 const longestHeldShare = 3
 
-// longestHeld bounds the wait of any one write, well short of the point at which its gateway gives it up. The writers of an only copy are
+// longestHeld bounds the wait of any one write, well short of timing.LongestWait, at which its gateway gives it up. The writers of an only copy are
 // then slowed to what they have in flight for each such span. A learner that cannot take even that gains nothing, and is replaced as stalled.
-const longestHeld = timing.LongestWait / 4
+const longestHeld = 25 * time.Second
 
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
 // with each packet, however long its queue is, so no queue excuses this silence.
