@@ -13,7 +13,7 @@ It had a twin, found by reading. The check ordered owners by the ends of their h
 
 **Fix.** The rules are as before, with two narrow exceptions.
 
-- An earlier owner's write outdates no cache if one release was under way from before that mount until the write, the unit had not answered the mount, and the mount read nothing older in that block.
+- An earlier owner's write outdates no cache if one release was under way from before that mount until the write, the unit had not answered the mount, and the write did not land on top of what the mount read or wrote.
 - If another writer opened the volume within a claimant's handshake and during a release, the claimant may count as the earlier of the two.
 
 The check is also stricter in one way. A release that failed with "nothing was done" used to count as under way for ever, which excused every later change of owner.
@@ -26,6 +26,8 @@ The new scenario `guest-opens-during-a-release` plays the case in order. The old
 - Making the handshake wait for every unit was not built. It adds no safety, and one unit out of reach would keep the next writer from all the others.
 - Running releases back to back showed nothing in 36 runs. The window is a few milliseconds, so it needed the packet loss.
 - The first version still blamed 2 runs of 36. A write that spans two units can land in one and be refused in the other, and the check took both blocks to have landed.
+- A second reader (a model) agreed that the product was right, and planted four wrong histories that the old check caught and the first version passed. Three had overlapping requests on one block, and one hid behind a release that had failed. All four are caught again.
+  It also planted a right history that is still blamed, with two releases inside one handshake. No scenario releases that quickly.
 - The build without fences on reads passed 12 runs of the random variant. Only the ordered scenario catches it.
 
 **Test.** `outside/history` `TestPlantedHistoriesOfARelease`, and the scenario above.

@@ -166,9 +166,7 @@ func opensDuringARelease(t *trial) {
 	old := v.own(alice, "g1")
 	primary, secondary := v.copies()
 	t.isolate("g1", primary, secondary)
-	v.change(func(h *history.History) {
-		h.Releases = append(h.Releases, history.Span{Start: t.now(), End: history.Never})
-	})
+	began := t.now()
 	t.do("volume", "release", v.name, "--yes", "--force")
 	g := &guest{v: v, identity: bob}
 	first := g.connect("g2")
@@ -177,6 +175,8 @@ func opensDuringARelease(t *trial) {
 	t.heal()
 	_, err := first.read(0, 1)
 	t.must(err)
+	release := history.Span{Start: began, End: t.now()} // the only unit has it now
+	v.change(func(h *history.History) { h.Releases = append(h.Releases, release) })
 	old.shutOut("on a unit that had answered the next writer")
 	t.inflict("start", "managers")
 	first.Drop()

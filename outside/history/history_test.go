@@ -107,6 +107,13 @@ func TestPlantedHistoriesOfARelease(t *testing.T) {
 		"before a read at the same time": {during, 0, func(w cast) []*Op {
 			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 2, 11, 14), write(w.old, 2, 12, 13)}
 		}, ""},
+		"on top of the mount's write": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), write(w.mount, 3, 11, 13), write(w.old, 2, 12, 14), read(w.mount, 2, 15, 16)}
+		}, "from a cache"},
+		"on top of a write that was given up": {during, 0, func(w cast) []*Op {
+			return []*Op{givenUp(w.old, 1, 1, 2), read(w.mount, 1, 11, 14), write(w.old, 2, 12, 13), read(w.mount, 2, 15, 16)}
+		}, "from a cache"},
+		"a release that failed": {[]Span{{5, Never}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12)} }, "from a cache"},
 		"half of a write": {during, 0, func(w cast) []*Op {
 			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(1, givenUp(w.old, 2, 13, 14)), in(2, givenUp(w.old, 2, 13, 14)), in(2, read(w.mount, 2, 15, 16))}
 		}, ""},
