@@ -6,7 +6,7 @@
 
 **Cause.** The restored log stored that refusal as the key's answer. The restore then passed over the catalogs' answer, since it knew the key.
 
-**Fix.** A success in the catalogs outweighs a refusal of the same key. The repeat during the restore is still refused, as every command is.
+**Fix.** A success in the catalogs outweighs a refusal of the same key. The repeat during the restore [now gets 503](repeat-during-a-restore-was-told-nothing-changed.md).
 
 **Test.** `placement` `TestARepeatDuringARestoreDoesNotHideTheFirstOutcome` fails without the fix. The tester's script passes with it.
 

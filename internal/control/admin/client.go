@@ -113,7 +113,7 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 				if !errors.As(cause, &refusal) {
 					cause = fmt.Errorf("no manager answered (%w)", a.err)
 				}
-			case a.reply.Error != nil && a.reply.Error.Code == Unavailable:
+			case a.reply.Error != nil && a.reply.Error.Code == Unavailable && *a.reply.Error != errRestoring: // only an operator ends a restore
 				cause = a.reply.Error
 			case a.reply.Stale:
 				stale = &a.reply

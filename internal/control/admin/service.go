@@ -58,6 +58,9 @@ func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Con
 		if err != nil {
 			return nil, err
 		}
+		if o.kind == command && s.awaitsRestore(c) {
+			return nil, &errRestoring
+		}
 		return f(ctx, c, args)
 	}
 	canonical := func(text []byte) []byte {

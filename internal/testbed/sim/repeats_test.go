@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 )
 
 // repeatable returns a function that makes one call, with the same key each time.
@@ -78,6 +79,47 @@ func TestARepeatedReleaseWaitsForItsOwnVolumeInTheTrash(t *testing.T) {
 				s.must(s.Start(s.a))
 				s.must(s.Start(s.b))
 				s.await("the repeat to succeed", func() bool { return release() == nil })
+			})
+		})
+	}
+}
+
+func TestARepeatDuringARestoreIsNotToldThatNothingChanged(t *testing.T) {
+	create := map[string]any{"name": "later", "size": mib}
+	for name, first := range map[string]string{"in the backup": "before", "only on the servers": "after", "new": "never"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				call := s.repeatable("create-volume", create)
+				succeed := func(when string) {
+					if e := call(); e != nil {
+						s.Fatalf("%s, the call got %v", when, e)
+					}
+				}
+				if first == "before" {
+					succeed("before the backup")
+				}
+				restore := s.backUp()
+				if first == "after" {
+					succeed("after the backup")
+				}
+				restore(true)
+				for range 2 {
+					if first == "before" {
+						succeed("during the restore")
+					} else if e := call(); e == nil || e.Code != admin.Unavailable {
+						s.Errorf("during the restore, the call got %#v", e)
+					}
+				}
+				s.within(time.Second, "a client's new command", func() {
+					if _, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "other", Size: mib}); err == nil || err.Error() != placement.ErrRestoring.Error() {
+						s.Errorf("a client's new command got %v", err)
+					}
+				})
+				s.finishRestore()
+				succeed("after the restore")
+				if volumes, err := s.Admin().Volumes(s.Context()); err != nil || len(volumes) != 2 {
+					s.Errorf("the volumes are %+v: %v", volumes, err)
+				}
 			})
 		})
 	}
