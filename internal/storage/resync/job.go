@@ -133,7 +133,7 @@ func (j *Job) pass(ctx context.Context, next func(from uint32) (uint32, bool, er
 			}
 			from = chunk + 1
 			j.waitOutErrors(ctx)
-			if err := j.Pacer.inTurn(ctx, j.rank(), func(givesWay bool) (err error) {
+			if err := j.inTurn(ctx, func(givesWay bool) (err error) {
 				if last, err = j.admit(ctx, chunk, last); err != nil {
 					return err
 				}
@@ -163,6 +163,12 @@ func work(ctx context.Context, t *transfer, more <-chan *transfer) error {
 		}
 	}
 	return nil
+}
+
+// inTurn is the Pacer's. The trash learns whether it is outranked one chunk at a time, since a chunk that is not
+// may wait long for room if the learner's link or disk sets the pace.
+func (j *Job) inTurn(ctx context.Context, send func(givesWay bool) error) error {
+	return inLine(ctx, j.Source, j.Room.trash, func() error { return j.Pacer.inTurn(ctx, j.rank(), send) })
 }
 
 func (j *Job) rank() rank {

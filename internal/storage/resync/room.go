@@ -14,12 +14,13 @@ import (
 type Room struct {
 	own   *semaphore.Weighted
 	turn  *semaphore.Weighted // held by the first in line
+	trash *semaphore.Weighted // held by the one chunk of the trash that may join that line
 	freed chan struct{}
 }
 
 // NewRoom returns an empty room, which all jobs to one server share.
 func NewRoom() *Room {
-	return &Room{own: semaphore.NewWeighted(cluster.ChunkSize), turn: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
+	return &Room{own: semaphore.NewWeighted(cluster.ChunkSize), turn: semaphore.NewWeighted(1), trash: semaphore.NewWeighted(1), freed: make(chan struct{}, 1)}
 }
 
 // take waits, in order of arrival, for up to a chunk of bytes, here or in the memory that all servers share.

@@ -38,3 +38,26 @@ func TestAVolumeInUseIsRefilledBeforeTheTrash(t *testing.T) {
 		})
 	}
 }
+
+// The port passes 2 MiB a second, so the trash has 64 s of data, and the volume in use 8 s.
+func TestAVolumeInUseIsRefilledBeforeTheTrashBehindANarrowPort(t *testing.T) {
+	const trash, live = 128, 16
+	tellOn(t, twoServers, admin.NewVolume{Size: trash * mib, UnitSize: mib}, func(s *story) {
+		c := s.connect("w1", "g1")
+		s.fill(c, trash, '1')
+		c.Close()
+		s.trashVolume()
+		s.create(admin.NewVolume{Name: "v", Size: live * mib, UnitSize: 8 * mib})
+		s.fill(s.connect("w2", "g1"), live, '2')
+		s.must(s.kill(s.b))
+		s.must(s.Wipe(s.b))
+		s.must(s.Throttle(s.b, 2*mib))
+		s.must(s.Start(s.b))
+		s.await("one copy", func() bool { return s.volume().Units.Degraded > 0 })
+		s.await("two copies", func() bool { return s.volume().Units.Degraded == 0 })
+		if left := s.status().Units.Degraded; left < trash/2 {
+			s.Errorf("%d units of the trash were refilled first", trash-left)
+		}
+		s.await("the trash", func() bool { return s.status().Units.Degraded == 0 })
+	})
+}
