@@ -1,6 +1,6 @@
 # After a restore, `volume show` advised a command that was refused
 
-**Found by** a model, after [an earlier fix](outdated-client-moved-to-a-readmitted-address.md).
+**Found by** a model whose role is not recorded, after [an earlier fix](outdated-client-moved-to-a-readmitted-address.md). An independent tester (a model) of that fix had a script with these very steps before a developer (a model) mended it.
 
 **How it showed.** An address was barred, and the managers were restored. `volume show` advised `volume readmit`, which refused the address.
 

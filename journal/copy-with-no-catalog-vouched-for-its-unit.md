@@ -1,6 +1,6 @@
 # A copy with no catalog showed that its unit had not moved
 
-**Found by** a model, from reading. It was then shown on real processes.
+**Found by** a model whose role is not recorded, from reading. The developer (a model) of the fix then showed it on real processes.
 
 **How it showed.** A unit was rebuilt on a third server, which wrote alone and was lost with the managers. The old pair's catalogs had rotted. After `finish-restore --gone` the old data was served without `accept-loss`.
 

@@ -1,6 +1,6 @@
 # A drain advised discarding a copy that had not been given up
 
-**Found by** a model, from reading. It was not run on real processes.
+**Found by** a model whose role is not recorded, from reading. It was not run on real processes.
 
 **How it showed.** After any `give-up` on a server, its drain and its removal said to run `discard-aside`. That also destroys copies that an acceptance or a restore had set aside, which may be the only ones with some writes.
 The log's own refusal of a removal said the same.

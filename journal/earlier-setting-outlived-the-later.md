@@ -1,6 +1,6 @@
 # A restore kept the earlier of two histories' settings
 
-**Found by** a model, from reading. It was then shown on real processes.
+**Found by** a model whose role is not recorded, from reading: [an earlier fix](restore-believed-the-wrong-history.md) names it as what remained. The developer (a model) of the fix then showed it on real processes.
 
 **How it showed.** `trash-for` was set to an hour, the managers were put back, and it was set to 30 days. After `finish-restore` it was an hour.
 

@@ -11,3 +11,5 @@
 - After the `accept-loss` commands that it printed, every unit had its last acknowledged write.
 
 The manual now says that this can be every unit.
+
+**Cost.** No code changed, so none is new. The rule itself costs availability: each such unit gives `EIO` until an operator runs `accept-loss`.

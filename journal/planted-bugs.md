@@ -75,8 +75,8 @@ said little. A run now also fails if:
 `lab chaos` runs in rounds of 3 minutes for a like reason: in one long schedule, the next restart would cure a stuck node unseen.
 
 In two ways it was also stricter than P4, on real processes. A client's stall counted from when a request fell due, so after 20 s of faults it had to work off its whole
-backlog within 30 s. That is a target of speed: with four labs on one core it failed twice in two runs, with no error and at up to twice the offered rate. A lab's stalls now count from
-when a request is sent, and the simulation keeps the old rule. And a server whose disk was failed while it started was taken to have crashed, though it is right to exit. That ended two rounds of five.
+backlog within 30 s. That is a target of speed: with four labs on one core it failed twice in two runs, with no error and at up to twice the offered rate. For a time a lab's stalls counted from
+when a request was sent. That was undone, so [busy cores still fail it](chaos-failed-on-its-own-backlog.md). And a server whose disk was failed while it started was taken to have crashed, though it is right to exit. That ended two rounds of five.
 
 ## A real fault that the control run found
 

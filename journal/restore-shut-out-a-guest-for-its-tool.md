@@ -1,6 +1,6 @@
 # A restore shut out a guest because its tool was outdated
 
-**Found by** the author (a model) of [an earlier fix](second-restore-shut-out-a-guest.md), as what that left open.
+**Found by** the developer (a model) of [an earlier fix](second-restore-shut-out-a-guest.md), as what that left open.
 
 **How it showed.** A tool with a guest's tag ended without `DISC`, as fio does. The guest then started with a `START`, which outdated the tool. After a restore the guest's writes hung until `volume readmit`, which would also let the tool in.
 
