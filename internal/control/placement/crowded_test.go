@@ -2,6 +2,8 @@ package placement
 
 import (
 	"fmt"
+	"reflect"
+	"runtime"
 	"testing"
 
 	"causeway/internal/cluster"
@@ -61,4 +63,21 @@ func TestAReturnToAFullVolumeHoldsItsPlaceBeforeItWrites(t *testing.T) {
 	stranger := atSecond("d").register().Refusal
 	f.expect("the return's renewal", back.register().Refusal, 0)
 	f.expect("one more stranger", stranger, wire.Crowded)
+}
+
+// A dead gateway's clients all ask at once, and again until it is called down. If the managers fall behind, every handshake times out.
+func TestARefusalOnAFullVolumeCopiesNoWriters(t *testing.T) {
+	f, _, _, atSecond := fullVolume(t)
+	c := atSecond("a")
+	const tries = 100
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range tries {
+		f.State.Apply(&Command{Register: &wire.Register{Volume: 1, Shared: true, Writer: c.Writer}})
+	}
+	runtime.ReadMemStats(&after)
+	f.expect("a return before the verdict", c.register().Refusal, wire.Crowded)
+	if each, list := (after.TotalAlloc-before.TotalAlloc)/tries, writers.MaxShared*uint64(reflect.TypeFor[cluster.Writer]().Size()); each >= list {
+		t.Errorf("each refusal took %d bytes, and all the writers take %d", each, list)
+	}
 }

@@ -306,19 +306,20 @@ func (t *txn) leave(q *wire.Leave) error {
 // endWriters fences the writers that ends picks, and returns them. It leaves
 // an epoch open if servers must hear of that.
 func (t *txn) endWriters(v *volume, mayLand bool, ends func(cluster.Writer) bool) (ended []cluster.Writer) {
-	var left []cluster.Writer
-	for _, w := range v.Ownership.Writers {
+	o := &v.Ownership
+	for _, w := range o.Writers {
 		if ends(w) {
 			ended = append(ended, w)
-		} else {
-			left = append(left, w)
 		}
 	}
-	if len(ended) > 0 {
-		v.Ownership.Writers = left
-		t.noteChange(v)
-		t.raiseFence(v, mayLand)
+	if len(ended) == 0 { // as for most registrations, which must not each copy thousands of writers
+		return nil
 	}
+	if o.Writers = slices.DeleteFunc(slices.Clone(o.Writers), ends); len(o.Writers) == 0 {
+		o.Writers = nil
+	}
+	t.noteChange(v)
+	t.raiseFence(v, mayLand)
 	return ended
 }
 
