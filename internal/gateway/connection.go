@@ -103,6 +103,9 @@ func (w *writer) open(ctx context.Context, s frontend.Session, own bool) (*write
 	defer cancel()
 	granted, err := w.registry.Register(ctx, w.request)
 	w.registered(granted)
+	if err != nil && ctx.Err() != nil {
+		w.unanswered()
+	}
 	err = refusalOr(err, granted)
 	if err == nil && s.Closed() { // or the log would count this as a connection that was lost
 		err = errors.New("the client gave its handshake up")
