@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -74,7 +75,7 @@ func (s *Server) scrubIndex() {
 }
 
 func (u *unit) scrubChunk(chunk int64) error {
-	found, err := u.checkChunk(chunk)
+	found, err := u.checkChunk(u.s.pacer.SpendSpare, chunk)
 	if err == nil {
 		u.s.counts.scrubbedBytes.Add(cluster.ChunkSize)
 		u.s.counts.unreadable.Add(uint64(found.unreadable))
@@ -173,8 +174,8 @@ type checked struct {
 
 // checkChunk reads a chunk from both copies' disks, within the budget, and repairs each
 // from any that has its blocks. That includes the replaced copies that are named.
-func (u *unit) checkChunk(chunk int64, replaced ...cluster.NodeID) (found checked, err error) {
-	if err := u.s.pacer.Spend(u.s.ctx, cluster.ChunkSize); err != nil {
+func (u *unit) checkChunk(spend func(context.Context, int) error, chunk int64, replaced ...cluster.NodeID) (found checked, err error) {
+	if err := spend(u.s.ctx, cluster.ChunkSize); err != nil {
 		return found, err
 	}
 	from := chunk * cluster.ChunkSize
