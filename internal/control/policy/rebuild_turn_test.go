@@ -1,0 +1,45 @@
+package policy
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
+)
+
+// The rebalance's moves fill the new server's slots, and it is the best target for the rebuilds too.
+func TestARebuildDoesNotWaitForARebalanceOfTheTrash(t *testing.T) {
+	t.Parallel()
+	leftOnOneCopy := func(rebalance bool) (units int) {
+		w := newWorld(t, 1, 4, 4, 1)
+		w.must(&placement.Command{CreateVolume: &placement.CreateVolume{Name: "big", Size: 24 << 35, UnitSize: 1 << 35}})
+		w.volume("small", 8)
+		for _, u := range w.state.UnitsOf(w.state.VolumeNamed("big").ID) {
+			w.sizes[u.ID] = 1 << 35
+		}
+		w.must(&placement.Command{TrashVolume: &placement.TrashVolume{Name: "big"}})
+		w.add("s5", "r5")
+		w.run(10 * time.Second)
+		if rebalance {
+			w.must(&placement.Command{Rebalance: &placement.Switch{On: true}})
+		}
+		w.run(3 * time.Second)
+		w.nodes[w.ids("s2")[0]].dead = true
+		w.run(5 * time.Second)
+		w.must(&placement.Command{DiskLost: "s2"})
+		w.run(15 * time.Second)
+		for _, u := range w.state.UnitsOf(w.state.VolumeNamed("small").ID) {
+			if u.Degraded && u.Target == 0 {
+				units++
+			}
+		}
+		return units
+	}
+	if units := leftOnOneCopy(false); units > 0 {
+		t.Fatalf("with no rebalance, the rebuilds of %d units have not begun", units)
+	}
+	units := leftOnOneCopy(true)
+	known.Bug(t, known.Always, units > 0, fmt.Sprintf("the rebuilds of %d units in use have not begun", units))
+}
