@@ -10,7 +10,7 @@ The client's next first write would have replaced it, but on a full volume the c
 
 **Fix.** The log hears of the end of a sharer's plain connection whose registration had no answer. If the log does not list it, that changes nothing.
 
-**Test.** `sim` `TestAHandshakeThatWasGivenUpKeepsNoPlaceOnASharedVolume` fails without the fix.
+**Test.** `sim` `TestAHandshakeThatWasGivenUpKeepsNoPlaceOnASharedVolume` fails without the fix. On real processes all now get in.
 
 **Cost.** One more entry in the log for each such handshake, which the gateway retries until there is a leader. Nothing makes that entry follow the registration: if it overtakes it, the place stays taken as before.
 Volumes that are not shared were left as they were, and not tested for this.

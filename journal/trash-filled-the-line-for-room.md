@@ -14,5 +14,5 @@ A volume in use with small units did not show it, since its copies joined the li
 
 **Test.** `sim` `TestAVolumeInUseIsRefilledBeforeTheTrashBehindANarrowPort` failed 6 times of 6 without the fix. A slow disk was tried only in the simulation, where the trash did not go first even before the fix.
 
-**Cost.** A unit of the trash that is slow to read holds up the trash's other copies to the same server, though no volume in use.
+**Cost.** A unit of the trash that is slow to read holds up the trash's other copies to the same server, though no volume in use. With no cap, 620 MiB of trash alone took 3.5 s where it took 3.2 s, in two runs each.
 As before, a volume that is undeleted keeps its place behind the chunks of the trash that already wait.
