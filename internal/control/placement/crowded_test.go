@@ -73,7 +73,7 @@ func TestARefusalOnAFullVolumeCopiesNoWriters(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range tries {
-		f.State.Apply(&Command{Register: &wire.Register{Volume: 1, Shared: true, Writer: c.Writer}})
+		f.Apply(&Command{Register: &wire.Register{Volume: 1, Shared: true, Writer: c.Writer}})
 	}
 	runtime.ReadMemStats(&after)
 	f.expect("a return before the verdict", c.register().Refusal, wire.Crowded)
