@@ -17,6 +17,25 @@ its first form, which looked only at the name. `TestARepeatDoesNotMakeAgainAChan
 **Weighed, and not built.** If outcomes went only to a volume's servers, a later description could carry an effect without its key, and the repeat would act twice.
 If descriptions went to every server, each catalog would grow to hold all volumes.
 
-**Still open.** `accept-loss`, `use-aside`, `discard-aside`, `give-up` and `disk-lost` name no volume, so their repeats still get 200 after a restore that lost them (`TestARepeatedAcceptanceThatARestoreLostDoesNotSucceed`).
-No fix was built. Their effect is spread over the catalogs of many units, and a restore can keep a part of it. Then neither 200 nor 409 is true, and to act again would judge copies that the operator has not seen.
-By reading, a second restore can also take a forgotten success back, from a server that was gone in the first, if the call was not repeated in between. No test shows that.
+## Decisions about copies
+
+`accept-loss`, `use-aside`, `discard-aside`, `give-up` and `disk-lost` name no volume, so that fix left them out, as its developer saw. On real processes, an unanswered `disk-lost` got 200 after a restore, and its server still had the unit.
+Their effect is spread over many disks, and a restore can keep a part of it. To act again would judge copies that the operator has not seen.
+
+**Fix.** Such an outcome names the servers whose records it changed. It stays a success only if each of their disks that the restore sees has saved it, no accepted unit can be among those that wait, and no copy on the named server is set aside anew.
+Otherwise the key stays spent, and the repeat is refused with words that hold either way: it is not known how much was kept. Catalogs keep that mark.
+
+**Weighed, and not built.** To ask that every catalog be as new as the command would refuse the ordinary case, since a server that is not affected has no reason to save.
+To ask that no server be gone would refuse the ordinary `disk-lost`. The catalogs alone are not enough either: a discarded copy that has yet to be deleted is set aside again.
+
+## A second restore, or a fork
+
+A developer saw by reading that a second restore can take a lost success back, from a server that was gone in the first. Real processes showed it with a setting. Every description from after a restore has a higher epoch than the command, whatever
+that restore lost. So can one from the other history of a fork, which only a test has shown.
+
+**Fix.** Such a success counts only if the earlier restore kept it, or one catalog has both it and a description that is as new. Otherwise its repeat is refused in the same words.
+
+**Tests of both.** `TestARepeatedAcceptanceThatARestoreLostDoesNotSucceed`, and those of `placement/restore_outcomes_test.go`. Without the fixes all fail, but for the cases in which the restore keeps everything.
+
+**Cost of both.** Two bytes for each outcome in a catalog, and the servers' names for each decision about copies. The formats are this release's own.
+A repeat can be refused though the effect was kept: if an affected server was away until the restore, say, or a volume was changed after a fork and then destroyed.

@@ -33,6 +33,11 @@ Two different writes have one mark once in 2^32 times.
 
 The client's cache is still old, and nothing invalidates a client's own cache. It is caught only when it uses a spent number. Until then it can write to units that it had not written since the snapshot, and it is not caught
 if it is given a new generation first, as after a fence. Those writes are stored, and every read is fresh. A guest that is put back behind a plain NBD connection is in the same position. The manual still says to unmount before a snapshot.
+`TestAWriterThatIsPutBackWithItsMemoryIsRefusedByItsOtherUnits` shows this, and is expected to fail.
+
+No fix is possible while a unit serves without the others. Take two runs: in one the writer wrote to unit A and was put back, and in the other it never wrote. Its memory is the same in both, and so is all that unit B has seen.
+B must take the next write in the second run, so it takes it in the first. Only A knows the difference, and the gateway that carried the write, which may be dead.
+A broken link is no sign, since every failover has one. To ask every unit after each would let one absent unit stop its whole volume. A jump of the clock is no proof, and need not happen. A hypervisor's generation ID would tell, but only where there is one, and only after writes may have left.
 
 ## Tests
 

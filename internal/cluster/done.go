@@ -16,6 +16,10 @@ type Done struct {
 	Epoch   Epoch
 	Volume  VolumeID // zero unless it was about one
 	Refused bool
+	// Unknown goes with Refused. The request succeeded, but a restore could not show that it kept the effect.
+	Unknown bool
+	// Loss is set if the request was one that can lose data.
+	Loss *Loss
 
 	// The rest is that volume as the answer described it. Its access lists are left out, since each answer's can have 1,024 entries.
 	Name           string
@@ -23,10 +27,23 @@ type Done struct {
 	Shared         bool
 }
 
+// Loss is what a restore needs to check that it has kept a decision about a server's copies.
+type Loss struct {
+	_ struct{} `cbor:",toarray"`
+
+	Server string
+	// Affected names that server, and all whose records were changed.
+	Affected []string
+	// Accepted counts the units of an acceptance.
+	Accepted int
+}
+
 // LatestDone merges two lists into a new one, oldest first.
 func LatestDone(a, b []Done) []Done {
 	all := slices.Concat(a, b)
 	slices.SortFunc(all, func(x, y Done) int { return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.Request, y.Request)) })
-	all = slices.Compact(all)
+	all = slices.CompactFunc(all, func(x, y Done) bool {
+		return x.Request == y.Request && x.Epoch == y.Epoch && x.Refused == y.Refused && x.Unknown == y.Unknown
+	})
 	return all[max(0, len(all)-KeptRequests):]
 }

@@ -30,6 +30,7 @@ func (s *State) Apply(c *Command) Result {
 		}
 		if !t.before(5) {
 			a.Refusal = fmt.Sprintf("%.*s", keptRefusal, a.Refusal)
+			a.Loss = t.loss()
 		}
 		t.keepAnswers(append(s.p.Answers, a))
 	}
@@ -45,7 +46,8 @@ type answer struct {
 	Epoch   cluster.Epoch
 	Refusal string `cbor:",omitempty"`
 	Volume  cluster.Volume
-	Fenced  bool `cbor:",omitempty"`
+	Fenced  bool          `cbor:",omitempty"`
+	Loss    *cluster.Loss `cbor:",omitempty"`
 }
 
 // Answered returns what an operator's request came to, if the log has had it.

@@ -17,7 +17,8 @@ func (s *State) doneSince(e cluster.Epoch) (done []cluster.Done) {
 
 func (a *answer) done() cluster.Done {
 	v := &a.Volume
-	return cluster.Done{Request: a.Request, Epoch: a.Epoch, Refused: a.Refusal != "", Volume: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared}
+	return cluster.Done{Request: a.Request, Epoch: a.Epoch, Refused: a.Refusal != "", Unknown: a.Refusal == unknownAfterRestore, Loss: a.Loss,
+		Volume: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared}
 }
 
 // noteFenced completes the answer to a release. No entry before format 5 asks for that.
@@ -41,7 +42,11 @@ func (r *restoration) keptDone() (kept []cluster.Done) {
 	for _, v := range slices.Concat(r.catalog.Volumes, r.catalog.Branches, r.catalog.Returned) {
 		described[v.ID] = max(described[v.ID], v.At)
 	}
+	undone := r.undone()
 	for _, d := range r.catalog.Done {
+		if !d.Refused && d.Loss != nil && undone(d) {
+			d = unknown(d)
+		}
 		if !d.Refused && d.Volume != 0 && described[d.Volume] < d.Epoch && !r.Destroyed(d.Volume) {
 			if r.mayActAgain(d) {
 				continue
@@ -62,23 +67,33 @@ func (r *restoration) mayActAgain(d cluster.Done) bool {
 
 // recallDone adds the requests that only the catalogs remember. No entry before format 5 has any.
 // A success outweighs a refusal, which can only be of a repeat that met a log without the first outcome.
+// So does one whose effect is unknown. That also takes the place of the backup's record of it.
 func (r *restoration) recallDone() {
-	known, succeeded := map[cluster.Nonce]bool{}, map[cluster.Nonce]bool{}
+	known, succeeded, doubted := map[cluster.Nonce]bool{}, map[cluster.Nonce]bool{}, map[cluster.Nonce]cluster.Epoch{}
 	done := r.keptDone()
 	for _, d := range done {
 		succeeded[d.Request] = succeeded[d.Request] || !d.Refused
+		if d.Unknown {
+			doubted[d.Request] = d.Epoch
+		}
 	}
-	outweighed := func(a answer) bool { return a.Refusal != "" && succeeded[a.Request] }
-	answers := slices.DeleteFunc(slices.Clone(r.p.Answers), outweighed)
+	outweighed := func(a answer) bool {
+		return a.Refusal != "" && (succeeded[a.Request] || doubted[a.Request] != 0 && a.Refusal != unknownAfterRestore)
+	}
+	answers := slices.DeleteFunc(slices.Clone(r.p.Answers), func(a answer) bool {
+		return outweighed(a) || a.Loss != nil && doubted[a.Request] == a.Epoch
+	})
 	for _, a := range answers {
 		known[a.Request] = true
 	}
 	for _, d := range done {
-		a := answer{Request: d.Request, Epoch: d.Epoch, Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Shared: d.Shared}}
+		a := answer{Request: d.Request, Epoch: d.Epoch, Loss: d.Loss, Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Shared: d.Shared}}
 		if v := r.Volume(d.Volume); v != nil {
 			a.Volume.Readers, a.Volume.Writers = v.Readers, v.Writers
 		}
-		if d.Refused {
+		if d.Unknown {
+			a.Refusal = unknownAfterRestore
+		} else if d.Refused {
 			a.Refusal = refusedBeforeRestore
 		}
 		if !known[d.Request] && !outweighed(a) {

@@ -12,7 +12,8 @@ import (
 // MergeCatalogs returns the newest of all that the servers' disks remember of this cluster's log.
 // No revocation is ever lifted, so it has those of every catalog.
 func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
-	servers = slices.DeleteFunc(slices.Clone(servers), func(in Inventory) bool { return in.Catalog == nil || in.Join.Cluster != s.p.Cluster })
+	disks := slices.DeleteFunc(slices.Clone(servers), func(in Inventory) bool { return in.Join.Cluster != s.p.Cluster })
+	servers = slices.DeleteFunc(slices.Clone(disks), func(in Inventory) bool { return in.Catalog == nil })
 	var catalogs []*wire.Catalog
 	for _, in := range servers {
 		catalogs = append(catalogs, in.Catalog)
@@ -51,6 +52,7 @@ func (s *State) MergeCatalogs(servers []Inventory) *wire.Catalog {
 	merged.Choices, merged.Contested = mergeChoices(catalogs), cluster.Contested(lists...)
 	s.addBranches(merged, catalogs)
 	merged.Returned = descriptions(catalogs, func(at cluster.Epoch) bool { return at < s.lastRestore(merged) })
+	s.doubtDone(merged, disks)
 	if s.Knows(merged.Epoch) {
 		merged.Processes = nil
 		for _, n := range s.p.Nodes {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 // unsavedBy runs a command, and returns the disks as a crash leaves them if the servers of a volume had saved nothing since.
@@ -118,5 +117,5 @@ func TestARepeatedAcceptanceThatARestoreLostDoesNotSucceed(t *testing.T) {
 	if !f.UnitsOf(1)[0].Lost {
 		t.Fatal("the acceptance was not lost")
 	}
-	known.Bug(t, known.Always, f.do(acceptance).Err == nil && f.UnitsOf(1)[0].Lost, "the repeat succeeds, and the unit still waits")
+	f.expectUnknown(acceptance)
 }

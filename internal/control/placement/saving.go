@@ -27,9 +27,7 @@ func (s *State) Saving(request cluster.Nonce) *Saving {
 	if saving.Done.Refused {
 		return saving
 	}
-	if since := s.history.epochsAfter(saving.Done.Epoch - 1); len(since) > 0 && since[0].epoch == saving.Done.Epoch && since[0].request == request {
-		saving.Affected = slices.Sorted(maps.Keys(since[0].byServer))
-	}
+	saving.Affected = s.affected(request, saving.Done.Epoch)
 	if v := s.volumes[saving.Done.Volume]; v != nil {
 		saving.Volume = &wire.Described{Description: s.description(v), At: s.p.Epoch}
 		for _, u := range v.Records {
@@ -38,4 +36,12 @@ func (s *State) Saving(request cluster.Nonce) *Saving {
 		saving.Holders = distinct(saving.Holders)
 	}
 	return saving
+}
+
+// affected returns the servers whose copies a recent request changed in an epoch.
+func (s *State) affected(request cluster.Nonce, e cluster.Epoch) []cluster.NodeID {
+	if since := s.history.epochsAfter(e - 1); len(since) > 0 && since[0].epoch == e && since[0].request == request {
+		return slices.Sorted(maps.Keys(since[0].byServer))
+	}
+	return nil
 }

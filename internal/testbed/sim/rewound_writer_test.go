@@ -8,6 +8,7 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/known"
 )
 
 // These are stories of a writer that is put back to a snapshot of its memory. The simulation
@@ -75,5 +76,18 @@ func TestEveryCopyTellsARepeatFromAnotherWriteWithItsNumber(t *testing.T) {
 		s.whole()
 		s.must(s.Stop(s.b, true))
 		check() // the other has had its table replaced by a resync
+	})
+}
+
+func TestAWriterThatIsPutBackWithItsMemoryIsRefusedByItsOtherUnits(t *testing.T) {
+	const unit = 4 << 20
+	tell(t, admin.NewVolume{Size: 2 * unit, UnitSize: unit}, func(s *story) {
+		_, detach := s.socket("w1")
+		defer detach()
+		c := s.connect("w1", "w1")
+		s.write(c, '1')
+		s.impersonateWriter().send(s.a, '2', 2, 2, wire.OK)
+		known.Bug(s, known.Always, c.Write(blockOf('x'), unit) == nil, "a write from the old cache is acknowledged by a unit that saw none of the forgotten ones")
+		s.expect(c, '2')
 	})
 }

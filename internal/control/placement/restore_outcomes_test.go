@@ -1,0 +1,173 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+
+	"causeway/internal/cluster"
+)
+
+// expectUnknown repeats a command, which must change nothing and say that its effect is not known.
+func (f *fixture) expectUnknown(c Command) {
+	f.t.Helper()
+	before := f.Epoch()
+	if err := f.do(c).Err; err == nil || !strings.Contains(err.Error(), "not known") || f.Epoch() != before {
+		f.t.Errorf("the repeat gives %v, and takes %d epochs", err, f.Epoch()-before)
+	}
+}
+
+// expectFirstAnswer repeats a command, which must change nothing and succeed.
+func (f *fixture) expectFirstAnswer(c Command, first Result) {
+	f.t.Helper()
+	before := f.Epoch()
+	if again := f.do(c); again.Err != nil || again.Epoch != first.Epoch || f.Epoch() != before {
+		f.t.Errorf("first %+v, then %+v", first, again)
+	}
+}
+
+// decisionsAboutCopies each prepare a unit, and return a command and the server that it names.
+var decisionsAboutCopies = map[string]func(*fixture, *Unit) (Command, string){
+	"disk-lost": func(f *fixture, u *Unit) (Command, string) {
+		return Command{Request: 7, DiskLost: f.Name(u.Primary)}, f.Name(u.Primary)
+	},
+	"accept-loss": func(f *fixture, u *Unit) (Command, string) { return f.acceptance(u, u.Secondary), f.Name(u.Secondary) },
+	"use-aside": func(f *fixture, u *Unit) (Command, string) {
+		aside := f.setPrimaryAside(u)
+		return f.acceptance(u, aside), f.Name(aside)
+	},
+	"discard-aside": func(f *fixture, u *Unit) (Command, string) {
+		aside := f.Name(f.setPrimaryAside(u))
+		return Command{Request: 7, Discard: &Discard{Server: aside, Units: []Ref{u.Ref()}}}, aside
+	},
+	"give-up": func(f *fixture, u *Unit) (Command, string) {
+		source := f.neighbour(u.Primary)
+		tx := &txn{State: f.State, cmd: &Command{}}
+		tx.edit(u, func() { u.Sources = []cluster.NodeID{source.ID} })
+		tx.close()
+		return Command{Request: 7, GiveUp: &GiveUp{Server: source.Name, Units: []Ref{u.Ref()}}}, source.Name
+	},
+}
+
+func (f *fixture) acceptance(u *Unit, server cluster.NodeID) Command {
+	return Command{Request: 7, Accept: &Accept{Server: f.Name(server), Units: []Ref{u.Ref()}, Copies: f.disks()[f.Name(server)].Holdings}}
+}
+
+func (f *fixture) setPrimaryAside(u *Unit) cluster.NodeID {
+	primary, c := u.Primary, f.acceptance(u, u.Secondary)
+	c.Request = 0
+	f.must(c)
+	return primary
+}
+
+func TestARepeatedDecisionAboutCopiesSucceedsOnlyIfItsServersSavedIt(t *testing.T) {
+	for name, prepare := range decisionsAboutCopies {
+		for _, unsaved := range []string{"nobody", "a bystander", "its server", "its server, though the backup has it"} {
+			t.Run(name+" unsaved by "+unsaved, func(t *testing.T) {
+				f := newFixture(t, 2, 8, 0)
+				f.must(create("v", 1))
+				c, server := prepare(f, f.UnitsOf(1)[0])
+				backup, before := f.Snapshot(), f.disks()
+				first := f.must(c)
+				d := f.disks()
+				if strings.HasSuffix(unsaved, "has it") {
+					backup = f.Snapshot()
+				}
+				for name := range d {
+					bystander := len(before[name].Holdings)+len(d[name].Holdings) == 0
+					if unsaved == "a bystander" && bystander || strings.HasPrefix(unsaved, "its server") && name == server {
+						d[name] = before[name]
+					}
+				}
+				for range 2 {
+					f.restore(backup, d)
+					if strings.HasPrefix(unsaved, "its server") {
+						f.expectUnknown(c)
+					} else {
+						f.expectFirstAnswer(c, first)
+					}
+					d = f.disks()
+				}
+			})
+		}
+	}
+}
+
+func TestARepeatedDeclarationSucceedsIfTheDiskStaysGone(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.must(create("v", 1))
+	backup, c := f.Snapshot(), Command{Request: 7, DiskLost: f.holders()[0]}
+	first := f.must(c)
+	f.restore(backup, f.disks(), c.DiskLost)
+	f.expectFirstAnswer(c, first)
+}
+
+func TestARepeatedAcceptanceDoesNotSucceedIfItsServersAreGone(t *testing.T) {
+	f := newFixture(t, 2, 8, 0)
+	f.must(create("v", 1))
+	u := f.UnitsOf(1)[0]
+	backup, gone, c := f.Snapshot(), f.holders(), f.acceptance(u, u.Secondary)
+	f.must(c)
+	f.restore(backup, f.disks(), append(gone, f.holders()...)...)
+	f.expectUnknown(c)
+}
+
+func TestARepeatedDiscardDoesNotSucceedIfTheCopyIsSetAsideAgain(t *testing.T) {
+	f := newFixture(t, 2, 8, 0)
+	f.must(create("v", 1))
+	u := f.UnitsOf(1)[0]
+	head := cluster.Head{Epoch: u.Epoch, Seq: 1}
+	c, server := decisionsAboutCopies["discard-aside"](f, u)
+	backup := f.Snapshot()
+	f.must(c)
+	d := f.disks()
+	d.write(server, u.ID, head)
+	f.restore(backup, d)
+	if len(f.SetAside(f.named[server].ID)) == 0 {
+		t.Fatal("the copy was not set aside again")
+	}
+	f.expectUnknown(c)
+}
+
+func TestASecondRestoreRevivesNoSuccessThatTheFirstLost(t *testing.T) {
+	for name, c := range map[string]Command{
+		"access":  {Request: 7, SetAccess: &SetAccess{Name: "v", Writers: []string{"w1"}}},
+		"setting": {Request: 7, Set: map[string]string{"trash-for": "1h"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2, 4, 0)
+			f.must(create("v", 1))
+			backup, before, bystander := f.Snapshot(), f.disks(), f.neighbour(f.UnitsOf(1)[0].Primary).Name
+			f.must(c)
+			returning := f.disks()[bystander]
+			f.restore(backup, before, bystander)
+			d := f.disks()
+			d[bystander] = returning
+			f.restore(backup, d)
+			if len(f.VolumeNamed("v").Writers) > 0 || f.p.Settings != cluster.DefaultSettings() {
+				t.Fatal("the change was not lost")
+			}
+			f.expectUnknown(c)
+		})
+	}
+}
+
+func TestAnotherHistorysDescriptionDoesNotShowThatAChangeWasKept(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.must(create("v", 1))
+	backup, bystander := f.Snapshot(), f.neighbour(f.UnitsOf(1)[0].Primary).Name
+	c := Command{Request: 7, SetAccess: &SetAccess{Name: "v", Writers: []string{"w1"}}}
+	f.restartManagers(0)
+	f.must(c)
+	witness := f.disks()[bystander]
+	if err := f.Restore(backup); err != nil {
+		t.Fatal(err)
+	}
+	f.restartManagers(1000)
+	d := f.disks()
+	d[bystander] = witness
+	f.restore(backup, d)
+	if len(f.VolumeNamed("v").Writers) > 0 {
+		t.Fatal("the change was not lost")
+	}
+	f.expectUnknown(c)
+}
