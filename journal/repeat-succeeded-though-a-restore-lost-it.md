@@ -6,13 +6,15 @@
 
 **Cause.** Every server hears of a command's outcome, but only a volume's own get its description. Another server saved its catalog before they did, and the restore trusted the outcome alone.
 
-**Fix.** A restore keeps a success about a volume only if some catalog describes that volume from the command's epoch or later, or the volume was destroyed. Otherwise it forgets the key, and the repeat makes the change.
-The repeat is refused instead where it might act twice, or on another volume: a server is gone or was put back, the volume's data was found with no description, or its name has passed on.
+**Fix.** A restore keeps a success about a volume only if some catalog describes that volume from the command's epoch or later, or the volume was destroyed. Otherwise the repeat is refused, and says that it is not known how much was kept.
 
-**Tests.** `placement` `TestARepeatMakesTheChangeThatARestoreLost` and `TestTheRepeatOfALostDeletionSparesANamesake` fail without the fix. `TestARepeatMakesNoSecondVolumeWhileTheFirstMayHaveData` fails with
-its first form, which looked only at the name. `TestARepeatDoesNotMakeAgainAChangeThatALaterOneReplaced` guards the other side. The tester's two scripts pass.
+**What failed.** At first the restore forgot such a key, so that the repeat made the change, unless a server was gone or the name had passed on. Another independent tester (a model) then deleted the volume after the restore and made a namesake,
+and the repeat of a lost deletion deleted that. Now no key is forgotten.
 
-**Cost.** One pass over the descriptions in a restore. No format changes. In the cases that are refused, the caller must give the command again with a new key.
+**Tests.** `placement` `TestTheRepeatOfAChangeThatARestoreLostIsRefused` and `TestTheRepeatOfALostDeletionSparesANamesake` fail without the fix. `TestARepeatMakesNoSecondVolumeWhileTheFirstMayHaveData` fails with
+a form that looked only at the name, and `TestTheRepeatOfALostDeletionSparesANamesakeFromAfterTheRestore` with any that forgets keys. `TestARepeatDoesNotMakeAgainAChangeThatALaterOneReplaced` guards the other side. The tester's two scripts pass.
+
+**Cost.** One pass over the descriptions in a restore. No format changes. The caller must give the command again with a new key.
 
 **Weighed, and not built.** If outcomes went only to a volume's servers, a later description could carry an effect without its key, and the repeat would act twice.
 If descriptions went to every server, each catalog would grow to hold all volumes.
@@ -30,7 +32,7 @@ To ask that no server be gone would refuse the ordinary `disk-lost`. The catalog
 
 ## A second restore, or a fork
 
-A developer saw by reading that a second restore can take a lost success back, from a server that was gone in the first. Real processes showed it with a setting. Every description from after a restore has a higher epoch than the command, whatever
+A developer saw by reading that a second restore can take a lost success back, from a server that was gone in the first. Real processes showed it with a setting, and for an independent tester (a model) with changes to volumes. Every description from after a restore has a higher epoch than the command, whatever
 that restore lost. So can one from the other history of a fork, which only a test has shown.
 
 **Fix.** Such a success counts only if the earlier restore kept it, or one catalog has both it and a description that is as new. Otherwise its repeat is refused in the same words.

@@ -30,13 +30,13 @@ func (t *txn) noteFenced(request cluster.Nonce) error {
 }
 
 // refusedBeforeRestore takes the place of a refusal's words, which no catalog keeps.
-const refusedBeforeRestore = "this command was refused before the managers were restored, or the restore lost it, so nothing was done: if it is still wanted, give it again with a new key"
+const refusedBeforeRestore = "this command was refused before the managers were restored, so nothing was done: if it is still wanted, give it again with a new key"
 
-// keptDone returns the catalogs' outcomes, without the successes whose effects the restore has lost. Every server hears
+// keptDone returns the catalogs' outcomes, and marks the successes whose effects the restore may have lost. Every server hears
 // of an outcome, but only a volume's own hear what became of it, and they may have been the ones that saved nothing.
 //
-// A description has the effect of every command up to its epoch, and of none after. If none is that new, the request
-// is forgotten, so that its repeat makes the change; or else it counts as refused.
+// A description has the effect of every command up to its epoch, and of none after. No key is forgotten: by the time
+// of a repeat, its volume's name may have passed to another.
 func (r *restoration) keptDone() (kept []cluster.Done) {
 	described := map[cluster.VolumeID]cluster.Epoch{}
 	for _, v := range slices.Concat(r.catalog.Volumes, r.catalog.Branches, r.catalog.Returned) {
@@ -44,25 +44,13 @@ func (r *restoration) keptDone() (kept []cluster.Done) {
 	}
 	undone := r.undone()
 	for _, d := range r.catalog.Done {
-		if !d.Refused && d.Loss != nil && undone(d) {
+		undescribed := d.Volume != 0 && described[d.Volume] < d.Epoch && !r.Destroyed(d.Volume)
+		if !d.Refused && (undescribed || d.Loss != nil && undone(d)) {
 			d = unknown(d)
-		}
-		if !d.Refused && d.Volume != 0 && described[d.Volume] < d.Epoch && !r.Destroyed(d.Volume) {
-			if r.mayActAgain(d) {
-				continue
-			}
-			d.Refused = true
 		}
 		kept = append(kept, d)
 	}
 	return kept
-}
-
-// mayActAgain reports whether the repeat of a lost command would do what that did, and only once. It would not if the name
-// has passed to another volume, or if the first call may live on: on a disk that was not seen, or as data that nothing describes.
-func (r *restoration) mayActAgain(d cluster.Done) bool {
-	own, named := r.Volume(d.Volume), r.VolumeNamed(d.Name)
-	return (named == nil || named.ID == d.Volume) && !r.anyGone && !r.anyOld && (own == nil || !own.SizesUnknown)
 }
 
 // recallDone adds the requests that only the catalogs remember. No entry before format 5 has any.

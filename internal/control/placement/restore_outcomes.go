@@ -13,7 +13,7 @@ import (
 // So where the effect cannot be shown, the key stays spent, and its repeat is refused with words that hold either way.
 
 const unknownAfterRestore = "this command was carried out before the managers were restored, and it is not known how much of it the restore has kept. " +
-	"This repeat did nothing: look at `causeway status`, and if the command is still needed, give it again with a new key"
+	"This repeat did nothing: look at `causeway status` or the volume, and if the command is still needed, give it again with a new key"
 
 func unknown(d cluster.Done) cluster.Done {
 	d.Refused, d.Unknown, d.Loss = true, true, nil

@@ -20,7 +20,7 @@ func (f *fixture) unsavedBy(volume string, c Command) disks {
 	return after
 }
 
-func TestARepeatMakesTheChangeThatARestoreLost(t *testing.T) {
+func TestTheRepeatOfAChangeThatARestoreLostIsRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		volume string
 		Command
@@ -35,12 +35,8 @@ func TestARepeatMakesTheChangeThatARestoreLost(t *testing.T) {
 			backup := f.Snapshot()
 			c.Request = 7
 			d := f.unsavedBy(c.volume, c.Command)
-			want := *f.VolumeNamed(c.volume)
 			f.restore(backup, d)
-			f.must(c.Command)
-			if v := f.VolumeNamed(c.volume); v == nil || v.Size != want.Size || !slices.Equal(v.Writers, want.Writers) {
-				t.Errorf("the repeat succeeded, and the volume is %+v", v)
-			}
+			f.expectUnknown(c.Command)
 		})
 	}
 }
@@ -78,6 +74,23 @@ func TestTheRepeatOfALostDeletionSparesANamesake(t *testing.T) {
 	if err, v := f.do(deletion).Err, f.VolumeNamed("v"); err == nil || v == nil || v.ID != 2 {
 		t.Errorf("the repeat gives %v, and the namesake is %+v", err, v)
 	}
+}
+
+func TestTheRepeatOfALostDeletionSparesANamesakeFromAfterTheRestore(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.must(create("v", 1))
+	backup, deletion := f.Snapshot(), trash("v")
+	deletion.Request = 7
+	holders, before := f.holders(), f.disks()
+	f.must(deletion)
+	d := f.disks()
+	for _, name := range holders {
+		d[name] = before[name]
+	}
+	f.restore(backup, d)
+	f.must(trash("v"))
+	f.must(create("v", 1))
+	f.expectUnknown(deletion)
 }
 
 func TestARepeatMakesNoSecondVolumeWhileTheFirstMayHaveData(t *testing.T) {
