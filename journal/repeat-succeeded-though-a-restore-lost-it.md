@@ -9,7 +9,7 @@
 **Fix.** A restore keeps a success about a volume only if some catalog describes that volume from the command's epoch or later, or the volume was destroyed. Otherwise the repeat is refused, and says that it is not known how much was kept.
 
 **What failed.** At first the restore forgot such a key, so that the repeat made the change, unless a server was gone or the name had passed on. Another independent tester (a model) then deleted the volume after the restore and made a namesake,
-and the repeat of a lost deletion deleted that. Now no key is forgotten.
+and the repeat of a lost deletion deleted that. Now no key is forgotten. That tester's script also showed 200 for a volume that was destroyed, and that the restore listed again since data was left. Those repeats are refused too.
 
 **Tests.** `placement` `TestTheRepeatOfAChangeThatARestoreLostIsRefused` and `TestTheRepeatOfALostDeletionSparesANamesake` fail without the fix. `TestARepeatMakesNoSecondVolumeWhileTheFirstMayHaveData` fails with
 a form that looked only at the name, and `TestTheRepeatOfALostDeletionSparesANamesakeFromAfterTheRestore` with any that forgets keys. `TestARepeatDoesNotMakeAgainAChangeThatALaterOneReplaced` guards the other side. The tester's two scripts pass.

@@ -45,7 +45,8 @@ func (r *restoration) keptDone() (kept []cluster.Done) {
 	undone := r.undone()
 	for _, d := range r.catalog.Done {
 		undescribed := d.Volume != 0 && described[d.Volume] < d.Epoch && !r.Destroyed(d.Volume)
-		if !d.Refused && (undescribed || d.Loss != nil && undone(d)) {
+		listedAgain := r.deleted[d.Volume] && r.Volume(d.Volume) != nil // it was destroyed, but some of its data is left
+		if !d.Refused && (undescribed || listedAgain || d.Loss != nil && undone(d)) {
 			d = unknown(d)
 		}
 		kept = append(kept, d)

@@ -171,3 +171,19 @@ func TestAnotherHistorysDescriptionDoesNotShowThatAChangeWasKept(t *testing.T) {
 	}
 	f.expectUnknown(c)
 }
+
+func TestARepeatedDestructionDoesNotSucceedWhileItsVolumeIsListedAgain(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.must(create("v", 1))
+	backup, before, u, c := f.Snapshot(), f.disks(), *f.UnitsOf(1)[0], destroy("v")
+	c.Request = 7
+	f.must(c)
+	d, holder := f.disks(), f.Name(u.Primary)
+	d[holder] = before[holder]
+	d.write(holder, u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	f.restore(backup, d)
+	if f.VolumeNamed("v") == nil {
+		t.Fatal("the volume is not listed again")
+	}
+	f.expectUnknown(c)
+}
