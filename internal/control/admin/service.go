@@ -75,12 +75,19 @@ func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Con
 }
 
 func decodeArgs[Args any](op string, text []byte) (args Args, err error) {
-	if err := checkBounds(op, text); err != nil || len(text) == 0 {
+	if err := checkBounds(op, text); err != nil {
 		return args, err
+	}
+	if len(text) == 0 {
+		text = []byte("null")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields() // a misspelt "name" must not come to mean the whole cluster
-	if err := decoder.Decode(&args); err != nil {
+	err = decoder.Decode(&args)
+	if c, ok := any(args).(interface{ checkGiven(text []byte) error }); ok && err == nil {
+		err = c.checkGiven(text)
+	}
+	if err != nil {
 		return args, errorf(Invalid, "%s cannot take these arguments (%v): see docs/api.md", op, err)
 	}
 	return args, nil
