@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,37 @@ func TestAReleaseSparesAWriterThatTheOperatorWasNotShown(t *testing.T) {
 				_, err := s.Admin().ReleaseVolume(s.Context(), shown, admin.Releasing{NoBar: true})
 				s.expectRefusal(err, "changed hands")
 				s.write(late, '2')
+			})
+		})
+	}
+}
+
+// m2 and m3 are put back to before a restore, and released. m1 keeps a history in which g1 joined in a higher epoch.
+func TestAManagerWithAnotherHistoryRetiresNoGateway(t *testing.T) {
+	for name, released := range map[string][]string{"it waits": {"m2", "m3"}, "it is released too": {"m1", "m2", "m3"}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				backup, rewind := s.backUpManagers(), s.copyDisks("m2", "m3")
+				s.crashAndRestore(backup)
+				time.Sleep(10 * time.Second)
+				for _, name := range s.names {
+					s.must(s.Stop(name, true))
+				}
+				s.must(s.Cut([][2]string{{"m1", "m2"}, {"m1", "m3"}}, true))
+				s.must(s.Start("m1"))
+				rewind()
+				time.Sleep(15 * time.Second)
+				for _, name := range released {
+					if reply := s.asBob(name, "release-managers", ""); reply.Error != nil {
+						s.Fatal(reply.Error)
+					}
+				}
+				time.Sleep(15 * time.Second)
+				s.must(s.Start("g1"))
+				time.Sleep(30 * time.Second)
+				if _, err := s.openExport(s.Dial("w1", "g1"), "v"); err != nil && strings.Contains(err.Error(), "was removed") {
+					s.Error(err)
+				}
 			})
 		})
 	}
