@@ -20,5 +20,7 @@ To set all of the other side's copies aside and place the unit from the rest: th
 In `sim`, `TestAfterOppositeRestoresStatusGivesOneSideOfEachVolume` and `TestStatusOffersNothingWhileTheChosenSideIsAway`, which fail without the fix.
 On real processes both cases gave a mix before. A fourth restore now gives one side, and the units that a side lacks go on waiting, as they did on that side.
 
-**Cost.** One field in a waiting unit's record, and in the catalogs. `status` prints no command for a unit that the offered side lacks, or while that side's servers are away. It prints none either if three sides parted and the highest wrote nothing.
+**Cost.** One field in a waiting unit's record, and in the catalogs. `status` prints no command for a unit that the offered side lacks, or while that side's servers are away.
 A unit that neither side wrote, and that the offered side never served whole, is still offered by its highest head.
+
+**What followed.** Two regressions: [a newer copy that returned was not offered](recorded-side-offered-its-stale-copy.md), and [a read counted as a write](a-read-counted-as-a-sides-write.md).

@@ -271,6 +271,9 @@ type Aside struct {
 type Side struct {
 	// Servers names those with its best copy of the unit. There are none if it has no copy.
 	Servers []string `cbor:",omitempty"`
+	// Head is that copy's, and Restored is the last restore of that side. By these a later restore knows a better copy on a disk that returns.
+	Head     Head
+	Restored Epoch `cbor:",omitempty"`
 }
 
 // Awaited goes by the name, which is on the disk: a server that was removed joins again under a new ID.

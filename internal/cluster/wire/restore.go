@@ -62,6 +62,8 @@ type Catalog struct {
 	Clash  string             `cbor:",omitempty"`
 	// Rivals is too. It names the servers that ran under a restore of which the last one knew nothing.
 	Rivals []string `cbor:",omitempty"`
+	// RanUnder is too. It has the last restore that each server's disk knows of, by the server's name.
+	RanUnder map[string]cluster.Epoch `cbor:",omitempty"`
 	// Opposed is too, if there are Rivals or the backup is of such a restore. Disputed then has the volumes that only one side has destroyed.
 	Opposed  bool               `cbor:",omitempty"`
 	Disputed []cluster.VolumeID `cbor:",omitempty"`
@@ -128,6 +130,8 @@ type Holding struct {
 	Empty bool `cbor:",omitempty"`
 	// Generation is the highest in the copy's table of writers.
 	Generation cluster.Generation `cbor:",omitempty"`
+	// Written is that table's. A read can raise Generation, since it brings a fence, but only a write raises this.
+	Written cluster.Generation `cbor:",omitempty"`
 	// Chunks counts the copy's chunks, and End is where its last stored block ends.
 	Chunks, End int64 `cbor:",omitempty"`
 	// Incomplete is set unless the server knows that the unit was not, when a record last covered this copy. An Inventory lacks it.

@@ -72,6 +72,8 @@ type Table struct {
 	Horizon cluster.Generation
 	Clock   uint64
 	Writers map[cluster.Generation]*Writer
+	// Written is the highest generation of a write, or of the Horizon at a write. A fence alone does not raise it. No ruling depends on it.
+	Written cluster.Generation `cbor:",omitempty"`
 }
 
 // Writer is what a Table knows of one generation.
@@ -120,6 +122,7 @@ func (t *Table) Record(s Stamp) {
 	if w == nil {
 		w = t.admit(s)
 	}
+	t.Written = max(t.Written, t.Horizon, s.Generation)
 	t.Clock++
 	w.LastUsed = t.Clock
 	w.LowWater = max(w.LowWater, s.LowWater)
@@ -190,7 +193,7 @@ func (t *Table) Highest() cluster.Generation {
 
 // Clone returns a copy that shares nothing with t.
 func (t *Table) Clone() Table {
-	c := Table{Horizon: t.Horizon, Clock: t.Clock, Writers: maps.Clone(t.Writers)}
+	c := Table{Horizon: t.Horizon, Clock: t.Clock, Writers: maps.Clone(t.Writers), Written: t.Written}
 	for g, w := range c.Writers {
 		c.Writers[g] = &Writer{LowWater: w.LowWater, Applied: slices.Clone(w.Applied), LastUsed: w.LastUsed, Marks: slices.Clone(w.Marks)}
 	}

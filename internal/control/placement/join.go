@@ -133,6 +133,9 @@ func (t *txn) boot(n *Node, j *Join) {
 	if len(j.Earlier) == 0 && !j.Damaged {
 		t.forgetDeclared(n)
 	}
+	if old {
+		t.offerLast(n.Name)
+	}
 	found, lost, doubted := 0, 0, 0
 	for _, u := range t.Held(n.ID) {
 		switch {

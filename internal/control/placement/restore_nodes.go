@@ -50,6 +50,9 @@ func (r *restoration) enrol(servers []Inventory, gone []cluster.NodeID) {
 			} else {
 				c.rival = r.fromRival(n.Name)
 				c.leftOut = c.heard() < r.backup.lastRestore(r.catalog) || c.rival
+				if r.catalog != nil {
+					c.restored = r.catalog.RanUnder[n.Name]
+				}
 				c.heedHead()
 				r.backdate(&c)
 			}

@@ -31,16 +31,28 @@ func (s *State) rivalServers(merged *wire.Catalog, servers []Inventory) (names [
 	return names
 }
 
+// ranUnder returns a merged catalog's RanUnder.
+func ranUnder(servers []Inventory) map[string]cluster.Epoch {
+	restores := map[string]cluster.Epoch{}
+	for _, in := range servers {
+		if d := in.Catalog.Destroyed; d != nil && d.Restored != 0 {
+			restores[in.From.Name] = d.Restored
+		}
+	}
+	return restores
+}
+
 // isRival reports whether the last restore knew nothing of another.
 func (s *State) isRival(merged *wire.Catalog, restored cluster.Epoch) bool {
 	followed := func(v cluster.Survey) bool { return v.First == restored }
 	return restored != 0 && restored < s.lastRestore(merged) && !slices.ContainsFunc(s.surveys(merged), followed)
 }
 
-// weighRivals sets a merged catalog's Rivals, Opposed and Disputed, and adds to its Spared.
+// weighRivals sets a merged catalog's Rivals, RanUnder, Opposed and Disputed, and adds to its Spared.
 // Which side has the higher epochs is chance, so a destruction counts alike on either: the volume is kept, and waits.
 func (s *State) weighRivals(merged *wire.Catalog, servers []Inventory) {
 	merged.Rivals, merged.Disputed = s.rivalServers(merged, servers), nil
+	merged.RanUnder = ranUnder(servers)
 	merged.Opposed = len(merged.Rivals) > 0 || s.isRival(merged, s.p.Restored)
 	if !merged.Opposed {
 		return

@@ -20,7 +20,6 @@ type side int
 const (
 	lastSide side = iota + 1
 	rivalSide
-	noSide // only rivals wrote, and they are of several sides
 )
 
 // parting is what became of a volume after the sides parted. It is zero unless a client has written the volume since.
@@ -28,9 +27,17 @@ type parting struct {
 	chosen side
 	// accounted is the highest generation until then. Only a higher one shows a write, since a resync moves a head too.
 	accounted cluster.Generation
+	// restored is the last restore of the chosen side.
+	restored cluster.Epoch
+	// several is set if the rivals are of several sides. Of those that wrote, the one with the highest epochs is then chosen.
+	several bool
 }
 
-func (p parting) wrote(c found) bool { return c.Generation > p.accounted }
+func (p parting) wrote(c found) bool { return c.Written > p.accounted }
+
+func (p parting) isChosen(c found) bool {
+	return c.side() == p.chosen && (!p.several || c.restored == p.restored)
+}
 
 func (c found) side() side {
 	if c.rival {
@@ -65,10 +72,15 @@ func (r *restoration) chooseSides() map[cluster.VolumeID]parting {
 			p.chosen = lastSide
 		case !r.anyCopy(d.ID, func(c found) bool { return c.rival && p.wrote(c) }):
 			continue
-		case rivals == 1:
-			p.chosen = rivalSide
 		default:
-			p.chosen = noSide
+			p.chosen, p.several = rivalSide, rivals > 1
+		}
+		for _, u := range r.UnitsOf(d.ID) {
+			for _, c := range r.copies[u.ID] {
+				if c.side() == p.chosen && p.wrote(c) {
+					p.restored = max(p.restored, c.restored)
+				}
+			}
 		}
 		partings[d.ID] = p
 	}
@@ -124,6 +136,7 @@ func (r *restoration) offerSides(partings map[cluster.VolumeID]parting) {
 			case !u.Lost:
 			case chosenBefore:
 				r.withholdRivals(u)
+				r.offerReturned(u)
 			case p.chosen != 0:
 				u.Side = r.sideOf(r.copies[u.ID], p)
 			}
@@ -135,16 +148,16 @@ func (r *restoration) offerSides(partings map[cluster.VolumeID]parting) {
 // sideOf names the chosen side's best copies of a unit. It returns nil if neither side wrote the unit, and the
 // chosen one never served it whole. The newest copy then fits as well as any, and may have more.
 func (r *restoration) sideOf(copies []found, p parting) *cluster.Side {
-	own := slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return c.side() != p.chosen || !c.offerable() })
+	own := slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !p.isChosen(c) || !c.offerable() })
 	slices.SortStableFunc(own, func(a, b found) int { return cmp.Compare(b.Standing.Accepted, a.Standing.Accepted) })
 	served := len(own) > 0 && own[0].current() && !own[0].Standing.Incomplete
 	if !served && !slices.ContainsFunc(copies, p.wrote) {
 		return nil
 	}
-	offer := &cluster.Side{}
+	offer := &cluster.Side{Restored: p.restored}
 	for _, c := range own {
 		if c.Head == own[0].Head {
-			offer.Servers = append(offer.Servers, r.Name(c.server))
+			offer.Servers, offer.Head = append(offer.Servers, r.Name(c.server)), c.Head
 		}
 	}
 	return offer
@@ -152,13 +165,33 @@ func (r *restoration) sideOf(copies []found, p parting) *cluster.Side {
 
 // withholdRivals offers nothing in place of a rival's copy, of which the earlier choice may have known nothing.
 func (r *restoration) withholdRivals(u *Unit) {
-	offered := []string{r.Name(cmp.Or(u.NewestAside(), u.Secondary))}
+	offer := cluster.Side{Servers: []string{r.Name(cmp.Or(u.NewestAside(), u.Secondary))}}
 	if u.Side != nil {
-		offered = u.Side.Servers
+		offer = *u.Side
 	}
-	if slices.ContainsFunc(offered, r.fromRival) {
-		u.Side = &cluster.Side{Servers: slices.DeleteFunc(slices.Clone(offered), r.fromRival)}
+	if slices.ContainsFunc(offer.Servers, r.fromRival) {
+		offer.Servers = slices.DeleteFunc(slices.Clone(offer.Servers), r.fromRival)
+		u.Side = &offer
 	}
+}
+
+// offerReturned ranks the copies of the chosen side that the earlier choice did not see with the one that it named.
+// A disk that last ran under that side's restore is of that side, so its head compares with the recorded one.
+func (r *restoration) offerReturned(u *Unit) {
+	if u.Side == nil || u.Side.Restored == 0 {
+		return
+	}
+	offer := *u.Side
+	for _, c := range r.copies[u.ID] {
+		switch name := r.Name(c.server); {
+		case c.restored != offer.Restored || !c.offerable():
+		case c.Head.Compare(offer.Head) > 0:
+			offer.Servers, offer.Head = []string{name}, c.Head
+		case c.Head == offer.Head && !slices.Contains(offer.Servers, name):
+			offer.Servers = append(slices.Clip(offer.Servers), name)
+		}
+	}
+	u.Side = &offer
 }
 
 // keepOffered sets aside an offered copy that has no place in the record, as one with no chunks may not.
@@ -166,6 +199,20 @@ func (r *restoration) keepOffered(u *Unit) {
 	for _, c := range r.copies[u.ID] {
 		if u.Side != nil && slices.Contains(u.Side.Servers, r.Name(c.server)) && c.Head != (cluster.Head{}) && !u.Holds(c.server) {
 			u.Aside = append(u.Aside, c.aside())
+		}
+	}
+}
+
+// offerLast puts a server that has come back on an old or empty disk behind the others that have the chosen side's copy.
+func (t *txn) offerLast(server string) {
+	for _, u := range t.Degraded() {
+		if u.Side == nil {
+			continue
+		}
+		if at := slices.Index(u.Side.Servers, server); at >= 0 && at < len(u.Side.Servers)-1 {
+			offer := *u.Side
+			offer.Servers = slices.Concat(offer.Servers[:at], offer.Servers[at+1:], []string{server})
+			t.edit(u, func() { u.Side = &offer })
 		}
 	}
 }

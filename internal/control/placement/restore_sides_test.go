@@ -7,6 +7,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/testbed/known"
 )
 
 // sides is a volume of two units. After opposite restores s1 and s2 each have a copy of both, and s2's epochs are the higher.
@@ -39,7 +40,8 @@ func newSides(t *testing.T, writers ...string) *sides {
 		s.after.write(half[0], s.units[1-i], base)
 		s.after.write(half[0], s.units[i], cluster.Head{Epoch: s.Epoch(), Seq: 5})
 		if slices.Contains(writers, half[0]) {
-			s.after[half[0]].Holdings[i].Generation = s.p.Generation + 1
+			h := &s.after[half[0]].Holdings[i]
+			h.Generation, h.Written = s.p.Generation+1, s.p.Generation+1
 		}
 	}
 	return s
@@ -79,7 +81,7 @@ func (s *sides) saveCatalogs(servers ...string) {
 			h := &s.after[server].Holdings[i]
 			if at := slices.IndexFunc(earlier.Holdings, func(o wire.Holding) bool { return o.Unit == h.Unit }); at >= 0 {
 				o := earlier.Holdings[at]
-				h.Head, h.Generation, h.Empty, h.Chunks, h.End = o.Head, o.Generation, o.Empty, o.Chunks, o.End
+				h.Head, h.Generation, h.Written, h.Empty, h.Chunks, h.End = o.Head, o.Generation, o.Written, o.Empty, o.Chunks, o.End
 			}
 		}
 	}
@@ -110,7 +112,7 @@ func TestAVolumeIsOfferedFromOneSideThoughThatLacksAUnit(t *testing.T) {
 func TestASideThatOnlyAcceptedAUnitIsNotOfferedOverTheOneThatWroteIt(t *testing.T) {
 	s := newSides(t, "s1")
 	first, second := &s.after["s1"].Holdings[0], &s.after["s1"].Holdings[1]
-	second.Head, second.Generation = first.Head, first.Generation
+	second.Head, second.Generation, second.Written = first.Head, first.Generation, first.Written
 	if got := s.offers(); !slices.Equal(got, []string{"s1", "s1"}) {
 		t.Errorf("the offers are %v", got)
 	}
@@ -155,7 +157,7 @@ func TestARecordedSideIsNotOfferedOverLaterWrites(t *testing.T) {
 func TestTheOnlySideThatWroteIsOfferedThoughItEmptiedAUnit(t *testing.T) {
 	s := newSides(t, "s1")
 	first, second := &s.after["s1"].Holdings[0], &s.after["s1"].Holdings[1]
-	second.Head, second.Generation = first.Head, first.Generation
+	second.Head, second.Generation, second.Written = first.Head, first.Generation, first.Written
 	second.Empty, second.Chunks, second.End = true, 0, 0
 	s.expectOffers("s1", "s1")
 	s.saveCatalogs("s1", "s2", "s3", "s4")
@@ -166,7 +168,90 @@ func TestTheOnlySideThatWroteIsOfferedThoughItEmptiedAUnit(t *testing.T) {
 func TestASideThatWasRestoredTwiceIsStillOfferedThroughout(t *testing.T) {
 	s := newSides(t, "s1", "s2")
 	s.after["s1"].Holdings[0].Generation += 1 << 40
+	s.after["s1"].Holdings[0].Written += 1 << 40
 	s.must(s.beginRestore(s.Snapshot(), s.after, "s1", "s3"))
 	s.saveCatalogs("s2", "s4")
 	s.expectOffers("s2", "s2")
+}
+
+// The third restore gives up the writing side's first server. The second has only the side's earlier writes.
+func TestANewerCopyOfTheChosenSideIsOfferedWhenItReturns(t *testing.T) {
+	for current, stale := range map[string]string{"s1": "s3", "s2": "s4"} {
+		s := newSides(t, current)
+		s.after[stale].Catalog.Volumes = s.after[current].Catalog.Volumes
+		for i := range s.after[current].Holdings {
+			h := &s.after[current].Holdings[i]
+			h.Head.Epoch, h.Generation, h.Written = s.after[current].Catalog.Epoch, s.p.Generation+1, s.p.Generation+1
+		}
+		s.after[stale].Holdings = slices.Clone(s.after[current].Holdings)
+		for i := range s.after[current].Holdings {
+			s.after[current].Holdings[i].Head.Seq++
+		}
+		s.restore(s.Snapshot(), s.after, current)
+		if side := s.Unit(s.units[0]).Side; side == nil || !slices.Equal(side.Servers, []string{stale}) {
+			t.Fatalf("without %s the side is %+v", current, side)
+		}
+		s.saveCatalogs(slices.DeleteFunc([]string{"s1", "s2", "s3", "s4"}, func(name string) bool { return name == current })...)
+		s.expectOffers(current, current)
+		s.saveCatalogs("s1", "s2", "s3", "s4")
+		s.expectOffers(current, current)
+	}
+}
+
+// The lower side accepted an empty copy of a unit that it lacked, and a client read that.
+func TestARivalsEmptyCopyThatWasOnlyReadIsNoData(t *testing.T) {
+	s := newSides(t)
+	read := &s.after["s1"].Holdings[0]
+	read.Empty, read.Chunks, read.End, read.Generation = true, 0, 0, s.p.Generation+1
+	s.restore(s.Snapshot(), s.after)
+	if u := s.Unit(s.units[0]); u.Side != nil || u.AsideOn(s.Named("s1").ID) != nil {
+		t.Errorf("the unit is %+v", u)
+	}
+}
+
+func TestTheOnlyOneOfThreeSidesThatWroteIsOffered(t *testing.T) {
+	thirds := [][]string{{"s1", "s4"}, {"s2", "s5"}, {"s3", "s6"}}
+	for _, writer := range []string{"s1", "s2", "s3"} {
+		s := &sides{fixture: newFixture(t, 2, 2, 0), after: disks{}}
+		id := s.UnitsOf(s.must(create("v", 1)).Volume.ID)[0].ID
+		for _, name := range []string{"s3", "s4", "s5", "s6"} {
+			s.must(s.start(name, "other"+name))
+		}
+		backup, before, base := s.Snapshot(), s.disks(), cluster.Head{Epoch: s.Epoch(), Seq: 1}
+		before.write("s1", id, base)
+		before.write("s2", id, base)
+		for i, third := range thirds {
+			finish := s.beginRestore(backup, before, slices.Concat(thirds[(i+1)%3], thirds[(i+2)%3])...)
+			finish.Rebuild.Leap = cluster.Epoch(i) * MaxLeap / 3
+			s.must(finish)
+			s.must(Command{Accept: &Accept{Server: third[0], Units: []Ref{s.Unit(id).Ref()}}})
+			s.after[third[0]], s.after[third[1]] = s.disks()[third[0]], s.disks()[third[1]]
+			s.after.write(third[0], id, cluster.Head{Epoch: s.Epoch(), Seq: 5})
+			if h := &s.after[third[0]].Holdings[0]; third[0] == writer {
+				h.Generation, h.Written = s.p.Generation+1, s.p.Generation+1
+			}
+		}
+		s.units = []cluster.UnitID{id}
+		s.expectOffers(writer)
+	}
+}
+
+// Nobody has written. The higher side lacked the second unit, and accepted an empty copy.
+func TestASidesEmptyCopyIsNotOfferedOverTheOthersWholeOne(t *testing.T) {
+	s := newSides(t)
+	empty := &s.after["s2"].Holdings[1]
+	empty.Empty, empty.Chunks, empty.End, empty.Standing.Incomplete = true, 0, 0, true
+	known.Bug(t, known.Always, s.offers()[1] == "s2", "the empty copy is offered")
+}
+
+func TestASidesOnlyServerIsNotOfferedOnceItsDiskIsEmpty(t *testing.T) {
+	s := newSides(t, "s1")
+	if got := s.offers(); got[0] != "s1" {
+		t.Fatalf("the offers are %v", got)
+	}
+	join := s.start("s1", s.Named("s1").Rack)
+	join.Join.Earlier = nil
+	s.must(join)
+	chosen, _ := s.SideCopies(s.Unit(s.units[0]))
+	known.Bug(t, known.Always, len(chosen) > 0, "the empty disk is offered")
 }

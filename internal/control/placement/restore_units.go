@@ -17,6 +17,8 @@ type found struct {
 	leftOut bool
 	// rival is set if the disk ran under a restore of which the last one knew nothing (restore_rivals.go).
 	rival bool
+	// restored is the restore that the disk last ran under, if its catalog says.
+	restored cluster.Epoch
 	// outOfTouch is set if the disk was put back or its server was down, so that it may not have heard that it is stale.
 	outOfTouch bool
 }
@@ -25,7 +27,7 @@ type found struct {
 func (c found) current() bool { return c.Standing == nil || c.Standing.Current }
 
 // hasData reports whether the copy has chunks, or is a rival's that a client has emptied. Its zeros are then what that side wrote.
-func (c found) hasData() bool { return !c.Empty || c.rival && c.Generation != 0 }
+func (c found) hasData() bool { return !c.Empty || c.rival && c.Written != 0 }
 
 // inTouch reports whether the copy is current, and would have heard if it were not.
 func (c found) inTouch() bool { return c.current() && !c.outOfTouch }

@@ -17,6 +17,7 @@ func storedOps() [2][]Op {
 	life := func(tag uint64) []Op {
 		table := &writers.Table{}
 		table.Record(writers.Stamp{Generation: 3, Seq: tag})
+		table.Written = 0 // those formats' tables had none
 		return []Op{
 			write(1, 0, ChunkBlocks, tag),
 			write(1, int64(tag>>20)*blockSize, 3, tag+1<<16),

@@ -148,15 +148,18 @@ const (
 	proofsFlag
 	markFlag       // the write's own
 	tableMarksFlag // those of a SetState's table
+	tableWrittenFlag
 )
 
 func (r *record) appendTo(b []byte) []byte {
 	tableMarks := r.Writers != nil && hasMarks(r.Writers)
+	tableWritten := r.Writers != nil && r.Writers.Written != 0
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
-			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag)
+			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
+			bit(tableWritten)*tableWrittenFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -185,6 +188,9 @@ func (r *record) appendTo(b []byte) []byte {
 		if tableMarks {
 			b = appendMarks(b, r.Writers)
 		}
+		if tableWritten {
+			b = appendNumbers(b, uint64(r.Writers.Written))
+		}
 	}
 	if r.staged() {
 		return append(b, r.sums...)
@@ -207,7 +213,7 @@ func (d *decoder) record() *record {
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
-	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag | proofsFlag | markFlag | tableMarksFlag)
+	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag | proofsFlag | markFlag | tableMarksFlag | tableWrittenFlag)
 	if flags&termsFlag != 0 {
 		r.Terms = new(d.terms())
 	}
@@ -236,6 +242,9 @@ func (d *decoder) record() *record {
 		if d.bit() {
 			if r.Writers = new(d.table()); flags&tableMarksFlag != 0 {
 				d.marksInto(r.Writers)
+			}
+			if flags&tableWrittenFlag != 0 {
+				r.Writers.Written = cluster.Generation(d.number())
 			}
 		}
 	}

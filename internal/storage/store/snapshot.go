@@ -104,6 +104,8 @@ const (
 	provenItem
 	// marksItem has the marks of the writers' numbers, if there are any.
 	marksItem
+	// writtenItem has the Written of the writers' table, unless that is zero.
+	writtenItem
 )
 
 // sparseFlag on an entry's index says that a mask follows.
@@ -118,6 +120,9 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			b = appendTable(b, &u.writers)
 			if hasMarks(&u.writers) {
 				b = appendMarks(appendNumbers(b, marksItem, uint64(u.id)), &u.writers)
+			}
+			if u.writers.Written != 0 {
+				b = appendNumbers(b, writtenItem, uint64(u.id), uint64(u.writers.Written))
 			}
 			if u.reached != u.head {
 				b = appendNumbers(b, reachedItem, uint64(u.id), uint64(u.reached.Epoch), u.reached.Seq)
@@ -212,7 +217,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(marksItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(writtenItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -247,6 +252,8 @@ func (x *index) load(items []byte) error {
 			x.touch(id).missing.set(chunk, m)
 		case marksItem:
 			d.marksInto(&x.touch(id).writers)
+		case writtenItem:
+			x.touch(id).writers.Written = cluster.Generation(d.number())
 		case termsItem:
 			x.touch(id).terms = d.terms()
 		case recentItem:

@@ -13,14 +13,14 @@ import (
 // Opposite restores leave s1 and s2 each with a copy of every unit. Which has the higher epochs is chance, so each case is run both ways.
 var sideServers = [2][]string{{"s1", "s3"}, {"s2", "s4"}}
 
-// A use says what each side does with each unit of a volume. It leaves it waiting (-), accepts it (a), and writes (w) or empties it (e) as well.
+// A use says what each side does with each unit of a volume. It leaves it waiting (-), accepts it (a), and writes (w), empties (e) or reads it (r) as well.
 type use [2]string
 
 // view returns what the side last had in the volume. A unit that waits gives errors.
 func (u use) view(side int) map[int64]byte {
 	view := map[int64]byte{}
 	for i, did := range u[side] {
-		view[int64(i)*mib] = map[rune]byte{'-': 'o', 'a': 'o', 'w': '1' + byte(side), 'e': 0}[did]
+		view[int64(i)*mib] = map[rune]byte{'-': 'o', 'a': 'o', 'r': 'o', 'w': '1' + byte(side), 'e': 0}[did]
 	}
 	return view
 }
@@ -28,7 +28,7 @@ func (u use) view(side int) map[int64]byte {
 func (u use) name() string { return "v" + u[0] + "x" + u[1] + "x" }
 
 // partSides makes a volume for each use, and has both sides go through them. It returns the backup that they started from.
-func (s *story) partSides(uses []use) admin.Backup {
+func (s *story) partSides(uses []use, then ...func(side int)) admin.Backup {
 	for _, name := range []string{"s3", "s4"} {
 		s.must(s.Stop(name, true))
 	}
@@ -48,6 +48,9 @@ func (s *story) partSides(uses []use) admin.Backup {
 			s.goThrough(u, side)
 		}
 		time.Sleep(10 * time.Second)
+		for _, do := range then {
+			do(side)
+		}
 	}
 	return backup
 }
@@ -69,6 +72,8 @@ func (s *story) goThrough(u use, side int) {
 			s.must(c.Write(blockOf(u.view(side)[offset]), offset))
 		case 'e':
 			s.must(c.Zero(offset, mib))
+		case 'r':
+			s.byteAt(c, offset)
 		}
 	}
 	c.Disconnect(s.Context())
@@ -133,6 +138,58 @@ func TestAfterOppositeRestoresStatusGivesOneSideOfEachVolume(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A read brings its client's fence into the unit's table of writers.
+func TestASideThatOnlyReadAVolumeIsNotOfferedOverTheOneThatWroteIt(t *testing.T) {
+	tellOn(t, shapes[3], oneUnit, func(s *story) {
+		uses := bothWays(use{"ww", "rr"})
+		s.crashAndRestore(s.partSides(uses))
+		s.followStatus()
+		for _, u := range uses {
+			s.expectOneSide(u)
+		}
+	})
+}
+
+// The writing side's second server misses its last writes, and the third restore has only that one.
+func TestStatusOffersTheChosenSidesNewerCopyWhenItReturns(t *testing.T) {
+	for side, servers := range sideServers {
+		t.Run(servers[0], func(t *testing.T) {
+			tellOn(t, shapes[3], oneUnit, func(s *story) {
+				u, late := bothWays(use{"ww", "aa"})[side], map[int64]byte{0: 'l', mib: 'l'}
+				backup := s.partSides([]use{u}, func(now int) {
+					if now == side {
+						s.must(s.Stop(servers[1], true))
+						time.Sleep(30 * time.Second)
+						s.writeTo(u.name(), late)
+					}
+				})
+				s.crashAndRestore(backup, servers[0])
+				time.Sleep(10 * time.Second)
+				s.crashAndRestore(backup)
+				s.followStatus()
+				s.expectIn(u.name(), late)
+			})
+		})
+	}
+}
+
+func TestAServerOfTheChosenSideThatReturnsEmptyIsNotOfferedOverItsPartner(t *testing.T) {
+	tellOn(t, shapes[3], oneUnit, func(s *story) {
+		uses := bothWays(use{"ww", "aa"})
+		s.crashAndRestore(s.partSides(uses))
+		for _, servers := range sideServers {
+			s.must(s.Stop(servers[0], true))
+			s.must(s.Wipe(servers[0]))
+			s.must(s.Start(servers[0]))
+		}
+		time.Sleep(30 * time.Second)
+		s.followStatus()
+		for _, u := range uses {
+			s.expectOneSide(u)
+		}
+	})
 }
 
 // The other side's copies are at hand, but would make a mix with the units that have been accepted.
