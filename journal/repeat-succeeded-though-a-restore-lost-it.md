@@ -41,3 +41,15 @@ that restore lost. So can one from the other history of a fork, which only a tes
 
 **Cost of both.** Two bytes for each outcome in a catalog, and the servers' names for each decision about copies. The formats are this release's own.
 A repeat can be refused though the effect was kept: if an affected server was away until the restore, say, or a volume was changed after a fork and then destroyed.
+
+## The effect without its key
+
+An independent tester (a model) showed the opposite on real processes: a volume's servers died, over a hundred calls added writers to it, and the power failed as the first was answered. The restore kept all those changes, and their repeats acted again.
+
+**Cause.** A server that saved one call was sent the volume's newest description, but only that call's key. It had heard of no other, since a delta with nothing but outcomes was not sent.
+
+**Fix.** Such a delta is sent, and a server is asked to save only once it has applied the description's epoch.
+
+**Test.** `TestAServerThatSavesADescriptionHasTheKeysOfAllItsChanges` fails without it. The tester's script passes.
+
+**Cost.** One small delta to every server for each command, and a save waits for that. No more catalogs are written.

@@ -61,7 +61,7 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 				return false
 			}
 			asked[n.Rack], pending = true, append(pending, n)
-			asking.Go(func() { outcomes <- outcome{n, m.save(ctx, n, saving.Save)} })
+			asking.Go(func() { outcomes <- outcome{n, m.save(ctx, n, saving)} })
 			return true
 		})
 	}
@@ -84,11 +84,11 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 	return len(racks) > 0
 }
 
-func (m *Manager) save(ctx context.Context, server cluster.Node, q wire.Save) bool {
-	m.awaitNode(ctx, server.ID, q.Done.Epoch, m.now())
-	if m.applied.lacks(server.ID, q.Done.Epoch) != nil {
+func (m *Manager) save(ctx context.Context, server cluster.Node, q *placement.Saving) bool {
+	m.awaitNode(ctx, server.ID, q.Epoch, m.now())
+	if m.applied.lacks(server.ID, q.Epoch) != nil {
 		return false
 	}
-	_, err := link.Ask[wire.Save, struct{}](ctx, m.cfg.Link.Peer(server.Name, link.Main), wire.KindSave, q)
+	_, err := link.Ask[wire.Save, struct{}](ctx, m.cfg.Link.Peer(server.Name, link.Main), wire.KindSave, q.Save)
 	return err == nil
 }

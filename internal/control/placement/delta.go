@@ -146,7 +146,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	for _, id := range distinct(described) {
 		d.Described = append(d.Described, s.description(s.volumes[id]))
 	}
-	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences)+len(d.Vacated) > 0
+	return d, d.GapEnd > since || c.settings || c.managers || c.revoked || len(d.Nodes)+len(d.Volumes)+len(d.Described)+len(d.DeletedVolumes)+len(d.Units)+len(d.Fences)+len(d.Vacated)+len(d.Done) > 0
 }
 
 func (s *State) description(v *volume) cluster.Description {

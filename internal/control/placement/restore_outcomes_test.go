@@ -187,3 +187,25 @@ func TestARepeatedDestructionDoesNotSucceedWhileItsVolumeIsListedAgain(t *testin
 	}
 	f.expectUnknown(c)
 }
+
+func TestAServerThatSavesADescriptionHasTheKeysOfAllItsChanges(t *testing.T) {
+	f := newFixture(t, 2, 4, 0)
+	f.must(create("v", 1))
+	bystander, since := f.neighbour(f.UnitsOf(1)[0].Primary).ID, f.Epoch()
+	heardIn := map[cluster.Nonce]cluster.Epoch{}
+	for i, writer := range []string{"w1", "w2", "w3"} {
+		f.must(Command{Request: cluster.Nonce(7 + i), SetAccess: &SetAccess{Name: "v", Writers: []string{writer}}})
+		delta, news := f.Delta(bystander, since)
+		if since = delta.Epoch; news { // a watch passes over the others
+			for _, d := range delta.Done {
+				heardIn[d.Request] = delta.Epoch
+			}
+		}
+	}
+	saving := f.Saving(8)
+	for _, request := range []cluster.Nonce{7, 9} {
+		if at := heardIn[request]; at == 0 || at > saving.Epoch {
+			t.Errorf("it saves epoch %d once it has %d, and hears of request %d in %d", saving.Volume.At, saving.Epoch, request, at)
+		}
+	}
+}

@@ -11,6 +11,9 @@ import (
 // Saving is what the servers' catalogs need for an operator's request to outlast the log.
 type Saving struct {
 	wire.Save
+	// Epoch is what a server must have applied first. The description has the effects of later requests too,
+	// and a catalog that had those without their keys would let a repeat act twice.
+	Epoch cluster.Epoch
 	// Affected are the servers whose copies it changed. No other catalog can speak for those.
 	Affected []cluster.NodeID
 	// Holders are the servers of its volume, which save the description anyway.
@@ -23,13 +26,14 @@ func (s *State) Saving(request cluster.Nonce) *Saving {
 	if at < 0 || s.p.Restoring {
 		return nil
 	}
-	saving := &Saving{Save: wire.Save{Done: s.p.Answers[at].done()}}
+	saving := &Saving{Save: wire.Save{Done: s.p.Answers[at].done()}, Epoch: s.p.Answers[at].Epoch}
 	if saving.Done.Refused {
 		return saving
 	}
 	saving.Affected = s.affected(request, saving.Done.Epoch)
 	if v := s.volumes[saving.Done.Volume]; v != nil {
 		saving.Volume = &wire.Described{Description: s.description(v), At: s.p.Epoch}
+		saving.Epoch = s.p.Epoch
 		for _, u := range v.Records {
 			saving.Holders = append(saving.Holders, u.Primary, u.Secondary)
 		}
