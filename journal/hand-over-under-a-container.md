@@ -6,4 +6,4 @@ The host's unmount succeeds in that case, and `nbd-device` asked only the host's
 The recipe refuses while that fails. A stop of the device waits for up to 60 s, as for a busy mount, and flushes each partition.
 
 The test is `TestTheHandOverRefusesADeviceThatIsStillClaimed`, on a loop device, and the tester's guest now keeps the save.
-The cost is a longer recipe, and a call to Debian's essential `perl-base`, since we found no tool that only makes such an open. A program that has the raw device open in the ordinary way is not seen.
+The cost is a longer recipe, and a call to Debian's essential `perl-base`, since we found no tool that only makes such an open. A program that has the raw device open in the ordinary way was not seen, which was [fixed later](stop-missed-plain-openers.md).

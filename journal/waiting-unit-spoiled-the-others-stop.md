@@ -8,6 +8,6 @@
 
 **Fix.** Making the link decides which unit has the volume. Only that one writes the record, and the other disconnects its own device.
 
-**Test.** `packaging` `TestAUnitThatConnectsSecondLeavesTheFirstAlone`.
+**Test.** `packaging` `TestAUnitThatConnectsSecondLeavesTheFirstAlone`. The tester's script passes in a guest, with a stop and with a poweroff: the unsynced file is kept, and the volume is freed.
 
 **Cost.** None.
