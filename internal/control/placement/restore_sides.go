@@ -191,6 +191,15 @@ func (r *restoration) offerReturned(u *Unit) {
 			offer.Servers = append(slices.Clip(offer.Servers), name)
 		}
 	}
+	var intact, others []string // a disk may have been put back since the choice
+	for _, name := range offer.Servers {
+		if slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return r.Name(c.server) == name && c.Head == offer.Head }) {
+			intact = append(intact, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	offer.Servers = append(intact, others...)
 	u.Side = &offer
 }
 

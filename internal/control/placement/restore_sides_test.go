@@ -236,6 +236,24 @@ func TestTheOnlyOneOfThreeSidesThatWroteIsOffered(t *testing.T) {
 	}
 }
 
+// Two servers have the writing side's copy. The first is put back to a snapshot before a fourth restore.
+func TestAServerOfTheChosenSideThatWasPutBackIsOfferedLast(t *testing.T) {
+	s := newSides(t, "s1")
+	s.after["s3"].Catalog.Volumes = s.after["s1"].Catalog.Volumes
+	for i := range s.after["s1"].Holdings {
+		h := &s.after["s1"].Holdings[i]
+		h.Head.Epoch, h.Generation, h.Written = s.after["s1"].Catalog.Epoch, s.p.Generation+1, s.p.Generation+1
+		h.Head.Seq++
+	}
+	s.after["s3"].Holdings = slices.Clone(s.after["s1"].Holdings)
+	s.expectOffers("s1", "s1")
+	s.saveCatalogs("s1", "s2", "s3", "s4")
+	for i := range s.after["s1"].Holdings {
+		s.after["s1"].Holdings[i].Head.Seq--
+	}
+	s.expectOffers("s3", "s3")
+}
+
 // Nobody has written. The higher side lacked the second unit, and accepted an empty copy.
 func TestASidesEmptyCopyIsNotOfferedOverTheOthersWholeOne(t *testing.T) {
 	s := newSides(t)
