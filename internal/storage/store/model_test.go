@@ -197,6 +197,9 @@ func (g *opSource) next(id cluster.UnitID) Op {
 		Version: Version(mix(g.count)), Head: cluster.Head{Epoch: cluster.Epoch(g.count / 50), Seq: g.count},
 		Writer: writers.Stamp{Generation: cluster.Generation(g.count/100 + g.Uint64N(3)), Seq: g.count, LowWater: g.count / 8 * 8, Mark: uint32(mix(g.count)), Shared: id%2 == 0},
 	}
+	if op.Writer.Generation%3 == 0 { // an earlier release's writer
+		op.Writer.Mark = 0
+	}
 	first, n := g.Span()
 	switch dice := g.IntN(100); {
 	case dice < 12: // large enough to be staged, if it finds holes
