@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // checkCaches finds connections that wrote from a cache which another's write had outdated before they were opened.
@@ -56,20 +57,34 @@ func (h *History) beingReleased(old *tenure, mount *Writer, write *Op) bool {
 		slices.ContainsFunc(h.Releases, func(r Span) bool { return r.Start < mount.Opened && write.Start < r.End && r.End != Never })
 }
 
-// passedOver reports whether a write landed in a unit that had already answered a mount, or on top of what the mount read or wrote.
+// passedOver reports whether a write landed in a unit that had already served a mount, or on top of what the mount read or wrote.
 func (h *History) passedOver(mount *Writer, write *Op) bool {
-	precedes := func(o *Op) bool {
-		return o.Value == Zeros || slices.ContainsFunc(h.Ops, func(p *Op) bool {
-			if p.Block != write.Block || !p.OK {
-				return false
-			}
-			return p.Write && p.Value == o.Value && p.End < write.Start || !p.Write && p.Value == write.Value && p.Start > o.End
-		})
-	}
 	return slices.ContainsFunc(h.Ops, func(o *Op) bool {
-		if o.By != mount && o.By.Mount != mount || !o.OK || o.Block/h.UnitBlocks != write.Block/h.UnitBlocks {
+		if o.By != mount && o.By.Mount != mount || o.Block/h.UnitBlocks != write.Block/h.UnitBlocks {
 			return false
 		}
-		return o.End < write.Start || o.Block == write.Block && o.Value != write.Value && precedes(o)
+		shown, served := h.firstShown(o), o.End
+		if o.Write {
+			served = shown
+		}
+		readLater := func(r *Op) bool {
+			return !r.Write && r.Block == write.Block && r.Value == write.Value && r.Start > served
+		}
+		return served < write.Start ||
+			o.Block == write.Block && o.Value != write.Value && (shown < write.Start || slices.ContainsFunc(h.Ops, readLater))
 	})
+}
+
+// firstShown returns when an answer first showed that a request's block had its value, or Never.
+func (h *History) firstShown(o *Op) time.Duration {
+	if o.Value == Zeros {
+		return 0
+	}
+	first := Never
+	for _, other := range h.Ops {
+		if other.OK && other.Block == o.Block && other.Value == o.Value {
+			first = min(first, other.End)
+		}
+	}
+	return first
 }

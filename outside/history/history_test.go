@@ -113,6 +113,12 @@ func TestPlantedHistoriesOfARelease(t *testing.T) {
 		"on top of a write that was given up": {during, 0, func(w cast) []*Op {
 			return []*Op{givenUp(w.old, 1, 1, 2), read(w.mount, 1, 11, 14), write(w.old, 2, 12, 13), read(w.mount, 2, 15, 16)}
 		}, "from a cache"},
+		"on top of the mount's unanswered write": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), givenUp(w.mount, 3, 11, 12), read(w.old, 3, 13, 14), write(w.old, 2, 15, 16)}
+		}, "from a cache"},
+		"on top of what only a read had shown": {during, 0, func(w cast) []*Op {
+			return []*Op{givenUp(w.old, 1, 1, 2), read(w.old, 1, 3, 4), read(w.mount, 1, 11, 14), write(w.old, 2, 12, 13)}
+		}, "from a cache"},
 		"a release that failed": {[]Span{{5, Never}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12)} }, "from a cache"},
 		"half of a write": {during, 0, func(w cast) []*Op {
 			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(1, givenUp(w.old, 2, 13, 14)), in(2, givenUp(w.old, 2, 13, 14)), in(2, read(w.mount, 2, 15, 16))}
