@@ -13,4 +13,3 @@ The client's next first write would have replaced it, but on a full volume the c
 **Test.** `sim` `TestAHandshakeThatWasGivenUpKeepsNoPlaceOnASharedVolume` fails without the fix. On real processes all now get in.
 
 **Cost.** One more entry in the log for each such handshake, which the gateway retries until there is a leader. Nothing makes that entry follow the registration: if it overtakes it, the place stays taken as before.
-Volumes that are not shared were left as they were, and not tested for this.

@@ -98,12 +98,12 @@ func (w *writer) registered(granted wire.Registered) {
 	}
 }
 
-// unanswered takes note that a registration may still commit. A plain connection would then keep one of a shared volume's
-// places, which nobody asks after, so the log must hear of its end. That names only its own token, and it has never written.
+// unanswered takes note that a registration may still commit. A plain connection would then keep one of a shared volume's places,
+// or count as a client with a cache, so the log must hear of its end. That names only its own token, and it has never written.
 func (w *writer) unanswered() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.listed = w.listed || w.volume.Shared && w.request.Plain
+	w.listed = w.listed || w.request.Plain
 }
 
 func (w *writer) identity() cluster.Writer {

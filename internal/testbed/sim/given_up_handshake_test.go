@@ -26,3 +26,48 @@ func TestAHandshakeThatWasGivenUpKeepsNoPlaceOnASharedVolume(t *testing.T) {
 		s.write(s.tagged(s.Dial("w2", "g1"), "b"), '2')
 	})
 }
+
+// The client never had an export, so it has no cache. Only its gateway knows that, until it restarts.
+func TestAHandshakeThatWasGivenUpDoesNotOutdateItsClient(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		s.hangLog(true)
+		if _, err := s.openExport(s.Dial("w2", "g1"), "v/b"); err == nil {
+			s.Fatal("a writer got in while the log hung")
+		}
+		s.hangLog(false)
+		time.Sleep(time.Minute)
+		s.restart("g1")
+		other := s.tagged(s.Dial("w1", "g2"), "a")
+		s.write(other, '1')
+		other.Disconnect(s.Context())
+		s.write(s.tagged(s.Dial("w2", "g1"), "b"), '2')
+	})
+}
+
+// The client has a cache from a connection that it lost, and the handshake of its return times out.
+func TestAHandshakeThatWasGivenUpClearsNoEarlierConnection(t *testing.T) {
+	for name, writesFirst := range map[string]bool{"outdated before": true, "outdated after": false} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, admin.NewVolume{}, func(s *story) {
+				s.tagged(s.Dial("w2", "g1"), "b").Close()
+				time.Sleep(5 * time.Second)
+				outdate := func() {
+					other := s.tagged(s.Dial("w1", "g2"), "a")
+					s.write(other, '1')
+					other.Disconnect(s.Context())
+				}
+				if writesFirst {
+					outdate()
+				}
+				s.hangLog(true)
+				_, _ = s.openExport(s.Dial("w2", "g1"), "v/b")
+				s.hangLog(false)
+				time.Sleep(time.Minute)
+				if !writesFirst {
+					outdate()
+				}
+				s.expectReadOnly(s.tagged(s.Dial("w2", "g1"), "b"))
+			})
+		})
+	}
+}
