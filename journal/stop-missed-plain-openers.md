@@ -17,3 +17,4 @@ A program that opened a device file of another name, as a container can, is stil
 **Test.** `packaging` `TestAStopUnmountsALoopDeviceOnTheVolume`, `TestAStopFlushesABusyLoopDeviceBeforeTheVolume`, `TestAVolumeIsInUseWhileAnythingHasItOpen` and `TestAStopLeavesAVolumeThatTookItsDeviceAlone`. The tester's script passes in a guest.
 
 **Cost.** Each stop reads the names of all open files. If a program or a loop device keeps the device open, the stop waits a minute and then reports failure, as for a busy mount.
+So does an idle loop device that `losetup` left set up, although its files were saved. A tester measured 129 s for that under emulation, where the stop had taken 5 s and lost the file.

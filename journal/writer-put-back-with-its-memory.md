@@ -1,6 +1,6 @@
 # A writer that was put back with its memory lost writes
 
-An independent tester (a model) saw by reading that a workstation which is put back to a snapshot of its memory uses its write numbers again, under one generation.
+**Found by** an independent tester (a model), who saw by reading that a workstation which is put back to a snapshot of its memory uses its write numbers again, under one generation.
 A developer then showed it with the package in an emulated guest: a write, `savevm`, a write, `loadvm`, and four more writes. All four were acknowledged, and the first read as zeros.
 A gateway numbers its plain clients' writes with the same code.
 

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 )
 
@@ -110,5 +112,42 @@ func TestAnOnlyCopyFailsNoWriteForAStaleCopyBehindANarrowPort(t *testing.T) {
 			})
 		}
 		writers.Wait()
+	})
+}
+
+// Most of its units were not written while the server was away, so those copies are current at once. No third server shows that its port is the slow one.
+func TestOneOfTwoServersReturnsBehindANarrowPortAndFailsNoWrite(t *testing.T) {
+	const volumes, depth = 4, 60
+	tellOn(t, Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}, admin.NewVolume{}, func(s *story) {
+		var clients []*nbdclient.Client
+		for i := range volumes {
+			name := fmt.Sprint("v", i)
+			_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: name, Size: depth << 20, UnitSize: 16 << 20})
+			s.must(err)
+			c, err := s.openExport(s.Dial("w1", "g1"), name+"/w1")
+			s.must(err)
+			clients = append(clients, c)
+		}
+		s.must(s.kill(s.b))
+		for _, c := range clients {
+			s.fill(c, 1, 1)
+		}
+		s.Net.Throttle(s.b, 1<<20)
+		s.must(s.Start(s.b))
+		time.Sleep(3 * time.Second)
+		var writers sync.WaitGroup
+		var failed atomic.Int64
+		for i := range int64(volumes * depth) {
+			writers.Go(func() {
+				time.Sleep(time.Duration(i/volumes) * 50 * time.Millisecond)
+				for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(3 * time.Second) {
+					if clients[i%volumes].Write(chunkOf(i), i/volumes<<20) != nil {
+						failed.Add(1)
+					}
+				}
+			})
+		}
+		writers.Wait()
+		known.Bug(s.T, known.Sometimes, failed.Load() > 0, fmt.Sprint(failed.Load(), " writes failed"))
 	})
 }
