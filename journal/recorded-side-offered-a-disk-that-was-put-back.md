@@ -6,8 +6,10 @@
 
 **Cause.** A later restore moved a better copy to the front of the record, but never a worse one to the back.
 
-**Fix.** The servers whose copies still have the recorded head come first.
+**Fix.** A restore takes a server out of the record if its copy is now behind the recorded head.
 
-**Test.** `placement` `TestAServerOfTheChosenSideThatWasPutBackIsOfferedLast`. The tester's script passes.
+**What failed.** The first fix only moved that server to the back. A second tester (a model) showed that it was still offered while the other was away, and when it was the only one named.
 
-**Cost.** None. Only the order of the offer changes.
+**Test.** `placement` `TestAServerOfTheChosenSideThatWasPutBackIsNotOffered`. On real processes `status` now offers the intact server, or says to bring it back.
+
+**Cost.** If the record named no other server, `status` prints no command, though a partner may have an older copy of that side. A disk that is put back with no further restore is [still only moved to the back](emptied-server-of-a-side-was-still-offered.md).

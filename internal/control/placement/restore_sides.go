@@ -184,6 +184,8 @@ func (r *restoration) offerReturned(u *Unit) {
 	offer := *u.Side
 	for _, c := range r.copies[u.ID] {
 		switch name := r.Name(c.server); {
+		case c.Head.Compare(offer.Head) < 0: // its disk may have been put back since the choice
+			offer.Servers = slices.DeleteFunc(slices.Clone(offer.Servers), func(listed string) bool { return listed == name })
 		case c.restored != offer.Restored || !c.offerable():
 		case c.Head.Compare(offer.Head) > 0:
 			offer.Servers, offer.Head = []string{name}, c.Head
@@ -191,15 +193,6 @@ func (r *restoration) offerReturned(u *Unit) {
 			offer.Servers = append(slices.Clip(offer.Servers), name)
 		}
 	}
-	var intact, others []string // a disk may have been put back since the choice
-	for _, name := range offer.Servers {
-		if slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return r.Name(c.server) == name && c.Head == offer.Head }) {
-			intact = append(intact, name)
-		} else {
-			others = append(others, name)
-		}
-	}
-	offer.Servers = append(intact, others...)
 	u.Side = &offer
 }
 

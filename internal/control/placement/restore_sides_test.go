@@ -237,7 +237,7 @@ func TestTheOnlyOneOfThreeSidesThatWroteIsOffered(t *testing.T) {
 }
 
 // Two servers have the writing side's copy. The first is put back to a snapshot before a fourth restore.
-func TestAServerOfTheChosenSideThatWasPutBackIsOfferedLast(t *testing.T) {
+func TestAServerOfTheChosenSideThatWasPutBackIsNotOffered(t *testing.T) {
 	s := newSides(t, "s1")
 	s.after["s3"].Catalog.Volumes = s.after["s1"].Catalog.Volumes
 	for i := range s.after["s1"].Holdings {
@@ -252,6 +252,9 @@ func TestAServerOfTheChosenSideThatWasPutBackIsOfferedLast(t *testing.T) {
 		s.after["s1"].Holdings[i].Head.Seq--
 	}
 	s.expectOffers("s3", "s3")
+	if side := s.Unit(s.units[0]).Side; !slices.Equal(side.Servers, []string{"s3"}) {
+		t.Errorf("while s3 is away, the offer would pass to the rest of %v", side.Servers)
+	}
 }
 
 // Nobody has written. The higher side lacked the second unit, and accepted an empty copy.
