@@ -26,9 +26,12 @@ The new scenario `guest-opens-during-a-release` plays the case in order. The old
 - Making the handshake wait for every unit was not built. It adds no safety, and one unit out of reach would keep the next writer from all the others.
 - Running releases back to back showed nothing in 36 runs. The window is a few milliseconds, so it needed the packet loss.
 - The first version still blamed 2 runs of 36. A write that spans two units can land in one and be refused in the other, and the check took both blocks to have landed.
-- A second reader (a model) agreed that the product was right, and planted four wrong histories that the old check caught and the first version passed. Three had overlapping requests on one block, and one hid behind a release that had failed. A third reader planted two more, with writes that were given up and then read. All six are caught again.
+- A second reader (a model) agreed that the product was right, and planted four wrong histories that the old check caught and the first version passed. Three had overlapping requests on one block, and one hid behind a release that had failed. A third reader planted two more, with writes that were given up and then read. A fourth compared both checks with a brute-force judge on random histories, and planted three more. All nine are caught again.
   It also planted a right history that is still blamed, with two releases inside one handshake. No scenario releases that quickly.
 - The build without fences on reads passed 12 runs of the random variant. Only the ordered scenario catches it.
+
+**Gaps that the old check had too.** Outside a guest's mount, it passes a given-up write that lands on its successor before any read has seen that one. It also passes a released claimant's first write, and a write that began before a release returned and landed after.
+The fourth reader found these, and they were left as they are.
 
 **Test.** `outside/history` `TestPlantedHistoriesOfARelease`, and the scenario above.
 

@@ -37,7 +37,7 @@ func (h *History) checkCaches(owners map[*Writer]*tenure) (faults []string) {
 				continue
 			}
 			at := slices.IndexFunc(theirs, func(o *Op) bool {
-				return o.Start > w.Mount.Opened && (!h.beingReleased(owners[other], w.Mount, o) || h.passedOver(w.Mount, o))
+				return o.Start > w.Mount.Opened && (!h.beingReleased(owners[other], w.Mount, o) || h.passedOver(w.Mount, o) || h.overtaken(o) || h.claimedBetween(other, w))
 			})
 			if at >= 0 {
 				faults = append(faults, fmt.Sprintf("%v came from a cache of %.3f s, which lacks %v", writes[0], w.Mount.Opened.Seconds(), theirs[at]))
@@ -53,8 +53,40 @@ func (h *History) checkCaches(owners map[*Writer]*tenure) (faults []string) {
 // The next writer may open the volume then, while units that have not answered it still take the old owner's writes.
 // A release that failed excuses nothing, since it has no end.
 func (h *History) beingReleased(old *tenure, mount *Writer, write *Op) bool {
-	return old != nil && old.claimed < mount.Opened &&
-		slices.ContainsFunc(h.Releases, func(r Span) bool { return r.Start < mount.Opened && write.Start < r.End && r.End != Never })
+	if old == nil || old.claimed >= mount.Opened {
+		return false
+	}
+	during := func(r Span) bool { return r.Start < mount.Opened && write.Start < r.End && r.End != Never }
+	outlasted := func(r Span) bool {
+		return old.claimed < r.Start && r.End < write.Start || during(r) && h.landedAfter(write, r.End)
+	}
+	return slices.ContainsFunc(h.Releases, during) && !slices.ContainsFunc(h.Releases, outlasted)
+}
+
+// claimedBetween reports whether a third writer claimed the volume after an old owner, and had not left when a later connection's mount began.
+func (h *History) claimedBetween(old, later *Writer) bool {
+	return slices.ContainsFunc(h.Claimants, func(c *Writer) bool {
+		return c != later.Mount && c.Mount != later.Mount && c.Asked > old.Opened && c.Opened < later.Opened && c.Goodbye > later.Mount.Opened
+	})
+}
+
+// landedAfter reports whether a block had other data after some time, and a write's later still.
+func (h *History) landedAfter(write *Op, at time.Duration) bool {
+	return slices.ContainsFunc(h.Ops, func(o *Op) bool {
+		return o.OK && o.Block == write.Block && o.Value != write.Value && o.Start > at && h.readAfter(write, o.End)
+	})
+}
+
+// readAfter reports whether a read that began after some time returned a write's data.
+func (h *History) readAfter(write *Op, at time.Duration) bool {
+	return slices.ContainsFunc(h.Ops, func(r *Op) bool { return !r.Write && r.Block == write.Block && r.Value == write.Value && r.Start > at })
+}
+
+// overtaken reports whether a write that its client had given up landed on top of this one.
+func (h *History) overtaken(write *Op) bool {
+	return write.OK && slices.ContainsFunc(h.Ops, func(o *Op) bool {
+		return o.Write && !o.OK && o.By.Client == write.By.Client && o.Block == write.Block && o.End < write.Start && h.readAfter(o, write.End)
+	})
 }
 
 // passedOver reports whether a write landed in a unit that had already served a mount, or on top of what the mount read or wrote.
@@ -67,11 +99,8 @@ func (h *History) passedOver(mount *Writer, write *Op) bool {
 		if o.Write {
 			served = shown
 		}
-		readLater := func(r *Op) bool {
-			return !r.Write && r.Block == write.Block && r.Value == write.Value && r.Start > served
-		}
 		return served < write.Start ||
-			o.Block == write.Block && o.Value != write.Value && (shown < write.Start || slices.ContainsFunc(h.Ops, readLater))
+			o.Block == write.Block && o.Value != write.Value && (shown < write.Start || h.readAfter(write, served))
 	})
 }
 

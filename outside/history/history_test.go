@@ -119,6 +119,13 @@ func TestPlantedHistoriesOfARelease(t *testing.T) {
 		"on top of what only a read had shown": {during, 0, func(w cast) []*Op {
 			return []*Op{givenUp(w.old, 1, 1, 2), read(w.old, 1, 3, 4), read(w.mount, 1, 11, 14), write(w.old, 2, 12, 13)}
 		}, "from a cache"},
+		"a claimant that an earlier release ended": {[]Span{{2, 3}, {5, 20}}, 1, func(w cast) []*Op { return []*Op{write(w.old, 1, 11, 12)} }, "from a cache"},
+		"one that lands after the release": {during, 0, func(w cast) []*Op {
+			return []*Op{write(w.old, 1, 1, 2), givenUp(w.old, 2, 11, 12), read(w.old, 1, 21, 22), read(w.old, 2, 23, 24)}
+		}, "from a cache"},
+		"one that an earlier write lands on": {during, 0, func(w cast) []*Op {
+			return []*Op{givenUp(w.old, 1, 1, 2), write(w.old, 2, 11, 14), read(w.mount, 2, 12, 15), read(w.old, 1, 16, 17)}
+		}, "from a cache"},
 		"a release that failed": {[]Span{{5, Never}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12)} }, "from a cache"},
 		"half of a write": {during, 0, func(w cast) []*Op {
 			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(1, givenUp(w.old, 2, 13, 14)), in(2, givenUp(w.old, 2, 13, 14)), in(2, read(w.mount, 2, 15, 16))}
@@ -151,6 +158,15 @@ func TestPlantedHistoriesOfARelease(t *testing.T) {
 		if got := strings.Join(h.Check(), "\n"); (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+func TestAReleaseExcusesNoCacheThatAThirdClaimHasOutdated(t *testing.T) {
+	old, mount, third, back := writer("old", "A", 0, Never), writer("mount", "B", 10, Never), writer("third", "C", 14, Never), writer("back", "B", 30, Never)
+	third.Asked, back.Mount = 13, mount
+	h := History{UnitBlocks: 2, Releases: []Span{{5, 20}}, Claimants: []*Writer{third}, Ops: []*Op{write(old, 1, 1, 2), write(old, 2, 11, 12), write(back, 3, 31, 32)}}
+	if got := strings.Join(h.Check(), "\n"); !strings.Contains(got, "from a cache") {
+		t.Errorf("got %q", got)
 	}
 }
 
