@@ -13,7 +13,7 @@ It had a twin, found by reading. The check ordered owners by the ends of their h
 
 **Fix.** The rules are as before, with two narrow exceptions.
 
-- An earlier owner's write outdates no cache if one release was under way from before that mount until the write, the unit had not answered the mount, and the write did not land on top of what the mount read or wrote.
+- An earlier owner's write outdates no cache if one release was under way from before that mount until the write, the unit had not answered the mount, and the write did not land on top of what the mount read or wrote. It must not have outlasted a release, and no third writer may have claimed the volume.
 - If another writer opened the volume within a claimant's handshake and during a release, the claimant may count as the earlier of the two.
 
 The check is also stricter in one way. A release that failed with "nothing was done" used to count as under way for ever, which excused every later change of owner.
@@ -31,7 +31,8 @@ The new scenario `guest-opens-during-a-release` plays the case in order. The old
 - The build without fences on reads passed 12 runs of the random variant. Only the ordered scenario catches it.
 
 **Gaps that the old check had too.** Outside a guest's mount, it passes a given-up write that lands on its successor before any read has seen that one. It also passes a released claimant's first write, and a write that began before a release returned and landed after.
-The fourth reader found these, and they were left as they are.
+The fourth reader found these, and they were left as they are. So the new check is not as strict in every case: the old rule caught some such histories by accident, as it blamed every write during a release.
+Of 100,000 random histories around a release, the reader's judge found 41,950 impossible. The old check blames 34,728 of those, and the new one 34,226. Of the 58,050 possible ones, the old check blames 10,940 and the new one 896.
 
 **Test.** `outside/history` `TestPlantedHistoriesOfARelease`, and the scenario above.
 
