@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/known"
 )
 
 // A shared volume has 4,096 places for writers. If this was the last, its client could not come back.
@@ -70,4 +71,24 @@ func TestAHandshakeThatWasGivenUpClearsNoEarlierConnection(t *testing.T) {
 			})
 		})
 	}
+}
+
+// On attach's socket, such a client is a guest and not a plain connection.
+func TestAGuestsHandshakeThatWasGivenUpDoesNotOutdateIt(t *testing.T) {
+	tell(t, admin.NewVolume{}, func(s *story) {
+		dial, detach := s.socket("w1")
+		s.hangLog(true)
+		if _, err := s.openExport(dial, "v/guest/own"); err == nil {
+			s.Fatal("a writer got in while the log hung")
+		}
+		s.hangLog(false)
+		time.Sleep(time.Minute)
+		detach()
+		dial, detach = s.socket("w1")
+		defer detach()
+		other := s.connect("w2", "g2")
+		s.write(other, '1')
+		other.Disconnect(s.Context())
+		known.Bug(s, known.Sometimes, s.openToOwn(dial).Info().ReadOnly, "a guest that never had an export is outdated")
+	})
 }
