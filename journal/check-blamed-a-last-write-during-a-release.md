@@ -32,7 +32,7 @@ The new scenario `guest-opens-during-a-release` plays the case in order. The old
 
 **Gaps that the old check had too.** Outside a guest's mount, it passes a given-up write that lands on its successor before any read has seen that one. It also passes a released claimant's first write, and a write that began before a release returned and landed after.
 The fourth reader found these, and they were left as they are. So the new check is not as strict in every case: the old rule caught some such histories by accident, as it blamed every write during a release.
-Of 100,000 random histories around a release, the reader's judge found 41,950 impossible. The old check blames 34,728 of those, and the new one 34,226. Of the 58,050 possible ones, the old check blames 10,940 and the new one 896.
+Of 100,000 random histories around a release, the reader's judge found 41,950 impossible. The old check blames 34,728 of those, and the new one 34,225. Of the 58,050 possible ones, the old check blames 10,940 and the new one 838.
 
 **Test.** `outside/history` `TestPlantedHistoriesOfARelease`, and the scenario above.
 

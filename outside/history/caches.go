@@ -56,9 +56,13 @@ func (h *History) beingReleased(old *tenure, mount *Writer, write *Op) bool {
 	if old == nil || old.claimed >= mount.Opened {
 		return false
 	}
+	owned := old.owned // a first write may still have been waiting when a release found no owner
+	if slices.Contains(h.Claimants, old.Writer) {
+		owned = old.claimed
+	}
 	during := func(r Span) bool { return r.Start < mount.Opened && write.Start < r.End && r.End != Never }
 	outlasted := func(r Span) bool {
-		return old.claimed < r.Start && r.End < write.Start || during(r) && h.landedAfter(write, r.End)
+		return owned < r.Start && r.End < write.Start || during(r) && h.landedAfter(write, r.End)
 	}
 	return slices.ContainsFunc(h.Releases, during) && !slices.ContainsFunc(h.Releases, outlasted)
 }
@@ -66,7 +70,10 @@ func (h *History) beingReleased(old *tenure, mount *Writer, write *Op) bool {
 // claimedBetween reports whether a third writer claimed the volume after an old owner, and had not left when a later connection's mount began.
 func (h *History) claimedBetween(old, later *Writer) bool {
 	return slices.ContainsFunc(h.Claimants, func(c *Writer) bool {
-		return c != later.Mount && c.Mount != later.Mount && c.Asked > old.Opened && c.Opened < later.Opened && c.Goodbye > later.Mount.Opened
+		left := func(d *Writer) bool {
+			return d.Identity == c.Identity && d.Opened >= c.Opened && d.Goodbye < later.Mount.Opened
+		}
+		return c != later.Mount && c.Mount != later.Mount && c.Asked > old.Opened && c.Opened < later.Opened && !slices.ContainsFunc(h.Claimants, left)
 	})
 }
 

@@ -126,7 +126,8 @@ func TestPlantedHistoriesOfARelease(t *testing.T) {
 		"one that an earlier write lands on": {during, 0, func(w cast) []*Op {
 			return []*Op{givenUp(w.old, 1, 1, 2), write(w.old, 2, 11, 14), read(w.mount, 2, 12, 15), read(w.old, 1, 16, 17)}
 		}, "from a cache"},
-		"a release that failed": {[]Span{{5, Never}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12)} }, "from a cache"},
+		"after a release that found no owner": {[]Span{{2, 3}, {5, 20}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 4), write(w.old, 2, 11, 12)} }, ""},
+		"a release that failed":               {[]Span{{5, Never}}, 0, func(w cast) []*Op { return []*Op{write(w.old, 1, 1, 2), write(w.old, 2, 11, 12)} }, "from a cache"},
 		"half of a write": {during, 0, func(w cast) []*Op {
 			return []*Op{write(w.old, 1, 1, 2), read(w.mount, 1, 11, 12), in(1, givenUp(w.old, 2, 13, 14)), in(2, givenUp(w.old, 2, 13, 14)), in(2, read(w.mount, 2, 15, 16))}
 		}, ""},

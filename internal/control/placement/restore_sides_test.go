@@ -257,6 +257,20 @@ func TestAServerOfTheChosenSideThatWasPutBackIsNotOffered(t *testing.T) {
 	}
 }
 
+// The side's only server has an old disk during a fourth restore, and its right one during a fifth.
+func TestTheRightDiskOfTheChosenSideIsOfferedWhenItReturns(t *testing.T) {
+	s := newSides(t, "s1")
+	if got := s.offers(); got[0] != "s1" {
+		t.Fatalf("the offers are %v", got)
+	}
+	s.saveCatalogs("s1", "s2", "s3", "s4")
+	s.after["s1"].Holdings[0].Head.Seq--
+	s.offers()
+	s.saveCatalogs("s1", "s2", "s3", "s4")
+	s.after["s1"].Holdings[0].Head.Seq++
+	known.Bug(t, known.Always, s.offers()[0] == "", "nothing is offered")
+}
+
 // Nobody has written. The higher side lacked the second unit, and accepted an empty copy.
 func TestASidesEmptyCopyIsNotOfferedOverTheOthersWholeOne(t *testing.T) {
 	s := newSides(t)
