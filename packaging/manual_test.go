@@ -16,7 +16,7 @@ var (
 	notInAnchor  = regexp.MustCompile(`[^\p{L}\p{N} _-]`)
 	markdownLink = regexp.MustCompile(`\]\(([^):]+)\)`)
 	// Messages, comments, alerts and units name pages from the repository's root.
-	namedPage = regexp.MustCompile(`\b(?:docs|journal)/[a-z-]+\.md(?:#[\w-]+)?`)
+	namedPage = regexp.MustCompile(`\b(?:docs|journal)/[\w/-]+\.md(?:#[\w-]+)?`)
 	namedTest = regexp.MustCompile("`(Test\\w+)`")
 )
 

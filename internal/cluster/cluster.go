@@ -109,7 +109,7 @@ type Volume struct {
 	Size     int64
 	UnitSize int64 // a multiple of BlockSize; never changes once it is known
 	// Shared lets several clients write at once. It is off because two mounts of an ordinary file system destroy it
-	// (journal/owners.md). Turn it on for live migration or a cluster file system. It is not for speed, and no gain was measured.
+	// (journal/design/owners.md). Turn it on for live migration or a cluster file system. It is not for speed, and no gain was measured.
 	Shared bool
 	// SharedAt is the fence's horizon as of the last change of Shared, or swap of data. A process behind an attach may not write from a cache older than that.
 	SharedAt Generation `cbor:",omitempty"`

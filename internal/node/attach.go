@@ -40,7 +40,7 @@ type AttachOptions struct {
 	// Deadline, if set, replaces the cluster's for this workstation's requests.
 	Deadline time.Duration
 	// Wait makes it keep trying to start while no gateway answers. Without it, a workstation that booted before the cluster gave up
-	// after 15 s and never mounted (journal/workstation-units.md). It is off so that a wrong address in a shell is an error, not a
+	// after 15 s and never mounted (journal/design/workstation-units.md). It is off so that a wrong address in a shell is an error, not a
 	// hang. Turn it on for whatever starts at boot, as the package's unit does.
 	Wait bool
 	Log  *slog.Logger

@@ -22,7 +22,7 @@ const MinCapacity = 512 << 20
 
 // ScratchVariable lists, as PATH does, folders whose file systems hold nothing of value, and so may be of any kind.
 // It lets a trial run on whatever disk there is, and gains no speed. It is empty because those file systems have lost synced
-// writes (journal/unfit-file-systems.md). Set it only for data that you can lose, as a lab does.
+// writes (journal/bugs/store/unfit-file-systems.md). Set it only for data that you can lose, as a lab does.
 const ScratchVariable = "CAUSEWAY_SCRATCH"
 
 const minMemory = 64 << 20
@@ -58,7 +58,7 @@ type NBD struct {
 	Listen string `toml:"listen"`
 	// TLS encrypts clients' traffic, and names each client by its credential. It is off because the default port is
 	// on loopback, and every client would need a credential. Turn it on for any network that you do not trust.
-	// What it costs a client was not measured; journal/cpu-per-request.md has what TLS costs between nodes.
+	// What it costs a client was not measured; journal/design/cpu-per-request.md has what TLS costs between nodes.
 	TLS   bool     `toml:"tls,omitempty"`
 	Allow []string `toml:"allow,omitempty"`
 }
@@ -68,7 +68,7 @@ type Health struct {
 	// Listen gives a balancer and Prometheus something to ask. It is off because the port has no access control. Turn it
 	// on in any real cluster, on a private address. It has no gain to measure, and no entry in the journal.
 	Listen string `toml:"listen"`
-	// Pprof serves Go's profiles, which found the savings in journal/cpu-per-request.md. By itself it gains nothing. It is
+	// Pprof serves Go's profiles, which found the savings in journal/design/cpu-per-request.md. By itself it gains nothing. It is
 	// off because any user of the machine could then profile the node, and slow it. Turn it on while you look into CPU or memory.
 	Pprof bool `toml:"pprof,omitempty"`
 }

@@ -108,12 +108,12 @@ type Standing struct {
 type Switches struct {
 	// Maintenance spares the rebuilds that planned reboots would start, and MovesPaused spares the network all moves. Both leave
 	// units on one copy for longer, so turn them on only while the work lasts. What they save was not measured; the brakes that
-	// work without them are in journal/cascading-moves.md.
+	// work without them are in journal/design/cascading-moves.md.
 	Maintenance, MovesPaused bool
-	// Rebalancing left every server within 10% of the mean, by moving 1.3 times the bytes above it (journal/stalled-copies.md).
+	// Rebalancing left every server within 10% of the mean, by moving 1.3 times the bytes above it (journal/design/stalled-copies.md).
 	// It is off because those moves mend nothing. Turn it on after adding servers; it goes off by itself.
 	Rebalancing bool
-	// ApprovedRacks may evacuate, beyond the brakes. With 4 of 12 servers dead, nothing moves until then (journal/cascading-moves.md).
+	// ApprovedRacks may evacuate, beyond the brakes. With 4 of 12 servers dead, nothing moves until then (journal/design/cascading-moves.md).
 	// None is approved, since a rack that is only cut off would move for nothing. Approve one that will not come back.
 	ApprovedRacks []string
 }

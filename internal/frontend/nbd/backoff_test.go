@@ -67,7 +67,7 @@ func (p *tcpPair) await(what string, done func(*unix.TCPInfo) bool) (info *unix.
 	return nil
 }
 
-// TCP_RTO_MAX_MS, which links set, is no safe cure: see journal/nbd-back-off.md.
+// TCP_RTO_MAX_MS, which links set, is no safe cure: see journal/bugs/overload/nbd-back-off.md.
 func TestALostReplyIsSentAgainEverySecond(t *testing.T) {
 	t.Parallel()
 	p := newTCPPair(t)

@@ -1,5 +1,5 @@
 // Package known marks the checks that are expected to fail, because their bugs are still open.
-// Each has an entry under "Known issues" in the README.
+// Each has an entry in docs/known-issues.md.
 //
 // Only the one check is excused. Whatever else goes wrong in its test fails that test as usual.
 package known
@@ -25,6 +25,6 @@ func Bug(t testing.TB, chance Chance, shown bool, how string) {
 	case chance == Sometimes:
 		t.Log("the known bug did not show in this run:", how)
 	default:
-		t.Errorf("a known bug did not show: %s\nIf it is fixed, make this an ordinary check, and take it out of the README's known issues.", how)
+		t.Errorf("a known bug did not show: %s\nIf it is fixed, make this an ordinary check, and take it out of docs/known-issues.md.", how)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // This is one cause of a fleet's collapse when it is short of CPU: the nodes ask one another for
-// routes round those that are only late, which makes more of them late. See journal/starved-fleet.md.
+// routes round those that are only late, which makes more of them late. See journal/bugs/overload/starved-fleet.md.
 func TestSurveysYieldInAStarvedFleet(t *testing.T) {
 	const gateways, lasting, trip = 120, 20 * time.Second, 200 * time.Millisecond
 	const fleetBudget = 1500 // queries a second, which surveys keep to while no call waits
