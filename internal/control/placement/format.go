@@ -8,9 +8,9 @@ import (
 
 // Format is the version of the commands and snapshots that are written. Earlier
 // ones are read as they are: 2 added gaps and Overtake, 3 owners and the trash,
-// 4 tags, outdated clients and the rule that a move keeps the last good copy, and
-// 5 the rules that txn.before(5) guards.
-const Format = 5
+// 4 tags, outdated clients and the rule that a move keeps the last good copy,
+// 5 the rules that txn.before(5) guards, and 6 those that replaced the files named format5_*.go.
+const Format = 6
 
 // before reports whether the entry is older than a format.
 //
@@ -19,13 +19,19 @@ const Format = 5
 // already covers the entry would lack that. So every new rule, and every new field, is guarded by this.
 func (t *txn) before(format byte) bool { return t.cmd.format != 0 && t.cmd.format < format }
 
-// upgrade brings the state of an earlier release up to date. It runs at the first entry of the
-// current format, and not when a snapshot is read, so that all managers do it at the same point of the log.
+// upgrade brings the state of an earlier release up to date. Each step runs at the first entry of its format or a
+// later one, and not when a snapshot is read, so that all managers do it at the same point of the log.
 func (t *txn) upgrade() {
-	if t.before(Format) || t.p.Format == Format {
-		return
+	if t.p.Format < 5 && !t.before(5) {
+		t.p.Format = 5
+		t.upgradeTo5()
 	}
-	t.p.Format = Format
+	if t.p.Format < 6 && !t.before(6) {
+		t.p.Format = 6
+	}
+}
+
+func (t *txn) upgradeTo5() {
 	t.respellSerials()
 	t.listSharers()
 	t.markUntagged()

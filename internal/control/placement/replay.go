@@ -26,10 +26,13 @@ type Outcome struct {
 // keptOutcomes bounds how far back an entry's Outcome can be checked.
 const keptOutcomes = 4096
 
+// faithfulFormat is the first whose release changed no rule for older entries.
+const faithfulFormat = 5
+
 // Replay applies a log's entries to a State, and notices if they come to something else than on the leader.
 type Replay struct {
 	state *State
-	// lastRelease is the newest of the earlier formats that the log holds.
+	// lastRelease is the newest format below faithfulFormat that the log holds.
 	lastRelease byte
 	outcomes    []Outcome // in order, and never empty
 }
@@ -53,7 +56,7 @@ func (r *Replay) Restore(index uint64, snapshot []byte) error {
 
 // Foresee takes note of an entry that is yet to be applied.
 func (r *Replay) Foresee(entry []byte) {
-	if len(entry) > 0 && entry[0] < Format {
+	if len(entry) > 0 && entry[0] < faithfulFormat {
 		r.lastRelease = max(r.lastRelease, entry[0])
 	}
 }

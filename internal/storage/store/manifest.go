@@ -17,8 +17,9 @@ const (
 	manifestMagic = "causeway store\n\x00"
 	// FormatVersion is the version of every file in a store's folder. Version 2 added
 	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
-	// of a lost block and the checksums of missing ones. An older store is raised when it is opened.
-	FormatVersion = 3
+	// of a lost block and the checksums of missing ones. Version 4 is laid out alike.
+	// An older store is raised when it is opened.
+	FormatVersion = 4
 
 	indexPrefix = "index-"
 	// An index file is frames: a length, a checksum that goes on from the last frame's, and whole items.

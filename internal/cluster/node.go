@@ -1,0 +1,53 @@
+package cluster
+
+// Role is what a certificate entitles its holder to do.
+type Role string
+
+// The roles. A client is a workstation; an admin is an operator.
+const (
+	Manager Role = "manager"
+	Server  Role = "server"
+	Gateway Role = "gateway"
+	Client  Role = "client"
+	Admin   Role = "admin"
+)
+
+// Identity is what a certificate proves.
+type Identity struct {
+	Name string
+	Role Role
+}
+
+// Address says where a node listens for links.
+type Address struct {
+	Identity
+	Rack string // servers only
+	Addr string // host:port
+}
+
+// Node is the log's record of a server or gateway.
+type Node struct {
+	Address
+	ID NodeID
+	// Joined is the epoch at which the node's running process joined. The log
+	// takes a server's requests only from that process.
+	Joined Epoch
+	// Boot is that process.
+	Boot Nonce
+	// Down is set while a committed verdict says that nobody reaches the node.
+	Down bool
+	// Slow is set while a committed verdict says that the server is far slower than its partners.
+	Slow bool `cbor:",omitempty"`
+	// Failed is set from a server's report that its disk has stopped, until it next joins.
+	Failed bool
+	// Fenced is the epoch that fenced this gateway, or zero. Servers refuse a
+	// fenced gateway, and it hands its clients' requests to another.
+	Fenced Epoch
+	// Draining is set by an operator: a server gives up its units, and a
+	// gateway fails its health check and takes no new clients.
+	Draining bool
+	// Avoid lists the servers that this gateway must reach by a detour.
+	Avoid []NodeID
+	// Removed nodes keep their ID and take no further part.
+	Removed bool
+}

@@ -1,0 +1,74 @@
+package cluster
+
+// Volume is one NBD export.
+type Volume struct {
+	ID       VolumeID
+	Name     string
+	Size     int64
+	UnitSize int64 // a multiple of BlockSize; never changes once it is known
+	// Shared lets several clients write at once. It is off because two mounts of an ordinary file system destroy it
+	// (journal/design/owners.md). Turn it on for live migration or a cluster file system. It is not for speed, and no gain was measured.
+	Shared bool
+	// SharedAt is the fence's horizon as of the last change of Shared, or swap of data. A process behind an attach may not write from a cache older than that.
+	SharedAt Generation `cbor:",omitempty"`
+	// Readers and Writers hold certificate names and networks (CIDR) that may
+	// use the volume. With both empty, every admitted client may write.
+	Readers, Writers []string
+	// SizesUnknown is set on a volume that a restore found on disks which do not
+	// describe it. It stays closed until an operator has stated Size and UnitSize.
+	SizesUnknown bool `cbor:",omitempty"`
+	// Swapped is the last epoch in which an operator replaced some of its data with a copy that was set aside.
+	Swapped Epoch `cbor:",omitempty"`
+}
+
+// Description is what a server keeps on disk about a volume.
+type Description struct {
+	Volume
+	InTrash bool     `cbor:",omitempty"`
+	Owner   *Writer  `cbor:",omitempty"`
+	Barred  []string `cbor:",omitempty"`
+	// Trashed is the epoch that put it in the trash, and TrashedAt the time of day in Unix nanoseconds.
+	Trashed   Epoch `cbor:",omitempty"`
+	TrashedAt int64 `cbor:",omitempty"`
+	// LastWriter is the last owner's identity. A unit that knows a generation above Accounted has had a later writer.
+	LastWriter string     `cbor:",omitempty"`
+	Accounted  Generation `cbor:",omitempty"`
+	// GuestsOnly means that an earlier restore has left the volume to LastWriter's guests, and not to its other clients.
+	GuestsOnly bool    `cbor:",omitempty"`
+	Dates      Dates   `cbor:",omitzero"`
+	Clients    Clients `cbor:",omitzero"`
+	Series     Series  `cbor:",omitempty"`
+}
+
+// Clients is what a restore must know of a volume's plain clients and guests, besides its last writer.
+type Clients struct {
+	// Listed has a shared volume's outdated clients, and the guests that have taken their places.
+	// Of any other volume it has the guests. Complete means that none is missing, but for outdated ones that an earlier restore did not know.
+	Listed   []Remembered `cbor:",omitempty"`
+	Complete bool         `cbor:",omitempty"`
+	// Restricted means that a restore has left a shared volume only to the identities in Vouched.
+	Restricted bool     `cbor:",omitempty"`
+	Vouched    []string `cbor:",omitempty"`
+	// Released is the last generation from which an attach's socket may then not go on either.
+	Released Generation `cbor:",omitempty"`
+}
+
+// Remembered is a client that may return with its cache, as the log lists it.
+type Remembered struct {
+	Identity    string
+	Start, Boot Nonce `cbor:",omitempty"`
+	Generation  Generation
+	// Volume is the one that it opened. Outdated means that another has written there since, and Replaced says that of a later one of its name.
+	Volume          VolumeID
+	Outdated        bool     `cbor:",omitempty"`
+	Replaced        VolumeID `cbor:",omitempty"`
+	Guest, Untagged bool     `cbor:",omitempty"`
+}
+
+// Units returns how many units the volume has.
+func (v *Volume) Units() int {
+	if v.Size == 0 { // only its ID is known
+		return 0
+	}
+	return int((v.Size + v.UnitSize - 1) / v.UnitSize)
+}

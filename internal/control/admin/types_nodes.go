@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"causeway/internal/cluster"
+)
+
+// Node is a server or gateway.
+type Node struct {
+	Name string       `json:"name"`
+	Role cluster.Role `json:"role"`
+	Rack string       `json:"rack,omitempty"`
+	Addr string       `json:"addr"`
+	// State is "up", or a comma list of: down, silent, fenced, disk-failed,
+	// disk-hung, slow, full, draining, maintenance.
+	State     string `json:"state"`
+	Reporting bool   `json:"reporting"`
+	Draining  bool   `json:"draining"`
+	// Copies counts the units that a server holds, moves' targets too.
+	Copies    int   `json:"copies"`
+	Primaries int   `json:"primaries"`
+	Used      int64 `json:"used_bytes"`
+	Capacity  int64 `json:"capacity_bytes"`
+	Clients   int   `json:"clients"`
+	// LastClients is Clients as of its last report, however old.
+	LastClients int `json:"last_clients"`
+	// Spares counts the only copies that have moved off a server, and that it keeps until their units have two again.
+	Spares int `json:"spares"`
+	// Aside counts the copies that are set aside on a server, other than spares.
+	Aside int `json:"aside,omitempty"`
+	// Undecided counts those of them that keep the server from being removed.
+	Undecided int `json:"undecided,omitempty"`
+	// KeptFiles is set if a server had kept-* files at its last report.
+	KeptFiles bool `json:"kept_files,omitempty"`
+	// GivenUp is set from a give-up until the server reports that it has no copy left, or its disk is declared lost.
+	GivenUp bool `json:"given_up,omitempty"`
+}
+
+// Matrix is the state of every direct link between a server and a gateway.
+type Matrix struct {
+	// Servers are sorted by rack, then by name, with numbers in their order.
+	Servers  []MatrixNode `json:"servers"`
+	Gateways []MatrixNode `json:"gateways"`
+	// Rows has a string for each server, with a letter for each gateway:
+	// '.' up, 'X' cut, '~' impaired, '?' unknown.
+	Rows       []string `json:"rows"`
+	Stale      bool     `json:"stale"`
+	Rebuilding bool     `json:"rebuilding"`
+}
+
+// MatrixNode labels a row or a column.
+type MatrixNode struct {
+	Name      string `json:"name"`
+	Rack      string `json:"rack,omitempty"`
+	Reporting bool   `json:"reporting"`
+}

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"causeway/internal/cluster"
+)
+
+// Unit says where one unit lives.
+type Unit struct {
+	Volume string        `json:"volume"`
+	Index  int           `json:"index"`
+	Epoch  cluster.Epoch `json:"epoch"`
+	// Copies has the primary first. It includes a stale holder, but not MovingTo.
+	Copies   []string `json:"copies"`
+	Degraded bool     `json:"degraded"`
+	Lost     bool     `json:"lost,omitempty"`
+	// Incomplete is set once a copy that lacked data has been accepted. Aside names the servers whose copies were passed over.
+	Incomplete bool     `json:"incomplete,omitempty"`
+	Aside      []string `json:"aside,omitempty"`
+	MovingTo   string   `json:"moving_to,omitempty"`
+	// Leaving is the one of Copies that MovingTo will replace.
+	Leaving string `json:"leaving,omitempty"`
+	Paused  bool   `json:"paused,omitempty"`
+	// Unavailable and Unknown say how UnitCounts counts the unit now. A decision's changes leave them out.
+	Unavailable bool `json:"unavailable,omitempty"`
+	Unknown     bool `json:"unknown,omitempty"`
+}
+
+// Volume is one NBD export.
+type Volume struct {
+	ID       cluster.VolumeID `json:"id"`
+	Name     string           `json:"name"`
+	Size     int64            `json:"size"`
+	UnitSize int64            `json:"unit_size"`
+	Shared   bool             `json:"shared"`
+	Readers  []string         `json:"readers"`
+	Writers  []string         `json:"writers"`
+	Units    UnitCounts       `json:"units"`
+	Ownership
+}
+
+// NewVolume describes a volume to create. A UnitSize of zero takes the default.
+type NewVolume struct {
+	Name     string   `json:"name"`
+	Size     int64    `json:"size"`
+	UnitSize int64    `json:"unit_size"`
+	Shared   bool     `json:"shared"`
+	Readers  []string `json:"readers"`
+	Writers  []string `json:"writers"`
+}
