@@ -7,7 +7,7 @@
 **Cause.** `nbd-device` knew only what `lsblk` lists, and exclusive claims. A loop device and an ordinary open are neither.
 
 **Fix.** A stop unmounts and flushes loop devices before what they lie on. A device is in use while a loop device or a process has it, or a partition of it, open. udev does not count, or its probes would make a hand-over refuse by chance.
-A program that opened a device file of another name, as a container can, is still not seen unless it mounts it. Comparing device numbers takes a `stat` of every open file, which can hang on a network file system.
+Device files of another name came [later](stop-missed-another-name.md).
 
 **Twins, by the tester's reading.** Each was then shown with stand-ins for the system's programs, and not in a guest.
 
