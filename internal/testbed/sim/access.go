@@ -29,11 +29,11 @@ func (c *Cluster) Server(name string) *server.Server {
 	return nil
 }
 
-func (c *Cluster) runningManagers() (running []process) {
+func (c *Cluster) RunningManagers() (running []Process) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, a := range c.managers {
-		if p := c.nodes[a.Name].running; p != nil && p.manager != nil {
+	for _, a := range c.Managers {
+		if p := c.nodes[a.Name].running; p != nil && p.Manager != nil {
 			running = append(running, *p)
 		}
 	}
@@ -43,8 +43,8 @@ func (c *Cluster) runningManagers() (running []process) {
 // Admin returns a client of the managers that are running now.
 func (c *Cluster) Admin() *admin.Client {
 	var endpoints []admin.Endpoint
-	for _, p := range c.runningManagers() {
-		endpoints = append(endpoints, p.service)
+	for _, p := range c.RunningManagers() {
+		endpoints = append(endpoints, p.Service)
 	}
 	return admin.NewClient(endpoints...)
 }
@@ -54,10 +54,10 @@ func (c *Cluster) Admin() *admin.Client {
 func (c *Cluster) View(f func(*placement.State)) bool {
 	var newest *manager.Manager
 	var epoch cluster.Epoch
-	for _, p := range c.runningManagers() {
-		p.manager.View(func(s *placement.State) {
+	for _, p := range c.RunningManagers() {
+		p.Manager.View(func(s *placement.State) {
 			if s.Epoch() > epoch {
-				newest, epoch = p.manager, s.Epoch()
+				newest, epoch = p.Manager, s.Epoch()
 			}
 		})
 	}
@@ -69,11 +69,11 @@ func (c *Cluster) View(f func(*placement.State)) bool {
 
 // Leader returns the name of a manager that believes that it leads, or "".
 func (c *Cluster) Leader() string {
-	for _, a := range c.managers {
+	for _, a := range c.Managers {
 		c.mu.Lock()
 		var m *manager.Manager
 		if p := c.nodes[a.Name].running; p != nil {
-			m = p.manager
+			m = p.Manager
 		}
 		c.mu.Unlock()
 		if m != nil && m.Status().Leader == a.Name {
@@ -91,25 +91,25 @@ func (c *Cluster) Dial(workstation, gateway string) load.Dialer {
 // Attach runs `causeway attach` on a workstation until ctx ends, and returns a way to its socket.
 // A name like "w1+b" is a second attach with the credential of w1.
 func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
-	return c.attachWith(ctx, workstation, volume, 0, c.log.With("node", workstation))
+	return c.attachWith(ctx, workstation, volume, 0, c.Logger.With("node", workstation))
 }
 
 func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, deadline time.Duration, log *slog.Logger) (load.Dialer, error) {
 	host := c.Net.Host(workstation)
 	identity, _, _ := strings.Cut(workstation, "+")
-	links := c.link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
-	tokens := gateway.TokenFile{FS: c.tokens, Name: workstation + "." + volume, Path: "the token file"}
+	links := c.Link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
+	tokens := gateway.TokenFile{FS: c.Tokens, Name: workstation + "." + volume, Path: "the token file"}
 	tokens.Lock = func() (io.Closer, error) { return io.NopCloser(nil), nil } // each attach has a file of its own
 	a, err := gateway.Attach(ctx, gateway.AttachConfig{
-		Link: links, Identity: identity, Volume: volume, Gateways: c.gateways, Tokens: tokens, Deadline: deadline, Log: log,
-		Exited: func(frontend.Process) bool { return c.exited.Load() }, SameProcess: nbd.SameProcess,
+		Link: links, Identity: identity, Volume: volume, Gateways: c.Gateways, Tokens: tokens, Deadline: deadline, Log: log,
+		Exited: func(frontend.Process) bool { return c.Exited.Load() }, SameProcess: nbd.SameProcess,
 	})
 	if err != nil {
 		links.Close()
 		return nil, err
 	}
 	socket := host.Listen(workstation + ":nbd")
-	c.tasks.Go(func() {
+	c.Tasks.Go(func() {
 		defer links.Close()
 		defer a.Close()
 		if err := a.Serve(ctx, func(ctx context.Context) error { return (&nbd.Server{Backend: a, Log: log}).Serve(ctx, socket) }); err != nil && ctx.Err() == nil {

@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// syncTime is the longest that a healthy disk takes to sync.
-	syncTime     = 2 * time.Millisecond
+	// SyncTime is the longest that a healthy disk takes to sync.
+	SyncTime     = 2 * time.Millisecond
 	restartAfter = time.Second
 )
 
@@ -39,21 +39,21 @@ type Shape struct{ Managers, Racks, Servers, Gateways int }
 
 // Cluster is a simulated cluster.
 type Cluster struct {
-	// exited is what every attach finds when it asks whether a process has ended.
-	exited atomic.Bool
+	// Exited is what every attach finds when it asks whether a process has ended.
+	Exited atomic.Bool
 
-	Net   *simnet.Network
-	shape Shape
-	log   *slog.Logger
-	tasks sync.WaitGroup
-	// tokens holds the token files of all the attaches.
-	tokens *disk.Mem
+	Net    *simnet.Network
+	shape  Shape
+	Logger *slog.Logger
+	Tasks  sync.WaitGroup
+	// Tokens holds the token files of all the attaches.
+	Tokens *disk.Mem
 
 	mu       sync.Mutex
 	nodes    map[string]*node
-	names    []string // managers, servers, gateways
-	managers []cluster.Address
-	gateways []cluster.Address
+	Names    []string // managers, servers, gateways
+	Managers []cluster.Address
+	Gateways []cluster.Address
 	// lossy counts the HalfLost cuts of each link, by its sorted ends.
 	lossy map[[2]string]int
 }
@@ -61,24 +61,24 @@ type Cluster struct {
 type node struct {
 	cluster.Address
 	disk    *disk.Mem
-	running *process // nil while stopped
-	exited  *process // the last one, if it ended by itself
+	running *Process // nil while stopped
+	exited  *Process // the last one, if it ended by itself
 }
 
-// process is one start of a node.
-type process struct {
+// Process is one start of a node.
+type Process struct {
 	host    *simnet.Host
-	links   *link.Node
+	Links   *link.Node
 	stop    context.CancelFunc
-	manager *manager.Manager
-	service *admin.Service
+	Manager *manager.Manager
+	Service *admin.Service
 	server  *server.Server
-	gateway *gateway.Gateway
+	Gateway *gateway.Gateway
 }
 
 // New starts a cluster, and returns once every node has joined.
 func New(seed uint64, shape Shape, log *slog.Logger) *Cluster {
-	c := &Cluster{Net: simnet.New(seed), shape: shape, log: log, tokens: disk.NewMem(seed), nodes: map[string]*node{}}
+	c := &Cluster{Net: simnet.New(seed), shape: shape, Logger: log, Tokens: disk.NewMem(seed), nodes: map[string]*node{}}
 	random := rand.New(rand.NewPCG(seed, 1))
 	add := func(role cluster.Role, count int) (added []cluster.Address) {
 		for i := range count {
@@ -88,14 +88,14 @@ func New(seed uint64, shape Shape, log *slog.Logger) *Cluster {
 				a.Rack = fmt.Sprintf("r%d", i%shape.Racks+1)
 			}
 			c.nodes[name] = &node{Address: a, disk: disk.NewMem(random.Uint64())}
-			c.names, added = append(c.names, name), append(added, a)
+			c.Names, added = append(c.Names, name), append(added, a)
 		}
 		return added
 	}
-	c.managers = add(cluster.Manager, shape.Managers)
+	c.Managers = add(cluster.Manager, shape.Managers)
 	add(cluster.Server, shape.Servers)
-	c.gateways = add(cluster.Gateway, shape.Gateways)
-	for _, name := range c.names {
+	c.Gateways = add(cluster.Gateway, shape.Gateways)
+	for _, name := range c.Names {
 		c.start(name)
 	}
 	for joined := 0; joined < shape.Servers+shape.Gateways; time.Sleep(100 * time.Millisecond) {
@@ -106,10 +106,10 @@ func New(seed uint64, shape Shape, log *slog.Logger) *Cluster {
 
 // Close stops every node and waits for it.
 func (c *Cluster) Close() {
-	for _, name := range c.names {
+	for _, name := range c.Names {
 		c.end(name, nil, false)
 	}
-	c.tasks.Wait()
+	c.Tasks.Wait()
 }
 
 // Start starts a stopped node on whatever its disk holds.
@@ -126,14 +126,14 @@ func (c *Cluster) start(name string) {
 		return
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &process{host: c.Net.Host(name), stop: stop}
+	p := &Process{host: c.Net.Host(name), stop: stop}
 	n.running = p
-	n.disk.SetLatency(syncTime)
-	log, fs := c.log.With("node", name), n.disk
-	links := c.link(n.Identity, p.host, log)
-	p.links = links
+	n.disk.SetLatency(SyncTime)
+	log, fs := c.Logger.With("node", name), n.disk
+	links := c.Link(n.Identity, p.host, log)
+	p.Links = links
 	links.Serve(p.host.Listen(n.Addr))
-	c.tasks.Go(func() {
+	c.Tasks.Go(func() {
 		defer links.Close()
 		if err := c.run(ctx, n.Address, p, links, fs, log); err != nil && ctx.Err() == nil {
 			log.Error("exited", "error", err)
@@ -146,7 +146,7 @@ func (c *Cluster) start(name string) {
 }
 
 // restart starts a node that exited by itself, unless a fault has stopped or started it since.
-func (c *Cluster) restart(name string, p *process) {
+func (c *Cluster) restart(name string, p *Process) {
 	c.mu.Lock()
 	again := c.nodes[name].exited == p
 	c.mu.Unlock()
@@ -155,25 +155,25 @@ func (c *Cluster) restart(name string, p *process) {
 	}
 }
 
-func (c *Cluster) link(id cluster.Identity, host *simnet.Host, log *slog.Logger) *link.Node {
+func (c *Cluster) Link(id cluster.Identity, host *simnet.Host, log *slog.Logger) *link.Node {
 	return link.New(link.Config{Self: id, Network: host, Security: simnet.Security{Identity: id}, Log: log})
 }
 
-func (c *Cluster) run(ctx context.Context, self cluster.Address, p *process, links *link.Node, fs disk.FS, log *slog.Logger) error {
+func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, links *link.Node, fs disk.FS, log *slog.Logger) error {
 	switch self.Role {
 	case cluster.Manager:
-		m, err := manager.Start(ctx, manager.Config{Link: links, Self: self, Managers: c.managers, FS: fs, Log: log})
+		m, err := manager.Start(ctx, manager.Config{Link: links, Self: self, Managers: c.Managers, FS: fs, Log: log})
 		if err != nil {
 			return err
 		}
 		defer m.Close()
 		c.mu.Lock()
-		p.manager, p.service = m, admin.NewService(m, links, self.Name)
+		p.Manager, p.Service = m, admin.NewService(m, links, self.Name)
 		c.mu.Unlock()
 		<-m.Done()
 		return m.Err()
 	case cluster.Server:
-		s, err := server.Start(ctx, server.Config{Link: links, Self: self, Managers: c.managers, FS: fs, Log: log})
+		s, err := server.Start(ctx, server.Config{Link: links, Self: self, Managers: c.Managers, FS: fs, Log: log})
 		if err != nil {
 			return err
 		}
@@ -184,13 +184,13 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *process, lin
 		<-ctx.Done()
 		return nil
 	default:
-		g, err := gateway.Start(ctx, gateway.Config{Link: links, Self: self, Managers: c.managers, Log: log})
+		g, err := gateway.Start(ctx, gateway.Config{Link: links, Self: self, Managers: c.Managers, Log: log})
 		if err != nil {
 			return err
 		}
 		defer g.Close()
 		c.mu.Lock()
-		p.gateway = g
+		p.Gateway = g
 		c.mu.Unlock()
 		return (&nbd.Server{Backend: g, Log: log}).Serve(ctx, p.host.Listen(self.Name+":nbd"))
 	}
@@ -205,7 +205,7 @@ func (c *Cluster) Stop(name string, powerLoss bool) error {
 }
 
 // end stops the node's process, or only the one given.
-func (c *Cluster) end(name string, only *process, power bool) {
+func (c *Cluster) end(name string, only *Process, power bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.nodes[name]
@@ -252,8 +252,22 @@ func (c *Cluster) Disk(name string) *disk.Mem {
 	return c.nodes[name].disk
 }
 
-func (c *Cluster) setDisk(name string, d *disk.Mem) {
+func (c *Cluster) SetDisk(name string, d *disk.Mem) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.nodes[name].disk = d
+}
+
+// Address returns a node's identity and address.
+func (c *Cluster) Address(name string) cluster.Address {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[name].Address
+}
+
+// SetAddr makes a stopped node listen elsewhere when it starts again.
+func (c *Cluster) SetAddr(name, addr string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[name].Addr = addr
 }

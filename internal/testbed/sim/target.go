@@ -20,7 +20,7 @@ const plenty = 1 << 50
 func (c *Cluster) Fleet() chaos.Fleet {
 	f := chaos.Fleet{Racks: make([][]string, c.shape.Racks), SlowLinks: true,
 		DiskFaults: []chaos.Kind{chaos.HangDisk, chaos.HangDisk, chaos.FailDisk, chaos.FullDisk}}
-	for _, name := range c.names {
+	for _, name := range c.Names {
 		switch c.nodes[name].Role {
 		case cluster.Manager:
 			f.Managers = append(f.Managers, name)
@@ -80,7 +80,7 @@ func (c *Cluster) Throttle(name string, rate int64) error {
 
 // Wipe implements chaos.Target.
 func (c *Cluster) Wipe(name string) error {
-	c.setDisk(name, disk.NewMem(rand.Uint64()))
+	c.SetDisk(name, disk.NewMem(rand.Uint64()))
 	return nil
 }
 
@@ -89,7 +89,7 @@ func (c *Cluster) CopyDisk(name string) (func() error, error) {
 	old := c.Disk(name).Crash()
 	return func() error {
 		old.SetCapacity(plenty)
-		c.setDisk(name, old)
+		c.SetDisk(name, old)
 		return nil
 	}, nil
 }

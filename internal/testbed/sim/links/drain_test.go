@@ -1,0 +1,47 @@
+package links
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/sim"
+)
+
+// An attached workstation counts as a client of the gateway that it uses. A
+// drain moves it on, but the last gateway keeps it rather than fail its I/O.
+func TestDrainsMoveAnAttachedClientButNeverStrandIt(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		c, detach := s.ConnectByAttach("w2")
+		defer detach()
+		inUse := func() (gateways []string) {
+			for i := range 20 {
+				s.Write(c, byte(i))
+				time.Sleep(250 * time.Millisecond)
+			}
+			nodes, err := s.Admin().Nodes(s.Context())
+			s.Must(err)
+			for _, n := range nodes {
+				if n.Clients > 0 {
+					gateways = append(gateways, n.Name)
+				}
+			}
+			return gateways
+		}
+		var drained []string
+		for range s.Fleet().Gateways {
+			used := inUse()
+			if len(used) != 1 || slices.Contains(drained, used[0]) {
+				t.Errorf("with %v drained, the client counts at %v", drained, used)
+				return
+			}
+			drained = append(drained, used[0])
+			_, err := s.Admin().Drain(s.Context(), used[0], true)
+			s.Must(err)
+		}
+		if used := inUse(); len(used) != 1 {
+			t.Errorf("with every gateway draining, the client counts at %v", used)
+		}
+	})
+}

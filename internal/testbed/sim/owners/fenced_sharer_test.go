@@ -1,0 +1,146 @@
+package owners
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+// releases fence a shared volume's writers, and let w1 in again.
+var releases = map[string]func(*sim.Story){
+	"released with no bar": func(s *sim.Story) { s.Release(true) },
+	"readmitted":           func(s *sim.Story) { s.Release(false); readmit(s, "w1") },
+}
+
+func TestANewClientOfAFencedSocketWritesToASharedVolume(t *testing.T) {
+	t.Parallel()
+	for name, fence := range releases {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+				dial, detach := s.Socket("w1")
+				defer detach()
+				s.Write(s.Open(dial), '1')
+				fence(s)
+				next := s.Open(dial)
+				s.Write(next, '2')
+				s.Expect(next, '2')
+			})
+		})
+	}
+}
+
+func TestAClientThatStaysThroughAReleaseWritesOnToASharedVolume(t *testing.T) {
+	t.Parallel()
+	for name, fence := range releases {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+				dial, detach := s.Socket("w1")
+				defer detach()
+				c := s.Open(dial)
+				s.Write(c, '1')
+				fence(s)
+				s.Write(c, '2')
+				s.Expect(c, '2')
+			})
+		})
+	}
+}
+
+// Its attach hears of neither change, so only the write finds the fence.
+func TestAClientThatStaysThroughABriefLossOfAccessWritesOnToASharedVolume(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		dial, detach := s.Socket("w1")
+		defer detach()
+		c := s.Open(dial)
+		s.Write(c, '1')
+		for _, writer := range []string{"w2", "w1"} {
+			_, err := s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Writers: []string{writer}, Force: true})
+			s.Must(err)
+		}
+		time.Sleep(time.Second)
+		failed := s.GaveEIO(s.BeginWrite(c, 0, 4096, '2')())
+		s.Write(c, '3')
+		s.Expect(c, '3')
+		known.Bug(s, known.Sometimes, failed, "its first write got EIO")
+	})
+}
+
+func TestAClientThatStaysThroughABarWritesNoMoreToASharedVolume(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		dial, detach := s.Socket("w1")
+		defer detach()
+		c := s.Open(dial)
+		s.Write(c, '1')
+		s.Release(false)
+		s.ExpectRefused(c)
+		s.Expect(c, '1')
+	})
+}
+
+func TestANewClientLetsNoBarredSocketWriteToASharedVolume(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		dial, detach := s.Socket("w1")
+		defer detach()
+		old := s.Open(dial)
+		s.Write(old, '1')
+		s.Release(false)
+		next := s.Open(dial)
+		s.ExpectRefused(next)
+		s.ExpectRefused(old)
+		s.Expect(next, '1')
+	})
+}
+
+func TestAnIdleSharerThatWasFencedInItsSilenceWritesOn(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '1')
+		s.Isolate(true, "w1")
+		s.FenceAttach()
+		s.Isolate(false, "w1")
+		time.Sleep(2 * time.Second)
+		s.Write(c, '2')
+		s.Expect(c, '2')
+	})
+}
+
+// A write that had landed before the silence would get the same refusal.
+func TestAWriteToASharedVolumeOutwaitsALookAtItsSilentAttach(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		c, _, detach := s.AttachWatched(time.Hour)
+		defer detach()
+		s.Write(c, '1')
+		s.Isolate(true, "w1")
+		s.FenceAttach()
+		outcome := s.BeginWrite(c, 0, 4096, '2')
+		time.Sleep(time.Second)
+		s.Isolate(false, "w1")
+		failed := s.GaveEIO(outcome())
+		s.Write(c, '3')
+		s.Expect(c, '3')
+		known.Bug(s, known.Always, failed, "a write got EIO long before its deadline")
+	})
+}
+
+func TestAFirstWriteThroughAttachIsRefusedForLostAccess(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		t.Run(fmt.Sprint("shared=", shared), func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: shared}, func(s *sim.Story) {
+				c, detach := s.ConnectByAttach("w1")
+				defer detach()
+				_, err := s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Readers: []string{"w1"}, Writers: []string{"w2"}, Force: true})
+				s.Must(err)
+				time.Sleep(time.Second)
+				s.ExpectRefused(c)
+				s.ExpectRefused(c)
+				s.Expect(c, 0)
+			})
+		})
+	}
+}

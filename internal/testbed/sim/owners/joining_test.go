@@ -1,0 +1,47 @@
+package owners
+
+import (
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/sim"
+)
+
+// These are stories of a second connection that an attach takes for the same process's.
+
+func TestAConnectionThatJoinsItsProcessOwnsAsItOpens(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		dial, detach := s.Socket("w1")
+		defer detach()
+		s.Open(dial)
+		c := s.OpenToOwn(dial)
+		expectOwner(s, "w1")
+		s.Write(c, '1')
+	})
+}
+
+func TestAConnectionThatJoinsAnOutdatedProcessToOwnIsReadOnly(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		dial, detach := s.Socket("w1")
+		defer detach()
+		s.Open(dial)
+		s.TakeTurn('1')
+		expectReadOnly(s, s.OpenToOwn(dial))
+	})
+}
+
+// nbd-client hands its socket to the kernel, and exits. Where attach can see only a process's ID, a later one can have the same name.
+func TestAProcessWithTheNameOfOneThatExitedDoesNotJoinIt(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		dial, detach := s.Socket("w1")
+		defer detach()
+		kernel := s.Open(dial)
+		s.Write(kernel, '1')
+		s.Exited.Store(true)
+		time.Sleep(time.Second)
+		s.Exited.Store(false)
+		expectReadOnly(s, s.Open(dial))
+		s.Write(kernel, '2')
+	})
+}

@@ -1,0 +1,24 @@
+package owners
+
+import (
+	"slices"
+	"testing"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/sim"
+)
+
+// The old connection stays open and answers, as it does when a proxy has yet to notice that its client has gone.
+func TestAnOutdatedClientIsRefusedWhileItsOldConnectionSeemsAlive(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		old := s.Tagged(s.Dial("w1", "g1"), "guest")
+		s.Expect(old, 0)
+		s.TakeTurn('1')
+		expectReadOnly(s, s.Tagged(s.Dial("w1", "g2"), "guest"))
+		if outdated := s.Volume().Outdated; !slices.Equal(outdated, []string{"/guest"}) {
+			s.Fatalf("the outdated are %q", outdated)
+		}
+		go old.Disconnect(s.Context())
+		s.Write(s.Tagged(s.Dial("w1", "g2"), "guest"), '2')
+	})
+}

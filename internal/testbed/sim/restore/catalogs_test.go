@@ -1,0 +1,97 @@
+package restore
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+func expectListed(s *sim.Story, writers ...string) {
+	v, err := s.Admin().Volume(s.Context(), "v")
+	s.Must(err)
+	if !slices.Equal(v.Writers, writers) {
+		s.Errorf("the writers are %v, want %v", v.Writers, writers)
+	}
+}
+
+// Two writers are taken off a volume's list after the backup: one a second before everything crashes, and one just before.
+// By then the servers have just saved another change, so their catalogs are resting.
+func TestARestoreKeepsAChangeMadeJustBeforeACrash(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{"early", "late", "kept"}}, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		s.EditAccess(admin.AccessEdit{Remove: []string{"early"}})
+		time.Sleep(time.Second)
+		s.EditAccess(admin.AccessEdit{AddWriters: []string{"another"}})
+		time.Sleep(120 * time.Millisecond)
+		s.EditAccess(admin.AccessEdit{Remove: []string{"late"}})
+		s.CrashAndRestore(backup)
+		expectListed(s, "kept", "another")
+	})
+}
+
+// Nobody has yet missed the volume's servers, so only the command can have given its description to others.
+func TestARestoreKeepsAChangeThatNoneOfTheVolumesServersHeard(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{"removed", "kept"}}, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Stop(s.B, true))
+		s.EditAccess(admin.AccessEdit{Remove: []string{"removed"}})
+		s.CrashAndRestore(backup)
+		expectListed(s, "kept")
+	})
+}
+
+func TestARestoreKeepsARevocationMadeJustBeforeACrash(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		for _, name := range []string{"w8", "w9"} {
+			_, err := s.Admin().Revoke(s.Context(), admin.Revocation{Names: []string{name}})
+			s.Must(err)
+		}
+		s.CrashAndRestore(backup)
+		if names, err := s.Admin().RevokedNames(s.Context()); err != nil || len(names) != 2 {
+			s.Errorf("the revoked names are %v: %v", names, err)
+		}
+	})
+}
+
+func TestACommandThatNoServerCanSaveSaysSo(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{"first", "second", "kept"}}, func(s *sim.Story) {
+		c, unsaved := s.Admin(), 0
+		c.OnUnsaved = func() { unsaved++ }
+		remove := func(entry string) {
+			_, err := c.EditAccess(s.Context(), admin.AccessEdit{Name: "v", Remove: []string{entry}})
+			s.Must(err)
+		}
+		servers := s.Named("s")
+		for _, name := range servers[1:] {
+			s.Must(s.Stop(name, true))
+		}
+		if remove("first"); unsaved != 0 {
+			s.Error("one server runs, and did not save the change")
+		}
+		s.Must(s.Stop(servers[0], true))
+		if remove("second"); unsaved != 1 {
+			s.Error("no server runs, and the caller was not told")
+		}
+		expectListed(s, "kept")
+	})
+}
+
+func TestARestoreKeepsAChangeThatNoServerCouldSave(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{"removed", "kept"}}, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		for _, name := range s.Named("s") {
+			s.Must(s.Stop(name, true))
+		}
+		s.EditAccess(admin.AccessEdit{Remove: []string{"removed"}})
+		s.CrashAndRestore(backup)
+		v, err := s.Admin().Volume(s.Context(), "v")
+		s.Must(err)
+		known.Bug(s, known.Always, slices.Contains(v.Writers, "removed"), "a change that only the managers' lost disks had is undone")
+	})
+}

@@ -1,0 +1,47 @@
+package seeds
+
+import (
+	"fmt"
+	"testing"
+
+	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/sim"
+)
+
+// TestSeeds runs random schedules of faults. For more of them:
+//
+//	go test ./internal/testbed/sim/seeds -run TestSeeds -timeout 0 -seed 1000 -seeds 10000
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *sim.FirstSeed, *sim.Seeds, false)
+}
+
+// The same schedules, while some links lose half of their packets. It runs a quarter of -seeds.
+func TestLossySeeds(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *sim.FirstSeed, *sim.Seeds/4, true)
+}
+
+// In this schedule a detour's answer waits out a cut, and requests then lose every route.
+func TestADetourThatWasCutPutsOffNoError(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 493, 1, false)
+}
+
+func runSeeds(t *testing.T, first, count uint64, lossy bool) {
+	for seed := first; seed < first+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sim.Simulate(t, seed, sim.Shapes[seed%uint64(len(sim.Shapes))], func(t *testing.T, c *sim.Cluster) {
+				schedule := chaos.Draw(seed, c.Fleet(), *sim.FaultsFor).WithLostCaches(seed, c.Fleet(), *sim.FaultsFor)
+				if lossy {
+					schedule = schedule.WithLossyLinks(seed, c.Fleet(), *sim.FaultsFor)
+				}
+				sim.RunSchedule(t, c, chaos.Config{
+					Seed: seed, Schedule: schedule,
+					Standing: chaos.DrawStanding(seed, c.Fleet()), Lasting: chaos.DrawLasting(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
+				})
+			})
+		})
+	}
+}

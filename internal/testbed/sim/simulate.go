@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"causeway/internal/testbed/chaos"
+)
+
+var (
+	FirstSeed = flag.Uint64("seed", 1, "the first seed")
+	Seeds     = flag.Uint64("seeds", 24, "how many seeds to run")
+	FaultsFor = flag.Duration("faults", time.Minute, "how long each seed's faults go on, in virtual time")
+	logsTo    = flag.String("logs", "", "a folder for the nodes' logs of failing seeds")
+)
+
+var Shapes = []Shape{
+	{Managers: 3, Racks: 3, Servers: 6, Gateways: 3},
+	{Managers: 3, Racks: 3, Servers: 3, Gateways: 2},
+	{Managers: 3, Racks: 2, Servers: 4, Gateways: 3},
+	{Managers: 5, Racks: 4, Servers: 4, Gateways: 3},
+}
+
+func RunSchedule(t *testing.T, c *Cluster, cfg chaos.Config) chaos.Result {
+	cfg.VolumeSize, cfg.UnitSize, cfg.Rate, cfg.Recovered = 4<<20, 2<<20, 25, c.CompareCopies
+	result, err := chaos.Run(t.Context(), c, cfg)
+	if err != nil {
+		// A subtest's log is held back until all the seeds have run, and is lost if the process ends first.
+		fmt.Fprintf(os.Stderr, "%s broke a promise: %v\n", t.Name(), err)
+		t.Errorf("seed %d on %+v broke a promise:\n%v\nIts faults:\n%v", cfg.Seed, c.shape, err, cfg.Schedule)
+	}
+	t.Logf("%v; %d decisions", result.Stats, result.Decisions)
+	return result
+}
+
+// Simulate runs a test on a fresh cluster in virtual time.
+func Simulate(t *testing.T, seed uint64, shape Shape, test func(*testing.T, *Cluster)) {
+	var logs lockedBuffer
+	handler := slog.DiscardHandler
+	if *logsTo != "" {
+		handler = slog.NewTextHandler(&logs, &slog.HandlerOptions{Level: slog.LevelDebug})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := New(seed, shape, slog.New(handler))
+		defer c.Close()
+		test(t, c)
+		if t.Failed() && *logsTo != "" {
+			logs.mu.Lock()
+			defer logs.mu.Unlock()
+			if err := os.WriteFile(filepath.Join(*logsTo, filepath.Base(t.Name())+".log"), logs.buf.Bytes(), 0o600); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+type lockedBuffer struct {
+	mu  sync.Mutex
+	buf bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.buf.Write(p)
+}
