@@ -100,6 +100,8 @@ func (t *txn) run() error {
 		return t.noteFenced(c.Fenced)
 	case c.Key != nil:
 		return t.setKey(c.Key)
+	case c.Rebuild != nil && t.before(6):
+		return t.rebuild5(c.Rebuild)
 	case c.Rebuild != nil:
 		return t.rebuild(c.Rebuild)
 	case t.p.Restoring && len(c.Managers) == 0:
