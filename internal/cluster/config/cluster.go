@@ -22,14 +22,15 @@ func CredentialPath(dir, name string) string { return filepath.Join(dir, "creden
 
 // Cluster is the cluster file: how commands reach a cluster, and as whom.
 type Cluster struct {
+	// Version is the file's format: 1.
 	Version int `toml:"version"`
-	// AdminCredential and ClientCredential are paths. They default to the
-	// credentials named "admin" and "client" in the same --dir.
-	AdminCredential  string `toml:"admin_credential,omitempty"`
+	// AdminCredential is the operator's credential; by default `"credentials/admin.pem"`.
+	AdminCredential string `toml:"admin_credential,omitempty"`
+	// ClientCredential is the credential of `attach`; by default `"credentials/client.pem"`.
 	ClientCredential string `toml:"client_credential,omitempty"`
-	// Managers holds the admin API's addresses (HTTPS with a client certificate).
+	// Managers is a list of `{ name, address }` for operators, with **admin** addresses.
 	Managers []Endpoint `toml:"managers"`
-	// Gateways holds the link addresses that attach dials.
+	// Gateways is a list of `{ name, address }` for `attach`, with **link** addresses.
 	Gateways []Endpoint `toml:"gateways"`
 
 	file *file

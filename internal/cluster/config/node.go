@@ -27,20 +27,27 @@ const ScratchVariable = "CAUSEWAY_SCRATCH"
 
 const minMemory = 64 << 20
 
-// NodeFile is a node's settings as written. docs/settings.md explains each.
+// NodeFile is a node's settings as written. The first paragraph of each field's comment is its text in docs/settings.md.
 type NodeFile struct {
-	Version    int    `toml:"version"`
+	// Version is the file's format: 1.
+	Version int `toml:"version"`
+	// Credential is the node's credential, which names it. Required. No group or other user may have access.
 	Credential string `toml:"credential"`
-	// Address is where other nodes reach this one.
+	// Address is the `host:port` where other nodes reach it. Required.
 	Address string `toml:"address"`
-	// Listen lists where it accepts links. The default is Address.
+	// Listen lists where it accepts links. The default is `[address]`.
 	Listen []string `toml:"listen,omitempty"`
-	// Source is the IP address that its links come from.
-	Source   string     `toml:"source,omitempty"`
-	Dir      string     `toml:"dir,omitempty"`
-	Rack     string     `toml:"rack,omitempty"`
-	Capacity string     `toml:"capacity,omitempty"`
-	Memory   string     `toml:"memory,omitempty"`
+	// Source is the IP address that its links come from. The default is any.
+	Source string `toml:"source,omitempty"`
+	// Dir is the folder for a manager's or server's data. Required.
+	Dir string `toml:"dir,omitempty"`
+	// Rack is a server's failure domain. Required.
+	Rack string `toml:"rack,omitempty"`
+	// Capacity is the most that a server stores; at least `"512MiB"`. The default is the whole disk.
+	Capacity string `toml:"capacity,omitempty"`
+	// Memory is about the most that a server's requests take; at least `"64MiB"`. The default is `"512MiB"`.
+	Memory string `toml:"memory,omitempty"`
+	// Managers is a list of `{ name, address }`, the same on all of a new cluster's managers. Required.
 	Managers []Endpoint `toml:"managers"`
 	Admin    Admin      `toml:"admin,omitempty"`
 	NBD      NBD        `toml:"nbd,omitempty"`
@@ -50,32 +57,43 @@ type NodeFile struct {
 
 // Admin is a manager's API and web page.
 type Admin struct {
+	// Listen is where a manager serves the admin API. Required.
 	Listen string `toml:"listen"`
 }
 
 // NBD is a gateway's door for workstations.
 type NBD struct {
+	// Listen is a gateway's NBD port; by default `"127.0.0.1:10809"`. Off loopback it needs `tls`, `allow` or both.
 	Listen string `toml:"listen"`
-	// TLS encrypts clients' traffic, and names each client by its credential. It is off because the default port is
-	// on loopback, and every client would need a credential. Turn it on for any network that you do not trust.
+	// TLS encrypts clients' traffic, and names each client by its credential. Off by default.
+	//
+	// It is off because the default port is on loopback, and every client would need a credential.
+	// Turn it on for any network that you do not trust.
 	// What it costs a client was not measured; journal/design/cpu-per-request.md has what TLS costs between nodes.
-	TLS   bool     `toml:"tls,omitempty"`
+	TLS bool `toml:"tls,omitempty"`
+	// Allow lists the networks that may connect: `["10.1.0.0/16"]`. The default is any.
 	Allow []string `toml:"allow,omitempty"`
 }
 
 // Health is where a node serves its health check and metrics.
 type Health struct {
-	// Listen gives a balancer and Prometheus something to ask. It is off because the port has no access control. Turn it
+	// Listen serves health checks and metrics. Off by default.
+	//
+	// It gives a balancer and Prometheus something to ask. It is off because the port has no access control. Turn it
 	// on in any real cluster, on a private address. It has no gain to measure, and no entry in the journal.
 	Listen string `toml:"listen"`
-	// Pprof serves Go's profiles, which found the savings in journal/design/cpu-per-request.md. By itself it gains nothing. It is
+	// Pprof serves `/debug/pprof/` there, to loopback only. Off by default.
+	//
+	// Go's profiles found the savings in journal/design/cpu-per-request.md. By itself it gains nothing. It is
 	// off because any user of the machine could then profile the node, and slow it. Turn it on while you look into CPU or memory.
 	Pprof bool `toml:"pprof,omitempty"`
 }
 
 // Log says what a node writes to standard error.
 type Log struct {
-	Level  string `toml:"level,omitempty"`
+	// Level is `debug`, `info` (the default), `warn` or `error`.
+	Level string `toml:"level,omitempty"`
+	// Format is `text` (the default) or `json`.
 	Format string `toml:"format,omitempty"`
 }
 

@@ -49,7 +49,7 @@ func (c *Client) FinishRestore(ctx context.Context, gone []string) (Explanation,
 }
 
 // ReleaseManagers ends the restarted managers' wait for those that they cannot
-// hear. Decisions that only the missing ones remember are lost.
+// hear. Any decision that only the missing ones remember is lost.
 func (c *Client) ReleaseManagers(ctx context.Context) (Done, error) {
 	return do(ctx, c, opReleaseManagers, none{})
 }

@@ -41,7 +41,8 @@ var (
 )
 
 // ReleaseVolume takes a volume from its owner, or from all the writers of a shared one,
-// and returns once no unit takes their writes. It is refused if v's owner has changed since, or it has a new writer.
+// and returns once no unit takes their writes. It is refused if its owner has changed since, or it has a new writer.
+//
 // A v that has only a Name is released from whoever has it.
 func (c *Client) ReleaseVolume(ctx context.Context, v Volume, how Releasing) (Volume, error) {
 	r := release{Name: v.Name, Releasing: how}

@@ -17,7 +17,10 @@ type removal struct {
 	Force bool   `json:"force"`
 }
 
-// Remove takes out a gateway, or a server that holds nothing. It is refused if there is a RemovalLoss.
+// Remove takes out a gateway, or a server that holds nothing. Unless forced, it is refused if that may
+// cut off clients, or lose kept files or the only knowledge of a write.
+//
+// RemovalLoss says which.
 func (c *Client) Remove(ctx context.Context, node string) (Done, error) {
 	return do(ctx, c, opRemove, removal{Name: node})
 }

@@ -1,0 +1,128 @@
+# Bugs about copies
+
+- **A copy was deleted on the log's word alone.** The log said that two others were current, but they were [down](last-copy-deleted-while-its-successors-were-down.md), [dead](dead-disk-let-the-last-copy-go.md) or [had a bad block](spare-deleted-with-the-last-good-block.md). A replacement must be read before its source goes.
+- **A stale copy was treated as worthless.** It can hold the last good version of a block, and a resync [overwrote it](resync-destroyed-what-it-could-not-prove.md).
+- **Evidence lived only in memory.** Floors, proofs and kept files were forgotten at a [restart](floors-lost-at-a-managers-restart.md), a change of leader or a change of primary.
+- **A server's name stood for its disk.** One server can start on an [empty](empty-start-forgot-a-set-aside-copy.md), old or mended disk, in any order.
+- **Alive was taken for able.** A copy that answered pings [took over](hung-copy-took-over.md) with a hung or full disk.
+- **A wait began again.** A reboot loop or a new leader [put a rebuild off for ever](rebuild-never-started.md).
+- **One stuck request held the rest.** Reads of sound blocks queued behind [one read](one-stuck-read.md), or one write to a bad block.
+
+## Entries
+
+<!-- generated: titles -->
+- [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
+- [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
+- [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
+- [`accept-loss --volume` was refused while the server was offered for another volume](accept-loss-of-one-volume-was-refused.md)
+- [`accept-loss` spoke of copies set aside when there were none](accept-loss-spoke-of-copies-set-aside.md)
+- [`accept-loss` on another disk gave zeros for lost data](accepted-disk-gave-zeros.md)
+- [The runbook's advice could discard only copies](advice-to-empty-a-disk.md)
+- [The `accept-loss` that `status` printed also took empty copies](advised-acceptance-took-empty-copies.md)
+- [Another disk's copy was taken for the one that was set aside](another-disks-copy-taken-for-the-one-set-aside.md)
+- [A rack's approval outlived the removal of its servers](approval-outlived-a-removed-server.md)
+- [A bad block gave `EIO` at once while its other copy was away for a moment](bad-block-failed-while-its-partner-was-away.md)
+- [A bad block was not taken from a slow server that had it](bad-block-from-a-slow-copy.md)
+- [A bad block was never fetched from a copy that was set aside](bad-block-in-a-set-aside-copy.md)
+- [A busy primary kept a hung secondary](busy-primary-kept-a-hung-secondary.md)
+- [The command to change back rolled a live namesake back](change-back-hit-a-live-namesake.md)
+- [Changing back turned grown bytes into errors](changing-back-lost-grown-bytes.md)
+- [The runbook's way to change back after a comparison lost writes](changing-back-lost-writes.md)
+- [Checks of chunks took a resync's budget](checks-took-a-resyncs-budget.md)
+- [A server's clone passed for a reboot](clone-passed-for-a-reboot.md)
+- [A copy with no catalog showed that its unit had not moved](copy-with-no-catalog-vouched-for-its-unit.md)
+- [A move to a server with a bad port held up a sound unit's writers](crawling-target-held-writers.md)
+- [A primary whose disk had died let the last copy be deleted](dead-disk-let-the-last-copy-go.md)
+- [After `disk-lost`, old data was served even once the partner was back](disk-lost-served-old-data-for-good.md)
+- [A drain advised discarding a copy that had not been given up](drain-advised-discarding-an-unrelated-copy.md)
+- [After `give-up`, a drain waited for ever for a copy that was set aside](drain-waited-for-a-set-aside-copy.md)
+- [A server with copies set aside was called drained](drained-with-a-copy-set-aside.md)
+- [A server that had long been dead held back its neighbour's rebuild](emptied-server-held-back-a-rebuild.md)
+- [One start on an empty disk erased a set-aside only copy](empty-start-forgot-a-set-aside-copy.md)
+- [A first look for shared blocks counted though it had failed](failed-first-lap-missed-shared-blocks.md)
+- [A manager forgot at a restart the writes that only it had heard of](floors-lost-at-a-managers-restart.md)
+- [A copy that had just fallen behind inherited another's stall](fresh-copy-inherited-a-stall.md)
+- [With no leader, a full secondary stopped every unit of the pair](full-secondary-blocked-the-connection.md)
+- [With no leader, a full secondary stopped reads](full-secondary-stopped-reads.md)
+- [A full secondary took over, and could not serve](full-secondary-took-over.md)
+- [A slow server with a full file system stayed slow](full-slow-server-stayed-slow.md)
+- [`give-up` deleted the last readable copy of a block](give-up-deleted-a-readable-block.md)
+- [A disk that a restore gave up was erased when it returned](given-up-disk-erased-on-return.md)
+- [A returning server's last copy was overwritten before it could be set aside](healed-servers-copy-overwritten.md)
+- [A copy with a hung disk could take over](hung-copy-took-over.md)
+- [A new primary with a hung disk could have the old one dropped](hung-successor-had-the-old-primary-dropped.md)
+- [An idle server with a hung disk fails reads once its partner is dead](hung-survivor-fails-reads.md)
+- [An idle server with a hung disk was approved as the only copy](idle-hung-disk-went-on-alone.md)
+- [`accept-loss` called an incomplete unit's copy whole](incomplete-copy-was-called-whole.md)
+- [A server joined before a returned manager's floors were read](join-came-before-a-managers-floors.md)
+- [A resync that had many blocks to keep never ended](keeping-blocks-began-again-for-ever.md)
+- [A kept copy took the room that its unit's second copy needed](kept-copy-takes-the-room.md)
+- [A kept copy that was whole was set aside as incomplete](kept-copy-was-taken-for-incomplete.md)
+- [A `kept-*` file was deleted during a look at the other history](kept-file-deleted-during-a-comparison.md)
+- [A trashed volume's `kept-*` file looked like its namesake's](kept-file-of-a-namesake.md)
+- [A large write over a bad block got EIO at a full gateway](large-write-over-a-bad-block-at-a-full-gateway.md)
+- [A returning server deleted the last copy while both current ones were down](last-copy-deleted-while-its-successors-were-down.md)
+- [Old progress restarted a stalled copy's wait](late-progress-restarts-a-stall.md)
+- [The log lacked more than a server's last 2 s of writes](log-fell-behind-the-writes.md)
+- [A write that its primary had lost was taken from the learner, and served](lost-write-was-proven-on-a-learner.md)
+- [A workstation's made-up receipt stopped a unit](made-up-receipt-stopped-a-unit.md)
+- [A mended disk was erased at its second start](mended-disk-erased-at-its-second-start.md)
+- [A mended disk was wiped by the empty copy that was accepted in its place](mended-disk-refilled-from-its-replacement.md)
+- [A move did not end after its target's port was mended](mended-target-stayed-too-narrow.md)
+- [A move could raise the floor above the copy that stays](move-raised-the-floor-too-far.md)
+- [A new leader let a dead server with `kept-*` files be removed without a question](new-leader-forgot-kept-files.md)
+- [One stuck read stopped a whole server](one-stuck-read.md)
+- [One stuck write stopped its unit](one-stuck-write.md)
+- [A drain can move an only copy while its partner is catching up](only-copy-moved-beside-its-resync.md)
+- [A copy whose clock was stopped lost the wait that it had inherited](paused-copy-lost-its-inherited-wait.md)
+- [A server that was put back with its memory served old data](put-back-with-its-memory.md)
+- [A raised copy rate left the resyncs asleep](raised-rate-left-resyncs-asleep.md)
+- [Reads of bad blocks through attach hold up sound reads](reads-of-bad-blocks-through-attach-hold-up-sound-reads.md)
+- [A rebuild forgot what proves a stale copy's block](rebuild-forgot-what-proves-a-stale-block.md)
+- [A reboot loop, or changes of leader, put a rebuild off for ever](rebuild-never-started.md)
+- [A rebuild overwrote the source that had the only good blocks](rebuild-overwrote-its-source.md)
+- [A rebuild that had begun waited again under a new leader](rebuild-waited-again-after-a-new-leader.md)
+- [A rebuild waits for moves that already run](rebuild-waits-for-running-moves.md)
+- [`volume recover` gave zeros for units that only a given-up server had](recovered-units-read-as-zeros.md)
+- [`node remove` did not know of a kept file that was never reported](removal-misses-an-unreported-kept-file.md)
+- [`node remove` let a server go before what was given up on it had been saved](removal-outran-give-up.md)
+- [`node remove` gave up a set-aside only copy without asking](remove-gave-up-a-set-aside-copy.md)
+- [`node remove` said nothing of a server's kept files](remove-overlooked-kept-files.md)
+- [`remove` took the server with the last copy, and `status` did not name it](remove-took-a-replaced-last-copy.md)
+- [A returning server deleted a block that `status` listed as missing](replaced-copy-had-a-missing-block.md)
+- [A returning server deleted the last good copy of a block that nobody had missed](replaced-copy-had-the-last-good-block.md)
+- [A resync behind a crawling link sometimes began again at its seal](resync-began-again-at-its-seal.md)
+- [A resync destroyed readable blocks that it could not prove to be up to date](resync-destroyed-what-it-could-not-prove.md)
+- [A resync filled the disk before it sent the trims](resync-filled-the-disk.md)
+- [A resync overwrote sound blocks whose checksums were bad on the primary](resync-overwrote-blocks-with-bad-checksums.md)
+- [A resync waited out only its first read errors](resync-spent-its-retries-once.md)
+- [A leader never asked a manager that returned for its floors](returning-managers-floors-were-not-asked-for.md)
+- [A second `disk-lost` let `remove` forget a copy that might be the only one](second-disk-lost-forgot-a-copy.md)
+- [A secondary that took the lead had nothing to prove a source's blocks with](secondary-got-no-proofs.md)
+- [Sector writes behind a failed one stopped the unit](sector-writes-behind-a-failed-one-stopped-the-unit.md)
+- [Sector writes that began in an outage stopped the unit](sector-writes-that-began-in-an-outage-stopped-the-unit.md)
+- [Writes to part of a bad block stopped their unit's other writes](sector-writes-to-a-bad-block-stopped-the-unit.md)
+- [Short terms put a stalled copy's rebuild off](short-terms-put-a-rebuild-off.md)
+- [Slow disks failed requests under a short deadline](slow-disks-short-deadline.md)
+- [Small units in the trash filled the line for the copy budget](small-trash-filled-the-budgets-line.md)
+- [A spare was deleted while it had the last good block](spare-deleted-with-the-last-good-block.md)
+- [A restore served a stale copy whose partner was given up](stale-copy-after-giving-a-server-up.md)
+- [`status` offered the copy of a server that never had the unit](stand-in-was-said-to-have-a-copy.md)
+- [Reads of a bad block waited two minutes at a full gateway](stand-ins-keep-reads-of-a-bad-block-looping.md)
+- [`status` asked for a server that was up](status-hid-a-set-aside-obstacle.md)
+- [A primary with one stuck write refused everything](stuck-primary-refused-everything.md)
+- [A swap left the only copy on the server that it was to relieve](swap-left-the-only-copy-behind.md)
+- [A gateway that missed `use-aside` let an open client read on](swap-that-a-gateway-missed.md)
+- [The trash went first where a link set the pace](trash-filled-the-line-for-room.md)
+- [The trash was refilled as early as volumes in use](trash-was-refilled-first.md)
+- [A trim landed twice across a failover](trim-lands-twice.md)
+- [Two drains forgot what proves a stale copy's block](two-drains-forgot-a-proof.md)
+- [An unaligned write could not replace a bad block](unaligned-write-over-a-bad-block.md)
+- [With no leader, a copy that the log did not count stopped its unit](uncounted-copy-stopped-its-unit.md)
+- [The upgrade stopped units for a server that had returned long before](upgrade-stopped-units-for-an-old-return.md)
+- [`use-aside` destroyed one of the two copies that served, and released their sources](use-aside-kept-one-of-two-copies.md)
+- [One read of a bad block made its unit count as unavailable](waiting-read-counted-its-unit-unavailable.md)
+- [A whole copy was marked incomplete for a loss that another history had accepted](whole-copy-was-called-incomplete.md)
+- [Writers outran a drain or a resync for ever](writers-outran-a-copy.md)
+- [After `disk-lost`, the wrong copies were weighed](wrong-copies-weighed-after-disk-lost.md)
+<!-- end -->

@@ -1,0 +1,33 @@
+# Bugs about links
+
+- **A small probe proved too little.** It crosses a path that [drops large packets](small-probes-hide-a-clean-route.md) or [loses many](lossy-detours-hide-a-clean-route.md), and such a path then wins the search.
+- **A node's own pause was blamed on others.** Time in which a process did not run [used up deadlines](paused-gateway-uses-up-a-deadline.md), and [counted as loss](paused-process-counted-as-lossy.md).
+- **Half dead is worse than dead.** A [lossy rack](lossy-rack.md) or [copy](lossy-stale-copy-holds-up-its-unit.md) answers often enough to be waited for.
+- **Old evidence was taken for new.** A late message made a dead server ["reached again"](dead-server-reached-again.md).
+
+## Entries
+
+<!-- generated: titles -->
+- [A rack that flapped briefly got verdicts on single links](brief-flaps-get-link-verdicts.md)
+- [A server that had just restarted was dropped as lossy](dead-process-counted-as-lossy.md)
+- [A dead rack with an empty server was rebuilt without approval](dead-rack-with-an-empty-server.md)
+- [`status` said that a dead server had just been heard from](dead-server-just-heard-from.md)
+- [A server that was cut off for good was "reached again"](dead-server-reached-again.md)
+- [A full connection held up the detour that would have emptied it](full-connection-blocks-its-detour.md)
+- [A write that was held for the log spent its deadline](held-write-spent-its-deadline.md)
+- [Lossy detours hid a clean route](lossy-detours-hide-a-clean-route.md)
+- [A rack that lost most of its packets did more harm than a dead one](lossy-rack.md)
+- [A stale copy behind a lossy link holds up its unit](lossy-stale-copy-holds-up-its-unit.md)
+- [A move to a lossy server holds up its unit](lossy-target-holds-up-its-unit.md)
+- [A paused gateway hung up on healthy clients](paused-gateway-drops-clients.md)
+- [A gateway's own pause used up a first write's deadline](paused-gateway-uses-up-a-deadline.md)
+- [A server that had been paused was dropped as lossy](paused-process-counted-as-lossy.md)
+- [A ping in flight caused a needless detour](ping-in-flight-caused-a-detour.md)
+- [A quick flap once went unnoticed in a test](quick-flap-once-unnoticed.md)
+- [A gateway's search ended with its turn](search-ended-with-a-turn.md)
+- [`status` took small packets for a route](small-packets-passed-for-a-route.md)
+- [Paths that dropped only large packets won every search](small-probes-hide-a-clean-route.md)
+- [Two stalled servers were never rebuilt](stalled-servers-use-up-the-brake.md)
+- [A stopping gateway answered `EIO`](stopping-gateway-errors.md)
+- [One credential could hold any number of links](unlimited-links.md)
+<!-- end -->

@@ -1,0 +1,91 @@
+# Bugs that met operators
+
+- **Nothing was read as everything.** An [empty list](empty-lists-let-everybody-in.md), an [empty flag](empty-volume-flag.md) or a [missing switch](api-took-a-missing-switch-for-off.md) chose the widest or most harmful meaning.
+- **A guard was in the command line alone,** so [the API went round it](api-removed-a-witness-unasked.md).
+- **Success was reported too soon,** or [for nothing](revocations-that-revoked-nothing.md). A silent node was taken to [have no clients](silent-gateway-called-drained.md).
+- **A repeat acted again** after [a refusal](repeat-acted-after-a-refusal.md), or after [its key was forgotten](repeat-acted-after-many-commands.md).
+- **A node that was behind answered** with an [old size](old-size-from-a-gateway-that-was-behind.md), or for a [revoked operator](revoked-operator-at-a-follower.md).
+- **Running was taken for healthy.** [Managers with hung disks](hung-managers-looked-healthy.md) passed their checks.
+- **A check excused too much.** See [the outside check](outside-excused-too-much.md), and [tests that had been weakened](weakened-tests.md).
+
+## Entries
+
+<!-- generated: titles -->
+- [Alert timers restarted with the leader](alert-timers-restarted.md)
+- [A replica's answers left during its panic](answers-during-a-panic.md)
+- [The API removed a last witness unasked](api-removed-a-witness-unasked.md)
+- [The API revoked the credential in use](api-revoked-the-credential-in-use.md)
+- [The API took a switch that was left out for "off"](api-took-a-missing-switch-for-off.md)
+- [An approval waited in a hung log, and made a dead server the only copy](approval-waited-in-a-hung-log.md)
+- [`attach` went on sending its data to a revoked gateway](attach-used-a-revoked-gateway.md)
+- [An attach went on using a revoked gateway whose spare was revoked too](attach-used-two-revoked-gateways.md)
+- [Requests through `attach` were in no metric](attach-was-in-no-metric.md)
+- [One unreadable sector kept a manager from starting](bad-sector-stopped-a-manager.md)
+- [`lab chaos` failed P4 on busy cores](chaos-failed-on-its-own-backlog.md)
+- [The check from outside blamed an old owner's last write during a release](check-blamed-a-last-write-during-a-release.md)
+- [A process died when its log's reader went away](closed-log-kills-the-process.md)
+- [Connections outlasted their certificates](connections-outlasted-their-certificates.md)
+- [A deleted volume gave `EPERM`](deleted-volume-error.md)
+- [An unforced deletion went ahead while a gateway was down](deletion-under-a-silent-gateway.md)
+- [A draining gateway refused an attach that reached no other](drain-refuses-a-cut-off-attach.md)
+- [A gateway was called drained during a handshake](drained-during-a-handshake.md)
+- [An empty list let everybody in](empty-lists-let-everybody-in.md)
+- [`--volume ""` meant every volume](empty-volume-flag.md)
+- [A failed `managers add` held up the next restart](failed-manager-add.md)
+- [A server that is cloned together with a gateway serves beside its original](gateway-was-cloned-with-its-server.md)
+- [A gateway that restarted was no witness for a volume in the trash](gateway-was-no-witness-for-the-trash.md)
+- [A crash left `kept-*.tmp` for good](half-written-kept-files.md)
+- [A move's target stopped a sound unit while the managers' disks hung](hung-log-passed-for-a-leader.md)
+- [Managers that could decide nothing looked healthy](hung-managers-looked-healthy.md)
+- [A key that a group could read was accepted](key-open-to-a-group.md)
+- [An attach found its only gateway after the deadline](last-gateway-of-many.md)
+- [A volume with a long name could not become a device](long-names-could-not-connect.md)
+- [`accept-loss` and `disk-lost` could not be run for a large volume](loss-commands-for-a-large-volume.md)
+- [`maintenance off` returned while the server was down](maintenance-ended-with-the-server-down.md)
+- [A manager panicked on an entry that it could not decode](manager-panics-on-a-later-format.md)
+- [Managers from before the first key were not found out](managers-from-before-the-first-key.md)
+- [A new manager was recorded at a mistyped address](mistyped-address-of-a-new-manager.md)
+- [Nodes whose links work wait for the managers](no-path-to-the-managers.md)
+- [A restore refused a credential that was newer than its backup](old-list-refused-a-newer-credential.md)
+- [An old roster elected a stale log](old-roster-elected-a-stale-log.md)
+- [An owner's attach gave an old size after a release](old-size-after-a-release.md)
+- [A gateway that was behind described an export wrongly](old-size-from-a-gateway-that-was-behind.md)
+- [`trash-for=1M` was one minute, and nothing said so](one-m-was-a-minute.md)
+- [One machine with two addresses counted as two racks](one-machine-in-two-racks.md)
+- [One server's credential could stop the cluster](one-server-could-stop-the-cluster.md)
+- [The outside check excused too much](outside-excused-too-much.md)
+- [A node listened on loopback, and `status` blamed a switch](own-name-on-loopback.md)
+- [Pages of the manual that disagreed](pages-that-disagreed.md)
+- [An HTTP handler's panic was logged only for debugging](panic-in-an-http-handler.md)
+- [A spent quota gave EIO](quotas.md)
+- [`attach` took an outdated refusal as final](refusal-from-a-gateway-that-was-behind.md)
+- [Refused commands stayed in every snapshot](refused-commands-grew-the-log.md)
+- [A removed gateway stayed healthy, and served the wrong volume](removed-gateway-served-on.md)
+- [Removing an awaited gateway asked nothing](removing-a-gateway-asked-nothing.md)
+- [Revoking a renewed attach's old serial gave an error](renewal-during-an-outage.md)
+- [A repeated key acted after a refusal](repeat-acted-after-a-refusal.md)
+- [A repeated key acted after 4,096 other commands](repeat-acted-after-many-commands.md)
+- [The repeat of a call that had succeeded was refused](repeat-refused-by-an-early-check.md)
+- [A repeated idempotency key acted again](repeated-key-acted-again.md)
+- [A repeated revocation has another mark](repeated-revocation-had-another-mark.md)
+- [A process with a reused ID could join the kernel's writer](reused-process-ids.md)
+- [Two kinds of revocation revoked nothing](revocations-that-revoked-nothing.md)
+- [`credential revoke` cut off a writer without asking](revoke-cut-off-a-writer-unasked.md)
+- [Revoking a name missed a credential from an earlier cluster](revoked-name-from-an-earlier-cluster.md)
+- [A revoked operator gave commands through a manager that was behind](revoked-operator-at-a-follower.md)
+- [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
+- [A server that ran but could not join still counted as a copy](server-that-cannot-join.md)
+- [A server with a manager's name took that manager out](server-with-a-managers-name.md)
+- [A silent gateway was called drained](silent-gateway-called-drained.md)
+- [Restarted copies gave a silent gateway 2 s, and then served old data](silent-gateway-was-given-two-seconds.md)
+- [A stalled log stopped failover](stalled-log-stops-failover.md)
+- [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
+- [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
+- [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)
+- [An upgrade accepted a command that the old release had refused](upgrade-replays-a-refused-command.md)
+- [`--volume` also took a namesake in the trash](volume-flag-took-a-trashed-namesake.md)
+- [Tests that had been weakened after they failed](weakened-tests.md)
+- [`causeway web` ignored renewals](web-page-ignored-renewals.md)
+- [`causeway web` waited for its output](web-waited-for-its-output.md)
+- [A wrong `dir` deleted other people's files](wrong-dir-deleted-other-files.md)
+<!-- end -->

@@ -1,0 +1,51 @@
+# Bugs about overload
+
+- **Late was taken for lost.** A time-out sent the same bytes again into the queue that had caused it ([ports stayed full](narrow-server-ports-stay-full.md), [`attach` fed itself](attach-overload.md)), or [dropped a healthy copy](overload-drops-healthy-copies.md).
+- **The cure added load.** [Padded probes](padded-probes-filled-a-narrow-port.md) and [searches](starved-fleet.md) cost most when the node can least afford them.
+- **A waiting request kept its room.** Requests with no route [held the memory](large-requests-wait-for-stuck-ones.md) or the window that healthy ones needed.
+- **A bound was for each peer, and not for all.** Memory then grew with the number of [gateways](server-memory-under-many-gateways.md) or [workstations](gateway-memory-and-workstations.md).
+- **Heartbeats queued behind data,** so a [live owner was fenced](fast-reads-filled-the-heartbeats-lane.md).
+
+## Entries
+
+<!-- generated: titles -->
+- [Overload through attach fed itself](attach-overload.md)
+- [A coarse window stalled reads](coarse-window-stalled-reads.md)
+- [An owner that hung and then lost power was refused on its return](dead-owner-with-a-full-window.md)
+- [A server that went deaf among full ports made clients fail](deaf-server-among-full-ports.md)
+- [Deep queues collapsed a gateway](deep-queues.md)
+- [Fast reads filled the connection for heartbeats, and a live owner was fenced](fast-reads-filled-the-heartbeats-lane.md)
+- [Fenced gateways' pieces were outside a gateway's budget](fenced-gateways-and-memory.md)
+- [A gateway's memory grew with every attach](gateway-memory-and-workstations.md)
+- [Requests with no route hold up other volumes' large ones](large-requests-wait-for-stuck-ones.md)
+- [Large writes fail on evenly capped disks](large-writes-fail-on-capped-disks.md)
+- [A long queue left the only copy on a server in maintenance](long-queue-and-maintenance.md)
+- [A narrow clean route lost to lossy detours](narrow-clean-route.md)
+- [Requests behind a narrow gateway port got EIO](narrow-gateway-port.md)
+- [Requests through attach got EIO when every gateway's port was narrow](narrow-gateway-ports-through-attach.md)
+- [An attach never let its only, narrow gateway finish](narrow-gateway-starved-an-attach.md)
+- [One narrow server starved the resyncs to others](narrow-partner-starved-resyncs.md)
+- [Of two equally narrow ports, one passed for a lossy one](narrow-port-passed-for-a-lossy-one.md)
+- [A narrow clean route was left when the direct link was dead](narrow-route-with-a-dead-direct-link.md)
+- [Resent writes kept servers' narrow ports full](narrow-server-ports-stay-full.md)
+- [Requests for servers with narrow ports got EIO](narrow-server-ports.md)
+- [A stale copy behind a narrow port failed its unit's writers](narrow-stale-copy-failed-its-writers.md)
+- [TCP's back-off holds up a plain NBD client](nbd-back-off.md)
+- [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
+- [Overload took healthy units to one copy](overload-drops-healthy-copies.md)
+- [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
+- [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
+- [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
+- [A write behind a crawling link got EIO as the resync ended](sealed-writes-crowded-out-their-backlog.md)
+- [Many gateways take a server past its memory](server-memory-under-many-gateways.md)
+- [A client that slept with replies unread was dropped](sleeping-with-a-full-window.md)
+- [A slow server got no verdict, or a wrong one](slow-servers-not-named.md)
+- [A fleet that is short of CPU does not recover from a power cut](starved-fleet.md)
+- [On starved cores, a slow port was first called a failing link](starved-witnesses-name-no-slow-port.md)
+- [Hundreds of connections of one identity swamped the gateways](swamped-by-one-identity.md)
+- [A write waited for the takeover of all of a server's units](takeover-of-many-units.md)
+- [Trimming an incomplete unit flooded its primary](trim-floods-its-primary.md)
+- [Long trims outgrew a connection's memory](trims-outgrow-memory.md)
+- [Reads that waited for an absent copy held up sound reads](waiting-reads-filled-their-flow.md)
+- [Writes that had lost their session held up a gateway's other units](writes-with-no-session-held-a-gateways-connection.md)
+<!-- end -->

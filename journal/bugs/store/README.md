@@ -1,0 +1,40 @@
+# Bugs about the store
+
+- **The page cache was believed.** It can show what the disk never got ([failed write-back](failed-write-back.md)), and hide rot from [the scrub](scrub-reads-the-disk.md). Only a sync or a direct read is evidence.
+- **Zero had two meanings.** A zeroed sector passed for [an unknown checksum](zeroed-checksums.md), or for [a torn write](zeroed-last-batch.md).
+- **File systems differ.** Some [lose synced writes](unfit-file-systems.md), and some take [more room](file-systems-that-take-more-room.md) than is written. Inodes and quotas run out as well as bytes.
+- **A path was trusted to stay.** A folder can be [moved or mounted over](moved-folder-served-old-data.md) while its server runs.
+- **A small fault condemned the whole store.** A [missing ballast](missing-ballast-condemned-a-store.md), or a [bad sector that held nothing](unused-bad-sector.md), should cost only itself.
+
+## Entries
+
+<!-- generated: titles -->
+- [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
+- [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
+- [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
+- [A failed write-back served old data](failed-write-back.md)
+- [Two accepted file systems still filled up under a store](file-systems-that-take-more-room.md)
+- [A running server wrote into the folder that took its place](folder-by-descriptor.md)
+- [A frozen file system could pause a whole server](frozen-file-system.md)
+- [Overwrites wedged a full server on btrfs](full-btrfs.md)
+- [The check of the index called a large, sound one unreadable](index-check-false-alarm.md)
+- [A missing `ballast` file condemned a sound store](missing-ballast-condemned-a-store.md)
+- [A folder that was swapped under a running server served old data](moved-folder-served-old-data.md)
+- [With no free inode, overwrites hung the store](no-inodes.md)
+- [A busy disk was probed as if it had stopped](probe-of-a-busy-disk.md)
+- [Reads of a slow bad sector kept the disk busy for two minutes](reads-of-a-slow-bad-sector-kept-the-disk-busy.md)
+- [One bad bit in `boots` made a restore erase the disk](rotten-boots-erased-a-disk.md)
+- [The scrub kept the pace of an old count](scrub-kept-the-pace-of-an-old-count.md)
+- [The scrub never reached a unit's end](scrub-never-reached-a-units-end.md)
+- [The scrub checked the caches](scrub-reads-the-disk.md)
+- [A sector that failed slowly was never repaired](slow-bad-sector.md)
+- [Sparse writes stopped the stores on a disk with room](sparse-writes-without-a-journal.md)
+- [Whole-chunk overwrites could deadlock a nearly full store](staged-overwrites-deadlock.md)
+- [Unaligned `NO_HOLE` made holes](unaligned-zeros-made-holes.md)
+- [A server accepted file systems that lose synced writes](unfit-file-systems.md)
+- [One unreadable sector of checksums stopped a server for good](unreadable-checksums.md)
+- [A bad sector that held nothing kept a server from starting](unused-bad-sector.md)
+- [Sparse writes filled XFS with holes](xfs-preallocation.md)
+- [A rebuild deleted the only good copy of blocks with zeroed checksums](zeroed-checksums.md)
+- [Zeros in the journal's last batch passed for a torn write](zeroed-last-batch.md)
+<!-- end -->

@@ -1,0 +1,78 @@
+# Designs
+
+Each entry is one decision, with the options that lost. The [journal's index](../README.md) names those to read first.
+
+## Entries
+
+<!-- generated: titles -->
+- [Accepting a loss, and restoring the managers](accepted-losses.md)
+- [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
+- [How fast to approve degraded writes](approval-speed.md)
+- [The baseline](baseline.md)
+- [A fault must not start other work](calm-faults.md)
+- [Cascading moves](cascading-moves.md)
+- [When a request goes through another gateway](changing-gateways.md)
+- [Checking owners: a model, rivals and a contest](checking-owners.md)
+- [Checkpoints without bursts](checkpoint-pace.md)
+- [The classifier](classifier.md)
+- [Confirming reads](confirming-reads.md)
+- [What a search costs on a real network](cost-of-a-search.md)
+- [When `unavailable` is 0](counting-unavailable.md)
+- [CPU for each request](cpu-per-request.md)
+- [How soon a silent server is given up](deaths.md)
+- [The demo judges every decision, not just the verdict that it shows](demo.md)
+- [Detours: time out, then switch](detours.md)
+- [Closing the stated limits](evidence-of-loss.md)
+- [Failover amnesia](failover-amnesia.md)
+- [Detours and failover on separate machines](fleet-on-separate-machines.md)
+- [A rack's loss and return in a fleet](fleet-returns.md)
+- [Floors and receipts](floors-and-receipts.md)
+- [A server behind a full port](full-ports.md)
+- [Large work gives way](giving-way.md)
+- [Checking hot blocks: reduce first, then search](history-checker.md)
+- [Hot blocks](hot-blocks.md)
+- [The check from outside](independent-checks.md)
+- [A killed or stopped server](killed-servers.md)
+- [One supervisor, in two networks](lab-namespace.md)
+- [Starting 523 processes on 32 cores](lab-start-up.md)
+- [Writes that arrive twice, or late](late-writes.md)
+- [Finding a lone link](lone-links.md)
+- [Managers that forget](manager-amnesia.md)
+- [One server with every unit](many-units.md)
+- [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
+- [One stream](one-stream.md)
+- [Refusing or undoing an operator's mistakes](operator-mistakes.md)
+- [Waiting is not failing](overload.md)
+- [Who may write to a volume](owners.md)
+- [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
+- [Prior art](prior-art.md)
+- [Read errors](read-errors.md)
+- [What reading found that random faults had not](reading-for-faults.md)
+- [How fast a unit gets its second copy back](rebuild-pace.md)
+- [Releasing a volume, and changing its access](releasing-a-volume.md)
+- [The replica protocol as a pure core](replica-core.md)
+- [Keeping two copies equal](replication.md)
+- [Report storms](report-storms.md)
+- [Clients that return](returning-clients.md)
+- [A server's return](returns.md)
+- [Sealing a detour](sealing.md)
+- [Separate machines: what the lab could not show](separate-machines.md)
+- [Shortages, full disks and missing disks](short-of-resources.md)
+- [Showing 48,000 links so that one cable stands out](showing-the-matrix.md)
+- [Simulating the real nodes](simulation.md)
+- [Slow is not cut](slow-is-not-cut.md)
+- [Slow servers](slow-servers.md)
+- [Copies that stay behind, and moves by real size](stalled-copies.md)
+- [The stall table: how it is measured, and what it found](stalls.md)
+- [Detours over standing links](standing-links.md)
+- [Serving wherever the graph allows](steady-patterns.md)
+- [What a write costs a server](store-cost-of-a-write.md)
+- [The store's layout: journal plus in-place, or each block once](store-layout.md)
+- [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
+- [Video from disk](video.md)
+- [What a restore believes](what-a-restore-believes.md)
+- [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)
+- [Whose word counts](whose-word-counts.md)
+- [Going wide](wide-loads.md)
+- [A workstation's volumes: three units and one script](workstation-units.md)
+<!-- end -->
