@@ -35,7 +35,7 @@ func readPair(path string) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s does not hold a certificate with its key (%w): copy it again", path, err)
 	}
-	if info.Mode().Perm()&0o077 != 0 {
+	if !isPrivate(f, info.Mode()) {
 		return nil, fmt.Errorf("%s holds a private key and is open to other users: run chmod 600 on it", path)
 	}
 	return &pair, nil
