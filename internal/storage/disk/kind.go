@@ -44,7 +44,7 @@ func KindAt(path string) (Kind, error) {
 	case unix.EXT4_SUPER_MAGIC:
 		return examineExt4(dir), nil
 	case unix.XFS_SUPER_MAGIC:
-		return examineXFS(dir), nil
+		return examineXFS(dir, info.Bsize), nil
 	case unix.BTRFS_SUPER_MAGIC:
 		return Kind{Unfit: "btrfs, which needs new room for every overwrite, and has lost synced writes at a power cut", CopyOnWrite: true}, nil
 	case zfsMagic, unix.BCACHEFS_SUPER_MAGIC:
@@ -98,7 +98,11 @@ func examineExt4(dir *os.File) Kind {
 	if slices.Contains(strings.Fields(string(options)), "nobarrier") {
 		return Kind{Unfit: "ext4 mounted with nobarrier, where a sync does not empty the disk's cache"}
 	}
-	if syncTrialFile(dir) > Alignment {
+	room, err := syncTrialFile(dir)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		return Kind{Unfit: "ext3, or ext4 without extents, which cannot reserve room for a file"}
+	}
+	if room > Alignment {
 		return Kind{Unfit: "ext4 with bigalloc or large blocks, which takes far more room than is written"}
 	}
 	stats, _ := os.ReadFile(filepath.Join("/proc/fs/ext4", filepath.Base(link), "fc_info"))
@@ -112,10 +116,11 @@ func examineExt4(dir *os.File) Kind {
 // syncTrialFile syncs a block to a file with no name, and returns the room that it took. That also provokes a fast
 // commit: Linux does not say that the feature is on, but it counts its uses. A sync falls back to
 // a full commit after some kinds of change, such as making the file, so there are a few.
-func syncTrialFile(dir *os.File) (room int64) {
+// The error is that of reserving the block, as the store does.
+func syncTrialFile(dir *os.File) (room int64, reserving error) {
 	fd, err := unix.Openat(int(dir.Fd()), ".", unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
 	if err != nil { // the disk may be full, and earlier uses still count
-		return 0
+		return 0, nil
 	}
 	f := os.NewFile(uintptr(fd), dir.Name())
 	var empty, written unix.Stat_t // an empty file may have a block of attributes
@@ -125,8 +130,9 @@ func syncTrialFile(dir *os.File) (room int64) {
 		err = cmp.Or(err, f.Sync())
 	}
 	_ = unix.Fstat(fd, &written)
+	reserving = unix.Fallocate(fd, 0, 0, Alignment)
 	_ = f.Close()
-	return (written.Blocks - empty.Blocks) * 512
+	return (written.Blocks - empty.Blocks) * 512, reserving
 }
 
 // fsxattr and getXattr are from linux/fs.h.
@@ -137,7 +143,10 @@ type fsxattr struct {
 
 const getXattr = 0x801c581f
 
-func examineXFS(dir *os.File) Kind {
+func examineXFS(dir *os.File, blockSize int64) Kind {
+	if blockSize > Alignment {
+		return Kind{Unfit: "XFS with large blocks, which takes far more room than is written", MayShare: true}
+	}
 	var attr fsxattr
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, dir.Fd(), getXattr, uintptr(unsafe.Pointer(&attr)))
 	if errno == 0 && attr.extentSize > Alignment {

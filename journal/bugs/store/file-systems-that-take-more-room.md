@@ -4,7 +4,7 @@ Found by an independent tester (a model), by trying to get round [the new refusa
 
 **ext4 with `bigalloc`: fixed.** Each sparse 4 KiB write took a whole cluster, so a burst of them filled the disk, and reads and trims failed.
 Linux shows the feature only in the superblock, so the server now looks at how much room its trial file took. ext4 that is mounted with `nobarrier` is refused too, which the tester saw by reading.
-The test is `TestWhichExt4IsFit`, on real file systems. The cost is that no new store is made there.
+The test is `TestWhichFileSystemIsFit`, on real file systems. The cost is that no new store is made there.
 
 **XFS after `cp -a` onto the same disk: fixed.** The copy shares the store's blocks, so each overwrite needs new room, which the store did not expect. The disk filled, and the store stopped serving and could not start until the copy was deleted.
 The tester saw no data lost.
@@ -18,3 +18,6 @@ We first gave this up, because we thought that finding shared extents meant walk
 Treating all XFS as copy-on-write would have ended overwrites on every full server. A marker file would miss a copy that was made just before an upgrade.
 
 Another independent tester (a model) then filled the disk after a restart. Overwrites had ended the sharing where the looks begin, so they took seconds to reach any. The first look is now a whole lap, in the background.
+
+**ext3, and XFS with 64 KiB blocks: refused.** Both passed `--check`. ext3 has ext4's magic number and no `fallocate`, so the server then exited at every start. The trial file is now reserved too, which also catches ext4 without extents.
+On that XFS each small write takes a whole block, for which ext4 was already refused. The same test has these cases.
