@@ -48,6 +48,7 @@ func attachCommand(a *app) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&o.Listen, "listen", "", "`unix:PATH`, or a host and port on loopback")
+	cmd.Flags().StringSliceVar(&o.AllowUsers, "allow-user", nil, "`user` to serve on a port, by name or number, besides root and your own")
 	cmd.Flags().StringVar(&o.Gateway, "gateway", "", "`name` of the first gateway to try (default: any)")
 	cmd.Flags().DurationVar(&o.Deadline, "deadline", 0, "how long a request waits for a route before it fails (default: the cluster's deadline)")
 	cmd.Flags().BoolVar(&o.Wait, "wait", false, "keep trying while no gateway answers, instead of failing to start")

@@ -35,6 +35,8 @@ type AttachOptions struct {
 	Volume  string
 	// Listen is unix:PATH, or a host and port on loopback.
 	Listen string
+	// AllowUsers are served on a port, besides root and this process's user. Each is a name or a number.
+	AllowUsers []string
 	// Gateway, if set, is the name of the first one to try.
 	Gateway string
 	// Deadline, if set, replaces the cluster's for this workstation's requests.
@@ -50,7 +52,7 @@ type AttachOptions struct {
 
 // Attach serves one volume on a local socket until ctx ends.
 func Attach(parent context.Context, o AttachOptions) error {
-	listen, err := localListener(o.Listen)
+	listen, err := o.listener()
 	if err != nil {
 		return err
 	}
@@ -169,13 +171,24 @@ func (o AttachOptions) gateways() ([]cluster.Address, error) {
 	return list, nil
 }
 
-// localListener checks an address now, and returns the way to open it later.
-func localListener(address string) (func() (net.Listener, error), error) {
-	if path, ok := strings.CutPrefix(address, "unix:"); ok && path != "" {
+// listener checks the address now, and returns the way to open it later.
+func (o AttachOptions) listener() (func() (net.Listener, error), error) {
+	if path, ok := strings.CutPrefix(o.Listen, "unix:"); ok && path != "" {
+		if len(o.AllowUsers) > 0 {
+			return nil, errors.New("--allow-user is for a port: let others use a Unix socket with chown or setfacl")
+		}
 		return func() (net.Listener, error) { return unixsock.Listen(path) }, unixsock.Vacate(path)
 	}
-	if hostPort := strings.TrimPrefix(address, "tcp:"); config.IsLoopback(hostPort) && !strings.HasSuffix(hostPort, ":0") {
-		return func() (net.Listener, error) { return listenTCP(hostPort) }, nil
+	hostPort := strings.TrimPrefix(o.Listen, "tcp:")
+	if !config.IsLoopback(hostPort) || strings.HasSuffix(hostPort, ":0") {
+		return nil, fmt.Errorf("cannot listen on %q: only this host's users can be told apart, so give unix:PATH or a port on loopback, like 127.0.0.1:10809", o.Listen)
 	}
-	return nil, fmt.Errorf("cannot listen on %q: the socket has no access control, so give unix:PATH or a port on loopback, like 127.0.0.1:10809", address)
+	users, err := lookUpUsers(o.AllowUsers)
+	return func() (net.Listener, error) {
+		l, err := listenTCP(hostPort)
+		if err != nil {
+			return nil, err
+		}
+		return &usersOnly{Listener: l, users: users, log: o.Log, logged: map[string]bool{}}, nil
+	}, err
 }

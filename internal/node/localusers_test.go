@@ -1,0 +1,68 @@
+package node
+
+import (
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"testing"
+)
+
+func TestAPortServesOnlyItsUsers(t *testing.T) {
+	const guest, stranger = 4001, 4002
+	for _, address := range []string{"127.0.0.1:0", "[::1]:0"} {
+		t.Run(address, func(t *testing.T) {
+			free, err := net.Listen("tcp", address)
+			if err != nil {
+				t.Skipf("needs that address: %v", err)
+			}
+			address := free.Addr().String()
+			_ = free.Close()
+			listen, err := AttachOptions{Listen: address, AllowUsers: []string{"4001"}, Log: slog.New(slog.DiscardHandler)}.listener()
+			if err != nil {
+				t.Fatal(err)
+			}
+			l, err := listen()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() { _ = l.Close() }()
+			dialAs := func(user int) net.Conn {
+				conn, err := net.Dial("tcp", address)
+				if err != nil {
+					t.Fatal(err)
+				}
+				t.Cleanup(func() { _ = conn.Close() })
+				file, _ := conn.(*net.TCPConn).File()
+				defer func() { _ = file.Close() }()
+				if err := file.Chown(user, -1); err != nil {
+					t.Skipf("needs root: %v", err)
+				}
+				return conn
+			}
+			dialAs(stranger)
+			_ = dialAs(stranger).Close()
+			for _, want := range []net.Conn{dialAs(guest), dialAs(os.Geteuid())} {
+				got, err := l.Accept()
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got.RemoteAddr().String() != want.LocalAddr().String() {
+					t.Error("a stranger is served")
+				}
+				_ = got.Close()
+			}
+		})
+	}
+}
+
+func TestUsersAreGivenByNameOrNumber(t *testing.T) {
+	if users, err := lookUpUsers([]string{"root", "77"}); err != nil || !slices.Equal(users[2:], []uint32{0, 77}) {
+		t.Error(users, err)
+	}
+	for _, name := range []string{"", "-1", "no such user"} {
+		if _, err := lookUpUsers([]string{name}); err == nil {
+			t.Errorf("%q is taken for a user", name)
+		}
+	}
+}
