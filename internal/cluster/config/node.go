@@ -31,7 +31,7 @@ const minMemory = 64 << 20
 type NodeFile struct {
 	// Version is the file's format: 1.
 	Version int `toml:"version"`
-	// Credential is the node's credential, which names it. Required. No group or other user may have access.
+	// Credential is the node's credential, which names it. Required. Only its owner and the node's user may have access.
 	Credential string `toml:"credential"`
 	// Address is the `host:port` where other nodes reach it. Required.
 	Address string `toml:"address"`
