@@ -82,13 +82,15 @@ func TestThePromisesNameTestsThatExist(t *testing.T) {
 			tests.WriteString(text)
 		}
 	}
-	named := namedTest.FindAllStringSubmatch(files["internal/testbed/README.md"], -1)
-	if len(named) == 0 {
-		t.Error("internal/testbed/README.md names no test")
-	}
-	for _, test := range named {
-		if !strings.Contains(tests.String(), "func "+test[1]+"(") {
-			t.Errorf("internal/testbed/README.md names %s, which does not exist", test[1])
+	for _, page := range []string{"internal/testbed/README.md", "docs/guarantees.md", "docs/known-issues.md"} {
+		named := namedTest.FindAllStringSubmatch(files[page], -1)
+		if len(named) == 0 {
+			t.Errorf("%s names no test", page)
+		}
+		for _, test := range named {
+			if !strings.Contains(tests.String(), "func "+test[1]+"(") {
+				t.Errorf("%s names %s, which does not exist", page, test[1])
+			}
 		}
 	}
 }

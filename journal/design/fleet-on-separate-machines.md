@@ -2,7 +2,7 @@
 
 **The problem.** Sealed detours and the fast failover were built and timed on one machine, where a round trip takes 0.1 ms and a packet costs almost nothing.
 An early prototype had marked 3 to 12 healthy servers down in each run on separate machines, so we expected false verdicts above all.
-[Performance](../../docs/performance.md#separate-machines) has the final figures. [Earlier runs](separate-machines.md) describe the machines and the load.
+[Performance](figures-up-to-b302a5a5.md#separate-machines) has the final figures. [Earlier runs](separate-machines.md) describe the machines and the load.
 
 ## Method
 

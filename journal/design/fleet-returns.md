@@ -45,7 +45,7 @@ On an older kernel the links are dialled again as before, and a returning rack c
 
 ## Results
 
-400 × 120 on 24 cores, by the [manual's command](../../docs/performance.md#400-servers-and-120-gateways). Each figure is the longest request of one lab, in ms. The first lab of the last column had a contended host.
+400 × 120 on 24 cores, by the [manual's command](figures-up-to-b302a5a5.md#400-servers-and-120-gateways). Each figure is the longest request of one lab, in ms. The first lab of the last column had a contended host.
 
 | | before | before the canvass waited | 7543b25 |
 | --- | --- | --- | --- |

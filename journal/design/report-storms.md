@@ -76,7 +76,7 @@ processes it was not enough. The simulation has no CPU to run out of, and the lo
 After that a witness that is itself late was made to wait longer (45639e0), and calls were kept on
 their detours while the node is in a wide fault: its log showed them going back to flapping links after one lucky
 probe (efb6270). The runs vary too much to show a gain from either. The figures are in
-[performance](../../docs/performance.md#fleet).
+[performance](figures-up-to-b302a5a5.md#fleet).
 
 ## What is left
 

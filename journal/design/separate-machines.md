@@ -2,7 +2,7 @@
 
 **The problem.** In the lab, every node shares one kernel, one clock and one page cache, and 32 cores cap the
 load. So it cannot lose power, and it cannot show a fleet that is both wide and busy. We ran the node commands
-on virtual machines, in steps of 32, 119, 293 and 583. [Performance](../../docs/performance.md#separate-machines)
+on virtual machines, in steps of 32, 119, 293 and 583. [Performance](figures-up-to-b302a5a5.md#separate-machines)
 has the figures. This page has what broke.
 
 ## The load

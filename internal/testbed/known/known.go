@@ -1,5 +1,5 @@
 // Package known marks the checks that are expected to fail, because their bugs are still open.
-// Each has an entry in docs/known-issues.md.
+// Each has an entry in docs/known-issues.md, or is a limit of the fault model in docs/guarantees.md.
 //
 // Only the one check is excused. Whatever else goes wrong in its test fails that test as usual.
 package known
