@@ -8,6 +8,77 @@ import (
 	"time"
 )
 
+// moment is a time, scaled so that there is room between any two recorded ones.
+type moment int64
+
+const momentsInATick = 1 << 16
+
+// effect is a request that certainly took effect, and the moments between which it did.
+type effect struct {
+	*Op
+	from, to moment
+}
+
+// newEffect makes requests whose times are equal overlap.
+func newEffect(o *Op, end time.Duration) *effect {
+	return &effect{o, moment(o.Start) * momentsInATick, moment(end)*momentsInATick + momentsInATick/2}
+}
+
+// effects returns each block's reads, and its writes that were acknowledged or read. Any other write can be taken never
+// to have landed. A block with a read that no write explains gets a fault instead.
+func (h *History) effects() (blocks map[int64][]*effect, faults []string) {
+	ops := map[int64][]*Op{}
+	for _, o := range h.Ops {
+		ops[o.Block] = append(ops[o.Block], o)
+	}
+	blocks = map[int64][]*effect{}
+	for _, block := range slices.Sorted(maps.Keys(ops)) {
+		effects, fault := effectsOf(ops[block])
+		if fault != "" {
+			faults = append(faults, fmt.Sprintf("block %d: %s", block, fault))
+		}
+		blocks[block] = effects
+	}
+	return blocks, faults
+}
+
+func effectsOf(ops []*Op) (effects []*effect, fault string) {
+	writes, shown := map[Value]*Op{}, map[Value]time.Duration{}
+	show := func(o *Op) {
+		if at, known := shown[o.Value]; !known || o.End < at {
+			shown[o.Value] = o.End
+		}
+	}
+	for _, o := range ops {
+		if o.Write {
+			writes[o.Value] = o
+		}
+	}
+	for _, o := range ops {
+		switch w := writes[o.Value]; {
+		case o.Write && !o.OK:
+		case o.Write || o.Value == Zeros:
+			show(o)
+		case w == nil:
+			return nil, fmt.Sprintf("%s read at %.3f s what nobody wrote there", o.By.Name, o.End.Seconds())
+		case o.End < w.Start:
+			return nil, fmt.Sprintf("%v came before %v", o, w)
+		case w.By.ReadOnly:
+			return nil, fmt.Sprintf("%v took effect through a read-only export", w)
+		default:
+			show(o)
+		}
+	}
+	for _, o := range ops {
+		if !o.Write {
+			effects = append(effects, newEffect(o, o.End))
+		} else if by, landed := shown[o.Value]; landed {
+			effects = append(effects, newEffect(o, by))
+		}
+	}
+	return effects, ""
+}
+
 // A register whose writes all differ is linearizable if no read ends before its
 // write starts, and these zones do not clash (Gibbons and Korach, 1997).
 //
@@ -16,101 +87,58 @@ import (
 // stretches may not overlap. Otherwise they all share a stretch, and the block holds
 // the value at some instant of it, so it may not lie inside one of the first kind.
 type zone struct {
-	firstEnd, lastStart time.Duration
-	first, last         *Op
+	write       *effect
+	first, last *effect // the first to end, and the last to start
 }
 
-func (z *zone) add(o *Op, end time.Duration) {
-	if z.first == nil || end < z.firstEnd {
-		z.first, z.firstEnd = o, end
+func (z *zone) add(e *effect) {
+	if e.Write {
+		z.write = e
 	}
-	if z.last == nil || o.Start > z.lastStart {
-		z.last, z.lastStart = o, o.Start
+	if e.to < z.first.to {
+		z.first = e
+	}
+	if e.from > z.last.from {
+		z.last = e
 	}
 }
 
-func (z *zone) holdsThroughout() bool { return z.firstEnd < z.lastStart }
+func (z *zone) holdsThroughout() bool { return z.first.to < z.last.from }
 
-func (h *History) checkBlocks(owners map[*Writer]*tenure) (faults []string) {
-	blocks := map[int64][]*Op{}
-	for _, o := range h.Ops {
-		blocks[o.Block] = append(blocks[o.Block], o)
-	}
-	for _, block := range slices.Sorted(maps.Keys(blocks)) {
-		if fault := h.checkBlock(blocks[block], owners); fault != "" {
-			faults = append(faults, fmt.Sprintf("block %d: %s", block, fault))
-		}
-	}
-	return faults
-}
+var creation = newEffect(&Op{By: &Writer{Name: "the new volume"}, Write: true, OK: true, Start: -2, End: -1}, -1)
 
-func (h *History) checkBlock(ops []*Op, owners map[*Writer]*tenure) string {
-	creation := &Op{By: &Writer{Name: "the new volume"}, Write: true, OK: true, Start: -2, End: -1}
-	writes, zones := map[Value]*Op{Zeros: creation}, map[Value]*zone{}
-	zoneOf := func(w *Op) *zone {
-		if zones[w.Value] == nil {
-			zones[w.Value] = &zone{}
-			zones[w.Value].add(w, h.landsBy(w, ops, owners))
+// clash says why one block's effects are not linearizable, or returns "".
+func clash(effects []*effect) string {
+	zones := []*zone{{creation, creation, creation}}
+	byValue := map[Value]*zone{Zeros: zones[0]}
+	for _, e := range effects {
+		if byValue[e.Value] == nil {
+			byValue[e.Value] = &zone{first: e, last: e}
+			zones = append(zones, byValue[e.Value])
 		}
-		return zones[w.Value]
+		byValue[e.Value].add(e)
 	}
-	zoneOf(creation)
-	for _, o := range ops {
-		if o.Write {
-			if writes[o.Value] = o; o.OK { // one that failed counts only if it is read
-				zoneOf(o)
-			}
+	for _, z := range zones {
+		if z.first.to < z.write.from {
+			return fmt.Sprintf("%v came before %v", z.first, z.write)
 		}
 	}
-	for _, o := range ops {
-		switch w := writes[o.Value]; {
-		case o.Write:
-		case w == nil:
-			return fmt.Sprintf("%s read at %.3f s what nobody wrote there", o.By.Name, o.End.Seconds())
-		case o.End < w.Start:
-			return fmt.Sprintf("%v came before %v", o, w)
-		case w.By.ReadOnly:
-			return fmt.Sprintf("%v took effect through a read-only export", w)
-		default:
-			zoneOf(w).add(o, o.End)
-		}
-	}
-	return clash(slices.Collect(maps.Values(zones)))
-}
 
-func clash(zones []*zone) string {
-	slices.SortFunc(zones, func(a, b *zone) int { return cmp.Compare(a.firstEnd, b.firstEnd) })
+	slices.SortFunc(zones, func(a, b *zone) int { return cmp.Compare(a.first.to, b.first.to) })
 	held := slices.DeleteFunc(slices.Clone(zones), func(z *zone) bool { return !z.holdsThroughout() })
 	describe := func(outer, z *zone) string {
 		return fmt.Sprintf("%v is out of date: %v came after %v", outer.last, z.last, outer.first)
 	}
 	for i := 1; i < len(held); i++ {
-		if held[i].firstEnd < held[i-1].lastStart {
+		if held[i].first.to < held[i-1].last.from {
 			return describe(held[i-1], held[i])
 		}
 	}
 	for _, z := range zones {
-		after, _ := slices.BinarySearchFunc(held, z.lastStart, func(o *zone, t time.Duration) int { return cmp.Compare(o.firstEnd, t) })
-		if !z.holdsThroughout() && after > 0 && z.firstEnd < held[after-1].lastStart {
+		after, _ := slices.BinarySearchFunc(held, z.last.from, func(o *zone, t moment) int { return cmp.Compare(o.first.to, t) })
+		if !z.holdsThroughout() && after > 0 && z.first.to < held[after-1].last.from {
 			return describe(held[after-1], z)
 		}
 	}
 	return ""
-}
-
-// landsBy returns the time by which a write has taken effect, if it ever does.
-// One that was not acknowledged comes before its client's later writes to the
-// block, and before every answer to a writer that has taken over from its own.
-func (h *History) landsBy(w *Op, ops []*Op, owners map[*Writer]*tenure) time.Duration {
-	if w.OK {
-		return w.End
-	}
-	by := Never
-	for _, o := range ops {
-		carriesOn := o.Write && o.By.Client == w.By.Client && o.Start > w.End
-		if o.OK && (carriesOn || !h.Shared && succeeds(o.By, w.By, owners)) {
-			by = min(by, o.End)
-		}
-	}
-	return by
 }

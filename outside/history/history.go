@@ -82,12 +82,20 @@ func (h *History) Check() []string {
 	return h.withClaimsInOrder(h.check)
 }
 
-func (h *History) check() (faults []string) {
-	owners := h.owners()
-	faults = append(h.checkBlocks(owners), h.checkRefusals()...)
-	faults = append(faults, h.checkReleases(owners)...)
+func (h *History) check() []string {
+	blocks, faults := h.effects()
+	units := h.units(blocks)
+	owners := h.owners(units)
+	faults = append(faults, h.checkRefusals()...)
 	if !h.Shared {
-		faults = slices.Concat(faults, h.checkOwners(owners), h.checkCaches(owners))
+		faults = slices.Concat(faults, h.checkOwners(owners, units), h.checkCaches(owners, units))
+	}
+	for _, t := range inOrder(owners) {
+		requireReleased(t, h.releasedBy(t), units)
+	}
+	for _, u := range units {
+		u.requireGivenUp()
+		faults = append(faults, u.check()...)
 	}
 	return faults
 }

@@ -42,34 +42,37 @@ func TestPlantedHistories(t *testing.T) {
 		History
 		want string // is in a fault; if empty, there is none
 	}{
-		"in order":          {History{Ops: []*Op{read(a, 0, 1, 2), write(a, 1, 3, 4), read(viewer, 1, 5, 6)}}, ""},
-		"lost write":        {History{Ops: []*Op{write(a, 1, 1, 2), read(viewer, 0, 3, 4)}}, "out of date"},
-		"old data":          {History{Ops: []*Op{write(a, 1, 1, 2), write(a, 2, 3, 4), read(viewer, 1, 5, 6)}}, "out of date"},
-		"new, then old":     {History{Ops: []*Op{write(a, 1, 1, 9), read(viewer, 1, 2, 3), read(viewer, 0, 4, 5)}}, "out of date"},
-		"torn":              {History{Ops: []*Op{read(viewer, Garbage, 1, 2)}}, "nobody wrote"},
-		"another block's":   {History{Ops: []*Op{write(a, 1, 1, 2), in(1, read(viewer, 1, 3, 4))}}, "nobody wrote"},
-		"from the future":   {History{Ops: []*Op{read(viewer, 1, 1, 2), write(a, 1, 3, 4)}}, "came before"},
-		"given up, lands":   {History{Ops: []*Op{givenUp(a, 1, 1, 2), read(viewer, 0, 3, 4), read(viewer, 1, 5, 6)}}, ""},
-		"on its successor":  {History{Shared: true, Ops: []*Op{givenUp(a, 1, 1, 2), write(back, 2, 11, 12), read(viewer, 2, 13, 14), read(viewer, 1, 15, 16)}}, "out of date"},
-		"on another sharer": {History{Shared: true, Ops: []*Op{givenUp(a, 1, 1, 2), write(b, 2, 11, 12), read(viewer, 2, 13, 14), read(viewer, 1, 15, 16)}}, ""},
-		"behind a read":     {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), givenUp(a, 2, 3, 4), read(b, 1, 11, 12), read(b, 1, 13, 14), in(1, write(b, 3, 15, 16)), read(b, 2, 17, 18)}}, "out of date"},
-		"handover":          {History{Ops: []*Op{write(leaves, 1, 1, 2), write(b, 2, 11, 12)}}, ""},
-		"return":            {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12)}}, ""},
-		"theft":             {History{Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12)}}, "no goodbye"},
-		"a looker leaves":   {History{Ops: []*Op{write(a, 1, 1, 2), read(idler, 1, 11, 12), write(heir, 2, 21, 22)}}, "no goodbye"},
-		"a claimant leaves": {History{Claimants: []*Writer{idler}, Ops: []*Op{write(a, 1, 1, 2), write(heir, 2, 21, 22)}}, ""},
-		"outdated read":     {History{Ops: []*Op{write(leaves, 1, 1, 2), write(early, 2, 11, 12)}}, "both wrote"},
-		"past a fence":      {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(1, write(a, 3, 13, 14))}}, "unit 0 acknowledged"},
-		"on another unit":   {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, ""},
-		"past a release":    {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, "been released"},
-		"failed release":    {History{Releases: []Span{{7, Never}}, Ops: []*Op{write(a, 1, 1, 2), write(a, 3, 13, 14)}}, ""},
-		"good cache":        {History{Ops: []*Op{write(a, 1, 1, 2), write(resumes, 2, 21, 22)}}, ""},
-		"outdated cache":    {History{Ops: []*Op{read(a, 0, 1, 2), write(visitor, 1, 11, 12), write(resumes, 2, 21, 22)}}, "from a cache"},
-		"outdated unawares": {History{Ops: []*Op{givenUp(visitor, 1, 11, 12), read(viewer, 1, 13, 14), write(resumes, 2, 21, 22)}}, "from a cache"},
-		"read-only writes":  {History{Ops: []*Op{write(viewer, 1, 1, 2)}}, "read-only"},
-		"refused, lands":    {History{Ops: []*Op{givenUp(viewer, 1, 1, 2), read(a, 1, 3, 4)}}, "read-only"},
-		"barred":            {History{Bars: []Bar{{"A", Span{8, Never}}}, Ops: []*Op{write(back, 1, 11, 12)}}, "barred"},
-		"readmitted":        {History{Bars: []Bar{{"A", Span{8, 9}}}, Ops: []*Op{write(back, 1, 11, 12)}}, ""},
+		"in order":           {History{Ops: []*Op{read(a, 0, 1, 2), write(a, 1, 3, 4), read(viewer, 1, 5, 6)}}, ""},
+		"lost write":         {History{Ops: []*Op{write(a, 1, 1, 2), read(viewer, 0, 3, 4)}}, "out of date"},
+		"old data":           {History{Ops: []*Op{write(a, 1, 1, 2), write(a, 2, 3, 4), read(viewer, 1, 5, 6)}}, "out of date"},
+		"new, then old":      {History{Ops: []*Op{write(a, 1, 1, 9), read(viewer, 1, 2, 3), read(viewer, 0, 4, 5)}}, "out of date"},
+		"torn":               {History{Ops: []*Op{read(viewer, Garbage, 1, 2)}}, "nobody wrote"},
+		"another block's":    {History{Ops: []*Op{write(a, 1, 1, 2), in(1, read(viewer, 1, 3, 4))}}, "nobody wrote"},
+		"from the future":    {History{Ops: []*Op{read(viewer, 1, 1, 2), write(a, 1, 3, 4)}}, "came before"},
+		"given up, lands":    {History{Ops: []*Op{givenUp(a, 1, 1, 2), read(viewer, 0, 3, 4), read(viewer, 1, 5, 6)}}, ""},
+		"on its successor":   {History{Shared: true, Ops: []*Op{givenUp(a, 1, 1, 2), write(back, 2, 11, 12), read(viewer, 2, 13, 14), read(viewer, 1, 15, 16)}}, "out of date"},
+		"on another sharer":  {History{Shared: true, Ops: []*Op{givenUp(a, 1, 1, 2), write(b, 2, 11, 12), read(viewer, 2, 13, 14), read(viewer, 1, 15, 16)}}, ""},
+		"behind a read":      {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), givenUp(a, 2, 3, 4), read(b, 1, 11, 12), read(b, 1, 13, 14), in(1, write(b, 3, 15, 16)), read(b, 2, 17, 18)}}, "out of date"},
+		"handover":           {History{Ops: []*Op{write(leaves, 1, 1, 2), write(b, 2, 11, 12)}}, ""},
+		"return":             {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12)}}, ""},
+		"theft":              {History{Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12)}}, "no goodbye"},
+		"a looker leaves":    {History{Ops: []*Op{write(a, 1, 1, 2), read(idler, 1, 11, 12), write(heir, 2, 21, 22)}}, "no goodbye"},
+		"a claimant leaves":  {History{Claimants: []*Writer{idler}, Ops: []*Op{write(a, 1, 1, 2), write(heir, 2, 21, 22)}}, ""},
+		"outdated read":      {History{Ops: []*Op{write(leaves, 1, 1, 2), write(early, 2, 11, 12)}}, "both wrote"},
+		"past a fence":       {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(1, write(a, 3, 13, 14))}}, "unit 0 acknowledged"},
+		"on another unit":    {History{Ops: []*Op{write(a, 1, 1, 2), write(back, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, ""},
+		"past a release":     {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(b, 2, 11, 12), in(2, write(a, 3, 13, 14))}}, "been released"},
+		"failed release":     {History{Releases: []Span{{7, Never}}, Ops: []*Op{write(a, 1, 1, 2), write(a, 3, 13, 14)}}, ""},
+		"before any read":    {History{Shared: true, Ops: []*Op{givenUp(a, 1, 1, 2), write(back, 2, 11, 12), read(viewer, 1, 13, 14)}}, "later write"},
+		"released claimant":  {History{Releases: release, Claimants: []*Writer{a}, Ops: []*Op{write(a, 1, 11, 12)}}, "been released"},
+		"outlasts a release": {History{Releases: release, Ops: []*Op{write(a, 1, 1, 2), write(a, 2, 6, 14), read(viewer, 1, 9, 10), read(viewer, 2, 15, 16)}}, "been released"},
+		"good cache":         {History{Ops: []*Op{write(a, 1, 1, 2), write(resumes, 2, 21, 22)}}, ""},
+		"outdated cache":     {History{Ops: []*Op{read(a, 0, 1, 2), write(visitor, 1, 11, 12), write(resumes, 2, 21, 22)}}, "from a cache"},
+		"outdated unawares":  {History{Ops: []*Op{givenUp(visitor, 1, 11, 12), read(viewer, 1, 13, 14), write(resumes, 2, 21, 22)}}, "from a cache"},
+		"read-only writes":   {History{Ops: []*Op{write(viewer, 1, 1, 2)}}, "read-only"},
+		"refused, lands":     {History{Ops: []*Op{givenUp(viewer, 1, 1, 2), read(a, 1, 3, 4)}}, "read-only"},
+		"barred":             {History{Bars: []Bar{{"A", Span{8, Never}}}, Ops: []*Op{write(back, 1, 11, 12)}}, "barred"},
+		"readmitted":         {History{Bars: []Bar{{"A", Span{8, 9}}}, Ops: []*Op{write(back, 1, 11, 12)}}, ""},
 	} {
 		c.UnitBlocks = 2
 		if got := strings.Join(c.Check(), "\n"); (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
@@ -186,7 +189,7 @@ func TestZonesAgreeWithTryingEveryOrder(t *testing.T) {
 	random, good := rand.New(rand.NewPCG(1, 1)), 0
 	const runs, size, writes = 20000, 7, 3
 	for range runs {
-		times, h := random.Perm(2*size), History{Shared: true}
+		times, h := random.Perm(2*size), History{Shared: true, UnitBlocks: 1}
 		for i := range size {
 			start, end := time.Duration(min(times[2*i], times[2*i+1])), time.Duration(max(times[2*i], times[2*i+1]))
 			o := read(writer("w", string(rune('A'+i)), 0, Never), Value(random.IntN(writes+1)), start, end)
