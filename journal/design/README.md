@@ -24,6 +24,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Detours: time out, then switch](detours.md)
 - [Closing the stated limits](evidence-of-loss.md)
 - [Failover amnesia](failover-amnesia.md)
+- [Figures up to b302a5a5](figures-up-to-b302a5a5.md)
 - [Detours and failover on separate machines](fleet-on-separate-machines.md)
 - [A rack's loss and return in a fleet](fleet-returns.md)
 - [Floors and receipts](floors-and-receipts.md)
@@ -32,6 +33,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Checking hot blocks: reduce first, then search](history-checker.md)
 - [Hot blocks](hot-blocks.md)
 - [The check from outside](independent-checks.md)
+- [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)
 - [A killed or stopped server](killed-servers.md)
 - [One supervisor, in two networks](lab-namespace.md)
 - [Starting 523 processes on 32 cores](lab-start-up.md)
@@ -39,6 +41,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Finding a lone link](lone-links.md)
 - [Managers that forget](manager-amnesia.md)
 - [One server with every unit](many-units.md)
+- [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
 - [One stream](one-stream.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
