@@ -2,7 +2,7 @@ version: "2"
 
 run:
   allow-parallel-runners: true
-  build-tags: [scripts]
+  build-tags: [guest, scripts]
 
 linters:
   default: standard

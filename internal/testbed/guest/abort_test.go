@@ -1,3 +1,5 @@
+//go:build guest
+
 package guest
 
 import (
@@ -9,6 +11,7 @@ import (
 // The abort's goodbye waits for room in the socket, under a lock of the kernel that every connection needs.
 func TestAnAbortBehindAHungGatewayHoldsUpNoOtherVolume(t *testing.T) {
 	needTools(t)
+	t.Parallel()
 	installed, program := install(t)
 	s := newStudio(t, plain, installed, program)
 	w := s.workstation(1)

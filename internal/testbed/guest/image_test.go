@@ -1,23 +1,33 @@
+//go:build guest
+
 package guest
 
 import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 )
+
+func TestMain(m *testing.M) {
+	if err := os.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin"); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
+}
 
 // image is a machine's disk and what boots it.
 type image struct{ kernel, initrd, disk, format string }
 
 // needTools skips the test on a machine that cannot build or run a guest.
 func needTools(t *testing.T) {
-	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
 	if release, _ := os.ReadFile("/etc/os-release"); !strings.Contains(string(release), "\nID=debian\n") || runtime.GOARCH != "amd64" {
 		t.Skip("needs Debian on amd64, whose apt sources supply the guest")
 	}
@@ -28,8 +38,13 @@ func needTools(t *testing.T) {
 	}
 }
 
+// building makes the tests wait for one build of the image.
+var building sync.Mutex
+
 // debian returns a bare machine. It is built once for each version of its recipe, and must not be written to.
 func debian(t *testing.T) image {
+	building.Lock()
+	defer building.Unlock()
 	recipe, err := os.ReadFile("testdata/build-image")
 	must(t, err)
 	cache, err := os.UserCacheDir()
@@ -63,11 +78,11 @@ func install(t *testing.T) (installed image, program string) {
 		must(t, filepath.WalkDir(source, func(_ string, _ fs.DirEntry, err error) error { return err }))
 	}
 	m := newMachine(t, "template", debian(t), "")
-	t.Setenv("VERSION", "0")
-	run(t, "../../../packaging/build", m.shared)
+	m.switchOn()
+	run(t, "env", "VERSION=0", "../../../packaging/build", m.shared)
 	unpacked := t.TempDir()
 	run(t, "dpkg-deb", "--extract", filepath.Join(m.shared, "causeway_0_amd64.deb"), unpacked)
-	m.boot()
+	m.awaitBoot()
 	m.sh("dpkg --force-unsafe-io --install /job/causeway_0_amd64.deb")
 	m.poweroff()
 	return m.image, filepath.Join(unpacked, "usr/bin/causeway")

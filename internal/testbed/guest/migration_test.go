@@ -1,3 +1,5 @@
+//go:build guest
+
 package guest
 
 import (
@@ -88,6 +90,7 @@ func (e *emulator) quit() {
 
 func TestALiveMigrationIsRefusedUnlessTheVolumeIsShared(t *testing.T) {
 	needTools(t)
+	t.Parallel()
 	home := t.TempDir()
 	program := filepath.Join(home, "causeway")
 	run(t, "go", "build", "-o", program, "causeway/cmd/causeway")

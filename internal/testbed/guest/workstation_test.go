@@ -1,7 +1,10 @@
+//go:build guest
+
 package guest
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,35 +12,48 @@ import (
 	"causeway/internal/testbed/lab"
 )
 
-// TestWorkstationKeepsItsFiles takes an ext4 and an XFS volume through a bad day, in each of the guide's ways to connect.
+// A step begins with the first workstation editing, and leaves it so.
+type step struct {
+	name string
+	run  func(*day)
+}
+
+// stories are independent: each has a lab and workstations of its own. The longest come first.
+var stories = []struct {
+	name  string
+	steps []step
+}{
+	{"rivals", []step{{"second mount", (*day).secondMount}, {"release", (*day).release}}},
+	{"outages", []step{
+		{"cuts", (*day).cuts},
+		{"outage and pulled cable", (*day).pulledCable},
+		{"backup", (*day).backup},
+		{"killed gateway", (*day).killedGateway},
+		{"killed attach", (*day).killedAttach},
+	}},
+	{"power", []step{{"power cut and early boot", (*day).powerCut}}},
+}
+
+// TestWorkstationKeepsItsFiles takes an ext4 and an XFS volume through bad days, in each of the guide's ways to connect.
+// Each ends with a poweroff, after which another workstation checks the file systems and every file.
 func TestWorkstationKeepsItsFiles(t *testing.T) {
 	needTools(t)
+	t.Parallel()
 	installed, program := install(t)
-	for _, w := range []way{attach, tls, plain} {
-		t.Run(string(w), func(t *testing.T) {
-			t.Parallel()
-			d := &day{archive: archive{studio: newStudio(t, w, installed, program)}}
-			for _, step := range []struct {
-				name string
-				run  func()
-			}{
-				{"set up", d.setUp},
-				{"cuts", d.cuts},
-				{"outage and pulled cable", d.pulledCable},
-				{"backup", d.backup},
-				{"killed gateway", d.killedGateway},
-				{"killed attach", d.killedAttach},
-				{"second mount", d.secondMount},
-				{"release", d.release},
-				{"power cut and early boot", d.powerCut},
-				{"poweroff", d.poweroff},
-			} {
-				start := time.Now()
-				t.Logf("== %s", step.name)
-				step.run()
-				t.Logf("took %v", time.Since(start).Round(time.Second))
-			}
-		})
+	for _, story := range stories {
+		steps := slices.Concat([]step{{"set up", (*day).setUp}}, story.steps, []step{{"poweroff", (*day).poweroff}})
+		for _, w := range []way{attach, tls, plain} {
+			t.Run(story.name+"/"+string(w), func(t *testing.T) {
+				t.Parallel()
+				d := &day{archive: archive{studio: newStudio(t, w, installed, program)}}
+				for _, step := range steps {
+					start := time.Now()
+					t.Logf("== %s", step.name)
+					step.run(d)
+					t.Logf("took %v", time.Since(start).Round(time.Second))
+				}
+			})
+		}
 	}
 }
 
@@ -50,6 +66,7 @@ type day struct {
 func (d *day) setUp() {
 	d.edit1, d.edit2 = d.workstation(1), d.workstation(2)
 	d.enrol(d.edit1)
+	d.enrol(d.edit2)
 	// This stands for systemd's default of 90 s, which would take that long to outlast.
 	d.edit1.sh("mkdir /etc/systemd/system/mnt-.mount.d", appendTo("/etc/systemd/system/mnt-.mount.d/00-default.conf", "[Mount]\nTimeoutSec=1"))
 	d.edit1.sh(d.each("connect", "mkfs"), appendTo("/etc/fstab", d.each("fstab")), d.each("mount"), "sync")
@@ -125,7 +142,6 @@ func (d *day) awaitSystemd() {
 
 // secondMount tries the mount that replays a journal if it can, from another workstation and from the editor's own.
 func (d *day) secondMount() {
-	d.enrol(d.edit2)
 	d.edit2.sh(d.each("connect"))
 	for _, v := range volumes {
 		d.intrude(d.edit2, v, v.device())
@@ -244,10 +260,13 @@ func (d *day) powerCut() {
 	d.restart("servers")
 	d.awaitSystemd()
 	d.check(d.edit1)
+	d.edit(d.edit1)
 }
 
 // poweroff must write out even the files that were not synced, and those that programs save as they end, and free the volumes for the next workstation.
 func (d *day) poweroff() {
+	d.editing()
+	d.stopEditing()
 	d.saveAtExit(d.edit1)
 	for _, v := range volumes {
 		d.edit1.sh("systemctl is-active causeway-hold@" + v.name)
