@@ -39,10 +39,14 @@ type pipe struct {
 	clearAt            time.Time     // when a throttled link has carried what was written
 }
 
-func (p *pipe) send(s segment) {
+// queue adds a segment. It reports whether the reader must be woken when that is due, and after how long.
+//
+// The caller sets the timer, from a shallower stack. Most writes come from a new goroutine, and setting it here
+// made each outgrow its first stack: see journal/design/fast-tests.md.
+func (p *pipe) queue(s segment) (delay time.Duration, first bool) {
 	p.sent += uint64(len(s.data))
 	if p.reader.closed {
-		return
+		return 0, false
 	}
 	if !p.net.cut[p.route] && !p.tooLarge(len(s.data)) {
 		s.delay = p.net.delay() + p.net.delays[p.route.from] + p.net.delays[p.route.to] + max(0, time.Until(p.clearAt))
@@ -50,16 +54,27 @@ func (p *pipe) send(s segment) {
 	}
 	p.segments = append(p.segments, s)
 	p.unread += len(s.data)
-	if len(p.segments) == 1 && !s.due.IsZero() {
-		p.arrival.Reset(s.delay)
-	}
+	return s.delay, len(p.segments) == 1 && !s.due.IsZero()
+}
+
+// queueCopy queues the bytes of one Write.
+func (p *pipe) queueCopy(b []byte) (delay time.Duration, first bool) {
+	p.lose(len(b))
+	mem := buf.Get(len(b))
+	copy(mem.B, b)
+	p.net.sent[p.route] += int64(len(b))
+	return p.queue(segment{data: mem.B, mem: mem})
 }
 
 // end makes the reader get err once it has read what was sent.
 func (p *pipe) end(err error) {
-	if !p.ended {
-		p.ended = true
-		p.send(segment{end: err})
+	if p.ended {
+		return
+	}
+	p.ended = true
+	delay, first := p.queue(segment{end: err})
+	if first {
+		p.arrival.Reset(delay)
 	}
 }
 
@@ -323,11 +338,10 @@ func (c *conn) Write(b []byte) (written int, err error) {
 				k = min(k, piece)
 				c.out.clearAt = port.carry(k)
 			}
-			c.out.lose(k)
-			mem := buf.Get(k)
-			copy(mem.B, b[written:])
-			c.out.send(segment{data: mem.B, mem: mem})
-			n.sent[c.out.route] += int64(k)
+			delay, first := c.out.queueCopy(b[written:][:k])
+			if first {
+				c.out.arrival.Reset(delay)
+			}
 			written += k
 		}
 		if written == len(b) {
