@@ -46,6 +46,10 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		call.Reply(code, nil, buf.Buf{})
 		return
 	}
+	if call.From.Role == cluster.Client && p.io.Op.Writes() && !origin.Pass.IsFrom(from.Addr) && g.goesByAddress(p.io.Unit.Volume()) {
+		call.Reply(wire.NoRoute, []byte(wire.Moved), buf.Buf{}) // its heartbeat tells the log, and brings a new pass
+		return
+	}
 	if call.From.Role == cluster.Client && !insisted && g.self().Draining && g.anotherServes() {
 		p.done(wire.NoRoute, nil, buf.Buf{}) // it insists if it finds no other
 		return
@@ -90,6 +94,12 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 	}
 	g.attached.note(from.Credential.Name, now) // even if refused: a drain is not over while it keeps asking
 	return wire.OK
+}
+
+// goesByAddress reports whether a volume's lists name networks, as those of one that has just been deleted may have.
+func (g *Gateway) goesByAddress(id cluster.VolumeID) bool {
+	v := g.volume(id)
+	return v == nil || v.ListsNetworks()
 }
 
 // anotherServes reports whether a workstation that is turned away may have somewhere to go.

@@ -12,10 +12,24 @@
 
 **Cost.** Each heartbeat's answer carries the caller, and a change of address takes one log entry for each writer. Not measured.
 
-**What was not done.** Binding a writer's pass to its address and certificate would close the gap below, but a writer could then not move or renew without a leader.
+## Behind a cut
 
-**What remains.** Until the `attach` reaches a gateway that hears the leader, the log has the former address. A change of access in that time fences by it, and names the gateways that have not heard. `TestKnownIssueAnAttachThatMovesWhileCutOffIsJudgedByItsFormerAddress` shows it.
+Until the `attach` reached a leader, the log still had the former address, and a change of access fenced by that. We first left this, since every cure stops some writer that did nothing wrong. But the write of a removed network landed, and a wait is better than that.
 
-**Why that stays.** The managers get the same messages whether or not the `attach` has moved behind the cut. So they either fence every `attach` that might have, which cuts off writers that keep their access, or none.
-The gateway gets the same messages whether or not the lists have changed. So it either stops every writer that moves while the managers are away, or none. Both would be new errors for clients that did nothing wrong.
-One course was not tried: servers that have heard could pass the signed lists to a gateway, and have it judge its pieces again. That would cover the moment after a cut heals, but not servers that are cut off too.
+| option | result |
+| --- | --- |
+| Fence every `attach` at each change of lists | It cuts off writers that keep their access. |
+| Bind every pass to the logged address | It closes the gap, but no laptop could roam without a leader, and a workstation with an address for each gateway would pause at each failover, with no remedy. |
+| Check the address only while the gateway hears no leader | Safety would rest on a time-out. |
+| **Bind it where the lists name networks** | Chosen. Volumes whose lists have only names pay nothing. |
+
+The leader signs the writer's address into its pass. A gateway gives a write from another address back, until the heartbeat has told the log and brought a new pass.
+
+**What the first version broke.** A writer that was fenced and then moved gets no new pass, so its write never met the fence, and waited out its deadline: 15 s and `EIO` in the test, an hour through the package.
+The `attach` now takes that refusal for the fence, once the log has refused the generation.
+
+**Tests.** `TestAnAttachThatMovesWhileCutOffCannotWriteFromARemovedNetwork` and `TestAnAttachThatWasFencedBeforeItMovedIsToldAtOnce`. Each fails without its part.
+
+**Cost.** 16 bytes in each forwarded piece. On such volumes a move pauses writes for about a heartbeat, or until there is a leader. A unit that only a second address can reach is not written. The pause was not measured.
+
+**What remains.** A gateway that has not heard of a volume's first network does not check addresses. `TestTheFirstNetworkInAListJudgesAMovedAttachByItsFormerAddress` shows it. Only the second option would close that.

@@ -123,18 +123,66 @@ func TestTheLogLearnsOfARenewalThatCameDuringAnOutage(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnAttachThatMovesWhileCutOffIsJudgedByItsFormerAddress(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{Shared: true, Writers: []string{sim.NetworkOf("w1"), sim.NetworkOf("w2")}}, func(s *sim.Story) {
+func TestAnAttachThatMovesWhileCutOffCannotWriteFromARemovedNetwork(t *testing.T) {
+	t.Parallel()
+	for name, shared := range map[string]bool{"shared": true, "owned": false} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: shared, Writers: []string{sim.NetworkOf("w1"), sim.NetworkOf("w2")}}, func(s *sim.Story) {
+				l, detach := newLaptop(s)
+				defer detach()
+				s.Write(l.Client, '1')
+				s.Isolate(true, "g1")
+				l.become("w2", firstSerial)
+				time.Sleep(time.Second)
+				changed := s.EditAccess(admin.AccessEdit{Remove: []string{sim.NetworkOf("w2")}, Force: true})
+				if !slices.Contains(changed.Unheard, "g1") {
+					s.Errorf("the command names %q as not having heard", changed.Unheard)
+				}
+				writeAcrossHeal(s, l.Client, func() {})
+				s.Expect(s.Connect("w1", "g2"), '1')
+			})
+		})
+	}
+}
+
+// The move costs only time.
+func TestAnAttachThatMovesWhileCutOffWritesOnOnceTheLogKnows(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{sim.NetworkOf("w1"), sim.NetworkOf("w2")}}, func(s *sim.Story) {
+		l, detach := newLaptop(s)
+		defer detach()
+		s.Write(l.Client, '1')
+		s.Isolate(true, "g1")
+		l.become("w2", firstSerial)
+		time.AfterFunc(5*time.Second, func() { s.Isolate(false, "g1") })
+		s.Write(l.Client, '2')
+	})
+}
+
+func TestAnAttachThatWasFencedBeforeItMovedIsToldAtOnce(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{sim.NetworkOf("w1"), sim.NetworkOf("w2")}}, func(s *sim.Story) {
+		l, detach := newLaptop(s)
+		defer detach()
+		s.Write(l.Client, '1')
+		_, err := s.Admin().ReleaseVolume(s.Context(), s.Volume(), admin.Releasing{Force: true})
+		s.Must(err)
+		l.become("w2", firstSerial)
+		began := time.Now()
+		if err := l.Write(sim.BlockOf('x'), 0); err == nil || time.Since(began) > 3*time.Second {
+			s.Errorf("after %v its write gives %v", time.Since(began), err)
+		}
+	})
+}
+
+// Until the lists name a network, a pass is good at any address.
+func TestTheFirstNetworkInAListJudgesAMovedAttachByItsFormerAddress(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true, Writers: []string{"laptop"}}, func(s *sim.Story) {
 		l, detach := newLaptop(s)
 		defer detach()
 		s.Write(l.Client, '1')
 		s.Isolate(true, "g1")
 		l.become("w2", firstSerial)
 		time.Sleep(time.Second)
-		changed := s.EditAccess(admin.AccessEdit{Remove: []string{sim.NetworkOf("w2")}, Force: true})
-		if !slices.Contains(changed.Unheard, "g1") {
-			s.Errorf("the command names %q as not having heard", changed.Unheard)
-		}
-		known.Bug(s, known.Always, len(s.Ownership().Writers) > 0, "a writer in a network that was removed is not fenced")
+		s.EditAccess(admin.AccessEdit{AddWriters: []string{sim.NetworkOf("w1")}, Remove: []string{"laptop"}, Force: true})
+		known.Bug(s, known.Always, len(s.Ownership().Writers) > 0, "a writer outside the only listed network is not fenced")
 	})
 }
