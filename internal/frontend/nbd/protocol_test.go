@@ -57,6 +57,7 @@ func withRig(t *testing.T, f func(*testing.T, *rig)) {
 		r := &rig{t: t, pipes: nbdtest.NewPipes(), Backend: nbdtest.Backend{"a": {Size: diskSize}, "ro": {Size: diskSize, ReadOnly: true}}}
 		r.server = &nbd.Server{Backend: r}
 		t.Cleanup(func() {
+			synctest.Wait() // the backend may still be in Done for one piece of a request that has had its reply
 			if r.open.Load() != 0 || !r.server.HasAllMemory() {
 				t.Errorf("memory leaked, or %d exports were left open", r.open.Load())
 			}
