@@ -43,6 +43,7 @@ func RunSchedule(t *testing.T, c *Cluster, cfg chaos.Config) chaos.Result {
 
 // Simulate runs a test on a fresh cluster in virtual time.
 func Simulate(t *testing.T, seed uint64, shape Shape, test func(*testing.T, *Cluster)) {
+	giveWay()
 	var logs lockedBuffer
 	handler := slog.DiscardHandler
 	if *logsTo != "" {
