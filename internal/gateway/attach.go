@@ -113,6 +113,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	a.pipeline.failures = a.failures
 	cfg.Link.OnSuspect(func(string) { a.dispatcher.review(false) }) // and not up to a tick later
 	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })
+	a.pipeline.tasks.Go(func() { a.stopIfPutBack(running) })
 	a.pipeline.tasks.Go(func() { a.beat(running) })
 	a.pipeline.tasks.Go(func() { a.askSpares(running) })
 	a.pipeline.tasks.Go(func() { a.reportStuck(running) })
@@ -162,6 +163,9 @@ func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.
 
 // lookUp returns the leader's word on the volume.
 func (a *Attachment) lookUp(ctx context.Context) (wire.Attached, error) {
+	if happened(a.cfg.Link.PutBack()) {
+		return wire.Attached{}, errPutBack
+	}
 	ctx, cancel := context.WithTimeout(ctx, openWait)
 	defer cancel()
 	found, err := a.ask(ctx, wire.Attach{LookUp: true})

@@ -62,6 +62,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Separate machines: what the lab could not show](separate-machines.md)
 - [Shortages, full disks and missing disks](short-of-resources.md)
 - [Showing 48,000 links so that one cable stands out](showing-the-matrix.md)
+- [Finding out a process that was put back with its memory](signed-counts.md)
 - [Simulating the real nodes](simulation.md)
 - [Slow is not cut](slow-is-not-cut.md)
 - [Slow servers](slow-servers.md)

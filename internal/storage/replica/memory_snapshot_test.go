@@ -35,7 +35,8 @@ func TestCopiesThatArePutBackWithTheirMemoryAreStoppedByAReceipt(t *testing.T) {
 	}
 }
 
-func TestCopiesThatArePutBackWithTheirMemoryServeNoOldData(t *testing.T) {
+// Once any peer remembers them, the links stop these processes. This is what is left if none does.
+func TestCopiesThatArePutBackWithTheirMemoryMeetNobodyWhoRemembers(t *testing.T) {
 	s, _ := putBackWithMemory(t)
 	known.Bug(t, known.Always, strings.Contains(s.run("read A 0"), "read A 0: 1"), "a gateway that has no receipt for the write reads the older data")
 }

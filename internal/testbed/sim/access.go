@@ -98,6 +98,9 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	host := c.Net.Host(workstation)
 	identity, _, _ := strings.Cut(workstation, "+")
 	links := c.Link(cluster.Identity{Name: identity, Role: cluster.Client}, host, log)
+	c.mu.Lock()
+	c.links[workstation] = links
+	c.mu.Unlock()
 	tokens := gateway.TokenFile{FS: c.Tokens, Name: workstation + "." + volume, Path: "the token file"}
 	tokens.Lock = func() (io.Closer, error) { return io.NopCloser(nil), nil } // each attach has a file of its own
 	a, err := gateway.Attach(ctx, gateway.AttachConfig{

@@ -54,6 +54,8 @@ type Cluster struct {
 	Names    []string // managers, servers, gateways
 	Managers []cluster.Address
 	Gateways []cluster.Address
+	// links has the last process of each node and attach.
+	links map[string]*link.Node
 	// lossy counts the HalfLost cuts of each link, by its sorted ends.
 	lossy map[[2]string]int
 }
@@ -79,6 +81,7 @@ type Process struct {
 // New starts a cluster, and returns once every node has joined.
 func New(seed uint64, shape Shape, log *slog.Logger) *Cluster {
 	c := &Cluster{Net: simnet.New(seed), shape: shape, Logger: log, Tokens: disk.NewMem(seed), nodes: map[string]*node{}}
+	c.links = map[string]*link.Node{}
 	random := rand.New(rand.NewPCG(seed, 1))
 	add := func(role cluster.Role, count int) (added []cluster.Address) {
 		for i := range count {
@@ -132,7 +135,9 @@ func (c *Cluster) start(name string) {
 	log, fs := c.Logger.With("node", name), n.disk
 	links := c.Link(n.Identity, p.host, log)
 	p.Links = links
+	c.links[name] = links
 	links.Serve(p.host.Listen(n.Addr))
+	c.Tasks.Go(func() { c.exitIfPutBack(ctx.Done(), name, p) })
 	c.Tasks.Go(func() {
 		defer links.Close()
 		if err := c.run(ctx, n.Address, p, links, fs, log); err != nil && ctx.Err() == nil {

@@ -39,6 +39,13 @@ type pipe struct {
 	clearAt            time.Time     // when a throttled link has carried what was written
 }
 
+func (n *Network) newPipe(r route, reader *conn) *pipe {
+	p := &pipe{net: n, route: r, reader: reader}
+	p.readable.L, p.writable.L = &n.mu, &n.mu
+	p.arrival = time.AfterFunc(0, func() { wake(&p.readable) })
+	return p
+}
+
 // queue adds a segment. It reports whether the reader must be woken when that is due, and after how long.
 //
 // The caller sets the timer, from a shallower stack. Most writes come from a new goroutine, and setting it here
@@ -150,9 +157,7 @@ func connect(h *Host, l *listener) (near, far *conn) {
 	far = &conn{host: l.host, local: l.addr, remote: near.local}
 	for _, ends := range [][2]*conn{{near, far}, {far, near}} {
 		w, r := ends[0], ends[1]
-		p := &pipe{net: h.net, route: route{w.host.name, r.host.name}, reader: r}
-		p.readable.L, p.writable.L = &h.net.mu, &h.net.mu
-		p.arrival = time.AfterFunc(0, func() { wake(&p.readable) })
+		p := h.net.newPipe(route{w.host.name, r.host.name}, r)
 		w.out, r.in = p, p
 		h.net.pipes[p.route] = append(h.net.pipes[p.route], p)
 		w.host.conns = append(w.host.conns, w)

@@ -59,7 +59,7 @@ func newMesh(t testing.TB, names ...string) *mesh {
 	return m
 }
 
-func (n *node) restart() { n.Forwarder, n.keys = NewForwarder(n.name, n), seal.NewKeyring(n.name) }
+func (n *node) restart() { n.Forwarder, n.keys = NewForwarder(n.name, n), seal.NewKeyring(n.name, nil) }
 
 func (n *node) Link(name string) Link {
 	if l := n.links[name]; l != nil && l.ctx.Err() == nil {

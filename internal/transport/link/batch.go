@@ -15,6 +15,8 @@ type batch struct {
 	bodies []outside
 	size   int
 	frames int
+	// matters is set unless it has only bare pings, acks and their like.
+	matters bool
 }
 
 // outside is a retained body that follows an offset of plain. If it is to be sealed, plain has its key just before.
@@ -47,6 +49,7 @@ func (b *batch) add(typ frameType, tag uint8, id uint64, header []byte, body buf
 	size := prefixSize + len(header) + len(body.B)
 	b.size += size
 	b.frames++
+	b.matters = b.matters || size > prefixSize || typ == frameCall || typ == frameReply
 	return size
 }
 

@@ -177,7 +177,12 @@ func (p *Peer) dial(to cluster.Address) {
 			if !proceed {
 				return nil, errNotNow
 			}
-			return n.introduce(sock, to.Identity, why, pad)
+			began := n.now()
+			c, err := n.introduce(sock, to.Identity, why, pad)
+			if err == nil && !isNode(n.self.Role) {
+				err = n.askFormerGateways(ctx, c, n.now()-began)
+			}
+			return c, err
 		})
 		if worthWarning(err) {
 			n.warn("cannot link to a node: check its address, credentials and release", "peer", p.name, "addr", to.Addr, "err", err)

@@ -101,7 +101,7 @@ func (c *conn) send(typ frameType, header []byte, body buf.Buf) {
 // queue needs c.mu, and a wake after it.
 func (c *conn) queue(typ frameType, tag uint8, id uint64, header []byte, body buf.Buf) {
 	if c.pending == nil {
-		c.pending = batches.Get().(*batch)
+		c.pending = newBatch()
 	}
 	c.load.unsent += c.pending.add(typ, tag, id, header, body)
 }
@@ -118,7 +118,7 @@ func (c *conn) take() (b *batch, queued int) {
 	c.mu.Lock()
 	b, c.pending = c.pending, nil
 	if b == nil {
-		b = batches.Get().(*batch)
+		b = newBatch()
 	}
 	if c.fillLarge(b) {
 		c.state.Store(flushAgain)
@@ -131,6 +131,7 @@ func (c *conn) take() (b *batch, queued int) {
 	if c.carrying.Load() && c.fillCarried(b) {
 		c.state.Store(flushAgain)
 	}
+	c.signCounts(b)
 	return b, queued
 }
 

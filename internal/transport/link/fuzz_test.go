@@ -29,7 +29,7 @@ func (distrust) Server(net.Conn) (net.Conn, Proof, error) { return nil, Proof{},
 // FuzzFrames feeds each end of a connection whatever a holder of a valid certificate might send.
 func FuzzFrames(f *testing.F) {
 	var all batch
-	for typ := frameHello; typ <= frameTurn+1; typ++ {
+	for typ := frameHello; typ <= frameCounts+1; typ++ {
 		var one batch
 		one.add(typ, uint8(wire.KindIO), 1, []byte("s1"), padding(5))
 		f.Add(one.plain, true)
@@ -63,7 +63,7 @@ func FuzzFrames(f *testing.F) {
 			raw, _ := net.Pipe()
 			sock := newSocket(replay{raw, bytes.NewReader(input)})
 			c := n.newConn(sock, sock, Proof{Identity: cluster.Identity{Name: "g1", Role: cluster.Gateway}})
-			c.accepted, c.peer = accepted, n.Peer("g1", Main)
+			c.accepted, c.peer, c.contact = accepted, n.Peer("g1", Main), n.keyring.Contact("g1", "")
 			c.peer.Call(wire.KindSeen, nil, buf.Buf{}, func(wire.Code, []byte, buf.Buf) {
 				t.Error("a call was answered on a connection that did not carry it")
 			})

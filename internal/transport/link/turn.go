@@ -32,7 +32,7 @@ type newestTurn struct {
 	conn atomic.Pointer[conn] // that brought it
 }
 
-// caller is the last process of a name to have announced a turn.
+// caller is a process that announces turns. Of a node, only the last one is kept.
 type caller struct {
 	nonce string
 	lanes [Urgent + 1]newestTurn
@@ -79,14 +79,12 @@ func (c *conn) readTurn(f prefix) error {
 		return nil
 	}
 	c.wake()
-	if isNode(c.remote.Role) { // a workstation has one connection at a time, and there are too many to remember
-		newest := &c.node.callerOn(c).lanes[f.tag]
-		newest.mu.Lock()
-		newest.turn, c.turns.newest = max(newest.turn, f.id), newest
-		if newest.turn == f.id {
-			newest.conn.Store(c)
-		}
-		newest.mu.Unlock()
+	newest := &c.node.callerOn(c).lanes[f.tag]
+	newest.mu.Lock()
+	defer newest.mu.Unlock()
+	newest.turn, c.turns.newest = max(newest.turn, f.id), newest
+	if newest.turn == f.id {
+		newest.conn.Store(c)
 	}
 	return nil
 }
@@ -101,7 +99,20 @@ func (n *Node) carrierOf(name string, lane Lane) *conn {
 	return nil
 }
 
+// workstationOn needs n.mu. There are too many workstations to remember, so each lasts only as long as its connections.
+func (n *Node) workstationOn(c *conn) *caller {
+	for other := range n.conns {
+		if other.workstation != nil && other.contact == c.contact {
+			return other.workstation
+		}
+	}
+	return &caller{}
+}
+
 func (n *Node) callerOn(c *conn) *caller {
+	if c.workstation != nil {
+		return c.workstation
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if was := n.callers[c.remote.Name]; was == nil || was.nonce != c.nonce {

@@ -2,7 +2,6 @@ package seal
 
 import (
 	"crypto/cipher"
-	"crypto/rand"
 	"encoding/binary"
 )
 
@@ -16,7 +15,7 @@ type BodyKey [keySize + 8]byte
 
 // NewBodyKey draws a key.
 func NewBodyKey() (k BodyKey) {
-	rand.Read(k[:])
+	draw(k[:])
 	return k
 }
 

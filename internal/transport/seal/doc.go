@@ -4,8 +4,9 @@
 // open a stream to the other through any relays, with no handshake, and the stream's bytes
 // travel in sealed records (records.go). On any connection, a large body is sealed under a key
 // of its own (body.go), so that it need not be encrypted again for each link that it crosses.
+// Any two processes exchange signed counts (counts.go), which show if one is put back with its memory.
 //
-// The primitives are the standard library's HMAC-SHA-256 and AES-128-GCM.
+// The primitives are the standard library's HMAC-SHA-256, AES-128 and GCM.
 //
 // # What a relay cannot do
 //
@@ -26,12 +27,16 @@
 // number is its nonce, and the first record that does not open ends the stream.
 //
 // No nonce is used twice under one key. An opener never repeats a serial number, an acceptor
-// never takes one twice under one salt, and a body's key seals one body.
+// never takes one twice under one salt, and a body's key seals one body. A process that is put back with
+// its memory does repeat serial numbers and forget marks, so each sender also draws a salt for its own records.
 //
 // # Limits
 //
 // A body's key is only as secret as the cipher around it. A body that is passed on unopened keeps
 // its key, so it is as private as the least private connection that the key crosses.
+//
+// A connection that was open when a snapshot of memory was taken goes on from its old record number, in TLS
+// as in a sealed stream. Whoever has recorded both histories sees a few nonces twice, until the process stops.
 //
 // A pairing lasts until either process ends or shows a new certificate. Whoever reads a process's memory can therefore open the
 // streams that it had since it started, though not its direct links. Like a connection, a pairing
@@ -42,8 +47,10 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 )
 
 const (
@@ -63,12 +70,22 @@ func derive(key []byte, purpose string, fields ...[]byte) []byte {
 	return h.Sum(nil)
 }
 
-func newGCM(key []byte) cipher.AEAD {
+// draw fills at least 8 bytes at random. A snapshot of memory has the generator's state too, so the time is mixed in.
+func draw(b []byte) {
+	rand.Read(b)
+	binary.LittleEndian.PutUint64(b, binary.LittleEndian.Uint64(b)^uint64(time.Now().UnixNano()))
+}
+
+func newAES(key []byte) cipher.Block {
 	block, err := aes.NewCipher(key[:keySize])
 	if err != nil {
 		panic(err) // only for a key of another size
 	}
-	aead, err := cipher.NewGCM(block)
+	return block
+}
+
+func newGCM(key []byte) cipher.AEAD {
+	aead, err := cipher.NewGCM(newAES(key))
 	if err != nil {
 		panic(err) // only for a cipher other than AES
 	}

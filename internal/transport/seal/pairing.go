@@ -30,13 +30,17 @@ type Keyring struct {
 	master  [32]byte
 	serial  atomic.Uint64 // of the last stream that this process opened, to anybody
 
+	putBack func(peer string)
+
 	mu       sync.RWMutex
 	pairings map[string]*Pairing
+	counters map[string]*counter
 }
 
 // NewKeyring returns the keyring of a process that has just started.
-func NewKeyring(self string) *Keyring {
-	k := &Keyring{self: self, pairings: map[string]*Pairing{}}
+// It calls putBack, with no lock held, when a peer shows a count that this process has forgotten.
+func NewKeyring(self string, putBack func(peer string)) *Keyring {
+	k := &Keyring{self: self, putBack: putBack, pairings: map[string]*Pairing{}, counters: map[string]*counter{}}
 	rand.Read(k.process[:])
 	rand.Read(k.master[:])
 	return k
@@ -66,11 +70,12 @@ func (k *Keyring) Pair(peer cluster.Credential, greeting string) bool {
 		first, second = second, first
 	}
 	secret := derive([]byte(first+second), "secret")
+	contact := k.Contact(peer.Name, Process(greeting))
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if p := k.pairings[peer.Name]; p == nil || !hmac.Equal(p.secret, secret) {
-		p = &Pairing{keyring: k, peer: peer, process: Process(greeting), secret: secret}
-		rand.Read(p.salt[:])
+		p = &Pairing{keyring: k, peer: peer, process: Process(greeting), secret: secret, contact: contact}
+		draw(p.salt[:])
 		k.pairings[peer.Name] = p
 	}
 	return true
@@ -89,6 +94,7 @@ type Pairing struct {
 	peer    cluster.Credential
 	process string
 	secret  []byte
+	contact *Contact
 
 	mu sync.Mutex
 	// marks has the highest serial number that was accepted under salt. The two last exactly as long as each other.
@@ -104,14 +110,23 @@ func (p *Pairing) Credential() cluster.Credential { return p.peer }
 // Process is the Process of the peer's greeting.
 func (p *Pairing) Process() string { return p.process }
 
-// Vouch returns proof that this process has seen the subject. It also tells the peer our salt.
+// Contact returns the dealings with that process.
+func (p *Pairing) Contact() *Contact { return p.contact }
+
+// Vouch returns proof that this process has seen the subject. It also tells the peer our salt, and shows it its count.
 func (p *Pairing) Vouch(subject []byte) []byte {
-	return slices.Concat(p.salt[:], p.voucherMAC(p.keyring.self, p.salt[:], subject))
+	count := p.contact.Theirs()
+	told := slices.Concat(p.salt[:], count[:])
+	return append(told, p.voucherMAC(p.keyring.self, told, subject)...)
 }
 
 // Believe reports whether the peer made this voucher for this subject. If so, Open can follow.
 func (p *Pairing) Believe(subject, voucher []byte) bool {
-	if len(voucher) != saltSize+macSize || !hmac.Equal(voucher[saltSize:], p.voucherMAC(p.peer.Name, voucher[:saltSize], subject)) {
+	const told = saltSize + CountSize
+	if len(voucher) != told+macSize || !hmac.Equal(voucher[told:], p.voucherMAC(p.peer.Name, voucher[:told], subject)) {
+		return false
+	}
+	if !p.contact.Check(Count(voucher[saltSize:])) {
 		return false
 	}
 	p.mu.Lock()
@@ -120,8 +135,8 @@ func (p *Pairing) Believe(subject, voucher []byte) bool {
 	return true
 }
 
-func (p *Pairing) voucherMAC(maker string, salt, subject []byte) []byte {
-	return derive(p.secret, "voucher", []byte(maker), salt, subject)[:macSize]
+func (p *Pairing) voucherMAC(maker string, told, subject []byte) []byte {
+	return derive(p.secret, "voucher", []byte(maker), told, subject)[:macSize]
 }
 
 // Open returns the keys of a new stream along a path, and the ticket from which the peer gets the same.

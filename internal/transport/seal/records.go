@@ -10,10 +10,11 @@ import (
 	"causeway/internal/base/buf"
 )
 
+// Each direction starts with its sender's salt, and its key depends on that. Records follow.
 // A record is its sealed length in two bytes, and then that many sealed bytes. A changed length moves the tag, so it fails too.
 const (
 	lengthSize = 2
-	maxRecord  = 16<<10 - lengthSize - Overhead
+	maxRecord  = 16<<10 - saltSize - lengthSize - Overhead
 	// recordsPerKey is well within what RFC 8446, section 5.5, allows AES-GCM.
 	recordsPerKey = 1 << 20
 )
@@ -32,6 +33,7 @@ func (k Keys) Secure(raw net.Conn) net.Conn {
 
 type direction struct {
 	secret  []byte
+	salt    [saltSize]byte
 	records uint64
 	aead    cipher.AEAD
 	nonce   [12]byte
@@ -41,7 +43,7 @@ type direction struct {
 func (d *direction) advance() {
 	binary.BigEndian.PutUint64(d.nonce[4:], d.records)
 	if d.records%recordsPerKey == 0 {
-		d.aead = newGCM(derive(d.secret, "records", d.nonce[:]))
+		d.aead = newGCM(derive(d.secret, "records", d.salt[:], d.nonce[:]))
 	}
 	d.records++
 }
@@ -57,12 +59,17 @@ type conn struct {
 }
 
 func (c *conn) Write(p []byte) (written int, err error) {
-	space := buf.Get(lengthSize + min(len(p), maxRecord) + Overhead)
+	space := buf.Get(saltSize + lengthSize + min(len(p), maxRecord) + Overhead)
 	defer space.Release()
 	for written < len(p) {
 		plain := p[written:min(len(p), written+maxRecord)]
+		record := space.B[:0]
+		if c.out.records == 0 {
+			draw(c.out.salt[:])
+			record = append(record, c.out.salt[:]...)
+		}
 		c.out.advance()
-		record := binary.BigEndian.AppendUint16(space.B[:0], uint16(len(plain)+Overhead))
+		record = binary.BigEndian.AppendUint16(record, uint16(len(plain)+Overhead))
 		if _, err := c.Conn.Write(c.out.aead.Seal(record, c.out.nonce[:], plain, nil)); err != nil {
 			return written, err
 		}
@@ -87,6 +94,11 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) readRecord() (err error) {
+	if c.in.records == 0 {
+		if _, err := io.ReadFull(c.Conn, c.in.salt[:]); err != nil {
+			return err
+		}
+	}
 	if _, err := io.ReadFull(c.Conn, c.length[:]); err != nil {
 		return err
 	}

@@ -69,7 +69,7 @@ func heard(k Keys, wire ...[]byte) string {
 }
 
 func TestATicketIsGoodOnceAndOnlyForItsStream(t *testing.T) {
-	gs, sg := meet(t, NewKeyring("g1"), NewKeyring("s1"))
+	gs, sg := meet(t, NewKeyring("g1", nil), NewKeyring("s1", nil))
 	_, early := gs.Open(0, path)
 	_, bulk := gs.Open(1, path)
 	_, ticket := gs.Open(0, path)
@@ -101,14 +101,14 @@ func TestATicketIsGoodOnceAndOnlyForItsStream(t *testing.T) {
 
 func TestNoTicketOutlastsItsPairing(t *testing.T) {
 	for name, change := range map[string]func(g, s *Keyring) (*Keyring, *Keyring){
-		"the acceptor restarts": func(g, _ *Keyring) (*Keyring, *Keyring) { return g, NewKeyring("s1") },
-		"the opener restarts":   func(_, s *Keyring) (*Keyring, *Keyring) { return NewKeyring("g1"), s },
+		"the acceptor restarts": func(g, _ *Keyring) (*Keyring, *Keyring) { return g, NewKeyring("s1", nil) },
+		"the opener restarts":   func(_, s *Keyring) (*Keyring, *Keyring) { return NewKeyring("g1", nil), s },
 		"a twin of the opener comes and goes": func(g, s *Keyring) (*Keyring, *Keyring) {
-			meet(t, NewKeyring("g1"), s)
+			meet(t, NewKeyring("g1", nil), s)
 			return g, s
 		},
 	} {
-		g, s := NewKeyring("g1"), NewKeyring("s1")
+		g, s := NewKeyring("g1", nil), NewKeyring("s1", nil)
 		gs, _ := meet(t, g, s)
 		_, ticket := gs.Open(0, path)
 		g, s = change(g, s)
@@ -121,7 +121,7 @@ func TestNoTicketOutlastsItsPairing(t *testing.T) {
 }
 
 func TestAnotherHandshakeKeepsThePairing(t *testing.T) {
-	g, s := NewKeyring("g1"), NewKeyring("s1")
+	g, s := NewKeyring("g1", nil), NewKeyring("s1", nil)
 	gs, sg := meet(t, g, s)
 	_, ticket := gs.Open(0, path)
 	meet(t, g, s)
@@ -135,7 +135,7 @@ func TestLeakedCertificatesOpenNothingOnceTheyAreRenewed(t *testing.T) {
 	newG, newS := oldG, oldS
 	newG.Serial, newS.Serial = "g1 renewed", "s1 renewed"
 	for _, now := range [][2]cluster.Credential{{newG, newS}, {newG, oldS}, {oldG, newS}} {
-		g, s := NewKeyring("g1"), NewKeyring("s1")
+		g, s := NewKeyring("g1", nil), NewKeyring("s1", nil)
 		leaked, _ := meet(t, g, s) // a holder of both certificates can fetch both halves, and so knows as much
 		g.Pair(now[1], s.Greeting(now[0]))
 		s.Pair(now[0], g.Greeting(now[1]))
@@ -152,7 +152,7 @@ func TestLeakedCertificatesOpenNothingOnceTheyAreRenewed(t *testing.T) {
 
 // An opener's keys are new even if a twin of the acceptor has made it forget the pairing.
 func TestNoKeysAreUsedTwice(t *testing.T) {
-	g, s := NewKeyring("g1"), NewKeyring("s1")
+	g, s := NewKeyring("g1", nil), NewKeyring("s1", nil)
 	seen := map[string]bool{}
 	for range 3 {
 		gs, sg := meet(t, g, s)
@@ -166,12 +166,12 @@ func TestNoKeysAreUsedTwice(t *testing.T) {
 				seen[sealed] = true
 			}
 		}
-		meet(t, g, NewKeyring("s1"))
+		meet(t, g, NewKeyring("s1", nil))
 	}
 }
 
 func TestANodeThatHasMetBothEndsCannotStandInForEither(t *testing.T) {
-	g, s, relay := NewKeyring("g1"), NewKeyring("s1"), NewKeyring("s2")
+	g, s, relay := NewKeyring("g1", nil), NewKeyring("s1", nil), NewKeyring("s2", nil)
 	gs, sg := meet(t, g, s)
 	_, rg := meet(t, g, relay)
 	rs, _ := meet(t, relay, s)
@@ -189,14 +189,14 @@ func TestANodeThatHasMetBothEndsCannotStandInForEither(t *testing.T) {
 }
 
 func TestBadHalvesPairNobody(t *testing.T) {
-	k := NewKeyring("s1")
+	k := NewKeyring("s1", nil)
 	if k.Pair(credential("g1"), "") || k.Pair(credential("g1"), "short") || k.Pair(credential("s1"), k.Greeting(credential("s1"))) || k.With("g1") != nil {
 		t.Error("paired")
 	}
 }
 
 func TestOnlyTheRecordsBeforeAChangeAreRead(t *testing.T) {
-	gs, sg := meet(t, NewKeyring("g1"), NewKeyring("s1"))
+	gs, sg := meet(t, NewKeyring("g1", nil), NewKeyring("s1", nil))
 	opener, acceptor := streamKeys(t, gs, sg)
 	other, _ := streamKeys(t, gs, sg)
 	r := records(opener, "one ", "two ", "three")
@@ -228,7 +228,7 @@ func TestOnlyTheRecordsBeforeAChangeAreRead(t *testing.T) {
 }
 
 func TestAStreamOutlastsItsFirstKey(t *testing.T) {
-	gs, sg := meet(t, NewKeyring("g1"), NewKeyring("s1"))
+	gs, sg := meet(t, NewKeyring("g1", nil), NewKeyring("s1", nil))
 	opener, acceptor := streamKeys(t, gs, sg)
 	wire := tape{bytes: new(bytes.Buffer)}
 	from, to := opener.Secure(wire).(*conn), acceptor.Secure(wire).(*conn)
@@ -263,7 +263,7 @@ func TestASegmentOpensOnlyInItsPlace(t *testing.T) {
 
 // FuzzRecords changes a stream on its way. The reader may get less than was written, but nothing else.
 func FuzzRecords(f *testing.F) {
-	gs, sg := meet(f, NewKeyring("g1"), NewKeyring("s1"))
+	gs, sg := meet(f, NewKeyring("g1", nil), NewKeyring("s1", nil))
 	opener, acceptor := streamKeys(f, gs, sg)
 	long := make([]byte, 2*maxRecord+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(long)

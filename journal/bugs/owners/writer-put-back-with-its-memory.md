@@ -49,3 +49,5 @@ In the guest, all four writes now fail, and a write after connecting afresh is s
 
 Four bytes in each request, each change that is sent to a follower, each write's record in the journal, and each number that a unit remembers.
 The writer hashes what it writes: 0.55 µs for 4 KiB and 125 µs for 1 MiB, on a busy machine. That limits one connection, or one program behind `attach`, to about 8 GB/s. Throughput was not measured.
+
+**Later.** [Signed counts](../../design/signed-counts.md) stop such a process as soon as it meets any peer that remembers it.

@@ -3,12 +3,12 @@ package owners
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -82,14 +82,44 @@ func TestEveryCopyTellsARepeatFromAnotherWriteWithItsNumber(t *testing.T) {
 }
 
 func TestAWriterThatIsPutBackWithItsMemoryIsRefusedByItsOtherUnits(t *testing.T) {
+	t.Parallel()
 	const unit = 4 << 20
-	sim.Tell(t, admin.NewVolume{Size: 2 * unit, UnitSize: unit}, func(s *sim.Story) {
-		_, detach := s.Socket("w1")
-		defer detach()
-		c := s.Connect("w1", "w1")
-		s.Write(c, '1')
-		impersonateWriter(s).Send(s.A, '2', 2, 2, wire.OK)
-		known.Bug(s, known.Always, c.Write(sim.BlockOf('x'), unit) == nil, "a write from the old cache is acknowledged by a unit that saw none of the forgotten ones")
-		s.Expect(c, '2')
-	})
+	for name, meanwhile := range map[string]func(s *sim.Story){
+		"its gateways remember":     func(*sim.Story) {},
+		"its gateway has restarted": func(s *sim.Story) { s.Restart("g1") },
+		"its gateway is dead":       func(s *sim.Story) { s.Must(s.Stop("g1", true)) },
+		"its spare is dead":         func(s *sim.Story) { s.Must(s.Stop("g2", true)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 5}
+			sim.TellOn(t, shape, admin.NewVolume{Size: 2 * unit, UnitSize: unit}, func(s *sim.Story) {
+				dial, detach := s.Socket("w1")
+				defer detach()
+				c := s.Connect("w1", "w1")
+				s.Write(c, '1')
+				time.Sleep(time.Second)
+
+				fork, putBack := s.SnapshotMemory("w1")
+				sim.BeSeenBy(fork, "g1", "g2")
+				impersonateWriter(s).Send(s.A, '2', 2, 2, wire.OK)
+				meanwhile(s)
+				putBack()
+
+				s.ExpectError("a write from the old cache", c.Write(sim.BlockOf('x'), unit), nbd.EIO)
+				s.ExpectUnavailable(c)
+				if _, err := s.OpenExport(dial, "v"); err == nil {
+					s.Error("a client that reconnects is let in")
+				}
+				s.ExpectAt(s.Connect("w2", "g4"), map[int64]byte{0: '2', unit: 0})
+
+				detach()
+				_, detach = s.Socket("w1")
+				defer detach()
+				s.ExpectRefused(s.Connect("w1", "w1")) // the same program, with the same cache
+				c = s.Connect("w1+b", "w1")
+				s.Write(c, '3')
+				s.Expect(c, '3')
+			})
+		})
+	}
 }

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"time"
+
+	"causeway/internal/transport/link"
+)
+
+// The simulation cannot copy a whole process. So a snapshot of memory pauses the process, and
+// a fork of its links lives the history that will be forgotten, as a story scripts it.
+
+// SnapshotMemory returns the fork of a node or an attach, and the way to put that back.
+func (s *Story) SnapshotMemory(name string) (fork *link.Node, putBack func()) {
+	s.mu.Lock()
+	links, n := s.links[name], s.nodes[name]
+	s.mu.Unlock()
+	host, resume := s.Net.Host(name).Fork()
+	fork = links.Fork(host)
+	if n != nil {
+		fork.Serve(host.Listen(n.Addr))
+	}
+	return fork, func() {
+		resume()
+		fork.Close()
+	}
+}
+
+// BeSeenBy has a fork probe some nodes, as its process would in the course of a few seconds.
+func BeSeenBy(fork *link.Node, witnesses ...string) {
+	for range 2 { // the first may only shake hands
+		for _, name := range witnesses {
+			fork.Peer(name, link.Main).Probe()
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// exitIfPutBack ends a node's process as package node does, and starts it again as a service manager would.
+func (c *Cluster) exitIfPutBack(ended <-chan struct{}, name string, p *Process) {
+	select {
+	case <-ended:
+	case <-p.Links.PutBack():
+		c.end(name, p, false)
+		time.Sleep(restartAfter)
+		c.restart(name, p)
+	}
+}
