@@ -59,6 +59,7 @@ func replay(t *testing.T, snapshot []byte, entries ...[]byte) (*Replay, []Result
 		if err != nil {
 			t.Fatal(err)
 		}
+		c.After = nil // it names an index of the Raft log, which a recording lacks
 		result, err := r.Apply(uint64(i+2), c)
 		if err != nil {
 			t.Fatal(err)
@@ -77,7 +78,7 @@ func described(s *State) []string {
 }
 
 func TestReleasedLogsReplayUnchanged(t *testing.T) {
-	for _, release := range []string{"dfbefa1", "b0dc396", "54d7575"} {
+	for _, release := range []string{"dfbefa1", "b0dc396", "54d7575", "b302a5a5"} {
 		for i, log := range recordedLogs(t, release) {
 			t.Run(fmt.Sprint(release, "/", i), func(t *testing.T) {
 				var entries [][]byte
