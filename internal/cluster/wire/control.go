@@ -79,7 +79,7 @@ type Report struct {
 	// one only if it has also stopped reporting, since it shows nothing about a link.
 	Late   []cluster.NodeID `cbor:",omitempty"`
 	Status Status
-	// SmallOnly is set while the node has lost half of its direct links to the other side, and only small packets reach the leader.
+	// SmallOnly is set while the node has lost half of its direct links to the other side, and a large call does not reach one of those nodes by any way.
 	SmallOnly bool `cbor:",omitempty"`
 	// Expires is the Unix time at which the node's credential does, or zero.
 	Expires int64 `cbor:",omitempty"`

@@ -62,8 +62,8 @@ type Member struct {
 	ledAt atomic.Pointer[time.Time]
 	// granted is the leader's last wire.Reported.CopyRate.
 	granted atomic.Int64
-	// cutOff and smallOnly are explained in small.go.
-	cutOff    atomic.Bool
+	// cutFrom and smallOnly are explained in small.go.
+	cutFrom   atomic.Pointer[[]string]
 	smallOnly atomic.Bool
 	deltas    chan offer
 	wake      chan struct{} // asks for a report
@@ -86,6 +86,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.view.Store(&View{Settings: cluster.DefaultSettings(), Managers: cfg.Managers})
 	m.leader.Store(new(string))
 	m.ledAt.Store(new(time.Time))
+	m.cutFrom.Store(new([]string))
 	cfg.Link.Learn(cfg.Managers...)
 	stopBorrowing := m.borrowDirectory()
 	defer stopBorrowing()
@@ -120,6 +121,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	link.Answer(cfg.Link, wire.KindRecall, m.recall)
 	link.Answer(cfg.Link, wire.KindMeter, m.meter)
 	link.Answer(cfg.Link, wire.KindSweep, m.sweep)
+	link.Answer(cfg.Link, wire.KindPadded, answerPadded)
 	m.tasks.Go(m.follow)
 	m.tasks.Go(m.report)
 	m.tasks.Go(m.knock)

@@ -100,7 +100,7 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 			troubled = true
 		}
 	}
-	m.cutOff.Store(m.isCutOff(r))
+	m.cutFrom.Store(new(m.mostlyCutFrom(r)))
 	return report, troubled
 }
 

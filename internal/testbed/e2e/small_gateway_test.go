@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/lab"
 )
 
@@ -29,8 +28,8 @@ func TestStatusNoticesSmallPacketsThatAGatewayShares(t *testing.T) {
 	}
 }
 
-// The servers' large calls to the leader pass, and no gateway misses enough servers to make one.
-func TestStatusMissesSmallPacketsThatTheManagersShare(t *testing.T) {
+// The servers' large calls to the leader would pass, and no gateway misses enough servers to make one.
+func TestStatusNoticesSmallPacketsThatTheManagersShare(t *testing.T) {
 	r := newRig(t)
 	r.needCuts()
 	r.do("volume create a --size 1MiB")
@@ -43,5 +42,7 @@ func TestStatusMissesSmallPacketsThatTheManagersShare(t *testing.T) {
 	if c.Read(make([]byte, cluster.BlockSize), 0) == nil {
 		t.Fatal("a block was read through the cut")
 	}
-	known.Bug(t, known.Sometimes, status.Units.Unavailable == 0, "status counts an idle unit as served, and a read of it then fails")
+	if status.Units.Unavailable == 0 {
+		t.Error("status counts an idle unit as served, and a read of it then fails")
+	}
 }

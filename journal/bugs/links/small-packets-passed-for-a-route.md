@@ -29,5 +29,5 @@ Then no call was made, and only a chain of direct links between servers and gate
 
 **Cost.** More nodes make the call in a wide cut; not measured. If the leader changes meanwhile, their units can be unknown for some seconds.
 
-**What remains.** The call tests the way to the leader. So an idle unit counts as served, until a request meets the fault, if the leader is behind the wrong MTU with its servers, and no gateway misses half of the servers.
-`TestStatusMissesSmallPacketsThatTheManagersShare` shows that, and is expected to fail. A call to a gateway would tell, but would block the links to the relays that it tried. It was not built.
+**The call now goes to the other side.** It used to test the way to the leader. So an idle unit counted as served if the leader was behind the wrong MTU with its servers, and no gateway missed half of the servers.
+A node now calls one of those that it is cut from, and stays with it while the calls fail (`TestStatusNoticesSmallPacketsThatTheManagersShare`).
