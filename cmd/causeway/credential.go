@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/base/quantity"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
@@ -119,12 +120,16 @@ type issuing struct {
 func addIssuingFlags(cmd *cobra.Command) *issuing {
 	o := &issuing{lifetime: pki.DefaultLifetime}
 	cmd.Flags().StringSliceVar(&o.hosts, "host", nil, "a `name` or IP address by which NBD clients or browsers reach the node; may be repeated")
-	durationFlag(cmd, &o.lifetime, "valid-for", "how long the credential lasts")
+	lifetime := quantityFlag[time.Duration]{&o.lifetime, "duration", quantity.ParseDurationWithUnit, formatDuration}
+	cmd.Flags().Var(lifetime, "valid-for", "how long the credential lasts, with a unit")
 	return o
 }
 
 // saveCredentials writes credentials once all of them have been made, so that a bad name changes nothing.
 func (a *app) saveCredentials(made []*pki.Credentials, infos []credentialInfo, next string) error {
+	if err := a.recordIssued(infos); err != nil {
+		return err
+	}
 	for i, c := range made {
 		if err := c.Save(infos[i].File); err != nil {
 			return err
@@ -218,7 +223,7 @@ func credentialShowCommand(a *app) *cobra.Command {
 		Short:   "Show credentials' roles, serial numbers and dates; by default all in --dir",
 		RunE: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				dir := filepath.Dir(config.CredentialPath(a.dir, "any"))
+				dir := a.credentialsDir()
 				entries, err := os.ReadDir(dir)
 				if err != nil {
 					return fmt.Errorf("%w: point --dir at a cluster's folder, or name a file", err)

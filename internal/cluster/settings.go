@@ -165,12 +165,12 @@ func (s *Settings) fields() []field {
 		duration("cooldown", &s.Cooldown, time.Second, MaxCooldown, "the least time between moves of one unit"),
 		duration("suspect-after", &s.SuspectAfter, 10*ms, time.Minute, "how long a server may be silent before its partners write alone; up to 100 ms less if its machine is silent too, and 130 ms more if not"),
 		duration("stall-after", &s.StallAfter, 10*ms, time.Hour, "the same for a partner that answers but makes no progress"),
-		duration("deadline", &s.Deadline, time.Second, day, "how long a request waits for a safe route before it fails"),
+		durationWithUnit("deadline", &s.Deadline, time.Second, day, "how long a request waits for a safe route before it fails"),
 		rate("copy-rate-server", &s.CopyRateServer, "bytes a second that one server may send for moves, resyncs and scrubs"),
 		rate("copy-rate-rack", &s.CopyRateRack, "the same for a rack"),
 		rate("copy-rate-cluster", &s.CopyRateCluster, "the same for the cluster"),
 		duration("scrub-every", &s.ScrubEvery, time.Second, 365*day, "the time between checks of each copy's data"),
-		duration("trash-for", &s.TrashFor, time.Second, 365*day, "how long a deleted volume is kept in the trash"),
+		durationWithUnit("trash-for", &s.TrashFor, time.Second, 365*day, "how long a deleted volume is kept in the trash"),
 		number("full-percent", &s.FullPercent, 1, 100, "how full moves may leave a disk"),
 		number("moves-server", &s.MovesServer, 1, 1000, "moves that one server may send, and receive, at once"),
 		number("moves-rack", &s.MovesRack, 1, 10000, "the same for a rack"),
@@ -200,6 +200,11 @@ func bounded[T ~int | ~int64](name string, p *T, lo, hi T, help, noun string, pa
 
 func duration(name string, p *time.Duration, lo, hi time.Duration, help string) field {
 	return bounded(name, p, lo, hi, help, "a duration", quantity.LoggedDuration, quantity.ParseDuration, time.Duration.String)
+}
+
+// durationWithUnit is for a setting that loses data, or fails requests, if it is shorter than was meant.
+func durationWithUnit(name string, p *time.Duration, lo, hi time.Duration, help string) field {
+	return bounded(name, p, lo, hi, help, "a duration", quantity.LoggedDuration, quantity.ParseDurationWithUnit, time.Duration.String)
 }
 
 func number(name string, p *int, lo, hi int, help string) field {

@@ -18,6 +18,7 @@ const number = `(\d+(?:\.\d*)?|\.\d+)`
 var (
 	sizePattern     = regexp.MustCompile(`^` + number + `\s*([kmgtpe]?)(i?)(b?)$`)
 	bitsPattern     = regexp.MustCompile(`^(.*?[\d\s][kKmMgGtT]?)(?:(?i:bits?(?:/s)?)|bps|b/s)$`)
+	bareNumber      = regexp.MustCompile(`^` + number + `$`)
 	durationPattern = regexp.MustCompile(`^` + number + `\s*([a-zµ]*)[\s,]*`)
 
 	// A small b is bytes to tc and bits to most others. Only the usual spellings of bits are taken on trust.
@@ -72,6 +73,16 @@ func ParseDuration(text string) (time.Duration, error) {
 	d, err := LoggedDuration(text)
 	if err == nil && capitalM.MatchString(text) {
 		return 0, fmt.Errorf("%q could be minutes or months: write it like 5min or 30d", text)
+	}
+	return d, err
+}
+
+// ParseDurationWithUnit is ParseDuration for a length of time that costs data or service if it is too short.
+// It refuses a bare number, which may have been meant as days.
+func ParseDurationWithUnit(text string) (time.Duration, error) {
+	d, err := ParseDuration(text)
+	if bare := strings.TrimSpace(text); err == nil && d != 0 && bareNumber.MatchString(bare) {
+		return 0, fmt.Errorf("%q has no unit: write it like %[2]sd, %[2]sh or %[2]ss", text, bare)
 	}
 	return d, err
 }

@@ -11,6 +11,10 @@ func TestQuantities(t *testing.T) {
 		d, err := ParseDuration(text)
 		return int64(d / time.Millisecond), err
 	}
+	withUnit := func(text string) (int64, error) {
+		d, err := ParseDurationWithUnit(text)
+		return int64(d / time.Second), err
+	}
 	for _, kind := range []struct {
 		parse func(string) (int64, error)
 		cases map[string]int64
@@ -22,6 +26,7 @@ func TestQuantities(t *testing.T) {
 		{duration, map[string]int64{"250ms": 250, "0.2s": 200, "1m30s": 90e3, "5 min": 300e3, "1 hour, 1 second": 3601e3, "7d": 7 * 86400e3, "2": 2000, "0": 0,
 			"": bad, "-1s": bad, "1m30": bad, "1,5s": bad, "1 5s": bad, "soon": bad, "1month": bad, "999y": bad,
 			"1M": bad, "6 M": bad, "1M2d": bad, "5 MIN": 300e3}},
+		{withUnit, map[string]int64{"30s": 30, "30 d": 30 * 86400, "0": 0, "30": bad, " 1.5 ": bad, "30.": bad, "30,": bad, "1M": bad}},
 	} {
 		for text, want := range kind.cases {
 			if got, err := kind.parse(text); (err != nil) != (want == bad) || err == nil && got != want {

@@ -14,6 +14,9 @@ and refuses a name that is given twice. `volume delete` says how long the volume
 The obvious fix, a stricter parser, is unsafe: the log keeps settings as typed, and [what an old entry does must not change](upgrade-replays-a-refused-command.md).
 So the lenient parsers stay for the log, and the leader checks a value before it proposes it.
 
+A bare number was still seconds, so `trash-for=30` kept a volume for half a minute. It is now refused where too short a time costs data or service: `trash-for`, `deadline` and `--valid-for`.
+Refusing it everywhere was turned down: a short `window` or `rebuild-after` costs only copying, and `window=3` has one plain meaning.
+
 Sizes are left alone. Nobody means bits by `512mb` of memory, and settings files that say so must still open.
 
 ## Tests and cost

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"causeway/internal/cluster/config"
+	"causeway/internal/cluster/pki"
+	"causeway/internal/control/admin"
+)
+
+// The log does not know what an authority has issued, so it takes any serial number, and a mistyped one revokes nothing.
+// The folder that issues credentials therefore lists their numbers, one to a line with the holder's name.
+
+func (a *app) credentialsDir() string { return filepath.Dir(config.CredentialPath(a.dir, "any")) }
+
+func (a *app) issuedPath() string { return filepath.Join(a.credentialsDir(), "issued.txt") }
+
+// recordIssued lists new credentials, and those that they replace, whose files are about to go.
+func (a *app) recordIssued(infos []credentialInfo) error {
+	var lines []byte
+	for _, c := range infos {
+		if c.Replaces != "" {
+			lines = fmt.Appendln(lines, c.Replaces, c.Name)
+		}
+		lines = fmt.Appendln(lines, c.Serial, c.Name)
+	}
+	if err := os.MkdirAll(a.credentialsDir(), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(a.issuedPath(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(lines)
+	return errors.Join(err, f.Close())
+}
+
+// unknownSerials returns the numbers that this folder has neither issued nor holds, and that are not revoked already.
+// Whatever cannot be read leaves more of them unknown, and so only costs a question.
+func (a *app) unknownSerials(ctx context.Context, c *admin.Client, serials []string) []string {
+	if len(serials) == 0 {
+		return nil
+	}
+	known, _ := c.Revoked(ctx)
+	issued, _ := os.ReadFile(a.issuedPath())
+	known = append(known, strings.Fields(string(issued))...)
+	entries, _ := os.ReadDir(a.credentialsDir())
+	for _, e := range entries {
+		if creds, err := pki.Load(filepath.Join(a.credentialsDir(), e.Name())); err == nil {
+			known = append(known, pki.Serial(creds.Certificate()))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(serials), func(serial string) bool { return slices.Contains(known, serial) })
+}
