@@ -19,9 +19,6 @@ func (a *app) client() (*admin.Client, error) {
 		return nil, err
 	}
 	var once sync.Once
-	c.OnUnsaved = func() {
-		a.notef("warning: no server could record this, so a restore of the managers would undo it: run `causeway managers backup`\n")
-	}
 	c.OnStale = func(manager string) {
 		once.Do(func() { a.notef("warning: no leader is in reach; this is what %s last knew\n", manager) })
 	}

@@ -60,13 +60,13 @@ func (a *app) listRevoked(ctx context.Context, c *admin.Client, byName bool) err
 
 func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bool) error {
 	var r admin.Revocation
-	var holders, unknown, said []string
+	var holders, unknown, typed, said []string
 	for _, arg := range args {
 		_, missing := os.Lstat(config.CredentialPath(a.dir, arg))
 		serial, notSerial := cluster.ParseSerial(arg)
 		switch {
 		case notSerial == nil && missing != nil:
-			r.Serials, said = append(r.Serials, serial), append(said, arg)
+			r.Serials, typed, said = append(r.Serials, serial), append(typed, serial), append(said, arg)
 			if isCredentialName(arg) { // a name can be all hexadecimal, as a machine's ID is
 				r.Names, holders = append(r.Names, arg), append(holders, arg)
 			}
@@ -101,15 +101,21 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 	if len(unknown) > 0 {
 		warnings = append(warnings, fmt.Sprintf("%s has no credential of %s, so check the spelling: a misspelt name revokes nothing", a.dir, some(unknown)))
 	}
+	if strange := a.unknownSerials(ctx, c, typed); len(strange) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%s has no record of the serial number %s, so check its digits: a mistyped one revokes nothing",
+			a.dir, some(strange)))
+	}
 	volumes, _ := c.Volumes(ctx) // a failure here is no reason to leave anybody in
 	if err := a.confirmRevocation(ctx, yes, warnings, writtenBy(volumes, r.Names)); err != nil {
 		return err
 	}
 	done, err := c.Revoke(ctx, r)
+	if done.Mark != "" { // also if it is not yet in force everywhere
+		a.recordRevocation(r.Names, done.Mark)
+	}
 	if err != nil {
 		return err
 	}
-	a.recordRevocation(r.Names, done.Mark)
 	return a.emit(done, func() {
 		a.printf("Revoked %s.\n", strings.Join(said, ", "))
 		a.printUnheard(done.Unheard)
@@ -142,7 +148,7 @@ func writtenBy(volumes []admin.Volume, holders []string) (names []string) {
 
 func (a *app) printUnheard(nodes []string) {
 	if len(nodes) > 0 {
-		a.printf("%s did not confirm this, and may go on serving whoever was shut out while cut off from the managers: see `causeway status`.\n", some(nodes))
+		a.printf("%s did not confirm this. It holds all the same: the other nodes refuse whoever was shut out.\n", some(nodes))
 	}
 }
 

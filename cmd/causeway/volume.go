@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -29,7 +30,7 @@ func accessFlags(cmd *cobra.Command, readers, writers *[]string) {
 
 func (a *app) volumeCreate() *cobra.Command {
 	var spec admin.NewVolume
-	cmd := a.operate("create NAME --size SIZE", "Create a volume, and wait until every reachable gateway serves it", cobra.ExactArgs(1),
+	cmd := a.operate("create NAME --size SIZE [--writers LIST | --open]", "Create a volume, and wait until every reachable gateway serves it", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			if spec.Name = args[0]; spec.Size == 0 {
 				return errNoSize
@@ -47,6 +48,7 @@ func (a *app) volumeCreate() *cobra.Command {
 	sizeFlag(cmd, &spec.UnitSize, "unit-size", "the size of the pieces that are placed and moved (default: by the volume's size)")
 	cmd.Flags().BoolVar(&spec.Shared, "shared", false, "allow several writers at once")
 	accessFlags(cmd, &spec.Readers, &spec.Writers)
+	cmd.Flags().BoolVar(&spec.Open, "open", false, "let every client that a gateway admits write; outside a lab, give this or a list")
 	return cmd
 }
 
@@ -101,19 +103,36 @@ func (a *app) volumeShow() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			unfenced, err := c.UnfencedUnits(ctx, v.Name)
+			if err != nil {
+				return err
+			}
 			shown := struct {
 				admin.Volume
 				admin.Usage
 				Placement []admin.Unit `json:"placement"`
-			}{v, usage, units}
+				Unfenced  []int        `json:"unfenced_units"`
+			}{v, usage, units, unfenced}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
 				a.printf("\nUsed: %s.\n", formatSize(usage.Used))
 				a.printOwnership(v)
+				a.printUnfenced(unfenced)
 				a.printf("\n")
 				a.printUnits(units, false)
 			})
 		})
+}
+
+func (a *app) printUnfenced(indexes []int) {
+	var units []string
+	for _, i := range indexes {
+		units = append(units, strconv.Itoa(i))
+	}
+	if len(units) > 0 {
+		a.printf("Unfenced units: %s. Their servers have not confirmed the last release or change of access, and may still serve whoever it shut out.\n",
+			some(units))
+	}
 }
 
 func (a *app) volumeResize() *cobra.Command {

@@ -33,7 +33,7 @@ func (a *app) volumeRelease() *cobra.Command {
 			}
 			from := releasedFrom(v, how)
 			if from == "" { // an earlier release may not have reached every server
-				if err := a.checkFence(ctx, c, v.Name, how.Force); err != nil {
+				if err := checkFence(ctx, c, v.Name); err != nil {
 					return err
 				}
 				return a.emit(v, func() { a.printf("Nobody owns %s, so there was nothing to release.\n", v.Name) })
@@ -41,7 +41,7 @@ func (a *app) volumeRelease() *cobra.Command {
 			if err := a.confirmRelease(ctx, yes, how, "volume "+v.Name, from); err != nil {
 				return err
 			}
-			after, err := a.release(ctx, c, v, how)
+			after, err := c.ReleaseVolume(ctx, v, how)
 			if err != nil {
 				return err
 			}
@@ -49,7 +49,7 @@ func (a *app) volumeRelease() *cobra.Command {
 		})
 	cmd.Flags().StringVar(&owner, "owner", "", "release every volume that this `identity` owns; a certificate's name covers its tags")
 	cmd.Flags().BoolVar(&how.NoBar, "no-bar", false, "let the old owner write again, and any client that lost a connection; only if they are known to have unmounted the volume")
-	cmd.Flags().BoolVar(&how.Force, "force", false, "go ahead though some servers are out of reach, and may go on taking the old owner's writes")
+	cmd.Flags().BoolVar(&how.Force, "force", false, "go ahead though some servers are out of reach, and may go on taking the old owner's writes; the command then acts, and yet fails")
 	return yesFlag(cmd, &yes)
 }
 
@@ -65,7 +65,7 @@ func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, h
 		if owned(v) || !slices.ContainsFunc(slices.Concat(v.Released, v.Barred), meant) {
 			continue
 		}
-		if err := a.checkFence(ctx, c, v.Name, how.Force); err != nil { // an earlier release may not have reached every server
+		if err := checkFence(ctx, c, v.Name); err != nil { // an earlier release may not have reached every server
 			return err
 		}
 	}
@@ -85,7 +85,7 @@ func (a *app) releaseOwned(ctx context.Context, c *admin.Client, owner string, h
 	}
 	var failures []string
 	for i, v := range volumes {
-		if volumes[i], err = a.release(ctx, c, v, how); err != nil {
+		if volumes[i], err = c.ReleaseVolume(ctx, v, how); err != nil {
 			failures = append(failures, fmt.Sprintf("%s: %v", v.Name, err))
 		}
 	}
@@ -139,14 +139,6 @@ func (a *app) confirmRelease(ctx context.Context, yes bool, how admin.Releasing,
 	return a.confirm(ctx, yes, fmt.Sprintf("this takes %s from %s: if it is still mounted there, what has not been written yet is lost", what, from), details...)
 }
 
-func (a *app) release(ctx context.Context, c *admin.Client, v admin.Volume, how admin.Releasing) (admin.Volume, error) {
-	v, err := c.ReleaseVolume(ctx, v, how)
-	if err == nil && how.Force {
-		err = a.checkFence(ctx, c, v.Name, true)
-	}
-	return v, err
-}
-
 func (a *app) printReleased(v admin.Volume, from string) {
 	a.printf("Released %s from %s.\n", v.Name, from)
 	a.printBarred(v)
@@ -176,18 +168,14 @@ func (a *app) printSharing(v admin.Volume) {
 	a.printBarred(v)
 }
 
-// checkFence fails, or with force warns, while a server may still take the writes of a volume's earlier writers.
-func (a *app) checkFence(ctx context.Context, c *admin.Client, volume string, force bool) error {
+// checkFence fails while a server may still take the writes of a volume's earlier writers.
+func checkFence(ctx context.Context, c *admin.Client, volume string) error {
 	servers, err := c.Unfenced(ctx, volume)
 	if err != nil || len(servers) == 0 {
 		return err
 	}
-	risk := fmt.Sprintf("%s may still take writes to %s from an earlier owner", some(servers), volume)
-	if !force {
-		return fmt.Errorf("%s: bring those servers back in reach, or stop that workstation and add --force", risk)
-	}
-	a.notef("Warning: %s. Stop that workstation before another mounts the volume.\n", risk)
-	return nil
+	return fmt.Errorf("%s may still take writes to %s from an earlier owner: bring those servers back in reach, "+
+		"or stop that workstation before another mounts the volume", some(servers), volume)
 }
 
 func (a *app) volumeReadmit() *cobra.Command {

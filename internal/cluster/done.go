@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 // KeptRequests bounds the operators' requests that are remembered.
@@ -25,6 +27,19 @@ type Done struct {
 	Name           string
 	Size, UnitSize int64
 	Shared         bool
+
+	// Key names the idempotency key that Request was made under, or is zero.
+	Key Nonce
+}
+
+// UnmarshalCBOR also reads what catalogs before version 4 and logs before format 6 hold, which ends before Key.
+func (d *Done) UnmarshalCBOR(data []byte) error {
+	const arrayOf10, arrayOf11, zero = 0x8a, 0x8b, 0x00 // RFC 8949, appendix B
+	if data[0] == arrayOf10 {
+		data = slices.Concat([]byte{arrayOf11}, data[1:], []byte{zero})
+	}
+	type plain Done
+	return cbor.Unmarshal(data, (*plain)(d))
 }
 
 // Loss is what a restore needs to check that it has kept a decision about a server's copies.

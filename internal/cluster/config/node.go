@@ -25,6 +25,11 @@ const MinCapacity = 512 << 20
 // writes (journal/bugs/store/unfit-file-systems.md). Set it only for data that you can lose, as a lab does.
 const ScratchVariable = "CAUSEWAY_SCRATCH"
 
+// OpenVolumesVariable, if it is "1" for the managers, opens a new volume that has no access list to every admitted client.
+// It spares a trial one flag, and gains no speed. It is off because a forgotten list would expose a volume
+// (journal/bugs/operators/closed-by-default.md). Set it only where every client may have all the data, as a lab does.
+const OpenVolumesVariable = "CAUSEWAY_OPEN_VOLUMES"
+
 const minMemory = 64 << 20
 
 // NodeFile is a node's settings as written. The first paragraph of each field's comment is its text in docs/settings.md.

@@ -32,7 +32,7 @@ type AccessEdit struct {
 // AccessChange answers a change of a volume's lists.
 type AccessChange struct {
 	Volume
-	// Unheard are the gateways, and the volume's servers, that have yet to hear of it.
+	// Unheard are the gateways that have yet to hear of it, and while it is pending, the servers that it waits for.
 	Unheard []string `json:"unheard"`
 }
 
@@ -80,11 +80,16 @@ func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAcc
 	if err != nil {
 		return AccessChange{}, err
 	}
+	id := result.Volume.ID
 	unheard := s.unheard(ctx, result.Epoch, cluster.Gateway)
-	if _, o := s.ownership(set.Name); !set.Careful && o.Required != 0 { // only a forced change fences anybody
-		unheard = append(unheard, s.awaitFence(ctx, result.Volume.ID, o.Required)...)
+	var behind []string
+	if !result.Completed {
+		behind = s.awaitUninformed(ctx, id, result.Epoch)
 	}
-	return AccessChange{s.describe(result.Volume), unheard}, nil
+	if !result.Completed && len(behind) == 0 && !set.Careful { // only a forced change fences anybody
+		behind = s.lackingFence(ctx, id)
+	}
+	return AccessChange{s.describe(result), append(unheard, behind...)}, notInForce("the change of access to "+set.Name, behind, set.Name)
 }
 
 // unheard gives the nodes of some roles a while to hear of an epoch, and returns those that have not.

@@ -27,6 +27,8 @@ type Call struct {
 	// ID makes the repeats of a command harmless: the log applies the first,
 	// and gives the others its result.
 	ID cluster.Nonce
+	// Key, if not zero, names the caller's idempotency key. ID also covers the operation and its arguments.
+	Key cluster.Nonce
 	// Operator is who asks. Over HTTP, the certificate says.
 	Operator string
 	// Credential is that certificate, for the leader to check: the manager that was asked may not have heard of its revocation.
@@ -36,16 +38,14 @@ type Call struct {
 	closed closed
 }
 
-// Reply holds a Result or an Error.
+// Reply holds a Result or an Error, and both if the Error is Pending.
 type Reply struct {
 	// Manager is the one whose state the reply comes from.
 	Manager string `json:"manager"`
 	// Stale is set if that manager is not the leader.
-	Stale bool `json:"stale"`
-	// Unsaved is set if no server could save a command's outcome, so that only a later backup has it for a restore.
-	Unsaved bool            `json:"unsaved,omitempty"`
-	Result  json.RawMessage `json:"result,omitempty"`
-	Error   *Error          `json:"error,omitempty"`
+	Stale  bool            `json:"stale"`
+	Result json.RawMessage `json:"result,omitempty"`
+	Error  *Error          `json:"error,omitempty"`
 }
 
 // Code sorts errors by what the caller should do next.
@@ -64,10 +64,12 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// Pending goes with Unavailable. The command is in the log and needs no repeat, but its effect does not hold everywhere yet.
+	Pending bool `json:"pending,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
 
 func errorf(code Code, format string, args ...any) *Error {
-	return &Error{code, fmt.Sprintf(format, args...)}
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -21,6 +22,7 @@ const (
 )
 
 // Client calls whichever manager answers. It is safe for concurrent use once its fields are set.
+// A command that is still pending at its Timeout returns its result along with the error: see IsPending.
 type Client struct {
 	// Timeout bounds each call.
 	Timeout time.Duration
@@ -28,8 +30,6 @@ type Client struct {
 	Patience time.Duration
 	// OnStale, if set, is told of each stale answer before it is returned.
 	OnStale func(manager string)
-	// OnUnsaved, if set, is told of each command that succeeds and is Unsaved.
-	OnUnsaved func()
 
 	endpoints []Endpoint
 	first     atomic.Int32 // the endpoint that last gave the leader's answer
@@ -59,13 +59,13 @@ func do[Args, Result any](ctx context.Context, c *Client, o op[Args, Result], ar
 		return result, fmt.Errorf("%w; check that the managers are running", err)
 	case reply.Stale && c.OnStale != nil:
 		c.OnStale(reply.Manager)
-	case reply.Unsaved && reply.Error == nil && c.OnUnsaved != nil:
-		c.OnUnsaved()
+	}
+	if reply.Error == nil || reply.Error.Pending {
+		err = json.Unmarshal(reply.Result, &result)
 	}
 	if reply.Error != nil {
 		return result, reply.Error
 	}
-	err = json.Unmarshal(reply.Result, &result)
 	return result, err
 }
 
@@ -100,7 +100,7 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 	defer tick.Stop()
 
 	start := time.Now()
-	var stale *Reply
+	var stale, pending *Reply
 	cause := errors.New("no manager answered")
 	for {
 		select {
@@ -113,6 +113,8 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 				if !errors.As(cause, &refusal) {
 					cause = fmt.Errorf("no manager answered (%w)", a.err)
 				}
+			case a.reply.Error != nil && a.reply.Error.Pending:
+				pending = &a.reply
 			case a.reply.Error != nil && a.reply.Error.Code == Unavailable && *a.reply.Error != errRestoring: // only an operator ends a restore
 				cause = a.reply.Error
 			case a.reply.Stale:
@@ -125,10 +127,10 @@ func (c *Client) race(parent context.Context, call Call) (Reply, error) {
 			if errors.Is(parent.Err(), context.Canceled) {
 				return Reply{}, parent.Err()
 			}
-			if stale == nil {
-				return Reply{}, cause
+			if best := cmp.Or(pending, stale); best != nil {
+				return *best, nil
 			}
-			return *stale, nil
+			return Reply{}, cause
 		}
 		if stale != nil && time.Since(start) >= c.Patience {
 			return *stale, nil

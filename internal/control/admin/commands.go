@@ -56,8 +56,15 @@ func (s *Service) set(ctx context.Context, c Call, values settingValues) (Done, 
 }
 
 func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume, error) {
-	if (v.Readers != nil || v.Writers != nil) && len(v.Readers)+len(v.Writers) == 0 {
-		return Volume{}, errorf(Invalid, "the readers and writers that were given are empty: name at least one, or leave both out to let every admitted client write")
+	listed := len(v.Readers)+len(v.Writers) > 0
+	listsGiven := v.Readers != nil || v.Writers != nil // an empty one may be a script's unset variable
+	open := v.Open || s.options.OpenVolumes && !listsGiven
+	switch {
+	case listed && v.Open:
+		return Volume{}, errorf(Invalid, "a volume that is open has no readers or writers: give either the lists or --open")
+	case !listed && !open && !s.repeated(c): // an earlier release may have taken it
+		return Volume{}, errorf(Invalid, `say who may use the volume: name some --writers or --readers, `+
+			`or add --open ("open": true) to let every admitted client write`)
 	}
 	if err := checkNetworks(v.Readers, v.Writers); err != nil {
 		return Volume{}, err
@@ -84,13 +91,16 @@ func (s *Service) commitVolume(ctx context.Context, c Call, cmd placement.Comman
 	if err != nil {
 		return Volume{}, err
 	}
-	return s.describe(result.Volume), nil
+	return s.describe(result), nil
 }
 
-func (s *Service) describe(volume cluster.Volume) (v Volume) {
+func (s *Service) describe(result placement.Result) (v Volume) {
 	s.manager.Inspect(func(e manager.Evidence) {
-		v = describeVolume(e.State, volume, evidence{Evidence: e}.judgement().Service)
+		v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.judgement().Service)
 	})
+	if result.ListsUnknown {
+		v.Readers, v.Writers = nil, nil
+	}
 	return v
 }
 
@@ -99,7 +109,7 @@ func (s *Service) commit(ctx context.Context, c Call, cmd placement.Command) (pl
 	if bytes.Equal(cmd.Encode(), (&placement.Command{Confirmed: cmd.Confirmed}).Encode()) {
 		return placement.Result{}, errorf(Invalid, "%s names nothing to act on: see docs/api.md", c.Op)
 	}
-	cmd.Operator, cmd.Request = c.Operator, c.ID
+	cmd.Operator, cmd.Request, cmd.RequestKey = c.Operator, c.ID, c.Key
 	if len(c.closed.volumes) > 0 && !s.repeated(c) {
 		return s.proposeIfClosed(ctx, &cmd, c.closed)
 	}
@@ -134,7 +144,7 @@ func (s *Service) changeManagers(ctx context.Context, c Call, change func() erro
 			return Done{}, err
 		}
 	}
-	result, err := s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID})
+	result, err := s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key})
 	if result.Err != nil && result.Err.Error() == placement.ErrRestoring.Error() { // a restore refuses every command, but the call has been noted
 		err = nil
 	}
@@ -143,7 +153,7 @@ func (s *Service) changeManagers(ctx context.Context, c Call, change func() erro
 
 func (s *Service) addManager(ctx context.Context, c Call, m newManager) (Done, error) {
 	if err := pki.CheckName(m.Name); err != nil {
-		return Done{}, &Error{Invalid, err.Error()}
+		return Done{}, &Error{Code: Invalid, Message: err.Error()}
 	}
 	if host, port, err := net.SplitHostPort(m.Addr); err != nil || host == "" || port == "" {
 		return Done{}, errorf(Invalid, "%q is not host:port: give the address in the new manager's settings", m.Addr)
@@ -172,7 +182,7 @@ func (a acceptance) units() []placement.Ref {
 }
 
 func (s *Service) finishRestore(ctx context.Context, c Call, r restoration) (e Explanation, err error) {
-	result, err := s.manager.FinishRestore(ctx, c.ID, c.Operator, r.Gone)
+	result, err := s.manager.FinishRestore(ctx, c.ID, c.Key, c.Operator, r.Gone)
 	if err == nil {
 		s.manager.View(func(state *placement.State) { e, err = explain(state, Done{result.Epoch}) })
 	}

@@ -47,7 +47,7 @@ func simulate(t *testing.T, test func(*testing.T, *fleet)) {
 		for _, a := range managers {
 			l := f.link(a)
 			m := must(manager.Start(ctx, manager.Config{Link: l, Self: a, Managers: managers, FS: disk.NewMem(1), Log: quiet}))(t)
-			f.services[a.Name] = NewService(m, l, a.Name)
+			f.services[a.Name] = NewService(m, l, a.Name, Options{})
 			f.stops, endpoints = append(f.stops, m.Close), append(endpoints, f.services[a.Name])
 		}
 		f.Client = NewClient(endpoints...)
@@ -93,6 +93,9 @@ func (f *fleet) link(a cluster.Address) *link.Node {
 	if a.Role == cluster.Gateway {
 		f.gatewayLinks = append(f.gatewayLinks, l)
 	}
+	if a.Role == cluster.Server {
+		link.Answer(l, wire.KindSave, func(context.Context, cluster.Identity, wire.Save) (struct{}, wire.Code) { return struct{}{}, wire.OK })
+	}
 	return l
 }
 
@@ -118,5 +121,5 @@ func (f *fleet) roles() (leader, follower string) {
 
 func (f *fleet) create(name string) Volume {
 	f.t.Helper()
-	return must(f.CreateVolume(f.t.Context(), NewVolume{Name: name, Size: 1 << 30}))(f.t)
+	return must(f.CreateVolume(f.t.Context(), NewVolume{Name: name, Size: 1 << 30, Open: true}))(f.t)
 }

@@ -4,7 +4,7 @@ import "testing"
 
 func TestASwitchThatIsLeftOutIsNotTakenForOff(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fleet) {
-		must(f.CreateVolume(t.Context(), NewVolume{Name: "v", Size: 4096, Shared: true}))(t)
+		must(f.CreateVolume(t.Context(), NewVolume{Name: "v", Size: 4096, Shared: true, Open: true}))(t)
 		for _, c := range []struct {
 			op, args string
 			valid    bool
@@ -25,6 +25,27 @@ func TestASwitchThatIsLeftOutIsNotTakenForOff(t *testing.T) {
 			if invalid := reply.Error != nil && reply.Error.Code == Invalid; invalid == c.valid {
 				t.Errorf("%s %s: the error is %v", c.op, c.args, reply.Error)
 			}
+		}
+	})
+}
+
+func TestANewVolumeIsOpenOnlyIfToldTo(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fleet) {
+		for args, valid := range map[string]bool{
+			`"name":"a"`:                                 false,
+			`"name":"b","open":false,"writers":null`:     false,
+			`"name":"c","writers":[]`:                    false,
+			`"name":"d","open":true,"readers":["edit1"]`: false,
+			`"name":"e","open":true`:                     true,
+			`"name":"f","readers":["edit1"]`:             true,
+		} {
+			e := f.callAs(0, opCreateVolume.name, `{"size":4096,`+args+`}`).Error
+			if valid != (e == nil) || !valid && e.Code != Invalid {
+				t.Errorf("%s: the error is %v", args, e)
+			}
+		}
+		if volumes := must(f.Volumes(t.Context()))(t); len(volumes) != 2 {
+			t.Errorf("the volumes are %+v", volumes)
 		}
 	})
 }

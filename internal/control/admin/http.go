@@ -60,23 +60,27 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 		return s.failed(errorf(Invalid, "cannot read the arguments: %v", err))
 	}
 	call := Call{Op: name, Args: args, Operator: operator.Name, Credential: operator}
-	call.ID = s.identify(call, r.Header.Get(idHeader))
+	call.ID, call.Key = s.identify(call, r.Header.Get(idHeader))
 	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
 	defer cancel()
 	reply, err := s.Call(ctx, call)
 	if err != nil {
-		return s.failed(&Error{Unavailable, err.Error()})
+		return s.failed(&Error{Code: Unavailable, Message: err.Error()})
 	}
 	return reply
 }
 
-// identify returns the ID that all the repeats of a command share, or zero if it has no key.
-func (s *Service) identify(c Call, key string) cluster.Nonce {
+// identify returns the ID that all the repeats of a command share, and the name of its key. Both are zero if it has none.
+func (s *Service) identify(c Call, key string) (id, keyID cluster.Nonce) {
 	h, known := s.handlers[c.Op]
 	if key == "" || !known {
-		return 0
+		return 0, 0
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %s", c.Operator, key, c.Op, h.canonical(c.Args)))
+	return nonceOf("%q %q %q %s", c.Operator, key, c.Op, h.canonical(c.Args)), nonceOf("%q %q", c.Operator, key)
+}
+
+func nonceOf(format string, args ...any) cluster.Nonce {
+	sum := sha256.Sum256(fmt.Appendf(nil, format, args...))
 	return cluster.Nonce(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 

@@ -23,7 +23,7 @@ func TestOnlyOperatorsInGoodStandingAreServed(t *testing.T) {
 			t.Helper()
 			r := httptest.NewRequestWithContext(t.Context(), method, pathPrefix+op, nil)
 			if method == http.MethodPost {
-				r = httptest.NewRequestWithContext(t.Context(), method, pathPrefix+op, strings.NewReader(`{"name":"a","size":4096}`))
+				r = httptest.NewRequestWithContext(t.Context(), method, pathPrefix+op, strings.NewReader(`{"name":"a","size":4096,"open":true}`))
 			}
 			r.Header.Set("Content-Type", contentType)
 			r.Header.Set(idHeader, key)

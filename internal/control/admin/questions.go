@@ -20,6 +20,7 @@ func (s *Service) handleQuestions() {
 	inspect(s, opVolumes, listVolumes)
 	inspect(s, opVolume, showVolume)
 	handle(s, opUsage, s.usage)
+	handle(s, opUnfencedUnits, s.unfencedUnits)
 	inspect(s, opPlacement, listUnits)
 	view(s, opDecisions, listDecisions)
 	view(s, opExplain, explain)

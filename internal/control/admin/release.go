@@ -13,7 +13,7 @@ import (
 
 // An operator releases a volume in order to mount it elsewhere. The old owner may be cut off with
 // some of the volume's servers, which would go on acknowledging its writes. So a release starts only
-// if those servers answer, and succeeds only once each of them has the fence.
+// if those servers answer, unless it is forced, and succeeds only once each of them has the fence.
 
 // fenceWait is how long the servers have for each of those two steps. It is
 // long enough for the units of a server that has just died to go on without it.
@@ -23,7 +23,7 @@ const fenceWait = 5 * time.Second
 type Releasing struct {
 	// NoBar lets the old owner write again.
 	NoBar bool `json:"no_bar"`
-	// Force does not wait for the volume's servers.
+	// Force acts even if the volume's servers are out of reach. The release is then pending until they have the fence.
 	Force bool `json:"force"`
 }
 
@@ -64,11 +64,11 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 	cmd := placement.Command{Release: &placement.Release{Name: r.Name, Owner: r.Owner, NoBar: r.NoBar, Checked: r.Shown != nil, Shown: r.Shown}}
 	id, before := s.ownership(r.Name)
 	first, repeated := s.answered(c)
-	if r.Force || first.Fenced {
+	if first.Completed {
 		return s.commitVolume(ctx, c, cmd)
 	}
 	meant := func(w cluster.Writer) bool { return r.Owner == "" || r.Owner == w.Identity }
-	if !repeated && (before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant)) {
+	if !r.Force && !repeated && (before.Owner != nil && meant(*before.Owner) || slices.ContainsFunc(before.Writers, meant)) {
 		if away := s.awaitFence(ctx, id, 0); len(away) > 0 {
 			return Volume{}, fmt.Errorf("%s cannot be reached, and could go on taking the old owner's writes to %s, so nothing was done: "+
 				"bring those servers back, or stop that workstation and add --force", someOf(away), r.Name)
@@ -79,13 +79,7 @@ func (s *Service) releaseVolume(ctx context.Context, c Call, r release) (Volume,
 		return Volume{}, err
 	}
 	// The log says which volume was released. By the time of a repeat, its name may be another's, or nobody's.
-	if behind := s.lackingFence(ctx, v.ID); len(behind) > 0 {
-		return Volume{}, errorf(Unavailable, "the release of %s has not reached %s, where the old owner may still write: do not mount it elsewhere until this command succeeds",
-			r.Name, someOf(behind))
-	}
-	// A repeat may find the servers away. It succeeds without them only if the log says that they have had the fence.
-	_, err = s.manager.Propose(ctx, &placement.Command{Fenced: c.ID})
-	return v, err
+	return v, notInForce("the release of "+r.Name, s.lackingFence(ctx, v.ID), r.Name)
 }
 
 func (s *Service) unfenced(ctx context.Context, _ Call, n named) ([]string, error) {

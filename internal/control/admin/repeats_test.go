@@ -72,7 +72,8 @@ func TestOversizedArgumentsNeverReachTheLog(t *testing.T) {
 func TestARepeatMayWordItsArgumentsInAnotherWay(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fleet) {
 		id := func(args string) cluster.Nonce {
-			return f.services["m1"].identify(Call{Op: opDeleteVolume.name, Args: json.RawMessage(args)}, "key")
+			id, _ := f.services["m1"].identify(Call{Op: opDeleteVolume.name, Args: json.RawMessage(args)}, "key")
+			return id
 		}
 		first := id(`{"name":"a","now":true}`)
 		if first != id(`{ "now": true, "force": false, "name": "a" }`) || first == id(`{"name":"b","now":true}`) {

@@ -3,7 +3,7 @@ package admin
 import "causeway/internal/control/placement"
 
 // errRestoring answers a command until a restore has finished. It is no refusal, and the log keeps no note of it.
-var errRestoring = Error{Unavailable, placement.ErrRestoring.Error()}
+var errRestoring = Error{Code: Unavailable, Message: placement.ErrRestoring.Error()}
 
 // awaitsRestore reports whether a command cannot be answered yet. A restored log lacks the latest calls until it has read the
 // servers' catalogs. So it cannot tell a new call from the repeat of one that has acted, and must not say that nothing changed.

@@ -26,8 +26,8 @@ type Revoked struct {
 	Done
 	// Unheard are the servers and gateways that have yet to hear of it.
 	Unheard []string `json:"unheard"`
-	// Mark is what a new certificate of one of the names must carry.
-	Mark string `json:"mark"`
+	// Mark is what a new certificate of one of the names must carry. A repeat leaves it out once they have been revoked again.
+	Mark string `json:"mark,omitempty"`
 }
 
 // RevokedName is a name whose certificates from before Epoch are revoked.
@@ -46,7 +46,7 @@ func (c *Client) RevokedNames(ctx context.Context) ([]RevokedName, error) {
 	return do(ctx, c, opRevokedNames, none{})
 }
 
-// Revoke makes every node refuse certificates for good. It returns once every reachable server and gateway does.
+// Revoke makes every node refuse certificates for good. It succeeds once no unit serves their holders.
 func (c *Client) Revoke(ctx context.Context, r Revocation) (Revoked, error) {
 	return do(ctx, c, opRevoke, r)
 }
@@ -63,7 +63,7 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (_ Revoked, 
 	for i, text := range r.Serials {
 		r.Serials[i], err = cluster.ParseSerial(text)
 		if err != nil {
-			return Revoked{}, &Error{Invalid, err.Error()}
+			return Revoked{}, &Error{Code: Invalid, Message: err.Error()}
 		}
 	}
 	if own := c.Credential; slices.Contains(r.Names, own.Name) || slices.Contains(r.Serials, own.Serial) {
@@ -75,16 +75,30 @@ func (s *Service) revoke(ctx context.Context, c Call, r Revocation) (_ Revoked, 
 	}
 	unheard := s.unheard(ctx, result.Epoch, cluster.Server, cluster.Gateway)
 	unheard = slices.DeleteFunc(unheard, func(name string) bool { return slices.Contains(r.Names, name) })
-	revoked := cluster.RevokedName{Epoch: result.Epoch}
+	revoked := Revoked{Done: Done{result.Epoch}, Unheard: unheard}
 	s.manager.View(func(state *placement.State) {
-		revoked.Cluster = state.Cluster()
 		for _, n := range state.Revoked().Names {
 			if n.Epoch == result.Epoch { // the names of one command share a mark
-				revoked = n
+				revoked.Mark = n.Mark()
 			}
 		}
 	})
-	return Revoked{Done{result.Epoch}, unheard, revoked.Mark()}, nil
+	if result.Completed {
+		return revoked, nil
+	}
+	// The credential may be a gateway's, so it is not enough that the gateways have heard. It is for a revoked server, which never hears.
+	behind := await(ctx, func() []string {
+		servers := s.manager.UninformedServers(0, result.Epoch)
+		if s.manager.GatewaysHave(result.Epoch) {
+			return slices.DeleteFunc(servers, func(name string) bool { return slices.Contains(r.Names, name) })
+		}
+		return servers
+	})
+	if len(behind) > 0 {
+		return revoked, pendingf("the revocation is committed, but %s may still serve its holder: bring those servers back in reach, "+
+			"or stop them, and repeat this command until it succeeds", someOf(behind))
+	}
+	return revoked, nil
 }
 
 // admit refuses a credential that this manager knows to be revoked.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,8 +26,15 @@ type Service struct {
 	manager  *manager.Manager
 	link     *link.Node
 	name     string
+	options  Options
 	handlers map[string]handler
 	running  singleflight.Group // commands, by ID
+}
+
+// Options are how a lab's Service differs from a real cluster's.
+type Options struct {
+	// OpenVolumes takes a new volume with no access list to be open: see config.OpenVolumesVariable.
+	OpenVolumes bool
 }
 
 type handler struct {
@@ -38,8 +46,8 @@ type handler struct {
 
 // NewService returns the service of the manager of that name, and has its link
 // take the calls that other managers forward.
-func NewService(m *manager.Manager, l *link.Node, name string) *Service {
-	s := &Service{manager: m, link: l, name: name, handlers: map[string]handler{}}
+func NewService(m *manager.Manager, l *link.Node, name string, o Options) *Service {
+	s := &Service{manager: m, link: l, name: name, options: o, handlers: map[string]handler{}}
 	s.handleQuestions()
 	s.handleCommands()
 	s.handleRevocations()
@@ -58,8 +66,10 @@ func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Con
 		if err != nil {
 			return nil, err
 		}
-		if o.kind == command && s.awaitsRestore(c) {
-			return nil, &errRestoring
+		if o.kind == command {
+			if err := s.checkRequest(c); err != nil {
+				return nil, err
+			}
 		}
 		return f(ctx, c, args)
 	}
@@ -72,6 +82,15 @@ func handle[Args, Result any](s *Service, o op[Args, Result], f func(context.Con
 		return text
 	}
 	s.handlers[o.name] = handler{o.kind, run, canonical}
+}
+
+// checkRequest turns away a command that is neither new nor a repeat, or of which the log cannot yet tell.
+func (s *Service) checkRequest(c Call) (err error) {
+	if s.awaitsRestore(c) {
+		return &errRestoring
+	}
+	s.manager.View(func(state *placement.State) { err = state.CheckKey(c.Key, c.ID) })
+	return err
 }
 
 func decodeArgs[Args any](op string, text []byte) (args Args, err error) {
@@ -161,20 +180,10 @@ func (s *Service) asLeader(ctx context.Context, c Call) Reply {
 		return s.saved(ctx, c, s.run(ctx, c))
 	}
 	// The log ignores repeats. This only spares it those that overlap.
-	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) { return s.saved(ctx, c, s.runOnce(ctx, c)), nil })
+	reply, _, _ := s.running.Do(strconv.FormatUint(uint64(c.ID), 16), func() (any, error) {
+		return s.completed(ctx, c, s.saved(ctx, c, s.runOnce(ctx, c))), nil
+	})
 	return reply.(Reply)
-}
-
-// saved holds a command's reply back until a restore would keep its outcome.
-func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
-	if reply.Error != nil && reply.Error.Code != Refused {
-		return reply
-	}
-	reply.Unsaved = !s.manager.AwaitCatalogs(ctx, c.ID)
-	if ctx.Err() != nil { // its repeats may share this reply
-		return s.failed(s.noLeader())
-	}
-	return reply
 }
 
 // runOnce runs a command whose repeats must get the same outcome. So the log also hears of a refusal that came before it,
@@ -187,7 +196,7 @@ func (s *Service) runOnce(ctx context.Context, c Call) Reply {
 	first, found := s.answered(c)
 	if !found {
 		var err error
-		first, err = s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, Refusal: reply.Error.Message})
+		first, err = s.manager.Propose(ctx, &placement.Command{Operator: c.Operator, Request: c.ID, RequestKey: c.Key, Refusal: reply.Error.Message})
 		if first.Err == nil && err != nil {
 			return s.failed(s.noLeader())
 		}
@@ -200,7 +209,7 @@ func (s *Service) runOnce(ctx context.Context, c Call) Reply {
 
 func (s *Service) noLeader() *Error {
 	if err := s.manager.Healthy(); err != nil {
-		return &Error{Unavailable, err.Error()}
+		return &Error{Code: Unavailable, Message: err.Error()}
 	}
 	return errorf(Unavailable, "the managers are changing their leader")
 }
@@ -215,15 +224,17 @@ func (s *Service) run(ctx context.Context, c Call) Reply {
 	}
 	reply := Reply{Manager: s.name, Stale: c.stale}
 	result, err := h.run(ctx, c)
-	if err == nil {
-		reply.Result, err = json.Marshal(result)
+	if err == nil || IsPending(err) {
+		var unencodable error
+		reply.Result, unencodable = json.Marshal(result)
+		err = cmp.Or(unencodable, err)
 	}
 	switch {
 	case err == nil || errors.As(err, &reply.Error):
 	case errors.Is(err, manager.ErrNotLeader), errors.Is(err, consensus.ErrStopped), errors.Is(err, context.Canceled), ctx.Err() != nil:
 		reply.Error = s.noLeader()
 	default:
-		reply.Error = &Error{Refused, err.Error()}
+		reply.Error = &Error{Code: Refused, Message: err.Error()}
 	}
 	return reply
 }

@@ -121,6 +121,13 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 	})
 	result, err := s.commitForGateways(ctx, c, placement.Command{
 		TrashVolume: &placement.TrashVolume{Name: d.Name, Force: d.Force, Now: d.Now}, Confirmed: &placement.Confirmed{Volume: d.ID}})
+	if err != nil || !d.Force || result.Completed { // unless it is forced, every gateway has said that nobody has the volume open
+		return Done{result.Epoch}, err
+	}
+	if behind := s.awaitUninformed(ctx, result.Volume.ID, result.Epoch); len(behind) > 0 {
+		err = pendingf("%s is deleted, but %s may still take writes from a client that has it open: bring those servers back in reach, or stop that client",
+			d.Name, someOf(behind))
+	}
 	return Done{result.Epoch}, err
 }
 

@@ -32,9 +32,10 @@ type Volume struct {
 	Size     int64            `json:"size"`
 	UnitSize int64            `json:"unit_size"`
 	Shared   bool             `json:"shared"`
-	Readers  []string         `json:"readers"`
-	Writers  []string         `json:"writers"`
-	Units    UnitCounts       `json:"units"`
+	// Readers and Writers are left out of the answer to a command from before a restore, which keeps no such lists.
+	Readers []string   `json:"readers,omitzero"`
+	Writers []string   `json:"writers,omitzero"`
+	Units   UnitCounts `json:"units"`
 	Ownership
 }
 
@@ -46,4 +47,6 @@ type NewVolume struct {
 	Shared   bool     `json:"shared"`
 	Readers  []string `json:"readers"`
 	Writers  []string `json:"writers"`
+	// Open lets every admitted client write. Outside a lab, a volume needs that or some readers or writers.
+	Open bool `json:"open,omitempty"`
 }

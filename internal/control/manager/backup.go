@@ -85,7 +85,7 @@ func (m *Manager) Restoring() (sentence string) {
 // FinishRestore places every unit on its newest copy, and lets the nodes join.
 // It is refused while a server is unheard, unless gone names it: the writes
 // that only such a server has are lost. Only the leader can.
-func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, operator string, gone []string) (placement.Result, error) {
+func (m *Manager) FinishRestore(ctx context.Context, request, key cluster.Nonce, operator string, gone []string) (placement.Result, error) {
 	l := m.leader.Load()
 	if l == nil {
 		return placement.Result{}, ErrNotLeader
@@ -100,7 +100,7 @@ func (m *Manager) FinishRestore(ctx context.Context, request cluster.Nonce, oper
 			in.Catalog = &wire.Catalog{} // the entry needs each description only once
 		}
 	}
-	return m.Propose(ctx, &placement.Command{Request: request, Operator: operator, Rebuild: r})
+	return m.Propose(ctx, &placement.Command{Request: request, RequestKey: key, Operator: operator, Rebuild: r})
 }
 
 func (l *leader) inventoriesHeard() []placement.Inventory {

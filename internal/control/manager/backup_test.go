@@ -54,10 +54,10 @@ func restoreFollowsTheDisks(t *testing.T, catalogs bool) {
 		}
 		time.Sleep(10 * time.Second)
 		m := f.leader()
-		if _, err := m.FinishRestore(ctx, 0, "ops", nil); err == nil || !strings.Contains(m.Restoring(), "Restart s6.") {
+		if _, err := m.FinishRestore(ctx, 0, 0, "ops", nil); err == nil || !strings.Contains(m.Restoring(), "Restart s6.") {
 			t.Fatalf("finishing without s6: %v; %s", err, m.Restoring())
 		}
-		if _, err := m.FinishRestore(ctx, 0, "ops", []string{"s6"}); err != nil {
+		if _, err := m.FinishRestore(ctx, 0, 0, "ops", []string{"s6"}); err != nil {
 			t.Fatal(err)
 		}
 		joining.Wait()
@@ -112,7 +112,7 @@ func TestRestoreTakesAServerWithManyUnits(t *testing.T) {
 			})
 		}
 		time.Sleep(10 * time.Second)
-		if _, err := f.leader().FinishRestore(context.Background(), 0, "ops", nil); err != nil {
+		if _, err := f.leader().FinishRestore(context.Background(), 0, 0, "ops", nil); err != nil {
 			t.Fatal(err)
 		}
 		joining.Wait()

@@ -55,14 +55,13 @@ func (m *Manager) askFence(ctx context.Context, server string, id cluster.Volume
 	}
 }
 
-// acknowledgers returns the servers with a current copy of one of the volume's units, and those
-// that are up and may be getting one. Any other gets the fence with its seal.
+// acknowledgers returns the servers that may answer for one of the volume's units.
 func (m *Manager) acknowledgers(id cluster.VolumeID) []string {
 	names := map[string]bool{}
 	m.View(func(s *placement.State) {
 		for _, u := range s.UnitsOf(id) {
 			for _, holder := range []cluster.NodeID{u.Primary, u.Secondary, u.Target} {
-				if n := s.Node(holder); n != nil && (u.Current(holder) || !n.Down) {
+				if n := s.Node(holder); n != nil && u.MayAnswer(n) {
 					names[n.Name] = true
 				}
 			}

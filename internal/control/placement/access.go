@@ -27,6 +27,14 @@ type AccessEdit struct {
 	AddReaders, AddWriters, Remove []string
 }
 
+// Listed returns the epoch in which a volume's access lists last changed.
+func (s *State) Listed(id cluster.VolumeID) cluster.Epoch {
+	if v := s.volumes[id]; v != nil {
+		return v.Dates.Listed
+	}
+	return 0
+}
+
 func checkAccess(lists ...[]string) error {
 	for _, list := range lists {
 		if len(list) > maxAccess {

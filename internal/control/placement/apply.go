@@ -19,12 +19,15 @@ func (s *State) Apply(c *Command) Result {
 	if first, repeated := s.Answered(c.Request); repeated {
 		return first
 	}
+	if err := s.CheckKey(c.RequestKey, c.Request); err != nil {
+		return Result{Epoch: s.p.Epoch, Err: err}
+	}
 	t := &txn{State: s, cmd: c}
 	t.upgrade()
 	t.result.Err = t.run()
 	t.result.Epoch = s.p.Epoch
 	if c.Request != 0 && s.p.Cluster != 0 {
-		a := answer{Request: c.Request, Epoch: s.p.Epoch, Volume: t.result.Volume}
+		a := answer{Request: c.Request, Key: c.RequestKey, Epoch: s.p.Epoch, Volume: t.result.Volume}
 		if t.result.Err != nil {
 			a.Refusal = t.result.Err.Error()
 		}
@@ -42,12 +45,13 @@ const keptAnswers, keptRefusal = cluster.KeptRequests, 1024
 
 // answer is what an operator's request came to.
 type answer struct {
-	Request cluster.Nonce
-	Epoch   cluster.Epoch
-	Refusal string `cbor:",omitempty"`
-	Volume  cluster.Volume
-	Fenced  bool          `cbor:",omitempty"`
-	Loss    *cluster.Loss `cbor:",omitempty"`
+	Request   cluster.Nonce
+	Key       cluster.Nonce `cbor:",omitempty"`
+	Epoch     cluster.Epoch
+	Refusal   string `cbor:",omitempty"`
+	Volume    cluster.Volume
+	Completed bool          `cbor:"Fenced,omitempty"`
+	Loss      *cluster.Loss `cbor:",omitempty"`
 }
 
 // Answered returns what an operator's request came to, if the log has had it.
@@ -67,7 +71,10 @@ func (s *State) Answered(request cluster.Nonce) (first Result, found bool) {
 }
 
 func (s *State) repeat(a *answer) Result {
-	r := Result{Epoch: a.Epoch, Volume: a.Volume, Fenced: a.Fenced}
+	r := Result{Epoch: a.Epoch, Volume: a.Volume, Completed: a.Completed}
+	if a.Epoch < s.p.Restored { // it may have come from a catalog: see cluster.Done
+		r.Volume.Readers, r.Volume.Writers, r.ListsUnknown = nil, nil, true
+	}
 	if a.Refusal != "" {
 		r.Err = errors.New(a.Refusal)
 	}
@@ -96,8 +103,8 @@ func (t *txn) run() error {
 		return ErrNotBegun
 	case c.Refusal != "":
 		return errors.New(c.Refusal)
-	case c.Fenced != 0:
-		return t.noteFenced(c.Fenced)
+	case c.Completed != 0:
+		return t.noteCompleted(c.Completed)
 	case c.Key != nil:
 		return t.setKey(c.Key)
 	case c.Rebuild != nil && t.before(6):

@@ -46,10 +46,12 @@ type Command struct {
 	// Request, if not zero, names the operator's request. A repeat changes
 	// nothing, and gets the Epoch, Err and Volume that the first did.
 	Request cluster.Nonce `cbor:",omitempty"`
+	// RequestKey, if not zero, names the idempotency key that Request was made under. Another request under it is refused.
+	RequestKey cluster.Nonce `cbor:",omitempty"`
 	// Refusal, in a command with nothing else, is what the leader refused Request with before it came to the log.
 	Refusal string `cbor:",omitempty"`
-	// Fenced, in a command with nothing else, names the request of a release whose fence has reached all the volume's servers.
-	Fenced cluster.Nonce `cbor:",omitempty"`
+	// Completed, in a command with nothing else, names a request whose effect holds and is saved.
+	Completed cluster.Nonce `cbor:"Fenced,omitempty"`
 	// Confirmed, if set, guards TrashVolume, DeleteVolume and DiskLost.
 	Confirmed *Confirmed `cbor:",omitempty"`
 
@@ -244,8 +246,10 @@ type Result struct {
 	// Epoch is the state's epoch after the command.
 	Epoch     cluster.Epoch
 	Decisions []*Decision
-	// Fenced is set for the repeat of a request that a Command's Fenced has named.
-	Fenced bool
+	// Completed is set for the repeat of a request that a Command's Completed has named.
+	Completed bool
+	// ListsUnknown is set for the repeat of a request from before a restore. Volume then lacks its access lists.
+	ListsUnknown bool
 	// Joined answers Join; a refusal is in it as well as in Err.
 	Joined wire.Joined
 	// Changed answers Changes, one for one.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -17,14 +18,14 @@ func (s *State) doneSince(e cluster.Epoch) (done []cluster.Done) {
 
 func (a *answer) done() cluster.Done {
 	v := &a.Volume
-	return cluster.Done{Request: a.Request, Epoch: a.Epoch, Refused: a.Refusal != "", Unknown: a.Refusal == unknownAfterRestore, Loss: a.Loss,
+	return cluster.Done{Request: a.Request, Key: a.Key, Epoch: a.Epoch, Refused: a.Refusal != "", Unknown: a.Refusal == unknownAfterRestore, Loss: a.Loss,
 		Volume: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared}
 }
 
-// noteFenced completes the answer to a release. No entry before format 5 asks for that.
-func (t *txn) noteFenced(request cluster.Nonce) error {
+// noteCompleted lets a request's repeats succeed without asking any node again.
+func (t *txn) noteCompleted(request cluster.Nonce) error {
 	if at := slices.IndexFunc(t.p.Answers, func(a answer) bool { return a.Request == request }); at >= 0 {
-		t.p.Answers[at].Fenced = true
+		t.p.Answers[at].Completed = true
 	}
 	return nil
 }
@@ -76,10 +77,8 @@ func (r *restoration) recallDone() {
 		known[a.Request] = true
 	}
 	for _, d := range done {
-		a := answer{Request: d.Request, Epoch: d.Epoch, Loss: d.Loss, Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Shared: d.Shared}}
-		if v := r.Volume(d.Volume); v != nil {
-			a.Volume.Readers, a.Volume.Writers = v.Readers, v.Writers
-		}
+		a := answer{Request: d.Request, Key: d.Key, Epoch: d.Epoch, Loss: d.Loss,
+			Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Shared: d.Shared}}
 		if d.Unknown {
 			a.Refusal = unknownAfterRestore
 		} else if d.Refused {
@@ -97,6 +96,22 @@ const keptSpent = 1_000_000
 
 var errSpent = errors.New("this key was used so long ago that its outcome is no longer known, so nothing was done: give a new command a new key")
 
+var errKeyReused = errors.New("this key was used for another command, or with other arguments, so nothing was done: " +
+	"give each new command a new key")
+
+// CheckKey refuses a request under a key that is spent, or that another request has used.
+func (s *State) CheckKey(key, request cluster.Nonce) error {
+	switch {
+	case key == 0:
+		return nil
+	case slices.ContainsFunc(s.p.Answers, func(a answer) bool { return a.Key == key && a.Request != request }):
+		return errKeyReused
+	case slices.Contains(s.p.Spent, key):
+		return errSpent
+	}
+	return nil
+}
+
 // keepAnswers keeps the latest of some answers. Of the others it keeps enough that no repeat acts.
 func (t *txn) keepAnswers(all []answer) {
 	dropped := max(0, len(all)-keptAnswers)
@@ -105,6 +120,6 @@ func (t *txn) keepAnswers(all []answer) {
 		return
 	}
 	for _, a := range all[:dropped] {
-		t.p.Spent = append(t.p.Spent[max(0, len(t.p.Spent)+1-keptSpent):], a.Request)
+		t.p.Spent = append(t.p.Spent[max(0, len(t.p.Spent)+1-keptSpent):], cmp.Or(a.Key, a.Request))
 	}
 }

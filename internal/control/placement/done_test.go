@@ -1,11 +1,12 @@
 package placement
 
 import (
+	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
 )
 
 func TestARepeatWhoseAnswerHasBeenDroppedDoesNotAct(t *testing.T) {
@@ -59,12 +60,45 @@ func TestARepeatDuringARestoreDoesNotHideTheFirstOutcome(t *testing.T) {
 	}
 }
 
-func TestARepeatAfterARestoreHasTheAccessListsAsTheyWere(t *testing.T) {
+func TestARepeatAfterARestoreLeavesOutTheAccessLists(t *testing.T) {
+	for name, since := range map[string]Command{"destroyed": destroy("v"), "changed": {SetAccess: &SetAccess{Name: "v", Writers: []string{"edit2"}}}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2, 4, 0)
+			backup, creation := f.Snapshot(), create("v", 1)
+			creation.Request, creation.CreateVolume.Writers = 7, []string{"edit1"}
+			f.must(creation)
+			f.must(since)
+			if again := f.must(creation); again.ListsUnknown || !slices.Equal(again.Volume.Writers, []string{"edit1"}) {
+				t.Errorf("before the restore, the repeat got %+v", again)
+			}
+			f.restore(backup, f.disks())
+			if again := f.must(creation); !again.ListsUnknown || again.Volume.Writers != nil {
+				t.Errorf("after the restore, the repeat got %+v", again)
+			}
+		})
+	}
+}
+
+func TestAKeyServesOneRequest(t *testing.T) {
 	f := newFixture(t, 2, 4, 0)
-	backup, creation := f.Snapshot(), create("v", 1)
-	creation.Request, creation.CreateVolume.Writers = 7, []string{"edit1"}
-	f.must(creation)
-	f.must(destroy("v"))
+	backup, first, second := f.Snapshot(), create("a", 1), create("b", 1)
+	first.Request, first.RequestKey, second.Request, second.RequestKey = 7, 1<<40, 9, 1<<40
+	f.must(first)
+	expectRefused := func(when string, want error) {
+		if err := f.do(second).Err; !errors.Is(err, want) || f.VolumeNamed("b") != nil {
+			t.Fatalf("%s, another request under the key got %v", when, err)
+		}
+	}
+	expectRefused("at once", errKeyReused)
 	f.restore(backup, f.disks())
-	known.Bug(t, known.Always, len(f.must(creation).Volume.Writers) == 0, "the repeat's answer has no writers")
+	expectRefused("after a restore", errKeyReused)
+	f.must(first)
+	f.must(destroy("a"))
+	for i := range cluster.Nonce(keptAnswers) {
+		f.Apply(&Command{Request: i + 100, Refusal: "no"})
+	}
+	expectRefused("once its answer is dropped", errSpent)
+	if err := f.do(first).Err; !errors.Is(err, errSpent) {
+		t.Errorf("the late repeat got %v", err)
+	}
 }

@@ -17,6 +17,13 @@ func (s *State) shutsOut(v *cluster.Volume, w cluster.Writer) bool {
 	return !write && w.Caller != cluster.Caller{}
 }
 
+// MayAnswer reports whether a server could have a say in a request to the unit: it has a current copy,
+// or is up and may be getting one. Any other gets the fence with its seal.
+func (u *Unit) MayAnswer(n *Node) bool {
+	holds := n.ID == u.Primary || n.ID == u.Secondary || n.ID == u.Target
+	return u.Current(n.ID) || holds && !n.Down
+}
+
 func (t *txn) fenceShutOut(v *volume) {
 	t.endWriters(v, true, func(w cluster.Writer) bool { return t.shutsOut(&v.Volume, w) })
 }

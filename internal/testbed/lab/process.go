@@ -135,7 +135,8 @@ func (s *supervisor) spawn(m *member) error {
 		cmd.Path = "/proc/self/exe"
 	}
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads(m.Role, len(s.members))), config.ScratchVariable + "=" + string(s.dir)}, os.Environ()...) // a later value wins
+	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads(m.Role, len(s.members))),
+		config.ScratchVariable + "=" + string(s.dir), config.OpenVolumesVariable + "=1"}, os.Environ()...) // a later value wins
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	refuse := func() {
 		for _, p := range m.ports {

@@ -173,7 +173,7 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 		}
 		defer m.Close()
 		c.mu.Lock()
-		p.Manager, p.Service = m, admin.NewService(m, links, self.Name)
+		p.Manager, p.Service = m, admin.NewService(m, links, self.Name, admin.Options{OpenVolumes: true})
 		c.mu.Unlock()
 		<-m.Done()
 		return m.Err()

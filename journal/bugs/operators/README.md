@@ -23,7 +23,9 @@
 - [One unreadable sector kept a manager from starting](bad-sector-stopped-a-manager.md)
 - [`lab chaos` failed P4 on busy cores](chaos-failed-on-its-own-backlog.md)
 - [The check from outside blamed an old owner's last write during a release](check-blamed-a-last-write-during-a-release.md)
+- [A new volume was open to every admitted client](closed-by-default.md)
 - [A process died when its log's reader went away](closed-log-kills-the-process.md)
+- [Commands succeeded before their effect held](commands-succeeded-before-they-held.md)
 - [Connections outlasted their certificates](connections-outlasted-their-certificates.md)
 - [A deleted volume gave `EPERM`](deleted-volume-error.md)
 - [An unforced deletion went ahead while a gateway was down](deletion-under-a-silent-gateway.md)
@@ -38,6 +40,7 @@
 - [A move's target stopped a sound unit while the managers' disks hung](hung-log-passed-for-a-leader.md)
 - [Managers that could decide nothing looked healthy](hung-managers-looked-healthy.md)
 - [A key that a group could read was accepted](key-open-to-a-group.md)
+- [A key that was used again with other arguments ran both commands](key-used-with-other-arguments.md)
 - [An attach found its only gateway after the deadline](last-gateway-of-many.md)
 - [A volume with a long name could not become a device](long-names-could-not-connect.md)
 - [`accept-loss` and `disk-lost` could not be run for a large volume](loss-commands-for-a-large-volume.md)
@@ -45,6 +48,7 @@
 - [A manager panicked on an entry that it could not decode](manager-panics-on-a-later-format.md)
 - [Managers from before the first key were not found out](managers-from-before-the-first-key.md)
 - [A new manager was recorded at a mistyped address](mistyped-address-of-a-new-manager.md)
+- [A mistyped serial number was reported as revoked](mistyped-serial-was-revoked.md)
 - [Nodes whose links work wait for the managers](no-path-to-the-managers.md)
 - [A restore refused a credential that was newer than its backup](old-list-refused-a-newer-credential.md)
 - [An old roster elected a stale log](old-roster-elected-a-stale-log.md)
@@ -67,7 +71,7 @@
 - [A repeated key acted after 4,096 other commands](repeat-acted-after-many-commands.md)
 - [The repeat of a call that had succeeded was refused](repeat-refused-by-an-early-check.md)
 - [A repeated idempotency key acted again](repeated-key-acted-again.md)
-- [A repeated revocation has another mark](repeated-revocation-had-another-mark.md)
+- [A repeated revocation had another mark](repeated-revocation-had-another-mark.md)
 - [A process with a reused ID could join the kernel's writer](reused-process-ids.md)
 - [Two kinds of revocation revoked nothing](revocations-that-revoked-nothing.md)
 - [`credential revoke` cut off a writer without asking](revoke-cut-off-a-writer-unasked.md)

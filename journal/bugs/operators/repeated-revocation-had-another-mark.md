@@ -1,14 +1,12 @@
-# A repeated revocation has another mark
+# A repeated revocation had another mark
 
-**Open.** **Found by** an independent tester (a model), by checking the API's promises on real processes.
+**Found by** an independent tester (a model), by checking the API's promises on real processes.
 
 **How it showed.** A name was revoked with a key, and again with another. The first call's repeat then had the right epoch, but its mark lacked the lineage. Nothing changed in the cluster.
 Before [marks listed their own revocation](../restore/revoked-name-from-a-lost-history.md), that took a name's third revocation.
 
 **Cause.** The log keeps no mark with an answer. The repeat looks it up among the revoked names, where the later revocation has replaced it.
 
-**Why it is open.** No fix was built. It needs each kept answer, and each catalog's copy of it, to hold a mark of unbounded length. Neither mark is of use any more: the later revocation covers a credential that carries either.
+**Fix.** The repeat leaves the mark out. To keep it, each answer, and each catalog's copy of it, would hold a mark of unbounded length, which is of no use any more: the later revocation covers a credential that carries it.
 
-**Test.** `sim` `TestARepeatedRevocationHasItsFirstMark` is expected to fail. It always requires the first epoch, and that the mark is not the later one.
-
-**Cost.** No fix, so no cost.
+**Test.** `TestARepeatedRevocationHasItsFirstMarkOrNone`.

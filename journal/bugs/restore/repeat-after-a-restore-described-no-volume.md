@@ -10,5 +10,5 @@ Found by an independent tester (a model), on real processes.
 
 **Cost.** About 20 bytes and the name for each of 4,096 keys, in every catalog. No release has stored those keys.
 
-**Still open.** The access lists in such an answer are the volume's at the restore, or empty if it is gone (`TestARepeatAfterARestoreHasTheAccessListsAsTheyWere`). The repeat changes nothing.
+**The access lists** in such an answer were the volume's at the restore, or empty if it was gone. The answer to any command from before a restore now leaves them out (`TestARepeatAfterARestoreLeavesOutTheAccessLists`).
 Keeping them was weighed, and not built. Each of 4,096 answers can list 1,024 entries, every server rewrites its catalog whole, and a restore gathers all catalogs. It would take lists that answers share.

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -156,8 +157,12 @@ func TestRewoundLogIsFoundOutByAUnit(t *testing.T) {
 		s.EachManager(s.Start)
 		time.Sleep(5 * time.Second)
 		for i := range 20 {
-			_, err := s.Admin().PauseMoves(s.Context(), i%2 == 0)
+			call := admin.Call{Op: "pause-moves", Args: fmt.Appendf(nil, `{"on":%t}`, i%2 == 0)}
+			reply, err := s.RunningManagers()[0].Service.Call(s.Context(), call)
 			s.Must(err)
+			if reply.Error == nil || !reply.Error.Pending {
+				s.Fatalf("with no server to save it, a command got %v", reply.Error)
+			}
 		}
 
 		s.Must(s.Start(target))

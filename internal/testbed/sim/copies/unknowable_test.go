@@ -72,7 +72,7 @@ func forceReleaseOfIsland(s *sim.Story) (owner *nbdclient.Client) {
 	s.Isolate(true, "g1", s.A, s.B)
 	time.Sleep(20 * time.Second)
 	_, err := s.Admin().ReleaseVolume(s.Context(), s.Volume(), admin.Releasing{Force: true})
-	s.Must(err)
+	s.ExpectPending(err)
 	time.Sleep(time.Minute)
 	return owner
 }

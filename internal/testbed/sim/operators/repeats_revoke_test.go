@@ -5,11 +5,10 @@ import (
 	"testing"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
-func TestARepeatedRevocationHasItsFirstMark(t *testing.T) {
+func TestARepeatedRevocationHasItsFirstMarkOrNone(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		revoke := func(call admin.Call) (r admin.Revoked) {
 			call.Op, call.Args = "revoke", []byte(`{"names": ["edit1"]}`)
@@ -22,9 +21,11 @@ func TestARepeatedRevocationHasItsFirstMark(t *testing.T) {
 		}
 		first, second := revoke(admin.Call{ID: 7}), revoke(admin.Call{ID: 8})
 		again := revoke(admin.Call{ID: 7})
-		if again.Epoch != first.Epoch || again.Mark == second.Mark {
+		if again.Epoch != first.Epoch || again.Mark != "" || first.Mark == "" || first.Mark == second.Mark {
 			s.Errorf("the repeat of %+v got %+v, after %+v", first, again, second)
 		}
-		known.Bug(s, known.Always, again.Mark != first.Mark, "the repeat has another mark")
+		if last := revoke(admin.Call{ID: 8}); last.Mark != second.Mark {
+			s.Errorf("the repeat of %+v got %+v", second, last)
+		}
 	})
 }

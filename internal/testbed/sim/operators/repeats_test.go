@@ -1,7 +1,6 @@
 package operators
 
 import (
-	"encoding/json"
 	"testing"
 	"time"
 
@@ -10,22 +9,10 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// repeatable returns a function that makes one call, with the same key each time.
-func repeatable(s *sim.Story, op string, args any) func() *admin.Error {
-	text, err := json.Marshal(args)
-	s.Must(err)
-	return func() *admin.Error {
-		s.Helper()
-		reply, err := s.RunningManagers()[0].Service.Call(s.Context(), admin.Call{Op: op, Args: text, ID: 7})
-		s.Must(err)
-		return reply.Error
-	}
-}
-
 func TestARepeatedReleaseSucceedsWhileTheServersAreAway(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Write(s.Connect("w1", "g1"), '1')
-		release := repeatable(s, "release-volume", map[string]any{"name": "v"})
+		release := s.Repeatable("release-volume", map[string]any{"name": "v"})
 		if e := release(); e != nil {
 			s.Fatal(e)
 		}
@@ -44,10 +31,10 @@ func TestARepeatedReleaseWaitsForAFenceThatHasNotArrived(t *testing.T) {
 		s.Write(s.Connect("w1", "g1"), '1')
 		s.Must(s.Kill(s.A))
 		s.Must(s.Kill(s.B))
-		if e := repeatable(s, "release-volume", map[string]any{"name": "v", "force": true})(); e != nil {
-			s.Fatal(e)
+		if e := s.Repeatable("release-volume", map[string]any{"name": "v", "force": true})(); e == nil || !e.Pending {
+			s.Fatalf("with the servers away, the release got %v", e)
 		}
-		release := repeatable(s, "release-volume", map[string]any{"name": "v"})
+		release := s.Repeatable("release-volume", map[string]any{"name": "v"})
 		if e := release(); e == nil || e.Code != admin.Unavailable {
 			s.Errorf("with the servers away, the repeat got %v", e)
 		}
@@ -65,8 +52,8 @@ func TestARepeatedReleaseWaitsForItsOwnVolumeInTheTrash(t *testing.T) {
 				s.Write(s.Connect("w1", "g1"), '1')
 				s.Must(s.Kill(s.A))
 				s.Must(s.Kill(s.B))
-				if e := repeatable(s, "release-volume", map[string]any{"name": "v", "force": true})(); e != nil {
-					s.Fatal(e)
+				if e := s.Repeatable("release-volume", map[string]any{"name": "v", "force": true})(); e == nil || !e.Pending {
+					s.Fatalf("with the servers away, the release got %v", e)
 				}
 				s.TrashVolume()
 				if reused {
@@ -74,7 +61,7 @@ func TestARepeatedReleaseWaitsForItsOwnVolumeInTheTrash(t *testing.T) {
 					_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: sim.MiB})
 					s.Must(err)
 				}
-				release := repeatable(s, "release-volume", map[string]any{"name": "v"})
+				release := s.Repeatable("release-volume", map[string]any{"name": "v"})
 				if e := release(); e == nil || e.Code != admin.Unavailable {
 					s.Errorf("with the servers away, the repeat got %v", e)
 				}
@@ -92,7 +79,7 @@ func TestARepeatDuringARestoreIsNotToldThatNothingChanged(t *testing.T) {
 	for name, first := range map[string]string{"in the backup": "before", "only on the servers": "after", "new": "never"} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-				call := repeatable(s, "create-volume", create)
+				call := s.Repeatable("create-volume", create)
 				succeed := func(when string) {
 					if e := call(); e != nil {
 						s.Fatalf("%s, the call got %v", when, e)
@@ -154,7 +141,7 @@ func TestARepeatedAcceptanceSucceedsWhileItsServerIsAway(t *testing.T) {
 				if s.Must(err); len(risks) != 2 {
 					s.Fatalf("the risks are %+v", risks)
 				}
-				accept := repeatable(s, op, map[string]any{"name": server, "risks": risks[:1]})
+				accept := s.Repeatable(op, map[string]any{"name": server, "risks": risks[:1]})
 				if e := accept(); e != nil {
 					s.Fatal(e)
 				}

@@ -27,7 +27,7 @@ func TestAReleaseIsRefusedWhileTheOwnerIsCutOffWithAUnit(t *testing.T) {
 		}
 
 		_, err := s.Admin().ReleaseVolume(s.Context(), s.Volume(), admin.Releasing{Force: true})
-		s.Must(err)
+		s.ExpectPending(err)
 		expectOwner(s, "")
 		behind, err := s.Admin().Unfenced(s.Context(), "v")
 		if s.Must(err); !slices.Contains(behind, s.A) {

@@ -197,7 +197,9 @@ func TestKnownIssueARemovedReaderReadsOnWhileCutOffFromTheManagers(t *testing.T)
 		reader := s.Connect("w1", "g1")
 		s.Expect(reader, 0)
 		s.Isolate(true, "g1", s.A, s.B)
-		if changed := s.EditAccess(admin.AccessEdit{Remove: []string{sim.NetworkOf("w1")}}); !slices.Contains(changed.Unheard, "g1") {
+		changed, err := s.Admin().EditAccess(s.Context(), admin.AccessEdit{Name: "v", Remove: []string{sim.NetworkOf("w1")}})
+		s.ExpectPending(err)
+		if !slices.Contains(changed.Unheard, "g1") {
 			s.Errorf("the command names %q as not having heard", changed.Unheard)
 		}
 		known.Bug(s, known.Always, reader.Read(sim.BlockOf(0), 0) == nil, "a reader that was taken off the list went on reading")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -59,39 +58,34 @@ func TestARestoreKeepsARevocationMadeJustBeforeACrash(t *testing.T) {
 	})
 }
 
-func TestACommandThatNoServerCanSaveSaysSo(t *testing.T) {
+func TestACommandSucceedsOnlyIfAServerSavesIt(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Writers: []string{"first", "second", "kept"}}, func(s *sim.Story) {
-		c, unsaved := s.Admin(), 0
-		c.OnUnsaved = func() { unsaved++ }
-		remove := func(entry string) {
-			_, err := c.EditAccess(s.Context(), admin.AccessEdit{Name: "v", Remove: []string{entry}})
-			s.Must(err)
-		}
 		servers := s.Named("s")
 		for _, name := range servers[1:] {
 			s.Must(s.Stop(name, true))
 		}
-		if remove("first"); unsaved != 0 {
-			s.Error("one server runs, and did not save the change")
-		}
+		s.EditAccess(admin.AccessEdit{Remove: []string{"first"}})
 		s.Must(s.Stop(servers[0], true))
-		if remove("second"); unsaved != 1 {
-			s.Error("no server runs, and the caller was not told")
-		}
+		_, err := s.Admin().EditAccess(s.Context(), admin.AccessEdit{Name: "v", Remove: []string{"second"}})
+		s.ExpectPending(err)
 		expectListed(s, "kept")
 	})
 }
 
+// The change is made while no server runs. Its repeat succeeds once one that holds nothing of the volume is back.
 func TestARestoreKeepsAChangeThatNoServerCouldSave(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Writers: []string{"removed", "kept"}}, func(s *sim.Story) {
 		backup := s.BackUpManagers()
 		for _, name := range s.Named("s") {
 			s.Must(s.Stop(name, true))
 		}
-		s.EditAccess(admin.AccessEdit{Remove: []string{"removed"}})
+		remove := s.Repeatable("edit-access", admin.AccessEdit{Name: "v", Remove: []string{"removed"}})
+		if e := remove(); e == nil || !e.Pending {
+			s.Fatalf("with no server to save it, the change got %v", e)
+		}
+		s.Must(s.Start(slices.DeleteFunc(s.Named("s"), func(name string) bool { return name == s.A || name == s.B })[0]))
+		s.Await("the repeat to succeed", func() bool { return remove() == nil })
 		s.CrashAndRestore(backup)
-		v, err := s.Admin().Volume(s.Context(), "v")
-		s.Must(err)
-		known.Bug(s, known.Always, slices.Contains(v.Writers, "removed"), "a change that only the managers' lost disks had is undone")
+		expectListed(s, "kept")
 	})
 }

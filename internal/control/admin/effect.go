@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// A command acts once it is in the log, but succeeds only once its effect holds and a restore would keep it. Until then it is
+// pending. Nothing can make a unit that is cut off with its client stop serving, so all that a command can do is not to claim that.
+//
+// A client is served only through a gateway and a server with a current copy, and either refuses one that it knows to be shut out.
+// So a change holds once every gateway has heard, or every such server has, and one dead node delays nothing for long.
+
+// IsPending reports whether an error is that of a command which is in the log, and whose effect does not hold everywhere yet.
+func IsPending(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Pending
+}
+
+func pendingf(format string, args ...any) *Error {
+	e := errorf(Unavailable, format, args...)
+	e.Pending = true
+	return e
+}
+
+// notInForce returns nil if a change to a volume waits for no server.
+func notInForce(change string, behind []string, volume string) error {
+	if len(behind) == 0 {
+		return nil
+	}
+	return pendingf("%s is committed, but has not reached %s, where whoever it shuts out may still be served: "+
+		"stop that workstation, or wait until `causeway volume show %s` lists no unfenced units", change, someOf(behind), volume)
+}
+
+// await gives a list of servers until fenceWait to become empty, and returns it as it last was.
+func await(ctx context.Context, behind func() []string) []string {
+	const lookEvery = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, fenceWait)
+	defer cancel()
+	for {
+		servers := behind()
+		if len(servers) == 0 || !wait.Sleep(ctx, lookEvery) {
+			return servers
+		}
+	}
+}
+
+// uninformed returns the servers that may serve a volume as it was before an epoch, through a gateway that has not heard either.
+func (s *Service) uninformed(id cluster.VolumeID, epoch cluster.Epoch) []string {
+	if s.manager.GatewaysHave(epoch) {
+		return nil
+	}
+	return s.manager.UninformedServers(id, epoch)
+}
+
+func (s *Service) awaitUninformed(ctx context.Context, id cluster.VolumeID, epoch cluster.Epoch) []string {
+	return await(ctx, func() []string { return s.uninformed(id, epoch) })
+}
+
+// saved holds a command's reply back until a restore would keep its outcome. A refusal stands either way: it has changed nothing.
+func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
+	first, found := s.answered(c)
+	if !found || first.Completed {
+		return reply
+	}
+	saved := s.manager.AwaitCatalogs(ctx, c.ID)
+	switch {
+	case ctx.Err() != nil: // its repeats may share this reply
+		return s.failed(s.noLeader())
+	case !saved && reply.Error == nil:
+		reply.Error = pendingf("this is committed, but no server could record it, so a restore of the managers would undo it: " +
+			"start a server, or run `causeway managers backup`")
+	}
+	return reply
+}
+
+// completed has the log note a success, so that its repeats succeed too, whichever nodes are away by then.
+func (s *Service) completed(ctx context.Context, c Call, reply Reply) Reply {
+	if first, _ := s.answered(c); reply.Error != nil || first.Completed {
+		return reply
+	}
+	if _, err := s.manager.Propose(ctx, &placement.Command{Completed: c.ID}); err != nil {
+		return s.failed(s.noLeader())
+	}
+	return reply
+}
+
+var opUnfencedUnits = op[named, []int]{"unfenced-units", question}
+
+// UnfencedUnits returns the indexes of a volume's units that may still serve a client whom a release or its access lists have shut out.
+func (c *Client) UnfencedUnits(ctx context.Context, volume string) ([]int, error) {
+	return do(ctx, c, opUnfencedUnits, named{volume})
+}
+
+func (s *Service) unfencedUnits(ctx context.Context, _ Call, n named) (_ []int, err error) {
+	const answerWait = time.Second
+	var v cluster.Volume
+	var listed cluster.Epoch
+	s.manager.View(func(state *placement.State) {
+		v, err = findVolume(state, n.Name)
+		listed = state.Listed(v.ID)
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	behind := slices.Concat(s.lackingFence(ctx, v.ID), s.uninformed(v.ID, listed))
+	indexes := []int{}
+	s.manager.View(func(state *placement.State) {
+		for _, u := range state.UnitsOf(v.ID) {
+			lags := func(server string) bool { n := state.Named(server); return n != nil && u.MayAnswer(n) }
+			if slices.ContainsFunc(behind, lags) {
+				indexes = append(indexes, u.ID.Index())
+			}
+		}
+	})
+	return indexes, nil
+}

@@ -1,0 +1,43 @@
+package manager
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// GatewaysHave reports whether every gateway is known to have applied an epoch. One that is down counts: it may only be cut off.
+func (m *Manager) GatewaysHave(epoch cluster.Epoch) (all bool) {
+	m.View(func(s *placement.State) { all = len(m.lacking(s, cluster.Gateway, epoch)) == 0 })
+	return all
+}
+
+// UninformedServers names, in order, the servers that may answer for a unit and are not known to have applied an epoch.
+// The unit is one of a volume's, or with an ID of zero, any. Any server may have been one of a destroyed volume's.
+func (m *Manager) UninformedServers(id cluster.VolumeID, epoch cluster.Epoch) (names []string) {
+	m.View(func(s *placement.State) {
+		destroyed := id != 0 && s.Volume(id) == nil
+		for _, n := range m.lacking(s, cluster.Server, epoch) {
+			answers := func(u *placement.Unit) bool { return u.MayAnswer(n) }
+			units := s.UnitsOf(id)
+			if id == 0 {
+				units = s.Held(n.ID)
+			}
+			if destroyed || slices.ContainsFunc(units, answers) {
+				names = append(names, n.Name)
+			}
+		}
+	})
+	slices.Sort(names)
+	return names
+}
+
+func (m *Manager) lacking(s *placement.State, role cluster.Role, epoch cluster.Epoch) (nodes []*placement.Node) {
+	for _, n := range s.Nodes() {
+		if n.Role == role && !n.Removed && m.applied.lacks(n.ID, epoch) != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
