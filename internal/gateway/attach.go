@@ -24,6 +24,8 @@ type AttachConfig struct {
 	// Identity is the name in the link's credential.
 	Identity string
 	Volume   string
+	// Cluster is the only one whose gateways are used. With zero it is that of the first to answer: see CheckSoleCluster.
+	Cluster cluster.Nonce
 	// Gateways are tried in this order.
 	Gateways []cluster.Address
 	Tokens   TokenFile
@@ -84,7 +86,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("there are no gateways to attach through")
 	}
-	a := &Attachment{cfg: cfg, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharers: sharers{open: map[sharerKey]*sharer{}}}
+	a := &Attachment{cfg: cfg, cluster: cfg.Cluster, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharers: sharers{open: map[sharerKey]*sharer{}}}
 	cfg.Link.Learn(cfg.Gateways...)
 	var names []string
 	for _, g := range cfg.Gateways {

@@ -45,6 +45,6 @@ func (f *failureLog) left(gateway string, lost bool) {
 func (f *failureLog) foreign(gateway string) {
 	type foreigner string
 	if f.begins(foreigner(gateway)) {
-		f.log.Warn("a gateway belongs to another cluster now, and is not used: if the cluster was made afresh, unmount the volume and restart this attach", "gateway", gateway)
+		f.log.Warn("a gateway belongs to another cluster, and is not used: if the cluster was made afresh, unmount the volume, correct any `cluster` in cluster.toml, and restart this attach", "gateway", gateway)
 	}
 }

@@ -84,7 +84,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 		return err
 	}
 	attachment, err := o.start(ctx, gateway.AttachConfig{
-		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Gateways: gateways,
+		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Cluster: o.Cluster.ID(), Gateways: gateways,
 		Tokens: tokens, Exited: nbd.Exited, SameProcess: nbd.SameProcess, Deadline: o.Deadline, Log: o.Log,
 	})
 	if ctx.Err() != nil && err != nil {
@@ -94,6 +94,14 @@ func Attach(parent context.Context, o AttachOptions) error {
 	}
 	defer attachment.Close()
 	started.Store(attachment)
+	if o.Cluster.ID() == 0 && len(gateways) > 1 {
+		polling := link.New(link.Config{Self: credentials.Identity(), Network: link.TCP{}, Security: link.TLS(credentials), Log: slog.New(slog.DiscardHandler)})
+		err := attachment.CheckSoleCluster(ctx, polling)
+		polling.Close()
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	listener, err := listen()
 	if err != nil {
 		return err

@@ -24,6 +24,9 @@ func CredentialPath(dir, name string) string { return filepath.Join(dir, "creden
 type Cluster struct {
 	// Version is the file's format: 1.
 	Version int `toml:"version"`
+	// Name is the cluster's ID, from `causeway status`. With it `attach` uses no other cluster's gateway. Without it
+	// `attach` asks every gateway as it starts, and refuses if those that answer within a second belong to two.
+	Name string `toml:"cluster,omitempty"`
 	// AdminCredential is the operator's credential; by default `"credentials/admin.pem"`.
 	AdminCredential string `toml:"admin_credential,omitempty"`
 	// ClientCredential is the credential of `attach`; by default `"credentials/client.pem"`.
@@ -33,8 +36,12 @@ type Cluster struct {
 	// Gateways is a list of `{ name, address }` for `attach`, with **link** addresses.
 	Gateways []Endpoint `toml:"gateways"`
 
+	id   cluster.Nonce
 	file *file
 }
+
+// ID returns the cluster that the file names, or zero.
+func (c *Cluster) ID() cluster.Nonce { return c.id }
 
 // LoadCluster reads the cluster file in a --dir.
 func LoadCluster(dir string) (*Cluster, error) {
@@ -46,6 +53,10 @@ func LoadCluster(dir string) (*Cluster, error) {
 		return nil, err
 	}
 	f.checkVersion(c.Version)
+	if f.has("cluster") {
+		c.id, err = cluster.ParseID(c.Name)
+		f.check("cluster", err)
+	}
 	f.checkEndpoints("managers", c.Managers)
 	f.checkEndpoints("gateways", c.Gateways)
 	c.AdminCredential = f.resolve(cmp.Or(c.AdminCredential, CredentialPath("", "admin")))

@@ -1,0 +1,49 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
+)
+
+// CheckSoleCluster is for an attachment that was not told its cluster, and so took that of the first gateway to answer.
+// Clusters that share an authority can each have a volume of one name, so it fails if any gateway belongs to another.
+// It dials them all, through a node that the caller then closes.
+func (a *Attachment) CheckSoleCluster(ctx context.Context, links *link.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.Retry)
+	defer cancel()
+	links.Learn(a.cfg.Gateways...)
+	clusters := make([]cluster.Nonce, len(a.cfg.Gateways))
+	var asking sync.WaitGroup
+	for i, g := range a.cfg.Gateways {
+		asking.Go(func() {
+			q := wire.Attach{OnlyRevoked: true, Revoked: math.MaxUint64} // which asks for nothing
+			found, _ := link.Ask[wire.Attach, wire.Attached](ctx, links.Peer(g.Name, link.Main), wire.KindAttach, q)
+			clusters[i] = found.Cluster
+		})
+	}
+	asking.Wait()
+	a.mu.Lock()
+	own := a.cluster
+	a.mu.Unlock()
+	var silent []string
+	for i, id := range clusters {
+		if id == 0 {
+			silent = append(silent, a.cfg.Gateways[i].Name)
+		} else if id != own {
+			return fmt.Errorf("cluster.toml lists gateways of two clusters, %s and %s, which has %s: set `cluster` there to the one that you mean, as `causeway status` shows it",
+				cluster.FormatID(own), cluster.FormatID(id), a.cfg.Gateways[i].Name)
+		}
+	}
+	if len(silent) > 0 {
+		a.cfg.Log.Warn("some gateways did not say which cluster they belong to: set `cluster` in cluster.toml, as `causeway status` shows it",
+			"gateways", silent, "using", cluster.FormatID(own))
+	}
+	return nil
+}
