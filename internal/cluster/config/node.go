@@ -48,6 +48,8 @@ type NodeFile struct {
 	Dir string `toml:"dir,omitempty"`
 	// Rack is a server's failure domain. Required.
 	Rack string `toml:"rack,omitempty"`
+	// MachineID stands for `/etc/machine-id`, for a server in a container: give the host's. A new server off loopback needs one.
+	MachineID string `toml:"machine_id,omitempty"`
 	// Capacity is the most that a server stores; at least `"512MiB"`. The default is the whole disk.
 	Capacity string `toml:"capacity,omitempty"`
 	// Memory is about the most that a server's requests take; at least `"64MiB"`. The default is `"512MiB"`.
@@ -194,7 +196,10 @@ func (n *Node) checkRole() {
 	for _, only := range []struct {
 		key  string
 		role cluster.Role
-	}{{"rack", cluster.Server}, {"capacity", cluster.Server}, {"memory", cluster.Server}, {"admin", cluster.Manager}, {"nbd", cluster.Gateway}} {
+	}{
+		{"rack", cluster.Server}, {"machine_id", cluster.Server}, {"capacity", cluster.Server}, {"memory", cluster.Server},
+		{"admin", cluster.Manager}, {"nbd", cluster.Gateway},
+	} {
 		f.require(role == only.role || !f.has(only.key), only.key, "only a %s has this setting: remove it from a %s's file", only.role, role)
 	}
 	if role == cluster.Gateway {

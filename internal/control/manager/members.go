@@ -41,9 +41,6 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 		return wire.Joined{Replace: replace}, nil
 	}
 	j := &placement.Join{From: from, Join: q}
-	if refusal, err := l.checkReboot(ctx, j); err != nil || refusal != "" {
-		return wire.Joined{Refusal: refusal}, err
-	}
 	// The new process reads its floors once, so its predecessor's last report goes first, whichever manager has it.
 	if from.Role == cluster.Server && q.Cluster != 0 {
 		l.askForFloors()

@@ -42,15 +42,16 @@ func TestAMachineIsKnownBeforeItsServerIsFoundDown(t *testing.T) {
 	}
 }
 
-func TestACloneOfARunningServersSystemJoinsAnotherRack(t *testing.T) {
+func TestACloneOfARunningServersSystemIsRefusedInAnotherRackAtOnce(t *testing.T) {
 	simulate(t, func(f *fleet) {
-		began := time.Now()
-		for i, rack := range []string{"r1", "r2", "r3"} {
-			if err := f.joinOnSystem("in-"+rack, rack, uint64(2*i+1)); err != nil {
-				t.Error(err)
-			}
+		if err := f.joinOnSystem("first", "r1", 1); err != nil {
+			t.Fatal(err)
 		}
-		if took := time.Since(began); took > 2*wire.ReportEvery {
+		began := time.Now()
+		if err := f.joinOnSystem("clone", "r2", 3); err == nil || !strings.Contains(err.Error(), "/etc/machine-id of its own") {
+			t.Errorf("its join gives %v", err)
+		}
+		if took := time.Since(began); took > wire.ReportEvery {
 			t.Errorf("that took %v", took)
 		}
 	})

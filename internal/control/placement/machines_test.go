@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/testbed/known"
+	"causeway/internal/cluster/wire"
 )
 
 func TestAMachineWithTwoAddressesIsInOneRack(t *testing.T) {
@@ -54,23 +54,40 @@ func TestAMachineIsKnownAfterItsReboot(t *testing.T) {
 	f.must(f.onSystem(7, 3, "lab", "r3", "127.0.0.1:1"))
 }
 
-func TestClonesOfOneSystemAreSeveralMachines(t *testing.T) {
+// asRelease5 applies a command as an entry of format 5.
+func asRelease5(c Command) Command {
+	c.format = 5
+	return c
+}
+
+// withClones has s1 and s2, clones in two racks that an earlier release admitted.
+func withClones(t *testing.T) *fixture {
 	f := newFixture(t, 1, 0, 0)
-	f.must(f.onSystem(7, 1, "s1", "r1", "10.0.0.1:1"))
-	f.must(f.onSystem(7, 3, "s2", "r2", "10.0.0.2:1"))
+	f.must(asRelease5(f.onSystem(7, 1, "s1", "r1", "10.0.0.1:1")))
+	f.must(asRelease5(f.onSystem(7, 3, "s2", "r2", "10.0.0.2:1")))
+	return f
+}
+
+func TestServersThatAnEarlierReleaseAdmittedNeedNoIDOfTheirOwn(t *testing.T) {
+	f := withClones(t)
+	f.must(asRelease5(f.onSystem(0, 5, "s3", "r3", "10.0.0.3:1")))
 	f.findDown("s1")
-	f.must(f.onSystem(7, 5, "s3", "r3", "10.0.0.3:1"))
 	f.must(f.onSystem(7, 9, "s2", "r2", "10.0.0.2:1"))
+	f.must(f.onSystem(wire.NoSystem, 11, "s3", "r3", "10.0.0.3:1"))
 	f.must(create("v", 1))
 }
 
-// The managers see the same when another clone joins while one is down.
 func TestAMachineIsKnownAfterItsRebootThoughClonesShareItsID(t *testing.T) {
-	f := newFixture(t, 1, 0, 0)
-	f.must(f.onSystem(7, 1, "s1", "r1", "10.0.0.1:1"))
-	f.must(f.onSystem(7, 3, "s2", "r2", "10.0.0.2:1"))
+	f := withClones(t)
 	f.findDown("s1")
-	known.Bug(t, known.Always, f.do(f.onSystem(7, 5, "s3", "r2", "10.9.0.1:1")).Err == nil, "a server on s1's machine joins another rack")
+	f.refuse(f.onSystem(7, 5, "s3", "r2", "10.9.0.1:1"), "set its rack to r1")
+}
+
+func TestANewServerNeedsAMachineIDExceptOnLoopback(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	f.refuse(f.onSystem(wire.NoSystem, 1, "s1", "r1", "10.0.0.1:1"), "set machine_id")
+	f.must(f.onSystem(wire.NoSystem, 1, "s1", "r1", "127.2.0.1:1"))
+	f.must(f.onSystem(wire.NoSystem, 1, "s2", "r2", "127.2.0.2:1"))
 }
 
 func TestAServerThatMovesToAnotherRacksMachineIsNoSecondRack(t *testing.T) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
@@ -66,7 +67,10 @@ func (s *State) servers() []*Node {
 }
 
 // CheckRack says why a server may not join with this rack and address, if so.
-func (s *State) CheckRack(a wire.Site) error { return s.checkRackAmong(a, s.servers()) }
+func (s *State) CheckRack(a wire.Site) error {
+	servers := s.servers()
+	return cmp.Or(s.checkRackAmong(a, servers), s.checkSystem(a, servers))
+}
 
 func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 	was := s.named[a.Name]
@@ -84,35 +88,23 @@ func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 			return fmt.Errorf("%s names the rack %s, but is at %s with %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[5]s; if the machine has changed racks, stop %[4]s first; if %[4]s has left that address, restart or remove it",
 				a.Name, a.Rack, machine(other.Addr), other.Name, other.Rack)
 		}
-		if was == nil && other.Down && mayHaveRebooted(a, other, servers) {
-			return errRebooted(a, other, "is down")
-		}
 	}
 	return nil
 }
 
-// mayHaveRebooted reports whether a site may be another server's machine, in a later boot. Clones share the system's ID.
-// So it counts only while that server is not known to run, and unless servers of several racks already have it.
-func mayHaveRebooted(a wire.Site, other *Node, servers []*Node) bool {
-	return a.System != 0 && a.System == other.System && machine(a.Addr) != "" && machine(other.Addr) != "" &&
-		!slices.ContainsFunc(servers, func(n *Node) bool { return n.System == a.System && n.Rack != other.Rack })
-}
-
-func errRebooted(a wire.Site, other *Node, state string) error {
-	return fmt.Errorf("%s names the rack %s, but has the /etc/machine-id of %s of rack %s, which %s, so one machine could hold both copies of a unit: set its rack to %[4]s; if this is another machine, give it an ID of its own, or start %[3]s first",
-		a.Name, a.Rack, other.Name, other.Rack, state)
-}
-
-// CheckReboot says why a Join that CheckRack allows must not enter the log yet, if so. Only the leader knows which servers run.
-func (s *State) CheckReboot(j *Join, runs func(*Node) bool) error {
-	a := j.site()
-	if a.Role != cluster.Server || s.named[a.Name] != nil || s.CheckRack(a) != nil {
+// checkSystem refuses a new server that may be on another rack's machine, in a later boot and at another address.
+// Only the system's ID can tell, so it must have one, and clones in different racks need their own.
+func (s *State) checkSystem(a wire.Site, servers []*Node) error {
+	if s.named[a.Name] != nil || machine(a.Addr) == "" || a.System == 0 {
 		return nil
 	}
-	servers := s.servers()
+	if a.System == wire.NoSystem {
+		return fmt.Errorf("%s has no /etc/machine-id, so it could share a machine with another rack's server unnoticed: run systemd-machine-id-setup; in a container, mount the host's file, or set machine_id to what that holds", a.Name)
+	}
 	for _, other := range servers {
-		if other.Rack != a.Rack && mayHaveRebooted(a, other, servers) && !runs(other) {
-			return errRebooted(a, other, "is silent")
+		if other.System == a.System && other.Rack != a.Rack && machine(other.Addr) != "" {
+			return fmt.Errorf("%s names the rack %s, but has the machine ID of %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[4]s; if this is another machine, give it an /etc/machine-id of its own, or set machine_id",
+				a.Name, a.Rack, other.Name, other.Rack)
 		}
 	}
 	return nil
@@ -135,6 +127,9 @@ func mayShareMachine(was *Node, now cluster.Address, other *Node) bool {
 func (t *txn) checkRack(j *Join) error {
 	if t.before(3) || j.From.Role != cluster.Server {
 		return nil
+	}
+	if t.before(6) {
+		return t.checkRack5(j.site())
 	}
 	return t.CheckRack(j.site())
 }

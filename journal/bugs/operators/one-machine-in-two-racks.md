@@ -32,6 +32,17 @@ That still admitted the server before its neighbour had been found `down`, as wh
 which shows two boots running at once, and so two machines. After 10 s of silence it refuses. The tests are `manager` `TestAMachineIsKnownBeforeItsServerIsFoundDown` and
 `TestACloneOfARunningServersSystemJoinsAnotherRack`. The first clone in a second rack waits about a second.
 
-The server is still admitted where the ID is missing, or shared by several racks. The managers then see the same as when one more clone joins while another is down, so a refusal would
-keep new servers out of such a fleet whenever one is away. `TestAMachineIsKnownAfterItsRebootThoughClonesShareItsID` is expected to fail.
-Once the neighbour runs, the machine takes no new copies, and is drained if a unit has both there.
+The server was still admitted where the ID was missing, or shared by several racks.
+
+## The rule now
+
+A new server off loopback is refused if its machine has no ID, or another rack has that ID. That replaces the test for `down`, the exception for clones and the leader's hold.
+Servers that the log has are not asked, so an upgrade locks nobody out. Entries of format 5 replay by `format5_racks.go`.
+
+The other option was to widen the hold: admit a server with a missing or shared ID once every server that it could be has reported from another boot. Clones and containers would then start unchanged.
+But whether a server may join would depend on which others are away, so a replacement would be refused just when it is needed, and the timer would stay. We took the plain rule.
+
+Its cost is that clones need new IDs, and most containers have none. They mount the host's file, or copy it into the setting `machine_id`, which hashes to the same number.
+An ID that is made up for each container defeats the check, as does an old server with no ID on the same machine. Once that neighbour runs, the machine takes no new copies, and is drained if a unit has both there.
+
+The tests are `TestAMachineIsKnownAfterItsRebootThoughClonesShareItsID`, `TestANewServerNeedsAMachineIDExceptOnLoopback` and `TestServersThatAnEarlierReleaseAdmittedNeedNoIDOfTheirOwn`. Those of clones that joined are gone with their rule.
