@@ -46,6 +46,9 @@ func (a *app) printSummary(s admin.Status) {
 	if s.Stale {
 		line("STALE", "no leader is in reach, so all this is only what %s last knew", s.AnsweredBy)
 	}
+	if s.Cluster != "" {
+		line("cluster", "%s", s.Cluster)
+	}
 	line("epoch", "%d", s.Epoch)
 	line("managers", "%s", strings.Join(managers, ", "))
 	line("servers", "%d of %d reporting, %s of %s used", s.Servers.Reporting, s.Servers.Total, formatSize(s.Used), formatSize(s.Capacity))

@@ -26,6 +26,8 @@ type Join struct {
 	Machine uint64 `cbor:",omitempty"`
 	// System is the same for all the boots of one installed system, and for its careless clones, or zero.
 	System uint64 `cbor:",omitempty"`
+	// Unfit means that a server's file system cannot keep a store's promises.
+	Unfit bool `cbor:",omitempty"`
 	// Cluster is the cluster that the disk belongs to, or zero.
 	Cluster  cluster.Nonce
 	Capacity int64

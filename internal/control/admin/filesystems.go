@@ -16,7 +16,7 @@ func (s *Status) noteFileSystems(e evidence) {
 		}
 	}
 	for _, unfit := range slices.Sorted(maps.Keys(on)) {
-		s.Notes = append(s.Notes, fmt.Sprintf("The data of %s is on %s. Move it to ext4 or XFS, one server at a time, starting with `causeway node drain`.",
+		s.Notes = append(s.Notes, fmt.Sprintf("The data of %s is on %s. Such servers are drained while two racks have fit ones. Start each on ext4 or XFS once it is empty; with fewer racks, go one at a time, starting with `causeway node drain`.",
 			strings.Join(slices.SortedFunc(slices.Values(on[unfit]), compareNames), ", "), unfit))
 	}
 }

@@ -66,6 +66,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 			Maintenance: switches.Maintenance, MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing,
 			ApprovedRacks: list(switches.ApprovedRacks), Managers: []Manager{},
 		}
+		status.Cluster = cluster.FormatID(e.State.Cluster())
 		status.countNodes(e)
 		status.noteTrash(e.State)
 		status.noteFileSystems(e)

@@ -11,6 +11,8 @@ const listed = 50
 
 // Status is the state of the cluster in brief.
 type Status struct {
+	// Cluster is its ID, for `cluster` in cluster.toml.
+	Cluster string `json:"cluster"`
 	// Leader is empty if the answer is stale.
 	Leader         string        `json:"leader"`
 	Epoch          cluster.Epoch `json:"epoch"`

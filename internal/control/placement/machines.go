@@ -11,11 +11,13 @@ import (
 // Where a unit already has, one of its two servers is drained.
 
 // separateMachines is called when servers have joined or left. It drains newcomer, if any, rather than its neighbour.
+// It also weighs their file systems again (unfit.go).
 func (t *txn) separateMachines(newcomer *Node) {
 	if t.before(5) {
 		return
 	}
 	servers := t.servers()
+	t.drainUnfit(servers)
 	byHost, byKernel := map[string][]*Node{}, map[uint64][]*Node{}
 	for _, n := range servers {
 		if host := machine(n.Addr); host != "" {

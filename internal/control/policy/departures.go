@@ -84,6 +84,8 @@ func (b *Planner) departures() []*departure {
 		switch {
 		case n.DiskLost:
 			d.cause, d.why = placement.MoveLost, "its disk is lost"
+		case n.Draining && n.DrainedAsUnfit:
+			d.cause, d.why = placement.MoveDrain, "its file system is unfit for a store"
 		case n.Draining:
 			d.cause, d.why = placement.MoveDrain, "an operator is draining it"
 		case n.Maintenance || switches.Maintenance:

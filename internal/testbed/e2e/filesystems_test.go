@@ -14,6 +14,10 @@ import (
 
 func TestUnfitFileSystemGetsNoNewStoreAndAnOldOneIsNamed(t *testing.T) {
 	r := newRig(t)
+	r.do("volume create v --size 96MiB --unit-size 16MiB")
+	if r.copiesOn("s1") == 0 {
+		t.Fatal("s1 has no copy to move")
+	}
 	n, kept := r.node("s1"), filepath.Join(t.TempDir(), "kept")
 	r.must(r.Lab.Kill("s1"))
 	r.must(os.CopyFS(kept, os.DirFS(n.Dir)))
@@ -33,4 +37,5 @@ func TestUnfitFileSystemGetsNoNewStoreAndAnOldOneIsNamed(t *testing.T) {
 	r.await("a note on s1's file system", func(s admin.Status) bool {
 		return slices.ContainsFunc(s.Notes, func(note string) bool { return strings.Contains(note, "s1 is on a file system in memory") })
 	})
+	r.until("s1's copies to move off", func() bool { return r.copiesOn("s1") == 0 })
 }

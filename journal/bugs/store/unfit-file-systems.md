@@ -18,3 +18,14 @@ With `fast_commit` the third round lost most of a synced chunk, which then gave 
 **Test.** `TestUnfitFileSystemGetsNoNewStoreAndAnOldOneIsNamed`, on tmpfs. `TestNodeWithoutItsDiskIsRefused` uses tmpfs for its disks, and now declares them scratch.
 
 **Cost.** A server on any other file system cannot start on an empty folder, so a replaced disk must be ext4 or XFS. Where a sandbox hides `/sys` and `/proc/fs`, any ext4 is accepted.
+
+## An old store went on taking new copies
+
+A note in `status` left new data on disks that have lost synced writes. A Join now says that its file system is unfit, and the log drains that server.
+
+Draining always would have stopped every new volume and rebuild in a cluster that is all on ZFS, at its upgrade. So the drain holds only while fit servers remain in two racks.
+Deciding that once, at the server's join, would be wrong: in an upgrade, servers that have yet to start look fit. So each join and removal decides it again, and ends the drains that it began.
+A state of its own, beside draining, would have needed its own moves, status and override. As a drain it has them, and `node undrain` lasts.
+
+The tests are `TestAnUnfitServerIsDrainedWhileTwoRacksAreFit`, and the one above on real processes, which now waits for the server to empty.
+The cost is that copying, and that a rebuild does not use such a server until an operator undrains it. With fewer than two fit racks, unfit servers still take copies.

@@ -1,0 +1,32 @@
+package placement
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// drainUnfit drains the servers whose file systems cannot keep a store's promises, while fit ones remain in two racks.
+// With fewer, units would have nowhere to go, and a copy on such a disk is better than none.
+//
+// It acts only when that changes for a server, so an operator's undrain lasts. It ends only the drains that it began.
+func (t *txn) drainUnfit(servers []*Node) {
+	var fitRacks []string
+	for _, n := range servers {
+		if !n.Unfit && (!n.Draining || n.DrainedAsUnfit) {
+			fitRacks = append(fitRacks, n.Rack)
+		}
+	}
+	replaceable := len(distinct(fitRacks)) >= 2
+	for _, n := range servers {
+		switch wanted := n.Unfit && replaceable; {
+		case wanted && !n.DrainedAsUnfit && !n.Draining:
+			t.touchNode(n)
+			n.DrainedAsUnfit, n.Draining = true, true
+		case !wanted && n.DrainedAsUnfit:
+			t.touchNode(n)
+			chosen := slices.ContainsFunc(t.p.Choices, func(c cluster.Choice) bool { return c.Node == n.Name && c.Draining })
+			n.DrainedAsUnfit, n.Draining = false, n.Draining && (chosen || n.Straddles)
+		}
+	}
+}

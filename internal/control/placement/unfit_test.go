@@ -1,0 +1,48 @@
+package placement
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAnUnfitServerIsDrainedWhileTwoRacksAreFit(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	start := func(name, rack string, unfit bool) {
+		c := f.startAt(name, rack, "127.0.0.1:1")
+		c.Join.Unfit = unfit
+		f.must(c)
+	}
+	expect := func(when, want string) {
+		t.Helper()
+		f.reload()
+		var draining []string
+		for _, n := range f.servers() {
+			if n.Draining {
+				draining = append(draining, n.Name)
+			}
+		}
+		if got := strings.Join(draining, " "); got != want {
+			t.Errorf("%s, %q are drained, want %q", when, got, want)
+		}
+	}
+	start("s1", "r1", false)
+	start("s2", "r2", false)
+	start("s3", "r3", true)
+	expect("with two fit racks", "s3")
+	f.must(create("v", 8))
+	if held := f.Held(f.Named("s3").ID); len(held) > 0 {
+		t.Errorf("s3 is given %d copies", len(held))
+	}
+	start("s2", "r2", true)
+	expect("with one fit rack, as when the rest of an upgraded cluster starts", "")
+	start("s4", "r4", false)
+	expect("once another is added", "s2 s3")
+	f.must(Command{Drain: &Switch{Name: "s3"}})
+	start("s3", "r3", true)
+	expect("after an undrain and a restart", "s2")
+	start("s2", "r2", false)
+	expect("once s2 has a fit disk", "")
+	f.must(Command{Drain: &Switch{Name: "s3", On: true}})
+	start("s3", "r3", false)
+	expect("after an operator's drain", "s3")
+}
