@@ -12,6 +12,7 @@ These lie in what systemd and the kernel do, so test them on a real kernel.
 
 <!-- generated: titles -->
 - [`attach` in a container took all processes for one](attach-in-a-container.md)
+- [`attach` took either of two clusters](attach-took-either-of-two-clusters.md)
 - [The backup recipe froze the workstation's own disk](backup-froze-the-root.md)
 - [A bind mount of an unmounted disk passed the mount guard](bind-mount-passed-the-mount-guard.md)
 - [A bind of a bind passed the mount guard](bind-of-a-bind-passed-the-mount-guard.md)
