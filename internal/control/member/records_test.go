@@ -19,7 +19,7 @@ func TestServerCrossesAGapOnlyByADeltaThatKnewItsEpochs(t *testing.T) {
 	m.see(10)
 	takes := func(epoch, gapEnd cluster.Epoch) bool {
 		units := []cluster.Unit{{ID: 1, Epoch: epoch}}
-		_, ok := m.FromPartner(&wire.Signed{Units: units, GapEnd: gapEnd, Signature: wire.Sign(key, gapEnd, units)[0]}, 1, 10)
+		_, ok := m.FromPartner(&wire.Signed{Units: units, GapEnd: gapEnd, Signature: wire.Sign(key, gapEnd, units)[0][:ed25519.SignatureSize]}, 1, 10)
 		return ok
 	}
 

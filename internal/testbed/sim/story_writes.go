@@ -49,7 +49,7 @@ func (m *madeUp) Record(change func(*cluster.Unit)) *wire.Signed {
 	rec.Epoch += 1000
 	change(&rec)
 	units := []cluster.Unit{rec}
-	return &wire.Signed{Units: units, Signature: wire.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 0, units)[0]}
+	return &wire.Signed{Units: units, Signature: wire.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 0, units)[0][:ed25519.SignatureSize]}
 }
 
 func (m *madeUp) RefuseWith(kind wire.Kind, reply any) {

@@ -142,7 +142,7 @@ func (n *Node) remembers(ctx context.Context, a cluster.Address) bool {
 // Fork returns a second Node that is the same process to its peers, as a snapshot
 // of this one's memory would be. It has no connections or handlers. Only tests have a use for one.
 func (n *Node) Fork(network Network) *Node {
-	fork := newNode(Config{Self: n.self, Network: network, Security: n.security})
+	fork := newNode(Config{Self: n.self, Network: network, Security: n.security, Release: n.release})
 	fork.keyring = n.keyring.Fork(fork.stopAsPutBack)
 	n.mu.RLock()
 	defer n.mu.RUnlock()

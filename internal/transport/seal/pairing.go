@@ -21,6 +21,8 @@ const (
 	saltSize    = 16
 	serialSize  = 8
 	macSize     = 16
+	// GreetingSize is the length of a Greeting.
+	GreetingSize = processSize + halfSize
 )
 
 // Keyring is one process's pairings.
@@ -62,7 +64,7 @@ func Process(greeting string) string { return greeting[:min(len(greeting), proce
 // Pair takes the greeting of an authenticated peer, and reports whether it is one.
 // Another process, or another certificate at either end, replaces the pairing.
 func (k *Keyring) Pair(peer cluster.Credential, greeting string) bool {
-	if len(greeting) != processSize+halfSize || peer.Name == k.self {
+	if len(greeting) != GreetingSize || peer.Name == k.self {
 		return false
 	}
 	first, second := k.Greeting(peer), greeting
