@@ -46,8 +46,6 @@ type Delta struct {
 	Destroyed *Destroyed `cbor:",omitempty"`
 	// DestroyedIn is the whole list if it comes with Destroyed, and otherwise has the spans of DeletedVolumes.
 	DestroyedIn SeriesSpans `cbor:",omitempty"`
-	// Choices is for a server's catalog too. A full delta has them all.
-	Choices []Choice `cbor:",omitempty"`
 	// Fences goes only to servers. One never takes the place of a higher one.
 	Fences map[VolumeID]Fence `cbor:",omitempty"`
 }

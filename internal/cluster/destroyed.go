@@ -15,15 +15,18 @@ type Destroyed struct {
 	Issued VolumeID `cbor:",omitempty"`
 	// Spans are in order, and no two touch.
 	Spans []VolumeSpan `cbor:",omitempty"`
-	// Surveys has one entry for each restore that knew all the servers. It is never changed in place.
+	// Surveys has one entry for each restore. Earlier releases left out those that were Partial. It is never changed in place.
 	Surveys []Survey `cbor:",omitempty"`
 }
 
-// Survey says which disks one restore accounted for. A server that last heard of an epoch from First
-// to Last had by then been removed, unless the restore read its disk or has it among Gone.
+// Survey says which history one restore followed: that of the restore with the epoch First, up to Last, with its Gaps.
+// A server that last heard of one of those epochs had by then been removed, unless the restore read its disk or has it among Gone.
 type Survey struct {
 	First, Last Epoch
 	Gone        []string `cbor:",omitempty"`
+	Gaps        []Gap    `cbor:",omitempty"`
+	// Partial means that the restore had no sure list of the servers, so Gone may lack some.
+	Partial bool `cbor:",omitempty"`
 }
 
 // VolumeSpan is the IDs from First to Last, both included.

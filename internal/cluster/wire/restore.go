@@ -44,31 +44,10 @@ type Catalog struct {
 	// Done and Vacated are nil in a catalog before version 3.
 	Done    []cluster.Done `cbor:",omitempty"`
 	Vacated []string       `cbor:",omitempty"`
-	// DestroyedIn and Choices are nil there too.
+	// DestroyedIn is nil there too.
 	DestroyedIn cluster.SeriesSpans `cbor:",omitempty"`
-	Choices     []cluster.Choice    `cbor:",omitempty"`
 	// Gaps are those of the log that Epoch is of.
 	Gaps []cluster.Gap `cbor:",omitempty"`
-	// Forked is set only in merged catalogs, and only if the log had two histories. It is the last epoch
-	// that they share, and Branches has the descriptions from after it that the backup lacks.
-	Forked   cluster.Epoch `cbor:",omitempty"`
-	Branches []Described   `cbor:",omitempty"`
-	// Replaced goes with Forked. It has the volumes that the backup's own history has described again in Branches.
-	Replaced []cluster.VolumeID `cbor:",omitempty"`
-	// Returned is set only in merged catalogs. It has the descriptions from before the last restore, oldest first.
-	Returned []Described `cbor:",omitempty"`
-	// Spared and Clash are too. Spared has the volumes that share an ID with a destroyed one or that Rivals keep, and Clash names two that both exist.
-	Spared []cluster.VolumeID `cbor:",omitempty"`
-	Clash  string             `cbor:",omitempty"`
-	// Rivals is too. It names the servers that ran under a restore of which the last one knew nothing.
-	Rivals []string `cbor:",omitempty"`
-	// RanUnder is too. It has the last restore that each server's disk knows of, by the server's name.
-	RanUnder map[string]cluster.Epoch `cbor:",omitempty"`
-	// Opposed is too, if there are Rivals or the backup is of such a restore. Disputed then has the volumes that only one side has destroyed.
-	Opposed  bool               `cbor:",omitempty"`
-	Disputed []cluster.VolumeID `cbor:",omitempty"`
-	// Contested is too: see cluster.Contested.
-	Contested []cluster.RevokedName `cbor:",omitempty"`
 }
 
 // Save asks a server to save its catalog now, with an operator's request in it. It is answered once that is on disk.

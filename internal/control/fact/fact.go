@@ -100,6 +100,8 @@ const (
 	DeletedButStored      Kind = "deleted-but-stored"
 	EmptiedButStored      Kind = "emptied-but-stored"
 	ClientsUnknown        Kind = "clients-unknown"
+	ListsDiffer           Kind = "lists-differ"
+	BackupOfRival         Kind = "backup-of-rival"
 	ListsMerged           Kind = "lists-merged"
 	RevokedAgain          Kind = "revoked-again"
 	DestroyedOnOneSide    Kind = "destroyed-on-one-side"

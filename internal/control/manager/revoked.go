@@ -15,5 +15,5 @@ func (m *Manager) Revokes(c cluster.Credential) (revoked bool) {
 	if revoked || l == nil || !m.restoring() {
 		return revoked
 	}
-	return slices.ContainsFunc(l.inventoriesHeard(), func(in placement.Inventory) bool { return in.Catalog != nil && in.Catalog.Revoked.Covers(c) })
+	return slices.ContainsFunc(slices.Concat(l.inventoriesHeard(0)), func(in placement.Inventory) bool { return in.Catalog != nil && in.Catalog.Revoked.Covers(c) })
 }

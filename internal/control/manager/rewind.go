@@ -105,6 +105,11 @@ func (l *leader) checkSeen() error {
 
 // checkDisk is checkSeen for a joining server. It returns a refusal if its disk is ahead of the log, and it is not believed.
 func (l *leader) checkDisk(ctx context.Context, from cluster.Identity, q wire.Join) (refusal string, _ error) {
+	givenUp := false
+	l.View(func(s *placement.State) { givenUp = s.GaveUp(from.Name) })
+	if givenUp { // it may since have run under a rival restore, and its disk is refused whatever it shows
+		return "", nil
+	}
 	l.noteReached(from, q.Cluster, q.Reached)
 	l.noteRecords(from, q.Cluster, q.Record)
 	if err := l.checkSeen(); err != nil {

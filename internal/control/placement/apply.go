@@ -107,10 +107,10 @@ func (t *txn) run() error {
 		return t.noteCompleted(c.Completed)
 	case c.Key != nil:
 		return t.setKey(c.Key)
-	case c.Rebuild != nil && t.before(6):
-		return t.rebuild5(c.Rebuild)
 	case c.Rebuild != nil:
-		return t.rebuild(c.Rebuild)
+		return t.rebuild5(c.Rebuild)
+	case c.Restored != nil:
+		return t.finishRestore(c.Restored)
 	case t.p.Restoring && len(c.Managers) == 0:
 		return ErrRestoring
 	case c.Seen != 0:

@@ -76,7 +76,8 @@ type Command struct {
 	Discard      *Discard        `cbor:",omitempty"`
 	StateSizes   *StateSizes     `cbor:",omitempty"`
 	GiveUp       *GiveUp         `cbor:",omitempty"` // State.SourceRisks is the dry run
-	Rebuild      *Rebuild        `cbor:",omitempty"` // ends a restore
+	Rebuild      *Rebuild        `cbor:",omitempty"` // only logs before format 6 have it
+	Restored     *Restored       `cbor:",omitempty"` // ends a restore
 	// Set changes settings by name: see cluster.Settings.Set.
 	Set      map[string]string `cbor:",omitempty"`
 	Revoke   []string          `cbor:",omitempty"` // certificates' serial numbers

@@ -79,9 +79,9 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	}
 	if d.Full && server {
 		d.Destroyed, d.Done, d.Vacated = s.destroyed(), s.doneSince(0), s.vacated()
-		d.DestroyedIn, d.Choices = s.p.DestroyedIn, s.p.Choices
+		d.DestroyedIn = s.p.DestroyedIn
 	} else if server {
-		d.Done, d.Vacated, d.Choices = s.doneSince(since), c.vacated, s.choicesAfter(since)
+		d.Done, d.Vacated = s.doneSince(since), c.vacated
 	}
 	if c.settings {
 		settings := s.p.Settings

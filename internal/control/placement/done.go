@@ -40,7 +40,7 @@ const refusedBeforeRestore = "this command was refused before the managers were 
 // of a repeat, its volume's name may have passed to another.
 func (r *restoration) keptDone() (kept []cluster.Done) {
 	described := map[cluster.VolumeID]cluster.Epoch{}
-	for _, v := range slices.Concat(r.catalog.Volumes, r.catalog.Branches, r.catalog.Returned) {
+	for _, v := range slices.Concat(r.catalog.Volumes, r.catalog.Returned) {
 		described[v.ID] = max(described[v.ID], v.At)
 	}
 	undone := r.undone()
@@ -88,7 +88,7 @@ func (r *restoration) recallDone() {
 			answers = append(answers, a)
 		}
 	}
-	r.keepAnswers(answers)
+	r.p.Answers = answers
 }
 
 // keptSpent bounds the requests that are still known once their answers have been dropped. They take 9 bytes each in a snapshot.

@@ -17,7 +17,7 @@ import (
 
 // awaited5 names the servers whose disks are not among the inventories: those of the
 // backup, with the additions and removals that the catalog, if any, has heard of.
-func (s *State) awaited5(servers []Inventory, catalog *wire.Catalog) []string {
+func (s *State) awaited5(servers []Inventory, catalog *catalog5) []string {
 	names := slices.DeleteFunc(s.Names(s.Unheard(servers)), func(name string) bool { return s.removedSince5(catalog, name) })
 	if catalog == nil || s.Knows(catalog.Epoch) {
 		return names
@@ -36,7 +36,7 @@ type restoration5 struct {
 	*txn
 	// backup is the state as the backup had it. It is a shallow copy, so only its counters keep their old values.
 	backup  *State
-	catalog *wire.Catalog
+	catalog *catalog5
 	anyGone bool
 	// gone names those servers, and wentOnWithout has the units that had set the copies of them all aside.
 	gone          []string
@@ -212,18 +212,18 @@ func (r *restoration5) noteSwitches() {
 
 // removedSince5 reports whether a catalog shows that a server was removed after this state's end.
 // After a fork it cannot: the server may have been given units in the history that the catalog lacks.
-func (s *State) removedSince5(c *wire.Catalog, name string) bool {
+func (s *State) removedSince5(c *catalog5, name string) bool {
 	return c != nil && c.Processes != nil && s.forked5(c) == 0 && !s.Knows(c.Epoch) && !slices.Contains(c.Servers, name)
 }
 
 // gatewayRemovedSince5 does the same for a gateway.
-func (s *State) gatewayRemovedSince5(c *wire.Catalog, n *Node) bool {
+func (s *State) gatewayRemovedSince5(c *catalog5, n *Node) bool {
 	listed := func(m wire.Member) bool { return m.Name == n.Name && m.Role == n.Role }
 	return c != nil && c.Members != nil && s.forked5(c) == 0 && !s.Knows(c.Epoch) && !slices.ContainsFunc(c.Members, listed)
 }
 
 // lastRestore5 returns the epoch of the last restore, which may have come after this state's end.
-func (s *State) lastRestore5(c *wire.Catalog) cluster.Epoch {
+func (s *State) lastRestore5(c *catalog5) cluster.Epoch {
 	if c == nil || c.Destroyed == nil {
 		return s.p.Restored
 	}
@@ -231,7 +231,7 @@ func (s *State) lastRestore5(c *wire.Catalog) cluster.Epoch {
 }
 
 // surveys5 returns those of the restores so far, which may have come after this state's end.
-func (s *State) surveys5(c *wire.Catalog) []cluster.Survey {
+func (s *State) surveys5(c *catalog5) []cluster.Survey {
 	if c == nil || c.Destroyed == nil {
 		return s.p.Surveys
 	}
@@ -239,7 +239,7 @@ func (s *State) surveys5(c *wire.Catalog) []cluster.Survey {
 }
 
 // survey5 records which disks a restore accounts for. After a fork, or without a list of the servers, it cannot tell.
-func (t *txn) survey5(servers []Inventory, c *wire.Catalog) {
+func (t *txn) survey5(servers []Inventory, c *catalog5) {
 	if t.before(5) {
 		return
 	}
@@ -251,7 +251,7 @@ func (t *txn) survey5(servers []Inventory, c *wire.Catalog) {
 
 // removedEarlier5 reports whether a disk is of a server that had been removed before an earlier restore. One that a restore
 // gave up may have the newest data, even if it has been removed since.
-func (s *State) removedEarlier5(c *wire.Catalog, in Inventory) bool {
+func (s *State) removedEarlier5(c *catalog5, in Inventory) bool {
 	return c != nil && !slices.Contains(c.Servers, in.From.Name) && slices.ContainsFunc(s.surveys5(c), func(v cluster.Survey) bool {
 		return v.First <= in.Join.Seen && in.Join.Seen <= v.Last && !slices.Contains(v.Gone, in.From.Name)
 	})
@@ -354,7 +354,7 @@ func (r *restoration5) markStandIns() {
 	}
 }
 
-func checkClash5(c *wire.Catalog) error {
+func checkClash5(c *catalog5) error {
 	if c == nil || c.Clash == "" { // as in every entry before format 5
 		return nil
 	}
@@ -379,7 +379,7 @@ func (r *restoration5) spare() {
 
 // repeatChoices leaves the settings as they are if those of the two histories do not go together.
 func (r *restoration5) repeatChoices() {
-	r.p.Choices = cluster.LatestChoices(r.p.Choices, r.catalog.Choices) // no entry before format 5 has any
+	r.p.Choices = latestChoices5(r.p.Choices, r.catalog.Choices) // no entry before format 5 has any
 	since := r.catalog.Forked
 	if r.catalog.Opposed {
 		since = 0 // nothing says where the two sides parted, and a choice from before that is the same on both
@@ -388,7 +388,7 @@ func (r *restoration5) repeatChoices() {
 	}
 	settings := r.p.Settings
 	var drained []*Node
-	for _, c := range r.choicesAfter(since) {
+	for _, c := range r.choicesAfter5(since) {
 		if n := r.named[c.Node]; n != nil {
 			if c.Draining && !n.Draining && n.Role == cluster.Server {
 				drained = append(drained, n)
@@ -413,7 +413,7 @@ func (r *restoration5) limitDrains(drained []*Node) {
 	var names []string
 	for _, n := range drained {
 		n.Draining, names = false, append(names, n.Name)
-		r.choose(cluster.Choice{Node: n.Name})
+		r.choose5(choice5{Node: n.Name})
 	}
 	r.note(fact.Fact{Kind: fact.DrainsDropped, Names: names})
 }

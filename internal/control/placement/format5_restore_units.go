@@ -611,3 +611,17 @@ func (s *State) rivals5(copies []found5) []found5 {
 	}
 	return []found5{copies[lost], copies[since]}
 }
+
+// offerLast5 puts a server that has come back on an old or empty disk behind the others that have the chosen side's copy.
+func (t *txn) offerLast5(server string) {
+	for _, u := range t.Degraded() {
+		if u.Side == nil || !t.before(6) {
+			continue
+		}
+		if at := slices.Index(u.Side.Servers, server); at >= 0 && at < len(u.Side.Servers)-1 {
+			offer := *u.Side
+			offer.Servers = slices.Concat(offer.Servers[:at], offer.Servers[at+1:], []string{server})
+			t.edit(u, func() { u.Side = &offer })
+		}
+	}
+}

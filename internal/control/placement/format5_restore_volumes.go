@@ -377,7 +377,7 @@ func (r *restoration5) accountedOn(v *volume, c found5) cluster.Generation {
 }
 
 // forked5 returns the last epoch before the log's histories parted, or zero.
-func (s *State) forked5(c *wire.Catalog) cluster.Epoch {
+func (s *State) forked5(c *catalog5) cluster.Epoch {
 	if c == nil {
 		return s.p.Forked
 	}
@@ -385,7 +385,7 @@ func (s *State) forked5(c *wire.Catalog) cluster.Epoch {
 }
 
 // heedFork5 corrects the fork of a log that was exposed. It had only one epoch to go by, and may have taken a later gap for the fork.
-func (t *txn) heedFork5(c *wire.Catalog) {
+func (t *txn) heedFork5(c *catalog5) {
 	if !t.before(5) && t.p.Forked != 0 {
 		t.p.Forked = t.forked5(c)
 	}

@@ -16,7 +16,7 @@ import (
 // a random number of values. The gap is remembered, so a server that shows an epoch in it, however much later,
 // has it from a history that is lost. That history may have a gap at the same place, but not of the same length.
 //
-// Volume IDs skip too, so that a restore can keep both histories' volumes. IDs have only 32 bits, so their gaps are shorter (see restore_series.go).
+// Volume IDs skip too, so that the two histories seldom give one ID to two volumes. IDs have only 32 bits, so their gaps are shorter (see restore_series.go).
 //
 // Until a server has been heard after a gap, it may hold decisions and writes
 // from the lost end. So the log lets no partner go on without it. Nor is its copy
@@ -94,16 +94,4 @@ func (s *State) fork(e cluster.Epoch) (last cluster.Epoch) {
 		}
 	}
 	return last
-}
-
-// rivals returns a unit's best copy from the lost history and its best from since
-// the fork, if it has both. Neither then has all of the other's writes, whichever
-// head is higher. The copies are given newest first.
-func (s *State) rivals(copies []found) []found {
-	lost := slices.IndexFunc(copies, func(c found) bool { return !s.Knows(c.Head.Epoch) })
-	since := slices.IndexFunc(copies, func(c found) bool { return s.Knows(c.Head.Epoch) && c.Head.Epoch > s.p.Forked })
-	if s.p.Forked == 0 || lost < 0 || since < 0 {
-		return nil
-	}
-	return []found{copies[lost], copies[since]}
 }

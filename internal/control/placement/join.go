@@ -38,7 +38,7 @@ func (t *txn) join(j *Join) error {
 		t.p.Nodes = append(t.p.Nodes, n)
 		t.named[j.From.Name] = n
 		t.index.addNode()
-		t.undrainName(j.From.Name)
+		t.undrainName5(j.From.Name)
 	}
 	if n.Boot != j.Boot {
 		t.boot(n, j)
@@ -134,7 +134,7 @@ func (t *txn) boot(n *Node, j *Join) {
 		t.forgetDeclared(n)
 	}
 	if old {
-		t.offerLast(n.Name)
+		t.offerLast5(n.Name)
 	}
 	found, lost, doubted := 0, 0, 0
 	for _, u := range t.Held(n.ID) {

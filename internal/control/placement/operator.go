@@ -51,8 +51,8 @@ func (t *txn) drain(sw Switch) error {
 			}
 		}
 	}
-	n.Draining = sw.On
-	t.choose(cluster.Choice{Node: n.Name, Draining: sw.On})
+	n.Draining, n.DrainedAgain = sw.On, sw.On && n.DrainedAsUnfit
+	t.choose5(choice5{Node: n.Name, Draining: sw.On})
 	t.touchNode(n)
 	switch {
 	case !sw.On:
@@ -198,7 +198,7 @@ func (t *txn) set(values map[string]string) error {
 	before := t.p.Settings.List()
 	for i, now := range settings.List() {
 		if value, given := values[now.Name]; given {
-			t.choose(cluster.Choice{Setting: now.Name, Value: value})
+			t.choose5(choice5{Setting: now.Name, Value: value})
 			d.Details = append(d.Details, fact.Fact{Kind: fact.SettingWas, Name: now.Name, Other: before[i].Value, Value: now.Value})
 			d.Fact = fact.Fact{Kind: fact.SettingSet, Name: now.Name, Value: now.Value}
 		}

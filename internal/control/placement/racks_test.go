@@ -103,19 +103,19 @@ func TestRacksThatTheReleaseAdmittedStillOpenAndAreToldOf(t *testing.T) {
 		t.Errorf("told %q", told)
 	}
 	f.BeginRestore()
-	f.must(rebuildFrom(both()...))
+	f.must(f.rebuildFrom(both()...))
 }
 
 // rebuildFrom ends a restore with servers that hold nothing.
-func rebuildFrom(joins ...Command) Command {
-	r := &Rebuild{}
+func (f *fixture) rebuildFrom(joins ...Command) Command {
+	var r RestoreRequest
 	for _, c := range joins {
 		in := Inventory{From: c.Join.From}
 		in.Join = c.Join.Join
 		in.Join.Cluster = 7
 		r.Servers = append(r.Servers, in)
 	}
-	return Command{Rebuild: r}
+	return f.finish(r)
 }
 
 func TestARestoreChecksRacks(t *testing.T) {
@@ -123,8 +123,8 @@ func TestARestoreChecksRacks(t *testing.T) {
 	f.BeginRestore()
 	f.do(Command{}) // the new log's first stamp
 	s1, s2 := f.startAt("s1", "r1", "10.0.0.1:1"), f.startAt("s2", "r2", "10.0.0.2:1")
-	f.refuse(rebuildFrom(s1, f.startAt("s2", "R1", "10.0.0.2:1")), "set its rack to r1")
-	f.refuse(rebuildFrom(s1, s2, f.startAt("s3", "R2", "10.0.0.3:1"), f.startAt("s4", "R2", "10.0.0.4:1")), "set its rack to r2")
-	f.refuse(rebuildFrom(s1, s2, f.startAt("s3", "r3", "10.0.0.2:2")), "one machine could hold both copies")
-	f.must(rebuildFrom(s1, s2, f.startAt("s3", "r2", "10.0.0.2:2")))
+	f.refuse(f.rebuildFrom(s1, f.startAt("s2", "R1", "10.0.0.2:1")), "set its rack to r1")
+	f.refuse(f.rebuildFrom(s1, s2, f.startAt("s3", "R2", "10.0.0.3:1"), f.startAt("s4", "R2", "10.0.0.4:1")), "set its rack to r2")
+	f.refuse(f.rebuildFrom(s1, s2, f.startAt("s3", "r3", "10.0.0.2:2")), "one machine could hold both copies")
+	f.must(f.rebuildFrom(s1, s2, f.startAt("s3", "r2", "10.0.0.2:2")))
 }

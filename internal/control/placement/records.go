@@ -26,6 +26,8 @@ type Node struct {
 	Machine, System uint64 `cbor:",omitempty"`
 	// Unfit is as in its wire.Join. DrainedAsUnfit is set once that has begun a drain, even if an operator has ended it (unfit.go).
 	Unfit, DrainedAsUnfit bool `cbor:",omitempty"`
+	// DrainedAgain is set if an operator has ended that drain, and begun one of their own.
+	DrainedAgain bool `cbor:",omitempty"`
 	// Straddles is set while its machine has servers of several racks (machines.go).
 	Straddles bool `cbor:",omitempty"`
 	// Overlap is the last epoch at which a process joined while its predecessor may still have been running.

@@ -13,13 +13,8 @@ import (
 // recallDoubts marks a unit that was last known to be lost. It returns the copies that a declaration had set aside, and the others.
 // Those stay as they were, so that their heads are still weighed (declared.go).
 func (r *restoration) recallDoubts(u *Unit, copies []found) (declared []cluster.Aside, rest []found) {
-	if r.before(5) {
-		return nil, copies
-	}
-	doubts, at := wire.DoubtsOf(&u.Unit, r.Name), u.Epoch
-	if r.merelyRepeated(at, u.Accepted, cluster.Head{}, doubts) {
-		at = r.backup.p.Forked
-	}
+	doubts := wire.DoubtsOf(&u.Unit, r.Name)
+	at := r.line.fork.recordEpoch(u.Epoch, u.Accepted, cluster.Head{}, doubts)
 	for _, c := range copies {
 		if c.Standing != nil && c.Standing.Epoch > at {
 			doubts, at = c.Doubts, c.Standing.Epoch

@@ -15,8 +15,21 @@ func TestTwoVolumesThatAnEarlierReleaseGaveOneIDAreToldApart(t *testing.T) {
 			in.Catalog.Volumes[i].Series = 0
 		}
 	}
-	refused := c.do(c.beginRestore(c.backup["an older backup"], c.d)).Err != nil
-	known.Bug(t, known.Always, !refused && (c.VolumeNamed("masters") == nil || c.VolumeNamed("trial") == nil), "the two volumes are taken for one")
+	c.refuse(c.beginRestore(c.backup["an older backup"], c.d), "gave one ID to")
+	c.restore(c.backup["an older backup"], c.d, "s3", "s4")
+	c.expectMasters()
+}
+
+func TestAVolumeOfAnEarlierReleaseMayHaveAnotherNameThanInTheBackup(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	f.volumeNames["v"].Series = 0
+	backup := f.Snapshot()
+	f.must(trash("v"))
+	f.must(Command{Undelete: &Undelete{Name: "v", As: "w"}})
+	notes := f.restore(backup, f.disks()).Details
+	if f.VolumeNamed("w") == nil || f.Unit(u.ID).Lost || len(notes) > 0 {
+		t.Errorf("the volume is %+v, and the notes %v", f.Volume(u.ID.Volume()), notes)
+	}
 }
 
 // An earlier release's restores had no Leap, so two of one backup skipped to the same epoch.
@@ -37,7 +50,9 @@ func TestOppositeRestoresOfAnEarlierReleaseAreToldApart(t *testing.T) {
 		}
 	}
 	f.restore(backup, after)
-	known.Bug(t, known.Always, !f.Unit(u.ID).Lost, "one side is served unasked")
+	if !f.Unit(u.ID).Lost {
+		t.Error("one side is served unasked")
+	}
 }
 
 // An earlier release kept no list of destroyed volumes, and its restores skipped IDs.

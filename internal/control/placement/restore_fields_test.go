@@ -67,6 +67,10 @@ func TestASecondRestoreKeepsEveryFieldThatOnlyTheReturnedDisksKnow(t *testing.T)
 	}, func(*fixture) {}, func(f *fixture) { f.expectRecord(want) })
 }
 
+func closed(v *cluster.Volume) bool {
+	return slices.Equal(v.Readers, []string{cluster.Nobody}) && len(v.Writers) == 0
+}
+
 func editAccess(e AccessEdit) Command { return Command{SetAccess: &SetAccess{Name: "v", Edit: &e}} }
 
 // The first restore's backup and disks are older than the second's backup.
@@ -81,7 +85,7 @@ func TestASecondRestoreKeepsWhatItsBackupAndTheCatalogsEachKnow(t *testing.T) {
 	f.restore(older, before)
 	f.must(editAccess(AccessEdit{Remove: []string{"second"}}))
 	f.restore(newer, f.disks())
-	if v := f.VolumeNamed("v"); v.Size != size || !slices.Equal(v.Writers, []string{"kept"}) {
+	if v := f.VolumeNamed("v"); v.Size != size || !closed(v) {
 		t.Errorf("the volume is %+v", v)
 	}
 }
@@ -93,7 +97,7 @@ func TestASecondRestoreGivesNoRemovedWriterItsAccessBack(t *testing.T) {
 	}, func(f *fixture) {
 		f.must(editAccess(AccessEdit{AddWriters: []string{"kept", "not-in-the-missed-lists"}}))
 	}, func(f *fixture) {
-		if v := f.VolumeNamed("v"); len(v.Readers) > 0 || !slices.Equal(v.Writers, []string{"kept"}) {
+		if v := f.VolumeNamed("v"); !closed(v) {
 			f.t.Errorf("the readers are %v, and the writers %v", v.Readers, v.Writers)
 		}
 	})

@@ -17,7 +17,7 @@ func (f *fixture) disks() disks {
 	for _, n := range f.servers() {
 		delta, _ := f.Delta(n.ID, 0)
 		catalog := &wire.Catalog{Epoch: f.Epoch(), Destroyed: delta.Destroyed, Done: delta.Done, Vacated: delta.Vacated, Gaps: delta.Gaps, Revoked: f.Revoked(),
-			DestroyedIn: delta.DestroyedIn, Choices: delta.Choices}
+			DestroyedIn: delta.DestroyedIn}
 		for _, other := range f.servers() {
 			catalog.Servers, catalog.Processes = append(catalog.Servers, other.Name), append(catalog.Processes, wire.ProcessOf(&other.Node))
 		}
@@ -60,12 +60,27 @@ func (d disks) write(server string, id cluster.UnitID, head cluster.Head) {
 // beginRestore replaces the state with a backup's, and returns the command that finishes with some disks.
 func (f *fixture) beginRestore(backup []byte, d disks, gone ...string) Command {
 	f.t.Helper()
+	return f.finish(f.hear(backup, d, gone...))
+}
+
+// finish returns the command that a leader would propose.
+func (f *fixture) finish(q RestoreRequest) Command {
+	plan, err := f.PlanRestore(q)
+	if err != nil {
+		return Command{Refusal: err.Error()}
+	}
+	return Command{Restored: plan}
+}
+
+// hear replaces the state with a backup's, and starts the servers that are not gone on some disks.
+func (f *fixture) hear(backup []byte, d disks, gone ...string) RestoreRequest {
+	f.t.Helper()
 	if err := f.Restore(backup); err != nil {
 		f.t.Fatal(err)
 	}
 	f.BeginRestore()
 	f.do(Command{}) // starts the clock
-	r := &Rebuild{Gone: gone}
+	r := RestoreRequest{Gone: gone}
 	for name, in := range d {
 		if !slices.Contains(gone, name) || in.Join.Cluster == 0 {
 			r.Servers = append(r.Servers, *in)
@@ -77,8 +92,7 @@ func (f *fixture) beginRestore(backup []byte, d disks, gone ...string) Command {
 		f.nonce++
 		in.Join.Boot, f.boots[in.From.Name] = f.nonce, append(slices.Clone(in.Join.Earlier), f.nonce)
 	}
-	r.Catalog = f.MergeCatalogs(r.Servers)
-	return Command{Rebuild: r}
+	return r
 }
 
 // restore goes through a whole restore, and returns its decision.

@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"causeway/internal/cluster"
@@ -33,58 +35,10 @@ func putBack(t *testing.T, lostEnd, since func(*fixture), finish func(f *fixture
 	}
 }
 
-func TestARestoreKeepsWhatEitherHistoryTookAwayOrAdded(t *testing.T) {
-	change := func(revoked string, units int64, writers ...string) func(*fixture) {
-		return func(f *fixture) {
-			f.must(Command{RevokeNames: []string{revoked}})
-			f.must(Command{SetAccess: &SetAccess{Name: "v", Writers: writers}})
-			f.must(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: units * f.VolumeNamed("v").UnitSize}})
-		}
-	}
-	for name, c := range map[string]struct {
-		lostEnd, since   func(*fixture)
-		writers, revoked []string
-	}{
-		"only the lost end": {change("ann", 3, "w2", "w4"), func(*fixture) {}, []string{"w2", "w4"}, []string{"ann"}},
-		"only since":        {func(f *fixture) { f.must(create("w", 1)) }, change("bob", 3, "w1", "w4"), []string{"w1", "w4"}, []string{"bob"}},
-		"both":              {change("ann", 3, "w2", "w3"), change("bob", 2, "w1", "w3"), []string{"w3"}, []string{"ann", "bob"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			putBack(t, c.lostEnd, c.since, func(f *fixture, log []byte, d disks) {
-				f.restore(log, d)
-				if v := f.VolumeNamed("v"); v.Units() != 3 || !slices.Equal(v.Writers, c.writers) {
-					f.t.Errorf("the volume is %+v", v)
-				}
-				for _, name := range c.revoked {
-					if !f.Revoked().Covers(cluster.Credential{Identity: cluster.Identity{Name: name}}) {
-						f.t.Errorf("%s is no longer revoked", name)
-					}
-				}
-			})
-		})
-	}
-}
-
-func TestARestoreKeepsTheBarsOfBothHistories(t *testing.T) {
-	bar := func(tag string) func(*fixture) {
-		return func(f *fixture) {
-			f.must(Command{SetAccess: &SetAccess{Name: "v"}})
-			f.expect("the write", f.connect(tag).write(), 0)
-			f.must(Command{Release: &Release{Name: "v"}})
-		}
-	}
-	putBack(t, bar("/a"), bar("/b"), func(f *fixture, log []byte, d disks) {
-		f.restore(log, d)
-		f.expect("a's return", f.session("/a"), wire.Barred)
-		f.expect("b's return", f.session("/b"), wire.Barred)
-	})
-}
-
 func TestARestoreWaitsForAServerThatOnlyTheLostEndHad(t *testing.T) {
 	putBack(t, func(f *fixture) { f.must(f.start("added", "r1")) }, func(*fixture) {}, func(f *fixture, log []byte, d disks) {
 		delete(d, "added")
-		r := f.beginRestore(log, d).Rebuild
-		if awaited := f.Awaited(r.Servers, r.Catalog); !slices.Equal(awaited, []string{"added"}) {
+		if awaited, _ := f.Awaited(f.hear(log, d).Servers, nil); !slices.Equal(awaited, []string{"added"}) {
 			f.t.Errorf("the restore waits for %v", awaited)
 		}
 	})
@@ -121,6 +75,112 @@ func TestASecondRestoreKeepsARevocationThatOnlyTheReturnedDisksKnow(t *testing.T
 	}, func(*fixture) {}, func(f *fixture) {
 		if !f.Revoked().Covers(cluster.Credential{Identity: cluster.Identity{Name: "ann"}}) {
 			f.t.Error("ann is no longer revoked")
+		}
+	})
+}
+
+// order carries out a command as an operator's, of which the catalogs hear.
+func (f *fixture) order(c Command) {
+	f.t.Helper()
+	f.nonce++
+	c.Request = f.nonce
+	f.must(c)
+}
+
+func (f *fixture) expectRevoked(names ...string) {
+	f.t.Helper()
+	for _, name := range names {
+		if !f.Revoked().Covers(cluster.Credential{Identity: cluster.Identity{Name: name}}) {
+			f.t.Errorf("%s is no longer revoked", name)
+		}
+	}
+}
+
+// commands makes a history that expectCommands can tell from any other.
+func commands(name string, units int64) func(*fixture) {
+	return func(f *fixture) {
+		f.order(Command{RevokeNames: []string{"revoked-by-" + name}})
+		f.order(Command{SetAccess: &SetAccess{Name: "v", Writers: []string{name}}})
+		f.order(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: units * f.VolumeNamed("v").UnitSize}})
+		f.order(Command{Drain: &Switch{Name: f.servers()[units].Name, On: true}})
+	}
+}
+
+func (f *fixture) expectCommands(name string, units int) {
+	f.t.Helper()
+	if v := f.VolumeNamed("v"); v.Units() != units || !slices.Equal(v.Writers, []string{name}) {
+		f.t.Errorf("the volume is %+v", v)
+	}
+	for i, n := range f.servers() {
+		if n.Draining != (i == units) {
+			f.t.Errorf("%s is draining: %v", n.Name, n.Draining)
+		}
+	}
+	f.expectRevoked("revoked-by-" + name)
+}
+
+func TestARestoreFollowsTheOnlyBranchWithCommands(t *testing.T) {
+	idle := func(f *fixture) { f.must(f.start("g1", "")) }
+	check := func(f *fixture, log []byte, d disks) {
+		f.restore(log, d)
+		f.expectCommands("ann", 3)
+	}
+	t.Run("the lost end", func(t *testing.T) { putBack(t, commands("ann", 3), idle, check) })
+	t.Run("the other", func(t *testing.T) { putBack(t, idle, commands("ann", 3), check) })
+}
+
+func TestARestoreHasTheOperatorChooseBetweenBranchesWithCommands(t *testing.T) {
+	for _, keepLostEnd := range []bool{false, true} {
+		t.Run(fmt.Sprint(keepLostEnd), func(t *testing.T) {
+			putBack(t, commands("ann", 3), commands("bob", 2), func(f *fixture, log []byte, d disks) {
+				away := f.holders()[1]
+				others := slices.DeleteFunc(f.Names([]cluster.NodeID{1, 2, 3, 4}), func(name string) bool { return name == away })
+				d["spare"] = &Inventory{From: cluster.Identity{Name: "spare", Role: cluster.Server}, Inventory: wire.Inventory{Join: wire.Join{Rack: "r9"}}}
+				q := f.hear(log, d)
+				f.refuse(f.finish(q), "to keep that of "+away+", use `--gone "+strings.Join(others, ",")+"`")
+				f.refuse(f.finish(q), "use `--gone "+away+"`")
+				name, units := "bob", 2
+				q.Gone = others
+				if keepLostEnd {
+					name, units, q.Gone = "ann", 3, []string{away}
+				}
+				f.must(f.finish(q))
+				f.expectCommands(name, units)
+				f.expectRevoked("revoked-by-ann", "revoked-by-bob")
+			})
+		})
+	}
+}
+
+func TestAVolumeThatChangedHandsInBothBranchesHasNoLastWriter(t *testing.T) {
+	write := func(tag string) func(*fixture) {
+		return func(f *fixture) {
+			f.must(Command{SetAccess: &SetAccess{Name: "v"}})
+			f.expect("the write", f.session(tag), 0)
+		}
+	}
+	putBack(t, write("/a"), write("/b"), func(f *fixture, log []byte, d disks) {
+		f.restore(log, f.writtenBy(d, 1))
+		f.expect("a's return", f.session("/a"), wire.Unlisted)
+		f.expect("b's return", f.session("/b"), wire.Unlisted)
+	})
+}
+
+func TestCopiesThatWereWrittenInBothBranchesWait(t *testing.T) {
+	var heads [2]cluster.Head
+	step := func(i int) func(*fixture) {
+		return func(f *fixture) {
+			f.must(f.start("g1", ""))
+			heads[i] = cluster.Head{Epoch: f.Epoch(), Seq: 1}
+		}
+	}
+	putBack(t, step(0), step(1), func(f *fixture, log []byte, d disks) {
+		id, holders := cluster.UnitOf(f.VolumeNamed("v").ID, 0), f.holders()
+		d.write(holders[0], id, heads[0])
+		d.write(holders[1], id, heads[1])
+		f.restore(log, d)
+		if u := f.Unit(id); !u.Lost || !slices.Equal(f.holders(), holders) {
+			f.t.Errorf("the unit is %+v", u)
 		}
 	})
 }

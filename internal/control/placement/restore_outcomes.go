@@ -51,10 +51,10 @@ type outcome struct {
 //
 // A catalog that has a success has the records of its epoch. So a decision about copies needs that of every affected disk that is seen.
 //
-// A higher epoch shows nothing if a restore or a fork has come between. Such a success counts only if that restore kept it,
-// or if one catalog has both it and a description that is as new. After a fork, only a change to a volume is in doubt: the rest is merged.
-func (s *State) doubtDone(merged *wire.Catalog, disks []Inventory) {
-	restored := s.lastRestore(merged)
+// A higher epoch shows nothing if a restore has come between. Such a success counts only if that restore kept it,
+// or if one catalog has both it and a description that is as new.
+func (s *State) doubtDone(merged *gathered, l *line) {
+	restored := l.lastRestore()
 	kept, saved := map[outcome]bool{}, map[string]map[outcome]bool{}
 	witness := func(done []cluster.Done, at cluster.Epoch, volumes []wire.Described) (decisions map[outcome]bool) {
 		decisions = map[outcome]bool{}
@@ -63,8 +63,8 @@ func (s *State) doubtDone(merged *wire.Catalog, disks []Inventory) {
 			described[v.ID] = v.At
 		}
 		for _, d := range done {
-			o, forked := outcome{d.Request, d.Epoch}, d.Volume != 0 && merged.Forked != 0 && d.Epoch > merged.Forked
-			if !d.Refused && (at >= restored && !forked || described[d.Volume] >= d.Epoch) {
+			o := outcome{d.Request, d.Epoch}
+			if !d.Refused && (at >= restored || described[d.Volume] >= d.Epoch) {
 				kept[o] = true
 			}
 			if d.Loss != nil {
@@ -73,7 +73,7 @@ func (s *State) doubtDone(merged *wire.Catalog, disks []Inventory) {
 		}
 		return decisions
 	}
-	for _, in := range disks {
+	for _, in := range s.ownDisks(l.servers) {
 		c := cmp.Or(in.Catalog, &wire.Catalog{})
 		saved[in.From.Name] = witness(c.Done, c.Epoch, c.Volumes)
 	}

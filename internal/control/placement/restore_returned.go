@@ -13,10 +13,9 @@ import (
 // epochs. So when the disk returns, it does not matter which description was saved last:
 //
 //   - The larger size holds, since no volume shrinks.
-//   - Of what an operator sets, the later word holds. But if each history changed the access lists
-//     without the other's changes, only what both allow does: an edit of one entry repeats all the others.
-//   - If the volume changed hands both in the history that was missed and since, each of
-//     those writers has missed the other's writes. It then has no owner, and the bars of both.
+//   - If nothing about the volume has changed since, the disk's description is simply the later one.
+//   - Otherwise the volume stays as it is, but nobody gains by what was missed. If that changed its access lists, it is
+//     closed until an operator sets them. If that changed its hands, it has no last writer, and the bars of both.
 
 // date notes what a decision about a volume has changed.
 func (t *txn) date(v *volume, action Action) {
@@ -59,9 +58,6 @@ func (t *txn) dateVolumes() {
 
 // dated does the same for a description, and makes its Accounted cover its owner.
 func (r *restoration) dated(d wire.Described) wire.Described {
-	if r.before(5) {
-		return d
-	}
 	if d.Dates.Handed == 0 && d.Dates.Unseen == nil {
 		d.Dates, d.LastWriter = datedAt(d.At), (&Ownership{Owner: d.Owner}).ownerName()
 	}
@@ -69,18 +65,6 @@ func (r *restoration) dated(d wire.Described) wire.Described {
 		d.Accounted = max(d.Accounted, d.Owner.Generation)
 	}
 	return d
-}
-
-// returned lists the descriptions from before the last restore, oldest first. That restore may have had an older backup than this one.
-func (r *restoration) returned() []wire.Described {
-	all := slices.Clone(r.catalog.Returned) // no entry before format 5 has any
-	if b := &r.backup.p; !r.before(5) && b.Epoch < r.backup.lastRestore(r.catalog) {
-		for _, v := range b.Volumes {
-			all = append(all, wire.Described{Description: r.description(v), At: b.Epoch})
-		}
-	}
-	slices.SortStableFunc(all, func(a, b wire.Described) int { return cmp.Compare(a.At, b.At) })
-	return all
 }
 
 // catchUp adds what a description has that an earlier restore did not see.
@@ -95,49 +79,59 @@ func (r *restoration) catchUp(d wire.Described) {
 	}
 	v.Dates.Unseen = slices.Clone(v.Dates.Unseen)
 	unseen := &v.Dates.Unseen[at]
-	r.merge(v, d, *unseen)
-	unseen.After, unseen.Accounted = d.At, max(unseen.Accounted, d.Accounted)
-}
-
-// merge adds a description of another history to a volume. Neither knew what the other changed in the epochs that are apart.
-func (r *restoration) merge(v *volume, d wire.Described, apart cluster.Unseen) {
-	both := func(ours, theirs cluster.Epoch) bool {
-		return ours != theirs && ours > apart.After && apart.Has(theirs)
-	}
 	r.catchUpSize(v, d)
 	v.Series = cmp.Or(v.Series, d.Series)
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
-	r.catchUpLists(v, d, both(v.Dates.Listed, d.Dates.Listed))
-	if d.Dates.Defined > v.Dates.Defined {
-		v.Name, v.Shared, v.Dates.Defined = d.Name, d.Shared, d.Dates.Defined
-		r.describeTrash(v, d)
-	}
-	switch o := &v.Ownership; {
-	case both(v.Dates.Handed, d.Dates.Handed):
-		o.Owner, o.Barred, v.LastWriter = nil, distinct(slices.Concat(o.Barred, d.Barred)), ""
-		r.sharing[v.ID] = clientsOfBoth(r.sharing[v.ID].Clients, d.Clients)
-		v.Dates.Handed = r.p.Restored // so that no description is taken to come after this
-	case d.Dates.Handed > v.Dates.Handed:
-		o.Owner, o.Barred, v.LastWriter, v.Dates.Handed = d.Owner, d.Barred, d.LastWriter, d.Dates.Handed
-		r.accounted[v.ID], r.sharing[v.ID] = d.Accounted, d.Description
+	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After {
+		r.takeMissed(v, d, *unseen)
+	} else {
+		r.passOver(v, d, *unseen)
 	}
 	r.extend(v, v.Size)
+	unseen.After, unseen.Accounted = d.At, max(unseen.Accounted, d.Accounted)
 }
 
-func (r *restoration) catchUpLists(v *volume, d wire.Described, bothChanged bool) {
-	switch {
-	case !bothChanged && v.Dates.ListedAfter(d.Dates.Listed):
-	case !bothChanged && d.Dates.ListedAfter(v.Dates.Listed):
-		v.Readers, v.Writers, v.Dates.Listed = d.Readers, d.Writers, d.Dates.Listed
-	case slices.Equal(v.Readers, d.Readers) && slices.Equal(v.Writers, d.Writers):
-		v.Dates.Listed = r.p.Restored
-	default:
-		if v.Dates.Listed != r.p.Restored {
-			r.note(fact.Fact{Kind: fact.ListsMerged, Name: v.Name})
-		}
-		v.Readers, v.Writers = cluster.CommonAccess(&v.Volume, &d.Volume)
-		v.Dates.Listed = r.p.Restored // so that no description is taken to come after these
+// takeMissed dates what it takes with this restore, so that no other description passes for a later one.
+func (r *restoration) takeMissed(v *volume, d wire.Described, missed cluster.Unseen) {
+	if missed.Has(d.Dates.Defined) {
+		v.Name, v.Shared, v.Dates.Defined = d.Name, d.Shared, r.p.Restored
+		r.describeTrash(v, d)
 	}
+	if missed.Has(d.Dates.Listed) {
+		v.Readers, v.Writers, v.Dates.Listed = d.Readers, d.Writers, r.p.Restored
+	}
+	if missed.Has(d.Dates.Handed) {
+		v.Ownership.Owner, v.Ownership.Barred, v.LastWriter, v.Dates.Handed = d.Owner, d.Barred, d.LastWriter, r.p.Restored
+		r.accounted[v.ID], r.sharing[v.ID] = d.Accounted, d.Description
+	}
+}
+
+// passOver leaves a volume as it is, and shuts out whom the changes that were missed may have.
+func (r *restoration) passOver(v *volume, d wire.Described, missed cluster.Unseen) {
+	sameLists := slices.Equal(v.Readers, d.Readers) && slices.Equal(v.Writers, d.Writers)
+	if missed.Has(d.Dates.Listed) && !sameLists {
+		v.Readers, v.Writers, v.Dates.Listed = []string{cluster.Nobody}, nil, r.p.Restored
+		r.note(fact.Fact{Kind: fact.ListsDiffer, Name: v.Name})
+	}
+	if missed.Has(d.Dates.Handed) {
+		r.disown(d)
+	}
+	for i, done := range r.catalog.Done {
+		if done.Volume == v.ID && !done.Refused && missed.Has(done.Epoch) {
+			r.catalog.Done[i] = unknown(done)
+		}
+	}
+}
+
+// disown deals with a volume that changed hands in another history. Each history's writers have missed the other's writes.
+func (r *restoration) disown(d wire.Described) {
+	v := r.volumes[d.ID]
+	if v == nil {
+		return
+	}
+	v.Ownership.Owner, v.LastWriter, v.Dates.Handed = nil, "", r.p.Restored
+	v.Ownership.Barred = distinct(slices.Concat(v.Ownership.Barred, d.Barred))
+	r.sharing[v.ID] = clientsOfBoth(r.sharing[v.ID].Clients, d.Clients)
 }
 
 func (r *restoration) catchUpSize(v *volume, d wire.Described) {
@@ -161,11 +155,9 @@ func (r *restoration) noteUnseen(v *volume, highest cluster.Generation) {
 // recallVolumes starts each volume from what the backup knows of it.
 func (r *restoration) recallVolumes() {
 	for _, v := range r.backup.p.Volumes {
-		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.accounted(), cmp.Or(r.backup.p.Forked, r.backup.p.Epoch)
-		if !r.before(5) {
-			r.sharing[v.ID] = r.description(v)
-			v.LastWriter = r.sharing[v.ID].LastWriter
-		}
+		r.accounted[v.ID], r.describedAt[v.ID] = v.Ownership.accounted(), r.line.backupEpoch()
+		r.sharing[v.ID] = r.description(v)
+		v.LastWriter = r.sharing[v.ID].LastWriter
 	}
 }
 

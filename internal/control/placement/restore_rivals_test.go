@@ -2,46 +2,113 @@ package placement
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/wire"
 )
 
-// Each of two restores of one backup gives up the servers that the other has, and the unit is written after both.
-func TestAUnitThatWasWrittenAfterTwoOppositeRestoresWaits(t *testing.T) {
-	for _, leaps := range [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}, {0, 1}} {
-		for _, from := range []string{"the same backup", "a backup of the first", "a backup of the second"} {
-			t.Run(fmt.Sprint(leaps, from), func(t *testing.T) {
-				f, u := withOneUnit(t, 2, 4)
-				pair := []cluster.NodeID{u.Primary, u.Secondary}
-				halves := [][]string{f.Names([]cluster.NodeID{pair[0], f.neighbour(pair[1]).ID}), f.Names([]cluster.NodeID{pair[1], f.neighbour(pair[0]).ID})}
-				backups, before, after := map[string][]byte{"the same backup": f.Snapshot()}, f.disks(), disks{}
-				for _, half := range halves {
-					before.write(half[0], u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
-				}
-				for i, name := range []string{"a backup of the first", "a backup of the second"} {
-					finish := f.beginRestore(backups["the same backup"], before, halves[1-i]...)
-					finish.Rebuild.Leap = leaps[i]
-					f.must(finish)
-					f.must(Command{Accept: &Accept{Server: halves[i][0], Units: []Ref{f.Unit(u.ID).Ref()}}})
-					backups[name] = f.Snapshot()
-					for _, server := range halves[i] {
-						after[server] = f.disks()[server]
-						after.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 5})
+// sides is a unit that was written after each of two restores, which gave up each other's servers.
+type sides struct {
+	*fixture
+	unit cluster.UnitID
+	// halves has each side's servers, the one with its copy first.
+	halves  [2][]string
+	backups map[string][]byte
+	after   disks
+}
+
+func newSides(t *testing.T, leaps [2]cluster.Epoch, then func(f *fixture, side int)) *sides {
+	f, u := withOneUnit(t, 2, 4)
+	s := &sides{fixture: f, unit: u.ID, backups: map[string][]byte{"before both": f.Snapshot()}, after: disks{}}
+	s.halves[0] = f.Names([]cluster.NodeID{u.Primary, f.neighbour(u.Secondary).ID})
+	s.halves[1] = f.Names([]cluster.NodeID{u.Secondary, f.neighbour(u.Primary).ID})
+	before := f.disks()
+	for _, half := range s.halves {
+		before.write(half[0], u.ID, cluster.Head{Epoch: u.Epoch, Seq: 1})
+	}
+	for i, half := range s.halves {
+		q := f.hear(s.backups["before both"], before, s.halves[1-i]...)
+		q.Leap = leaps[i]
+		f.must(f.finish(q))
+		f.order(Command{Accept: &Accept{Server: half[0], Units: []Ref{f.Unit(u.ID).Ref()}}})
+		then(f, i)
+		s.backups[fmt.Sprint("of side ", i)] = f.Snapshot()
+		for _, server := range half {
+			s.after[server] = f.disks()[server]
+			if f.Unit(u.ID) != nil {
+				s.after.write(server, u.ID, cluster.Head{Epoch: f.Unit(u.ID).Epoch, Seq: uint64(5 + i)})
+			}
+		}
+	}
+	return s
+}
+
+func (s *sides) advice(side int) string {
+	return "`--gone " + strings.Join(slices.Sorted(slices.Values(s.halves[1-side])), ",") + "`"
+}
+
+// offersOnly reports whether the unit has a side's copy and no other. It has only that one, and servers are gone, so it waits.
+func (s *sides) offersOnly(side int) bool {
+	u := s.Unit(s.unit)
+	return u.Lost && s.Name(u.Secondary) == s.halves[side][0] && len(u.Aside) == 0 && u.Floor.Seq == uint64(5+side)
+}
+
+var bothOrders = [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}, {0, 1}}
+
+func TestARestoreRefusesTheDisksOfOppositeRestoresAndFollowsEither(t *testing.T) {
+	for _, leaps := range bothOrders {
+		for side := range 2 {
+			s := newSides(t, leaps, func(f *fixture, side int) { f.allow(fmt.Sprint("w", side)) })
+			for from, backup := range s.backups {
+				t.Run(fmt.Sprint(leaps, " side ", side, ", a backup ", from), func(t *testing.T) {
+					s.t = t
+					q := s.hear(backup, s.after)
+					s.refuse(s.finish(q), s.advice(side))
+					q.Gone = s.halves[1-side] // they still run
+					s.must(s.finish(q))
+					u := s.Unit(s.unit)
+					if !s.offersOnly(side) {
+						t.Errorf("the unit is %+v", u)
 					}
-				}
-				f.restore(backups[from], after)
-				now := f.Unit(u.ID)
-				if !now.Lost {
-					t.Errorf("one history is served unasked: %+v", now)
-				}
-				for _, half := range halves {
-					if !now.Holds(f.Named(half[0]).ID) {
-						t.Errorf("%s's copy is not kept: %+v", half[0], now)
+					if v := s.VolumeNamed("v"); !slices.Equal(v.Writers, []string{fmt.Sprint("w", side)}) {
+						t.Errorf("the writers are %v", v.Writers)
 					}
-				}
-			})
+					rival := s.restart(s.Named(q.Gone[0]).ID)
+					rival.Join.Cluster = s.Cluster()
+					s.refuse(rival, "was not seen")
+				})
+			}
+			s.t = t
+		}
+	}
+}
+
+func TestTheSideThatWasGivenUpStaysARival(t *testing.T) {
+	for _, leaps := range bothOrders {
+		s := newSides(t, leaps, func(*fixture, int) {})
+		s.restore(s.backups["before both"], s.after, s.halves[1]...)
+		for _, server := range s.halves[0] {
+			s.after[server] = s.disks()[server]
+		}
+		s.refuse(s.beginRestore(s.Snapshot(), s.after), s.advice(0))
+	}
+}
+
+func TestADeletionOnOneSideSparesTheOthersData(t *testing.T) {
+	for _, leaps := range bothOrders {
+		s := newSides(t, leaps, func(f *fixture, side int) {
+			if side == 1 {
+				f.order(Command{DeleteVolume: "v"})
+			}
+		})
+		for from, backup := range s.backups {
+			s.refuse(s.beginRestore(backup, s.after), s.advice(0))
+			s.restore(backup, s.after, s.halves[1]...)
+			if u := s.Unit(s.unit); s.Destroyed(s.unit.Volume()) || u == nil || !s.offersOnly(0) {
+				t.Errorf("from a backup %s, the unit is %+v", from, u)
+			}
 		}
 	}
 }
@@ -55,98 +122,20 @@ func TestADiskFromAnEarlierRestoreOfTheSameLineIsNoRival(t *testing.T) {
 	f.restore(backup, f.disks(), away)
 	d := f.disks()
 	d[away] = first[away]
-	if rivals := f.beginRestore(backup, d).Rebuild.Catalog.Rivals; rivals != nil {
-		t.Errorf("the rivals are %v", rivals)
+	f.restore(backup, d)
+	if f.Named(away).DiskLost {
+		t.Error("its disk was left out")
 	}
 }
 
-// One side has both copies and writes. The other has none, and destroys what is left of the volume.
-func TestADeletionAfterOneOfTwoOppositeRestoresSparesTheOthersData(t *testing.T) {
-	for _, leaps := range [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}} {
-		for _, from := range []string{"before the volume", "before both", "the user's", "the destroyer's"} {
-			t.Run(fmt.Sprint(leaps, from), func(t *testing.T) {
-				f := newFixture(t, 2, 4, 0)
-				backups := map[string][]byte{"before the volume": f.Snapshot()}
-				u := *f.UnitsOf(f.must(create("v", 1)).Volume.ID)[0]
-				holders := f.Names([]cluster.NodeID{u.Primary, u.Secondary})
-				others := []string{f.neighbour(u.Primary).Name, f.neighbour(u.Secondary).Name}
-				backups["before both"] = f.Snapshot()
-				before, after := f.disks(), disks{}
-				side := func(leap cluster.Epoch, gone []string) {
-					finish := f.beginRestore(backups["before both"], before, gone...)
-					finish.Rebuild.Leap = leap
-					f.must(finish)
-				}
-				side(leaps[0], others)
-				backups["the user's"] = f.Snapshot()
-				for _, server := range holders {
-					after[server] = f.disks()[server]
-					after.write(server, u.ID, cluster.Head{Epoch: f.Epoch(), Seq: 5})
-				}
-				side(leaps[1], holders)
-				f.must(Command{DeleteVolume: "v"})
-				f.must(Command{Drain: &Switch{Name: others[0], On: true}})
-				backups["the destroyer's"] = f.Snapshot()
-				for _, server := range others {
-					after[server] = f.disks()[server]
-				}
-
-				f.restore(backups[from], after)
-				if f.VolumeNamed("v") == nil || f.Destroyed(u.ID.Volume()) {
-					t.Fatal("the volume is destroyed")
-				}
-				if !f.Unit(u.ID).Lost {
-					t.Error("the volume is served unasked")
-				}
-				if !f.Named(others[0]).Draining {
-					t.Error("the drain is undone")
-				}
-				for _, server := range holders {
-					if now := f.Unit(u.ID); !now.Holds(f.Named(server).ID) {
-						t.Errorf("%s's copy is not kept: %+v", server, now)
-					}
-				}
-			})
-		}
-	}
-}
-
-func TestACopyStaysWholeThoughTheOtherSideAcceptedAnEmptyOne(t *testing.T) {
-	for _, leaps := range [][2]cluster.Epoch{{0, MaxLeap / 2}, {MaxLeap / 2, 0}} {
-		t.Run(fmt.Sprint(leaps), func(t *testing.T) {
-			f, u := withOneUnit(t, 2, 4)
-			holders := f.Names([]cluster.NodeID{u.Primary, u.Secondary})
-			others := []string{f.neighbour(u.Primary).Name, f.neighbour(u.Secondary).Name}
-			backup, before, after := f.Snapshot(), f.disks(), disks{}
-			accept := func(server string, h wire.Holding) {
-				f.must(Command{Accept: &Accept{Server: server, Units: []Ref{f.Unit(u.ID).Ref()}, Copies: []wire.Holding{h}}})
-			}
-			for i, side := range [][]string{holders, others} {
-				finish := f.beginRestore(backup, before, [][]string{others, holders}[i]...)
-				finish.Rebuild.Leap = leaps[i]
-				f.must(finish)
-				if i == 1 {
-					accept(others[0], wire.Holding{Unit: u.ID, Empty: true})
-				}
-				for _, server := range side {
-					after[server] = f.disks()[server]
-					for _, h := range after[server].Holdings {
-						h.Standing.Incomplete = f.Unit(u.ID).Incomplete
-						after.write(server, u.ID, cluster.Head{Epoch: f.Unit(u.ID).Epoch, Seq: 5})
-					}
-				}
-			}
-			f.restore(backup, after)
-			for _, server := range []string{holders[0], others[0]} {
-				decided := f.Snapshot()
-				accept(server, after[server].Holdings[0])
-				if got := f.Unit(u.ID).Incomplete; got != (server == others[0]) {
-					t.Errorf("with %s's copy, incomplete is %v", server, got)
-				}
-				if err := f.Restore(decided); err != nil {
-					t.Fatal(err)
-				}
-			}
-		})
+// b302a5a5 merged the sides, and could leave a unit waiting with an offer of one.
+func TestAUnitThatWaitsSinceAMergeIsStillMarkedAfterARestore(t *testing.T) {
+	f, u := withOneUnit(t, 2, 4)
+	backup := f.Snapshot()
+	f.restore(backup, f.disks(), f.Name(u.Primary))
+	f.Unit(u.ID).Side = &cluster.Side{}
+	f.restore(backup, f.disks())
+	if now := f.Unit(u.ID); !now.Lost || now.Side == nil {
+		t.Errorf("the unit is %+v", now)
 	}
 }

@@ -1,21 +1,17 @@
 package placement
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
-	"causeway/internal/base/words"
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/wire"
 )
 
 // Two histories of a log cannot agree on who gives out which volume ID, and 32 bits are too few to leave that to chance.
-// So each volume also has the series of its ID, which is 64 bits. A restore never takes volumes of two series for one:
-//
-//   - If one history has destroyed its volume, that says nothing of the other's.
-//   - If both exist, it refuses. Copies are stored under the ID, so no cluster can have the two at once.
+// So each volume also has the series of its ID, which is 64 bits. A restore never takes volumes of two series for one.
+// Copies are stored under the ID, so no cluster can have the two at once, and their disks are rivals (restore_history.go).
 
 // startSeries is called wherever another history may begin. At least one of the numbers is random.
 func (t *txn) startSeries(numbers ...cluster.Nonce) {
@@ -36,90 +32,74 @@ func (t *txn) series() cluster.Series {
 	return t.p.Series | 1
 }
 
-// claim is one disk's or the log's word on what a volume ID stands for.
+// claim is one past's word on what a volume ID stands for.
 type claim struct {
-	series       cluster.Series
-	volume, from string
+	series cluster.Series
+	name   string
+	from   *past
 }
 
-// claims lists, for each ID, the word of those that know its series.
-func (s *State) claims(servers []Inventory) map[cluster.VolumeID][]claim {
-	all := map[cluster.VolumeID][]claim{}
-	for _, v := range s.p.Volumes {
-		if v.Series != 0 {
-			all[v.ID] = append(all[v.ID], claim{v.Series, v.Name, "the managers' log"})
+// differs reports whether two claims are of different volumes. A volume of an earlier release has no series, so there
+// the names decide. That is left to the disks, as a backup may well be from before a volume was undeleted under a new name.
+func (c claim) differs(o claim) bool {
+	if c.series != 0 && o.series != 0 {
+		return c.series != o.series
+	}
+	return c.name != o.name && !c.from.isBackup() && !o.from.isBackup()
+}
+
+// claims lists a past's claims. A disk makes them only for the volumes of which it has a copy, and not for what a restore made up.
+func (p *past) claims() (all map[cluster.VolumeID]claim) {
+	all, held := map[cluster.VolumeID]claim{}, map[cluster.VolumeID]bool{}
+	if !p.isBackup() {
+		for _, h := range p.disk.Holdings {
+			held[h.Unit.Volume()] = true
 		}
 	}
-	for _, in := range servers {
-		for _, v := range in.Catalog.Volumes {
-			if v.Series != 0 {
-				all[v.ID] = append(all[v.ID], claim{v.Series, v.Name, in.From.Name})
+	for _, d := range p.catalog.Volumes {
+		madeUp := d.Series == 0 && strings.HasPrefix(d.Name, recoveredPrefix)
+		if (p.isBackup() || held[d.ID]) && !d.Gone && !madeUp {
+			all[d.ID] = claim{d.Series, d.Name, p}
+		}
+	}
+	return all
+}
+
+// checkIDs refuses a line in which one ID stands for two volumes, even if one of them was destroyed.
+func (l *line) checkIDs() error {
+	claims := map[cluster.VolumeID][]claim{}
+	for _, p := range l.pasts {
+		for id, c := range p.claims() {
+			claims[id] = append(claims[id], c)
+		}
+	}
+	followed := l.followed.catalog
+	for _, id := range slices.Sorted(maps.Keys(claims)) {
+		all := claims[id]
+		for _, c := range all {
+			destroyed := followed.Destroyed != nil && followed.Destroyed.Has(id)
+			if destroyed && followed.DestroyedIn.HasOther(id, c.series) && !followed.DestroyedIn.Has(id, c.series) {
+				return errClash(claimants(all, c), "a volume that was destroyed")
+			}
+			if other := slices.IndexFunc(all, c.differs); other >= 0 {
+				return errClash(claimants(all, c), claimants(all, all[other]))
 			}
 		}
 	}
-	return all
-}
-
-// compareSeries sets a merged catalog's DestroyedIn, Spared and Clash. Each of the servers has a catalog of this cluster.
-func (s *State) compareSeries(merged *wire.Catalog, servers []Inventory) {
-	merged.DestroyedIn, merged.Spared, merged.Clash = s.p.DestroyedIn, nil, ""
-	for _, in := range servers {
-		merged.DestroyedIn = merged.DestroyedIn.With(in.Catalog.DestroyedIn...)
-	}
-	claims := s.claims(servers)
-	for _, id := range slices.Sorted(maps.Keys(claims)) {
-		all := claims[id]
-		if merged.DestroyedIn.HasOther(id, all[0].series) && !merged.DestroyedIn.Has(id, all[0].series) {
-			merged.Spared = append(merged.Spared, id)
-			all = append(all, leftovers(servers, id, all[0].series)...)
-		}
-		if other := slices.IndexFunc(all, func(c claim) bool { return c.series != all[0].series }); other >= 0 {
-			merged.Clash = cmp.Or(merged.Clash, fmt.Sprintf("%s, and %s", claimants(all, all[0]), claimants(all, all[other])))
-		}
-	}
-}
-
-// leftovers finds the disks that have yet to delete the data of another series' volume.
-func leftovers(servers []Inventory, id cluster.VolumeID, own cluster.Series) (all []claim) {
-	for _, in := range servers {
-		c := in.Catalog
-		stored := func(h wire.Holding) bool { return h.Unit.Volume() == id && !h.Empty }
-		if c.Destroyed != nil && c.Destroyed.Has(id) && c.DestroyedIn.HasOther(id, own) && slices.ContainsFunc(in.Holdings, stored) {
-			all = append(all, claim{0, "a destroyed volume", in.From.Name})
-		}
-	}
-	return all
+	return nil
 }
 
 func claimants(all []claim, of claim) string {
 	var names []string
 	for _, c := range all {
-		if c.series == of.series {
-			names = append(names, c.from)
+		if !c.from.isBackup() && !c.differs(of) {
+			names = append(names, c.from.disk.From.Name)
 		}
 	}
-	return fmt.Sprintf("%s (in %s)", of.volume, words.And(names))
+	return fmt.Sprintf("%s (on %s)", of.name, strings.Join(distinct(names), ","))
 }
 
-func checkClash(c *wire.Catalog) error {
-	if c == nil || c.Clash == "" { // as in every entry before format 5
-		return nil
-	}
-	return fmt.Errorf("two histories of the log gave one ID to %s: stop the servers that have one of them, restore a backup that lacks it, and name those servers as gone; "+
-		"then copy the other volume out, delete it, empty the trash, and restore a new backup with all the servers", c.Clash)
-}
-
-// spare takes back the word that a volume was destroyed, where that was said of another series, or on the other side of opposite restores.
-func (r *restoration) spare() {
-	if r.catalog == nil {
-		return
-	}
-	r.p.DestroyedIn = r.p.DestroyedIn.With(r.catalog.DestroyedIn...)
-	for _, s := range []*State{r.State, r.backup} {
-		d := s.destroyed()
-		for _, id := range r.catalog.Spared {
-			d.Remove(id)
-		}
-		s.p.Destroyed = d.Spans
-	}
+func errClash(one, other string) error {
+	return fmt.Errorf("two histories of the log gave one ID to %s and to %s, and a restore follows only one: "+
+		"name the servers of one of these with `--gone`; their disks stay as they are, for a restore of their own", one, other)
 }

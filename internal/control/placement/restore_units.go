@@ -15,19 +15,14 @@ type found struct {
 	wire.Holding
 	// leftOut is set if an earlier restore did not see this disk.
 	leftOut bool
-	// rival is set if the disk ran under a restore of which the last one knew nothing (restore_rivals.go).
-	rival bool
-	// restored is the restore that the disk last ran under, if its catalog says.
-	restored cluster.Epoch
+	// afterEarlyRestore is set if the disk last ran under a restore that kept no survey.
+	afterEarlyRestore bool
 	// outOfTouch is set if the disk was put back or its server was down, so that it may not have heard that it is stale.
 	outOfTouch bool
 }
 
 // current reports whether the copy last heard that it had every write, or cannot say.
 func (c found) current() bool { return c.Standing == nil || c.Standing.Current }
-
-// hasData reports whether the copy has chunks, or is a rival's that a client has emptied. Its zeros are then what that side wrote.
-func (c found) hasData() bool { return !c.Empty || c.rival && c.Written != 0 }
 
 // inTouch reports whether the copy is current, and would have heard if it were not.
 func (c found) inTouch() bool { return c.current() && !c.outOfTouch }
@@ -56,41 +51,29 @@ func (r *restoration) placeUnits() {
 			present = append(present, n)
 		}
 	}
-	var lost, unconfirmed []cluster.UnitID
+	var lost []cluster.UnitID
 	diverged, withAside := 0, 0
-	partings := r.chooseSides()
 	for u := range r.Units() {
-		opposed, copies := partings[u.ID.Volume()].opposedCopies(r.copies[u.ID])
-		if r.catalog != nil {
-			copies = r.recall(u, copies)
-		}
-		u.Aside = append(u.Aside, opposed...)
-		rivals := r.backup.rivals(copies)
-		switch {
+		copies := r.recall(u, r.copies[u.ID])
+		switch rivals := r.line.fork.rivals(copies); {
 		case rivals != nil:
 			r.replace(u, rivals, present, true)
 			diverged++
-		case r.lacksWrites(u, copies) || r.hasRivalData(u):
+		case r.lacksWrites(u, copies):
 			r.replace(u, copies, present, true)
 			lost = append(lost, u.ID)
-			if r.catalog != nil && len(copies) > 0 { // an operator is offered the secondary's copy
+			if len(copies) > 0 { // an operator is offered the secondary's copy
 				u.Primary, u.Secondary = u.Secondary, u.Primary
 			}
 		default:
 			r.replace(u, copies, present, false)
-			if r.catalog != nil && r.anyGone && len(copies) == 1 { // only in entries before format 5
-				unconfirmed = append(unconfirmed, u.ID)
-			}
 		}
-		if !r.before(5) {
-			keepUnplaced(u, copies)
-			r.dateAside(u)
-			if len(u.Aside) > len(u.Spares()) {
-				withAside++
-			}
+		keepUnplaced(u, copies)
+		r.dateAside(u)
+		if len(u.Aside) > len(u.Spares()) {
+			withAside++
 		}
 	}
-	r.offerSides(partings)
 	if withAside > 0 {
 		r.note(fact.Fact{Kind: fact.AsideAfterRestore, Count: withAside})
 	}
@@ -99,12 +82,7 @@ func (r *restoration) placeUnits() {
 	}
 	if len(lost) > 0 {
 		r.note(fact.Fact{Kind: fact.NoWholeCopy, Count: len(lost)})
-	}
-	if len(lost) > 0 && r.catalog != nil {
 		r.note(fact.Fact{Kind: fact.NoWholeCopyIn, Names: r.volumesOf(slices.Values(lost))})
-	}
-	if len(unconfirmed) > 0 {
-		r.note(fact.Fact{Kind: fact.OneCopyFound, Count: len(unconfirmed), Names: r.volumesOf(slices.Values(unconfirmed))})
 	}
 }
 
@@ -117,7 +95,7 @@ func keepUnplaced(u *Unit, copies []found) {
 		}
 	}
 	for _, c := range copies {
-		if c.hasData() && !u.Holds(c.server) {
+		if !c.Empty && !u.Holds(c.server) {
 			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: u.Incomplete, Spare: c.Kept == wire.KeptAsSpare && !u.Lost})
 		}
 	}
@@ -155,11 +133,11 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 	for i, c := range copies {
 		// One that has not heard of the acceptance was passed over by it. One that
 		// an earlier restore left out may have writes that the newest never had.
-		rival := c.leftOut && i > 0 && (c.Head != copies[0].Head || r.before(5))
+		rival := c.leftOut && i > 0 && c.Head != copies[0].Head
 		// One that is to be refilled from the accepted copy, and is still ahead of it, has the history that was passed over.
-		unfilled := !r.before(5) && !c.current() && c.Head.Epoch < u.Accepted &&
+		unfilled := !c.current() && c.Head.Epoch < u.Accepted &&
 			slices.ContainsFunc(copies[i+1:], func(o found) bool { return o.current() && o.heard() >= u.Accepted })
-		passedOver := c.hasData() && (c.heard() < u.Accepted || rival || unfilled)
+		passedOver := !c.Empty && (c.heard() < u.Accepted || rival || unfilled)
 		switch s := c.Standing; {
 		case !passedOver && c.Kept == wire.KeptAsSource && len(rest) > 0:
 			u.Sources = append(u.Sources, c.server)
@@ -178,48 +156,35 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 
 // lacksWrites reports whether anything shows that the newest of a unit's copies is not whole.
 func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
-	var best found
-	if len(copies) > 0 {
-		best = copies[0]
+	if len(copies) == 0 {
+		return true // its data may have been deleted
 	}
-	halfFilled := len(copies) > 0 && best.Head == cluster.Head{} && !best.Empty
-	behind := best.Head.Compare(u.Floor) < 0
-	if halfFilled || u.Lost && best.Head.Epoch < u.Epoch {
-		return true
-	}
-	// Of the servers that the backup has as current, those that are here, and whether one is gone.
-	var here []cluster.NodeID
-	vanished := false
-	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
-		if n := r.Node(id); n != nil && u.Current(id) && n.DiskLost {
-			vanished = true
-		} else if n != nil && u.Current(id) && !n.Removed {
-			here = append(here, id)
-		}
-	}
+	best, anyGone := copies[0], len(r.gone) > 0
+	unfilled := best.Head == cluster.Head{} && (!best.Empty || r.emptied[u.ID.Volume()])
+	stillLost := u.Lost && best.Head.Epoch < u.Epoch
 	switch {
-	case r.catalog == nil:
-		return len(copies) == 0 && vanished && len(here) == 0 || behind && (len(copies) > 0 || vanished)
-	case behind || r.deleted[u.ID.Volume()]:
+	case unfilled, stillLost, best.Head.Compare(u.Floor) < 0, r.deleted[u.ID.Volume()]:
 		return true
 	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.inTouch() && c.heard() >= best.heard() }):
 		return true
-	case !r.before(5) && r.anyGone && !paired(r.contemporaries(copies)) && (best.outOfTouch || !r.wentOnWithout[u.ID]):
+	case anyGone && !paired(r.contemporaries(copies)) && (best.outOfTouch || !r.wentOnWithout[u.ID]):
 		return true // a server that is gone may have been its partner, and have written alone
-	case !r.before(5) && r.anyGone && len(copies) > 0 && !r.stayed(copies):
+	case anyGone && !r.stayed(copies):
 		return true // or the unit may have moved there, as the last thing that these servers did
-	case !r.before(5) && (len(copies) == 0 || best.Head == cluster.Head{} && r.emptied[u.ID.Volume()]):
-		return true // its data may have been deleted
-	case len(copies) == 0:
-		// It was never written, unless it was deleted or is on servers that are gone. A disk with
-		// no catalog does not list an unwritten unit, so there the backup's word stands.
-		unlisted := slices.ContainsFunc(here, func(id cluster.NodeID) bool { return !r.hasCatalog[id] })
-		return len(u.Aside) > 0 || r.anyGone && !unlisted || r.emptied[u.ID.Volume()]
-	case r.reborn(u) && !r.backup.Knows(best.Head.Epoch):
+	case r.line.fork.since(u.Born) && u.Born < r.p.Restored && r.line.fork.lost(best.Head.Epoch):
+		return true // the lost end gave its ID to another unit
+	case unequalSinceEarlyRestore(r.copies[u.ID]):
 		return true
 	}
 	// A copy that knows itself to be stale will do only if it has all that a current one has.
 	return !best.current() && !slices.ContainsFunc(copies, func(c found) bool { return c.current() && c.heard() >= best.heard() })
+}
+
+// unequalSinceEarlyRestore reports whether two current copies differ, and may be of rival restores. An earlier
+// release's restores kept no surveys, and two of one backup could skip to the same epoch, so nothing else tells those apart.
+func unequalSinceEarlyRestore(copies []found) bool {
+	copies = slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return !c.afterEarlyRestore || !c.current() })
+	return slices.ContainsFunc(copies, func(c found) bool { return c.Head != copies[0].Head })
 }
 
 // stayed reports whether some copy shows that its unit has not moved to servers of which nothing is found.
@@ -256,7 +221,7 @@ func paired(copies []found) bool {
 // copy may have been replaced long ago, so it shows nothing of who had the unit last.
 // Where no disk has a catalog, nothing says what any has heard, and only the heads count.
 func (r *restoration) contemporaries(copies []found) []found {
-	if r.before(5) || r.catalog.Epoch == 0 {
+	if !slices.ContainsFunc(r.line.pasts, func(p *past) bool { return !p.isBackup() }) {
 		return copies
 	}
 	return slices.DeleteFunc(slices.Clone(copies), func(c found) bool { return c.heard() < copies[0].heard() })
@@ -276,9 +241,6 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	}
 	turn := (u.ID.Index() + int(u.ID.Volume())) % len(present)
 	choices = slices.Concat(choices, present[turn:], present[:turn])
-	if r.catalog == nil {
-		u.Sources = nil
-	}
 	if retained := u.Retained(); len(retained) > 0 {
 		choices = append(slices.DeleteFunc(slices.Clone(choices), func(n *Node) bool { return slices.Contains(retained, n.ID) }), choices...)
 	}
@@ -301,12 +263,9 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	if lost {
 		u.Side = side
 	}
-	switch {
-	case r.before(5):
-	case movedSince: // no disk says when, so its cooldown starts now
+	u.Moved = moved
+	if movedSince { // no disk says when, so its cooldown starts now
 		r.moved(u)
-	default:
-		u.Moved = moved
 	}
 }
 

@@ -11,25 +11,21 @@ import (
 	"causeway/internal/control/fact"
 )
 
-// reborn reports whether a unit was made after the log lost its end. The lost
-// history may have given the same ID to a unit of another volume.
-func (r *restoration) reborn(u *Unit) bool {
-	return r.backup.p.Forked != 0 && u.Born > r.backup.p.Forked && u.Born <= r.backup.p.Epoch
-}
-
 func plausible(v cluster.Volume) bool {
 	return v.ID != 0 && volumeName.MatchString(v.Name) && checkAccess(v.Readers, v.Writers) == nil &&
 		v.UnitSize > 0 && v.UnitSize <= cluster.MaxUnitSize && v.UnitSize%cluster.BlockSize == 0 &&
 		v.Size > 0 && (v.Size-1)/v.UnitSize < MaxVolumeUnits
 }
 
-// recallDestroyed takes the destroyed volumes from the catalog if that is newer than the backup, which
-// may be of a log that an earlier restore has replaced. No ID that either knows is given out again.
+// recallDestroyed takes the destroyed volumes from the past that is followed. No ID that it knows is given out again.
 func (r *restoration) recallDestroyed() {
-	if r.before(5) || r.catalog == nil || r.catalog.Destroyed == nil {
+	for _, p := range r.line.pasts {
+		r.p.DestroyedIn = r.p.DestroyedIn.With(p.catalog.DestroyedIn...)
+	}
+	d := r.line.followed.catalog.Destroyed
+	if d == nil || r.line.followed.isBackup() {
 		return
 	}
-	d := r.catalog.Destroyed
 	r.p.Destroyed, r.p.LastVolume = certain(d), max(r.p.LastVolume, d.Issued)
 	if len(d.Spans) > 0 {
 		r.p.LastVolume = max(r.p.LastVolume, d.Spans[len(d.Spans)-1].Last)
@@ -38,9 +34,6 @@ func (r *restoration) recallDestroyed() {
 
 // settleDestroyed leaves every volume that any disk has either in the state, or known to be destroyed.
 func (r *restoration) settleDestroyed() {
-	if r.before(5) {
-		return
-	}
 	d := r.destroyed()
 	for id := range r.deleted {
 		d.Add(id)
@@ -54,33 +47,24 @@ func (r *restoration) settleDestroyed() {
 // restoreVolumes brings the volumes up to date with their descriptions, and makes room in
 // them for every unit that was found. Units of a destroyed volume are left to be dropped.
 func (r *restoration) restoreVolumes() {
-	reach, unseen := map[cluster.VolumeID]*reach{}, map[cluster.VolumeID]bool{}
+	reach := map[cluster.VolumeID]*reach{}
 	for _, id := range slices.Sorted(maps.Keys(r.copies)) {
 		for _, c := range r.copies[id] {
 			reach[id.Volume()] = reach[id.Volume()].with(c, r.surelyUsed(c))
-			unseen[id.Volume()] = unseen[id.Volume()] || c.leftOut
 		}
 	}
-	known := func(id cluster.VolumeID) bool {
-		if r.before(5) {
-			return r.volumes[id] != nil || id > r.backup.p.LastVolume || unseen[id]
+	known := func(id cluster.VolumeID) bool { return r.volumes[id] != nil || !r.Destroyed(id) }
+	for _, d := range r.catalog.Volumes {
+		if known(d.ID) || !r.line.backupKnows(d.At) { // an old log may since have emptied it from the trash
+			r.emptied[d.ID] = !known(d.ID) && r.line.followed.catalog.Processes != nil || r.backup.Destroyed(d.ID)
+			r.restoreDescribed(r.dated(d), reach[d.ID] != nil && reach[d.ID].stored)
 		}
-		return r.volumes[id] != nil || !r.Destroyed(id)
 	}
-	if r.catalog != nil {
-		returned, branches := r.returned(), r.branches()
-		for _, d := range r.catalog.Volumes {
-			if known(d.ID) || !r.backup.Knows(d.At) { // an old log may since have emptied it from the trash
-				r.emptied[d.ID] = !known(d.ID) && r.catalog.Processes != nil || r.backup.Destroyed(d.ID)
-				r.restoreDescribed(r.dated(d), reach[d.ID] != nil && reach[d.ID].stored)
-			}
-		}
-		for _, d := range returned {
-			r.catchUp(r.dated(d))
-		}
-		for _, d := range branches {
-			r.rejoin(r.dated(d))
-		}
+	for _, d := range r.catalog.Returned {
+		r.catchUp(r.dated(d))
+	}
+	for _, d := range r.catalog.Parted {
+		r.disown(d)
 	}
 	for _, id := range slices.Sorted(maps.Keys(reach)) {
 		if known(id) && (r.volumes[id] != nil || !r.deleted[id]) {
@@ -97,7 +81,7 @@ func (r *restoration) restoreVolumes() {
 func (r *restoration) surelyUsed(c found) int64 {
 	u := r.Unit(c.Unit)
 	incomplete := c.Standing != nil && c.Standing.Incomplete || u != nil && u.Incomplete
-	if r.before(5) || !incomplete || c.End == 0 {
+	if !incomplete || c.End == 0 {
 		return c.End
 	}
 	return (c.End-1)/cluster.ChunkSize*cluster.ChunkSize + cluster.BlockSize
@@ -127,7 +111,7 @@ func (r *reach) with(c found, used int64) *reach {
 func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 	v := r.volumes[d.ID]
 	switch {
-	case v != nil && (r.backup.Knows(d.At) || r.reborn(v.Records[0])): // the log knows better
+	case v != nil && r.line.backupKnows(d.At): // the log knows better
 	case d.Gone:
 		r.deleted[d.ID] = true
 		if v != nil && stored {
@@ -148,7 +132,7 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 			r.note(fact.Fact{Kind: fact.GrewAsDescribed, Name: d.Name, Size: d.Size})
 		}
 		r.describe(v, d)
-	case v.UnitSize == d.UnitSize && !r.before(5): // it grew in a history that an earlier restore missed
+	case v.UnitSize == d.UnitSize: // it grew in a history that an earlier restore missed
 		d.Size = v.Size
 		r.describe(v, d)
 	}
@@ -158,8 +142,6 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 // first gives up its name, which may since have passed to a volume that is in use.
 func (r *restoration) keepDeleted(v *volume) {
 	switch was := v.Name; {
-	case r.before(5):
-		r.note(fact.Fact{Kind: fact.DeletedButStored, Name: was})
 	case v.Trash != nil:
 		r.note(fact.Fact{Kind: fact.EmptiedButStored, Name: was})
 	case slices.ContainsFunc(r.catalog.Volumes, func(d wire.Described) bool { return d.Name == was && !d.Gone && !d.InTrash }):
@@ -212,11 +194,8 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 	v := r.volumes[id]
 	switch {
 	case v == nil:
-		v = &volume{Volume: cluster.Volume{ID: id, Name: r.spareName(id), UnitSize: cluster.MaxUnitSize, Readers: []string{cluster.Nobody}, SizesUnknown: r.catalog != nil}}
+		v = &volume{Volume: cluster.Volume{ID: id, Name: r.spareName(id), UnitSize: cluster.MaxUnitSize, Readers: []string{cluster.Nobody}, SizesUnknown: true}}
 		r.volumes[id] = v
-		if !v.SizesUnknown {
-			r.note(fact.Fact{Kind: fact.UnitSizeGuessed, Name: v.Name, UnitSize: v.UnitSize})
-		}
 	case v.SizesUnknown:
 	case found.units > len(v.Records), int64(found.units-1)*v.UnitSize+found.used > roundUp(v.Size, cluster.BlockSize):
 		r.note(fact.Fact{Kind: fact.GrewToLastUnit, Name: v.Name})
@@ -226,13 +205,16 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 	r.extend(v, max(v.Size, int64(found.units)*v.UnitSize))
 	if v.SizesUnknown {
 		v.Written = &found.written
-		v.Written.Partly = (r.anyGone || r.anyOld) && !r.before(5)
+		v.Written.Partly = len(r.gone) > 0 || r.anyOld
 		r.note(fact.Fact{Kind: fact.SizesUnknown, Name: v.Name})
 	}
 }
 
+// recoveredPrefix begins the names that a restore makes up.
+const recoveredPrefix = "recovered-"
+
 func (r *restoration) spareName(id cluster.VolumeID) string {
-	name := fmt.Sprintf("recovered-%d", id)
+	name := fmt.Sprint(recoveredPrefix, id)
 	for r.volumeNames[name] != nil {
 		name += "_"
 	}

@@ -69,7 +69,7 @@ func (t *txn) revokeNames(names []string, foreign []cluster.RevokedName) {
 // revokeContested revokes anew each name that two histories revoked, since no one entry covers all that theirs did.
 func (r *restoration) revokeContested() {
 	var names []string
-	for _, n := range r.catalog.Contested { // no entry before format 5 has any
+	for _, n := range r.catalog.Contested {
 		names = append(names, n.Name)
 	}
 	if names = distinct(names); len(names) > 0 {

@@ -56,10 +56,10 @@ type persistent struct {
 	// Destroyed is explained in destroyed.go.
 	Destroyed []cluster.VolumeSpan `cbor:",omitempty"`
 	Surveys   []cluster.Survey     `cbor:",omitempty"`
-	// Series and DestroyedIn are explained in restore_series.go, and Choices in choices.go.
+	// Series and DestroyedIn are explained in restore_series.go, and Choices in format5_choices.go.
 	Series      cluster.Series      `cbor:",omitempty"`
 	DestroyedIn cluster.SeriesSpans `cbor:",omitempty"`
-	Choices     []cluster.Choice    `cbor:",omitempty"`
+	Choices     []choice5           `cbor:",omitempty"`
 
 	// Format is that of the last upgrade, or zero before format 5.
 	Format byte `cbor:",omitempty"`

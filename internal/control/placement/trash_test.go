@@ -138,7 +138,7 @@ func TestTheTrashDestroysNothingThatABackupPutThere(t *testing.T) {
 	f.must(trash("a"))
 	f.reload()
 	f.BeginRestore()
-	f.must(rebuildFrom(f.restart(1), f.restart(2)))
+	f.must(f.rebuildFrom(f.restart(1), f.restart(2)))
 	f.tick(2 * time.Hour)
 	if listed := f.Trash(); len(listed) != 1 || !listed[0].Kept {
 		t.Fatalf("the trash has %+v", listed)

@@ -1,11 +1,5 @@
 package placement
 
-import (
-	"slices"
-
-	"causeway/internal/cluster"
-)
-
 // drainUnfit drains the servers whose file systems cannot keep a store's promises, while fit ones remain in two racks.
 // With fewer, units would have nowhere to go, and a copy on such a disk is better than none.
 //
@@ -25,8 +19,8 @@ func (t *txn) drainUnfit(servers []*Node) {
 			n.DrainedAsUnfit, n.Draining = true, true
 		case !wanted && n.DrainedAsUnfit:
 			t.touchNode(n)
-			chosen := slices.ContainsFunc(t.p.Choices, func(c cluster.Choice) bool { return c.Node == n.Name && c.Draining })
-			n.DrainedAsUnfit, n.Draining = false, n.Draining && (chosen || n.Straddles)
+			n.Draining = n.Draining && (n.DrainedAgain || n.Straddles)
+			n.DrainedAsUnfit, n.DrainedAgain = false, false
 		}
 	}
 }

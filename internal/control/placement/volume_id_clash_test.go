@@ -59,38 +59,27 @@ func destroyTrial(f *fixture) { f.must(Command{DeleteVolume: "trial"}) }
 func TestARestoreNeverTakesTwoVolumesWithOneIDForOne(t *testing.T) {
 	c := newClash(t, func(*fixture) {})
 	for _, backup := range c.backup {
-		c.refuse(c.beginRestore(backup, c.d), "gave one ID to")
+		c.refuse(c.beginRestore(backup, c.d), "gave one ID to trial (on s3,s4) and to masters (on s1,s2)")
+		c.restore(backup, c.d, "s3", "s4")
+		c.expectMasters()
 	}
-	c.refuse(c.beginRestore(c.backup["a backup with trial"], c.d, "s3", "s4"), "trial (in the managers' log), and masters (in s1 and s2)")
-
-	// The way out that the refusal names.
-	c.restore(c.backup["an older backup"], c.d, "s1", "s2")
-	destroyTrial(c.fixture)
-	c.d["s3"], c.d["s4"] = c.disks()["s3"], c.disks()["s4"]
-	c.restore(c.Snapshot(), c.d)
-	c.expectMasters()
 }
 
 func TestADestroyedVolumeTakesNoOtherWithItsIDAlong(t *testing.T) {
 	c := newClash(t, destroyTrial)
 	for name, backup := range c.backup {
 		t.Log(name)
-		c.restore(backup, c.d)
+		c.refuse(c.beginRestore(backup, c.d), "masters (on s1,s2) and to a volume that was destroyed")
+		c.restore(backup, c.d, "s3", "s4")
 		c.expectMasters()
 	}
-}
-
-func TestWhatIsLeftOfADestroyedVolumeIsNoCopyOfAnotherWithItsID(t *testing.T) {
-	c := newClash(t, destroyTrial)
-	c.d.write("s3", cluster.UnitOf(c.id, 0), cluster.Head{Epoch: c.Epoch(), Seq: 1})
-	c.refuse(c.beginRestore(c.backup["an older backup"], c.d), "a destroyed volume (in s3)")
 }
 
 func TestAVolumeWhoseIDOnceClashedStaysDestroyed(t *testing.T) {
 	for _, backup := range []string{"an older backup", "a backup with masters"} {
 		t.Run(backup, func(t *testing.T) {
 			c := newClash(t, destroyTrial)
-			c.restore(c.backup["an older backup"], c.d)
+			c.restore(c.backup["an older backup"], c.d, "s3", "s4")
 			c.must(Command{DeleteVolume: "masters"})
 			c.restore(c.backup[backup], c.disks())
 			if v := c.VolumeNamed("masters"); v != nil || !c.Destroyed(c.id) {
@@ -122,7 +111,5 @@ func TestAVolumeIsSparedThoughItsNeighboursWereDestroyed(t *testing.T) {
 			d[server] = in
 		}
 	}
-	if f.restore(backup, d); f.VolumeNamed("b") == nil {
-		t.Error("the volume is destroyed")
-	}
+	f.refuse(f.beginRestore(backup, d), "gave one ID to b ")
 }

@@ -153,7 +153,8 @@ func (b *Planner) waits() []Wait {
 			switch newest := u.NewestAside(); {
 			case !u.Lost:
 			case u.Side != nil:
-				b.addForSide(groups, u, out)
+				groups.add(u, Wait{Server: u.Primary}, "An earlier release merged two restores that went on without each other's servers, so no copy is advised: "+
+					"for all of a volume, run `causeway node accept-loss` on the servers of the side that you want.")
 			case newest != 0 && !out(newest) && !b.state.Node(newest).DiskLost:
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: u.Secondary},
 					"No copy is known to have every write, but the one that is set aside on %s was written after the others: accept it.", name(newest))
@@ -177,25 +178,6 @@ func (b *Planner) waits() []Wait {
 		waits = append(waits, w)
 	}
 	return waits
-}
-
-// addForSide adds a unit that waits after opposite restores. It offers only the side that is offered for the rest of the volume.
-func (b *Planner) addForSide(g waitGroups, u *placement.Unit, out func(cluster.NodeID) bool) {
-	const parted = "Two restores went on without each other's servers, and one side's copies are offered for each volume"
-	chosen, others := b.state.SideCopies(u)
-	w, name := Wait{Server: u.Primary}, b.state.Name
-	switch at := slices.IndexFunc(chosen, func(id cluster.NodeID) bool { return !out(id) }); {
-	case at >= 0:
-		w.Offer = chosen[at]
-		g.add(u, w, "%s: accept %s's. The other side's writes are kept.", parted, name(w.Offer))
-	case len(chosen) > 0:
-		w.For = chosen[0]
-		g.add(u, w, "%s: bring back %s, which has them.", parted, name(w.For))
-	case len(others) > 0:
-		g.add(u, w, "%s. No copy of these units is known to be of that side, so to accept %s's can mix the two: see docs/managers.md#opposite-restores.", parted, name(others[0]))
-	default:
-		g.add(u, w, "%s. No working disk has these units: bring one back, or accept the loss on %s, where they give I/O errors.", parted, name(u.Primary))
-	}
 }
 
 // Stuck returns the units that cannot be served until an operator accepts this server's copy. Pass them to State.Risks.

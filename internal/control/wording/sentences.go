@@ -75,6 +75,8 @@ var sentences = map[fact.Kind]string{
 	fact.DeletedButStored:      "Volume {{.Name}} was deleted after the backup, but some of its data is left. It serves nothing: delete it again.{{if .Other}} It was called {{.Other}}, which is now another volume's name.{{end}}",
 	fact.EmptiedButStored:      "A volume called {{.Name}} was destroyed after the backup, but some of its data is left. It is in the trash, and serves nothing.",
 	fact.ClientsUnknown:        "Which plain NBD clients are outdated is not known, so only each volume's last writer, and `causeway attach`, may write: `causeway volume show` says how to let others.",
+	fact.ListsDiffer:           "An earlier restore missed a change to the access lists of volume {{.Name}}, which has been changed or used since. It is closed: set its lists with `causeway volume access`.",
+	fact.BackupOfRival:         "The backup, or the log that was put back, is of another history than the disks. The volumes are as the disks have them.",
 	fact.ListsMerged:           "The access lists of volume {{.Name}} were changed both before and after an earlier restore, which missed the first change. Only what both allowed is kept: check `causeway volume show {{.Name}}`.",
 	fact.RevokedAgain:          "Two histories of the log each revoked {{some .Names}}, so every credential issued so far under such a name is revoked: renew those that you still need.",
 	fact.DestroyedOnOneSide:    "Two restores each gave up the other's servers, and only one side destroyed volume {{.Name}}. It serves nothing: accept a copy as `causeway status` says, or delete it again.",

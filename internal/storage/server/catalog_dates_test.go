@@ -13,11 +13,11 @@ func TestACatalogKeepsWhatTellsTwoHistoriesApart(t *testing.T) {
 	folder, s := disk.NewMem(1), &Server{}
 	s.catalog, _ = openCatalog(t.Context(), folder)
 	spans := cluster.SeriesSpans{{Series: 3, First: 7, Last: 7}}
-	setting, undrain := cluster.Choice{Setting: "deadline", Value: "9s", At: 2}, cluster.Choice{Node: "s1", At: 7}
+	gaps := []cluster.Gap{{After: 2, Before: 5}}
 	for _, d := range []*cluster.Delta{
-		{Epoch: 5, Full: true, Choices: []cluster.Choice{{Node: "s1", Draining: true, At: 3}, setting}},
+		{Epoch: 5, Full: true, Gaps: gaps},
 		{Epoch: 6, DeletedVolumes: []cluster.VolumeID{7}, DestroyedIn: spans},
-		{Epoch: 7, Choices: []cluster.Choice{undrain}},
+		{Epoch: 7},
 	} {
 		s.catalog.note(&member.View{Epoch: d.Epoch}, d)
 	}
@@ -25,7 +25,7 @@ func TestACatalogKeepsWhatTellsTwoHistoriesApart(t *testing.T) {
 		t.Fatal(err)
 	}
 	next, _ := openCatalog(t.Context(), folder)
-	if c := next.found; !slices.Equal(c.DestroyedIn, spans) || !slices.Equal(c.Choices, []cluster.Choice{undrain, setting}) {
-		t.Errorf("the catalog has %v and %v", c.DestroyedIn, c.Choices)
+	if c := next.found; !slices.Equal(c.DestroyedIn, spans) || !slices.Equal(c.Gaps, gaps) {
+		t.Errorf("the catalog has %v and %v", c.DestroyedIn, c.Gaps)
 	}
 }
