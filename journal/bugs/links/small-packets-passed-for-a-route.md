@@ -31,3 +31,5 @@ Then no call was made, and only a chain of direct links between servers and gate
 
 **The call now goes to the other side.** It used to test the way to the leader. So an idle unit counted as served if the leader was behind the wrong MTU with its servers, and no gateway missed half of the servers.
 A node now calls one of those that it is cut from, and stays with it while the calls fail (`TestStatusNoticesSmallPacketsThatTheManagersShare`).
+The fear was that it would block the links to the relays that it tries. In one run each on a lab of 6 servers, for 30 s under that fault, every node went on reporting, and `status` noticed after about 12 s.
+Once the cut was 2 s old, the longest write to another unit took 46 ms with either call, and 41 ms with either behind a plain cut of one server. The cores were busy, and a large fleet was not tried.
