@@ -178,6 +178,6 @@ func (a *app) managersFinishRestore() *cobra.Command {
 			}
 			return a.emit(e, func() { a.printExplanation(e) })
 		})
-	cmd.Flags().StringSliceVar(&gone, "gone", nil, "`servers` that will not come back")
+	cmd.Flags().StringSliceVar(&gone, "gone", nil, "`servers` that will not come back, or are of a history that you give up")
 	return yesFlag(cmd, &yes)
 }
