@@ -131,7 +131,7 @@ func (p *pipe) take(b []byte, now time.Time) (n int, err error) {
 		if s.data = s.data[k:]; len(s.data) == 0 {
 			s.mem.Release()
 			*s = segment{}
-			p.segments = p.segments[1:]
+			p.dropFirst()
 		}
 	}
 	if n > 0 {
@@ -139,6 +139,15 @@ func (p *pipe) take(b []byte, now time.Time) (n int, err error) {
 		p.writable.Broadcast()
 	}
 	return n, err
+}
+
+// dropFirst keeps the room of an only segment, which most are, for the next.
+func (p *pipe) dropFirst() {
+	if len(p.segments) == 1 {
+		p.segments = p.segments[:0]
+	} else {
+		p.segments = p.segments[1:]
+	}
 }
 
 // conn is one end of a connection.
@@ -384,10 +393,21 @@ func (c *conn) SetDeadline(t time.Time) error {
 	return c.change(func() { c.readDeadline, c.writeDeadline = t, t })
 }
 
-func (c *conn) SetReadDeadline(t time.Time) error  { return c.change(func() { c.readDeadline = t }) }
-func (c *conn) SetWriteDeadline(t time.Time) error { return c.change(func() { c.writeDeadline = t }) }
-func (c *conn) LocalAddr() net.Addr                { return c.local }
-func (c *conn) RemoteAddr() net.Addr               { return c.remote }
+func (c *conn) SetReadDeadline(t time.Time) error { return c.change(func() { c.readDeadline = t }) }
+func (c *conn) LocalAddr() net.Addr               { return c.local }
+func (c *conn) RemoteAddr() net.Addr              { return c.remote }
+
+// SetWriteDeadline wakes no reader: links call it twice for each write.
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	c.host.net.mu.Lock()
+	defer c.host.net.mu.Unlock()
+	if c.closed {
+		return net.ErrClosed
+	}
+	c.writeDeadline = t
+	c.out.writable.Broadcast()
+	return nil
+}
 
 // change runs f on an open connection and wakes its reads and writes.
 func (c *conn) change(f func()) error {
