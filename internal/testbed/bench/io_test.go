@@ -13,6 +13,9 @@ import (
 )
 
 func build(t *testing.T) string {
+	if testing.Short() {
+		t.Skip("-short leaves out the tests on labs")
+	}
 	binary := filepath.Join(t.TempDir(), "causeway")
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "causeway/cmd/causeway").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, out)

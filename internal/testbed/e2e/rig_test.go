@@ -62,6 +62,9 @@ func TestMain(m *testing.M) {
 
 // build makes the binary if no test has yet, and lets the test run beside others.
 func build(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out the tests on labs")
+	}
 	if err := built(); err != nil {
 		t.Fatal(err)
 	}

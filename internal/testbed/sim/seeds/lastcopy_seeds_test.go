@@ -28,6 +28,9 @@ import (
 // This operator does everything else, however unwise. Each block is written once, and a disk that is
 // taken out goes on a shelf. So after every step, each acknowledged block must still be on some disk.
 func TestNoLastCopyIsDeleted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out the random schedules")
+	}
 	t.Parallel()
 	const steps = 40
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.Seeds/3; seed++ {

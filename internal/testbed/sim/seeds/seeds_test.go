@@ -29,6 +29,9 @@ func TestADetourThatWasCutPutsOffNoError(t *testing.T) {
 }
 
 func runSeeds(t *testing.T, first, count uint64, lossy bool) {
+	if testing.Short() {
+		t.Skip("-short leaves out the random schedules")
+	}
 	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -1,0 +1,71 @@
+# Faster tests, with none left out
+
+CI took 26 minutes on 32 cores, and the README's test command did not pass on two.
+The aim was 12 minutes and 20, with no test's limits, timing, workload or seed changed.
+
+The machine was busy with other work throughout, at a load of 50 to 170. Wall times are therefore upper bounds,
+and the same work's processor time varied by up to a third. Variants were only compared side by side.
+
+## Where the time went
+
+Each stage ran after the last, and none could use the machine.
+
+| stage | processor time | what bounded it |
+| --- | --- | --- |
+| `guest` | 34 min | Three tests in series. The longest played ten steps in series, on one emulated processor. |
+| `sim` | 27 min | One package, in which 181 top-level tests were not parallel. On 16 threads it took 7 min 43 s, and used 3.4 cores. |
+| `outside` | not measured | Waiting: its 169 scenarios last 57 minutes in all. |
+| `e2e` | 4.5 min | Waiting: its tests last 16 minutes in all. |
+| the other packages | 8.5 min | `policy`, `store`, `model`, `bench` and `link` take about a minute each. |
+| the scripts | little | Two wait out a deadline of two minutes. |
+
+## The simulation
+
+Its tests are now in nine packages, and every one is parallel. A program did the split from the type checker's
+view of who uses what: a declaration that two areas need moved to `sim`, and was exported. The list of tests is the same before and after.
+With two threads a package, all nine took 3 min 56 s side by side, and 20 minutes of processor time.
+
+A bubble of `synctest` is nearly serial, so more threads only add wake-ups and contention. Six seeds took 42 s of
+processor time on one thread or two, and 50 s on twelve.
+
+We hoped for a hot spot, and the profile is flat. Half of it is Go's scheduler, timers, stacks and collector. Each row adds to the one above.
+
+| change | its share of the profile | six seeds, three runs | kept |
+| --- | --- | --- | --- |
+| Set a pipe's timer from a shallower stack. Each write comes from a new goroutine, which outgrew its first stack in the timer heap. | 6.5% | 38.5, 37.6, 41.0 s | yes |
+| A write deadline wakes no reader | 2%, and the wake-ups | 35.6, 39.8, 39.7 s | yes |
+| Reuse the room of a pipe's only segment | 2% | 37.1, 39.3, 38.4 s | yes |
+| `GOGC=200` | | 35.6, 35.3, 36.7 s | no |
+
+The first three are each within the noise, though each left the profile. Together they gain about 6%: 44.8, 37.8 and 32.4 s,
+beside 49.0, 39.0 and 34.5 s. `GOGC=400` gained 5% and more than doubled the memory, of which `overload` already takes 8 GB.
+A ballast of 256 MiB gained 2%, which is not worth a trick. Not shrinking stacks gained nothing.
+
+Links could write inline on the simulated network, as they do on TCP, and save a goroutine for each write.
+That was not tried: it changes the interleavings that the tests explore.
+
+A simulation gives its process the lowest priority. `go test ./...` runs it beside `e2e`, whose tests real clocks judge.
+
+## The guests
+
+The day is three stories, in each of three ways to connect, and the other two tests run beside them.
+Every story ends with the poweroff and another workstation's `fsck` and read-back, which used to come once.
+What is lost is one step's effect on a step of another story. The processor time grew from 34 to 48 minutes, for six more set-ups.
+On 12 busy cores the suite took 8 min 14 s, where it had taken about 20 minutes.
+
+The image is cached by its recipe's hash, and takes 84 s to build. An uncompressed kernel would save about 10 s a boot,
+and was left out. Running part of the day only at night would have been quicker still, but then a change could break it unseen.
+
+## The stages
+
+With 24 cores or more, `outside` has three eighths of them to itself. It held all 169 scenarios with ten labs on 12 busy cores,
+in 352 s, and CI runs nine. The guests have another three eighths. The README's command has those and the last quarter,
+since the guests use two cores until their disk is built. The scripts follow it, on that quarter. Vet and lint run at the lowest priority.
+With fewer cores the stages run in series.
+
+## Chance failures
+
+`nbd`'s `TestALongTrimIsChargedForEachStretch` failed once in 48 runs of its package on busy cores, and never in 1,500 runs alone.
+It looked like a leak of memory, and was the test's fault. A long trim is answered with its last piece, while the goroutine of another piece
+may have yet to give back its charge. The check now waits until those goroutines have ended, which lets no virtual time pass.
+With a delay planted at that point, the old check failed 20 times of 20 and the new one passed 20.
