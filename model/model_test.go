@@ -29,8 +29,9 @@ func TestRangesModel(t *testing.T) {
 // return, a handover and a restarted attach can each be reached.
 func TestOwnerModel(t *testing.T) {
 	search(t, "owner.pml", "CONNS=3", []string{"WHOLE", "SHARED"}, []string{
-		"NO_HORIZON", "NO_SINCE", "NO_ROSTER", "FREE_ON_LOSS", "FREE_BY_IDENTITY", "ALWAYS_DRAINED", "NO_BAR", "NO_RELEASE_FENCE", "NO_READ_FENCE", "NO_COMMIT",
-		"SHARED,NO_READ_FENCE", "SHARED,NO_SPARING", "SEE_RETURN", "SEE_HANDOVER", "SEE_RESTART", "SEE_LOOKER",
+		"NO_HORIZON", "NO_SINCE", "NO_ROSTER", "GOODBYE_CLEARS", "FREED_FOR_EVER", "FREE_ON_LOSS", "FREE_BY_IDENTITY",
+		"ALWAYS_DRAINED", "NO_BAR", "NO_RELEASE_FENCE", "NO_READ_FENCE", "NO_COMMIT",
+		"SHARED,NO_READ_FENCE", "SHARED,NO_SPARING", "SEE_RETURN", "SEE_HANDOVER", "SEE_RESTART", "SEE_NEXT_TURN", "SEE_LOOKER",
 	})
 }
 

@@ -1,5 +1,5 @@
 /*
- * One volume's owner and fence: the log, connections of two identities, and one
+ * One volume's owner and fence: the log, connections of three tags, and one
  * unit on two servers. It follows placement/{owner,roster}.go, replica/fence.go and
  * writers.Table. Define SHARED for a shared volume.
  *
@@ -15,8 +15,8 @@
  * - Nobody becomes the owner if another has owned the volume, or an operator has
  *   released it, since it connected. That holds across restarts of an attach,
  *   and for a connection that carries on after a fence.
- * - A plain client that reconnects with its cache does not become the owner if
- *   another identity has been, unless two clients have its identity.
+ * - A tag names one cache. None of its connections becomes the owner if another
+ *   tag has been since its first, however its earlier connections ended.
  * - Another identity becomes the owner only after the owning connection's
  *   orderly disconnect, or a release. A barred one never does.
  * - A fenced writer's write never lands once the unit has answered a writer
@@ -26,9 +26,9 @@
  * - The unit refuses no writer that the log has not fenced.
  *
  * Define one of these to take a defence out; each must then find an error:
- * NO_HORIZON, NO_SINCE, NO_ROSTER, FREE_ON_LOSS, FREE_BY_IDENTITY, ALWAYS_DRAINED, NO_BAR,
+ * NO_HORIZON, NO_SINCE, NO_ROSTER, GOODBYE_CLEARS, FREED_FOR_EVER, FREE_ON_LOSS, FREE_BY_IDENTITY, ALWAYS_DRAINED, NO_BAR,
  * NO_RELEASE_FENCE, NO_READ_FENCE, NO_COMMIT, and with SHARED, NO_SPARING.
- * SEE_RETURN, SEE_HANDOVER, SEE_RESTART and SEE_LOOKER "find" a good outcome, to show that it can happen.
+ * SEE_RETURN, SEE_HANDOVER, SEE_RESTART, SEE_NEXT_TURN and SEE_LOOKER "find" a good outcome, to show that it can happen.
  */
 #ifndef CONNS
 #define CONNS 3
@@ -46,7 +46,8 @@
 /* The log. Sets are of connections, or of identities. */
 byte issued, horizon, spared, required;
 byte owner = NONE, listed, barred;
-byte roster, marked;
+byte roster, marked;        /* of identities */
+byte freed = NONE, freedHorizon;
 bit released;
 
 /* The connections, as their gateways know them. They begin in order. */
@@ -70,8 +71,7 @@ byte shutOut;               /* the same, of all that the unit has answered */
 byte outdated, answered, overwritten;
 byte mounted = NONE;        /* the last owner, until it disconnects in order */
 byte banned;
-byte stale;                 /* another identity has been the owner since its cache began */
-byte seen, twins;           /* identities with a client, and with two */
+byte cached, stale;         /* identities with a cache, and those where another has since been the owner */
 
 /* Scratch, which is zero between steps. */
 byte i;
@@ -103,10 +103,16 @@ inline endWriters(set, mayLand) {
 #define BARRED(c) IN(barred, identity[c])
 #endif
 
+#ifdef FREED_FOR_EVER
+#define LAST_FREED_BY(c) (owner == NONE && freed == token[c])
+#else
+#define LAST_FREED_BY(c) (owner == NONE && freed == token[c] && freedHorizon == horizon)
+#endif
+
 #ifdef NO_SINCE
 #define SINCE_OUTDATED(c, p) 0
 #else
-#define SINCE_OUTDATED(c, p) (!shared && !OWNED_BY(c) && (generation[p] <= horizon || !ADMITS(c)))
+#define SINCE_OUTDATED(c, p) (!shared && !OWNED_BY(c) && !LAST_FREED_BY(c) && (generation[p] <= horizon || !ADMITS(c)))
 #endif
 
 /* The next connection registers, and fences some writers of its identity. One that is refused gets a read-only export. */
@@ -118,30 +124,22 @@ inline register(c, dead) {
 		WHEN(shared && horizon == 0, raiseFence(0));
 		issued++; generation[c] = issued; fence[c] = required; fencedBefore[c] = fenced;
 		WHEN(shared || OWNED_BY(c), listed = listed | BIT(c));
-		roster = roster | (!shared) << c;
+		roster = roster | (!shared) << identity[c]; cached = cached | (!shared) << identity[c];
 		WHEN(shared, assert(!IN(banned, identity[c])); owning = owning | BIT(c));
 		open = open | BIT(c)
 	fi
 }
 
-inline connect(who, dead) {
-	identity[begun] = who; token[begun] = begun;
-	WHEN(!shared, twins = twins | seen & BIT(who); seen = seen | BIT(who));
-	WHEN(!BARRED(begun), register(begun, dead));
-	begun++
-}
-
 #ifdef NO_ROSTER
-#define INTERRUPTED(p) 0
+#define INTERRUPTED(who) 0
 #else
-#define INTERRUPTED(p) IN(marked, p)
+#define INTERRUPTED(who) IN(marked, who)
 #endif
 
-/* A plain client gives connection p up, which so shows no life, and makes another. */
-inline reconnect(p) {
-	identity[begun] = identity[p]; token[begun] = begun;
-	stale = stale | IN(stale, p) << begun;
-	WHEN(!BARRED(begun) && !INTERRUPTED(p), register(begun, BIT(p)));
+/* A plain client connects, for the first time or again with its cache. */
+inline connect(who, dead) {
+	identity[begun] = who; token[begun] = begun;
+	WHEN(!BARRED(begun) && !INTERRUPTED(who), register(begun, dead));
 	begun++
 }
 
@@ -156,8 +154,6 @@ inline resume(p) {
 }
 #define LATEST(p) (p == begun - 1 || (token[begun - 1] != token[p] && (p == begun - 2 || token[begun - 2] != token[p])))
 
-#define NEWEST(p) (p == begun - 1 || (identity[begun - 1] != identity[p] && (p == begun - 2 || identity[begun - 2] != identity[p])))
-
 #ifdef NO_HORIZON
 #define ABOVE_FENCE(c) 1
 #else
@@ -167,7 +163,10 @@ inline resume(p) {
 
 inline own(c) {
 	assert(!IN(outdated, c));
-	assert(!IN(stale, c) || IN(twins, identity[c]));
+	assert(!IN(stale, identity[c]));
+#ifdef SEE_NEXT_TURN
+	assert(freed != token[c]);
+#endif
 #ifdef SEE_LOOKER
 	assert(c != 2 || mounted != 0 || identity[1] != identity[0] || !generation[1] || IN(fenced, 1));
 #endif
@@ -180,11 +179,7 @@ inline own(c) {
 	assert(mounted == NONE || mounted == c || token[mounted] != token[c]);
 #endif
 	EACH(WHEN(generation[i] && token[i] != token[c], outdated = outdated | BIT(i)));
-	EACH(if
-	:: generation[i] && identity[i] != identity[c] -> stale = stale | BIT(i); marked = marked | roster & BIT(i)
-	:: generation[i] && identity[i] == identity[c] && token[i] != token[c] && !IN(marked, i) -> roster = roster & ~BIT(i)
-	:: else
-	fi);
+	stale = stale | cached & ~BIT(identity[c]); marked = marked | roster & ~BIT(identity[c]);
 	listed = BIT(c); owner = c; owning = owning | BIT(c); mounted = c
 }
 
@@ -206,7 +201,10 @@ inline leave(c, orderly, drained) {
 #ifdef FREE_BY_IDENTITY
 	WHEN(orderly, owner = NONE);
 #else
-	WHEN(FREES(c, orderly), owner = NONE);
+	WHEN(FREES(c, orderly), owner = NONE; freed = token[c]; freedHorizon = horizon);
+#endif
+#ifdef GOODBYE_CLEARS
+	WHEN(orderly, roster = roster & ~BIT(identity[c]));
 #endif
 	WHEN(drained, open = open & ~BIT(c); owning = owning & ~BIT(c); fence[c] = 0; fencedBefore[c] = 0)
 }
@@ -293,13 +291,13 @@ inline land(c) {
 	:: d_step { IN(listed, c) && inFlight != c -> leave(c, 1, 1) } \
 	/* its identity comes back, and takes it for dead */ \
 	:: d_step { begun < CONNS && IN(listed, c) -> connect(identity[c], BIT(c)) } \
-	:: d_step { begun < CONNS && !shared && generation[c] && LATEST(c) -> resume(c) } \
-	:: d_step { begun < CONNS && !shared && generation[c] && NEWEST(c) -> reconnect(c) }
+	:: d_step { begun < CONNS && !shared && generation[c] && LATEST(c) -> resume(c) }
 
 init {
 end:	do
 	:: d_step { begun < CONNS -> connect(0, 0) }
 	:: d_step { begun < CONNS && begun > 0 -> connect(1, 0) }
+	:: d_step { begun < CONNS && begun > 1 -> connect(2, 0) }
 	CONNECTION(0) CONNECTION(1) CONNECTION(2)
 #if CONNS > 3
 	CONNECTION(3)

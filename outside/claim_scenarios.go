@@ -119,9 +119,11 @@ func claimOfASharedVolume(t *trial) {
 	t.up(3, 2)
 	v := t.create("v", 1, mib, "--shared")
 	source, target, other := v.connect(claimant, "g1"), v.connect(claimant, "g2"), v.connect(bob, "g2")
-	for _, c := range []*client{source, other, source, target, other} {
+	for _, c := range []*client{source, other, source} {
 		c.works("on a shared volume that had been claimed")
 	}
+	v.takeOver(target, claimant, "g2", "as a migration's target")
+	other.works("after a migration")
 	source.shutOut("after a later connection with its tag had written")
 	v.audit("g1")
 }

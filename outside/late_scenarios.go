@@ -41,15 +41,18 @@ func lateWrites(t *trial, flags ...string) {
 	for _, gateway := range t.named("gateway") {
 		v := t.create("held-"+gateway, 1, mib, flags...)
 		held := v.own(alice, "g1").holdWrite()
-		v.connect(alice, gateway).works("after it gave a connection up")
+		v.takeOver(v.connect(alice, gateway), alice, gateway, "after it gave a connection up")
 		held.arrive()
 	}
 
 	v := t.create("both", 1, mib, flags...) // it reconnects to both gateways before it writes
 	held := v.own(alice, "g1").holdWrite()
 	there, here := v.connect(alice, "g2"), v.connect(alice, "g1")
-	there.works("after it gave a connection up")
-	there.Drop()
+	if v.record.Shared { // its next connection opens beside the other
+		there.shutOut("at once, beside an earlier connection")
+		there = v.connect(alice, "g2")
+	}
+	v.takeOver(there, alice, "g2", "after it gave a connection up").Drop()
 	_ = here.write(8, 1)
 	held.arrive()
 
@@ -60,7 +63,7 @@ func lateWrites(t *trial, flags ...string) {
 	held.send()
 	old.Drop()
 	held.end(false)
-	v.connect(alice, "g2").works("after its gateway was paused")
+	v.takeOver(v.connect(alice, "g2"), alice, "g2", "after its gateway was paused")
 	held.send = func() { t.inflict("resume", "g1") }
 	held.arrive()
 }
@@ -71,10 +74,14 @@ func lateWriteOnOneOfTwo(t *trial, bothBusy bool) {
 	v := t.create("v", 1, mib, "--shared")
 	one, two := v.own(alice, "g1"), v.connect(alice, "g1")
 	if bothBusy {
-		two.put(0)
+		two = v.takeOver(two, alice, "g1", "on its second connection")
 	}
 	held := one.holdWrite()
-	two.works("on its other connection")
+	if bothBusy {
+		two.works("on its other connection")
+	} else {
+		v.takeOver(two, alice, "g1", "on its other connection")
+	}
 	held.arrive()
 }
 
@@ -84,7 +91,11 @@ func lateWriteInAProxy(t *trial, flags ...string) {
 	v := t.create("v", 1, mib, flags...)
 	held := v.own(alice, "g1").post(0, 1)
 	held.end(false)
-	t.note("the write after the return: %v", v.connect(alice, "g1").write(0, 1))
+	if back := v.connect(alice, "g1"); v.record.Shared {
+		v.takeOver(back, alice, "g1", "after its return")
+	} else {
+		t.note("the write after the return: %v", back.write(0, 1))
+	}
 	held.arrive()
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -55,8 +56,9 @@ func ownerAndRivals(t *trial) {
 func firstWritesRace(t *trial) {
 	t.up(3, 2)
 	v := t.create("v", 4, mib)
-	for range 30 {
-		racers := []*client{v.connect(alice, "g1"), v.connect(alice, "g1"), v.connect(alice, "g2"), v.connect(bob, "g2")}
+	for round := range 30 {
+		one, other := fmt.Sprint(alice, "/a", round), fmt.Sprint(bob, "/b", round)
+		racers := []*client{v.connect(one, "g1"), v.connect(one, "g1"), v.connect(one, "g2"), v.connect(other, "g2")}
 		var racing sync.WaitGroup
 		results := make([]error, len(racers))
 		for i, c := range racers {

@@ -124,7 +124,7 @@ func (v *volume) readmit(identity string) {
 			}
 		}
 	})
-	v.t.do("volume", "readmit", v.name, identity)
+	v.t.do("volume", "readmit", v.name, identity, "--yes")
 }
 
 func (v *volume) newWriter(identity, route string) *history.Writer {
@@ -166,6 +166,18 @@ func (t *trial) insist(dial func() (*client, error)) (c *client) {
 	t.within(recovery, func() bool { c, err = dial(); return err == nil })
 	t.must(err)
 	t.note("%s connected; read-only: %v", c.writer.Name, c.ReadOnly)
+	return c
+}
+
+// takeOver makes the first write of a connection that opened beside an earlier one of its identity. A shared volume
+// must hang up on that, and take it on a new connection. It returns the one that wrote.
+func (v *volume) takeOver(c *client, identity, gateway, when string) *client {
+	if v.record.Shared {
+		c.shutOut("at once, beside an earlier connection, " + when)
+		c.Drop()
+		c = v.connect(identity, gateway)
+	}
+	c.works(when)
 	return c
 }
 

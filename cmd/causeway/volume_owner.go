@@ -179,18 +179,27 @@ func checkFence(ctx context.Context, c *admin.Client, volume string) error {
 }
 
 func (a *app) volumeReadmit() *cobra.Command {
-	return a.operate("readmit NAME IDENTITY", "Let an identity that `volume show` lists as barred or outdated write to a volume again", cobra.ExactArgs(2),
+	var yes bool
+	cmd := a.operate("readmit NAME IDENTITY", "Let an identity that is barred or outdated write to a volume again", cobra.ExactArgs(2),
 		func(ctx context.Context, c *admin.Client, args []string) error {
-			v, err := c.Readmit(ctx, args[0], args[1])
+			volume, identity := args[0], args[1]
+			if _, err := c.Volume(ctx, volume); err != nil {
+				return err
+			}
+			risk := fmt.Sprintf("if %s still has %s mounted, or is resumed from a saved state, it will write from its old cache and destroy the file system", identity, volume)
+			if err := a.confirm(ctx, yes, risk); err != nil {
+				return err
+			}
+			v, err := c.Readmit(ctx, volume, identity)
 			if err != nil {
 				return err
 			}
-			a.notef("Warning: unmount %s on %s first, if it is still mounted there: an earlier mount would write from its outdated cache and destroy the file system.\n", v.Name, args[1])
 			return a.emit(v, func() {
-				a.printf("%s may write to %s again, from its next connection.\n", args[1], v.Name)
+				a.printf("%s may write to %s again, from its next connection.\n", identity, v.Name)
 				a.printBarred(v)
 			})
 		})
+	return yesFlag(cmd, &yes)
 }
 
 // writersOf returns the identities that a release would take a volume from.
@@ -242,7 +251,7 @@ func (a *app) printOwnership(v admin.Volume) {
 	if len(away) > 0 && v.Shared {
 		a.printf("Lost a writable connection or left as a guest, and may write until the volume is released: %s.\n", some(away))
 	} else if len(away) > 0 {
-		a.printf("Lost a writable connection or left as a guest, and may write until another client does: %s.\n", some(away))
+		a.printf("Not connected, and may return and write until another client does: %s.\n", some(away))
 	}
 	a.printBarred(v)
 }
@@ -265,7 +274,8 @@ func (a *app) printBarred(v admin.Volume) {
 			"Once all have, `causeway volume release %[2]s --no-bar` ends this.\n", vouchedFor(v), v.Name)
 	}
 	if len(v.Outdated) > 0 {
-		a.printf("Outdated, since another wrote after they opened the volume, or they had an earlier one of its name: %s. They can only read. Once one has unmounted the volume, run `causeway volume readmit %s IDENTITY`.\n",
+		a.printf("Outdated, since another wrote after they opened the volume, or they had an earlier one of its name: %s. They can only read. "+
+			"Once one has unmounted the volume, give it a new tag, or run `causeway volume readmit %s IDENTITY`.\n",
 			some(v.Outdated), v.Name)
 	}
 	if slices.ContainsFunc(slices.Concat(v.Barred, v.Outdated), cluster.IsAddress) {

@@ -51,6 +51,8 @@ type Clients struct {
 	Vouched    []string `cbor:",omitempty"`
 	// Released is the last generation from which an attach's socket may then not go on either.
 	Released Generation `cbor:",omitempty"`
+	// Hashed dates the last outdated tag that the log kept only as a hash. Listed lacks those.
+	Hashed Generation `cbor:",omitempty"`
 }
 
 // Remembered is a client that may return with its cache, as the log lists it.

@@ -123,7 +123,7 @@ func (g *Gateway) askForAttach(ctx context.Context, from cluster.Caller, v *clus
 		q.Register.Name = v.Name
 		vouch(&q.Register.Writer)
 		a.Registered, err = g.register(ctx, *q.Register)
-		a.Registered.Earlier, a.Registered.Elsewhere = nil, nil // they are settled
+		a.Registered.Earlier = nil // they are settled
 	case q.Own != nil:
 		vouch(&q.Own.Writer)
 		a.Owning, err = g.member.Own(ctx, *q.Own)

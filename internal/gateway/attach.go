@@ -191,17 +191,13 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if name.volume != "" && name.volume != a.cfg.Volume {
 		return nil, frontend.ErrUnknownExport
 	}
-	if name.start != "" { // a guest that is saved and resumed is a new process, so only the log can know it again
+	if name.own { // a guest that is saved and resumed is a new process, so only the log can know it again
 		client.Process, client.Local = "", false
 	}
 	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
 	found, err := a.lookUp(ctx)
 	var w *writer
-	writable := err == nil && !found.ReadOnly
-	if writable && found.Volume.Shared && name.own && client.Process != "" {
-		writable, err = a.listGuest(ctx, found.Volume, client.Session)
-	}
-	if writable {
+	if err == nil && !found.ReadOnly {
 		a.checkSharers(ctx)
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}

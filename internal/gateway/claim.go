@@ -156,7 +156,7 @@ func (w *writer) own(wanted context.Context) error {
 	ctx, cancel := w.untilDeadline(wanted)
 	defer cancel()
 	w.mu.Lock()
-	fenced, replaces := w.fenced, w.replaces
+	fenced, replaces, beside := w.fenced, w.replaces, w.beside
 	w.listed, w.holds = true, true
 	w.mu.Unlock()
 	for contested, proven := replaces != 0, false; ; {
@@ -182,6 +182,10 @@ func (w *writer) own(wanted context.Context) error {
 		switch {
 		case err != nil:
 			return err
+		case owning.Refusal == 0 && beside:
+			// The client may have given this write up, and written the same blocks on a connection that has only now been
+			// fenced. So it is hung up on. If it still wants the write, it sends that again on a new connection.
+			return wire.Replaced
 		case owning.Refusal == 0:
 			w.replaced(owning.Fence)
 			return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -64,8 +63,9 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 	defer a.turn.Release(1)
 	p := &program{a: a, process: client.Process}
 	q := wire.Register{Volume: v.ID, Shared: v.Shared, Writer: cluster.Writer{Identity: a.cfg.Identity, Token: cluster.NewNonce(), Attach: true}}
+	q.Boot = nonceFor(a.cfg.Tokens.Boot)
 	if v.Shared && client.Local {
-		p.process, q.Boot = "", nonceFor(a.cfg.Tokens.Boot)
+		p.process = ""
 		list, err := a.tokens.of(v.ID)
 		if err != nil {
 			return nil, err
@@ -74,10 +74,8 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 			return a.readOnly(client, wire.Outdated)
 		}
 	} else if client.Process == "" {
-		q.Plain, q.Boot = true, nonceFor(a.cfg.Tokens.Boot)
+		q.Plain = true
 		name.describe(&q)
-	} else {
-		q.Guest = name.own // a saved guest returns as a new process, so the log must remember it
 	}
 	if q.Plain && name.tag != "" {
 		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.tag)
@@ -97,7 +95,7 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 			}
 			joined, refusal := other.join(client.Session)
 			if joined {
-				return other.joined(client, name)
+				return other.writer, nil
 			} else if refusal != 0 {
 				return a.readOnly(client, refusal)
 			}
@@ -114,39 +112,9 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 		} else if outdated {
 			return a.readOnly(client, wire.Outdated)
 		}
-	} else if !q.Writer.Untagged {
-		q.Open = a.stillOpen(q.Writer.Identity)
 	}
 	a.addProgram(v, client.Session, p, q)
 	return p.open(ctx, client.Session, name.own)
-}
-
-// stillOpen returns the generations of an identity's connections that have not ended.
-func (a *Attachment) stillOpen(identity string) (open []cluster.Generation) {
-	for _, p := range a.allPrograms() {
-		if w := p.identity(); w.Identity == identity && !happened(p.ended) {
-			open = append(open, w.Generation)
-		}
-	}
-	return open
-}
-
-// joined ends the handshake of a process's further connection, which may ask to own the volume.
-func (p *program) joined(client frontend.ClientInfo, name exportName) (*writer, error) {
-	if !name.own || p.volume.Shared {
-		return p.writer, nil
-	}
-	claimed := make(chan wire.Code, 1)
-	p.submit(waiter{began: time.Now(), timeout: openWait, givenUp: new(atomic.Bool), resume: func(code wire.Code, _ time.Time) { claimed <- code }})
-	code := <-claimed
-	if code == wire.OK {
-		return p.writer, nil
-	}
-	p.withdraw(client.Session)
-	if code == wire.Denied {
-		return p.a.readOnly(client, wire.Outdated)
-	}
-	return nil, unsettled(p.volume.Name)
 }
 
 // inTheWay returns a program that a new connection must join, if it is the same, or else yield to while that is the owner.
@@ -228,7 +196,7 @@ func (a *Attachment) forgetPrograms() {
 }
 
 // Register implements registry. A new generation is stored before it is used, and
-// stays until its program says goodbye: until then that may rely on what it has read.
+// stays until its process ends: until then that may rely on what it has read.
 func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	found, err := p.a.ask(ctx, wire.Attach{Register: &q})
 	p.noteRecorded(found, err)
@@ -314,8 +282,11 @@ func (a *Attachment) changeTokens(volume cluster.VolumeID, f func([]token) []tok
 	return a.tokens.change(volume, f)
 }
 
+// dropToken forgets a process that has no cache. One that has said goodbye may have, unless the volume is shared.
 func (p *program) dropToken() {
-	p.a.dropTokens(p.volume.ID, func(k token) bool { return k.Token == p.request.Writer.Token })
+	if p.volume.Shared || p.unopened {
+		p.a.dropTokens(p.volume.ID, func(k token) bool { return k.Token == p.request.Writer.Token })
+	}
 }
 
 func (a *Attachment) dropTokens(volume cluster.VolumeID, which func(token) bool) {

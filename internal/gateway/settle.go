@@ -29,18 +29,21 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 		return granted, err
 	}
 	granted, err = g.settleEarlier(ctx, q, granted)
-	if err == nil && len(granted.Elsewhere) > 0 {
-		g.reportOpen(ctx, q, granted.Elsewhere)
+	if err == nil && q.Since == 0 {
+		granted.Beside = g.mayStillWrite(ctx, q.Volume, granted.Beside)
 	}
 	return granted, err
 }
 
-// reportOpen tells the log which of an identity's connections at other gateways or attaches are still open there. The handshake
+// mayStillWrite returns those of an identity's earlier connections that are not known to have ended. The handshake
 // neither fails nor waits long for this: a client that has left a dead gateway comes this way too.
-func (g *Gateway) reportOpen(ctx context.Context, q wire.Register, elsewhere []cluster.Writer) {
-	signs := make([]wire.LifeSign, len(elsewhere))
+func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, earlier []cluster.Writer) (open []cluster.Writer) {
+	if len(earlier) >= wire.MaxBeside {
+		return earlier
+	}
+	signs := make([]wire.LifeSign, len(earlier))
 	var asking sync.WaitGroup
-	for i, w := range elsewhere {
+	for i, w := range earlier {
 		asking.Go(func() {
 			patience := pauseWait
 			if w.Attach { // it finds the question in the answer to its next heartbeat
@@ -48,19 +51,16 @@ func (g *Gateway) reportOpen(ctx context.Context, q wire.Register, elsewhere []c
 			}
 			brief, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
-			signs[i] = g.askLife(brief, wire.AskLife{Volume: q.Volume, Writer: w, Passive: true}, pauseWait)
+			signs[i] = g.askLife(brief, wire.AskLife{Volume: volume, Writer: w, Passive: true}, pauseWait)
 		})
 	}
 	asking.Wait()
-	q.Open = nil
-	for i, w := range elsewhere {
-		if signs[i].Life == wire.Alive {
-			q.Open = append(q.Open, w.Generation)
+	for i, w := range earlier {
+		if life := signs[i].Life; life != wire.Lost && life != wire.Left && life != wire.Unopened {
+			open = append(open, w)
 		}
 	}
-	if len(q.Open) > 0 {
-		_, _ = g.member.Register(ctx, q) // to the log this is a repeat, so the first answer stands
-	}
+	return open
 }
 
 // settleEarlier asks whether each earlier writer of the client's identity is still connected,
@@ -82,20 +82,12 @@ func (g *Gateway) settleEarlier(ctx context.Context, q wire.Register, last wire.
 		for i, w := range earlier {
 			settled[w.Generation] = true
 			if signs[i].Life == wire.Alive {
-				if last.Refusal != wire.Owned && q.Writer.MayHaveMovedFrom(w.Identity) {
-					q.Alive, again = append(q.Alive, w.Generation), true
-				}
 				continue
 			}
 			again = true
 			if w.MayReturnAs(q.Writer) {
 				q.Fence = append(q.Fence, w.Generation)
 				g.pipeline.log.Info("fencing a client's earlier connection", "client", w.Identity, "generation", w.Generation)
-			} else { // the log does not fence it, but may forget it if its client has left it for another
-				q.Silent = append(q.Silent, w.Generation)
-				if signs[i].Unheard || w.Attach && signs[i].Life == wire.Silent { // an attach that answers never says that
-					q.Unheard = append(q.Unheard, w.Generation)
-				}
 			}
 		}
 		if !again {
@@ -162,15 +154,13 @@ func (g *Gateway) askLife(ctx context.Context, q wire.AskLife, patience time.Dur
 	if asked == 0 && g.member.View().Node(q.Writer.Gateway) == nil {
 		return wire.LifeSign{Life: wire.Unsure} // this gateway has yet to hear of that one
 	}
-	unheard := true
 	for range asked {
 		sign := <-answers
 		if sign.Life != wire.Silent {
 			return sign
 		}
-		unheard = unheard && sign.Unheard
 	}
-	return wire.LifeSign{Life: wire.Silent, Unheard: unheard}
+	return wire.LifeSign{Life: wire.Silent}
 }
 
 func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLife, patience time.Duration) wire.LifeSign {
@@ -185,8 +175,7 @@ func (g *Gateway) askGateway(ctx context.Context, n *cluster.Node, q wire.AskLif
 		defer cancel()
 		awaitSilence(ctx, peer, patience)
 	}()
-	sign, err := link.Ask[wire.AskLife, wire.LifeSign](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients
-	sign.Unheard = err != nil
+	sign, _ := link.Ask[wire.AskLife, wire.LifeSign](ctx, peer, wire.KindLife, q) // one that is starting refuses, and has no clients
 	return sign
 }
 

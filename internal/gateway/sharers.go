@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 	"sync"
 
@@ -36,16 +35,6 @@ type sharing struct {
 	a     *Attachment
 	key   sharerKey
 	wrote bool
-}
-
-// listGuest has the log vet and remember a guest, since one that is saved returns as a new process. The writer that it is about
-// to share says nothing of it. So it also comes and goes as a guest of its own, under the identity that it has on any other volume.
-func (a *Attachment) listGuest(ctx context.Context, v cluster.Volume, s frontend.Session) (writable bool, _ error) {
-	guest, err := a.writerFor(ctx, v, exportName{own: true}, frontend.ClientInfo{Session: s})
-	if guest != nil {
-		guest.part(s, true)
-	}
-	return guest != nil, err
 }
 
 // share stores a process's token before it can read.

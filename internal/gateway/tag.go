@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,46 +16,54 @@ import (
 
 var tagPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
+var errMalformedExport = fmt.Errorf("%w: in VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own[/START], "+
+	"each part must be 1 to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", frontend.ErrUnknownExport)
+
 // mountedPatience is what VOLUME/TAG/wait asks for. One error aborts a file system, so its requests should wait out an outage.
 const mountedPatience = time.Hour
 
-// exportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait, VOLUME/TAG/own or VOLUME/TAG/own/START.
+// exportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own[/START].
 type exportName struct {
 	volume, tag string
 	// own makes the client the owner as it opens the volume, and not at its first write.
 	own bool
-	// start is new each time that a guest is started. Nothing else tells its return from a second guest with its tag.
+	// start is a second part of a guest's tag.
 	start string
+	// mount is new at each mount. It says that the tag's earlier mounts are over, and that this one ends with its goodbye.
+	mount string
 	// patience, if it is longer, replaces the deadline for the client's requests.
 	patience time.Duration
 }
 
-// splitExport refuses an empty tag or start: it comes from an unset variable, and would make one client of all that run the same script.
+// splitExport refuses an empty part: it comes from an unset variable, and would make one client of all that run the same script.
 func splitExport(export string) (exportName, error) {
-	parts := strings.SplitN(export, "/", 4)
-	name, valid := exportName{volume: parts[0]}, true
-	if len(parts) > 1 {
-		name.tag, valid = parts[1], tagPattern.MatchString(parts[1])
+	parts := strings.Split(export, "/")
+	malformed := slices.ContainsFunc(parts[1:], func(part string) bool { return !tagPattern.MatchString(part) })
+	if malformed || len(parts) > 4 {
+		return exportName{}, errMalformedExport
 	}
-	if len(parts) == 3 && parts[2] == "wait" {
-		name.patience = mountedPatience
-	} else if len(parts) > 2 {
-		name.own, valid = true, valid && parts[2] == "own"
-	}
-	if len(parts) > 3 {
-		name.start, valid = parts[3], valid && tagPattern.MatchString(parts[3])
-	}
-	if !valid {
-		return exportName{}, fmt.Errorf("%w: in VOLUME/TAG, VOLUME/TAG/wait, VOLUME/TAG/own or VOLUME/TAG/own/START, the tag and the start must be 1 to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", frontend.ErrUnknownExport)
+	parts = append(parts, "", "", "")
+	name := exportName{volume: parts[0], tag: parts[1]}
+	switch parts[2] {
+	case "":
+	case "wait":
+		name.patience, name.mount = mountedPatience, parts[3]
+	case "own":
+		name.own, name.start = true, parts[3]
+	default:
+		return exportName{}, errMalformedExport
 	}
 	return name, nil
 }
 
 // describe adds to a plain client's registration what its export's name says of it.
 func (name exportName) describe(q *wire.Register) {
-	q.Guest, q.Writer.Untagged = name.own, name.tag == "" && !name.own
-	if name.own {
-		q.Boot = 0 // a saved guest outlasts a restart of its host
+	q.Guest, q.Writer.Untagged = name.own, name.tag == ""
+	if name.tag != "" {
+		q.Boot = 0 // a tag's cache may be saved, and outlast a restart of its host
+	}
+	if name.mount != "" {
+		q.Boot = nonceFor(name.mount)
 	}
 	if name.start != "" {
 		q.Writer.Start = nonceFor(name.start)

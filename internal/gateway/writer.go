@@ -67,6 +67,7 @@ type writer struct {
 	writing       bool // the log has let it write under its generation
 	// replaces is its first generation, for as long as it has yet to replace earlier connections to a shared volume.
 	replaces cluster.Generation
+	beside   bool               // one of those could still write as it opened
 	waiting  []waiter           // for the claim, in order
 	rethink  context.CancelFunc // makes the claim look at waiting again
 	pauses   ownPauses          // while a claim runs
@@ -88,22 +89,22 @@ func (w *writer) registered(granted wire.Registered) {
 	defer w.mu.Unlock()
 	w.fence.Store(uint64(granted.Fence))
 	if w.record.Generation == 0 && granted.Follows {
-		w.replaces = granted.Generation
+		w.replaces, w.beside = granted.Generation, len(granted.Beside) > 0
 	}
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)
-	w.listed = w.listed || w.holds || granted.Generation != 0 && (w.request.Plain || w.request.Guest)
+	w.listed = w.listed || granted.Generation != 0
 	if granted.Generation != 0 && w.volume.Shared && w.replaces == 0 && len(w.waiting) == 0 { // otherwise the claim begins, and keeps the order
 		w.beginNumbering()
 	}
 }
 
-// unanswered takes note that a registration may still commit. A plain connection would then keep one of a shared volume's places,
+// unanswered takes note that a registration may still commit. The connection would then keep one of a shared volume's places,
 // or count as a client with a cache, so the log must hear of its end. That names only its own token, and it has never written.
 func (w *writer) unanswered() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.listed = w.listed || w.request.Plain
+	w.listed = w.listed || w.request.Plain || !w.volume.Shared
 }
 
 func (w *writer) identity() cluster.Writer {

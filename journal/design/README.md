@@ -5,6 +5,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 ## Entries
 
 <!-- generated: titles -->
+- [A tag names one cache](a-tag-names-one-cache.md)
 - [Accepting a loss, and restoring the managers](accepted-losses.md)
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
 - [How fast to approve degraded writes](approval-speed.md)

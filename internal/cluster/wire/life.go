@@ -16,8 +16,6 @@ type AskLife struct {
 // LifeSign answers AskLife.
 type LifeSign struct {
 	Life Life
-	// Unheard is set by the one who asks, if no gateway answered.
-	Unheard bool `cbor:"-"`
 }
 
 // Life is what became of a writer. The numbers are part of the format.

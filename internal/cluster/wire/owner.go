@@ -15,10 +15,10 @@ type Register struct {
 	// Shared is what the gateway takes the volume for. If it is wrong, the volume counts as gone.
 	Shared bool `cbor:",omitempty"`
 	// Plain means that nothing but its identity will tell this client when it reconnects, so the log must
-	// remember it. Boot names the start of its host, if that is known: a client does not outlast it.
+	// remember it. Boot, if set, names a start of its host or a mount, which its cache does not outlast.
 	Plain bool          `cbor:",omitempty"`
 	Boot  cluster.Nonce `cbor:",omitempty"`
-	// Guest means that its cache may outlast its goodbye, as that of a virtual machine which is saved does.
+	// Guest means that it opened with /own, as a virtual machine does. It may be saved or frozen with its cache.
 	Guest bool `cbor:",omitempty"`
 	// Since is the generation that the writer had under this Token, before a fence or a restart of its attach.
 	Since cluster.Generation `cbor:",omitempty"`
@@ -26,14 +26,7 @@ type Register struct {
 	Rival cluster.Nonce `cbor:",omitempty"`
 	// Fence lists writers of the same identity that showed no life, or that this one continues.
 	Fence []cluster.Generation `cbor:",omitempty"`
-	// Silent lists the writers that showed no life, and that this one may not be the return of. They are not fenced.
-	Silent []cluster.Generation `cbor:",omitempty"`
-	// Unheard lists those of the latter whose gateway or attach did not answer.
-	Unheard []cluster.Generation `cbor:",omitempty"`
-	// Open lists connections of the same identity that their gateway or attach still had as this one opened.
-	Open []cluster.Generation `cbor:",omitempty"`
-	// Alive lists the outdated connections that showed life. From format 5 on, only those at other addresses count.
-	Alive []cluster.Generation `cbor:",omitempty"`
+	Register5
 }
 
 // Registered answers Register.
@@ -54,9 +47,13 @@ type Registered struct {
 	// Earlier lists the writers to ask for a sign of life: the owner's, those of the same identity, or those that the answer or a first write depends on.
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
-	// Elsewhere lists connections of the same identity at other gateways or attaches. If any is still open, register again with those in Open.
-	Elsewhere []cluster.Writer `cbor:",omitempty"`
+	// Beside lists up to MaxBeside earlier connections of the same identity that may still write to the shared volume.
+	// Unless all have ended as this one opens, its first write may be one that its client has given up for one of those.
+	Beside []cluster.Writer `cbor:",omitempty"`
 }
+
+// MaxBeside bounds the questions of one handshake. A list of that length may be incomplete.
+const MaxBeside = 8
 
 // Refusal is why a client may not write.
 type Refusal uint8
@@ -94,15 +91,15 @@ func (r Refusal) Error() string {
 	case Barred:
 		return "an operator took the volume from this client: unmount it here, then run `causeway volume readmit`"
 	case Outdated:
-		return "another writer has had the volume since this client opened it: unmount it here and start that program again; a plain client also needs `causeway volume readmit`"
+		return "another writer has had the volume since this client opened it: unmount it here and start that program again; a plain client also needs a new tag, or `causeway volume readmit`"
 	case ShutOut:
 		return "this client is no longer among the volume's writers, or its credential has been revoked: see `causeway volume show`"
 	case Unlisted:
 		return "since the managers were restored, they cannot tell whether another has written after this identity opened the volume: unmount it here, then run `causeway volume readmit`"
 	case Crowded:
-		return "the volume has as many writers as it may: disconnect some, or run `causeway volume release`"
+		return "the volume has as many writers as it may, or remembers as many clients: disconnect some, or once none has it mounted or saved, run `causeway volume release --no-bar`"
 	case Interrupted:
-		return "another has written to the volume since this identity opened it: unmount and disconnect it here, then run `causeway volume readmit` if `causeway volume show` still lists it"
+		return "another has written to the volume since this identity opened it: unmount and disconnect it here, then connect with a new tag, or run `causeway volume readmit`"
 	case Untagged:
 		return "this client has no tag, so it cannot be told from another that owns the volume, or is barred or outdated: open VOLUME/TAG from now on, and see `causeway volume show`"
 	case Rewound:
@@ -151,7 +148,7 @@ type Leave struct {
 	Unopened bool `cbor:",omitempty"`
 	// Orderly means that the client sent NBD's disconnect. Only that frees the volume.
 	Orderly bool `cbor:",omitempty"`
-	// Parted means that it sent one which does not count, since it may keep its cache. A guest may have been saved all the same.
+	// Parted means that it sent one which does not count, since it may keep its cache.
 	Parted bool `cbor:",omitempty"`
 	// Drained means that a primary answered each of its writes, so none can still land.
 	Drained bool `cbor:",omitempty"`

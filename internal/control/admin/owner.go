@@ -32,7 +32,7 @@ type Ownership struct {
 	Barred []string `json:"barred"`
 	// Released lists the last owners that it was released from, barred or not.
 	Released []string `json:"released"`
-	// Away lists the identities that lost a writable connection or left as a guest. They may write until another does, or a shared volume is released.
+	// Away lists the identities that have no connection, but may have a cache. They may write until another does, or a shared volume is released.
 	// Outdated lists those that may have a cache from before another wrote. They can only read until they are readmitted.
 	Away     []string `json:"away"`
 	Outdated []string `json:"outdated"`
@@ -74,18 +74,24 @@ func (s *Service) setShared(ctx context.Context, c Call, q sharing) (Volume, err
 	return s.commitVolume(ctx, c, placement.Command{SetShared: &placement.SetShared{Name: q.Name, Shared: q.Shared}})
 }
 
-// Readmit lets an identity that is barred or outdated write to the volume again.
+// Readmit lets an identity that is barred or outdated write to the volume again. It is refused while an outdated connection is open.
 func (c *Client) Readmit(ctx context.Context, volume, identity string) (Volume, error) {
 	return do(ctx, c, opReadmit, readmission{volume, identity})
+}
+
+func (s *Service) readmit(ctx context.Context, c Call, q readmission) (Volume, error) {
+	if !s.repeated(c) && s.manager.StillOutdated(ctx, q.Name, q.Identity) {
+		return Volume{}, errorf(Refused, "%s still has volume %s open from before another client wrote, and would write from that cache: "+
+			"unmount and disconnect it there first", q.Identity, q.Name)
+	}
+	return s.commitVolume(ctx, c, placement.Command{Readmit: &placement.Readmit{Name: q.Name, Identity: q.Identity}})
 }
 
 func (s *Service) handleOwners() {
 	handle(s, opReleaseVolume, s.releaseVolume)
 	handle(s, opSetShared, s.setShared)
 	handle(s, opUnfenced, s.unfenced)
-	changeVolume(s, opReadmit, func(r readmission) placement.Command {
-		return placement.Command{Readmit: &placement.Readmit{Name: r.Name, Identity: r.Identity}}
-	})
+	handle(s, opReadmit, s.readmit)
 }
 
 func describeOwnership(state *placement.State, id cluster.VolumeID, service policy.Service) Ownership {

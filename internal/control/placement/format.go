@@ -29,6 +29,7 @@ func (t *txn) upgrade() {
 	if t.p.Format < 6 && !t.before(6) {
 		t.p.Format = 6
 		t.p.Choices = nil
+		t.dropGuesses()
 	}
 }
 

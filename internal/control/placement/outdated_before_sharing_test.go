@@ -9,7 +9,7 @@ import (
 func TestAnUpgradeKeepsAClientOutdatedOnAVolumeThatWasSharedSince(t *testing.T) {
 	f := withVolume(t, false, 1)
 	f.connect("/a").end(false)
-	f.expect("another's turn", f.session("/b"), 0)
+	f.expect("another's turn", f.turn("/b", asMount(1)), 0)
 	f.expect("its return", f.session("/a"), wire.Interrupted)
 	f.p.Format = 0
 	f.old(Command{SetShared: &SetShared{Name: "v", Shared: true}})

@@ -38,7 +38,7 @@ type Ownership struct {
 	// Required is the fence's horizon as of the last writer to end with writes
 	// that may still land. A unit must have it before it answers a later writer.
 	Required cluster.Generation `cbor:",omitempty"`
-	// Offered is the last generation that was given to a client of an attach's socket. The roster does not list those.
+	// Offered is the last generation that was given to a client of an attach's socket.
 	Offered cluster.Generation `cbor:",omitempty"`
 	// Ended is the fence's horizon as of the last release, deletion or the like. No plain connection from before it carries on.
 	Ended cluster.Generation `cbor:",omitempty"`
@@ -48,6 +48,14 @@ type Ownership struct {
 	Barred []string `cbor:",omitempty"`
 	// Released lists the last owners that the volume was taken from. Their fences may have yet to reach its servers.
 	Released []string `cbor:",omitempty"`
+	// Freed is the last process behind an attach to have freed the volume. It keeps its token past its goodbye.
+	Freed *freed `cbor:",omitempty"`
+}
+
+// freed is an owner that said goodbye, and the fence's horizon just after that.
+type freed struct {
+	Token               cluster.Nonce
+	Generation, Horizon cluster.Generation
 }
 
 // Release takes a volume from its owner, or from all the writers of a shared one.
@@ -127,6 +135,9 @@ func (t *txn) writable(id cluster.VolumeID) (*volume, error) {
 }
 
 func (t *txn) register(q *wire.Register) error {
+	if t.before(6) {
+		return t.register5(q)
+	}
 	v, err := t.writable(q.Volume)
 	if err != nil {
 		return err
@@ -134,7 +145,7 @@ func (t *txn) register(q *wire.Register) error {
 	if q.Name != "" && q.Name != v.Name { // its gateway has yet to hear of the change
 		return fmt.Errorf("volume %d is no longer called %s", v.ID, q.Name)
 	}
-	if q.Shared != v.Shared && !t.before(4) {
+	if q.Shared != v.Shared {
 		return fmt.Errorf("volume %s is no longer of the kind that was opened", v.Name)
 	}
 	o, w := &v.Ownership, q.Writer
@@ -148,27 +159,22 @@ func (t *txn) register(q *wire.Register) error {
 		a.Refusal = wire.ShutOut
 	case q.Rival != 0 && o.Owner != nil && o.Owner.Token == q.Rival: // even if it was fenced on suspicion: its attach knows better
 		a.Refusal = wire.Owned
-	case t.outdated(v, q):
+	case v.outdated(q):
 		a.Refusal, a.MayReturn = wire.Outdated, q.Plain && t.mayReturn(v, *q)
 	default:
 		t.endWriters(v, true, func(old cluster.Writer) bool {
-			return old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation) || v.Shared && !old.Attach && !t.runs(old)
+			silent := old.Identity == w.Identity && slices.Contains(q.Fence, old.Generation)
+			return silent || v.Shared && !old.Attach && !t.runs(old)
 		})
 		switch {
-		case v.Shared && !t.before(5):
+		case v.Shared:
 			*a = t.admitSharer(v, q)
-		case (q.Plain || q.Guest) && !v.Shared:
-			*a = t.admitPlain(v, q)
+		case q.Plain || q.Boot != 0:
+			*a = t.admitVisitor(v, q)
 		default:
 			a.Generation, a.Refusal = t.admitWriter(v, q)
 		}
 		a.Earlier = append(a.Earlier, t.toSettle(v, w)...)
-		if a.Refusal == 0 && !v.Shared {
-			a.Earlier = append(a.Earlier, t.settleCovered(v, q)...)
-		}
-		if a.Refusal == 0 && q.Plain && q.Since == 0 && !t.before(5) {
-			a.Elsewhere = t.noteKept(v, q, a.Generation)
-		}
 	}
 	a.Fence, a.Owner = o.Required, o.ownerName()
 	t.close()
@@ -177,7 +183,7 @@ func (t *txn) register(q *wire.Register) error {
 
 // outdated reports whether another may have written since a writer had the generation that it goes on from.
 // Being listed is no excuse: a late copy of its first registration may have done that.
-func (t *txn) outdated(v *volume, q *wire.Register) bool {
+func (v *volume) outdated(q *wire.Register) bool {
 	o := &v.Ownership
 	switch {
 	case q.Plain && q.Since != 0 && q.Since <= o.Ended:
@@ -185,11 +191,17 @@ func (t *txn) outdated(v *volume, q *wire.Register) bool {
 	case q.Since == 0 || v.Shared:
 		return false
 	case o.ownedBy(q.Writer): // it is outdated if another incarnation has written
-		return q.Since < o.Owner.Generation && !t.before(5)
-	case t.before(4):
-		return o.find(q.Writer) < 0 && (q.Since <= o.Fence.Horizon || o.Owner != nil)
+		return q.Since < o.Owner.Generation
+	case o.lastFreedBy(q.Writer):
+		return q.Since < o.Freed.Generation
 	}
 	return q.Since <= o.Fence.Horizon || !o.admits(q.Writer)
+}
+
+// lastFreedBy reports whether a process freed the volume, and nobody has owned it since. Any later owner
+// would still be the owner, or its end would have raised the fence.
+func (o *Ownership) lastFreedBy(w cluster.Writer) bool {
+	return o.Owner == nil && o.Freed != nil && o.Freed.Token == w.Token && o.Freed.Horizon == o.Fence.Horizon
 }
 
 // mayReturn reports whether a writer's client would be let in if it connected again. It only foretells: the return is vetted too.
@@ -219,18 +231,22 @@ func (t *txn) admitWriter(v *volume, q *wire.Register) (cluster.Generation, wire
 	}
 	t.p.Generation++
 	w.Generation = t.p.Generation
-	if !q.Plain && !v.Shared && !t.before(5) {
+	if !q.Plain && !v.Shared {
 		o.Offered = w.Generation
 	}
-	if v.Shared || q.Since != 0 && o.ownedBy(w) || t.before(4) && o.Owner != nil {
+	if v.Shared || q.Since != 0 && o.ownedBy(w) {
 		o.Writers = append(slices.Clip(o.Writers), w)
 	}
 	return w.Generation, 0
 }
 
 func (t *txn) ownEach(claims ...wire.Own) error {
+	own := t.own
+	if t.before(6) {
+		own = t.own5
+	}
 	for _, q := range claims {
-		t.result.Ownings = append(t.result.Ownings, t.own(q))
+		t.result.Ownings = append(t.result.Ownings, own(q))
 		t.close()
 	}
 	return nil
@@ -274,13 +290,17 @@ func (t *txn) own(q wire.Own) (a wire.Owning) {
 		}
 		o.Owner = &w
 		t.noteWriter(v, w)
-		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, !t.before(5)) })
+		t.editRoster(v.Name, func(r roster) roster { return r.wrote(v.ID, w, t.lost) })
+		t.hashOldTags(v.Name)
 	}
 	a.Owner = o.ownerName()
 	return a
 }
 
 func (t *txn) leave(q *wire.Leave) error {
+	if t.before(6) {
+		return t.leave5(q)
+	}
 	itself := func(w cluster.Writer) bool { return q.Token != 0 && w.Token == q.Token && w.Identity == q.Identity }
 	same := func(w cluster.Writer) bool { return itself(w) && w.Incarnation == q.Incarnation }
 	t.editRoster(q.Name, func(r roster) roster { return r.left(q, same) })
@@ -289,14 +309,17 @@ func (t *txn) leave(q *wire.Leave) error {
 		return err
 	}
 	o := &v.Ownership
-	final := q.Orderly || v.Shared && !t.before(5) // it ends a generation whose answer never arrived, too
+	final := q.Orderly || v.Shared // it ends a generation whose answer never arrived, too
 	ended := t.endWriters(v, !q.Drained, func(w cluster.Writer) bool {
 		return w.Generation == q.Generation && cmp.Or(q.Identity, w.Identity) == w.Identity || final && same(w)
 	})
 	// An owner that was fenced on suspicion still frees the volume with its goodbye, unless another incarnation has gone on.
-	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation) && !t.before(5)
+	followed := o.Owner != nil && (len(o.Writers) > 0 || q.Generation < o.Owner.Generation)
 	if q.Orderly && o.Owner != nil && (len(ended) > 0 && o.ownedBy(ended[0]) || itself(*o.Owner) && !followed) {
 		t.decideOwner(v, ActionFree, fact.Fact{Kind: fact.Freed, Other: o.Owner.Identity})
+		if o.Owner.Incarnation != 0 {
+			o.Freed = &freed{o.Owner.Token, o.Owner.Generation, o.Fence.Horizon}
+		}
 		o.Owner = nil
 	}
 	t.close()
@@ -364,16 +387,16 @@ func (t *txn) decideOwner(v *volume, action Action, f fact.Fact) {
 }
 
 func (t *txn) release(c *Release) error {
+	if t.before(6) {
+		return t.release5(c)
+	}
 	v, err := t.volume(c.Name)
 	if err != nil {
 		return err
 	}
 	o := &v.Ownership
 	t.result.Volume = v.Volume
-	var from []string
-	if !t.before(5) {
-		from = t.absentSharers(v)
-	}
+	from := t.absentSharers(v)
 	for _, w := range o.Writers {
 		from = append(from, w.Identity)
 	}
@@ -389,21 +412,7 @@ func (t *txn) release(c *Release) error {
 	}
 	t.noteReleased(o)
 	if c.NoBar {
-		if d := t.describeClients(v); (d.Restricted || len(d.Listed) > 0) && !t.before(5) {
-			open := t.epoch()
-			open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
-		}
-		t.forgetUnlisted(v.Name)
-		t.editRoster(v.Name, func(r roster) roster {
-			followed := r.followedRuns()
-			return r.forget(func(e visit) bool {
-				// This is how a guest that seems to have crashed is started again. Its old run may yet return, and shuts no other out unless a stranger writes first.
-				// It is also how a tool that sends no goodbye is ended, which says nothing of a guest that the tool has outdated.
-				// A run that has taken the place of one that is kept stays too, or that one would shut every start out.
-				kept := o.Owner != nil && (e.Start != 0 || e.Guest && (e.outdatedOn(v.ID) || followed[e.Identity]) && !t.before(5))
-				return !kept && (t.lost(e) || slices.Contains(from, e.Identity))
-			})
-		})
+		t.forgetClients(v, from)
 	} else {
 		t.releaseUnlisted(v)
 	}
@@ -412,7 +421,7 @@ func (t *txn) release(c *Release) error {
 	}
 	o.Owner = nil
 	t.fenceAll(v)
-	if v.Shared && !t.before(5) {
+	if v.Shared {
 		open := t.epoch()
 		open.volumes = append(open.volumes, v.ID) // for the attaches: see cluster.Delta.Ended
 	}
@@ -427,20 +436,39 @@ func (t *txn) release(c *Release) error {
 	return nil
 }
 
+// forgetClients takes an operator's word that the clients which a volume is released from, and those that
+// have no connection, have no cache either.
+//
+// To take a volume from its owner is how a crashed guest is started again, and how a tool that sends no goodbye
+// is ended. That says nothing of a guest that is saved or only frozen, so guests and hashed tags stay then.
+func (t *txn) forgetClients(v *volume, from []string) {
+	if d := t.describeClients(v); d.Restricted || len(d.Listed) > 0 || d.Hashed != 0 {
+		open := t.epoch()
+		open.owners = append(open.owners, v.ID) // or a restore would keep those clients out again
+	}
+	t.forgetUnlisted(v.Name)
+	owned := v.Ownership.Owner != nil
+	if !owned {
+		delete(t.p.Hashed, v.Name)
+	}
+	t.editRoster(v.Name, func(r roster) roster {
+		return r.forget(func(e visit) bool {
+			gone := t.lost(e) || slices.Contains(from, e.Identity)
+			return gone && (!owned || !e.Guest)
+		})
+	})
+}
+
 func (t *txn) readmit(c *Readmit) error {
+	if t.before(6) {
+		return t.readmit5(c)
+	}
 	v, err := t.volume(c.Name)
 	if err != nil {
 		return err
 	}
 	o := &v.Ownership
 	t.result.Volume = v.Volume
-	outdated := func(e visit) bool {
-		return e.Identity == c.Identity && (e.outdatedOn(v.ID) || v.outdates(e) && !t.before(5))
-	}
-	barred := o.bars(c.Identity)
-	if t.replayedBefore(4) { // there were no tags
-		barred = slices.Contains(o.Barred, c.Identity)
-	}
 	unknown := t.unlistedOn(v.Name)
 	if cluster.IsAddress(c.Identity) { // the operator speaks for the client that has it now, but any that a restore has forgotten may move there
 		if t.unlistedFor(v).mayBeOutdated(c.Identity) {
@@ -449,24 +477,30 @@ func (t *txn) readmit(c *Readmit) error {
 		}
 		unknown = nil
 	}
-	if !barred && !unknown.mayBeOutdated(c.Identity) && !slices.ContainsFunc(t.p.Rosters[v.Name], outdated) {
+	outdated := func(e visit) bool { return e.Identity == c.Identity && v.outdates(e) }
+	listed := o.bars(c.Identity) || slices.ContainsFunc(t.p.Rosters[v.Name], outdated)
+	hashed := t.unhash(v.Name, c.Identity)
+	if !listed && !hashed && !unknown.mayBeOutdated(c.Identity) {
 		return fmt.Errorf("%q is not barred from volume %s: `causeway volume show %[2]s` lists those that are", c.Identity, v.Name)
 	}
+	t.hashEarlierRuns(v, c.Identity)
 	t.editRoster(v.Name, func(r roster) roster {
-		// A run whose place a later one has taken shuts out only itself, and may only be frozen. So both stay.
-		staying := slices.Clone(r).forget(outdated)
-		succeeded := func(e visit) bool {
-			return e.Identity == c.Identity && e.Start != 0 && staying.succeeded(e) && !t.before(5)
-		}
-		followed := slices.ContainsFunc(r, succeeded)
-		return r.forget(func(e visit) bool {
-			// A guest that was not shut out is not what the operator speaks for. It may be saved, and the next write must outdate it.
-			kept := e.Start != 0 || e.Guest && e.current() && (!barred || followed) && !t.before(5)
-			return outdated(e) && !succeeded(e) || e.Identity == c.Identity && t.lost(e) && !kept
-		})
+		// A guest that is not outdated stays. It may be saved, and the next write must outdate it.
+		return r.forget(func(e visit) bool { return outdated(e) || e.Identity == c.Identity && t.lost(e) && !e.Guest })
 	})
 	unknown.clear(c.Identity)
 	o.Barred = slices.DeleteFunc(slices.Clone(o.Barred), func(barred string) bool { return barred == cluster.Principal(c.Identity) })
 	t.decideOwner(v, ActionReadmitWriter, fact.Fact{Kind: fact.Readmitted, Other: c.Identity})
 	return nil
+}
+
+// OutdatedConnections returns an identity's outdated connections to a volume whose ends the log has not heard of.
+func (s *State) OutdatedConnections(id cluster.VolumeID, identity string) (open []cluster.Writer) {
+	v := s.volumes[id]
+	for _, e := range s.p.Rosters[v.Name] {
+		if e.Identity == identity && v.outdates(e) && !s.lost(e) {
+			open = append(open, e.Writer)
+		}
+	}
+	return open
 }

@@ -22,7 +22,10 @@ func asUntagged(q *wire.Register) { q.Writer.Untagged = true }
 func asProcess(q *wire.Register) {
 	q.Plain, q.Writer.Attach, q.Writer.Incarnation = false, true, q.Writer.Token
 }
-func asSocketGuest(q *wire.Register) { asProcess(q); q.Guest = true }
+func asSocketGuest(q *wire.Register) { q.Writer.Attach, q.Guest = true, true }
+func asMount(mount cluster.Nonce) func(*wire.Register) {
+	return func(q *wire.Register) { q.Boot = mount }
+}
 func asRun(start cluster.Nonce) func(*wire.Register) {
 	return func(q *wire.Register) { q.Guest, q.Writer.Start = true, start }
 }

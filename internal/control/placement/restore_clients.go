@@ -12,12 +12,12 @@ import (
 
 // hasClients reports whether a client may return by a name, with what it cached under that.
 func (s *State) hasClients(name string) bool {
-	return len(s.p.Rosters[name]) > 0 || s.unlistedOn(name) != nil
+	return len(s.p.Rosters[name]) > 0 || len(s.p.Hashed[name].Tags) > 0 || s.unlistedOn(name) != nil
 }
 
 // vacated returns, for the catalogs, the names that have clients and no volume. Nothing else would tell a restore of those.
 func (s *State) vacated() []string {
-	names := slices.Collect(maps.Keys(s.p.Rosters))
+	names := slices.AppendSeq(slices.Collect(maps.Keys(s.p.Rosters)), maps.Keys(s.p.Hashed))
 	for _, u := range s.p.Unlisted {
 		names = append(names, u.Name)
 	}

@@ -3,7 +3,6 @@ package placement
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -18,18 +17,22 @@ const (
 	maxOrphanRosters = 100_000
 )
 
-// roster lists the plain clients that were given a writable export under one volume's name, and have not said goodbye.
+// roster lists the clients that were given a writable export under one volume's name, and may still have a cache of it.
 //
-// NBD has no session. A client that reconnects keeps its cache, and looks like a new one. So an identity whose
-// connection was lost may write again only if no other identity has written since that connection began. Every
-// connection is listed before its client can read, and every first write marks those of the other identities.
-// A marked connection shuts its identity out until it says goodbye. No sign of life can show that a new connection is
-// another client's: a proxy answers for a client that has gone, and a client may reconnect before it closes.
+// NBD has no session. A client that reconnects keeps its cache, and looks like a new one. So every connection is
+// listed before its client can read, every first write marks the visits of all other caches as outdated, and an outdated
+// visit shuts out whoever may be its client. No sign of life can show that a new connection is another
+// client's: a proxy answers for a client that has gone, and a client may reconnect before it closes.
 //
-// An identity with no tag may be several programs. So there every connection counts as a client of its own when
-// it writes, and marks the others. But any of them may be a marked one's return, even at another address.
+// A tag names one cache, however many connections it has. A cache may outlast a goodbye, as a saved guest's
+// does. So a tag stays listed, and a client that starts afresh takes a new one.
 //
-// A guest is saved with its cache, and says goodbye as it is. Its return looks like a boot. So its goodbye counts as a lost connection.
+// An identity with no tag may be several programs. So there every connection counts as a cache of its own when
+// it writes. But any of them may be an outdated one's return, even at another address. Only here must a goodbye be taken
+// for the end of a cache, or no tool could be run twice.
+//
+// An attach tells the processes on its socket apart by their tokens. But behind a relay that forks, a client returns as a new
+// process. So the roster lists those too, and one that is outdated shuts its socket out.
 //
 // Clients reconnect by name, so a roster outlasts its volume. It is changed in place, and never handed out.
 type roster []visit
@@ -51,33 +54,31 @@ func (r rosters) MarshalCBOR() ([]byte, error) {
 type visit struct {
 	// Writer's Token is zero if the visit stands for several connections. No one goodbye ends it then.
 	cluster.Writer
+	// Boot, if set, names a start of its host or a mount, which its cache does not outlast.
 	Boot   cluster.Nonce `cbor:",omitempty"`
 	Volume cluster.VolumeID
 	Lost   bool `cbor:",omitempty"`
 	Guest  bool `cbor:",omitempty"`
 	// Ousted means that a later connection of its identity has written to its shared volume. Its own goodbye still ends it.
 	Ousted bool `cbor:",omitempty"`
-	// Covered means that its identity has written on another connection while this one was open. Its client
-	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.
-	Covered bool `cbor:",omitempty"`
-	// First is the generation that it opened with, if it has since been given another.
-	First cluster.Generation `cbor:",omitempty"`
-	// Seen is the generation of the last connection of its identity to open while its gateway or attach still had it.
-	Seen cluster.Generation `cbor:",omitempty"`
-	// Beside means that it was beside the covering connection. So its client has not left a dead gateway.
-	Beside bool `cbor:",omitempty"`
-	// Socket marks the writer of an attach's socket, on a shared volume. Any other visit is plain, or a guest's.
-	Socket bool `cbor:",omitempty"`
+	// Parted means that all its connections ended with a goodbye. It is Lost too.
+	Parted bool `cbor:",omitempty"`
+	// Socket marks the writer of an attach's socket, on a shared volume. Process marks a process there, on any other.
+	Socket  bool `cbor:",omitempty"`
+	Process bool `cbor:",omitempty"`
+	// Sharer marks a visit to a shared volume.
+	Sharer bool `cbor:",omitempty"`
 	// Outdated means that another has written to Volume since. Replaced says the same of a later volume of its name.
 	Outdated bool             `cbor:",omitempty"`
 	Replaced cluster.VolumeID `cbor:",omitempty"`
+	visit5
 }
 
 func (v *visit) outdatedOn(id cluster.VolumeID) bool {
 	return !v.Socket && (v.Volume == id && v.Outdated || v.Replaced == id)
 }
 
-// before reports whether the visit is known to be from another start of its host.
+// before reports whether the visit is known to be from another start of its host, or another mount.
 func (v *visit) before(boot cluster.Nonce) bool { return v.Boot != boot && v.Boot != 0 && boot != 0 }
 
 // mayReturnAs reports whether a connection could be that of the visit's client. A guest returns as a guest, and with its start if it has one.
@@ -89,11 +90,6 @@ func (v *visit) mayReturnAs(w cluster.Writer, guest bool) bool {
 // returnsAs reports whether a writer is taken for the visit's client, so that its write is no news to that.
 func (v *visit) returnsAs(w cluster.Writer, guest bool) bool {
 	return v.mayReturnAs(w, guest) && !v.Untagged && !w.Untagged
-}
-
-// sharesGateway reports whether two plain connections lead to one process of a gateway.
-func (v *visit) sharesGateway(e visit) bool {
-	return !v.Attach && !e.Attach && v.Gateway == e.Gateway && v.Joined == e.Joined
 }
 
 func (v *visit) outdate(on cluster.VolumeID) {
@@ -110,41 +106,25 @@ func (r roster) forget(which func(visit) bool) roster { return slices.DeleteFunc
 // current reports whether nobody else has written under the volume's name since the visit began.
 func (v *visit) current() bool { return !v.Outdated && v.Replaced == 0 }
 
-// succeeded reports whether an outdated guest has a later run that is not outdated.
-func (r roster) succeeded(v visit) bool {
-	return !v.current() && slices.ContainsFunc(r, func(e visit) bool {
-		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation && e.current()
-	})
-}
-
-// followedRuns returns the identities that have an outdated run with a start, whose place a later run has taken.
-func (r roster) followedRuns() map[string]bool {
-	identities := map[string]bool{}
-	for _, e := range r {
-		if e.Start != 0 && r.succeeded(e) {
-			identities[e.Identity] = true
-		}
-	}
-	return identities
-}
-
-// mayResume reports whether a new start of a guest may go on from an outdated run's memory. That run may have been saved
-// with no goodbye that the log heard, so its start shows nothing. Only a later run that is not outdated does.
-func (r roster) mayResume(v visit, q *wire.Register) bool {
-	return v.Guest && q.Guest && v.Identity == q.Writer.Identity && !r.succeeded(v)
+// outlastsGoodbye reports whether a visit stays listed when its client disconnects in order. A shared volume's
+// clients know that others write, so there only a guest's does.
+func (v *visit) outlastsGoodbye() bool {
+	return v.Guest || !v.Untagged && v.Boot == 0 && !v.Sharer && !v.Socket
 }
 
 // left takes note of a connection's end.
-//
-// A guest that says goodbye may have been saved, whatever errors it has had, and any later start may be the one that
-// resumes it. So it gives its start up, unless it would then shut out the run that has taken its place.
 func (r roster) left(q *wire.Leave, itself func(cluster.Writer) bool) roster {
+	r = r.forget(func(v visit) bool {
+		// A process that may have kept its cache past its goodbye has kept its token too.
+		uncached := q.Orderly && !v.outlastsGoodbye() || q.Parted && v.Process || q.Unopened && !v.Lost
+		return itself(v.Writer) && uncached
+	})
 	for i := range r {
-		if (q.Orderly || q.Parted) && r[i].Guest && itself(r[i].Writer) && !r.succeeded(r[i]) {
-			r[i].Start = 0
+		if q.Orderly && itself(r[i].Writer) {
+			r[i].Parted = true
 		}
 	}
-	return r.forget(func(v visit) bool { return itself(v.Writer) && (q.Orderly && !v.Guest || q.Unopened && !v.Lost) }).lose(itself)
+	return r.lose(itself)
 }
 
 // lose marks connections as lost. Each client keeps one visit for all those that it has lost on a volume.
@@ -154,49 +134,52 @@ func (r roster) lose(which func(cluster.Writer) bool) roster {
 		if v.Lost || !which(v.Writer) {
 			continue
 		}
-		if v.Covered {
-			r = slices.Delete(r, i, i+1)
-			continue
-		}
-		at := slices.IndexFunc(r, func(o visit) bool {
-			return o.Lost && !o.Socket && !v.Socket && o.Identity == v.Identity && o.Boot == v.Boot && o.Start == v.Start && o.Guest == v.Guest && o.Volume == v.Volume
-		})
+		at := slices.IndexFunc(r, func(o visit) bool { return o.Lost && o.alike(v) })
 		if at < 0 {
 			r[i].Lost = true
 			continue
 		}
-		r[at].Token, r[at].Outdated, r[at].Replaced = 0, r[at].Outdated || v.Outdated, max(r[at].Replaced, v.Replaced)
+		all := &r[at]
+		all.Token, all.Parted = 0, all.Parted && v.Parted
+		all.Outdated, all.Replaced = all.Outdated || v.Outdated, max(all.Replaced, v.Replaced)
 		r = slices.Delete(r, i, i+1)
 	}
 	return r
 }
 
-// wrote takes note of a new owner. It has taken the place of its identity's other
-// connections. One that is still open stays listed, since another's write is news to whoever has it.
+// alike reports whether two visits to one volume shut out the same connections once they are outdated.
+func (v *visit) alike(e visit) bool {
+	sameName := v.Identity == e.Identity && v.Start == e.Start && v.Boot == e.Boot
+	return sameName && v.Guest == e.Guest && v.Process == e.Process && v.Volume == e.Volume && !v.Socket && !e.Socket
+}
+
+// wrote takes note of a new owner. It outdates every other cache. Its visit stands for
+// its own cache from now on, in place of the connections that it has lost.
 //
 // An owner with no visit of its own takes nobody's place. Its claim may have arrived
 // after its connection's end, and those visits are then all that remembers its client. So it may
 // be a guest, unless it has an incarnation: then it is a process behind an attach.
-func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, keepOpen bool) roster {
-	var own visit
+func (r roster) wrote(id cluster.VolumeID, owner cluster.Writer, lost func(visit) bool) roster {
+	own := visit{Writer: owner, Guest: owner.Incarnation == 0}
 	at := slices.IndexFunc(r, func(v visit) bool { return v.Is(owner) })
-	listed := at >= 0
-	if listed {
+	if at >= 0 {
 		own = r[at]
 	}
-	followed := func(v visit) bool {
-		return listed && v.Identity == owner.Identity && !v.Is(owner) && own.standsFor(v, id)
-	}
 	for i := range r {
-		if i != at && !r[i].returnsAs(owner, own.Guest || !listed && owner.Incarnation == 0) {
+		if r[i].mayHaveAnyTag(owner, own.Guest) && at >= 0 && r[i].current() {
+			r[i].Identity = owner.Identity
+		}
+		if i != at && !r[i].returnsAs(owner, own.Guest) {
 			r[i].outdate(id)
 		}
-		r[i].Covered = keepOpen && !r[i].Lost && r[i].current() && (r[i].Covered || followed(r[i]))
-		if r[i].Covered && followed(r[i]) {
-			r[i].Beside = own.beside(r[i])
-		}
 	}
-	return r.forget(func(v visit) bool { return followed(v) && !v.Covered })
+	if at < 0 {
+		return r
+	}
+	return r.forget(func(e visit) bool {
+		ended := lost(e) || e.Process || e.before(own.Boot) // a process that lives on has its token
+		return e.Identity == owner.Identity && !e.Is(owner) && ended && own.standsFor(e, id)
+	})
 }
 
 // standsFor reports whether a visit that has written to a volume may take the place of another of its identity.
@@ -222,31 +205,6 @@ func (s *State) lost(v visit) bool {
 	return v.Lost || !v.Attach && !s.runs(v.Writer) || s.volumes[v.Volume] == nil || s.inTrash(v.Volume)
 }
 
-// settleCovered returns the covered connections that a new writer would outdate, to be asked for a sign of life.
-// One that showed none is forgotten, just as if it had been lost before its identity returned.
-//
-// A gateway's silence says nothing of a client that has not left that gateway. Such a connection is an ordinary one again.
-func (t *txn) settleCovered(v *volume, q *wire.Register) (ask []cluster.Writer) {
-	t.editRoster(v.Name, func(r roster) roster {
-		for i, e := range r {
-			if e.Beside && !t.abandoned(e) && slices.Contains(q.Unheard, e.Generation) {
-				r[i].Covered = false
-			}
-		}
-		r = r.forget(func(e visit) bool { return e.Covered && slices.Contains(q.Silent, e.Generation) })
-		for _, e := range r {
-			if e.Covered && !e.MayReturnAs(q.Writer) && !e.returnsAs(q.Writer, q.Guest) {
-				ask = append(ask, e.Writer)
-			}
-		}
-		return r
-	})
-	return ask
-}
-
-// abandoned reports whether a covered connection has ended with its gateway.
-func (s *State) abandoned(v visit) bool { return v.Covered && !v.Attach && !s.runs(v.Writer) }
-
 // loseEarlier marks as lost those of a client's connections that showed no life, or whose gateway has restarted.
 func (t *txn) loseEarlier(r roster, q *wire.Register) roster {
 	return r.lose(func(old cluster.Writer) bool {
@@ -254,8 +212,8 @@ func (t *txn) loseEarlier(r roster, q *wire.Register) roster {
 	})
 }
 
-// admitPlain registers a plain client, or a guest, of a volume that is not shared.
-func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
+// admitVisitor registers a plain client, or a process on an attach's socket, of a volume that is not shared.
+func (t *txn) admitVisitor(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
 	t.editRoster(v.Name, func(r roster) roster {
 		r = t.loseEarlier(r, q)
@@ -274,14 +232,7 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Volume: v.ID}
-		switch {
-		case t.before(5):
-		case at >= 0:
-			own.First = r[at].opened()
-		case q.Plain && q.Since != 0: // its visit was merged or forgotten, so it may have opened before any other
-			own.First = 1
-		}
+		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Process: !q.Plain, Volume: v.ID}
 		return append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 	})
 	return a
@@ -289,27 +240,49 @@ func (t *txn) admitPlain(v *volume, q *wire.Register) (a wire.Registered) {
 
 // vet refuses a new connection that may be the return of an outdated client. It names those whose goodbye may be on its way.
 func (t *txn) vet(r roster, v *volume, q *wire.Register) (a wire.Registered) {
-	if t.unlistedFor(v).refuses(q) {
+	if q.Plain && t.unlistedFor(v).refuses(q) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
+	hashed := t.p.Hashed[v.Name]
+	if hashed.refuses(q) {
+		return wire.Registered{Refusal: wire.Interrupted}
+	}
 	for _, e := range r {
-		moved := v.outdates(e) && q.Writer.MayHaveMovedFrom(e.Identity)
+		refusal := r.heldAgainst(v, e, q)
 		switch {
-		case moved && (t.lost(e) || v.Shared):
-			return wire.Registered{Refusal: wire.Untagged}
-		case moved && !slices.Contains(q.Alive, e.Generation): // one that still answers at its address has not moved
-			a.Refusal, a.Earlier = wire.Untagged, append(a.Earlier, e.Writer)
-		case !v.outdates(e) || e.before(q.Boot) || !e.mayReturnAs(q.Writer, q.Guest) && !r.mayResume(e, q):
-		case t.lost(e):
-			return wire.Registered{Refusal: wire.Interrupted}
-		case !t.before(5) || !slices.Contains(q.Alive, e.Generation):
-			a.Refusal, a.Earlier = wire.Interrupted, append(a.Earlier, e.Writer)
+		case refusal == 0:
+		case t.lost(e) || refusal == wire.Untagged && v.Shared:
+			return wire.Registered{Refusal: refusal}
+		default:
+			a.Refusal, a.Earlier = refusal, append(a.Earlier, e.Writer)
 		}
 	}
-	if len(r) >= maxVisits && !v.Shared { // there it is asked about listed connections too
+	listed := slices.ContainsFunc(r, func(e visit) bool { return e.Identity == q.Writer.Identity })
+	newTag := q.Plain && !q.Writer.Untagged && !listed
+	if len(r) >= maxVisits && !v.Shared || newTag && len(hashed.Tags) >= maxHashed { // a shared volume's roster is measured by admitSharer
 		return wire.Registered{Refusal: wire.Crowded}
 	}
 	return a
+}
+
+// heldAgainst returns why a visit shuts a new connection out, or zero.
+func (r roster) heldAgainst(v *volume, e visit, q *wire.Register) wire.Refusal {
+	switch {
+	case !v.outdates(e) || e.Process == q.Plain:
+		return 0
+	case q.Writer.MayHaveMovedFrom(e.Identity):
+		return wire.Untagged
+	case e.before(q.Boot):
+		return 0
+	case e.mayReturnAs(q.Writer, q.Guest), r.mayResume(e, q), e.mayHaveAnyTag(q.Writer, q.Guest):
+		return wire.Interrupted
+	}
+	return 0
+}
+
+// mayHaveAnyTag reports whether a guest may be one that an earlier release listed with no tag, since it came through an attach's socket.
+func (v *visit) mayHaveAnyTag(w cluster.Writer, guest bool) bool {
+	return v.Guest && guest && v.Identity == cluster.Principal(w.Identity) && v.Identity != w.Identity
 }
 
 // contested reports whether a connection that is later than a writer's may still become the owner.
@@ -335,19 +308,6 @@ func (t *txn) returnToRosters(v *volume, name string) {
 	}
 }
 
-// markUntagged marks an earlier release's plain clients that have no tag.
-func (t *txn) markUntagged() {
-	for _, r := range t.p.Rosters {
-		for i, e := range r {
-			r[i].Untagged = !e.Guest && !e.Socket && !strings.Contains(e.Identity, "/")
-			if v := t.volumes[e.Volume]; v != nil && v.Ownership.ownerName() == e.Identity && (v.Ownership.ownedBy(e.Writer) || !v.Ownership.Owner.Attach) {
-				v.Ownership.Owner = new(*v.Ownership.Owner)
-				v.Ownership.Owner.Untagged = r[i].Untagged
-			}
-		}
-	}
-}
-
 // roomForRoster refuses a deletion that would leave one roster too many.
 func (t *txn) roomForRoster(name string) error {
 	if t.p.Rosters[name] == nil || len(t.p.Rosters) <= maxOrphanRosters {
@@ -365,12 +325,12 @@ func (t *txn) roomForRoster(name string) error {
 	return fmt.Errorf("the log already remembers the clients of %d deleted volumes: make sure that those of %s are gone, and run `causeway volume release --no-bar %[2]s` first", orphans, name)
 }
 
-// Visitors are the plain clients that have had a writable export of a volume's name, and have not said goodbye.
+// Visitors are the clients that have had a writable export of a volume's name, and may still have a cache of it.
 type Visitors struct {
 	// Open lists the connections that may still become the owner.
 	Open []cluster.Writer
-	// Away lists, in order, the identities that lost a connection or left as a guest, and may write until another does. Outdated
-	// lists those that opened the volume before another wrote, and have not said goodbye since.
+	// Away lists, in order, the identities that have no connection, but may return and write until another does.
+	// Outdated lists those that opened the volume before another wrote, except for hashed tags.
 	Away, Outdated []string
 }
 
@@ -389,7 +349,7 @@ func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
 		case v.Shared, e.Socket, e.Covered:
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)
-		case e.Generation > v.Ownership.Fence.Horizon:
+		case e.Generation > v.Ownership.Fence.Horizon && !e.Process:
 			all.Open = append(all.Open, e.Writer)
 		}
 	}

@@ -31,11 +31,10 @@ func (f *fixture) connectAfter(boot cluster.Nonce, identity string, alive ...*pl
 		c.answer = f.must(Command{Register: &q}).Registered
 		for _, w := range c.answer.Earlier {
 			if slices.ContainsFunc(alive, func(o *plain) bool { return o.Writer.Is(w) }) {
-				c.Alive = append(c.Alive, w.Generation)
-			} else if w.MayReturnAs(c.Writer) {
+				continue
+			}
+			if w.MayReturnAs(c.Writer) {
 				c.Fence = append(c.Fence, w.Generation)
-			} else {
-				c.Silent = append(c.Silent, w.Generation)
 			}
 		}
 	}
@@ -73,7 +72,8 @@ func TestALostConnectionReturnsOnlyIfNoOtherHasWritten(t *testing.T) {
 			lose(f, f.connect("a"))
 			f.expect("a return with nobody between", f.session("a"), 0)
 			f.expect("another's turn", f.session("b"), 0)
-			f.expect("a fresh start", f.session("a"), 0)
+			f.expect("a return after its goodbye", f.session("a"), wire.Interrupted)
+			f.must(Command{Release: &Release{Name: "v", NoBar: true}})
 
 			lose(f, f.connect("a"))
 			f.connect("a").end(true) // a look from the same host proves nothing
@@ -89,9 +89,9 @@ func TestALostConnectionReturnsOnlyIfNoOtherHasWritten(t *testing.T) {
 	}
 }
 
-func TestAnOutdatedConnectionShutsItsIdentityOutUntilItsGoodbye(t *testing.T) {
+func TestAnOutdatedUntaggedConnectionShutsItsIdentityOutUntilItsGoodbye(t *testing.T) {
 	f := withVolume(t, false, 1)
-	viewer := f.connect("a")
+	viewer := f.arrive("a", asUntagged)
 	f.expect("another's turn", f.session("b"), 0)
 	f.expect("a second program", f.session("a", viewer), wire.Interrupted)
 	f.expect("the same, while the viewer is silent", f.session("a"), wire.Interrupted)
@@ -145,8 +145,9 @@ func TestTheRosterOutlastsItsVolume(t *testing.T) {
 		f.expect("the old one's", f.session("a"), wire.Interrupted)
 		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
 		f.expect("the same, once that is cleared", f.session("a"), 0)
+		f.must(Command{Release: &Release{Name: "v", NoBar: true}})
 		if len(f.p.Rosters) != 0 {
-			t.Fatalf("clients that all said goodbye left %+v", f.p.Rosters)
+			t.Fatalf("clients that were all released left %+v", f.p.Rosters)
 		}
 	}
 }
@@ -166,7 +167,7 @@ func TestAVolumeFromTheTrashIsNewsToTheClientsOfAnother(t *testing.T) {
 func TestARestartOfItsHostEndsAClient(t *testing.T) {
 	f := withVolume(t, false, 1)
 	f.connectAfter(1, "a").end(false)
-	f.expect("another's turn", f.session("b"), 0)
+	f.mustTurn("b", asUntagged)
 	f.expect("a return", f.connectAfter(1, "a").answer.Refusal, wire.Interrupted)
 	f.connectAfter(2, "a").end(true) // which may be a late call from the start before
 	f.expect("a return after that", f.connectAfter(1, "a").answer.Refusal, wire.Interrupted)
@@ -253,7 +254,7 @@ func TestAConnectionThatNeverWritesChangesNothing(t *testing.T) {
 	f.expect("another, after the goodbye of an owner that was fenced", f.session("b"), 0)
 }
 
-// Each guest has an identity of its own, keeps its cache until it says goodbye, and reconnects by name.
+// Each guest has an identity of its own, keeps its cache for ever, and reconnects by name.
 func TestNoGuestWritesFromAnOutdatedCache(t *testing.T) {
 	type guest struct {
 		conn          *plain
@@ -284,7 +285,7 @@ func TestNoGuestWritesFromAnOutdatedCache(t *testing.T) {
 				}
 			case step == 7 && g.conn != nil:
 				g.conn.end(true)
-				*g = guest{}
+				g.conn = nil
 			case step == 8 && len(late) > 0:
 				rapid.SampledFrom(late).Draw(r, "late")()
 			case step == 9:

@@ -24,6 +24,9 @@ func OpenForChange(volume string, users []string) error {
 // setShared fences every client so far. A gateway follows the rules of the kind of volume that a client
 // opened, and the log refuses to register one for the other kind. So no writer outlasts the change.
 func (t *txn) setShared(c *SetShared) error {
+	if t.before(6) {
+		return t.setShared5(c)
+	}
 	v, err := t.volume(c.Name)
 	if err != nil {
 		return err
@@ -37,15 +40,12 @@ func (t *txn) setShared(c *SetShared) error {
 	}
 	v.Shared = c.Shared
 	t.fenceAll(v)
-	if !t.before(5) {
-		v.SharedAt = v.Ownership.Fence.Horizon
-	}
+	v.SharedAt = v.Ownership.Fence.Horizon
 	for _, u := range v.Records {
 		t.edit(u, func() { u.Shared = v.Shared })
 	}
-	if !v.Shared || t.before(5) { // the log does not see a shared volume's writes
+	if !v.Shared { // the log does not see a shared volume's writes
 		t.editRoster(v.Name, func(r roster) roster {
-			r = r.forget(t.abandoned)
 			for i := range r {
 				r[i].outdate(v.ID)
 			}

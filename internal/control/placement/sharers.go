@@ -20,6 +20,9 @@ import (
 // only a connection that is open and has not been replaced gets another generation. One that only opens the volume replaces nobody, so a
 // migration's source writes to the end.
 //
+// The write that was given up may also be the later connection's first, if its client has gone back to an earlier one. So where
+// one of those could still write as it opened, that first write only replaces them, and is hung up on. See wire.Registered.Beside.
+//
 // An attach's socket is one writer, which is never replaced or outdated. Its writes are numbered before they enter the
 // network, and the attach remembers its processes.
 
@@ -36,16 +39,16 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 	w := q.Writer
 	t.editRoster(v.Name, func(r roster) roster {
 		r = t.loseEarlier(r, q).forget(func(e visit) bool {
-			return t.abandoned(e) || e.Socket && (t.volumes[e.Volume] == nil || e.Lost && e.Identity == w.Identity && e.before(q.Boot))
+			rebooted := e.Lost && e.Identity == w.Identity && e.before(q.Boot)
+			return e.Socket && (t.volumes[e.Volume] == nil || rebooted)
 		})
-		for i, e := range r { // this writer is news to the clients of other volumes, so their connections' ends no longer clear them
-			r[i].Covered = e.Covered && (e.Volume == v.ID || e.Identity == w.Identity)
-		}
 		at := slices.IndexFunc(r, func(e visit) bool { return e.Is(w) })
 		switch {
 		case !q.Plain && t.unlistedFor(v).refusesSocket(q):
 			a.Refusal = wire.Unlisted
+		case !q.Plain && q.Since != 0:
 		case !q.Plain:
+			a = t.vet(r, v, q)
 		case q.Since != 0 && (at < 0 || r[at].retired() || r[at].Generation > q.Since): // the last comes of a late copy of its first registration
 			a.Refusal = wire.Replaced
 		case at >= 0 && r[at].retired(): // this is such a copy
@@ -65,11 +68,17 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 			return r
 		}
 		w.Generation = a.Generation
-		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Volume: v.ID}
+		own := visit{Writer: w, Boot: q.Boot, Guest: q.Guest, Socket: !q.Plain, Sharer: true, Volume: v.ID}
 		if own.Socket || at < 0 {
 			r = append(r.forget(func(e visit) bool { return e.Is(w) }), own)
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
+		for _, e := range r {
+			mayWrite := !e.Ousted && !t.lost(e) && !e.before(q.Boot)
+			if q.Plain && own.replaces(e) && mayWrite && len(a.Beside) < wire.MaxBeside {
+				a.Beside = append(a.Beside, e.Writer)
+			}
+		}
 		return r
 	})
 	return a
@@ -85,7 +94,7 @@ func (t *txn) makeRoom(v *volume, w cluster.Writer) {
 
 // replaces reports whether a sharer's first write takes the place of another visit.
 func (v *visit) replaces(e visit) bool {
-	return !e.Socket && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
+	return !e.Socket && !e.Process && e.Identity == v.Identity && e.Generation < v.Generation && !e.Is(v.Writer) && e.Volume == v.Volume
 }
 
 // beginSharing takes note of a first write, by a writer that began with this generation.
@@ -99,15 +108,15 @@ func (t *txn) beginSharing(v *volume, w cluster.Writer, began cluster.Generation
 		}
 		own := r[at]
 		own.Generation = began
-		followed := func(e visit) bool { return own.replaces(e) && !own.Socket && own.standsFor(e, v.ID) }
 		for i, e := range r {
 			if own.replaces(e) {
 				replaced[e.Token], r[i].Ousted = true, true
-				r[i].Beside = own.beside(e)
-				r[i].Covered = followed(e) && r[i].Beside && !e.Lost && e.current()
 			}
 		}
-		return r.forget(func(e visit) bool { return followed(e) && !e.Covered })
+		return r.forget(func(e visit) bool {
+			ended := t.lost(e) || e.before(own.Boot)
+			return own.replaces(e) && ended && !own.Socket && own.standsFor(e, v.ID)
+		})
 	})
 	t.endWriters(v, true, func(e cluster.Writer) bool { return e.Identity == w.Identity && replaced[e.Token] })
 	return refusal
@@ -133,28 +142,13 @@ func (t *txn) toSettle(v *volume, w cluster.Writer) (earlier []cluster.Writer) {
 // absentSharers returns the identities that may return to a shared volume with a cache, or with a write to repeat.
 func (s *State) absentSharers(v *volume) (identities []string) {
 	for _, e := range s.p.Rosters[v.Name] {
+		if e.Parted && !e.Guest {
+			continue
+		}
 		absent := s.lost(e) || e.Ousted || e.Generation <= v.Ownership.Ended
-		if v.Shared && e.Volume == v.ID && absent && !e.Outdated && !e.Covered && !v.Ownership.bars(e.Identity) {
+		if v.Shared && e.Volume == v.ID && absent && !e.Outdated && !v.Ownership.bars(e.Identity) {
 			identities = append(identities, e.Identity)
 		}
 	}
 	return distinct(identities)
-}
-
-// listSharers puts the writers of an earlier release's shared volumes on their rosters.
-//
-// That release marked every client as its volume became shared, and heeded the marks only if that ended. Nothing
-// tells those marks from the ones that another's write had left. So all stay, and count from now on.
-func (t *txn) listSharers() {
-	for _, v := range t.p.Volumes {
-		if !v.Shared || v.Trash != nil {
-			continue
-		}
-		t.editRoster(v.Name, func(r roster) roster {
-			for _, w := range v.Ownership.Writers {
-				r = append(r, visit{Writer: w, Socket: w.Attach, Volume: v.ID})
-			}
-			return r
-		})
-	}
 }

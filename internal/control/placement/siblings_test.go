@@ -16,7 +16,7 @@ func TestAnOpenConnectionIsOutdatedThoughItsIdentityHasWrittenOnAnother(t *testi
 	f.expect("the viewer's return", f.session("a"), wire.Interrupted)
 }
 
-func TestAConnectionThatItsClientHasLeftForAnotherEndsWithoutATrace(t *testing.T) {
+func TestATagStaysListedHoweverItsEarlierConnectionEnds(t *testing.T) {
 	for name, end := range map[string]func(*fixture, *plain){
 		"reset":             func(_ *fixture, c *plain) { c.end(false) },
 		"gateway restarted": func(f *fixture, _ *plain) { f.must(f.start("g1", "")) },
@@ -27,7 +27,8 @@ func TestAConnectionThatItsClientHasLeftForAnotherEndsWithoutATrace(t *testing.T
 			f.expect("its return", f.session("a"), 0)
 			end(f, old)
 			f.expect("another's turn", f.session("b"), 0)
-			f.expect("a fresh start", f.session("a"), 0)
+			f.expect("its old cache", f.session("a"), wire.Interrupted)
+			f.expect("a fresh start", f.session("a/2"), 0)
 		})
 	}
 }

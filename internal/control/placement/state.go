@@ -50,6 +50,7 @@ type persistent struct {
 
 	RevokedNames []cluster.RevokedName `cbor:",omitempty"`
 	Rosters      rosters               `cbor:",omitempty"`
+	Hashed       hashedByName          `cbor:",omitempty"`
 
 	// Unlisted is sorted by name.
 	Unlisted []*unlisted `cbor:",omitempty"`

@@ -91,8 +91,9 @@ func TestAnOperatorTakesAVolumeFromItsOwner(t *testing.T) {
 	second.Close()
 	r.awaitShown("owner", "map[connected:false gateway:g2 identity:/"+colourist+"]")
 	r.expectSaid("volume show v", "causeway volume release v")
-	r.refused("volume readmit v /"+colourist, "not barred")
-	r.do("volume readmit v " + editor)
+	r.refused("volume readmit --yes v /"+colourist, "not barred")
+	r.refused("volume readmit v "+editor, "--yes")
+	r.do("volume readmit --yes v " + editor)
 	r.awaitShown("barred", "[]")
 	r.expectReadOnly(r.connectFrom(editor, 0, "v"), "a readmitted workstation, while another owns the volume")
 

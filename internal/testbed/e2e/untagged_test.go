@@ -17,6 +17,6 @@ func TestAnUntaggedOwnerThatLostItsGatewayNeedsAnOperator(t *testing.T) {
 	r.expectReadOnly(r.connectFrom(colourist, 1, "v"), "the barred owner, at a new address")
 	r.expectSaid("volume show v", "open v/TAG")
 	r.expectBlock("v", stamp("owner", 0))
-	r.do("volume readmit v " + editor)
+	r.do("volume readmit --yes v " + editor)
 	r.must(r.connectFrom(colourist, 1, "v").Write(stamp("next", 0), 0))
 }

@@ -25,13 +25,13 @@ type emulator struct {
 	ended   chan struct{}
 }
 
-// emulate starts one on a gateway.
-func (s *studio) emulate(home string, gateway int, more string) *emulator {
+// emulate starts one on a gateway. A tag names its cold boot.
+func (s *studio) emulate(home, tag string, gateway int, more string) *emulator {
 	host, port, err := net.SplitHostPort(s.gateways[gateway].NBD)
 	must(s.T, err)
 	settings, command, _ := strings.Cut(s.block("qemu"), "qemu-io ")
 	object, _, _ := strings.Cut(command, " --image-opts")
-	settings = strings.NewReplacer("$(cat /etc/machine-id)", "a-guests-uuid", "10.0.2.1", host, "10809", port).Replace(settings)
+	settings = strings.NewReplacer("$(cat /proc/sys/kernel/random/uuid)", tag, "10.0.2.1", host, "10809", port).Replace(settings)
 	cmd := exec.CommandContext(s.Context(), "sh", "-ec", fmt.Sprintf(
 		"%s exec qemu-system-x86_64 -accel tcg -m 32 -nodefaults -display none -monitor stdio %s -drive if=virtio,id=disk,$disk,tls-hostname=%s %s",
 		settings, object, gatewayIP(gateway), more))
@@ -99,10 +99,10 @@ func TestALiveMigrationIsRefusedUnlessTheVolumeIsShared(t *testing.T) {
 	s.causeway("credential", "export", config.CredentialPath(s.lab.Dir(), "host"), filepath.Join(home, ".pki/causeway"))
 	channel := "unix:" + filepath.Join(home, "migration")
 
-	source := s.emulate(home, 0, "")
+	source := s.emulate(home, "first", 0, "")
 	source.expect("info status", "running")
 	for _, pattern := range []string{"1", "2"} { // before its first write, and after
-		target := s.emulate(home, 1, "-incoming "+channel)
+		target := s.emulate(home, "first", 1, "-incoming "+channel)
 		target.awaitEnd()
 		if !bytes.Contains(target.said(), []byte("Permission denied")) {
 			t.Fatalf("the target said %s", target.said())
@@ -112,9 +112,9 @@ func TestALiveMigrationIsRefusedUnlessTheVolumeIsShared(t *testing.T) {
 	source.quit()
 
 	s.operate(s.block("share"))
-	source = s.emulate(home, 0, "")
+	source = s.emulate(home, "second", 0, "")
 	source.expect(`qemu-io disk "write -P 3 0 4k"`, "wrote 4096/")
-	target := s.emulate(home, 1, "-incoming "+channel)
+	target := s.emulate(home, "second", 1, "-incoming "+channel)
 	target.expect("info status", "inmigrate")
 	_, err := fmt.Fprintln(source.monitor, "migrate", channel)
 	must(t, err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ type Story struct {
 	*testing.T
 	*Cluster
 	A, B string
+	// reopen has, for each client, a function that connects as it did.
+	reopen sync.Map
 }
 
 func Tell(t *testing.T, v admin.NewVolume, script func(s *Story)) { TellOn(t, Shapes[0], v, script) }
@@ -96,6 +99,7 @@ func (s *Story) Open(dial load.Dialer) *nbdclient.Client {
 	c, err := nbdclient.Connect(s.Context(), conn, nbdclient.Tagged("v", conn), nbdclient.Options{})
 	s.Must(err)
 	s.Cleanup(c.Close)
+	s.reopen.Store(c, func() *nbdclient.Client { return s.Open(dial) })
 	return c
 }
 

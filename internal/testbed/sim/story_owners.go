@@ -215,7 +215,45 @@ func (s *Story) OpenExport(dial load.Dialer, export string) (*nbdclient.Client, 
 		return nil, err
 	}
 	s.Cleanup(c.Close)
+	s.reopen.Store(c, func() *nbdclient.Client {
+		next, err := s.OpenExport(dial, export)
+		s.Must(err)
+		return next
+	})
 	return c, nil
+}
+
+// TakeOver makes the first write of a connection that opened beside an earlier one of its identity. On a shared volume
+// that must be hung up on, and then succeed on a new connection, as QEMU would repeat it. It returns the connection that wrote.
+func (s *Story) TakeOver(c *nbdclient.Client, b byte) *nbdclient.Client {
+	s.Helper()
+	return s.TakeOverAt(c, b, 0)
+}
+
+func (s *Story) TakeOverAt(c *nbdclient.Client, b byte, offset int64) *nbdclient.Client {
+	s.Helper()
+	shared := false
+	s.View(func(state *placement.State) { shared = state.VolumeNamed("v").Shared })
+	if shared {
+		s.ExpectHungUpOn(c, c.Write(BlockOf(b), offset))
+		c = s.Reopen(c)
+	}
+	s.Must(c.Write(BlockOf(b), offset))
+	return c
+}
+
+// Reopen connects again as a client did.
+func (s *Story) Reopen(c *nbdclient.Client) *nbdclient.Client {
+	s.Helper()
+	open, _ := s.reopen.Load(c)
+	return open.(func() *nbdclient.Client)()
+}
+
+// Readmit lets an identity write again.
+func (s *Story) Readmit(identity string) {
+	s.Helper()
+	_, err := s.Admin().Readmit(s.Context(), "v", identity)
+	s.Must(err)
 }
 
 func (s *Story) Tagged(dial load.Dialer, tag string) *nbdclient.Client {

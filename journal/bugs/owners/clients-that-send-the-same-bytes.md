@@ -1,6 +1,6 @@
 # Clients that send the same bytes
 
-These five bugs are open. Independent testers (models) found them. In each, two histories give the cluster the same bytes, from the same addresses, at the same moments. One must be refused, and the other served.
+These five bugs were open until [a tag named one cache](../../design/a-tag-names-one-cache.md). Independent testers (models) found them. In each, two histories give the cluster the same bytes, from the same addresses, at the same moments. One must be refused, and the other served.
 No rule can do both, so each has a test that is expected to fail. That does not show that no fix exists: refusing both is one, as it was [for clients with no tag](untagged-clients-were-taken-for-one.md). The last column has its price.
 
 | test | must be refused | must be served | refusing both would |

@@ -76,6 +76,7 @@ func TestAnIncompleteCopyOnAnotherDiskIsAcceptedAsIncomplete(t *testing.T) {
 		for _, name := range s.Besides("s", s.A) {
 			s.Must(s.Kill(name))
 		}
+		s.Readmit(s.Volume().Outdated[0])
 		s.WriteTo("v", map[int64]byte{0: '1'})
 		s.ChangeDisk(s.A, partial)
 		s.AcceptLoss(s.A)

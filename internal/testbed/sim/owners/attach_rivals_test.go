@@ -35,7 +35,7 @@ func TestAConnectionToAPortIsRememberedThoughItsTagWroteThroughAnother(t *testin
 				}
 				port := s.Dial("w9", "w1")
 				idle, second := s.Tagged(port, "desk"), s.Tagged(s.Dial("w9", "w1+other"), "desk")
-				s.Write(second, '1')
+				second = s.TakeOver(second, '1')
 				second.Disconnect(s.Context())
 				var links [][2]string
 				for _, name := range s.Names {

@@ -23,7 +23,7 @@ func TestReleasingAToolClearsNoSavedGuest(t *testing.T) {
 				time.Sleep(time.Second)
 				s.Release(true)
 				expectReadOnly(s, s.Boot(dial, "resumed"))
-				readmit(s, "/guest")
+				s.Readmit("/guest")
 				s.Write(s.Boot(dial, "fresh"), '2')
 			})
 		})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -45,28 +44,14 @@ func TestASharerWithTwoConnectionsToAPortIsOutdatedOnANamesake(t *testing.T) {
 	})
 }
 
-func TestALookFromAnotherGatewayDoesNotOutdateAClientThatLaterMoves(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		left, dial := s.Tagged(s.Dial("w1", "g1"), "desk"), s.Dial("w1", "g2")
-		s.Tagged(dial, "desk").Disconnect(s.Context())
-		s.Must(s.Kill("g1"))
-		left.Close()
-		moved := s.Tagged(dial, "desk")
-		s.Write(moved, '1')
-		moved.Disconnect(s.Context())
-		s.TakeTurn('2')
-		s.Write(s.Tagged(dial, "desk"), '3')
-	})
-}
-
-func TestAMigrationBetweenGatewaysLeavesNoTraceOfItsSource(t *testing.T) {
+func TestAMigrationsSourceIsRememberedOnlyIfItIsKilled(t *testing.T) {
 	t.Parallel()
 	for name, orderly := range map[string]bool{"that says goodbye": true, "that is killed": false} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 				source, target := s.Tagged(s.Dial("w1", "g1"), "vm"), s.Tagged(s.Dial("w2", "g2"), "vm")
 				s.Write(source, '1')
-				s.Write(target, '2')
+				target = s.TakeOver(target, '2')
 				if orderly {
 					source.Disconnect(s.Context())
 				} else {
@@ -76,23 +61,14 @@ func TestAMigrationBetweenGatewaysLeavesNoTraceOfItsSource(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				_, err := s.Admin().SetShared(s.Context(), "v", false)
 				s.Must(err)
+				if !orderly {
+					expectReadOnly(s, s.Tagged(s.Dial("w2", "g2"), "vm"))
+					s.Readmit("/vm")
+				}
 				s.Write(s.Tagged(s.Dial("w2", "g2"), "vm"), '3')
 			})
 		})
 	}
-}
-
-func TestAGuestOutdatesNothingThatItsTagLeftAtADeadGateway(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		left, dial := s.Tagged(s.Dial("w1", "g1"), "guest"), s.Dial("w1", "g2")
-		s.Must(s.Kill("g1"))
-		left.Close()
-		tool := s.Tagged(dial, "guest")
-		s.Write(tool, '1')
-		tool.Disconnect(s.Context())
-		s.Boot(dial, "first").Disconnect(s.Context())
-		s.Write(s.Tagged(dial, "guest"), '2')
-	})
 }
 
 // A client that reconnects before it closes sends the same.
@@ -101,7 +77,7 @@ func TestAConnectionThatEndsAfterItsTagHasWrittenOnAnotherIsRemembered(t *testin
 		dial := s.Dial("w1", "g1")
 		openBesideAWriter(s, dial, func() {}).Close()
 		s.TakeTurn('2')
-		known.Bug(s, known.Always, !s.Tagged(dial, "desk").Info().ReadOnly, "an outdated client was offered a writable export")
+		expectReadOnly(s, s.Tagged(dial, "desk"))
 	})
 }
 
@@ -118,6 +94,6 @@ func TestAConnectionIsRememberedThoughItsGatewayIsSilentThroughout(t *testing.T)
 		time.Sleep(10 * time.Second)
 		idle.Close()
 		time.Sleep(time.Second)
-		known.Bug(s, known.Always, !s.Tagged(s.Dial("w1", "g1"), "desk").Info().ReadOnly, "an outdated client was offered a writable export")
+		expectReadOnly(s, s.Tagged(s.Dial("w1", "g1"), "desk"))
 	})
 }

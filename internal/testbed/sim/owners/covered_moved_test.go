@@ -8,7 +8,7 @@ import (
 )
 
 // The log hears the same of this client as of one that keeps a connection at each gateway.
-func TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere(t *testing.T) {
+func TestAClientThatLeftASilentGatewayWritesUntilAnotherDoes(t *testing.T) {
 	t.Parallel()
 	for name, shared := range map[string]bool{"owned": false, "shared, and made again": true} {
 		t.Run(name, func(t *testing.T) {
@@ -17,13 +17,14 @@ func TestAClientThatLeftASilentGatewayIsNotOutdatedByWhatItLeftThere(t *testing.
 				s.Must(s.Kill("g1"))
 				left.Close()
 				moved := s.Tagged(s.Dial("w1", "g2"), "desk")
-				s.Write(moved, '1')
+				moved = s.TakeOver(moved, '1')
 				moved.Disconnect(s.Context())
 				if shared {
 					makeAgain(s, true)
 				}
 				s.TakeTurn('2')
-				s.Write(s.Tagged(s.Dial("w1", "g2"), "desk"), '3')
+				expectReadOnly(s, s.Tagged(s.Dial("w1", "g2"), "desk"))
+				s.Write(s.Tagged(s.Dial("w1", "g2"), "fresh"), '3')
 			})
 		})
 	}

@@ -25,31 +25,6 @@ func TestAConnectionBesideAWriterIsOutdatedOnASharedNamesake(t *testing.T) {
 	}
 }
 
-func TestAConnectionBesideASharerEndsWithoutATrace(t *testing.T) {
-	t.Parallel()
-	for name, reset := range map[string]bool{"reset": true, "gateway restarted": false} {
-		t.Run(name, func(t *testing.T) {
-			sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
-				dial := s.Dial("w1", "g1")
-				idle := openBesideAWriter(s, dial, func() {})
-				if away := s.Volume().Away; len(away) > 0 {
-					s.Errorf("those away are %q", away)
-				}
-				if reset {
-					idle.Close()
-				} else {
-					s.Must(s.Kill("g1"))
-					s.Must(s.Start("g1"))
-				}
-				time.Sleep(10 * time.Second)
-				_, err := s.Admin().SetShared(s.Context(), "v", false)
-				s.Must(err)
-				s.Write(s.Tagged(dial, "desk"), '2')
-			})
-		})
-	}
-}
-
 // mayWriteAfterSilence has a client keep a connection open at g1, and write on a second. Another
 // client writes while g1 is silent. It reports whether the first gets a writable export when it reconnects.
 func mayWriteAfterSilence(s *sim.Story, secondAt string, silence func(on bool)) bool {
@@ -93,7 +68,7 @@ func TestAClientWithConnectionsAtTwoGatewaysIsOutdatedWhileOneIsSilent(t *testin
 func TestASharerWithConnectionsAtTwoGatewaysIsOutdatedOnANamesake(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		idle, second := s.Tagged(s.Dial("w1", "g1"), "desk"), s.Tagged(s.Dial("w1", "g2"), "desk")
-		s.Write(second, '1')
+		second = s.TakeOver(second, '1')
 		second.Disconnect(s.Context())
 		makeAgain(s, true)
 		s.TakeTurn('2')

@@ -17,7 +17,7 @@ func openBesideAWriter(s *sim.Story, dial load.Dialer, between func()) *nbdclien
 	idle := s.Tagged(dial, "desk")
 	between()
 	c := s.Tagged(dial, "desk")
-	s.Write(c, '1')
+	c = s.TakeOver(c, '1')
 	c.Disconnect(s.Context())
 	return idle
 }
@@ -33,10 +33,11 @@ func TestAnotherClientsWriteOutdatesAConnectionThatIsStillOpen(t *testing.T) {
 	})
 }
 
-func TestAConnectionThatEndedUnheardOutdatesNobody(t *testing.T) {
+func TestAConnectionThatEndedUnheardOutdatesOnlyItsOwnCache(t *testing.T) {
 	everyWay(t, func(s *sim.Story, dial load.Dialer, restart func()) {
 		openBesideAWriter(s, dial, restart)
 		s.TakeTurn('2')
-		s.Write(s.Tagged(dial, "desk"), '3')
+		expectReadOnly(s, s.Tagged(dial, "desk"))
+		s.Write(s.Tagged(dial, "fresh/own"), '3')
 	})
 }

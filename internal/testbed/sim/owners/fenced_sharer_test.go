@@ -13,7 +13,7 @@ import (
 // releases fence a shared volume's writers, and let w1 in again.
 var releases = map[string]func(*sim.Story){
 	"released with no bar": func(s *sim.Story) { s.Release(true) },
-	"readmitted":           func(s *sim.Story) { s.Release(false); readmit(s, "w1") },
+	"readmitted":           func(s *sim.Story) { s.Release(false); s.Readmit("w1") },
 }
 
 func TestANewClientOfAFencedSocketWritesToASharedVolume(t *testing.T) {

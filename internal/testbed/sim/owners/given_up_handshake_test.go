@@ -6,7 +6,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -75,7 +74,6 @@ func TestAHandshakeThatWasGivenUpClearsNoEarlierConnection(t *testing.T) {
 	}
 }
 
-// On attach's socket, such a client is a guest and not a plain connection.
 func TestAGuestsHandshakeThatWasGivenUpDoesNotOutdateIt(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		dial, detach := s.Socket("w1")
@@ -91,6 +89,6 @@ func TestAGuestsHandshakeThatWasGivenUpDoesNotOutdateIt(t *testing.T) {
 		other := s.Connect("w2", "g2")
 		s.Write(other, '1')
 		other.Disconnect(s.Context())
-		known.Bug(s, known.Sometimes, s.OpenToOwn(dial).Info().ReadOnly, "a guest that never had an export is outdated")
+		s.Write(s.OpenToOwn(dial), '2')
 	})
 }

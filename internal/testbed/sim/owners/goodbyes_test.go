@@ -78,6 +78,8 @@ func TestAnOutdatedProcessStaysSoOnceTheVolumeIsShared(t *testing.T) {
 		s.Must(err)
 		dial, detach = s.Socket("w1")
 		defer detach()
+		expectReadOnly(s, s.Connect("w1+b", "w1")) // it may be that process's client, behind a relay
+		s.Readmit("w1")
 		expectReadOnly(s, s.Open(dial))
 		s.Connect("w1+b", "w1").Close()
 		s.Write(s.Connect("w1+b", "w1"), '2')
@@ -148,9 +150,9 @@ func TestASavedGuestIsOutdatedByAToolWithItsTag(t *testing.T) {
 func TestAMigrationsTargetIsHungUpOnWithoutOwnToo(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		target := s.Tagged(s.Dial("w2", "g2"), "guest")
-		s.Write(s.Tagged(s.Dial("w1", "g1"), "guest"), '1')
+		s.TakeOver(s.Tagged(s.Dial("w1", "g1"), "guest"), '1')
 		s.ExpectHungUpOn(target, target.Write(sim.BlockOf('2'), 0))
-		s.Write(s.Tagged(s.Dial("w2", "g2"), "guest"), '2')
+		s.TakeOver(s.Tagged(s.Dial("w2", "g2"), "guest"), '2')
 	})
 }
 
@@ -186,7 +188,7 @@ func TestASavedGuestOnASocketIsOutdatedWithoutAStart(t *testing.T) {
 				s.Write(c, '2')
 				c.Disconnect(s.Context())
 				expectReadOnly(s, s.OpenToOwn(s.Dial("w1+d", "w1")))
-				_, err := s.Admin().Readmit(s.Context(), "v", "w1")
+				_, err := s.Admin().Readmit(s.Context(), "v", "w1/guest")
 				s.Must(err)
 				s.Write(s.OpenToOwn(s.Dial("w1+d", "w1")), '3')
 			})

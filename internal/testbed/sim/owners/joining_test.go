@@ -10,24 +10,24 @@ import (
 
 // These are stories of a second connection that an attach takes for the same process's.
 
-func TestAConnectionThatJoinsItsProcessOwnsAsItOpens(t *testing.T) {
+func TestAGuestOwnsAsItOpensThoughItsProcessHasTheSocketOpen(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		dial, detach := s.Socket("w1")
 		defer detach()
 		s.Open(dial)
 		c := s.OpenToOwn(dial)
-		expectOwner(s, "w1")
+		expectOwner(s, "w1/guest")
 		s.Write(c, '1')
 	})
 }
 
-func TestAConnectionThatJoinsAnOutdatedProcessToOwnIsReadOnly(t *testing.T) {
+func TestASocketTellsTwoGuestsApart(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		dial, detach := s.Socket("w1")
 		defer detach()
-		s.Open(dial)
-		s.TakeTurn('1')
-		expectReadOnly(s, s.OpenToOwn(dial))
+		s.OpenToOwn(dial).Disconnect(s.Context())
+		s.Tagged(s.Dial("w1+b", "w1"), "other/own").Disconnect(s.Context())
+		expectReadOnly(s, s.OpenToOwn(s.Dial("w1+c", "w1")))
 	})
 }
 

@@ -1,7 +1,6 @@
 package owners
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -19,9 +18,9 @@ func TestASharedNamesakeTakesNoUntaggedClientOfTheOldVolume(t *testing.T) {
 		s.Untagged(s.Dial("w1", "g1")).Close()
 		makeAgain(s, true)
 		expectReadOnly(s, s.Untagged(s.Dial("w1", "g1")))
-		readmit(s, simnet.Addr("w3").String())
+		s.Readmit(simnet.Addr("w3").String())
 		expectReadOnly(s, s.Untagged(s.Dial("w3", "g1"))) // which may be the other, at a new address
-		readmit(s, simnet.Addr("w1").String())
+		s.Readmit(simnet.Addr("w1").String())
 		runTool(s, s.Dial("w1", "g1"), '1')
 	})
 }
@@ -36,7 +35,7 @@ func TestASharedNamesakeTakesNoRunOfTheOldVolumesGuest(t *testing.T) {
 		if len(outdated) != 1 {
 			s.Fatalf("the outdated are %q", outdated)
 		}
-		readmit(s, outdated[0])
+		s.Readmit(outdated[0])
 		s.Write(s.Boot(dial, "fresh"), '2')
 	})
 }
@@ -48,7 +47,7 @@ func TestAGuestOnASocketIsSettledBeforeItWritesToASharedNamesake(t *testing.T) {
 		s.OpenToOwn(dial).Disconnect(s.Context())
 		makeAgain(s, true)
 		expectReadOnly(s, s.OpenToOwn(s.Dial("w1+b", "w1")))
-		readmit(s, "w1")
+		s.Readmit("w1/guest")
 		s.Write(s.OpenToOwn(s.Dial("w1+c", "w1")), '1')
 		detach()
 		_, detach = s.Socket("w1")
@@ -61,10 +60,10 @@ func TestASharedVolumeForgetsUntaggedReadersThatLeaveInOrder(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		dial := s.Dial("w1", "g1")
 		first, second, third := s.Untagged(dial), s.Untagged(dial), s.Untagged(dial)
-		runTool(s, dial, '1')
+		s.Write(first, '1')
 		third.Disconnect(s.Context())
 		first.Disconnect(s.Context())
-		if away := s.Volume().Away; !slices.Equal(away, []string{simnet.Addr("w1").String()}) {
+		if away := s.Volume().Away; len(away) > 0 {
 			s.Errorf("while one is still open, those away are %q", away)
 		}
 		second.Disconnect(s.Context())

@@ -18,7 +18,11 @@ func TestAnOutdatedClientIsRefusedWhileItsOldConnectionSeemsAlive(t *testing.T) 
 		if outdated := s.Volume().Outdated; !slices.Equal(outdated, []string{"/guest"}) {
 			s.Fatalf("the outdated are %q", outdated)
 		}
-		go old.Disconnect(s.Context())
+		_, err := s.Admin().Readmit(s.Context(), "v", "/guest")
+		s.ExpectRefusal(err, "still has volume v open")
+		old.Disconnect(s.Context())
+		expectReadOnly(s, s.Tagged(s.Dial("w1", "g2"), "guest"))
+		s.Readmit("/guest")
 		s.Write(s.Tagged(s.Dial("w1", "g2"), "guest"), '2')
 	})
 }

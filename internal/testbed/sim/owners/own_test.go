@@ -28,7 +28,7 @@ func TestOpeningToOwnTakesNothingFromASharedVolume(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		source, target := s.OpenToOwn(s.Dial("w1", "g1")), s.OpenToOwn(s.Dial("w2", "g2"))
 		s.Write(source, '1')
-		s.Write(target, '2')
+		s.TakeOver(target, '2')
 		s.Expect(source, '2')
 	})
 }

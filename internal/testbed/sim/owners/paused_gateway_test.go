@@ -52,7 +52,7 @@ func TestAWriteLeftInAPausedGatewayNeverLandsOnALaterOne(t *testing.T) {
 					old.Close()
 				}
 				next := s.Connect("w1+b", "g2")
-				s.Write(next, '2')
+				next = s.TakeOver(next, '2')
 				s.Must(s.Pause("g1", false))
 				time.Sleep(5 * time.Second)
 				s.Expect(next, '2')

@@ -110,9 +110,9 @@ func TestASavedGuestOnASocketStaysOutdatedOnceTheVolumeIsShared(t *testing.T) {
 		_, detach = s.Socket("w1")
 		defer detach()
 		expectReadOnly(s, s.OpenToOwn(s.Dial("w1+b", "w1")))
-		readmit(s, "w1")
-		for _, process := range []string{"w1+c", "w1+d"} { // guests of one socket do not disturb each other
-			guest := s.OpenToOwn(s.Dial(process, "w1"))
+		s.Readmit("w1/guest")
+		for process, tag := range map[string]string{"w1+c": "guest", "w1+d": "other"} { // guests of one socket do not disturb each other
+			guest := s.Tagged(s.Dial(process, "w1"), tag+"/own")
 			s.Write(guest, '2')
 			defer s.Write(guest, '3')
 		}
@@ -143,7 +143,7 @@ func TestAGuestThatIsSavedWithNoConnectionIsOutdated(t *testing.T) {
 		makeAgain(s, false)
 		s.TakeTurn('1')
 		expectReadOnly(s, s.Boot(dial, "second"))
-		readmit(s, "/guest")
+		s.Readmit("/guest")
 		s.Write(s.Boot(dial, "third"), '2')
 	})
 }

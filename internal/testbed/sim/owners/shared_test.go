@@ -35,8 +35,9 @@ func TestAConnectionThatWaitsForADeadUnitHoldsUpNoOther(t *testing.T) {
 				s.Must(connections[0].Start(&nbdclient.Request{Command: op, Data: sim.BlockOf('x'), Done: func(error) {}}))
 				time.Sleep(time.Second)
 				for i, c := range connections[1:] {
-					s.Within(200*time.Millisecond, "a first write", func() { s.Must(c.Write(sim.BlockOf('1'), int64(far<<20+i*4096))) })
+					s.Within(200*time.Millisecond, "a first write", func() { s.ExpectHungUpOn(c, c.Write(sim.BlockOf('1'), int64(far<<20+i*4096))) })
 				}
+				s.Within(200*time.Millisecond, "its repeat", func() { s.Must(s.Connect("w1", "g1").Write(sim.BlockOf('1'), int64(far<<20))) })
 				if listed := len(s.Ownership().Writers); listed != 1 {
 					s.Errorf("%d connections of one identity may write", listed)
 				}
@@ -60,6 +61,8 @@ func TestAWriteThatWasGivenUpNeverLandsOnALaterUnit(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		s.Slowly(time.Minute, old.Close)
 		c := s.Connect("w1+b", "g2")
+		s.ExpectHungUpOn(c, c.Write(sim.BlockOf('2'), 0))
+		c = s.Reopen(c)
 		sim.StartWrite(s, c, '2')
 		written := s.Begin(c, nbdclient.Request{Command: load.Write, Offset: second, Data: sim.BlockOf('3')})
 		s.Must(s.Pause("g1", true))
@@ -84,7 +87,7 @@ func TestASharedConnectionThatWasReplacedWhileAliveStaysFenced(t *testing.T) {
 		s.Write(first, '1')
 		s.Must(s.Pause("g1", true))
 		second := s.Connect("w1", "g2")
-		s.Write(second, '2')
+		second = s.TakeOver(second, '2')
 		s.Must(s.Pause("g1", false))
 		s.ExpectError("the write that met the fence", first.Write(sim.BlockOf('3'), 0), nbd.EPERM)
 		s.ExpectRefused(first)
@@ -150,7 +153,7 @@ func TestFirstWritesAreServedUnderASteadyCut(t *testing.T) {
 			c := connections[i+1]
 			s.Must(connections[i].Start(&nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x'), Done: func(error) {}}))
 			time.Sleep(3 * time.Second)
-			s.Within(time.Second, "a first write", func() { s.Must(c.Write(sim.BlockOf('1'), int64(far<<20+i*4096))) })
+			s.Within(time.Second, "a first write", func() { s.TakeOverAt(c, '1', int64(far<<20+i*4096)) })
 		}
 		if listed := len(s.Ownership().Writers); listed != len(connections)/2 {
 			s.Errorf("%d connections of %d identities may write", listed, len(connections)/2)

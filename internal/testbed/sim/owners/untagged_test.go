@@ -19,12 +19,6 @@ func runTool(s *sim.Story, dial load.Dialer, b byte) {
 	c.Disconnect(s.Context())
 }
 
-func readmit(s *sim.Story, identity string) {
-	s.Helper()
-	_, err := s.Admin().Readmit(s.Context(), "v", identity)
-	s.Must(err)
-}
-
 func TestNoUntaggedClientIsTakenForTheOwner(t *testing.T) {
 	t.Parallel()
 	for how, lose := range map[string]func(*sim.Story, *nbdclient.Client){
@@ -76,7 +70,7 @@ func TestAnUntaggedClientIsOutdatedByAnotherAtItsAddress(t *testing.T) {
 				runTool(s, dial, '1')
 				cached.Close()
 				expectReadOnly(s, s.Untagged(dial))
-				readmit(s, simnet.Addr("w1").String())
+				s.Readmit(simnet.Addr("w1").String())
 				runTool(s, dial, '2')
 				runTool(s, dial, '3')
 			})
@@ -86,7 +80,7 @@ func TestAnUntaggedClientIsOutdatedByAnotherAtItsAddress(t *testing.T) {
 
 func TestUntaggedToolsThatDisconnectInOrderTakeTurns(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.Untagged(s.Dial("w3", "g3")) // it stays connected, and so has not moved
+		s.Tagged(s.Dial("w3", "g3"), "viewer") // it stays connected
 		for range 3 {
 			runTool(s, s.Dial("w1", "g1"), '1')
 			s.Untagged(s.Dial("w1", "g2")).Disconnect(s.Context())
@@ -105,10 +99,12 @@ func TestNoUntaggedClientEscapesAtANewAddress(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-				shutOut(s, s.Untagged(s.Dial("w1", "g1")))
+				old := s.Untagged(s.Dial("w1", "g1"))
+				shutOut(s, old)
 				expectReadOnly(s, s.Untagged(s.Dial("w3", "g2")))
 				s.TakeTurn('2') // a tag is never taken for it
-				readmit(s, simnet.Addr("w1").String())
+				old.Close()
+				s.Readmit(simnet.Addr("w1").String())
 				runTool(s, s.Dial("w3", "g2"), '3')
 			})
 		})

@@ -42,12 +42,12 @@ func TestWriteInAHalfOpenConnectionNeverLandsLate(t *testing.T) {
 			conn.Latency = 4 * time.Second
 			sim.StartWrite(s, old, 'x')
 			giveUp(s, old)
-			s.Write(next(), '2')
+			c := s.TakeOver(next(), '2')
 			time.Sleep(5 * time.Second)
-			s.Expect(next(), '2')
-			s.Write(next(), '3')
+			s.Expect(c, '2')
+			s.Write(c, '3')
 			time.Sleep(2 * time.Minute)
-			s.Expect(next(), '3')
+			s.Expect(c, '3')
 		}
 		t.Run(name, func(t *testing.T) { eitherKind(t, func(s *sim.Story, returnTo string) { script(s, returnTo, false) }) })
 		t.Run(name+", with another open", func(t *testing.T) {
@@ -68,7 +68,7 @@ func TestWriteOfAConnectionThatPassedForAliveNeverLandsLate(t *testing.T) {
 		sim.StartWrite(s, old, 'x')
 		s.Slowly(time.Minute, old.Close)
 		c := s.Connect("w1+b", "g2")
-		s.Write(c, '2')
+		c = s.TakeOver(c, '2')
 		time.Sleep(2 * time.Minute)
 		s.Expect(c, '2')
 	})
@@ -82,7 +82,7 @@ func TestWriteHeldInAPausedGatewayNeverLands(t *testing.T) {
 		s.Must(s.Pause("g3", true))
 		sim.StartWrite(s, old, '2')
 		c := s.Connect("w1", returnTo)
-		s.Write(c, '3')
+		c = s.TakeOver(c, '3')
 		s.Must(s.Pause("g3", false))
 		time.Sleep(20 * time.Second)
 		s.Expect(c, '3')
@@ -123,8 +123,14 @@ func TestWriteHeldByACutNeverLandsLate(t *testing.T) {
 			sim.StartWrite(s, old, 'x')
 			old.Close()
 			c, other := s.Connect("w1+b", returnTo), s.Connect("w1+b", "g1")
-			s.Write(c, round)
-			_ = other.Write(sim.BlockOf('y'), 8*4096) // it is refused unless the volume is shared
+			if s.Volume().Shared { // its next connection opens beside the other
+				s.ExpectHungUpOn(c, c.Write(sim.BlockOf(round), 0))
+				c = s.Reopen(c)
+			}
+			c = s.TakeOver(c, round)
+			if _, refused := other.Write(sim.BlockOf('y'), 8*4096).(nbd.Errno); !refused { // a shared volume hangs up
+				other = s.TakeOverAt(s.Reopen(other), 'y', 8*4096)
+			}
 			s.Net.Heal("w1", "g1")
 			time.Sleep(5 * time.Second)
 			s.Expect(other, round)
@@ -168,7 +174,7 @@ func TestReturnWithoutALeaderWaitsForOne(t *testing.T) {
 		s.EachManager(func(name string) error { return s.Pause(name, true) })
 		time.AfterFunc(5*time.Second, func() { s.EachManager(func(name string) error { return s.Pause(name, false) }) })
 		c := s.Connect("w1", returnTo)
-		s.Write(c, '3')
+		c = s.TakeOver(c, '3')
 		s.Must(s.Pause("g3", false))
 		time.Sleep(20 * time.Second)
 		s.Expect(c, '3')

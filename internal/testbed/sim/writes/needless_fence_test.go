@@ -84,7 +84,7 @@ func TestAHeldWriteThatWasGivenUpNeverLandsOnASharedVolume(t *testing.T) {
 		sim.StartWrite(s, old, '2')
 		s.Slowly(time.Minute, old.Close)
 		c := s.Connect("w1+b", "g2")
-		s.Write(c, '3')
+		c = s.TakeOver(c, '3')
 		s.Isolate(false, "g1")
 		time.Sleep(2 * time.Minute)
 		s.Expect(c, '3')

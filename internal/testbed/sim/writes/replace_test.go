@@ -29,7 +29,7 @@ func TestAWriteOfAnEarlierConnectionNeverLandsOnALaterOnes(t *testing.T) {
 					late := s.Begin(old, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x')})
 					time.Sleep(time.Millisecond)
 					next := s.Connect("w9", front)
-					s.Within(100*time.Millisecond, "the first write", func() { s.Write(next, '2') })
+					s.Within(100*time.Millisecond, "the first write", func() { next = s.TakeOver(next, '2') })
 					next.Disconnect(s.Context())
 					if !hasWritten {
 						s.ExpectHungUpOn(old, late())
@@ -66,7 +66,7 @@ func TestAGuestMigratesWithOneTag(t *testing.T) {
 		target := s.OpenToOwn(s.Dial("w2", "g2"))
 		s.Write(source, '1')
 		s.Write(source, '2')
-		s.Write(target, '3')
+		target = s.TakeOver(target, '3')
 		s.ExpectRefused(source)
 		s.Write(target, '4')
 	})
@@ -78,12 +78,12 @@ func TestAMigrationsTargetIsHungUpOnIfItsSourceHasReconnected(t *testing.T) {
 		source := s.OpenToOwn(s.Dial("w1", "g1"))
 		target := s.OpenToOwn(s.Dial("w2", "g2"))
 		source.Close()
-		s.Write(s.OpenToOwn(s.Dial("w1", "g1")), '1')
+		s.TakeOver(s.OpenToOwn(s.Dial("w1", "g1")), '1')
 		if _, answered := target.Write(sim.BlockOf('2'), 0).(nbd.Errno); answered {
 			s.Fatal("the guest got an error")
 		}
 		<-target.Closed()
-		s.Write(s.OpenToOwn(s.Dial("w2", "g2")), '2')
+		s.TakeOver(s.OpenToOwn(s.Dial("w2", "g2")), '2')
 	})
 }
 
@@ -96,10 +96,11 @@ func TestHundredsOfConnectionsOfOneIdentityAreAnsweredAtOnce(t *testing.T) {
 		before := s.Net.Sent("g1", "g2")
 		took, errs := sim.Flood(len(clients), func(i int) error { return clients[i].Write(sim.BlockOf('1'), int64(i)*4096) })
 		for i, err := range errs {
-			if _, answered := err.(nbd.Errno); answered && err != nbd.EPERM || err != nil && i == len(errs)-1 || took[i] > 2*time.Second {
+			if _, answered := err.(nbd.Errno); answered && err != nbd.EPERM || took[i] > 2*time.Second {
 				s.Fatalf("connection %d got %v after %v", i, err, took[i])
 			}
 		}
+		s.Write(s.Connect("w1", "g1"), '2')
 		if sent := s.Net.Sent("g1", "g2") - before; sent > 100<<10 {
 			s.Errorf("one gateway sent the other %d bytes", sent)
 		}

@@ -1,6 +1,7 @@
 package writes
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +12,15 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
-// These are open bugs. In each, a client sends just what another would that must be served.
+// In these stories a client with an old cache, or an old write, sends just what a sound one would.
+// Both are refused, but for the two that the fault model leaves out.
+
+func expectReadOnly(s *sim.Story, c *nbdclient.Client) {
+	s.Helper()
+	if !c.Info().ReadOnly {
+		s.Fatal("an outdated client was offered a writable export")
+	}
+}
 
 // A migration's source and target send the same.
 func TestAWriteGivenUpOnALaterConnectionNeverLandsOnAnEarlierOnes(t *testing.T) {
@@ -22,7 +31,8 @@ func TestAWriteGivenUpOnALaterConnectionNeverLandsOnAnEarlierOnes(t *testing.T) 
 		late := s.Begin(later, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x')})
 		time.Sleep(time.Second)
 		s.Write(earlier, '1')
-		known.Bug(s.T, known.Always, late() == nil, "a first write that was given up landed on the later write of an earlier connection")
+		s.ExpectHungUpOn(later, late())
+		s.Expect(earlier, '1')
 	})
 }
 
@@ -42,8 +52,64 @@ func TestAClientThatKeepsItsCachePastAGoodbyeIsOutdated(t *testing.T) {
 		s.Write(c, '1')
 		c.Disconnect(s.Context())
 		s.TakeTurn('2')
-		known.Bug(s.T, known.Always, !s.Open(dial).Info().ReadOnly, "a client that did not open with /own got a writable export after another had written")
+		expectReadOnly(s, s.Open(dial))
 	})
+}
+
+// A tool that is run twice sends the same.
+func TestAnUntaggedClientThatKeepsItsCachePastAGoodbyeIsOutdated(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		c := s.Untagged(s.Dial("w1", "g1"))
+		s.Write(c, '1')
+		c.Disconnect(s.Context())
+		s.TakeTurn('2')
+		known.Bug(s.T, known.Always, !s.Reopen(c).Info().ReadOnly, "a client with no tag got a writable export after another had written")
+	})
+}
+
+func TestAClientThatHasOnlyReadIsOutdatedPastItsGoodbye(t *testing.T) {
+	sim.EitherWay(t, admin.NewVolume{}, func(s *sim.Story, dial load.Dialer) {
+		c := s.Open(dial)
+		s.Expect(c, 0)
+		c.Disconnect(s.Context())
+		s.TakeTurn('2')
+		expectReadOnly(s, s.Open(dial))
+	})
+}
+
+func TestAClientComesAndGoesForAsLongAsNoOtherWrites(t *testing.T) {
+	sim.EitherWay(t, admin.NewVolume{}, func(s *sim.Story, dial load.Dialer) {
+		for b := range byte(3) {
+			c := s.Open(dial)
+			s.Write(c, b)
+			c.Disconnect(s.Context())
+			s.Open(dial).Disconnect(s.Context())
+			s.Connect("w2", "g2").Disconnect(s.Context())
+		}
+		s.Readmit(s.Volume().Outdated[0])
+		s.TakeTurn('3')
+	})
+}
+
+// The package's unit for nbd-client names each of its starts.
+func TestMountsTakeTurnsAndOutliveTheirGatewaysWithNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		t.Run(fmt.Sprint("shared: ", shared), func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: shared}, func(s *sim.Story) {
+				s.Write(s.Tagged(s.Dial("w1", "g1"), "w1/wait/lost"), '1')
+				s.Must(s.Kill("g1"))
+				for i, host := range []string{"w1", "w2", "w1", "w2"} {
+					c := s.Tagged(s.Dial(host, "g2"), fmt.Sprint(host, "/wait/", i))
+					s.Write(c, '2')
+					c.Disconnect(s.Context())
+				}
+				if v := s.Volume(); len(v.Outdated)+len(v.Away) > 0 {
+					s.Errorf("%q are outdated, and %q away", v.Outdated, v.Away)
+				}
+			})
+		})
+	}
 }
 
 // A new program sends the same.
@@ -53,7 +119,9 @@ func TestAClientBehindAForkingRelayIsKnownAgain(t *testing.T) {
 		defer detach()
 		s.Connect("w1+b", "w1").Close()
 		s.TakeTurn('1')
-		known.Bug(s.T, known.Always, !s.Connect("w1+c", "w1").Info().ReadOnly, "an outdated client got a writable export through a new process of its relay")
+		expectReadOnly(s, s.Connect("w1+c", "w1"))
+		s.Readmit("w1")
+		s.Write(s.Connect("w1+d", "w1"), '2')
 	})
 }
 
@@ -62,11 +130,11 @@ func TestAnUntaggedClientThatMovesBehindAProxyIsKnownAgain(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Untagged(s.Dial("w1", "g1"))
 		s.TakeTurn('1')
-		known.Bug(s.T, known.Always, !s.Untagged(s.Dial("w3", "g1")).Info().ReadOnly, "an outdated client got a writable export at a new address, while its old connection still answered")
+		expectReadOnly(s, s.Untagged(s.Dial("w3", "g1")))
 	})
 }
 
-// One guest that is booted three times sends the same.
+// A saved guest keeps its start.
 func TestASavedGuestIsOutdatedByAnotherWithItsTag(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		for _, start := range []string{"saved", "other"} {
@@ -74,6 +142,7 @@ func TestASavedGuestIsOutdatedByAnotherWithItsTag(t *testing.T) {
 			s.Write(c, '1')
 			c.Disconnect(s.Context())
 		}
-		known.Bug(s.T, known.Always, !s.Boot(s.Dial("w1", "g1"), "resumed").Info().ReadOnly, "a saved guest got a writable export after another with its tag had written")
+		expectReadOnly(s, s.Boot(s.Dial("w1", "g1"), "saved"))
+		s.Write(s.Boot(s.Dial("w1", "g1"), "third"), '2')
 	})
 }

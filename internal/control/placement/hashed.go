@@ -1,0 +1,115 @@
+package placement
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Each cache has a tag of its own, and no goodbye ends it. So outdated tags pile up, and none may be forgotten. The
+// roster keeps the last few that disconnected in order, for operators to read, and the rest are kept as hashes.
+// Two tags with one hash would both be refused, which is the safe side.
+
+const (
+	// keptByName bounds one roster's outdated tags that disconnected in order.
+	keptByName = 32
+	// maxHashed bounds one name's hashes, but for the tags that its roster has by then. At the bound a new tag is refused.
+	maxHashed = 65_536
+)
+
+// hashedTags are outdated on every volume of one name.
+type hashedTags struct {
+	Tags []uint64 // in order
+	// Changed rises with each addition. It tells a restore whether its backup has them all.
+	Changed cluster.Generation
+}
+
+// hashedByName has no empty entry.
+type hashedByName map[string]hashedTags
+
+// MarshalCBOR sorts the names, so that equal states give equal snapshots.
+func (h hashedByName) MarshalCBOR() ([]byte, error) {
+	if len(h) == 0 {
+		h = nil
+	}
+	return sortingEncoder.Marshal(map[string]hashedTags(h))
+}
+
+// hashTag is part of the log's format.
+func hashTag(identity string, start cluster.Nonce, guest bool) uint64 {
+	name := []byte(identity)
+	if guest {
+		name = binary.BigEndian.AppendUint64(append(name, 0), uint64(start))
+	}
+	sum := sha256.Sum256(name)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func (h hashedTags) has(tag uint64) bool {
+	_, found := slices.BinarySearch(h.Tags, tag)
+	return found
+}
+
+// refuses reports whether a connection has a hashed tag. As on the roster, a guest with no start stands for all its runs.
+func (h hashedTags) refuses(q *wire.Register) bool {
+	w := q.Writer
+	return q.Plain && (h.has(hashTag(w.Identity, w.Start, q.Guest)) || h.has(hashTag(w.Identity, 0, q.Guest)))
+}
+
+func (t *txn) hash(name string, tag uint64) {
+	h := t.p.Hashed[name]
+	at, found := slices.BinarySearch(h.Tags, tag)
+	if found {
+		return
+	}
+	if t.p.Hashed == nil {
+		t.p.Hashed = hashedByName{}
+	}
+	t.p.Generation++
+	t.p.Hashed[name] = hashedTags{slices.Insert(h.Tags, at, tag), t.p.Generation}
+}
+
+// unhash forgets an identity's tag, and reports whether it was hashed. Its runs stay.
+func (t *txn) unhash(name, identity string) bool {
+	h, tags := t.p.Hashed[name], []uint64{hashTag(identity, 0, false), hashTag(identity, 0, true)}
+	if !slices.ContainsFunc(tags, h.has) {
+		return false
+	}
+	h.Tags = slices.DeleteFunc(h.Tags, func(tag uint64) bool { return slices.Contains(tags, tag) })
+	t.p.Hashed[name] = h
+	if len(h.Tags) == 0 {
+		delete(t.p.Hashed, name)
+	}
+	return true
+}
+
+// hashOldTags moves the oldest of a roster's outdated tags to its hashes.
+func (t *txn) hashOldTags(name string) {
+	r := t.p.Rosters[name]
+	spent := func(e visit) bool { return e.Parted && !e.current() }
+	excess := -keptByName
+	for _, e := range r {
+		if spent(e) {
+			excess++
+		}
+	}
+	if excess <= 0 {
+		return
+	}
+	kept := make(roster, 0, len(r)-excess)
+	for _, e := range r {
+		if excess == 0 || !spent(e) {
+			kept = append(kept, e)
+			continue
+		}
+		excess--
+		t.hash(name, hashTag(e.Identity, e.Start, e.Guest))
+		if e.Start != 0 && !r.succeeded(e) {
+			t.hash(name, hashTag(e.Identity, 0, true))
+		}
+	}
+	t.p.Rosters[name] = kept
+}

@@ -1,0 +1,40 @@
+# A tag names one cache
+
+**Problem.** NBD has no session, so a client that returns with its cache sends what a new one would. b302a5a5 let a tag name a machine, and guessed which was which.
+A goodbye was taken for the end of a cache. Three flags (`Covered`, `Beside`, `Seen`) and four lists of generations guessed whether an open connection had moved.
+Eight tests and two scripts showed those guesses losing writes. [Earlier attempts](../bugs/owners/clients-that-send-the-same-bytes.md) were dropped because each refused a client that followed the manual. This time the manual changed.
+
+## The rules, and what each closes alone
+
+| rule | closes | price |
+| --- | --- | --- |
+| No goodbye clears a tag | A cache kept past a goodbye; both losses of a tag with two connections. The guesses are deleted. | A hand-back needs a new tag or `readmit`. |
+| `attach` keeps a process's token past its goodbye | The same, on a socket | A program that keeps running must be restarted after another's write. A container's processes stay in the file until a reboot. |
+| A socket heeds the tag of `/own` | Two guests taken for one; a guest outdated by a handshake that timed out. Two special paths in `attach` are deleted. | Its identity changes. |
+| The log lists a socket's processes | A client behind a relay that forks | `readmit` or a reboot, after both a lost process and another's write. A look costs a second entry in the log. |
+| No probe excuses an outdated address | A client that moves behind a proxy | An untagged viewer keeps untagged tools read-only. |
+| On a shared volume, a first write beside an earlier connection is hung up on | A write that was given up for an earlier connection | One more reconnection at each migration, and at each return from a silent gateway. A tool that does not reconnect fails once. |
+| `readmit` asks, and refuses while the outdated connection answers | An operator letting a live cache write | Scripts need `--yes`. |
+
+## Options
+
+| question | tried or weighed | chosen |
+| --- | --- | --- |
+| Which tags outlast a goodbye? | Only those that have written. But a reader's cache is just as old, and that needs a flag. | All. `TestAClientThatHasOnlyReadIsOutdatedPastItsGoodbye` has the case. |
+| How does the package's `nbd-client` unit get its tags? | A new tag at each start would need an operator after every crash, since the old tag stays the owner. A stored tag that is replaced after a read-only export needs a file, and two connections. | `VOLUME/TAG/wait/MOUNT`, with systemd's invocation ID. The log already had this rule, for a host's restarts. |
+| What of `VOLUME/TAG/own/START`? | Refusing it breaks every released recipe. Taking it only as a tag of both parts is worse: that recipe gives a resumed guest a new `START`, so a saved guest would have lost the protection that it had. | A tag of both parts, plus the one released rule that an outdated run shuts out its siblings (`runs.go`). A run no longer gives its `START` up at a goodbye. |
+| How are outdated tags bounded? | A Bloom filter never refuses for size, but refuses new tags at random, and `readmit` cannot delete from it. Forgetting the oldest is unsafe. | 32 by name, 65,536 hashes of 8 bytes, then a refusal. At ten mounts a day that is 18 years. |
+| How does a restore learn the hashes? | In every volume's description they would go to every server at each change of owner. | The description only dates them. If the backup is older, a shared volume, or one whose last writer has runs, is left to nobody until `readmit`. |
+| Can the hang-up spare a return from a dead gateway? | A silent gateway may be serving that client behind a cut. Fencing at the handshake would let a look stop a migration's source. | No. It spares only connections that are known to have ended, and earlier mounts. |
+
+## Wrong guesses
+
+- Keeping a process's token was not enough. Its own goodbye raises the fence, so it was outdated by its own turn. The log now keeps who freed the volume last, and at which fence.
+- The first form of the hang-up would have ended a kernel's new mount of a shared volume whenever its last gateway was dead. An earlier mount is now known to be over.
+- We expected the tags to break most tests. Of the 45 simulated tests that failed, 8 were known bugs that had stopped showing, and about 24 met the hang-up on shared volumes.
+
+## Left
+
+Two clients with one name, and an untagged client past its goodbye, send the same bytes as sound ones: `docs/guarantees.md` states that. So does a guest that is resumed under a new tag.
+A look still fences a writer of a full shared volume, [for the old reason](../bugs/owners/look-fences-a-sharer-of-a-full-volume.md).
+`model/owner.pml` no longer excuses two clients with one identity, and finds an error if a goodbye clears a tag.
