@@ -2,8 +2,12 @@ package cluster
 
 import "slices"
 
-// MaxTerms is how many terms a copy remembers.
-const MaxTerms = 32
+const (
+	// RecentTerms is the length from which a list drops the terms that can hide no loss.
+	RecentTerms = 32
+	// MaxTerms is the length from which it drops the others too.
+	MaxTerms = 1024
+)
 
 // Term is one stretch of time in which a copy of a unit is its primary.
 type Term struct {
@@ -13,17 +17,23 @@ type Term struct {
 	Inherited Head
 	// Wrote is set once it has changed data. A fence or an empty write only moves the head.
 	Wrote bool
+	// Unbroken means that one process of a current copy took both the write at Inherited and this term's first.
+	// No write was acknowledged without that process, so none was lost as the term began.
+	Unbroken bool `cbor:",omitempty"`
 }
 
-// Terms lists the latest terms that moved a copy's head, oldest first. A value is never changed.
+// Terms lists the terms that moved a copy's head, oldest first. A value is never changed.
+//
+// A write was lost if it is above what the next term inherited. That is never so where the next term is Unbroken,
+// and later terms inherit more. So such a term can leave the list, and every receipt still gets the same answer.
 type Terms []Term
 
 // With returns the list that also says what t does, or nil if this one says it already.
-// If the last term is t's, it keeps its head. A full list drops its oldest term.
+// If the last term is t's, it keeps its head.
 func (ts Terms) With(t Term) Terms {
 	switch last := len(ts) - 1; {
 	case last < 0 || ts[last].Since < t.Since:
-		return slices.Concat(ts[max(len(ts)+1-MaxTerms, 0):], Terms{t})
+		return slices.Concat(ts.withRoom(), Terms{t})
 	case t.Wrote && !ts[last].Wrote:
 		ts = slices.Clone(ts)
 		ts[last].Wrote = true
@@ -32,12 +42,29 @@ func (ts Terms) With(t Term) Terms {
 	return nil
 }
 
+func (ts Terms) withRoom() Terms {
+	if len(ts) < RecentTerms {
+		return ts
+	}
+	// The term that is dropped counts as part of the one before it.
+	if before := slices.IndexFunc(ts[1:], func(t Term) bool { return t.Unbroken }); before >= 0 {
+		rest := slices.Concat(ts[:before+1], ts[before+2:])
+		rest[before].Wrote = ts[before].Wrote || ts[before+1].Wrote
+		return rest
+	}
+	return ts[max(len(ts)+1-MaxTerms, 0):]
+}
+
+// Forgot reports whether the term after since may have left a full list.
+func (ts Terms) Forgot(since Epoch) bool { return len(ts) == MaxTerms && since < ts[0].Since }
+
 // After returns the terms that are later than since.
 func (ts Terms) After(since Epoch) Terms {
-	for len(ts) > 0 && ts[0].Since <= since {
-		ts = ts[1:]
+	first := len(ts) // from the end, since most receipts are of the last term
+	for first > 0 && ts[first-1].Since > since {
+		first--
 	}
-	return ts
+	return ts[first:]
 }
 
 // Wrote reports whether any of the terms changed data.

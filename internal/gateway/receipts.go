@@ -83,7 +83,9 @@ func (g *Gateway) answerLodge(_ context.Context, from cluster.Identity, lodged w
 		case unit != nil && server != nil && (server.ID == unit.primary || server.ID == unit.secondary):
 			g.dispatcher.receipts.raise(id, r)
 		case g.trash.has(id):
-			g.trash.lodge(from.Name, id, r)
+			if !g.trash.lodge(from.Name, id, r) {
+				code = wire.Busy // so that the server asks another gateway
+			}
 		case r.Head.Epoch > applied:
 			code = wire.Busy
 		}

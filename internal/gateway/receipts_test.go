@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 func TestOnlyADestroyedVolumesReceiptsAreDropped(t *testing.T) {
@@ -27,5 +28,18 @@ func TestOnlyADestroyedVolumesReceiptsAreDropped(t *testing.T) {
 		if !slices.Equal(kept, c.kept) {
 			t.Errorf("%s: the receipts of %v are kept, want %v", name, kept, c.kept)
 		}
+	}
+}
+
+func TestAFullTrashRefusesAReceipt(t *testing.T) {
+	trash, early, late := newTrash(), wire.Receipt{Head: cluster.Head{Seq: 1}}, wire.Receipt{Head: cluster.Head{Seq: 2}}
+	for i := range maxLodged {
+		trash.lodge("s1", cluster.UnitOf(1, i), early)
+	}
+	if trash.lodge("s1", cluster.UnitOf(2, 0), early) {
+		t.Error("a receipt that was dropped counts as kept")
+	}
+	if known := cluster.UnitOf(1, 0); !trash.lodge("s1", known, late) || trash.lodged["s1"][known] != late {
+		t.Error("a later receipt for a listed unit was not kept")
 	}
 }

@@ -28,13 +28,17 @@ func newTrash() trash {
 
 func (t *trash) has(id cluster.UnitID) bool { return t.volumes[id.Volume()] }
 
-func (t *trash) lodge(server string, id cluster.UnitID, r wire.Receipt) {
+// lodge reports whether there was room for the receipt.
+func (t *trash) lodge(server string, id cluster.UnitID, r wire.Receipt) (kept bool) {
 	if t.lodged[server] == nil {
 		t.lodged[server] = receipts{}
 	}
-	if len(t.lodged[server]) < maxLodged {
+	_, known := t.lodged[server][id]
+	kept = known || len(t.lodged[server]) < maxLodged
+	if kept {
 		t.lodged[server].raise(id, r)
 	}
+	return kept
 }
 
 // follow takes a delta, and returns the unshown receipts of the volumes that have come back.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
@@ -56,6 +57,14 @@ func (c *clients) start(q *Request) {
 
 // checkReceipt stops a primary that a receipt shows to lack writes.
 func (c *clients) checkReceipt(receipt wire.Receipt) {
+	tooOld := c.local.terms.Forgot(receipt.Since) && receipt.Head != cluster.Head{} && c.rec.Counts(receipt.Head)
+	if tooOld { // nothing shows that its write is here
+		receipt.Head = c.rec.ForkedFloor()
+	}
+	c.weighReceipt(receipt)
+}
+
+func (c *clients) weighReceipt(receipt wire.Receipt) {
 	if c.trust.weigh(receipt, &c.primary.term) {
 		c.stopLeading()
 	}

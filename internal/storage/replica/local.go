@@ -24,6 +24,8 @@ type local struct {
 	logsChanges bool
 	// writingTerm is the term whose writes the copy takes, as primary or follower.
 	writingTerm cluster.Epoch
+	// tookLast is set if this process took the write at head, and did not find it on the disk or get it in a seal.
+	tookLast bool
 	// horizonAt is the op that last changed the writer table's horizon.
 	horizonAt opNumber
 	// setChunks has the last SetChunk of each chunk of an Incomplete unit, at least until the store shows it.
@@ -57,9 +59,12 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	}
 	op.Unit = l.rec.ID
 	setsHead := op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState
-	if setsHead && op.Terms == nil && op.Head.Compare(l.head) > 0 {
-		// A term is stored with its first write, so copies with the same writes list the same terms.
-		term := cluster.Term{Since: l.writingTerm, Inherited: l.head, Wrote: op.Length > 0 || len(op.Data.B) > 0}
+	replacesTerms := op.Terms != nil
+	advances := setsHead && !replacesTerms && op.Head.Compare(l.head) > 0
+	if advances {
+		// A term is stored with its first write, so no write is without its term.
+		wrote := op.Length > 0 || len(op.Data.B) > 0
+		term := cluster.Term{Since: l.writingTerm, Inherited: l.head, Wrote: wrote, Unbroken: l.tookLast}
 		if terms := l.terms.With(term); terms != nil {
 			op.Terms = new(terms)
 		}
@@ -68,6 +73,7 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		return code
 	}
 	l.submitted++
+	l.tookLast = advances || l.tookLast && !replacesTerms
 	if setsHead {
 		l.head = op.Head
 	}

@@ -69,6 +69,20 @@ func appendTable(b []byte, t *writers.Table) []byte {
 	return b
 }
 
+// tableSize is at least what appendTable and appendMarks add.
+func tableSize(t *writers.Table) int {
+	const perWriter, perMark = 5 * binary.MaxVarintLen64, 4
+	var room [binary.MaxVarintLen64]byte
+	size := perWriter
+	for _, w := range t.Writers {
+		size += perWriter + len(w.Marks)*perMark
+		for _, n := range w.Applied {
+			size += binary.PutUvarint(room[:], n)
+		}
+	}
+	return size
+}
+
 // hasMarks reports whether appendMarks has anything to add to appendTable, whose layout is older.
 func hasMarks(t *writers.Table) bool {
 	for _, w := range t.Writers {
@@ -90,10 +104,17 @@ func appendMarks(b []byte, t *writers.Table) []byte {
 	return b
 }
 
+// The flags of a term. Formats before 4 have only the first.
+const (
+	wroteFlag = 1 << iota
+	unbrokenFlag
+)
+
 func appendTerms(b []byte, terms cluster.Terms) []byte {
 	b = appendNumbers(b, uint64(len(terms)))
 	for _, t := range terms {
-		b = appendNumbers(b, uint64(t.Since), uint64(t.Inherited.Epoch), t.Inherited.Seq, bit(t.Wrote))
+		b = appendNumbers(b, uint64(t.Since), uint64(t.Inherited.Epoch), t.Inherited.Seq,
+			bit(t.Wrote)*wroteFlag|bit(t.Unbroken)*unbrokenFlag)
 	}
 	return b
 }
@@ -156,7 +177,10 @@ func (d *decoder) head() cluster.Head {
 
 func (d *decoder) terms() (terms cluster.Terms) {
 	for range d.count() {
-		terms = append(terms, cluster.Term{Since: cluster.Epoch(d.number()), Inherited: d.head(), Wrote: d.bit()})
+		t := cluster.Term{Since: cluster.Epoch(d.number()), Inherited: d.head()}
+		flags := d.atMost(wroteFlag | unbrokenFlag)
+		t.Wrote, t.Unbroken = flags&wroteFlag != 0, flags&unbrokenFlag != 0
+		terms = append(terms, t)
 	}
 	return terms
 }

@@ -21,7 +21,7 @@ const (
 type task struct {
 	record
 	promised int64
-	// borrowed is the room that a staged overwrite takes beside what it replaces.
+	// borrowed is the room that a staged overwrite takes beside what it replaces, or that the journal needs for a large table.
 	borrowed int64
 	due      rank
 	staging  bool // under queue.mu: its data is not yet durable in its place
@@ -104,6 +104,13 @@ func (s *Store) enqueue(t *task) error {
 // chunk where there is no room for a second copy, goes through the journal.
 func (s *Store) admit(t *task) error {
 	var placed bool
+	// A record that outgrows the journal's own room needs more. If it waited for that, so would every op behind it.
+	if t.tableSize > maxBatch {
+		t.borrowed = int64(framedSize(t.size())) + journalSlack
+		if t.borrowed > s.space.available() {
+			return ErrNoSpace
+		}
+	}
 	if !t.Blocks.Empty() {
 		used, c := s.index.used(), s.index.lookup(t.Unit, t.chunk())
 		growth := int64(t.Blocks.Without(c.blocks).Count()) * blockSize

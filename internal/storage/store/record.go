@@ -20,12 +20,17 @@ type record struct {
 	sums []byte
 	// packed means that Data holds just Blocks, with no gaps between runs.
 	packed bool
+	// tableSize is at least what Writers takes in the journal.
+	tableSize int
 }
 
 // prepare checks the op and works out its masks.
 func (r *record) prepare() error {
 	if r.Kind == Write || r.Kind == Repair {
 		r.Length, r.packed = int64(len(r.Data.B)), true
+	}
+	if r.Writers != nil {
+		r.tableSize = tableSize(r.Writers)
 	}
 	given := r.Blocks
 	if err := r.check(); err != nil {
@@ -122,9 +127,9 @@ func (r *record) data() iter.Seq2[int, []byte] {
 	}
 }
 
-// size estimates the record's bytes in the journal.
+// size is at least the record's bytes in the journal.
 func (r *record) size() int {
-	const perWriter, perTerm, perProof = 64, 32, 48
+	const perTerm, perProof = 32, 48
 	fields := 256 + r.Bad.Count()*sumSize + len(r.Proofs)*perProof
 	if r.Terms != nil {
 		fields += perTerm * len(*r.Terms)
@@ -133,7 +138,7 @@ func (r *record) size() int {
 	case r.staged():
 		return fields + len(r.sums)
 	case r.Writers != nil:
-		return fields + perWriter*len(r.Writers.Writers)
+		return fields + r.tableSize
 	}
 	return fields + r.Blocks.Count()*blockSize
 }

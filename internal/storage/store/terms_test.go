@@ -15,7 +15,7 @@ func TestTermsSurviveTheJournalAndTheIndex(t *testing.T) {
 	s := open(t, m, Options{})
 	var terms cluster.Terms
 	for i, op := range []Op{write(1, 0, 1, 1), write(1, 0, ChunkBlocks, 2), {Kind: Zero, Unit: 1, Length: chunkSize}, {Kind: SetState, Unit: 1}} {
-		if terms = terms.With(cluster.Term{Since: cluster.Epoch(i + 1), Inherited: cluster.Head{Epoch: 1, Seq: uint64(i)}, Wrote: i != 1}); op.Kind == SetState {
+		if terms = terms.With(cluster.Term{Since: cluster.Epoch(i + 1), Inherited: cluster.Head{Epoch: 1, Seq: uint64(i)}, Wrote: i != 1, Unbroken: i%2 == 1}); op.Kind == SetState {
 			terms = nil
 		}
 		op.Terms = new(terms)
