@@ -75,7 +75,7 @@ func (a *app) managersRemove() *cobra.Command {
 
 func (a *app) managersRelease() *cobra.Command {
 	var yes bool
-	return yesFlag(a.operate("release", "Let restarted managers go on without those that they cannot hear", cobra.ExactArgs(0),
+	return yesFlag(a.operate("release", "Let restarted managers and servers go on without the managers that are silent", cobra.ExactArgs(0),
 		func(ctx context.Context, c *admin.Client, _ []string) error {
 			s, err := c.Status(ctx)
 			if err != nil {
@@ -85,16 +85,21 @@ func (a *app) managersRelease() *cobra.Command {
 			for _, m := range s.Managers {
 				byState[m.State] = append(byState[m.State], m.Name)
 			}
-			if len(byState["waiting"]) == 0 {
-				return errors.New("no manager is waiting: see `causeway status`")
+			if !slices.ContainsFunc(s.Waits, func(w admin.Wait) bool { return w.Command == admin.ReleaseManagersCommand }) {
+				return errors.New("no manager is waiting, and no server waits for one: see `causeway status`")
 			}
-			loss := fmt.Sprintf("if the disk of %s is old or empty, this loses the decisions that only silent managers (%s) remember, and the writes made under them",
-				some(byState["waiting"]), orNone(some(byState["silent"])))
+			silent, released := orNone(some(byState["silent"])), "the servers"
+			loss := fmt.Sprintf("if servers' disks were put back, this loses the writes that only silent managers (%s) know of", silent)
+			if waiting := byState["waiting"]; len(waiting) > 0 {
+				released = some(waiting)
+				loss = fmt.Sprintf("if the disk of %s is old or empty, this loses the decisions that only silent managers (%s) remember, "+
+					"and the writes made under them; so it does the writes that only they know of, if servers' disks were put back", released, silent)
+			}
 			if err := a.confirm(ctx, yes, loss); err != nil {
 				return err
 			}
 			done, err := c.ReleaseManagers(ctx)
-			return a.committed(done, err, "Released %s.", some(byState["waiting"]))
+			return a.committed(done, err, "Released %s.", released)
 		}), &yes)
 }
 

@@ -61,6 +61,8 @@ type Joined struct {
 	Epoch   cluster.Epoch
 	// Replace, if set, means that nothing was done: ask again with it as Replaces.
 	Replace cluster.Epoch `cbor:",omitempty"`
+	// FloorsAwaited means that a manager did not give its floors first. The server must ask for them with KindFloors.
+	FloorsAwaited bool `cbor:",omitempty"`
 	// Refusal says why the node may not join, if so.
 	Refusal string
 }
@@ -121,6 +123,8 @@ type Status struct {
 	Slow *Slowness `cbor:",omitempty"`
 	// Unanswered lists the gateways that have yet to give the server their receipts, while it has Waits.
 	Unanswered []cluster.NodeID `cbor:",omitempty"`
+	// AwaitedManagers does the same for the managers and their floors.
+	AwaitedManagers []string `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
@@ -151,7 +155,7 @@ type Wait struct {
 	Unit cluster.UnitID
 	// For is the partner that it must first compare itself with. Zero means that it is the only
 	// copy, and the floor or a gateway's receipt shows writes that it lacks.
-	// The server's own ID means that it waits only for the gateways in Status.Unanswered.
+	// The server's own ID means that it waits only for Status.Unanswered and Status.AwaitedManagers.
 	For cluster.NodeID
 }
 

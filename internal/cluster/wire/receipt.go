@@ -55,3 +55,9 @@ type Floor struct {
 
 // Head returns the floor's head.
 func (f Floor) Head() cluster.Head { return cluster.Head{Epoch: f.Epoch, Seq: f.Seq} }
+
+// AllFloors answers KindFloors. It has either the managers that have yet to give their floors, or the floors.
+type AllFloors struct {
+	Awaited []string `cbor:",omitempty"`
+	Floors  []Floor  `cbor:",omitempty"`
+}

@@ -17,6 +17,9 @@ import (
 // peerWait is how long a status waits for a silent manager.
 const peerWait = 200 * time.Millisecond
 
+// ReleaseManagersCommand is the Command of each Wait for a manager.
+const ReleaseManagersCommand = "causeway managers release"
+
 func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerWait)
 	defer cancel()
@@ -34,7 +37,7 @@ func (s *Service) status(ctx context.Context, c Call, _ none) (Status, error) {
 			state = "learner"
 		case p.Status.Waiting != "":
 			state = "waiting"
-			status.Waits = append(status.Waits, Wait{Node: p.Name, Command: "causeway managers release",
+			status.Waits = append(status.Waits, Wait{Node: p.Name, Command: ReleaseManagersCommand,
 				Reason: fmt.Sprintf("Manager %s does not vote: %s.", p.Name, p.Status.Waiting)})
 		case p.Status.Leading:
 			state = "leader"
@@ -170,6 +173,8 @@ func (e evidence) describeWait(w policy.Wait) Wait {
 		wait.Command = "causeway node disk-lost " + wait.For
 	} else if w.Gateway {
 		wait.Command = "causeway node remove " + wait.For
+	} else if w.Manager != "" {
+		wait.For, wait.Command = w.Manager, ReleaseManagersCommand
 	} else if w.Offer != 0 {
 		wait.Command = "causeway node accept-loss " + e.State.Name(w.Offer)
 	}

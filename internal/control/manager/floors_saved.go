@@ -132,26 +132,41 @@ func (l *leader) gatherFloors() {
 }
 
 // askForFloors adds to the batch what the managers in reach know, this one's file included.
-func (l *leader) askForFloors() {
+// It returns those that servers must wait for.
+func (l *leader) askForFloors() (awaited []string) {
 	var own cluster.Nonce
 	l.View(func(s *placement.State) { own = s.Cluster() })
+	members := l.log.Status().Members
+	answered := make([]bool, len(members))
 	var asking sync.WaitGroup
-	for _, member := range l.log.Status().Members {
-		asking.Go(func() {
-			for next, full := cluster.UnitID(1), true; full; {
-				ctx, cancel := context.WithTimeout(l.ctx, peerWait)
-				reply, _ := l.askManager(ctx, member.Name, peerCall{FloorsFrom: next})
-				cancel()
-				page := reply.Floors
-				if page == nil || page.Cluster != own || len(page.Floors) == 0 {
-					return
-				}
-				for _, f := range page.Floors {
-					l.floors.add(f)
-				}
-				next, full = page.Floors[len(page.Floors)-1].Unit+1, len(page.Floors) == floorsPerEntry
-			}
-		})
+	for i, member := range members {
+		asking.Go(func() { answered[i] = l.takeFloorsOf(member.Name, own) })
 	}
 	asking.Wait()
+	var silent []string
+	for i, member := range members {
+		if !answered[i] && !member.Learner { // no server reports to a learner
+			silent = append(silent, member.Name)
+		}
+	}
+	l.silent.Store(&silent)
+	return l.excused.without(silent)
+}
+
+// takeFloorsOf adds one manager's floors to the batch, and reports whether it has given them all.
+func (l *leader) takeFloorsOf(manager string, own cluster.Nonce) (answered bool) {
+	for next, full := cluster.UnitID(1), true; full; {
+		ctx, cancel := context.WithTimeout(l.ctx, peerWait)
+		reply, err := l.askManager(ctx, manager, peerCall{FloorsFrom: next})
+		cancel()
+		page := reply.Floors
+		if page == nil || page.Cluster != own || len(page.Floors) == 0 {
+			return err == nil
+		}
+		for _, f := range page.Floors {
+			l.floors.add(f)
+		}
+		next, full = page.Floors[len(page.Floors)-1].Unit+1, len(page.Floors) == floorsPerEntry
+	}
+	return true
 }

@@ -42,9 +42,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	}
 	j := &placement.Join{From: from, Join: q}
 	// The new process reads its floors once, so its predecessor's last report goes first, whichever manager has it.
-	if from.Role == cluster.Server && q.Cluster != 0 {
-		l.askForFloors()
-	}
+	floorsAwaited := from.Role == cluster.Server && q.Cluster != 0 && len(l.askForFloors()) > 0
 	if err := l.commitFloors(); err != nil {
 		return wire.Joined{}, err
 	}
@@ -54,6 +52,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if errors.Is(result.Err, placement.ErrRestoring) {
 		err = wire.Busy
 	}
+	result.Joined.FloorsAwaited = floorsAwaited
 	return result.Joined, err
 }
 

@@ -38,7 +38,7 @@ func (m *Manager) Peers(ctx context.Context) []Peer {
 
 // Release tells every manager in reach to stop waiting for those that are not,
 // and to trust the best log among them. If their disks are old, decisions that
-// only the missing managers have are lost. It needs no leader.
+// only the missing managers have are lost. Restarted servers stop waiting for those too. It needs no leader.
 func (m *Manager) Release(ctx context.Context) error {
 	members, replies := m.askAll(ctx, peerCall{Release: true})
 	var refusals []string
@@ -101,6 +101,8 @@ func (m *Manager) answerPeer(ctx context.Context, _ cluster.Identity, q peerCall
 	if q.Release {
 		if err := m.log.Release(ctx); err != nil {
 			reply.Error = err.Error()
+		} else {
+			m.excuseSilent()
 		}
 	}
 	if q.FloorsFrom != 0 {

@@ -74,3 +74,12 @@ func (b *Planner) addForGateways(groups waitGroups, u *placement.Unit, n *placem
 		groups.addWhileHeard(u, n, b.state.Node(running[0]))
 	}
 }
+
+// addForManagers adds a unit whose restarted copy waits for the floors of some managers.
+func (g waitGroups) addForManagers(u *placement.Unit, n *placement.Node, awaited []string) {
+	if len(awaited) > 0 {
+		g.add(u, Wait{Server: n.ID, Manager: awaited[0]},
+			"After a restart, servers wait for %s, which may know of writes that they lack: bring back those managers, or go on without them. "+
+				"That loses nothing unless a server's disk was put back to an earlier state.", words.And(awaited))
+	}
+}

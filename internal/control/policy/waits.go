@@ -22,7 +22,9 @@ type Wait struct {
 	// Server is then the first of its partners that wait. Any of those may still be accepted.
 	Absent bool
 	// Gateway means that For is a silent gateway, and that the units go on once it and the others in the sentence are removed.
-	Gateway  bool
+	Gateway bool
+	// Manager names a silent manager. The units go on once it is back, or `managers release` has excused it.
+	Manager  string
 	Units    []cluster.UnitID
 	Sentence string
 }
@@ -95,9 +97,10 @@ func (b *Planner) waits() []Wait {
 			case u == nil || !u.Current(n.ID) || u.Contested():
 			case w.For == n.ID:
 				b.addForGateways(groups, u, n, b.said(n).Unanswered)
+				groups.addForManagers(u, n, b.said(n).AwaitedManagers)
 			case w.For == 0 && u.Outrun() != 0:
 				groups.add(u, Wait{Server: n.ID, For: u.Outrun(), Offer: n.ID},
-					"The disk of %s, which was declared lost, has turned up with writes that %s is not known to have. If no disk was put back to an earlier state, any that it lacks were never acknowledged, "+
+					"A disk of %s, which the cluster went on without, has turned up with writes that %s is not known to have. If no disk was put back to an earlier state, any that it lacks were never acknowledged, "+
 						"and accepting %[2]s's copy loses nothing. Otherwise compare the two first: `causeway node use-aside %[1]s` goes back to the one that turned up.", name(u.Outrun()), n.Name)
 			case w.For == 0 && u.Forked():
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},

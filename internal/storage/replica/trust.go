@@ -17,7 +17,7 @@ import (
 //
 //   - The head of another current copy, if there is one. The higher of the two has
 //     all that the lower has, so it is whole unless both disks are old.
-//   - The floor in the record. See Report.
+//   - The floor in the record, and any that a manager has yet to put there. See Report and Floor.
 //   - Every receipt that it has been shown. A primary gives a receipt with each answer,
 //     and gateways keep the highest. An only copy also lodges its receipts with two
 //     gateways. The copy waits for the answers of them all, however long that
@@ -35,7 +35,7 @@ type trust struct {
 	level   level
 	// behind lists the current copies that cannot go on beside this one, and have no more than it.
 	behind []cluster.NodeID
-	// shown is the highest head that a receipt has shown to be needed.
+	// shown is the highest head that a receipt or a late floor has shown to be needed.
 	shown cluster.Head
 	// gateways is how far the asking for their receipts has come, and round counts the times that it has begun.
 	gateways inquiry
@@ -200,6 +200,13 @@ func (t *trust) waitsFor() (wire.Wait, bool) {
 func (r *Replica) Receipt(now time.Time, receipt wire.Receipt) {
 	r.clients.checkReceipt(receipt)
 	r.Step(now)
+}
+
+// Floor takes a floor that is newer than the record. It must come before GatewaysHeard.
+func (r *Replica) Floor(floor cluster.Head) {
+	if t := &r.trust; !t.trusted && t.rec.Counts(floor) {
+		t.shown = cluster.MaxHead(t.shown, floor)
+	}
 }
 
 // AwaitsGateways reports whether the copy may yet need the gateways' answers to be trusted.

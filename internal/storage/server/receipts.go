@@ -71,7 +71,7 @@ func (s *Server) gatherReceipts() {
 	}
 }
 
-// askGateways ends the copies' rounds once every gateway has answered or been removed.
+// askGateways ends the copies' rounds once every gateway has answered or been removed, and no manager is awaited.
 func (s *Server) askGateways(doubted map[*unit]int) {
 	var q wire.Seen
 	for u := range doubted {
@@ -83,12 +83,16 @@ func (s *Server) askGateways(doubted map[*unit]int) {
 			asking.Go(func() { s.askGateway(node.ID, &q) })
 		}
 	}
+	floors := s.awaitFloors()
 	asking.Wait()
 	if s.ctx.Err() != nil {
 		return
 	}
 	for u, round := range doubted {
-		u.do(func(r *replica.Replica) { r.GatewaysHeard(time.Now(), round) })
+		u.do(func(r *replica.Replica) {
+			r.Floor(floors[u.id])
+			r.GatewaysHeard(time.Now(), round)
+		})
 	}
 }
 

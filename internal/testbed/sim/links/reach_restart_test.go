@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
 	"causeway/internal/testbed/sim"
 )
@@ -32,6 +33,7 @@ func TestRestartsUnderSteadyPatterns(t *testing.T) {
 			return random.IntN(3) > 0 || slices.Contains(g.Managers, name) && needed(name)
 		})
 		restartUnder(s, g, time.Duration(random.Int64N(int64(8*time.Second))), restarted...)
+		releaseAbsentManagers(s, g)
 		for _, c := range clients[:len(clients)-1] { // the last uses attach
 			allowed := g.ReachesMostManagers(c.Gateways[0]) && g.CountReached(c.Gateways[0], currentHolders(s, c.Volume)) == 2
 			if allowed && c.IsNew {
@@ -44,6 +46,17 @@ func TestRestartsUnderSteadyPatterns(t *testing.T) {
 			}
 		}
 	})
+}
+
+// releaseAbsentManagers does what status says if restarted servers wait for a manager to which they have no path.
+func releaseAbsentManagers(s *sim.Story, g sim.Graph) {
+	status, _ := s.Admin().Status(s.Context()) // there may be no leader
+	for _, w := range status.Waits {
+		if w.Command == admin.ReleaseManagersCommand && w.For != "" && !g.Reaches(w.Node, w.For) {
+			_, err := s.Admin().ReleaseManagers(s.Context())
+			s.Must(err)
+		}
+	}
 }
 
 func TestANodeJoinsThroughAnyOneNeighbour(t *testing.T) {

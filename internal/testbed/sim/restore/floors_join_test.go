@@ -3,10 +3,10 @@ package restore
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -54,6 +54,14 @@ func TestAServerThatJoinsJustAfterAManagerReturnsIsHeldToItsFloors(t *testing.T)
 func TestTheOnlyManagerThatHeardOfAWriteIsAwayAsItsCopiesArePutBack(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		leaveAWriteWithOneManager(s)()
-		known.Bug(s, known.Always, s.ByteAt(s.Connect("w2", "g2"), 0) == '1', "old data is served")
+		c := s.Connect("w2", "g2")
+		s.ExpectUnavailable(c)
+		expectManagerWait(s, "m1")
+		s.Must(s.Start("m1"))
+		time.Sleep(10 * time.Second)
+		s.ExpectUnavailable(c)
+		if w := s.Status().Waits; len(w) != 1 || !strings.Contains(w[0].Reason, "lacks writes") {
+			s.Errorf("the waits are %+v", w)
+		}
 	})
 }
