@@ -46,7 +46,7 @@ func (v *volume) lostBlocks() (lost []int64) {
 }
 
 func acceptHalfFilledCopy(t *trial) {
-	t.up(4, 1)
+	t.up(6, 1) // two in each rack, so that the drain has a target whichever server dies
 	v := t.create("v", 1, 32*mib)
 	c := v.connect(alice, "g1")
 	c.fill()
@@ -63,6 +63,10 @@ func acceptHalfFilledCopy(t *trial) {
 	if len(lost) == 0 {
 		t.must(errors.New("no block gave EIO"))
 	}
+
+	t.expect(c.unrecorded(nbd.Read, 0, blockSize, nil).Err != nil, "a connection from before the accepted loss reads on")
+	c.goodbye()
+	c = v.connect(bob, "g1")
 
 	// Touching part of a lost block, or its neighbour, must not turn the rest into zeros.
 	at := lost[len(lost)-1]
@@ -147,7 +151,7 @@ func acceptStaleCopyAndGoBack(t *trial) {
 	v.look("g1")
 	v.judge()
 	t.acceptLoss(stale)
-	c = v.connect(alice, "g1")
+	c = v.connect(bob, "g1")
 	r := c.unrecorded(nbd.Read, 0, blockSize, nil)
 	t.expect(r.Err == nil && valueOf(0, r.Data) == 1000, "the accepted copy does not read as it was (error: %v)", r.Err)
 	t.must(c.unrecorded(nbd.Zero, 0, 4*mib, nil).Err)

@@ -87,8 +87,8 @@ func (a *app) nodeAcceptLoss() *cobra.Command {
 		use: "accept-loss SERVER", short: "Release waiting units: serve this server's copies, even if they are old",
 		list: (*admin.Client).Stuck, act: (*admin.Client).AcceptLoss,
 		none:    "no such unit waits for a decision about %s's copy: `causeway status` names those that do; while it offers that server's copies of other units, accept those first",
-		warning: "this may lose acknowledged writes to %[2]s, under any client that has them open: unmount there first, or it goes on from a cache that no longer fits",
-		done:    "%s now serves its copies of %s. Check the file systems on them. If other copies were set aside, `causeway status` names them.",
+		warning: "this may lose acknowledged writes to %[2]s, so every client of those volumes gets errors until it mounts afresh",
+		done:    "%s now serves its copies of %s. Unmount those volumes, connect afresh, and check their file systems. If other copies were set aside, `causeway status` names them.",
 	})
 }
 

@@ -44,7 +44,7 @@ type Unit struct {
 	// Accepted is the epoch at which an operator last told Primary to serve what it has,
 	// whatever writes the floor and the gateways' receipts show it to lack.
 	Accepted Epoch
-	// Swapped is the last of those that went back to a copy which was set aside. It is here, and not only on
+	// Swapped is the last of those that shut the volume's clients out. It is here, and not only on
 	// the volume, so that a gateway which has the record from a server routes no earlier connection to that copy.
 	Swapped Epoch `cbor:",omitempty"`
 	// Incomplete is set once an operator has accepted a copy that was empty or
@@ -80,7 +80,7 @@ type Aside struct {
 	Incomplete bool `cbor:",omitempty"`
 	// InUse, unless zero, is as its unit's was too.
 	InUse int64 `cbor:",omitempty"`
-	// Declared is set if it was kept in case the server's disk, which an operator declared lost, turns up.
+	// Declared is set until its head has been shown, if the unit went on without it: its disk was declared lost, or missed a restore.
 	Declared bool `cbor:",omitempty"`
 	// Stale is set if the unit had already gone on without it, so that its head says nothing of acknowledged writes.
 	Stale bool `cbor:",omitempty"`

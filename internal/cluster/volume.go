@@ -17,7 +17,7 @@ type Volume struct {
 	// SizesUnknown is set on a volume that a restore found on disks which do not
 	// describe it. It stays closed until an operator has stated Size and UnitSize.
 	SizesUnknown bool `cbor:",omitempty"`
-	// Swapped is the last epoch in which an operator replaced some of its data with a copy that was set aside.
+	// Swapped is the last epoch in which an operator replaced some of its data, by accepting a copy.
 	Swapped Epoch `cbor:",omitempty"`
 }
 

@@ -134,7 +134,7 @@ func (s *Service) risks(ctx context.Context, c Call, server string, offered offe
 // so both are checked here. Units that have changed are left to the log, which
 // knows a repeat of this call from a late one.
 func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offer) (Done, error) {
-	accept := &placement.Accept{Server: a.Name, Units: a.units(), Closed: len(c.closed.volumes) > 0}
+	accept := &placement.Accept{Server: a.Name, Units: a.units(), Closed: len(c.closed.volumes) > 0, Evict: true}
 	if !s.repeated(c) {
 		var err error
 		if accept.Copies, err = s.agreedCopies(ctx, c, a, offered); err != nil {
@@ -142,7 +142,30 @@ func (s *Service) accept(ctx context.Context, c Call, a acceptance, offered offe
 		}
 	}
 	result, err := s.commitForGateways(ctx, c, placement.Command{Accept: accept})
-	return Done{result.Epoch}, err
+	if err != nil || result.Completed {
+		return Done{result.Epoch}, err
+	}
+	return Done{result.Epoch}, s.awaitEviction(ctx, accept.Units, result.Epoch)
+}
+
+// awaitEviction returns nil once no connection from before an epoch can write to the volumes of some units.
+func (s *Service) awaitEviction(ctx context.Context, units []placement.Ref, epoch cluster.Epoch) error {
+	volumes := map[cluster.VolumeID]bool{}
+	for _, ref := range units {
+		volumes[ref.Unit.Volume()] = true
+	}
+	behind := await(ctx, func() (servers []string) {
+		for id := range volumes {
+			servers = append(servers, s.uninformed(id, epoch)...)
+		}
+		slices.Sort(servers)
+		return slices.Compact(servers)
+	})
+	if len(behind) == 0 {
+		return nil
+	}
+	return pendingf("the copies are accepted, but neither %s nor every gateway has heard, so a client from before may still be served: "+
+		"bring those back in reach, or stop the volume's clients", someOf(behind))
 }
 
 // agreedCopies returns what the server holds of each unit, unless that is no longer what the operator agreed to.

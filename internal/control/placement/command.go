@@ -122,6 +122,9 @@ type Join struct {
 	wire.Join
 	// Strays is State.Strays of the Join. Entries before format 5 have none.
 	Strays []Stray `cbor:",omitempty"`
+	// WeighBefore is State.Uncompared: a stray that was last written before it may have writes that
+	// its unit lacks. Entries before format 6 lack it.
+	WeighBefore cluster.Epoch `cbor:",omitempty"`
 }
 
 // Change is a server's wire.Change, with the server that its certificate proved.
@@ -238,6 +241,8 @@ type Accept struct {
 	Copies []wire.Holding `cbor:",omitempty"`
 	// Closed refuses it while one of the units' volumes is in use, and outdates all their clients so far.
 	Closed bool `cbor:",omitempty"`
+	// Evict outdates those clients even if they are connected, and frees the volumes. Entries before format 6 lack it.
+	Evict bool `cbor:",omitempty"`
 }
 
 // Result is what applying a command came to.

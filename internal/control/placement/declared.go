@@ -83,7 +83,8 @@ func (t *txn) noteReturned(u *Unit, id cluster.NodeID, claim wire.Claim) {
 	u.Aside = slices.Clone(u.Aside)
 	aside := u.AsideOn(id)
 	aside.Declared = false
-	if !aside.Stale && !t.Node(id).BackEarly {
+	furthest := claim.Head.Compare(aside.Head) >= 0 // another disk of the server may have shown more
+	if furthest && !aside.Stale && !t.Node(id).BackEarly {
 		aside.Head, aside.Since, aside.Shown = claim.Head, claim.Since, t.p.Epoch
 	}
 }
@@ -96,7 +97,7 @@ func (t *txn) markBackEarly() {
 	}
 }
 
-// Outrun returns a server whose disk was declared lost, and has turned up with writes that keep the unit from being served, or zero.
+// Outrun returns a server whose disk has turned up with writes that keep the unit from being served, or zero.
 func (u *Unit) Outrun() cluster.NodeID {
 	for _, a := range u.Aside {
 		if a.Head != (cluster.Head{}) && u.Counts(a.Head) && (u.Floor == a.Head || u.Forked()) {

@@ -43,7 +43,7 @@ func (t *txn) join(j *Join) error {
 	if n.Boot != j.Boot {
 		t.boot(n, j)
 	}
-	t.setAsideStrays(n, j.Strays)
+	t.setAsideStrays(n, j.Strays, j.WeighBefore)
 	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined}
 	return nil
 }

@@ -174,9 +174,18 @@ func (t *txn) accept(a *Accept) error {
 		ids = append(ids, u.ID)
 	}
 	ids = distinct(ids)
+	volumes := t.volumesOfUnits(ids)
 	if a.Closed {
-		if err := t.closeForSwap(ids); err != nil {
+		if err := t.checkClosed(volumes); err != nil {
 			return err
+		}
+	}
+	for _, v := range volumes {
+		if a.Evict {
+			v.Ownership.Owner = nil // or it could return, as after a lost connection
+		}
+		if a.Closed || a.Evict {
+			t.takeBack(v)
 		}
 	}
 	held := map[cluster.UnitID]wire.Holding{}
@@ -217,7 +226,7 @@ func (t *txn) accept(a *Accept) error {
 			u.degradeOnto(n.ID)
 			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch
 			u.StandIns, u.Side = nil, nil
-			if a.Closed {
+			if a.Closed || a.Evict {
 				u.Swapped = t.p.Epoch
 			}
 			if u.Target != 0 {

@@ -15,9 +15,7 @@ func (f *fixture) changeEverything() cluster.Volume {
 	f.must(Command{SetAccess: &SetAccess{Name: "v", Readers: []string{"r1"}, Writers: []string{"w1"}}})
 	f.must(Command{SetShared: &SetShared{Name: "v", Shared: true}})
 	swap := &txn{State: f.State, cmd: &Command{}}
-	if err := swap.closeForSwap([]cluster.UnitID{cluster.UnitOf(before.ID, 0)}); err != nil {
-		f.t.Fatal(err)
-	}
+	swap.takeBack(f.volumes[before.ID])
 	swap.close()
 	f.must(Command{TrashVolume: &TrashVolume{Name: "v"}})
 	f.must(Command{Undelete: &Undelete{Name: "v", As: "w"}})

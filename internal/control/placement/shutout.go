@@ -61,32 +61,3 @@ func mayDemote(identity string, before, after *cluster.Volume) bool {
 		return !slices.Contains(before.Readers, entry) && (entry == name || slices.ContainsFunc(writerNetworks(after), network.Overlaps))
 	})
 }
-
-// closeForSwap shuts out every client that has seen the data of some units' volumes, which is about to be replaced.
-// It changes nothing if one of them is in use.
-func (t *txn) closeForSwap(units []cluster.UnitID) error {
-	var ids []cluster.VolumeID
-	for _, u := range units {
-		ids = append(ids, u.Volume())
-	}
-	ids = distinct(ids)
-	for _, id := range ids {
-		if users := t.Users(id); len(users) > 0 {
-			return OpenForChange(t.volumes[id].Name, users)
-		}
-	}
-	for _, id := range ids {
-		v := t.volumes[id]
-		t.fenceAll(v)
-		v.SharedAt = v.Ownership.Fence.Horizon // for the processes behind an attach, which no roster lists
-		c := t.epoch()
-		v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, id) // for a client that no gateway heard: see wire.Origin
-		t.forgetWriter(v)
-		for i, e := range t.p.Rosters[v.Name] {
-			if e.Volume == id || v.Trash == nil {
-				t.p.Rosters[v.Name][i].outdate(id)
-			}
-		}
-	}
-	return nil
-}

@@ -19,6 +19,10 @@ import (
 // has had one history since the disk left. But an accepted loss, a restore and a disk declared lost each
 // went on without asking this disk. A copy from before one of those is a stray, whatever the record says.
 //
+// A restore and a declaration take no write back on purpose, so a stray from before one may have acknowledged writes
+// that its unit lacks. Its head is weighed, and the unit stops if it has more (replica/returned.go). Any other stray was left
+// behind by a copy that had every acknowledged write, or by an operator's choice. What it has beyond that stops nothing.
+//
 // A Join sets the disk's strays aside in the same entry, before anything can write to it.
 // A server that comes back on the same disk, or never stopped, finds its strays itself (server/origin.go).
 
@@ -55,6 +59,9 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 	return strays
 }
 
+// Uncompared returns the last epoch in which every unit went on without the disks that were away, or zero.
+func (s *State) Uncompared() cluster.Epoch { return s.p.Restored }
+
 // IsStray reports whether a unit's record says nothing of a server's copy, which was last covered in that epoch.
 func (s *State) IsStray(id cluster.UnitID, server cluster.NodeID, covered cluster.Epoch) bool {
 	u := s.Unit(id)
@@ -82,10 +89,10 @@ func (t *txn) takeStrays(c *Change) {
 			strays = append(strays, Stray{Unit: claim.Unit, Incomplete: claim.Lacks})
 		}
 	}
-	t.setAsideStrays(n, strays)
+	t.setAsideStrays(n, strays, 0) // its disk has followed the log since its Join
 }
 
-func (t *txn) setAsideStrays(n *Node, strays []Stray) {
+func (t *txn) setAsideStrays(n *Node, strays []Stray, weighBefore cluster.Epoch) {
 	for _, c := range strays {
 		u := t.Unit(c.Unit)
 		// A primary on another disk has lost its unit. Nothing touches its copy
@@ -97,6 +104,10 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray) {
 		aside := cluster.Aside{Server: n.ID, Declared: u.awaits(n.Name, c.Written)}
 		if kept := u.AsideOn(n.ID); kept != nil && !kept.Spare {
 			aside = *kept // of another disk, whose head still counts
+		}
+		mayBeAhead := c.Written != 0 && u.Accepted <= c.Written && c.Written < weighBefore
+		if mayBeAhead {
+			aside.Declared, aside.Stale, n.BackEarly = true, false, false
 		}
 		aside.Incomplete, aside.InUse, aside.Written = c.Incomplete && u.Accepted != 0, 0, c.Written
 		t.edit(u, func() {

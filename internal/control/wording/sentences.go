@@ -46,7 +46,7 @@ var sentences = map[fact.Kind]string{
 	fact.RangeAtRisk:           "{{.Name}}, bytes {{.Offset}} to {{add .Offset .Size}}: {{word .Cause}}",
 	fact.DiskDeclaredLost:      "An operator declared {{.Name}}'s disk lost, so its units are rebuilt elsewhere at once.",
 	fact.StraysSetAside:        `{{.Name}} has copies of {{count .Count "unit"}} that may hold data which no other does, so they are set aside.`,
-	fact.DiskTurnedUp:          `A disk that was declared lost has turned up, with copies of {{count .Count "unit"}}. Any unit of which it has later writes stops.`,
+	fact.DiskTurnedUp:          `A disk that the cluster went on without has turned up, with copies of {{count .Count "unit"}}. Any unit of which it has later writes stops.`,
 	fact.KeptAside:             `Its copies of {{count .Count "unit"}} were current, and are set aside in case the disk turns up.`,
 	fact.HadOnlyCopies:         `It had the only current copy of {{count .Count "unit"}}, for which an operator must accept a loss.`,
 	fact.BackInService:         "An operator put {{.Name}} back in service.",

@@ -96,14 +96,23 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	}
 	recovering, recovered := context.WithCancel(ctx)
 	var operator sync.WaitGroup
-	operator.Go(func() { overruleLateApprovals(recovering, target, result.replaced) })
+	mounted, askToUnmount := context.WithCancel(ctx)
+	defer askToUnmount()
+	unmounted := make(chan struct{})
+	operator.Go(func() {
+		overruleLateApprovals(recovering, target, result.replaced, func() { askToUnmount(); <-unmounted })
+	})
 	defer operator.Wait()
 	defer recovered()
 	inspectors := append(inspectorsOf(stations), load.Client{Volume: contested, Dial: stations[1].inspect})
-	broken := checkRecovery(ctx, run, stations, inspectors, "the last fault")
-	if broken != nil {
+	broken := checkRecovery(mounted, run, stations, inspectors, "the last fault")
+	overruled := mounted.Err() != nil
+	switch {
+	case overruled:
+		broken = nil // checkRemount takes its place
+	case broken != nil:
 		broken = errors.Join(broken, whole(ctx, target))
-	} else {
+	default:
 		broken = errors.Join(rivals.tryTwins(ctx), contest.checkChangesHands(ctx))
 	}
 	rivals.end()
@@ -111,12 +120,16 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	rivals.tryEarly(ctx)
 	broken = errors.Join(broken, rivals.broken, contest.end(), checkFailures(run, stations, cfg.Schedule, began), status.check(run, stations, cfg.Schedule, began))
 	result.Stats, result.Refused, result.Turns = run.Total(), rivals.refused, contest.turns()
+	close(unmounted)
+	if broken == nil && overruled {
+		broken = checkRemount(ctx, inspectors)
+	}
 	if broken == nil {
 		broken = AwaitWhole(ctx, target)
 	}
 	recovered()
 	operator.Wait()
-	if broken == nil && cfg.Standing != nil {
+	if broken == nil && cfg.Standing != nil && !overruled { // it needs the same clients
 		if broken = checkStanding(ctx, target, stations, cfg); broken == nil {
 			broken = AwaitWhole(ctx, target)
 		}

@@ -288,6 +288,7 @@ func (s *Story) Unplug(on bool, workstation string) {
 func (s *Story) ForkHistory() {
 	first := s.LoseDuringRefill()
 	s.AcceptLoss(s.B)
+	first = s.Remount(first)
 	s.Write(first, '2')
 	first.Disconnect(s.Context())
 	s.Must(s.Start(s.A))

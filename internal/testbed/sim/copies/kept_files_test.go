@@ -39,6 +39,7 @@ func TestAKeptFileOutlastsTheAcceptanceOfAnEmptyCopy(t *testing.T) {
 		s.Must(s.Start(s.B))
 		time.Sleep(10 * time.Second)
 		s.AcceptLoss(s.B)
+		s.ReadmitW1()
 		c = s.Connect("w1", "g1")
 		s.Must(c.Write(sim.BlockOf('y'), 4096)) // so that the chunk is no longer absent
 		time.Sleep(20 * time.Second)

@@ -68,6 +68,7 @@ func TestAnIncompleteCopyOnAnotherDiskIsAcceptedAsIncomplete(t *testing.T) {
 		whole := s.ChangeDisk(s.A, nil)
 		s.Restart(s.B)
 		s.AcceptLoss(s.A)
+		s.ReadmitW1()
 		s.WriteTo("v", map[int64]byte{sim.MiB: '2'})
 		s.Await("two copies", func() bool { return !s.Unit().Degraded })
 		partial := s.ChangeDisk(s.A, whole)

@@ -54,6 +54,7 @@ func TestSpareServesWhenAMoveWithinARackLosesItsTarget(t *testing.T) {
 			s.Fatalf("status offers %+v", w)
 		}
 		s.AcceptLoss(s.A)
+		c = s.Remount(c)
 		s.Expect(c, '2')
 	})
 }

@@ -20,6 +20,7 @@ func TestWhatAnAcceptedCopyLacksGivesErrorsUntilItIsWritten(t *testing.T) {
 		risks, err = s.Admin().Stuck(s.Context(), s.B)
 		s.ExpectRisk(risks, err, "incomplete")
 		s.AcceptLoss(s.B)
+		c = s.Remount(c)
 
 		want := map[int64]byte{0: '1', 10 * sim.MiB: sim.Failing, 15 * sim.MiB: sim.Failing}
 		s.ExpectAt(c, want)
@@ -73,6 +74,7 @@ func TestAServerThatHadNoCopyServesNoZeros(t *testing.T) {
 		risks, err := s.Admin().Stuck(s.Context(), fresh)
 		s.ExpectRisk(risks, err, "is empty")
 		s.AcceptLoss(fresh)
+		c = s.Remount(c)
 		s.ExpectAt(c, map[int64]byte{0: sim.Failing})
 		s.Write(c, '2')
 		s.ExpectAt(c, map[int64]byte{0: '2', 4096: sim.Failing})
@@ -91,6 +93,7 @@ func TestAStaleCopyKeepsItsHoles(t *testing.T) {
 		risks, err := s.Admin().Stuck(s.Context(), s.B)
 		s.ExpectRisk(risks, err, "took alone")
 		s.AcceptLoss(s.B)
+		c = s.Remount(c)
 		s.ExpectAt(c, map[int64]byte{0: '1', sim.MiB: 0})
 	})
 }
@@ -108,6 +111,7 @@ func TestTheCopyThatWasPassedOverIsKept(t *testing.T) {
 				}
 				c := s.LoseDuringRefill()
 				s.AcceptLoss(s.B)
+				c = s.Remount(c)
 				s.Write(c, '2')
 				s.Must(s.Start(s.A))
 				time.Sleep(30 * time.Second)
@@ -148,8 +152,9 @@ func TestTheCopyThatWasPassedOverIsKept(t *testing.T) {
 
 func TestNoGoingBackUnderAMountedVolume(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		s.LoseDuringRefill()
+		c := s.LoseDuringRefill()
 		s.AcceptLoss(s.B)
+		s.Write(s.Remount(c), '2')
 		s.Must(s.Start(s.A))
 		time.Sleep(10 * time.Second)
 		if err := s.UseAside(s.A); err == nil || !strings.Contains(err.Error(), "in use") {

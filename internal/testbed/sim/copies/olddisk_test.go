@@ -107,6 +107,7 @@ func TestOnlyCopyOnOldDiskRefuses(t *testing.T) {
 				c = s.Connect("w1", "g1")
 				s.ExpectUnavailable(c)
 				s.AcceptLoss(s.A)
+				c = s.Remount(c)
 				s.Expect(c, '1')
 				s.Must(s.Start(s.B))
 				s.Whole()

@@ -21,7 +21,7 @@ func staysRefused(s *sim.Story, left byte) {
 	c := s.Connect("w9", "g2")
 	s.ExpectUnavailable(c)
 	s.AcceptLoss(s.A)
-	s.Expect(c, left)
+	s.Expect(s.Remount(c), left)
 }
 
 // The log never heard of the last write. An idle gateway remembers it, and another is asked for the data.
@@ -123,6 +123,7 @@ func TestALateAttachExposesCopiesThatWerePutBack(t *testing.T) {
 				if alone { // its contest gave it a new epoch, into which it moved its head, so no floor tells the two disks apart
 					s.ExpectUnavailable(other)
 					s.AcceptLoss(s.A)
+					other = s.Remount(other)
 				}
 				s.Expect(other, '2')
 			})

@@ -27,7 +27,7 @@ func TestUnitStopsWhenADiskThatWasDeclaredLostTurnsUpAhead(t *testing.T) {
 		},
 		"after more terms than a copy remembers": func(s *sim.Story, _ string) {
 			s.AwaitRebuild(s.A)
-			for range cluster.MaxTerms + 2 {
+			for range cluster.RecentTerms + 2 {
 				s.Restart(s.Unit().Copies...)
 				s.WriteTo("v", map[int64]byte{sim.MiB: '3'})
 			}
@@ -79,7 +79,7 @@ func TestDiskThatTurnsUpLevelStopsNothing(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		live := returnLate(s)
 		s.ExpectIn("v", map[int64]byte{0: '2'})
-		for range cluster.MaxTerms + 2 { // what has been weighed stays weighed
+		for range cluster.RecentTerms + 2 { // what has been weighed stays weighed
 			s.Restart(live...)
 			s.WriteTo("v", map[int64]byte{sim.MiB: '3'})
 		}
@@ -94,6 +94,7 @@ func TestDiskThatTurnsUpLevelStopsNothing(t *testing.T) {
 func TestStrayCopyOfAnIncompleteUnitServesNoZeros(t *testing.T) {
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 3, Servers: 9, Gateways: 1}, sim.OneUnit, func(s *sim.Story) {
 		s.AcceptNothing()
+		s.ReadmitW1()
 		s.WriteTo("v", map[int64]byte{sim.MiB: '2'})
 		s.Restart(s.A, s.B)
 		s.RebuildsSoon()

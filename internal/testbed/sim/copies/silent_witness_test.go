@@ -74,6 +74,9 @@ func TestTheWaitForAGatewayEnds(t *testing.T) {
 				expectGatewayWait(s, "g3")
 				release(s)
 				began := time.Now()
+				if s.Record().Accepted != 0 {
+					c = s.Remount(c)
+				}
 				s.Expect(c, '1')
 				if took := time.Since(began); took > 3*time.Second {
 					s.Errorf("the unit was served after %v", took)

@@ -83,6 +83,9 @@ func TestDiskInAnotherMachineServes(t *testing.T) {
 				s.ExpectUnavailable(c)
 				expectGatewayWait(s, "g3")
 				release(s)
+				if s.Record().Accepted != 0 {
+					c = s.Remount(c)
+				}
 				s.Expect(c, '1')
 			})
 		})

@@ -84,6 +84,7 @@ func TestNobodyWritesWhileACopyIsCompared(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		c := s.LoseDuringRefill()
 		s.AcceptLoss(s.B)
+		c = s.Remount(c)
 		s.Write(c, '2')
 		s.Must(s.Start(s.A))
 		c.Disconnect(s.Context())

@@ -80,6 +80,7 @@ func TestUseAsideOutdatesAProcessOnASharedVolumesSocket(t *testing.T) {
 	sim.Tell(t, shared, func(s *sim.Story) {
 		first := s.LoseDuringRefill()
 		s.AcceptLoss(s.B)
+		first = s.Remount(first)
 		s.Write(first, '2')
 		first.Disconnect(s.Context())
 		s.Must(s.Start(s.A))

@@ -138,6 +138,7 @@ func TestNoClientKeepsItsCacheAcrossUseAside(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
 		first := s.LoseDuringRefill()
 		s.AcceptLoss(s.B)
+		first = s.Remount(first)
 		s.Write(first, '2')
 		first.Disconnect(s.Context())
 		s.Must(s.Start(s.A))

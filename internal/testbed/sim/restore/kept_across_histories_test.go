@@ -21,6 +21,7 @@ func TestAKeptFileOutlastsALookAtTheOtherHistory(t *testing.T) {
 		s.Must(s.Start(s.B))
 		time.Sleep(10 * time.Second)
 		s.AcceptLoss(s.B)
+		c = s.Remount(c)
 		s.Must(s.Start(s.A))
 		s.AwaitWithin(time.Minute, "a second copy", whole)
 		partner := slices.DeleteFunc(s.Unit().Copies, func(name string) bool { return name == s.B })[0]

@@ -127,6 +127,7 @@ func TestARestoreWaitsForServersAddedSince(t *testing.T) {
 
 		// They come back after the loss has been accepted, and a second restore takes them in.
 		s.AcceptLoss(s.Unit().Copies[1])
+		s.Release(true) // any client may date from before the restore
 		s.WriteTo("v", map[int64]byte{4096: '2'})
 		s.BackUp()(true)
 		s.FinishRestore()
@@ -160,6 +161,7 @@ func TestARestoreRemembersAnAcceptedLoss(t *testing.T) {
 		restore := s.BackUp()
 		c := s.LoseDuringRefill()
 		s.AcceptLoss(s.B)
+		c = s.Remount(c)
 		s.Write(c, '2')
 		restore(true)
 		s.FinishRestore()

@@ -51,6 +51,7 @@ func TestRewoundLogIsFoundOutHoweverLate(t *testing.T) {
 				s.ExpectUnavailable(stale)
 				s.ExpectOneWayOut(s.A)
 				s.AcceptLoss(s.B)
+				stale = s.Remount(stale)
 				s.Expect(stale, '1') // on the operator's word
 				if restarts {
 					s.Must(s.Stop(s.A, true))
@@ -121,6 +122,7 @@ func TestRolledBackCopiesRefuseWithNoGatewayAsWitness(t *testing.T) {
 				c = s.Connect("w1", "g1")
 				s.ExpectUnavailable(c)
 				s.AcceptLoss(s.A)
+				c = s.Remount(c)
 				s.Expect(c, '1')
 			})
 		})

@@ -22,10 +22,10 @@ func TestNoConnectionReadsAcrossASwapThatItsGatewayMissed(t *testing.T) {
 		s.Unplug(true, "w2")
 		time.Sleep(5 * time.Second)
 
-		outcome := make(chan error, 1)
+		accepted, outcome := s.Record().Swapped, make(chan error, 1)
 		go func() { outcome <- s.UseAside(s.A) }()
 		for swapped := false; !swapped && len(outcome) == 0; time.Sleep(10 * time.Microsecond) {
-			s.View(func(state *placement.State) { swapped = state.VolumeNamed("v").Swapped != 0 })
+			s.View(func(state *placement.State) { swapped = state.VolumeNamed("v").Swapped > accepted })
 		}
 		s.Isolate(true, s.Named("g")...)
 		s.Must(<-outcome)

@@ -27,6 +27,9 @@ func TestCopyWaitsForAPartnerThatIsUnheardSinceAGap(t *testing.T) {
 				s.ExpectUnavailable(c)
 				s.ExpectOneWayOut(s.A)
 				release(s)
+				if s.Record().Accepted != 0 {
+					c = s.Remount(c)
+				}
 				s.Expect(c, '1')
 				s.Must(s.Start(s.A))
 				s.Write(c, '2')
@@ -70,6 +73,7 @@ func TestCopiesThatWentSeparateWaysWaitForAnOperator(t *testing.T) {
 		c = s.Connect("w1", "g1")
 		s.ExpectUnavailable(c)
 		s.AcceptLoss(s.B)
+		c = s.Remount(c)
 		s.Expect(c, '2')
 	})
 }

@@ -59,6 +59,7 @@ func TestBytesAddedToAnIncompleteUnitReadAsZeros(t *testing.T) {
 	const size = 8*sim.MiB + 8192
 	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: 16 * sim.MiB}, func(s *sim.Story) {
 		acceptAnEmptyCopy(s)
+		s.ReadmitW1()
 		c := s.Connect("w1", "g1")
 		s.Must(c.Write(sim.BlockOf('1'), 8*sim.MiB))
 		c.Disconnect(s.Context())

@@ -1,0 +1,46 @@
+package placement
+
+import "causeway/internal/cluster"
+
+// Why no client goes on from writes that were taken back.
+//
+// Accepting a copy can take back writes that clients have made or read. Their caches then fit no data, and
+// nothing tells which clients those are. So the same entry ends every connection to the volume, frees it, and
+// outdates all its clients so far. The unit's record carries that too (Unit.Swapped), so a gateway that
+// can route to the accepted copy also knows which connections to refuse.
+
+// volumesOfUnits returns the volumes that some units belong to, each once.
+func (s *State) volumesOfUnits(units []cluster.UnitID) (volumes []*volume) {
+	var ids []cluster.VolumeID
+	for _, u := range units {
+		ids = append(ids, u.Volume())
+	}
+	for _, id := range distinct(ids) {
+		volumes = append(volumes, s.volumes[id])
+	}
+	return volumes
+}
+
+// checkClosed refuses a change of data that can wait until the volumes' clients have left.
+func (s *State) checkClosed(volumes []*volume) error {
+	for _, v := range volumes {
+		if users := s.Users(v.ID); len(users) > 0 {
+			return OpenForChange(v.Name, users)
+		}
+	}
+	return nil
+}
+
+// takeBack shuts out every client that has seen a volume's data, some of which is about to be replaced.
+func (t *txn) takeBack(v *volume) {
+	t.fenceAll(v)
+	v.SharedAt = v.Ownership.Fence.Horizon // for the processes behind an attach, which no roster lists
+	c := t.epoch()
+	v.Swapped, c.volumes = t.p.Epoch, append(c.volumes, v.ID) // for open connections: see wire.Origin
+	t.forgetWriter(v)
+	for i, e := range t.p.Rosters[v.Name] {
+		if e.Volume == v.ID || v.Trash == nil {
+			t.p.Rosters[v.Name][i].outdate(v.ID)
+		}
+	}
+}
