@@ -14,9 +14,11 @@
 - [A read of a mended block missed its turn](a-read-of-a-mended-block-missed-its-turn.md)
 - [A sector write failed behind the write that mended its block](a-sector-write-failed-behind-the-write-that-mended-its-block.md)
 - [An absence was counted after the server had caught up](absence-counted-after-catching-up.md)
+- [A manager that was away hid a write](absent-manager-hid-a-write.md)
 - [`accept-loss --volume` was refused while the server was offered for another volume](accept-loss-of-one-volume-was-refused.md)
 - [`accept-loss` spoke of copies set aside when there were none](accept-loss-spoke-of-copies-set-aside.md)
 - [`accept-loss` on another disk gave zeros for lost data](accepted-disk-gave-zeros.md)
+- [An accepted loss left its clients connected](accepted-loss-left-clients-connected.md)
 - [The runbook's advice could discard only copies](advice-to-empty-a-disk.md)
 - [The `accept-loss` that `status` printed also took empty copies](advised-acceptance-took-empty-copies.md)
 - [Another disk's copy was taken for the one that was set aside](another-disks-copy-taken-for-the-one-set-aside.md)
@@ -71,6 +73,7 @@
 - [A move did not end after its target's port was mended](mended-target-stayed-too-narrow.md)
 - [A move could raise the floor above the copy that stays](move-raised-the-floor-too-far.md)
 - [A new leader let a dead server with `kept-*` files be removed without a question](new-leader-forgot-kept-files.md)
+- [A receipt that was 32 terms old passed unweighed](old-receipts-passed-unweighed.md)
 - [One stuck read stopped a whole server](one-stuck-read.md)
 - [One stuck write stopped its unit](one-stuck-write.md)
 - [A drain can move an only copy while its partner is catching up](only-copy-moved-beside-its-resync.md)

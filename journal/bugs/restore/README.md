@@ -80,6 +80,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [Revoking a name missed a credential from a lost history](revoked-name-from-a-lost-history.md)
 - [A revoked operator was let in again during a restore](revoked-operator-during-a-restore.md)
 - [The right disk was erased after a restore on an old one](right-disk-erased-after-a-restore.md)
+- [Old data was served beside the right disk](right-disk-stood-beside-old-data.md)
 - [Restoring the same backup again dropped the disk that had come back](same-backup-restored-twice.md)
 - [Servers dropped a change that they had saved for others](saved-change-dropped-at-a-restart.md)
 - [A second restore took the earlier owner for the last writer](second-restore-forgot-a-doubt.md)

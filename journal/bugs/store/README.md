@@ -18,6 +18,7 @@
 - [A frozen file system could pause a whole server](frozen-file-system.md)
 - [Overwrites wedged a full server on btrfs](full-btrfs.md)
 - [The check of the index called a large, sound one unreadable](index-check-false-alarm.md)
+- [A large writer table stalled a full disk](large-writer-table-stalled-a-full-disk.md)
 - [A missing `ballast` file condemned a sound store](missing-ballast-condemned-a-store.md)
 - [A folder that was swapped under a running server served old data](moved-folder-served-old-data.md)
 - [With no free inode, overwrites hung the store](no-inodes.md)
