@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"syscall"
 	"time"
 
@@ -167,13 +168,14 @@ func opensDuringARelease(t *trial) {
 	primary, secondary := v.copies()
 	t.isolate("g1", primary, secondary)
 	began := t.now()
-	t.do("volume", "release", v.name, "--yes", "--force")
+	said, err := t.try("volume", "release", v.name, "--yes", "--force")
+	t.expect(err != nil && strings.Contains(said, "is committed"), "a release that the unit lacks said %q: %v", said, err)
 	g := &guest{v: v, identity: bob}
 	first := g.connect("g2")
 	t.note("the old owner's write: %v", old.briefly().write(0, 1))
 	t.inflict("kill", "managers") // so only the guest's read can bring the fence
 	t.heal()
-	_, err := first.read(0, 1)
+	_, err = first.read(0, 1)
 	t.must(err)
 	release := history.Span{Start: began, End: t.now()} // the only unit has it now
 	v.change(func(h *history.History) { h.Releases = append(h.Releases, release) })

@@ -41,18 +41,15 @@ func lateWrites(t *trial, flags ...string) {
 	for _, gateway := range t.named("gateway") {
 		v := t.create("held-"+gateway, 1, mib, flags...)
 		held := v.own(alice, "g1").holdWrite()
-		v.takeOver(v.connect(alice, gateway), alice, gateway, "after it gave a connection up")
+		v.connect(alice, gateway).works("after it gave a connection up")
 		held.arrive()
 	}
 
 	v := t.create("both", 1, mib, flags...) // it reconnects to both gateways before it writes
 	held := v.own(alice, "g1").holdWrite()
 	there, here := v.connect(alice, "g2"), v.connect(alice, "g1")
-	if v.record.Shared { // its next connection opens beside the other
-		there.shutOut("at once, beside an earlier connection")
-		there = v.connect(alice, "g2")
-	}
-	v.takeOver(there, alice, "g2", "after it gave a connection up").Drop()
+	there.works("after it gave a connection up")
+	there.Drop()
 	_ = here.write(8, 1)
 	held.arrive()
 
@@ -74,14 +71,10 @@ func lateWriteOnOneOfTwo(t *trial, bothBusy bool) {
 	v := t.create("v", 1, mib, "--shared")
 	one, two := v.own(alice, "g1"), v.connect(alice, "g1")
 	if bothBusy {
-		two = v.takeOver(two, alice, "g1", "on its second connection")
+		two.put(0)
 	}
 	held := one.holdWrite()
-	if bothBusy {
-		two.works("on its other connection")
-	} else {
-		v.takeOver(two, alice, "g1", "on its other connection")
-	}
+	two.works("on its other connection")
 	held.arrive()
 }
 
@@ -91,11 +84,7 @@ func lateWriteInAProxy(t *trial, flags ...string) {
 	v := t.create("v", 1, mib, flags...)
 	held := v.own(alice, "g1").post(0, 1)
 	held.end(false)
-	if back := v.connect(alice, "g1"); v.record.Shared {
-		v.takeOver(back, alice, "g1", "after its return")
-	} else {
-		t.note("the write after the return: %v", back.write(0, 1))
-	}
+	t.note("the write after the return: %v", v.connect(alice, "g1").write(0, 1))
 	held.arrive()
 }
 

@@ -169,7 +169,7 @@ func (t *trial) insist(dial func() (*client, error)) (c *client) {
 	return c
 }
 
-// takeOver makes the first write of a connection that opened beside an earlier one of its identity. A shared volume
+// takeOver makes the first write of a connection whose earlier one may have written since it opened. A shared volume
 // must hang up on that, and take it on a new connection. It returns the one that wrote.
 func (v *volume) takeOver(c *client, identity, gateway, when string) *client {
 	if v.record.Shared {

@@ -31,6 +31,10 @@ func (next waiter) unwanted() bool {
 func (w *writer) submit(next waiter) {
 	w.mu.Lock()
 	w.away = w.away && next.givenUp.Load()
+	w.sent++
+	if w.ousted {
+		w.refuse(wire.Replaced)
+	}
 	if w.holdsBack(next) {
 		if w.waiting = append(w.waiting, next); len(w.waiting) == 1 {
 			w.pauses.begin(time.Now())
@@ -182,10 +186,8 @@ func (w *writer) own(wanted context.Context) error {
 		switch {
 		case err != nil:
 			return err
-		case owning.Refusal == 0 && beside:
-			// The client may have given this write up, and written the same blocks on a connection that has only now been
-			// fenced. So it is hung up on. If it still wants the write, it sends that again on a new connection.
-			return wire.Replaced
+		case owning.Refusal == 0 && replaces != 0 && !w.registry.StayedIdle(ctx, w.volume.ID, beside):
+			return wire.Replaced // which hangs up on it
 		case owning.Refusal == 0:
 			w.replaced(owning.Fence)
 			return nil

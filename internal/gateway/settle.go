@@ -35,34 +35,6 @@ func (g *Gateway) register(ctx context.Context, q wire.Register) (wire.Registere
 	return granted, err
 }
 
-// mayStillWrite returns those of an identity's earlier connections that are not known to have ended. The handshake
-// neither fails nor waits long for this: a client that has left a dead gateway comes this way too.
-func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, earlier []cluster.Writer) (open []cluster.Writer) {
-	if len(earlier) >= wire.MaxBeside {
-		return earlier
-	}
-	signs := make([]wire.LifeSign, len(earlier))
-	var asking sync.WaitGroup
-	for i, w := range earlier {
-		asking.Go(func() {
-			patience := pauseWait
-			if w.Attach { // it finds the question in the answer to its next heartbeat
-				patience += beatEvery
-			}
-			brief, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
-			signs[i] = g.askLife(brief, wire.AskLife{Volume: volume, Writer: w, Passive: true}, pauseWait)
-		})
-	}
-	asking.Wait()
-	for i, w := range earlier {
-		if life := signs[i].Life; life != wire.Lost && life != wire.Left && life != wire.Unopened {
-			open = append(open, w)
-		}
-	}
-	return open
-}
-
 // settleEarlier asks whether each earlier writer of the client's identity is still connected,
 // and fences those that are not. A wrong guess costs that writer a new generation, and no data.
 // It returns the log's last answer, even with an error.
@@ -219,7 +191,7 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	case q.Writer.Attach:
 		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
 	case w != nil && q.Passive && !happened(w.ended):
-		return wire.LifeSign{Life: wire.Alive}, wire.OK
+		return wire.LifeSign{Life: wire.Alive, Writes: new(w.countWrites(q.Ousted))}, wire.OK
 	case w != nil:
 		return wire.LifeSign{Life: w.life(ctx, q.Prove)}, wire.OK
 	}

@@ -21,6 +21,8 @@ type registry interface {
 	Register(context.Context, wire.Register) (wire.Registered, error)
 	Own(context.Context, wire.Own) (wire.Owning, error)
 	Leave(context.Context, wire.Leave) error
+	// StayedIdle reports whether none of a writer's siblings has sent a write since it opened. The log must have fenced them.
+	StayedIdle(context.Context, cluster.VolumeID, []wire.Sibling) bool
 }
 
 // writer is a client that may write: one NBD connection to a gateway, or one
@@ -67,7 +69,9 @@ type writer struct {
 	writing       bool // the log has let it write under its generation
 	// replaces is its first generation, for as long as it has yet to replace earlier connections to a shared volume.
 	replaces cluster.Generation
-	beside   bool               // one of those could still write as it opened
+	beside   []wire.Sibling     // those that could still write as it opened
+	sent     uint64             // its client's writes
+	ousted   bool               // a later connection has replaced it
 	waiting  []waiter           // for the claim, in order
 	rethink  context.CancelFunc // makes the claim look at waiting again
 	pauses   ownPauses          // while a claim runs
@@ -89,7 +93,7 @@ func (w *writer) registered(granted wire.Registered) {
 	defer w.mu.Unlock()
 	w.fence.Store(uint64(granted.Fence))
 	if w.record.Generation == 0 && granted.Follows {
-		w.replaces, w.beside = granted.Generation, len(granted.Beside) > 0
+		w.replaces, w.beside = granted.Generation, granted.Beside
 	}
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)

@@ -13,7 +13,7 @@ Eight tests and two scripts showed those guesses losing writes. [Earlier attempt
 | A socket heeds the tag of `/own` | Two guests taken for one; a guest outdated by a handshake that timed out. Two special paths in `attach` are deleted. | Its identity changes. |
 | The log lists a socket's processes | A client behind a relay that forks | `readmit` or a reboot, after both a lost process and another's write. A look costs a second entry in the log. |
 | No probe excuses an outdated address | A client that moves behind a proxy | An untagged viewer keeps untagged tools read-only. |
-| On a shared volume, a first write beside an earlier connection is hung up on | A write that was given up for an earlier connection | One more reconnection at each migration, and at each return from a silent gateway. A tool that does not reconnect fails once. |
+| On a shared volume, a first write is hung up on if an earlier connection may have written since it opened | A write that was given up for an earlier connection | One more reconnection at a migration, at a return from a silent gateway, and beside an open connection to an `attach`'s port. |
 | `readmit` asks, and refuses while the outdated connection answers | An operator letting a live cache write | Scripts need `--yes`. |
 
 ## Options
@@ -25,7 +25,8 @@ Eight tests and two scripts showed those guesses losing writes. [Earlier attempt
 | What of `VOLUME/TAG/own/START`? | Refusing it breaks every released recipe. Taking it only as a tag of both parts is worse: that recipe gives a resumed guest a new `START`, so a saved guest would have lost the protection that it had. | A tag of both parts, plus the one released rule that an outdated run shuts out its siblings (`runs.go`). A run no longer gives its `START` up at a goodbye. |
 | How are outdated tags bounded? | A Bloom filter never refuses for size, but refuses new tags at random, and `readmit` cannot delete from it. Forgetting the oldest is unsafe. | 32 by name, 65,536 hashes of 8 bytes, then a refusal. At ten mounts a day that is 18 years. |
 | How does a restore learn the hashes? | In every volume's description they would go to every server at each change of owner. | The description only dates them. If the backup is older, a shared volume, or one whose last writer has runs, is left to nobody until `readmit`. |
-| Can the hang-up spare a return from a dead gateway? | A silent gateway may be serving that client behind a cut. Fencing at the handshake would let a look stop a migration's source. | No. It spares only connections that are known to have ended, and earlier mounts. |
+| Can the hang-up spare a return from a dead gateway? | A silent gateway may be serving that client behind a cut. Fencing at the handshake would let a look stop a migration's source. | No. It spares earlier mounts, and connections that have ended or stayed idle. |
+| Must an idle connection cost a hang-up? | The first form said yes, and asked only in the handshake. A tool beside an idle viewer then failed, as did a dozen simulated tests, two on real processes and four scenarios from outside, though none had the fault. | No. Its gateway counts its writes in the handshake, and again once it is fenced (`gateway/siblings.go`). That costs one question more. |
 
 ## Wrong guesses
 
@@ -35,6 +36,8 @@ Eight tests and two scripts showed those guesses losing writes. [Earlier attempt
 
 ## Left
 
+A hang-up fences the old connection in the log, but a unit and gateway that are cut off together go on serving it. A write that is given up on a third connection can then still land on its writes.
+To close that, the third handshake would have to wait for every unit, and so fail in ordinary outages. `TestAWriteGivenUpOnAThirdConnectionNeverLandsOnAFencedOnes` shows it.
 Two clients with one name, and an untagged client past its goodbye, send the same bytes as sound ones: `docs/guarantees.md` states that. So does a guest that is resumed under a new tag.
 A look still fences a writer of a full shared volume, [for the old reason](../bugs/owners/look-fences-a-sharer-of-a-full-volume.md).
 `model/owner.pml` no longer excuses two clients with one identity, and finds an error if a goodbye clears a tag.

@@ -11,11 +11,15 @@ type AskLife struct {
 	Prove bool `cbor:",omitempty"`
 	// Passive leaves the client alone. Alive then means only that the gateway has not seen its connection end.
 	Passive bool `cbor:",omitempty"`
+	// Ousted says that the log has fenced the writer for good. Its gateway then starts none of its later writes.
+	Ousted bool `cbor:",omitempty"`
 }
 
 // LifeSign answers AskLife.
 type LifeSign struct {
 	Life Life
+	// Writes, for a Passive question, counts the writes that a gateway's own client has sent. It is nil for any other.
+	Writes *uint64 `cbor:",omitempty"`
 }
 
 // Life is what became of a writer. The numbers are part of the format.

@@ -48,8 +48,15 @@ type Registered struct {
 	// If any has ended, or the refusal is Interrupted, register again with those in Fence.
 	Earlier []cluster.Writer `cbor:",omitempty"`
 	// Beside lists up to MaxBeside earlier connections of the same identity that may still write to the shared volume.
-	// Unless all have ended as this one opens, its first write may be one that its client has given up for one of those.
-	Beside []cluster.Writer `cbor:",omitempty"`
+	// This one's first write may be one that its client has given up for one of those. A gateway takes out those that have ended.
+	Beside []Sibling `cbor:",omitempty"`
+}
+
+// Sibling is an earlier connection of a writer's identity.
+type Sibling struct {
+	Writer cluster.Writer
+	// Writes is its LifeSign's as the later one opened.
+	Writes *uint64 `cbor:",omitempty"`
 }
 
 // MaxBeside bounds the questions of one handshake. A list of that length may be incomplete.

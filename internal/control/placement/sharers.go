@@ -21,7 +21,7 @@ import (
 // migration's source writes to the end.
 //
 // The write that was given up may also be the later connection's first, if its client has gone back to an earlier one. So where
-// one of those could still write as it opened, that first write only replaces them, and is hung up on. See wire.Registered.Beside.
+// one of those may have written since it opened, that first write only replaces them, and is hung up on. See gateway/siblings.go.
 //
 // An attach's socket is one writer, which is never replaced or outdated. Its writes are numbered before they enter the
 // network, and the attach remembers its processes.
@@ -76,7 +76,7 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		for _, e := range r {
 			mayWrite := !e.Ousted && !t.lost(e) && !e.before(q.Boot)
 			if q.Plain && own.replaces(e) && mayWrite && len(a.Beside) < wire.MaxBeside {
-				a.Beside = append(a.Beside, e.Writer)
+				a.Beside = append(a.Beside, wire.Sibling{Writer: e.Writer})
 			}
 		}
 		return r

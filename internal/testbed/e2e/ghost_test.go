@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -59,13 +61,24 @@ func (r *rig) giveUpAWrite(round int, gateway string) {
 	c, err := nbdclient.Connect(r.Context(), next, "v/desk", nbdclient.Options{})
 	r.must(err)
 	defer c.Close()
-	r.must(c.Write(stamp("newer", round), 0))
+	err = c.Write(stamp("newer", round), 0)
+	if errors.Is(err, nbdclient.ErrClosed) && r.shared("v") { // it opened beside a connection whose gateway was silent
+		c = r.connect(slices.Index([]string{"g1", "g2", "g3"}, gateway), "v/desk")
+		err = c.Write(stamp("newer", round), 0)
+	}
+	r.must(err)
 	r.must(r.Lab.Resume("g1"))
 	<-old.Closed()
 	got := make([]byte, cluster.BlockSize)
 	if r.must(c.Read(got, 0)); !bytes.Equal(got, stamp("newer", round)) {
 		r.Fatalf("round %d, through %s: the block holds %.32q, from the connection that was given up", round, gateway, got)
 	}
+}
+
+func (r *rig) shared(volume string) bool {
+	v, err := r.Admin.Volume(r.Context(), volume)
+	r.must(err)
+	return v.Shared
 }
 
 // deafConn reads nothing while deaf is locked, and counts what it has sent and received.

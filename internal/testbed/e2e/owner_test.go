@@ -93,6 +93,8 @@ func TestAnOperatorTakesAVolumeFromItsOwner(t *testing.T) {
 	r.expectSaid("volume show v", "causeway volume release v")
 	r.refused("volume readmit --yes v /"+colourist, "not barred")
 	r.refused("volume readmit v "+editor, "--yes")
+	r.refused("volume readmit --yes v "+editor, "still has volume v open")
+	first.Close()
 	r.do("volume readmit --yes v " + editor)
 	r.awaitShown("barred", "[]")
 	r.expectReadOnly(r.connectFrom(editor, 0, "v"), "a readmitted workstation, while another owns the volume")

@@ -223,7 +223,7 @@ func (old release) opensWhole(t *testing.T) {
 		r.decode([]byte(r.do("volume list --json")), &volumes)
 		for _, v := range volumes {
 			if v.Restricted && v.Owner == nil { // the releases kept no record of a free volume's last writer
-				r.do("volume readmit " + v.Name + " " + connected)
+				r.do("volume readmit --yes " + v.Name + " " + connected)
 			}
 		}
 		r.useReleasedVolumes()

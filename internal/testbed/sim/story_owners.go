@@ -223,7 +223,7 @@ func (s *Story) OpenExport(dial load.Dialer, export string) (*nbdclient.Client, 
 	return c, nil
 }
 
-// TakeOver makes the first write of a connection that opened beside an earlier one of its identity. On a shared volume
+// TakeOver makes the first write of a connection whose earlier one may have written since it opened. On a shared volume
 // that must be hung up on, and then succeed on a new connection, as QEMU would repeat it. It returns the connection that wrote.
 func (s *Story) TakeOver(c *nbdclient.Client, b byte) *nbdclient.Client {
 	s.Helper()

@@ -68,7 +68,7 @@ func TestAClientWithConnectionsAtTwoGatewaysIsOutdatedWhileOneIsSilent(t *testin
 func TestASharerWithConnectionsAtTwoGatewaysIsOutdatedOnANamesake(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		idle, second := s.Tagged(s.Dial("w1", "g1"), "desk"), s.Tagged(s.Dial("w1", "g2"), "desk")
-		second = s.TakeOver(second, '1')
+		s.Write(second, '1')
 		second.Disconnect(s.Context())
 		makeAgain(s, true)
 		s.TakeTurn('2')

@@ -36,7 +36,7 @@ func TestALookDoesNotMakeTheLogForgetAnOpenConnection(t *testing.T) {
 		begin := func(s *sim.Story) (idle *nbdclient.Client) {
 			idle, second := s.Tagged(s.Dial("w1", "g1"), "desk"), s.Tagged(s.Dial("w1", "g2"), "desk")
 			look(s)
-			second = s.TakeOver(second, '1')
+			s.Write(second, '1')
 			second.Disconnect(s.Context())
 			return idle
 		}

@@ -17,7 +17,7 @@ func openBesideAWriter(s *sim.Story, dial load.Dialer, between func()) *nbdclien
 	idle := s.Tagged(dial, "desk")
 	between()
 	c := s.Tagged(dial, "desk")
-	c = s.TakeOver(c, '1')
+	s.Write(c, '1')
 	c.Disconnect(s.Context())
 	return idle
 }

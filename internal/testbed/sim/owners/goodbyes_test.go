@@ -150,9 +150,9 @@ func TestASavedGuestIsOutdatedByAToolWithItsTag(t *testing.T) {
 func TestAMigrationsTargetIsHungUpOnWithoutOwnToo(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		target := s.Tagged(s.Dial("w2", "g2"), "guest")
-		s.TakeOver(s.Tagged(s.Dial("w1", "g1"), "guest"), '1')
+		s.Write(s.Tagged(s.Dial("w1", "g1"), "guest"), '1')
 		s.ExpectHungUpOn(target, target.Write(sim.BlockOf('2'), 0))
-		s.TakeOver(s.Tagged(s.Dial("w2", "g2"), "guest"), '2')
+		s.Write(s.Tagged(s.Dial("w2", "g2"), "guest"), '2')
 	})
 }
 

@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,10 +61,10 @@ func TestASharedVolumeForgetsUntaggedReadersThatLeaveInOrder(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		dial := s.Dial("w1", "g1")
 		first, second, third := s.Untagged(dial), s.Untagged(dial), s.Untagged(dial)
-		s.Write(first, '1')
+		runTool(s, dial, '1')
 		third.Disconnect(s.Context())
 		first.Disconnect(s.Context())
-		if away := s.Volume().Away; len(away) > 0 {
+		if away := s.Volume().Away; !slices.Equal(away, []string{simnet.Addr("w1").String()}) {
 			s.Errorf("while one is still open, those away are %q", away)
 		}
 		second.Disconnect(s.Context())

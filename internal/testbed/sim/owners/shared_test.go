@@ -35,7 +35,14 @@ func TestAConnectionThatWaitsForADeadUnitHoldsUpNoOther(t *testing.T) {
 				s.Must(connections[0].Start(&nbdclient.Request{Command: op, Data: sim.BlockOf('x'), Done: func(error) {}}))
 				time.Sleep(time.Second)
 				for i, c := range connections[1:] {
-					s.Within(200*time.Millisecond, "a first write", func() { s.ExpectHungUpOn(c, c.Write(sim.BlockOf('1'), int64(far<<20+i*4096))) })
+					s.Within(200*time.Millisecond, "a first write", func() {
+						err := c.Write(sim.BlockOf('1'), int64(far<<20+i*4096))
+						if i == 0 && op == load.Read { // no earlier connection has written
+							s.Must(err)
+						} else {
+							s.ExpectHungUpOn(c, err)
+						}
+					})
 				}
 				s.Within(200*time.Millisecond, "its repeat", func() { s.Must(s.Connect("w1", "g1").Write(sim.BlockOf('1'), int64(far<<20))) })
 				if listed := len(s.Ownership().Writers); listed != 1 {
@@ -61,8 +68,6 @@ func TestAWriteThatWasGivenUpNeverLandsOnALaterUnit(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		s.Slowly(time.Minute, old.Close)
 		c := s.Connect("w1+b", "g2")
-		s.ExpectHungUpOn(c, c.Write(sim.BlockOf('2'), 0))
-		c = s.Reopen(c)
 		sim.StartWrite(s, c, '2')
 		written := s.Begin(c, nbdclient.Request{Command: load.Write, Offset: second, Data: sim.BlockOf('3')})
 		s.Must(s.Pause("g1", true))

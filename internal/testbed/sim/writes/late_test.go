@@ -1,6 +1,7 @@
 package writes
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -42,12 +43,12 @@ func TestWriteInAHalfOpenConnectionNeverLandsLate(t *testing.T) {
 			conn.Latency = 4 * time.Second
 			sim.StartWrite(s, old, 'x')
 			giveUp(s, old)
-			c := s.TakeOver(next(), '2')
+			s.Write(next(), '2')
 			time.Sleep(5 * time.Second)
-			s.Expect(c, '2')
-			s.Write(c, '3')
+			s.Expect(next(), '2')
+			s.Write(next(), '3')
 			time.Sleep(2 * time.Minute)
-			s.Expect(c, '3')
+			s.Expect(next(), '3')
 		}
 		t.Run(name, func(t *testing.T) { eitherKind(t, func(s *sim.Story, returnTo string) { script(s, returnTo, false) }) })
 		t.Run(name+", with another open", func(t *testing.T) {
@@ -68,7 +69,7 @@ func TestWriteOfAConnectionThatPassedForAliveNeverLandsLate(t *testing.T) {
 		sim.StartWrite(s, old, 'x')
 		s.Slowly(time.Minute, old.Close)
 		c := s.Connect("w1+b", "g2")
-		c = s.TakeOver(c, '2')
+		s.Write(c, '2')
 		time.Sleep(2 * time.Minute)
 		s.Expect(c, '2')
 	})
@@ -123,13 +124,10 @@ func TestWriteHeldByACutNeverLandsLate(t *testing.T) {
 			sim.StartWrite(s, old, 'x')
 			old.Close()
 			c, other := s.Connect("w1+b", returnTo), s.Connect("w1+b", "g1")
-			if s.Volume().Shared { // its next connection opens beside the other
-				s.ExpectHungUpOn(c, c.Write(sim.BlockOf(round), 0))
-				c = s.Reopen(c)
-			}
-			c = s.TakeOver(c, round)
-			if _, refused := other.Write(sim.BlockOf('y'), 8*4096).(nbd.Errno); !refused { // a shared volume hangs up
-				other = s.TakeOverAt(s.Reopen(other), 'y', 8*4096)
+			s.Write(c, round)
+			if errors.Is(other.Write(sim.BlockOf('y'), 8*4096), nbdclient.ErrClosed) { // it is refused, or on a shared volume hung up on
+				other = s.Reopen(other)
+				s.Must(other.Write(sim.BlockOf('y'), 8*4096))
 			}
 			s.Net.Heal("w1", "g1")
 			time.Sleep(5 * time.Second)

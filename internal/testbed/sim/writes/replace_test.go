@@ -29,7 +29,13 @@ func TestAWriteOfAnEarlierConnectionNeverLandsOnALaterOnes(t *testing.T) {
 					late := s.Begin(old, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x')})
 					time.Sleep(time.Millisecond)
 					next := s.Connect("w9", front)
-					s.Within(100*time.Millisecond, "the first write", func() { next = s.TakeOver(next, '2') })
+					s.Within(100*time.Millisecond, "the first write", func() {
+						if front == "w1" { // an attach does not ask whether the old one has written
+							next = s.TakeOver(next, '2')
+							return
+						}
+						s.Write(next, '2')
+					})
 					next.Disconnect(s.Context())
 					if !hasWritten {
 						s.ExpectHungUpOn(old, late())
@@ -78,12 +84,12 @@ func TestAMigrationsTargetIsHungUpOnIfItsSourceHasReconnected(t *testing.T) {
 		source := s.OpenToOwn(s.Dial("w1", "g1"))
 		target := s.OpenToOwn(s.Dial("w2", "g2"))
 		source.Close()
-		s.TakeOver(s.OpenToOwn(s.Dial("w1", "g1")), '1')
+		s.Write(s.OpenToOwn(s.Dial("w1", "g1")), '1')
 		if _, answered := target.Write(sim.BlockOf('2'), 0).(nbd.Errno); answered {
 			s.Fatal("the guest got an error")
 		}
 		<-target.Closed()
-		s.TakeOver(s.OpenToOwn(s.Dial("w2", "g2")), '2')
+		s.Write(s.OpenToOwn(s.Dial("w2", "g2")), '2')
 	})
 }
 

@@ -146,3 +146,32 @@ func TestASavedGuestIsOutdatedByAnotherWithItsTag(t *testing.T) {
 		s.Write(s.Boot(s.Dial("w1", "g1"), "third"), '2')
 	})
 }
+
+// The earlier connection then writes to a unit that the later one has not brought its fence to.
+func TestASiblingThatWasFoundIdleWritesNoMore(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Size: 64 << 20, UnitSize: 1 << 20, Shared: true}, func(s *sim.Story) {
+		earlier, later := s.Connect("w1", "g1"), s.Connect("w1", "g2")
+		s.CutBetween(true, s.Named("m"), s.Named("s"))
+		s.Write(later, '1')
+		s.ExpectHungUpOn(earlier, earlier.Write(sim.BlockOf('2'), 63<<20))
+	})
+}
+
+// The unit has not heard that the earliest connection is fenced, and nor has its gateway.
+func TestAWriteGivenUpOnAThirdConnectionNeverLandsOnAFencedOnes(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		_, detach := s.Socket("w1")
+		defer detach()
+		earliest := s.Connect("w9", "w1")
+		s.Write(earliest, '0')
+		s.Isolate(true, "g1", s.A, s.B)
+		second := s.Connect("w9", "w1")
+		s.ExpectHungUpOn(second, second.Write(sim.BlockOf('x'), 0))
+		third, conn := s.SlowConnect("w9", "w1")
+		conn.Latency = 5 * time.Second
+		late := s.Begin(third, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x')})
+		err := earliest.Write(sim.BlockOf('1'), 0)
+		s.Isolate(false, "g1", s.A, s.B)
+		known.Bug(s.T, known.Always, err == nil && late() == nil, "a first write that was given up landed on the later write of a fenced connection")
+	})
+}

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// On a shared volume, a connection's first write fences the earlier ones of its identity, its siblings. But its client may
+// have given that very write up while the network held it, and written the same blocks on a sibling. To carry it out would undo that.
+//
+// Such a sibling's write was sent after this connection opened. So each sibling's gateway counts its writes: once
+// in the handshake, and again after the log has fenced it, from when it starts no more. If no count has changed, there was no
+// such write. In any doubt the connection is hung up on, and a client that still wants the write sends it again on a new one.
+
+// askSiblings waits only briefly: a client that has left a dead gateway comes this way too.
+func (g *Gateway) askSiblings(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling, ousted bool) []wire.LifeSign {
+	signs := make([]wire.LifeSign, len(siblings))
+	var asking sync.WaitGroup
+	for i, s := range siblings {
+		asking.Go(func() {
+			patience := pauseWait
+			if s.Writer.Attach { // it finds the question in the answer to its next heartbeat
+				patience += beatEvery
+			}
+			brief, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			signs[i] = g.askLife(brief, wire.AskLife{Volume: volume, Writer: s.Writer, Passive: true, Ousted: ousted}, pauseWait)
+		})
+	}
+	asking.Wait()
+	return signs
+}
+
+// mayStillWrite returns the siblings that are not known to have ended, with their counts.
+func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) (open []wire.Sibling) {
+	if len(siblings) >= wire.MaxBeside { // there may be more
+		return siblings
+	}
+	for i, sign := range g.askSiblings(ctx, volume, siblings, false) {
+		if sign.Life != wire.Lost && sign.Life != wire.Left && sign.Life != wire.Unopened {
+			open = append(open, wire.Sibling{Writer: siblings[i].Writer, Writes: sign.Writes})
+		}
+	}
+	return open
+}
+
+// StayedIdle implements registry.
+func (d direct) StayedIdle(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) bool {
+	if slices.ContainsFunc(siblings, func(s wire.Sibling) bool { return s.Writes == nil }) {
+		return false
+	}
+	for i, sign := range d.g.askSiblings(ctx, volume, siblings, true) {
+		if sign.Writes == nil || *sign.Writes != *siblings[i].Writes {
+			return false
+		}
+	}
+	return true
+}
+
+// StayedIdle implements registry. An attach does not ask.
+func (*program) StayedIdle(_ context.Context, _ cluster.VolumeID, siblings []wire.Sibling) bool {
+	return len(siblings) == 0
+}
+
+// countWrites returns how many writes the client has sent. With oust, every later one is refused.
+func (w *writer) countWrites(oust bool) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ousted = w.ousted || oust
+	return w.sent
+}
