@@ -32,6 +32,10 @@ type Unit struct {
 	Secondary NodeID
 	// Degraded is the approval for Primary to acknowledge writes alone.
 	Degraded bool
+	// Further are the copies beyond two, each in a rack of its own. The first FurtherCurrent of them hold every
+	// acknowledged write, and none does while Degraded. The list is never changed in place. See copies.go.
+	Further        []NodeID `cbor:",omitempty" json:",omitempty"`
+	FurtherCurrent int      `cbor:",omitempty" json:",omitempty"`
 	// Floor is a head that each current copy is known to have reached, so a
 	// restarted one that is below it is on an old disk. It alone can rise within an Epoch.
 	Floor Head
@@ -68,7 +72,7 @@ type Unit struct {
 	// It is the epoch of that join, and is cleared once every gateway has heard of it.
 	Rival Epoch `cbor:",omitempty"`
 	// Target is receiving the unit in order to replace Leaving, which is
-	// Primary or Secondary. Target is not a current copy.
+	// one of its Copies. Target is not a current copy.
 	Target, Leaving NodeID
 	// Paused stops the copying to Target, which keeps what it has.
 	Paused bool
@@ -131,7 +135,8 @@ func (u *Unit) Retained() (ids []NodeID) {
 
 // Current reports whether the log counts the server's copy as holding every acknowledged write.
 func (u *Unit) Current(id NodeID) bool {
-	return !u.Lost && (id == u.Primary || id == u.Secondary && !u.Degraded)
+	further := slices.Contains(u.Further[:u.FurtherCurrent], id)
+	return !u.Lost && (id == u.Primary || id == u.Secondary && !u.Degraded || further)
 }
 
 // Contested reports whether a server's earlier process may still be serving the unit. Nobody else serves it meanwhile.
@@ -139,7 +144,7 @@ func (u *Unit) Contested() bool { return u.Rival > u.Accepted }
 
 // Holds reports whether the server keeps any copy of the unit, current or not.
 func (u *Unit) Holds(id NodeID) bool {
-	return id != 0 && (id == u.Primary || id == u.Secondary || id == u.Target || slices.Contains(u.Retained(), id))
+	return id != 0 && (u.HasCopy(id) || id == u.Target || slices.Contains(u.Retained(), id))
 }
 
 // Covers reports whether the record can speak for a copy that one of an earlier epoch spoke for: no loss has been accepted since.

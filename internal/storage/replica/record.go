@@ -19,11 +19,7 @@ type Record struct {
 
 // RecordOf lists the copies of a unit.
 func RecordOf(u cluster.Unit, signed *wire.Signed) *Record {
-	copies, current := []cluster.NodeID{u.Primary, u.Secondary}, 2
-	if u.Degraded {
-		current = 1
-	}
-	return &Record{Unit: u, Signed: signed, InSync: copies[:current:current], Stale: copies[current:]}
+	return &Record{Unit: u, Signed: signed, InSync: u.CurrentCopies(), Stale: u.StaleCopies()}
 }
 
 // Current reports whether the log counts a server's copy as holding every acknowledged write.
