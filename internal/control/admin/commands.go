@@ -57,11 +57,13 @@ func (s *Service) set(ctx context.Context, c Call, values settingValues) (Done, 
 
 func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume, error) {
 	listed := len(v.Readers)+len(v.Writers) > 0
-	listsGiven := v.Readers != nil || v.Writers != nil // an empty one may be a script's unset variable
-	open := v.Open || s.options.OpenVolumes && !listsGiven
+	listsGiven := v.Readers != nil || v.Writers != nil
+	open := v.Open || s.options.OpenVolumes
 	switch {
 	case listed && v.Open:
 		return Volume{}, errorf(Invalid, "a volume that is open has no readers or writers: give either the lists or --open")
+	case listsGiven && !listed && !v.Open: // as by a script's unset variable
+		return Volume{}, errorf(Invalid, "the readers and writers that were given are empty: name at least one, or give --open instead")
 	case !listed && !open && !s.repeated(c): // an earlier release may have taken it
 		return Volume{}, errorf(Invalid, `say who may use the volume: name some --writers or --readers, `+
 			`or add --open ("open": true) to let every admitted client write`)

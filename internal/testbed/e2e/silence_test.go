@@ -13,7 +13,7 @@ func TestARepeatedReleaseByOwnerWaitsForTheFence(t *testing.T) {
 	r.do("volume create v --size 1MiB")
 	r.must(r.connect(0, "v").Write(stamp("owner", 1), 0))
 	r.isolate(append(r.units("v")[0].Copies, "g1")...)
-	r.do("volume release v --no-bar --force --yes")
+	r.refused("volume release v --no-bar --force --yes", "is committed, but has not reached")
 	r.refused("volume release --yes --owner "+connected, "may still take writes")
 	r.do("lab heal")
 	r.calm()
