@@ -127,6 +127,8 @@ type Status struct {
 	AwaitedManagers []string `cbor:",omitempty"`
 	// Floors lists the server's units whose acknowledged writes the log may not know of.
 	Floors []Floor `cbor:",omitempty"`
+	// Lost has the heads of its copies of lost units, so that an operator can be offered the newest.
+	Lost []Floor `cbor:",omitempty"`
 	// Generation is the highest that a server's units have known.
 	Generation cluster.Generation `cbor:",omitempty"`
 }

@@ -84,12 +84,14 @@ func (m *Manager) FinishRestore(ctx context.Context, request, key cluster.Nonce,
 		return placement.Result{}, err
 	}
 	c := &placement.Command{Request: request, RequestKey: key, Operator: operator}
-	var refusal error
-	m.View(func(s *placement.State) { c.Restored, refusal = s.PlanRestore(q) })
+	var snapshot []byte
+	m.View(func(s *placement.State) { snapshot = s.Snapshot() })
+	plan, refusal := placement.PlanRestore(snapshot, q)
+	c.Restored = plan
 	if refusal != nil {
 		c.Refusal = refusal.Error()
 	}
-	return m.Propose(ctx, c)
+	return m.Propose(l.ctx, c) // a large cluster's plan can outlast the operator's call
 }
 
 // callRoll returns the inventories of the servers that still wait, and of those that have left.
@@ -102,19 +104,23 @@ func (l *leader) callRoll(ctx context.Context) (heard, left []placement.Inventor
 
 	ctx, cancel := context.WithTimeout(ctx, rollCallWait)
 	defer cancel()
-	for {
-		heard, left = l.inventoriesHeard(roll)
-		if len(left) == 0 || ctx.Err() != nil {
-			break
-		}
+	for !l.answered(roll, ctx.Err() != nil) {
 		wait.Sleep(ctx, rollCallWait/100)
 	}
+	return l.inventoriesHeard(roll)
+}
+
+// answered reports whether every server has answered a roll call, or has left. Once it is over, all the rest have.
+func (l *leader) answered(roll int, over bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, r := range l.inventories {
+		if r.roll < roll && !r.left && !over {
+			return false
+		}
 		r.left = r.left || r.roll < roll
 	}
-	return heard, left
+	return true
 }
 
 // inventoriesHeard returns, by name, the inventories whose calls are open and have come since a roll call, and the others.

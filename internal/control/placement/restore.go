@@ -124,7 +124,7 @@ func (t *txn) removedSinceRestore(j *Join) bool {
 	})
 }
 
-// Restored ends a restore. The leader has worked it out (State.PlanRestore), so the log only checks and stores it.
+// Restored ends a restore. The leader has worked it out (PlanRestore), so the log only checks and stores it.
 type Restored struct {
 	// Previous is the epoch of the restore before this one, as the leader had it.
 	Previous cluster.Epoch

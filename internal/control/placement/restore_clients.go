@@ -26,9 +26,6 @@ func (s *State) vacated() []string {
 
 // doubtClients works out, for the volumes and for the names that have none now, who wrote last.
 func (r *restoration) doubtClients() {
-	if r.before(5) {
-		return
-	}
 	all := map[string]*unlisted{}
 	for _, u := range r.p.Unlisted {
 		all[u.Name] = &unlisted{Name: u.Name}

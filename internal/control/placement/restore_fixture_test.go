@@ -65,7 +65,7 @@ func (f *fixture) beginRestore(backup []byte, d disks, gone ...string) Command {
 
 // finish returns the command that a leader would propose.
 func (f *fixture) finish(q RestoreRequest) Command {
-	plan, err := f.PlanRestore(q)
+	plan, err := PlanRestore(f.Snapshot(), q)
 	if err != nil {
 		return Command{Refusal: err.Error()}
 	}

@@ -55,14 +55,14 @@ type restoration struct {
 
 func (r *restoration) note(f fact.Fact) { r.notes = append(r.notes, f) }
 
-// PlanRestore returns the command that ends a restore, or why it cannot end yet. It changes nothing.
-func (s *State) PlanRestore(q RestoreRequest) (*Restored, error) {
-	if !s.p.Restoring {
-		return nil, errNotRestoring
-	}
+// PlanRestore returns the command that ends a restore, or why it cannot end yet. It works on a snapshot, since it can take seconds.
+func PlanRestore(snapshot []byte, q RestoreRequest) (*Restored, error) {
 	t := &txn{State: New(), cmd: &Command{Stamp: Stamp{Wall: q.Wall}}}
-	if err := t.Restore(s.Snapshot()); err != nil {
+	if err := t.Restore(snapshot); err != nil {
 		return nil, err
+	}
+	if !t.p.Restoring {
+		return nil, errNotRestoring
 	}
 	t.upgrade()
 	t.close()
@@ -81,7 +81,7 @@ func (s *State) PlanRestore(q RestoreRequest) (*Restored, error) {
 	}
 	r.rebuild(servers, q)
 	t.p.keepFrom(&persistent{})
-	return &Restored{Previous: s.p.Restored, State: wire.Deflate(&t.p), Decisions: t.result.Decisions}, nil
+	return &Restored{Previous: r.backup.p.Restored, State: wire.Deflate(&t.p), Decisions: t.result.Decisions}, nil
 }
 
 // Awaited names the servers whose disks a restore has yet to see, or says why those that it has seen do not go together.

@@ -121,8 +121,8 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 	wasIncomplete := u.Incomplete
 	for _, c := range copies {
 		if s := c.Standing; s != nil && s.Accepted == u.Accepted {
-			u.Incomplete = u.Incomplete || s.Incomplete && !s.Aside
-			u.InUse = max(u.InUse, c.InUse) // only an acceptance changes it
+			u.Incomplete = u.Incomplete || s.Incomplete && !s.Aside && s.Accepted != 0 // only an acceptance makes it so
+			u.InUse = max(u.InUse, c.InUse)                                            // only an acceptance changes it
 			if s.Floor.Compare(u.Floor) > 0 {
 				u.Floor = s.Floor
 			}

@@ -148,12 +148,13 @@ func (b *Planner) waits() []Wait {
 		}
 	}
 	if b.state.Counts().Lost > 0 {
+		heads := b.lostHeads()
 		for _, u := range b.state.Degraded() {
 			lost := fmt.Sprintf("The only current copy was on a disk that %s no longer has: start it on that disk", name(u.Primary))
 			if u.LostInRestore() {
 				lost = "A restore found no copy that is known to have every write: if a disk that it did not see has one, restore again with that disk"
 			}
-			switch newest := u.NewestAside(); {
+			switch newest, declared := u.NewestAside(), b.unweighed(u); {
 			case !u.Lost:
 			case u.Side != nil:
 				groups.add(u, Wait{Server: u.Primary}, "An earlier release merged two restores that went on without each other's servers, so no copy is advised: "+
@@ -162,6 +163,13 @@ func (b *Planner) waits() []Wait {
 				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: u.Secondary},
 					"No copy is known to have every write, but the one that is set aside on %s was written after the others: accept it.", name(newest))
 			case addForSpare(u, u.Secondary):
+			case !out(u.Primary) && heads.favourPrimary(u):
+				groups.add(u, Wait{Server: u.Primary, Offer: u.Primary, Or: u.Secondary},
+					"%s, or accept the copy on its present disk, which is ahead of %s's.", lost, name(u.Secondary))
+			case staleCopyServes(u) && declared != 0:
+				groups.add(u, Wait{Server: u.Primary, For: declared, Offer: u.Secondary},
+					"A disk of %s, which the cluster went on without, has turned up, and may have writes that %s lacks. "+
+						"Compare the two: accept %[2]s's copy, and `causeway node use-aside %[1]s` goes to the other.", name(declared), name(u.Secondary))
 			case staleCopyServes(u) && u.LostInRestore():
 				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, "%s, or accept %s's copy, which may lack the latest writes and, unless it was whole, older data too.", lost, name(u.Secondary))
 			case staleCopyServes(u):

@@ -59,6 +59,10 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Floors = append(status.Floors, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 		listed = true
 	}
+	if head := r.local.head; e.rec.Lost && head != (cluster.Head{}) {
+		status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
+		listed = true
+	}
 	if wait, ok := r.trust.waitsFor(); ok {
 		status.Waits = append(status.Waits, wait)
 		listed = true

@@ -72,3 +72,47 @@ func TestARestoreServesNoOldDataHoweverLateAMoveCame(t *testing.T) {
 		})
 	}
 }
+
+// The restore has a's old disk, which is ahead of b's. Its right one comes back before b has been refilled.
+func TestTheRightDiskIsOfferedOverAStaleCopy(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		restore := s.BackUp()
+		s.WriteAloneOnA()
+		old := s.Disk(s.A).Crash()
+		s.WriteTo("v", map[int64]byte{0: '3'})
+		s.Must(s.Kill(s.A))
+		right := s.Disk(s.A)
+		s.SetDisk(s.A, old)
+		restore(true)
+		_, err := s.Admin().FinishRestore(s.Context(), nil)
+		s.Must(err)
+		s.Must(s.Kill(s.B))
+		time.Sleep(5 * time.Second)
+		s.ChangeDisk(s.A, right)
+		s.Must(s.Start(s.B))
+		time.Sleep(10 * time.Second)
+		if !statusSays(s, "accept-loss "+s.A) {
+			s.Fatalf("the waits are %+v", s.Status().Waits)
+		}
+		s.AcceptLoss(s.A)
+		s.ExpectIn("v", map[int64]byte{0: '3'})
+	})
+}
+
+// The old disk's copy is moving when the power fails, so the first restore cannot vouch for it.
+func TestAUnitThatARestoreLeftWaitingNamesADeclaredDiskThatTurnsUp(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		s.GoOnWithAnOldDisk(s.B, s.A)
+		time.Sleep(10 * time.Second)
+		s.CrashAndRestore(backup, s.A, slices.DeleteFunc(s.Unit().Copies, func(name string) bool { return name == s.B })[0])
+		if !s.Unit().Lost {
+			s.Fatal("the unit does not wait, so this test shows nothing")
+		}
+		s.CrashAndRestore(backup)
+		s.ExpectStoppedFor(s.A)
+		s.Release(true)
+		s.Must(s.UseAside(s.A))
+		s.ExpectIn("v", map[int64]byte{0: '2'})
+	})
+}

@@ -1,0 +1,44 @@
+package policy
+
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/control/placement"
+)
+
+// lostHeads is how far the copies of lost units have come, by server. Only advice rests on it.
+type lostHeads map[cluster.NodeID]map[cluster.UnitID]cluster.Head
+
+// lostHeads leaves out the servers that have no fresh report.
+func (b *Planner) lostHeads() lostHeads {
+	heads := lostHeads{}
+	for _, n := range b.nodes(cluster.Server) {
+		status, fresh := b.report(n)
+		if !fresh || n.DiskLost {
+			continue
+		}
+		heads[n.ID] = map[cluster.UnitID]cluster.Head{}
+		for _, c := range status.Lost {
+			heads[n.ID][c.Unit] = c.Head()
+		}
+	}
+	return heads
+}
+
+// favourPrimary reports whether the other disk on which a unit's primary has come back is ahead of the stale copy.
+// A head from before an accepted loss is of a history that was passed over.
+func (h lostHeads) favourPrimary(u *placement.Unit) bool {
+	own := h[u.Primary][u.ID]
+	return !u.LostInRestore() && h[u.Secondary] != nil && u.Counts(own) && own.Compare(h[u.Secondary][u.ID]) > 0
+}
+
+// unweighed returns a server that is back with a copy which the unit went on without, or zero.
+// No copy of a lost unit serves, so none has compared its head with that one's.
+func (b *Planner) unweighed(u *placement.Unit) cluster.NodeID {
+	for _, a := range u.Aside {
+		mayBeAhead := a.Declared && !a.Stale || a.Head != cluster.Head{}
+		if n := b.state.Node(a.Server); mayBeAhead && a.Server != u.Secondary && !n.DiskLost && !n.Down {
+			return a.Server
+		}
+	}
+	return 0
+}
