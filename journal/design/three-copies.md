@@ -46,8 +46,9 @@ Each is a compare-and-swap on the unit's epoch, from the asker's latest process,
 | More copies | A further rack, which is not a move's target's | `AddCopy`. It is filled, and rejoins. | |
 | Fewer copies | It is stale, or `CanSpareOne`. No move names it. | `RemoveCopy`, and it goes into `Dropped`. | |
 
-- **Evidence.** The cause `Overdue` needs no witnesses: the asker has just heard from the third copy, so it is not the one that is cut off.
-  Every other cause keeps today's evidence, with a spare or not. Else a deaf server, whose requests still arrive, would drop a sound copy, and then be dropped itself.
+- **Evidence.** The cause `Overdue` needs no witnesses, and is granted only with a spare. The leader first makes one fresh round trip to the asker.
+  Else a deaf server, whose requests still arrive, would drop a sound copy, and then be dropped itself. `Lead` needs the same round trip.
+  A primary names itself with `Overdue` or `Differs`. Every other cause keeps today's evidence.
 - **`Lead`** is asked by a secondary that must send the primary its tail, and by one that has restarted while the primary is down: only a primary compares heads.
 - **Racks.** All copies are in different racks. A target shares a rack with no copy but `Leaving`.
 - **Releases, fences, clones and `Unheard`** must look at every current copy where they now look at the other one.
