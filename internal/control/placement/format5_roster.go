@@ -12,6 +12,7 @@ import (
 // These rules replay the entries of formats up to 5, and never change.
 
 // visit5 is what those formats noted to guess whether a client had left an open connection for another.
+// It is zero from format 6 on.
 type visit5 struct {
 	// Covered means that its identity has written on another connection while this one was open. Its client
 	// has probably moved to that one, so it is forgotten when it ends. An outdated visit is never covered.

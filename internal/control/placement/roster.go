@@ -93,7 +93,7 @@ func (v *visit) returnsAs(w cluster.Writer, guest bool) bool {
 }
 
 func (v *visit) outdate(on cluster.VolumeID) {
-	v.Covered = false
+	v.Covered = false // see visit5
 	if v.Volume == on {
 		v.Outdated = true
 	} else {
@@ -346,7 +346,7 @@ func (s *State) Visitors(id cluster.VolumeID) (all Visitors) {
 		case e.Start != 0 && r.succeeded(e): // it shuts out only itself, and should never be readmitted
 		case v.outdates(e):
 			all.Outdated = append(all.Outdated, e.Identity)
-		case v.Shared, e.Socket, e.Covered:
+		case v.Shared, e.Socket, e.Covered: // see visit5
 		case s.lost(e):
 			all.Away = append(all.Away, e.Identity)
 		case e.Generation > v.Ownership.Fence.Horizon && !e.Process:
