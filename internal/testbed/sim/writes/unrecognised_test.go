@@ -147,13 +147,17 @@ func TestASavedGuestIsOutdatedByAnotherWithItsTag(t *testing.T) {
 	})
 }
 
-// The earlier connection then writes to a unit that the later one has not brought its fence to.
+// No server has heard of the fence, so only the earlier connection's gateway can stop its write.
 func TestASiblingThatWasFoundIdleWritesNoMore(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{Size: 64 << 20, UnitSize: 1 << 20, Shared: true}, func(s *sim.Story) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
 		earlier, later := s.Connect("w1", "g1"), s.Connect("w1", "g2")
-		s.CutBetween(true, s.Named("m"), s.Named("s"))
-		s.Write(later, '1')
-		s.ExpectHungUpOn(earlier, earlier.Write(sim.BlockOf('2'), 63<<20))
+		s.Isolate(true, s.A, s.B)
+		written := s.Begin(later, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('1')})
+		time.Sleep(time.Second)
+		s.Within(100*time.Millisecond, "the refusal", func() { s.ExpectHungUpOn(earlier, earlier.Write(sim.BlockOf('2'), 0)) })
+		s.Isolate(false, s.A, s.B)
+		s.Must(written())
+		s.Expect(later, '1')
 	})
 }
 
