@@ -45,6 +45,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
+- [A restore follows one history](one-history-for-a-restore.md)
 - [One stream](one-stream.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
 - [Waiting is not failing](overload.md)
@@ -75,6 +76,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a write costs a server](store-cost-of-a-write.md)
 - [The store's layout: journal plus in-place, or each block once](store-layout.md)
 - [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
+- [Three copies](three-copies.md)
 - [Video from disk](video.md)
 - [What a restore believes](what-a-restore-believes.md)
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)

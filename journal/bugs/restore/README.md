@@ -75,6 +75,7 @@ A restore rebuilds the log from a backup and the servers' catalogs. Each of thos
 - [After a restore, one client's write cleared its whole identity](restore-took-an-identity-for-one-client.md)
 - [A restore undid a readmission to a shared volume](restore-undid-a-readmission-to-a-shared-volume.md)
 - [A restore undid an operator's last choice of copy](restore-undid-an-acceptance.md)
+- [A restore went by a disk that had left](restore-used-a-disk-that-had-left.md)
 - [A restore could not finish with one rack left](restore-with-one-rack-left.md)
 - [After `--gone`, `accept-loss` said that a copy had fallen behind](restored-copy-said-to-have-fallen-behind.md)
 - [Revoking a name missed a credential from a lost history](revoked-name-from-a-lost-history.md)
