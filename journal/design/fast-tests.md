@@ -69,3 +69,8 @@ With fewer cores the stages run in series.
 It looked like a leak of memory, and was the test's fault. A long trim is answered with its last piece, while the goroutine of another piece
 may have yet to give back its charge. The check now waits until those goroutines have ended, which lets no virtual time pass.
 With a delay planted at that point, the old check failed 20 times of 20 and the new one passed 20.
+
+`outside`'s `random-everything` once could not start a manager again: "another program took m2's port 11456". A lab keeps a stopped node's
+socket bound, but left `SO_REUSEADDR` on it, and so does a lab that returns to its own ports. The lab that `e2e` unpacks from an
+old release's data has ports from 11445 up, and took it. Running the two stages side by side makes that likelier. A stopped node's socket now
+has the option off. `TestNoOtherLabTakesAStoppedNodesPort` fails without that.

@@ -79,6 +79,7 @@ func downKeepingPorts(t *testing.T, l *Lab) {
 		p, err := tryBind(int(netip.MustParseAddrPort(address).Port()), true)
 		check(t, err)
 		p.refuse()
+		check(t, p.reuse(1))
 		t.Cleanup(func() { check(t, p.file.Close()) })
 	}
 }

@@ -71,23 +71,21 @@ func bindAll(claims []claim, previous int) (warnings []string, err error) {
 }
 
 // tryBind returns a listening socket. A port that was ours may be taken back
-// from connections in TIME_WAIT. A new one is bound without SO_REUSEADDR,
-// which would also admit a port that another lab holds for a stopped node.
+// from connections in TIME_WAIT. A new one must be free of those too.
 func tryBind(number int, ours bool) (*port, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("open a socket (%w): raise `ulimit -n`", err)
 	}
 	p := &port{os.NewFile(uintptr(fd), "port"), number}
-	reuse := func() error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) }
 	if ours {
-		err = reuse()
+		err = p.reuse(1)
 	}
 	if err == nil {
 		err = unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: number})
 	}
 	if err == nil {
-		err = errors.Join(reuse(), p.listen())
+		err = p.listen()
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.file.Close())
@@ -95,9 +93,17 @@ func tryBind(number int, ours bool) (*port, error) {
 	return p, nil
 }
 
+func (p *port) reuse(on int) error {
+	return unix.SetsockoptInt(int(p.file.Fd()), unix.SOL_SOCKET, unix.SO_REUSEADDR, on)
+}
+
 // listen asks for the longest backlog, which the kernel cuts to somaxconn.
-func (p *port) listen() error { return unix.Listen(int(p.file.Fd()), 1<<16) }
+func (p *port) listen() error { return errors.Join(p.reuse(1), unix.Listen(int(p.file.Fd()), 1<<16)) }
 
 // refuse resets waiting clients and refuses new ones, as a dead process's port
 // would. Linux keeps a port that was bound by number, so listen can follow.
-func (p *port) refuse() { _ = unix.Shutdown(int(p.file.Fd()), unix.SHUT_RD) }
+// With SO_REUSEADDR left on, any program that also sets it could take the port meanwhile.
+func (p *port) refuse() {
+	_ = p.reuse(0)
+	_ = unix.Shutdown(int(p.file.Fd()), unix.SHUT_RD)
+}
