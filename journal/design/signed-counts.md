@@ -64,6 +64,8 @@ A connection that is open at the snapshot goes on from its old record number, in
 The first version put counts on bare pings too. That took an idle watch from 1,080 bytes a minute to 5,040, and `TestLongPollIsCheapAndNotSilent` caught it.
 
 A workstation that meets a new gateway makes one or two more handshakes. If its gateway and its spare both fall silent at once, it reaches a third about 20 ms later.
+That wait grows with the time that the new handshake took, and at first had no bound. A gateway that was paused for 5 s during the handshake, beside a former one that stayed paused, held `attach` up for 20 s more.
+It now ends after 250 ms (`TestAWorkstationSoonGivesUpOnItsFormerGateways`).
 
 ## What remains
 

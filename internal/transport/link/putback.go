@@ -99,7 +99,7 @@ func (n *Node) askFormerGateways(ctx context.Context, fresh *conn, took time.Dur
 	if n.now() < notBefore {
 		return nil
 	}
-	asking, cancel := context.WithTimeout(n.ctx, timing.Stall+slackTrips*took)
+	asking, cancel := context.WithTimeout(n.ctx, min(timing.Stall+slackTrips*took, timing.MaxPatience))
 	defer cancel()
 	remembered := make(chan bool, len(others))
 	for _, gateway := range others {

@@ -124,3 +124,22 @@ func TestAWriteThatDoesNotFollowTheLastEndsItsConnection(t *testing.T) {
 		calls.finish(time.Second) // which wants every answer, in order
 	})
 }
+
+func TestAWorkstationSoonGivesUpOnItsFormerGateways(t *testing.T) {
+	simulate(t, 2, 0, func(t *testing.T, f *fleet) {
+		w := f.outsider(cluster.Identity{Name: "w1", Role: cluster.Client})
+		for _, g := range f.gateways {
+			count(f.nodes[g], wire.KindForward)
+		}
+		f.mustCall(w.Peer("g1", link.Main), wire.KindForward)
+		f.Host("g1").Pause()
+		f.Host("g2").Pause() // so its handshake is slow
+		const pause = 5 * time.Second
+		time.AfterFunc(pause, f.Host("g2").Resume)
+		began := time.Now()
+		f.mustCall(w.Peer("g2", link.Main), wire.KindForward)
+		if late := time.Since(began) - pause; late > 300*ms {
+			t.Errorf("the call was answered %v after the pause", late)
+		}
+	})
+}
