@@ -14,7 +14,7 @@ import (
 func init() { register(attachCommand) }
 
 func attachCommand(a *app) *cobra.Command {
-	var o node.AttachOptions
+	o := node.AttachOptions{Version: readBuild().Version}
 	cmd := &cobra.Command{
 		Use:   "attach NAME --listen unix:PATH",
 		Short: "Serve a volume on a local NBD socket, and change gateways unseen",

@@ -3,58 +3,100 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"causeway/internal/base/words"
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
 func init() {
 	register(func(a *app) *cobra.Command {
-		var noWait bool
-		on := a.operate("on [SERVER]", "Let one server, or any, be away without its units moving", serverOrAll,
-			func(ctx context.Context, c *admin.Client, args []string) error {
-				name, label := maintained(args)
-				done, err := c.Maintenance(ctx, name, true)
-				if err == nil && name != "" && !noWait {
-					err = a.follow(ctx, func() (string, bool, error) { return leavingProgress(ctx, c, name) })
-				}
-				return a.committed(done, err, "Maintenance is on for %s.", label)
-			})
-		noWaitFlag(on, &noWait)
-		off := a.operate("off [SERVER]", "End maintenance, and wait until every unit has two current copies", serverOrAll,
-			func(ctx context.Context, c *admin.Client, args []string) error {
-				name, label := maintained(args)
-				done, err := c.Maintenance(ctx, name, false)
-				if err == nil && name == "" {
-					label, err = exceptNamed(ctx, c, label)
-				}
-				if err == nil && !noWait {
-					err = a.follow(ctx, func() (string, bool, error) { return recoveryProgress(ctx, c, name) })
-				}
-				return a.committed(done, err, "Maintenance is off for %s.", label)
-			})
-		noWaitFlag(off, &noWait)
-		return commandGroup("maintenance", "Make a reboot move nothing", on, off)
+		return commandGroup("maintenance", "Make a reboot move nothing",
+			a.maintenance("on", "Let some servers, or any, be away without their units moving", leavingProgress),
+			a.maintenance("off", "End maintenance, and wait until every unit has two current copies", recoveryProgress))
 	})
 }
 
-// serverOrAll refuses an empty name, which a script's unset variable gives, and which would mean every server.
-func serverOrAll(cmd *cobra.Command, args []string) error {
-	if slices.Contains(args, "") {
-		return errors.New("the server's name is empty: give one, or leave it out for the whole cluster")
-	}
-	return cobra.MaximumNArgs(1)(cmd, args)
+// serverProgress says what a server, or with "" the cluster, is still waited for.
+type serverProgress func(ctx context.Context, c *admin.Client, server string) (progress string, done bool, err error)
+
+func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Command {
+	var noWait bool
+	var rack string
+	on := verb == "on"
+	cmd := a.operate(verb+" [SERVER...]", short, serversOrAll, func(ctx context.Context, c *admin.Client, servers []string) (err error) {
+		if rack != "" {
+			if servers, err = serversIn(ctx, c, rack); err != nil {
+				return err
+			}
+		}
+		done, label, err := switchMaintenance(ctx, c, servers, on)
+		if len(servers) == 0 && !on {
+			servers = []string{""}
+		}
+		if err == nil && !noWait {
+			err = a.follow(ctx, func() (string, bool, error) { return progress.ofAll(ctx, c, servers) })
+		}
+		return a.committed(done, err, "Maintenance is %s for %s.", verb, label)
+	})
+	noWaitFlag(cmd, &noWait)
+	cmd.Flags().StringVar(&rack, "rack", "", "take all the servers of this `rack`")
+	return cmd
 }
 
-func maintained(args []string) (name, label string) {
-	if len(args) == 0 {
-		return "", "the whole cluster"
+// serversOrAll refuses an empty name, which a script's unset variable gives, and which would mean every server.
+func serversOrAll(cmd *cobra.Command, args []string) error {
+	rack := cmd.Flag("rack")
+	switch {
+	case slices.Contains(args, ""):
+		return errors.New("the server's name is empty: give one, or leave it out for the whole cluster")
+	case rack.Changed && rack.Value.String() == "":
+		return errors.New("the rack's name is empty: give one")
+	case rack.Changed && len(args) > 0:
+		return errors.New("give either servers or --rack")
 	}
-	return args[0], args[0]
+	return nil
+}
+
+func serversIn(ctx context.Context, c *admin.Client, rack string) (servers []string, err error) {
+	nodes, err := c.Nodes(ctx)
+	for _, n := range nodes {
+		if n.Role == cluster.Server && n.Rack == rack {
+			servers = append(servers, n.Name)
+		}
+	}
+	if err == nil && len(servers) == 0 {
+		err = fmt.Errorf("no server is in a rack %q: `causeway node list` lists the racks", rack)
+	}
+	return servers, err
+}
+
+func switchMaintenance(ctx context.Context, c *admin.Client, servers []string, on bool) (done admin.Done, label string, err error) {
+	if len(servers) > 0 {
+		done, err = c.MaintainServers(ctx, servers, on)
+		return done, some(servers), err
+	}
+	label = "the whole cluster"
+	done, err = c.Maintenance(ctx, "", on)
+	if err == nil && !on {
+		label, err = exceptNamed(ctx, c, label)
+	}
+	return done, label, err
+}
+
+// ofAll is done once one pass finds every server done.
+func (f serverProgress) ofAll(ctx context.Context, c *admin.Client, servers []string) (progress string, done bool, err error) {
+	for _, server := range servers {
+		if progress, done, err = f(ctx, c, server); err != nil || !done {
+			return progress, false, err
+		}
+	}
+	return "", true, nil
 }
 
 // exceptNamed adds the servers whose own maintenance goes on when the cluster's ends.

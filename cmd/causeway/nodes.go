@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,12 +33,13 @@ func (a *app) nodeList() *cobra.Command {
 				return err
 			}
 			return a.emit(nodes, func() {
-				a.table("NAME\tROLE\tRACK\tADDRESS\tCOPIES\tPRIMARIES\tUSED\tCAPACITY\tCLIENTS\tSTATE", func(row func(...any)) {
+				a.table("NAME\tROLE\tRACK\tADDRESS\tCOPIES\tPRIMARIES\tUSED\tCAPACITY\tCLIENTS\tRELEASE\tSTATE", func(row func(...any)) {
 					for _, n := range nodes {
+						release := cmp.Or(n.Version, "-")
 						if n.Role == cluster.Server {
-							row(n.Name, n.Role, n.Rack, n.Addr, n.Copies, n.Primaries, formatSize(n.Used), formatSize(n.Capacity), "-", n.State)
+							row(n.Name, n.Role, n.Rack, n.Addr, n.Copies, n.Primaries, formatSize(n.Used), formatSize(n.Capacity), "-", release, n.State)
 						} else {
-							row(n.Name, n.Role, "-", n.Addr, "-", "-", "-", "-", n.Clients, n.State)
+							row(n.Name, n.Role, "-", n.Addr, "-", "-", "-", "-", n.Clients, release, n.State)
 						}
 					}
 				})

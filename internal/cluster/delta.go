@@ -7,6 +7,7 @@ type Delta struct {
 	// Cluster is drawn at random when the log begins.
 	Cluster Nonce
 	Epoch   Epoch
+	Level   Level
 	// GapEnd is the epoch that followed the log's last gap, or zero.
 	GapEnd Epoch `cbor:"Leap,omitempty"`
 	// Gaps goes only to servers, to keep on disk. It has them all if Full, or if there is a new one.

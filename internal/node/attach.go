@@ -46,6 +46,8 @@ type AttachOptions struct {
 	// hang. Turn it on for whatever starts at boot, as the package's unit does.
 	Wait bool
 	Log  *slog.Logger
+	// Version names this release to the gateways.
+	Version string
 	// Ready is called once clients can connect.
 	Ready func()
 }
@@ -69,7 +71,8 @@ func Attach(parent context.Context, o AttachOptions) error {
 		return err
 	}
 	governor := new(procs.Governor)
-	l := link.New(link.Config{Self: credentials.Identity(), Network: link.TCP{}, Security: link.TLS(credentials), Procs: governor, Log: o.Log})
+	l := link.New(link.Config{Self: credentials.Identity(), Network: link.TCP{}, Security: link.TLS(credentials), Procs: governor,
+		Release: cluster.ThisRelease(o.Version), Log: o.Log})
 	defer l.Close()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()

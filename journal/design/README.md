@@ -40,6 +40,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [One supervisor, in two networks](lab-namespace.md)
 - [Starting 523 processes on 32 cores](lab-start-up.md)
 - [Writes that arrive twice, or late](late-writes.md)
+- [Upgrades that stop nobody: a level in the log](levels.md)
 - [Finding a lone link](lone-links.md)
 - [Managers that forget](manager-amnesia.md)
 - [One server with every unit](many-units.md)

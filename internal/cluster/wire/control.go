@@ -12,6 +12,10 @@ import (
 type Join struct {
 	Addr, Rack string
 	Boot       cluster.Nonce
+	// Release is what the process runs.
+	Release cluster.Release `cbor:",omitzero"`
+	// Trial only asks whether Release would be taken, and changes nothing.
+	Trial bool `cbor:",omitempty"`
 	// Earlier lists the starts that a server's disk remembers. If the last one
 	// that the log knows is not among them, the disk is old or empty.
 	Earlier []cluster.Nonce

@@ -23,6 +23,8 @@ func (toggle) checkGiven(text []byte) error {
 	return nil
 }
 
+func (serversToggle) checkGiven(text []byte) error { return toggle{}.checkGiven(text) }
+
 func (sharing) checkGiven(text []byte) error {
 	var given struct{ Shared *bool }
 	if err := json.Unmarshal(text, &given); err != nil || given.Shared != nil {

@@ -5,13 +5,19 @@ import (
 )
 
 var (
-	opNodes       = op[none, []Node]{"nodes", question}
-	opDrain       = op[toggle, Done]{"drain", command}
-	opMaintenance = op[toggle, Done]{"maintenance", command}
-	opRebalance   = op[toggle, Done]{"rebalance", command}
-	opPauseMoves  = op[toggle, Done]{"pause-moves", command}
-	opApproveRack = op[toggle, Done]{"approve-rack", command}
+	opNodes           = op[none, []Node]{"nodes", question}
+	opDrain           = op[toggle, Done]{"drain", command}
+	opMaintenance     = op[toggle, Done]{"maintenance", command}
+	opMaintainServers = op[serversToggle, Done]{"maintain-servers", command}
+	opRebalance       = op[toggle, Done]{"rebalance", command}
+	opPauseMoves      = op[toggle, Done]{"pause-moves", command}
+	opApproveRack     = op[toggle, Done]{"approve-rack", command}
 )
+
+type serversToggle struct {
+	Servers []string `json:"servers"`
+	On      bool     `json:"on"`
+}
 
 // Nodes returns the servers, then the gateways.
 func (c *Client) Nodes(ctx context.Context) ([]Node, error) { return do(ctx, c, opNodes, none{}) }
@@ -24,6 +30,11 @@ func (c *Client) Drain(ctx context.Context, node string, on bool) (Done, error) 
 // Maintenance says whether a server's absence moves nothing; with no name, any server's.
 func (c *Client) Maintenance(ctx context.Context, server string, on bool) (Done, error) {
 	return do(ctx, c, opMaintenance, toggle{server, on})
+}
+
+// MaintainServers is Maintenance for all of some servers, or none. It is refused if both copies of a unit would be in maintenance.
+func (c *Client) MaintainServers(ctx context.Context, servers []string, on bool) (Done, error) {
+	return do(ctx, c, opMaintainServers, serversToggle{servers, on})
 }
 
 // Rebalance starts or stops moving units from the fullest servers to the emptiest.

@@ -10,6 +10,8 @@ type Node struct {
 	Role cluster.Role `json:"role"`
 	Rack string       `json:"rack,omitempty"`
 	Addr string       `json:"addr"`
+	// Version names the release that it ran at its last start.
+	Version string `json:"version"`
 	// State is "up", or a comma list of: down, silent, fenced, disk-failed,
 	// disk-hung, slow, full, draining, maintenance.
 	State     string `json:"state"`

@@ -78,6 +78,7 @@ const (
 	ServerDraining        Kind = "server-draining"
 	GatewayDraining       Kind = "gateway-draining"
 	Removed               Kind = "removed"
+	LevelRaised           Kind = "level-raised"
 	Maintenance           Kind = "maintenance"
 	Rebalance             Kind = "rebalance"
 	MovesPaused           Kind = "moves-paused"

@@ -17,8 +17,11 @@ func (m machine) Apply(index uint64, entry []byte) (any, error) {
 	m.stateMu.Lock()
 	before := m.state.Epoch()
 	result, err := m.replay.Apply(index, c)
-	changed := m.state.Epoch() != before
+	changed, level := m.state.Epoch() != before, m.state.Level()
 	m.stateMu.Unlock()
+	if err == nil {
+		err = m.cfg.Link.Release().CheckLevel(m.cfg.Self.Name, level)
+	}
 	if changed {
 		m.noteChange()
 	}

@@ -27,6 +27,9 @@ func caller(s *placement.State, from cluster.Identity) (*placement.Node, wire.Co
 }
 
 func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (wire.Joined, error) {
+	if q.Trial {
+		return l.tryJoin(from, q)
+	}
 	if refusal, err := l.checkDisk(ctx, from, q); err != nil || refusal != "" {
 		return wire.Joined{Refusal: refusal}, err
 	}

@@ -73,12 +73,11 @@ type Member struct {
 	managers map[string]*manager
 }
 
-// Join retries until the managers admit the node, and returns after the first
-// Apply. The member ends with ctx.
-func Join(ctx context.Context, cfg Config) (*Member, error) {
+func newMember(ctx context.Context, cfg Config) (*Member, error) {
 	if len(cfg.Managers) == 0 {
 		return nil, fmt.Errorf("%s has no managers to join: list them in its settings", cfg.Self.Name)
 	}
+	cfg.Join.Release = cfg.Link.Release()
 	m := &Member{
 		cfg: cfg, ctx: ctx,
 		deltas: make(chan offer), wake: make(chan struct{}, 1), managers: map[string]*manager{},
@@ -88,6 +87,32 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	m.ledAt.Store(new(time.Time))
 	m.cutFrom.Store(new([]string))
 	cfg.Link.Learn(cfg.Managers...)
+	return m, nil
+}
+
+// AwaitLevel returns once the leader has said that the node's release can run at the cluster's level. It joins nothing.
+// A server asks before it converts its disk, so that its last release can still be put back if the answer is no, or never comes.
+func AwaitLevel(ctx context.Context, cfg Config) error {
+	m, err := newMember(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	stopBorrowing := m.borrowDirectory()
+	defer stopBorrowing()
+	joined, err := askLeader[wire.Joined](ctx, m, wire.KindJoin, wire.Join{Release: cfg.Link.Release(), Trial: true}, patientRetry)
+	if joined.Refusal != "" {
+		return fmt.Errorf("the managers refuse %s: %s", cfg.Self.Name, joined.Refusal)
+	}
+	return err
+}
+
+// Join retries until the managers admit the node, and returns after the first
+// Apply. The member ends with ctx.
+func Join(ctx context.Context, cfg Config) (*Member, error) {
+	m, err := newMember(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
 	stopBorrowing := m.borrowDirectory()
 	defer stopBorrowing()
 
@@ -117,6 +142,7 @@ func Join(ctx context.Context, cfg Config) (*Member, error) {
 	borrowed := stopBorrowing()
 	m.apply(first)
 	m.forgetUnlisted(borrowed)
+	cfg.Link.AnswerRunning()
 	link.Answer(cfg.Link, wire.KindWitness, m.witness)
 	link.Answer(cfg.Link, wire.KindRecall, m.recall)
 	link.Answer(cfg.Link, wire.KindMeter, m.meter)

@@ -11,6 +11,7 @@ import (
 // and nor may anything that it returns be changed.
 type View struct {
 	Epoch    cluster.Epoch
+	Level    cluster.Level
 	Settings cluster.Settings
 	Revoked  cluster.Revocations
 	Managers []cluster.Address
@@ -46,6 +47,7 @@ func (v *View) Nodes() []*cluster.Node { return v.nodes }
 func (v *View) after(d *cluster.Delta) *View {
 	next := *v
 	next.Epoch, next.gapEnd, next.key, next.Restored = d.Epoch, d.GapEnd, d.Key, d.Restored
+	next.Level = d.Level
 	copy(next.ReceiptKey[:], d.ReceiptKey)
 	if d.Reached != nil {
 		next.Reached = wire.Reached{Epoch: d.Epoch, Signature: d.Reached}

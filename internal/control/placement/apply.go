@@ -153,10 +153,14 @@ func (t *txn) run() error {
 		return t.emptyTrash(c.EmptyTrash)
 	case c.DeleteVolume != "":
 		return t.deleteVolume(c.DeleteVolume)
+	case c.Level != 0:
+		return t.raiseLevel(c.Level)
 	case c.Drain != nil:
 		return t.drain(*c.Drain)
 	case c.Maintenance != nil:
 		return t.maintenance(*c.Maintenance)
+	case c.Maintain != nil:
+		return t.maintain(c.Maintain)
 	case c.Rebalance != nil:
 		return t.rebalance(c.Rebalance.On)
 	case c.PauseMoves != nil:

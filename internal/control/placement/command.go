@@ -66,7 +66,8 @@ type Command struct {
 	Release      *Release        `cbor:",omitempty"`
 	Readmit      *Readmit        `cbor:",omitempty"`
 	Drain        *Switch         `cbor:",omitempty"` // a server or gateway
-	Maintenance  *Switch         `cbor:",omitempty"` // a server, or with no name the cluster
+	Maintenance  *Switch         `cbor:",omitempty"` // the cluster; only logs before format 6 name a server
+	Maintain     *Maintain       `cbor:",omitempty"`
 	Rebalance    *Switch         `cbor:",omitempty"` // no name; goes off by itself when done
 	PauseMoves   *Switch         `cbor:",omitempty"` // no name
 	ApproveRack  *Switch         `cbor:",omitempty"` // a rack that may evacuate
@@ -78,6 +79,8 @@ type Command struct {
 	GiveUp       *GiveUp         `cbor:",omitempty"` // State.SourceRisks is the dry run
 	Rebuild      *Rebuild        `cbor:",omitempty"` // only logs before format 6 have it
 	Restored     *Restored       `cbor:",omitempty"` // ends a restore
+	// Level raises the cluster's level.
+	Level cluster.Level `cbor:",omitempty"`
 	// Set changes settings by name: see cluster.Settings.Set.
 	Set      map[string]string `cbor:",omitempty"`
 	Revoke   []string          `cbor:",omitempty"` // certificates' serial numbers
@@ -267,8 +270,11 @@ type Result struct {
 	Volume cluster.Volume
 }
 
-// Encode returns the command as a log entry.
-func (c *Command) Encode() []byte { return encode(c) }
+// Encode returns the command as a log entry of the newest level.
+func (c *Command) Encode() []byte { return c.EncodeAt(cluster.NewestLevel) }
+
+// EncodeAt returns it as one of a level, which must allow all that it has.
+func (c *Command) EncodeAt(l cluster.Level) []byte { return encode(l, c) }
 
 // Decode reads what Encode wrote.
 func Decode(b []byte) (*Command, error) {

@@ -56,6 +56,7 @@ const (
 	ActionSettings      Action = "settings"
 	ActionRevoke        Action = "revoke"
 	ActionRestore       Action = "restore"
+	ActionUpgrade       Action = "upgrade"
 	ActionManagers      Action = "managers"
 )
 

@@ -53,7 +53,7 @@ func (h *history) add(c *changed) {
 // A node that is ahead of this state gets an empty delta at its own epoch. An
 // ID that is not a server's gets what a gateway does. The delta stays valid.
 func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta, news bool) {
-	d = &cluster.Delta{Cluster: s.p.Cluster, Epoch: max(since, s.p.Epoch)}
+	d = &cluster.Delta{Cluster: s.p.Cluster, Epoch: max(since, s.p.Epoch), Level: s.Level()}
 	if since >= s.p.Epoch {
 		return d, false
 	}

@@ -3,14 +3,16 @@ package placement
 import (
 	"fmt"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
-// Format is the version of the commands and snapshots that are written. Earlier
+// Format is the version of the newest commands and snapshots. Earlier
 // ones are read as they are: 2 added gaps and Overtake, 3 owners and the trash,
 // 4 tags, outdated clients and the rule that a move keeps the last good copy,
 // 5 the rules that txn.before(5) guards, and 6 those that replaced the files named format5_*.go.
-const Format = 6
+// From 6 on, an entry's format is the cluster's level.
+const Format = byte(cluster.NewestLevel)
 
 // before reports whether the entry is older than a format.
 //
@@ -22,6 +24,9 @@ func (t *txn) before(format byte) bool { return t.cmd.format != 0 && t.cmd.forma
 // upgrade brings the state of an earlier release up to date. Each step runs at the first entry of its format or a
 // later one, and not when a snapshot is read, so that all managers do it at the same point of the log.
 func (t *txn) upgrade() {
+	if t.cmd.format >= byte(cluster.FirstLevel) { // it may have been proposed just before the level was raised
+		t.cmd.format = max(t.cmd.format, t.p.Format)
+	}
 	if t.p.Format < 5 && !t.before(5) {
 		t.p.Format = 5
 		t.upgradeTo5()
@@ -30,6 +35,9 @@ func (t *txn) upgrade() {
 		t.p.Format = 6
 		t.p.Choices = nil
 		t.dropGuesses()
+	}
+	if t.cmd.format >= byte(cluster.FirstLevel) {
+		t.p.Format = t.cmd.format
 	}
 }
 
@@ -44,7 +52,7 @@ func (t *txn) upgradeTo5() {
 	t.followBlame()         // an earlier release's restore dropped the verdicts, and left their flags
 }
 
-func encode(v any) []byte { return append([]byte{Format}, wire.Marshal(v)...) }
+func encode(l cluster.Level, v any) []byte { return append([]byte{byte(l)}, wire.Marshal(v)...) }
 
 func decode(what string, b []byte, v any) error {
 	if len(b) == 0 {

@@ -22,6 +22,9 @@ const (
 func (t *txn) join(j *Join) error {
 	n, err := t.admit(j)
 	if err == nil {
+		err = t.checkLevel(j)
+	}
+	if err == nil {
 		err = t.checkRack(j)
 	}
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 type Node struct {
 	cluster.Node
 	Capacity int64
+	// Release is what its last process runs.
+	Release cluster.Release `cbor:",omitzero"`
 	// Maintenance is set while an operator wants the server's absence to move nothing.
 	Maintenance bool
 	// DiskLost is set from a disk's failure, or an operator's word, until the server next joins.

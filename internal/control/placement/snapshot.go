@@ -3,7 +3,7 @@ package placement
 import "causeway/internal/cluster"
 
 // Snapshot encodes the whole state. Equal states give equal bytes.
-func (s *State) Snapshot() []byte { return encode(&s.p) }
+func (s *State) Snapshot() []byte { return encode(s.Level(), &s.p) }
 
 // Restore replaces the state with a snapshot's. On an error it changes nothing.
 func (s *State) Restore(snapshot []byte) error {

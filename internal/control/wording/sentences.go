@@ -53,6 +53,7 @@ var sentences = map[fact.Kind]string{
 	fact.ServerDraining:        "An operator is draining {{.Name}}, so its units move to other servers.",
 	fact.GatewayDraining:       "An operator is draining {{.Name}}, so it takes no new clients.",
 	fact.Removed:               "An operator removed {{.Name}} from the cluster.",
+	fact.LevelRaised:           `An operator finished an upgrade, so the cluster is at level {{.Count}}.`,
 	fact.Maintenance:           `{{if .On}}An operator put {{or .Name "the cluster"}} in maintenance, so a reboot moves nothing.{{else}}An operator ended {{or .Name "the cluster"}}'s maintenance.{{end}}`,
 	fact.Rebalance:             "{{if .On}}An operator asked for units to be spread evenly over the servers.{{else}}An operator stopped the rebalance.{{end}}",
 	fact.MovesPaused:           "{{if .On}}An operator paused all moves.{{else}}An operator let moves go on.{{end}}",

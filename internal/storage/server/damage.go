@@ -12,6 +12,7 @@ import (
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
+	"causeway/internal/control/member"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/store"
@@ -45,6 +46,10 @@ func openStore(ctx context.Context, cfg Config) (*store.Store, error) {
 		return nil, err
 	}
 	options := store.Options{Log: cfg.Log, Capacity: cfg.Capacity, Procs: cfg.Procs, Kind: cfg.Kind}
+	options.MayConvert = func() error {
+		cfg.Log.Info("waiting for the managers to accept this release, before it changes anything in the folder")
+		return member.AwaitLevel(ctx, member.Config{Link: cfg.Link, Self: cfg.Self.Identity, Managers: cfg.Managers})
+	}
 	st, err := store.Open(cfg.FS, options)
 	badSector := false
 	for attempts, settings := (retries{}), cluster.DefaultSettings(); errors.Is(err, syscall.EIO) && !badSector; {

@@ -15,10 +15,10 @@ const (
 	// spareName is the manifest before the last. It is never read, and keeps the room for the next.
 	spareName     = "manifest.tmp"
 	manifestMagic = "causeway store\n\x00"
-	// FormatVersion is the version of every file in a store's folder. Version 2 added
+	// FormatVersion is the newest version of a store's folder. Version 2 added
 	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
 	// of a lost block and the checksums of missing ones. Version 4 is laid out alike.
-	// An older store is raised when it is opened.
+	// A store is raised with the cluster's level: see format.go.
 	FormatVersion = 4
 
 	indexPrefix = "index-"
@@ -32,6 +32,7 @@ const (
 // manifest is the root of the store. It is replaced atomically, after all that it names is durable,
 // so a file that does not match it shows damage, and never a torn write.
 type manifest struct {
+	version uint32
 	// generation names the index file. It is zero while the store is being made.
 	generation uint64
 	indexSize  int64
@@ -65,7 +66,7 @@ func (m manifest) write(folder disk.FS) error {
 // install overwrites the spare file and swaps it with the manifest, which needs no room.
 // The folder must be synced before the next call: until then a crash may undo the swap.
 func (m manifest) install(folder disk.FS) error {
-	b := le.AppendUint32([]byte(manifestMagic), FormatVersion)
+	b := le.AppendUint32([]byte(manifestMagic), m.version)
 	b = appendNumbers(b, m.generation, uint64(m.indexSize), uint64(m.indexSum),
 		uint64(m.replay.file), uint64(m.replay.off), m.replay.seq, uint64(m.phase))
 	b = le.AppendUint32(b, checksum(0, b))
@@ -105,6 +106,7 @@ func parseManifest(b []byte) (manifest, error) {
 		return manifest{}, fmt.Errorf("the store has format %d and this program knows formats up to %d: %w", version, FormatVersion, ErrFormat)
 	}
 	m := manifest{
+		version:    version,
 		generation: d.number(), indexSize: int64(d.atMost(math.MaxInt64)), indexSum: uint32(d.number()),
 		replay: position{file: int(d.atMost(1)), off: int64(d.atMost(math.MaxUint32)), seq: d.number()},
 	}

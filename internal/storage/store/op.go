@@ -39,7 +39,9 @@ var (
 
 // Options configures a store.
 type Options struct {
-	Log *slog.Logger
+	// MayConvert, if set, is asked before a store is changed so that the release which wrote it cannot read it.
+	MayConvert func() error
+	Log        *slog.Logger
 	// Procs, if set, says when to wait for a fuller batch.
 	Procs *procs.Governor
 	// Capacity limits the bytes of data. Zero means whatever the file system holds.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
 )
 
@@ -37,7 +38,7 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 	s.space.copyOnWrite.Store(o.Kind.CopyOnWrite)
 	s.closers = append(s.closers, lock)
 	c := &committer{Store: s, journal: &journal{}, turned: time.Now()}
-	if err := c.recover(); err != nil {
+	if err := c.recover(o); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.closeFiles())
 	}
 	s.running = true
@@ -75,6 +76,7 @@ func loadManifest(folder disk.FS) (manifest, error) {
 		if slices.ContainsFunc(names, Owns) {
 			return m, damaged("%s is missing", manifestName)
 		}
+		m.version = formats[cluster.OldestLevel]
 		err = m.write(folder)
 	}
 	if err != nil {
@@ -84,7 +86,7 @@ func loadManifest(folder disk.FS) (manifest, error) {
 	if err := folder.SyncDir(); err != nil || m.generation != 0 {
 		return m, err
 	}
-	m = manifest{generation: 1, replay: position{seq: 1}}
+	m = manifest{version: formats[cluster.OldestLevel], generation: 1, replay: position{seq: 1}}
 	for _, name := range append(fixedNames(), m.indexName()) {
 		f, err := folder.Create(name)
 		if err != nil {
@@ -105,8 +107,11 @@ func loadManifest(folder disk.FS) (manifest, error) {
 	return m, m.write(folder)
 }
 
-func (c *committer) recover() (err error) {
+func (c *committer) recover(o Options) (err error) {
 	if c.manifest, err = loadManifest(c.fs); err != nil {
+		return err
+	}
+	if err := c.mayConvert(o.MayConvert); err != nil {
 		return err
 	}
 	if err = c.openFiles(); err == nil {
@@ -131,6 +136,9 @@ func (c *committer) recover() (err error) {
 		return err
 	}
 	if err := removeOldIndexes(c.fs, c.manifest); err != nil {
+		return err
+	}
+	if err := c.raise(); err != nil {
 		return err
 	}
 	if err := c.beginRunning(); err != nil {

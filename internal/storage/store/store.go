@@ -31,6 +31,8 @@ import (
 // Store is safe for concurrent use. What it reports is durable: it includes
 // each op that is Done, and perhaps some whose Done is about to run.
 type Store struct {
+	allowed atomic.Uint32 // the format: see Allow
+
 	fs      disk.FS
 	log     *slog.Logger
 	procs   *procs.Governor

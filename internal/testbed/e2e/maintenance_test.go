@@ -36,3 +36,15 @@ func TestEndingTheClustersMaintenanceNamesAServersOwn(t *testing.T) {
 		t.Errorf("it said only %q", out)
 	}
 }
+
+func TestMaintenanceTakesOneRackAtATime(t *testing.T) {
+	r := newRig(t)
+	r.do("volume create v --size 48MiB --unit-size 1MiB")
+	r.refused("maintenance on --rack r9", "no server is in a rack")
+	r.refused("maintenance on --rack=", "empty")
+	r.refused("maintenance on s1 s2 s3", "may not be in maintenance together")
+	r.do("maintenance on --rack r1")
+	r.refused("maintenance on --rack r2", "may not be in maintenance together")
+	r.do("maintenance off s1 s4")
+	r.do("maintenance on s2 s5")
+}

@@ -82,15 +82,23 @@ type rig struct {
 func newRig(t *testing.T, programs ...string) *rig { return newRigWith(t, lab.Options{}, programs...) }
 
 func newRigWith(t *testing.T, o lab.Options, programs ...string) *rig {
+	needPrograms(t, programs...)
+	build(t)
+	o.Binary = binary
+	return startRig(t, o)
+}
+
+func needPrograms(t *testing.T, programs ...string) {
 	for _, name := range programs {
 		if _, err := exec.LookPath(name); err != nil {
 			t.Skipf("%s is missing; on Debian, install qemu-utils, fio, libnbd-bin and util-linux", name)
 		}
 	}
-	build(t)
+}
+
+func startRig(t *testing.T, o lab.Options) *rig {
 	r := &rig{T: t}
 	var err error
-	o.Binary = binary
 	r.Cluster, err = bench.Start(t.Context(), o, history.Full)
 	r.must(err)
 	t.Cleanup(func() {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -40,4 +41,11 @@ func (n *Node) Workstations() map[cluster.Release][]string {
 		names[c.release] = append(names[c.release], c.remote.Name)
 	}
 	return names
+}
+
+// AnswerRunning has the node answer wire.KindRunning.
+func (n *Node) AnswerRunning() {
+	Answer(n, wire.KindRunning, func(context.Context, cluster.Identity, struct{}) (wire.Running, wire.Code) {
+		return wire.Running{Release: n.release, Workstations: n.Workstations()}, wire.OK
+	})
 }

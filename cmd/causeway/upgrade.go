@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"causeway/internal/control/admin"
+)
+
+func init() {
+	register(func(a *app) *cobra.Command {
+		status := a.operate("status", "Show who runs which release, and the next step", cobra.ExactArgs(0),
+			func(ctx context.Context, c *admin.Client, _ []string) error {
+				u, err := c.Upgrade(ctx)
+				if err != nil {
+					return err
+				}
+				return a.emit(u, func() { a.printUpgrade(u) })
+			})
+		finish := a.operate("finish", "Raise the cluster's level, after which the old release cannot be put back", cobra.ExactArgs(0),
+			func(ctx context.Context, c *admin.Client, _ []string) error {
+				done, err := c.FinishUpgrade(ctx)
+				return a.committed(done, err, "The upgrade is finished.")
+			})
+		return commandGroup("upgrade", "Change to a new release while clients work", status, finish)
+	})
+}
+
+func (a *app) printUpgrade(u admin.Upgrade) {
+	a.printf("The cluster is at level %d.\n\n", u.Level)
+	a.table("RELEASE\tLEVEL\tMANAGERS\tSERVERS\tGATEWAYS\tWORKSTATIONS", func(row func(...any)) {
+		cell := func(names []string) string { return cmp.Or(some(names), "-") }
+		for _, r := range u.Releases {
+			var level any = r.Newest
+			if r.Newest == 0 {
+				level = "-"
+			}
+			row(cmp.Or(r.Version, "unknown"), level, cell(r.Managers), cell(r.Servers), cell(r.Gateways), cell(r.Workstations))
+		}
+	})
+	a.printf("\nNext: %s.\n", u.Next)
+}

@@ -1,0 +1,244 @@
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	bytewise "encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+	"causeway/internal/storage/store"
+	"causeway/internal/testbed/lab"
+	"causeway/internal/testbed/load"
+)
+
+// rolling is a lab under load whose nodes start whichever program is installed.
+type rolling struct {
+	*traffic
+	installed string
+	guest     *guestDisk
+}
+
+func TestALoadedClusterRollsToALaterReleaseAndBack(t *testing.T) {
+	needPrograms(t, "qemu-io")
+	build(t)
+	later := buildLater(t)
+	u := startRolling(t)
+	u.needCuts()
+	u.refused("upgrade finish", "no node runs a release with a later level")
+
+	u.roll(later, func() { u.refused("upgrade finish", "maintenance on --rack r") })
+	u.expectLevel(cluster.NewestLevel, store.FormatVersion)
+	u.roll(binary, func() {
+		u.must(u.Lab.Cut("g2", "s3", lab.Fault{}))
+		u.awaitVerdict(cluster.VerdictLink)
+		u.must(u.Lab.HealAll())
+	})
+	u.do("settings set copy-rate-server=1MiB moves-server=1")
+	u.do("node drain s6 --no-wait")
+	u.roll(later, func() {
+		leader := u.leader()
+		u.must(u.Lab.Kill(leader))
+		u.flowing()
+		u.restart(leader)
+		u.do("settings set copy-rate-server=200MiB")
+	})
+	u.do("node drain s6")
+	u.expectLevel(cluster.NewestLevel, store.FormatVersion)
+
+	u.do("upgrade finish")
+	u.until("every node's new call", func() bool { return u.laterCommands() >= 9 })
+	u.until("the stores to be raised", func() bool { return slices.Min(u.storeFormats()) == laterFormat })
+	u.rollRack("r1") // so that records with the new field are signed, and passed on
+	if listed := u.upgrade().Releases; len(listed) != 2 || len(listed[0].Workstations) != 1 || len(listed[1].Servers) != 6 {
+		t.Errorf("only the attach runs the old release, and the releases are %+v", listed)
+	}
+	u.expectOldReleaseRefused(later)
+	u.flowing()
+	u.faultless()
+	u.guest.work()
+	u.Stop()
+	u.must(u.Verify(u.Context(), u.clients))
+}
+
+func startRolling(t *testing.T) *rolling {
+	u := &rolling{traffic: &traffic{rig: &rig{T: t}}, installed: filepath.Join(t.TempDir(), "causeway")}
+	u.install(binary)
+	u.rig = startRig(t, lab.Options{Binary: u.installed})
+	v := u.create(admin.NewVolume{Name: "v", Size: 24 << 20, UnitSize: 1 << 20})
+	socket := filepath.Join(u.Lab.Dir(), "v.sock")
+	attach := exec.CommandContext(t.Context(), binary, "attach", "v", "--listen", "unix:"+socket, "--dir", u.Lab.Dir())
+	u.must(attach.Start())
+	t.Cleanup(func() { _ = attach.Wait() })
+	workload := load.Workload{Mix: load.Hostile(), Depth: 8, Rate: 200}
+	u.clients = []load.Client{{Volume: v, Dial: load.Addr("unix", socket), Group: "attach", Workload: workload}}
+	u.until("the socket", func() bool { _, err := os.Stat(socket); return err == nil })
+	var err error
+	u.Run, err = load.Start(t.Context(), load.Config{Clients: u.clients, Seed: 1})
+	u.must(err)
+	u.flowing()
+	u.guest = u.startGuestDisk()
+	return u
+}
+
+// install replaces the program as a package does, and restarts nothing.
+func (u *rolling) install(program string) {
+	u.must(os.Link(program, u.installed+".new"))
+	u.must(os.Rename(u.installed+".new", u.installed))
+	_ = os.Remove(u.installed + ".new") // it stays if both names were one file
+}
+
+// roll follows docs/operations.md. meanwhile runs after the first rack.
+func (u *rolling) roll(program string, meanwhile func()) {
+	u.install(program)
+	began, leader := time.Now(), u.leader()
+	for _, manager := range append(slices.DeleteFunc([]string{"m1", "m2", "m3"}, func(m string) bool { return m == leader }), leader) {
+		u.reboot(manager)
+		u.must(u.Lab.WaitHealthy(u.Context(), manager))
+	}
+	u.rollRack("r1")
+	paused := time.Now()
+	meanwhile()
+	resumed := time.Now()
+	u.rollRack("r2")
+	u.rollRack("r3")
+	for _, g := range u.Gateways {
+		u.do("node drain --no-wait " + g.Name) // it would wait for QEMU, which reconnects
+		u.until("attach to leave", func() bool {
+			n := u.listed(g.Name)
+			return n.Clients == 0 || n.Clients == 1 && g == u.Gateway(0)
+		})
+		u.reboot(g.Name)
+		u.do("node undrain " + g.Name)
+		u.guest.work()
+	}
+	u.faultless()
+	u.Logf("the restarts stalled attach for at most %v", max(u.Window(began, paused).LongestStall, u.Window(resumed, time.Now()).LongestStall))
+}
+
+func (u *rolling) rollRack(rack string) {
+	u.do("maintenance on --rack " + rack)
+	u.reboot(rack)
+	u.guest.work()
+	u.do("maintenance off --rack " + rack)
+}
+
+func (u *rolling) reboot(nodes string) {
+	u.must(u.Lab.Stop(nodes))
+	u.flowing()
+	u.restart(nodes)
+}
+
+func (u *rolling) leader() string {
+	return u.await("a leader", func(s admin.Status) bool { return s.Leader != "" }).Leader
+}
+
+func (u *rolling) listed(name string) admin.Node {
+	nodes, err := u.Admin.Nodes(u.Context())
+	u.must(err)
+	return nodes[slices.IndexFunc(nodes, func(n admin.Node) bool { return n.Name == name })]
+}
+
+func (u *rolling) upgrade() (status admin.Upgrade) {
+	u.decode([]byte(u.do("upgrade status --json")), &status)
+	return status
+}
+
+// expectLevel checks a cluster whose nodes all run the later release, and that has yet to use any of it.
+func (u *rolling) expectLevel(level cluster.Level, format uint32) {
+	u.Helper()
+	status := u.upgrade()
+	if status.Level != level || !status.CanFinish || u.listed("s1").Version != "later" {
+		u.Fatalf("the upgrade is at %+v", status)
+	}
+	if formats := u.storeFormats(); slices.Max(formats) != format || u.laterCommands() != 0 {
+		u.Fatalf("the stores have the formats %v, and the log has %d later commands", formats, u.laterCommands())
+	}
+	u.Log(u.do("upgrade status"))
+}
+
+func (u *rolling) laterCommands() int {
+	return len(slices.DeleteFunc(u.decisions(), func(d admin.Decision) bool { return d.Action != "later" }))
+}
+
+func (u *rolling) storeFormats() (formats []uint32) {
+	servers, err := u.Lab.Select("servers")
+	u.must(err)
+	for _, s := range servers {
+		manifest, err := os.ReadFile(filepath.Join(s.Dir, "manifest"))
+		u.must(err)
+		formats = append(formats, bytewise.LittleEndian.Uint32(manifest[16:]))
+	}
+	return formats
+}
+
+func (u *rolling) expectOldReleaseRefused(later string) {
+	for name, words := range map[string]string{"m1": "run the release that wrote it", "s6": "the store has format", "g3": "the cluster is at level"} {
+		u.must(u.Lab.Stop(name))
+		u.install(binary)
+		u.must(u.Lab.Start(name))
+		u.until(name+" to say why it stops", func() bool {
+			log, err := os.ReadFile(u.node(name).Log)
+			return err == nil && bytes.Contains(log, []byte(words)) && u.node(name).PID == 0
+		})
+		u.install(later)
+		u.restart(name)
+		u.must(u.Lab.WaitHealthy(u.Context(), name))
+	}
+}
+
+// guestDisk is QEMU's client on the first gateway, which reconnects.
+type guestDisk struct {
+	*rig
+	commands io.Writer
+	answers  *bufio.Scanner
+	pattern  int
+}
+
+func (r *rig) startGuestDisk() *guestDisk {
+	r.create(admin.NewVolume{Name: "guest", Size: 8 << 20, UnitSize: 1 << 20})
+	host, port, err := net.SplitHostPort(r.Gateway(0).NBD)
+	r.must(err)
+	cmd := exec.CommandContext(r.Context(), "qemu-io", "--image-opts",
+		fmt.Sprintf("driver=nbd,server.type=inet,server.host=%s,server.port=%s,export=guest/one,reconnect-delay=60", host, port))
+	g := &guestDisk{rig: r}
+	g.commands, err = cmd.StdinPipe()
+	r.must(err)
+	out, err := cmd.StdoutPipe()
+	r.must(err)
+	g.answers, cmd.Stderr = bufio.NewScanner(out), cmd.Stdout
+	r.must(cmd.Start())
+	r.Cleanup(func() { _ = cmd.Wait() })
+	g.work()
+	return g
+}
+
+// work checks what it wrote last, and writes something else.
+func (g *guestDisk) work() {
+	g.Helper()
+	for i, verb := range []string{"read", "write"} {
+		g.pattern += i
+		_, err := fmt.Fprintf(g.commands, "%s -P %d 1020k 8k\n", verb, g.pattern)
+		g.must(err)
+		for !strings.Contains(g.next(), " ops; ") {
+		}
+	}
+}
+
+func (g *guestDisk) next() string {
+	g.Helper()
+	if !g.answers.Scan() || strings.Contains(g.answers.Text(), "failed") {
+		g.Fatalf("QEMU said %q", g.answers.Text())
+	}
+	return g.answers.Text()
+}
