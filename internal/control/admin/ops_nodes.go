@@ -32,7 +32,7 @@ func (c *Client) Maintenance(ctx context.Context, server string, on bool) (Done,
 	return do(ctx, c, opMaintenance, toggle{server, on})
 }
 
-// MaintainServers is Maintenance for all of some servers, or none. It is refused if both copies of a unit would be in maintenance.
+// MaintainServers is Maintenance for all of some servers, or none. It is refused if every copy of a unit would be in maintenance.
 func (c *Client) MaintainServers(ctx context.Context, servers []string, on bool) (Done, error) {
 	return do(ctx, c, opMaintainServers, serversToggle{servers, on})
 }

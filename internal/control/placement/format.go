@@ -27,6 +27,7 @@ func (t *txn) upgrade() {
 	if t.cmd.format >= byte(cluster.FirstLevel) { // it may have been proposed just before the level was raised
 		t.cmd.format = max(t.cmd.format, t.p.Format)
 	}
+	skips5 := t.p.Format < 5 && !t.before(6)
 	if t.p.Format < 5 && !t.before(5) {
 		t.p.Format = 5
 		t.upgradeTo5()
@@ -35,6 +36,9 @@ func (t *txn) upgrade() {
 		t.p.Format = 6
 		t.p.Choices = nil
 		t.dropGuesses()
+	}
+	if skips5 {
+		t.permitEarlierDrops()
 	}
 	if t.cmd.format >= byte(cluster.FirstLevel) {
 		t.p.Format = t.cmd.format

@@ -15,7 +15,7 @@ type Maintain struct {
 	On      bool
 }
 
-// maintain never lets both copies of a unit be in maintenance, since an operator then takes both away.
+// maintain never lets every copy of a unit be in maintenance, since an operator then takes them all away.
 // The check is in the log, so two operators who each clear one server cannot both succeed.
 func (t *txn) maintain(m *Maintain) error {
 	if len(m.Servers) == 0 {
@@ -43,32 +43,32 @@ func (t *txn) maintain(m *Maintain) error {
 }
 
 func (t *txn) checkMaintenance(servers []cluster.NodeID) error {
-	away := func(id cluster.NodeID) bool {
-		return id != 0 && (t.Node(id).Maintenance || slices.Contains(servers, id))
-	}
+	stays := func(id cluster.NodeID) bool { return !t.Node(id).Maintenance && !slices.Contains(servers, id) }
 	for _, id := range servers {
-		var partners []cluster.NodeID
+		var units int
+		var together []cluster.NodeID
 		for _, u := range t.Held(id) {
-			if i := slices.IndexFunc(u.partnersOf(id), away); i >= 0 {
-				partners = append(partners, u.partnersOf(id)[i])
+			for _, copies := range u.copiesNowAndLater() {
+				if slices.Contains(copies, id) && !slices.ContainsFunc(copies, stays) {
+					units, together = units+1, append(together, copies...)
+					break
+				}
 			}
 		}
-		if len(partners) > 0 {
-			return fmt.Errorf("%s shares %s with %s, and they may not be in maintenance together: take one rack at a time, and end its maintenance first",
-				t.Name(id), words.Count(len(partners), "unit"), t.List(distinct(slices.Clone(partners))))
+		if units > 0 {
+			return fmt.Errorf("%s have every copy of %s, and may not be in maintenance together: take one rack at a time, and end its maintenance first",
+				t.List(distinct(together)), words.Count(units, "unit"))
 		}
 	}
 	return nil
 }
 
-// partnersOf returns the servers with which one shares the unit, now or once its move has ended.
-func (u *Unit) partnersOf(id cluster.NodeID) []cluster.NodeID {
-	stays := u.Other(u.Leaving)
-	switch {
-	case u.Target != 0 && id == u.Target:
-		return []cluster.NodeID{stays}
-	case u.Target != 0 && id == stays:
-		return []cluster.NodeID{u.Leaving, u.Target}
+// copiesNowAndLater returns the servers that have the unit, and those that will once its move has ended.
+func (u *Unit) copiesNowAndLater() [][]cluster.NodeID {
+	now := u.Copies()
+	if u.Target == 0 {
+		return [][]cluster.NodeID{now}
 	}
-	return []cluster.NodeID{u.Other(id)}
+	later := slices.DeleteFunc(append(slices.Clone(now), u.Target), func(id cluster.NodeID) bool { return id == u.Leaving })
+	return [][]cluster.NodeID{now, later}
 }

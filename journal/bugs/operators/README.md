@@ -86,6 +86,7 @@
 - [A crawling resync had a second left](time-left-of-a-crawling-resync.md)
 - [The trash made gateways forget their receipts](trash-made-gateways-forget.md)
 - [A second gateway of one name hid the first one's clients](two-gateways-of-one-name.md)
+- [An upgrade during a drain stopped it](upgrade-during-a-drain.md)
 - [An upgrade accepted a command that the old release had refused](upgrade-replays-a-refused-command.md)
 - [`--volume` also took a namesake in the trash](volume-flag-took-a-trashed-namesake.md)
 - [Tests that had been weakened after they failed](weakened-tests.md)
