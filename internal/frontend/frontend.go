@@ -37,6 +37,9 @@ type ClientInfo struct {
 // Process names a local process until the host restarts. It is empty if that is not known.
 type Process string
 
+// BlockSize is the unit in which devices store. A write of less costs a read too.
+const BlockSize = 4096
+
 // Info describes an export. It holds for the life of a connection.
 type Info struct {
 	// Device is a comparable value that is the same for all connections to one device.
@@ -47,6 +50,11 @@ type Info struct {
 	MultiConn bool
 	// Stretch, if set, is the most that the export zeroes in one step, in whole blocks. Each step takes a request's memory.
 	Stretch int64
+}
+
+// Holds reports whether a range lies within the export.
+func (i *Info) Holds(offset, length uint64) bool {
+	return offset <= uint64(i.Size) && length <= uint64(i.Size)-offset
 }
 
 // Export is one connection's use of a device. A write must be durable, and

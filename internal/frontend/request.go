@@ -59,3 +59,22 @@ type Extent struct {
 	Length int64
 	Hole   bool
 }
+
+// MergeExtents joins like neighbours, and stops after length bytes or limit extents.
+func MergeExtents(extents []Extent, length int64, limit int) []Extent {
+	var merged []Extent
+	for _, e := range extents {
+		e.Length = min(e.Length, length)
+		length -= e.Length
+		switch last := len(merged) - 1; {
+		case e.Length == 0:
+		case last >= 0 && merged[last].Hole == e.Hole:
+			merged[last].Length += e.Length
+		case len(merged) == limit:
+			return merged
+		default:
+			merged = append(merged, e)
+		}
+	}
+	return merged
+}

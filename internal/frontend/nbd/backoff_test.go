@@ -81,7 +81,7 @@ func TestALostReplyIsSentAgainEverySecond(t *testing.T) {
 }
 
 // A client that is short of memory drops what it was sent, and closes its window. Linux then
-// ends the connection after a silence of twice the longest back-off, whatever proto.Patient asks for.
+// ends the connection after a silence of twice the longest back-off, whatever stream.Patient asks for.
 func TestAClientThatTookBackItsWindowOutlastsACut(t *testing.T) {
 	t.Parallel()
 	p, data := newTCPPair(t), make([]byte, 1<<20)

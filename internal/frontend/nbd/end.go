@@ -5,13 +5,23 @@ import (
 	"time"
 
 	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
-// lookForEndEvery is how often a connection that waits for room, and so reads nothing, looks for its client's end.
-const lookForEndEvery = 20 * time.Millisecond
-
-// lookForGoodbyeEvery is how often it looks through the requests that have arrived, which copies them all.
+// lookForGoodbyeEvery is how often a connection that waits for room looks through the requests that have arrived, which copies them all.
 const lookForGoodbyeEvery = time.Second
+
+// lookAhead returns what a connection does now and then while it waits for room, and so reads nothing.
+func (c *conn) lookAhead(payload int64) func() error {
+	looked := time.Now()
+	return func() error {
+		if time.Since(looked) >= lookForGoodbyeEvery {
+			looked = time.Now()
+			c.lookForGoodbye(payload)
+		}
+		return c.checkEnd(payload)
+	}
+}
 
 // checkEnd returns io.EOF if the client has left without a goodbye, even if requests that it sent before that are
 // still unread. Those must not start: the client, or one that took its place, may have written the same blocks since.
@@ -20,9 +30,9 @@ const lookForGoodbyeEvery = time.Second
 // may close its side at once, and is still served. payload is how much of the present request is unread.
 func (c *conn) checkEnd(payload int64) error {
 	switch {
-	case c.goodbyeAhead || !proto.Ended(c.socket):
+	case c.goodbyeAhead || !stream.Ended(c.Socket):
 		return nil
-	case !c.session.local && proto.Broken(c.socket), !hasGoodbye(c.in.ReadAhead(), payload):
+	case !c.Info.Local && stream.Broken(c.Socket), !hasGoodbye(c.In.ReadAhead(), payload):
 		return io.EOF
 	}
 	c.goodbyeAhead = true
@@ -33,7 +43,7 @@ func (c *conn) checkEnd(payload int64) error {
 // lookForGoodbye finds one that has arrived on a stream that has not ended. That only shortens the wait
 // of the requests before it. Whether they may start is still for checkEnd to say.
 func (c *conn) lookForGoodbye(payload int64) {
-	if !c.parting && hasGoodbye(c.in.Peek(), payload) {
+	if !c.parting && hasGoodbye(c.In.Peek(), payload) {
 		c.part()
 	}
 }
@@ -46,9 +56,9 @@ func (c *conn) part() {
 }
 
 // hasGoodbye looks through the requests in a stream, from an offset.
-func hasGoodbye(stream []byte, at int64) bool {
-	for at+proto.HeaderSize <= int64(len(stream)) {
-		h, ok := proto.ParseHeader((*[proto.HeaderSize]byte)(stream[at:]))
+func hasGoodbye(unread []byte, at int64) bool {
+	for at+proto.HeaderSize <= int64(len(unread)) {
+		h, ok := proto.ParseHeader((*[proto.HeaderSize]byte)(unread[at:]))
 		if !ok || h.Command == proto.CmdDisconnect {
 			return ok
 		}

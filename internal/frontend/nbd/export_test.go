@@ -6,11 +6,8 @@ import (
 	"causeway/internal/frontend"
 )
 
-// HasAllMemory takes the whole of each pool, if it is free.
-func (s *Server) HasAllMemory() bool {
-	m := s.memory
-	return m.reserve.TryAcquire(reserveBytes) && m.shared.TryAcquire(sharedBytes) && m.lone.TryAcquire(loneBytes)
-}
+// HasAllMemory reports whether all of it has been given back.
+func (s *Server) HasAllMemory() bool { return s.Budget.Unused() }
 
 // ProcessWithID names a process as earlier releases did in their files.
 func ProcessWithID(pid int32) frontend.Process {

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -19,7 +20,7 @@ const (
 	// An option longer than maxOption is skipped and refused. One longer than
 	// MaxPayload is not even skipped.
 	maxOption      = 16 << 10
-	preferredBlock = 4096
+	preferredBlock = frontend.BlockSize
 	allocationID   = 1
 )
 
@@ -30,7 +31,6 @@ var order = proto.Order
 type handshake struct {
 	server  *Server
 	conn    net.Conn
-	client  frontend.ClientInfo
 	session *session
 	// deadline is put off by the time that exports take to open, which is not the client's doing.
 	deadline time.Time
@@ -52,7 +52,7 @@ type handshake struct {
 // run negotiates until an export is open or the session is over.
 func (h *handshake) run(ctx context.Context) error {
 	h.deadline = time.Now()
-	if err := h.extend(handshakeTimeout); err != nil {
+	if err := h.extend(core.HandshakeTimeout); err != nil {
 		return err
 	}
 	if err := h.greet(); err != nil {
@@ -138,7 +138,7 @@ func (h *handshake) flush() error {
 	if len(h.out) == 0 {
 		return nil
 	}
-	if h.session.muted() {
+	if h.session.Muted() {
 		return net.ErrClosed
 	}
 	_, err := h.conn.Write(h.out)

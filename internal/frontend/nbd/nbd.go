@@ -7,10 +7,11 @@ import (
 	"fmt"
 
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
 )
 
 // MaxPayload is the longest read or write that a client may send.
-const MaxPayload = 32 << 20
+const MaxPayload = core.MaxPayload
 
 // Errno is the protocol's result of a request.
 type Errno uint32

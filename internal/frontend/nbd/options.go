@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd/proto"
 )
 
@@ -45,7 +46,7 @@ func (h *handshake) answer(ctx context.Context, data []byte) error {
 	case h.option == proto.OptStartTLS:
 		return h.startTLS(ctx)
 	case h.option == proto.OptList:
-		for _, name := range h.server.Backend.List(h.client) {
+		for _, name := range h.server.Backend.List(h.session.Info) {
 			h.reply(proto.RepServer, proto.AppendString(nil, name))
 		}
 		h.reply(proto.RepAck, nil)
@@ -84,7 +85,7 @@ func (h *handshake) startTLS(ctx context.Context) error {
 	}
 	h.conn, h.secure = conn, true
 	if chains := conn.ConnectionState().VerifiedChains; len(chains) > 0 {
-		h.client.Certificate = chains[0][0]
+		h.session.Info.Certificate = chains[0][0]
 	}
 	return nil
 }
@@ -94,10 +95,10 @@ func (h *handshake) startTLS(ctx context.Context) error {
 func (h *handshake) open(ctx context.Context, name string) (frontend.Info, error) {
 	if h.export == nil || h.name != name {
 		h.withdraw()
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		ctx, cancel := context.WithTimeout(ctx, core.HandshakeTimeout)
 		defer cancel()
 		began := time.Now()
-		export, err := h.server.Backend.Open(ctx, name, h.client)
+		export, err := h.server.Backend.Open(ctx, name, h.session.Info)
 		_ = h.extend(time.Since(began)) // it fails only on a closed socket
 		if err != nil {
 			return frontend.Info{}, err

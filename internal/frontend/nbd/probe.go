@@ -2,13 +2,14 @@ package nbd
 
 import (
 	"context"
-	"net"
 	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
 // NBD has no ping, so a server cannot ask whether its client is still
@@ -28,11 +29,6 @@ const (
 	// catchUpWait bounds the wait for a busy client to be read to its end, or to read.
 	catchUpWait = 250 * time.Millisecond
 
-	// answersWithin is three of the keepalives that Go has every socket send.
-	answersWithin = 45 * time.Second
-	// answerKept spares a system call for each connection at each report, of which a storm of connections makes many.
-	answerKept = 2 * time.Second
-
 	replyStartSize     = 6
 	bytesForOthers     = replyStartSize - 1
 	firstLook, slowest = 200 * time.Microsecond, 50 * time.Millisecond
@@ -40,49 +36,24 @@ const (
 
 // session implements frontend.Session.
 type session struct {
-	socket net.Conn
-	local  bool
-	ctx    context.Context // ends with the connection
-	hangUp func()
-	// muted reports whether the socket is about to be closed. It looks at Serve's own context too,
-	// since the contexts below that end one by one, and the backend's may be the first.
-	muted    func() bool
-	conn     atomic.Pointer[conn]      // nil during the handshake
-	answered atomic.Pointer[time.Time] // when Answers last found that it does
+	*core.Client
+	conn atomic.Pointer[conn] // nil during the handshake
 }
-
-// HangUp ends the connection.
-func (s *session) HangUp() { s.hangUp() }
-
-// AfterEnd implements frontend.Session.
-func (s *session) AfterEnd(f func()) { context.AfterFunc(s.ctx, f) }
 
 // Closed reports whether the client has closed the connection, even if requests that it
 // sent before that are still unread. Only a Unix socket tells that from a close of one direction.
 func (s *session) Closed() bool {
-	if s.local {
-		return proto.Broken(s.socket)
+	if s.Info.Local {
+		return stream.Broken(s.Socket)
 	}
 	// A script may send its whole session, and close its side, before the handshake is answered.
-	return proto.Ended(s.socket) && (s.conn.Load() != nil || !proto.Unread(s.socket))
-}
-
-// Answers implements frontend.Session.
-func (s *session) Answers() bool {
-	if at := s.answered.Load(); s.local || at != nil && time.Since(*at) < answerKept {
-		return true
-	}
-	heard := proto.HeardWithin(s.socket, answersWithin)
-	if heard {
-		s.answered.Store(new(time.Now()))
-	}
-	return heard
+	return stream.Ended(s.Socket) && (s.conn.Load() != nil || !stream.Unread(s.Socket))
 }
 
 // Probe implements frontend.Session.
 func (s *session) Probe(ctx context.Context, prove bool) frontend.Life {
 	c := s.conn.Load()
-	if c == nil && proto.Ended(s.socket) {
+	if c == nil && stream.Ended(s.Socket) {
 		return frontend.Ended
 	} else if c == nil {
 		return frontend.Alive
@@ -116,10 +87,10 @@ func (s *session) Prove(ctx context.Context) frontend.Life {
 
 // ask waits for an answer from the client's TCP. It sends an early byte, unless so many have gone already.
 func (c *conn) ask(ctx context.Context, bytes int) frontend.Life {
-	began, sent, heard := time.Now(), proto.Delivered(c.socket).Sent, proto.Listen(c.socket)
+	began, sent, heard := time.Now(), stream.Delivered(c.Socket).Sent, stream.Listen(c.Socket)
 	asked, pinging, life := false, false, frontend.Silent
 	for {
-		d := proto.Delivered(c.socket)
+		d := stream.Delivered(c.Socket)
 		switch {
 		case !d.Open || c.over.Load():
 			return frontend.Ended
@@ -136,7 +107,7 @@ func (c *conn) ask(ctx context.Context, bytes int) frontend.Life {
 			pinging = true
 			defer c.keepPinging()()
 		case d.Acknowledged < d.Sent || !heard():
-		case bytes == bytesForOthers && c.holding().requests > 0: // its reply will be proof
+		case bytes == bytesForOthers && c.Busy(): // its reply will be proof
 			life = frontend.Unsure
 		default:
 			return frontend.Alive
@@ -157,8 +128,8 @@ func pause(ctx context.Context, began time.Time) bool {
 // reports whether the connection goes on. It does for a client that never stops sending.
 func (c *conn) catchUp(ctx context.Context) bool {
 	for began, wasIdle := time.Now(), false; ; {
-		idle := c.idle.Load() && !proto.Unread(c.socket)
-		if c.over.Load() || proto.Ended(c.socket) {
+		idle := c.idle.Load() && !stream.Unread(c.Socket)
+		if c.over.Load() || stream.Ended(c.Socket) {
 			return false
 		} else if idle && wasIdle || time.Since(began) >= catchUpWait || !pause(ctx, began) { // twice, since the reader may have read a header and not yet acted on it
 			return true
@@ -173,7 +144,7 @@ func (c *conn) keepPinging() (stop func()) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.pingers += n
-		proto.HastenKeepalives(c.socket, c.pingers > 0)
+		stream.HastenKeepalives(c.Socket, c.pingers > 0)
 	}
 	count(1)
 	return func() { count(-1) }
@@ -188,36 +159,32 @@ func (c *conn) replyStart() []byte {
 }
 
 // sendEarly queues one more byte of the next reply, unless limit of them have gone.
-func (c *conn) sendEarly(limit int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.out == nil || c.early >= limit {
-		return false
-	}
-	c.out.Copy(c.replyStart()[c.early : c.early+1])
-	c.early++
-	wait.Signal(c.replied)
-	return true
+func (c *conn) sendEarly(limit int) (sent bool) {
+	c.Reply(core.Charge{}, func(out *stream.Batch) {
+		early := int(c.early.Load())
+		sent = early < limit
+		if sent {
+			out.Copy(c.replyStart()[early : early+1])
+			c.early.Add(1)
+		}
+	})
+	return sent
 }
 
 // resume returns what is left to send of a reply whose start has gone early.
-// The caller holds the connection's lock.
+// The caller is queueing that reply.
 func (r *request) resume(head []byte) []byte {
 	c := r.conn
 	if c.structured && order.Uint32(head) == proto.MagicSimple {
 		head = r.appendOutcome(nil, Errno(order.Uint32(head[4:])))
 	}
-	head, c.early = head[c.early:], 0
-	return head
+	return head[c.early.Swap(0):]
 }
 
 // endEarlyReply finishes a reply that a probe began, as an answer to the goodbye.
 // Otherwise libnbd would report that the server hung up in the middle of a reply.
 func (c *conn) endEarlyReply(ctx context.Context, goodbye proto.Header) {
-	c.mu.Lock()
-	begun := c.early > 0
-	c.mu.Unlock()
-	if begun {
+	if c.early.Load() > 0 {
 		_ = c.answerAtOnce(ctx, goodbye, OK) // it fails only if the client has gone
 	}
 }

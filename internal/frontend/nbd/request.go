@@ -6,9 +6,10 @@ import (
 	"sync"
 
 	"causeway/internal/base/buf"
-	"causeway/internal/base/wait"
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
 // maxExtents bounds a block status reply. The client asks again for the rest.
@@ -19,7 +20,7 @@ type request struct {
 	frontend.Request
 	conn   *conn
 	header proto.Header
-	charge charge
+	charge core.Charge
 	series *series // set if this is one piece of the client's request
 }
 
@@ -99,7 +100,7 @@ func (r *request) DoneStatus(extents []frontend.Extent) {
 	if r.header.Flags&proto.FlagReqOne != 0 {
 		limit = 1
 	}
-	merged := mergeExtents(extents, r.Length, limit)
+	merged := frontend.MergeExtents(extents, r.Length, limit)
 	if r.Op != frontend.OpStatus || len(merged) == 0 {
 		panic(fmt.Sprintf("nbd: %d extents answer operation %d", len(merged), r.Op))
 	}
@@ -112,25 +113,6 @@ func (r *request) DoneStatus(extents []frontend.Extent) {
 		b = order.AppendUint32(order.AppendUint32(b, uint32(e.Length)), state)
 	}
 	r.finish(b, nil)
-}
-
-// mergeExtents joins like neighbours, and stops after length bytes or limit extents.
-func mergeExtents(extents []frontend.Extent, length int64, limit int) []frontend.Extent {
-	var merged []frontend.Extent
-	for _, e := range extents {
-		e.Length = min(e.Length, length)
-		length -= e.Length
-		switch last := len(merged) - 1; {
-		case e.Length == 0:
-		case last >= 0 && merged[last].Hole == e.Hole:
-			merged[last].Length += e.Length
-		case len(merged) == limit:
-			return merged
-		default:
-			merged = append(merged, e)
-		}
-	}
-	return merged
 }
 
 func (r *request) appendSimple(b []byte, errno Errno) []byte {
@@ -151,24 +133,15 @@ func (r *request) appendChunk(b []byte, kind uint16, length int) []byte {
 // finish queues a reply and recycles the request.
 func (r *request) finish(head []byte, body []buf.Buf) {
 	c := r.conn
-	c.memory.served(r.charge)
-	c.mu.Lock()
-	if c.out == nil {
-		c.memory.give(r.charge)
-	} else {
-		if c.early > 0 && len(head) > 0 {
+	c.Reply(r.charge, func(out *stream.Batch) {
+		if c.early.Load() > 0 && len(head) > 0 {
 			head = r.resume(head)
 		}
-		c.out.Copy(head)
+		out.Copy(head)
 		for _, part := range body {
-			c.out.Add(part)
+			out.Add(part)
 		}
-		if c.finished.requests == 0 {
-			wait.Signal(c.replied)
-		}
-		c.finished = c.finished.plus(r.charge)
-	}
-	c.mu.Unlock()
+	})
 	r.Data.Release()
 	*r = request{}
 	requests.Put(r)

@@ -4,7 +4,7 @@ import (
 	"net"
 	"time"
 
-	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
 // A socket is given only what its client's TCP has room for.
@@ -23,7 +23,7 @@ const (
 func (c *conn) awaitRoom() (int, error) {
 	defer c.noRoom.Store(false)
 	for began, pinging := time.Now(), false; !c.abandoned.Load(); {
-		room, ample := proto.Room(c.socket)
+		room, ample := stream.Room(c.Socket)
 		waited := time.Since(began)
 		switch {
 		case ample, room > 0 && waited >= lastGrainAfter:

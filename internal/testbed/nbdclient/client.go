@@ -16,6 +16,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
 // A request fails with the server's nbd.Errno, which leaves the connection
@@ -47,7 +48,7 @@ type Client struct {
 	closed chan struct{}
 
 	mu       sync.Mutex
-	out      *proto.Batch
+	out      *stream.Batch
 	inFlight map[uint64]*Request
 	cookie   uint64
 	err      error // why the connection ended
@@ -60,7 +61,7 @@ func newClient(socket, conn net.Conn, info frontend.Info) *Client {
 		info:     info,
 		queued:   make(chan struct{}, 1),
 		closed:   make(chan struct{}),
-		out:      new(proto.Batch),
+		out:      new(stream.Batch),
 		inFlight: make(map[uint64]*Request),
 	}
 	go c.run()
@@ -162,7 +163,7 @@ func (c *Client) run() {
 	defer close(c.closed)
 	var sender sync.WaitGroup
 	sender.Go(c.send)
-	replies := replyReader{client: c, in: proto.NewReader(c.conn)}
+	replies := replyReader{client: c, in: stream.NewReader(c.conn)}
 	defer replies.in.Release()
 	var err error
 	for err == nil {
@@ -179,8 +180,8 @@ func (c *Client) run() {
 }
 
 func (c *Client) send() {
-	to := proto.NewWriter(c.conn, nil)
-	batch := new(proto.Batch)
+	to := stream.NewWriter(c.conn, nil)
+	batch := new(stream.Batch)
 	for range c.queued {
 		c.mu.Lock()
 		batch, c.out = c.out, batch

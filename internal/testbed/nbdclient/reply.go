@@ -7,6 +7,7 @@ import (
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
 // maxChunk bounds a chunk that is not a read's data.
@@ -15,7 +16,7 @@ const maxChunk = 1 << 20
 // replyReader parses replies, and is strict so that it tests the server too.
 type replyReader struct {
 	client  *Client
-	in      *proto.Reader
+	in      *stream.Reader
 	scratch [16]byte
 }
 

@@ -1,6 +1,5 @@
 // Package proto holds what the NBD server and client share: the numbers of the
-// protocol's specification (doc/proto.md in NetworkBlockDevice/nbd) and
-// buffering that moves many messages in one system call.
+// protocol's specification (doc/proto.md in NetworkBlockDevice/nbd).
 package proto
 
 import "encoding/binary"

@@ -1,20 +1,20 @@
-package nbd
+package core
 
 import (
 	"sync/atomic"
 	"time"
 
-	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
-// A client has stopped if it has held up one proto.Step for stoppedAfter. The clock alone would blame it for a server that was
+// A client has stopped if it has held up one stream.Step for stoppedAfter. The clock alone would blame it for a server that was
 // paused, or short of CPU. So the server must also have found it the client's turn, at as many looks as fit in that time.
 const (
 	stoppedAfter = 5 * time.Second
 	lookEvery    = time.Second
 )
 
-// step is a connection's wait for its client to move one proto.Step, in one direction.
+// step is a connection's wait for its client to move one stream.Step, in one direction.
 type step struct {
 	since atomic.Int64 // on the memory's clock, or zero
 	// The step that the last look saw, and how many looks have found the client holding it up. The memory's lock guards them.
@@ -35,7 +35,7 @@ func (s *step) stopped(now int64, clientsTurn func() bool) bool {
 }
 
 // track has a connection looked at, until untrack is called.
-func (m *memory) track(c *conn) (untrack func()) {
+func (m *Budget) track(c *Conn) (untrack func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.conns[c] = struct{}{}
@@ -50,7 +50,7 @@ func (m *memory) track(c *conn) (untrack func()) {
 	}
 }
 
-func (m *memory) keepLooking() {
+func (m *Budget) keepLooking() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.look()
@@ -60,14 +60,15 @@ func (m *memory) keepLooking() {
 }
 
 // look hangs up on the clients that have stopped, if anyone waits for memory.
-func (m *memory) look() {
+func (m *Budget) look() {
 	now := m.now()
 	for c := range m.conns {
-		sendsNothing := c.receiving.stopped(now, func() bool { return !proto.Unread(c.socket) })
-		takesNothing := c.sending.stopped(now, func() bool { return proto.Full(c.socket) })
-		if m.queued > 0 && (sendsNothing || takesNothing) {
-			m.log.Warn("hanging up on an NBD client that has stopped while others wait for its memory",
-				"client", c.conn.RemoteAddr(), "export", c.name)
+		allRead := func() bool { return !stream.Unread(c.Socket) }
+		sendsNothing, withholds := c.receiving.stopped(now, allRead), c.soliciting.stopped(now, allRead)
+		takesNothing := c.sending.stopped(now, func() bool { return stream.Full(c.Socket) })
+		if m.queued > 0 && (sendsNothing || withholds || takesNothing) {
+			m.log.Warn("hanging up on a client that has stopped while others wait for its memory",
+				"client", c.Socket.RemoteAddr(), "export", c.name)
 			c.hangUp()
 		}
 	}

@@ -1,4 +1,5 @@
-package proto
+// Package stream moves many messages in one system call, and asks a socket what it knows of its peer.
+package stream
 
 import (
 	"causeway/internal/base/buf"

@@ -1,4 +1,4 @@
-package nbd
+package core
 
 import (
 	"log/slog"
@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/frontend/nbd/proto"
+	"causeway/internal/frontend/stream"
 )
 
 // A step began a minute ago, and somebody waits for memory. Only the socket and the looks tell whose delay that is.
 func TestAServersOwnDelayIsNotHeldAgainstItsClient(t *testing.T) {
 	nothing := func(_, _ net.Conn) {}
 	sendAByte := func(client, server net.Conn) {
-		for _, err := client.Write([]byte{1}); err == nil && !proto.Unread(server); {
+		for _, err := client.Write([]byte{1}); err == nil && !stream.Unread(server); {
 			time.Sleep(time.Millisecond)
 		}
 	}
@@ -40,8 +40,8 @@ func TestAServersOwnDelayIsNotHeldAgainstItsClient(t *testing.T) {
 		} {
 			client, server := socketPair(t, network.name, network.address)
 			want.prepare(client, server)
-			m, dropped := newMemory(slog.New(slog.DiscardHandler)), false
-			c := &conn{socket: server, conn: server, hangUp: func() { dropped = true }}
+			m, dropped := NewBudget(slog.New(slog.DiscardHandler)), false
+			c := &Conn{Client: &Client{Socket: server, hangUp: func() { dropped = true }}}
 			waiting := &c.receiving
 			if want.sending {
 				waiting = &c.sending
