@@ -19,7 +19,12 @@ type Volume struct {
 	SizesUnknown bool `cbor:",omitempty"`
 	// Swapped is the last epoch in which an operator replaced some of its data, by accepting a copy.
 	Swapped Epoch `cbor:",omitempty"`
+	// Copies is how many each unit should have, or zero for MinCopies. The units follow a change of it one by one.
+	Copies int `cbor:",omitempty" json:",omitempty"`
 }
+
+// CopyCount returns how many copies each unit should have.
+func (v *Volume) CopyCount() int { return max(v.Copies, MinCopies) }
 
 // Description is what a server keeps on disk about a volume.
 type Description struct {

@@ -77,8 +77,11 @@ func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume
 	if err := checkNetworks(v.Readers, v.Writers); err != nil {
 		return Volume{}, err
 	}
-	return s.commitVolume(ctx, c, placement.Command{CreateVolume: &placement.CreateVolume{
-		Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers}})
+	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers}
+	if s.options.Copies != nil {
+		create.Copies = s.options.Copies()
+	}
+	return s.commitVolume(ctx, c, placement.Command{CreateVolume: create})
 }
 
 func commit[Args any](s *Service, o op[Args, Done], word func(Args) placement.Command) {

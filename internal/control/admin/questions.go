@@ -132,9 +132,9 @@ func listUnits(e evidence, n named) ([]Unit, error) {
 }
 
 func describeUnit(state *placement.State, u *cluster.Unit) Unit {
-	copies := []string{state.Name(u.Primary), state.Name(u.Secondary)}
+	copies := state.Names(u.Copies())
 	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies,
-		Degraded: u.Degraded, Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
+		Degraded: !u.AllCurrent(), Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
 		Incomplete: u.Incomplete, Aside: each(u.Aside, func(a cluster.Aside) string { return state.Name(a.Server) })}
 }
 
@@ -152,7 +152,7 @@ func describeDecision(state *placement.State, d *placement.Decision, changes boo
 		Operator: d.Operator, UnitCount: len(d.Units)}
 	if changes {
 		described.Changes = each(d.Units, func(t placement.Touched) Change {
-			u := cluster.Unit{ID: t.Unit, Epoch: d.Epoch, Primary: t.Primary, Secondary: t.Secondary,
+			u := cluster.Unit{ID: t.Unit, Epoch: d.Epoch, Primary: t.Primary, Secondary: t.Secondary, Further: t.Further, FurtherCurrent: t.FurtherCurrent,
 				Degraded: t.Degraded, Lost: t.Lost, Target: t.Target, Paused: t.Paused}
 			return Change{describeUnit(state, &u), t.Unit, string(t.Started), string(t.Finished)}
 		})

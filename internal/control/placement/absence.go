@@ -31,8 +31,8 @@ func (t *txn) noteAbsence(n *Node, down bool) {
 }
 
 func (s *State) hasStaleCopy(n *Node) bool {
-	for u := range s.EachDegraded() {
-		if u.Secondary == n.ID {
+	for u := range s.EachBehind() {
+		if u.HasCopy(n.ID) && !slices.Contains(u.CurrentCopies(), n.ID) {
 			return true
 		}
 	}

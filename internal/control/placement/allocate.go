@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"math/bits"
-	"slices"
 
 	"causeway/internal/cluster"
 )
@@ -84,10 +83,6 @@ func (a *Allocator) candidate(id cluster.NodeID) *candidate {
 		return nil
 	}
 	return a.byID[id]
-}
-
-func (a *Allocator) spansRacks() bool {
-	return slices.ContainsFunc(a.servers, func(c *candidate) bool { return c.Rack != a.servers[0].Rack })
 }
 
 // pair chooses a new unit's servers. The allocator must span racks.

@@ -145,6 +145,8 @@ func (t *txn) run() error {
 		return t.setAccess(c.SetAccess)
 	case c.SetShared != nil:
 		return t.setShared(c.SetShared)
+	case c.SetCopies != nil:
+		return t.setCopies(c.SetCopies)
 	case c.TrashVolume != nil:
 		return t.trashVolume(c.TrashVolume)
 	case c.Undelete != nil:
@@ -288,7 +290,7 @@ func (t *txn) edit(u *Unit, change func()) *Touched {
 	change()
 	u.reviewDropped(&was)
 	t.place(u, before)
-	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary,
+	t.touched = append(t.touched, Touched{Unit: u.ID, Primary: u.Primary, Secondary: u.Secondary, Further: u.Further, FurtherCurrent: u.FurtherCurrent,
 		Degraded: u.Degraded, Lost: u.Lost, Target: u.Target, Leaving: u.Leaving, Paused: u.Paused})
 	return &t.touched[len(t.touched)-1]
 }

@@ -20,6 +20,9 @@ import (
 // A primary that restarts cannot know what it had asked, so the log takes
 // requests only from a server's latest process. And a copy that loses its disk
 // after it caught up bumps the epoch of all its units when it next joins.
+//
+// Every current copy has every acknowledged write, so any of them may lead, and any may be dropped while another
+// stays. How many copies there are matters only to the evidence, and to the floor: two that stay may have unequal heads.
 
 // changes applies Changes, with one decision for each kind and partner.
 func (t *txn) changes(changes []Change) {
@@ -27,19 +30,27 @@ func (t *txn) changes(changes []Change) {
 		kind    wire.ChangeKind
 		cause   wire.Cause
 		partner cluster.NodeID
+		spare   bool
 	}
 	var order []key
 	groups := map[key][]*Change{}
-	for i := range changes {
-		c := &changes[i]
-		k := key{c.Kind, c.Cause, c.Partner}
+	add := func(c Change, claims []wire.Claim, spare bool) {
+		k := key{c.Kind, c.Cause, c.Partner, spare}
 		if groups[k] == nil {
 			order = append(order, k)
 		}
-		groups[k] = append(groups[k], c)
+		c.Claims = claims
+		groups[k] = append(groups[k], &c)
+	}
+	for _, c := range changes {
+		others, spares := t.splitBySpare(&c)
+		add(c, others, false)
+		if len(spares) > 0 {
+			add(c, spares, true)
+		}
 	}
 	for _, k := range order {
-		t.changeGroup(groups[k])
+		t.changeGroup(groups[k], k.spare)
 	}
 
 	for _, c := range changes {
@@ -53,7 +64,21 @@ func (t *txn) changes(changes []Change) {
 	}
 }
 
-func (t *txn) changeGroup(group []*Change) {
+// splitBySpare sorts out the claims in which a copy goes or comes beside two that stay current. Those are no
+// approval to write alone, nor the end of one, and get decisions of their own.
+func (t *txn) splitBySpare(c *Change) (others, spares []wire.Claim) {
+	for _, claim := range c.Claims {
+		u := t.Unit(claim.Unit)
+		if u != nil && (c.Kind == wire.Degrade && u.CanSpareOne() || c.Kind == wire.Rejoin && u.CopyCount() > cluster.MinCopies && !u.Degraded) {
+			spares = append(spares, claim)
+		} else {
+			others = append(others, claim)
+		}
+	}
+	return others, spares
+}
+
+func (t *txn) changeGroup(group []*Change, spare bool) {
 	if group[0].Kind == wire.SetAside {
 		for _, c := range group {
 			t.takeStrays(c)
@@ -103,8 +128,14 @@ func (t *txn) changeGroup(group []*Change) {
 			d.Verdict = cluster.VerdictAmbiguous
 		}
 	}
-	switch c.Kind {
-	case wire.Degrade:
+	switch {
+	case spare && c.Kind == wire.Degrade:
+		d.Action, d.Fact.Kind, d.Fact.On = ActionDrop, fact.Dropped, c.Cause == wire.Differs
+	case spare:
+		d.Action, d.Fact.Kind = ActionRejoin, fact.SpareRejoined
+	case c.Kind == wire.Lead:
+		d.Action, d.Fact.Kind = ActionSwap, fact.Leads
+	case c.Kind == wire.Degrade:
 		d.Action, d.Fact.Kind = ActionDegrade, fact.AloneSinceUnreachable
 		switch c.Cause {
 		case wire.Stalled:
@@ -116,13 +147,13 @@ func (t *txn) changeGroup(group []*Change) {
 		case wire.NoRoom:
 			d.Fact.Kind = fact.AloneSinceFull
 		}
-	case wire.Rejoin:
+	case c.Kind == wire.Rejoin:
 		d.Action, d.Fact.Kind = ActionRejoin, fact.Rejoined
-	case wire.FinishMove:
+	case c.Kind == wire.FinishMove:
 		d.Action, d.Fact.Kind = ActionFinishMove, fact.Moved
-	case wire.ReleaseSource:
+	case c.Kind == wire.ReleaseSource:
 		d.Action, d.Fact.Kind = ActionReleaseSource, fact.SourceReleased
-	case wire.ShowHead:
+	case c.Kind == wire.ShowHead:
 		d.Action, d.Fact.Kind = ActionSetAside, fact.DiskTurnedUp
 	default:
 		t.close()
@@ -133,15 +164,25 @@ func (t *txn) changeGroup(group []*Change) {
 
 func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 	raiseFloor := func() { u.Floor = cluster.MaxHead(u.Floor, claim.Head) }
+	partner := c.Partner
+	if t.before(6) {
+		partner = partner5(c, u)
+	}
 	switch primary := c.From == u.Primary; {
-	case c.Kind == wire.Degrade && !u.Degraded && u.Current(c.From) && !t.Node(u.Other(c.From)).Unheard:
+	case c.Kind == wire.Degrade && t.MayDrop(u, c.From, partner, c.Cause):
 		t.edit(u, func() {
-			u.degradeOnto(c.From)
-			raiseFloor()
+			u.Promote(c.From)
+			u.Drop(partner)
+			if u.Degraded {
+				raiseFloor()
+			}
 		})
-	case c.Kind == wire.Rejoin && primary && u.Degraded:
+	case c.Kind == wire.Lead && !primary && u.Current(c.From) && u.CopyCount() > cluster.MinCopies:
+		t.edit(u, func() { u.Promote(c.From) })
+	case c.Kind == wire.Rejoin && primary && slices.Contains(u.StaleCopies(), partner):
 		t.editDropping(u, func() {
-			t.pairUp(u, claim.Lacks)
+			u.Rejoin(partner)
+			t.freeSpares(u, claim.Lacks)
 			raiseFloor()
 		})
 		t.p.Totals.BytesResynced += max(0, claim.Bytes)
@@ -177,11 +218,24 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 	}
 }
 
-// degradeOnto makes one of the two copies the primary and the only current
-// one. A move goes on: Leaving names a server, not a role.
-func (u *Unit) degradeOnto(id cluster.NodeID) {
-	u.Primary, u.Secondary, u.Degraded = id, u.Other(id), true
+// MayDrop reports whether the log would drop a copy at another's request. A copy may name itself while there is a spare.
+//
+// A server that is Unheard may have writes from a lost end of the log (gap.go), so no copy goes on alone without it.
+// Two may, once both have been heard: a write that neither knows of took two approvals in that lost end.
+func (s *State) MayDrop(u *Unit, asker, dropped cluster.NodeID, cause wire.Cause) bool {
+	if !u.Current(asker) || !u.Current(dropped) {
+		return false
+	}
+	unheard := func(id cluster.NodeID) bool { return s.Node(id).Unheard }
+	if !u.CanSpareOne() {
+		return dropped != asker && cause != wire.Overdue && !unheard(dropped)
+	}
+	return !unheard(dropped) || !slices.ContainsFunc(u.OtherCurrent(dropped), unheard)
 }
+
+// degradeOnto makes one of the copies the primary and the only current
+// one. A move goes on: Leaving names a server, not a role.
+func (u *Unit) degradeOnto(id cluster.NodeID) { u.SetCopies([]cluster.NodeID{id}, u.OtherCopies(id)) }
 
 // endMove forgets a unit's move and starts its cooldown. It runs inside edit.
 func (t *txn) endMove(u *Unit) {

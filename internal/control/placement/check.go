@@ -54,18 +54,30 @@ func (s *State) fault(u *Unit) string {
 		return "lets a server delete that is unknown, or has a copy that is wanted"
 	case u.Epoch > s.p.Epoch:
 		return "is from the future"
-	case s.Node(u.Primary).Rack == s.Node(u.Secondary).Rack:
-		return "has both copies in one rack"
+	case u.CopyCount() > cluster.MaxCopies || u.FurtherCurrent < 0 || u.FurtherCurrent > len(u.Further) || u.Degraded && u.FurtherCurrent > 0:
+		return "miscounts its copies"
+	case !s.apart(u.Copies()):
+		return "has two copies in one rack"
 	case u.Lost && !u.Degraded:
 		return "is lost with a current copy"
 	case u.Target == 0:
 		if u.Leaving != 0 || u.Paused {
 			return "has a move with no target"
 		}
-	case u.Leaving != u.Primary && u.Leaving != u.Secondary || u.Target == u.Leaving:
+	case !u.HasCopy(u.Leaving) || u.Target == u.Leaving:
 		return "has a move that replaces no copy"
-	case s.Node(u.Target).Rack == s.Node(u.Other(u.Leaving)).Rack:
-		return "is moving into its other copy's rack"
+	case s.InRack(u.OtherCopies(u.Leaving), s.Node(u.Target).Rack):
+		return "is moving into another copy's rack"
 	}
 	return ""
+}
+
+// apart reports whether each of some servers is in a rack of its own.
+func (s *State) apart(servers []cluster.NodeID) bool {
+	for i, id := range servers {
+		if s.InRack(servers[:i], s.Node(id).Rack) {
+			return false
+		}
+	}
+	return true
 }

@@ -59,6 +59,7 @@ type Command struct {
 	ResizeVolume *ResizeVolume   `cbor:",omitempty"`
 	SetAccess    *SetAccess      `cbor:",omitempty"`
 	SetShared    *SetShared      `cbor:",omitempty"`
+	SetCopies    *SetCopies      `cbor:",omitempty"`
 	TrashVolume  *TrashVolume    `cbor:",omitempty"`
 	Undelete     *Undelete       `cbor:",omitempty"`
 	EmptyTrash   []cluster.Epoch `cbor:",omitempty"` // the epochs of the deletions
@@ -212,6 +213,8 @@ type CreateVolume struct {
 	Size, UnitSize   int64
 	Shared           bool
 	Readers, Writers []string
+	// Copies is as in cluster.Volume.
+	Copies int `cbor:",omitempty"`
 }
 
 // ResizeVolume grows a volume.

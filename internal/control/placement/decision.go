@@ -24,6 +24,7 @@ const (
 	ActionReadmit       Action = "readmit"
 	ActionSwap          Action = "swap"
 	ActionDegrade       Action = "degrade"
+	ActionDrop          Action = "drop-copy"
 	ActionRejoin        Action = "rejoin"
 	ActionStartMove     Action = "start-move"
 	ActionPauseMove     Action = "pause-move"
@@ -41,6 +42,7 @@ const (
 	ActionGiveUp        Action = "give-up"
 	ActionCreate        Action = "create-volume"
 	ActionResize        Action = "resize-volume"
+	ActionCopies        Action = "set-copies"
 	ActionAccess        Action = "set-access"
 	ActionDelete        Action = "delete-volume"
 	ActionOwn           Action = "own-volume"
@@ -100,9 +102,11 @@ func (d *Decision) Time() time.Time { return time.Unix(0, d.Wall).UTC() }
 type Touched struct {
 	Unit               cluster.UnitID
 	Primary, Secondary cluster.NodeID
-	Degraded, Lost     bool           `cbor:",omitempty"`
-	Target, Leaving    cluster.NodeID `cbor:",omitempty"`
-	Paused             bool           `cbor:",omitempty"`
+	Further            []cluster.NodeID `cbor:",omitempty"`
+	FurtherCurrent     int              `cbor:",omitempty"`
+	Degraded, Lost     bool             `cbor:",omitempty"`
+	Target, Leaving    cluster.NodeID   `cbor:",omitempty"`
+	Paused             bool             `cbor:",omitempty"`
 	// Started is set if a move started here, and Finished if one finished.
 	Started, Finished MoveCause `cbor:",omitempty"`
 }

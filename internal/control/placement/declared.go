@@ -16,11 +16,11 @@ import (
 // server's disk, if anywhere. So its current copies are set aside, where no
 // resync overwrites them and no move deletes them.
 
-// setAsideDeclared leaves a pair to its other copy.
+// setAsideDeclared leaves a unit to its other current copies.
 func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
 	t.edit(u, func() {
 		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: id, Incomplete: u.Incomplete, Declared: true})
-		u.degradeOnto(u.Other(id))
+		u.Drop(id)
 	})
 }
 

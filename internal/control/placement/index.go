@@ -24,8 +24,10 @@ func (set unitSet) count(u *Unit, by int) {
 
 // index answers questions about units without a walk over all of them.
 type index struct {
-	servers             []serverIndex // by NodeID
-	degraded, moves     unitSet
+	servers         []serverIndex // by NodeID
+	degraded, moves unitSet
+	// behind has the units with a stale copy, and so all of degraded.
+	behind              unitSet
 	incomplete          unitSet
 	units, lost, paused int
 }
@@ -58,6 +60,9 @@ func (x *index) count(u *Unit, by int) {
 	x.units += by
 	if u.Degraded {
 		x.degraded.count(u, by)
+	}
+	if !u.AllCurrent() {
+		x.behind.count(u, by)
 	}
 	if u.Target != 0 {
 		x.moves.count(u, by)
@@ -96,9 +101,10 @@ func (x *index) count(u *Unit, by int) {
 }
 
 func holdersOf(u *cluster.Unit) []cluster.NodeID {
-	ids := []cluster.NodeID{u.Primary, u.Secondary, u.Target}
-	if u.Target == 0 {
-		return ids[:2]
+	ids := append(make([]cluster.NodeID, 0, cluster.MaxCopies+1), u.Primary, u.Secondary)
+	ids = append(ids, u.Further...)
+	if u.Target != 0 {
+		ids = append(ids, u.Target)
 	}
 	return ids
 }

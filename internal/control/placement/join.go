@@ -186,7 +186,7 @@ func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost boo
 		switch {
 		case !u.Current(id):
 		case !u.Degraded:
-			u.degradeOnto(u.Other(id))
+			u.Drop(id)
 		case u.Lacking:
 			u.Lost, lost = true, true
 		default:

@@ -10,7 +10,7 @@ import (
 //
 // FinishMove can commit long after it was asked for, and the target may have lost
 // its disk meanwhile. That does no harm if another current copy stays. So when a unit
-// is on one copy, the target takes the stale copy's place, and the primary leaves in a later move.
+// is on one copy, the target takes a stale copy's place, and the primary leaves in a later move.
 //
 // A target in the primary's own rack cannot be its partner. It becomes the only
 // current copy, and the primary's is set aside as a spare until two are current again.
@@ -21,22 +21,21 @@ func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 		if t.Node(u.Target).Rack == t.Node(u.Primary).Rack {
 			u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Primary, Incomplete: u.Incomplete, Spare: true})
 		} else {
-			u.Leaving = u.Secondary
+			u.Leaving = u.Copies()[u.CopyCount()-1]
 		}
 	}
 	u.noteLacks(lacks)
 	t.keepSource(u, lacks)
-	if u.Leaving == u.Primary {
-		u.Primary = u.Target // a stale secondary stays stale
-	} else {
-		u.Secondary = u.Target
-		t.pairUp(u, lacks)
+	primaryLeaves := u.Leaving == u.Primary
+	u.Replace(u.Leaving, u.Target)
+	if !primaryLeaves {
+		t.freeSpares(u, lacks)
 	}
 }
 
-// pairUp counts the secondary as current, which makes the spares needless. But if it
+// freeSpares is called once a second copy is current, which makes the spares needless. But if it
 // lacks blocks that the primary could not read, a spare may be the last to have them.
-func (t *txn) pairUp(u *Unit, lacks bool) {
+func (t *txn) freeSpares(u *Unit, lacks bool) {
 	u.noteLacks(lacks)
 	var rest []cluster.Aside
 	for _, a := range u.Aside {
@@ -47,7 +46,7 @@ func (t *txn) pairUp(u *Unit, lacks bool) {
 			u.Sources = append(u.Sources, a.Server)
 		}
 	}
-	u.Degraded, u.Aside = false, rest
+	u.Aside = rest
 }
 
 // keepSpares leaves the spares to an operator, who has accepted a copy that may lack what they have.

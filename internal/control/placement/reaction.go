@@ -29,7 +29,7 @@ func (t *txn) react(r *Reaction) {
 	for _, ref := range r.Swap {
 		// Both copies are current, so either may order the writes.
 		if u := t.at(ref); u != nil && !u.Degraded {
-			t.edit(u, func() { u.Primary, u.Secondary = u.Secondary, u.Primary })
+			t.edit(u, func() { u.Promote(u.Secondary) })
 		}
 	}
 	for _, m := range r.Start {

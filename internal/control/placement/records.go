@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"causeway/internal/cluster"
 )
 
@@ -95,11 +97,21 @@ func (u *Unit) Other(id cluster.NodeID) cluster.NodeID {
 	return u.Primary
 }
 
-// Movable reports whether the copy on leaving can be replaced by one on target, keeping two racks.
+// OtherCurrent lists the current copies without one server's.
+func (u *Unit) OtherCurrent(id cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(u.CurrentCopies(), func(other cluster.NodeID) bool { return other == id })
+}
+
+// InRack reports whether any of some servers is in a rack.
+func (s *State) InRack(servers []cluster.NodeID, rack string) bool {
+	return slices.ContainsFunc(servers, func(id cluster.NodeID) bool { return s.Node(id).Rack == rack })
+}
+
+// Movable reports whether the copy on leaving can be replaced by one on target, keeping each copy in a rack of its own.
 func (s *State) Movable(u *Unit, leaving, target cluster.NodeID) bool {
 	t := s.Node(target)
-	return !u.Lost && (leaving == u.Primary || leaving == u.Secondary) &&
-		t != nil && t.Takes() && target != leaving && u.AsideOn(target) == nil && t.Rack != s.Node(u.Other(leaving)).Rack
+	return !u.Lost && u.HasCopy(leaving) &&
+		t != nil && t.Takes() && target != leaving && u.AsideOn(target) == nil && !s.InRack(u.OtherCopies(leaving), t.Rack)
 }
 
 // Standing is a verdict that has been committed and not lifted.

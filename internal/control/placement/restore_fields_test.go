@@ -14,6 +14,8 @@ func (f *fixture) changeEverything() cluster.Volume {
 	f.must(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: before.Size + before.UnitSize}})
 	f.must(Command{SetAccess: &SetAccess{Name: "v", Readers: []string{"r1"}, Writers: []string{"w1"}}})
 	f.must(Command{SetShared: &SetShared{Name: "v", Shared: true}})
+	f.must(f.start("s5", "r3"))
+	f.must(Command{SetCopies: &SetCopies{Name: "v", Copies: 3}})
 	swap := &txn{State: f.State, cmd: &Command{}}
 	swap.takeBack(f.volumes[before.ID])
 	swap.close()

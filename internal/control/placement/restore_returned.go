@@ -30,7 +30,7 @@ func (t *txn) date(v *volume, action Action) {
 		}
 	case ActionAccess:
 		v.Dates.Listed = now
-	case ActionTrash:
+	case ActionTrash, ActionCopies:
 		v.Dates.Defined = now
 	case ActionShare, ActionUndelete:
 		v.Dates.Defined = now
@@ -94,7 +94,7 @@ func (r *restoration) catchUp(d wire.Described) {
 // takeMissed dates what it takes with this restore, so that no other description passes for a later one.
 func (r *restoration) takeMissed(v *volume, d wire.Described, missed cluster.Unseen) {
 	if missed.Has(d.Dates.Defined) {
-		v.Name, v.Shared, v.Dates.Defined = d.Name, d.Shared, r.p.Restored
+		v.Name, v.Shared, v.Copies, v.Dates.Defined = d.Name, d.Shared, d.Copies, r.p.Restored
 		r.describeTrash(v, d)
 	}
 	if missed.Has(d.Dates.Listed) {

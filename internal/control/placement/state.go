@@ -208,6 +208,9 @@ func (s *State) Degraded() []*Unit { return s.index.degraded.sorted() }
 // EachDegraded is Degraded in no order, which is much quicker when a rack is down.
 func (s *State) EachDegraded() iter.Seq[*Unit] { return maps.Values(s.index.degraded) }
 
+// EachBehind yields the units with a stale copy, in no order.
+func (s *State) EachBehind() iter.Seq[*Unit] { return maps.Values(s.index.behind) }
+
 // Load returns what is placed on a server.
 func (s *State) Load(id cluster.NodeID) Load { return s.index.server(id).Load }
 

@@ -23,7 +23,7 @@ const (
 
 // canWait reports whether a decision is only about a server's going or coming back, or about one link.
 func (d *Decision) canWait() bool {
-	return slices.Contains([]Action{ActionDegrade, ActionRejoin, ActionDown, ActionDetour}, d.Action) ||
+	return slices.Contains([]Action{ActionDegrade, ActionDrop, ActionRejoin, ActionDown, ActionDetour}, d.Action) ||
 		d.Action == ActionLift && (d.Verdict == cluster.VerdictDown || d.Verdict == cluster.VerdictLink)
 }
 

@@ -74,8 +74,12 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	if err := checkAccess(c.Readers, c.Writers); err != nil {
 		return err
 	}
+	copies, err := storedCopies(cmp.Or(c.Copies, cluster.MinCopies))
+	if err != nil {
+		return err
+	}
 	v := &volume{Volume: cluster.Volume{ID: t.p.LastVolume + 1, Name: c.Name, UnitSize: unitSize,
-		Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}, Series: t.series()}
+		Copies: copies, Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}, Series: t.series()}
 	if err := t.grow(v, c.Size); err != nil {
 		return err
 	}
@@ -102,13 +106,17 @@ func (t *txn) grow(v *volume, size int64) error {
 		return fmt.Errorf("%d more units would take the cluster past its limit of %d: choose a larger unit size, or delete a volume and empty the trash", added, MaxUnits)
 	} else if added > 0 {
 		a := t.NewAllocator(t.cmd.Hints)
-		if !a.spansRacks() {
-			return fmt.Errorf("volume %s needs working servers in two racks: start more, or see `causeway status` for what keeps them out", v.Name)
+		if err := t.needsRacks(v.Name, v.CopyCount()); err != nil {
+			return err
 		}
 		t.epoch()
 		for range added {
 			u := &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(v.ID, len(v.Records)), Size: v.UnitSize, Shared: v.Shared, Born: t.p.Epoch}}
 			u.Primary, u.Secondary = a.pair()
+			for u.CopyCount() < v.CopyCount() {
+				id := a.Partner(u.Primary, func(n *Node) bool { return !t.InRack(u.Copies(), n.Rack) })
+				u.SetCopies(append(u.Copies(), id), nil)
+			}
 			v.Records = append(v.Records, u)
 			t.place(u, nil)
 		}

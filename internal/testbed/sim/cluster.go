@@ -41,6 +41,8 @@ type Shape struct{ Managers, Racks, Servers, Gateways int }
 type Cluster struct {
 	// Exited is what every attach finds when it asks whether a process has ended.
 	Exited atomic.Bool
+	// Copies is how many copies each volume gets that is created from now on. Zero means two.
+	Copies atomic.Int32
 
 	Net    *simnet.Network
 	shape  Shape
@@ -173,7 +175,7 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 		}
 		defer m.Close()
 		c.mu.Lock()
-		p.Manager, p.Service = m, admin.NewService(m, links, self.Name, admin.Options{OpenVolumes: true})
+		p.Manager, p.Service = m, admin.NewService(m, links, self.Name, admin.Options{OpenVolumes: true, Copies: c.copiesOfNewVolume})
 		c.mu.Unlock()
 		<-m.Done()
 		return m.Err()

@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// newThree returns a fixture of four racks, and a unit with its three copies.
+func newThree(t *testing.T) (f *fixture, u *Unit, a, b, c cluster.NodeID) {
+	f = newFixture(t, 4, 8, 1)
+	command := create("v", 1)
+	command.CreateVolume.Copies = 3
+	u = f.UnitsOf(f.must(command).Volume.ID)[0]
+	return f, u, u.Primary, u.Secondary, u.Further[0]
+}
+
+// request applies a server's request about a partner, and returns the action that it led to, if any.
+func (f *fixture) request(from cluster.NodeID, kind wire.ChangeKind, cause wire.Cause, partner cluster.NodeID, u *Unit) Action {
+	c := f.ask(from, kind, u, 9)
+	c.Changes[0].Cause, c.Changes[0].Partner = cause, partner
+	if r := f.must(c); len(r.Decisions) > 0 {
+		return r.Decisions[0].Action
+	}
+	return ""
+}
+
+func (f *fixture) expectCurrent(u *Unit, want ...cluster.NodeID) {
+	f.t.Helper()
+	if err := f.Check(); err != nil || !slices.Equal(u.CurrentCopies(), want) {
+		f.t.Fatalf("the current copies are %v, want %v (%v)", u.CurrentCopies(), want, err)
+	}
+}
+
+func TestASpareIsDroppedOnLittleEvidenceAndTheLastPartnerIsNot(t *testing.T) {
+	f, u, a, b, c := newThree(t)
+	if action := f.request(c, wire.Degrade, wire.Overdue, a, u); action != ActionDrop || u.Floor != (cluster.Head{}) {
+		t.Fatalf("the action is %q, and the floor %v", action, u.Floor)
+	}
+	f.expectCurrent(u, c, b)
+	f.request(c, wire.Degrade, wire.Overdue, b, u)
+	f.request(c, wire.Degrade, wire.Differs, c, u)
+	f.request(c, wire.Degrade, wire.Unreachable, a, u)
+	f.request(a, wire.Degrade, wire.Unreachable, c, u)
+	f.request(a, wire.Lead, 0, c, u)
+	f.expectCurrent(u, c, b)
+	if action := f.request(b, wire.Degrade, wire.Unreachable, c, u); action != ActionDegrade || u.Floor.Seq != 9 {
+		t.Fatalf("the action is %q, and the floor %v", action, u.Floor)
+	}
+	f.expectCurrent(u, b)
+	f.request(b, wire.Rejoin, 0, a, u)
+	f.expectCurrent(u, b, a)
+	f.request(a, wire.Rejoin, 0, c, u)
+	f.expectCurrent(u, b, a)
+	f.request(b, wire.Rejoin, 0, c, u)
+	f.expectCurrent(u, b, a, c)
+}
+
+func TestACopyLeadsOrResignsAndNoOtherIsDropped(t *testing.T) {
+	f, u, a, b, c := newThree(t)
+	f.request(c, wire.Lead, 0, a, u)
+	f.expectCurrent(u, c, a, b)
+	f.request(c, wire.Degrade, wire.Overdue, c, u)
+	f.expectCurrent(u, a, b)
+}
+
+func TestOnlyTwoHeardCopiesGoOnWithoutAnUnheardOne(t *testing.T) {
+	f, u, a, b, c := newThree(t)
+	f.must(Command{Resume: &Resume{Skip: MinSkip, Await: true}})
+	f.must(Command{Heard: &Heard{Servers: []cluster.NodeID{b}, GapEnd: f.GapEnd()}})
+	f.request(b, wire.Degrade, wire.Unreachable, a, u)
+	f.expectCurrent(u, a, b, c)
+	f.must(Command{Heard: &Heard{Servers: []cluster.NodeID{c}, GapEnd: f.GapEnd()}})
+	f.request(b, wire.Degrade, wire.Unreachable, a, u)
+	f.expectCurrent(u, b, c)
+}
+
+func TestThreeCopiesNeedThreeRacks(t *testing.T) {
+	f := newFixture(t, 2, 6, 1)
+	f.must(create("v", 1))
+	command := create("w", 1)
+	command.CreateVolume.Copies = 3
+	f.refuse(command, "needs working servers in three racks")
+	f.refuse(Command{SetCopies: &SetCopies{Name: "v", Copies: 3}}, "needs working servers in three racks")
+	for _, copies := range []int{-1, 0, 1, 4} {
+		f.refuse(Command{SetCopies: &SetCopies{Name: "v", Copies: copies}}, "choose 2 to 3")
+	}
+}
