@@ -12,10 +12,7 @@ import (
 // patientFor covers the piece's lap, and lets most of the pieces that follow it go without one.
 const patientFor = 3 * timing.Lap
 
-// copies may include nil.
-func (r *routes) copies(unit *route) [2]*link.Peer {
-	return [2]*link.Peer{r.peer(unit.primary), r.peer(unit.secondary)}
-}
+func (r *routes) copies(unit *route) []*link.Peer { return r.appendPeers(nil, unit.currentCopies()) }
 
 // keepLooking goes on with the search for the copies that are late. In a large fleet it can take many turns' time.
 func (r *routes) keepLooking(unit *route) {
@@ -26,12 +23,9 @@ func (r *routes) keepLooking(unit *route) {
 	}
 }
 
-// wasHasty reports whether a piece has lately been given back for nothing, and neither copy has now been silent for long.
+// wasHasty reports whether a piece has lately been given back for nothing, and no copy has now been silent for long.
 func (r *routes) wasHasty(p *piece, unit *route) (yes bool) {
 	for _, server := range r.copies(unit) {
-		if server == nil {
-			continue
-		}
 		if server.Silent() >= timing.Retry && !server.BehindQueue() {
 			return false
 		}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -80,7 +81,7 @@ func (g *Gateway) answerLodge(_ context.Context, from cluster.Identity, lodged w
 	server := g.routes.view.Named(from.Name)
 	for id, r := range lodged {
 		switch unit := g.routes.units[id]; {
-		case unit != nil && server != nil && (server.ID == unit.primary || server.ID == unit.secondary):
+		case unit != nil && server != nil && slices.Contains(unit.currentCopies(), server.ID):
 			g.dispatcher.receipts.raise(id, r)
 		case g.trash.has(id):
 			if !g.trash.lodge(from.Name, id, r) {

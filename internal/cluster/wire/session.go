@@ -69,6 +69,8 @@ type Open struct {
 	Term cluster.Epoch
 	// Trusted says that the sender knows its copy to hold every acknowledged write.
 	Trusted bool
+	// HasTail says that the sender may bring a lower copy level. Such a session gives no consent.
+	HasTail bool `cbor:",omitempty"`
 }
 
 // Opened answers Open, once all that the follower holds is durable.
@@ -107,6 +109,8 @@ const (
 	ApplyAhead
 	// ApplyFence sets the head, and puts the writer table behind Detail, a cluster.Fence.
 	ApplyFence
+	// ApplyTerm says that the changes which follow, from a tail, were ordered in the term that Head.Epoch names.
+	ApplyTerm
 )
 
 // ApplySize is the length of an encoded Apply without Detail.

@@ -6,23 +6,23 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// While a primary is alone, its store logs which blocks change, so that a resync sends those and not their whole chunks.
+// While a unit has a stale copy, its primary's store logs which blocks change, so that a resync sends those and not their whole chunks.
 // Without the log, the chunks' versions still find every change. But only it can show that a stale copy has a block whose
-// checksum is bad here. It goes on through restarts, until the unit has two copies and no source, or this one is overwritten,
-// or the unit goes on alone once more. A source may be away for longer, so a learner gets what the log shows along with each bad block,
+// checksum is bad here. It goes on through restarts, until the unit has all its copies and no source, or this one is overwritten,
+// or the unit drops a copy once more. A source may be away for longer, so a learner gets what the log shows along with each bad block,
 // and the primary stores the same. Either may be the only one left when the source returns, and is overwritten by a rebuild.
 
 // beginLog leaves alone a log that may have begun when the stale copy left.
 func (p *primary) beginLog() {
-	if !p.local.logsChanges || p.paired {
+	if !p.local.logsChanges || p.ledAll {
 		p.setLog(store.BeginLog)
 	}
-	p.paired = false
+	p.ledAll = false
 }
 
-// endLog runs while the unit has two copies. A source is a stale copy that the log may still prove blocks of.
+// endLog runs while no copy is stale. A source is a stale copy that the log may still prove blocks of.
 func (p *primary) endLog() {
-	p.paired = true
+	p.ledAll = true
 	if p.local.logsChanges && len(p.rec.Sources) == 0 {
 		p.setLog(store.EndLog)
 	}

@@ -38,10 +38,11 @@
 // # Why copies cannot diverge
 //
 // A session between two current copies opens only if their heads are equal. If
-// they differ, nothing is repaired in place. The higher copy asks the log to drop
+// they differ, nothing is undone in place. The higher copy asks the log to drop
 // the lower, which is then filled like any stale copy. The writes between the two
 // heads were neither acknowledged nor read, unless the lower copy is on an old
-// disk, and then the higher is the right one to keep. See failover.go.
+// disk, and then the higher is the right one to keep. See failover.go. In a unit with
+// more than two copies, it first tries to send the lower those writes. See tail.go.
 //
 // # Why a copy is never counted too early
 //

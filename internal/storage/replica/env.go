@@ -32,6 +32,8 @@ type Host interface {
 	HearsLeader() bool
 	// HoldBack adds to the bytes that this server's copies keep for want of room, and reports whether they are too many.
 	HoldBack(bytes int) (tooMany bool)
+	// HoldTail is the same for the bytes in their tails.
+	HoldTail(bytes int) (tooMany bool)
 	// DiskStalled reports whether this server's disk has work and has stopped finishing it.
 	DiskStalled() bool
 	// ProbeHangs reports whether it has no other work, and has not finished its probe for seconds.
@@ -44,6 +46,9 @@ type Host interface {
 	// NotePause tells of such a wait that has ended, and NoteLate of a change that is late.
 	NotePause(time.Duration)
 	NoteLate()
+	// LagPatience is how long a copy that its unit can spare may lack what the others have. NoteLag tells of such a wait that has ended.
+	LagPatience() time.Duration
+	NoteLag(time.Duration)
 
 	// NewSession returns a number above all that it has returned in this process.
 	NewSession() uint64
@@ -66,6 +71,10 @@ type Peer interface {
 	// Suspect reports whether it has owed an answer for long enough to ask that it be dropped, and for longer than
 	// recent delays explain. Every unit that is shared with it is stepped when that begins, and when it answers.
 	Suspect() bool
+	// Overdue comes sooner, and is enough to drop a copy that its unit can spare. The units that tick are stepped when it begins.
+	Overdue() bool
+	// Steady reports whether it is long enough since that last happened for its copies to count again.
+	Steady() bool
 	// Back reports whether it has answered since it was last suspect.
 	Back() bool
 	// Trickling reports whether its answers may merely be in the network's queue.

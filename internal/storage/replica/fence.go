@@ -65,14 +65,17 @@ func (p *primary) roomForWriter(g cluster.Generation) bool {
 }
 
 func (p *primary) orderFence(fence *cluster.Fence) wire.Code {
+	before := p.local.head
 	op := store.Op{Kind: store.SetState, Head: p.nextHead(), Unagreed: p.unagreed(), Writers: new(p.local.writers.Behind(fence))}
 	if code := p.local.submit(&op, then{}); code != wire.OK {
 		return code
 	}
 	p.lastOrdered = p.local.submitted
+	msg := wire.Apply{Op: wire.ApplyFence, Head: op.Head, Unagreed: op.Unagreed, Detail: wire.Marshal(fence)}
+	p.local.remember(before, &msg, buf.Buf{})
 	for _, f := range p.followers {
 		if f.required && f.state == streaming { // any other gets the table with its seal
-			f.send(&wire.Apply{Op: wire.ApplyFence, Head: op.Head, Unagreed: op.Unagreed, Detail: wire.Marshal(fence)}, buf.Buf{}, p.lastOrdered, nil)
+			f.send(&msg, buf.Buf{}, p.lastOrdered, nil)
 		}
 	}
 	return wire.OK

@@ -21,6 +21,7 @@ type sessionState uint8
 const (
 	closed sessionState = iota
 	opening
+	replaying // the follower is sent the tail, and gives no consent
 	streaming
 )
 
@@ -49,6 +50,7 @@ type follower struct {
 	confirmed ReadNumber
 
 	stall stallTimer
+	lag   lag
 }
 
 // unacked is a change that the follower has not answered.
@@ -61,7 +63,7 @@ type unacked struct {
 
 // restarted reports whether the log has seen the follower's server start again since the session opened.
 func (f *follower) restarted() bool {
-	return f.state == streaming && f.Host.Node(f.id).Joined > f.joined
+	return f.state >= replaying && f.Host.Node(f.id).Joined > f.joined
 }
 
 // owes reports whether the primary is waiting for the follower.
@@ -100,7 +102,8 @@ func (f *follower) close() {
 func (p *primary) open(f *follower) Open {
 	f.state, f.sent = opening, 0
 	f.session = wire.Session{Unit: p.rec.ID, Joined: p.Joined, Count: p.Host.NewSession()}
-	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Term: p.since, Trusted: p.trust.trusted}}
+	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Term: p.since,
+		Trusted: p.trust.trusted, HasTail: p.local.tail.changes.Len() > 0}}
 }
 
 // keepOpen opens a session with a secondary that has none. Nothing is ordered
@@ -124,16 +127,27 @@ func (r *Replica) Opened(now time.Time, session wire.Session, code wire.Code, re
 	case code != wire.OK:
 		f.close()
 		f.openAt = now.Add(reopenSoon)
-	case !r.trust.compare(f.id, reply.Head, reply.Trusted):
-		f.close()
-		f.openAt = now.Add(reopenLater)
 	default:
-		f.state, f.joined, f.acked, f.lacks = streaming, reply.Joined, r.local.submitted, reply.Lacks
-		if f.confirmed < p.lastRead {
-			f.confirm(p.lastRead)
-		}
+		r.meet(now, f, reply)
 	}
 	r.Adopt(now, rec)
+}
+
+// meet goes on with a session whose secondary has shown its head.
+func (r *Replica) meet(now time.Time, f *follower, reply *wire.Opened) {
+	f.joined = reply.Joined
+	switch equal, missed := r.compared.compare(f.id, reply.Head, reply.Trusted); {
+	case equal:
+		f.state, f.acked, f.lacks = streaming, r.local.submitted, reply.Lacks
+		if f.confirmed < r.primary.lastRead {
+			f.confirm(r.primary.lastRead)
+		}
+	case missed != nil:
+		f.replay(missed)
+	default:
+		f.close()
+		f.openAt = now.Add(reopenLater)
+	}
 }
 
 // Acked says that a follower has a change on disk, and so all that came before it.
@@ -153,6 +167,10 @@ func (r *Replica) Acked(session wire.Session, index uint64) {
 			f.learner.landed(c.index)
 		}
 	}
+	if f.state == replaying && f.unacked.Len() == 0 { // the next session finds the heads equal
+		f.close()
+		f.out.push(WantStep{})
+	}
 	r.advance()
 }
 
@@ -169,6 +187,10 @@ func (r *Replica) Refused(now time.Time, session wire.Session) {
 	f := r.primary.in(session)
 	if f == nil {
 		return
+	}
+	if f.state == replaying { // it may have no room, and would refuse again
+		r.trust.setBehind(f.id, true)
+		f.openAt = now.Add(reopenLater)
 	}
 	f.close()
 	r.Step(now)

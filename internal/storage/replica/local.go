@@ -20,6 +20,7 @@ type local struct {
 	terms              cluster.Terms
 	submitted, durable opNumber
 	pending            fifo.Queue[pendingOp]
+	tail               tail
 	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
 	logsChanges bool
 	// writingTerm is the term whose writes the copy takes, as primary or follower.
@@ -73,6 +74,9 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		return code
 	}
 	l.submitted++
+	if replacesTerms {
+		l.tail.keep(0)
+	}
 	l.tookLast = advances || l.tookLast && !replacesTerms
 	if setsHead {
 		l.head = op.Head

@@ -72,11 +72,15 @@ func (m *managers) decide(from *process, p replica.Propose) {
 			r.Floor = cluster.MaxHead(r.Floor, p.Claim.Head)
 		}
 	}
-	switch primary := from.id == r.Primary; {
+	switch primary, spare := from.id == r.Primary, len(r.InSync) > 2; {
 	case p.Claim.Epoch != r.Epoch || from.joined != m.nodes[from.id].Joined:
 		m.w.printf("log: %s's request from epoch %d is too late", name, p.Claim.Epoch)
-	case p.Kind == wire.Degrade && r.Current(from.id) && r.Current(p.Partner):
-		cause := []string{wire.Unreachable: "is unreachable", wire.Stalled: "has stalled", wire.Differs: "cannot go on", wire.Slow: "is slow", wire.NoRoom: "sent more than it has room for"}[p.Cause]
+	case p.Kind == wire.Lead && r.Current(from.id):
+		m.commit(name+" asks to lead", func(r *replica.Record) { lead(r, from.id) })
+	case p.Kind == wire.Degrade && r.Current(from.id) && p.Partner == from.id && spare:
+		m.commit(name+" resigns", func(r *replica.Record) { r.InSync, r.Stale = without(r.InSync, from.id), append(r.Stale, from.id) })
+	case p.Kind == wire.Degrade && r.Current(from.id) && r.Current(p.Partner) && p.Partner != from.id && (spare || p.Cause != wire.Overdue):
+		cause := []string{wire.Unreachable: "is unreachable", wire.Stalled: "has stalled", wire.Differs: "cannot go on", wire.Slow: "is slow", wire.Overdue: "is overdue", wire.NoRoom: "sent more than it has room for"}[p.Cause]
 		m.commit(fmt.Sprintf("%s says that %s %s", name, partner, cause), func(r *replica.Record) {
 			r.InSync, r.Stale = without(r.InSync, p.Partner), append(r.Stale, p.Partner)
 			lead(r, from.id)

@@ -132,12 +132,16 @@ type outbox struct {
 	sends    []Send
 	confirms []Confirm
 	acks     []Ack
+	// released are buffers to let go of once the outputs, which may point into them, have been taken.
+	released []buf.Buf
 }
 
 func (o *outbox) push(out Output)   { o.queue = append(o.queue, out) }
 func (o *outbox) send(s Send)       { o.push(keep(&o.sends, s)) }
 func (o *outbox) confirm(c Confirm) { o.push(keep(&o.confirms, c)) }
 func (o *outbox) ack(a Ack)         { o.push(keep(&o.acks, a)) }
+
+func (o *outbox) release(b buf.Buf) { o.released = append(o.released, b) }
 
 func (o *outbox) pop() Output {
 	if o.taken < len(o.queue) {
@@ -146,6 +150,12 @@ func (o *outbox) pop() Output {
 	}
 	if o.taken > 0 {
 		o.taken, o.queue, o.sends, o.confirms, o.acks = 0, emptied(o.queue), emptied(o.sends), emptied(o.confirms), emptied(o.acks)
+	}
+	if len(o.released) > 0 {
+		for _, b := range o.released {
+			b.Release()
+		}
+		o.released = emptied(o.released)
 	}
 	return nil
 }

@@ -36,10 +36,12 @@ type primary struct {
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.
 	alone bool
-	// paired is set if this process has led two copies since it last went alone.
-	paired bool
+	// ledAll is set if this process has led all the copies since it last went on without one.
+	ledAll bool
 	// stalled is set while a disk has stopped, here or on a required follower.
 	stalled bool
+	// lag is that of its own disk.
+	lag lag
 
 	ready       opNumber // nothing is served until this op is durable
 	lastOrdered opNumber // the newest write or fence
@@ -63,7 +65,7 @@ func (p *primary) begin() {
 }
 
 func (p *primary) end() {
-	p.leading, p.complete, p.alone, p.stalled = false, false, false, false
+	p.leading, p.complete, p.alone, p.stalled, p.lag = false, false, false, false, lag{}
 	for len(p.followers) > 0 {
 		p.drop(p.followers[0])
 	}
@@ -107,7 +109,11 @@ func (p *primary) reviewFollowers() {
 		return
 	}
 	p.complete, p.alone = true, false
-	p.endLog()
+	if len(p.rec.Stale) == 0 {
+		p.endLog()
+	} else if p.trust.trusted {
+		p.beginLog()
+	}
 	for _, id := range p.rec.secondaries() {
 		f := p.follower(id)
 		if f == nil {
@@ -197,6 +203,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 	if p.rec.Incomplete && op.Kind == store.Zero && op.Length >= cluster.ChunkSize {
 		return p.zeroByHalves(op)
 	}
+	before := p.local.head
 	op.Head, op.Version, op.Unagreed = p.nextHead(), p.Host.NewVersion(), p.unagreed()
 	if code := p.local.submit(op, then{}); code != wire.OK {
 		return code
@@ -206,6 +213,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 	if op.Kind == store.Zero {
 		msg.Op = wire.ApplyZero
 	}
+	p.local.remember(before, &msg, op.Data)
 	for _, f := range p.followers {
 		switch {
 		case f.state != streaming:

@@ -21,16 +21,24 @@ type Topic struct {
 // Each is a compare-and-swap on the unit's epoch, so of two rivals one wins.
 type proposer struct {
 	*env
-	pending   [wire.ShowHead + 1]bool
+	pending   [wire.Lead + 2]bool // by slot
 	notBefore time.Time
 }
 
-func (p *proposer) ready(kind wire.ChangeKind) bool { return !p.pending[kind] && p.due(p.notBefore) }
+// slot is the topic's kind, except that a quick drop does not queue behind one that waits for witnesses.
+func (t Topic) slot() wire.ChangeKind {
+	if t.Cause == wire.Overdue {
+		return wire.Lead + 1
+	}
+	return t.Kind
+}
+
+func (p *proposer) ready(t Topic) bool { return !p.pending[t.slot()] && p.due(p.notBefore) }
 
 // propose may do nothing. Its callers ask again at each step, for as long as they have cause.
 func (p *proposer) propose(t Topic, claim wire.Claim) {
-	if p.ready(t.Kind) {
-		p.pending[t.Kind] = true
+	if p.ready(t) {
+		p.pending[t.slot()] = true
 		claim.Unit, claim.Epoch = p.rec.ID, p.rec.Epoch
 		p.out.push(Propose{t, claim})
 	}
@@ -38,8 +46,8 @@ func (p *proposer) propose(t Topic, claim wire.Claim) {
 
 // Proposed says that a request to the log, made in an epoch, has ended. Any record in the answer
 // has been adopted. If there was no answer, the request may still commit for as long as that epoch lasts.
-func (r *Replica) Proposed(now time.Time, kind wire.ChangeKind, epoch cluster.Epoch) {
-	r.log.pending[kind] = false
+func (r *Replica) Proposed(now time.Time, t Topic, epoch cluster.Epoch) {
+	r.log.pending[t.slot()] = false
 	if r.env.rec.Epoch == epoch {
 		r.log.notBefore = now.Add(proposeAgain)
 	}

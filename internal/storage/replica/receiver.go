@@ -15,8 +15,9 @@ import (
 // receiver is the follower's end of a session.
 type receiver struct {
 	*env
-	local *local
-	trust *trust
+	local      *local
+	trust      *trust
+	comparison *comparison
 
 	following *following // nil if no session is open
 	// The last Open that was accepted. No older one will be.
@@ -110,7 +111,8 @@ func (r *Replica) Open(from *cluster.Node, msg *wire.Open, call any) {
 	v.out.push(reply)
 }
 
-// begin replaces the open session. A current copy follows the new one only if the heads are equal.
+// begin replaces the open session. A current copy follows the new one only if the heads are equal,
+// or if it is the lower and may be sent the primary's tail.
 func (v *receiver) begin(from *cluster.Node, msg *wire.Open, op *store.Op) {
 	v.close()
 	v.lastEpoch, v.lastSession, v.local.writingTerm = msg.Epoch, msg.Session, msg.Term
@@ -118,8 +120,12 @@ func (v *receiver) begin(from *cluster.Node, msg *wire.Open, op *store.Op) {
 		// Until it is sealed this copy is a mixture, so it forgets its head and loses every comparison.
 		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}, Terms: new(cluster.Terms), Log: store.EndLog}
 		v.trust.trusted = false
-	} else if !v.trust.compare(from.ID, msg.Head, msg.Trusted) {
-		return
+	} else {
+		equal, _ := v.comparison.compare(from.ID, msg.Head, msg.Trusted)
+		mayCatchUp := msg.HasTail && v.local.head.Compare(msg.Head) < 0
+		if !equal && !mayCatchUp {
+			return
+		}
 	}
 	v.following = &following{session: msg.Session, primary: from, early: map[uint64][]Change{}}
 }
@@ -214,7 +220,7 @@ func (v *receiver) apply(c *Change) {
 		return
 	}
 	op, code := store.Op{Kind: store.Barrier}, wire.OK
-	fresh := c.Index > f.applied
+	fresh, before := c.Index > f.applied, v.local.head
 	if fresh && f.full {
 		f.keep(c)
 		return
@@ -238,6 +244,9 @@ func (v *receiver) apply(c *Change) {
 	case fresh:
 		f.applied++
 		v.trust.trusted = v.trust.trusted || c.Op == wire.ApplySeal
+		if c.Op != wire.ApplySeal && v.local.head != before {
+			v.local.remember(before, &c.Apply, c.Data)
+		}
 	}
 }
 
@@ -260,6 +269,8 @@ func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
 			v.sealedWith = seal.Fence
 		}
 		op.Kind, op.Writers, op.Terms = store.SetState, &seal.Writers, &seal.Terms
+	case wire.ApplyTerm:
+		*op, v.local.writingTerm = store.Op{Kind: store.Barrier}, c.Head.Epoch
 	case wire.ApplyFence:
 		var fence cluster.Fence
 		if wire.Unmarshal(c.Detail, &fence) != nil || len(fence.Spared) > writers.MaxShared {

@@ -31,6 +31,12 @@ func (r *Record) Holds(id cluster.NodeID) bool { return r.listed(id) || r.Unit.H
 // Alone reports whether the primary is the only current copy, and so approved to acknowledge writes by itself.
 func (r *Record) Alone() bool { return len(r.InSync) == 1 }
 
+// hasSpare reports whether two copies would still be current if one were dropped.
+func (r *Record) hasSpare() bool { return len(r.InSync) > cluster.MinCopies }
+
+// keepsTails counts stale copies too, since a secondary hears late that one has rejoined.
+func (r *Record) keepsTails() bool { return len(r.InSync)+len(r.Stale) > cluster.MinCopies }
+
 func (r *Record) secondaries() []cluster.NodeID { return r.InSync[1:] }
 func (r *Record) stale(id cluster.NodeID) bool  { return slices.Contains(r.Stale, id) }
 

@@ -16,13 +16,14 @@ const deleteAfter = 2 * time.Second
 // copy plays. Each part uses only those above it in this list.
 type Replica struct {
 	env      env
-	log      proposer // requests to the log
-	local    local    // the ops given to the store
-	trust    trust    // whether the copy has every acknowledged write
-	receiver receiver // the session that the copy follows
-	primary  primary  // the sessions that it leads
-	clients  clients  // the gateways' requests
-	failover failover // when to ask that another copy be dropped
+	log      proposer   // requests to the log
+	local    local      // the ops given to the store
+	trust    trust      // whether the copy has every acknowledged write
+	compared comparison // the copies that have less than it
+	receiver receiver   // the session that the copy follows
+	primary  primary    // the sessions that it leads
+	clients  clients    // the gateways' requests
+	failover failover   // when to ask that another copy be dropped
 
 	handoverBy, deleteAt time.Time
 	fetching             bool         // from a Fetch until FetchMore says no
@@ -34,15 +35,17 @@ func New(cfg Config, rec *Record) *Replica {
 	r := &Replica{env: env{Config: cfg, rec: rec}}
 	e := &r.env
 	r.log = proposer{env: e}
-	r.local = local{env: e}
+	r.local = local{env: e, tail: tail{env: e}}
 	r.local.head, r.local.writers = cfg.Store.State(rec.ID)
 	r.local.durableHead, r.local.terms = r.local.head, cfg.Store.Terms(rec.ID)
 	r.local.logsChanges = cfg.Store.LogsChanges(rec.ID)
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
-	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust}
+	r.compared = comparison{env: e, local: &r.local, trust: &r.trust}
+	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust, comparison: &r.compared}
 	r.primary = primary{env: e, log: &r.log, local: &r.local, trust: &r.trust}
 	r.clients = clients{env: e, local: &r.local, trust: &r.trust, primary: &r.primary}
-	r.failover = failover{env: e, log: &r.log, local: &r.local, trust: &r.trust, receiver: &r.receiver, primary: &r.primary}
+	r.failover = failover{env: e, log: &r.log, local: &r.local, trust: &r.trust, comparison: &r.compared,
+		receiver: &r.receiver, primary: &r.primary}
 	return r
 }
 
@@ -66,6 +69,7 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 		// The suspicions and pauses were all about the old record.
 		r.env.rec = rec
 		r.trust.behind, r.failover.hints = nil, hints{}
+		r.compared.forget()
 		r.log.notBefore = time.Time{}
 		r.primary.retryNow()
 	}
@@ -146,6 +150,7 @@ func (r *Replica) Stop() {
 	r.env.dropped = true
 	r.clients.stopLeading()
 	r.receiver.close()
+	r.local.tail.keep(0)
 }
 
 // Remove takes the log's word that the copy is no longer wanted.

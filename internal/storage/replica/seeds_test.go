@@ -47,6 +47,71 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// TestOneFaultLeavesTwoCopies strikes one of three servers while writes are in flight. Whatever heads that
+// leaves, two copies stay current, and the writes are acknowledged while the fault lasts.
+func TestOneFaultLeavesTwoCopies(t *testing.T) {
+	t.Parallel()
+	var all strings.Builder
+	for seed := range uint64(5 * *seeds) {
+		r := newRun(t, 3, seed)
+		r.settings.StallAfter = time.Second
+		r.settle()
+		busy := func(steps int) { // no time passes, so only the victim is ever late
+			for range steps {
+				switch n := r.rand.IntN(10); {
+				case n < 5:
+					r.deliver(r.rand.IntN(len(r.messages) + 1))
+				case n < 8:
+					r.anyServer().sync()
+				default:
+					r.write(r.rand.IntN(blocks), r.log.record)
+				}
+				r.checkCopies()
+			}
+		}
+		busy(r.rand.IntN(200))
+		victim := r.servers[1+r.rand.IntN(3)]
+		switch fault := r.rand.IntN(4); fault {
+		case 0:
+			victim.hung = true
+		case 1:
+			for other := cluster.NodeID(1); other <= theLog; other++ {
+				r.cut(victim.id, other)
+			}
+		default:
+			r.messages = slices.DeleteFunc(r.messages, func(m *message) bool { return m.from == victim.id && r.rand.IntN(2) == 0 })
+			victim.crash()
+			if fault == 3 {
+				victim.start()
+			}
+		}
+		for range 10 {
+			busy(r.rand.IntN(50))
+			r.settle()
+			for _, s := range r.servers[1:] {
+				if s.process != nil {
+					r.hint(s.process, false)
+				}
+			}
+			r.tick()
+		}
+		for block := range blocks {
+			r.write(block, r.log.record)
+		}
+		r.settle()
+		if slices.ContainsFunc(r.log.history, (*replica.Record).Alone) || r.writing != [blocks]*write{} {
+			t.Fatalf("seed %d, %s struck: unacknowledged %v\n%s", seed, names[victim.id], r.writing, r.out.String())
+		}
+		all.WriteString(r.out.String())
+		r.recover()
+	}
+	for _, event := range []string{"is overdue", "asks to lead", "resigns"} {
+		if !strings.Contains(all.String(), event) {
+			t.Errorf("no run has %q", event)
+		}
+	}
+}
+
 // A failure is worth little unless its seed gives the same run again. Nor is a run in which nothing happens.
 func TestSeedsReplayExactlyAndMeetEveryChange(t *testing.T) {
 	var all strings.Builder
@@ -63,7 +128,8 @@ func TestSeedsReplayExactlyAndMeetEveryChange(t *testing.T) {
 		}
 		all.WriteString(traces[0])
 	}
-	for _, event := range []string{"is unreachable", "has stalled", "cannot go on", "has caught up", "replaces", "renews", "too late", "hand over", "deletes its copy", "old disk", "duplicate"} {
+	for _, event := range []string{"is unreachable", "has stalled", "cannot go on", "has caught up", "replaces", "renews", "too late", "hand over", "deletes its copy", "old disk", "duplicate",
+		"is overdue", "resigns"} {
 		if !strings.Contains(all.String(), event) {
 			t.Errorf("no run has %q", event)
 		}
@@ -156,6 +222,10 @@ func (r *run) step() {
 	case n < 93:
 		if p := r.anyServer().process; p != nil {
 			r.hint(p, r.rand.IntN(4) == 0)
+		}
+	case n < 94:
+		if p := r.anyServer().process; p != nil {
+			p.do((*replica.Replica).Sweep)
 		}
 	default:
 		r.tick()
@@ -280,9 +350,17 @@ func (r *run) checkCopies() {
 		for _, other := range rec.InSync[:i] {
 			if o := &r.servers[other].disk; o.head == disk.head && !maps.Equal(o.values, disk.values) {
 				r.t.Fatalf("%s has %v and %s has %v, at the same head", names[id], disk.values, names[other], o.values)
+			} else if o.head == disk.head && !slices.EqualFunc(o.terms, disk.terms, sameTerm) {
+				r.t.Fatalf("%s has the terms %v and %s has %v, at the same head", names[id], disk.terms, names[other], o.terms)
 			}
 		}
 	}
+}
+
+// sameTerm leaves out Unbroken, which each copy finds for itself.
+func sameTerm(a, b cluster.Term) bool {
+	a.Unbroken = b.Unbroken
+	return a == b
 }
 
 // recover ends the faults, and gives the unit ten seconds to be whole again.

@@ -23,6 +23,7 @@ type server struct {
 	unnoticed bool // that has not lasted long enough to count as stalled
 	probing   bool // only its probe shows that
 	paused    bool // its background tasks wait
+	stutters  bool // the others keep it out
 	synced    uint32
 	slow      bool // it has found itself slow, and has said so
 }
@@ -71,6 +72,7 @@ type process struct {
 	fence     cluster.Fence
 	wantsTick bool
 	heldBack  int
+	inTail    int
 	space     [servers + 1]spaceNews
 	suspected [servers + 1]bool
 	probedAt  [servers + 1]time.Time
@@ -95,6 +97,8 @@ func (p *process) Slow() bool                            { return p.slow }
 func (p *process) Patience(bool) time.Duration           { return p.w.settings.StallAfter }
 func (p *process) NotePause(time.Duration)               {}
 func (p *process) NoteLate()                             {}
+func (p *process) LagPatience() time.Duration            { return 2 * replica.TickEvery }
+func (p *process) NoteLag(time.Duration)                 {}
 func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }
 func (p *process) NewVersion() store.Version             { p.w.versions++; return p.w.versions + 1 }
 
@@ -102,6 +106,12 @@ func (p *process) NewVersion() store.Version             { p.w.versions++; retur
 func (p *process) HoldBack(bytes int) bool {
 	p.heldBack += bytes
 	return p.heldBack > 2*cluster.ChunkSize
+}
+
+// HoldTail allows the same.
+func (p *process) HoldTail(bytes int) bool {
+	p.inTail += bytes
+	return p.inTail > 2*cluster.ChunkSize
 }
 
 type peer struct {
@@ -129,6 +139,8 @@ func (p peer) Suspect() bool {
 	return suspect
 }
 
+func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
+func (p peer) Steady() bool               { return !p.to.stutters }
 func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && p.Silent() == 0 }
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }
 func (p peer) Backlog() int               { return 0 }
@@ -215,7 +227,7 @@ func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string
 }
 
 func (p *process) send(out replica.Send) {
-	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplySeal: "seal", wire.ApplyFence: "fence"}[out.Msg.Op]
+	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplySeal: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term"}[out.Msg.Op]
 	p.call(out.To, out.Msg.Session, fmt.Sprintf("%s #%d", op, out.Msg.Index), func(callee *process, c *call) bool {
 		change := replica.Change{Apply: out.Msg, From: names[p.id], Data: out.Data, Call: c}
 		if out.Msg.Op == wire.ApplyChunk {
@@ -321,7 +333,7 @@ func (p *process) propose(r *replica.Replica, out replica.Propose) {
 		w.send(theLog, p.id, "", func() {
 			if p.replica == r {
 				p.adopt(answer)
-				p.do(func(r *replica.Replica) { r.Proposed(w.now, out.Kind, out.Claim.Epoch) })
+				p.do(func(r *replica.Replica) { r.Proposed(w.now, out.Topic, out.Claim.Epoch) })
 			}
 		})
 	})

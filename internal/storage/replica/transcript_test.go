@@ -29,12 +29,15 @@ import (
 //	cut X Y..., heal [X Y]       X and Y are servers, gateway or log
 //	leaderless, leader           whether servers know that no leader answers
 //	crash S, start S             a crash loses what is not durable
+//	lose S                       its messages that are on their way never arrive
 //	save S, restore S            puts a disk back while its server is down
 //	exchange S                   swaps the disk with the saved one
 //	hang S, pause S, resume S    stops a disk, or background tasks
 //	hang S unnoticed             the same, but its server does not find the disk stalled
 //	hang S probing               the same, but its probe is known to hang
 //	slow S..., quick S...        what a server says of its speed
+//	stutter S, steady S          whether the others keep a server out
+//	sweep                        each server sweeps, and says what its tail holds
 //	disk S roomy|full|spent      how much room it has
 //	hint S [stalled]             a gateway's complaint to a secondary
 //	forget, remember             a gateway with no receipt takes over, and then the first is back
@@ -116,6 +119,8 @@ func (s *script) do(words []string, verbose bool) {
 		server().crash()
 	case "start":
 		server().start()
+	case "lose":
+		s.messages = slices.DeleteFunc(s.messages, func(m *message) bool { return m.from == server().id })
 	case "save":
 		s.saved[server().id] = server().disk.clone()
 	case "restore":
@@ -136,6 +141,14 @@ func (s *script) do(words []string, verbose bool) {
 		for _, other := range s.servers[1:] {
 			if other.process != nil {
 				other.process.do(func(r *replica.Replica) { r.Step(s.now) })
+			}
+		}
+	case "stutter", "steady":
+		server().stutters = words[0] == "stutter"
+	case "sweep":
+		for _, each := range s.servers[1:] {
+			if p := each.process; p != nil && p.do((*replica.Replica).Sweep) {
+				s.printf("%s has %d blocks in its tail", names[p.id], p.inTail/cluster.BlockSize)
 			}
 		}
 	case "disk":

@@ -150,7 +150,7 @@ func (s *Server) mayNeedDamaged() bool {
 		return look(u, func(r *replica.Replica) bool {
 			rec := r.Record()
 			return r.InDoubt() || rec.Incomplete || slices.Contains(rec.Retained(), s.id) || s.store.Shortfall(u.id).Blocks > 0 ||
-				!needsRoom && (rec.Alone() || !rec.Current(s.id))
+				!needsRoom && (!rec.AllCurrent() || !rec.Current(s.id))
 		})
 	})
 }

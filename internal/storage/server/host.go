@@ -11,7 +11,7 @@ import (
 	"causeway/internal/storage/store"
 )
 
-// host is a replica.Host.
+// host is the part of a replica.Host that all units share.
 type host struct{ s *Server }
 
 func (h host) Settings() *cluster.Settings          { return h.s.settings() }

@@ -114,7 +114,7 @@ func (s *Server) askNextIdle(t replica.Topic, claims []wire.Claim) {
 	returned := partner != nil && partner.Back() && !partner.Suspect()
 	for _, p := range s.idle.ended(t.Partner, claims, returned) {
 		if returned {
-			s.proposed(t.Kind, p.Claim)
+			s.proposed(t, p.Claim)
 		} else {
 			s.ask(p)
 		}

@@ -30,27 +30,29 @@ func (u *unit) fetchMissing() {
 	}
 }
 
-// fetchPass tries some of the chunks that either copy lacks blocks of, and reports whether it got any.
+// fetchPass tries some of the chunks that any current copy lacks blocks of, and reports whether it got any.
 func (u *unit) fetchPass() (gained bool) {
 	m, err := u.newReadRepair(0)
 	if err != nil {
 		return false
 	}
 	chunks := u.s.store.MissingChunks(u.id, passChunks)
-	if with := m.secondary; with != nil {
+	digest, alike := u.s.store.Shortfall(u.id).Digest, len(m.secondaries) > 0
+	for _, with := range m.secondaries {
 		theirs, err := u.s.inspectPromptly(with.ctx, with.peer, wire.Inspect{Session: with.session, Op: wire.InspectMissing})
 		if err != nil {
 			return false
 		}
 		u.do(func(r *replica.Replica) { r.Lacks(with.session, len(theirs.Chunks) > 0) })
-		if theirs.Digest == u.s.store.Shortfall(u.id).Digest {
-			u.releaseSources(m, theirs.Digest)
-		}
+		alike = alike && theirs.Digest == digest
 		for _, chunk := range theirs.Chunks {
 			if !slices.Contains(chunks, chunk) {
 				chunks = append(chunks, chunk)
 			}
 		}
+	}
+	if alike && digest == u.s.store.Shortfall(u.id).Digest {
+		u.releaseSources(m, digest)
 	}
 	failures := 0
 	for _, chunk := range chunks {
@@ -64,7 +66,7 @@ func (u *unit) fetchPass() (gained bool) {
 	return gained
 }
 
-// releaseSources is called when both current copies are missing the same blocks, which
+// releaseSources is called when all current copies are missing the same blocks, which
 // have this digest. It asks the log to let go of each source that has none of them. The
 // request names the epoch in which the copies were looked at, and a new copy takes a new epoch.
 func (u *unit) releaseSources(m *readRepair, digest uint64) {

@@ -107,7 +107,7 @@ func (vs *vettings) forgetLapsed() {
 }
 
 // answerNeedless returns the claims to copies that may go: the record lets them, this server
-// serves their units from two copies, and their vettings have passed.
+// serves their units with no copy stale, and their vettings have passed.
 func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims []wire.Claim) ([]wire.Claim, wire.Code) {
 	asker := s.member.View().Named(from.Name)
 	if asker == nil || s.Healthy() != nil || !store.DiskReads(s.fs) { // an idle store may not have noticed that its disk died
@@ -119,11 +119,11 @@ func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims
 	}), wire.OK
 }
 
-// servedWithout returns a copy's unit if this server serves it from two others, under a record that lets that one go.
+// servedWithout returns a copy's unit if this server serves it from all its other copies, under a record that lets that one go.
 func (s *Server) servedWithout(c replacedCopy) *unit {
 	u := s.unit(c.unit)
 	if u == nil || !look(u, func(r *replica.Replica) bool {
-		return r.Serving() && !r.Record().Degraded && stray{origin: origin{covered: c.covered}, rec: r.Record()}.permitted(c.on)
+		return r.Serving() && r.Record().AllCurrent() && stray{origin: origin{covered: c.covered}, rec: r.Record()}.permitted(c.on)
 	}) {
 		return nil
 	}

@@ -83,7 +83,7 @@ func (u *unit) readPatiently(offset int64, size int) (buf.Buf, error) {
 	}
 }
 
-// readElsewhere reads from the secondary alone, and repairs nothing. The secondary
+// readElsewhere reads from the secondaries alone, and repairs nothing. A secondary
 // goes on reading when ctx ends, so the read counts against maxHedges until it is answered.
 func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.Buf, bool) {
 	if u.s.hedges.Acquire(ctx, 1) != nil {
@@ -115,11 +115,11 @@ func (u *unit) readElsewhere(ctx context.Context, offset int64, size int) (buf.B
 // readSecondary reports whether it filled p.
 func (u *unit) readSecondary(offset int64, p []byte) bool {
 	m, err := u.newReadRepair(offset)
-	if err != nil || m.secondary == nil {
+	if err != nil {
 		return false
 	}
 	m.p, m.bad.Blocks = p, store.Span(store.BlockIn(offset), len(p)/cluster.BlockSize)
-	_, err = m.askFollower(u.s.ctx, m.secondary, wire.InspectBlocks)
+	_, err = m.askSecondaries(false)
 	return err == nil && m.bad.Blocks.Empty()
 }
 
@@ -128,9 +128,8 @@ func (u *unit) readSecondary(offset int64, p []byte) bool {
 type readRepair struct {
 	u      *unit
 	donors replica.Donors
-	// The donors' streams. secondary is nil if the primary is alone.
-	secondary *stream
-	learners  []*stream
+	// The donors' streams. There are no secondaries if the primary is alone.
+	secondaries, learners []*stream
 	// replaced are servers that wait to delete their copies, and are asked last.
 	replaced []cluster.NodeID
 	// doomed has what they gave of the blocks that stay bad, and unasked is set if one has not said what it has of those.
@@ -149,7 +148,7 @@ type readRepair struct {
 	// fetched counts the blocks that a copy was missing and has been given. Rewriting one
 	// that merely failed to read is no progress: a failing disk would take that for ever.
 	fetched int
-	// listed has the blocks that either current copy lists as missing. A copy that may have those is deleted only on an operator's word.
+	// listed has the blocks that any current copy lists as missing. A copy that may have those is deleted only on an operator's word.
 	listed store.Mask
 	// awaited is as in unread.
 	awaited bool
@@ -168,8 +167,8 @@ func (u *unit) newReadRepair(offset int64) (*readRepair, error) {
 		return nil, wire.Busy
 	}
 	m := &readRepair{u: u, donors: donors, offset: offset}
-	if len(donors.Secondaries) > 0 {
-		m.secondary = u.stream(donors.Secondaries[0])
+	for _, session := range donors.Secondaries {
+		m.secondaries = append(m.secondaries, u.stream(session))
 	}
 	for _, session := range donors.Learners {
 		m.learners = append(m.learners, u.stream(session))
@@ -177,23 +176,17 @@ func (u *unit) newReadRepair(offset int64) (*readRepair, error) {
 	return m, nil
 }
 
-// restore fills p's bad blocks and repairs them on disk. With both, p is a whole chunk, and
-// the secondary's bad blocks are repaired too. It returns the blocks that p still lacks.
-func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ store.CorruptError, err error) {
+// restore fills p's bad blocks and repairs them on disk. With all, p is a whole chunk, and
+// the secondaries' bad blocks are repaired too. It returns the blocks that p still lacks.
+func (m *readRepair) restore(p []byte, bad store.CorruptError, all bool) (store.CorruptError, error) {
 	s := m.u.s
 	m.p, m.bad, m.sums = p, bad, []*store.Sums{bad.Sums}
-	var theirs wire.Inspected
-	if op := wire.InspectBlocks; m.secondary != nil {
-		if both {
-			op = wire.InspectChunk
-		}
-		if theirs, err = m.askFollower(s.ctx, m.secondary, op); err != nil {
-			return bad, err
-		}
-		m.bad.Lost = m.bad.Lost.And(theirs.Lost)
+	answers, err := m.askSecondaries(all)
+	if err != nil {
+		return bad, err
 	}
 	missing := s.missing(m.u.id, m.chunk())
-	if both && !m.bad.Blocks.Without(m.bad.Lost).Without(missing.Blocks).Empty() {
+	if all && !m.bad.Blocks.Without(m.bad.Lost).Without(missing.Blocks).Empty() {
 		m.askCaches()
 	}
 	for _, learner := range m.learners {
@@ -204,22 +197,57 @@ func (m *readRepair) restore(p []byte, bad store.CorruptError, both bool) (_ sto
 			m.bad.Failed = m.bad.Blocks
 		}
 	}
-	proofs := append(theirs.Earlier, missing, theirs.Missing)
+	proofs := []wire.Proof{missing}
+	m.listed = missing.Blocks
+	for _, theirs := range answers {
+		proofs = slices.Concat(theirs.Earlier, proofs, []wire.Proof{theirs.Missing})
+		m.listed = m.listed.Or(theirs.Missing.Blocks)
+	}
 	for _, id := range m.donors.Former {
 		answered := !s.away(id) && m.askFormer(id, proofs)
 		m.awaited = m.awaited || !answered && m.u.mayReturn(id)
 	}
 	m.askReplaced(proofs)
 	m.bad.Proofs = replica.StoredProofs(proofs, m.bad.Blocks)
-	m.listed = store.Mask(missing.Blocks).Or(theirs.Missing.Blocks)
 	m.bad.Failed, m.bad.Lost = m.bad.Failed.And(m.bad.Blocks), m.bad.Lost.And(m.bad.Blocks)
-	var there store.Mask
-	if both {
-		there = store.Mask(theirs.Bad).Without(m.bad.Blocks)
-	}
 	here := bad.Blocks.Without(m.bad.Blocks)
-	m.fetched = here.And(missing.Blocks).Or(there.And(theirs.Missing.Blocks)).Count()
-	return m.bad, m.repair(here, there)
+	fetched, repairs := here.And(missing.Blocks), m.runs(wire.Session{}, here)
+	var elsewhere int
+	if all {
+		for i, theirs := range answers {
+			there := store.Mask(theirs.Bad).Without(m.bad.Blocks)
+			fetched, elsewhere = fetched.Or(there.And(theirs.Missing.Blocks)), elsewhere+there.Count()
+			repairs = append(repairs, m.runs(m.secondaries[i].session, there)...)
+		}
+	}
+	m.fetched = fetched.Count()
+	if len(repairs) == 0 {
+		return m.bad, nil
+	}
+	s.log.Warn("repairing blocks", "unit", m.u.id, "offset", m.offset, "here", here.Count(), "on other copies", elsewhere)
+	// It waits for this copy's, since a read of a block that is being repaired could find it bad.
+	return m.bad, m.u.await(s.ctx, func(r *replica.Replica, waiter any) wire.Code { return r.Repair(&m.donors, repairs, waiter) })
+}
+
+// askSecondaries asks one after another until p lacks nothing. It fails if one did not answer, unless another gave the blocks.
+// With all, it has each check the whole chunk, and returns an answer for each.
+func (m *readRepair) askSecondaries(all bool) (answers []wire.Inspected, unanswered error) {
+	op := wire.InspectBlocks
+	if all {
+		op = wire.InspectChunk
+	}
+	for _, secondary := range m.secondaries {
+		theirs, err := m.askFollower(m.u.s.ctx, secondary, op)
+		if err != nil {
+			unanswered = err
+			continue
+		}
+		m.bad.Lost, answers = m.bad.Lost.And(theirs.Lost), append(answers, theirs)
+		if !all && m.bad.Blocks.Empty() {
+			return answers, nil
+		}
+	}
+	return answers, unanswered
 }
 
 func (m *readRepair) chunk() int64 { return m.offset / cluster.ChunkSize }
@@ -233,7 +261,7 @@ func (m *readRepair) askFollower(ctx context.Context, with *stream, op wire.Insp
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(with.ctx, cancel)()
-	return m.ask(ctx, with.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, with == m.secondary)
+	return m.ask(ctx, with.peer, wire.Inspect{Session: with.session, Op: op, Want: m.bad.Blocks}, slices.Contains(m.secondaries, with))
 }
 
 // askCaches reads the chunk in the ordinary way. This server's caches may have the last good copy of a block, or of its checksum.
@@ -263,7 +291,7 @@ func (u *unit) mayReturn(id cluster.NodeID) bool {
 	return (slices.Contains(rec.Stale, id) || slices.Contains(rec.Sources, id)) && node != nil && !node.Removed && !node.Failed
 }
 
-// askFormer asks a copy that is in no session. It is told what this copy and the secondary are missing.
+// askFormer asks a copy that is in no session. It is told what the current copies are missing.
 func (m *readRepair) askFormer(id cluster.NodeID, ofMissing []wire.Proof) (answered bool) {
 	s, want := m.u.s, m.bad.Blocks
 	version, _, err := s.store.Chunk(m.u.id, m.chunk())
@@ -340,20 +368,6 @@ func (s *Server) inspectPromptly(ctx context.Context, peer *partner, q wire.Insp
 	ctx, cancel := context.WithTimeout(ctx, 2*s.settings().StallAfter)
 	defer cancel()
 	return link.Ask[wire.Inspect, wire.Inspected](ctx, peer.bulk, wire.KindInspect, q)
-}
-
-// repair writes blocks of p to this copy and to the secondary. It waits for this
-// copy's, since a read of a block that is being repaired could find it bad.
-func (m *readRepair) repair(here, there store.Mask) error {
-	if here.Empty() && there.Empty() {
-		return nil
-	}
-	m.u.s.log.Warn("repairing blocks", "unit", m.u.id, "offset", m.offset, "here", here.Count(), "on the other copy", there.Count())
-	repairs := m.runs(wire.Session{}, here)
-	if !there.Empty() {
-		repairs = append(repairs, m.runs(m.secondary.session, there)...)
-	}
-	return m.u.await(m.u.s.ctx, func(r *replica.Replica, waiter any) wire.Code { return r.Repair(&m.donors, repairs, waiter) })
 }
 
 // runs returns a repair for each run of adjacent blocks.

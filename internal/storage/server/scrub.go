@@ -23,7 +23,7 @@ const (
 	maxSuspects     = 64
 )
 
-// scrub checks both copies of every chunk that this server is primary for,
+// scrub checks all copies of every chunk that this server is primary for,
 // spread evenly over ScrubEvery. Each pass takes a new random order, of the units
 // and within each, so frequent restarts starve no chunk.
 func (s *Server) scrub() {
@@ -172,7 +172,7 @@ type checked struct {
 	doomed []unprovenBlock
 }
 
-// checkChunk reads a chunk from both copies' disks, within the budget, and repairs each
+// checkChunk reads a chunk from every current copy's disk, within the budget, and repairs each
 // from any that has its blocks. That includes the replaced copies that are named.
 func (u *unit) checkChunk(spend func(context.Context, int) error, chunk int64, replaced ...cluster.NodeID) (found checked, err error) {
 	if err := spend(u.s.ctx, cluster.ChunkSize); err != nil {
@@ -180,7 +180,7 @@ func (u *unit) checkChunk(spend func(context.Context, int) error, chunk int64, r
 	}
 	from := chunk * cluster.ChunkSize
 	err = u.holding(u.s.ctx, chunk, func() error {
-		m, err := u.newReadRepair(from) // before the read, since what is read may be written to the secondary
+		m, err := u.newReadRepair(from) // before the read, since what is read may be written to a secondary
 		if err != nil {
 			return err
 		}

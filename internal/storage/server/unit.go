@@ -30,11 +30,12 @@ type unit struct {
 	doubt   int           // the round of an AskGateways that has not begun, or zero
 	entry   entry         // in the census
 	origin  origin
+	tail    unitTail
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
 	u := &unit{s: s, id: rec.ID}
-	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: host{s}, Store: &unitStore{s.store, s, u.durable}}, rec)
+	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: &unitStore{s.store, s, u.durable}}, rec)
 	return u
 }
 

@@ -25,6 +25,8 @@ type watchdog struct {
 	diskStalled atomic.Bool
 	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
 	late, diskPauses, followerPauses pauses
+	// lags are those of copies that their units could spare, this server's among them.
+	lags pauses
 
 	awake     atomic.Bool
 	wake      chan struct{}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// A unit has a spare while more than two copies are current. Dropping one then puts no write on a single copy,
+// and a wrong guess costs only a short resync. So a copy that clients wait for is dropped on little evidence.
+//
+// With a spare a copy may also ask to be dropped itself. That is safe at any time: two stay, and at most one is on
+// an old disk. So is asking to lead, which drops nobody. The managers may make any current copy the primary.
+
+// keepTwo asks for a change that keeps two copies current, where dropping the ones that this copy watches might not.
+// It reports whether there is cause for one.
+func (v *failover) keepTwo() bool {
+	resign := func(cause wire.Cause) { v.log.propose(Topic{wire.Degrade, cause, v.Self}, wire.Claim{}) }
+	switch spare := v.rec.hasSpare(); {
+	case v.comparison.mustResign:
+		resign(wire.Differs)
+	case spare && v.primary.leading && v.primary.lag.late:
+		resign(wire.Overdue)
+	case v.comparison.mustLead || spare && v.waitsForAbsentPrimary():
+		if v.ails() {
+			return false
+		}
+		v.log.propose(Topic{Kind: wire.Lead, Partner: v.rec.Primary}, wire.Claim{})
+	default:
+		return false
+	}
+	return true
+}
+
+// waitsForAbsentPrimary reports whether a restarted secondary has nobody to compare itself with, since only a primary opens sessions.
+func (v *failover) waitsForAbsentPrimary() bool {
+	absent := func(id cluster.NodeID) bool {
+		node := v.Host.Node(id)
+		return node != nil && (node.Down || node.Failed)
+	}
+	return !v.trust.trusted && !v.isPrimary() && absent(v.rec.Primary) && !absent(v.Self)
+}
+
+// overdue reports whether clients wait for a copy that the unit can spare.
+func (v *failover) overdue(id cluster.NodeID) bool {
+	if !v.rec.hasSpare() {
+		return false
+	}
+	if !v.isPrimary() {
+		return !v.due(v.silentUntil) && v.Host.Peer(id).Overdue()
+	}
+	f := v.primary.follower(id)
+	return f != nil && (f.lag.late || f.owes(v.primary.lastRead) && f.peer.Overdue())
+}
+
+// lag times how long one copy lacks a change that all the others have on disk. Whatever
+// delays them all, such as load or the primary's own link, therefore counts against none.
+type lag struct {
+	awaited opNumber
+	waited  time.Duration
+	late    bool
+}
+
+// tickLags runs at each tick.
+func (p *primary) tickLags() {
+	timed := p.leading && p.rec.hasSpare() && p.inStep()
+	tick := func(l *lag, has opNumber, of *follower) {
+		switch {
+		case !timed:
+			*l = lag{}
+		case has < l.awaited:
+			l.waited += TickEvery
+			l.late = l.waited >= p.Host.LagPatience()
+		default:
+			if l.waited > 0 {
+				p.Host.NoteLag(l.waited)
+			}
+			*l = lag{awaited: p.othersHave(of)}
+		}
+	}
+	tick(&p.lag, p.local.durable, nil)
+	for _, f := range p.followers {
+		if f.learner == nil {
+			tick(&f.lag, f.acked, f)
+		}
+	}
+}
+
+// othersHave returns the last change that all current copies but one have on disk. Nil stands for the primary's.
+func (p *primary) othersHave(but *follower) opNumber {
+	op := p.lastOrdered
+	if but != nil {
+		op = min(op, p.local.durable)
+	}
+	for _, f := range p.followers {
+		if f != but && f.learner == nil {
+			op = min(op, f.acked)
+		}
+	}
+	return op
+}

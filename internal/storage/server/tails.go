@@ -1,0 +1,81 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/storage/replica"
+)
+
+const (
+	// maxTails bounds the bytes in all of a server's tails (replica/tail.go). Most are of writes in flight.
+	maxTails   = 256 << 20
+	sweepEvery = time.Second
+)
+
+// tails knows which units have a tail, so that a sweep visits no others.
+type tails struct {
+	bytes atomic.Int64
+	wake  chan struct{}
+
+	mu    sync.Mutex // taken after a unit's
+	units []*unit
+}
+
+// unitTail is what tails has of one unit. The unit's lock guards it.
+type unitTail struct {
+	bytes  int
+	listed bool
+}
+
+// unitHost is the replica.Host of one unit.
+type unitHost struct {
+	host
+	u *unit
+}
+
+func (h unitHost) HoldTail(bytes int) bool {
+	h.u.tail.bytes += bytes
+	h.s.tails.list(h.u)
+	return h.s.tails.bytes.Add(int64(bytes)) > maxTails
+}
+
+// list has a unit swept once, if it has a tail. The caller holds the unit's lock.
+func (t *tails) list(u *unit) {
+	if u.tail.listed || u.tail.bytes == 0 {
+		return
+	}
+	u.tail.listed = true
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.units = append(t.units, u)
+	wait.Signal(t.wake)
+}
+
+// sweepTails sleeps while there is none.
+func (s *Server) sweepTails() {
+	t := &s.tails
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-t.wake:
+		}
+		if !wait.Sleep(s.ctx, sweepEvery) {
+			return
+		}
+		t.mu.Lock()
+		units := t.units
+		t.units = nil
+		t.mu.Unlock()
+		for _, u := range units {
+			u.do(func(r *replica.Replica) {
+				r.Sweep()
+				u.tail.listed = false
+				t.list(u)
+			})
+		}
+	}
+}
