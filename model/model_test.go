@@ -20,6 +20,16 @@ func TestReceiptsModel(t *testing.T) {
 	search(t, "unit.pml", "EPOCHS=3", []string{"RECEIPTS"}, []string{"RECEIPTS,NO_SINCE", "RECEIPTS,EARLY_FLOOR"})
 }
 
+// TestCopiesModel searches three epochs of a unit with three copies. Four take minutes.
+func TestCopiesModel(t *testing.T) {
+	const moves = "MOVES,RESTARTS=0"
+	search(t, "copies.pml", "EPOCHS=3", []string{"WHOLE", "OLD_DISK", "ONE_FAULT", moves}, []string{
+		"ACK_TWO", "CONFIRM_ONE", "NO_CLOSE", "NO_CAS", "TAIL_GAP", "TAIL_SKIPS_FENCE", "SERVE_EARLY", "NO_RENEW",
+		"OLD_DISK,NO_TRUST", "OLD_DISK,UNTRUSTED_DROPS", "ONE_FAULT,NO_TAIL", "ONE_FAULT,NO_LEAD", "ONE_FAULT,NO_RESIGN",
+		moves + ",SEE_MOVE",
+	})
+}
+
 // TestRangesModel checks the order of five overlapping requests on one primary.
 func TestRangesModel(t *testing.T) {
 	search(t, "ranges.pml", "REQUESTS=5", []string{"WHOLE"}, []string{"READS_FOLLOW", "NO_HOLD_BACK", "JOIN_WIDER", "SEE_PASS"})
