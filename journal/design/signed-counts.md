@@ -41,7 +41,7 @@ Each was taken out in turn, and these tests then failed.
 | Asking the former gateways first | Its gateway has restarted and remembers nothing, and the write lands before the spare is asked. |
 
 On a real guest, with `attach`, the kernel's NBD client and QEMU's `savevm` and `loadvm`: b302a5a5 acknowledged and stored the write from the old cache. Now it fails after 0.3 s, and nothing is stored.
-A guest that is only saved writes on. A server was put back only in the simulation, where a fork of its links plays the forgotten history.
+A guest that is only saved writes on. A server in such a guest exited, and its next process joined. Reads from copies that were put back were tried only in the simulation, where a fork of their links plays the forgotten history.
 
 ## Keys and nonces
 
