@@ -8,7 +8,7 @@ import "causeway/internal/cluster"
 //   - If its tail has what the lower lacks, it replays that. A secondary first asks to lead.
 //   - Otherwise, if the unit has a spare and the lower copy is trusted, it resigns. It has most likely restarted, and the
 //     other two have their tails. The lower lacks only writes that nobody has seen.
-//   - Otherwise it asks to drop the lower.
+//   - Otherwise it asks to drop the lower. With a spare, a secondary again first asks to lead, so as to see the third copy too.
 type comparison struct {
 	*env
 	local *local
@@ -20,15 +20,15 @@ type comparison struct {
 // compare takes another current copy's head. Unless that is equal to this one's, it returns any changes that would make it so.
 func (c *comparison) compare(with cluster.NodeID, head cluster.Head, trusted bool) (equal bool, missed []tailChange) {
 	equal = c.trust.compare(with, head, trusted)
-	if c.trust.trusted && head.Compare(c.local.head) < 0 {
+	higher, spare := head.Compare(c.local.head) < 0, c.rec.hasSpare()
+	if higher && c.trust.trusted {
 		missed = c.local.tail.after(head, trusted)
-		if missed != nil {
-			c.trust.setBehind(with, false)
-		} else if trusted && c.rec.hasSpare() {
-			c.mustResign = true
-		}
+		c.mustResign = c.mustResign || missed == nil && trusted && spare
 	}
-	c.mustLead = missed != nil && !c.isPrimary()
+	c.mustLead = higher && !c.isPrimary() && (missed != nil || spare)
+	if missed != nil || c.mustLead {
+		c.trust.setBehind(with, false)
+	}
 	return equal, missed
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -31,6 +32,16 @@ func (v *failover) keepTwo() bool {
 		return false
 	}
 	return true
+}
+
+// awaitsThirdCopy reports whether a lower copy should stay current until another has answered, or been dropped. After a power
+// cut the log lets no copy go on alone without having heard its partner. So the one that never returns must not be that partner.
+func (v *failover) awaitsThirdCopy() bool {
+	unanswered := func(f *follower) bool {
+		return f.learner == nil && f.state != streaming && !slices.Contains(v.trust.behind, f.id)
+	}
+	mayDropIt := v.trust.trusted || v.trust.gateways != heard
+	return v.rec.hasSpare() && mayDropIt && slices.ContainsFunc(v.primary.followers, unanswered)
 }
 
 // waitsForAbsentPrimary reports whether a restarted secondary has nobody to compare itself with, since only a primary opens sessions.
