@@ -51,8 +51,11 @@ func (d Disks) Compare(ctx context.Context, client *admin.Client) error {
 			return fmt.Errorf("read the placement: %w", err)
 		}
 		for _, u := range units {
-			if !u.Degraded {
-				broken = errors.Join(broken, d.compare(cluster.UnitOf(v.ID, u.Index), v.UnitSize, u.Copies[0], u.Copies[1]))
+			if u.Degraded {
+				continue
+			}
+			for _, secondary := range u.Copies[1:] {
+				broken = errors.Join(broken, d.compare(cluster.UnitOf(v.ID, u.Index), v.UnitSize, u.Copies[0], secondary))
 			}
 		}
 	}

@@ -1,0 +1,2 @@
+// Package three has the stories of units with three copies.
+package three

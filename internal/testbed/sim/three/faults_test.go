@@ -1,0 +1,318 @@
+package three
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+)
+
+// writers keep writes in flight, each to a block of its own, and read each one back.
+type writers struct {
+	s    *sim.Story
+	c    *nbdclient.Client
+	stop chan struct{}
+	all  sync.WaitGroup
+
+	mu      sync.Mutex
+	longest time.Duration
+	// acked has each block's last value that was acknowledged.
+	acked [16]uint64
+	errs  []error
+}
+
+// startWriters gives each disk a speed of its own, so that at any moment the copies' heads differ.
+func startWriters(s *sim.Story) *writers {
+	for i, name := range s.Fleet().Servers {
+		s.Disk(name).SetLatency(time.Duration(500+200*i) * time.Microsecond)
+	}
+	time.Sleep(3 * time.Second)
+	w := &writers{s: s, c: s.Connect("w1", "g1"), stop: make(chan struct{})}
+	for block := range w.acked {
+		w.all.Go(func() { w.run(block) })
+	}
+	time.Sleep(300 * time.Millisecond)
+	w.takeLongest()
+	return w
+}
+
+func (w *writers) run(block int) {
+	data, got := make([]byte, 4096), make([]byte, 4096)
+	timed := func(request func([]byte, int64) error, p []byte) bool {
+		began := time.Now()
+		err := request(p, int64(block)*4096)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.longest = max(w.longest, time.Since(began))
+		if err != nil {
+			w.errs = append(w.errs, err)
+		}
+		return err == nil
+	}
+	for value := uint64(1); ; value++ {
+		binary.LittleEndian.PutUint64(data, value)
+		if !timed(w.c.Write, data) {
+			return
+		}
+		w.acked[block] = value
+		if !timed(w.c.Read, got) {
+			return
+		}
+		if read := binary.LittleEndian.Uint64(got); read != value {
+			w.s.Errorf("block %d read %d after %d was written", block, read, value)
+		}
+		select {
+		case <-w.stop:
+			return
+		case <-time.After(time.Duration(2000+137*block) * time.Microsecond):
+		}
+	}
+}
+
+func (w *writers) takeLongest() (longest time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	longest, w.longest = w.longest, 0
+	return longest
+}
+
+// end requires that no request failed, or took longer than the limit.
+func (w *writers) end(limit time.Duration) {
+	w.s.Helper()
+	close(w.stop)
+	w.all.Wait()
+	longest := w.takeLongest()
+	w.s.Logf("the longest stall was %v", longest)
+	if len(w.errs) > 0 || longest > limit {
+		w.s.Errorf("the longest stall was %v, of %v allowed, and the errors %v", longest, limit, w.errs)
+	}
+}
+
+// expectAcked reads every block through another connection. One write may have been in flight.
+func (w *writers) expectAcked() {
+	w.s.Helper()
+	c, got := w.s.Connect("w2", "g2"), make([]byte, 4096)
+	for block, acked := range w.acked {
+		w.s.Must(c.Read(got, int64(block)*4096))
+		if read := binary.LittleEndian.Uint64(got); read != acked && read != acked+1 {
+			w.s.Errorf("block %d has %d, but %d was acknowledged", block, read, acked)
+		}
+	}
+}
+
+func expectNeverAlone(s *sim.Story) {
+	s.Helper()
+	s.View(func(state *placement.State) {
+		for _, d := range state.Decisions(0) {
+			if slices.ContainsFunc(d.Units, func(u placement.Touched) bool { return u.Degraded }) {
+				s.Errorf("epoch %d left one copy: %+v", d.Epoch, d)
+			}
+		}
+	})
+}
+
+// A fault strikes a server, and returns what ends it.
+type fault func(s *sim.Story, server string) (end func())
+
+func stopped(powerLoss bool) fault {
+	return func(s *sim.Story, server string) func() {
+		s.Must(s.Stop(server, powerLoss))
+		return func() { s.Must(s.Start(server)) }
+	}
+}
+
+var faults = map[string]fault{
+	"killed":    stopped(false),
+	"unpowered": stopped(true),
+	"restarted": func(s *sim.Story, server string) func() {
+		stopped(false)(s, server)()
+		return func() {}
+	},
+	"isolated": func(s *sim.Story, server string) func() {
+		s.Isolate(true, server)
+		return func() { s.Isolate(false, server) }
+	},
+	"deaf": func(s *sim.Story, server string) func() {
+		s.Deafen(server)
+		return func() { s.Isolate(false, server) }
+	},
+	"paused": func(s *sim.Story, server string) func() {
+		s.Must(s.Pause(server, true))
+		return func() { s.Must(s.Pause(server, false)) }
+	},
+	"hung disk": func(s *sim.Story, server string) func() {
+		s.Must(s.BreakDisk(server, chaos.HangDisk, true))
+		return func() { s.Must(s.BreakDisk(server, chaos.HangDisk, false)) }
+	},
+}
+
+var roles = []string{"the primary", "the second", "the third"}
+
+func TestOneFaultIsBriefAndLeavesTwoCopies(t *testing.T) {
+	t.Parallel()
+	for name, strike := range faults {
+		for place, role := range roles {
+			t.Run(role+" "+name, func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+					w := startWriters(s)
+					end := strike(s, s.Unit().Copies[place])
+					time.Sleep(time.Second)
+					end()
+					time.Sleep(2 * time.Second)
+					w.end(100 * time.Millisecond)
+					s.Whole()
+					w.expectAcked()
+					expectNeverAlone(s)
+				})
+			})
+		}
+	}
+}
+
+func TestTwoFaultsAtOnceGiveNoError(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"killed", "unpowered", "isolated"} {
+		for survivor, role := range roles {
+			t.Run(fmt.Sprintf("all but %s %s", role, name), func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+					w := startWriters(s)
+					var ends []func()
+					for _, server := range slices.Delete(s.Unit().Copies, survivor, survivor+1) {
+						ends = append(ends, faults[name](s, server))
+					}
+					time.Sleep(time.Second)
+					w.end(300 * time.Millisecond)
+					w.expectAcked()
+					for _, end := range ends {
+						end()
+					}
+					s.Whole()
+					w.expectAcked()
+				})
+			})
+		}
+	}
+}
+
+func TestASecondFaultDuringAResyncGivesNoError(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles[:2] {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				copies := s.Unit().Copies
+				w := startWriters(s)
+				back := faults["unpowered"](s, copies[2])
+				for chunk := range int64(8) {
+					s.Must(w.c.Write(sim.ChunkOf(chunk), (1+chunk)*sim.MiB))
+				}
+				s.CopyRate("2MiB")
+				back()
+				s.Await("the resync", func() bool { return s.Copied(copies[0]) > 0 })
+				if u := s.Record(); u.AllCurrent() {
+					s.Fatal("the resync was over too soon")
+				}
+				back = faults["unpowered"](s, copies[place])
+				time.Sleep(time.Second)
+				w.end(300 * time.Millisecond)
+				back()
+				s.Whole()
+				w.expectAcked()
+			})
+		})
+	}
+}
+
+// The power fails with writes in flight, so the disks that return have unequal heads and no tails.
+func TestAPowerCutThatKillsAServerNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				w, dead := startWriters(s), s.Unit().Copies[place]
+				s.PowerCut(dead, w.c.Close) // it returns 15 s after the power
+				w.all.Wait()
+				began := time.Now()
+				w.expectAcked()
+				if u := s.Record(); time.Since(began) > time.Second || u.CurrentCount() != 2 {
+					s.Errorf("the reads took %v, and the record is %+v", time.Since(began), u)
+				}
+				s.Must(s.Start(dead))
+				s.Whole()
+			})
+		})
+	}
+}
+
+// Each drop costs the clients a stall. They come ever more seldom.
+func TestAServerThatStuttersIsKeptOut(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles[:2] {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				w, server := startWriters(s), s.Unit().Copies[place]
+				for range 30 {
+					s.PauseFor(server, 100*time.Millisecond)
+					time.Sleep(200 * time.Millisecond)
+				}
+				w.end(150 * time.Millisecond)
+				if drops := s.Decided("drop-copy"); drops == 0 || drops > 4 {
+					s.Errorf("30 pauses led to %d drops", drops)
+				}
+				s.Whole()
+				expectNeverAlone(s)
+			})
+		})
+	}
+}
+
+func TestDisksThatAreAllSlowDropNoCopy(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w := startWriters(s)
+		for _, sync := range []time.Duration{10, 30, 60, 100} {
+			for i, server := range s.Unit().Copies {
+				s.Disk(server).SetLatency(sync * time.Millisecond * time.Duration(4+i) / 4)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		w.end(time.Second)
+		if drops := s.Decided("drop-copy"); drops > 0 {
+			s.Errorf("%d drops", drops)
+		}
+	})
+}
+
+func TestABlockIsRepairedFromTheOnlyCopyThatHasIt(t *testing.T) {
+	t.Parallel()
+	for good, role := range roles {
+		for _, by := range []string{"a read", "the scrub"} {
+			t.Run(role+", by "+by, func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], admin.NewVolume{}, func(s *sim.Story) {
+					c, copies := s.Connect("w1", "g1"), s.Unit().Copies
+					s.Write(c, 'x')
+					time.Sleep(30 * time.Second) // for a checkpoint
+					for _, server := range slices.Delete(slices.Clone(copies), good, good+1) {
+						s.Rot(server, sim.BlockOf('x'))
+					}
+					if s.CompareCopies() == nil {
+						s.Fatal("the audit misses the rot")
+					}
+					if by == "a read" {
+						s.Expect(c, 'x')
+					}
+					s.Set("scrub-every", "10s")
+					time.Sleep(time.Minute)
+					s.Whole()
+					s.Expect(c, 'x')
+				})
+			})
+		}
+	}
+}
