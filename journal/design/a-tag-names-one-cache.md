@@ -26,13 +26,13 @@ Eight tests and two scripts showed those guesses losing writes. [Earlier attempt
 | How are outdated tags bounded? | A Bloom filter never refuses for size, but refuses new tags at random, and `readmit` cannot delete from it. Forgetting the oldest is unsafe. | 32 by name, 65,536 hashes of 8 bytes, then a refusal. At ten mounts a day that is 18 years. |
 | How does a restore learn the hashes? | In every volume's description they would go to every server at each change of owner. | The description only dates them. If the backup is older, a shared volume, or one whose last writer has runs, is left to nobody until `readmit`. |
 | Can the hang-up spare a return from a dead gateway? | A silent gateway may be serving that client behind a cut. Fencing at the handshake would let a look stop a migration's source. | No. It spares earlier mounts, and connections that have ended or stayed idle. |
-| Must an idle connection cost a hang-up? | The first form said yes, and asked only in the handshake. A tool beside an idle viewer then failed, as did a dozen simulated tests, two on real processes and four scenarios from outside, though none had the fault. | No. Its gateway counts its writes in the handshake, and again once it is fenced (`gateway/siblings.go`). That costs one question more. |
+| Must an idle connection cost a hang-up? | The first form said yes, and asked only in the handshake. A tool beside an idle viewer then failed, as did a dozen simulated tests, two on real processes and three scenarios from outside, though none had the fault. | No. Its gateway counts its writes in the handshake, and again once it is fenced (`gateway/siblings.go`). That costs one question more. |
 
 ## Wrong guesses
 
 - Keeping a process's token was not enough. Its own goodbye raises the fence, so it was outdated by its own turn. The log now keeps who freed the volume last, and at which fence.
 - The first form of the hang-up would have ended a kernel's new mount of a shared volume whenever its last gateway was dead. An earlier mount is now known to be over.
-- We expected the tags to break most tests. Of the 45 simulated tests that failed, 8 were known bugs that had stopped showing, and about 24 met the hang-up on shared volumes.
+- We expected the tags to break most tests. Of the 46 simulated tests that failed, 6 were known bugs that had stopped showing, and 27 met the first form of the hang-up on shared volumes.
 
 ## Left
 
