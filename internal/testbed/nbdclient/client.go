@@ -156,6 +156,10 @@ func (c *Client) fail(err error) {
 		close(c.queued)
 	}
 	c.mu.Unlock()
+	// A child that another goroutine has just forked has a copy of the descriptor, and would keep the connection open.
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		_ = tcp.CloseWrite()
+	}
 	_ = c.socket.Close()
 }
 
