@@ -59,9 +59,24 @@ and was left out. Running part of the day only at night would have been quicker 
 ## The stages
 
 With 24 cores or more, `outside` has three eighths of them to itself. It held all 169 scenarios with ten labs on 12 busy cores,
-in 352 s, and CI runs nine. The guests have another three eighths. The README's command has those and the last quarter,
+in 352 s, and CI runs nine. The guests have another three eighths. The README's command has half of those and the last quarter,
 since the guests use two cores until their disk is built. The scripts follow it, on that quarter. Vet and lint run at the lowest priority.
 With fewer cores the stages run in series.
+
+One whole run, on 30 cores at a load of up to 314, with empty caches of modules, builds and the image, took **778 s**.
+Debian's packages were installed already. The tests' own processes peaked at 23 GiB.
+
+| stage | took | ended at |
+| --- | --- | --- |
+| Go's tools, and the build | 69 s | 69 s |
+| vet, then lint | 278 s | 349 s |
+| the README's command | 311 s | 380 s |
+| the scripts | 125 s | 505 s |
+| `outside`, with eight labs | 455 s | 524 s |
+| the guests | 709 s | 778 s |
+
+In that run the README's command had all the guests' cores, which was a mistake: their image took about 290 s, not 84, and everything
+of theirs waits for it. It now has half. That split has not been timed, and neither has a quiet machine.
 
 ## Chance failures
 
@@ -74,3 +89,8 @@ With a delay planted at that point, the old check failed 20 times of 20 and the 
 socket bound, but left `SO_REUSEADDR` on it, and so does a lab that returns to its own ports. The lab that `e2e` unpacks from an
 old release's data has ports from 11445 up, and took it. Running the two stages side by side makes that likelier. A stopped node's socket now
 has the option off. `TestNoOtherLabTakesAStoppedNodesPort` fails without that.
+
+`e2e`'s `TestWriteHeldInTheNetworkNeverLandsOnANewerOne` once got a read-only export just after closing its last connection,
+and never in 180 runs alone. We suspected the gateway's probe. But the other tests fork all the time, and until its exec a child holds
+every socket, so a `Close` need not end a connection. A copy of the descriptor, planted for 100 ms, gave the same failure and log line
+3 times of 3. The test client now shuts its socket down before closing it, and passes with that copy.
