@@ -59,7 +59,9 @@ func BenchmarkStormSecond(b *testing.B) {
 		m.state.Apply(&placement.Command{Join: &placement.Join{From: a.Identity, Join: wire.Join{Rack: a.Rack, Boot: 1, Capacity: 1 << 50}}})
 	}
 	for i := range 9000 {
-		m.state.Apply(&placement.Command{CreateVolume: &placement.CreateVolume{Name: fmt.Sprint("v", i), Size: 1 << 30, UnitSize: 1 << 30}})
+		create := &placement.Command{CreateVolume: &placement.CreateVolume{Name: fmt.Sprint("v", i), Size: 1 << 30, UnitSize: 1 << 30}}
+		create.Placed = m.state.NewAllocator(nil).Place(create)
+		m.state.Apply(create)
 	}
 	var records []cluster.Node
 	for _, n := range m.state.Nodes() {

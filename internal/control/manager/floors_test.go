@@ -121,7 +121,9 @@ func BenchmarkFloorsSecond(b *testing.B) {
 	}
 	m.matrix.SetNodes(records)
 	for i := range volumes {
-		m.state.Apply(&placement.Command{CreateVolume: &placement.CreateVolume{Name: fmt.Sprint("v", i), Size: units << 30, UnitSize: 1 << 30}})
+		create := &placement.Command{CreateVolume: &placement.CreateVolume{Name: fmt.Sprint("v", i), Size: units << 30, UnitSize: 1 << 30}}
+		create.Placed = m.state.NewAllocator(nil).Place(create)
+		m.state.Apply(create)
 	}
 	seq := uint64(1 << 24)
 	for _, written := range []int{0, 1, 4, units} {

@@ -3,7 +3,9 @@ package placement
 import (
 	"cmp"
 	"container/heap"
+	"maps"
 	"math/bits"
+	"slices"
 
 	"causeway/internal/cluster"
 )
@@ -13,13 +15,15 @@ import (
 // rebuild slow.
 const Partnerships = 10
 
-// Allocator chooses servers for copies. It uses whole numbers only, so that
-// every manager chooses alike. It is good until the state next changes from outside it.
+// Allocator chooses servers for copies. Only the leader runs it, and the log checks and stores its choices (placed.go),
+// so it may change freely. It only reads the state, and counts what it has placed itself.
 type Allocator struct {
 	state *State
 	// servers is a heap of those that may take copies, lightest first.
 	servers candidates
 	byID    []*candidate
+	// partners replaces the index's for the servers that have been given new units.
+	partners map[cluster.NodeID]map[cluster.NodeID]int
 }
 
 type candidate struct {
@@ -29,6 +33,8 @@ type candidate struct {
 	// room weighs the server's share, in MiB that are free.
 	room   uint64
 	copies int
+	// surplus is as in Load.
+	surplus int
 	// tie scatters equal servers, so that partners are not all neighbours.
 	tie      uint32
 	position int
@@ -39,7 +45,7 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 	if hints == nil {
 		hints = &Hints{}
 	}
-	a := &Allocator{state: s, byID: make([]*candidate, len(s.p.Nodes)+1)}
+	a := &Allocator{state: s, byID: make([]*candidate, len(s.p.Nodes)+1), partners: map[cluster.NodeID]map[cluster.NodeID]int{}}
 	var largest int64
 	for _, n := range s.p.Nodes {
 		largest = max(largest, n.Capacity)
@@ -48,7 +54,7 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 		if !n.Takes() {
 			continue
 		}
-		c := &candidate{Node: n, copies: s.Load(n.ID).Copies, tie: uint32(n.ID) * 2654435761, position: len(a.servers)}
+		c := &candidate{Node: n, copies: s.Load(n.ID).Copies, surplus: s.Load(n.ID).Surplus, tie: uint32(n.ID) * 2654435761, position: len(a.servers)}
 		free := 100
 		if int(n.ID) < len(hints.Fullness) {
 			free = max(1, 100-int(hints.Fullness[n.ID]))
@@ -78,6 +84,14 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 	return a
 }
 
+// HasEveryServer reports whether the servers that may take copies are still those that it chooses among.
+func (a *Allocator) HasEveryServer() bool {
+	return !slices.ContainsFunc(a.state.p.Nodes, func(n *Node) bool {
+		c := a.candidate(n.ID)
+		return n.Takes() != (c != nil) || c != nil && c.Node != n
+	})
+}
+
 func (a *Allocator) candidate(id cluster.NodeID) *candidate {
 	if int(id) >= len(a.byID) {
 		return nil
@@ -85,56 +99,97 @@ func (a *Allocator) candidate(id cluster.NodeID) *candidate {
 	return a.byID[id]
 }
 
-// pair chooses a new unit's servers. The allocator must span racks.
-func (a *Allocator) pair() (primary, secondary cluster.NodeID) {
-	first := a.servers[0].ID
-	a.count(first)
-	second := a.Partner(first, nil)
-	// Every server should lead half of its units.
-	lead := func(id cluster.NodeID) int { return a.state.Load(id).Surplus() }
-	if cmp.Or(cmp.Compare(a.byID[first].trouble, a.byID[second].trouble), cmp.Compare(lead(first), lead(second))) > 0 {
-		return second, first
+// newUnit chooses a new unit's servers, the primary first, and counts them. They must span enough racks.
+func (a *Allocator) newUnit(copies int) []cluster.NodeID {
+	servers := []cluster.NodeID{a.servers[0].ID}
+	a.count(servers[0])
+	for len(servers) < copies {
+		servers = append(servers, a.Partner(servers, nil))
 	}
-	return first, second
+	// Every server should lead its share of its units.
+	primary := slices.MinFunc(servers, func(x, y cluster.NodeID) int {
+		return cmp.Or(cmp.Compare(a.byID[x].trouble, a.byID[y].trouble), cmp.Compare(a.byID[x].surplus, a.byID[y].surplus))
+	})
+	at := slices.Index(servers, primary)
+	servers[0], servers[at] = primary, servers[0]
+
+	a.byID[primary].surplus += copies
+	for _, id := range servers {
+		a.byID[id].surplus--
+		if a.partners[id] == nil {
+			a.partners[id] = maps.Clone(a.partnersOf(id))
+		}
+		for _, other := range servers {
+			if other != id {
+				a.partners[id][other]++
+			}
+		}
+	}
+	return servers
 }
 
-// Partner chooses a server, in another rack and among those that suit, to pair with the
-// copy on the server stays. It counts the copy, or returns zero.
-func (a *Allocator) Partner(stays cluster.NodeID, suits func(*Node) bool) cluster.NodeID {
-	rack, shared := a.state.Node(stays).Rack, a.state.index.server(stays).partners
-	// A server that would gain a new partner, and has enough already, is a last
-	// resort. It is still better than one in trouble.
-	rank := func(c *candidate) int {
-		if shared[c.ID] == 0 && (len(shared) >= Partnerships || len(a.state.index.server(c.ID).partners) >= Partnerships+2) {
-			return 2*c.trouble + 1
-		}
-		return 2 * c.trouble
+// partnersOf counts the units that a server shares with each other one.
+func (a *Allocator) partnersOf(id cluster.NodeID) map[cluster.NodeID]int {
+	if shared := a.partners[id]; shared != nil {
+		return shared
 	}
-	// Units already shared count a little against a server. Otherwise servers that fill in step
-	// would always choose each other, and each have only one partner.
-	weight := func(c *candidate) int { return 4*(c.copies+1) + shared[c.ID] }
-	var best *candidate
+	return a.state.index.server(id).partners
+}
+
+// Partner chooses a server, in a rack of its own and among those that suit, to join the copies
+// that stay. It counts the copy, or returns zero.
+func (a *Allocator) Partner(stay []cluster.NodeID, suits func(*Node) bool) cluster.NodeID {
+	var best bid
 	consider := func(c *candidate) {
-		if c == nil || c.Rack == rack {
+		if c == nil || a.state.InRack(stay, c.Rack) {
 			return
 		}
-		if (best == nil || cmp.Or(cmp.Compare(rank(c), rank(best)), c.compare(weight(c), best, weight(best))) < 0) && (suits == nil || suits(c.Node)) {
-			best = c
+		b := a.bid(c, stay)
+		if (best.candidate == nil || b.beats(best)) && (suits == nil || suits(c.Node)) {
+			best = b
 		}
 	}
+	shared := a.partnersOf(stay[0])
 	for id := range shared { // the order is total, so the map's does not matter
 		consider(a.candidate(id))
 	}
-	if best == nil || best.trouble > 0 || len(shared) < Partnerships {
+	if best.candidate == nil || best.trouble > 0 || best.excess > 0 || len(shared) < Partnerships {
 		for _, c := range a.servers {
 			consider(c)
 		}
 	}
-	if best == nil {
+	if best.candidate == nil {
 		return 0
 	}
 	a.count(best.ID)
 	return best.ID
+}
+
+// bid is what it would cost to put a copy on a server.
+type bid struct {
+	*candidate
+	// excess counts the new partnerships that it would bring to servers which have enough.
+	excess int
+	weight int
+}
+
+func (a *Allocator) bid(c *candidate, stay []cluster.NodeID) bid {
+	b := bid{candidate: c}
+	for _, id := range stay {
+		shared := a.partnersOf(id)
+		if shared[c.ID] == 0 && (len(shared) >= Partnerships || len(a.partnersOf(c.ID)) >= Partnerships+2) {
+			b.excess++
+		}
+		// Units already shared count a little against a server. Otherwise servers that fill in step
+		// would always choose each other, and each have only one partner.
+		b.weight += 4*(c.copies+1) + shared[c.ID]
+	}
+	return b
+}
+
+// beats is the whole of the choice: a server in trouble is the last resort, then too many partners, and then the weight for its room decides.
+func (b bid) beats(o bid) bool {
+	return cmp.Or(cmp.Compare(b.trouble, o.trouble), cmp.Compare(b.excess, o.excess), b.compare(b.weight, o.candidate, o.weight)) < 0
 }
 
 func (a *Allocator) count(id cluster.NodeID) {

@@ -26,7 +26,7 @@ func (s *State) Apply(c *Command) Result {
 	t.upgrade()
 	t.result.Err = t.run()
 	t.result.Epoch = s.p.Epoch
-	if c.Request != 0 && s.p.Cluster != 0 {
+	if c.Request != 0 && s.p.Cluster != 0 && !errors.Is(t.result.Err, ErrPlacedTooEarly) {
 		a := answer{Request: c.Request, Key: c.RequestKey, Epoch: s.p.Epoch, Volume: t.result.Volume}
 		if t.result.Err != nil {
 			a.Refusal = t.result.Err.Error()

@@ -35,16 +35,20 @@ func AsideChoice(server string) string {
 // Incomplete returns the units whose absent chunks are errors, in the order of their IDs.
 func (s *State) Incomplete() []*Unit { return s.index.incomplete.sorted() }
 
-// setAsideFor sets aside the copies that may have what the accepted server's
-// lacks, and makes that server the primary. It runs inside edit.
-func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
+// passedOver lists the copies that an acceptance sets aside, and the accepted one. Every current copy is kept, since any may have a
+// bad block or lose its disk. So are the sources: the accepted copy may lack no blocks, and would release what the others still need.
+func (u *Unit) passedOver() []cluster.NodeID {
+	holders := slices.DeleteFunc(holdersOf(&u.Unit), func(id cluster.NodeID) bool { return slices.Contains(u.StandIns, id) })
+	return append(holders, u.Sources...)
+}
+
+// setAsideFor sets aside the copies that may have what the accepted server's lacks, and makes that server the primary.
+// The unit is left with two copies, and gets any more as if its volume had just asked for them. It runs inside edit.
+func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
 	passed := holdersOf(&u.Unit)
 	switch {
 	case !t.before(5):
-		// Both copies of a pair are kept, since either may have a bad block or lose its disk. So are the
-		// sources: the accepted copy may lack no blocks, and would release what the others still need.
-		passed = slices.DeleteFunc(passed, func(id cluster.NodeID) bool { return slices.Contains(u.StandIns, id) })
-		passed, u.Sources = append(passed, u.Sources...), nil
+		passed, u.Sources = u.passedOver(), nil
 	case !u.Degraded && accepted.ID != u.Primary && accepted.ID != u.Secondary:
 		passed = passed[:1]
 	}
@@ -62,7 +66,7 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
 	u.Aside = withoutServer(aside, accepted.ID)
 
 	// With no other server to take the second copy, it waits for a Discard.
-	secondary := a.Partner(accepted.ID, func(n *Node) bool { return u.AsideOn(n.ID) == nil })
+	secondary := servers.forAccepted(u, accepted)
 	switch {
 	case secondary != 0:
 	case t.Node(u.Secondary).Rack != accepted.Rack:
@@ -70,7 +74,7 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, a *Allocator) {
 	default:
 		secondary = u.Primary
 	}
-	u.Primary, u.Secondary = accepted.ID, secondary
+	u.SetCopies([]cluster.NodeID{accepted.ID}, []cluster.NodeID{secondary})
 }
 
 func withoutServer(aside []cluster.Aside, id cluster.NodeID) (rest []cluster.Aside) {

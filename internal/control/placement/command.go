@@ -8,13 +8,15 @@ import (
 )
 
 // Command is one entry of the log. Reactions and Changes may go together, and
-// apply in that order. Otherwise at most one of the fields after Hints is set;
+// apply in that order. Otherwise at most one of the fields after Placed is set;
 // a command with none only carries its Stamp.
 type Command struct {
 	Stamp Stamp
 	// After is what an earlier entry came to on the leader. Entries before format 5 lack it.
 	After *Outcome `cbor:",omitempty"`
-	Hints *Hints   `cbor:",omitempty"`
+	Hints *Hints   `cbor:",omitempty"` // only logs before format 6 have it
+	// Placed is the leader's choice of servers for each unit that needs some: see Allocator.Place.
+	Placed [][]cluster.NodeID `cbor:",omitempty"`
 
 	Init      *Init      `cbor:",omitempty"`
 	Join      *Join      `cbor:",omitempty"`

@@ -48,7 +48,15 @@ func (f *fixture) restart(id cluster.NodeID) Command { return f.start(f.Name(id)
 func (f *fixture) do(c Command) Result {
 	c.Stamp = f.stamp
 	c.Stamp.Seen = f.Epoch()
-	return f.Apply(&c)
+	return f.Apply(f.placed(c))
+}
+
+// placed chooses the servers as a leader does, unless the test has.
+func (f *fixture) placed(c Command) *Command {
+	if c.Places() && c.Placed == nil {
+		c.Placed = f.NewAllocator(c.Hints).Place(&c)
+	}
+	return &c
 }
 
 func (f *fixture) must(c Command) Result {

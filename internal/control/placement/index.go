@@ -83,10 +83,12 @@ func (x *index) count(u *Unit, by int) {
 		x.servers[id].dropped.count(u, by)
 	}
 	x.servers[u.Primary].Primaries += by
+	x.servers[u.Primary].Surplus += by * u.CopyCount()
 	holders := holdersOf(&u.Unit)
 	for _, id := range holders {
 		sv := &x.servers[id]
 		sv.Copies += by
+		sv.Surplus -= by
 		sv.Bytes += int64(by) * u.Size
 		sv.held.count(u, by)
 		for _, other := range holders {

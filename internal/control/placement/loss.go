@@ -197,7 +197,7 @@ func (t *txn) accept(a *Accept) error {
 	for _, r := range t.risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}, t.before(5)) {
 		d.Details = append(d.Details, fact.Fact{Kind: fact.RangeAtRisk, Name: r.Volume, Offset: r.Offset, Size: r.Length, Cause: &r.Loss})
 	}
-	allocator := t.NewAllocator(t.cmd.Hints)
+	servers := t.placer()
 	for _, id := range ids {
 		u := t.Unit(id)
 		t.edit(u, func() {
@@ -212,7 +212,7 @@ func (t *txn) accept(a *Accept) error {
 				// A unit is Lost when its primary is on another disk, whose copy may be of another history than the record.
 				incomplete = incomplete || u.incomplete(n.ID, h) || u.Lost && u.Accepted != 0 && h.Incomplete
 				inUse := t.inUse(u, n.ID, h)
-				t.setAsideFor(u, n, allocator)
+				t.setAsideFor(u, n, servers)
 				u.Incomplete, u.InUse = incomplete, 0
 				if incomplete && !t.before(5) {
 					u.InUse = inUse

@@ -134,7 +134,7 @@ func (m *model) step() {
 
 func (m *model) stamped(c Command) Command {
 	c.Stamp = Stamp{Term: m.stamp.Term, Elapsed: m.now - m.elected, Seen: m.Epoch(), Wall: m.rand.Int64()}
-	return c
+	return *m.placed(c)
 }
 
 func (m *model) write() {

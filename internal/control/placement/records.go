@@ -154,10 +154,10 @@ type Load struct {
 	// Copies and Bytes (as provisioned) count moves' targets too.
 	Copies, Primaries int
 	Bytes             int64
+	// Surplus is zero if it leads its share of its units: one in two of those with two copies, and one in three of those
+	// with three. Each copy counts minus one, and each lead as many as its unit has copies.
+	Surplus int
 }
-
-// Surplus is how many more of its copies are primaries than are not.
-func (l Load) Surplus() int { return 2*l.Primaries - l.Copies }
 
 type volume struct {
 	cluster.Volume

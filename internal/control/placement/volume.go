@@ -92,31 +92,41 @@ func (t *txn) createVolume(c *CreateVolume) error {
 
 func roundUp(n, to int64) int64 { return (n + to - 1) / to * to }
 
-// grow sets a volume's size and places the units that it lacks, or changes nothing.
-func (t *txn) grow(v *volume, size int64) error {
+// unitsToAdd returns how many units a volume lacks for a size, or why it cannot have them.
+func (s *State) unitsToAdd(v *volume, size int64) (int, error) {
 	if size <= 0 {
-		return fmt.Errorf("a volume cannot have %d bytes: give a size such as 10GiB", size)
+		return 0, fmt.Errorf("a volume cannot have %d bytes: give a size such as 10GiB", size)
 	}
 	units := (size-1)/v.UnitSize + 1
 	if units > MaxVolumeUnits {
-		return fmt.Errorf("%s in units of %s is %d units, and a volume may have %d: choose a larger unit size or a smaller volume",
+		return 0, fmt.Errorf("%s in units of %s is %d units, and a volume may have %d: choose a larger unit size or a smaller volume",
 			sized(size), sized(v.UnitSize), units, MaxVolumeUnits)
 	}
-	if added := int(units) - len(v.Records); t.index.units+added > MaxUnits {
-		return fmt.Errorf("%d more units would take the cluster past its limit of %d: choose a larger unit size, or delete a volume and empty the trash", added, MaxUnits)
-	} else if added > 0 {
-		a := t.NewAllocator(t.cmd.Hints)
-		if err := t.needsRacks(v.Name, v.CopyCount()); err != nil {
+	added := int(units) - len(v.Records)
+	switch {
+	case s.index.units+added > MaxUnits:
+		return 0, fmt.Errorf("%d more units would take the cluster past its limit of %d: choose a larger unit size, or delete a volume and empty the trash", added, MaxUnits)
+	case added <= 0:
+		return 0, nil
+	}
+	return added, s.needsRacks(v.Name, v.CopyCount())
+}
+
+// grow sets a volume's size and places the units that it lacks, or changes nothing.
+func (t *txn) grow(v *volume, size int64) error {
+	added, err := t.unitsToAdd(v, size)
+	if err != nil {
+		return err
+	}
+	if added > 0 {
+		servers, err := t.placerFor(added, v.CopyCount())
+		if err != nil {
 			return err
 		}
 		t.epoch()
 		for range added {
 			u := &Unit{Unit: cluster.Unit{ID: cluster.UnitOf(v.ID, len(v.Records)), Size: v.UnitSize, Shared: v.Shared, Born: t.p.Epoch}}
-			u.Primary, u.Secondary = a.pair()
-			for u.CopyCount() < v.CopyCount() {
-				id := a.Partner(u.Primary, func(n *Node) bool { return !t.InRack(u.Copies(), n.Rack) })
-				u.SetCopies(append(u.Copies(), id), nil)
-			}
+			u.SetCopies(servers.forNewUnit(), nil)
 			v.Records = append(v.Records, u)
 			t.place(u, nil)
 		}

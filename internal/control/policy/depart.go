@@ -96,7 +96,7 @@ func (p *plan) firstToLeave(d *departure, u *placement.Unit) cluster.NodeID {
 	if !u.Degraded || u.Primary != d.ID || p.reaches(u, p.state.Node(u.Secondary)) && !p.stalled(u, u.Secondary) {
 		return d.ID
 	}
-	if p.allocator.Partner(u.Primary, func(n *placement.Node) bool { return n.ID != u.Secondary && p.offered(u, n) }) == 0 {
+	if p.allocator.Partner(u.OtherCopies(u.Secondary), func(n *placement.Node) bool { return n.ID != u.Secondary && p.offered(u, n) }) == 0 {
 		return d.ID
 	}
 	return u.Secondary
@@ -122,7 +122,7 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 		// Choose the best target first, and wait if it is at its cap. Taking whichever
 		// server is free would scatter units over the whole fleet.
 		reached := false
-		target := p.allocator.Partner(u.Other(leaving), func(n *placement.Node) bool {
+		target := p.allocator.Partner(u.OtherCopies(leaving), func(n *placement.Node) bool {
 			if n.ID == leaving || !p.reaches(u, n) {
 				return false
 			}

@@ -59,6 +59,7 @@ type Planner struct {
 	// stranded has, for each gateway that has fallen silent, its clients that have not been seen at another.
 	stranded map[cluster.NodeID][]wire.User
 	absences absences
+	placing  placing
 }
 
 // New returns the planner of a leader that was elected in term no later than now, and has
@@ -77,14 +78,11 @@ func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *
 	return b
 }
 
-// Prepare fills in a command's Stamp and Hints. Every command passes through
+// Prepare fills in a command's Stamp. Every command passes through
 // it just before it is proposed, those of Step too.
 func (b *Planner) Prepare(now time.Duration, wall time.Time, c *placement.Command) {
 	c.Stamp = b.stamp(now)
 	c.Stamp.Wall = wall.UnixNano()
-	if c.CreateVolume != nil || c.ResizeVolume != nil {
-		c.Hints = b.hints()
-	}
 }
 
 func (b *Planner) stamp(now time.Duration) placement.Stamp {

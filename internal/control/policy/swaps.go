@@ -166,7 +166,7 @@ func (b *Planner) balanceRoles(exact bool) placement.Reaction {
 	var short []cluster.NodeID
 	for _, n := range b.nodes(cluster.Server) {
 		load := b.state.Load(n.ID)
-		lead[n.ID] = load.Surplus()
+		lead[n.ID] = load.Surplus
 		slack := max(2, load.Copies/4)
 		if exact {
 			slack = 0

@@ -140,6 +140,9 @@ func (w *world) setNodes() {
 
 func (w *world) propose(c *placement.Command) placement.Result {
 	w.planner.Prepare(w.now, time.Unix(0, int64(w.now)), c)
+	if c.Places() {
+		defer w.planner.Place(w.now, c)()
+	}
 	decoded, err := placement.Decode(c.Encode())
 	if err != nil {
 		w.t.Fatal(err)

@@ -1,0 +1,134 @@
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"causeway/internal/cluster"
+)
+
+// The leader chooses the servers for new copies, and the entry carries its choice. The log only checks that and
+// stores it. So a better choice needs no new format, and no manager can replay an entry to other servers.
+
+// ErrPlacedTooEarly refuses a command whose servers were chosen on a state that has changed since.
+// The log keeps no answer for it, so the leader chooses again and repeats the command.
+var ErrPlacedTooEarly = errors.New("the servers changed while the new units were being placed, so nothing was done: try again")
+
+// Places reports whether a command may need servers for new copies.
+func (c *Command) Places() bool {
+	return c.CreateVolume != nil || c.ResizeVolume != nil || c.StateSizes != nil || c.Accept != nil
+}
+
+// Place returns a command's Placed. That is empty if the log will refuse the command.
+func (a *Allocator) Place(c *Command) (placed [][]cluster.NodeID) {
+	if c.Accept != nil {
+		return a.placeAccepted(c.Accept)
+	}
+	v, size := a.state.growth(c)
+	if v == nil {
+		return nil
+	}
+	added, err := a.state.unitsToAdd(v, size)
+	if err != nil || added == 0 {
+		return nil
+	}
+	for range added {
+		placed = append(placed, a.newUnit(v.CopyCount()))
+	}
+	return placed
+}
+
+// growth returns a volume as grow will find it, and the size that the command asks for. It returns nil if grow will not be reached.
+func (s *State) growth(c *Command) (v *volume, size int64) {
+	var unitSize int64
+	switch {
+	case c.CreateVolume != nil:
+		v, size, unitSize = &volume{}, c.CreateVolume.Size, c.CreateVolume.UnitSize
+		var err error
+		if v.Copies, err = storedCopies(cmp.Or(c.CreateVolume.Copies, cluster.MinCopies)); err != nil {
+			return nil, 0
+		}
+	case c.ResizeVolume != nil:
+		return s.volumeNames[c.ResizeVolume.Name], c.ResizeVolume.Size
+	case c.StateSizes != nil && s.volumeNames[c.StateSizes.Name] != nil:
+		v, size, unitSize = new(*s.volumeNames[c.StateSizes.Name]), c.StateSizes.Size, c.StateSizes.UnitSize
+	default:
+		return nil, 0
+	}
+	var err error
+	if v.UnitSize, err = chooseUnitSize(size, unitSize); err != nil {
+		return nil, 0
+	}
+	return v, size
+}
+
+// placeAccepted chooses a second copy for each accepted unit, in the order of their IDs. One that has none gets an empty list.
+func (a *Allocator) placeAccepted(c *Accept) (placed [][]cluster.NodeID) {
+	accepted := a.state.named[c.Server]
+	var ids []cluster.UnitID
+	for _, ref := range c.Units {
+		ids = append(ids, ref.Unit)
+	}
+	for _, id := range distinct(ids) {
+		u := a.state.Unit(id)
+		if u == nil || accepted == nil {
+			return nil
+		}
+		passed := u.passedOver()
+		second := a.Partner([]cluster.NodeID{accepted.ID}, func(n *Node) bool { return u.AsideOn(n.ID) == nil && !slices.Contains(passed, n.ID) })
+		placed = append(placed, slices.DeleteFunc([]cluster.NodeID{second}, func(id cluster.NodeID) bool { return id == 0 }))
+	}
+	return placed
+}
+
+// placer gives out servers while an entry is applied.
+type placer interface {
+	forNewUnit() []cluster.NodeID
+	// forAccepted returns a server for the second copy, once the others have been set aside, or zero.
+	forAccepted(u *Unit, accepted *Node) cluster.NodeID
+}
+
+func (t *txn) placer() placer {
+	if t.before(6) {
+		return t.newAllocator5(t.cmd.Hints)
+	}
+	return &chosen{t.State, t.cmd.Placed}
+}
+
+// placerFor returns a placer that has servers for so many new units.
+func (t *txn) placerFor(units, copies int) (placer, error) {
+	unfit := func(servers []cluster.NodeID) bool { return len(servers) != copies || !t.mayTake(servers) }
+	p := t.placer()
+	if c, isChosen := p.(*chosen); isChosen && (len(c.left) != units || slices.ContainsFunc(c.left, unfit)) {
+		return nil, ErrPlacedTooEarly
+	}
+	return p, nil
+}
+
+// mayTake reports whether some servers may be given new copies, and are in different racks.
+func (s *State) mayTake(servers []cluster.NodeID) bool {
+	refuses := func(id cluster.NodeID) bool { return s.Node(id) == nil || !s.Node(id).Takes() }
+	return !slices.ContainsFunc(servers, refuses) && s.apart(servers)
+}
+
+// chosen gives out the leader's choices, in order.
+type chosen struct {
+	state *State
+	left  [][]cluster.NodeID
+}
+
+func (c *chosen) forNewUnit() (servers []cluster.NodeID) {
+	if len(c.left) > 0 {
+		servers, c.left = c.left[0], c.left[1:]
+	}
+	return servers
+}
+
+func (c *chosen) forAccepted(u *Unit, accepted *Node) cluster.NodeID {
+	servers := c.forNewUnit()
+	if len(servers) != 1 || !c.state.mayTake(servers) || c.state.InRack(servers, accepted.Rack) || u.AsideOn(servers[0]) != nil {
+		return 0
+	}
+	return servers[0]
+}
