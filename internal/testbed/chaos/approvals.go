@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/load"
 )
 
 // replacement is a server's disk that was emptied or put back, and the epoch at
@@ -26,8 +24,8 @@ type replacement struct {
 // its disk was judged expendable. The cluster then finds an only copy on an old
 // disk, and rightly refuses to serve: it cannot know that the approval was never
 // used. We do know, so we accept the other copy, and the history must show no loss.
-// An acceptance shuts every client out, so unmount is called before each. It runs until ctx ends.
-func overruleLateApprovals(ctx context.Context, target Target, replaced []replacement, unmount func()) {
+// An acceptance shuts a volume's clients out, so warn is called before each. It runs until ctx ends.
+func overruleLateApprovals(ctx context.Context, target Target, replaced []replacement, warn func(volume string)) {
 	accepted := false
 	for len(replaced) > 0 && wait.Sleep(ctx, time.Second) {
 		client := target.Admin()
@@ -43,26 +41,11 @@ func overruleLateApprovals(ctx context.Context, target Target, replaced []replac
 			for _, late := range r.lateApprovals(decisions) {
 				risks, _ := client.Stuck(ctx, late.Copies[1])
 				if risks = slices.DeleteFunc(risks, func(risk admin.Risk) bool { return risk.Unit != late.ID }); len(risks) > 0 {
-					unmount()
+					warn(risks[0].Volume)
 					_, _ = client.AcceptLoss(ctx, late.Copies[1], risks)
 					accepted = true
 				}
 			}
-		}
-	}
-}
-
-// checkRemount holds the cluster to P4 after an acceptance: within 30 s, new connections can read every block.
-func checkRemount(ctx context.Context, inspectors []load.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, recovery)
-	defer cancel()
-	for {
-		err := load.ReadBack(ctx, inspectors)
-		if err == nil {
-			return nil
-		}
-		if !wait.Sleep(ctx, time.Second) {
-			return fmt.Errorf("P4: no recovery %v after a copy was accepted: %w", recovery, err)
 		}
 	}
 }

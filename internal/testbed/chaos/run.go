@@ -72,64 +72,31 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	rivals, err := newRivals(ctx, target, stations[:2])
+	clients, err := mount(ctx, target, stations, contested, cfg.Seed, cfg.Schedule)
 	if err != nil {
 		return Result{}, err
 	}
-	run, err := startLoad(ctx, stations, cfg.Seed)
-	if err != nil {
-		return Result{}, err
-	}
-	defer run.Stop()
-	defer rivals.end()
-	if err := rivals.start(ctx, run, cfg.Seed); err != nil {
-		return Result{}, err
-	}
-	contest := startContest(ctx, target, contested, cfg.Seed)
-	defer func() { _ = contest.end() }()
-	status := watchStatus(ctx, target)
-	defer status.stop()
-	began := time.Now()
+	defer clients.abandon()
 	var result Result
 	if result.Outcome, err = Inflict(ctx, target, cfg.Schedule); err != nil {
 		return result, fmt.Errorf("inflict the faults: %w", err)
 	}
 	recovering, recovered := context.WithCancel(ctx)
 	var operator sync.WaitGroup
-	mounted, askToUnmount := context.WithCancel(ctx)
-	defer askToUnmount()
-	unmounted := make(chan struct{})
-	operator.Go(func() {
-		overruleLateApprovals(recovering, target, result.replaced, func() { askToUnmount(); <-unmounted })
-	})
+	operator.Go(func() { overruleLateApprovals(recovering, target, result.replaced, clients.expectEviction) })
 	defer operator.Wait()
 	defer recovered()
-	inspectors := append(inspectorsOf(stations), load.Client{Volume: contested, Dial: stations[1].inspect})
-	broken := checkRecovery(mounted, run, stations, inspectors, "the last fault")
-	overruled := mounted.Err() != nil
-	switch {
-	case overruled:
-		broken = nil // checkRemount takes its place
-	case broken != nil:
-		broken = errors.Join(broken, whole(ctx, target))
-	default:
-		broken = errors.Join(rivals.tryTwins(ctx), contest.checkChangesHands(ctx))
-	}
-	rivals.end()
-	run.Stop()
-	rivals.tryEarly(ctx)
-	broken = errors.Join(broken, rivals.broken, contest.end(), checkFailures(run, stations, cfg.Schedule, began), status.check(run, stations, cfg.Schedule, began))
-	result.Stats, result.Refused, result.Turns = run.Total(), rivals.refused, contest.turns()
-	close(unmounted)
-	if broken == nil && overruled {
-		broken = checkRemount(ctx, inspectors)
+	broken := clients.finish(ctx, target, &result)
+	result.Stats = clients.run.Total()
+	if broken == nil && clients.wereEvicted() {
+		stations, broken = remount(ctx, target, stations, contested, cfg.Seed, &result)
 	}
 	if broken == nil {
 		broken = AwaitWhole(ctx, target)
 	}
 	recovered()
 	operator.Wait()
-	if broken == nil && cfg.Standing != nil && !overruled { // it needs the same clients
+	if broken == nil && cfg.Standing != nil {
 		if broken = checkStanding(ctx, target, stations, cfg); broken == nil {
 			broken = AwaitWhole(ctx, target)
 		}
@@ -141,7 +108,7 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 		broken = cfg.Recovered()
 	}
 	if broken == nil {
-		broken = load.ReadBack(ctx, inspectors)
+		broken = load.ReadBack(ctx, clients.inspectors)
 	}
 	var audit error
 	result.Decisions, audit = Audit(ctx, target)

@@ -78,16 +78,16 @@ func checkRecovery(ctx context.Context, run *load.Run, stations []workstation, i
 	}
 }
 
-// checkFailures holds each failure to its proper form, second by second. EIO
+// checkFailures holds each failure of some stations to its proper form, second by second. EIO
 // comes only at the deadline. A connection hangs or ends only for a fault in
 // the client's own gateway or its path there, and so never through attach.
-func checkFailures(run *load.Run, stations []workstation, schedule Schedule, began time.Time) (broken error) {
+func checkFailures(run *load.Run, stations, all []workstation, schedule Schedule, began time.Time) (broken error) {
 	deadline := cluster.DefaultSettings().Deadline
 	for _, w := range stations {
 		for at := time.Duration(0); at < time.Since(began); at += time.Second {
 			s := run.Window(began.Add(at), began.Add(at+time.Second), w.Group)
 			var what string
-			if s.Hangs+s.Dropped > 0 && !w.excused(schedule, at, s.Hangs > 0, stations) {
+			if s.Hangs+s.Dropped > 0 && !w.excused(schedule, at, s.Hangs > 0, all) {
 				what = "a connection hung or ended, though its gateway was running and in reach"
 			} else if errors.Is(s.LastError, nbd.EIO) && s.LongestStall < deadline {
 				what = "EIO came before the deadline"
@@ -133,5 +133,5 @@ func checkStanding(ctx context.Context, target Target, stations []workstation, c
 		err = checkRecovery(ctx, run, stations, inspectorsOf(stations), fmt.Sprintf("%v were cut from %v for good", cfg.Standing.Nodes, cfg.Standing.Others))
 	}
 	run.Stop()
-	return errors.Join(err, checkFailures(run, stations, nil, began), target.Cut(pairs, false))
+	return errors.Join(err, checkFailures(run, stations, stations, nil, began), target.Cut(pairs, false))
 }

@@ -101,16 +101,16 @@ func (t *Target) Dial(workstation, gateway string) load.Dialer {
 }
 
 // Attach implements chaos.Target. The attachment runs in this process.
-func (t *Target) Attach(ctx context.Context, _, volume string) (load.Dialer, error) {
+func (t *Target) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
 	settings, err := config.LoadCluster(t.lab.Dir())
 	if err != nil {
 		return nil, err
 	}
-	log, err := os.Create(filepath.Join(t.lab.Dir(), "logs", volume+".log"))
+	log, err := os.Create(filepath.Join(t.lab.Dir(), "logs", workstation+"."+volume+".log"))
 	if err != nil {
 		return nil, err
 	}
-	socket := filepath.Join(t.lab.Dir(), volume+".sock")
+	socket := filepath.Join(t.lab.Dir(), workstation+"."+volume+".sock")
 	ready, ended := make(chan struct{}), make(chan error, 1)
 	go func() {
 		defer func() { _ = log.Close() }()

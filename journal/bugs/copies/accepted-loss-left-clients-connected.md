@@ -20,4 +20,6 @@ It cannot refuse an open volume, since the clients hang on the unit that waits. 
 
 **Tests.** `TestAnAcceptedLossShutsOutTheClientsThatSawIt` and `TestAnAcceptedLossShutsOutAnAttachThatIsCutOff`.
 About twenty stories went on using a connection after an acceptance. Each now checks that it fails, and goes on with a new one.
-The random faults' operator accepts a copy in one rare case, and its clients used to carry on. It now stops them first, and new connections must read every block.
+The random faults' operator accepts a copy in one rare case, and its clients used to carry on. A first change stopped them beforehand, and skipped the later checks.
+Now they stay connected, every block must be readable within the same 30 s, and new mounts then go through every check. `TestARunGoesOnAfterALateApprovalIsOverruled` forces that case.
+It showed at once that waiting for the contenders' last requests used up the 30 s, so they give those up.
