@@ -34,6 +34,8 @@ type Node struct {
 	Joined Epoch
 	// Boot is that process.
 	Boot Nonce
+	// OtherDisk is the epoch of a server's last Join on a disk that had missed its previous start, or zero.
+	OtherDisk Epoch `cbor:",omitempty"`
 	// Down is set while a committed verdict says that nobody reaches the node.
 	Down bool
 	// Slow is set while a committed verdict says that the server is far slower than its partners.
@@ -51,3 +53,6 @@ type Node struct {
 	// Removed nodes keep their ID and take no further part.
 	Removed bool
 }
+
+// MayHaveBrought reports whether a copy with this head may have come on another of the server's disks.
+func (n *Node) MayHaveBrought(h Head) bool { return h != Head{} && h.Epoch < n.OtherDisk }

@@ -67,5 +67,28 @@ func (ts Terms) After(since Epoch) Terms {
 	return ts[first:]
 }
 
+// Reached returns the term in which a copy with these terms reached its head.
+func (ts Terms) Reached(head Head) Epoch {
+	if len(ts) == 0 {
+		return head.Epoch
+	}
+	return max(head.Epoch, ts[len(ts)-1].Since)
+}
+
+// Continued reports whether the term after since is known to have every write that was acknowledged until then.
+func (ts Terms) Continued(since Epoch) bool {
+	later := ts.After(since)
+	return len(later) > 0 && later[0].Unbroken && !ts.Forgot(since)
+}
+
+// MayLack reports whether a copy with these terms and the head own may lack acknowledged
+// writes of another copy, which reached the head other in the term since.
+func (ts Terms) MayLack(own, other Head, since Epoch) bool {
+	if later := ts.After(since); len(later) > 0 {
+		own = later[0].Inherited
+	}
+	return ts.Forgot(since) || other.Compare(own) > 0 && !ts.Continued(since)
+}
+
 // Wrote reports whether any of the terms changed data.
 func (ts Terms) Wrote() bool { return slices.ContainsFunc(ts, func(t Term) bool { return t.Wrote }) }

@@ -186,6 +186,7 @@ const (
 	// ReleaseSource, from the primary, takes Partner out of the unit's Sources.
 	ReleaseSource
 	// SetAside, from a server with a copy that the record neither names nor lets it delete, keeps that copy. It names no epoch.
+	// With a Head it keeps any copy that is not current, since that may have writes which its unit lacks.
 	SetAside
 	// ShowHead, from a copy that is set aside as Declared, records its Head and Since in the unit's record.
 	ShowHead
@@ -223,7 +224,7 @@ type Claim struct {
 	// Epoch, with SetAside and KindNeedless, is that of the last record that covered the copy.
 	Epoch cluster.Epoch
 	Head  cluster.Head
-	// Since, with ShowHead, is the term in which the copy reached Head.
+	// Since, with ShowHead and KindNeedless, is the term in which the copy reached Head.
 	Since cluster.Epoch `cbor:",omitempty"`
 	Bytes int64         // copied for this Rejoin or FinishMove
 	// Lacks, with Rejoin or FinishMove, means that the new copy may be missing blocks. With SetAside, the copy may be incomplete.

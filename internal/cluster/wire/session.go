@@ -58,7 +58,7 @@ func ParseSession(b []byte) Session {
 }
 
 // Open starts a session. With a current copy it succeeds only if the heads are
-// equal. A stale copy or a move's target always accepts, and forgets its head.
+// equal. A stale copy or a move's target accepts, and forgets its head, unless it may have writes that Terms lack.
 type Open struct {
 	Session Session
 	// Epoch is that of the primary's record, which is in Record.
@@ -67,6 +67,8 @@ type Open struct {
 	Head   cluster.Head
 	// Term names the primary's term.
 	Term cluster.Epoch
+	// Terms are the primary's, if the follower is to be filled.
+	Terms cluster.Terms `cbor:",omitempty"`
 	// Trusted says that the sender knows its copy to hold every acknowledged write.
 	Trusted bool
 	// HasTail says that the sender may bring a lower copy level. Such a session gives no consent.

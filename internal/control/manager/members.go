@@ -49,7 +49,7 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 	if err := l.commitFloors(); err != nil {
 		return wire.Joined{}, err
 	}
-	l.View(func(s *placement.State) { j.Strays, j.WeighBefore = s.Strays(from, &q), s.Uncompared() })
+	l.View(func(s *placement.State) { s.DescribeDisk(j) })
 	j.Written, j.Incomplete, j.Behind, j.Reached, j.Record = nil, nil, nil, wire.Reached{}, nil // too long for the log
 	result, err := l.propose(ctx, &placement.Command{Join: j})
 	if errors.Is(result.Err, placement.ErrRestoring) {

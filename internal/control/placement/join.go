@@ -46,7 +46,7 @@ func (t *txn) join(j *Join) error {
 	if n.Boot != j.Boot {
 		t.boot(n, j)
 	}
-	t.setAsideStrays(n, j.Strays, j.WeighBefore)
+	t.setAsideStrays(n, j.Strays, max(j.WeighBefore, n.OtherDisk))
 	t.result.Joined = wire.Joined{Cluster: t.p.Cluster, ID: n.ID, Epoch: n.Joined}
 	return nil
 }
@@ -114,6 +114,9 @@ func (t *txn) boot(n *Node, j *Join) {
 	last, known, overlaps := n.Boot, n.Knows(), t.mayOverlap(n, &j.Join)
 	t.touchNode(n)
 	t.recordProcess(n, j)
+	if j.OtherDisk {
+		n.OtherDisk = t.p.Epoch
+	}
 
 	d := Decision{Action: ActionJoin, Fact: fact.Fact{Kind: fact.Restarted, Name: n.Name}}
 	if last == 0 {

@@ -20,8 +20,8 @@ import (
 // went on without asking this disk. A copy from before one of those is a stray, whatever the record says.
 //
 // A restore and a declaration take no write back on purpose, so a stray from before one may have acknowledged writes
-// that its unit lacks. Its head is weighed, and the unit stops if it has more (replica/returned.go). Any other stray was left
-// behind by a copy that had every acknowledged write, or by an operator's choice. What it has beyond that stops nothing.
+// that its unit lacks. So may any copy on another disk, if the disks that serve were put back. Such a head is weighed, and the unit
+// stops if it has more (replica/returned.go). Any other stray was left behind by a copy that had every acknowledged write, or by an operator's choice.
 //
 // A Join sets the disk's strays aside in the same entry, before anything can write to it.
 // A server that comes back on the same disk, or never stopped, finds its strays itself (server/origin.go).
@@ -41,7 +41,7 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 		return nil
 	}
 	n := cmp.Or(s.named[from.Name], &Node{})
-	otherDisk := n.Boot != j.Boot && !slices.Contains(j.Earlier, n.Boot)
+	otherDisk := n.missedBy(j)
 	incomplete := distinct(slices.Clone(j.Incomplete))
 	for _, id := range slices.Sorted(maps.Keys(j.Written)) {
 		u := s.Unit(id)
@@ -59,13 +59,26 @@ func (s *State) Strays(from cluster.Identity, j *wire.Join) (strays []Stray) {
 	return strays
 }
 
-// Uncompared returns the last epoch in which every unit went on without the disks that were away, or zero.
-func (s *State) Uncompared() cluster.Epoch { return s.p.Restored }
+// missedBy reports whether a joining disk knows nothing of the node's last start.
+func (n *Node) missedBy(j *wire.Join) bool {
+	return n.Boot != j.Boot && !slices.Contains(j.Earlier, n.Boot)
+}
 
-// IsStray reports whether a unit's record says nothing of a server's copy, which was last covered in that epoch.
-func (s *State) IsStray(id cluster.UnitID, server cluster.NodeID, covered cluster.Epoch) bool {
-	u := s.Unit(id)
-	return u != nil && (u.leavesOut(server) || !u.Covers(covered) && u.AsideOn(server) == nil)
+// DescribeDisk adds to a Join what the leader finds on comparing its disk with the log.
+func (s *State) DescribeDisk(j *Join) {
+	n := s.named[j.From.Name]
+	j.Strays, j.WeighBefore = s.Strays(j.From, &j.Join), s.p.Restored
+	j.OtherDisk = n != nil && n.missedBy(&j.Join) && len(j.Written) > 0
+}
+
+// IsStray reports whether a unit's record says nothing of a server's copy, or may let it lose writes that no other has.
+func (s *State) IsStray(c wire.Claim, server cluster.NodeID) bool {
+	u := s.Unit(c.Unit)
+	if u == nil {
+		return false
+	}
+	ahead := c.Head != cluster.Head{} && u.Counts(c.Head) // claims before format 6 have no head
+	return u.leavesOut(server) || (ahead || !u.Covers(c.Epoch)) && u.AsideOn(server) == nil
 }
 
 func (u *Unit) leavesOut(server cluster.NodeID) bool { return !u.Holds(server) && !u.MayDelete(server) }
@@ -85,11 +98,11 @@ func (t *txn) takeStrays(c *Change) {
 	}
 	var strays []Stray
 	for _, claim := range c.Claims {
-		if t.IsStray(claim.Unit, n.ID, claim.Epoch) {
-			strays = append(strays, Stray{Unit: claim.Unit, Incomplete: claim.Lacks})
+		if t.IsStray(claim, n.ID) {
+			strays = append(strays, Stray{Unit: claim.Unit, Incomplete: claim.Lacks, Written: claim.Head.Epoch})
 		}
 	}
-	t.setAsideStrays(n, strays, 0) // its disk has followed the log since its Join
+	t.setAsideStrays(n, strays, n.OtherDisk)
 }
 
 func (t *txn) setAsideStrays(n *Node, strays []Stray, weighBefore cluster.Epoch) {

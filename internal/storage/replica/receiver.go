@@ -96,6 +96,9 @@ func (r *Replica) Open(from *cluster.Node, msg *wire.Open, call any) {
 		reply.Code = wire.Busy
 	case age < 0 || v.dropped || v.rec.AsideOn(v.Self) != nil:
 		reply.Code = wire.NoSession
+	case age > 0 && r.mayBeAheadOf(msg):
+		r.askToBeSetAside()
+		reply.Code = wire.NoSession
 	default:
 		op := store.Op{Kind: store.Barrier} // enough for a request that was sent again
 		if age > 0 {

@@ -13,6 +13,10 @@ import (
 //
 // A head also counts writes that were never acknowledged, and no disk knows which those are.
 // The unit stops for them too, and only an operator can say that no disk was put back.
+//
+// Every copy may also have been put back with nobody left who knew. The right disk then returns as any old disk does: its copies are stale.
+// So none of those is overwritten, or deleted (server/strays.go), before its head has been held against the primary's terms.
+// An old snapshot has no more than the next term inherited, or else that term is Unbroken. Any other copy is set aside, and shows its head.
 
 // showHead has the log record how far this copy had come, if its unit went on without comparing it.
 func (r *Replica) showHead() {
@@ -20,11 +24,26 @@ func (r *Replica) showHead() {
 	if aside := e.rec.AsideOn(e.Self); aside == nil || !aside.Declared || e.rec.Lost || l.head == (cluster.Head{}) {
 		return
 	}
-	since := l.head.Epoch
-	if len(l.terms) > 0 {
-		since = max(since, l.terms[len(l.terms)-1].Since)
+	r.log.propose(Topic{Kind: wire.ShowHead}, wire.Claim{Head: l.head, Since: l.terms.Reached(l.head)})
+}
+
+// mayBeAheadOf reports whether a primary that wants to fill this copy may lack some of its acknowledged writes.
+func (r *Replica) mayBeAheadOf(primary *wire.Open) bool {
+	e, l := &r.env, &r.local
+	if e.rec.Current(e.Self) || r.trust.trusted || !e.rec.Counts(l.head) {
+		return false
 	}
-	r.log.propose(Topic{Kind: wire.ShowHead}, wire.Claim{Head: l.head, Since: since})
+	return e.Host.Node(e.Self).MayHaveBrought(l.head) && primary.Terms.MayLack(primary.Head, l.head, l.terms.Reached(l.head))
+}
+
+func (r *Replica) askToBeSetAside() {
+	r.log.propose(Topic{Kind: wire.SetAside}, wire.Claim{Head: r.local.head, Lacks: r.env.rec.Incomplete})
+}
+
+// MayLack reports whether this copy may lack acknowledged writes of another, which reached a head in the term since.
+func (r *Replica) MayLack(head cluster.Head, since cluster.Epoch) bool {
+	l := &r.local
+	return head != cluster.Head{} && r.env.rec.Counts(head) && l.terms.MayLack(l.head, head, since)
 }
 
 // weighReturned weighs the heads that such copies have shown.
@@ -32,6 +51,9 @@ func (r *Replica) weighReturned() {
 	e := &r.env
 	for _, aside := range e.rec.Aside {
 		if aside.Head == (cluster.Head{}) || !e.rec.Counts(aside.Head) || !e.rec.Current(e.Self) {
+			continue
+		}
+		if r.local.terms.Continued(aside.Since) && !r.local.forgot(aside) {
 			continue
 		}
 		receipt := wire.Receipt{Head: aside.Head, Since: aside.Since}

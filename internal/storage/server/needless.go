@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -108,15 +107,24 @@ func (vs *vettings) forgetLapsed() {
 
 // answerNeedless returns the claims to copies that may go: the record lets them, this server
 // serves their units with no copy stale, and their vettings have passed.
+// It also returns those that may have writes which their units lack. Only these keep their Head.
 func (s *Server) answerNeedless(_ context.Context, from cluster.Identity, claims []wire.Claim) ([]wire.Claim, wire.Code) {
 	asker := s.member.View().Named(from.Name)
 	if asker == nil || s.Healthy() != nil || !store.DiskReads(s.fs) { // an idle store may not have noticed that its disk died
 		return nil, wire.Busy
 	}
-	return slices.DeleteFunc(claims, func(claim wire.Claim) bool {
+	var answers []wire.Claim
+	for _, claim := range claims {
 		c := replacedCopy{claim.Unit, asker.ID, claim.Epoch}
-		return s.servedWithout(c) == nil || !s.vettings.ask(c)
-	}), wire.OK
+		switch u := s.servedWithout(c); {
+		case u == nil:
+		case look(u, func(r *replica.Replica) bool { return r.MayLack(claim.Head, claim.Since) }):
+			answers = append(answers, claim)
+		case s.vettings.ask(c):
+			answers = append(answers, wire.Claim{Unit: claim.Unit, Epoch: claim.Epoch})
+		}
+	}
+	return answers, wire.OK
 }
 
 // servedWithout returns a copy's unit if this server serves it from all its other copies, under a record that lets that one go.

@@ -35,6 +35,8 @@ type stray struct {
 	rec *replica.Record
 	// unsettled is set if its replica ended with ops still in the store, so that a chunk's version may be ahead of its blocks.
 	unsettled bool
+	// ahead is its head, once the primary has said that the unit may lack some of its writes.
+	ahead cluster.Head
 }
 
 // permitted reports whether the log lets the server delete this very copy.
@@ -68,7 +70,7 @@ func (u *unit) leave() {
 	delete(s.units, u.id)
 	s.droppedIn[u.id] = rec.Epoch
 	if !blank {
-		s.strays[u.id] = stray{u.origin, rec, !u.replica.Settled()}
+		s.strays[u.id] = stray{origin: u.origin, rec: rec, unsettled: !u.replica.Settled()}
 		wait.Signal(s.strayed)
 	}
 }
@@ -127,7 +129,7 @@ func (s *Server) strayClaims() (claims []wire.Claim) {
 	defer s.mu.RUnlock()
 	for id, c := range s.strays {
 		if !s.blank(id) || c.permitted(s.id) {
-			claims = append(claims, wire.Claim{Unit: id, Epoch: c.covered, Lacks: c.incomplete})
+			claims = append(claims, wire.Claim{Unit: id, Epoch: c.covered, Head: c.ahead, Lacks: c.incomplete})
 		}
 	}
 	return claims
@@ -139,7 +141,7 @@ func (s *Server) dropNeedless() {
 	s.mu.RLock()
 	for id, c := range s.strays {
 		if c.permitted(s.id) {
-			byPrimary[c.rec.Primary] = append(byPrimary[c.rec.Primary], wire.Claim{Unit: id, Epoch: c.covered})
+			byPrimary[c.rec.Primary] = append(byPrimary[c.rec.Primary], s.claimToDrop(id, c))
 		}
 	}
 	s.mu.RUnlock()
@@ -152,6 +154,16 @@ func (s *Server) dropNeedless() {
 		})
 	}
 	asking.Wait()
+}
+
+// claimToDrop shows the primary the head of a copy that may have come on another disk (replica/returned.go).
+func (s *Server) claimToDrop(id cluster.UnitID, c stray) wire.Claim {
+	claim := wire.Claim{Unit: id, Epoch: c.covered}
+	head, _ := s.store.State(id)
+	if s.member.View().Node(s.id).MayHaveBrought(head) {
+		claim.Head, claim.Since = head, s.store.Terms(id).Reached(head)
+	}
+	return claim
 }
 
 func (s *Server) askToDrop(primary cluster.NodeID, claims []wire.Claim) {
@@ -167,7 +179,12 @@ func (s *Server) askToDrop(primary cluster.NodeID, claims []wire.Claim) {
 	s.mu.Lock() // so that no record claims a copy between the check and the drop
 	defer s.mu.Unlock()
 	for _, claim := range needless {
-		if c := s.strays[claim.Unit]; c.permitted(s.id) && c.covered == claim.Epoch && s.retired.Load() == nil {
+		switch c := s.strays[claim.Unit]; {
+		case !c.permitted(s.id) || c.covered != claim.Epoch || s.retired.Load() != nil:
+		case claim.Head != cluster.Head{}:
+			c.ahead = claim.Head
+			s.strays[claim.Unit] = c
+		default:
 			delete(s.strays, claim.Unit)
 			s.droppedIn[claim.Unit] = c.rec.Epoch
 			s.dropData(claim.Unit)

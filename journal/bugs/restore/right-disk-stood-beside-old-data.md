@@ -16,6 +16,6 @@ The leader puts the restore's epoch into the `Join`, so released logs replay as 
 
 **Cost.** A disk from before a restore that holds an unanswered write stops its unit until `accept-loss`.
 
-**What remains.** If every copy is put back and every witness forgets, with no restore, a right disk that returns later looks like an old snapshot with unanswered writes. It is refilled.
+**Since then** the rule covers [any other disk](../copies/right-disk-was-refilled.md), with no restore.
 
 **Tests.** `TestUnitStopsWhenADiskThatARestoreMissedTurnsUpAhead` and `TestADiskThatARestoreMissedStopsNothingIfItIsLevel`.
