@@ -100,6 +100,7 @@
 - [A resync overwrote sound blocks whose checksums were bad on the primary](resync-overwrote-blocks-with-bad-checksums.md)
 - [A resync waited out only its first read errors](resync-spent-its-retries-once.md)
 - [A leader never asked a manager that returned for its floors](returning-managers-floors-were-not-asked-for.md)
+- [The right disk was refilled with old data](right-disk-was-refilled.md)
 - [A second `disk-lost` let `remove` forget a copy that might be the only one](second-disk-lost-forgot-a-copy.md)
 - [A secondary that took the lead had nothing to prove a source's blocks with](secondary-got-no-proofs.md)
 - [Sector writes behind a failed one stopped the unit](sector-writes-behind-a-failed-one-stopped-the-unit.md)
