@@ -49,14 +49,6 @@ func (c Caller) rights(readers, writers []string) (read, write bool) {
 	return max(asReader, asWriter) != noFit, asWriter != noFit && asWriter >= asReader
 }
 
-// ListsNetworks reports whether what the volume grants can depend on a caller's address.
-func (v *Volume) ListsNetworks() bool {
-	return slices.ContainsFunc(slices.Concat(v.Readers, v.Writers), func(entry string) bool {
-		_, err := netip.ParsePrefix(entry)
-		return err == nil
-	})
-}
-
 // Equal reports whether two records describe one volume in the same way.
 func (v *Volume) Equal(o *Volume) bool {
 	return v.ID == o.ID && v.Name == o.Name && v.Size == o.Size && v.UnitSize == o.UnitSize && v.Shared == o.Shared && v.SharedAt == o.SharedAt &&

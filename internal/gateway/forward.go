@@ -23,7 +23,7 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code == wire.NoRoute && g.member.HearsLeader() { // see handover.home
 			code = wire.Busy
 		}
-		if code != wire.OK && p.reader != nil { // the access lists are not for clients
+		if code != wire.OK && p.client != nil { // the access lists are not for clients
 			header = nil
 		}
 		if (code == wire.Busy || code == wire.NoRoute) && p.awaitsCopy {
@@ -36,18 +36,14 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 	}
 	origin, code := wire.ParseForward(call.Header, &p.io)
 	from := call.Caller()
-	if call.From.Role == cluster.Client && !p.io.Op.Writes() { // a gateway that hands a read over judges that itself
-		p.io.Judged, p.reader = g.judged(), &from
+	if call.From.Role == cluster.Client { // a gateway that hands a piece over judges that itself
+		p.io.Judged, p.client = g.judged(), &from
 	}
 	if code == wire.OK {
 		code = g.admitForward(from, origin, &p.io, p.began)
 	}
 	if code != wire.OK {
 		call.Reply(code, nil, buf.Buf{})
-		return
-	}
-	if call.From.Role == cluster.Client && p.io.Op.Writes() && !origin.Pass.IsFrom(from.Addr) && g.goesByAddress(p.io.Unit.Volume()) {
-		call.Reply(wire.NoRoute, []byte(wire.Moved), buf.Buf{}) // its heartbeat tells the log, and brings a new pass
 		return
 	}
 	if call.From.Role == cluster.Client && !insisted && g.self().Draining && g.anotherServes() {
@@ -94,12 +90,6 @@ func (g *Gateway) admitForward(from cluster.Caller, origin wire.Origin, io *wire
 	}
 	g.attached.note(from.Credential.Name, now) // even if refused: a drain is not over while it keeps asking
 	return wire.OK
-}
-
-// goesByAddress reports whether a volume's lists name networks, as those of one that has just been deleted may have.
-func (g *Gateway) goesByAddress(id cluster.VolumeID) bool {
-	v := g.volume(id)
-	return v == nil || v.ListsNetworks()
 }
 
 // anotherServes reports whether a workstation that is turned away may have somewhere to go.

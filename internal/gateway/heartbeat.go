@@ -115,8 +115,10 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 		a.failures.foreign(gateway)
 	}
 	a.learn(&found)
-	if err == nil {
-		a.keepPasses(&q, &found)
+	if q.Register != nil {
+		a.keepPass(q.Register.Volume, q.Register.Writer, found.Registered.Pass)
+	} else if q.Own != nil {
+		a.keepPass(q.Own.Volume, q.Own.Writer, found.Owning.Pass)
 	}
 	return found, err
 }

@@ -83,7 +83,7 @@ func (j *job) cut(at int64) *piece {
 	}
 	p := &piece{io: io, opened: j.e.volume.Swapped + 1}
 	if !j.writes() { // a read is cut as it is submitted
-		p.io.Judged, p.reader = j.e.judged, j.e.reader
+		p.io.Judged, p.client = j.e.judged, j.e.reader
 	}
 	switch j.req.Op {
 	case frontend.OpRead:

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 
@@ -20,8 +19,6 @@ type passes struct {
 type heldPass struct {
 	wire.Pass
 	writer cluster.Writer
-	// ended is set once the log is known to have ended its generation, and so will give no pass for another address.
-	ended bool
 }
 
 // of returns the pass for a piece, or the zero one.
@@ -49,49 +46,11 @@ func (a *Attachment) keepPass(volume cluster.VolumeID, w cluster.Writer, pass *w
 		return g < pass.Generation && !slices.ContainsFunc(programs, func(p *program) bool { return p.request.Writer.Same(held.writer) })
 	})
 	if pass.Generation != 0 && pass.Fence >= ps.writes[pass.Generation].Fence {
-		ps.writes[pass.Generation] = heldPass{Pass: *pass, writer: w}
+		ps.writes[pass.Generation] = heldPass{*pass, w}
 	}
 	if pass.Fence >= ps.reads[volume].Fence {
 		ps.reads[volume] = *pass
 	}
-}
-
-// endPass notes that the log has refused a generation, or has been asked to replace it.
-func (a *Attachment) endPass(g cluster.Generation) {
-	a.dispatcher.mu.Lock()
-	defer a.dispatcher.mu.Unlock()
-	if held, ok := a.dispatcher.passes.writes[g]; ok {
-		held.ended = true
-		a.dispatcher.passes.writes[g] = held
-	}
-}
-
-// displaces reports whether a gateway's answer to a write stands for a unit's fence: the write needs a
-// new pass, and its generation will get none. It can never reach the unit that would have said so.
-func (ps *passes) displaces(io *wire.IO, code wire.Code, header []byte) bool {
-	return code == wire.NoRoute && string(header) == wire.Moved && ps.writes[io.Writer.Generation].ended
-}
-
-// keepPasses takes what an answer of the log says about passes.
-func (a *Attachment) keepPasses(q *wire.Attach, found *wire.Attached) {
-	switch {
-	case q.Register != nil:
-		a.endPass(q.Register.Since)
-		a.keepPass(q.Register.Volume, q.Register.Writer, found.Registered.Pass)
-	case q.Own != nil && found.Owning.Pass == nil:
-		a.endPass(q.Own.Writer.Generation)
-	case q.Own != nil:
-		a.keepPass(q.Own.Volume, q.Own.Writer, found.Owning.Pass)
-	}
-}
-
-// passIsFromElsewhere reports whether a writer's pass names another address. Answers can overtake each other, so
-// that can be so though the log has the right one.
-func (a *Attachment) passIsFromElsewhere(w cluster.Writer, now netip.Addr) bool {
-	a.dispatcher.mu.Lock()
-	defer a.dispatcher.mu.Unlock()
-	held, ok := a.dispatcher.passes.writes[w.Generation]
-	return ok && !held.ended && !held.IsFrom(now)
 }
 
 // maxChecked bounds the passes that a gateway remembers having checked.

@@ -18,8 +18,8 @@ type piece struct {
 	began    time.Time
 	deadline time.Time
 	opened   cluster.Epoch // see wire.Origin
-	// reader is the client whose read it is, at the gateway that let it in. See rejudge.
-	reader *cluster.Caller
+	// client is whose read, or write through attach, it is, at the gateway that let it in. See rejudge.
+	client *cluster.Caller
 	// forwarded pieces came from another gateway or a workstation. A sender insists if it has no better gateway to try.
 	forwarded, insisted bool
 	again               bool // see wire.Origin

@@ -28,9 +28,7 @@ type record struct {
 // keepRecorded takes a heartbeat's answer, and starts to tell the log of any change.
 func (a *Attachment) keepRecorded(ctx context.Context, last *record, gateway string, seen cluster.Caller) {
 	moved := gateway != last.gateway && time.Since(last.at) >= recordEvery
-	programs := slices.DeleteFunc(a.writingPrograms(), func(p *program) bool {
-		return !moved && *p.recorded.Load() == seen && !a.passIsFromElsewhere(p.identity(), seen.Addr)
-	})
+	programs := slices.DeleteFunc(a.writingPrograms(), func(p *program) bool { return !moved && *p.recorded.Load() == seen })
 	if last.busy.Load() || !moved && len(programs) == 0 {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // ForwardSize is the length of the header of KindForward and KindInsist: an IO, and then an Origin.
-const ForwardSize = IOSize + 57 + ed25519.SignatureSize
+const ForwardSize = IOSize + 41 + ed25519.SignatureSize
 
 // Origin is what the sender of a forwarded piece goes by.
 type Origin struct {
@@ -31,7 +31,6 @@ func (o *Origin) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(o.Opened))
 	b = le.AppendUint64(b, uint64(o.Pass.Generation))
 	b = le.AppendUint64(b, uint64(o.Pass.Fence))
-	b = append(b, o.Pass.Addr[:]...)
 	b = append(b, o.Pass.Signature[:]...)
 	if o.Again {
 		return append(b, 1)
@@ -45,9 +44,6 @@ func ParseForward(b []byte, io *IO) (Origin, Code) {
 		return Origin{}, Invalid
 	}
 	o := b[IOSize:]
-	pass := Pass{
-		Generation: cluster.Generation(le.Uint64(o[24:])), Fence: cluster.Generation(le.Uint64(o[32:])),
-		Addr: [16]byte(o[40:]), Signature: [ed25519.SignatureSize]byte(o[56:]),
-	}
+	pass := Pass{Generation: cluster.Generation(le.Uint64(o[24:])), Fence: cluster.Generation(le.Uint64(o[32:])), Signature: [ed25519.SignatureSize]byte(o[40:])}
 	return Origin{Cluster: cluster.Nonce(le.Uint64(o)), Granted: cluster.Epoch(le.Uint64(o[8:])), Opened: cluster.Epoch(le.Uint64(o[16:])), Pass: pass, Again: b[ForwardSize-1] != 0}, io.Parse(b[:IOSize])
 }

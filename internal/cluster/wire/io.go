@@ -53,7 +53,7 @@ type IO struct {
 	Writer writers.Stamp
 	// Trims marks a Write that is the edge of a trim. Only such a one may leave a hole, if its block is then all zeros.
 	Trims bool
-	// Judged is what a gateway knew as it let a client's read in. It is zero if no client gets the data.
+	// Judged is what a gateway knew as it let a client's read, or an attach's write, in. It is zero for any other.
 	Judged Judged
 	// Seen is the highest Receipt that the sender has for the unit.
 	Seen Receipt

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"crypto/ed25519"
-	"net/netip"
 
 	"causeway/internal/cluster"
 )
@@ -10,18 +9,13 @@ import (
 // A workstation stamps its own pieces, and may send them through any gateway, with or without a leader. If gateways
 // took its word, one that is barred could write under the owner's generation, or fence the owner with a higher one.
 // So the leader signs what it has given to each workstation, and the signature travels with the pieces.
-//
-// The log fences a writer by the address that it has for it. A workstation that wrote from another address would escape the
-// removal of that one's network. So where the lists name networks, a pass lets it write only from the address in the log.
 
 // Pass is the leader's word on the numbers that one workstation may use on one volume.
 type Pass struct {
 	// Generation is the one that it may write under, or zero.
 	Generation cluster.Generation
 	// Fence is the highest that it may name.
-	Fence cluster.Generation
-	// Addr is the writer's in the log, as netip.Addr.As16 gives it.
-	Addr      [16]byte
+	Fence     cluster.Generation
 	Signature [ed25519.SignatureSize]byte
 }
 
@@ -32,14 +26,14 @@ type Bearer struct {
 }
 
 // NewPass signs a pass.
-func NewPass(key ed25519.PrivateKey, b Bearer, generation, fence cluster.Generation, at netip.Addr) *Pass {
-	p := &Pass{Generation: generation, Fence: fence, Addr: at.As16()}
+func NewPass(key ed25519.PrivateKey, b Bearer, generation, fence cluster.Generation) *Pass {
+	p := &Pass{Generation: generation, Fence: fence}
 	copy(p.Signature[:], ed25519.Sign(key, p.message(b)))
 	return p
 }
 
 func (p *Pass) message(b Bearer) []byte {
-	return Marshal([]any{"pass", b.Name, b.Volume, p.Generation, p.Fence, p.Addr})
+	return Marshal([]any{"pass", b.Name, b.Volume, p.Generation, p.Fence})
 }
 
 // By reports whether the holder of the key signed the pass for this bearer.
@@ -54,9 +48,3 @@ func (m *IO) NeedsPass() bool { return m.Op.Writes() || m.Fence != 0 }
 func (p *Pass) Covers(io *IO) bool {
 	return io.Fence <= p.Fence && (!io.Op.Writes() || p.Generation != 0 && io.Writer.Generation == p.Generation)
 }
-
-// IsFrom reports whether the pass names an address.
-func (p *Pass) IsFrom(addr netip.Addr) bool { return p.Addr == addr.As16() }
-
-// Moved is the header of NoRoute for a write that needs a pass for its sender's new address.
-const Moved = "m"

@@ -16,6 +16,7 @@ import (
 //
 // A client is served only through a gateway and a server with a current copy, and either refuses one that it knows to be shut out.
 // So a change holds once every gateway has heard, or every such server has, and one dead node delays nothing for long.
+// But only its servers can stop a write that a gateway has already let in from an attach: see wire.Judged.
 
 // IsPending reports whether an error is that of a command which is in the log, and whose effect does not hold everywhere yet.
 func IsPending(err error) bool {
@@ -53,7 +54,12 @@ func await(ctx context.Context, behind func() []string) []string {
 
 // uninformed returns the servers that may serve a volume as it was before an epoch, through a gateway that has not heard either.
 func (s *Service) uninformed(id cluster.VolumeID, epoch cluster.Epoch) []string {
-	if s.manager.GatewaysHave(epoch) {
+	var attached bool
+	s.manager.View(func(state *placement.State) {
+		o := state.Ownership(id)
+		attached = o.Owner != nil && o.Owner.Attach || slices.ContainsFunc(o.Writers, func(w cluster.Writer) bool { return w.Attach })
+	})
+	if !attached && s.manager.GatewaysHave(epoch) {
 		return nil
 	}
 	return s.manager.UninformedServers(id, epoch)

@@ -48,7 +48,7 @@ func (l *leader) pass(id cluster.VolumeID, w cluster.Writer, writes cluster.Gene
 	var key ed25519.PrivateKey
 	var fence cluster.Generation
 	l.View(func(s *placement.State) { key, fence = s.Key(), s.Ownership(id).Required })
-	return wire.NewPass(key, wire.Bearer{Name: cluster.Principal(w.Identity), Volume: id}, writes, fence, w.Caller.Addr)
+	return wire.NewPass(key, wire.Bearer{Name: cluster.Principal(w.Identity), Volume: id}, writes, fence)
 }
 
 func (l *leader) leave(ctx context.Context, from cluster.Identity, q wire.Leave) (struct{}, error) {

@@ -7,7 +7,8 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// GatewaysHave reports whether every gateway is known to have applied an epoch. One that is down counts: it may only be cut off.
+// GatewaysHave reports whether every gateway is known to have applied an epoch.
+// One that is down or removed counts: it may only be cut off.
 func (m *Manager) GatewaysHave(epoch cluster.Epoch) (all bool) {
 	m.View(func(s *placement.State) { all = len(m.lacking(s, cluster.Gateway, epoch)) == 0 })
 	return all
@@ -24,7 +25,7 @@ func (m *Manager) UninformedServers(id cluster.VolumeID, epoch cluster.Epoch) (n
 			if id == 0 {
 				units = s.Held(n.ID)
 			}
-			if destroyed || slices.ContainsFunc(units, answers) {
+			if destroyed && !n.Removed || slices.ContainsFunc(units, answers) {
 				names = append(names, n.Name)
 			}
 		}
@@ -35,7 +36,7 @@ func (m *Manager) UninformedServers(id cluster.VolumeID, epoch cluster.Epoch) (n
 
 func (m *Manager) lacking(s *placement.State, role cluster.Role, epoch cluster.Epoch) (nodes []*placement.Node) {
 	for _, n := range s.Nodes() {
-		if n.Role == role && !n.Removed && m.applied.lacks(n.ID, epoch) != nil {
+		if n.Role == role && m.applied.lacks(n.ID, epoch) != nil {
 			nodes = append(nodes, n)
 		}
 	}

@@ -86,6 +86,8 @@ func (c *clients) admit(q *Request) bool {
 		c.answer(q, wire.Fenced)
 	case q.IO.Epoch < c.rec.Epoch || !c.isPrimary() || c.rec.Lost || c.dropped:
 		c.refuse(q)
+	case q.Access != nil && q.Access.ChangedSince(&q.IO):
+		c.answer(q, wire.Rejudge)
 	case !c.primary.serving() && (q.IO.Op.Writes() || !c.primary.reading()):
 		c.park(q)
 	default:

@@ -17,6 +17,8 @@ type Request struct {
 	Data buf.Buf
 	// Call is the caller's own.
 	Call any
+	// Access, if set, is asked about a write each time that it is admitted.
+	Access Access
 	Result
 
 	answered    bool
@@ -32,6 +34,12 @@ type Request struct {
 	// A read is answered when it has been read, and its number has been confirmed.
 	unread bool
 	number ReadNumber // zero if it waits for no confirmation
+}
+
+// Access knows of changes to who may use a volume.
+type Access interface {
+	// ChangedSince reports whether there is one that a request's gateway did not know as it let that in.
+	ChangedSince(*wire.IO) bool
 }
 
 // Result is the outcome of a Request. The caller keeps the data that it has read.

@@ -8,8 +8,8 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// access keeps data from a client that was shut out after its gateway let its read in. That gateway may be behind
-// the log, or the read may have waited out a cut. The server does not know the client, so it sends the gateway
+// access stops a client that was shut out after its gateway let its request in. That gateway may be behind
+// the log, or the request may have waited out a cut. The server does not know the client, so it sends the gateway
 // what it has missed. No manager takes part, and the gateway's other clients lose only a round trip.
 type access struct {
 	lists   sync.Map // from cluster.VolumeID to *accessLists
@@ -19,6 +19,7 @@ type access struct {
 type accessLists struct {
 	changed          cluster.Epoch
 	readers, writers []string
+	deleted          bool
 }
 
 type revocations struct {
@@ -28,7 +29,7 @@ type revocations struct {
 
 func (a *access) learn(d *cluster.Delta) {
 	for _, v := range d.Described {
-		a.lists.Store(v.ID, &accessLists{v.Dates.Listed, v.Readers, v.Writers})
+		a.lists.Store(v.ID, &accessLists{max(v.Dates.Listed, v.Trashed), v.Readers, v.Writers, v.InTrash})
 	}
 	for _, id := range d.DeletedVolumes {
 		a.lists.Delete(id)
@@ -38,16 +39,22 @@ func (a *access) learn(d *cluster.Delta) {
 	}
 }
 
-// missedBy returns what a read's gateway did not know, if anything. It is
+// ChangedSince implements replica.Access. So it is asked at the moment that a write is ordered.
+func (a *access) ChangedSince(io *wire.IO) bool {
+	_, missed := a.missedBy(io)
+	return missed
+}
+
+// missedBy returns what a request's gateway did not know, if anything. Of a read it is
 // asked once the data has been read, so no write that came after the news gets out.
 func (a *access) missedBy(io *wire.IO) (news wire.Access, missed bool) {
-	if io.Op.Writes() || io.Judged.Epoch == 0 {
+	if io.Judged.Epoch == 0 {
 		return news, false
 	}
 	news.Judged = io.Judged
 	found, _ := a.lists.Load(io.Unit.Volume())
 	if l, _ := found.(*accessLists); l != nil && l.changed > io.Judged.Epoch {
-		news.Judged.Epoch, news.Readers, news.Writers = l.changed, l.readers, l.writers
+		news.Judged.Epoch, news.Readers, news.Writers, news.Deleted = l.changed, l.readers, l.writers, l.deleted
 	}
 	if r := a.revoked.Load(); r != nil && r.extent > io.Judged.Revoked {
 		news.Judged.Revoked, news.Revoked = r.extent, r.Revocations

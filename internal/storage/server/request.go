@@ -45,6 +45,9 @@ func (s *Server) handleIO(call *link.Request) {
 	}
 	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
+	if q.IO.Op.Writes() {
+		q.Access = &s.access
+	}
 	u.mu.Lock()
 	u.replica.Request(&q.Request)
 	s.hurry(u.id)
@@ -63,7 +66,7 @@ func (s *Server) answer(q *request) {
 	header, body := space[:0], buf.Buf{}
 	news, missed := s.access.missedBy(&q.IO)
 	switch {
-	case q.Code == wire.OK && missed:
+	case q.Code == wire.OK && missed && !q.IO.Op.Writes(), q.Code == wire.Rejudge:
 		q.Code, header = wire.Rejudge, wire.Marshal(news)
 	case q.Code == wire.Stale:
 		header = wire.Marshal(q.Record)

@@ -26,6 +26,17 @@ A refusal that no server could save stays a refusal. It has changed nothing, and
 A repeat of a success must not turn into a 503 because nodes have gone away since. A release already noted in the log that its fence had arrived.
 Now every command with a key notes its success in that way, and a repeat then asks no node.
 
+## Two holes in the first version
+
+A second tester (a model) found both.
+
+- **A removed gateway did not count.** It may only be cut off, so after `node remove` a change of access or a deletion succeeded while it served on. It now counts as never having heard.
+  Counting it only for servers that have missed its removal would need that epoch in the log. So a cluster that has ever removed a gateway always waits for the servers, as one with a dead gateway does.
+- **A server that knew of a deletion still served reads** to a gateway that did not. It now has them judged again, as after a change of access.
+
+`TestRemovingACutOffGatewayCompletesNoCommand` and `TestAGatewayThatMissesADeletionReadsNothing` show them.
+On real processes, a leader that was killed under a pending command, and the revocation of a cut-off server with an only copy, gave no false success.
+
 ## Cost
 
 One more entry of the log for each command. In an outage a command takes 15 s to fail.

@@ -15,7 +15,6 @@ import (
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
@@ -173,16 +172,63 @@ func TestAnAttachThatWasFencedBeforeItMovedIsToldAtOnce(t *testing.T) {
 	})
 }
 
-// Until the lists name a network, a pass is good at any address.
-func TestTheFirstNetworkInAListJudgesAMovedAttachByItsFormerAddress(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{Shared: true, Writers: []string{"laptop"}}, func(s *sim.Story) {
+func TestAnAttachThatMovesNeedsNoLeader(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Writers: []string{sim.NetworkOf("w1"), sim.NetworkOf("w2")}}, func(s *sim.Story) {
 		l, detach := newLaptop(s)
 		defer detach()
 		s.Write(l.Client, '1')
-		s.Isolate(true, "g1")
+		s.Isolate(true, s.Named("m")...)
 		l.become("w2", firstSerial)
-		time.Sleep(time.Second)
-		s.EditAccess(admin.AccessEdit{AddWriters: []string{sim.NetworkOf("w1")}, Remove: []string{"laptop"}, Force: true})
-		known.Bug(s, known.Always, len(s.Ownership().Writers) > 0, "a writer outside the only listed network is not fenced")
+		s.Write(l.Client, '2')
+	})
+}
+
+// The log has the former address or certificate, and so fences nobody. The gateway never hears of the change.
+func TestAnAttachThatChangesWhileCutOffIsShutOutAsItIsNow(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		at, serial, op string
+		args           any
+	}{
+		"the first network": {"w2", firstSerial, "set-access", admin.Access{Name: "v", Writers: []string{sim.NetworkOf("w1")}}},
+		"a reader's network": {"w2", firstSerial, "set-access",
+			admin.Access{Name: "v", Writers: []string{sim.NetworkOf("w1")}, Readers: []string{sim.NetworkOf("w2")}}},
+		"a new certificate": {"w1", secondSerial, "revoke", admin.Revocation{Serials: []string{secondSerial}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: true, Writers: []string{"laptop"}}, func(s *sim.Story) {
+				l, detach := newLaptop(s)
+				defer detach()
+				s.Write(l.Client, '1')
+				s.Isolate(true, "g1")
+				l.become(c.at, c.serial)
+				time.Sleep(time.Second)
+				if e := s.Repeatable(c.op, c.args)(); e != nil {
+					s.Fatal(e)
+				}
+				healWithoutManagers(s, s.Named("s"))
+				if l.Write(sim.BlockOf('x'), 0) == nil {
+					s.Error("the command has succeeded, and the client still writes")
+				}
+				s.Isolate(false, s.Named("m")...)
+				s.Isolate(false, "g1")
+				s.Whole()
+				_, err := s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Open: true})
+				s.Must(err)
+				s.Expect(s.Connect("w3", "g2"), '1')
+			})
+		})
+	}
+}
+
+// A write that its gateway let in before it heard may be on its way.
+func TestAChangeOfAccessWaitsForTheServersOfAnAttach(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Size: sim.MiB, Writers: []string{"laptop"}}, func(s *sim.Story) {
+		l, detach := newLaptop(s)
+		defer detach()
+		s.Write(l.Client, '1')
+		s.Isolate(true, s.A, s.B)
+		_, err := s.Admin().SetAccess(s.Context(), admin.Access{Name: "v", Writers: []string{sim.NetworkOf("w1")}})
+		s.ExpectPending(err)
 	})
 }
