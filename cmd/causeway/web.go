@@ -24,6 +24,7 @@ import (
 
 type webOptions struct {
 	listen, passwordFile, certFile, keyFile string
+	allowUsers                              []string
 }
 
 func init() {
@@ -34,6 +35,7 @@ func init() {
 			RunE: func(cmd *cobra.Command, _ []string) error { return a.serveWeb(cmd.Context(), o) },
 		}
 		cmd.Flags().StringVar(&o.listen, "listen", "127.0.0.1:7080", "the page's `address`; off loopback it needs a password and TLS")
+		cmd.Flags().StringSliceVar(&o.allowUsers, "allow-user", nil, "`user` to serve with no password, by name or number, besides root and your own")
 		cmd.Flags().StringVar(&o.passwordFile, "password-file", "", "`file` that holds the password to ask visitors for")
 		cmd.Flags().StringVar(&o.certFile, "tls-cert", "", "serve HTTPS with the certificate in this PEM `file`, such as a credential issued for this host")
 		cmd.Flags().StringVar(&o.keyFile, "tls-key", "", "PEM `file` with the certificate's key (default: the certificate's own file)")
@@ -71,6 +73,13 @@ func (a *app) serveWeb(ctx context.Context, o webOptions) error {
 	if err != nil {
 		return err
 	}
+	if password != "" && len(o.allowUsers) > 0 {
+		return errors.New("the password decides who sees the page: give either --password-file or --allow-user")
+	}
+	restrict, err := node.OnlyUsers(o.allowUsers, log)
+	if err != nil {
+		return err
+	}
 	server := &http.Server{
 		Handler:           web.Handler(web.Config{Client: c, Password: password}),
 		ConnState:         connlimit.HTTP(web.MaxConns),
@@ -93,6 +102,9 @@ func (a *app) serveWeb(ctx context.Context, o webOptions) error {
 	l, err := net.Listen("tcp", o.listen)
 	if err != nil {
 		return fmt.Errorf("%w: choose another address with --listen", err)
+	}
+	if password == "" { // or every local user would see what the operator's credential does
+		l = restrict(l)
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	url := fmt.Sprintf("%s://%s/", scheme, l.Addr())

@@ -194,12 +194,12 @@ func (o AttachOptions) listener() (func() (net.Listener, error), error) {
 	if !config.IsLoopback(hostPort) || strings.HasSuffix(hostPort, ":0") {
 		return nil, fmt.Errorf("cannot listen on %q: only this host's users can be told apart, so give unix:PATH or a port on loopback, like 127.0.0.1:10809", o.Listen)
 	}
-	users, err := lookUpUsers(o.AllowUsers)
+	restrict, err := OnlyUsers(o.AllowUsers, o.Log)
 	return func() (net.Listener, error) {
 		l, err := listenTCP(hostPort)
 		if err != nil {
 			return nil, err
 		}
-		return &usersOnly{Listener: l, users: users, log: o.Log, logged: map[string]bool{}}, nil
+		return restrict(l), nil
 	}, err
 }

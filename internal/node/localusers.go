@@ -24,6 +24,14 @@ type usersOnly struct {
 	logged map[string]bool // the refusals that have been logged
 }
 
+// OnlyUsers wraps a listener on loopback, to serve only root, this process's user, and those with the given names or numbers.
+func OnlyUsers(names []string, log *slog.Logger) (wrap func(net.Listener) net.Listener, _ error) {
+	users, err := lookUpUsers(names)
+	return func(l net.Listener) net.Listener {
+		return &usersOnly{Listener: l, users: users, log: log, logged: map[string]bool{}}
+	}, err
+}
+
 // lookUpUsers returns root, this process's user, and those with the given names or numbers.
 func lookUpUsers(names []string) ([]uint32, error) {
 	users := []uint32{0, uint32(os.Geteuid())}
@@ -54,7 +62,7 @@ func (l *usersOnly) Accept() (net.Conn, error) {
 		_ = conn.Close()
 		refusal := fmt.Sprintf("refused a client of user %d: to admit it, add --allow-user %[1]d", owner)
 		if err != nil {
-			refusal = fmt.Sprintf("refused a client whose user is unknown (%v): if that lasts, listen on unix:PATH", err)
+			refusal = fmt.Sprintf("refused a client whose user is unknown (%v): if that lasts, have attach listen on unix:PATH, or give web a --password-file", err)
 		}
 		if !errors.Is(err, errPeerClosed) && !l.logged[refusal] {
 			l.logged[refusal] = true

@@ -75,17 +75,9 @@ func TestAGatewayHangsUpWhenAClientsCredentialExpires(t *testing.T) {
 
 func TestTheWebPageTakesUpARenewedCredential(t *testing.T) {
 	r := newRig(t)
-	web := exec.CommandContext(r.Context(), binary, "web", "--listen", "127.0.0.1:0", "--json", "--dir", r.Lab.Dir())
-	out, err := web.StdoutPipe()
-	r.must(err)
-	r.must(web.Start())
-	defer func() { _, _ = web.Process.Kill(), web.Wait() }()
-	line, err := bufio.NewReader(out).ReadBytes('\n')
-	r.must(err)
-	var page struct{ URL string }
-	r.decode(line, &page)
+	page := r.serveWeb()
 	shows := func() bool {
-		resp, err := http.Get(page.URL + "api/view")
+		resp, err := http.Get(page + "api/view")
 		r.must(err)
 		r.must(resp.Body.Close())
 		return resp.StatusCode == http.StatusOK

@@ -12,4 +12,7 @@ So it asks for the one socket, which has two traps: a closed socket is shown wit
 
 **Test.** `node` `TestAPortServesOnlyItsUsers`, on IPv4 and IPv6, with a stranger who has already closed.
 
+**The web page too.** With no password, `causeway web` showed any local user the status, the matrix and the decisions, which name volumes, clients and operators. It could change nothing.
+It now has the same listener (`TestAPageWithNoPasswordServesOnlyItsUsers`). A lab's page stays open, as its NBD ports are.
+
 **Cost.** One netlink call for each connection. Other users need the flag. A relay counts as the user who runs it.
