@@ -45,6 +45,22 @@ The earlier reader's generator was not kept, so these are not comparable with it
 The judge showed two inferences that nobody had planted. If only a release can have let the next writer in, then it was the old owner's release,
 and its return bounds that owner's writes, even a first write that was still waiting. And a claimant holds the volume though it never writes.
 
+### A second judge
+
+An independent reader (a model) ran a small cluster forwards instead, with up to five writers, two releases, shared volumes and one rule broken at a time: `TestPlayedClustersAreBlamedOnlyForFlaws`.
+Of 200,000 histories of each kind:
+
+| the cluster | blamed by the patterns | by barriers | by the patterns alone |
+| --- | --- | --- | --- |
+| Keeps every rule | 0 | 0 | 0 |
+| Ignores fences | 32,010 | 48,451 | 0 |
+| Ignores the owner | 18,054 | 23,708 | 0 |
+| Ignores old caches | 1,857 | 1,901 | 0 |
+| Lands given-up writes late | 24 | 539 | 0 |
+| Reads old data | 52,043 | 54,108 | 0 |
+
+If two handshakes of one identity may overlap, barriers blame 111 right histories in 100,000, and the patterns 97: both order those connections by the ends of their handshakes. The test leaves that out, so a scenario must too.
+
 ## What failed
 
 - The first search also tried a moment on the very edge of its window. That leaves an interval of no length, which the next barrier took for "already in order". The judge found it in 3 of 100,000 histories.
