@@ -22,6 +22,7 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 		a, code = g.answerAboutVolume(ctx, from, q)
 	}
 	a.Caller, a.HearsLeader = from, g.member.HearsLeader()
+	a.Strangers = slices.DeleteFunc(q.Listed, func(name string) bool { return g.member.View().Named(name) != nil })
 	if revoked := &g.member.View().Revoked; revoked.Extent() > q.Revoked {
 		a.Revoked = revoked
 	}

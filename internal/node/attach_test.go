@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ import (
 )
 
 func TestAttachNeverPicksOneOfTwoClusters(t *testing.T) {
-	const ours, theirs, silent = 0xa1, 0xb1, 0
+	const ours, theirs, silent, stranger = 0xa1, 0xb1, 0, 1 // a stranger is silent too, and no cluster that answers has had it
 	for name, c := range map[string]struct {
 		setting  string
 		gateways []cluster.Nonce
@@ -28,6 +29,8 @@ func TestAttachNeverPicksOneOfTwoClusters(t *testing.T) {
 		"unnamed, one cluster":      {"", []cluster.Nonce{ours, ours}, ""},
 		"unnamed, a silent gateway": {"", []cluster.Nonce{ours, silent}, ""},
 		"unnamed, two clusters":     {"", []cluster.Nonce{theirs, ours}, "two clusters"},
+		"unnamed, ours is silent":   {"", []cluster.Nonce{theirs, stranger}, "has never had g1"},
+		"unnamed, a mistyped name":  {"", []cluster.Nonce{ours, ours, stranger}, ""},
 		"named, two clusters":       {`cluster = "00000000000000a1"`, []cluster.Nonce{theirs, ours}, ""},
 		"mistyped":                  {`cluster = "a1"`, []cluster.Nonce{ours}, "16 digits"},
 		"empty":                     {`cluster = ""`, []cluster.Nonce{ours}, "16 digits"},
@@ -62,9 +65,13 @@ func TestAttachNeverPicksOneOfTwoClusters(t *testing.T) {
 					if q.LookUp && id != ours && c.refusal == "" {
 						t.Error("the volume was looked up in the other cluster")
 					}
-					return wire.Attached{Cluster: id, Epoch: 1, HearsLeader: true, Volume: cluster.Volume{ID: 1, Size: 4096}}, wire.OK
+					found := wire.Attached{Cluster: id, Epoch: 1, HearsLeader: true, Volume: cluster.Volume{ID: 1, Size: 4096}}
+					if at := slices.Index(c.gateways, stranger); slices.Contains(q.Listed, fmt.Sprint("g", at)) {
+						found.Strangers = []string{fmt.Sprint("g", at)}
+					}
+					return found, wire.OK
 				})
-				if id != silent {
+				if id != silent && id != stranger {
 					g.Serve(port)
 				}
 				defer func() { _ = port.Close() }()

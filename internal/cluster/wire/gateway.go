@@ -41,6 +41,8 @@ type Attach struct {
 	// Revoked is the Extent of the revocations that the attach has. OnlyRevoked asks for nothing but newer ones.
 	Revoked     uint64 `cbor:",omitempty"`
 	OnlyRevoked bool   `cbor:",omitempty"`
+	// Listed are the names of the gateways in a cluster file that does not name its cluster.
+	Listed []string `cbor:",omitempty"`
 	// Process names this start of the attach, and Stopping is set in its last call.
 	Process  cluster.Nonce
 	Stopping bool `cbor:",omitempty"`
@@ -88,6 +90,8 @@ type Attached struct {
 	Ended cluster.Generation `cbor:",omitempty"`
 	// Caller is how the gateway sees the attach, and what it gives the log with a Register or an Own.
 	Caller cluster.Caller `cbor:",omitzero"`
+	// Strangers are those of the call's Listed that this cluster has never had.
+	Strangers []string `cbor:",omitempty"`
 	// HearsLeader is false at a gateway that may have missed revocations, such as its own.
 	HearsLeader bool `cbor:",omitempty"`
 	// Revoked is nil unless the gateway knows of more than the attach does.
