@@ -78,6 +78,15 @@ Debian's packages were installed already. The tests' own processes peaked at 23 
 In that run the README's command had all the guests' cores, which was a mistake: their image took about 290 s, not 84, and everything
 of theirs waits for it. It now has half. That split has not been timed, and neither has a quiet machine.
 
+## Two cores, and `-short`
+
+The README's command took 20 min 49 s on two cores with an empty build cache, before the last two changes to the simulated network.
+With them, more tests, and the README's `go build` done first, it passed in **19 min 46 s**, and 36.7 minutes of processor time.
+The cores are 93% busy, so only cheaper tests will shorten it, and there is no room for new ones.
+
+`-short` leaves out `e2e`, `bench`'s labs and the random schedules. It took **148 s** on 30 cores that had other work,
+and 35 minutes of processor time. The simulation's packages end last.
+
 ## Chance failures
 
 `nbd`'s `TestALongTrimIsChargedForEachStretch` failed once in 48 runs of its package on busy cores, and never in 1,500 runs alone.
