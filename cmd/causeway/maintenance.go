@@ -139,5 +139,9 @@ func recoveryProgress(ctx context.Context, c *admin.Client, server string) (prog
 			weak = s.Units.Degraded + s.Units.Unavailable
 		}
 	}
-	return words.Count(weak, "unit") + " still without two current copies", weak == 0 && !s.Stale, err
+	lacking := "two current copies"
+	if s.Units.TwoOfThree > 0 {
+		lacking = "all their copies"
+	}
+	return words.Count(weak, "unit") + " still without " + lacking, weak == 0 && !s.Stale, err
 }

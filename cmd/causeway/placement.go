@@ -55,6 +55,8 @@ func unitState(u admin.Unit) string {
 	switch {
 	case u.Lost:
 		states = append(states, "no current copy")
+	case u.Degraded && u.Current > 1:
+		states = append(states, "two of three copies")
 	case u.Degraded:
 		states = append(states, "one copy")
 	}

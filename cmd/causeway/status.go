@@ -53,8 +53,8 @@ func (a *app) printSummary(s admin.Status) {
 	line("managers", "%s", strings.Join(managers, ", "))
 	line("servers", "%d of %d reporting, %s of %s used", s.Servers.Reporting, s.Servers.Total, formatSize(s.Used), formatSize(s.Capacity))
 	line("gateways", "%d of %d reporting, %d fenced", s.Gateways.Reporting, s.Gateways.Total, len(s.FencedGateways))
-	line("units", "%d in %s: %d on one copy, %s, %d moving",
-		s.Units.Total, words.Count(s.Volumes, "volume"), s.Units.Degraded, describeUnavailable(s.Units), s.Units.Moving)
+	line("units", "%d in %s: %s, %s, %d moving",
+		s.Units.Total, words.Count(s.Volumes, "volume"), describeDegraded(s.Units), describeUnavailable(s.Units), s.Units.Moving)
 	line("copied", "%s by moves, %s by resyncs", formatSize(s.BytesMoved), formatSize(s.BytesResynced))
 
 	byState := map[string][]string{}
@@ -150,4 +150,11 @@ func (a *app) printWaits(s admin.Status) {
 			a.printf("  to release it: %s\n", w.Command)
 		}
 	}
+}
+
+func describeDegraded(c admin.UnitCounts) string {
+	if c.TwoOfThree == 0 {
+		return fmt.Sprintf("%d on one copy", c.Degraded)
+	}
+	return fmt.Sprintf("%d on one copy, %d on two of three", c.OnOneCopy(), c.TwoOfThree)
 }

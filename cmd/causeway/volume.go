@@ -76,7 +76,7 @@ func (a *app) printVolumes(volumes ...admin.Volume) {
 			if known := v.Units.Unavailable - v.Units.Unknown; v.Units.Unknown > 0 && known == 0 {
 				unavailable = "unknown"
 			}
-			row(v.Name, formatSize(v.Size), v.Units.Total, formatSize(v.UnitSize), v.Shared, v.Units.Degraded, unavailable, describeOwner(v), describeAccess(v))
+			row(v.Name, formatSize(v.Size), v.Units.Total, formatSize(v.UnitSize), v.Shared, v.Units.OnOneCopy(), unavailable, describeOwner(v), describeAccess(v))
 		}
 	})
 }

@@ -107,7 +107,7 @@ func (a *app) listTrash(ctx context.Context, c *admin.Client) error {
 				if v.SecondsLeft != nil {
 					kept = "about " + (time.Duration(*v.SecondsLeft) * time.Second).String() + " more"
 				}
-				row(v.Name, v.ID, formatSize(v.Size), formatSize(v.Held), v.Units.Degraded, v.Deleted.Local().Format(time.DateTime), kept)
+				row(v.Name, v.ID, formatSize(v.Size), formatSize(v.Held), v.Units.OnOneCopy(), v.Deleted.Local().Format(time.DateTime), kept)
 			}
 		})
 		a.printf("The trash holds %s, counting every copy.\n", formatSize(spaceHeld(trash)))

@@ -72,7 +72,7 @@ type Unit struct {
 	// It is the epoch of that join, and is cleared once every gateway has heard of it.
 	Rival Epoch `cbor:",omitempty"`
 	// Target is receiving the unit in order to replace Leaving, which is
-	// one of its Copies. Target is not a current copy.
+	// one of its Copies, or zero if the unit is to have one more. Target is not a current copy.
 	Target, Leaving NodeID
 	// Paused stops the copying to Target, which keeps what it has.
 	Paused bool

@@ -135,6 +135,8 @@ type Doubts struct {
 	Target string `cbor:",omitempty"`
 	// Side goes with Lost.
 	Side *cluster.Side `cbor:",omitempty"`
+	// Copies names all the servers of a unit that has more than two. Any of them may since have gone on without the others.
+	Copies []string `cbor:",omitempty"`
 }
 
 // NamedAside names its server, which a restore may give another ID.
@@ -155,10 +157,16 @@ func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string) *Doubts {
 	if u.Target != 0 && !u.Paused {
 		target = cmp.Or(name(u.Target), "?") // a record can come ahead of the delta that names its servers
 	}
-	if !u.Lost && len(declared)+len(u.Awaited) == 0 && target == "" {
+	var copies []string
+	if u.CopyCount() > cluster.MinCopies {
+		for _, id := range u.Copies() {
+			copies = append(copies, cmp.Or(name(id), "?"))
+		}
+	}
+	if !u.Lost && len(declared)+len(u.Awaited)+len(copies) == 0 && target == "" {
 		return nil
 	}
-	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side}
+	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side, copies}
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

@@ -228,9 +228,10 @@ func (s *Service) onlyCopies(ctx context.Context, c Call, n named) (risks []Risk
 	stale := map[holder][]cluster.UnitID{}
 	if err := s.aboutServer(c, n.Name, func(e manager.Evidence, id cluster.NodeID) {
 		for _, r := range e.State.OnlyCopies(id, nil) {
-			other := e.State.Node(e.State.Unit(r.Unit).Secondary)
-			if h := (holder{other.ID, other.Name}); !other.Down {
-				stale[h] = append(stale[h], r.Unit)
+			for _, other := range e.State.Unit(r.Unit).StaleCopies() {
+				if h := (holder{other, e.State.Name(other)}); !e.State.Node(other).Down {
+					stale[h] = append(stale[h], r.Unit)
+				}
 			}
 		}
 	}); err != nil {
@@ -290,7 +291,7 @@ func (s *Status) noteLosses(state *placement.State) {
 			continue
 		}
 		note := fmt.Sprintf("%s's copies of %s are set aside, unchanged: `causeway node use-aside %[1]s` goes back to them, and `causeway node discard-aside %[1]s` gives them up.", n.Name, of(units))
-		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Secondary == n.ID && u.Target == 0 }) {
+		if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Degraded && u.Stale(n.ID) && u.Target == 0 }) {
 			note += " Until then, or until another server takes a second copy, some have only one."
 		}
 		s.Notes = append(s.Notes, note)

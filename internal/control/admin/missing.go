@@ -118,10 +118,13 @@ func (e evidence) nextForMissing(m *Missing) string {
 		return fmt.Sprintf("They are fetched if a copy that is set aside, on %s, has them unchanged and can read them: bring it back, and discard nothing until then. "+
 			"Failing that, write those blocks again from a backup.", e.State.List(u.Retained()))
 	}
-	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
+	for _, id := range u.Copies() {
 		if name := e.State.Name(id); !slices.Contains(m.On, name) {
 			return fmt.Sprintf(fetched+"If it never will, write those blocks again from a backup.", name)
 		}
+	}
+	if u.CopyCount() > cluster.MinCopies {
+		return "Every copy lacks blocks, and no other is kept. Those that none has give I/O errors: write them again from a backup."
 	}
 	return "Both copies lack blocks, and no other is kept. Those that neither has give I/O errors: write them again from a backup."
 }

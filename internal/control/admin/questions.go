@@ -99,7 +99,8 @@ func showVolume(e evidence, n named) (Volume, error) {
 func describeVolume(state *placement.State, v cluster.Volume, service policy.Service) Volume {
 	counts := UnitCounts{Total: v.Units()}
 	for _, u := range state.UnitsOf(v.ID) {
-		counts.Degraded += one(u.Degraded)
+		counts.Degraded += one(u.CurrentCount() < v.CopyCount())
+		counts.TwoOfThree += one(state.TwoOfThree(u))
 		counts.Moving += one(u.Target != 0 && !u.Paused)
 		counts.Paused += one(u.Paused)
 		unavailable, unknown := service.Of(u)
@@ -124,6 +125,7 @@ func listUnits(e evidence, n named) ([]Unit, error) {
 	for _, v := range volumes {
 		for _, u := range state.UnitsOf(v.ID) {
 			unit := describeUnit(state, &u.Unit)
+			unit.Degraded = u.CurrentCount() < v.CopyCount()
 			unit.Unavailable, unit.Unknown = service.Of(u)
 			units = append(units, unit)
 		}
@@ -133,7 +135,7 @@ func listUnits(e evidence, n named) ([]Unit, error) {
 
 func describeUnit(state *placement.State, u *cluster.Unit) Unit {
 	copies := state.Names(u.Copies())
-	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies,
+	return Unit{Volume: volumeName(state, u.ID), Index: u.ID.Index(), Epoch: u.Epoch, Copies: copies, Current: u.CurrentCount(),
 		Degraded: !u.AllCurrent(), Lost: u.Lost, MovingTo: state.Name(u.Target), Leaving: state.Name(u.Leaving), Paused: u.Paused,
 		Incomplete: u.Incomplete, Aside: each(u.Aside, func(a cluster.Aside) string { return state.Name(a.Server) })}
 }

@@ -57,9 +57,10 @@ func (s *Service) summarise(stale bool) (status Status) {
 		if undecided {
 			judged.Service = policy.ServiceWithoutDecisions(e.State)
 		}
+		twoOfThree := e.State.CountTwoOfThree()
 		status = Status{
 			Epoch: e.State.Epoch(), AnsweredBy: s.name, Stale: stale, Rebuilding: e.rebuilding(judged),
-			Units: UnitCounts{Total: judged.Units.Units, Degraded: judged.Units.Degraded,
+			Units: UnitCounts{Total: judged.Units.Units, Degraded: judged.Units.Degraded + twoOfThree, TwoOfThree: twoOfThree,
 				Moving: judged.Units.Moving, Paused: judged.Units.Paused, Unavailable: judged.Unavailable, Unknown: judged.Unknown},
 			Outages: each(judged.Outages, func(o policy.Outage) Outage { return Outage{o.Units, o.Unknown, o.Sentence} }),
 			Volumes: judged.Units.Volumes, BytesMoved: totals.BytesMoved, BytesResynced: totals.BytesResynced,
@@ -201,6 +202,6 @@ func (e evidence) pendingFences(fences []policy.Fence) []PendingFence {
 func (e evidence) oneCopy() []OneCopy {
 	units := slices.DeleteFunc(e.State.Degraded(), func(u *placement.Unit) bool { return u.Lost })
 	return each(first(units), func(u *placement.Unit) OneCopy {
-		return OneCopy{volumeName(e.State, u.ID), u.ID.Index(), e.State.Name(u.Primary), e.State.Name(u.Secondary)}
+		return OneCopy{volumeName(e.State, u.ID), u.ID.Index(), e.State.Name(u.Primary), e.State.List(u.StaleCopies())}
 	})
 }

@@ -42,7 +42,7 @@ type Status struct {
 	Waits         []Wait         `json:"waits"`
 	// Outages explain the unavailable units that no Wait does.
 	Outages []Outage `json:"outages"`
-	// Copies holds the first few of CopyCount, and OneCopy of Units.Degraded.
+	// Copies holds the first few of CopyCount, and OneCopy of the units with one current copy.
 	CopyCount int       `json:"copy_count"`
 	Copies    []Copy    `json:"copies"`
 	OneCopy   []OneCopy `json:"one_copy"`
@@ -61,8 +61,9 @@ type Status struct {
 // UnitCounts are the sizes of sets of units, which may overlap.
 type UnitCounts struct {
 	Total int `json:"total"`
-	// Degraded units have one current copy.
-	Degraded int `json:"degraded"`
+	// Degraded units have fewer current copies than their volumes ask for: one, but for the TwoOfThree among them.
+	Degraded   int `json:"degraded"`
+	TwoOfThree int `json:"two_of_three,omitempty"`
 	// Moving units have a move that runs, and Paused units one that does not.
 	Moving int `json:"moving"`
 	Paused int `json:"paused"`
@@ -73,6 +74,9 @@ type UnitCounts struct {
 	// Missing units have a copy that lacks blocks, or one that is kept for them. Only a Status counts these.
 	Missing int `json:"missing,omitempty"`
 }
+
+// OnOneCopy counts the units with one current copy.
+func (c UnitCounts) OnOneCopy() int { return c.Degraded - c.TwoOfThree }
 
 // NodeCounts count the nodes of one role.
 type NodeCounts struct {

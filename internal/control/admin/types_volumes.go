@@ -10,9 +10,11 @@ type Unit struct {
 	Index  int           `json:"index"`
 	Epoch  cluster.Epoch `json:"epoch"`
 	// Copies has the primary first. It includes a stale holder, but not MovingTo.
-	Copies   []string `json:"copies"`
-	Degraded bool     `json:"degraded"`
-	Lost     bool     `json:"lost,omitempty"`
+	Copies []string `json:"copies"`
+	// Current counts the first of Copies that have every write, or had if the unit is Lost. Degraded means that the volume asks for more.
+	Current  int  `json:"current"`
+	Degraded bool `json:"degraded"`
+	Lost     bool `json:"lost,omitempty"`
 	// Incomplete is set once a copy that lacked data has been accepted. Aside names the servers whose copies were passed over.
 	Incomplete bool     `json:"incomplete,omitempty"`
 	Aside      []string `json:"aside,omitempty"`

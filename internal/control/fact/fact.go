@@ -39,6 +39,7 @@ const (
 	Rejoined              Kind = "rejoined"
 	Dropped               Kind = "dropped"
 	SpareRejoined         Kind = "spare-rejoined"
+	CopyAdded             Kind = "copy-added"
 	Leads                 Kind = "leads"
 	CopiesSet             Kind = "copies-set"
 	Moved                 Kind = "moved"

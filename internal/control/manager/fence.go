@@ -60,8 +60,8 @@ func (m *Manager) acknowledgers(id cluster.VolumeID) []string {
 	names := map[string]bool{}
 	m.View(func(s *placement.State) {
 		for _, u := range s.UnitsOf(id) {
-			for _, holder := range []cluster.NodeID{u.Primary, u.Secondary, u.Target} {
-				if n := s.Node(holder); n != nil && u.MayAnswer(n) {
+			for _, holder := range u.Holders() {
+				if n := s.Node(holder); u.MayAnswer(n) {
 					names[n.Name] = true
 				}
 			}

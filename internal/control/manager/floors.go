@@ -34,7 +34,7 @@ type floorBatch struct {
 func (m *Manager) takeFloors(s *placement.State, from cluster.NodeID, floors []wire.Floor) (logged []wire.Floor) {
 	for _, f := range floors {
 		switch u := s.Unit(f.Unit); {
-		case u == nil || s.Restoring() || from != u.Primary && from != u.Secondary:
+		case u == nil || s.Restoring() || !u.HasCopy(from):
 		case f.Head().Compare(u.Floor) <= 0:
 			logged = append(logged, f)
 		case u.Raises(f.Head()) && s.Knows(f.Epoch):

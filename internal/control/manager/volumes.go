@@ -48,8 +48,8 @@ func (m *Manager) Usage(ctx context.Context, volumes ...cluster.VolumeID) map[cl
 	m.View(func(s *placement.State) {
 		for _, id := range volumes {
 			for _, u := range s.UnitsOf(id) {
-				for _, holder := range []cluster.NodeID{u.Primary, u.Secondary, u.Target} {
-					if n := s.Node(holder); n != nil && !n.Down {
+				for _, holder := range u.Holders() {
+					if n := s.Node(holder); !n.Down {
 						questions[n.Name] = wire.Usage{Units: append(questions[n.Name].Units, u.ID)}
 					}
 				}

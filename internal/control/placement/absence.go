@@ -32,7 +32,7 @@ func (t *txn) noteAbsence(n *Node, down bool) {
 
 func (s *State) hasStaleCopy(n *Node) bool {
 	for u := range s.EachBehind() {
-		if u.HasCopy(n.ID) && !slices.Contains(u.CurrentCopies(), n.ID) {
+		if u.Stale(n.ID) {
 			return true
 		}
 	}

@@ -68,14 +68,23 @@ func (t *txn) changes(changes []Change) {
 // approval to write alone, nor the end of one, and get decisions of their own.
 func (t *txn) splitBySpare(c *Change) (others, spares []wire.Claim) {
 	for _, claim := range c.Claims {
-		u := t.Unit(claim.Unit)
-		if u != nil && (c.Kind == wire.Degrade && u.CanSpareOne() || c.Kind == wire.Rejoin && u.CopyCount() > cluster.MinCopies && !u.Degraded) {
+		if u := t.Unit(claim.Unit); u != nil && u.changesSpare(c.Kind) {
 			spares = append(spares, claim)
 		} else {
 			others = append(others, claim)
 		}
 	}
 	return others, spares
+}
+
+func (u *Unit) changesSpare(kind wire.ChangeKind) bool {
+	switch kind {
+	case wire.Degrade:
+		return u.CanSpareOne()
+	case wire.Rejoin:
+		return !u.Degraded && !u.AllCurrent()
+	}
+	return kind == wire.FinishMove && u.Cause == MoveAdd
 }
 
 func (t *txn) changeGroup(group []*Change, spare bool) {
@@ -131,6 +140,8 @@ func (t *txn) changeGroup(group []*Change, spare bool) {
 	switch {
 	case spare && c.Kind == wire.Degrade:
 		d.Action, d.Fact.Kind, d.Fact.On = ActionDrop, fact.Dropped, c.Cause == wire.Differs
+	case spare && c.Kind == wire.FinishMove:
+		d.Action, d.Fact.Kind = ActionFinishMove, fact.CopyAdded
 	case spare:
 		d.Action, d.Fact.Kind = ActionRejoin, fact.SpareRejoined
 	case c.Kind == wire.Lead:
@@ -226,11 +237,10 @@ func (s *State) MayDrop(u *Unit, asker, dropped cluster.NodeID, cause wire.Cause
 	if !u.Current(asker) || !u.Current(dropped) {
 		return false
 	}
-	unheard := func(id cluster.NodeID) bool { return s.Node(id).Unheard }
 	if !u.CanSpareOne() {
-		return dropped != asker && cause != wire.Overdue && !unheard(dropped)
+		return dropped != asker && cause != wire.Overdue && !s.isUnheard(dropped)
 	}
-	return !unheard(dropped) || !slices.ContainsFunc(u.OtherCurrent(dropped), unheard)
+	return !s.isUnheard(dropped) || !slices.ContainsFunc(u.OtherCurrent(dropped), s.isUnheard)
 }
 
 // degradeOnto makes one of the copies the primary and the only current

@@ -64,7 +64,9 @@ func (s *State) fault(u *Unit) string {
 		if u.Leaving != 0 || u.Paused {
 			return "has a move with no target"
 		}
-	case !u.HasCopy(u.Leaving) || u.Target == u.Leaving:
+	case u.Leaving == 0 && u.CopyCount() == cluster.MaxCopies:
+		return "is getting a copy too many"
+	case u.Leaving != 0 && !u.HasCopy(u.Leaving) || u.Target == u.Leaving:
 		return "has a move that replaces no copy"
 	case s.InRack(u.OtherCopies(u.Leaving), s.Node(u.Target).Rack):
 		return "is moving into another copy's rack"

@@ -150,6 +150,12 @@ type Ref struct {
 	Epoch cluster.Epoch
 }
 
+// Copy names one server's copy of a unit.
+type Copy struct {
+	Ref
+	Server cluster.NodeID `cbor:",omitempty"`
+}
+
 // MoveCause is why a unit moves.
 type MoveCause string
 
@@ -163,6 +169,7 @@ const (
 	MoveDrain     MoveCause = "drain"     // an operator drains the leaving server
 	MoveApproved  MoveCause = "approved"  // an operator approved the leaving server's rack's evacuation
 	MoveRebalance MoveCause = "rebalance" // an operator asked for balance
+	MoveAdd       MoveCause = "add-copy"  // the volume asks for more copies, so none leaves
 )
 
 // Automatic reports whether the cause rests on the leader's judgement alone, so that the cooldown applies.
@@ -188,7 +195,10 @@ type Reaction struct {
 	// Verdict is the kind of verdict behind the reaction, if any.
 	Verdict cluster.VerdictKind `cbor:",omitempty"`
 
-	Swap   []Ref  `cbor:",omitempty"`
+	// Swap makes current copies the primaries. With no server, that is the secondary.
+	Swap []Copy `cbor:",omitempty"`
+	// Remove takes copies from the units that have more than their volumes ask for.
+	Remove []Copy `cbor:",omitempty"`
 	Start  []Move `cbor:",omitempty"`
 	Pause  []Ref  `cbor:",omitempty"`
 	Resume []Ref  `cbor:",omitempty"`

@@ -42,6 +42,7 @@ const (
 	ActionGiveUp        Action = "give-up"
 	ActionCreate        Action = "create-volume"
 	ActionResize        Action = "resize-volume"
+	ActionRemoveCopy    Action = "remove-copy"
 	ActionCopies        Action = "set-copies"
 	ActionAccess        Action = "set-access"
 	ActionDelete        Action = "delete-volume"

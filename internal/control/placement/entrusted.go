@@ -21,7 +21,8 @@ func (s *State) entrusted(c *changed) (ids []cluster.VolumeID) {
 			ids = append(ids, v.ID)
 		}
 	}
-	told := func(u *Unit) bool { return !s.Node(u.Primary).Down || !s.Node(u.Secondary).Down }
+	up := func(id cluster.NodeID) bool { return !s.Node(id).Down }
+	told := func(u *Unit) bool { return up(u.Primary) || slices.ContainsFunc(u.Copies(), up) }
 	return slices.DeleteFunc(distinct(ids), func(id cluster.VolumeID) bool {
 		return s.volumes[id] == nil || slices.ContainsFunc(s.UnitsOf(id), told)
 	})

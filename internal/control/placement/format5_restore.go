@@ -406,7 +406,7 @@ func (r *restoration5) repeatChoices() {
 
 // limitDrains undoes the drains that were just repeated, if they leave no two racks to place a unit in.
 func (r *restoration5) limitDrains(drained []*Node) {
-	hasPartner := func(n *Node) bool { return !n.Draining && r.hasServerOutside(n.Rack, n) }
+	hasPartner := func(n *Node) bool { return !n.Draining && r.hasServerOutside([]cluster.NodeID{n.ID}, n) }
 	if len(drained) == 0 || slices.ContainsFunc(r.servers(), hasPartner) {
 		return
 	}

@@ -24,6 +24,7 @@ import (
 // A copy of a pair needs its partner's consent, which the partner gives to one process at a time, and never
 // to one that it knows to be replaced. So a pair is contested only if both servers may have two processes,
 // and the earlier of this server's is not known to have heard of the later of its partner's.
+// Of three copies, any two such are enough: the two earlier processes may still go by a record in which they are a pair.
 
 // Heard is what the leader has learnt from the nodes' reports.
 type Heard struct {
@@ -74,9 +75,10 @@ func (n *Node) Knows() cluster.Epoch { return max(n.Joined, n.Informed) }
 // serving, and returns how many. That process had applied the epoch known.
 func (t *txn) contest(n *Node, known cluster.Epoch) (contested int) {
 	n.Overlap = t.p.Epoch
+	overlapsSince := func(id cluster.NodeID) bool { return t.Node(id).Overlap > known }
 	for _, u := range t.Held(n.ID) {
 		switch {
-		case u.Degraded && u.Primary == n.ID, !u.Degraded && u.Current(n.ID) && t.Node(u.Other(n.ID)).Overlap > known:
+		case u.Degraded && u.Primary == n.ID, u.Current(n.ID) && slices.ContainsFunc(u.OtherCurrent(n.ID), overlapsSince):
 			t.edit(u, func() { u.Rival = t.p.Epoch })
 			n.Contests = true
 			contested++
@@ -105,12 +107,14 @@ func (s *State) Gateways() []*Node {
 // doubt says what accepting a server's current copy may lose, if the unit
 // waits for a node that has not been heard. Otherwise it returns "".
 func (s *State) doubt(u *Unit, server cluster.NodeID) fact.Kind {
-	switch other := s.Node(u.Other(server)); {
+	switch {
 	case !u.Current(server):
 	case u.Contested():
 		return fact.RisksEarlierProcess
-	case !u.Degraded && other.Unheard:
+	case slices.ContainsFunc(u.OtherCurrent(server), s.isUnheard):
 		return fact.RisksOldManagers
 	}
 	return ""
 }
+
+func (s *State) isUnheard(id cluster.NodeID) bool { return s.Node(id).Unheard }

@@ -30,6 +30,8 @@ type index struct {
 	behind              unitSet
 	incomplete          unitSet
 	units, lost, paused int
+	// further counts each volume's copies beyond two a unit. No count is zero.
+	further map[cluster.VolumeID]int
 }
 
 type serverIndex struct {
@@ -60,6 +62,12 @@ func (x *index) count(u *Unit, by int) {
 	x.units += by
 	if u.Degraded {
 		x.degraded.count(u, by)
+	}
+	if volume := u.ID.Volume(); len(u.Further) > 0 {
+		x.further[volume] += by * len(u.Further)
+		if x.further[volume] == 0 {
+			delete(x.further, volume)
+		}
 	}
 	if !u.AllCurrent() {
 		x.behind.count(u, by)
@@ -101,6 +109,9 @@ func (x *index) count(u *Unit, by int) {
 		}
 	}
 }
+
+// Holders lists the servers of the unit's copies, and its move's target.
+func (u *Unit) Holders() []cluster.NodeID { return holdersOf(&u.Unit) }
 
 func holdersOf(u *cluster.Unit) []cluster.NodeID {
 	ids := append(make([]cluster.NodeID, 0, cluster.MaxCopies+1), u.Primary, u.Secondary)

@@ -89,16 +89,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 	}
 	if server && j.Rack != n.Rack {
 		for _, u := range t.Held(n.ID) {
-			var clash []cluster.NodeID
-			if n.ID != u.Target {
-				clash = append(clash, u.Other(n.ID))
-			}
-			if stays := u.Other(u.Leaving); u.Target == n.ID {
-				clash = append(clash, stays)
-			} else if u.Target != 0 && stays == n.ID {
-				clash = append(clash, u.Target)
-			}
-			for _, id := range clash {
+			for _, id := range u.keptApartFrom(n.ID) {
 				if t.Node(id).Rack == j.Rack {
 					return nil, fmt.Errorf("in rack %s, %s would share a rack with %s, which has the other copy of some units: start it in rack %s and drain it first",
 						j.Rack, name, t.Name(id), n.Rack)
@@ -107,6 +98,17 @@ func (t *txn) admit(j *Join) (*Node, error) {
 		}
 	}
 	return n, nil
+}
+
+// keptApartFrom lists the holders that may not share a server's rack. Only a move's target and the copy that it replaces may.
+func (u *Unit) keptApartFrom(id cluster.NodeID) []cluster.NodeID {
+	switch {
+	case id == u.Target:
+		return u.OtherCopies(u.Leaving)
+	case id == u.Leaving || u.Target == 0:
+		return u.OtherCopies(id)
+	}
+	return append(u.OtherCopies(id), u.Target)
 }
 
 // boot records a node's new process.
@@ -203,7 +205,7 @@ func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost boo
 // as stale, so that the server deletes nothing before a successor is current.
 // If the disk works after all they may rejoin, which is better than one copy,
 // and they are moved off it just the same.
-// With keep, its current copies of pairs are set aside instead (declared.go), and counted.
+// With keep, its current copies that are not the only ones are set aside instead (declared.go), and counted.
 func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	t.epoch()
 	n.DiskLost = true

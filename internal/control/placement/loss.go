@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
@@ -73,7 +74,7 @@ func (u *Unit) onlyOn(server cluster.NodeID) bool { return u.Degraded && u.Prima
 
 // worksWithout reports whether another server has a current copy, and nothing is known against it.
 func (s *State) worksWithout(u *Unit, server cluster.NodeID) bool {
-	return !u.Lacking && slices.ContainsFunc([]cluster.NodeID{u.Primary, u.Secondary}, func(id cluster.NodeID) bool {
+	return !u.Lacking && slices.ContainsFunc(u.CurrentCopies(), func(id cluster.NodeID) bool {
 		return id != server && u.Current(id) && !s.Node(id).Down && !s.Node(id).DiskLost
 	})
 }
@@ -82,12 +83,14 @@ func (s *State) lastAtHand(u *Unit, server cluster.NodeID) fact.Fact {
 	return fact.Fact{Kind: fact.RisksLastAtHand, Name: s.Name(server), Other: s.Name(u.Other(server))}
 }
 
-// staleCopy says what is left of a unit without its primary.
+// staleCopy says what is left of a unit without its primary: the newest whole copy, if any has answered.
 func (s *State) staleCopy(u *Unit, copies Copies) *fact.Fact {
-	if _, asked := copies[u.Secondary][u.ID]; !asked {
-		return &fact.Fact{Kind: fact.CopyUnknown, Name: s.Name(u.Secondary)}
+	for _, id := range u.StaleCopies() {
+		if _, asked := copies[id][u.ID]; asked && s.lacks(u, id, copies) == nil {
+			return &fact.Fact{Kind: fact.CopyStale, Name: s.Name(id)}
+		}
 	}
-	return cmp.Or(s.lacks(u, u.Secondary, copies), &fact.Fact{Kind: fact.CopyStale, Name: s.Name(u.Secondary)})
+	return cmp.Or(s.lacks(u, u.Secondary, copies), &fact.Fact{Kind: fact.CopyUnknown, Name: s.Name(u.Secondary)})
 }
 
 // Risks is the dry run of Accept. policy.Planner.Stuck chooses the units, or
@@ -117,7 +120,7 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind, loss.Other = fact.RisksGoingBack, s.Name(u.Primary)
 		case !u.Degraded:
 			loss.Kind = fact.RisksOldDisk
-		case server == u.Secondary && (released || !asked || !u.LostInRestore()): // after a restore, Primary only fills the place
+		case u.Stale(server) && (released || !asked || !u.LostInRestore()): // after a restore, Primary only fills the place
 			loss.Kind = fact.RisksWritesAlone
 		case asked && u.Incomplete && !released:
 			loss.Kind = fact.RisksStillIncomplete
@@ -148,8 +151,8 @@ func (s *State) acceptable(u *Unit, server cluster.NodeID) error {
 		return errors.New("only a server's copy can be accepted")
 	case n.DiskLost:
 		return fmt.Errorf("%s's disk is lost: start it on a working disk first, or accept another server", n.Name)
-	case server != u.Primary && server != u.Secondary && u.AsideOn(server) == nil && !u.Lost:
-		return fmt.Errorf("%s has no copy of unit %s: accept %s or %s", n.Name, u.ID, s.Name(u.Primary), s.Name(u.Secondary))
+	case !u.HasCopy(server) && u.AsideOn(server) == nil && !u.Lost:
+		return fmt.Errorf("%s has no copy of unit %s: accept %s", n.Name, u.ID, strings.Join(s.Names(u.Copies()), " or "))
 	}
 	return nil
 }
@@ -217,11 +220,9 @@ func (t *txn) accept(a *Accept) error {
 				if incomplete && !t.before(5) {
 					u.InUse = inUse
 				}
-			case n.ID == u.Primary || n.ID == u.Secondary:
-			case t.Node(u.Secondary).Rack == n.Rack: // it takes the place of the copy in its own rack,
-				u.Secondary = n.ID
-			default: // or else of the lost one
-				u.Primary = n.ID
+			case !u.HasCopy(n.ID): // it takes the place of the copy in its own rack, or else of the lost one
+				at := slices.IndexFunc(u.Copies(), func(id cluster.NodeID) bool { return t.Node(id).Rack == n.Rack })
+				u.Replace(u.Copies()[max(at, 0)], n.ID)
 			}
 			u.degradeOnto(n.ID)
 			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch

@@ -15,7 +15,7 @@ type Maintain struct {
 	On      bool
 }
 
-// maintain never lets every copy of a unit be in maintenance, since an operator then takes them all away.
+// maintain never lets two copies of a unit be in maintenance, since an operator then takes both away. A third may be stale by then.
 // The check is in the log, so two operators who each clear one server cannot both succeed.
 func (t *txn) maintain(m *Maintain) error {
 	if len(m.Servers) == 0 {
@@ -47,17 +47,21 @@ func (t *txn) checkMaintenance(servers []cluster.NodeID) error {
 	for _, id := range servers {
 		var units int
 		var together []cluster.NodeID
+		which := "every copy"
 		for _, u := range t.Held(id) {
 			for _, copies := range u.copiesNowAndLater() {
-				if slices.Contains(copies, id) && !slices.ContainsFunc(copies, stays) {
-					units, together = units+1, append(together, copies...)
+				if away := slices.DeleteFunc(slices.Clone(copies), stays); slices.Contains(away, id) && len(away) > 1 {
+					units, together = units+1, append(together, away...)
+					if len(away) < len(copies) {
+						which = "two copies"
+					}
 					break
 				}
 			}
 		}
 		if units > 0 {
-			return fmt.Errorf("%s have every copy of %s, and may not be in maintenance together: take one rack at a time, and end its maintenance first",
-				t.List(distinct(together)), words.Count(units, "unit"))
+			return fmt.Errorf("%s have %s of %s, and may not be in maintenance together: take one rack at a time, and end its maintenance first",
+				t.List(distinct(together)), which, words.Count(units, "unit"))
 		}
 	}
 	return nil

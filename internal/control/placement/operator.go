@@ -46,8 +46,9 @@ func (t *txn) drain(sw Switch) error {
 	}
 	if sw.On && n.Role == cluster.Server {
 		for _, u := range t.Held(n.ID) {
-			if stays := t.Node(u.Other(n.ID)); n.ID != u.Target && !t.hasServerOutside(stays.Rack, n) {
-				return fmt.Errorf("%s's units would have nowhere to go: add a server outside rack %s first", n.Name, stays.Rack)
+			stay := u.OtherCopies(n.ID)
+			if n.ID != u.Target && t.CopiesLacking(u) >= 0 && !t.hasServerOutside(stay, n) {
+				return fmt.Errorf("%s's units would have nowhere to go: add a server outside %s first", n.Name, t.racksOf(stay))
 			}
 		}
 	}
@@ -65,9 +66,18 @@ func (t *txn) drain(sw Switch) error {
 	return nil
 }
 
-func (s *State) hasServerOutside(rack string, besides *Node) bool {
+func (s *State) racksOf(servers []cluster.NodeID) string {
+	var racks []string
+	for _, id := range servers {
+		racks = append(racks, "rack "+s.Node(id).Rack)
+	}
+	return words.And(distinct(racks))
+}
+
+// hasServerOutside reports whether some server could take a copy that must be kept apart from others.
+func (s *State) hasServerOutside(others []cluster.NodeID, besides *Node) bool {
 	return slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
-		return n != besides && n.Role == cluster.Server && !n.Removed && !n.Draining && n.Rack != rack
+		return n != besides && n.Role == cluster.Server && !n.Removed && !n.Draining && !s.InRack(others, n.Rack)
 	})
 }
 

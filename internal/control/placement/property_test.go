@@ -32,6 +32,8 @@ type model struct {
 	following map[copyOf]cluster.Epoch
 	mirrors   map[cluster.NodeID]*mirror
 	seen      map[Action]int
+	// mixed has volumes of three copies too.
+	mixed bool
 }
 
 type copyOf struct {
@@ -75,12 +77,17 @@ func (m *mirror) apply(d *cluster.Delta, self *Node) {
 
 func TestInvariantsHoldWhateverIsProposed(t *testing.T) {
 	seen := map[Action]int{}
-	for seed := range uint64(40) {
+	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := &model{fixture: newFixture(t, 3, 7, 2), rand: rand.New(rand.NewPCG(seed, 0)), replica: New(), seen: seen,
+			m := &model{fixture: newFixture(t, 3+int(seed/40%2), 7, 2), rand: rand.New(rand.NewPCG(seed, 0)), replica: New(), seen: seen,
 				lastMoved: map[cluster.UnitID]time.Duration{}, acked: map[cluster.UnitID]int{}, has: map[copyOf]int{},
 				following: map[copyOf]cluster.Epoch{}, mirrors: map[cluster.NodeID]*mirror{}}
 			m.must(create("base", 4))
+			if m.mixed = seed >= 40; m.mixed {
+				three := create("three", 4)
+				three.CreateVolume.Copies = 3
+				m.must(three)
+			}
 			m.resnapshot()
 			for range 1500 {
 				m.step()
@@ -88,7 +95,8 @@ func TestInvariantsHoldWhateverIsProposed(t *testing.T) {
 			m.resnapshot()
 		})
 	}
-	for _, action := range []Action{ActionDegrade, ActionRejoin, ActionStartMove, ActionFinishMove, ActionOldDisk, ActionAccept, ActionRemove, ActionDelete} {
+	for _, action := range []Action{ActionDegrade, ActionRejoin, ActionStartMove, ActionFinishMove, ActionOldDisk, ActionAccept, ActionRemove, ActionDelete,
+		ActionDrop, ActionSwap, ActionRemoveCopy} {
 		if seen[action] == 0 && !t.Failed() {
 			t.Errorf("no run reached %s", action)
 		}
@@ -158,9 +166,27 @@ func (m *model) invent() Command {
 		if holder == u.Primary && id != 0 && !u.Lost {
 			m.has[copyOf{u.ID, id}], m.following[copyOf{u.ID, id}] = m.has[copyOf{u.ID, holder}], u.Epoch
 		}
-		return m.ask(holder, kind, u, 1)
+		c := m.ask(holder, kind, u, 1)
+		c.Changes[0].Partner = id
+		return c
 	}
 	refs := []Ref{u.Ref()}
+	if m.mixed && m.rand.IntN(3) == 0 {
+		switch m.rand.IntN(6) {
+		case 0, 1:
+			return catchUp(pick(m, u.Copies()[1:]...), wire.Rejoin)
+		case 2:
+			c := m.ask(pick(m, holder, n.ID), pick(m, wire.Degrade, wire.Lead), u, 1)
+			c.Changes[0].Partner, c.Changes[0].Cause = pick(m, append(u.Holders(), n.ID)...), pick(m, wire.Overdue, wire.Differs, wire.Unreachable)
+			return c
+		case 3:
+			return react(Reaction{Action: ActionStartMove, Start: []Move{{u.Ref(), n.ID, pick(m, 0, 0, holder), MoveAdd}}})
+		case 4:
+			copies := []Copy{{u.Ref(), pick(m, holder, n.ID)}}
+			return react(pick(m, Reaction{Action: ActionRemoveCopy, Remove: copies}, Reaction{Swap: copies}))
+		}
+		return Command{SetCopies: &SetCopies{Name: pick(m, "base", "three", "a"), Copies: pick(m, 2, 3, 3, 3)}}
+	}
 	switch m.rand.IntN(24) {
 	case 0, 1:
 		return m.ask(pick(m, holder, n.ID), pick(m, wire.Degrade, wire.Degrade, wire.Renew, 9), u, 1)
@@ -172,7 +198,7 @@ func (m *model) invent() Command {
 		cause := pick(m, MoveEvacuate, MoveEvacuate, MoveRebuild, MoveLost, MoveDrain, MoveApproved, MoveRebalance)
 		return react(Reaction{Action: ActionStartMove, Start: []Move{{u.Ref(), n.ID, pick(m, holder, holder, 0), cause}}})
 	case 14:
-		return react(pick(m, Reaction{Swap: refs}, Reaction{Pause: refs}, Reaction{Resume: refs}, Reaction{Cancel: refs}))
+		return react(pick(m, Reaction{Swap: []Copy{{Ref: u.Ref()}}}, Reaction{Pause: refs}, Reaction{Resume: refs}, Reaction{Cancel: refs}))
 	case 15:
 		kind := pick(m, cluster.VerdictLink, cluster.VerdictServer, cluster.VerdictGateway, cluster.VerdictAmbiguous, cluster.VerdictDown)
 		return react(Reaction{Settle: &cluster.Verdict{Kind: kind, Servers: []cluster.NodeID{n.ID}, Gateways: pick(m, nil, []cluster.NodeID{8})}})
@@ -235,6 +261,13 @@ func (m *model) commit(c Command) Result {
 			}
 			if u.Started != "" || u.Finished != "" {
 				m.lastMoved[u.Unit] = m.now
+			}
+			approves := slices.Contains([]Action{ActionDegrade, ActionAccept, ActionOldDisk, ActionDiskLost}, d.Action)
+			if u.Degraded && !before[u.Unit].Degraded && !approves {
+				m.t.Fatalf("P1: %s left unit %s on one copy", d.Action, u.Unit)
+			}
+			if was := before[u.Unit]; u.Degraded && was.CanSpareOne() && d.Action != ActionAccept {
+				m.t.Fatalf("%s took unit %s from three copies to one", d.Action, u.Unit)
 			}
 			if d.Action == ActionAccept {
 				m.acked[u.Unit] = m.has[copyOf{u.Unit, u.Primary}]

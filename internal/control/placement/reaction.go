@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"causeway/internal/cluster"
@@ -26,11 +27,11 @@ func (t *txn) react(r *Reaction) {
 			n.GivenUp = false
 		}
 	}
-	for _, ref := range r.Swap {
-		// Both copies are current, so either may order the writes.
-		if u := t.at(ref); u != nil && !u.Degraded {
-			t.edit(u, func() { u.Promote(u.Secondary) })
-		}
+	for _, c := range r.Swap {
+		t.swap(c)
+	}
+	for _, c := range r.Remove {
+		t.removeCopy(c)
 	}
 	for _, m := range r.Start {
 		t.startMove(m)
@@ -43,6 +44,18 @@ func (t *txn) react(r *Reaction) {
 		t.p.Switches.Rebalancing = false
 	}
 	t.decide(d)
+}
+
+// swap is safe because any current copy may order the writes.
+func (t *txn) swap(c Copy) {
+	u := t.at(c.Ref)
+	if u == nil {
+		return
+	}
+	next := cmp.Or(c.Server, u.Secondary)
+	if next != u.Primary && u.Current(next) {
+		t.edit(u, func() { u.Promote(next) })
+	}
 }
 
 func (t *txn) editMoves(refs []Ref, applies func(*Unit) bool, change func(*Unit)) {
@@ -60,6 +73,9 @@ func (t *txn) startMove(m Move) {
 	if u == nil || t.p.Switches.MovesPaused || !t.Movable(u, m.Leaving, m.Target) {
 		return
 	}
+	if (m.Cause == MoveAdd) != (m.Leaving == 0) {
+		return
+	}
 	var allowed bool
 	// A server that has the only current copy has the stale one replaced first.
 	asks := func(asked func(*Node) bool) bool {
@@ -72,6 +88,8 @@ func (t *txn) startMove(m Move) {
 		allowed = asks(func(n *Node) bool { return n.Draining })
 	case MoveApproved:
 		allowed = asks(func(n *Node) bool { return slices.Contains(t.p.Switches.ApprovedRacks, n.Rack) })
+	case MoveAdd:
+		allowed = true
 	case MoveRebalance:
 		allowed = t.p.Switches.Rebalancing
 	default:

@@ -67,7 +67,7 @@ type Unit struct {
 	LostBoot cluster.Nonce `cbor:",omitempty"`
 	// Strayed is the last epoch at which a stray was set aside, perhaps in the place of a copy that an operator was asked about.
 	Strayed cluster.Epoch `cbor:",omitempty"`
-	// StandIns, while LostInRestore, are those of Primary and Secondary that only fill the place: the restore found nothing on them.
+	// StandIns, while LostInRestore, are those of its copies that only fill the place: the restore found nothing on them.
 	StandIns []cluster.NodeID `cbor:",omitempty"`
 }
 
@@ -89,7 +89,12 @@ func (u *Unit) NewestAside() (server cluster.NodeID) {
 // Ref names the unit as it is now.
 func (u *Unit) Ref() Ref { return Ref{u.ID, u.Epoch} }
 
-// Other returns the one of Primary and Secondary that is not id.
+// Stale reports whether a server's copy is listed, and must catch up.
+func (u *Unit) Stale(id cluster.NodeID) bool {
+	return id != u.Primary && u.HasCopy(id) && !u.Current(id)
+}
+
+// Other returns the first copy that is not id's. That is a current one, if any other is.
 func (u *Unit) Other(id cluster.NodeID) cluster.NodeID {
 	if id == u.Primary {
 		return u.Secondary
@@ -108,9 +113,11 @@ func (s *State) InRack(servers []cluster.NodeID, rack string) bool {
 }
 
 // Movable reports whether the copy on leaving can be replaced by one on target, keeping each copy in a rack of its own.
+// If the unit has too few copies, leaving may be zero.
 func (s *State) Movable(u *Unit, leaving, target cluster.NodeID) bool {
 	t := s.Node(target)
-	return !u.Lost && u.HasCopy(leaving) &&
+	adds := leaving == 0 && s.CopiesLacking(u) > 0
+	return !u.Lost && (u.HasCopy(leaving) || adds) &&
 		t != nil && t.Takes() && target != leaving && u.AsideOn(target) == nil && !s.InRack(u.OtherCopies(leaving), t.Rack)
 }
 
@@ -145,6 +152,8 @@ type Totals struct {
 // Counts are the sizes of the cluster's sets of units.
 type Counts struct {
 	Volumes, Units, Degraded, Lost int
+	// Behind counts the units with a stale copy.
+	Behind int
 	// Moving counts moves that run, and Paused those that do not.
 	Moving, Paused int
 }

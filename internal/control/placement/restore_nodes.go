@@ -102,7 +102,7 @@ func (r *restoration) dropVerdicts() {
 // If such a server returns on another disk, the copy there is set aside as it joins (strays.go).
 func (r *restoration) markStandIns() {
 	for u := range r.Units() {
-		for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
+		for _, id := range u.Copies() {
 			written := func(c found) bool { return c.server == id && (!c.Empty || c.Head != cluster.Head{}) }
 			if u.Lost && !slices.ContainsFunc(r.copies[u.ID], written) {
 				u.StandIns = append(u.StandIns, id)

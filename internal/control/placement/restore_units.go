@@ -89,7 +89,7 @@ func (r *restoration) placeUnits() {
 // keepUnplaced gives the copies with data that replace had no place for a record, so that nothing overwrites them.
 func keepUnplaced(u *Unit, copies []found) {
 	for _, id := range u.Sources {
-		if id == u.Primary || id == u.Secondary { // there was no other server
+		if u.HasCopy(id) { // there was no other server
 			u.dropSource(id)
 			u.Aside = append(u.Aside, cluster.Aside{Server: id, Incomplete: u.Incomplete})
 		}
@@ -167,7 +167,7 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true
 	case r.anyOld && !slices.ContainsFunc(copies, func(c found) bool { return c.inTouch() && c.heard() >= best.heard() }):
 		return true
-	case anyGone && !paired(r.contemporaries(copies)) && (best.outOfTouch || !r.wentOnWithout[u.ID]):
+	case anyGone && !r.allPartnersFound(copies) && (best.outOfTouch || !r.wentOnWithout[u.ID]):
 		return true // a server that is gone may have been its partner, and have written alone
 	case anyGone && !r.stayed(copies):
 		return true // or the unit may have moved there, as the last thing that these servers did
@@ -211,6 +211,15 @@ func (r *restoration) stayed(copies []found) bool {
 	})
 }
 
+// allPartnersFound reports whether the copies that are found rule out that one on a server which is gone went on without them.
+// Two that are current do, unless their record lists a third: that one may have dropped both, and neither have heard.
+func (r *restoration) allPartnersFound(copies []found) bool {
+	isGone := func(name string) bool { return r.named[name] == nil || r.named[name].DiskLost }
+	listsGone := func(c found) bool { return c.Doubts != nil && slices.ContainsFunc(c.Doubts.Copies, isGone) }
+	latest := r.contemporaries(copies)
+	return paired(latest) && !slices.ContainsFunc(latest, listsGone)
+}
+
 // paired reports whether two copies take themselves for current. One alone shows nothing: it is
 // not told that it has been left behind, and the other servers may have stopped before they heard.
 func paired(copies []found) bool {
@@ -234,7 +243,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	for _, c := range copies {
 		choices = append(choices, r.Node(c.server))
 	}
-	for _, id := range []cluster.NodeID{u.Primary, u.Secondary} {
+	for _, id := range u.Copies() {
 		if n := r.Node(id); n != nil && !n.DiskLost && !n.Removed {
 			choices = append(choices, n)
 		}
@@ -247,19 +256,29 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	primary := choices[0]
 	secondary := choices[slices.IndexFunc(choices, func(n *Node) bool { return n.Rack != primary.Rack })]
 
+	// Only copies that were found fill further places. The leader adds any more, as it does for any unit with too few.
+	stale := []cluster.NodeID{secondary.ID}
+	for _, c := range copies {
+		wanted := 1+len(stale) < r.copiesWanted(u, copies[0])
+		if wanted && r.apart(slices.Concat(stale, []cluster.NodeID{primary.ID, c.server})) && !slices.Contains(u.Retained(), c.server) {
+			stale = append(stale, c.server)
+		}
+	}
+
 	var head cluster.Head
 	if len(copies) > 0 {
 		head = copies[0].Head
 	}
 	moved, side := u.Moved, u.Side
 	movedSince := u.Primary != 0 && slices.ContainsFunc(copies, func(c found) bool {
-		return c.current() && c.server != u.Primary && c.server != u.Secondary
+		return c.current() && !u.HasCopy(c.server)
 	})
 	*u = Unit{Unit: cluster.Unit{
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
 		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Awaited: u.Awaited, Sources: u.Sources,
-		Primary: primary.ID, Secondary: secondary.ID, Degraded: true, Floor: head, Lost: lost,
+		Floor: head, Lost: lost,
 	}}
+	u.SetCopies([]cluster.NodeID{primary.ID}, stale)
 	if lost {
 		u.Side = side
 	}
@@ -267,6 +286,15 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	if movedSince { // no disk says when, so its cooldown starts now
 		r.moved(u)
 	}
+}
+
+// copiesWanted is as many as the volume asks for, or as the newest copy knew of: the unit may have had yet to lose one.
+func (r *restoration) copiesWanted(u *Unit, newest found) int {
+	wanted := r.volumes[u.ID.Volume()].CopyCount()
+	if newest.Doubts != nil {
+		wanted = max(wanted, min(len(newest.Doubts.Copies), cluster.MaxCopies))
+	}
+	return wanted
 }
 
 func newestFirst(a, b found) int {

@@ -187,7 +187,7 @@ func TestOldTermsReactionIsIgnored(t *testing.T) {
 	f.stamp.Term = 3
 	f.must(Command{})
 	f.stamp.Term = 2
-	if r := f.must(react(Reaction{Swap: []Ref{u.Ref()}})); len(r.Decisions) > 0 {
+	if r := f.must(react(Reaction{Swap: []Copy{{Ref: u.Ref()}}})); len(r.Decisions) > 0 {
 		t.Error("it was applied")
 	}
 }
@@ -261,7 +261,7 @@ func TestRetentionIsBounded(t *testing.T) {
 	for range 60 {
 		var r Reaction
 		for _, u := range units {
-			r.Swap = append(r.Swap, u.Ref())
+			r.Swap = append(r.Swap, Copy{Ref: u.Ref()})
 		}
 		f.must(react(r))
 	}

@@ -35,7 +35,7 @@ func (s *State) Saving(request cluster.Nonce) *Saving {
 		saving.Volume = &wire.Described{Description: s.description(v), At: s.p.Epoch}
 		saving.Epoch = s.p.Epoch
 		for _, u := range v.Records {
-			saving.Holders = append(saving.Holders, u.Primary, u.Secondary)
+			saving.Holders = append(saving.Holders, u.Copies()...)
 		}
 		saving.Holders = distinct(saving.Holders)
 	}

@@ -69,7 +69,10 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	}
 	if v.Written.Partly {
 		for _, u := range v.Records[len(found):] {
-			t.edit(u, func() { u.Degraded, u.Lost = true, true })
+			t.edit(u, func() {
+				u.degradeOnto(u.Primary)
+				u.Lost = true
+			})
 		}
 	}
 	delete(t.volumeNames, v.Name)

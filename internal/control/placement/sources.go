@@ -39,7 +39,7 @@ func (s *State) SourceRisks(id cluster.NodeID, missing func(*Unit) fact.Fact) (r
 func (t *txn) keepSource(u *Unit, lacks bool) {
 	u.dropSource(u.Target)
 	switch leaving := t.Node(u.Leaving); {
-	case !lacks:
+	case !lacks || leaving == nil:
 	case !leaving.DiskLost || leaving.Failed: // a disk that failed may come back
 		u.Sources = append(u.Sources, u.Leaving)
 	case u.AsideOn(u.Leaving) == nil && !t.before(5): // nothing waits for one that was declared lost, but it too may turn up

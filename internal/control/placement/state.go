@@ -222,7 +222,7 @@ func (s *State) Partners(id cluster.NodeID) []cluster.NodeID {
 // Counts returns how many units there are of each sort.
 func (s *State) Counts() Counts {
 	x := &s.index
-	return Counts{Volumes: len(s.volumeNames), Units: x.units, Degraded: len(x.degraded), Lost: x.lost,
+	return Counts{Volumes: len(s.volumeNames), Units: x.units, Degraded: len(x.degraded), Lost: x.lost, Behind: len(x.behind),
 		Moving: len(x.moves) - x.paused, Paused: x.paused}
 }
 

@@ -25,6 +25,26 @@ type obstacles struct {
 	keeper   cluster.NodeID
 }
 
+// turn orders the units that wait to leave.
+type turn int
+
+const (
+	firstTurn turn = iota
+	// spareTurn is for the units that have two current copies besides the one that leaves.
+	spareTurn
+	trashTurn
+)
+
+func (p *plan) turnOf(u *placement.Unit, leaving cluster.NodeID) turn {
+	switch {
+	case p.trash[u.ID.Volume()]:
+		return trashTurn
+	case u.CanSpareOne() || !u.Degraded && u.Stale(leaving):
+		return spareTurn
+	}
+	return firstTurn
+}
+
 // departAll starts the moves that are due. Volumes in the trash come last, and
 // wait while any other unit needs a turn, so that they do not take its room.
 func (p *plan) departAll(departures []*departure) {
@@ -32,39 +52,34 @@ func (p *plan) departAll(departures []*departure) {
 	if len(departures) == 0 {
 		return
 	}
-	p.trash = map[cluster.VolumeID]bool{}
-	for _, v := range p.state.Trash() {
-		p.trash[v.ID] = true
-	}
 	blocked := make([]obstacles, len(departures))
-	for i, d := range departures {
-		p.depart(d, false, &blocked[i])
+	for _, now := range []turn{firstTurn, spareTurn} {
+		for i, d := range departures {
+			p.depart(d, now, &blocked[i])
+		}
 	}
 	waiting := slices.ContainsFunc(blocked, func(o obstacles) bool { return o.queued+o.unsized > 0 })
 	for i, d := range departures {
 		if !waiting && len(p.trash) > 0 {
-			p.depart(d, true, &blocked[i])
+			p.depart(d, trashTurn, &blocked[i])
 		}
 		p.noteObstacles(d, &blocked[i])
 	}
 }
 
-// depart starts moves off one server, of the units in the trash or of the rest, as far as the cooldown and the budget allow.
-func (p *plan) depart(d *departure, trash bool, o *obstacles) {
-	if p.allocator == nil {
-		p.allocator = p.state.NewAllocator(p.hints())
+// depart starts moves off one server, of the units whose turn it is, as far as the cooldown and the budget allow.
+func (p *plan) depart(d *departure, now turn, o *obstacles) {
+	if d.units == nil && d.cause != placement.MoveStalled {
+		d.units = p.state.Held(d.ID)
 	}
-	units := d.units
-	if d.cause != placement.MoveStalled {
-		units = p.state.Held(d.ID)
-	}
-	for _, u := range units {
-		if p.trash[u.ID.Volume()] != trash {
+	for _, u := range d.units {
+		if p.turnOf(u, d.ID) != now || p.sheds(u) {
 			continue
 		}
-		// A move that runs is left to finish. The exception is a unit on one copy, where
-		// that move would not give it a second and this one would.
-		restores := u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.Slow || d.DiskLost || p.stalled(u, d.ID))
+		// A move that runs is left to finish. The exception is where that
+		// move would give the unit no further current copy, and this one would.
+		gains := u.Target != 0 && (u.Leaving == 0 || u.Stale(u.Leaving))
+		restores := !gains && u.Leaving != d.ID && p.behind(u, d.ID) && (d.Down || d.Slow || d.DiskLost || p.stalled(u, d.ID))
 		if u.Target == d.ID || p.taken[u.ID] || u.Target != 0 && !u.Paused && !restores && p.sends(u) {
 			continue
 		}
@@ -91,21 +106,31 @@ func (p *plan) depart(d *departure, trash bool, o *obstacles) {
 }
 
 // firstToLeave returns the copy that a departure replaces next. A unit on one copy gets a second
-// before it gives up the first, if its stale copy is not catching up and another server can replace that.
+// before it gives up the first, if no stale copy is catching up and another server can replace one.
 func (p *plan) firstToLeave(d *departure, u *placement.Unit) cluster.NodeID {
-	if !u.Degraded || u.Primary != d.ID || p.reaches(u, p.state.Node(u.Secondary)) && !p.stalled(u, u.Secondary) {
+	catchesUp := func(id cluster.NodeID) bool { return p.reaches(u, p.state.Node(id)) && !p.stalled(u, id) }
+	if !u.Degraded || u.Primary != d.ID || slices.ContainsFunc(u.StaleCopies(), catchesUp) {
 		return d.ID
 	}
-	if p.allocator.Partner(u.OtherCopies(u.Secondary), func(n *placement.Node) bool { return n.ID != u.Secondary && p.offered(u, n) }) == 0 {
-		return d.ID
+	for _, stale := range slices.Backward(u.StaleCopies()) {
+		if p.allocate().Partner(u.OtherCopies(stale), func(n *placement.Node) bool { return n.ID != stale && p.offered(u, n) }) != 0 {
+			return stale
+		}
 	}
-	return u.Secondary
+	return d.ID
+}
+
+func (p *plan) allocate() *placement.Allocator {
+	if p.allocator == nil {
+		p.allocator = p.state.NewAllocator(p.hints())
+	}
+	return p.allocator
 }
 
 // chooseTarget returns the server that a unit may move to now. Otherwise it counts the obstacle, and returns zero.
 func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.NodeID, o *obstacles) cluster.NodeID {
 	queue := func() {
-		if u.Degraded {
+		if u.Degraded || leaving == 0 || u.Stale(leaving) {
 			o.queued++
 		}
 	}
@@ -122,7 +147,7 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 		// Choose the best target first, and wait if it is at its cap. Taking whichever
 		// server is free would scatter units over the whole fleet.
 		reached := false
-		target := p.allocator.Partner(u.OtherCopies(leaving), func(n *placement.Node) bool {
+		target := p.allocate().Partner(u.OtherCopies(leaving), func(n *placement.Node) bool {
 			if n.ID == leaving || !p.reaches(u, n) {
 				return false
 			}
@@ -148,7 +173,7 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 // countHomeless counts a unit that no server can take, apart if one could but for its copy that is set aside.
 func (p *plan) countHomeless(u *placement.Unit, leaving cluster.NodeID, o *obstacles) {
 	for _, a := range u.Aside {
-		if n := p.state.Node(a.Server); !a.Spare && n.ID != leaving && n.Rack != p.state.Node(u.Other(leaving)).Rack && p.inReach(u, n) {
+		if n := p.state.Node(a.Server); !a.Spare && n.ID != leaving && !p.state.InRack(u.OtherCopies(leaving), n.Rack) && p.inReach(u, n) {
 			o.occupied, o.keeper = o.occupied+1, n.ID
 			return
 		}

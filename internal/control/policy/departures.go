@@ -20,7 +20,7 @@ type departure struct {
 	// on: a new leader's fresh timers must not stop what the log has begun.
 	due bool
 	why string
-	// units, for MoveStalled, are the only ones that it gives up.
+	// units are those that it gives up. Only for MoveStalled are they not all that it holds, and listed from the start.
 	units []*placement.Unit
 }
 

@@ -24,19 +24,19 @@ func (b *Planner) lostHeads() lostHeads {
 	return heads
 }
 
-// favourPrimary reports whether the other disk on which a unit's primary has come back is ahead of the stale copy.
+// favourPrimary reports whether the other disk on which a unit's primary has come back is ahead of a stale copy.
 // A head from before an accepted loss is of a history that was passed over.
-func (h lostHeads) favourPrimary(u *placement.Unit) bool {
+func (h lostHeads) favourPrimary(u *placement.Unit, stale cluster.NodeID) bool {
 	own := h[u.Primary][u.ID]
-	return !u.LostInRestore() && h[u.Secondary] != nil && u.Counts(own) && own.Compare(h[u.Secondary][u.ID]) > 0
+	return !u.LostInRestore() && h[stale] != nil && u.Counts(own) && own.Compare(h[stale][u.ID]) > 0
 }
 
 // unweighed returns a server that is back with a copy which the unit went on without, or zero.
 // No copy of a lost unit serves, so none has compared its head with that one's.
-func (b *Planner) unweighed(u *placement.Unit) cluster.NodeID {
+func (b *Planner) unweighed(u *placement.Unit, stale cluster.NodeID) cluster.NodeID {
 	for _, a := range u.Aside {
 		mayBeAhead := a.Declared && !a.Stale || a.Head != cluster.Head{}
-		if n := b.state.Node(a.Server); mayBeAhead && a.Server != u.Secondary && !n.DiskLost && !n.Down {
+		if n := b.state.Node(a.Server); mayBeAhead && a.Server != stale && !n.DiskLost && !n.Down {
 			return a.Server
 		}
 	}

@@ -20,7 +20,9 @@ type plan struct {
 	allocator        *placement.Allocator
 	trash            map[cluster.VolumeID]bool
 	// taken has the units that already have a part in this plan.
-	taken     map[cluster.UnitID]bool
+	taken map[cluster.UnitID]bool
+	// removed counts the copies that it takes from each server.
+	removed   map[cluster.NodeID]int
 	reactions []placement.Reaction
 }
 
@@ -39,7 +41,8 @@ func (b *Planner) moves() []placement.Reaction {
 		}
 		return nil
 	}
-	p := &plan{budget: b.newBudget(), leaving: map[cluster.NodeID]*departure{}, lagging: map[cluster.NodeID]*departure{}, taken: map[cluster.UnitID]bool{}}
+	p := &plan{budget: b.newBudget(), leaving: map[cluster.NodeID]*departure{}, lagging: map[cluster.NodeID]*departure{},
+		taken: map[cluster.UnitID]bool{}, removed: map[cluster.NodeID]int{}}
 	for _, d := range departures {
 		if d.cause == placement.MoveStalled {
 			p.lagging[d.ID] = d
@@ -47,8 +50,13 @@ func (b *Planner) moves() []placement.Reaction {
 			p.leaving[d.ID] = d
 		}
 	}
+	p.trash = map[cluster.VolumeID]bool{}
+	for _, v := range p.state.Trash() {
+		p.trash[v.ID] = true
+	}
 	p.tend()
 	p.departAll(departures)
+	p.recount()
 	if switches.Rebalancing && b.result.Ready {
 		p.rebalance()
 	}
@@ -71,6 +79,10 @@ func (p *plan) add(u *placement.Unit, action placement.Action, kind cluster.Verd
 func (p *plan) reasonFor(u *placement.Unit) *departure {
 	d, lagging := p.leaving[u.Leaving], p.lagging[u.Leaving]
 	switch {
+	case u.Cause == placement.MoveAdd:
+		if p.state.CopiesLacking(u) > 0 {
+			return tooFewCopies
+		}
 	case lagging != nil && p.stalled(u, u.Leaving):
 		return lagging
 	case d != nil && d.due:
@@ -115,6 +127,8 @@ func (p *plan) tend() {
 		switch gone := p.leaving[u.Target]; {
 		case gone != nil && gone.due:
 			cancel("Moves to %s are cancelled, because %s.", target.Name, gone.why)
+		case !wanted && u.Cause == placement.MoveAdd, p.sheds(u):
+			cancel("Some moves are cancelled, because their volumes now ask for fewer copies.")
 		case !wanted && (u.Cause == placement.MoveDrain || u.Cause == placement.MoveRebalance):
 			cancel("Moves off %s are cancelled, because an operator no longer asks for them.", leaving)
 		case !wanted && p.now-since >= keepPaused:
@@ -149,7 +163,11 @@ func (p *plan) tend() {
 			if p.reaches(u, target) && p.awaitsSizes(u) {
 				p.taken[u.ID] = true // it may fit after all
 			} else if d.Node == nil {
-				r := p.add(u, placement.ActionCancelMove, "", "The rebalance gives up its moves to %s, which is not fit to take them.", target.Name)
+				format := "The rebalance gives up its moves to %s, which is not fit to take them."
+				if d == tooFewCopies {
+					format = "Further copies on %s are given up, because it is not fit to take them."
+				}
+				r := p.add(u, placement.ActionCancelMove, "", format, target.Name)
 				r.Cancel = append(r.Cancel, u.Ref())
 			}
 			continue
@@ -157,7 +175,11 @@ func (p *plan) tend() {
 		p.taken[u.ID] = true // its target is fine, so it keeps it
 		if p.sendSlot(u) && p.receiveSlot(target) {
 			p.spend(u, u.Target)
-			r := p.add(u, placement.ActionResumeMove, d.verdict, "Moves off %s go on from where they paused, because %s.", p.state.Name(u.Leaving), d.why)
+			which := "off " + p.state.Name(u.Leaving)
+			if u.Leaving == 0 {
+				which = "to " + target.Name
+			}
+			r := p.add(u, placement.ActionResumeMove, d.verdict, "Moves %s go on from where they paused, because %s.", which, d.why)
 			r.Resume = append(r.Resume, u.Ref())
 		}
 	}

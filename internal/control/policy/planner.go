@@ -47,7 +47,7 @@ type Planner struct {
 	progress progress
 	measures map[cluster.NodeID]*measurement
 	balance  balance
-	// troubled is the last time that a verdict stood or a unit was degraded.
+	// troubled is the last time that a verdict stood or a copy was stale.
 	troubled time.Duration
 
 	planned      time.Duration
@@ -129,7 +129,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	b.watchStranded()
 	b.watchWriters()
 	b.watchProgress()
-	if len(standing) > 0 || b.state.Counts().Degraded > 0 {
+	if len(standing) > 0 || b.state.Counts().Behind > 0 {
 		b.troubled = now
 	}
 

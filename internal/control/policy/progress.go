@@ -10,7 +10,7 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// One rule covers every copy that stays behind, be it a stale secondary or a
+// One rule covers every copy that stays behind, be it a stale one or a
 // move's target: if it makes no progress for RebuildAfter, another server gets
 // the copy. The rule does not ask why, so it covers causes that nobody foresaw.
 // Progress means that less is left to send than ever before. A copy that sends
@@ -120,8 +120,10 @@ func (b *Planner) watchProgress() {
 		}
 		b.progress.lags[id] = l
 	}
-	for u := range b.state.EachDegraded() {
-		follow(u, u.Secondary)
+	for u := range b.state.EachBehind() {
+		for _, id := range u.StaleCopies() {
+			follow(u, id)
+		}
 	}
 	for _, u := range b.state.Moves() {
 		if !u.Paused {
@@ -216,7 +218,7 @@ func (b *Planner) tellStalls() []placement.Reaction {
 
 // behind reports whether a server's copy of a unit gives no redundancy: it is stale, or its server idles.
 func (b *Planner) behind(u *placement.Unit, on cluster.NodeID) bool {
-	return u.Degraded && u.Secondary == on || b.hung(on) || b.progress.idleFor[on] >= noticeAfter
+	return u.Stale(on) || b.hung(on) || b.progress.idleFor[on] >= noticeAfter
 }
 
 // idle returns how long a copy has been behind without progress.

@@ -128,9 +128,7 @@ func (s *scale) moveTo(target *placement.Node) bool {
 	if u == nil {
 		return false
 	}
-	if stays := u.Other(leaving); !slices.Contains(s.partners[target.ID], stays) {
-		s.partners[target.ID] = append(s.partners[target.ID], stays)
-	}
+	s.partners[target.ID] = append(s.partners[target.ID], newPartners(u, leaving, s.partners[target.ID])...)
 	weight := s.measurement(leaving).bytes[u.ID] + s.empty
 	s.weight[leaving] -= weight
 	s.weight[target.ID] += weight
@@ -144,6 +142,11 @@ func (s *scale) moveTo(target *placement.Node) bool {
 	return true
 }
 
+// newPartners returns those that a server would gain by taking a copy's place.
+func newPartners(u *placement.Unit, leaving cluster.NodeID, partners []cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(u.OtherCopies(leaving), func(id cluster.NodeID) bool { return slices.Contains(partners, id) })
+}
+
 // choose picks a copy for the target to take over, from the heaviest server that has one. Once the
 // target has partners enough, it looks first among the units that would bring it no new one.
 func (s *scale) choose(target *placement.Node, partners []cluster.NodeID) (*placement.Unit, cluster.NodeID) {
@@ -152,7 +155,7 @@ func (s *scale) choose(target *placement.Node, partners []cluster.NodeID) (*plac
 	slices.SortStableFunc(heavy, func(x, y *placement.Node) int { return cmp.Compare(s.cost(y, -s.empty), s.cost(x, -s.empty)) })
 	for _, anyPartner := range []bool{len(partners) < placement.Partnerships, true} {
 		for _, from := range heavy {
-			if u := s.best(from, target, func(u *placement.Unit) bool { return anyPartner || slices.Contains(partners, u.Other(from.ID)) }); u != nil {
+			if u := s.best(from, target, func(u *placement.Unit) bool { return anyPartner || len(newPartners(u, from.ID, partners)) == 0 }); u != nil {
 				return u, from.ID
 			}
 		}
@@ -170,7 +173,7 @@ func (s *scale) best(from, target *placement.Node, suits func(*placement.Unit) b
 	// Units that are nearly empty do little for the balance of bytes, and may fill later. So none goes where there are more.
 	crowded := float64(2*s.copies[target.ID]+1)/s.capacity[target.ID] > float64(2*s.copies[from.ID]-1)/s.capacity[from.ID]
 	for _, u := range s.held[from.ID] {
-		if u.Target != 0 || u.Degraded || !suits(u) || !s.state.Movable(u, from.ID, target.ID) || !s.sendSlot(u) {
+		if u.Target != 0 || !u.AllCurrent() || !suits(u) || !s.state.Movable(u, from.ID, target.ID) || !s.sendSlot(u) {
 			continue
 		}
 		size, known := sizes[u.ID]

@@ -130,7 +130,7 @@ func (b *Planner) service(waits []Wait) Service {
 		if copiesOf[c] == nil {
 			copiesOf[c] = map[cluster.NodeID]bool{}
 		}
-		for _, id := range [...]cluster.NodeID{u.Primary, u.Secondary} {
+		for _, id := range u.CurrentCopies() {
 			if u.Current(id) {
 				copiesOf[c][id] = true
 			}

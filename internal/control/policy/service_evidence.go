@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"slices"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
@@ -25,19 +27,19 @@ func (e *serviceEvidence) cause(u *placement.Unit) cause {
 
 // ofCopies takes one copy for enough: it goes on alone as soon as a request needs that, unless a Wait says otherwise.
 func (e *serviceEvidence) ofCopies(u *placement.Unit) cause {
-	primary, secondary := e.copies[u.Primary], e.copies[u.Secondary]
-	if u.Degraded {
-		secondary = primary
-	}
-	switch {
-	case primary == served || secondary == served:
+	if e.copies[u.Primary] == served {
 		return served
-	case primary == silentServers || secondary == silentServers:
-		return silentServers
-	case primary == smallPackets || secondary == smallPackets:
-		return smallPackets
 	}
-	return firstCause(secondary, primary)
+	var all []cause
+	for _, id := range u.CurrentCopies() {
+		all = append(all, e.copies[id])
+	}
+	for _, best := range [...]cause{served, silentServers, smallPackets} {
+		if slices.Contains(all, best) {
+			return best
+		}
+	}
+	return firstCause(all...)
 }
 
 func firstCause(all ...cause) (first cause) {

@@ -77,7 +77,7 @@ func (b *Planner) measurement(server cluster.NodeID) *measurement {
 // size returns how many bytes a unit holds. Until a current copy's server has said, that is the most
 // that it could hold, so a move that fits even then need not wait for the answer.
 func (b *Planner) size(u *placement.Unit) (bytes int64, known bool) {
-	for _, id := range [...]cluster.NodeID{u.Primary, u.Secondary} {
+	for _, id := range u.CurrentCopies() {
 		if !u.Current(id) {
 			continue
 		}

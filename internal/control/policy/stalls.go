@@ -51,8 +51,8 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 				d.why = "its copies are set aside"
 			}
 			if d.due = len(d.units) > 0; noticed && !d.due {
-				b.note("%s gives %s no second copy, because %s for %s: unless that ends, its copies are rebuilt elsewhere in %s.", n.Name,
-					words.Count(len(behind[n.ID]), "unit"), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), (b.patience() - longest[n.ID]).Round(time.Second))
+				b.note("%s gives %s, because %s for %s: unless that ends, its copies are rebuilt elsewhere in %s.", n.Name,
+					noFurtherCopy(behind[n.ID]), b.trouble(n, behind[n.ID]), longest[n.ID].Round(time.Second), (b.patience() - longest[n.ID]).Round(time.Second))
 			}
 			if all = append(all, d); d.due && noticed && together(n) {
 				inTurn = append(inTurn, d)
@@ -61,8 +61,8 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 	}
 	for i, d := range inTurn {
 		if d.due = i == int(b.now/b.patience())%len(inTurn); !d.due {
-			b.note("%s gives %s no second copy, and waits its turn to have them rebuilt elsewhere, because several servers have stalled: `causeway node drain %[1]s` starts that now.",
-				d.Name, words.Count(len(d.units), "unit"))
+			b.note("%s gives %s, and waits its turn to have them rebuilt elsewhere, because several servers have stalled: `causeway node drain %[1]s` starts that now.",
+				d.Name, noFurtherCopy(d.units))
 		}
 	}
 	noteOn := func(ids []cluster.NodeID, why string) {
@@ -76,6 +76,14 @@ func (b *Planner) stalls(handled map[cluster.NodeID]bool) []*departure {
 	return all
 }
 
+// noFurtherCopy words the worst that some units lack while one copy of each is behind.
+func noFurtherCopy(units []*placement.Unit) string {
+	if slices.ContainsFunc(units, func(u *placement.Unit) bool { return u.Degraded || u.CopyCount() == cluster.MinCopies }) {
+		return words.Count(len(units), "unit") + " no second copy"
+	}
+	return words.Count(len(units), "unit") + " no third copy"
+}
+
 // copiesBehind returns, by server, the units whose copy there is behind. It leaves
 // out the stale copies on handled servers. It also leaves out, and notes, those that no other copy could be made of.
 func (b *Planner) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.NodeID][]*placement.Unit {
@@ -84,11 +92,17 @@ func (b *Planner) copiesBehind(handled map[cluster.NodeID]bool) map[cluster.Node
 	for _, n := range b.nodes(cluster.Server) {
 		mute[n.ID] = !n.Down && b.idles(n)
 	}
-	for u := range b.state.EachDegraded() {
+	for u := range b.state.EachBehind() {
 		if !u.Lost && mute[u.Primary] {
-			unsent[u.Primary]++
-		} else if !handled[u.Secondary] {
-			behind[u.Secondary] = append(behind[u.Secondary], u)
+			if u.Degraded {
+				unsent[u.Primary]++
+			}
+			continue
+		}
+		for _, id := range u.StaleCopies() {
+			if !handled[id] {
+				behind[id] = append(behind[id], u)
+			}
 		}
 	}
 	for _, n := range b.nodes(cluster.Server) {

@@ -126,7 +126,7 @@ func (b *Planner) copying() []Move {
 			case u == nil || u.Primary != n.ID || c.Stopped:
 			case c.Move && c.To == u.Target:
 				progress[c.Unit] = c
-			case !c.Move && u.Degraded:
+			case !c.Move && u.Stale(c.To):
 				resyncs = append(resyncs, Move{CopyProgress: c, From: n.ID})
 			}
 		}

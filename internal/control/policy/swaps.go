@@ -61,11 +61,17 @@ func (b *Planner) holds(key verdict.Key) bool {
 	return f != nil && f.State == verdict.Holds
 }
 
-// swappable reports whether the secondary is known to be able to take over.
-// If the two cannot reach each other, it is for one of them to ask to write alone.
-func (b *Planner) swappable(u *placement.Unit) bool {
-	return !u.Degraded && !b.state.Node(u.Secondary).Down && !b.state.Node(u.Secondary).Slow && b.matrix.Fresh(u.Secondary) && !b.hung(u.Secondary) &&
-		!b.matrix.NoRoute(u.Primary, u.Secondary) && !b.matrix.NoRoute(u.Secondary, u.Primary)
+// successors returns the current copies that are known to be able to take over.
+// If one and the primary cannot reach each other, it is for either to ask to go on without the other.
+func (b *Planner) successors(u *placement.Unit) []cluster.NodeID {
+	current := u.CurrentCopies()
+	return slices.DeleteFunc(u.OtherCurrent(u.Primary), func(id cluster.NodeID) bool {
+		n := b.state.Node(id)
+		apart := func(other cluster.NodeID) bool {
+			return other != id && (b.matrix.NoRoute(other, id) || b.matrix.NoRoute(id, other))
+		}
+		return n.Down || n.Slow || !b.matrix.Fresh(id) || b.hung(id) || slices.ContainsFunc(current, apart)
+	})
 }
 
 // paySwap charges a unit for a swap, and reports false if it has swapped too often.
@@ -78,20 +84,25 @@ func (b *Planner) paySwap(u *placement.Unit) bool {
 	return true
 }
 
-// demote returns the swaps that make a server the secondary, wherever the other copy is
+// demote returns the swaps that take the lead from a server, wherever another copy is
 // better placed. The servers in blamed are about to get a verdict too.
-func (b *Planner) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []placement.Ref {
+func (b *Planner) demote(id cluster.NodeID, blamed map[cluster.NodeID]bool) []placement.Copy {
 	if b.state.Load(id).Primaries == 0 {
 		return nil
 	}
-	var swaps []placement.Ref
+	var swaps []placement.Copy
 	for _, u := range b.state.Held(id) {
-		if u.Primary != id || !b.swappable(u) || !b.state.Node(u.Secondary).Takes() || blamed[u.Secondary] {
+		if u.Primary != id {
 			continue
 		}
-		gain := len(b.cutOff[u.Primary]) - len(b.cutOff[u.Secondary])
+		able := slices.DeleteFunc(b.successors(u), func(next cluster.NodeID) bool { return !b.state.Node(next).Takes() || blamed[next] })
+		if len(able) == 0 {
+			continue
+		}
+		next := slices.MinFunc(able, func(x, y cluster.NodeID) int { return len(b.cutOff[x]) - len(b.cutOff[y]) })
+		gain := len(b.cutOff[id]) - len(b.cutOff[next])
 		if gain > 0 || gain == 0 && b.paySwap(u) {
-			swaps = append(swaps, u.Ref())
+			swaps = append(swaps, placement.Copy{Ref: u.Ref(), Server: next})
 		}
 	}
 	return swaps
@@ -121,14 +132,20 @@ func (b *Planner) restoreService() placement.Reaction {
 		}
 		before := len(r.Swap)
 		for _, u := range b.state.Held(id) {
-			if u.Primary != id || !b.swappable(u) {
+			if u.Primary != id {
 				continue
 			}
-			if _, known := routed[u.Secondary]; !known {
-				routed[u.Secondary] = b.reach(u.Secondary, gateways)
+			best, most := id, len(gateways)-cut
+			for _, next := range b.successors(u) {
+				if _, known := routed[next]; !known {
+					routed[next] = b.reach(next, gateways)
+				}
+				if routed[next] > most {
+					best, most = next, routed[next]
+				}
 			}
-			if routed[u.Secondary] > len(gateways)-cut {
-				r.Swap = append(r.Swap, u.Ref())
+			if best != id {
+				r.Swap = append(r.Swap, placement.Copy{Ref: u.Ref(), Server: best})
 			}
 		}
 		if len(r.Swap) > before {
@@ -161,7 +178,7 @@ func (b *Planner) verdictOn(server cluster.NodeID) cluster.VerdictKind {
 // them. Unless exact, it leaves a small imbalance alone.
 func (b *Planner) balanceRoles(exact bool) placement.Reaction {
 	r := placement.Reaction{Action: placement.ActionSwap, Reason: "Some units swap roles, so that each server leads about half of its units."}
-	// lead is each server's Surplus. A swap moves 2 of it.
+	// lead is each server's Surplus. A swap moves as much of it as the unit has copies.
 	lead := map[cluster.NodeID]int{}
 	var short []cluster.NodeID
 	for _, n := range b.nodes(cluster.Server) {
@@ -180,10 +197,14 @@ func (b *Planner) balanceRoles(exact bool) placement.Reaction {
 			if len(r.Swap) == balanceBatch {
 				return r
 			}
-			if u.Secondary == id && u.Target == 0 && lead[u.Primary]-lead[id] > 2 && b.swappable(u) && len(b.cutOff[id]) == 0 && (exact || b.paySwap(u)) {
-				r.Swap = append(r.Swap, u.Ref())
-				lead[u.Primary] -= 2
-				lead[id] += 2
+			evensOut := u.Target == 0 && lead[u.Primary]-lead[id] > u.CopyCount()
+			if evensOut && slices.Contains(b.successors(u), id) && len(b.cutOff[id]) == 0 && (exact || b.paySwap(u)) {
+				r.Swap = append(r.Swap, placement.Copy{Ref: u.Ref(), Server: id})
+				lead[u.Primary] -= u.CopyCount()
+				lead[id] += u.CopyCount()
+				if u.CopyCount() > cluster.MinCopies {
+					r.Reason = "Some units swap roles, so that each server leads its share of its units."
+				}
 			}
 		}
 	}

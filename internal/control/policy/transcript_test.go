@@ -127,6 +127,14 @@ func (s *script) do(t *testing.T, words []string) {
 	case "volume": // name, units, and the GiB of each
 		unitSize := int64(number(3)) << 30
 		operate(placement.Command{CreateVolume: &placement.CreateVolume{Name: words[1], Size: int64(number(2)) * unitSize, UnitSize: unitSize}})
+	case "copies": // volume, number
+		operate(placement.Command{SetCopies: &placement.SetCopies{Name: words[1], Copies: number(2)}})
+	case "current": // how many units have so many current copies, of so many
+		counts := map[string]int{}
+		for u := range s.state.Units() {
+			counts[fmt.Sprintf("%s %d/%d", s.state.Volume(u.ID.Volume()).Name, u.CurrentCount(), u.CopyCount())]++
+		}
+		s.printf("current: %v, %d on two of three", counts, s.state.CountTwoOfThree())
 	case "trash":
 		operate(placement.Command{TrashVolume: &placement.TrashVolume{Name: words[1]}})
 	case "degraded":

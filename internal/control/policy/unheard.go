@@ -3,6 +3,7 @@ package policy
 import (
 	"causeway/internal/base/words"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 )
 
@@ -15,15 +16,15 @@ func (b *Planner) Applied(n *placement.Node) cluster.Epoch {
 	return 0
 }
 
-// waitsForUnheard adds the pairs that would go on without a server, had it been heard since the last gap.
+// waitsForUnheard adds the units that would go on without a server, had it been heard since the last gap.
 func (b *Planner) waitsForUnheard(groups waitGroups, n *placement.Node, out func(cluster.NodeID) bool) {
 	if !n.Unheard {
 		return
 	}
 	for _, u := range b.state.Held(n.ID) {
-		other := u.Other(n.ID)
+		other := b.survivor(u, n.ID)
 		switch {
-		case u.Degraded || !u.Current(n.ID) || out(other) || !out(n.ID) && !b.matrix.NoRoute(other, n.ID):
+		case u.Degraded || !u.Current(n.ID) || b.state.MayDrop(u, other, n.ID, wire.Unreachable) || out(other) || !out(n.ID) && !b.matrix.NoRoute(other, n.ID):
 		case b.addForAbsent(groups, u, n):
 		case b.inTouch(n, other):
 			groups.addWhileHeard(u, b.state.Node(other), n)

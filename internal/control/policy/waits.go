@@ -43,13 +43,31 @@ func (g waitGroups) add(u *placement.Unit, w Wait, format string, args ...any) {
 // Absent reports whether a server cannot compare its copies with its partners': it is silent, or its disk has failed.
 func (b *Planner) Absent(n *placement.Node) bool { return !b.matrix.Fresh(n.ID) || n.Failed }
 
+// survivor returns another current copy than a server's, and one that is present if any is.
+func (b *Planner) survivor(u *placement.Unit, gone cluster.NodeID) cluster.NodeID {
+	for _, id := range u.OtherCurrent(gone) {
+		if !b.Absent(b.state.Node(id)) {
+			return id
+		}
+	}
+	return u.Other(gone)
+}
+
+// awaited returns the current copy that a restarted one waits for.
+func awaited(u *placement.Unit, server cluster.NodeID, w wire.Wait) cluster.NodeID {
+	if u.Current(w.For) {
+		return w.For
+	}
+	return u.Other(server)
+}
+
 // addForAbsent puts all that wait for a server which is absent into one group, as one command releases them.
 // It reports false if that server is not.
 func (b *Planner) addForAbsent(g waitGroups, u *placement.Unit, absent *placement.Node) bool {
 	if !b.Absent(absent) {
 		return false
 	}
-	g.add(u, Wait{Server: u.Other(absent.ID), For: absent.ID, Absent: true},
+	g.add(u, Wait{Server: b.survivor(u, absent.ID), For: absent.ID, Absent: true},
 		"After a restart, the partners of %s wait for it to confirm that they lack no writes: bring it back, or go on without it. "+
 			"That loses nothing unless other disks were put back to an earlier state, and %[1]s's copies are set aside in case they were.", absent.Name)
 	return true
@@ -79,7 +97,18 @@ func (b *Planner) waits() []Wait {
 	groups, name := waitGroups{}, b.state.Name
 	open := len(b.openGateways())
 	out := func(id cluster.NodeID) bool { return b.state.Node(id).Down || open > 0 && len(b.cutOff[id]) >= open }
-	staleCopyServes := func(u *placement.Unit) bool { return !out(u.Secondary) && !b.state.Node(u.Secondary).DiskLost }
+	hasDisk := func(id cluster.NodeID) bool { return !b.state.Node(id).DiskLost }
+	atHand := func(id cluster.NodeID) bool { return !out(id) && hasDisk(id) }
+	// stale returns the copy to fall back on: the last to have been current, of those at hand, or else of those that may return.
+	stale := func(u *placement.Unit) cluster.NodeID {
+		copies := u.OtherCopies(u.Primary)
+		at := slices.IndexFunc(copies, atHand)
+		if at < 0 {
+			at = max(0, slices.IndexFunc(copies, hasDisk))
+		}
+		return copies[at]
+	}
+	staleCopyServes := func(u *placement.Unit) bool { return atHand(stale(u)) }
 	// A spare is newer than the stale copy, so it is the one to offer. It reports false if none is at hand.
 	addForSpare := func(u *placement.Unit, or cluster.NodeID) bool {
 		spares := slices.DeleteFunc(u.Spares(), func(id cluster.NodeID) bool { return out(id) || b.state.Node(id).DiskLost })
@@ -107,18 +136,18 @@ func (b *Planner) waits() []Wait {
 					"%s's disk was put back to an earlier state, and served before that was found out, so no disk has every write: start it on the disk that you want to keep, and accept the loss.", n.Name)
 			case w.For == 0 && addForSpare(u, n.ID):
 			case w.For == 0 && staleCopyServes(u):
-				groups.add(u, Wait{Server: n.ID, Offer: u.Secondary, Or: n.ID},
+				groups.add(u, Wait{Server: n.ID, Offer: stale(u), Or: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept %s's stale copy, or %[1]s's if its disk dates from after %[2]s fell behind.",
-					n.Name, name(u.Secondary))
-			case w.For == 0 && u.AsideOn(u.Secondary) != nil:
-				groups.add(u, Wait{Server: n.ID, For: u.Secondary, Offer: n.ID},
-					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or %s, whose copy is set aside, or accept the loss.", n.Name, name(u.Secondary))
+					n.Name, name(stale(u)))
+			case w.For == 0 && u.AsideOn(stale(u)) != nil:
+				groups.add(u, Wait{Server: n.ID, For: stale(u), Offer: n.ID},
+					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or %s, whose copy is set aside, or accept the loss.", n.Name, name(stale(u)))
 			case w.For == 0:
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
-			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(u.Other(n.ID))):
-			case b.inTouch(b.state.Node(u.Other(n.ID)), n.ID):
-				groups.addWhileHeard(u, n, b.state.Node(u.Other(n.ID)))
+			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(awaited(u, n.ID, w))):
+			case b.inTouch(b.state.Node(awaited(u, n.ID, w)), n.ID):
+				groups.addWhileHeard(u, n, b.state.Node(awaited(u, n.ID, w)))
 			default:
 				groups.add(u, Wait{Server: n.ID, For: w.For, Offer: n.ID},
 					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))
@@ -130,20 +159,23 @@ func (b *Planner) waits() []Wait {
 			continue
 		}
 		for _, u := range b.state.Held(n.ID) {
-			switch w := (Wait{Server: u.Secondary, For: n.ID}); {
+			switch w := (Wait{Server: stale(u), For: n.ID}); {
 			case u.Primary != n.ID || u.Lost:
 			case u.Degraded && n.Down && b.heardSinceDown(n.ID):
 				// The verdict outlasts the fault by some seconds, in which no loss is worth accepting.
 				groups.add(u, w, "%s has the only current copy, and is marked down but has just been heard from: look again in a few seconds.", n.Name)
-			case addForSpare(u, u.Secondary):
+			case addForSpare(u, stale(u)):
 			case u.Degraded && staleCopyServes(u):
-				w.Offer = u.Secondary
-				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", n.Name, name(u.Secondary))
+				w.Offer = stale(u)
+				groups.add(u, w, "%s has the only current copy and is out of reach: bring it back, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", n.Name, name(stale(u)))
 			case u.Degraded:
-				groups.add(u, w, "%s has the only current copy and is out of reach, and %s's stale copy is not at hand: bring %[1]s back.", n.Name, name(u.Secondary))
-			case out(u.Secondary):
-				w = Wait{Server: min(u.Primary, u.Secondary), For: max(u.Primary, u.Secondary)}
-				groups.add(u, w, "Both copies, on %s and %s, are out of reach: bring them back.", name(w.Server), name(w.For))
+				groups.add(u, w, "%s has the only current copy and is out of reach, and %s's stale copy is not at hand: bring %[1]s back.", n.Name, name(stale(u)))
+			case !slices.ContainsFunc(u.CurrentCopies(), func(id cluster.NodeID) bool { return !out(id) }):
+				current, which := slices.Sorted(slices.Values(u.CurrentCopies())), "Both copies"
+				if u.CopyCount() > cluster.MinCopies {
+					which = "All current copies"
+				}
+				groups.add(u, Wait{Server: current[0], For: current[1]}, "%s, on %s, are out of reach: bring them back.", which, b.state.List(current))
 			}
 		}
 	}
@@ -154,28 +186,28 @@ func (b *Planner) waits() []Wait {
 			if u.LostInRestore() {
 				lost = "A restore found no copy that is known to have every write: if a disk that it did not see has one, restore again with that disk"
 			}
-			switch newest, declared := u.NewestAside(), b.unweighed(u); {
+			switch newest, declared := u.NewestAside(), b.unweighed(u, stale(u)); {
 			case !u.Lost:
 			case u.Side != nil:
 				groups.add(u, Wait{Server: u.Primary}, "An earlier release merged two restores that went on without each other's servers, so no copy is advised: "+
 					"for all of a volume, run `causeway node accept-loss` on the servers of the side that you want.")
 			case newest != 0 && !out(newest) && !b.state.Node(newest).DiskLost:
-				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: u.Secondary},
+				groups.add(u, Wait{Server: u.Primary, Offer: newest, Or: stale(u)},
 					"No copy is known to have every write, but the one that is set aside on %s was written after the others: accept it.", name(newest))
-			case addForSpare(u, u.Secondary):
-			case !out(u.Primary) && heads.favourPrimary(u):
-				groups.add(u, Wait{Server: u.Primary, Offer: u.Primary, Or: u.Secondary},
-					"%s, or accept the copy on its present disk, which is ahead of %s's.", lost, name(u.Secondary))
+			case addForSpare(u, stale(u)):
+			case !out(u.Primary) && heads.favourPrimary(u, stale(u)):
+				groups.add(u, Wait{Server: u.Primary, Offer: u.Primary, Or: stale(u)},
+					"%s, or accept the copy on its present disk, which is ahead of %s's.", lost, name(stale(u)))
 			case staleCopyServes(u) && declared != 0:
-				groups.add(u, Wait{Server: u.Primary, For: declared, Offer: u.Secondary},
+				groups.add(u, Wait{Server: u.Primary, For: declared, Offer: stale(u)},
 					"A disk of %s, which the cluster went on without, has turned up, and may have writes that %s lacks. "+
-						"Compare the two: accept %[2]s's copy, and `causeway node use-aside %[1]s` goes to the other.", name(declared), name(u.Secondary))
+						"Compare the two: accept %[2]s's copy, and `causeway node use-aside %[1]s` goes to the other.", name(declared), name(stale(u)))
 			case staleCopyServes(u) && u.LostInRestore():
-				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, "%s, or accept %s's copy, which may lack the latest writes and, unless it was whole, older data too.", lost, name(u.Secondary))
+				groups.add(u, Wait{Server: u.Primary, Offer: stale(u)}, "%s, or accept %s's copy, which may lack the latest writes and, unless it was whole, older data too.", lost, name(stale(u)))
 			case staleCopyServes(u):
-				groups.add(u, Wait{Server: u.Primary, Offer: u.Secondary}, "%s, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", lost, name(u.Secondary))
-			case !b.state.Node(u.Secondary).DiskLost:
-				groups.add(u, Wait{Server: u.Primary, For: u.Secondary}, "%s, or bring back %s, which has a stale copy.", lost, name(u.Secondary))
+				groups.add(u, Wait{Server: u.Primary, Offer: stale(u)}, "%s, or accept %s's stale copy, which lacks the writes since and, unless it was whole, older data too.", lost, name(stale(u)))
+			case !b.state.Node(stale(u)).DiskLost:
+				groups.add(u, Wait{Server: u.Primary, For: stale(u)}, "%s, or bring back %s, which has a stale copy.", lost, name(stale(u)))
 			default:
 				groups.add(u, Wait{Server: u.Primary}, "%s, or accept the loss on any working server, where what it lacks gives I/O errors.", lost)
 			}
@@ -202,11 +234,14 @@ func (b *Planner) Stuck(server cluster.NodeID) []cluster.UnitID {
 			// What is left of a lost unit on its primary may be newer than the stale
 			// copy, and so may a copy that is set aside. Any other server starts it afresh, so only if that copy is gone too.
 			u := b.state.Unit(id)
-			lastResort := u.Lost && (server == u.Primary || u.AsideOn(server) != nil || b.state.Node(u.Secondary).DiskLost || u.Side != nil && server == u.Secondary)
+			staleLeft := slices.ContainsFunc(u.StaleCopies(), func(id cluster.NodeID) bool { return !b.state.Node(id).DiskLost })
+			lastResort := u.Lost && (server == u.Primary || u.AsideOn(server) != nil || !staleLeft || u.Side != nil && u.Stale(server))
+			// The stale copy that is offered may be half refilled, and the other whole.
+			otherStale := u.Stale(server) && (u.Stale(w.Offer) || u.Stale(w.Or))
 			switch {
 			case server == w.Offer:
 				offered = append(offered, id)
-			case server == w.Or || w.Absent && server == u.Other(w.For) || w.Gateway && u.Current(server) || lastResort:
+			case server == w.Or || otherStale || w.Absent && u.Current(server) && server != w.For || w.Gateway && u.Current(server) || lastResort:
 				possible = append(possible, id)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -243,10 +244,10 @@ func (w *world) report(id cluster.NodeID) wire.Report {
 
 // stored returns how much of a unit a server has.
 func (w *world) stored(id cluster.UnitID, on cluster.NodeID) int64 {
-	switch u := w.state.Unit(id); on {
-	case u.Primary, u.Secondary:
+	switch u := w.state.Unit(id); {
+	case u.HasCopy(on):
 		return w.sizes[id]
-	case u.Target:
+	case on == u.Target:
 		return w.sent(job{id, on})
 	}
 	return 0
@@ -278,7 +279,7 @@ func (w *world) copying(from cluster.NodeID) (copies []wire.CopyProgress) {
 }
 
 func (w *world) learns(u *placement.Unit, id cluster.NodeID) bool {
-	return u.Degraded && id == u.Secondary || id == u.Target && !u.Paused
+	return u.Stale(id) || id == u.Target && !u.Paused
 }
 
 // measure answers the leader's questions about sizes.
@@ -371,27 +372,38 @@ func (w *world) serve() {
 		delete(w.copied, j)
 		return true
 	}
+	rejoins := func(u *placement.Unit) bool {
+		for _, id := range u.StaleCopies() {
+			if copies(u, id) {
+				ask(u.Primary, id, wire.Rejoin, u)
+				return true
+			}
+		}
+		return false
+	}
 	maps.DeleteFunc(w.copied, func(j job, _ time.Duration) bool { return !w.state.Unit(j.unit).Holds(j.to) })
 	for u := range w.state.Units() {
+		partners := u.OtherCurrent(u.Primary)
+		failed := slices.IndexFunc(partners, func(id cluster.NodeID) bool { return w.state.Node(id).Failed })
+		apart := slices.IndexFunc(partners, func(id cluster.NodeID) bool { return !w.route(u.Primary, id) })
 		switch {
 		case u.Lost:
 		case !u.Degraded && w.state.Node(u.Primary).Failed:
 			ask(u.Secondary, u.Primary, wire.Degrade, u)
-		case !u.Degraded && w.state.Node(u.Secondary).Failed:
-			ask(u.Primary, u.Secondary, wire.Degrade, u)
-		case !u.Degraded && !w.route(u.Primary, u.Secondary):
-			winner, _ := w.planner.Prefer(u.Primary, u.Secondary)
-			if winner == 0 || w.nodes[winner].dead {
-				winner = u.Primary
+		case failed >= 0:
+			ask(u.Primary, partners[failed], wire.Degrade, u)
+		case apart >= 0:
+			if alive := slices.IndexFunc(partners, func(id cluster.NodeID) bool { return !w.nodes[id].dead }); w.nodes[u.Primary].dead {
+				apart = max(alive, 0)
 			}
-			if w.nodes[winner].dead {
-				winner = u.Other(winner)
+			winner, loser := u.Primary, partners[apart]
+			if better, _ := w.planner.Prefer(winner, loser); w.nodes[winner].dead || better == loser && !w.nodes[loser].dead {
+				winner, loser = loser, winner
 			}
 			if n := w.nodes[winner]; !n.dead && len(n.status.Waits) == 0 {
-				ask(winner, u.Other(winner), wire.Degrade, u)
+				ask(winner, loser, wire.Degrade, u)
 			}
-		case u.Degraded && copies(u, u.Secondary):
-			ask(u.Primary, u.Secondary, wire.Rejoin, u)
+		case rejoins(u):
 		case u.Target != 0 && !u.Paused && copies(u, u.Target):
 			ask(u.Primary, u.Target, wire.FinishMove, u)
 		}

@@ -14,6 +14,7 @@ var sentences = map[fact.Kind]string{
 	fact.Rejoined:              `{{or .Other "the other copy"}} caught up with {{list .Names}} on {{count .Count "unit"}}, so writes go to two racks again.`,
 	fact.Dropped:               `Two copies of {{count .Count "unit"}} go on without {{.Other}}, which {{if .On}}lacks writes and must catch up{{else}}does not keep up or cannot be reached{{end}}.`,
 	fact.SpareRejoined:         `{{.Other}} caught up with {{list .Names}} on {{count .Count "unit"}}, so writes go to three racks.`,
+	fact.CopyAdded:             `{{list .Names}} finished copying {{count .Count "unit"}} to {{.Other}}, as a further copy.`,
 	fact.Leads:                 `{{list .Names}} took the lead of {{count .Count "unit"}}, and every current copy stays current.`,
 	fact.CopiesSet:             "Volume {{.Name}} is to have {{.Value}} copies.",
 	fact.Moved:                 `{{list .Names}} finished copying {{count .Count "unit"}} to {{or .Other "the other copy"}}, which takes the old copy's place.`,

@@ -68,13 +68,16 @@ function tick() {
 // units.unavailable includes those of which nobody can tell.
 const unserved = s => s.units.unavailable - (s.units.unknown ?? 0);
 
+const onOneCopy = s => s.units.degraded - (s.units.two_of_three ?? 0);
+
 function summary(s) {
   const troubles = [
     unserved(s) && `${count(unserved(s), "unit")} unavailable`,
     s.units.unknown && `service unknown for ${count(s.units.unknown, "unit")}`,
     s.verdicts.length && `${count(s.verdicts.length, "verdict")} standing`,
     s.settling.length && `${count(s.settling.length, "fault")} settling`,
-    s.units.degraded && `${count(s.units.degraded, "unit")} on one copy`,
+    onOneCopy(s) && `${count(onOneCopy(s), "unit")} on one copy`,
+    s.units.two_of_three && `${count(s.units.two_of_three, "unit")} on two of three copies`,
     s.units.missing && `${count(s.units.missing, "unit")} missing blocks`,
     s.attention.length && `${count(s.attention.length, "node")} to look at`,
     ...s.managers.filter(m => m.state !== "leader" && m.state !== "follower").map(m => `manager ${m.name} ${m.state}`),
@@ -93,7 +96,8 @@ function showTiles(s) {
     nodes("Gateways reporting", s.gateways),
     tile("Gateways fenced", number(s.fenced_gateways.length), s.fenced_gateways.length && "warn"),
     tile("Units", number(s.units.total)),
-    tile("On one copy", number(s.units.degraded), s.units.degraded && "warn"),
+    tile("On one copy", number(onOneCopy(s)), onOneCopy(s) && "warn"),
+    s.units.two_of_three && tile("On two of three", number(s.units.two_of_three), "warn"),
     unserved(s) || !s.units.unknown
       ? tile("Unavailable", `${s.units.unknown ? "≥ " : ""}${number(unserved(s))}`, unserved(s) && "bad")
       : tile("Unavailable", "unknown", "warn"),
@@ -142,7 +146,7 @@ function showCopies(s) {
     rest(s.copy_count, copies.length));
   fill($("one-copy"), alone.length === 0 ? el("p.dim", "None.") : table(
     ["Unit", "Only current copy", "Stale copy"], alone.map(u => [unit(u), u.on, u.stale || "none"])),
-    rest(s.units.degraded, alone.length));
+    rest(onOneCopy(s), alone.length));
 }
 
 // Decisions never change, so each keeps its element, and stays open while newer ones arrive.
