@@ -194,7 +194,7 @@ func storedHead(s *sim.Story) cluster.Head {
 }
 
 func swapRoles(s *sim.Story) {
-	swap := placement.Reaction{Swap: []placement.Ref{new(s.Record()).Ref()}, Action: placement.ActionSwap, Reason: "A test swaps the roles."}
+	swap := placement.Reaction{Swap: []placement.Copy{{Ref: new(s.Record()).Ref()}}, Action: placement.ActionSwap, Reason: "A test swaps the roles."}
 	for _, p := range s.RunningManagers() {
 		if p.Manager.Status().Leading {
 			_, err := p.Manager.Propose(s.Context(), &placement.Command{Reactions: []placement.Reaction{swap}})
