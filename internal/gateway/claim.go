@@ -66,7 +66,7 @@ func (w *writer) start(next waiter) wire.Code {
 	case next.unwanted(), j != nil && w.multiConn && j.e.session.Closed():
 		return wire.Superseded
 	case j != nil:
-		j.start(next.began)
+		w.startUnlessUnfenced(j, next.began)
 	}
 	return wire.OK
 }

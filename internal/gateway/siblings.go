@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -15,6 +17,9 @@ import (
 // Such a sibling's write was sent after this connection opened. So each sibling's gateway counts its writes: once
 // in the handshake, and again after the log has fenced it, from when it starts no more. If no count has changed, there was no
 // such write. In any doubt the connection is hung up on, and a client that still wants the write sends it again on a new one.
+//
+// A sibling that the log had fenced before this connection opened is not asked. But a unit that is cut off with its gateway serves
+// it still. So the handshake learns which units may lack that fence, and this connection never writes to those.
 
 // askSiblings waits only briefly: a client that has left a dead gateway comes this way too.
 func (g *Gateway) askSiblings(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling, ousted bool) []wire.LifeSign {
@@ -72,4 +77,29 @@ func (w *writer) countWrites(oust bool) uint64 {
 	defer w.mu.Unlock()
 	w.ousted = w.ousted || oust
 	return w.sent
+}
+
+// startUnlessUnfenced starts a write, unless a fenced sibling may have written to one of its units since this connection
+// opened. It is then hung up on, but only once that unit has the fence, or the next connection would fare no better.
+func (w *writer) startUnlessUnfenced(j *job, began time.Time) {
+	first, _ := j.locate(0)
+	last, _ := j.locate(max(j.req.Length-1, 0))
+	at, _ := slices.BinarySearch(w.unfenced, first.Unit)
+	if at == len(w.unfenced) || w.unfenced[at] > last.Unit {
+		j.start(began)
+		return
+	}
+	j.left.Add(1)
+	w.dispatcher.submit(&piece{
+		io:         wire.IO{Op: wire.Read, Unit: w.unfenced[at], Length: 1, Fence: cluster.Generation(w.fence.Load())},
+		seeksRoute: true, opened: w.volume.Swapped + 1, givenUp: &j.e.ended, began: began, deadline: began.Add(j.timeout),
+		done: func(code wire.Code, _ []byte, _ buf.Buf) {
+			if code == wire.OK || code == wire.Corrupt {
+				j.e.session.HangUp()
+				code = wire.Superseded
+			}
+			j.fail(code)
+			j.release()
+		},
+	})
 }

@@ -70,6 +70,7 @@ type writer struct {
 	// replaces is its first generation, for as long as it has yet to replace earlier connections to a shared volume.
 	replaces cluster.Generation
 	beside   []wire.Sibling     // those that could still write as it opened
+	unfenced []cluster.UnitID   // where one that was fenced could
 	sent     uint64             // its client's writes
 	ousted   bool               // a later connection has replaced it
 	waiting  []waiter           // for the claim, in order
@@ -93,7 +94,7 @@ func (w *writer) registered(granted wire.Registered) {
 	defer w.mu.Unlock()
 	w.fence.Store(uint64(granted.Fence))
 	if w.record.Generation == 0 && granted.Follows {
-		w.replaces, w.beside = granted.Generation, granted.Beside
+		w.replaces, w.beside, w.unfenced = granted.Generation, granted.Beside, granted.Unfenced
 	}
 	w.record.Generation, w.fenced = granted.Generation, false
 	w.holds = w.holds || granted.Generation != 0 && (w.volume.Shared || w.request.Since != 0)

@@ -36,8 +36,7 @@ Eight tests and two scripts showed those guesses losing writes. [Earlier attempt
 
 ## Left
 
-A hang-up fences the old connection in the log, but a unit and gateway that are cut off together go on serving it. A write that is given up on a third connection can then still land on its writes.
-To close that, the third handshake would have to wait for every unit, and so fail in ordinary outages. `TestAWriteGivenUpOnAThirdConnectionNeverLandsOnAFencedOnes` shows it.
+A fenced connection that a cut-off unit still serves has [its own entry](../bugs/owners/a-fenced-sibling-was-still-served.md).
 Two clients with one name, and an untagged client past its goodbye, send the same bytes as sound ones: `docs/guarantees.md` states that. So does a guest that is resumed under a new tag.
 A look still fences a writer of a full shared volume, [for the old reason](../bugs/owners/look-fences-a-sharer-of-a-full-volume.md).
 `model/owner.pml` no longer excuses two clients with one identity, and finds an error if a goodbye clears a tag.

@@ -50,6 +50,10 @@ type Registered struct {
 	// Beside lists up to MaxBeside earlier connections of the same identity that may still write to the shared volume.
 	// This one's first write may be one that its client has given up for one of those. A gateway takes out those that have ended.
 	Beside []Sibling `cbor:",omitempty"`
+	// BesideFenced means that the log has fenced another such connection, and has not heard of its end.
+	// Unfenced then lists, in order, the units that may still serve that one.
+	BesideFenced bool             `cbor:",omitempty"`
+	Unfenced     []cluster.UnitID `cbor:",omitempty"`
 }
 
 // Sibling is an earlier connection of a writer's identity.

@@ -55,17 +55,64 @@ func (m *Manager) askFence(ctx context.Context, server string, id cluster.Volume
 	}
 }
 
+// fenceAt is a server that has said that it has a volume's fence.
+type fenceAt struct {
+	server string
+	volume cluster.VolumeID
+}
+
+// unfencedUnits returns the units that may still serve the writers which a fence has ended. A handshake waits for it, so it is brief.
+//
+// A server's answer holds for good. So those that come too late are kept, and the list shrinks however slow the links are.
+func (l *leader) unfencedUnits(ctx context.Context, id cluster.VolumeID, horizon cluster.Generation) (units []cluster.UnitID) {
+	const brief, patient, lookEvery = 120 * time.Millisecond, 15 * time.Second, time.Millisecond
+	hasFence := func(server string) bool {
+		has, found := l.fenced.Load(fenceAt{server, id})
+		return found && has.(cluster.Generation) >= horizon
+	}
+	behind := slices.DeleteFunc(l.acknowledgers(id), hasFence)
+	for _, server := range behind {
+		go func() {
+			asking, cancel := context.WithTimeout(l.ctx, patient)
+			defer cancel()
+			if l.askFence(asking, server, id, horizon) && !hasFence(server) {
+				l.fenced.Store(fenceAt{server, id}, horizon)
+			}
+		}()
+	}
+	ctx, cancel := context.WithTimeout(ctx, brief)
+	defer cancel()
+	for len(behind) > 0 && wait.Sleep(ctx, lookEvery) {
+		behind = slices.DeleteFunc(behind, hasFence)
+	}
+	l.View(func(s *placement.State) {
+		for _, u := range s.UnitsOf(id) {
+			if len(slices.DeleteFunc(acknowledgersOf(s, u), hasFence)) > 0 {
+				units = append(units, u.ID)
+			}
+		}
+	})
+	return units
+}
+
 // acknowledgers returns the servers that may answer for one of the volume's units.
 func (m *Manager) acknowledgers(id cluster.VolumeID) []string {
 	names := map[string]bool{}
 	m.View(func(s *placement.State) {
 		for _, u := range s.UnitsOf(id) {
-			for _, holder := range u.Holders() {
-				if n := s.Node(holder); u.MayAnswer(n) {
-					names[n.Name] = true
-				}
+			for _, name := range acknowledgersOf(s, u) {
+				names[name] = true
 			}
 		}
 	})
 	return slices.Sorted(maps.Keys(names))
+}
+
+func acknowledgersOf(s *placement.State, u *placement.Unit) (names []string) {
+	for _, holder := range u.Holders() {
+		if n := s.Node(holder); u.MayAnswer(n) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }

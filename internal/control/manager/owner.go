@@ -19,6 +19,9 @@ func (l *leader) register(ctx context.Context, from cluster.Identity, q wire.Reg
 			writes = a.Generation
 		}
 		a.Pass = l.pass(q.Volume, q.Writer, writes)
+		if a.BesideFenced && q.Since == 0 {
+			a.Unfenced = l.unfencedUnits(ctx, q.Volume, a.Fence)
+		}
 	}
 	return result.Registered, err
 }

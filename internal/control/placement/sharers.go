@@ -74,8 +74,11 @@ func (t *txn) admitSharer(v *volume, q *wire.Register) (a wire.Registered) {
 		}
 		a.Follows = slices.ContainsFunc(r, own.replaces)
 		for _, e := range r {
-			mayWrite := !e.Ousted && !t.lost(e) && !e.before(q.Boot)
-			if q.Plain && own.replaces(e) && mayWrite && len(a.Beside) < wire.MaxBeside {
+			open := q.Plain && own.replaces(e) && !t.lost(e) && !e.before(q.Boot)
+			switch {
+			case open && e.Ousted:
+				a.BesideFenced = true
+			case open && len(a.Beside) < wire.MaxBeside:
 				a.Beside = append(a.Beside, wire.Sibling{Writer: e.Writer})
 			}
 		}

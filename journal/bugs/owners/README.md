@@ -12,6 +12,7 @@ NBD cannot tell a client that returns, with its cache, from one that arrives. Mo
 ## Entries
 
 <!-- generated: titles -->
+- [A write that was given up landed on a fenced connection's](a-fenced-sibling-was-still-served.md)
 - [A goodbye failed a write on a slow disk](a-goodbye-failed-a-write-on-a-slow-disk.md)
 - [A goodbye failed a write that waited behind other volumes](a-goodbye-failed-a-write-that-waited-behind-other-volumes.md)
 - [A goodbye failed requests that were being served](a-goodbye-failed-requests-that-were-being-served.md)

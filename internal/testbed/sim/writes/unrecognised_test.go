@@ -2,10 +2,12 @@ package writes
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
@@ -174,8 +176,53 @@ func TestAWriteGivenUpOnAThirdConnectionNeverLandsOnAFencedOnes(t *testing.T) {
 		third, conn := s.SlowConnect("w9", "w1")
 		conn.Latency = 5 * time.Second
 		late := s.Begin(third, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x')})
-		err := earliest.Write(sim.BlockOf('1'), 0)
+		s.Write(earliest, '1')
 		s.Isolate(false, "g1", s.A, s.B)
-		known.Bug(s.T, known.Always, err == nil && late() == nil, "a first write that was given up landed on the later write of a fenced connection")
+		s.ExpectHungUpOn(third, late())
+		fourth := s.Reopen(third)
+		s.Expect(fourth, '1')
+		s.Write(fourth, '2')
+	})
+}
+
+// It is not the connection's first write, and its other units are served throughout.
+func TestAWriteToAUnitThatStillServesAFencedSiblingWaitsAndIsHungUpOn(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Size: 64 << 20, UnitSize: 1 << 20, Shared: true}, func(s *sim.Story) {
+		far := -1
+		s.View(func(state *placement.State) {
+			far = slices.IndexFunc(state.UnitsOf(state.VolumeNamed("v").ID), func(u *placement.Unit) bool {
+				return !u.Holds(state.Named(s.A).ID) && !u.Holds(state.Named(s.B).ID)
+			})
+		})
+		earliest := s.Connect("w1", "g1")
+		s.Write(earliest, '0')
+		s.Isolate(true, "g1", s.A, s.B)
+		third := s.TakeOverAt(s.Connect("w1", "g2"), 'f', int64(far)<<20)
+		held := s.Begin(third, nbdclient.Request{Command: load.Write, Data: sim.BlockOf('x')})
+		time.Sleep(time.Second)
+		s.Must(third.Write(sim.BlockOf('g'), int64(far)<<20))
+		s.Write(earliest, '1')
+		s.Isolate(false, "g1", s.A, s.B)
+		s.ExpectHungUpOn(third, held())
+		fourth := s.Reopen(third)
+		s.Expect(fourth, '1')
+		s.Write(fourth, '2')
+	})
+}
+
+// No server's answer comes within a handshake.
+func TestAClientLeavesADeadGatewayThoughEveryLinkIsSlow(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Shared: true}, func(s *sim.Story) {
+		s.Write(s.Connect("w1", "g1"), '0')
+		s.Must(s.Kill("g1"))
+		s.Slowly(100*time.Millisecond, func() {
+			for range 5 {
+				if s.Connect("w1", "g2").Write(sim.BlockOf('1'), 0) == nil {
+					return
+				}
+				time.Sleep(time.Second)
+			}
+			s.Error("every connection was hung up on")
+		})
 	})
 }
