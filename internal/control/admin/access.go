@@ -84,7 +84,7 @@ func (s *Service) changeAccess(ctx context.Context, c Call, set placement.SetAcc
 	unheard := s.unheard(ctx, result.Epoch, cluster.Gateway)
 	var behind []string
 	if !result.Completed {
-		behind = s.awaitUninformed(ctx, id, result.Epoch)
+		behind = await(ctx, func() []string { return s.uninformed(id, result.Epoch) })
 	}
 	if !result.Completed && len(behind) == 0 && !set.Careful { // only a forced change fences anybody
 		behind = s.lackingFence(ctx, id)

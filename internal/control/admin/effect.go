@@ -65,10 +65,6 @@ func (s *Service) uninformed(id cluster.VolumeID, epoch cluster.Epoch) []string 
 	return s.manager.UninformedServers(id, epoch)
 }
 
-func (s *Service) awaitUninformed(ctx context.Context, id cluster.VolumeID, epoch cluster.Epoch) []string {
-	return await(ctx, func() []string { return s.uninformed(id, epoch) })
-}
-
 // saved holds a command's reply back until a restore would keep its outcome. A refusal stands either way: it has changed nothing.
 func (s *Service) saved(ctx context.Context, c Call, reply Reply) Reply {
 	first, found := s.answered(c)

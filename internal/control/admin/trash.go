@@ -124,7 +124,9 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 	if err != nil || !d.Force || result.Completed { // unless it is forced, every gateway has said that nobody has the volume open
 		return Done{result.Epoch}, err
 	}
-	if behind := s.awaitUninformed(ctx, result.Volume.ID, result.Epoch); len(behind) > 0 {
+	unconcerned := func(server string) bool { return result.Answerers != nil && !result.Answerers[server] }
+	behind := await(ctx, func() []string { return slices.DeleteFunc(s.uninformed(result.Volume.ID, result.Epoch), unconcerned) })
+	if len(behind) > 0 {
 		err = pendingf("%s is deleted, but %s may still take writes from a client that has it open: bring those servers back in reach, or stop that client",
 			d.Name, someOf(behind))
 	}

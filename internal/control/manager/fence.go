@@ -97,14 +97,8 @@ func (l *leader) unfencedUnits(ctx context.Context, id cluster.VolumeID, horizon
 
 // acknowledgers returns the servers that may answer for one of the volume's units.
 func (m *Manager) acknowledgers(id cluster.VolumeID) []string {
-	names := map[string]bool{}
-	m.View(func(s *placement.State) {
-		for _, u := range s.UnitsOf(id) {
-			for _, name := range acknowledgersOf(s, u) {
-				names[name] = true
-			}
-		}
-	})
+	var names map[string]bool
+	m.View(func(s *placement.State) { names = s.Answerers(id) })
 	return slices.Sorted(maps.Keys(names))
 }
 

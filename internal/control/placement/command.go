@@ -276,6 +276,8 @@ type Result struct {
 	Completed bool
 	// ListsUnknown is set for the repeat of a request from before a restore. Volume then lacks its access lists.
 	ListsUnknown bool
+	// Answerers are the servers that may have answered for a volume that TrashVolume has just destroyed. A repeat has none.
+	Answerers map[string]bool
 	// Joined answers Join; a refusal is in it as well as in Err.
 	Joined wire.Joined
 	// Changed answers Changes, one for one.

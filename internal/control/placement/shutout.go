@@ -24,6 +24,19 @@ func (u *Unit) MayAnswer(n *Node) bool {
 	return u.Current(n.ID) || holds && !n.Down
 }
 
+// Answerers returns the names of the servers that may answer for one of a volume's units.
+func (s *State) Answerers(id cluster.VolumeID) map[string]bool {
+	names := map[string]bool{}
+	for _, u := range s.UnitsOf(id) {
+		for _, holder := range u.Holders() {
+			if n := s.Node(holder); u.MayAnswer(n) {
+				names[n.Name] = true
+			}
+		}
+	}
+	return names
+}
+
 func (t *txn) fenceShutOut(v *volume) {
 	t.endWriters(v, true, func(w cluster.Writer) bool { return t.shutsOut(&v.Volume, w) })
 }

@@ -128,6 +128,7 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 		return err
 	}
 	if c.Now {
+		t.result.Answerers = t.Answerers(v.ID)
 		return t.deleteVolume(c.Name)
 	}
 	// The owner stays, as after a lost connection: its file system may still be mounted when the volume returns.

@@ -32,6 +32,7 @@ A second tester (a model) found both.
 
 - **A removed gateway did not count.** It may only be cut off, so after `node remove` a change of access or a deletion succeeded while it served on. It now counts as never having heard.
   Counting it only for servers that have missed its removal would need that epoch in the log. So a cluster that has ever removed a gateway always waits for the servers, as one with a dead gateway does.
+  That made `delete --force --now` fail beside any dead server, since a destroyed volume has no servers on record. The entry's result now names them. Only a repeat still waits for all.
 - **A server that knew of a deletion still served reads** to a gateway that did not. It now has them judged again, as after a change of access.
 
 `TestRemovingACutOffGatewayCompletesNoCommand` and `TestAGatewayThatMissesADeletionReadsNothing` show them.

@@ -1,6 +1,7 @@
 package owners
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,4 +59,17 @@ func TestRemovingACutOffGatewayCompletesNoCommand(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A fleet always has both.
+func TestAnotherVolumesDeadServerAndARemovedGatewayFailNoDestruction(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		s.TakeTurn('1')
+		s.Must(s.Kill("g1"))
+		_, err := s.Admin().ForceRemove(s.Context(), "g1")
+		s.Must(err)
+		s.Must(s.Kill(slices.DeleteFunc(s.Named("s"), func(name string) bool { return name == s.A || name == s.B })[0]))
+		_, err = s.Admin().DeleteVolume(s.Context(), s.Volume(), admin.DeleteOptions{Force: true, Now: true})
+		s.Must(err)
+	})
 }
