@@ -77,7 +77,7 @@ func (r replacement) lateApprovals(since []admin.Decision) map[cluster.UnitID]ad
 			dead = false
 		}
 		for _, c := range d.Changes {
-			if !c.Degraded || c.Copies[0] != r.server {
+			if c.Current > 1 || c.Copies[0] != r.server {
 				delete(late, c.ID)
 			} else if dead && action == placement.ActionDegrade {
 				late[c.ID] = c

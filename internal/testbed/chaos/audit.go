@@ -18,7 +18,7 @@ type Audited interface {
 	Admin() *admin.Client
 }
 
-// Audit reads the decision log, and checks that no unit ever had both copies
+// Audit reads the decision log, and checks that no unit ever had two current copies
 // in one rack, that no stale copy was promoted, and P5. It returns how many
 // decisions it read. It trusts the decisions' times, so the managers' clocks must agree.
 func Audit(ctx context.Context, target Audited) (int, error) {
@@ -38,11 +38,18 @@ func Audit(ctx context.Context, target Audited) (int, error) {
 			fail := func(format string, args ...any) {
 				broken = errors.Join(broken, fmt.Errorf("epoch %d, unit %v: %s", d.Epoch, c.ID, fmt.Sprintf(format, args...)))
 			}
-			if !c.Degraded && rackOf(c.Copies[0]) == rackOf(c.Copies[1]) {
-				fail("P1: both copies, %v, are in one rack", c.Copies)
+			for i, server := range c.Copies[:c.Current] {
+				if slices.ContainsFunc(c.Copies[:i], func(other string) bool { return rackOf(other) == rackOf(server) }) {
+					fail("P1: two of the copies %v are in one rack", c.Copies)
+				}
 			}
-			if was := before[c.ID]; was.Degraded && c.Copies[0] != was.Copies[0] && c.Finished == "" && d.Action != string(placement.ActionAccept) {
+			was := before[c.ID]
+			promoted := was.Degraded && !slices.Contains(was.Copies[:was.Current], c.Copies[0])
+			if promoted && c.Finished == "" && d.Action != string(placement.ActionAccept) {
 				fail("P2: the stale copy on %s was promoted", c.Copies[0])
+			}
+			if c.Current == 1 && d.Action == string(placement.ActionDrop) {
+				fail("P1: %s was left alone without an approval", c.Copies[0])
 			}
 			automatic := placement.MoveCause(c.Started).Automatic()
 			if last, ok := moved[c.ID]; ok && automatic && d.Time.Sub(last) < cluster.DefaultSettings().Cooldown {

@@ -51,10 +51,7 @@ func (d Disks) Compare(ctx context.Context, client *admin.Client) error {
 			return fmt.Errorf("read the placement: %w", err)
 		}
 		for _, u := range units {
-			if u.Degraded {
-				continue
-			}
-			for _, secondary := range u.Copies[1:] {
+			for _, secondary := range u.Copies[1:u.Current] {
 				broken = errors.Join(broken, d.compare(cluster.UnitOf(v.ID, u.Index), v.UnitSize, u.Copies[0], secondary))
 			}
 		}

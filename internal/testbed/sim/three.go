@@ -13,7 +13,16 @@ import (
 // FourRacks leaves a unit of three copies a rack to move to.
 var FourRacks = Shape{Managers: 3, Racks: 4, Servers: 8, Gateways: 3}
 
-func (c *Cluster) copiesOfNewVolume() int { return int(c.Copies.Load()) }
+// Mixed, as a Cluster's Copies, gives its volumes three, three and two in turn. Copies then counts down.
+const Mixed = -1
+
+func (c *Cluster) copiesOfNewVolume() int {
+	copies := int(c.Copies.Load())
+	if copies <= Mixed {
+		return []int{3, 2, 3}[-c.Copies.Add(-1)%3]
+	}
+	return copies
+}
 
 // TellOfThree is TellOn for a volume of three copies. Later volumes get three too, until Copies is changed.
 func TellOfThree(t *testing.T, shape Shape, v admin.NewVolume, script func(s *Story)) {
