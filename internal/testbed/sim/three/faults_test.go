@@ -17,10 +17,11 @@ import (
 
 // writers keep writes in flight, each to a block of its own, and read each one back.
 type writers struct {
-	s    *sim.Story
-	c    *nbdclient.Client
-	stop chan struct{}
-	all  sync.WaitGroup
+	s     *sim.Story
+	c     *nbdclient.Client
+	apart int64 // the blocks
+	stop  chan struct{}
+	all   sync.WaitGroup
 
 	mu      sync.Mutex
 	longest time.Duration
@@ -29,13 +30,15 @@ type writers struct {
 	errs  []error
 }
 
-// startWriters gives each disk a speed of its own, so that at any moment the copies' heads differ.
-func startWriters(s *sim.Story) *writers {
+func startWriters(s *sim.Story) *writers { return startWritersEvery(s, 4096) }
+
+// startWritersEvery gives each disk a speed of its own, so that at any moment the copies' heads differ.
+func startWritersEvery(s *sim.Story, apart int64) *writers {
 	for i, name := range s.Fleet().Servers {
 		s.Disk(name).SetLatency(time.Duration(500+200*i) * time.Microsecond)
 	}
 	time.Sleep(3 * time.Second)
-	w := &writers{s: s, c: s.Connect("w1", "g1"), stop: make(chan struct{})}
+	w := &writers{s: s, c: s.Connect("w1", "g1"), apart: apart, stop: make(chan struct{})}
 	for block := range w.acked {
 		w.all.Go(func() { w.run(block) })
 	}
@@ -48,7 +51,7 @@ func (w *writers) run(block int) {
 	data, got := make([]byte, 4096), make([]byte, 4096)
 	timed := func(request func([]byte, int64) error, p []byte) bool {
 		began := time.Now()
-		err := request(p, int64(block)*4096)
+		err := request(p, int64(block)*w.apart)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.longest = max(w.longest, time.Since(began))
@@ -101,7 +104,7 @@ func (w *writers) expectAcked() {
 	w.s.Helper()
 	c, got := w.s.Connect("w2", "g2"), make([]byte, 4096)
 	for block, acked := range w.acked {
-		w.s.Must(c.Read(got, int64(block)*4096))
+		w.s.Must(c.Read(got, int64(block)*w.apart))
 		if read := binary.LittleEndian.Uint64(got); read != acked && read != acked+1 {
 			w.s.Errorf("block %d has %d, but %d was acknowledged", block, read, acked)
 		}
