@@ -72,7 +72,8 @@ type Peer interface {
 	// recent delays explain. Every unit that is shared with it is stepped when that begins, and when it answers.
 	Suspect() bool
 	// Overdue comes sooner, and is enough to drop a copy that its unit can spare. The units that tick are stepped when it begins.
-	Overdue() bool
+	// hinted says that a gateway has found it silent too.
+	Overdue(hinted bool) bool
 	// Steady reports whether it is long enough since that last happened for its copies to count again.
 	Steady() bool
 	// Back reports whether it has answered since it was last suspect.

@@ -139,7 +139,7 @@ func (p peer) Suspect() bool {
 	return suspect
 }
 
-func (p peer) Overdue() bool              { return p.Silent() >= replica.TickEvery }
+func (p peer) Overdue(bool) bool          { return p.Silent() >= replica.TickEvery }
 func (p peer) Steady() bool               { return !p.to.stutters }
 func (p peer) Back() bool                 { return p.from.suspected[p.to.id] && p.Silent() == 0 }
 func (p peer) BulkSilent() time.Duration  { return p.Silent() }

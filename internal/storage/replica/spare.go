@@ -59,10 +59,10 @@ func (v *failover) overdue(id cluster.NodeID) bool {
 		return false
 	}
 	if !v.isPrimary() {
-		return !v.due(v.silentUntil) && v.Host.Peer(id).Overdue()
+		return !v.due(v.silentUntil) && v.Host.Peer(id).Overdue(true)
 	}
 	f := v.primary.follower(id)
-	return f != nil && (f.lag.late || f.owes(v.primary.lastRead) && f.peer.Overdue())
+	return f != nil && (f.lag.late || f.owes(v.primary.lastRead) && f.peer.Overdue(false))
 }
 
 // lag times how long one copy lacks a change that all the others have on disk. Whatever

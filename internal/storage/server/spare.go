@@ -28,10 +28,17 @@ func (h host) LagPatience() time.Duration {
 	return max(leastLag, lagTimes*max(w.late.worst(), w.diskPauses.worst(), w.lags.worst()))
 }
 
-// Overdue waits half as long as Suspect. The link's evidence allows for queues, and for this process being late.
-func (p *partner) Overdue() bool {
-	e := p.main.Evidence()
-	return p.refuses.Load() || e.Suspect() && e.Unanswered >= p.patience()/2
+// Overdue waits half as long as Suspect, and a gateway that hints has already waited half of that.
+// The link's evidence allows for queues, and for this process being late.
+func (p *partner) Overdue(hinted bool) bool {
+	e, patience := p.main.Evidence(), p.patience()/2
+	return p.refuses.Load() || e.Suspect() && e.Unanswered >= patience || hinted && e.Overdue() && e.Unanswered >= patience/2
+}
+
+// noteOverdue runs when a link begins to be.
+func (s *Server) noteOverdue(n *cluster.Node, p *partner) {
+	s.spawn(func() { s.stepWaiting(n.ID) })
+	s.tryPort(n, p)
 }
 
 func (p *partner) Steady() bool { return p.holdOff.over() }
