@@ -1,6 +1,8 @@
 package three
 
 import (
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,4 +32,31 @@ func TestALostRackPutsNoUnitOnOneCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Starved servers are dropped by mistake, primaries among them. That may cost resyncs, but must never leave one copy.
+func TestWrongDropsPutNoUnitOnOneCopy(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.Spread, func(s *sim.Story) {
+		w, servers := startWritersEvery(s, sim.Spread.UnitSize), s.Fleet().Servers
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 5 {
+			var pauses sync.WaitGroup
+			for _, server := range servers {
+				after, lasts := time.Duration(random.IntN(100))*time.Millisecond, time.Duration(random.IntN(80))*time.Millisecond
+				pauses.Go(func() {
+					time.Sleep(after)
+					s.PauseFor(server, lasts)
+				})
+			}
+			pauses.Wait()
+			time.Sleep(time.Second)
+		}
+		w.end(300 * time.Millisecond)
+		if s.Decided("drop-copy") == 0 {
+			s.Error("no copy was dropped")
+		}
+		s.Whole()
+		w.expectAcked()
+		expectNeverAlone(s)
+	})
 }
