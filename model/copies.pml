@@ -285,7 +285,7 @@ inline restart(s) {
 	:: d_step { MAY_COMMIT && log.target == NONE && SIZE(LISTED) == 3 && (IN(s, log.stale) || IN(s, log.current) && SPARE(log)) -> \
 		log.epoch++; log.current = log.current & ~BIT(s); log.stale = log.stale & ~BIT(s); \
 		log.primary = (log.primary == s -> FIRST(log.current) : log.primary) } \
-	:: d_step { MAY_COMMIT && log.target == NONE && SIZE(LISTED) == 2 && !IN(s, LISTED) -> log.epoch++; log.stale = log.stale | BIT(s) }
+	:: d_step { MAY_COMMIT && log.target == NONE && SIZE(LISTED) == 2 && !IN(s, LISTED) -> log.epoch++; log.target = s }
 #else
 #define PLACE(s)
 #endif

@@ -70,6 +70,7 @@ func (u *Unit) Rejoin(id NodeID) {
 }
 
 // Replace puts a copy that has caught up in the place of another, current or stale. If that was the primary, it leads.
+// With none leaving, the unit gains a copy.
 func (u *Unit) Replace(leaving, target NodeID) {
 	current := append(without(u.CurrentCopies(), leaving), target)
 	if leaving == u.Primary {
@@ -77,9 +78,6 @@ func (u *Unit) Replace(leaving, target NodeID) {
 	}
 	u.SetCopies(current, without(u.StaleCopies(), leaving))
 }
-
-// AddCopy lists one more copy. It is stale, so the primary fills it and has it rejoin.
-func (u *Unit) AddCopy(id NodeID) { u.SetCopies(u.CurrentCopies(), append(u.StaleCopies(), id)) }
 
 // RemoveCopy takes one of more than MinCopies off the list. It must be stale, or one that the unit can spare.
 func (u *Unit) RemoveCopy(id NodeID) {

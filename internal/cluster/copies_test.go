@@ -13,7 +13,8 @@ func TestCopiesFollowEachChange(t *testing.T) {
 		change func()
 		want   string
 	}{
-		{func() { u.AddCopy(3) }, "[1 2] [3]"},
+		{func() { u.Replace(0, 3) }, "[1 2 3] []"},
+		{func() { u.Drop(3) }, "[1 2] [3]"},
 		{func() { u.Rejoin(3) }, "[1 2 3] []"},
 		{func() { u.Promote(3) }, "[3 1 2] []"},
 		{func() { u.Drop(3) }, "[1 2] [3]"},

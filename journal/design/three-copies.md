@@ -43,7 +43,7 @@ Each is a compare-and-swap on the unit's epoch, from the asker's latest process,
 | `Renew` | From the primary | As today | Only on one copy |
 | A lost or old disk | | `Drop` if another is current, and otherwise `Lost` | |
 | A swap | The new primary is current. | `Promote` | |
-| More copies | A further rack, which is not a move's target's | `AddCopy`. It is filled, and rejoins. | |
+| More copies | A further rack, which is not a move's target's | A move with no `Leaving`. | |
 | Fewer copies | It is stale, or `CanSpareOne`. No move names it. | `RemoveCopy`, and it goes into `Dropped`. | |
 
 - **Evidence.** The cause `Overdue` needs no witnesses, and is granted only with a spare. The leader first makes one fresh round trip to the asker.

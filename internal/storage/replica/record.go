@@ -34,8 +34,10 @@ func (r *Record) Alone() bool { return len(r.InSync) == 1 }
 // hasSpare reports whether two copies would still be current if one were dropped.
 func (r *Record) hasSpare() bool { return len(r.InSync) > cluster.MinCopies }
 
-// keepsTails counts stale copies too, since a secondary hears late that one has rejoined.
-func (r *Record) keepsTails() bool { return len(r.InSync)+len(r.Stale) > cluster.MinCopies }
+// keepsTails counts stale copies too, and one that is being added, since a secondary hears late that the log has counted it.
+func (r *Record) keepsTails() bool {
+	return len(r.InSync)+len(r.Stale) > cluster.MinCopies || r.Target != 0 && r.Leaving == 0
+}
 
 func (r *Record) secondaries() []cluster.NodeID { return r.InSync[1:] }
 func (r *Record) stale(id cluster.NodeID) bool  { return slices.Contains(r.Stale, id) }
