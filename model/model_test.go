@@ -45,6 +45,14 @@ func TestOwnerModel(t *testing.T) {
 	})
 }
 
+// TestSnapshotModel checks the cut and the deletion of a snapshot, through failovers.
+func TestSnapshotModel(t *testing.T) {
+	search(t, "snapshot.pml", "WRITES=3", []string{"WHOLE"}, []string{
+		"CUT_EARLY", "TRUST_HOLD", "NO_TERM", "ANSWER_EARLY", "NO_NEWEST", "REMOVE_FIRST", "ALWAYS_BELOW", "READ_MERGING",
+		"SEE_READY", "SEE_MERGE",
+	})
+}
+
 // search expects a whole search without errors for each sound variant, and a
 // failed assertion for each planted one. A variant is a list of names to define.
 func search(t *testing.T, file, size string, sound, planted []string) {
