@@ -175,7 +175,7 @@ func writeIndex(b *testing.B, folder disk.FS, tib int, blocks Mask) {
 	const perTiB = 1 << 40 / chunkSize
 	x := newIndex()
 	for i := range tib * perTiB {
-		x.set(x.touch(cluster.UnitID(i/perTiB)), int64(i%perTiB), chunk{Version(i + 1), place{slot: slot(i)}, blocks})
+		x.set(x.touch(cluster.UnitID(i/perTiB)), int64(i%perTiB), chunk{version: Version(i + 1), place: place{slot: slot(i)}, blocks: blocks})
 	}
 	m, err := readManifest(folder)
 	must(b, err)

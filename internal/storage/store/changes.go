@@ -109,7 +109,7 @@ func appendChange(b []byte, chunk int64, c Change) []byte {
 
 // changeInto reads one chunk's change.
 func (d *decoder) changeInto(l *ChangeLog) {
-	chunk, c := int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Change{Version(d.number()), d.mask()}
+	chunk, c := int64(d.atMost(allChunks-1)), Change{Version(d.number()), d.mask()}
 	if d.require(l.Chunks != nil); !d.bad {
 		l.Chunks[chunk] = c
 	}

@@ -119,6 +119,14 @@ func appendTerms(b []byte, terms cluster.Terms) []byte {
 	return b
 }
 
+func appendLayers(b []byte, t cluster.LayerTable) []byte {
+	b = appendNumbers(b, uint64(t.Newest), uint64(len(t.Layers)))
+	for _, l := range t.Layers {
+		b = appendNumbers(b, uint64(l.Number), uint64(l.Snapshot), bit(l.Merging))
+	}
+	return b
+}
+
 // decoder reads what the append functions wrote. After a mistake it returns zeros.
 type decoder struct {
 	rest []byte
@@ -183,6 +191,16 @@ func (d *decoder) terms() (terms cluster.Terms) {
 		terms = append(terms, t)
 	}
 	return terms
+}
+
+func (d *decoder) layers() cluster.LayerTable {
+	t := cluster.LayerTable{Newest: cluster.SnapshotID(d.number())}
+	for range d.atMost(cluster.MaxSnapshots) {
+		number := cluster.LayerNumber(d.atMost(cluster.LayerNumbers - 1))
+		t.Layers = append(t.Layers, cluster.Layer{Number: number, Snapshot: cluster.SnapshotID(d.number()), Merging: d.bit()})
+	}
+	d.require(t.Valid())
+	return t
 }
 
 // marksInto completes a table that has just been read.

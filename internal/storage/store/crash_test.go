@@ -43,12 +43,16 @@ type crash struct {
 
 // TestCrashes cuts the power or kills the process at random steps of commits,
 // checkpoints and recoveries, and goes on from what is left.
-func TestCrashes(t *testing.T) {
+func TestCrashes(t *testing.T) { crashes(t, false) }
+
+func TestCrashesWithLayers(t *testing.T) { crashes(t, true) }
+
+func crashes(t *testing.T, layered bool) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				w := &world{t: t, ops: opSource{Rand: rand.New(rand.NewPCG(seed, 1))}, dice: rand.New(rand.NewPCG(seed, 2)), losses: rand.New(rand.NewPCG(seed, 3))}
+				w := &world{t: t, ops: opSource{Rand: rand.New(rand.NewPCG(seed, 1)), layered: layered}, dice: rand.New(rand.NewPCG(seed, 2)), losses: rand.New(rand.NewPCG(seed, 3))}
 				from := crash{disk.NewMem(seed), [modelUnits][]*modelUnit{{nil}, {nil}, {nil}}}
 				for life := range 7 {
 					from = w.live(from, life >= 5)

@@ -22,15 +22,15 @@ func (r *record) worthStaging() bool {
 // The caller must have held the queue's lock since it looked c up. Then every task that c
 // does not reflect is still in the queue, and is looked at here.
 func (q *queue) holesFor(t *task, c chunk) (p place, placed, ok bool) {
-	p, placed = c.place, c.version != 0
+	p, placed = c.place, c.hasSlot()
 	for _, tasks := range [][]*task{q.taken, q.tasks} {
 		for _, earlier := range tasks {
 			switch {
 			case earlier.Unit != t.Unit:
-			case earlier.Kind == Drop:
+			case earlier.Kind == Drop || earlier.Kind == Relink && earlier.target() == t.chunk():
 				return place{}, false, false
 			case earlier.Offset >= (t.chunk()+1)*chunkSize || earlier.Offset+earlier.Length <= t.chunk()*chunkSize:
-			case earlier.removes() || !earlier.Changed.And(t.Blocks).Empty():
+			case earlier.removes() || earlier.zeroesChunks() || earlier.Kind == Relink || !earlier.Changed.And(t.Blocks).Empty():
 				return place{}, false, false
 			case earlier.creates() && !placed:
 				p, placed = earlier.place, true

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +18,9 @@ type index struct {
 	// changed holds the units that were changed or dropped since the last snapshot.
 	changed map[cluster.UnitID]struct{}
 	chunks  int64
-	blocks  atomic.Int64 // that are not holes
+	blocks  atomic.Int64 // that are stored
+	// upper counts the chunks above layer 0. The units' sizes do not bound them, so each is charged as a block.
+	upper atomic.Int64
 }
 
 type unit struct {
@@ -24,6 +28,7 @@ type unit struct {
 	writers writers.Table
 	terms   cluster.Terms
 	regions map[int64]*region // none is empty
+	stack   *stack            // nil if it has had no layer table
 	missing missingChunks
 	changes loggedChanges
 	recent  recentWrites
@@ -46,13 +51,18 @@ func newIndex() *index {
 	return &index{units: map[cluster.UnitID]*unit{}, changed: map[cluster.UnitID]struct{}{}}
 }
 
-func (x *index) used() int64 { return x.blocks.Load() * blockSize }
+func (x *index) used() int64 { return (x.blocks.Load() + x.upper.Load()) * blockSize }
 
 func (x *index) get(id cluster.UnitID, number int64) chunk {
 	if u := x.units[id]; u != nil {
-		if r := u.regions[number/RegionChunks]; r != nil {
-			return r.get(uint16(number % RegionChunks))
-		}
+		return u.get(number)
+	}
+	return chunk{}
+}
+
+func (u *unit) get(number int64) chunk {
+	if r := u.regions[number/RegionChunks]; r != nil {
+		return r.get(uint16(number % RegionChunks))
 	}
 	return chunk{}
 }
@@ -89,6 +99,9 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		u.recent.add(r, u.head, x.get(r.Unit, r.chunk()).version)
 		u.setHead(r.Head)
 		u.writers.Record(r.Writer)
+	case Relink:
+		x.relink(x.touch(r.Unit), r, free)
+		return effect{}
 	case SetState:
 		u := x.touch(r.Unit)
 		if u.head != (cluster.Head{}) && r.Head.Compare(u.head) > 0 { // a fence, and not the end of a resync
@@ -107,15 +120,32 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	if r.Terms != nil {
 		x.touch(r.Unit).terms = *r.Terms
 	}
-	if r.removes() {
-		x.remove(x.touch(r.Unit), r.chunk(), r.chunk()+r.Length/chunkSize, free)
-		return effect{}
+	if r.Layers != nil {
+		x.touch(r.Unit).setLayers(*r.Layers)
 	}
+	switch {
+	case r.removes():
+		x.remove(x.touch(r.Unit), r.chunk(), r.chunk()+r.Length/chunkSize, free)
+	case r.zeroesChunks():
+		x.zeroChunks(x.touch(r.Unit), r, free)
+	default:
+		return x.changeChunk(r, free)
+	}
+	return effect{}
+}
+
+// changeChunk takes a record's changes, if any, to the blocks of one chunk.
+func (x *index) changeChunk(r *record, free func(slot)) effect {
 	c := x.get(r.Unit, r.chunk())
 	if r.Kind == Repair && len(r.Proofs) > 0 && c.version != 0 {
 		x.touch(r.Unit).missing.prove(r.chunk(), r.Proofs)
 	}
-	if !r.creates() && (c.version == 0 || r.Changed.Empty()) {
+	if !r.creates() && r.Zeroed.Empty() && (c.version == 0 || r.Changed.Empty()) {
+		return effect{}
+	}
+	// A repair must change no read, and in a layer it would if it filled a hole with zeros.
+	layered := r.chunk() >= layerChunks || !c.zeroed.Empty() || !c.hasSlot()
+	if r.Kind == Repair && layered && !r.Blocks.Without(c.blocks).Empty() {
 		return effect{}
 	}
 	u := x.touch(r.Unit)
@@ -123,20 +153,23 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		u.changes.note(r.chunk(), c.version, r.Changed)
 	}
 	u.missing.apply(r, u.recent.stillBad(r, c.version))
-	placed := c.version == 0 || r.staged() && r.whole()
+	placed := r.creates() && !c.hasSlot() || r.staged() && r.whole()
 	if placed {
-		if c.version != 0 {
+		if c.hasSlot() {
 			free(c.slot)
 		}
-		c = chunk{place: r.place}
+		c.place, c.blocks = r.place, Mask{}
+	} else if c.version == 0 {
+		c.slot = noSlot
 	}
 	if r.Kind != Repair {
 		c.version = r.Version
 	}
 	had := c.blocks
 	c.blocks = had.Without(r.Changed).Or(r.Blocks).Or(r.Bad)
+	c.zeroed = c.zeroed.Without(r.Changed).Or(r.Zeroed)
 	x.set(u, r.chunk(), c)
-	return effect{place: c.place, present: true, placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
+	return effect{place: c.place, present: c.hasSlot(), placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
 }
 
 // touch returns a unit that is about to change, making it if need be.
@@ -162,11 +195,15 @@ func (x *index) set(u *unit, number int64, c chunk) {
 		u.regions[n], u.changed[n] = r, struct{}{}
 	}
 	chunks, blocks := len(r.entries), r.blocks
-	r.set(number, c)
+	old := r.set(number, c)
 	x.chunks += int64(len(r.entries) - chunks)
 	x.blocks.Add(r.blocks - blocks)
 	if len(r.entries) == 0 {
 		delete(u.regions, n)
+	}
+	if number >= layerChunks {
+		x.upper.Add(int64(len(r.entries) - chunks))
+		u.restack(number, old.covered(), c.covered())
 	}
 }
 
@@ -185,7 +222,7 @@ func (x *index) remove(u *unit, first, end int64, free func(slot)) {
 		from, _ := r.find(uint16(max(first-base, 0)))
 		to, _ := r.find(uint16(min(end-base, RegionChunks)))
 		for at := to - 1; at >= from; at-- { // backwards, so that a removal moves no entry that is still to come
-			free(r.entries[at].slot)
+			r.entries[at].release(free)
 			x.set(u, base+int64(r.entries[at].index), chunk{})
 		}
 	}
@@ -197,17 +234,32 @@ func (x *index) removeRegion(u *unit, n int64, free func(slot)) {
 		return
 	}
 	for _, e := range r.entries {
-		free(e.slot)
+		e.release(free)
 	}
 	x.chunks -= int64(len(r.entries))
 	x.blocks.Add(-r.blocks)
 	delete(u.regions, n)
 	u.changed[n] = struct{}{}
+	if base := n * RegionChunks; base >= layerChunks {
+		x.upper.Add(-int64(len(r.entries)))
+		for _, e := range r.entries {
+			u.restack(base+int64(e.index), fullMask, Mask{})
+		}
+	}
+}
+
+func (e entry) release(free func(slot)) {
+	if e.slot != noSlot {
+		free(e.slot)
+	}
 }
 
 func (x *index) drop(id cluster.UnitID, free func(slot)) {
 	if u := x.units[id]; u != nil {
-		x.remove(u, 0, cluster.MaxUnitSize/chunkSize, free)
+		u.stack = nil
+		for _, n := range slices.Sorted(maps.Keys(u.regions)) {
+			x.removeRegion(u, n, free)
+		}
 		delete(x.units, id)
 		x.changed[id] = struct{}{}
 	}

@@ -71,7 +71,7 @@ func (m *missingChunks) set(number int64, now Missing) {
 
 // apply takes a record that changes blocks of a present chunk. same has those that it replaces with the content that they had.
 func (m *missingChunks) apply(r *record, same Mask) {
-	adds := !r.Bad.Empty() && r.Head != cluster.Head{}
+	adds := !r.Bad.Empty() && !r.loses()
 	if !adds && len(m.chunks) == 0 {
 		return
 	}

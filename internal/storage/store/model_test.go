@@ -18,10 +18,25 @@ import (
 const (
 	holeTag = 0
 	badTag  = 1
+	// zeroedTag is odd and large, unlike any content's.
+	zeroedTag = 1<<63 + 1
 )
 
 // modelChunks lie on both sides of a region's edge, and at a unit's very end.
 var modelChunks = []int64{0, 1, 2, RegionChunks - 1, RegionChunks, cluster.MaxUnitSize/chunkSize - 1}
+
+// modelLayers are the lowest, the highest and two between.
+var modelLayers = []cluster.LayerNumber{0, 1, 3, cluster.LayerNumbers - 1}
+
+// layeredChunks returns modelChunks in each of modelLayers.
+func layeredChunks() (numbers []int64) {
+	for _, layer := range modelLayers {
+		for _, number := range modelChunks {
+			numbers = append(numbers, layer.At(number*chunkSize)/chunkSize)
+		}
+	}
+	return numbers
+}
 
 type modelChunk struct {
 	version Version
@@ -33,6 +48,7 @@ type modelUnit struct {
 	head    cluster.Head
 	writers writers.Table
 	chunks  map[int64]*modelChunk
+	layers  cluster.LayerTable
 }
 
 func fillBlock(p []byte, tag uint64) {
@@ -50,6 +66,8 @@ func tagged(blocks int, firstTag uint64) buf.Buf {
 	return buf.Buf{B: b}
 }
 
+func isStored(tag uint64) bool { return tag != holeTag && tag != zeroedTag }
+
 // after is the ops' documentation, said again as plainly as possible.
 func (u *modelUnit) after(op Op) *modelUnit {
 	if op.Kind == Drop || u == nil && (op.Kind == Repair || op.Kind == Barrier) {
@@ -57,7 +75,7 @@ func (u *modelUnit) after(op Op) *modelUnit {
 	}
 	n := &modelUnit{chunks: map[int64]*modelChunk{}}
 	if u != nil {
-		n = &modelUnit{u.head, u.writers.Clone(), maps.Clone(u.chunks)}
+		n = &modelUnit{u.head, u.writers.Clone(), maps.Clone(u.chunks), u.layers}
 	}
 	number, first := op.Offset/chunkSize, int(op.Offset%chunkSize/blockSize)
 	var c modelChunk
@@ -68,7 +86,24 @@ func (u *modelUnit) after(op Op) *modelUnit {
 		n.head = op.Head
 		n.writers.Record(op.Writer)
 	}
+	if op.Layers != nil {
+		n.layers = *op.Layers
+	}
 	switch {
+	case op.Kind == Relink:
+		target := op.To.At(op.Offset%cluster.MaxUnitSize) / chunkSize
+		delete(n.chunks, target)
+		delete(n.chunks, number)
+		if n.head = op.Head; c.version != 0 {
+			c.version, n.chunks[target] = op.Version, &c
+		}
+	case op.Leaves != Holes:
+		for at := op.Offset; at < op.Offset+op.Length; at += blockSize {
+			c.version, c.tags[BlockIn(at)] = op.Version, map[Remains]uint64{Zeroed: zeroedTag, Lost: badTag}[op.Leaves]
+			n.chunks[at/chunkSize] = &c
+		}
+	case op.Kind == Repair && number >= layerChunks &&
+		slices.ContainsFunc(c.tags[first:][:len(op.Data.B)/blockSize], func(tag uint64) bool { return !isStored(tag) }):
 	case op.Kind == SetState:
 		if n.head = op.Head; op.Writers != nil {
 			n.writers = op.Writers.Clone()
@@ -95,6 +130,8 @@ func (u *modelUnit) after(op Op) *modelUnit {
 				c.tags[i] = badTag
 			case op.Blocks.Has(i):
 				c.tags[i] = le.Uint64(op.Data.B[i*blockSize:])
+			case op.Zeroed.Has(i):
+				c.tags[i] = zeroedTag
 			default:
 				c.tags[i] = holeTag
 			}
@@ -111,11 +148,15 @@ func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
 	data, want := buf.Get(chunkSize), make([]byte, blockSize)
 	defer data.Release()
 	digests := map[int64]uint64{}
-	for _, number := range modelChunks {
+	u.layers = s.Layers(id)
+	for _, number := range layeredChunks() {
 		version, blocks, err := s.Chunk(id, number)
 		if err != nil {
 			return nil, err
+		} else if version == 0 && number >= layerChunks {
+			continue
 		}
+		zeroed := s.Zeroed(id, number)
 		corrupt := &CorruptError{}
 		if err := s.Read(id, number*chunkSize, data.B); err != nil && !errors.As(err, &corrupt) {
 			return nil, err
@@ -130,6 +171,11 @@ func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
 			}
 			if !bytes.Equal(block, want) || blocks.Has(i) != (c.tags[i] != holeTag) {
 				return nil, fmt.Errorf("block %d of chunk %d is torn or contradicts the mask", i, number)
+			}
+			if zeroed.Has(i) && blocks.Has(i) {
+				return nil, fmt.Errorf("block %d of chunk %d is both stored and zeroed", i, number)
+			} else if zeroed.Has(i) {
+				c.tags[i] = zeroedTag
 			}
 		}
 		if version != 0 {
@@ -146,22 +192,54 @@ func observe(s *Store, id cluster.UnitID) (*modelUnit, error) {
 	if !slices.Contains(s.Units(), id) {
 		return nil, nil
 	}
-	return u, nil
+	return u, u.checkOwners(s, id)
+}
+
+// checkOwners compares Locate with a search for each block, in the unit and in each snapshot.
+func (u *modelUnit) checkOwners(s *Store, id cluster.UnitID) error {
+	for top, above := range slices.Concat(u.layers.Layers, cluster.Layers{{}}) {
+		for _, number := range modelChunks {
+			runs, err := s.Locate(nil, id, above.Snapshot, number*chunkSize, chunkSize)
+			if above.Merging != errors.Is(err, ErrNoSnapshot) {
+				return fmt.Errorf("snapshot %+v gave %v", above, err)
+			}
+			var want []Run
+			for i := 0; i < ChunkBlocks && !above.Merging; i++ {
+				at := number*chunkSize + int64(i)*blockSize
+				for _, l := range u.layers.Layers[:top] {
+					there := l.Number.At(at % cluster.MaxUnitSize)
+					if c := u.chunks[there/chunkSize]; c != nil && c.tags[i] != holeTag {
+						at = there
+					}
+				}
+				if n := len(want) - 1; n >= 0 && want[n].Offset+int64(want[n].Size) == at {
+					want[n].Size += blockSize
+				} else {
+					want = append(want, Run{at, blockSize})
+				}
+			}
+			if !slices.Equal(runs, want) {
+				return fmt.Errorf("chunk %d of snapshot %d is in %v, want %v", number, above.Snapshot, runs, want)
+			}
+		}
+	}
+	return nil
 }
 
 func (u *modelUnit) equal(o *modelUnit) bool {
 	if u == nil || o == nil {
 		return u == o
 	}
-	return u.head == o.head && reflect.DeepEqual(u.writers, o.writers) &&
+	return u.head == o.head && u.layers.Equal(o.layers) && reflect.DeepEqual(u.writers, o.writers) &&
 		maps.EqualFunc(u.chunks, o.chunks, func(a, b *modelChunk) bool { return *a == *b })
 }
 
 func (u *modelUnit) used() (bytes int64) {
 	if u != nil {
-		for _, c := range u.chunks {
+		for number, c := range u.chunks {
+			bytes += int64(bit(number >= layerChunks)) * blockSize
 			for _, tag := range c.tags {
-				bytes += int64(bit(tag != holeTag)) * blockSize
+				bytes += int64(bit(isStored(tag))) * blockSize
 			}
 		}
 	}
@@ -172,6 +250,8 @@ func (u *modelUnit) used() (bytes int64) {
 type opSource struct {
 	*rand.Rand
 	count uint64
+	// layered spreads the ops over modelLayers.
+	layered bool
 }
 
 func (g *opSource) Span() (first, n int) {
@@ -239,5 +319,38 @@ func (g *opSource) next(id cluster.UnitID) Op {
 	default:
 		op.Kind = Barrier
 	}
+	if g.layered {
+		g.intoLayer(&op)
+	}
 	return op
+}
+
+// intoLayer moves an op to some layer, and may give it what only layers need. Its tables are in any order, as a stale copy's may be.
+func (g *opSource) intoLayer(op *Op) {
+	order, number := g.Perm(len(modelLayers)), op.Offset/chunkSize
+	op.Offset = modelLayers[order[0]].At(op.Offset)
+	upper := order[0] != 0
+	if (op.Kind == Write || op.Kind == Zero || op.Kind == SetState) && g.IntN(6) == 0 {
+		op.Layers = &cluster.LayerTable{Newest: cluster.SnapshotID(g.count + 10)}
+		for at, i := range g.Perm(len(modelLayers)) {
+			if i != 0 && g.IntN(5) != 0 {
+				op.Layers.Layers = append(op.Layers.Layers, cluster.Layer{Number: modelLayers[i], Snapshot: cluster.SnapshotID(at + 1), Merging: g.IntN(6) == 0})
+			}
+		}
+	}
+	switch dice := g.IntN(12); {
+	case op.Kind == Repair && !upper: // once a Relink has brought zeroed blocks there, the model cannot tell what it does
+		op.Kind = Write
+	case dice == 0:
+		*op = Op{Kind: Relink, Unit: op.Unit, Offset: op.Offset / chunkSize * chunkSize, To: modelLayers[order[1]], Version: Version(mix(g.count)), Head: op.Head}
+	case op.Kind == SetChunk:
+		op.Zeroed = g.mask()
+	case op.Kind == Zero && dice < 3:
+		op.Leaves, op.Length = Lost, min(op.Length, chunkSize)
+	case op.Kind == Zero && dice < 9:
+		op.Leaves = Zeroed
+		if op.Length > chunkSize {
+			op.Length = int64(1+bit(slices.Contains(modelChunks, number+1))) * chunkSize
+		}
+	}
 }

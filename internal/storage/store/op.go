@@ -15,11 +15,16 @@ import (
 const (
 	// RegionChunks is how many chunks share one digest.
 	RegionChunks = 1024
+	// MaxZeroed bounds the chunks that one op leaves Zeroed. A client's trim takes two of its writer's numbers for each.
+	MaxZeroed = writers.Window / 2
 	// ChunkBlocks is how many blocks a chunk has.
 	ChunkBlocks = cluster.ChunkSize / cluster.BlockSize
 
 	blockSize = cluster.BlockSize
 	chunkSize = cluster.ChunkSize
+	// layerChunks is how many chunk numbers a layer has, and allChunks how many a unit has.
+	layerChunks = cluster.MaxUnitSize / chunkSize
+	allChunks   = cluster.LayeredSize / chunkSize
 )
 
 var (
@@ -29,6 +34,8 @@ var (
 	ErrFailed = errors.New("the store has stopped")
 	// ErrInvalid means that an op or read breaks the rules of its kind. It changed nothing.
 	ErrInvalid = errors.New("invalid request to the store")
+	// ErrNoSnapshot means that a unit does not have a snapshot, or is deleting it.
+	ErrNoSnapshot = errors.New("no such snapshot")
 	// ErrDamaged is Open's refusal of a folder whose journal or index is not what was written.
 	ErrDamaged = errors.New("the store is damaged: check the disk")
 	// ErrUnreadable comes with the error of a read that Open cannot do without. That error may pass.
@@ -95,26 +102,43 @@ const (
 	Write OpKind = iota + 1
 	// Zero makes holes of the Length bytes at Offset, and treats Head and Writer
 	// as Write does. Whole chunks become absent. Otherwise the range lies within
-	// one chunk, which takes Version unless it is absent.
+	// one chunk, which takes Version unless it is absent. But see Leaves.
 	Zero
 	// SetChunk gives the chunk at Offset its Version (zero: absent) and content.
 	// Data is a whole chunk, or just Blocks end to end if those lie within
 	// Changed and outside Bad. Blocks take Data, Bad become
-	// unreadable and the rest become holes. With Patch, blocks outside Changed
+	// unreadable, Zeroed become zeroed and the rest become holes. With Patch, blocks outside Changed
 	// keep their content. Unless Head is zero, Bad are Missing as of Head and Version.
 	SetChunk
 	// SetState sets Head, and the writer table unless Writers is nil. It also carries out Log.
 	SetState
 	// Repair is a Write that changes no Version, Head or writer table. It
-	// leaves an absent chunk absent.
+	// leaves an absent chunk absent. Where a hole may show another layer's block, it does nothing unless all its blocks are stored.
 	Repair
 	// Drop forgets the unit and frees its space.
 	Drop
 	// Barrier does nothing, after every earlier op of every unit.
 	Barrier
+	// Relink moves the chunk at Offset, with its slot, to layer To, where it takes Version and replaces what
+	// was there. The chunk at Offset becomes absent. It treats Head as Write does.
+	Relink
 )
 
-// Op is one atomic change to a unit. Write, Zero, SetChunk and SetState create the unit.
+// Remains is what a Zero leaves of its blocks. The values are part of the disk format.
+type Remains uint8
+
+const (
+	// Holes show what the layers below have, or else zeros.
+	Holes Remains = iota
+	// Zeroed blocks read as zeros, whatever is below. Each of the range's chunks,
+	// of which there are at most MaxZeroed, is then present and has Version.
+	Zeroed
+	// Lost blocks are unreadable, and no copy has them. The range lies within one chunk.
+	Lost
+)
+
+// Op is one atomic change to a unit. Write, Zero, SetChunk, SetState and Relink create the unit.
+// Offset says which layer it changes: see cluster.LayerNumber.
 type Op struct {
 	Kind           OpKind
 	Unit           cluster.UnitID
@@ -125,8 +149,11 @@ type Op struct {
 	Head    cluster.Head
 	Writer  writers.Stamp
 
-	Blocks, Bad, Changed Mask
-	Patch                bool
+	Leaves Remains
+	To     cluster.LayerNumber
+
+	Blocks, Bad, Zeroed, Changed Mask
+	Patch                        bool
 	// BadSums, unless nil, has the checksums that are known for Bad. A read reports them while the blocks are Missing.
 	BadSums *Sums
 	// Proofs, of which there are at most MaxProofs, are for the Bad of a SetChunk. A Repair with no Data adds them to its chunk's.
@@ -136,6 +163,8 @@ type Op struct {
 	Writers *writers.Table
 	// Terms, unless nil, replaces the unit's in a Write, Zero or SetState.
 	Terms *cluster.Terms
+	// Layers, unless nil, replaces the unit's table in a Write, Zero or SetState. That removes no chunk.
+	Layers *cluster.LayerTable
 	// Unagreed, in a Write, Zero or SetState, counts the writes before it that some current copy may still lack.
 	Unagreed uint32
 	// Log is for a SetState.

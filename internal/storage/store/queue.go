@@ -114,11 +114,15 @@ func (s *Store) admit(t *task) error {
 	if !t.Blocks.Empty() {
 		used, c := s.index.used(), s.index.lookup(t.Unit, t.chunk())
 		growth := int64(t.Blocks.Without(c.blocks).Count()) * blockSize
-		if !s.space.admits(used, growth, t.Kind == Write && t.Head != cluster.Head{}) {
+		charge := growth
+		if c.version == 0 && t.chunk() >= layerChunks {
+			charge += blockSize
+		}
+		if !s.space.admits(used, charge, t.Kind == Write && t.Head != cluster.Head{}) {
 			return ErrNoSpace
 		}
 		t.staging = t.whole() && t.creates() && (growth == chunkSize || s.space.lends(chunkSize))
-		t.promised = growth
+		t.promised = charge
 		if t.staging {
 			t.borrowed = chunkSize - growth
 		}

@@ -79,7 +79,7 @@ func appendRecent(b []byte, l recentWrites) []byte {
 func (d *decoder) recent() recentWrites {
 	l := recentWrites{from: d.head()}
 	for range d.count() {
-		l.writes = append(l.writes, recentWrite{d.head(), int64(d.atMost(cluster.MaxUnitSize)), int64(d.atMost(cluster.MaxUnitSize)), Version(d.number()), Version(d.number())})
+		l.writes = append(l.writes, recentWrite{d.head(), int64(d.atMost(cluster.LayeredSize)), int64(d.atMost(cluster.MaxUnitSize)), Version(d.number()), Version(d.number())})
 	}
 	return l
 }

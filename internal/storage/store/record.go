@@ -10,7 +10,7 @@ import (
 )
 
 // record is an op as the journal holds it. For every Kind, Changed is the blocks of one chunk
-// that it replaces, and Blocks and Bad are disjoint parts of that.
+// that it replaces, and Blocks, Bad and Zeroed are disjoint parts of that.
 type record struct {
 	Op
 	// place is where the chunk goes if it is staged, or absent until now.
@@ -48,13 +48,16 @@ func (r *record) check() error {
 	switch r.Kind {
 	case SetState, Drop, Barrier:
 		r.Offset, r.Length = 0, 0
-	case SetChunk:
+	case SetChunk, Relink:
 		r.Length = chunkSize
 	case Write, Zero, Repair:
 	default:
 		return r.invalid("is of no known kind")
 	}
-	var changed, blocks, bad Mask
+	if err := r.checkLayers(); err != nil {
+		return err
+	}
+	var changed, blocks, bad, zeroed Mask
 	switch {
 	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState:
 		return r.invalid("cannot set terms")
@@ -65,23 +68,45 @@ func (r *record) check() error {
 	case !inUnit(r.Offset, r.Length):
 		return r.invalid("is not whole blocks within a unit")
 	case r.Length == 0, r.removes():
-	case !inChunk(r.Offset, r.Length):
+	case !inChunk(r.Offset, r.Length) && !r.zeroesChunks():
 		return r.invalid("crosses a chunk boundary")
 	case r.Version == 0 && r.Kind != Repair:
 		return r.invalid("has no version")
+	case r.zeroesChunks(), r.Kind == Relink:
 	default:
 		changed = Span(int(r.Offset%chunkSize/blockSize), int(r.Length/blockSize))
-		if r.Kind == SetChunk {
+		switch {
+		case r.Kind == SetChunk:
 			if r.Patch {
 				changed = r.Changed
 			}
 			bad = r.Bad.And(changed)
 			blocks = r.Blocks.And(changed).Without(bad)
-		} else if r.Kind != Zero {
+			zeroed = r.Zeroed.And(changed).Without(bad).Without(blocks)
+		case r.Kind != Zero:
 			blocks = changed
+		case r.Leaves == Zeroed:
+			zeroed = changed
+		case r.Leaves == Lost:
+			bad = changed
 		}
 	}
-	r.Changed, r.Blocks, r.Bad = changed, blocks, bad
+	r.Changed, r.Blocks, r.Bad, r.Zeroed = changed, blocks, bad, zeroed
+	return nil
+}
+
+func (r *record) checkLayers() error {
+	layer, _ := cluster.SplitOffset(r.Offset)
+	switch {
+	case r.Layers != nil && (r.Kind != Write && r.Kind != Zero && r.Kind != SetState || !r.Layers.Valid()):
+		return r.invalid("cannot set this layer table")
+	case r.Leaves > Lost || r.Leaves != Holes && (r.Kind != Zero || r.Length == 0):
+		return r.invalid("cannot leave such blocks")
+	case r.Leaves == Zeroed && r.Length > MaxZeroed*chunkSize:
+		return r.invalid("zeroes too many chunks")
+	case r.Kind == Relink && r.To == layer, r.Kind != Relink && r.To != 0:
+		return r.invalid("cannot move a chunk to that layer")
+	}
 	return nil
 }
 
@@ -89,8 +114,10 @@ func (r *record) invalid(why string) error {
 	return fmt.Errorf("%w: op %d on %d bytes at %d of unit %v %s", ErrInvalid, r.Kind, r.Length, r.Offset, r.Unit, why)
 }
 
+// inUnit reports whether a range is whole blocks within one of a unit's layers.
 func inUnit(off, length int64) bool {
-	return off >= 0 && length >= 0 && (off|length)%blockSize == 0 && length <= cluster.MaxUnitSize-off
+	inLayer := off >= 0 && off < cluster.LayeredSize && length >= 0 && length <= cluster.MaxUnitSize-off%cluster.MaxUnitSize
+	return inLayer && (off|length)%blockSize == 0
 }
 
 func inChunk(off, length int64) bool { return off%chunkSize+length <= chunkSize }
@@ -99,12 +126,18 @@ func (r *record) chunk() int64 { return r.Offset / chunkSize }
 
 // removes reports whether the record makes its range, of whole chunks, absent.
 func (r *record) removes() bool {
-	return (r.Offset|r.Length)%chunkSize == 0 && (r.Kind == Zero || r.Kind == SetChunk && r.Version == 0)
+	return (r.Offset|r.Length)%chunkSize == 0 && (r.Kind == Zero && r.Leaves == Holes || r.Kind == SetChunk && r.Version == 0)
 }
 
-// creates reports whether the record makes its chunk present, and so needs a place.
+// zeroesChunks reports whether the record leaves its range, of whole chunks, zeroed and with no slots.
+func (r *record) zeroesChunks() bool { return r.Leaves == Zeroed && (r.Offset|r.Length)%chunkSize == 0 }
+
+// loses reports whether no copy has the record's Bad blocks.
+func (r *record) loses() bool { return r.Leaves == Lost || r.Head == cluster.Head{} }
+
+// creates reports whether the record may give its chunk a slot, and so needs a place.
 func (r *record) creates() bool {
-	return r.Kind == Write && r.Length > 0 || r.Kind == SetChunk && r.Version != 0
+	return r.Kind == Write && r.Length > 0 || r.Kind == SetChunk && r.Version != 0 || r.Leaves == Lost
 }
 
 func (r *record) staged() bool { return r.sums != nil }
@@ -129,10 +162,13 @@ func (r *record) data() iter.Seq2[int, []byte] {
 
 // size is at least the record's bytes in the journal.
 func (r *record) size() int {
-	const perTerm, perProof = 32, 48
-	fields := 256 + r.Bad.Count()*sumSize + len(r.Proofs)*perProof
+	const perTerm, perProof, perLayer = 32, 48, 16
+	fields := 256 + int(bit(!r.Zeroed.Empty()))*ChunkBlocks/8 + r.Bad.Count()*sumSize + len(r.Proofs)*perProof
 	if r.Terms != nil {
 		fields += perTerm * len(*r.Terms)
+	}
+	if r.Layers != nil {
+		fields += perLayer * (len(r.Layers.Layers) + 1)
 	}
 	switch {
 	case r.staged():
@@ -154,17 +190,22 @@ const (
 	markFlag       // the write's own
 	tableMarksFlag // those of a SetState's table
 	tableWrittenFlag
+	layersFlag
+	leavesFlag
+	zeroedFlag // a SetChunk's
+	allFlags   = 1<<iota - 1
 )
 
 func (r *record) appendTo(b []byte) []byte {
 	tableMarks := r.Writers != nil && hasMarks(r.Writers)
 	tableWritten := r.Writers != nil && r.Writers.Written != 0
+	zeroed := r.Kind == SetChunk && !r.Zeroed.Empty()
 	b = appendNumbers(b, uint64(r.Kind), uint64(r.Unit), uint64(r.Offset), uint64(r.Length), uint64(r.Version),
 		uint64(r.Head.Epoch), r.Head.Seq,
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
-			bit(tableWritten)*tableWrittenFlag)
+			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -180,7 +221,18 @@ func (r *record) appendTo(b []byte) []byte {
 	if r.Writer.Mark != 0 {
 		b = le.AppendUint32(b, r.Writer.Mark)
 	}
+	if r.Layers != nil {
+		b = appendLayers(b, *r.Layers)
+	}
+	if r.Leaves != Holes {
+		b = appendNumbers(b, uint64(r.Leaves))
+	}
+	if zeroed {
+		b = appendMask(b, r.Zeroed)
+	}
 	switch r.Kind {
+	case Relink:
+		b = appendNumbers(b, uint64(r.To))
 	case SetChunk:
 		b = appendMask(appendMask(appendMask(b, r.Changed), r.Blocks), r.Bad)
 		for i := r.Bad.next(0); r.BadSums != nil && i < ChunkBlocks; i = r.Bad.next(i + 1) {
@@ -209,7 +261,7 @@ func (r *record) appendTo(b []byte) []byte {
 // record reads one record, which borrows the decoder's bytes.
 func (d *decoder) record() *record {
 	r := &record{packed: true, Op: Op{
-		Kind:    OpKind(d.atMost(uint64(Drop))),
+		Kind:    OpKind(d.atMost(uint64(Relink))),
 		Unit:    cluster.UnitID(d.number()),
 		Offset:  int64(d.number()),
 		Length:  int64(d.number()),
@@ -218,7 +270,7 @@ func (d *decoder) record() *record {
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
 	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
-	flags := d.atMost(stagedFlag | termsFlag | badSumsFlag | logFlag | unagreedFlag | proofsFlag | markFlag | tableMarksFlag | tableWrittenFlag)
+	flags := d.atMost(allFlags)
 	if flags&termsFlag != 0 {
 		r.Terms = new(d.terms())
 	}
@@ -234,7 +286,18 @@ func (d *decoder) record() *record {
 	if flags&markFlag != 0 {
 		r.Writer.Mark = le.Uint32(d.bytes(4))
 	}
+	if flags&layersFlag != 0 {
+		r.Layers = new(d.layers())
+	}
+	if flags&leavesFlag != 0 {
+		r.Leaves = Remains(d.atMost(uint64(Lost)))
+	}
+	if flags&zeroedFlag != 0 {
+		r.Zeroed = d.mask()
+	}
 	switch r.Kind {
+	case Relink:
+		r.To = cluster.LayerNumber(d.atMost(cluster.LayerNumbers - 1))
 	case SetChunk:
 		r.Patch, r.Changed, r.Blocks, r.Bad = true, d.mask(), d.mask(), d.mask()
 		if flags&badSumsFlag != 0 {
@@ -253,7 +316,7 @@ func (d *decoder) record() *record {
 			}
 		}
 	}
-	if d.require(r.check() == nil); d.bad {
+	if d.require(r.Kind != Barrier && r.check() == nil); d.bad {
 		return nil
 	}
 	if flags&stagedFlag != 0 {

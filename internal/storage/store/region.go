@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -24,13 +25,23 @@ type entry struct {
 type chunk struct {
 	version Version
 	place
-	blocks Mask // those that are not holes
+	blocks Mask // those that are stored
+	zeroed Mask // those that are not, and yet hide the layers below
 }
+
+// noSlot is the slot of a chunk that has only been zeroed.
+const noSlot slot = math.MaxUint32
+
+func (c *chunk) hasSlot() bool { return c.version != 0 && c.slot != noSlot }
+
+// covered returns the blocks for which a read looks no lower.
+func (c *chunk) covered() Mask { return c.blocks.Or(c.zeroed) }
 
 // region indexes RegionChunks adjacent chunks.
 type region struct {
 	entries []entry         // sorted by index
 	sparse  map[uint16]Mask // the blocks of each chunk that has holes
+	zeroed  map[uint16]Mask // for each of those that has zeroed blocks
 	digest  uint64
 	blocks  int64 // that are not holes
 
@@ -60,17 +71,16 @@ func (r *region) get(index uint16) chunk {
 func (r *region) expand(e entry) chunk {
 	blocks, sparse := r.sparse[e.index]
 	if !sparse {
-		blocks = fullMask
+		return chunk{version: e.version, place: place{e.slot, e.salt}, blocks: fullMask}
 	}
-	return chunk{e.version, place{e.slot, e.salt}, blocks}
+	return chunk{e.version, place{e.slot, e.salt}, blocks, r.zeroed[e.index]}
 }
 
-// set replaces the chunk with a given number in its unit.
-func (r *region) set(number int64, c chunk) {
+// set replaces the chunk with a given number in its unit, and returns what it was.
+func (r *region) set(number int64, c chunk) (old chunk) {
 	index := uint16(number % RegionChunks)
 	r.changed[index/64] |= 1 << (index % 64)
 	at, found := r.find(index)
-	var old chunk
 	if found {
 		old = r.expand(r.entries[at])
 	}
@@ -89,14 +99,25 @@ func (r *region) set(number int64, c chunk) {
 		r.entries = slices.Delete(r.entries, at, at+1)
 	}
 
-	if c.version != 0 && c.blocks != fullMask {
-		if r.sparse == nil {
-			r.sparse = map[uint16]Mask{}
+	r.sparse = withMask(r.sparse, index, c.blocks, c.version != 0 && c.blocks != fullMask)
+	r.zeroed = withMask(r.zeroed, index, c.zeroed, !c.zeroed.Empty())
+	return old
+}
+
+// withMask lists a chunk's mask, or takes it off the list. An empty list takes no RAM.
+func withMask(masks map[uint16]Mask, index uint16, m Mask, listed bool) map[uint16]Mask {
+	if listed {
+		if masks == nil {
+			masks = map[uint16]Mask{}
 		}
-		r.sparse[index] = c.blocks
-	} else if delete(r.sparse, index); len(r.sparse) == 0 {
-		r.sparse = nil
+		masks[index] = m
+		return masks
 	}
+	delete(masks, index)
+	if len(masks) == 0 {
+		return nil
+	}
+	return masks
 }
 
 func digestOf(number int64, v Version) uint64 {
@@ -108,5 +129,5 @@ func digestOf(number int64, v Version) uint64 {
 
 // thaw returns a copy of a frozen region that may change.
 func (r *region) thaw() *region {
-	return &region{entries: slices.Clone(r.entries), sparse: maps.Clone(r.sparse), digest: r.digest, blocks: r.blocks}
+	return &region{entries: slices.Clone(r.entries), sparse: maps.Clone(r.sparse), zeroed: maps.Clone(r.zeroed), digest: r.digest, blocks: r.blocks}
 }

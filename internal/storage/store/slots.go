@@ -35,6 +35,9 @@ func (a *allocator) rebuild(x *index, extent slot, salt uint16) error {
 	for _, u := range x.units {
 		for _, r := range u.regions {
 			for _, e := range r.entries {
+				if e.slot == noSlot {
+					continue
+				}
 				if int(e.slot) >= len(used) {
 					used = append(used, make([]bool, int(e.slot)+1-len(used))...)
 				}

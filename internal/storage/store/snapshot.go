@@ -24,7 +24,8 @@ type unitSnapshot struct {
 	head    cluster.Head
 	writers writers.Table
 	terms   cluster.Terms
-	regions map[int64]*region // nil for one that was removed
+	layers  *cluster.LayerTable // nil if it has had none
+	regions map[int64]*region   // nil for one that was removed
 	reached cluster.Head
 	missing map[int64]Missing // nil if the items before say it all
 	changes changesSnapshot
@@ -56,6 +57,9 @@ func (x *index) snapshot(whole bool) snapshot {
 		us.reached, us.missing = u.reached, u.missing.snapshot(whole || u.fresh)
 		us.changes = u.changes.snapshot(whole || u.fresh)
 		us.recent = u.recent.clone()
+		if u.stack != nil {
+			us.layers = new(u.stack.table)
+		}
 		numbers := maps.Keys(u.changed)
 		if whole || u.fresh {
 			us.fate, numbers = replaced, maps.Keys(u.regions)
@@ -81,7 +85,7 @@ func (x *index) wholeSize() int64 {
 		missing += int64(len(u.missing.chunks) + len(u.changes.Chunks) + max(len(u.recent.writes)-1, 0)) // perUnit allows for the last write
 	}
 	sparse := min(x.chunks, x.chunks*ChunkBlocks-x.blocks.Load())
-	return int64(len(x.units))*perUnit + x.chunks*perEntry + sparse*perMask + missing*perMissing
+	return int64(len(x.units))*perUnit + x.chunks*perEntry + (sparse+min(sparse, x.upper.Load()))*perMask + missing*perMissing
 }
 
 // The kinds of item in the index file. The others follow their unit's item. Format 1 has only the first two.
@@ -106,10 +110,15 @@ const (
 	marksItem
 	// writtenItem has the Written of the writers' table, unless that is zero.
 	writtenItem
+	// layersItem replaces the layer table.
+	layersItem
 )
 
-// sparseFlag on an entry's index says that a mask follows.
-const sparseFlag = 1 << 15
+// The flags on an entry's index say which masks follow: that of its stored blocks, and that of its zeroed ones.
+const (
+	sparseFlag = 1 << 15
+	hidingFlag = 1 << 14
+)
 
 // items yields the snapshot's encoding, in a buffer that it reuses.
 func (s snapshot) items() iter.Seq[[]byte] {
@@ -129,6 +138,9 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			}
 			if len(u.terms) > 0 {
 				b = appendTerms(appendNumbers(b, termsItem, uint64(u.id)), u.terms)
+			}
+			if u.layers != nil {
+				b = appendLayers(appendNumbers(b, layersItem, uint64(u.id)), *u.layers)
 			}
 			if u.missing != nil && u.fate == amended {
 				b = appendNumbers(b, completeItem, uint64(u.id))
@@ -191,10 +203,13 @@ func appendRegion(b []byte, r *region, whole bool) []byte {
 
 func appendChunk(b []byte, index uint16, c chunk) []byte {
 	sparse := c.version != 0 && c.blocks != fullMask
-	b = le.AppendUint16(b, index|uint16(bit(sparse))*sparseFlag)
+	b = le.AppendUint16(b, index|uint16(bit(sparse))*sparseFlag|uint16(bit(!c.zeroed.Empty()))*hidingFlag)
 	b = le.AppendUint16(le.AppendUint32(le.AppendUint64(b, uint64(c.version)), uint32(c.slot)), c.salt)
 	if sparse {
 		b = appendMask(b, c.blocks)
+	}
+	if !c.zeroed.Empty() {
+		b = appendMask(b, c.zeroed)
 	}
 	return b
 }
@@ -207,8 +222,12 @@ func (d *decoder) chunk() (index int64, c chunk) {
 	} else if c.version != 0 {
 		c.blocks = fullMask
 	}
-	index = int64(le.Uint16(b) &^ sparseFlag)
-	d.require(index < RegionChunks && c.slot <= maxSlot)
+	if le.Uint16(b)&hidingFlag != 0 {
+		c.zeroed = d.mask()
+	}
+	index = int64(le.Uint16(b) &^ (sparseFlag | hidingFlag))
+	d.require(index < RegionChunks && c.blocks.And(c.zeroed).Empty())
+	d.require(c.slot <= maxSlot || c.slot == noSlot && c.blocks.Empty())
 	return index, c
 }
 
@@ -217,7 +236,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(writtenItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(layersItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -229,7 +248,7 @@ func (x *index) load(items []byte) error {
 				u.writers, u.terms = table, nil
 			}
 		case regionItem:
-			u, n := x.touch(id), int64(d.atMost(cluster.MaxUnitSize/chunkSize/RegionChunks-1))
+			u, n := x.touch(id), int64(d.atMost(allChunks/RegionChunks-1))
 			if fate(d.atMost(uint64(removed))) != amended {
 				x.removeRegion(u, n, ignore)
 			}
@@ -245,7 +264,7 @@ func (x *index) load(items []byte) error {
 		case completeItem:
 			x.touch(id).missing = missingChunks{}
 		case missingItem, provenItem:
-			chunk, m := int64(d.atMost(cluster.MaxUnitSize/chunkSize-1)), Missing{Since: d.head(), Version: Version(d.number()), Blocks: d.mask()}
+			chunk, m := int64(d.atMost(allChunks-1)), Missing{Since: d.head(), Version: Version(d.number()), Blocks: d.mask()}
 			if kind == provenItem {
 				m.Earlier = d.proofs()
 			}
@@ -256,6 +275,8 @@ func (x *index) load(items []byte) error {
 			x.touch(id).writers.Written = cluster.Generation(d.number())
 		case termsItem:
 			x.touch(id).terms = d.terms()
+		case layersItem:
+			x.touch(id).setLayers(d.layers())
 		case recentItem:
 			x.touch(id).recent = d.recent()
 		case logItem:

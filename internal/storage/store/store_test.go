@@ -71,7 +71,12 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 		"no kind":          {},
 		"unaligned":        write(1, 512, 1, 2),
 		"negative":         write(1, -blockSize, 1, 2),
-		"beyond the unit":  write(1, cluster.MaxUnitSize, 1, 2),
+		"beyond the unit":  write(1, cluster.LayeredSize, 1, 2),
+		"two layers":       {Kind: Zero, Offset: cluster.MaxUnitSize - chunkSize, Length: 2 * chunkSize},
+		"too many zeroed":  {Kind: Zero, Version: 1, Length: (MaxZeroed + 1) * chunkSize, Leaves: Zeroed},
+		"two lost chunks":  {Kind: Zero, Version: 1, Length: 2 * chunkSize, Leaves: Lost},
+		"relink in place":  {Kind: Relink, Version: 1},
+		"a layer twice":    {Kind: SetState, Layers: &cluster.LayerTable{Layers: cluster.Layers{{Number: 1, Snapshot: 1}, {Number: 1, Snapshot: 2}}, Newest: 2}},
 		"two chunks":       write(1, chunkSize-blockSize, 2, 2),
 		"no version":       write(1, 0, 1, 0),
 		"part of a block":  {Kind: Write, Version: 1, Data: buf.Buf{B: make([]byte, 100)}},
@@ -181,7 +186,7 @@ func TestRAMPerTiB(t *testing.T) {
 	const chunks = 1 << 17
 	before, x := heapBytes(), newIndex()
 	for i := range int64(chunks) {
-		x.set(x.touch(1), i, chunk{1, place{}, fullMask})
+		x.set(x.touch(1), i, chunk{version: 1, blocks: fullMask})
 	}
 	if perChunk := (heapBytes() - before) / chunks; perChunk > 20 {
 		t.Errorf("the index takes %.1f MiB of RAM for each TiB", perChunk)

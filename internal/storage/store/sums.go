@@ -14,11 +14,12 @@ const (
 )
 
 // sumKey ties a block's checksum to its unit, chunk and place, so that a sound
-// block and checksum from anywhere else still fail.
+// block and checksum from anywhere else still fail. It leaves out the layer, so that
+// a Relink rewrites nothing. The salt tells one layer's chunk from another's.
 type sumKey uint64
 
 func keyOf(id cluster.UnitID, number int64, p place) sumKey {
-	return sumKey(mix(mix(uint64(id)) ^ uint64(number)<<16 ^ uint64(p.salt)))
+	return sumKey(mix(mix(uint64(id)) ^ uint64(number%layerChunks)<<16 ^ uint64(p.salt)))
 }
 
 // sum is never zero, which stands for a checksum that is not known.
@@ -73,7 +74,7 @@ func (k sumKey) appendBadSums(b []byte, first, n int, r *record) []byte {
 	for i := first; i < first+n; i++ {
 		var sum uint32
 		switch {
-		case r.Head == cluster.Head{}:
+		case r.loses():
 			sum = k.lost(i)
 		case r.BadSums != nil && r.BadSums[i] != 0:
 			sum = k.plain(i, r.BadSums[i])

@@ -1,0 +1,116 @@
+package cluster
+
+import "slices"
+
+const (
+	// MaxSnapshots bounds the snapshots that a unit holds, with those that are being deleted.
+	MaxSnapshots = 64
+	// LayerNumbers is how many numbers a layer can have. That many fit a resync's 32-bit chunk numbers.
+	LayerNumbers = 256
+	// LayeredSize bounds the offsets at which a copy is stored.
+	LayeredSize = LayerNumbers * MaxUnitSize
+)
+
+// SnapshotID is the epoch of the entry that began a snapshot. Zero stands for the unit as it is now.
+type SnapshotID Epoch
+
+// LayerNumber names a window of MaxUnitSize in a copy's offsets. Layer 0 is at the bottom of every unit.
+// The other numbers are reused, and say nothing of the order.
+type LayerNumber uint8
+
+// At returns where the layer keeps what belongs at an offset of the unit.
+func (n LayerNumber) At(offset int64) int64 { return int64(n)*MaxUnitSize + offset }
+
+// SplitOffset is the inverse of At.
+func SplitOffset(stored int64) (n LayerNumber, inUnit int64) {
+	return LayerNumber(stored / MaxUnitSize), stored % MaxUnitSize
+}
+
+// Layer holds what was written after its snapshot, and before the next. So the snapshot is all the layers below it.
+type Layer struct {
+	Number   LayerNumber
+	Snapshot SnapshotID
+	// Merging means that the snapshot is deleted, and the layer's blocks are going to the one below.
+	Merging bool `cbor:",omitempty"`
+}
+
+// Layers lists a unit's layers above layer 0, oldest first. A value is never changed.
+type Layers []Layer
+
+// Top returns the newest layer.
+func (ls Layers) Top() LayerNumber {
+	if len(ls) == 0 {
+		return 0
+	}
+	return ls[len(ls)-1].Number
+}
+
+// Index returns the place of the layer that a snapshot began, or -1.
+func (ls Layers) Index(s SnapshotID) int {
+	return slices.IndexFunc(ls, func(l Layer) bool { return l.Snapshot == s })
+}
+
+// Of returns the layers that, with layer 0, make up a snapshot. One that is being deleted is not found.
+func (ls Layers) Of(s SnapshotID) (_ Layers, found bool) {
+	if s == 0 {
+		return ls, true
+	}
+	i := ls.Index(s)
+	if i < 0 || ls[i].Merging {
+		return nil, false
+	}
+	return ls[:i], true
+}
+
+// LayerTable is what each copy of a unit stores of its snapshots.
+type LayerTable struct {
+	Layers Layers `cbor:",omitempty"`
+	// Newest is the highest snapshot that the unit has begun or deleted. It begins none up
+	// to that, so the late calls of a deposed leader leave no layer that the log has forgotten.
+	Newest SnapshotID `cbor:",omitempty"`
+}
+
+// Valid reports whether the table is within its limit, has its snapshots in order, and names no layer twice.
+func (t LayerTable) Valid() bool {
+	var last SnapshotID
+	var taken [LayerNumbers]bool
+	for _, l := range t.Layers {
+		if l.Number == 0 || taken[l.Number] || l.Snapshot <= last {
+			return false
+		}
+		taken[l.Number], last = true, l.Snapshot
+	}
+	return len(t.Layers) <= MaxSnapshots && last <= t.Newest
+}
+
+// Equal reports whether two tables say the same.
+func (t LayerTable) Equal(o LayerTable) bool {
+	return t.Newest == o.Newest && slices.Equal(t.Layers, o.Layers)
+}
+
+// Begin returns the table with a new layer on top, unless it is full or the snapshot is not new.
+func (t LayerTable) Begin(s SnapshotID) (_ LayerTable, ok bool) {
+	if s <= t.Newest || len(t.Layers) == MaxSnapshots {
+		return t, false
+	}
+	free := LayerNumber(1)
+	for slices.ContainsFunc(t.Layers, func(l Layer) bool { return l.Number == free }) {
+		free++
+	}
+	return LayerTable{slices.Concat(t.Layers, Layers{{Number: free, Snapshot: s}}), s}, true
+}
+
+// Deleting returns the table in which a snapshot can no longer begin, and its layer, if it has one, is merging.
+func (t LayerTable) Deleting(s SnapshotID) LayerTable {
+	t = LayerTable{slices.Clone(t.Layers), max(t.Newest, s)}
+	if i := t.Layers.Index(s); i >= 0 {
+		t.Layers[i].Merging = true
+	}
+	return t
+}
+
+// Without returns the table that lacks a snapshot's layer. That must be empty, since its number will be reused.
+func (t LayerTable) Without(s SnapshotID) LayerTable {
+	t.Layers = slices.DeleteFunc(slices.Clone(t.Layers), func(l Layer) bool { return l.Snapshot == s })
+	return t
+}

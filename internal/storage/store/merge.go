@@ -1,0 +1,105 @@
+package store
+
+import (
+	"fmt"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+)
+
+// A merge empties the layer of a deleted snapshot into the one below, a chunk at a time. Every snapshot that is left
+// has both layers or neither, so it reads the same after each op below, and a crash between two needs no recovery.
+//
+// Either the upper chunk's blocks are copied down, and it is removed. Or the blocks that it does not hide are copied up,
+// and it is relinked in the lower one's place. The way that copies less is taken. A chunk that was written
+// whole, or for the first time, copies nothing and needs no room.
+
+// Merge is the plan for one chunk. It holds for as long as no other op changes the chunk in either layer.
+type Merge struct {
+	// Copy is the blocks to read, of the chunk at the offset From.
+	From int64
+	Copy Mask
+
+	unit         cluster.UnitID
+	upper, lower int64 // offsets
+	zeroed       Mask  // of the chunk at From, to go with Copy
+	// blank means that the upper chunk zeroes all of the lower one, and that nothing is below that.
+	blank bool
+}
+
+// PlanMerge plans for a chunk, by its number in a layer that is merging.
+func (s *Store) PlanMerge(id cluster.UnitID, number int64) (Merge, error) {
+	s.index.mu.RLock()
+	defer s.index.mu.RUnlock()
+	u := s.index.units[id]
+	layers := u.layers()
+	for i, l := range layers {
+		if l.Merging && inLayer(l.Number, number) == number && number >= 0 && u.get(number).version != 0 {
+			return planMerge(id, u, number, inLayer(layers[:i].Top(), number)), nil
+		}
+	}
+	return Merge{}, fmt.Errorf("%w: no merging layer of unit %v has chunk %d", ErrInvalid, id, number)
+}
+
+func planMerge(id cluster.UnitID, u *unit, above, below int64) Merge {
+	upper, lower := u.get(above), u.get(below)
+	m := Merge{unit: id, upper: above * chunkSize, lower: below * chunkSize}
+	showing := lower.blocks.Without(upper.covered())
+	m.blank = layerOf(below) == 0 && showing.Empty() && upper.blocks.Empty()
+	if showing.Count() <= upper.blocks.Count() {
+		m.From, m.Copy, m.zeroed = m.lower, showing, lower.zeroed.Without(upper.covered())
+	} else {
+		m.From, m.Copy, m.zeroed = m.upper, upper.blocks, upper.zeroed
+	}
+	return m
+}
+
+// Ops returns the ops to submit in order, each with a new Version and Head. They borrow data, a chunk's
+// worth that has Copy at their places. Those of Copy that are in lost stay unreadable.
+func (m *Merge) Ops(data buf.Buf, lost Mask) (ops []Op) {
+	remove := func(at int64) Op { return Op{Kind: Zero, Unit: m.unit, Offset: at, Length: chunkSize} }
+	if m.blank {
+		return []Op{remove(m.lower), remove(m.upper)}
+	}
+	to, last := m.lower, remove(m.upper)
+	if m.From == m.lower {
+		layer, _ := cluster.SplitOffset(m.lower)
+		to, last = m.upper, Op{Kind: Relink, Unit: m.unit, Offset: m.upper, To: layer}
+	}
+	zero := func(blocks Mask, leaves Remains) {
+		for first, n := range blocks.Runs() {
+			ops = append(ops, Op{Kind: Zero, Unit: m.unit, Offset: to + int64(first)*blockSize, Length: int64(n) * blockSize, Leaves: leaves})
+		}
+	}
+	if to < cluster.MaxUnitSize { // nothing is below layer 0
+		zero(m.zeroed, Holes)
+	} else {
+		zero(m.zeroed, Zeroed)
+	}
+	zero(m.Copy.And(lost), Lost)
+	for first, n := range m.Copy.Without(lost).Runs() {
+		run := data.Slice(first*blockSize, (first+n)*blockSize)
+		ops = append(ops, Op{Kind: Write, Unit: m.unit, Offset: to + int64(first)*blockSize, Data: run})
+	}
+	return append(ops, last)
+}
+
+// target returns the number of the chunk that a Relink replaces.
+func (r *record) target() int64 { return inLayer(r.To, r.chunk()) }
+
+// relink takes a Relink. To all that reasons by versions and heads, it is a write of the whole target. So blocks
+// that are missing are now missing as of this record: an older copy has other content under the target's number.
+func (x *index) relink(u *unit, r *record, free func(slot)) {
+	from, to := r.chunk(), r.target()
+	written := record{Op: Op{Offset: to * chunkSize, Length: chunkSize, Version: r.Version, Head: r.Head, Unagreed: r.Unagreed}}
+	u.recent.add(&written, u.head, u.get(to).version)
+	u.setHead(r.Head)
+	c := u.get(from)
+	if c.version != 0 {
+		c.version = r.Version
+	}
+	u.missing.set(to, Missing{Blocks: u.missing.chunks[from].Blocks, Since: r.Head, Version: r.Version})
+	u.missing.set(from, Missing{})
+	x.replace(u, to, c, free)
+	x.set(u, from, chunk{})
+}
