@@ -17,7 +17,7 @@ const (
 	manifestMagic = "causeway store\n\x00"
 	// FormatVersion is the newest version of a store's folder. Version 2 added
 	// missing blocks to the index. Version 3 added the journal's filler, the manifest's phase, the mark
-	// of a lost block and the checksums of missing ones. Version 4 is laid out alike.
+	// of a lost block and the checksums of missing ones. Version 4 added layers.
 	// A store is raised with the cluster's level: see format.go.
 	FormatVersion = 4
 
