@@ -33,6 +33,20 @@ The random steady cuts met this at once: one pattern isolates a manager and rest
 
 The wait could be skipped for a manager that has long been absent, if servers stopped telling it their floors. That was not built: it ends the wait only by leaving fewer nodes that know.
 
+**How wide it is.** On real processes under load, with a manager dead:
+
+| restart | waits for the manager |
+| --- | --- |
+| One server, stopped or killed | No |
+| A rack at a time through `maintenance`, with 2,056 units and no pause, six times | No |
+| The second server at once, before the first has caught up | Yes, since it has only copies. `status` names the manager and the command, and requests went on with no error after it. |
+| Both servers, after a release, and again after each manager has restarted and been released | No |
+
+An orderly stop could end the third wait, if the log recorded that the process had given it every floor. That needs a new entry at each stop, and was not built.
+
+Those runs showed a stall that has nothing to do with managers, and that b302a5a5 has too. If a server with 2,056 units is back within about 0.2 s, a writer on it waits about 3 s in a third of the restarts,
+until its partner drops it for making no progress. The machine was overloaded. It does not show with 16 units, or in simulation (65 ms at most), and its cause is not known. Next, time the opening of that many sessions on quiet cores.
+
 **What failed.** The first version waited inside a `sync.Once`. A goroutine that blocks on a mutex keeps virtual time from advancing, so the simulation hung.
 
 **Tests.** `TestTheOnlyManagerThatHeardOfAWriteIsAwayAsItsCopiesArePutBack`, `TestTheWaitForAManagerEnds`, `TestAManagerIsExcusedOnlyUntilItReturns`,

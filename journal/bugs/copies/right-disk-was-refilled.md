@@ -21,9 +21,11 @@ The terms ride on the message that opens a resync, and the head on the question 
 A copy that is ahead asks to be set aside, and from there takes the path of a disk that was declared lost: its unit stops, and `status` offers both ways out.
 The leader puts its finding into the `Join`, so released logs replay as they did.
 
-**Cost.** A unit stops needlessly, until `accept-loss`, if three things meet: another disk, an unanswered write on it, and a next term that began after a restart. Terms stored by earlier releases all count as such.
+**Cost.** A unit stops needlessly, until `accept-loss`, if three things meet: another disk, an unanswered write on it, and a next term whose process had not taken the last write itself.
+Terms stored by earlier releases all count as such. Eighty schedules that each put back five snapshots of a primary that was cut off under load stopped no unit.
 
 **What remains.** Copies that are put back with their memory go on in the same term, and reuse its numbers. Unless a peer's counts stop them, heads cannot tell their right disk from an old one.
+The right disk of a server that has since been removed is set aside, and named by `status`, but stops nothing.
 
 **Tests.** `TestARightDiskThatReturnsAfterEveryCopyWasPutBackStopsItsUnit` has six ways to return, for both copies, and all twelve failed before.
 `TestASnapshotWithAnUnansweredWriteStopsNothing` fails if `Unbroken` is ignored. On real processes the unit also stopped when the disks had been put back under b302a5a5, and the right one returned after the upgrade.
