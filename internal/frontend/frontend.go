@@ -1,5 +1,5 @@
 // Package frontend is what the block protocols and the gateway have in common.
-// A front end, such as nbd, translates its protocol into these requests and
+// A front end, nbd or iscsi, translates its protocol into these requests and
 // back. It knows nothing of units or owners, and a Backend nothing of protocols.
 package frontend
 
@@ -8,6 +8,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"net/netip"
+
+	"causeway/internal/cluster"
 )
 
 // Errors that a Backend returns to choose the protocol's error code. The text
@@ -32,6 +34,12 @@ type ClientInfo struct {
 	Local       bool              // the client came over a Unix socket
 	Process     Process           // empty unless it is Local
 	Session     Session
+	// Credential is that of a client which proved it without a certificate.
+	Credential cluster.Credential
+	// Viewer asks for a read-only export, whatever the client may do.
+	Viewer bool
+	// GoodbyeEndsCache means that the client keeps its tag for life, and drops its cache when it says goodbye.
+	GoodbyeEndsCache bool
 }
 
 // Process names a local process until the host restarts. It is empty if that is not known.
@@ -43,7 +51,9 @@ const BlockSize = 4096
 // Info describes an export. It holds for the life of a connection.
 type Info struct {
 	// Device is a comparable value that is the same for all connections to one device.
-	Device   any
+	Device any
+	// Serial names the device among those of all clusters, at every gateway and for good.
+	Serial   uint64
 	Size     int64
 	ReadOnly bool
 	// MultiConn lets the client spread its requests over several connections.
@@ -62,6 +72,8 @@ func (i *Info) Holds(offset, length uint64) bool {
 // a front end answer flushes itself and ignore FUA.
 type Export interface {
 	Info() Info
+	// CurrentSize returns the device's size, as far as that is known. Requests may reach that far. It is never less than Info's.
+	CurrentSize() int64
 	// Submit starts a request. It is called from one goroutine, in arrival
 	// order, and must not block. Every request must be finished in the end,
 	// even after Close: until then its memory counts against the front end.

@@ -50,8 +50,10 @@ const (
 	// Denied means that the client may not do this, or may no longer.
 	Denied
 	NoSpace
-	// IOError means that the cluster could not serve the request safely. A write may have taken effect.
+	// IOError means that the request would fail again. A write may have taken effect.
 	IOError
+	// Unavailable means that the cluster could not serve it safely in time. A write may have taken effect, and may yet, but not after a later one.
+	Unavailable
 )
 
 // Extent is a run of bytes that are all allocated, or all a hole that reads as zeros.

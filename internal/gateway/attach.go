@@ -55,7 +55,8 @@ type Attachment struct {
 	sharers    sharers
 	turn       *semaphore.Weighted // held while a handshake chooses its writer
 	stop       context.CancelFunc
-	reached    atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
+	reached    atomic.Pointer[string]         // the last gateway to have had its turn in a lap of questions
+	latest     atomic.Pointer[cluster.Volume] // the last that a gateway has described
 	// Since askSpares last looked, a gateway that hears a leader has answered, or one that hears none.
 	led, unled atomic.Bool
 
@@ -112,7 +113,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	a.stop = stop
 	a.pipeline = newPipeline(running, a.dispatcher, func() time.Duration { return time.Duration(a.deadline.Load()) }, cfg.Log)
 	a.pipeline.deadline = func() time.Duration { return cmp.Or(cfg.Deadline, a.pipeline.usualDeadline()) }
-	a.pipeline.failures = a.failures
+	a.pipeline.failures, a.pipeline.latest = a.failures, func(cluster.VolumeID) *cluster.Volume { return a.latest.Load() }
 	cfg.Link.OnSuspect(func(string) { a.dispatcher.review(false) }) // and not up to a tick later
 	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })
 	a.pipeline.tasks.Go(func() { a.stopIfPutBack(running) })
@@ -184,7 +185,7 @@ func (a *Attachment) lookUp(ctx context.Context) (wire.Attached, error) {
 
 // Open implements frontend.Backend.
 func (a *Attachment) Open(ctx context.Context, export string, client frontend.ClientInfo) (frontend.Export, error) {
-	name, err := splitExport(export)
+	name, err := exportFor(export, client)
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +198,7 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
 	found, err := a.lookUp(ctx)
 	var w *writer
-	if err == nil && !found.ReadOnly {
+	if err == nil && !found.ReadOnly && !client.Viewer {
 		a.checkSharers(ctx)
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}

@@ -19,7 +19,7 @@ type caller struct {
 }
 
 func callerOf(c frontend.ClientInfo) cluster.Caller {
-	var credential cluster.Credential
+	credential := c.Credential
 	if c.Certificate != nil {
 		credential, _ = pki.CredentialOf(c.Certificate) // one that names nobody still has a serial number
 	}
@@ -53,7 +53,7 @@ func (g *Gateway) List(client frontend.ClientInfo) (names []string) {
 
 // Open implements frontend.Backend.
 func (g *Gateway) Open(ctx context.Context, export string, client frontend.ClientInfo) (frontend.Export, error) {
-	name, err := splitExport(export)
+	name, err := exportFor(export, client)
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +73,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	case err != nil:
 		return nil, unsettled(name.volume)
 	}
+	readOnly = readOnly || client.Viewer
 	var w *writer
 	if !readOnly {
 		if w, err = g.openWriter(ctx, *v, who, client.Session, name); err != nil {

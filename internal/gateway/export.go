@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -20,10 +21,12 @@ type pipeline struct {
 	deadline   func() time.Duration
 	// usualDeadline is the cluster's deadline. Only an attach has another.
 	usualDeadline func() time.Duration
-	counts        counters
-	pacer         pacer
-	failures      *failureLog // nil on a gateway, which has metrics
-	log           *slog.Logger
+	// latest returns what is known now of a volume. It may return nil, or another volume.
+	latest   func(cluster.VolumeID) *cluster.Volume
+	counts   counters
+	pacer    pacer
+	failures *failureLog // nil on a gateway, which has metrics
+	log      *slog.Logger
 }
 
 func newPipeline(ctx context.Context, d *dispatcher, deadline func() time.Duration, log *slog.Logger) *pipeline {
@@ -53,7 +56,11 @@ type export struct {
 
 func (p *pipeline) newExport(name exportName, v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
 	p.counts.clients.Add(1)
-	return &export{pipeline: p, volume: v, info: describe(&v, w == nil, joinable), session: s, writer: w, patience: name.patience}
+	info := describe(&v, w == nil, joinable)
+	p.dispatcher.mu.Lock()
+	info.Serial = uint64(nonceFor(fmt.Sprintf("%d %d", p.dispatcher.origin.Cluster, v.ID)))
+	p.dispatcher.mu.Unlock()
+	return &export{pipeline: p, volume: v, info: info, session: s, writer: w, patience: name.patience}
 }
 
 // describe offers multi-conn only where a second connection would not be refused as a
@@ -64,6 +71,14 @@ func describe(v *cluster.Volume, readOnly, joinable bool) frontend.Info {
 
 // Info implements frontend.Export.
 func (e *export) Info() frontend.Info { return e.info }
+
+// CurrentSize implements frontend.Export.
+func (e *export) CurrentSize() int64 {
+	if v := e.latest(e.volume.ID); v != nil && v.ID == e.volume.ID {
+		return max(v.Size, e.info.Size)
+	}
+	return e.info.Size
+}
 
 // timeout is how long its requests wait for a route.
 func (e *export) timeout() time.Duration { return max(e.deadline(), e.patience) }

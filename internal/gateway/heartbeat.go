@@ -141,6 +141,7 @@ func (a *Attachment) learn(found *wire.Attached) {
 	}
 	a.epoch = found.Epoch
 	a.deadline.Store(int64(found.Deadline))
+	a.latest.Store(new(found.Volume))
 	a.dispatcher.mu.Lock()
 	a.dispatcher.deadlines.stallAfter = found.StallAfter
 	a.dispatcher.origin.Cluster = found.Cluster

@@ -173,6 +173,8 @@ func resultOf(code wire.Code) frontend.Result {
 		return frontend.NoSpace
 	case wire.Displaced, wire.Denied:
 		return frontend.Denied
+	case wire.TimedOut, wire.NoRoute, wire.Busy, wire.Fenced, wire.Superseded:
+		return frontend.Unavailable
 	default:
 		return frontend.IOError
 	}

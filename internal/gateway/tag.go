@@ -56,6 +56,15 @@ func splitExport(export string) (exportName, error) {
 	return name, nil
 }
 
+// exportFor returns what a client asks for. One whose goodbye ends its cache has a mount that never changes.
+func exportFor(export string, client frontend.ClientInfo) (exportName, error) {
+	name, err := splitExport(export)
+	if client.GoodbyeEndsCache {
+		name.mount = "until its goodbye"
+	}
+	return name, err
+}
+
 // describe adds to a plain client's registration what its export's name says of it.
 func (name exportName) describe(q *wire.Register) {
 	q.Guest, q.Writer.Untagged = name.own, name.tag == ""

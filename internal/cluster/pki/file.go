@@ -17,6 +17,17 @@ const maxFileSize = 1 << 20
 
 // readPair reads certificates and a key from one PEM file.
 func readPair(path string) (*tls.Certificate, error) {
+	return ReadPrivate(path, func(data []byte) (*tls.Certificate, error) {
+		pair, err := tls.X509KeyPair(data, data)
+		if err != nil {
+			return nil, fmt.Errorf("%s does not hold a certificate with its key (%w): copy it again", path, err)
+		}
+		return &pair, nil
+	})
+}
+
+// ReadPrivate parses a file that holds a key, and refuses one that other users have access to.
+func ReadPrivate[Key any](path string, parse func([]byte) (*Key, error)) (*Key, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -30,15 +41,11 @@ func readPair(path string) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
-	pair, err := tls.X509KeyPair(data, data)
-	if err != nil {
-		return nil, fmt.Errorf("%s does not hold a certificate with its key (%w): copy it again", path, err)
-	}
-	if !isPrivate(f, info.Mode()) {
+	key, err := parse(bytes.TrimPrefix(data, []byte("\uFEFF")))
+	if err == nil && !isPrivate(f, info.Mode()) {
 		return nil, fmt.Errorf("%s holds a private key and is open to other users: run chmod 600 on it", path)
 	}
-	return &pair, nil
+	return key, err
 }
 
 func writePair(path string, pair *tls.Certificate, chain ...[]byte) error {

@@ -140,6 +140,9 @@ func (c *Conn) Reply(charge Charge, add func(*stream.Batch)) {
 	c.finished = c.finished.plus(charge)
 }
 
+// Free gives back the charge of a request that gets no reply.
+func (c *Conn) Free(charge Charge) { c.Reply(charge, func(*stream.Batch) {}) }
+
 // Say queues a short message, of about this length, that no request was charged for.
 func (c *Conn) Say(length int, add func(*stream.Batch)) { c.Reply(Charge{loose: int64(length)}, add) }
 

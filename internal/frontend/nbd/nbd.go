@@ -26,7 +26,7 @@ const (
 	ENOTSUP Errno = 95
 )
 
-var errnos = [...]Errno{frontend.OK: OK, frontend.Denied: EPERM, frontend.NoSpace: ENOSPC, frontend.IOError: EIO}
+var errnos = [...]Errno{frontend.OK: OK, frontend.Denied: EPERM, frontend.NoSpace: ENOSPC, frontend.IOError: EIO, frontend.Unavailable: EIO}
 
 func (e Errno) Error() string {
 	switch e {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/buf"
@@ -37,6 +38,8 @@ type Disk struct {
 	Size     int64
 	Stretch  int64
 	ReadOnly bool
+	// Grown is what it has gained since it had its Size.
+	Grown atomic.Int64
 	// Intercept, if set, gets every request in place of Serve, to delay it or do it wrong.
 	Intercept func(*frontend.Request)
 	// Unreachable, if set, is how long Reach takes to fail.
@@ -52,6 +55,9 @@ type Disk struct {
 func (d *Disk) Info() frontend.Info {
 	return frontend.Info{Device: d, Size: d.Size, ReadOnly: d.ReadOnly, MultiConn: true, Stretch: d.Stretch}
 }
+
+// CurrentSize implements frontend.Export.
+func (d *Disk) CurrentSize() int64 { return d.Size + d.Grown.Load() }
 
 // Reach implements frontend.Export.
 func (d *Disk) Reach(_, _ int64) <-chan bool {

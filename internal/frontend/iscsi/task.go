@@ -1,0 +1,305 @@
+package iscsi
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/procs"
+	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
+	"causeway/internal/frontend/iscsi/pdu"
+	"causeway/internal/frontend/scsi"
+)
+
+// maxTasks leaves room for a few immediate commands beside a full window.
+const maxTasks = window + 8
+
+// phase is how far a task has come.
+type phase uint8
+
+const (
+	arriving   phase = iota // its command is being read
+	queued                  // it holds only the data that came with its command
+	soliciting              // it has its memory, and is asking for the rest of its data
+	running                 // the export has it
+)
+
+// task is a SCSI command, until its end. The session's turn guards it until it is running.
+type task struct {
+	scsi.Command
+	s   *session
+	tag uint32
+	// expected is how many bytes the initiator means to move, and needed how many the command does.
+	expected, needed  int64
+	numbered, ordered bool
+
+	phase   phase
+	started bool // it has left the queue
+	charge  core.Charge
+	data    buf.Buf // what the initiator sends
+
+	// received counts the bytes of data, and asked is where the last R2T ends.
+	received, asked     int64
+	transferTag, dataSN uint32
+	r2ts                uint32
+	lostData            bool // a Data-Out was out of sequence
+
+	request    frontend.Request // if it needs only one
+	unfinished atomic.Int32     // requests
+	failure    atomic.Uint32    // the first frontend.Result that is not OK
+	aborted    atomic.Bool
+	abortedBy  []*abort // the session's mu guards it
+}
+
+// command reads a SCSI command's immediate data, and answers, starts or queues it.
+func (s *session) command(ctx context.Context, q *pdu.Header) error {
+	immediate := int64(q.DataLength())
+	if immediate > 0 && (!s.immediateData || immediate > int64(min(s.firstBurst, s.burst))) {
+		return errTooLong
+	}
+	t, err := s.newTask(q)
+	if err != nil {
+		return err
+	} else if t == nil {
+		s.tell(new(rejection(tooManyImmediate)), q[:])
+		return s.in.Skip()
+	}
+	immediate = min(immediate, t.Takes)
+	switch {
+	case t.Action == scsi.Answer && !t.ordered:
+		if err := s.in.Skip(); err != nil {
+			return err
+		}
+		t.run()
+	case !s.draining && s.mayStart(t) && t.tryCharge():
+		t.begin()
+		if err := t.receive(immediate); err != nil {
+			return err
+		}
+		t.proceed()
+	case immediate > 0 && !s.budget.Stage(immediate):
+		t.end(s.noRoom(), 0)
+		return s.in.Skip()
+	default:
+		t.phase, t.data = queued, buf.Get(int(immediate))
+		s.enqueue(ctx, t)
+		return t.receive(immediate)
+	}
+	return nil
+}
+
+// newTask lists a command. It returns nil if there are too many.
+func (s *session) newTask(q *pdu.Header) (*task, error) {
+	const attributeMask, orderedAttribute = 7, 2
+	t := &task{s: s, tag: q.Get(pdu.TaskTag), numbered: !q.IsImmediate(), ordered: q[1]&attributeMask == orderedAttribute}
+	s.mu.Lock()
+	taken, full := s.tasks[t.tag] != nil, !t.numbered && len(s.tasks)-int(s.open) >= maxTasks-window
+	if !taken && !full {
+		s.tasks[t.tag] = t
+	}
+	s.mu.Unlock()
+	if taken {
+		return nil, errors.New("it gave two commands one tag")
+	} else if full {
+		return nil, nil
+	}
+	s.disk.Grow(s.export.CurrentSize())
+	t.Command = s.disk.Decode(q.LUN(), (*scsi.CDB)(q[32:]))
+	t.fit(q)
+	if t.Action != scsi.Answer && t.Length <= procs.Small {
+		s.Procs.NoteSmall()
+	}
+	return t, nil
+}
+
+// fit reconciles a command with what the initiator expects to move. The response reports any difference.
+func (t *task) fit(q *pdu.Header) {
+	t.expected, t.needed = int64(q.Get(pdu.ExpectedLength)), t.Takes+t.Gives
+	wrongWay := t.expected > 0 && (t.Takes > 0 && !q.Has(pdu.Writes) || t.Gives > 0 && !q.Has(pdu.Reads))
+	switch {
+	case wrongWay, t.Takes != t.expected && t.Takes > 0 && t.Action != scsi.Write:
+		t.Command, t.needed = scsi.Command{Sense: scsi.InvalidTransfer}, 0
+	case t.Takes > t.expected: // the sectors that come whole are written
+		t.Takes, t.Length = t.expected, t.expected-t.expected%scsi.SectorSize
+	}
+}
+
+// noRoom returns the status for a command that cannot even be queued. The first makes an initiator wait for another of its own.
+func (s *session) noRoom() scsi.Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.tasks) > 1 {
+		return scsi.TaskSetFull
+	}
+	return scsi.Busy
+}
+
+func (t *task) cost() (cost int64) {
+	if t.Takes > 0 {
+		cost = core.BufferCost(t.Takes)
+	}
+	switch t.Action {
+	case scsi.Read, scsi.Verify:
+		cost += t.Length
+	case scsi.Fill, scsi.FillOrUnmap:
+		cost = core.BufferCost(t.Length)
+	case scsi.Unmap: // each range may reach into two more stretches, and end within a block
+		cost += scsi.MaxUnmapStretches*core.MinCost + t.MostUnmapRanges()*2*(core.MinCost+frontend.BlockSize)
+	case scsi.Map:
+		cost += t.Gives
+	}
+	return cost
+}
+
+func (t *task) tryCharge() (ok bool) {
+	t.charge, ok = t.s.Try(t.cost())
+	return ok
+}
+
+// mayStart reports whether no ordered task is in the way of one that has none queued before it.
+func (s *session) mayStart(t *task) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.started == 0 || !s.ordered && !t.ordered
+}
+
+func (s *session) enqueue(ctx context.Context, t *task) {
+	s.queue = append(s.queue, t)
+	if !s.draining {
+		s.draining = true
+		s.drainer.Go(func() { s.drain(ctx) })
+	}
+}
+
+// drain starts the queued tasks in order, until there are none or ctx ends.
+func (s *session) drain(ctx context.Context) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	for len(s.queue) > 0 && ctx.Err() == nil {
+		t := s.queue[0]
+		s.turn.Unlock()
+		charge, err := s.awaitRoom(ctx, t)
+		s.turn.Lock()
+		if err != nil {
+			continue
+		}
+		if t.aborted.Load() || ctx.Err() != nil {
+			s.Free(charge)
+			continue
+		}
+		staged := s.dequeue(t)
+		t.charge = charge
+		t.begin()
+		copy(t.data.B, staged.B)
+		staged.Release()
+		t.proceed()
+	}
+	s.draining = false
+}
+
+var errAborted = errors.New("the task was aborted")
+
+func (s *session) awaitRoom(ctx context.Context, t *task) (core.Charge, error) {
+	for !s.mayStart(t) {
+		select {
+		case <-s.ended:
+		case <-ctx.Done():
+			return core.Charge{}, ctx.Err()
+		}
+	}
+	if charge, ok := s.Try(t.cost()); ok {
+		return charge, nil
+	}
+	return s.Await(ctx, t.cost(), func() error {
+		if t.aborted.Load() {
+			return errAborted
+		}
+		return nil
+	}, nil)
+}
+
+// dequeue takes a task out of the queue, and hands over the data that came with it.
+func (s *session) dequeue(t *task) (staged buf.Buf) {
+	at := slices.Index(s.queue, t)
+	s.queue = slices.Delete(s.queue, at, at+1)
+	staged, t.data = t.data, buf.Buf{}
+	if len(staged.B) > 0 {
+		s.budget.Unstage(int64(len(staged.B)))
+	}
+	return staged
+}
+
+// begin gives a task that has been charged its buffer.
+func (t *task) begin() {
+	t.phase, t.started, t.data = soliciting, true, buf.Get(int(t.Takes))
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	t.s.started++
+	t.s.ordered = t.ordered
+}
+
+// receive reads so much of the present PDU's data, and drops any more.
+func (t *task) receive(length int64) error {
+	into := t.data.B[t.received : t.received+length]
+	if err := t.s.ReadPayload(into); err != nil {
+		return err
+	}
+	if err := t.s.in.Finish(into); err != nil {
+		return err
+	}
+	t.received += length
+	return nil
+}
+
+// proceed asks for the next burst of data, or runs a task that has it all.
+func (t *task) proceed() {
+	if t.received == t.Takes {
+		t.run()
+		return
+	}
+	s, length := t.s, min(t.Takes-t.received, int64(t.s.burst))
+	h := pdu.New(pdu.ReadyToTransfer, pdu.Final, t.tag)
+	h.Set(pdu.DataSN, t.r2ts)
+	h.Set(pdu.BufferOffset, uint32(t.received))
+	h.Set(pdu.DesiredLength, uint32(length))
+	t.r2ts, t.asked, t.dataSN = t.r2ts+1, t.received+length, 0
+	s.Owe(length)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.transferTag = s.newTransferTag()
+	h.Set(pdu.TransferTag, t.transferTag)
+	s.say(&h, nil)
+}
+
+// dataOut reads data that was asked for. That of an aborted task is dropped, even if a later one has its tag: the transfer tags differ.
+func (s *session) dataOut(q *pdu.Header) error {
+	s.mu.Lock()
+	t := s.tasks[q.Get(pdu.TaskTag)]
+	s.mu.Unlock()
+	if t == nil || t.phase != soliciting || t.transferTag != q.Get(pdu.TransferTag) {
+		return s.in.Skip()
+	}
+	length := int64(q.DataLength())
+	if int64(q.Get(pdu.BufferOffset)) != t.received || length > t.asked-t.received {
+		return errors.New("it sent other data than was asked for")
+	}
+	if err := t.receive(length); err != nil {
+		return err
+	}
+	s.Owe(-length)
+	t.lostData = t.lostData || q.Get(pdu.DataSN) != t.dataSN
+	t.dataSN++
+	switch {
+	case t.received < t.asked && q.Has(pdu.Final):
+		return errors.New("it sent less data than was asked for")
+	case t.received < t.asked:
+	case t.lostData:
+		t.end(scsi.CheckCondition, scsi.DataLost)
+	default:
+		t.proceed()
+	}
+	return nil
+}
