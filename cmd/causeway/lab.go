@@ -159,7 +159,7 @@ func labNodesCommand(a *app) *cobra.Command {
 }
 
 func (a *app) printLabNodes(nodes []lab.Node) {
-	a.table("NAME\tROLE\tRACK\tIP\tPID\tSTATE\tNBD\tMETRICS", func(row func(...any)) {
+	a.table("NAME\tROLE\tRACK\tIP\tPID\tSTATE\tNBD\tISCSI\tMETRICS", func(row func(...any)) {
 		for _, n := range nodes {
 			pid, state := strconv.Itoa(n.PID), "running"
 			if n.PID == 0 {
@@ -170,7 +170,7 @@ func (a *app) printLabNodes(nodes []lab.Node) {
 			if n.Throttle != 0 {
 				state += ", held to " + formatSize(n.Throttle) + "/s"
 			}
-			row(n.Name, n.Role, orNone(n.Rack), n.IP, pid, state, orNone(n.NBD), "http://"+n.Health+"/metrics")
+			row(n.Name, n.Role, orNone(n.Rack), n.IP, pid, state, orNone(n.NBD), orNone(n.ISCSI), "http://"+n.Health+"/metrics")
 		}
 	})
 }

@@ -69,7 +69,7 @@ func newRoot(a *app) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "causeway",
 		Short:         "Replicated block storage that keeps serving through partial network cuts",
-		Long:          "Causeway is replicated block storage, served over NBD, that keeps serving through partial network cuts.\nTo see it work, run `causeway demo`.",
+		Long:          "Causeway is replicated block storage, served over NBD and iSCSI, that keeps serving through partial network cuts.\nTo see it work, run `causeway demo`.",
 		Version:       readBuild().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,

@@ -70,7 +70,7 @@ func (a *app) printWelcome(cmd *cobra.Command, info lab.Info, detached bool) {
 	gateways := slices.DeleteFunc(info.Nodes, func(n lab.Node) bool { return n.Role != cluster.Gateway })
 	const shown = 4
 	for _, g := range gateways[:min(shown, len(gateways))] {
-		a.printf("  %-8s  nbd://%s\n", g.Name, g.NBD)
+		a.printf("  %-8s  nbd://%s  iscsi://%s\n", g.Name, g.NBD, g.ISCSI)
 	}
 	if len(gateways) > shown {
 		a.printf("  (`causeway lab nodes` lists the other gateways)\n")

@@ -115,7 +115,7 @@ func (a *app) volumeShow() *cobra.Command {
 			}{v, usage, units, unfenced}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
-				a.printf("\nUsed: %s.\n", formatSize(usage.Used))
+				a.printf("\nUsed: %s.\niSCSI target: %s\n", formatSize(usage.Used), v.IQN)
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)
 				a.printf("\n")

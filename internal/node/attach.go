@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
+	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 	"causeway/internal/storage/disk"
@@ -35,6 +38,8 @@ type AttachOptions struct {
 	Volume  string
 	// Listen is unix:PATH, or a host and port on loopback.
 	Listen string
+	// ISCSI is a host and port on loopback. Either it or Listen may be empty.
+	ISCSI string
 	// AllowUsers are served on a port, besides root and this process's user. Each is a name or a number.
 	AllowUsers []string
 	// Gateway, if set, is the name of the first one to try.
@@ -54,7 +59,7 @@ type AttachOptions struct {
 
 // Attach serves one volume on a local socket until ctx ends.
 func Attach(parent context.Context, o AttachOptions) error {
-	listen, err := o.listener()
+	listen, listenISCSI, err := o.listeners()
 	if err != nil {
 		return err
 	}
@@ -62,7 +67,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	if err != nil {
 		return err
 	}
-	tokens, err := tokenFile(o.Listen)
+	tokens, err := tokenFile(cmp.Or(o.Listen, o.ISCSI))
 	if err != nil {
 		return err
 	}
@@ -105,14 +110,27 @@ func Attach(parent context.Context, o AttachOptions) error {
 			return err
 		}
 	}
-	listener, err := listen()
-	if err != nil {
-		return err
+	budget := core.NewBudget(o.Log)
+	var frontEnds []frontEnd
+	for _, f := range []struct { // the socket comes last, since it is the sign of being ready
+		open  opener
+		serve func(context.Context, net.Listener) error
+	}{
+		{listenISCSI, (&iscsi.Server{Backend: attachment, Procs: governor, Budget: budget, Log: o.Log}).Serve},
+		{listen, (&nbd.Server{Backend: attachment, Procs: governor, Budget: budget, Log: o.Log}).Serve},
+	} {
+		if f.open == nil {
+			continue
+		}
+		listener, err := f.open()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = listener.Close() }()
+		frontEnds = append(frontEnds, frontEnd{f.serve, listener})
 	}
-	defer func() { _ = listener.Close() }()
 	o.Ready()
-	server := &nbd.Server{Backend: attachment, Procs: governor, Log: o.Log}
-	if err := attachment.Serve(ctx, func(ctx context.Context) error { return server.Serve(ctx, listener) }); ctx.Err() == nil {
+	if err := attachment.Serve(ctx, func(ctx context.Context) error { return serveAll(ctx, frontEnds) }); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -182,17 +200,34 @@ func (o AttachOptions) gateways() ([]cluster.Address, error) {
 	return list, nil
 }
 
-// listener checks the address now, and returns the way to open it later.
-func (o AttachOptions) listener() (func() (net.Listener, error), error) {
+// opener opens a socket whose address has been checked.
+type opener func() (net.Listener, error)
+
+// listeners checks the addresses now, and returns the ways to open them later. One that is not wanted is nil.
+func (o AttachOptions) listeners() (forNBD, forISCSI opener, err error) {
+	if o.ISCSI != "" {
+		forISCSI, err = o.port(o.ISCSI, "a port on loopback, like 127.0.0.1:3260")
+	}
+	if o.Listen != "" && err == nil {
+		forNBD, err = o.listener()
+	}
+	return forNBD, forISCSI, err
+}
+
+func (o AttachOptions) listener() (opener, error) {
 	if path, ok := strings.CutPrefix(o.Listen, "unix:"); ok && path != "" {
-		if len(o.AllowUsers) > 0 {
+		if len(o.AllowUsers) > 0 && o.ISCSI == "" {
 			return nil, errors.New("--allow-user is for a port: let others use a Unix socket with chown or setfacl")
 		}
 		return func() (net.Listener, error) { return unixsock.Listen(path) }, unixsock.Vacate(path)
 	}
-	hostPort := strings.TrimPrefix(o.Listen, "tcp:")
+	return o.port(o.Listen, "unix:PATH or a port on loopback, like 127.0.0.1:10809")
+}
+
+func (o AttachOptions) port(address, wanted string) (opener, error) {
+	hostPort := strings.TrimPrefix(address, "tcp:")
 	if !config.IsLoopback(hostPort) || strings.HasSuffix(hostPort, ":0") {
-		return nil, fmt.Errorf("cannot listen on %q: only this host's users can be told apart, so give unix:PATH or a port on loopback, like 127.0.0.1:10809", o.Listen)
+		return nil, fmt.Errorf("cannot listen on %q: only this host's users can be told apart, so give %s", address, wanted)
 	}
 	restrict, err := OnlyUsers(o.AllowUsers, o.Log)
 	return func() (net.Listener, error) {

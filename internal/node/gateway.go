@@ -4,35 +4,31 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
+	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
+	"causeway/internal/frontend/iscsi"
+	"causeway/internal/frontend/iscsi/chap"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 )
 
 func (p *process) runGateway(ctx context.Context) error {
-	l, err := p.listen("nbd.listen", p.settings.NBD.Listen)
+	backend, budget := newJoining(ctx), core.NewBudget(p.log)
+	frontEnds, err := p.gatewayFrontEnds(backend, budget)
 	if err != nil {
 		return err
 	}
-	if err := p.settings.CheckNBDAddress(l.Addr().String()); err != nil { // only now is an inherited socket's address known
-		return p.settings.Blame("nbd.listen", err)
-	}
-	backend := newJoining(ctx)
-	s := &nbd.Server{Backend: backend, Procs: &p.procs, Log: p.log}
-	if p.settings.NBD.TLS {
-		s.TLS = workstationsOnly(p.settings.Credentials.ServerTLS())
-	}
-	if allowed := p.settings.Allowed; len(allowed) > 0 {
-		s.Admit = func(ip netip.Addr) bool {
-			return slices.ContainsFunc(allowed, func(n netip.Prefix) bool { return n.Contains(ip.Unmap().WithZone("")) })
-		}
-	}
 	served := make(chan error, 1)
-	go func() { served <- s.Serve(ctx, l) }() // a client is not left to hang while there is no leader
+	go func() { served <- serveAll(ctx, frontEnds) }() // a client is not left to hang while there is no leader
 	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Log: p.log})
 	if err != nil {
 		return err
@@ -41,6 +37,83 @@ func (p *process) runGateway(ctx context.Context) error {
 	backend.serve(g)
 	p.joined(g)
 	return <-served
+}
+
+// frontEnd is a protocol's server, and its socket.
+type frontEnd struct {
+	serve    func(context.Context, net.Listener) error
+	listener net.Listener
+}
+
+// serveAll serves until ctx ends, or one of the front ends fails.
+func serveAll(ctx context.Context, frontEnds []frontEnd) error {
+	// Each gets ctx itself, which is what mutes it before its backend stops.
+	var group errgroup.Group
+	for _, f := range frontEnds {
+		group.Go(func() error {
+			defer closeFrontEnds(frontEnds)
+			return f.serve(ctx, f.listener)
+		})
+	}
+	return group.Wait()
+}
+
+func closeFrontEnds(frontEnds []frontEnd) {
+	for _, f := range frontEnds {
+		_ = f.listener.Close() // its server may have closed it already
+	}
+}
+
+func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget) ([]frontEnd, error) {
+	l, err := p.listenForClients("nbd.listen", p.settings.NBD.Listen, p.settings.CheckNBDAddress)
+	if err != nil {
+		return nil, err
+	}
+	s := &nbd.Server{Backend: backend, Admit: within(p.settings.Allowed), Procs: &p.procs, Budget: budget, Log: p.log}
+	if p.settings.NBD.TLS {
+		s.TLS = workstationsOnly(p.settings.Credentials.ServerTLS())
+	}
+	frontEnds := []frontEnd{{s.Serve, l}}
+	if p.settings.ISCSI.Listen == "" {
+		return frontEnds, nil
+	}
+	target := &iscsi.Server{Backend: backend, Admit: within(p.settings.ISCSIAllowed), Procs: &p.procs, Budget: budget, Log: p.log}
+	target.CHAP, err = loadCHAPKey(p.settings)
+	if err != nil {
+		return nil, err
+	}
+	l, err = p.listenForClients("iscsi.listen", p.settings.ISCSI.Listen, p.settings.CheckISCSIAddress)
+	return append(frontEnds, frontEnd{target.Serve, l}), err
+}
+
+func (p *process) listenForClients(key, address string, check func(address string) error) (net.Listener, error) {
+	l, err := p.listen(key, address)
+	if err != nil {
+		return nil, err
+	}
+	if err := check(l.Addr().String()); err != nil { // only now is an inherited socket's address known
+		return nil, p.settings.Blame(key, err)
+	}
+	return l, nil
+}
+
+// loadCHAPKey returns nil if the settings name none.
+func loadCHAPKey(settings *config.Node) (*chap.Key, error) {
+	if settings.ISCSI.CHAPKey == "" {
+		return nil, nil
+	}
+	key, err := chap.LoadKey(settings.ISCSI.CHAPKey)
+	if err != nil {
+		return nil, settings.Blame("iscsi.chap_key", err)
+	}
+	return key, nil
+}
+
+// within admits the addresses in some networks. With none it admits all.
+func within(networks []netip.Prefix) func(netip.Addr) bool {
+	return func(ip netip.Addr) bool {
+		return len(networks) == 0 || slices.ContainsFunc(networks, func(n netip.Prefix) bool { return n.Contains(ip.Unmap().WithZone("")) })
+	}
 }
 
 // workstationsOnly keeps a node's or an operator's credential from opening volumes.

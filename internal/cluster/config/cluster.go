@@ -17,6 +17,9 @@ func ClusterPath(dir string) string { return filepath.Join(dir, "cluster.toml") 
 // CAPath returns where a --dir keeps the certificate authority, if it has it.
 func CAPath(dir string) string { return filepath.Join(dir, "ca.pem") }
 
+// CHAPKeyPath returns where a cluster's folder keeps the key from which CHAP secrets come.
+func CHAPKeyPath(dir string) string { return filepath.Join(dir, "chap.key") }
+
 // CredentialPath returns where a --dir keeps the credential issued under a name.
 func CredentialPath(dir, name string) string { return filepath.Join(dir, "credentials", name+".pem") }
 

@@ -58,6 +58,7 @@ type NodeFile struct {
 	Managers []Endpoint `toml:"managers"`
 	Admin    Admin      `toml:"admin,omitempty"`
 	NBD      NBD        `toml:"nbd,omitempty"`
+	ISCSI    ISCSI      `toml:"iscsi,omitempty"`
 	Health   Health     `toml:"health,omitempty"`
 	Log      Log        `toml:"log,omitempty"`
 }
@@ -78,6 +79,19 @@ type NBD struct {
 	// Turn it on for any network that you do not trust.
 	// What it costs a client was not measured; journal/design/cpu-per-request.md has what TLS costs between nodes.
 	TLS bool `toml:"tls,omitempty"`
+	// Allow lists the networks that may connect: `["10.1.0.0/16"]`. The default is any.
+	Allow []string `toml:"allow,omitempty"`
+}
+
+// ISCSI is a gateway's portal for initiators.
+type ISCSI struct {
+	// Listen is a gateway's iSCSI port, usually `":3260"`. Off by default. Off loopback it needs `chap_key`, `allow` or both.
+	//
+	// It serves workstations that have no NBD (journal/design/iscsi.md). It is off because iSCSI is
+	// not encrypted. Turn it on for a network that you trust.
+	Listen string `toml:"listen"`
+	// CHAPKey is the file from `causeway credential chap`. With it, every initiator must log in with CHAP. The default is none.
+	CHAPKey string `toml:"chap_key,omitempty"`
 	// Allow lists the networks that may connect: `["10.1.0.0/16"]`. The default is any.
 	Allow []string `toml:"allow,omitempty"`
 }
@@ -110,13 +124,12 @@ func (n NodeFile) Save(path string) error {
 	return save(path, "One node's settings. See docs/settings.md.", n)
 }
 
-// ReplaceManagers rewrites a settings file if it lists other managers than these.
-func ReplaceManagers(path string, managers []Endpoint) error {
+// Amend rewrites a settings file if change reports that it has changed something.
+func Amend(path string, change func(*NodeFile) bool) error {
 	var n NodeFile
-	if _, err := decode(path, &n); err != nil || slices.Equal(n.Managers, managers) {
+	if _, err := decode(path, &n); err != nil || !change(&n) {
 		return err
 	}
-	n.Managers = managers
 	return n.Save(path)
 }
 
@@ -125,10 +138,11 @@ type Node struct {
 	NodeFile
 	Self          cluster.Address
 	Credentials   *pki.Credentials
-	SourceIP      netip.Addr // zero lets the kernel choose
-	CapacityBytes int64      // zero is all of the disk
-	MemoryBytes   int64      // for requests; zero on all but servers
-	Allowed       []netip.Prefix
+	SourceIP      netip.Addr     // zero lets the kernel choose
+	CapacityBytes int64          // zero is all of the disk
+	MemoryBytes   int64          // for requests; zero on all but servers
+	Allowed       []netip.Prefix // for NBD
+	ISCSIAllowed  []netip.Prefix
 	LogLevel      slog.Level
 
 	file *file
@@ -198,7 +212,7 @@ func (n *Node) checkRole() {
 		role cluster.Role
 	}{
 		{"rack", cluster.Server}, {"machine_id", cluster.Server}, {"capacity", cluster.Server}, {"memory", cluster.Server},
-		{"admin", cluster.Manager}, {"nbd", cluster.Gateway},
+		{"admin", cluster.Manager}, {"nbd", cluster.Gateway}, {"iscsi", cluster.Gateway},
 	} {
 		f.require(role == only.role || !f.has(only.key), only.key, "only a %s has this setting: remove it from a %s's file", only.role, role)
 	}
@@ -215,6 +229,7 @@ func (n *Node) checkRole() {
 		n.checkServer()
 	default:
 		n.checkGateway()
+		n.checkISCSI()
 	}
 }
 
@@ -247,20 +262,50 @@ func (n *Node) checkGateway() {
 	f := n.file
 	n.NBD.Listen = cmp.Or(n.NBD.Listen, "127.0.0.1:10809")
 	f.check("nbd.listen", checkListen(n.NBD.Listen))
-	f.require(n.NBD.Allow == nil || len(n.NBD.Allow) > 0, "nbd.allow", "the list is empty: name the networks that may connect, or remove the setting to allow any")
-	for i, text := range n.NBD.Allow {
-		network, err := netip.ParsePrefix(text)
-		if ip, bad := netip.ParseAddr(text); bad == nil {
-			network, err = ip.Prefix(ip.BitLen())
-		}
-		f.require(err == nil, "nbd.allow."+strconv.Itoa(i), `%q is not a network: write it like "10.1.0.0/16"`, text)
-		n.Allowed = append(n.Allowed, network)
-	}
+	n.Allowed = f.networks("nbd.allow", n.NBD.Allow)
 	if _, inherited := Descriptor(n.NBD.Listen); !inherited {
 		f.check("nbd.listen", n.CheckNBDAddress(n.NBD.Listen))
 	}
 	f.require(!n.NBD.TLS || len(n.Credentials.Hosts()) > 0, "nbd.tls",
 		"the credential names no host, so NBD clients would refuse it: run `causeway credential renew %s --host NAME`", n.Self.Name)
+}
+
+func (n *Node) checkISCSI() {
+	f := n.file
+	if !f.has("iscsi") && n.ISCSI.Listen == "" {
+		return
+	}
+	f.require(n.ISCSI.Listen != "", "iscsi.listen", `missing: give one such as ":3260", or remove the [iscsi] section`)
+	f.check("iscsi.listen", checkListen(n.ISCSI.Listen))
+	n.ISCSIAllowed = f.networks("iscsi.allow", n.ISCSI.Allow)
+	if n.ISCSI.CHAPKey != "" {
+		n.ISCSI.CHAPKey = f.resolve(n.ISCSI.CHAPKey)
+	}
+	if _, inherited := Descriptor(n.ISCSI.Listen); !inherited {
+		f.check("iscsi.listen", n.CheckISCSIAddress(n.ISCSI.Listen))
+	}
+}
+
+// networks reads a list of those that may connect.
+func (f *file) networks(key string, list []string) (networks []netip.Prefix) {
+	f.require(list == nil || len(list) > 0, key, "the list is empty: name the networks that may connect, or remove the setting to allow any")
+	for i, text := range list {
+		network, err := netip.ParsePrefix(text)
+		if ip, bad := netip.ParseAddr(text); bad == nil {
+			network, err = ip.Prefix(ip.BitLen())
+		}
+		f.require(err == nil, key+"."+strconv.Itoa(i), `%q is not a network: write it like "10.1.0.0/16"`, text)
+		networks = append(networks, network)
+	}
+	return networks
+}
+
+// CheckISCSIAddress is CheckNBDAddress for the portal.
+func (n *Node) CheckISCSIAddress(address string) error {
+	if IsLoopback(address) || n.ISCSI.CHAPKey != "" || len(n.ISCSI.Allow) > 0 {
+		return nil
+	}
+	return fmt.Errorf(`%s would let anyone on the network use the volumes: under [iscsi], set chap_key or allow = ["NETWORK/BITS"]`, address)
 }
 
 // CheckNBDAddress refuses to offer volumes to anyone who can reach the address.

@@ -27,13 +27,16 @@ type Unit struct {
 	Unknown     bool `json:"unknown,omitempty"`
 }
 
-// Volume is one NBD export.
+// Volume is one NBD export, and one iSCSI target.
 type Volume struct {
 	ID       cluster.VolumeID `json:"id"`
 	Name     string           `json:"name"`
 	Size     int64            `json:"size"`
 	UnitSize int64            `json:"unit_size"`
 	Shared   bool             `json:"shared"`
+	// IQN is its iSCSI target's name, and ReadOnlyIQN that of one which is always write-protected.
+	IQN         string `json:"iqn"`
+	ReadOnlyIQN string `json:"read_only_iqn"`
 	// Readers and Writers are left out of the answer to a command from before a restore, which keeps no such lists.
 	Readers []string   `json:"readers,omitzero"`
 	Writers []string   `json:"writers,omitzero"`

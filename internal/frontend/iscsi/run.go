@@ -26,7 +26,7 @@ func (t *task) run() {
 		t.submit(frontend.OpStatus, buf.Buf{})
 	case t.Action == scsi.Write:
 		t.submit(frontend.OpWrite, t.data.Slice(0, int(t.Length)))
-	case t.Action == scsi.FillOrUnmap && bytes.Equal(t.data.B, zeroSector[:]):
+	case t.Action == scsi.FillOrUnmap && bytes.HasPrefix(zeroSector[:], t.data.B):
 		t.submit(frontend.OpZero, buf.Buf{})
 	default:
 		t.fill()
@@ -41,6 +41,7 @@ func (t *task) submit(op frontend.Op, data buf.Buf) {
 
 func (t *task) fill() {
 	all := buf.Get(int(t.Length))
+	clear(all.B)
 	for at := 0; at < len(all.B); at += scsi.SectorSize {
 		copy(all.B[at:], t.data.B)
 	}

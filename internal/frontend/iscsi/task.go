@@ -118,9 +118,11 @@ func (s *session) newTask(q *pdu.Header) (*task, error) {
 // fit reconciles a command with what the initiator expects to move. The response reports any difference.
 func (t *task) fit(q *pdu.Header) {
 	t.expected, t.needed = int64(q.Get(pdu.ExpectedLength)), t.Takes+t.Gives
-	wrongWay := t.expected > 0 && (t.Takes > 0 && !q.Has(pdu.Writes) || t.Gives > 0 && !q.Has(pdu.Reads))
 	switch {
-	case wrongWay, t.Takes != t.expected && t.Takes > 0 && t.Action != scsi.Write:
+	case t.Gives > 0 && !q.Has(pdu.Reads):
+		t.expected = 0
+	case t.Takes == 0:
+	case t.expected > 0 && !q.Has(pdu.Writes), t.Takes != t.expected && t.Action != scsi.Write:
 		t.Command, t.needed = scsi.Command{Sense: scsi.InvalidTransfer}, 0
 	case t.Takes > t.expected: // the sectors that come whole are written
 		t.Takes, t.Length = t.expected, t.expected-t.expected%scsi.SectorSize

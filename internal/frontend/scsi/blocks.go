@@ -81,7 +81,11 @@ func (d *Disk) checkRange(cdb *CDB) Command {
 }
 
 func (d *Disk) writeSame(cdb *CDB) Command {
-	const mayUnmap = 0x08
+	const mayUnmap, writeSame16 = 0x08, 0x93
+	var zeros byte // the bit that stands for a sector of those
+	if cdb[0] == writeSame16 {
+		zeros = 0x01
+	}
 	action := Fill
 	if cdb[1]&mayUnmap != 0 {
 		action = FillOrUnmap
@@ -90,10 +94,11 @@ func (d *Disk) writeSame(cdb *CDB) Command {
 	switch {
 	case c.Sense != 0:
 		return c
-	case c.Length == 0, cdb[1]&^mayUnmap != 0: // "to the end", an anchor, or no data
+	case c.Length == 0, cdb[1]&^(mayUnmap|zeros) != 0: // "to the end", or an anchor
 		return refuse(InvalidField)
+	case cdb[1]&zeros == 0:
+		c.Takes = SectorSize
 	}
-	c.Takes = SectorSize
 	return c
 }
 
@@ -119,7 +124,7 @@ func (d *Disk) unmap(cdb *CDB) Command {
 func (c *Command) MostUnmapRanges() int64 { return min(c.Takes/unmapRangeSize, maxUnmapRanges) }
 
 func (d *Disk) maxUnmapSectors() uint64 {
-	const most = 1 << 30 // which every initiator's arithmetic holds
+	const most = 512 << 20 // libiscsi takes more for a mistake
 	return uint64(min(cmp.Or(MaxUnmapStretches*d.info.Stretch, most), most) / SectorSize)
 }
 

@@ -50,7 +50,7 @@ func init() { // since one of the operations lists them all
 		{"\x8f\x12" + range16, (*Disk).verify},
 		{"\x90\x02" + range16, (*Disk).checkRange}, // PRE-FETCH
 		{"\x91\x02" + range16, (*Disk).checkRange}, // SYNCHRONIZE CACHE
-		{"\x93\x08" + range16, (*Disk).writeSame},
+		{"\x93\x09" + range16, (*Disk).writeSame},
 		{"\x9e\x10\x00\x00\x00\x00\x00\x00\x00\x00" + ones4 + "\x00\x00", (*Disk).readCapacity16},
 		{"\x9e\x12" + range16, (*Disk).getLBAStatus},
 		{"\xa0\x00\xff\x00\x00\x00" + ones4 + "\x00\x00", reportLUNs},

@@ -94,7 +94,7 @@ const (
 	Write
 	// Verify reads. If the command takes data, it compares the two.
 	Verify
-	// Fill writes one sector all over its range. FillOrUnmap makes a hole instead, if that sector is all zeros.
+	// Fill writes one sector all over its range, or zeros if it takes none. FillOrUnmap makes a hole instead, if that sector is all zeros.
 	Fill
 	FillOrUnmap
 	// Unmap takes a list for Disk.UnmapRanges.

@@ -21,7 +21,7 @@ type Lab struct {
 	dir folder
 }
 
-// Node describes one of a lab's nodes. NBD, Link, Admin and Health are
+// Node describes one of a lab's nodes. NBD, ISCSI, Link, Admin and Health are
 // host:port on the host's loopback, and no cut affects them.
 type Node struct {
 	Name string       `json:"name"`
@@ -39,6 +39,7 @@ type Node struct {
 	Settings string `json:"settings"`
 	Log      string `json:"log"`
 	NBD      string `json:"nbd,omitempty"`   // a gateway's plain NBD
+	ISCSI    string `json:"iscsi,omitempty"` // a gateway's portal, with no CHAP
 	Link     string `json:"link,omitempty"`  // a gateway's link port, for attach
 	Admin    string `json:"admin,omitempty"` // a manager's admin API
 	// Health serves /healthz, /metrics and /debug/pprof over plain HTTP.

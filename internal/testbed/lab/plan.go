@@ -14,7 +14,7 @@ import (
 	"causeway/internal/cluster/pki"
 )
 
-const planVersion = 1
+const planVersion = 2
 
 // roles are in the order in which nodes are listed and started.
 var roles = []cluster.Role{cluster.Manager, cluster.Server, cluster.Gateway}
@@ -52,6 +52,7 @@ const (
 	serviceAdmin
 	serviceNBD
 	serviceLink
+	serviceISCSI
 )
 
 // services lists the sockets that a node inherits, from descriptor 3 up.
@@ -60,7 +61,7 @@ func services(role cluster.Role) []service {
 	case cluster.Manager:
 		return []service{serviceHealth, serviceAdmin}
 	case cluster.Gateway:
-		return []service{serviceHealth, serviceNBD, serviceLink}
+		return []service{serviceHealth, serviceNBD, serviceLink, serviceISCSI}
 	}
 	return []service{serviceHealth}
 }
@@ -76,7 +77,7 @@ func (n *planned) ip() netip.Addr {
 
 // address returns where the host reaches one of the node's services, if it has it.
 func (n *planned) address(s service) string {
-	if i := slices.Index(services(n.Role), s); i >= 0 {
+	if i := slices.Index(services(n.Role), s); i >= 0 && n.Ports[i] != 0 {
 		return hostAddress(n.Ports[i])
 	}
 	return ""
@@ -123,7 +124,8 @@ func (p *plan) describeNode(dir folder, n *planned) Node {
 	return Node{
 		Name: name, Role: n.Role, Rack: n.Rack, IP: n.ip().String(), Address: p.linkAddress(n),
 		Dir: dir.state(name), Settings: dir.settings(name), Log: dir.log(name),
-		NBD: n.address(serviceNBD), Link: n.address(serviceLink), Admin: n.address(serviceAdmin), Health: n.address(serviceHealth),
+		NBD: n.address(serviceNBD), ISCSI: n.address(serviceISCSI),
+		Link: n.address(serviceLink), Admin: n.address(serviceAdmin), Health: n.address(serviceHealth),
 	}
 }
 
@@ -142,12 +144,23 @@ func loadPlan(dir folder) (*plan, error) {
 	if err == nil && p.Version > planVersion {
 		return nil, fmt.Errorf("%s has format %d and this program reads %d: use the version that made the lab", dir.plan(), p.Version, planVersion)
 	}
+	p.addPortals()
 	if err != nil || p.Racks < 1 || p.Made == nil || slices.ContainsFunc(p.Nodes, func(n *planned) bool {
 		return n == nil || !slices.Contains(roles, n.Role) || len(n.Ports) != len(services(n.Role))
 	}) {
 		return nil, fmt.Errorf("%s is damaged: restore it, or start a new lab in another --dir", dir.plan())
 	}
 	return &p, nil
+}
+
+// addPortals upgrades a plan of format 1, whose gateways lack their last port.
+func (p *plan) addPortals() {
+	for _, n := range p.Nodes {
+		if p.Version < 2 && n != nil && n.Role == cluster.Gateway {
+			n.Ports = append(n.Ports, 0)
+		}
+	}
+	p.Version = planVersion
 }
 
 func (p *plan) save(dir folder) error {

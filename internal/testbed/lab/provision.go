@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,7 +18,7 @@ import (
 
 // provision writes whatever credentials and settings the plan's nodes lack,
 // and the cluster file. Edits to settings stay, except to the list of
-// managers. Paths are relative, so a stopped lab can be moved or copied.
+// managers, and a gateway that has no portal gets one. Paths are relative, so a stopped lab can be moved or copied.
 func (p *plan) provision(dir folder) error {
 	ca, err := pki.LoadCA(config.CAPath(string(dir)))
 	if errors.Is(err, fs.ErrNotExist) && absent(config.CredentialPath(string(dir), "admin")) {
@@ -51,7 +52,12 @@ func (p *plan) provision(dir folder) error {
 			if absent(path) {
 				return settings.Save(path)
 			}
-			_ = config.ReplaceManagers(path, settings.Managers) // a bad edit stops only its own node, which says why
+			_ = config.Amend(path, func(file *config.NodeFile) bool { // a bad edit stops only its own node, which says why
+				portal := cmp.Or(file.ISCSI.Listen, settings.ISCSI.Listen)
+				changed := !slices.Equal(file.Managers, settings.Managers) || portal != file.ISCSI.Listen
+				file.Managers, file.ISCSI.Listen = settings.Managers, portal
+				return changed
+			})
 			return nil
 		})
 		switch n.Role {
@@ -94,7 +100,7 @@ func (p *plan) settings(n *planned) config.NodeFile {
 	default:
 		file.Dir = ""
 		file.Listen = []string{file.Address, inherited(serviceLink)}
-		file.NBD.Listen = inherited(serviceNBD)
+		file.NBD.Listen, file.ISCSI.Listen = inherited(serviceNBD), inherited(serviceISCSI)
 	}
 	return file
 }
