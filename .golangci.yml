@@ -21,6 +21,8 @@ linters:
           deny:
             - pkg: causeway/internal/frontend/nbd
               desc: the gateway knows only the neutral request of package frontend
+            - pkg: causeway/internal/frontend/iscsi
+              desc: the gateway knows only the neutral request of package frontend
 
 issues:
   max-issues-per-linter: 0

@@ -88,6 +88,10 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 		if other == nil {
 			break
 		}
+		if other.givenUpBy(ctx, q.Writer) {
+			q.Fence = append(q.Fence, other.identity().Generation)
+			break
+		}
 		if other.life(ctx, true) == wire.Alive {
 			if !same { // only the log knows whether the volume has since been taken from it
 				q.Rival = other.request.Writer.Token
@@ -115,6 +119,14 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 	}
 	a.addProgram(v, client.Session, p, q)
 	return p.open(ctx, client.Session, name.own)
+}
+
+// givenUpBy reports whether a program may be a new connection's client, and answers nothing. A relay can
+// hide its close even on loopback. As on a gateway, a wrong guess costs it only a new generation.
+func (p *program) givenUpBy(ctx context.Context, next cluster.Writer) bool {
+	sessions := p.connections()
+	mayBeItsClient := p.request.Plain && len(sessions) == 1 && p.request.Writer.MayReturnAs(next)
+	return mayBeItsClient && sessions[0].Probe(ctx, false) == frontend.Silent
 }
 
 // inTheWay returns a program that a new connection must join, if it is the same, or else yield to while that is the owner.

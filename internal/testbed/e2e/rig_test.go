@@ -91,7 +91,7 @@ func newRigWith(t *testing.T, o lab.Options, programs ...string) *rig {
 func needPrograms(t *testing.T, programs ...string) {
 	for _, name := range programs {
 		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is missing; on Debian, install qemu-utils, fio, libnbd-bin and util-linux", name)
+			t.Skipf("%s is missing; on Debian, install qemu-utils, qemu-block-extra, fio, libiscsi-bin, libnbd-bin and util-linux", name)
 		}
 	}
 }

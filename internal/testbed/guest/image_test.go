@@ -71,21 +71,29 @@ func (i image) overlay(t *testing.T, dir string) image {
 	return image{i.kernel, i.initrd, disk, "qcow2"}
 }
 
-// install builds the Debian package. It returns a machine that has it installed, and the program from it.
-func install(t *testing.T) (installed image, program string) {
+// buildPackage builds the Debian package. It returns its path, and the program from it.
+func buildPackage(t *testing.T) (deb, program string) {
 	// The test cache knows only the files that this process looks at, and must notice any change to the package.
 	for _, source := range []string{"../../../go.mod", "../../../cmd", "../../../internal", "../../../packaging"} {
 		must(t, filepath.WalkDir(source, func(_ string, _ fs.DirEntry, err error) error { return err }))
 	}
+	dir := t.TempDir()
+	deb = filepath.Join(dir, "causeway_0_amd64.deb")
+	run(t, "env", "VERSION=0", "../../../packaging/build", dir)
+	run(t, "dpkg-deb", "--extract", deb, dir)
+	return deb, filepath.Join(dir, "usr/bin/causeway")
+}
+
+// install returns a machine that has the package installed, and the program from it.
+func install(t *testing.T) (installed image, program string) {
 	m := newMachine(t, "template", debian(t), "")
 	m.switchOn()
-	run(t, "env", "VERSION=0", "../../../packaging/build", m.shared)
-	unpacked := t.TempDir()
-	run(t, "dpkg-deb", "--extract", filepath.Join(m.shared, "causeway_0_amd64.deb"), unpacked)
+	deb, program := buildPackage(t)
+	run(t, "cp", deb, m.shared)
 	m.awaitBoot()
 	m.sh("dpkg --force-unsafe-io --install /job/causeway_0_amd64.deb")
 	m.poweroff()
-	return m.image, filepath.Join(unpacked, "usr/bin/causeway")
+	return m.image, program
 }
 
 func must(t *testing.T, err error) {

@@ -110,7 +110,11 @@ func (s *studio) block(label string) string {
 	must(s.T, err)
 	trouble, err := os.ReadFile("../../../docs/workstations.md")
 	must(s.T, err)
-	guide = append(guide, trouble...)
+	return s.blockOf(append(guide, trouble...), label)
+}
+
+func (s *studio) blockOf(guide []byte, label string) string {
+	s.Helper()
 	found := regexp.MustCompile("(?ms)^```\\w+ " + label + "\n(.*?)\n```").FindSubmatch(guide)
 	if found == nil {
 		s.Fatalf("the guide has no block labelled %q", label)

@@ -8,15 +8,20 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
 	"causeway/internal/frontend"
+	"causeway/internal/frontend/core"
+	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 	"causeway/internal/storage/server"
 	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/simnet"
 )
 
 // Server returns a running server that has joined, or nil.
@@ -88,6 +93,17 @@ func (c *Cluster) Dial(workstation, gateway string) load.Dialer {
 	return func(ctx context.Context) (net.Conn, error) { return c.Net.Host(workstation).Dial(ctx, gateway+":nbd") }
 }
 
+// frontEnds opens a host's NBD and iSCSI ports, and returns a way to serve them.
+func frontEnds(backend frontend.Backend, host *simnet.Host, name string, log *slog.Logger) func(context.Context) error {
+	forNBD, forISCSI, budget := host.Listen(name+":nbd"), host.Listen(name+":iscsi"), core.NewBudget(log)
+	return func(ctx context.Context) error {
+		var group errgroup.Group
+		group.Go(func() error { return (&iscsi.Server{Backend: backend, Budget: budget, Log: log}).Serve(ctx, forISCSI) })
+		group.Go(func() error { return (&nbd.Server{Backend: backend, Budget: budget, Log: log}).Serve(ctx, forNBD) })
+		return group.Wait()
+	}
+}
+
 // Attach runs `causeway attach` on a workstation until ctx ends, and returns a way to its socket.
 // A name like "w1+b" is a second attach with the credential of w1.
 func (c *Cluster) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
@@ -111,11 +127,11 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 		links.Close()
 		return nil, err
 	}
-	socket := host.Listen(workstation + ":nbd")
+	serve := frontEnds(a, host, workstation, log)
 	c.Tasks.Go(func() {
 		defer links.Close()
 		defer a.Close()
-		if err := a.Serve(ctx, func(ctx context.Context) error { return (&nbd.Server{Backend: a, Log: log}).Serve(ctx, socket) }); err != nil && ctx.Err() == nil {
+		if err := a.Serve(ctx, serve); err != nil && ctx.Err() == nil {
 			log.Error("exited", "error", err)
 		}
 	})

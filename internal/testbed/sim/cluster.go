@@ -20,7 +20,6 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/control/manager"
 	"causeway/internal/control/placement"
-	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
@@ -199,7 +198,7 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 		c.mu.Lock()
 		p.Gateway = g
 		c.mu.Unlock()
-		return (&nbd.Server{Backend: g, Log: log}).Serve(ctx, p.host.Listen(self.Name+":nbd"))
+		return frontEnds(g, p.host, self.Name, log)(ctx)
 	}
 }
 

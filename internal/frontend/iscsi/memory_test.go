@@ -1,0 +1,89 @@
+package iscsi_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"causeway/internal/frontend/iscsi/pdu"
+	"causeway/internal/frontend/scsi"
+	"causeway/internal/testbed/iscsiclient"
+)
+
+// withhold starts a write whose data never comes.
+func withhold(c *iscsiclient.Client, data []byte) {
+	write := c.Write(0, data)
+	write.Asked = make(chan pdu.Header, 1)
+	write.Start()
+}
+
+func TestAFullWindowOfLargeWritesEnds(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c, data := r.login(), filled(1, 2<<20)
+		var writes []*iscsiclient.Task
+		for range 128 {
+			writes = append(writes, c.Write(0, data).Start())
+		}
+		for _, write := range writes {
+			r.must(write.Wait())
+		}
+	})
+}
+
+func TestCommandsPastTheWindowAreIgnored(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c := r.login()
+		r.hold()
+		for range 200 {
+			c.Read(0, 512).Start()
+		}
+		if got := r.release() + r.release(); got != 128 {
+			r.Fatalf("%d were served", got)
+		}
+	})
+}
+
+func TestInitiatorsThatWithholdDataAreEvictedWhenOthersWait(t *testing.T) {
+	withRig(t, func(r *rig) {
+		idle, data := r.login(), make([]byte, scsi.MaxTransfer)
+		for range 224 { // all that one device may have of each pool
+			withhold(r.login(), data)
+		}
+		synctest.Wait()
+		began := time.Now()
+		r.must(r.login().Read(0, 512).Do())
+		if took := time.Since(began); took != 5*time.Second {
+			r.Errorf("the read took %v", took)
+		}
+		r.must(idle.Ping().Do())
+	})
+}
+
+func TestAWriteThatCannotBeQueuedIsToBeRepeated(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c := r.login()
+		r.hold()
+		for range 16 {
+			c.Read(0, scsi.MaxTransfer).Start()
+		}
+		r.server.Budget.Stage(128 << 20)
+		defer r.server.Budget.Unstage(128 << 20)
+		r.expect(c.Write(0, filled(1, 512)).Do(), iscsiclient.Failure{Status: scsi.TaskSetFull})
+		r.must(c.Ping().Do())
+	})
+}
+
+func TestAnInitiatorThatTakesNoRepliesIsNotReadFrom(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c := iscsiclient.New(r.dial())
+		_, err := c.Step(1, 3, "InitiatorName="+initiator, "TargetName="+target)
+		r.must(err)
+		r.must(c.Conn.SetDeadline(time.Now().Add(time.Second)))
+		ping := c.Ping().Header
+		for sent := 0; c.Send(&ping, nil) == nil; sent++ {
+			if sent > 2000 {
+				r.Fatal("the answers pile up")
+			}
+		}
+	})
+}
