@@ -34,7 +34,7 @@ type session struct {
 	over    chan struct{} // closed once the last PDU has been read
 
 	// turn is held to act on a PDU, and to start a queued task. So the export is called by one goroutine at a time.
-	turn     sync.Mutex
+	turn     turn
 	disk     *scsi.Disk
 	queue    []*task // those that wait for memory or for their place in the order
 	draining bool    // a goroutine is starting them
@@ -53,6 +53,12 @@ type session struct {
 	scratch []byte
 }
 
+// turn is a lock that may be held while the network is waited for. A sync.Mutex would stop a test's virtual time then.
+type turn chan struct{}
+
+func (t turn) Lock()   { t <- struct{}{} }
+func (t turn) Unlock() { <-t }
+
 func newSession(l *login) *session {
 	info := l.export.Info()
 	if l.target.ReadOnly { // or a host that has both targets would take them for two paths to one disk
@@ -65,7 +71,7 @@ func newSession(l *login) *session {
 		Conn: conn, terms: l.terms, client: l.client, in: pdu.Reader{From: conn.In, Digests: l.terms.digests}, budget: l.server.Budget,
 		export: l.export, stretch: info.Stretch, target: l.target, listing: listing{portal: conn.Socket.LocalAddr()},
 		disk: scsi.NewDisk(info), numbers: numbers{statSN: l.statSN, expCmdSN: l.expCmdSN},
-		over: make(chan struct{}), ended: make(chan struct{}, 1), tasks: map[uint32]*task{}, pings: map[uint32]chan struct{}{},
+		turn: make(turn, 1), over: make(chan struct{}), ended: make(chan struct{}, 1), tasks: map[uint32]*task{}, pings: map[uint32]chan struct{}{},
 	}
 }
 

@@ -184,7 +184,9 @@ func (s *session) drain(ctx context.Context) {
 		t := s.queue[0]
 		s.turn.Unlock()
 		charge, err := s.awaitRoom(ctx, t)
+		s.Owe(1) // the rest of any PDU that is being read, for which the charge now waits
 		s.turn.Lock()
+		s.Owe(-1)
 		if err != nil {
 			continue
 		}

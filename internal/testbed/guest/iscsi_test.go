@@ -87,7 +87,8 @@ func (s *studio) enrolInitiator(w *workstation) {
 	settings += "\nnode.conn[0].iscsi.HeaderDigest = CRC32C\nnode.conn[0].iscsi.DataDigest = CRC32C"
 	w.awaitBoot()
 	w.sh("echo InitiatorName=iqn.1993-08.org.debian:"+w.name+" >/etc/iscsi/initiatorname.iscsi", appendTo("/etc/iscsi/iscsid.conf", settings),
-		"mkdir -p /run/causeway/dev", "iscsiadm -m discovery -t sendtargets -p "+gatewayIP(0)+" -o nonpersistent | grep causeway:masters")
+		"mkdir -p /run/causeway/dev", "systemctl restart iscsid",
+		"iscsiadm -m discovery -t sendtargets -p "+gatewayIP(0)+" -o nonpersistent | grep causeway:masters")
 }
 
 func target(v volume, kind string) string {
