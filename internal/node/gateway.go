@@ -11,12 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
-	"causeway/internal/frontend/iscsi/chap"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
 )
@@ -77,10 +75,8 @@ func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget
 	if p.settings.ISCSI.Listen == "" {
 		return frontEnds, nil
 	}
-	target := &iscsi.Server{Backend: backend, Admit: within(p.settings.ISCSIAllowed), Procs: &p.procs, Budget: budget, Log: p.log}
-	target.CHAP, err = loadCHAPKey(p.settings)
-	if err != nil {
-		return nil, err
+	target := &iscsi.Server{
+		Backend: backend, CHAP: p.settings.CHAPKey, Admit: within(p.settings.ISCSIAllowed), Procs: &p.procs, Budget: budget, Log: p.log,
 	}
 	l, err = p.listenForClients("iscsi.listen", p.settings.ISCSI.Listen, p.settings.CheckISCSIAddress)
 	return append(frontEnds, frontEnd{target.Serve, l}), err
@@ -95,18 +91,6 @@ func (p *process) listenForClients(key, address string, check func(address strin
 		return nil, p.settings.Blame(key, err)
 	}
 	return l, nil
-}
-
-// loadCHAPKey returns nil if the settings name none.
-func loadCHAPKey(settings *config.Node) (*chap.Key, error) {
-	if settings.ISCSI.CHAPKey == "" {
-		return nil, nil
-	}
-	key, err := chap.LoadKey(settings.ISCSI.CHAPKey)
-	if err != nil {
-		return nil, settings.Blame("iscsi.chap_key", err)
-	}
-	return key, nil
 }
 
 // within admits the addresses in some networks. With none it admits all.

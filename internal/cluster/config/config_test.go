@@ -104,6 +104,11 @@ func TestBadSettingIsNamedWithItsLine(t *testing.T) {
 		{cluster.Gateway, "10.2.0.9", "10.2.0.0/33", "node.toml:10: nbd.allow: "},
 		{cluster.Gateway, gatewayFile[strings.Index(gatewayFile, "allow"):], "", "node.toml:8: nbd.listen: :10809 would let anyone"},
 		{cluster.Gateway, gatewayFile[strings.Index(gatewayFile, "listen = \":10809"):], "allow = []", "node.toml:8: nbd.allow: the list is empty"},
+		{cluster.Server, managers, managers + "[iscsi]\n", "node.toml:10: iscsi: only a gateway"},
+		{cluster.Gateway, "[nbd]", "[iscsi]\nlisten = ':3260'\n[nbd]", "node.toml:8: iscsi.listen: :3260 would let anyone"},
+		{cluster.Gateway, "[nbd]", "[iscsi]\nlisten = ':3260'\nallow = []\n[nbd]", "node.toml:9: iscsi.allow: the list is empty"},
+		{cluster.Gateway, "[nbd]", "[iscsi]\nallow = ['10.0.0.0/8']\n[nbd]", "iscsi.listen: missing"},
+		{cluster.Gateway, "[nbd]", "[iscsi]\nlisten = ':3260'\nchap_key = 'node.toml'\n[nbd]", "is not a CHAP key"},
 		{cluster.Gateway, "[nbd]", "[nbd]\ntls = true", "node.toml:8: nbd.tls: the credential names no host"},
 		{cluster.Gateway, "[nbd]", "[nbd]\ntls = 'yes'", "node.toml:8: expected true or false"},
 	} {

@@ -15,6 +15,7 @@ import (
 	"causeway/internal/base/quantity"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
+	"causeway/internal/frontend/iscsi/chap"
 )
 
 // MinCapacity is the least that leaves a server room for data beside its reserve.
@@ -143,6 +144,7 @@ type Node struct {
 	MemoryBytes   int64          // for requests; zero on all but servers
 	Allowed       []netip.Prefix // for NBD
 	ISCSIAllowed  []netip.Prefix
+	CHAPKey       *chap.Key // nil without CHAP
 	LogLevel      slog.Level
 
 	file *file
@@ -279,7 +281,9 @@ func (n *Node) checkISCSI() {
 	f.check("iscsi.listen", checkListen(n.ISCSI.Listen))
 	n.ISCSIAllowed = f.networks("iscsi.allow", n.ISCSI.Allow)
 	if n.ISCSI.CHAPKey != "" {
-		n.ISCSI.CHAPKey = f.resolve(n.ISCSI.CHAPKey)
+		var err error
+		n.CHAPKey, err = chap.LoadKey(f.resolve(n.ISCSI.CHAPKey))
+		f.check("iscsi.chap_key", err)
 	}
 	if _, inherited := Descriptor(n.ISCSI.Listen); !inherited {
 		f.check("iscsi.listen", n.CheckISCSIAddress(n.ISCSI.Listen))

@@ -1,0 +1,65 @@
+# An iSCSI target, and who an initiator is
+
+**Problem.** Windows and macOS have no NBD. No Go target was fit to use: gotgt's backend is synchronous, and its resets do nothing. So the target is written from RFC 7143, SPC-4 and SBC-3.
+Trials with Linux's own targets behind a paused relay had shown an abandoned write landing on a later one in 8 of 8 runs, so that was the property to design for.
+
+## Who an initiator is
+
+A tag names one cache, and no goodbye clears it. But a workstation keeps its initiator's name for life, and must be able to have a volume back from a colleague.
+
+| the tag is | what goes wrong |
+| --- | --- |
+| The initiator's name, as a plain tag | Every hand-back needs `volume readmit`. |
+| The name and the session's ID (ISID) | libiscsi draws a new ID when it reconnects with its cache, so an outdated cache would write. An initiator that counts its sessions can have the same ID after a restart. |
+| The name, with a new mount at each login | A reconnection is a login. It would declare its own cache over. |
+| **The name, with a mount that never changes** | Chosen. The log already has the rule: a mount ends with its goodbye, and outlasts a lost connection. |
+
+So a logout that closes the session ends the cache. That is true of an operating system's initiator, which removes the disk. One that closes only the connection counts as a loss.
+It is not true of QEMU, which logs out when a guest is saved. Its default names are known, so those map onto the two other kinds of client: a named guest is a plain tag, and the bare name, which every `qemu-img` has, is no tag.
+The log has no new case.
+
+What it costs:
+
+- A guest that is given a workstation's kind of name, saved, and resumed after another has written, is not found out. Its bytes are those of a workstation that logs in again. The manual says so.
+- A workstation that loses a session and never writes again is outdated by the next writer, and a restart does not clear that. It needs `readmit`. If it was the owner, a later session frees the volume only if it writes.
+- Two sessions of one name are one cache. Multipath needs more than this.
+
+## Aborts
+
+| option | why not, or why |
+| --- | --- |
+| Give each request a flag, and answer the abort at once | It needs a change to the dispatcher and the numbering, and the write could still land after the answer. |
+| **Answer once the export has finished the write** | Chosen. It has landed, or it has failed and set the numbering's barrier. The answer can take the deadline. An initiator that loses patience drops the session, which is fenced. |
+
+An abort is immediate, so it can overtake its command. The command's number is then counted as received. Each R2T has a transfer tag of its own, so late data does not reach a task that has the same task tag.
+A session that was given up needs no table for reinstatement: the next login has the gateway ping it, and fence it after 2 s of silence. A fenced write needs an answered ping, which no relay can give.
+
+## Memory
+
+NBD stops reading when memory is short. iSCSI cannot: the data that would let a charged write finish may be behind the command that waits, and so may pings and aborts.
+
+| option | why not, or why |
+| --- | --- |
+| Charge a whole window at login | 128 commands of 64 KiB are 8 MiB for each idle session. |
+| Drop the immediate data, and ask for it again | That is recovery level 1. |
+| `TASK SET FULL` whenever a charge fails | A deep queue of large writes meets its connection's 64 MiB in ordinary use, and QEMU repeats a command only a few times. |
+| **Queue the command, and keep its immediate data in a pool of 128 MiB** | Chosen. `TASK SET FULL` is left for when that is empty too. A client that withholds data is evicted like one that stops within a write. |
+
+`InitialR2T=Yes` leaves immediate data as the only kind that comes unasked. A limit of 4 MiB keeps every command within the budget's reserve.
+
+## CHAP
+
+A list of secrets in the log would need a command, a format, backups and restores. Instead a secret is the HMAC of its user name under one key, and the name carries the last revocation, as a certificate does.
+So access lists and `credential revoke` work unchanged. The price is a key file on every gateway, and secrets that do not expire.
+
+## What failed
+
+- **Through `attach`, a login after a paused relay was write-protected.** `attach` took any local connection that had not closed for alive. It now fences a silent one of the same tag.
+- **The fuzzer hung within 13 s.** A queued task waited on a mutex that the reader held in the middle of a PDU, which stops virtual time. It also held its memory where eviction did not look. Both are mended.
+- **`iscsi-test-cu` first failed four tests.** Three were ours: `WRITE SAME` with no data, an `UNMAP` limit of 1 GiB, and a read that is flagged as a write.
+  `GetLBAStatus.UnmapSingle` still fails. It asks about sector 9, and wants an answer that starts at 16. QEMU's driver gives `EIO` for any answer that starts elsewhere than it asked.
+  Dropping the command would turn the failure into a skip, and make every copy read its holes.
+
+## Not built
+
+`attach` on Windows and macOS, multipath, and targets for snapshots. Multipath needs ALUA, a takeover in the log, and the proof of life after the fence and not before it; model that first.
