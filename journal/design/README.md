@@ -35,6 +35,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Checking hot blocks: reduce first, then search](history-checker.md)
 - [Hot blocks](hot-blocks.md)
 - [The check from outside](independent-checks.md)
+- [An iSCSI target, and who an initiator is](iscsi.md)
 - [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)
 - [A killed or stopped server](killed-servers.md)
 - [One supervisor, in two networks](lab-namespace.md)
@@ -70,6 +71,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Simulating the real nodes](simulation.md)
 - [Slow is not cut](slow-is-not-cut.md)
 - [Slow servers](slow-servers.md)
+- [Snapshots as layers](snapshots.md)
 - [Copies that stay behind, and moves by real size](stalled-copies.md)
 - [The stall table: how it is measured, and what it found](stalls.md)
 - [Detours over standing links](standing-links.md)
