@@ -27,7 +27,7 @@ func TestRestoreMixesNoVolumesThatShareAnID(t *testing.T) {
 		r.Servers = append(r.Servers, in)
 	}
 	f.must(f.finish(r))
-	if err := f.Check(); err != nil || f.VolumeNamed("second") != nil && !f.UnitsOf(v.ID)[0].Lost {
+	if err := f.Check(); err != nil || f.VolumeNamed("second") == nil || !f.UnitsOf(v.ID)[0].Lost {
 		t.Errorf("the volume is %+v, and its unit %+v (%v)", f.Volume(v.ID), f.UnitsOf(v.ID)[0], err)
 	}
 }

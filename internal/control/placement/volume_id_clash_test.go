@@ -75,6 +75,14 @@ func TestADestroyedVolumeTakesNoOtherWithItsIDAlong(t *testing.T) {
 	}
 }
 
+func TestWhatIsLeftOfADestroyedVolumeIsNoCopyOfAnotherWithItsID(t *testing.T) {
+	c := newClash(t, destroyTrial)
+	c.d.write("s3", cluster.UnitOf(c.id, 0), cluster.Head{Epoch: c.Epoch(), Seq: 1})
+	c.refuse(c.beginRestore(c.backup["an older backup"], c.d), "a volume that was destroyed")
+	c.restore(c.backup["an older backup"], c.d, "s3", "s4")
+	c.expectMasters()
+}
+
 func TestAVolumeWhoseIDOnceClashedStaysDestroyed(t *testing.T) {
 	for _, backup := range []string{"an older backup", "a backup with masters"} {
 		t.Run(backup, func(t *testing.T) {
