@@ -8,7 +8,7 @@ import (
 	"causeway/outside/nbd"
 )
 
-// The export VOLUME/TAG/own.
+// The export VOLUME/TAG/own/START.
 var claimScenarios = []scenario{
 	{"claim-shuts-others-out", func(t *trial) { t.up(3, 2); claimShutsOthersOut(t.create("v", 1, mib), "g1", "g2") }},
 	{"claim-behind-attach", func(t *trial) {
@@ -22,7 +22,7 @@ var claimScenarios = []scenario{
 	{"claim-of-a-shared-volume", claimOfASharedVolume},
 }
 
-const claimant = alice + "/one/own"
+const claimant = alice + "/one/own/1"
 
 func claimShutsOthersOut(v *volume, here, there string) {
 	t := v.t
@@ -30,7 +30,7 @@ func claimShutsOthersOut(v *volume, here, there string) {
 	sleeper.connect(there).Drop()
 	owner := v.connect(claimant, here)
 	t.expect(v.owner() != "", "the volume has no owner after a claim")
-	for _, identity := range []string{bob + "/rival", bob + "/rival/own", claimant} {
+	for _, identity := range []string{bob + "/rival", bob + "/rival/own/1", claimant} {
 		c := v.connect(identity, there)
 		t.expect(c.ReadOnly, "%s got a writable export beside a claimant that had yet to write", identity)
 		c.goodbye()
@@ -38,12 +38,12 @@ func claimShutsOthersOut(v *volume, here, there string) {
 	early.shutOut("after another had claimed the volume")
 	owner.works("after its claim")
 	owner.Drop()
-	v.connect(bob+"/rival/own", there).shutOut("while the claimant was away")
+	v.connect(bob+"/rival/own/1", there).shutOut("while the claimant was away")
 	v.connect(claimant, there).goodbye() // it is the owner again, though it has not written
 	t.expect(v.owner() == "", "a claimant's goodbye left the volume to %s", v.owner())
-	sleeper.identity += "/own"
+	sleeper.identity += "/own/1"
 	sleeper.connect(here).shutOut("from an outdated cache, by claiming the volume")
-	v.connect(carol+"/new/own", here).works("on a free volume")
+	v.connect(carol+"/new/own/1", here).works("on a free volume")
 	v.audit("g2")
 }
 
@@ -56,7 +56,7 @@ func claimsRace(t *trial) {
 		clients := make([]*client, 3)
 		var opening sync.WaitGroup
 		for i, gateway := range t.named("gateway") {
-			opening.Go(func() { clients[i], _ = v.dial(fmt.Sprintf("%s/%d-%d/own", alice, round, i/2), gateway) }) // one may get an error
+			opening.Go(func() { clients[i], _ = v.dial(fmt.Sprintf("%s/%d-%d/own/1", alice, round, i/2), gateway) }) // one may get an error
 		}
 		opening.Wait()
 		written := 0
@@ -100,7 +100,7 @@ func claimsGivenUp(t *trial) {
 			resume = t.between("pause", "resume", t.leader())
 		}
 		for range 1 + t.random.IntN(4) {
-			v.abandon(name+"/one/own", t.pick(t.named("gateway")), time.Duration(t.random.Int64N(int64(time.Millisecond)<<t.random.IntN(5))))
+			v.abandon(name+"/one/own/1", t.pick(t.named("gateway")), time.Duration(t.random.Int64N(int64(time.Millisecond)<<t.random.IntN(5))))
 		}
 		resume()
 		v.connect(bob, "g2").shutOut("after the owner had given a handshake up")

@@ -191,7 +191,7 @@ func guestsUnder(t *trial, mishaps ...mishap) {
 	t.up(3, 3)
 	v := t.create("v", 3, mib)
 	var loads []*load
-	for _, tag := range []string{"a%d", "b%d", "c%d/own", "d%d/own"} {
+	for _, tag := range []string{"a%d", "b%d", "c%d/own/1", "d%d/own/1"} {
 		loads = append(loads, v.guestLoad(tag))
 	}
 	served := func() (n int64) {

@@ -37,7 +37,7 @@ func listed(identity string) string {
 	case tag == "":
 		return source
 	}
-	return "/" + strings.TrimSuffix(tag, "/own")
+	return "/" + strings.TrimSuffix(tag, "/own/1")
 }
 
 // volume is a volume, and the record of all that its clients did.
@@ -138,7 +138,7 @@ func dialFrom(source, address string) (net.Conn, error) {
 	return (&net.Dialer{Timeout: 5 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(source)}}).Dial("tcp", address)
 }
 
-// dial makes one attempt at a plain connection. The identity is ADDRESS/TAG, ADDRESS/TAG/own, an address
+// dial makes one attempt at a plain connection. The identity is ADDRESS/TAG, ADDRESS/TAG/own/1, an address
 // that is its own tag, or an address followed by untagged.
 func (v *volume) dial(identity, gateway string) (*client, error) {
 	source, tag, named := strings.Cut(identity, "/")
@@ -150,7 +150,7 @@ func (v *volume) dial(identity, gateway string) (*client, error) {
 		return nil, err
 	}
 	c, err := v.handshake(socket, strings.TrimSuffix(v.name+"/"+tag, untagged), v.newWriter(listed(identity), gateway))
-	if err == nil && strings.HasSuffix(tag, "/own") && !c.ReadOnly {
+	if err == nil && strings.HasSuffix(tag, "/own/1") && !c.ReadOnly {
 		v.change(func(h *history.History) { h.Claimants = append(h.Claimants, c.writer) })
 	}
 	return c, err

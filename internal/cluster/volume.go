@@ -57,6 +57,7 @@ type Clients struct {
 	// Released is the last generation from which an attach's socket may then not go on either.
 	Released Generation `cbor:",omitempty"`
 	// Hashed dates the last outdated tag that the log kept only as a hash. Listed lacks those.
+	// It is zero if a restore would keep them all out anyway: the volume is not shared, and none has its last writer's identity.
 	Hashed Generation `cbor:",omitempty"`
 }
 

@@ -16,18 +16,22 @@ import (
 
 var tagPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
-var errMalformedExport = fmt.Errorf("%w: in VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own[/START], "+
+var errMalformedExport = fmt.Errorf("%w: in VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own/START, "+
 	"each part must be 1 to 64 letters, digits, '.', '_' and '-', starting with a letter or digit", frontend.ErrUnknownExport)
+
+// A guest that reconnects sends what a second one with its tag would. Only START tells them apart.
+var errNoStart = fmt.Errorf("%w: a guest must open VOLUME/TAG/own/START, with a TAG that is new at each cold boot "+
+	"and a START that is new each time that QEMU starts", frontend.ErrUnknownExport)
 
 // mountedPatience is what VOLUME/TAG/wait asks for. One error aborts a file system, so its requests should wait out an outage.
 const mountedPatience = time.Hour
 
-// exportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own[/START].
+// exportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own/START.
 type exportName struct {
 	volume, tag string
 	// own makes the client the owner as it opens the volume, and not at its first write.
 	own bool
-	// start is a second part of a guest's tag.
+	// start is new at each start of a guest's emulator.
 	start string
 	// mount is new at each mount. It says that the tag's earlier mounts are over, and that this one ends with its goodbye.
 	mount string
@@ -50,6 +54,9 @@ func splitExport(export string) (exportName, error) {
 		name.patience, name.mount = mountedPatience, parts[3]
 	case "own":
 		name.own, name.start = true, parts[3]
+		if name.start == "" {
+			return exportName{}, errNoStart
+		}
 	default:
 		return exportName{}, errMalformedExport
 	}

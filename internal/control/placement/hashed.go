@@ -59,6 +59,20 @@ func (h hashedTags) refuses(q *wire.Register) bool {
 	return q.Plain && (h.has(hashTag(w.Identity, w.Start, q.Guest)) || h.has(hashTag(w.Identity, 0, q.Guest)))
 }
 
+// anyRun is hashed beside an identity's runs, to show that it has some.
+const anyRun = ^cluster.Nonce(0)
+
+// mention reports whether any client of an identity is hashed.
+func (h hashedTags) mention(identity string) bool {
+	return h.has(hashTag(identity, 0, false)) || h.has(hashTag(identity, 0, true)) || h.has(hashTag(identity, anyRun, true))
+}
+
+// hashRun shuts out one run, even after its identity is readmitted.
+func (t *txn) hashRun(name string, run visit) {
+	t.hash(name, hashTag(run.Identity, run.Start, true))
+	t.hash(name, hashTag(run.Identity, anyRun, true))
+}
+
 func (t *txn) hash(name string, tag uint64) {
 	h := t.p.Hashed[name]
 	at, found := slices.BinarySearch(h.Tags, tag)
@@ -106,9 +120,11 @@ func (t *txn) hashOldTags(name string) {
 			continue
 		}
 		excess--
-		t.hash(name, hashTag(e.Identity, e.Start, e.Guest))
-		if e.Start != 0 && !r.succeeded(e) {
-			t.hash(name, hashTag(e.Identity, 0, true))
+		if r.hasLaterRun(e) {
+			t.hashRun(name, e)
+		}
+		if e.Start == 0 || !r.succeeded(e) {
+			t.hash(name, hashTag(e.Identity, 0, e.Guest))
 		}
 	}
 	t.p.Rosters[name] = kept

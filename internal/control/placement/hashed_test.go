@@ -102,3 +102,37 @@ func TestALaterMountEndsTheEarlierOnesOfItsTag(t *testing.T) {
 		t.Errorf("mounts that are over left %+v", f.p.Rosters)
 	}
 }
+
+func TestARestoreLetsInNoHashedClientThatHasTheLastWritersTag(t *testing.T) {
+	for name, c := range map[string]struct {
+		old     func(*wire.Register)
+		outdate func(*fixture)
+	}{
+		"a saved guest, after a tool": {asRun(1), func(f *fixture) { f.mountMany(asTool); f.mustTurn("/vm", asTool) }},
+		"a tool, after a guest": {asTool, func(f *fixture) {
+			for start := range cluster.Nonce(3 * keptByName) {
+				f.mustTurn("/vm", asRun(start+1))
+			}
+		}},
+	} {
+		f := withVolume(t, false, 1)
+		backup := f.Snapshot()
+		f.mustTurn("/vm", c.old)
+		c.outdate(f)
+		f.restore(backup, f.writtenBy(f.disks(), 1))
+		f.expect(name, f.arrive("/vm", c.old).answer.Refusal, wire.Unlisted)
+	}
+}
+
+func TestARestoreLeavesAVolumeToItsGuestHoweverManyBootsItsBackupLacks(t *testing.T) {
+	f := withVolume(t, false, 1)
+	backup := f.Snapshot()
+	f.mountMany(asRun(1))
+	if got := len(f.p.Hashed["v"].Tags); got >= 2*keptByName {
+		t.Errorf("those boots take %d hashes", got)
+	}
+	f.mustTurn("/last", asRun(1))
+	f.restore(backup, f.writtenBy(f.disks(), 1))
+	f.expect("the first boot", f.arrive("/0", asRun(2)).answer.Refusal, wire.Unlisted)
+	f.mustTurn("/last", asRun(2))
+}

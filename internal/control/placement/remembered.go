@@ -42,7 +42,9 @@ func (s *State) describeClients(v *volume) (d cluster.Clients) {
 			d.Listed = append(d.Listed, e.remembered())
 		}
 	}
-	d.Hashed = s.p.Hashed[v.Name].Changed
+	if hashed := s.p.Hashed[v.Name]; v.Shared || hashed.mention(v.LastWriter) {
+		d.Hashed = hashed.Changed
+	}
 	d.Complete = v.Shared || u == nil || u.GuestsListed || slices.Contains(u.Cleared, v.LastWriter)
 	if v.Shared && u != nil {
 		d.Vouched, d.Restricted = s.Vouched(v.ID)
@@ -71,11 +73,8 @@ func (r *restoration) recallClients(v *volume, u *unlisted) {
 	}
 	// The backup lacks some outdated tags. Only a restore's own rule then keeps them out, so it must spare nobody who may be one.
 	if d.Hashed > r.p.Hashed[v.Name].Changed {
-		hasRuns := slices.ContainsFunc(d.Listed, func(c cluster.Remembered) bool { return c.Identity == u.Last && c.Start != 0 })
-		if v.Shared || hasRuns {
-			u.Written, u.Last, u.GuestsListed = true, "", false
-			u.Restricted, u.Vouched = v.Shared, nil
-		}
+		u.Written, u.Last, u.GuestsListed = true, "", false
+		u.Restricted, u.Vouched = v.Shared, nil
 	}
 	described, guests := map[cluster.Remembered]bool{}, map[string]bool{}
 	for _, c := range d.Listed {

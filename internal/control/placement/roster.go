@@ -244,7 +244,7 @@ func (t *txn) vet(r roster, v *volume, q *wire.Register) (a wire.Registered) {
 		return wire.Registered{Refusal: wire.Unlisted}
 	}
 	hashed := t.p.Hashed[v.Name]
-	if hashed.refuses(q) {
+	if hashed.refuses(q) || r.answersForTools(q) && hashed.has(hashTag(q.Writer.Identity, 0, false)) {
 		return wire.Registered{Refusal: wire.Interrupted}
 	}
 	for _, e := range r {
@@ -275,6 +275,8 @@ func (r roster) heldAgainst(v *volume, e visit, q *wire.Register) wire.Refusal {
 	case e.before(q.Boot):
 		return 0
 	case e.mayReturnAs(q.Writer, q.Guest), r.mayResume(e, q), e.mayHaveAnyTag(q.Writer, q.Guest):
+		return wire.Interrupted
+	case !e.Guest && e.Identity == q.Writer.Identity && r.answersForTools(q):
 		return wire.Interrupted
 	}
 	return 0

@@ -6,10 +6,11 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// VOLUME/TAG/own/START names a cache by both parts, so each START, or run, is a tag of its own to the roster.
+// In VOLUME/TAG/own/START, TAG names a guest's cold boot, and START one run of its emulator. Each run is a cache
+// of its own to the roster, so a second one never takes the volume from the first.
 //
-// But scripts that use this spelling may give a saved guest a new START as they resume it. So an outdated
-// run shuts out every run of its TAG, unless a later one has taken its place and is not outdated.
+// But a saved guest is resumed as a new run. So an outdated run shuts out every run of its TAG, unless
+// a later one has taken its place and is not outdated. Only an earlier release listed guests with no START.
 
 // succeeded reports whether an outdated guest has a later run that is not outdated.
 func (r roster) succeeded(v visit) bool {
@@ -35,14 +36,26 @@ func (r roster) mayResume(v visit, q *wire.Register) bool {
 	return v.Guest && q.Guest && v.Identity == q.Writer.Identity && !r.succeeded(v)
 }
 
+// answersForTools reports whether a guest's connection may be the return of an outdated client that had its tag, and was no guest.
+// It is not once a guest has taken that tag over, as after a tool has filled its disk.
+func (r roster) answersForTools(q *wire.Register) bool {
+	return q.Guest && !slices.ContainsFunc(r, func(e visit) bool { return e.Guest && e.Identity == q.Writer.Identity && e.current() })
+}
+
 // hashEarlierRuns keeps an identity's outdated runs, all but the last, from being readmitted with it.
 // Each then shuts out only itself.
 func (t *txn) hashEarlierRuns(v *volume, identity string) {
 	r := t.p.Rosters[v.Name]
 	for _, e := range r {
-		later := func(o visit) bool { return o.Guest && o.Identity == identity && o.Generation > e.Generation }
-		if e.Identity == identity && e.Start != 0 && v.outdates(e) && slices.ContainsFunc(r, later) {
-			t.hash(v.Name, hashTag(identity, e.Start, true))
+		if e.Identity == identity && v.outdates(e) && r.hasLaterRun(e) {
+			t.hashRun(v.Name, e)
 		}
 	}
+}
+
+// hasLaterRun reports whether a visit is a run, and not the last of its identity.
+func (r roster) hasLaterRun(v visit) bool {
+	return v.Start != 0 && slices.ContainsFunc(r, func(e visit) bool {
+		return e.Guest && e.Identity == v.Identity && e.Generation > v.Generation
+	})
 }

@@ -3,6 +3,7 @@ package placement
 import (
 	"testing"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
@@ -58,5 +59,25 @@ func TestASocketsGuestOfAnEarlierReleaseIsKnownUnderItsTag(t *testing.T) {
 		for range 2 {
 			f.expect("the guest", f.turn("ws/vm", asSocketGuest), want)
 		}
+	}
+}
+
+func TestAnOutdatedTagCannotReturnAsAGuest(t *testing.T) {
+	for name, between := range map[string]func(*fixture){
+		"listed": func(f *fixture) { f.mustTurn("/other", asTool) },
+		"hashed": func(f *fixture) { f.mountMany(asTool) },
+	} {
+		f := withVolume(t, false, 1)
+		f.mustTurn("/vm", asTool)
+		between(f)
+		f.expect(name, f.turn("/vm", asRun(1)), wire.Interrupted)
+	}
+}
+
+func TestAGuestBootsForEverFromWhatAToolWithItsTagWrote(t *testing.T) {
+	f := withVolume(t, false, 1)
+	f.mustTurn("/vm", asTool)
+	for start := range cluster.Nonce(3 * keptByName) {
+		f.mustTurn("/vm", asRun(start+1))
 	}
 }

@@ -31,7 +31,7 @@ func (s *studio) emulate(home, tag string, gateway int, more string) *emulator {
 	must(s.T, err)
 	settings, command, _ := strings.Cut(s.block("qemu"), "qemu-io ")
 	object, _, _ := strings.Cut(command, " --image-opts")
-	settings = strings.NewReplacer("$(cat /proc/sys/kernel/random/uuid)", tag, "10.0.2.1", host, "10809", port).Replace(settings)
+	settings = strings.NewReplacer("tag=$(cat /proc/sys/kernel/random/uuid)", "tag="+tag, "10.0.2.1", host, "10809", port).Replace(settings)
 	cmd := exec.CommandContext(s.Context(), "sh", "-ec", fmt.Sprintf(
 		"%s exec qemu-system-x86_64 -accel tcg -m 32 -nodefaults -display none -monitor stdio %s -drive if=virtio,id=disk,$disk,tls-hostname=%s %s",
 		settings, object, gatewayIP(gateway), more))

@@ -98,7 +98,7 @@ func (s *Story) Socket(workstation string) (dial load.Dialer, detach func()) {
 
 func (s *Story) OpenToOwn(dial load.Dialer) *nbdclient.Client {
 	s.Helper()
-	c, err := s.OpenExport(dial, "v/guest/own")
+	c, err := s.OpenExport(dial, "v/guest/own/only")
 	s.Must(err)
 	return c
 }

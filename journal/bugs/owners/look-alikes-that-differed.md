@@ -19,7 +19,7 @@ Making that last guest a plain client would have been simpler. But two guests wi
 
 ## Tests
 
-`TestTheFirstWriteOfAClosedConnectionReplacesNobody`, `TestAGuestWithAStartIsNoReturnOfOneWithout`, `TestASavedGuestIsOutdatedByAToolWithItsTag` and `TestASavedGuestOnASocketIsOutdatedWithoutAStart`.
+`TestTheFirstWriteOfAClosedConnectionReplacesNobody`, `TestAGuestWithAStartIsNoReturnOfOneWithout`, `TestASavedGuestIsOutdatedByAToolWithItsTag` and `TestASavedGuestOnASocketIsOutdatedThoughItKeepsItsStart`.
 
 ## Cost
 

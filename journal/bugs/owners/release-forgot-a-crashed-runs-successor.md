@@ -8,6 +8,6 @@
 
 **Fix.** A release from an owner keeps a guest's runs if one of them has taken the place of an outdated run with a start.
 
-**Test.** `sim` `TestAGuestThatCrashesWithAStartAndThenWithoutBootsAfterARelease`. It was not run again on real processes.
+**Test.** `sim` `TestAGuestThatCrashesTwiceBootsAfterARelease`. It was not run again on real processes.
 
 **Cost.** None is known. Another client's write outdates that guest, as it did before.

@@ -47,7 +47,7 @@ func TestAGuestThatRunsAgainAfterACrashIsNotShownAsOutdated(t *testing.T) {
 	})
 }
 
-func TestAGuestThatCrashesWithAStartAndThenWithoutBootsAfterARelease(t *testing.T) {
+func TestAGuestThatCrashesTwiceBootsAfterARelease(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		dial := s.Dial("w1", "g1")
 		s.Boot(dial, "crashed").Close()

@@ -78,7 +78,7 @@ func TestAGuestsHandshakeThatWasGivenUpDoesNotOutdateIt(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		dial, detach := s.Socket("w1")
 		s.HangLog(true)
-		if _, err := s.OpenExport(dial, "v/guest/own"); err == nil {
+		if _, err := s.OpenExport(dial, "v/guest/own/only"); err == nil {
 			s.Fatal("a writer got in while the log hung")
 		}
 		s.HangLog(false)

@@ -171,7 +171,7 @@ func TestTheFirstWriteOfAClosedConnectionReplacesNobody(t *testing.T) {
 	})
 }
 
-func TestASavedGuestOnASocketIsOutdatedWithoutAStart(t *testing.T) {
+func TestASavedGuestOnASocketIsOutdatedThoughItKeepsItsStart(t *testing.T) {
 	t.Parallel()
 	for name, other := range map[string][2]string{"another machine": {"w2", "g2"}, "another process": {"w1+x", "w1"}} {
 		t.Run(name, func(t *testing.T) {

@@ -84,7 +84,7 @@ func TestAGuestThatWasSavedIsOutdatedByAnothersWrite(t *testing.T) {
 	})
 }
 
-func TestAGuestThatNamesNoStartIsRememberedAfterItsGoodbyeToo(t *testing.T) {
+func TestAGuestThatKeepsItsStartIsRememberedAfterItsGoodbyeToo(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.OpenToOwn(s.Dial("w1", "g1")).Disconnect(s.Context())
 		s.TakeTurn('1')

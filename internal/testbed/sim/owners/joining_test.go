@@ -26,7 +26,7 @@ func TestASocketTellsTwoGuestsApart(t *testing.T) {
 		dial, detach := s.Socket("w1")
 		defer detach()
 		s.OpenToOwn(dial).Disconnect(s.Context())
-		s.Tagged(s.Dial("w1+b", "w1"), "other/own").Disconnect(s.Context())
+		s.Tagged(s.Dial("w1+b", "w1"), "other/own/only").Disconnect(s.Context())
 		expectReadOnly(s, s.OpenToOwn(s.Dial("w1+c", "w1")))
 	})
 }

@@ -42,7 +42,7 @@ func TestAGuestThatGaveUpAHandshakeIsRemembered(t *testing.T) {
 		before := s.Ownership().Owner.Generation
 		conn, err := s.Dial("w1", "g1")(s.Context())
 		s.Must(err)
-		const fixedNewstyle, info = "\x00\x00\x00\x01", "IHAVEOPT\x00\x00\x00\x06\x00\x00\x00\x11\x00\x00\x00\x0bv/guest/own\x00\x00"
+		const fixedNewstyle, info = "\x00\x00\x00\x01", "IHAVEOPT\x00\x00\x00\x06\x00\x00\x00\x16\x00\x00\x00\x10v/guest/own/only\x00\x00"
 		_, err = conn.Write([]byte(fixedNewstyle + info))
 		s.Must(err)
 		s.Await("the claim", func() bool { return s.Ownership().Owner.Generation != before })

@@ -113,7 +113,7 @@ func TestASavedGuestOnASocketStaysOutdatedOnceTheVolumeIsShared(t *testing.T) {
 		expectReadOnly(s, s.OpenToOwn(s.Dial("w1+b", "w1")))
 		s.Readmit("w1/guest")
 		for process, tag := range map[string]string{"w1+c": "guest", "w1+d": "other"} { // guests of one socket do not disturb each other
-			guest := s.Tagged(s.Dial(process, "w1"), tag+"/own")
+			guest := s.Tagged(s.Dial(process, "w1"), tag+"/own/only")
 			s.Write(guest, '2')
 			defer s.Write(guest, '3')
 		}

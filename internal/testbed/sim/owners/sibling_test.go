@@ -38,6 +38,6 @@ func TestAConnectionThatEndedUnheardOutdatesOnlyItsOwnCache(t *testing.T) {
 		openBesideAWriter(s, dial, restart)
 		s.TakeTurn('2')
 		expectReadOnly(s, s.Tagged(dial, "desk"))
-		s.Write(s.Tagged(dial, "fresh/own"), '3')
+		s.Write(s.Tagged(dial, "fresh/own/only"), '3')
 	})
 }

@@ -43,7 +43,9 @@ func TestASecondGuestWithNoStartNeverTakesTheVolume(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		s.Write(s.OpenToOwn(s.Dial("w1", "g1")), '1')
 		s.Restart("g1")
-		known.Bug(s.T, known.Always, !s.OpenToOwn(s.Dial("w2", "g2")).Info().ReadOnly, "a second guest with the same tag got a writable export")
+		_, err := s.OpenExport(s.Dial("w2", "g2"), "v/guest/own")
+		s.ExpectRefusal(err, "VOLUME/TAG/own/START")
+		expectReadOnly(s, s.Boot(s.Dial("w2", "g2"), "second"))
 	})
 }
 
@@ -146,6 +148,19 @@ func TestASavedGuestIsOutdatedByAnotherWithItsTag(t *testing.T) {
 		}
 		expectReadOnly(s, s.Boot(s.Dial("w1", "g1"), "saved"))
 		s.Write(s.Boot(s.Dial("w1", "g1"), "third"), '2')
+	})
+}
+
+// One guest that is saved and resumed twice sends the same.
+func TestASavedGuestThatTakesANewStartIsOutdatedByAnotherWithItsTag(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		for _, start := range []string{"saved", "other"} {
+			c := s.Boot(s.Dial("w1", "g1"), start)
+			s.Write(c, '1')
+			c.Disconnect(s.Context())
+		}
+		resumed := s.Boot(s.Dial("w1", "g1"), "resumed")
+		known.Bug(s.T, known.Always, !resumed.Info().ReadOnly, "a saved guest got a writable export after another with its tag had written")
 	})
 }
 
