@@ -66,8 +66,8 @@ type hop struct {
 	kind wire.Kind
 	// insist sends a KindForward as KindInsist.
 	insist bool
-	// confirmer, if set, is the secondary that confirms a read.
-	confirmer *link.Peer
+	// confirmers, if there are any, are the secondaries that confirm a read.
+	confirmers confirmers
 	// joined names the primary's process. When it changes, no answer from the last one is taken.
 	joined cluster.Epoch
 }

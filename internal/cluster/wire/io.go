@@ -25,9 +25,9 @@ const (
 	Zero
 	// Map returns a prefix of the range as []Extent, in the reply's header.
 	Map
-	// ReadParallel is a Read that the gateway confirms with the secondary itself.
-	// If the reply's header has a Session before its Receipt, the data is good
-	// only if the secondary, asked after the read began, names that same one.
+	// ReadParallel is a Read that the gateway confirms with the secondaries itself.
+	// If the reply's header has Sessions before its Receipt, the data is good
+	// only if, for each, a secondary that was asked after the read began names that same one.
 	// KindVouch asks: its header is the UnitID, and its reply's is a Session or empty.
 	ReadParallel
 )

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
@@ -55,6 +56,36 @@ func (s Session) Append(b []byte) []byte {
 // ParseSession decodes the first SessionSize bytes of b.
 func ParseSession(b []byte) Session {
 	return Session{Unit: cluster.UnitID(le.Uint64(b)), Joined: cluster.Epoch(le.Uint64(b[8:])), Count: le.Uint64(b[16:])}
+}
+
+// Sessions has one for each of a unit's secondaries. The rest are zero.
+type Sessions [cluster.MaxCopies - 1]Session
+
+// Append encodes those that are not zero.
+func (ss *Sessions) Append(b []byte) []byte {
+	for _, s := range ss {
+		if s != (Session{}) {
+			b = s.Append(b)
+		}
+	}
+	return b
+}
+
+// ParseSessions decodes all of b, and reports whether that is one or more Sessions.
+func ParseSessions(b []byte) (ss Sessions, ok bool) {
+	count := len(b) / SessionSize
+	if count == 0 || count > len(ss) || len(b)%SessionSize != 0 {
+		return ss, false
+	}
+	for i := range count {
+		ss[i] = ParseSession(b[i*SessionSize:])
+	}
+	return ss, true
+}
+
+// Within reports whether each session is among some others.
+func (ss *Sessions) Within(others *Sessions) bool {
+	return !slices.ContainsFunc(ss[:], func(s Session) bool { return s != Session{} && !slices.Contains(others[:], s) })
 }
 
 // Open starts a session. With a current copy it succeeds only if the heads are

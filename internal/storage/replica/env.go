@@ -46,7 +46,7 @@ type Host interface {
 	// NotePause tells of such a wait that has ended, and NoteLate of a change that is late.
 	NotePause(time.Duration)
 	NoteLate()
-	// LagPatience is how long a copy that its unit can spare may lack what the others have. NoteLag tells of such a wait that has ended.
+	// LagPatience is how long a copy that its unit can spare may lack what the others have. NoteLag tells how long a change has waited for them all.
 	LagPatience() time.Duration
 	NoteLag(time.Duration)
 

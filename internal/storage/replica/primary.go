@@ -40,8 +40,8 @@ type primary struct {
 	ledAll bool
 	// stalled is set while a disk has stopped, here or on a required follower.
 	stalled bool
-	// lag is that of its own disk.
-	lag lag
+	// lag is that of its own disk, and commit that of the last copy to store a change.
+	lag, commit lag
 
 	ready       opNumber // nothing is served until this op is durable
 	lastOrdered opNumber // the newest write or fence
@@ -239,14 +239,17 @@ func (p *primary) confirmRead() ReadNumber {
 	return p.lastRead
 }
 
-// required returns how many followers are required, and one of them.
-func (p *primary) required() (n int, one *follower) {
+// required returns the secondaries' sessions, and whether any learner is required too. The primary must be in step.
+func (p *primary) required() (secondaries wire.Sessions, learners bool) {
+	n := 0
 	for _, f := range p.followers {
-		if f.required {
-			n, one = n+1, f
+		if f.learner == nil {
+			secondaries[n], n = f.session, n+1
+		} else if f.required {
+			learners = true
 		}
 	}
-	return n, one
+	return secondaries, learners
 }
 
 // consent returns the last op that every required copy has on disk, and the last read that all have confirmed.

@@ -3,12 +3,12 @@ package replica
 import "causeway/internal/cluster/wire"
 
 // startRead has the blocks read, and asks the followers to confirm at the same time. The gateway
-// may do the asking instead if one secondary is the only required follower, since it knows of no other.
+// may do the asking instead if only secondaries are required, since it knows of no learner.
 func (c *clients) startRead(q *Request) {
-	switch n, f := c.primary.required(); {
-	case n == 1 && f.learner == nil && q.IO.Op == wire.ReadParallel:
-		q.Session = f.session
-	case n > 0:
+	switch secondaries, learners := c.primary.required(); {
+	case !learners && q.IO.Op == wire.ReadParallel:
+		q.Sessions = secondaries
+	case learners || secondaries != wire.Sessions{}:
 		q.number = c.primary.confirmRead()
 		c.reads.Push(q)
 	}

@@ -47,8 +47,8 @@ type Result struct {
 	Code wire.Code
 	// Receipt goes with a read or write that succeeded.
 	Receipt wire.Receipt
-	// Session, unless zero, is what the gateway must find the secondary following. See wire.ReadParallel.
-	Session wire.Session
+	// Sessions are what the gateway must find the secondaries following. See wire.ReadParallel.
+	Sessions wire.Sessions
 	// Extents answer a wire.Map.
 	Extents []wire.Extent
 	// Record goes with wire.Stale.

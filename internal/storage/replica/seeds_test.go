@@ -313,7 +313,7 @@ func (r *run) read(block int, rec *replica.Record) {
 		io.Op = wire.ReadParallel
 	}
 	r.request(rec.Primary, io, nil, func(q *request) {
-		if q.Code != wire.OK || q.Session != (wire.Session{}) && !r.vouches(rec.InSync[1], q.Session) {
+		if q.Code != wire.OK || !q.Sessions.Within(r.vouched(rec.InSync[1:])) {
 			return
 		}
 		r.tracef("read %d on %s: %d", block, names[rec.Primary], q.read)
@@ -325,12 +325,14 @@ func (r *run) read(block int, rec *replica.Record) {
 	})
 }
 
-func (r *run) vouches(id cluster.NodeID, session wire.Session) bool {
-	if p := r.servers[id].process; p != nil && p.replica != nil {
-		following, _ := p.replica.Following()
-		return following == session
+func (r *run) vouched(by []cluster.NodeID) *wire.Sessions {
+	var following wire.Sessions
+	for i, id := range by {
+		if p := r.servers[id].process; p != nil && p.replica != nil {
+			following[i], _ = p.replica.Following()
+		}
 	}
-	return false
+	return &following
 }
 
 // checkCopies checks that every current copy has on disk all that clients have been told

@@ -84,17 +84,32 @@ func (p *primary) tickLags() {
 			l.waited += TickEvery
 			l.late = l.waited >= p.Host.LagPatience()
 		default:
-			if l.waited > 0 {
-				p.Host.NoteLag(l.waited)
-			}
 			*l = lag{awaited: p.othersHave(of)}
 		}
 	}
+	p.timeCommit(timed)
 	tick(&p.lag, p.local.durable, nil)
 	for _, f := range p.followers {
 		if f.learner == nil {
 			tick(&f.lag, f.acked, f)
 		}
+	}
+}
+
+// timeCommit follows one change at a time until all copies have it. Where that takes long for
+// any reason, the copies drift far apart too, so the server is told. A wait that ends in a drop does not count.
+func (p *primary) timeCommit(timed bool) {
+	committed, _ := p.consent()
+	switch t := &p.commit; {
+	case !timed:
+		*t = lag{}
+	case committed < t.awaited:
+		t.waited += TickEvery
+	default:
+		if t.waited > 0 {
+			p.Host.NoteLag(t.waited)
+		}
+		*t = lag{awaited: p.lastOrdered}
 	}
 }
 

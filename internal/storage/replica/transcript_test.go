@@ -225,7 +225,7 @@ func (s *script) request(words []string) {
 	s.world.request(s.node(words[1]), io, data, func(q *request) {
 		result := codeText(q.Code)
 		if q.Code == wire.OK && !io.Op.Writes() {
-			result = fmt.Sprint(q.read, unless(q.Session.Count == 0, ", if the secondary vouches"))
+			result = fmt.Sprint(q.read, unless(q.Sessions[0].Count == 0, ", if the secondary vouches"), unless(q.Sessions[1].Count == 0, ", and the other"))
 		}
 		s.printf("%s: %s%s%s", strings.Join(words, " "), result, unless(!q.Duplicate, ", a duplicate"), unless(!q.Alone, ", on one copy"))
 	})
