@@ -28,11 +28,18 @@ func (h host) LagPatience() time.Duration {
 	return max(leastLag, lagTimes*max(w.late.worst(), w.diskPauses.worst(), w.lags.worst()))
 }
 
-// Overdue waits half as long as Suspect, and a gateway that hints has already waited half of that.
-// The link's evidence allows for queues, and for this process being late.
+// Overdue is quicker than LagPatience, since silence says more than a late disk does. A gateway that hints has already
+// waited half of it. The link's evidence allows for queues. An operator who has asked for more patience gets it.
 func (p *partner) Overdue(hinted bool) bool {
-	e, patience := p.main.Evidence(), p.patience()/2
-	return p.refuses.Load() || e.Suspect() && e.Unanswered >= patience || hinted && e.Overdue() && e.Unanswered >= patience/2
+	e := p.main.Evidence()
+	switch {
+	case p.refuses.Load():
+		return true
+	case !e.Overdue():
+		return false
+	}
+	patience := max(p.lagPatience()/2, p.patience())
+	return e.Suspect() && e.Unanswered >= patience || hinted && e.Unanswered >= patience/2
 }
 
 // noteOverdue runs when a link begins to be.
