@@ -76,10 +76,10 @@ var errPeerClosed = errors.New("the client has closed its socket")
 // These are inet_diag_sockid, inet_diag_req_v2 and inet_diag_msg, from sock_diag(7).
 type (
 	diagID struct {
-		Ports    [2][2]byte
-		Src, Dst [16]byte
-		_        uint32
-		Cookie   [2]uint32
+		Ports     [2][2]byte
+		Src, Dst  [16]byte
+		Interface uint32
+		Cookie    [2]uint32
 	}
 	diagRequest struct {
 		Family, Protocol uint8
@@ -106,6 +106,7 @@ func peerOwner(conn net.Conn) (uint32, error) {
 	binary.BigEndian.PutUint16(q.ID.Ports[1][:], ours.Port())
 	copy(q.ID.Src[:], theirs.Addr().Unmap().AsSlice())
 	copy(q.ID.Dst[:], ours.Addr().Unmap().AsSlice())
+	q.ID.Interface = 1 // loopback, always. Zero would miss a socket that is bound to it.
 	q.ID.Cookie = [2]uint32{nl.TCPDIAG_NOCOOKIE, nl.TCPDIAG_NOCOOKIE}
 	encoded, _ := binary.Append(nil, binary.NativeEndian, q) // it has a fixed size
 	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)

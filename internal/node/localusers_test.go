@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -53,6 +54,31 @@ func TestAPortServesOnlyItsUsers(t *testing.T) {
 				_ = got.Close()
 			}
 		})
+	}
+}
+
+func TestTheOwnerOfASocketThatIsBoundToLoopbackIsKnown(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = l.Close() }()
+	bind := func(_, _ string, socket syscall.RawConn) (err error) {
+		_ = socket.Control(func(fd uintptr) { err = syscall.BindToDevice(int(fd), "lo") })
+		return err
+	}
+	client, err := (&net.Dialer{Control: bind}).Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = client.Close() }()
+	conn, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = conn.Close() }()
+	if owner, err := peerOwner(conn); err != nil || int(owner) != os.Geteuid() {
+		t.Errorf("its owner is %d (%v)", owner, err)
 	}
 }
 
