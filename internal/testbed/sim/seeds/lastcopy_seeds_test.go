@@ -32,21 +32,56 @@ func TestNoLastCopyIsDeleted(t *testing.T) {
 		t.Skip("-short leaves out the random schedules")
 	}
 	t.Parallel()
-	const steps = 40
 	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.Seeds/3; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			sim.TellOn(t, sim.Shapes[seed%uint64(len(sim.Shapes))], admin.NewVolume{Size: hoardChunks * sim.MiB, UnitSize: hoardUnit}, func(s *sim.Story) {
-				h := newHoard(s, seed)
-				for range steps {
-					h.step()
-					time.Sleep([]time.Duration{0, time.Second, 5 * time.Second, 15 * time.Second, 45 * time.Second}[h.random.IntN(5)])
-					h.check()
-				}
-				if len(h.acknowledged) == 0 {
-					s.Error("no write was acknowledged")
-				}
+				newHoard(s, seed).run(func() {})
 			})
 		})
+	}
+}
+
+// TestNoLastCopyOfThreeIsDeleted is the same with three copies. The operator also changes that number, and a second server often fails.
+func TestNoLastCopyOfThreeIsDeleted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out the random schedules")
+	}
+	t.Parallel()
+	shapes := []sim.Shape{sim.FourRacks, sim.Shapes[0], sim.Shapes[1], sim.Shapes[3]}
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.Seeds/3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			sim.TellOfThree(t, shapes[seed%uint64(len(shapes))], admin.NewVolume{Size: hoardChunks * sim.MiB, UnitSize: hoardUnit}, func(s *sim.Story) {
+				h := newHoard(s, seed)
+				h.run(h.stepOfThree)
+			})
+		})
+	}
+}
+
+func (h *hoard) stepOfThree() {
+	switch n := h.random.IntN(12); n {
+	case 0, 1, 2:
+		copies := min(2+n, 3)
+		h.diary = append(h.diary, fmt.Sprint("ask for ", copies))
+		h.try(nil, h.SetCopies(h.soon(), "v", copies))
+	case 3, 4:
+		server := h.victim()
+		h.diary = append(h.diary, "also stop "+server)
+		h.Must(h.Stop(server, true))
+	}
+}
+
+// run calls more before each step.
+func (h *hoard) run(more func()) {
+	const steps = 40
+	for range steps {
+		more()
+		h.step()
+		time.Sleep([]time.Duration{0, time.Second, 5 * time.Second, 15 * time.Second, 45 * time.Second}[h.random.IntN(5)])
+		h.check()
+	}
+	if len(h.acknowledged) == 0 {
+		h.Error("no write was acknowledged")
 	}
 }
 
@@ -109,7 +144,7 @@ func (h *hoard) victim() string {
 	servers := h.Named("s")
 	h.View(func(s *placement.State) {
 		if u := s.Unit(cluster.UnitOf(1, 0)); u != nil {
-			servers = slices.Concat(servers, s.Names(u.Retained()), slices.Repeat(s.Names([]cluster.NodeID{u.Primary, u.Secondary}), len(servers)))
+			servers = slices.Concat(servers, s.Names(u.Retained()), slices.Repeat(s.Names(u.Copies()), len(servers)))
 		}
 	})
 	return pick(h.random, servers)
@@ -294,8 +329,8 @@ func (h *hoard) check() {
 	copies := h.copies()
 	h.View(func(s *placement.State) {
 		for u := range s.Units() {
-			h.diary[len(h.diary)-1] += fmt.Sprintf("\n\t%s at %d: %v, degraded %t, lost %t, moving to %v, aside or sources %v, dropped %v", u.ID, u.Epoch,
-				s.Names([]cluster.NodeID{u.Primary, u.Secondary}), u.Degraded, u.Lost, s.Name(u.Target), s.Names(u.Retained()), s.Names(u.Dropped))
+			h.diary[len(h.diary)-1] += fmt.Sprintf("\n\t%s at %d: %v, %d current, lost %t, moving to %v, aside or sources %v, dropped %v", u.ID, u.Epoch,
+				s.Names(u.Copies()), u.CurrentCount(), u.Lost, s.Name(u.Target), s.Names(u.Retained()), s.Names(u.Dropped))
 		}
 	})
 	for offset := range h.acknowledged {
