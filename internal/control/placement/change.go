@@ -232,7 +232,8 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 // MayDrop reports whether the log would drop a copy at another's request. A copy may name itself while there is a spare.
 //
 // A server that is Unheard may have writes from a lost end of the log (gap.go), so no copy goes on alone without it.
-// Two may, once both have been heard: a write that neither knows of took two approvals in that lost end.
+// Two may, once both have been heard: a write that neither knows of took two drops in that lost end, which any other server that
+// was running has heard of. Until such a server is back, this can serve old data (journal/design/three-copies-control.md).
 func (s *State) MayDrop(u *Unit, asker, dropped cluster.NodeID, cause wire.Cause) bool {
 	if !u.Current(asker) || !u.Current(dropped) {
 		return false

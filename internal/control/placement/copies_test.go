@@ -64,6 +64,9 @@ func TestACopyLeadsOrResignsAndNoOtherIsDropped(t *testing.T) {
 	f.expectCurrent(u, c, a, b)
 	f.request(c, wire.Degrade, wire.Overdue, c, u)
 	f.expectCurrent(u, a, b)
+	if urgency := f.Urgency(&f.Node(a).Node, f.Epoch()-1); urgency != Urgent {
+		t.Errorf("the new primary asked for nothing, and is told with urgency %d", urgency)
+	}
 }
 
 func TestOnlyTwoHeardCopiesGoOnWithoutAnUnheardOne(t *testing.T) {
@@ -86,5 +89,70 @@ func TestThreeCopiesNeedThreeRacks(t *testing.T) {
 	f.refuse(Command{SetCopies: &SetCopies{Name: "v", Copies: 3}}, "needs working servers in three racks")
 	for _, copies := range []int{-1, 0, 1, 4} {
 		f.refuse(Command{SetCopies: &SetCopies{Name: "v", Copies: copies}}, "choose 2 to 3")
+	}
+}
+
+func TestACopyIsRemovedOnlyWhileTwoOthersAreCurrent(t *testing.T) {
+	f, u, a, b, c := newThree(t)
+	remove := func(id cluster.NodeID) { f.must(react(Reaction{Remove: []Copy{{u.Ref(), id}}})) }
+	remove(c) // the volume asks for three
+	f.expectCurrent(u, a, b, c)
+	f.must(Command{SetCopies: &SetCopies{Name: "v", Copies: 2}})
+	f.request(a, wire.Degrade, wire.Overdue, c, u)
+	remove(b)
+	f.request(a, wire.Degrade, wire.Unreachable, b, u)
+	remove(c)
+	if u.CopyCount() != 3 {
+		t.Fatalf("the unit is %+v", u)
+	}
+	f.request(a, wire.Rejoin, 0, b, u)
+	remove(c)
+	remove(b)
+	f.expectCurrent(u, a, b)
+	if u.HasCopy(c) || !u.MayDelete(c) {
+		t.Errorf("the unit is %+v", u)
+	}
+}
+
+func TestAnyTwoEarlierProcessesContestAUnit(t *testing.T) {
+	f, u, a, _, c := newThree(t)
+	f.must(f.restart(c))
+	if u.Contested() {
+		t.Fatal("one restart has contested the unit")
+	}
+	f.must(f.restart(a))
+	if !u.Contested() {
+		t.Error("the earlier processes of the primary and the third copy may still be a pair")
+	}
+}
+
+func TestAServerCannotJoinInTheThirdCopysRack(t *testing.T) {
+	f, _, a, _, c := newThree(t)
+	f.refuse(f.start(f.Name(a), f.Node(c).Rack), "would share a rack with "+f.Name(c))
+}
+
+func TestTwoOfThreeCopiesAreNeverInMaintenanceTogether(t *testing.T) {
+	f, _, a, _, c := newThree(t)
+	f.must(Command{Maintain: &Maintain{Servers: []string{f.Name(a)}, On: true}})
+	f.refuse(Command{Maintain: &Maintain{Servers: []string{f.Name(c)}, On: true}}, "have two copies of 1 unit")
+}
+
+func TestTheThirdCopyCountsWhenADiskIsDeclaredLost(t *testing.T) {
+	f, u, a, b, c := newThree(t)
+	down := func(id cluster.NodeID) {
+		f.must(react(Reaction{Settle: &cluster.Verdict{Kind: cluster.VerdictDown, Servers: []cluster.NodeID{id}}}))
+	}
+	down(b)
+	if risks := f.OnlyCopies(a, nil); len(risks) > 0 {
+		t.Errorf("the third copy works, but the risks are %v", risks)
+	}
+	down(c)
+	if len(f.OnlyCopies(a, nil)) != 1 {
+		t.Error("no other copy works, but no risk is listed")
+	}
+	f.must(Command{DiskLost: f.Name(c), Confirmed: &Confirmed{KeepCopies: true}})
+	f.expectCurrent(u, a, b)
+	if u.AsideOn(c) == nil {
+		t.Errorf("the unit is %+v", u)
 	}
 }

@@ -14,7 +14,7 @@ import (
 func plausible(v cluster.Volume) bool {
 	return v.ID != 0 && volumeName.MatchString(v.Name) && checkAccess(v.Readers, v.Writers) == nil &&
 		v.UnitSize > 0 && v.UnitSize <= cluster.MaxUnitSize && v.UnitSize%cluster.BlockSize == 0 &&
-		v.Size > 0 && (v.Size-1)/v.UnitSize < MaxVolumeUnits
+		v.Size > 0 && (v.Size-1)/v.UnitSize < MaxVolumeUnits && v.Copies >= 0 && v.Copies <= cluster.MaxCopies
 }
 
 // recallDestroyed takes the destroyed volumes from the past that is followed. No ID that it knows is given out again.

@@ -23,6 +23,9 @@ const (
 
 // canWait reports whether a decision is only about a server's going or coming back, or about one link.
 func (d *Decision) canWait() bool {
+	if d.Action == ActionDrop && slices.Contains(d.Fact.Names, d.Fact.Other) {
+		return false // a copy has dropped itself, so the primary has had no answer
+	}
 	return slices.Contains([]Action{ActionDegrade, ActionDrop, ActionRejoin, ActionDown, ActionDetour}, d.Action) ||
 		d.Action == ActionLift && (d.Verdict == cluster.VerdictDown || d.Verdict == cluster.VerdictLink)
 }

@@ -30,12 +30,16 @@ func (b *Planner) newBudget() *budget {
 
 // spend counts a move.
 func (b *budget) spend(u *placement.Unit, target cluster.NodeID) {
+	b.takeSlots(u, target)
+	b.reserved[target] += b.toCopy(u, target)
+}
+
+func (b *budget) takeSlots(u *placement.Unit, target cluster.NodeID) {
 	b.running++
 	b.sending[u.Primary]++
 	b.receiving[target]++
 	b.rackOut[b.state.Node(u.Primary).Rack]++
 	b.rackIn[b.state.Node(target).Rack]++
-	b.reserved[target] += b.toCopy(u, target)
 }
 
 // sendSlot and receiveSlot report whether the caps allow one more move.

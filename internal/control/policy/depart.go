@@ -39,24 +39,28 @@ func (p *plan) turnOf(u *placement.Unit, leaving cluster.NodeID) turn {
 	switch {
 	case p.trash[u.ID.Volume()]:
 		return trashTurn
-	case u.CanSpareOne() || !u.Degraded && u.Stale(leaving):
+	case hasSpare(u, leaving):
 		return spareTurn
 	}
 	return firstTurn
+}
+
+// hasSpare reports whether a unit has two current copies besides the one that leaves, if any does.
+func hasSpare(u *placement.Unit, leaving cluster.NodeID) bool {
+	return u.CanSpareOne() || !u.Degraded && !u.Current(leaving)
 }
 
 // departAll starts the moves that are due. Volumes in the trash come last, and
 // wait while any other unit needs a turn, so that they do not take its room.
 func (p *plan) departAll(departures []*departure) {
 	departures = slices.DeleteFunc(slices.Clone(departures), func(d *departure) bool { return !d.due })
-	if len(departures) == 0 {
-		return
-	}
 	blocked := make([]obstacles, len(departures))
-	for _, now := range []turn{firstTurn, spareTurn} {
-		for i, d := range departures {
-			p.depart(d, now, &blocked[i])
-		}
+	for i, d := range departures {
+		p.depart(d, firstTurn, &blocked[i])
+	}
+	p.tendYielding()
+	for i, d := range departures {
+		p.depart(d, spareTurn, &blocked[i])
 	}
 	waiting := slices.ContainsFunc(blocked, func(o obstacles) bool { return o.queued+o.unsized > 0 })
 	for i, d := range departures {

@@ -22,7 +22,9 @@ type plan struct {
 	// taken has the units that already have a part in this plan.
 	taken map[cluster.UnitID]bool
 	// removed counts the copies that it takes from each server.
-	removed   map[cluster.NodeID]int
+	removed map[cluster.NodeID]int
+	// yielding has the moves that yield, and should run. The running ones come first.
+	yielding  []*placement.Unit
 	reactions []placement.Reaction
 }
 
@@ -149,7 +151,7 @@ func (p *plan) tend() {
 			p.setBack(u, false)
 			pause("Moves to %s pause, because its disk is %d%% full.", target.Name, p.settings.FullPercent)
 		case !p.state.Node(u.Primary).Down:
-			p.spend(u, u.Target)
+			p.keepRunning(u)
 		}
 	}
 	p.pausedSince = pausedSince
@@ -173,14 +175,57 @@ func (p *plan) tend() {
 			continue
 		}
 		p.taken[u.ID] = true // its target is fine, so it keeps it
-		if p.sendSlot(u) && p.receiveSlot(target) {
-			p.spend(u, u.Target)
-			which := "off " + p.state.Name(u.Leaving)
-			if u.Leaving == 0 {
-				which = "to " + target.Name
+		if yields(u) {
+			p.yielding = append(p.yielding, u)
+		} else {
+			p.resume(u, d)
+		}
+	}
+}
+
+// resume has a paused move go on, if the caps allow.
+func (p *plan) resume(u *placement.Unit, d *departure) {
+	target := p.state.Node(u.Target)
+	if !p.sendSlot(u) || !p.receiveSlot(target) {
+		return
+	}
+	p.spend(u, u.Target)
+	which := "off " + p.state.Name(u.Leaving)
+	if u.Leaving == 0 {
+		which = "to " + target.Name
+	}
+	r := p.add(u, placement.ActionResumeMove, d.verdict, "Moves %s go on from where they paused, because %s.", which, d.why)
+	r.Resume = append(r.Resume, u.Ref())
+}
+
+// yields reports whether a move only makes a third copy. It may take hours, so it gives way to those of units with fewer.
+func yields(u *placement.Unit) bool { return hasSpare(u, u.Leaving) }
+
+// keepRunning counts a move that runs. One that yields keeps its room, and gets its place under the caps in tendYielding.
+func (p *plan) keepRunning(u *placement.Unit) {
+	if !yields(u) {
+		p.spend(u, u.Target)
+		return
+	}
+	p.reserved[u.Target] += p.toCopy(u, u.Target)
+	p.yielding = append(p.yielding, u)
+}
+
+// tendYielding gives those moves what the others have left of the caps.
+func (p *plan) tendYielding() {
+	for _, u := range p.yielding {
+		target := p.state.Node(u.Target)
+		switch {
+		case u.Paused:
+			if p.receives(u, target) {
+				p.resume(u, p.reasonFor(u))
 			}
-			r := p.add(u, placement.ActionResumeMove, d.verdict, "Moves %s go on from where they paused, because %s.", which, d.why)
-			r.Resume = append(r.Resume, u.Ref())
+		case p.taken[u.ID]:
+		case p.sendSlot(u) && p.receiveSlot(target):
+			p.takeSlots(u, u.Target)
+		default:
+			r := p.add(u, placement.ActionPauseMove, "", "Moves that make a third copy pause, to leave the caps to units with fewer.")
+			r.Pause = append(r.Pause, u.Ref())
 		}
 	}
 }
