@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/transport/health"
 	"causeway/internal/transport/timing"
 )
 
@@ -48,8 +49,18 @@ type dialer struct {
 type handshake struct {
 	sock   *socket
 	began  time.Duration
-	acks   ackWatch
+	acks   health.AckWatch
 	cancel context.CancelFunc
+}
+
+func (d *dialer) progress(now time.Duration) (dials health.Dials) {
+	if h := d.handshake; h != nil {
+		dials.Handshake, dials.Acks = h.sock, &h.acks
+	}
+	if !d.connected && d.dials > 0 {
+		dials.Ignored = now - d.firstDialAt
+	}
+	return dials
 }
 
 func (d *dialer) end() {
@@ -60,23 +71,23 @@ func (d *dialer) end() {
 }
 
 // hurried reports whether somebody waits for a route. A mere probe waits its turn, like an idle link.
-func (p *Peer) hurried() bool { return p.stalled && p.awaited() }
+func (p *Peer) hurried() bool { return p.health.Stalled() && p.awaited() }
 
 // keepsFor returns how much longer the old connection is to be left to recover.
 func (p *Peer) keepsFor() time.Duration {
 	o, w := p.outage, p.observed()
-	lasted := p.clock - o.began
+	lasted := p.clock - o.Began
 	switch {
 	case w == nil:
 		return 0
 	case p.steering.allLossy() && p.hurried(): // the peer's answers are in TCP's back-off, which a new connection ends
 		return 0
-	case lasted < timing.MaxKeep && (p.muteFor(w) < timing.DelayedAck || p.mayBeQueued()):
+	case lasted < timing.MaxKeep && (p.unacked(w) < timing.DelayedAck || p.health.MayBeQueued()):
 		return min(max(lasted/4, timing.DelayedAck/2), timing.MaxKeep-lasted)
 	case o.needed:
 		return 0
 	case p.hurried(): // a call that meets an old silence is stalled at once, and mostly has a detour a moment later
-		return p.stalledAt + headStart - p.clock
+		return p.health.StalledAt() + headStart - p.clock
 	case o.connected && o.resendGap > 0: // a dial has got through, and so will the next retransmission
 		return o.connectedAt + o.resendGap*5/4 - p.clock
 	case o.invited:
@@ -96,7 +107,7 @@ func (p *Peer) persist() {
 func (p *Peer) redial(to cluster.Address) time.Duration {
 	n, o, hurried := p.node, p.outage, p.hurried()
 	if hurried && o.unhurried {
-		o.began, o.dialAt, o.unhurried, o.queued = min(o.began, p.clock), p.clock, false, false
+		o.Began, o.dialAt, o.unhurried, o.queued = min(o.Began, p.clock), p.clock, false, false
 	}
 	if p.clock < o.dialAt {
 		return o.dialAt - p.clock
@@ -140,7 +151,7 @@ func (p *Peer) leisure() time.Duration {
 // handshakeMayFinish reports whether a handshake is under way, and better left alone than repeated.
 func (p *Peer) handshakeMayFinish() bool {
 	h := p.outage.handshake
-	return h != nil && p.clock-h.began < timing.MaxKeep && h.acks.read(h.sock, p.readAt) < lastRedial
+	return h != nil && p.clock-h.began < timing.MaxKeep && h.acks.Read(h.sock, p.readAt) < lastRedial
 }
 
 // dialIsPromising reports whether a direct handshake is under way, with no sign
@@ -152,9 +163,9 @@ func (p *Peer) dialIsPromising() bool {
 	}
 	h, limit := p.outage.handshake, 3*headStart
 	if p.nonce == "" {
-		limit = 3 * lateAfter
+		limit = 3 * health.LateAfter
 	}
-	return p.clock-p.outage.connectedAt < limit && h.acks.read(h.sock, p.readAt) < timing.DelayedAck
+	return p.clock-p.outage.connectedAt < limit && h.acks.Read(h.sock, p.readAt) < timing.DelayedAck
 }
 
 func (p *Peer) dial(to cluster.Address) {
@@ -279,7 +290,7 @@ func (p *Peer) awaitTurn() {
 	}
 	o.dialAt, o.unhurried, o.queued = p.clock+tick+rand.N(all), true, true
 	if p.observed() == nil {
-		o.began = o.dialAt // the wait is ours
+		o.Began = o.dialAt // the wait is ours
 	}
 }
 
@@ -300,12 +311,12 @@ func (p *Peer) endDials() {
 // adopt takes a new direct connection, unless the old one has answered meanwhile.
 func (p *Peer) adopt(o *outage, c *conn) {
 	w := p.observed()
-	if o != p.outage || p.node.ctx.Err() != nil || w != nil && !p.overtakes(c, w, timing.Stall) {
+	if o != p.outage || p.node.ctx.Err() != nil || w != nil && !p.health.Overtakes(c.greeting, w.record(), timing.Stall) {
 		c.close()
 		return
 	}
-	if c.greeting < 2*briskTrip && p.overtakes(c, w, suspectAfter) {
-		p.blame() // the peer is quick, so the old connection lost packets
+	if c.greeting < 2*health.BriskTrip && p.health.Overtakes(c.greeting, w.record(), health.SuspectAfter) {
+		p.health.Blame() // the peer is quick, so the old connection lost packets
 	}
 	if p.direct == p.carrier {
 		p.steering.carrierFailed()

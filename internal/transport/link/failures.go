@@ -67,11 +67,11 @@ func (s *steering) checkFailures() {
 	p := s.peer
 	count := s.failures.recent(p.clock)
 	noEcho := s.search != nil && p.quiet(p.carrier) >= timing.Stall+2*timing.Tick
-	enough := count >= manyFailures || count >= manyFailures/2 && p.strikes == 0
+	enough := count >= manyFailures || count >= manyFailures/2 && p.health.Strikes() == 0
 	if !enough && (count < severalFailures || !noEcho) {
 		return
 	}
-	if s.allLossy() || p.queued() || p.node.counts.troubled.Load() > maxTroubled {
+	if s.allLossy() || p.health.Queued() || p.node.counts.troubled.Load() > maxTroubled {
 		return
 	}
 	s.failures.until = p.clock + timing.Memory

@@ -183,7 +183,7 @@ func (c *conn) write(b *batch, queued int) error {
 }
 
 func (c *conn) wrote(b *batch, queued int) {
-	c.flushes.Add(1)
+	c.sock.flushes.Add(1)
 	c.node.counts.sent.Add(uint64(b.size))
 	b.free()
 	if queued > 0 {

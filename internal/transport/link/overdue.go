@@ -26,14 +26,14 @@ func (s *steering) pingCarrier() time.Duration {
 	if c != nil && p.probing {
 		p.ping(c, padding(min(p.probeSize(), smallProbe)))
 	}
-	if c == nil || c.pinged {
+	if c == nil || c.health.Pinged {
 		return s.silentWait()
 	}
 	gap := p.calls.pingGap(p.clock)
-	if p.clock-c.heardAt >= gap {
+	if p.clock-c.health.HeardAt >= gap {
 		gap = max(gap, s.leastPingGap())
 	}
-	wait := c.heardAt + gap - p.clock
+	wait := c.health.HeardAt + gap - p.clock
 	if wait <= 0 {
 		p.ping(c, buf.Buf{})
 	}
@@ -78,14 +78,14 @@ func (s *steering) need() (need route.Need, needed bool) {
 	if !p.wanted || !s.overdue() || s.search == nil && c.unread() {
 		return route.Optional, s.outOfFavour() || s.triesSound()
 	}
-	if c == nil && s.search == nil && !p.held() && !p.bad() && (p.clock-p.stalledAt < 2*tick || p.dialIsPromising()) {
+	if c == nil && s.search == nil && !p.held() && !p.bad() && (p.clock-p.health.StalledAt() < 2*tick || p.dialIsPromising()) {
 		return 0, false // nothing is known against the direct link
 	}
-	late := p.Cell() != cluster.Cut && (p.onlyLate(c) && !c.gapped() || c != nil && s.search != nil && s.search.behind && p.quiet(c) < timing.Cut)
+	late := p.Cell() != cluster.Cut && (p.health.OnlyLate(c.record()) && !c.health.Gapped() || c != nil && s.search != nil && s.search.behind && p.quiet(c) < timing.Cut)
 	switch {
 	case p.routine():
 		return route.Routine, !late // the whole fleet would look for a paused manager
-	case p.congested():
+	case p.health.Congested():
 		return route.Queued, true
 	case late:
 		return route.Late, true
@@ -104,7 +104,7 @@ func (s *steering) need() (need route.Need, needed bool) {
 func (s *steering) outOfFavour() bool {
 	p := s.peer
 	c := p.carrier
-	return c != nil && !c.relayed && (c.lossy || s.avoid || p.impaired) && p.clock < p.usedUntil && !s.allLossy()
+	return c != nil && !c.relayed && (c.health.Lossy() || s.avoid || p.health.Impaired()) && p.clock < p.usedUntil && !s.allLossy()
 }
 
 // overdue reports whether the carrier is missing, or has owed a pong for long enough to probe other paths.
@@ -117,7 +117,7 @@ func (s *steering) overdue() bool {
 	}
 	quiet := p.quiet(c)
 	if quiet >= timing.DelayedAck {
-		p.sight(c)
+		p.health.LookForQueue(&c.health)
 	}
 	switch {
 	case quiet < timing.MinPatience+s.soundLeeway():
@@ -125,20 +125,20 @@ func (s *steering) overdue() bool {
 	case s.waitsForRepairs():
 		return quiet >= timing.Cut // by then a new direct connection has had its chance
 	case c.remote.Role == cluster.Manager && p.node.self.Role != cluster.Manager:
-		return quiet >= max(p.patience(), p.node.patience(4))
-	case p.mute():
+		return quiet >= max(p.health.Patience(), p.node.patience(4))
+	case p.health.Mute():
 		return true // no crowding explains that
 	}
 	// What one link remembers of a slow process may be out of date, so it counts only up to a limit.
 	// A queue counts in full: every path crosses the same two ports, and probes would only fill them more.
-	own := min(2*c.usualTrip, timing.Stall)
-	if p.queued() || c.relayed {
+	own := min(2*c.health.UsualTrip, timing.Stall)
+	if p.health.Queued() || c.relayed {
 		own += p.slack(c)
 	}
-	if p.congested() { // a bare probe would overtake the queue, and the calls would not
-		own = max(own, min(2*p.queue.Load().longest, timing.Cut))
+	if p.health.Congested() { // a bare probe would overtake the queue, and the calls would not
+		own = max(own, min(2*p.health.QueueLength(), timing.Cut))
 	}
-	own = max(own, 2*c.longestGap) // its ping may be behind megabytes, and it has resumed after this long already
+	own = max(own, 2*c.health.LongestGap) // its ping may be behind megabytes, and it has resumed after this long already
 	trips, hops := p.node.trips(), len(c.relays)+1
 	switch {
 	case quiet < max(trips.Uncrowded().Patience(hops), own):
@@ -151,10 +151,7 @@ func (s *steering) overdue() bool {
 	return c.early
 }
 
-// gapped reports whether bytes have arrived behind a gap since the ping. The peer has then answered, and its answer waits for TCP.
-func (c *conn) gapped() bool { return c.sock.repairs().disordered != c.reading.disordered }
-
 // unread reports whether bytes have arrived on c, which may be nil, that its Peer has yet to notice.
 func (c *conn) unread() bool {
-	return c != nil && (c.working.Load() || c.sock.waiting() || c.reads.Load() != c.seenReads)
+	return c != nil && (c.working.Load() || c.sock.waiting() || c.sock.reads.Load() != c.seenReads)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/transport/health"
 	"causeway/internal/transport/seal"
 	"causeway/internal/transport/timing"
 )
@@ -99,7 +100,7 @@ func (n *Node) askFormerGateways(ctx context.Context, fresh *conn, took time.Dur
 	if n.now() < notBefore {
 		return nil
 	}
-	asking, cancel := context.WithTimeout(n.ctx, min(timing.Stall+slackTrips*took, timing.MaxPatience))
+	asking, cancel := context.WithTimeout(n.ctx, min(timing.Stall+health.SlackTrips*took, timing.MaxPatience))
 	defer cancel()
 	remembered := make(chan bool, len(others))
 	for _, gateway := range others {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/transport/health"
 	"causeway/internal/transport/route"
 )
 
@@ -74,9 +75,8 @@ func (n *Node) crowdingSince(from time.Duration) (crowding float64) {
 }
 
 // shareTrip tells the router of a pong's round trip, unless that may have waited for a cut to heal.
-func (p *Peer) shareTrip(c *conn) {
-	trip := p.clock - c.pingedAt
-	if c.pinged && trip < suspectAfter && (c == p.carrier || p.strikes == 0) {
+func (p *Peer) shareTrip(c *conn, trip time.Duration) {
+	if c.health.Pinged && trip < health.SuspectAfter && (c == p.carrier || p.health.Strikes() == 0) {
 		p.node.routing(func(r *route.Router, now time.Duration) { r.NoteTrip(now, trip/time.Duration(len(c.relays)+1)) })
 	}
 }

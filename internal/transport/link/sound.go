@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
+	"causeway/internal/transport/health"
 	"causeway/internal/transport/route"
 	"causeway/internal/transport/timing"
 )
@@ -85,15 +86,15 @@ func (s *steering) standsStill() bool {
 	p := s.peer
 	c, m := p.carrier, &s.mending
 	switch {
-	case p.stalled && m.recent(p.clock) > severalFailures && p.clock-m.firstAt < timing.Memory:
+	case p.health.Stalled() && m.recent(p.clock) > severalFailures && p.clock-m.firstAt < timing.Memory:
 		return true // those detours have left their links stuck, so that none echoes
-	case c == nil || !p.wanted || p.quiet(c) < suspectAfter, m.confirmed && p.quiet(c) < suspectAfter+s.soundLeeway()/2:
+	case c == nil || !p.wanted || p.quiet(c) < health.SuspectAfter, m.confirmed && p.quiet(c) < health.SuspectAfter+s.soundLeeway()/2:
 		return false
 	case c.relayed || s.allLossy():
 		return true
 	}
-	passes := c.lossy || p.queued() || s.search != nil && s.search.heard
-	return passes && p.muteFor(c) >= suspectAfter
+	passes := c.health.Lossy() || p.health.Queued() || s.search != nil && s.search.heard
+	return passes && p.unacked(c) >= health.SuspectAfter
 }
 
 func (s *steering) endMending() {
@@ -107,7 +108,7 @@ func (s *steering) endMending() {
 func (s *steering) makesDo() bool {
 	p := s.peer
 	c := p.carrier
-	return p.clock < p.usedUntil && (c == nil || c.relayed || p.stalled || p.held() || s.allLossy())
+	return p.clock < p.usedUntil && (c == nil || c.relayed || p.health.Stalled() || p.held() || s.allLossy())
 }
 
 // triesSound reports whether the calls should move to a path that has just been found.
@@ -125,47 +126,15 @@ func (s *steering) tookDetour(c *conn) {
 
 // keepsSound reports whether the calls are on the sound path, and the direct link is no match for it.
 func (s *steering) keepsSound() bool {
-	return s.mending.settled && s.mending.uses(s.peer.carrier) && !s.peer.sound()
+	p := s.peer
+	return s.mending.settled && s.mending.uses(p.carrier) && !p.health.Sound(p.node.now())
 }
 
-// isSound is sound, for a caller without the lock.
+// isSound reports whether the direct link is. It takes the lock.
 func (p *Peer) isSound() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sound()
-}
-
-// sound reports whether the direct link is. Heavy loss can pass for a queue, and a queue for some loss,
-// so a link with a queue is judged by the share of its packets that TCP has had to send again.
-func (p *Peer) sound() bool {
-	now := p.node.now()
-	if now < p.queue.Load().until {
-		return !p.bad() && now < p.seldomLosesUntil && now >= p.oftenLosesUntil
-	}
-	return p.outage == nil && now >= p.unsoundUntil
-}
-
-// A link seldom loses packets if under one in oftenLost is sent again, out of at least fairSample.
-const oftenLost, fairSample = 8, 8
-
-// sampleResends takes a pong on a direct connection.
-func (p *Peer) sampleResends(c *conn) {
-	if !p.queued() {
-		c.sampled = resends{}
-		return
-	}
-	now := c.sock.resends()
-	sent, again := now.sent-c.sampled.sent, now.again-c.sampled.again
-	switch {
-	case c.sampled == resends{}: // what was sent before the queue says nothing of it
-	case sent < fairSample:
-		return
-	case again*oftenLost < sent:
-		p.seldomLosesUntil = p.readAt + timing.Memory
-	default:
-		p.oftenLosesUntil = p.readAt + timing.Memory
-	}
-	c.sampled = now
+	return p.health.Sound(p.node.now())
 }
 
 // soundLeeway is the extra patience with the sound path. It may be narrow, and the paths that would echo sooner are known to be worse.
@@ -175,18 +144,15 @@ func (p *Peer) sampleResends(c *conn) {
 // A path that has shown no queue, itself or on the direct link with which it shares two ports, is not narrow,
 // so its silence is a cut like any other.
 func (s *steering) soundLeeway() time.Duration {
-	if p, m := s.peer, &s.mending; m.uses(p.carrier) && (p.queued() || p.clock < m.narrowUntil) {
+	if p, m := s.peer, &s.mending; m.uses(p.carrier) && (p.health.Queued() || p.clock < m.narrowUntil) {
 		return timing.MaxKeep / 2 << min(m.left, 1)
 	}
 	return 0
 }
 
-// lostPackets notes that the direct link has held up a packet by losing it.
-func (p *Peer) lostPackets() { p.unsoundUntil = p.readAt + timing.Memory }
-
 // testSound is testDirect with the largest probes. A link that is known to lose packets needs none.
 func (p *Peer) testSound() {
-	if p.clock < p.largeUntil-timing.Retry/2 || p.readAt < p.unsoundUntil-timing.Memory/2 && !p.sound() {
+	if p.clock < p.largeUntil-timing.Retry/2 || p.health.JustLostPackets() && !p.health.Sound(p.node.now()) {
 		return
 	}
 	p.largeUntil = p.clock + timing.Retry

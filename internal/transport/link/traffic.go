@@ -27,12 +27,12 @@ type counters struct{ in, out, packets, losses int64 }
 func (n *Node) Meter(name string) func() Traffic {
 	before := map[*conn]counters{}
 	for _, c := range n.directConns(name) {
-		before[c] = c.sock.counters()
+		before[c] = c.sock.traffic()
 	}
 	return func() (t Traffic) {
 		byPeer := map[string]counters{}
 		for _, c := range n.directConns(name) {
-			now, then, sum := c.sock.counters(), before[c], byPeer[c.remote.Name]
+			now, then, sum := c.sock.traffic(), before[c], byPeer[c.remote.Name]
 			if now.in >= then.in && now.out >= then.out { // a socket that has just been closed reads as zero
 				t.In, t.Out = t.In+uint64(now.in-then.in), t.Out+uint64(now.out-then.out)
 				byPeer[c.remote.Name] = counters{packets: sum.packets + now.packets - then.packets, losses: sum.losses + now.losses - then.losses}
@@ -89,7 +89,7 @@ func (s *socket) lastPacket() (ago time.Duration, count uint64) {
 	return time.Duration(info.Last_ack_recv) * time.Millisecond, info.Bytes_acked + uint64(info.Dsack_dups)
 }
 
-func (s *socket) counters() counters {
+func (s *socket) traffic() counters {
 	if simulated, ok := s.Conn.(interface{ Carried() (in, out uint64) }); ok {
 		in, out := simulated.Carried()
 		return counters{in: int64(in), out: int64(out)}

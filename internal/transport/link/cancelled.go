@@ -11,31 +11,31 @@ import (
 // A call is often cancelled before the cut shows. So the connection is watched until it
 // proves that it has delivered all that it held, and is aborted if its packets are being lost.
 
-// forsake notes that a call with data has been sent and then cancelled. It needs p.mu.
-func (p *Peer) forsake() {
+// noteCancelled notes that a call with data has been sent and then cancelled. It needs p.mu.
+func (p *Peer) noteCancelled() {
 	c := p.direct
-	if c == nil || c.forsaken && c.forsakenAt == p.clock && p.planned == tick {
+	if c == nil || c.holdsCancelled && c.cancelledAt == p.clock && p.planned == tick {
 		return
 	}
 	if p.carrier != nil && p.carrier != c && p.carrier.turnHeard() {
 		return // the peer has heard of a later turn, and so drops the calls that c holds
 	}
 	p.advance()
-	c.forsaken, c.forsakenAt = true, p.clock
+	c.holdsCancelled, c.cancelledAt = true, p.clock
 	p.decide()
 }
 
-// discardForsaken returns when to look again.
-func (p *Peer) discardForsaken() time.Duration {
+// discardCancelled returns when to look again.
+func (p *Peer) discardCancelled() time.Duration {
 	c := p.direct
 	switch {
-	case c == nil || !c.forsaken:
+	case c == nil || !c.holdsCancelled:
 		return never
-	case !c.pinged && c.pingedAt > c.forsakenAt: // a later ping has been answered
-		c.forsaken = false
+	case !c.health.Pinged && c.health.PingedAt > c.cancelledAt: // a later ping has been answered
+		c.holdsCancelled = false
 		return never
-	case p.muteFor(c) >= timing.DelayedAck && !p.queued():
-		c.forsaken = false
+	case p.unacked(c) >= timing.DelayedAck && !p.health.Queued():
+		c.holdsCancelled = false
 		c.close()
 		return never
 	}

@@ -1,4 +1,4 @@
-package link
+package health
 
 import (
 	"time"
@@ -25,8 +25,14 @@ type history struct {
 	relapseBy time.Duration // a fault before this time makes the link impaired
 }
 
-// onProbation reports whether the link has yet to be calm for long enough, and so much longer.
-func (h *history) onProbation(longer time.Duration) bool {
+// Strikes counts the recent outages that held up calls or were the link's fault.
+func (h *history) Strikes() int { return h.strikes }
+
+// Impaired reports whether the link flaps or loses packets.
+func (h *history) Impaired() bool { return h.impaired }
+
+// OnProbation reports whether the link has yet to be calm for long enough, and so much longer.
+func (h *history) OnProbation(longer time.Duration) bool {
 	return h.strikes > 0 && h.calm < min(firstHold<<(2*min(h.strikes-1, 4)), maxHold)+longer
 }
 
@@ -41,7 +47,7 @@ func (h *history) addStrike(now time.Duration) {
 func (h *history) disturb(now time.Duration) { h.calm, h.calmSince = 0, now }
 
 // recover notes the end of an outage.
-func (h *history) recover(now time.Duration, o *outage) {
+func (h *history) recover(now time.Duration, o *Outage) {
 	if o.blamed && !o.restart {
 		h.relapseBy = now + timing.Memory
 	}
@@ -57,11 +63,18 @@ func (h *history) pass(now time.Duration) {
 	h.impaired = h.impaired && h.calm < timing.Calm
 }
 
-func (h *history) forgive(now time.Duration) {
-	if now-h.struckAt > forgiveAfter {
-		h.strikes = 0
+// Forgive forgets the strikes of a link that has long been well.
+func (l *Link) Forgive() {
+	if l.outage == nil && l.now-l.struckAt > forgiveAfter {
+		l.strikes = 0
 	}
 }
 
-// restarted forgives nearly all, since a restart of the peer explains its silence.
-func (h *history) restarted() { h.impaired, h.relapseBy, h.strikes = false, 0, min(h.strikes, 1) }
+// Restarted forgives nearly all, since a restart of the peer explains its silence.
+func (l *Link) Restarted() {
+	l.impaired, l.relapseBy, l.strikes = false, 0, min(l.strikes, 1)
+	l.losses = lossRecord{}
+	if l.outage != nil {
+		l.outage.restart = true
+	}
+}

@@ -1,0 +1,218 @@
+package health
+
+import (
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/transport/timing"
+)
+
+// This file holds the guesses at whether a silence is a queue. They are needed only because data in flight is bounded
+// by memory and not by time. Add none: journal/design/overload.md lists them, their users, and what is to replace them.
+//
+// While a packet waits in a queue, nothing tells it from a lost one: TCP times
+// out and dials go unanswered, just as in a cut. Only its arrival does, and one
+// large request can lengthen a queue from nothing to seconds. So on a link that
+// has lately had a queue, silence and retransmissions prove nothing. What does
+// is being overtaken by a detour, which has to cross the same two ports.
+//
+// All that is remembered of a queue is dated by the node's clock.
+
+// QueueMemory is how long a queue is expected back. It comes and goes with every large request.
+const QueueMemory = 2 * timing.Memory
+
+// PathQueue remembers that the direct link to a peer has delivered packets late rather than not at all.
+// The lanes to that peer share it, so it is safe for concurrent use.
+type PathQueue struct{ last atomic.Pointer[queueSample] }
+
+// queueSample is immutable.
+type queueSample struct{ longest, until time.Duration }
+
+func (q *PathQueue) read() queueSample {
+	if s := q.last.Load(); s != nil {
+		return *s
+	}
+	return queueSample{}
+}
+
+func (q *PathQueue) queuedAt(nodeNow time.Duration) bool { return nodeNow < q.read().until }
+
+// Seen reports whether there has ever been a queue.
+func (q *PathQueue) Seen() bool { return q.read().until != 0 }
+
+// PortQueue is what a node's links know of a queue at its own port. It is safe for concurrent use.
+type PortQueue struct {
+	queuedUntil atomic.Int64 // the latest of all samples
+	clearAt     atomic.Int64 // when a ping that came straight back was sent
+}
+
+// queueRecord is a Link's share of all this.
+type queueRecord struct {
+	port *PortQueue
+	path *PathQueue
+	// While doubted is non-nil, the samples since earlier may yet prove to be loss on that connection.
+	doubted *Conn
+	earlier *queueSample
+	// longUntil is when a queue of timing.MaxPatience or more will be forgotten.
+	longUntil time.Duration
+	// See sampleResends.
+	seldomLosesUntil, oftenLosesUntil time.Duration
+}
+
+// queueWatch is a Conn's share.
+type queueWatch struct {
+	lostBefore  int32
+	sampledAt   time.Duration // when the kernel was last asked for signs of a queue, on the Link's clock
+	arrivals    uint64        // as of then
+	rechecked   bool          // the last pong was late, and another has been asked for
+	sent, again uint32        // see sampleResends
+}
+
+// LookForQueue does so on a direct connection, which may be nil, that owes a pong. It takes
+// the kernel's word for the delay, since a slow process does not lengthen that.
+func (l *Link) LookForQueue(c *Conn) {
+	if c == nil || !c.Pinged {
+		return
+	}
+	q, w, waited := &l.queue, &c.queue, l.now-c.PingedAt
+	if waited < timing.Queue || c.Socket.Arrivals() == w.arrivals && l.now-w.sampledAt < waited/8 {
+		return
+	}
+	w.sampledAt, w.arrivals = l.now, c.Socket.Arrivals() // so that a long silence costs few system calls
+	trip := c.Socket.RoundTrip(waited - timing.Queue/2)
+	if trip < timing.Queue {
+		return
+	}
+	if trip >= timing.MaxPatience {
+		q.longUntil = l.nodeNow + timing.Memory
+	}
+	if q.doubted == nil {
+		q.earlier, w.rechecked = q.path.last.Load(), false
+	}
+	if last := q.path.read(); l.nodeNow < last.until {
+		waited = max(waited, last.longest*7/8)
+	}
+	until := l.nodeNow + QueueMemory
+	q.path.last.Store(&queueSample{min(waited, maxSlack), until})
+	q.port.queuedUntil.Store(int64(until))
+	q.doubted = c
+}
+
+// noteQueue learns from a pong on the direct link. Lost acknowledgements also
+// lengthen the kernel's round trips. They show at the next brisk pong, which
+// follows the reports of every segment that was only late and so arrived twice.
+func (l *Link) noteQueue(c *Conn) (recheck bool) {
+	q, w, trip := &l.queue, &c.queue, l.now-c.PingedAt
+	l.LookForQueue(c)
+	if trip >= timing.Queue {
+		recheck = q.doubted == c && !w.rechecked
+		w.rechecked = true
+		return recheck
+	}
+	q.port.clearAt.Store(int64(l.nodeNow - trip))
+	if w.rechecked {
+		_, lost := c.Socket.Segments()
+		if q.doubted == c && lost > w.lostBefore {
+			q.path.last.Store(q.earlier)
+		}
+		q.doubted, w.rechecked, w.lostBefore = nil, false, lost
+	}
+	return false
+}
+
+// Queued reports whether the direct link has lately had a queue.
+func (l *Link) Queued() bool { return l.queue.path.queuedAt(l.nodeNow) }
+
+// QueueLength is the longest wait in that queue.
+func (l *Link) QueueLength() time.Duration { return l.queue.path.read().longest }
+
+// Congested reports whether the queue is still there: either lane has met it within about its own length.
+func (l *Link) Congested() bool {
+	s, c := l.queue.path.read(), l.host.Carrier()
+	justMet := l.nodeNow < s.until-QueueMemory+timing.Retry+s.longest
+	return l.Queued() && (justMet || c != nil && max(l.Slack(c), c.LongestGap) >= timing.Queue)
+}
+
+// MayBeQueued reports whether a queue could explain the outage so far.
+func (l *Link) MayBeQueued() bool {
+	l.LookForQueue(l.host.Observed())
+	began, port, c := l.outage.Began, l.queue.port, l.host.Carrier()
+	lasted := l.now - began
+	if c != nil && c.Relayed && c.HeardAt-began >= timing.Cut+SlackTrips*c.lastTrip+l.Slack(c) {
+		return false // a detour has overtaken it
+	}
+	if l.Queued() {
+		return lasted < 2*LateAfter+SlackTrips*l.QueueLength()
+	}
+	// A queue on another link may be at our own port, until a later ping gets through that.
+	clearSince := port.clearAt.Load() >= int64(l.nodeNow-lasted+timing.Queue)
+	return int64(l.nodeNow) < port.queuedUntil.Load() && !clearSince && lasted < 2*LateAfter
+}
+
+// Trickling reports whether the peer's answers may be in a queue, in the network or in its process,
+// so that their lateness proves nothing.
+func (l *Link) Trickling() bool {
+	l.LookForQueue(l.host.Observed())
+	delay := l.delays.highest.read(l.now)
+	slow := max(delay, l.Slack(l.host.Carrier())) >= timing.Queue
+	excused := !l.evidence.Suspect() || l.evidence.Unanswered < ExcuseTimes*delay
+	return l.Queued() && l.cell != cluster.Cut || slow && excused
+}
+
+// BehindQueue reports whether the peer's packets have lately waited in a long queue, and the link has not been cut since.
+func (l *Link) BehindQueue() bool {
+	l.LookForQueue(l.host.Observed())
+	return l.nodeNow < l.queue.longUntil && l.Queued() && l.cell != cluster.Cut
+}
+
+// A link seldom loses packets if under one in oftenLost is sent again, out of at least fairSample.
+const oftenLost, fairSample = 8, 8
+
+// sampleResends takes a pong on a direct connection. Heavy loss can pass for a queue, and a queue for some loss,
+// so a link with a queue is judged by the share of its packets that TCP has had to send again.
+func (l *Link) sampleResends(c *Conn) {
+	w := &c.queue
+	if !l.Queued() {
+		w.sent, w.again = 0, 0
+		return
+	}
+	sent, again := c.Socket.Resent()
+	switch {
+	case w.sent == 0 && w.again == 0: // what was sent before the queue says nothing of it
+	case sent-w.sent < fairSample:
+		return
+	case (again-w.again)*oftenLost < sent-w.sent:
+		l.queue.seldomLosesUntil = l.nodeNow + timing.Memory
+	default:
+		l.queue.oftenLosesUntil = l.nodeNow + timing.Memory
+	}
+	w.sent, w.again = sent, again
+}
+
+func (q *queueRecord) seldomLoses(nodeNow time.Duration) bool {
+	return nodeNow < q.seldomLosesUntil && nodeNow >= q.oftenLosesUntil
+}
+
+// FullPort notices a long queue at this node's own port, which makes every peer look silent. It goes by pongs,
+// so a port that passes nothing is not full, and neither is one through which some peer answers briskly.
+type FullPort struct {
+	slowSince time.Duration // the first of the present run of pongs that a queue has delayed, or zero
+	until     time.Duration
+}
+
+// Pong takes any direct link's pong, and whether that link is Queued.
+func (f *FullPort) Pong(nodeNow, trip time.Duration, queued bool) {
+	switch {
+	case !queued || trip < timing.MaxPatience:
+		f.slowSince = 0
+	case f.slowSince == 0:
+		f.slowSince = nodeNow
+	case nodeNow-f.slowSince >= timing.Retry:
+		// The next pong has the same queue to cross, which may have grown. And TCP takes seconds to recover from one.
+		f.until = max(f.until, nodeNow+2*trip+timing.Memory)
+	}
+}
+
+// Full reports whether every answer has lately had to wait in a long queue in the network.
+func (f *FullPort) Full(nodeNow time.Duration) bool { return nodeNow < f.until }

@@ -1,0 +1,114 @@
+package health
+
+import (
+	"time"
+
+	"causeway/internal/transport/timing"
+)
+
+// ExcuseTimes is how many times a recent delay a silence may last before it means anything.
+const ExcuseTimes = 3
+
+// Evidence is what a link can say of whether its peer lives. Time for which this process did not run is left out.
+type Evidence struct {
+	// Unanswered is how long the peer has had work and owed an answer, by any route.
+	Unanswered time.Duration
+	// Excuse is the longest silence that the peer's round trips and recent delays explain.
+	Excuse time.Duration
+	// Late is the longest that this process's own recent delays explain. What starves it may starve the peer too.
+	Late time.Duration
+	// Mute is set if the peer's kernel has stopped answering too, or the connection has ended.
+	Mute bool
+}
+
+// Suspect reports whether nothing explains the silence.
+func (e Evidence) Suspect() bool { return e.Unanswered >= max(timing.Stall, e.Excuse, e.Late) }
+
+// Overdue comes at half of that, when most cuts have been gone round. It is for cheap precautions, so no late process excuses a mute kernel.
+func (e Evidence) Overdue() bool {
+	return e.Mute || 2*e.Unanswered >= max(timing.Stall, e.Excuse, e.Late)
+}
+
+// silence is the record of the carrier's silences.
+type silence struct {
+	owes      bool // an answer is wanted, and the carrier is missing or has been pinged
+	owedSince time.Duration
+	stalled   bool // and the carrier has been silent for longer than Patience
+	stalledAt time.Duration
+	evidence  Evidence // as of the last look
+	silent    time.Duration
+
+	delays repeated // the longest silence before each pong
+}
+
+// Stalled reports whether, at the last look, the peer owed an answer and the carrier was missing or out of Patience.
+func (s *silence) Stalled() bool { return s.stalled }
+
+// StalledAt is when the last stall began.
+func (s *silence) StalledAt() time.Duration { return s.stalledAt }
+
+// Evidence is as of the last look.
+func (s *silence) Evidence() Evidence { return s.evidence }
+
+// Silent is how long a stalled peer had sent nothing at the last look, less what queues and a busy machine explain.
+func (s *silence) Silent() time.Duration { return s.silent }
+
+// Look brings the evidence up to date. It returns false if that has not changed, because nothing was or is owed.
+func (l *Link) Look() bool {
+	c, wanted, owed, stalled := l.host.Carrier(), l.host.Wanted(), l.owes, l.stalled
+	if wanted && c != nil {
+		l.diagnose(c)
+	}
+	l.owes = wanted && (c == nil || c.Pinged)
+	l.stalled = l.owes && (c == nil || l.Quiet(c) >= timing.Stall && l.Quiet(c) >= l.Patience())
+	if !l.owes && !owed {
+		return false
+	}
+	if !owed || !l.owes {
+		l.owedSince = l.now
+	}
+	if l.stalled && !stalled {
+		l.stalledAt = l.now
+	}
+	delay := l.delay()
+	if c != nil {
+		l.owedSince, delay = max(l.owedSince, c.HeardAt), max(delay, c.UsualTrip)
+	}
+	unanswered := l.now - l.owedSince
+	l.evidence = Evidence{
+		Unanswered: unanswered,
+		Excuse:     ExcuseTimes*delay + l.Slack(c),
+		Late:       ExcuseTimes * l.host.RepeatedLateness(),
+		Mute:       unanswered >= timing.DelayedAck && (c == nil || l.Mute()),
+	}
+	l.silent = unanswered - l.Slack(c) - 2*l.host.Lateness()
+	if !l.stalled || l.silent < timing.Stall {
+		l.silent = 0
+	}
+	return true
+}
+
+// Shaky reports whether the direct link is late with a pong, loses packets or is being gone round.
+func (l *Link) Shaky() bool {
+	c := l.host.Carrier()
+	return l.stalled || c != nil && (c.Relayed || c.Lossy() || l.Quiet(c) >= timing.Stall/2)
+}
+
+// Patience is the silence of the carrier, which must not be nil, that counts as a stall. A busy or distant peer gets more.
+func (l *Link) Patience() time.Duration {
+	c, patience := l.host.Carrier(), timing.Stall+l.host.Leeway()
+	if !c.retransmits.losing && !l.Mute() {
+		patience += min(l.delay(), timing.Stall) + l.Slack(c)
+	}
+	return patience
+}
+
+// delay is how late the peer has been more than once lately.
+func (l *Link) delay() time.Duration { return l.delays.read(l.now, time.Second) }
+
+// confirmDelay takes a pong. Only that shows that the silences before it were delays:
+// a deaf peer's last bytes also come far apart.
+func (l *Link) confirmDelay(c *Conn) {
+	l.delays.note(l.now, time.Second, min(c.LongestGap, timing.Retry))
+	c.LongestGap = 0
+}

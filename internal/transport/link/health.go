@@ -1,0 +1,82 @@
+package link
+
+import (
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/transport/health"
+	"causeway/internal/transport/timing"
+)
+
+// managerLeeway is the extra patience with a manager. No I/O waits for one, and when
+// it hiccups the whole fleet would otherwise look for it at once.
+const managerLeeway = 3 * timing.Stall
+
+// healthHost is a health.Host. It needs the Peer's lock.
+type healthHost struct{ p *Peer }
+
+func (h healthHost) Carrier() *health.Conn           { return h.p.carrier.record() }
+func (h healthHost) Observed() *health.Conn          { return h.p.observed().record() }
+func (h healthHost) Wanted() bool                    { return h.p.wanted }
+func (h healthHost) Lateness() time.Duration         { return h.p.node.lateness() }
+func (h healthHost) RepeatedLateness() time.Duration { return h.p.node.repeatedLateness() }
+func (h healthHost) SawLoss()                        { h.p.node.rto.shorten() }
+
+func (h healthHost) Leeway() time.Duration {
+	p := h.p
+	leeway := p.steering.soundLeeway()
+	if p.steering.waitsForRepairs() {
+		leeway += lossyLeeway
+	}
+	if p.carrier.remote.Role == cluster.Manager && p.node.self.Role != cluster.Manager {
+		leeway += managerLeeway
+	}
+	return leeway
+}
+
+func (h healthHost) CellChanged(was, is cluster.Cell) {
+	p := h.p
+	p.cell.Store(uint32(is))
+	if p.monitored {
+		wait.Signal(p.node.changed)
+	}
+	if was == cluster.Up || was == cluster.Impaired && is == cluster.Cut {
+		p.suggestSweep()
+	}
+	p.node.log.Debug("direct link changed", "peer", p.name, "was", was, "is", is)
+}
+
+// record returns nil for a nil connection.
+func (c *conn) record() *health.Conn {
+	if c == nil {
+		return nil
+	}
+	return &c.health
+}
+
+func (p *Peer) quiet(c *conn) time.Duration   { return p.health.Quiet(c.record()) }
+func (p *Peer) slack(c *conn) time.Duration   { return p.health.Slack(c.record()) }
+func (p *Peer) unacked(c *conn) time.Duration { return p.health.Unacked(c.record()) }
+
+// listen reports whether bytes have arrived on c since it was last asked.
+func (p *Peer) listen(c *conn) bool {
+	reads := c.sock.reads.Load()
+	if reads != c.seenReads {
+		c.seenReads = reads
+		p.health.Received(&c.health)
+		return true
+	}
+	if p.quiet(c) >= timing.Stall && (c.working.Load() || c.sock.waiting()) {
+		p.health.Excuse(&c.health) // it is our own reader that is behind
+	}
+	return false
+}
+
+func (p *Peer) ping(c *conn, pad buf.Buf) {
+	if p.health.Ping(&c.health) {
+		c.early = false
+		c.send(framePing, nil, pad)
+	}
+}
