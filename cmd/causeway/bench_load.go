@@ -35,8 +35,8 @@ func benchLoadCommand(a *app) *cobra.Command {
 		Long: "Creates and fills volumes of its own, drives NBD clients on them, reads every block back, checks the history and\n" +
 			"deletes the volumes. It touches no other volume, and fails only if an answer was wrong or could not be had at the end:\n" +
 			"errors during the load are counted, so you may cause faults meanwhile. An interrupt skips to the read-back.\n" +
-			"With --rate, latency counts from when a request was due. To load from several hosts, give each its own --prefix\n" +
-			"and the same --begin; their JSON timelines then add up second by second.",
+			"With --rate, latency counts from when a request was due, and the waits before and after sending are also given apart.\n" +
+			"To load from several hosts, give each its own --prefix and the same --begin. Their JSON timelines then add up.",
 		Example: "  causeway bench load --gateways 10.0.2.1:10809,10.0.2.2:10809 --credential edit1.pem --shared 2 --mix hostile\n" +
 			"  causeway bench load --gateways 10.0.2.1:10809 --volumes 300 --rate 25,50,100 --duration 30s --check light --json",
 		Args: cobra.ExactArgs(0),

@@ -94,21 +94,33 @@ type Period struct {
 	P99         float64   `json:"p99_ms"`
 	P999        float64   `json:"p999_ms"`
 	Longest     float64   `json:"longest_ms"`
+	// A request waits Unsent behind its client's depth or for a connection, and then Sent.
+	Unsent Wait `json:"before_sending"`
+	Sent   Wait `json:"after_sending"`
 	// Latencies counts successes by the microseconds that they took at most.
 	// Unlike percentiles, these add up over periods and hosts.
 	Latencies map[int64]int64 `json:"latencies_us"`
 }
 
+// Wait is one part of the latency of a Period's requests, failed ones included.
+type Wait struct {
+	Total   float64 `json:"total_ms"`
+	Longest float64 `json:"longest_ms"`
+}
+
+func waitOf(w load.Wait) Wait { return Wait{milliseconds(w.Total), milliseconds(w.Longest)} }
+
 func (p Period) String() string {
-	return fmt.Sprintf("%.0f IOPS, %.1f MiB/s, p50 %.2f ms, p99.9 %.1f ms, longest stall %.0f ms, %s",
-		p.IOPS, p.MiBps, p.P50, p.P999, p.Longest, words.Count(int(p.Errors), "error"))
+	return fmt.Sprintf("%.0f IOPS, %.1f MiB/s, p50 %.2f ms, p99.9 %.1f ms, longest stall %.0f ms, %s"+
+		"; longest wait before sending %.0f ms, after %.0f ms",
+		p.IOPS, p.MiBps, p.P50, p.P999, p.Longest, words.Count(int(p.Errors), "error"), p.Unsent.Longest, p.Sent.Longest)
 }
 
 func period(run *load.Run, from, to time.Time) Period {
 	s := run.Window(from, to)
 	p := Period{
 		Start: from.UTC(), Seconds: s.Duration.Seconds(), Reads: s.Reads, Writes: s.Writes, IOPS: s.IOPS(), MiBps: s.MiBps(),
-		Errors: s.Errors, Dropped: s.Dropped, Hangs: s.Hangs, FailedDials: s.FailedDials,
+		Errors: s.Errors, Dropped: s.Dropped, Hangs: s.Hangs, FailedDials: s.FailedDials, Unsent: waitOf(s.Unsent), Sent: waitOf(s.Sent),
 		P50: milliseconds(s.P50), P99: milliseconds(s.P99), P999: milliseconds(s.P999), Longest: milliseconds(s.LongestStall), Latencies: make(map[int64]int64),
 	}
 	if s.LastError != nil {

@@ -30,11 +30,19 @@ type Stats struct {
 	// was due or in flight during the window. One that is still waiting counts
 	// with its age so far.
 	LongestStall time.Duration
+	// Unsent is the ended requests' wait from when they were due until they were sent: for room
+	// within the client's depth, or for a connection. Sent is their wait from then on, sockets included.
+	Unsent, Sent Wait
 	// Percentiles of the successes' latency, at most 1.6% too high.
 	P50, P99, P999 time.Duration
 	// Latencies counts the successes by latency, rounded up in the same way.
 	Latencies map[time.Duration]int64
 }
+
+// Wait is one part of some requests' latency.
+type Wait struct{ Total, Longest time.Duration }
+
+func (w *Wait) add(o Wait) { w.Total, w.Longest = w.Total+o.Total, max(w.Longest, o.Longest) }
 
 // IOPS returns the successes per second.
 func (s Stats) IOPS() float64 { return s.perSecond(float64(s.Reads + s.Writes)) }
@@ -57,9 +65,10 @@ func (s Stats) String() string {
 type bucket struct {
 	due, reads, writes, bytes, errors, dropped, hangs, failedDials, readOnly int64
 
-	stall     time.Duration
-	lastError error
-	latencies histogram
+	stall        time.Duration
+	unsent, sent Wait
+	lastError    error
+	latencies    histogram
 }
 
 func (b *bucket) add(o *bucket) {
@@ -73,6 +82,8 @@ func (b *bucket) add(o *bucket) {
 	b.failedDials += o.failedDials
 	b.readOnly += o.readOnly
 	b.stall = max(b.stall, o.stall)
+	b.unsent.add(o.unsent)
+	b.sent.add(o.sent)
 	if o.lastError != nil {
 		b.lastError = o.lastError
 	}
@@ -84,6 +95,7 @@ func (b *bucket) stats(duration time.Duration) Stats {
 	return Stats{
 		Duration: duration, Due: b.due, Reads: b.reads, Writes: b.writes, Bytes: b.bytes,
 		Errors: b.errors, Dropped: b.dropped, Hangs: b.hangs, FailedDials: b.failedDials, ReadOnly: b.readOnly, LastError: b.lastError,
+		Unsent: b.unsent, Sent: b.sent,
 		LongestStall: b.stall, P50: percentile(0.5), P99: percentile(0.99), P999: percentile(0.999), Latencies: b.latencies.byTop(),
 	}
 }
@@ -110,9 +122,11 @@ func (t *timeline) waited(due, end time.Duration, f func(*bucket)) {
 	f(&t.buckets[last])
 }
 
-func (t *timeline) ended(op Op, length int64, due, end time.Duration, err error) {
+func (t *timeline) ended(op Op, length int64, due, sent, end time.Duration, err error) {
 	t.waited(due, end, func(b *bucket) {
 		t.buckets[due/t.resolution].due++
+		b.unsent.add(Wait{sent - due, sent - due})
+		b.sent.add(Wait{end - sent, end - sent})
 		if err != nil {
 			b.errors++
 			b.lastError = err

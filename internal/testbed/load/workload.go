@@ -44,6 +44,8 @@ type Workload struct {
 	Mix []Class
 	// Span confines the client to the volume's first bytes. Zero means all.
 	Span int64
+	// From is where the sequential requests begin, a multiple of 4 KiB.
+	From int64
 	// Depth bounds the requests in flight.
 	Depth int
 	// Rate, in requests a second, makes the loop open: requests fall due at
@@ -90,6 +92,9 @@ func Hostile() []Class {
 func (w Workload) Validate() error {
 	if w.Depth < 1 || !(w.Rate >= 0) || math.IsInf(w.Rate, 0) || w.Span < 0 {
 		return errors.New("a workload needs a depth of at least 1, and no negative rate or span")
+	}
+	if w.From < 0 || w.From%blockSize != 0 {
+		return fmt.Errorf("a workload cannot begin at offset %d: give a multiple of 4 KiB", w.From)
 	}
 	total := 0.0
 	for _, c := range w.Mix {
