@@ -25,22 +25,7 @@ func benchVideoCommand(a *app) *cobra.Command {
 		Example: "  causeway bench video --rows disk-1m,beside-reads --against ./causeway-old",
 		Args:    cobra.ExactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			const row = "%-14s %-15s %-26s %-26s %-6s %s\n"
-			headed := false
-			config.Measured = func(f bench.VideoFigure) {
-				if a.json {
-					return
-				}
-				if !headed {
-					headed = true
-					a.printf(row, "ROW", "FIGURE", "MEDIAN (RANGE)", "other build", "ratio", "target")
-				}
-				ratio := "-"
-				if len(f.Against) > 0 && bench.Median(f.Against) > 0 {
-					ratio = figure(bench.Median(f.Runs)/bench.Median(f.Against), 2)
-				}
-				a.printf(row, f.Row, f.Name, medianAndRange(f.Runs), medianAndRange(f.Against), ratio, f.Target)
-			}
+			config.Measured = a.figureTable()
 			figures, err := bench.Video(cmd.Context(), config)
 			if len(figures) == 0 {
 				return err
@@ -55,6 +40,26 @@ func benchVideoCommand(a *app) *cobra.Command {
 	sizeFlag(cmd, &config.VolumeSize, "size", "the size of each filled volume")
 	scratchFlag(cmd, &config.Lab.Dir)
 	return cmd
+}
+
+// figureTable returns a function that prints each figure as a line of a table, unless the output is JSON.
+func (a *app) figureTable() func(bench.Figure) {
+	const row = "%-16s %-20s %-26s %-26s %-6s %s\n"
+	headed := false
+	return func(f bench.Figure) {
+		if a.json {
+			return
+		}
+		if !headed {
+			headed = true
+			a.printf(row, "ROW", "FIGURE", "MEDIAN (RANGE)", "other build", "ratio", "target")
+		}
+		ratio := "-"
+		if len(f.Against) > 0 && bench.Median(f.Against) > 0 {
+			ratio = figure(bench.Median(f.Runs)/bench.Median(f.Against), 2)
+		}
+		a.printf(row, f.Row, f.Name, medianAndRange(f.Runs), medianAndRange(f.Against), ratio, f.Target)
+	}
 }
 
 func medianAndRange(runs []float64) string {

@@ -47,9 +47,9 @@ func startChild(cmd *exec.Cmd) error {
 	return nil
 }
 
-// startAttach runs `causeway attach` until ctx ends.
-func (c *Cluster) startAttach(ctx context.Context, binary, volume, gateway string) (load.Dialer, error) {
-	socket := filepath.Join(c.Lab.Dir(), "attach.sock")
+// StartAttach runs `causeway attach` until ctx ends.
+func (c *Cluster) StartAttach(ctx context.Context, binary, volume, gateway string) (load.Dialer, error) {
+	socket := filepath.Join(c.Lab.Dir(), volume+".sock")
 	cmd := child(ctx, binary, "attach", volume, "--dir", c.Lab.Dir(), "--listen", "unix:"+socket, "--gateway", gateway)
 	return load.Addr("unix", socket), startChild(cmd)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"causeway/internal/testbed/lab"
 )
 
 // sumMetrics returns every counter and gauge, summed over all nodes and labels.
@@ -23,6 +25,19 @@ func (c *Cluster) sumMetrics(ctx context.Context) (map[string]float64, error) {
 		}
 	}
 	return sums, nil
+}
+
+// Metric returns one node's counter or gauge, summed over its labels.
+func Metric(ctx context.Context, n lab.Node, name string) (float64, error) {
+	sums := make(map[string]float64)
+	if err := addMetrics(ctx, n.Health, sums); err != nil {
+		return 0, fmt.Errorf("read the metrics of %s: %w", n.Name, err)
+	}
+	value, found := sums[name]
+	if !found {
+		return 0, fmt.Errorf("%s has no metric %s", n.Name, name)
+	}
+	return value, nil
 }
 
 func addMetrics(ctx context.Context, address string, sums map[string]float64) error {

@@ -23,16 +23,25 @@ type VideoConfig struct {
 	Duration   time.Duration // of each run
 	VolumeSize int64
 	// Measured, if set, gets each figure as it is ready.
-	Measured func(VideoFigure)
+	Measured func(Figure)
 }
 
-// VideoFigure is one figure of a row, from each run of each build.
-type VideoFigure struct {
+// Figure is one figure of a row, from each run of each build.
+type Figure struct {
 	Row     string    `json:"row"`
 	Name    string    `json:"name"`
 	Target  string    `json:"target,omitempty"`
 	Runs    []float64 `json:"runs"`
 	Against []float64 `json:"against,omitempty"`
+}
+
+// Add takes one run's value, of this build or of the other.
+func (f *Figure) Add(value float64, other bool) {
+	if other {
+		f.Against = append(f.Against, value)
+	} else {
+		f.Runs = append(f.Runs, value)
+	}
 }
 
 // Median returns the middle one of some runs, or the mean of the middle two.
@@ -51,7 +60,7 @@ func VideoRows() (names []string) {
 
 // Video measures large requests from disk and from cache, and what they do to
 // their neighbours. Any error or wrong answer fails it.
-func Video(ctx context.Context, config VideoConfig) (figures []VideoFigure, err error) {
+func Video(ctx context.Context, config VideoConfig) (figures []Figure, err error) {
 	if err := config.check(); err != nil {
 		return nil, err
 	}
@@ -111,7 +120,7 @@ func (config VideoConfig) check() error {
 }
 
 // play runs a row on each lab in turn, starting with another one each time.
-func (row videoRow) play(ctx context.Context, labs []*videoLab, runs int) ([]VideoFigure, error) {
+func (row videoRow) play(ctx context.Context, labs []*videoLab, runs int) ([]Figure, error) {
 	figures := slices.Clone(row.figures)
 	for run := range runs {
 		for turn := range labs {
@@ -124,12 +133,8 @@ func (row videoRow) play(ctx context.Context, labs []*videoLab, runs int) ([]Vid
 				return nil, err
 			}
 			for i, value := range values {
-				f := &figures[i]
-				if f.Row = row.name; build == 0 {
-					f.Runs = append(f.Runs, value)
-				} else {
-					f.Against = append(f.Against, value)
-				}
+				figures[i].Row = row.name
+				figures[i].Add(value, build > 0)
 			}
 		}
 	}

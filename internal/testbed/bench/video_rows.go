@@ -23,7 +23,7 @@ const (
 // videoRow is one load. Its run returns a value for each of its figures.
 type videoRow struct {
 	name    string
-	figures []VideoFigure
+	figures []Figure
 	run     videoRun
 }
 
@@ -31,17 +31,17 @@ type videoRun func(*videoLab, context.Context) ([]float64, error)
 
 // videoRows has the reads from cache first, since the later rows empty it.
 func videoRows() []videoRow {
-	rates := func(unit, target string) []VideoFigure {
-		return []VideoFigure{{Name: unit + " a core", Target: target}, {Name: unit}}
+	rates := func(unit, target string) []Figure {
+		return []Figure{{Name: unit + " a core", Target: target}, {Name: unit}}
 	}
-	fromDisk := func(unit string) []VideoFigure {
-		return append(rates(unit, "2 times"), VideoFigure{Name: "% from disk"})
+	fromDisk := func(unit string) []Figure {
+		return append(rates(unit, "2 times"), Figure{Name: "% from disk"})
 	}
-	quiet := func(target string) []VideoFigure {
-		return []VideoFigure{{Name: "quiet p99 ms", Target: target}, {Name: "hot MiB/s"}, {Name: "% of hot alone", Target: "90"}}
+	quiet := func(target string) []Figure {
+		return []Figure{{Name: "quiet p99 ms", Target: target}, {Name: "hot MiB/s"}, {Name: "% of hot alone", Target: "90"}}
 	}
-	frames := []VideoFigure{{Name: "% late", Target: "0"}, {Name: "slowest ms"}, {Name: "streams"}}
-	one := []VideoFigure{{Name: "MiB/s", Target: "2 times"}}
+	frames := []Figure{{Name: "% late", Target: "0"}, {Name: "slowest ms"}, {Name: "streams"}}
+	one := []Figure{{Name: "MiB/s", Target: "2 times"}}
 	return []videoRow{
 		{"cache-4k", rates("IOPS", "1 time"), plain(named("read-4k"))},
 		{"cache-1m", rates("MiB/s", "1.3 times"), plain(named("read-1m"))},
@@ -49,7 +49,7 @@ func videoRows() []videoRow {
 		{"stream-attach", one, oneStream(true)},
 		{"beside-reads", quiet("5"), beside(load.Read)},
 		{"beside-writes", quiet("8"), beside(load.Write)},
-		{"editing", []VideoFigure{{Name: "MiB/s a core", Target: "1 time"}, {Name: "p99 ms"}}, (*videoLab).edit},
+		{"editing", []Figure{{Name: "MiB/s a core", Target: "1 time"}, {Name: "p99 ms"}}, (*videoLab).edit},
 		{"disk-4k", fromDisk("IOPS"), uncached(named("read-4k"))},
 		{"disk-256k", fromDisk("MiB/s"), uncached(stream(load.Read, 256*kib))},
 		{"disk-1m", fromDisk("MiB/s"), uncached(stream(load.Read, mib))},
@@ -114,7 +114,7 @@ func oneStream(attached bool) videoRun {
 		defer detach()
 		client := l.unit
 		if attached {
-			if client.Dial, err = l.startAttach(ctx, l.config.Lab.Binary, client.Volume.Name(), client.Group); err != nil {
+			if client.Dial, err = l.StartAttach(ctx, l.config.Lab.Binary, client.Volume.Name(), client.Group); err != nil {
 				return nil, err
 			}
 		}

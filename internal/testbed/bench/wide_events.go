@@ -50,7 +50,7 @@ func (w *wide) paths(ctx context.Context) error {
 	}
 	gateway, attached := owners[0].Group, owners[0]
 	attach := func() (err error) { // only when its turn comes: it never writes after another owner
-		attached.Dial, err = w.startAttach(ctx, cmp.Or(w.config.Lab.Binary, self), attached.Volume.Name(), gateway)
+		attached.Dial, err = w.StartAttach(ctx, cmp.Or(w.config.Lab.Binary, self), attached.Volume.Name(), gateway)
 		return err
 	}
 	loads := []ioLoad{named("read-depth1"), named("read-1m"), named("mix-4k"), named("write-1m")}
