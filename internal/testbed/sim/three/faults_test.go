@@ -319,3 +319,48 @@ func TestABlockIsRepairedFromTheOnlyCopyThatHasIt(t *testing.T) {
 		}
 	}
 }
+
+// The old primary and one secondary are still in session, and the gateway reaches both. The third has gone on alone.
+func TestTwoCopiesThatWereLeftBehindAnswerNoRead(t *testing.T) {
+	t.Parallel()
+	for follower, role := range map[int]string{1: roles[1], 2: roles[2]} {
+		t.Run("with "+role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], admin.NewVolume{Size: sim.MiB, UnitSize: sim.MiB}, func(s *sim.Story) {
+				copies, writer := s.Unit().Copies, s.Connect("w2", "g2")
+				s.Write(writer, '1')
+				reader := s.Connect("w1", "g1")
+				s.Expect(reader, '1')
+				side := []string{copies[0], copies[follower], "g1"}
+				s.Isolate(true, side...)
+				s.Write(writer, '2')
+				s.ExpectUnavailable(reader)
+				s.Isolate(false, side...)
+				s.Whole()
+				s.Expect(reader, '2')
+			})
+		})
+	}
+}
+
+// The primary's last writes reach only one secondary, which may or may not be the one that takes over.
+func TestSurvivorsWithUnequalHeadsBothStay(t *testing.T) {
+	t.Parallel()
+	for lower, role := range map[int]string{1: roles[1], 2: roles[2]} {
+		for slow, asker := range map[int]string{1: roles[2], 2: roles[1]} {
+			t.Run(fmt.Sprintf("%s is lower, and %s asks first", role, asker), func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+					w, copies := startWriters(s), s.Unit().Copies
+					s.Must(s.Cut([][2]string{{copies[0], copies[lower]}}, true))
+					time.Sleep(4 * time.Millisecond)
+					s.Must(s.Stop(copies[0], true))
+					s.PauseFor(copies[slow], 35*time.Millisecond)
+					time.Sleep(time.Second)
+					w.end(100 * time.Millisecond)
+					w.expectAcked()
+					s.Must(s.CompareCopies())
+					expectNeverAlone(s)
+				})
+			})
+		}
+	}
+}
