@@ -353,17 +353,17 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
-func TestARelayWithNoLinkAnswersACanvassAndDialsOnlyWhenTold(t *testing.T) {
+func TestARelayWithNoLinkAnswersABroadcastAndDialsOnlyWhenTold(t *testing.T) {
 	m := newMesh(t, "a", "r", "b")
 	a, r := m.nodes["a"], m.nodes["r"]
 	r.links["b"].end()
 	a.Probe("b", []string{"r"}, 0, 1, true, probeSize)
-	a.Canvass("b", []string{"r"}, 0, 2, 0)
+	a.Broadcast("b", []string{"r"}, 0, 2, 0)
 	m.settle()
 	if !slices.Equal(a.events, []string{"echo b 0 2 false"}) || len(r.events) > 0 {
 		t.Fatalf("after a bare probe: a saw %q, and the relay %q", a.events, r.events)
 	}
-	a.Canvass("b", []string{"r"}, 0, 3, probeSize)
+	a.Broadcast("b", []string{"r"}, 0, 3, probeSize)
 	m.settle()
 	if len(a.events) > 1 || !slices.Equal(r.events, []string{"dial b"}) {
 		t.Fatalf("after a full one: a saw %q, and the relay %q", a.events, r.events)

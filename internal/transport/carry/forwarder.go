@@ -73,9 +73,9 @@ func (r *Forwarder) Probe(to string, relays []string, lane uint8, id uint64, ins
 	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
 }
 
-// Canvass is a Probe that insists, and whose last relay may have no link to the node. With no padding, that relay
+// Broadcast is a Probe that insists, and whose last relay may have no link to the node. With no padding, that relay
 // then sends the echo itself if it could make one. With padding it makes one, for the next probe.
-func (r *Forwarder) Canvass(to string, relays []string, lane uint8, id uint64, size uint32) bool {
+func (r *Forwarder) Broadcast(to string, relays []string, lane uint8, id uint64, size uint32) bool {
 	first, h := r.start(to, relays, lane)
 	h.flags = flagInsist | flagDial
 	return first != nil && first.Carry(h.frame(Probe, id, buf.Buf{B: padding[:min(size, probeSize)]}))
@@ -165,7 +165,7 @@ func (r *Forwarder) pass(a *arrival, at int, next string, last bool) bool {
 	a.Header[0] = byte(at)
 	onward := r.host.Link(next)
 	if onward == nil && last && a.Kind == Probe && a.flags&flagDial != 0 {
-		r.canvassed(a, next)
+		r.broadcast(a, next)
 	}
 	if onward == nil || last && a.Kind == Probe && !onward.MayProbe(a.ID) || !onward.Carry(a.Frame) {
 		return false
@@ -174,7 +174,7 @@ func (r *Forwarder) pass(a *arrival, at int, next string, last bool) bool {
 	return true
 }
 
-func (r *Forwarder) canvassed(a *arrival, target string) {
+func (r *Forwarder) broadcast(a *arrival, target string) {
 	if len(a.Body.B) > 0 {
 		r.host.Dial(target)
 		return

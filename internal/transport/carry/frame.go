@@ -58,7 +58,7 @@ const (
 	flagInsist = 1  // pass this probe on even over a doubtful link
 	flagOpen   = 2  // the first frame of a stream
 	flagEnd    = 4  // the stream is over
-	flagDial   = 8  // see Canvass
+	flagDial   = 8  // see Broadcast
 	flagBehind = 16 // in an echo; see Host.Behind
 )
 

@@ -41,7 +41,7 @@ func TestEveryNodeOnATreeIsFound(t *testing.T) {
 }
 
 // Among a few nodes every link stands, and guesses find the route. In a fleet the one relay has
-// never dialled the target, and only a canvass asks it to.
+// never dialled the target, and only a broadcast asks it to.
 func TestTheOnlyRouteIsFound(t *testing.T) {
 	for _, size := range []struct {
 		gateways, servers int

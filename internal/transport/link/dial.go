@@ -132,16 +132,16 @@ func (p *Peer) redial(to cluster.Address) time.Duration {
 		gap = max(gap, min(2*n.fleet().Spread(), testFor)) // the whole fleet is dialling it, and the log will tell of its return
 	}
 	o.dials++
-	o.dialAt, o.unhurried, o.queued = p.clock+jitter(gap)+p.leisure(), !hurried, false
+	o.dialAt, o.unhurried, o.queued = p.clock+jitter(gap)+p.dialJitter(), !hurried, false
 	if !p.handshakeMayFinish() {
 		p.dial(to)
 	}
 	return o.dialAt - p.clock
 }
 
-// leisure is a random wait before a dial that only reports and watches need. When a manager
+// dialJitter is a random wait before a dial that only reports and watches need. When a manager
 // dies or restarts, every node would otherwise dial it at the same moment.
-func (p *Peer) leisure() time.Duration {
+func (p *Peer) dialJitter() time.Duration {
 	if !p.routine() {
 		return 0
 	}
@@ -298,7 +298,7 @@ func (p *Peer) awaitTurn() {
 func (p *Peer) redialSoon() {
 	p.check = true
 	if o := p.outage; o != nil && !o.queued {
-		o.dialAt = min(o.dialAt, p.clock+p.leisure())
+		o.dialAt = min(o.dialAt, p.clock+p.dialJitter())
 	}
 }
 

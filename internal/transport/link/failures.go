@@ -56,9 +56,9 @@ func (f *detourFailures) pause(now time.Duration) time.Duration {
 func (s *steering) detourFailed(c *conn) {
 	s.peer.node.routing(func(r *route.Router, now time.Duration) { r.Failed(now, c.relays) })
 	s.failures.note(s.peer.clock)
-	s.mending.mishap(s.peer.clock)
-	if s.mending.uses(c) {
-		s.mending.left++
+	s.soundRoute.noteFault(s.peer.clock)
+	if s.soundRoute.uses(c) {
+		s.soundRoute.left++
 	}
 }
 

@@ -19,7 +19,7 @@ type outage struct {
 func (p *Peer) beginOutage() {
 	if p.outage == nil {
 		p.outage = &outage{Outage: p.health.BeginOutage()}
-		p.outage.dialAt = p.clock + p.leisure()
+		p.outage.dialAt = p.clock + p.dialJitter()
 		if p.monitored && !p.down && p.Cell() == cluster.Up {
 			p.node.monitor.suspected()
 		}

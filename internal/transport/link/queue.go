@@ -50,8 +50,8 @@ func (p *Peer) Trickling() (yes bool) {
 // noteDetourTrip takes the echo that won a detour, or a pong on it. The kernel shows a queue only on a direct link.
 // One at a relay's port shows in nothing but the round trips of the detours that cross it.
 func (s *steering) noteDetourTrip(c *conn, trip time.Duration) {
-	if trip >= timing.MaxPatience && s.mending.uses(c) {
-		s.mending.narrowUntil = s.peer.clock + health.QueueMemory
+	if trip >= timing.MaxPatience && s.soundRoute.uses(c) {
+		s.soundRoute.narrowUntil = s.peer.clock + health.QueueMemory
 	}
 }
 

@@ -14,10 +14,10 @@ import (
 // So when one detour after another goes wrong, the node also surveys the links that are sound: they have not lately held up a packet by losing it.
 // The calls keep whatever route they have meanwhile, and move to the path that the survey finds.
 
-// mending is a Peer's search for a sound path. It needs the Peer's lock.
-type mending struct {
-	// The run of mishaps: each came within timing.Memory of the last.
-	mishaps         int
+// soundRoute is a Peer's search for a sound path. It needs the Peer's lock.
+type soundRoute struct {
+	// The run of faults: each came within timing.Memory of the last.
+	faults          int
 	left            int // how many were failures of the sound path
 	firstAt, lastAt time.Duration
 
@@ -26,42 +26,44 @@ type mending struct {
 	path                  route.Path
 	tryUntil, preferUntil time.Duration
 	confirmed             bool // the survey before found it too
-	settled               bool // the calls have had no mishap since they took it
+	settled               bool // the calls have had no fault since they took it
 	// narrowUntil is how long a slow round trip along the path counts as a queue.
 	narrowUntil time.Duration
 }
 
-// mishap notes that a detour has failed or has stood still. A long silence counts again every timing.Cut.
-func (m *mending) mishap(now time.Duration) {
+// noteFault notes that a detour has failed or has stood still. A long silence counts again every timing.Cut.
+func (m *soundRoute) noteFault(now time.Duration) {
 	if m.recent(now) == 0 {
-		m.mishaps, m.left, m.firstAt = 0, 0, now
+		m.faults, m.left, m.firstAt = 0, 0, now
 	}
-	m.mishaps, m.lastAt, m.settled = m.mishaps+1, now, false
+	m.faults, m.lastAt, m.settled = m.faults+1, now, false
 }
 
-func (m *mending) recent(now time.Duration) int {
+func (m *soundRoute) recent(now time.Duration) int {
 	if now-m.lastAt >= timing.Memory {
 		return 0
 	}
-	return m.mishaps
+	return m.faults
 }
 
-func (m *mending) uses(c *conn) bool { return c != nil && c.relayed && slices.Equal(c.relays, m.path) }
+func (m *soundRoute) uses(c *conn) bool {
+	return c != nil && c.relayed && slices.Equal(c.relays, m.path)
+}
 
-// mend keeps the survey running while it is needed, and returns when to look again.
-func (s *steering) mend() time.Duration {
-	p, m := s.peer, &s.mending
+// seekSound keeps the survey running while it is needed, and returns when to look again.
+func (s *steering) seekSound() time.Duration {
+	p, m := s.peer, &s.soundRoute
 	c := p.carrier
-	silent := s.standsStill()
+	silent := s.silentDespitePackets()
 	if silent && p.clock-m.lastAt >= timing.Cut {
-		m.mishap(p.clock)
+		m.noteFault(p.clock)
 	}
 	if m.uses(c) {
 		m.preferUntil = p.clock + timing.Memory
 	}
 	switch {
-	case m.recent(p.clock) < manyFailures, m.settled, !s.makesDo(), m.lastAt-m.firstAt < timing.Retry+2*p.node.fleet().Spread():
-		s.endMending()
+	case m.recent(p.clock) < manyFailures, m.settled, !s.onFallback(), m.lastAt-m.firstAt < timing.Retry+2*p.node.fleet().Spread():
+		s.endSoundSurvey()
 		return never
 	case p.clock < m.tryUntil:
 		return m.tryUntil - p.clock
@@ -72,7 +74,7 @@ func (s *steering) mend() time.Duration {
 	var found route.Path
 	p.node.routing(func(*route.Router, time.Duration) { found = m.survey.Found() })
 	if found != nil {
-		s.endMending()
+		s.endSoundSurvey()
 		s.endSearch() // the next one begins with this path
 		m.confirmed = slices.Equal(found, m.path)
 		m.path, m.tryUntil, m.preferUntil = found, p.clock+timing.Retry, p.clock+timing.Memory
@@ -81,10 +83,10 @@ func (s *steering) mend() time.Duration {
 	return timing.Retry
 }
 
-// standsStill reports whether the calls wait on a silent route although packets get through. A peer that is dead or cut off needs no such survey.
-func (s *steering) standsStill() bool {
+// silentDespitePackets reports whether the calls wait on a silent route although packets get through. A peer that is dead or cut off needs no such survey.
+func (s *steering) silentDespitePackets() bool {
 	p := s.peer
-	c, m := p.carrier, &s.mending
+	c, m := p.carrier, &s.soundRoute
 	switch {
 	case p.health.Stalled() && m.recent(p.clock) > severalFailures && p.clock-m.firstAt < timing.Memory:
 		return true // those detours have left their links stuck, so that none echoes
@@ -97,15 +99,15 @@ func (s *steering) standsStill() bool {
 	return passes && p.unacked(c) >= health.SuspectAfter
 }
 
-func (s *steering) endMending() {
-	if m := &s.mending; m.survey != nil {
+func (s *steering) endSoundSurvey() {
+	if m := &s.soundRoute; m.survey != nil {
 		s.peer.node.routing(func(*route.Router, time.Duration) { m.survey.End() })
 		m.survey = nil
 	}
 }
 
-// makesDo reports whether the peer is in use, by anything but a direct link that is in good standing.
-func (s *steering) makesDo() bool {
+// onFallback reports whether the peer is in use, by anything but a direct link that is in good standing.
+func (s *steering) onFallback() bool {
 	p := s.peer
 	c := p.carrier
 	return p.clock < p.usedUntil && (c == nil || c.relayed || p.health.Stalled() || p.held() || s.allLossy())
@@ -113,13 +115,13 @@ func (s *steering) makesDo() bool {
 
 // triesSound reports whether the calls should move to a path that has just been found.
 func (s *steering) triesSound() bool {
-	m := &s.mending
-	return s.peer.clock < m.tryUntil && !m.uses(s.peer.carrier) && s.makesDo()
+	m := &s.soundRoute
+	return s.peer.clock < m.tryUntil && !m.uses(s.peer.carrier) && s.onFallback()
 }
 
 // tookDetour follows any change to a detour. A sound one disproves that every route is lossy.
 func (s *steering) tookDetour(c *conn) {
-	if m := &s.mending; m.uses(c) && s.peer.clock < m.preferUntil {
+	if m := &s.soundRoute; m.uses(c) && s.peer.clock < m.preferUntil {
 		m.settled, s.failures.count, s.failures.until = true, 0, 0
 	}
 }
@@ -127,7 +129,7 @@ func (s *steering) tookDetour(c *conn) {
 // keepsSound reports whether the calls are on the sound path, and the direct link is no match for it.
 func (s *steering) keepsSound() bool {
 	p := s.peer
-	return s.mending.settled && s.mending.uses(p.carrier) && !p.health.Sound(p.node.now())
+	return s.soundRoute.settled && s.soundRoute.uses(p.carrier) && !p.health.Sound(p.node.now())
 }
 
 // isSound reports whether the direct link is. It takes the lock.
@@ -144,7 +146,7 @@ func (p *Peer) isSound() bool {
 // A path that has shown no queue, itself or on the direct link with which it shares two ports, is not narrow,
 // so its silence is a cut like any other.
 func (s *steering) soundLeeway() time.Duration {
-	if p, m := s.peer, &s.mending; m.uses(p.carrier) && (p.health.Queued() || p.clock < m.narrowUntil) {
+	if p, m := s.peer, &s.soundRoute; m.uses(p.carrier) && (p.health.Queued() || p.clock < m.narrowUntil) {
 		return timing.MaxKeep / 2 << min(m.left, 1)
 	}
 	return 0

@@ -127,7 +127,7 @@ func (n *network) search(target string, need route.Need, limit time.Duration) (p
 			n.log("probe %s", strings.Join(paths, " "))
 		}
 		if bare > 0 {
-			n.log("canvass %d", bare)
+			n.log("broadcast %d", bare)
 		}
 		n.survey()
 		n.after(tick, step)

@@ -106,7 +106,7 @@ func TestNoRoutineSurveyWhileALeaderAnswers(t *testing.T) {
 }
 
 // When a rack dies, hundreds of nodes have calls for it until the failover.
-func TestACanvassWaitsForAFailoverWhileALeaderAnswers(t *testing.T) {
+func TestABroadcastWaitsForAFailoverWhileALeaderAnswers(t *testing.T) {
 	n := newNetwork("g1", 3, 120, 400, 1)
 	n.now = time.Second
 	n.router.NoteLeader(n.now)

@@ -2,7 +2,7 @@
 //
 // A Search guesses: it probes a few short paths over links that the Fleet says
 // should stand, and that finds nearly every detour within a round trip. When
-// guesses have failed it canvasses all nodes for a link to the target. Last, the node's
+// guesses have failed a broadcast asks all nodes for a link to the target. Last, the node's
 // survey asks one node after another for its working links, and that finds any path there is.
 // A second survey asks only for links that lose no packets, for a target whose detours keep failing.
 //
@@ -41,8 +41,8 @@ type Router struct {
 	trips  tripLog
 	relays relayLog
 	probes probeLog
-	// These are the budgets of guesses, of canvasses, and of both surveys.
-	budget, canvassed, queries Bucket
+	// These are the budgets of guesses, of broadcasts, and of both surveys.
+	budget, broadcast, queries Bucket
 	early                      Bucket // of searches; see MayStartEarly
 
 	// One survey walks all the links that work at all, and the other only those that are sound.

@@ -78,7 +78,7 @@ type Search struct {
 	waves, rounds             int
 	guesses                   []Path // those left in this round
 	offers                    []Path
-	canvass                   canvass
+	broadcast                 broadcast
 	sent                      int
 	echoed, prompt            bool // prompt is of its first echo
 }
@@ -168,7 +168,7 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 	}
 	wait = s.nextAt - now
 	if need == Stalled && !s.echoed {
-		bare, next := s.canvassStep(now)
+		bare, next := s.broadcastStep(now)
 		probes, wait = append(probes, bare...), min(wait, next)
 	}
 	// A survey is dear in a large fleet, and needless for a peer that turns out to be dead.
@@ -306,7 +306,7 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 		return Echo{}, false
 	}
 	if sent.bare {
-		sent.search.canvass.found(now, sent.path)
+		sent.search.broadcast.found(now, sent.path)
 		return Echo{Search: sent.search, Path: sent.path, Bare: true}, true
 	}
 	trip := now - sent.at

@@ -27,13 +27,13 @@ const (
 	unfitAfter, forgiveAfter = 2, 3 * time.Second
 )
 
-// carriage is what the tests have shown.
-type carriage struct {
+// portTests is what the tests have shown.
+type portTests struct {
 	mu      sync.Mutex
-	servers map[cluster.NodeID]*carrier
+	servers map[cluster.NodeID]*portRecord
 }
 
-type carrier struct {
+type portRecord struct {
 	testing             bool
 	doubtedAt, passedAt time.Time
 	briskAt             time.Time
@@ -43,30 +43,30 @@ type carrier struct {
 	heldSince, heldAt time.Time
 }
 
-func (c *carrier) doubtful() bool { return time.Since(c.failedAt) < forgiveAfter }
-func (c *carrier) fit() bool      { return !c.doubtful() && time.Since(c.briskAt) < doubtLasts }
-func (c *carrier) failing() bool  { return c.doubtful() && c.failedAt.After(c.passedAt) }
+func (c *portRecord) doubtful() bool { return time.Since(c.failedAt) < forgiveAfter }
+func (c *portRecord) fit() bool      { return !c.doubtful() && time.Since(c.briskAt) < doubtLasts }
+func (c *portRecord) failing() bool  { return c.doubtful() && c.failedAt.After(c.passedAt) }
 
 // of needs mu.
-func (c *carriage) of(id cluster.NodeID) *carrier {
+func (c *portTests) of(id cluster.NodeID) *portRecord {
 	if c.servers == nil {
-		c.servers = map[cluster.NodeID]*carrier{}
+		c.servers = map[cluster.NodeID]*portRecord{}
 	}
 	if c.servers[id] == nil {
-		c.servers[id] = &carrier{}
+		c.servers[id] = &portRecord{}
 	}
 	return c.servers[id]
 }
 
 // fails reports whether a server has lately failed a test, and has passed none since.
-func (c *carriage) fails(id cluster.NodeID) bool {
+func (c *portTests) fails(id cluster.NodeID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.servers[id] != nil && c.servers[id].failing()
 }
 
-// outcarries reports whether the asker passes the tests that its partner keeps failing.
-func (c *carriage) outcarries(asker, partner cluster.NodeID) bool {
+// outperforms reports whether the asker passes the tests that its partner keeps failing.
+func (c *portTests) outperforms(asker, partner cluster.NodeID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.of(asker).fit() && c.of(partner).failing() && c.of(partner).failures >= unfitAfter
@@ -82,7 +82,7 @@ func (l *leader) holdsBack(asker cluster.NodeID, q wire.Change) bool {
 		deadline = s.Settings().Deadline
 		able = report != nil && !report.Status.DiskHung && !report.Status.DiskFailed && !s.Node(q.Partner).Down && !s.Node(q.Partner).Failed
 	})
-	c := &l.carriage
+	c := &l.portTests
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := c.of(asker)
@@ -98,10 +98,10 @@ func (l *leader) holdsBack(asker cluster.NodeID, q wire.Change) bool {
 
 // doubt has both servers of a request tested. It does not wait.
 func (l *leader) doubt(asker, partner cluster.NodeID) {
-	l.carriage.mu.Lock()
-	defer l.carriage.mu.Unlock()
+	l.portTests.mu.Lock()
+	defer l.portTests.mu.Unlock()
 	for id, other := range map[cluster.NodeID]cluster.NodeID{asker: partner, partner: asker} {
-		c := l.carriage.of(id)
+		c := l.portTests.of(id)
 		c.doubtedAt = time.Now()
 		if !c.testing {
 			c.testing = true
@@ -110,19 +110,19 @@ func (l *leader) doubt(asker, partner cluster.NodeID) {
 	}
 }
 
-func (l *leader) keepTesting(c *carrier, id, other cluster.NodeID) {
+func (l *leader) keepTesting(c *portRecord, id, other cluster.NodeID) {
 	for again := true; again; {
 		ctx, cancel := context.WithTimeout(l.ctx, carryWait+carryWait/4)
-		outcome := l.testCarriage(ctx, id, other)
-		l.carriage.mu.Lock()
+		outcome := l.testPort(ctx, id, other)
+		l.portTests.mu.Lock()
 		c.note(outcome)
-		l.carriage.mu.Unlock()
+		l.portTests.mu.Unlock()
 		<-ctx.Done()
 		cancel()
-		l.carriage.mu.Lock()
+		l.portTests.mu.Lock()
 		c.testing = time.Since(c.doubtedAt) < doubtLasts && l.ctx.Err() == nil
 		again = c.testing
-		l.carriage.mu.Unlock()
+		l.portTests.mu.Unlock()
 	}
 }
 
@@ -136,7 +136,7 @@ const (
 	carriedBriskly // to some witness
 )
 
-func (c *carrier) note(outcome carried) {
+func (c *portRecord) note(outcome carried) {
 	switch {
 	case outcome == carriedUnknown:
 	case outcome == carriedBriskly:
@@ -150,10 +150,10 @@ func (c *carrier) note(outcome carried) {
 	}
 }
 
-// testCarriage goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
+// testPort goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
 // A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
 // A refused one does not count: that process has ended, and its failures must not be held against the next.
-func (l *leader) testCarriage(ctx context.Context, id, other cluster.NodeID) carried {
+func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried {
 	quick := make(chan bool, 1)
 	go func() { quick <- l.hasQuickPort(ctx, id) }()
 	panel := l.chooseWitnesses(id, other)

@@ -7,15 +7,15 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// firstCanvassed is how many nodes a canvass asks at first. Each later step asks three times as many as all before it, and these.
-const firstCanvassed = 16
+// firstBroadcast is how many nodes a broadcast asks at first. Each later step asks three times as many as all before it, and these.
+const firstBroadcast = 16
 
-// canvass asks every node, once, whether it has a link to the target or could make one.
+// broadcast asks every node, once, whether it has a link to the target or could make one.
 //
 // It finds a lone link to the target much sooner than a survey. A dead target costs each node a frame and
 // an unanswered dial, and no reply. It stops at the first answer, and then has those that answered make their links
 // one by one. So a target that is only starved, and that everybody could dial, gets few handshakes.
-type canvass struct {
+type broadcast struct {
 	paths        []Path // left to try
 	listed, sent int    // listed counts rounds: our neighbours, and then the nodes beyond them
 	nextAt       time.Duration
@@ -25,7 +25,7 @@ type canvass struct {
 	tries   int
 }
 
-func (c *canvass) found(now time.Duration, path Path) {
+func (c *broadcast) found(now time.Duration, path Path) {
 	if len(c.answers) == 0 {
 		c.foundAt, c.nextAt = now, now
 	}
@@ -34,9 +34,9 @@ func (c *canvass) found(now time.Duration, path Path) {
 	}
 }
 
-// tryAnswers probes the paths that the canvass has found, one more at every third try.
+// tryAnswers probes the paths that the broadcast has found, one more at every third try.
 func (s *Search) tryAnswers(now time.Duration) (probes []Probe, wait time.Duration) {
-	r, c := s.router, &s.canvass
+	r, c := s.router, &s.broadcast
 	if now >= c.nextAt {
 		for _, path := range c.answers[:min(1+c.tries/3, len(c.answers))] {
 			if r.mayProbe(now, probeBurst) || len(probes) == 0 {
@@ -50,9 +50,9 @@ func (s *Search) tryAnswers(now time.Duration) (probes []Probe, wait time.Durati
 	return probes, c.nextAt - now
 }
 
-// canvassStep returns the probes of the canvass that are due, and how long the next may wait.
-func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Duration) {
-	r, c := s.router, &s.canvass
+// broadcastStep returns the probes of the broadcast that are due, and how long the next may wait.
+func (s *Search) broadcastStep(now time.Duration) (probes []Probe, wait time.Duration) {
+	r, c := s.router, &s.broadcast
 	if len(c.answers) > 0 {
 		return s.tryAnswers(now)
 	}
@@ -65,7 +65,7 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 			return nil, timing.Retry
 		}
 		start := s.wavesBegan + starts[c.listed]
-		if r.Led(now) { // a failover is far likelier than a lone link, and in a fleet the canvasses for a rack would hold it up
+		if r.Led(now) { // a failover is far likelier than a lone link, and in a fleet the broadcasts for a rack would hold it up
 			start += r.fleet.Spread() / 2
 		}
 		due = max(due, start)
@@ -74,12 +74,12 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 		return nil, due - now
 	}
 	if len(c.paths) == 0 {
-		c.paths = r.canvassPaths(s.target, c.listed > 0)
+		c.paths = r.broadcastPaths(s.target, c.listed > 0)
 		c.listed++
 	}
 	// A node that misses a whole rack runs out of this budget, which is enough for one target on both lanes.
 	size, yield := float64(r.fleet.Size()), r.yield(now)
-	for len(probes) < firstCanvassed+3*c.sent && len(c.paths) > 0 && r.canvassed.Take(now, size/timing.Survey.Seconds(), yield, 2*size) {
+	for len(probes) < firstBroadcast+3*c.sent && len(c.paths) > 0 && r.broadcast.Take(now, size/timing.Survey.Seconds(), yield, 2*size) {
 		probes = append(probes, Probe{ID: r.probes.add(sentProbe{search: s, path: c.paths[0], at: now, bare: true}), Path: c.paths[0], Kind: Bare})
 		c.paths = c.paths[1:]
 	}
@@ -87,8 +87,8 @@ func (s *Search) canvassStep(now time.Duration) (probes []Probe, wait time.Durat
 	return probes, 2 * patience
 }
 
-// canvassPaths lists a path to each neighbour, or else to each other node of our role by way of some neighbour.
-func (r *Router) canvassPaths(target string, beyond bool) (paths []Path) {
+// broadcastPaths lists a path to each neighbour, or else to each other node of our role by way of some neighbour.
+func (r *Router) broadcastPaths(target string, beyond bool) (paths []Path) {
 	// All who seek one target ask in the same order. They then choose among the same few relays, which share their links.
 	at := max(slices.Index(r.fleet.names, target), 0)
 	names := slices.Concat(r.fleet.names[at:], r.fleet.names[:at])

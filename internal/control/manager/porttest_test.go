@@ -11,14 +11,14 @@ import (
 	"causeway/internal/transport/link"
 )
 
-func TestOnlyAServerWithTimeToSpareOutcarriesItsPartner(t *testing.T) {
+func TestOnlyAServerWithTimeToSpareOutperformsItsPartner(t *testing.T) {
 	for outcome, want := range map[carried]bool{carriedInTime: false, carriedBriskly: true} {
-		var c carriage
+		var c portTests
 		for range unfitAfter {
 			c.of(1).note(outcome)
 			c.of(2).note(carriedNothing)
 		}
-		if got := c.outcarries(1, 2); got != want {
+		if got := c.outperforms(1, 2); got != want {
 			t.Errorf("after outcome %d, the partner is dropped: %v", outcome, got)
 		}
 	}
@@ -35,7 +35,7 @@ func TestAProcessThatHasEndedIsNotFoundLossy(t *testing.T) {
 		test := func() carried {
 			ctx, cancel := context.WithTimeout(l.ctx, 2*carryWait)
 			defer cancel()
-			return l.testCarriage(ctx, s1, s2)
+			return l.testPort(ctx, s1, s2)
 		}
 		if got := test(); got != carriedNothing {
 			t.Errorf("a running server that carries nothing has outcome %d", got)

@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// canvassedBurst is how many nodes this one dials at once for others' canvasses. Most such nodes are dead.
-	canvassedBurst = 2
-	// maxAskers is how many canvasses one dial answers.
+	// broadcastBurst is how many nodes this one dials at once for others' broadcasts. Most such nodes are dead.
+	broadcastBurst = 2
+	// maxAskers is how many broadcasts one dial answers.
 	maxAskers = 256
 )
 
-// askers is the canvasses that wait to hear whether this node could dial a peer. One dial serves them all.
+// askers is the broadcasts that wait to hear whether this node could dial a peer. One dial serves them all.
 type askers struct {
 	mu      sync.Mutex
 	answers []func()
@@ -31,7 +31,7 @@ func (h host) CouldDial(next string, yes func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if len(a.answers) == 0 {
-		if !n.canvassedDials.take(n.now(), rate, 1, canvassedBurst) {
+		if !n.broadcastDials.take(n.now(), rate, 1, broadcastBurst) {
 			return
 		}
 		n.spawn(p.answerAskers)
