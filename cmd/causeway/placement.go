@@ -39,7 +39,7 @@ func (a *app) printUnits(units []admin.Unit, all bool) {
 				hidden++
 				continue
 			}
-			row(orNone(u.Volume), u.Index, u.Epoch, u.Copies[0], orNone(strings.Join(u.Copies[1:], "")), state)
+			row(orNone(u.Volume), u.Index, u.Epoch, u.Copies[0], orNone(strings.Join(u.Copies[1:], ",")), state)
 		}
 	})
 	if hidden > 0 {
