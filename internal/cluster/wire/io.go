@@ -36,7 +36,7 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 66 + stampSize + ReceiptSize
+const IOSize = 74 + stampSize + ReceiptSize
 
 // IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
 // A gateway's has none, and asks for the piece again.
@@ -45,6 +45,8 @@ type IO struct {
 	Unit           cluster.UnitID
 	Epoch          cluster.Epoch
 	Offset, Length int64 // within the unit
+	// Snapshot, unless zero, is what a read or a Map looks at. The code is NotFound once it is being deleted.
+	Snapshot cluster.SnapshotID
 	// Joined names the primary's process. An earlier one in the same name refuses.
 	Joined cluster.Epoch
 	// Fence is Registered.Fence, or zero for a client that may only read. Once
@@ -70,6 +72,7 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Joined))
 	b = le.AppendUint64(b, uint64(m.Judged.Epoch))
 	b = le.AppendUint64(b, m.Judged.Revoked)
+	b = le.AppendUint64(b, uint64(m.Snapshot))
 	return m.Seen.Append(appendStamp(appendBool(b, m.Trims), m.Writer))
 }
 
@@ -79,17 +82,18 @@ func (m *IO) Parse(b []byte) Code {
 		return Invalid
 	}
 	*m = IO{
-		Op:     IOOp(b[0]),
-		Unit:   cluster.UnitID(le.Uint64(b[1:])),
-		Epoch:  cluster.Epoch(le.Uint64(b[9:])),
-		Offset: int64(le.Uint64(b[17:])),
-		Length: int64(le.Uint64(b[25:])),
-		Fence:  cluster.Generation(le.Uint64(b[33:])),
-		Joined: cluster.Epoch(le.Uint64(b[41:])),
-		Judged: Judged{cluster.Epoch(le.Uint64(b[49:])), le.Uint64(b[57:])},
-		Trims:  b[65] != 0,
-		Writer: parseStamp(b[66:]),
-		Seen:   ParseReceipt(b),
+		Op:       IOOp(b[0]),
+		Unit:     cluster.UnitID(le.Uint64(b[1:])),
+		Epoch:    cluster.Epoch(le.Uint64(b[9:])),
+		Offset:   int64(le.Uint64(b[17:])),
+		Length:   int64(le.Uint64(b[25:])),
+		Fence:    cluster.Generation(le.Uint64(b[33:])),
+		Joined:   cluster.Epoch(le.Uint64(b[41:])),
+		Judged:   Judged{cluster.Epoch(le.Uint64(b[49:])), le.Uint64(b[57:])},
+		Snapshot: cluster.SnapshotID(le.Uint64(b[65:])),
+		Trims:    b[73] != 0,
+		Writer:   parseStamp(b[74:]),
+		Seen:     ParseReceipt(b),
 	}
 	return OK
 }
@@ -100,7 +104,7 @@ func (m *IO) Valid(body int, size int64) bool {
 	if m.Offset < 0 || m.Length < 0 || m.Length > size-m.Offset || m.Fence >= writers.MaxGeneration {
 		return false
 	}
-	if m.Op.Writes() && !m.Writer.Valid() {
+	if m.Op.Writes() && (!m.Writer.Valid() || m.Snapshot != 0) {
 		return false
 	}
 	oneChunk := m.Offset%cluster.ChunkSize+m.Length <= cluster.ChunkSize

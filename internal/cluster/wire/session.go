@@ -144,6 +144,8 @@ const (
 	ApplyFence
 	// ApplyTerm says that the changes which follow, from a tail, were ordered in the term that Head.Epoch names.
 	ApplyTerm
+	// ApplyRelink moves a chunk to another layer. Its Detail, and that of an ApplyWrite or ApplyZero, is empty or a LayerChange.
+	ApplyRelink
 )
 
 // ApplySize is the length of an encoded Apply without Detail.
@@ -200,7 +202,8 @@ type Seal struct {
 	Writers writers.Table
 	Terms   cluster.Terms
 	// Fence is the newest that the primary knows. It may be ahead of Writers.
-	Fence cluster.Fence
+	Fence  cluster.Fence
+	Layers cluster.LayerTable
 }
 
 // BlockMask has one bit for each block of a chunk.
@@ -215,6 +218,8 @@ type Chunk struct {
 	// Missing are the blocks that the primary itself is missing, and Since is their head.
 	Missing BlockMask
 	Since   cluster.Head
+	// Zeroed are not stored, and yet hide the layers below.
+	Zeroed BlockMask
 	// With Patch, blocks outside Changed keep their content.
 	Patch   bool
 	Changed BlockMask

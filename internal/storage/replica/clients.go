@@ -18,6 +18,7 @@ type clients struct {
 	primary *primary
 
 	ranges ranges
+	layering
 	// parked requests wait for the primary to serve, and have done so for parkedFor. Writes that it had already taken count too.
 	parked    []*Request
 	parkedFor time.Duration
@@ -43,7 +44,7 @@ func (r *Replica) Request(q *Request) {
 
 func (c *clients) start(q *Request) {
 	c.checkReceipt(q.IO.Seen)
-	if !c.admit(q) || !c.passFence(q) || c.answerLost(q) {
+	if !c.admit(q) || !c.passFence(q) || !c.hasSnapshot(q) || c.answerLost(q) {
 		return
 	}
 	from, to := q.Range()
@@ -90,6 +91,8 @@ func (c *clients) admit(q *Request) bool {
 		c.answer(q, wire.Rejudge)
 	case !c.primary.serving() && (q.IO.Op.Writes() || !c.primary.reading()):
 		c.park(q)
+	case q.IO.Op.Writes() && c.parksWrites():
+		c.park(q)
 	default:
 		return true
 	}
@@ -102,7 +105,7 @@ func (c *clients) park(q *Request) {
 }
 
 func (c *clients) unpark() {
-	if len(c.parked) == 0 || !c.primary.serving() {
+	if len(c.parked) == 0 || !c.primary.serving() || c.parksWrites() {
 		return
 	}
 	parked := c.parked
@@ -140,12 +143,15 @@ func (c *clients) finish() {
 	for c.writes.Len() > 0 && c.writes.Peek().op <= committed {
 		c.acknowledge(c.writes.Pop())
 	}
+	c.answerCommits(committed)
 	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed {
 		c.finishRead(c.popRead())
 	}
 }
 
-func (c *clients) inFlight() bool { return c.writes.Len() > 0 || c.reads.Len() > 0 }
+func (c *clients) inFlight() bool {
+	return c.writes.Len() > 0 || c.reads.Len() > 0 || c.commits.Len() > 0
+}
 
 func (c *clients) writeIsUnanswered() bool {
 	return slices.ContainsFunc(c.ranges.holds, func(h *Hold) bool { return h.request != nil && h.request.IO.Op.Writes() && !h.request.answered })
@@ -208,5 +214,6 @@ func (c *clients) stopLeading() {
 	for c.writes.Len() > 0 {
 		c.ranges.release(&c.writes.Pop().hold)
 	}
+	c.endLayering()
 	c.primary.end()
 }

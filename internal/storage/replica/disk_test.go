@@ -35,6 +35,7 @@ type content struct {
 	head, reached cluster.Head
 	writers       writers.Table
 	terms         cluster.Terms
+	layers        cluster.LayerTable
 	versions      [chunks]store.Version
 	values        map[int]value // holes are absent
 	bad           [blocks]bool
@@ -118,17 +119,22 @@ func (d *disk) sync() store.Op {
 		if op.Terms != nil {
 			d.terms = *op.Terms
 		}
+		if op.Layers != nil {
+			d.layers = *op.Layers
+		}
 	}
 	return op
 }
 
-func (d *disk) Usage() store.Usage                                 { return d.usage }
-func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table) { return d.head, d.writers.Clone() }
-func (d *disk) Terms(cluster.UnitID) cluster.Terms                 { return d.terms }
-func (d *disk) Reached(cluster.UnitID) cluster.Head                { return d.reached }
-func (d *disk) Shortfall(cluster.UnitID) store.Shortfall           { return store.Shortfall{} }
-func (d *disk) Overtaken(cluster.UnitID) time.Duration             { return 0 }
-func (d *disk) LogsChanges(cluster.UnitID) bool                    { return d.changes.Chunks != nil }
+func (d *disk) Usage() store.Usage                                      { return d.usage }
+func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table)      { return d.head, d.writers.Clone() }
+func (d *disk) Terms(cluster.UnitID) cluster.Terms                      { return d.terms }
+func (d *disk) Layers(cluster.UnitID) cluster.LayerTable                { return d.layers }
+func (d *disk) LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64 { return nil }
+func (d *disk) Reached(cluster.UnitID) cluster.Head                     { return d.reached }
+func (d *disk) Shortfall(cluster.UnitID) store.Shortfall                { return store.Shortfall{} }
+func (d *disk) Overtaken(cluster.UnitID) time.Duration                  { return 0 }
+func (d *disk) LogsChanges(cluster.UnitID) bool                         { return d.changes.Chunks != nil }
 
 // Unwritten claims nothing, since no test here reads from a stale copy.
 func (d *disk) Unwritten(cluster.UnitID, int64, store.Version) store.Mask {

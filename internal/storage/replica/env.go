@@ -108,6 +108,8 @@ type Store interface {
 	Overtaken(cluster.UnitID) time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)
 	Terms(cluster.UnitID) cluster.Terms
+	Layers(cluster.UnitID) cluster.LayerTable
+	LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64
 	Reached(cluster.UnitID) cluster.Head
 	Shortfall(cluster.UnitID) store.Shortfall
 	Unwritten(id cluster.UnitID, chunk int64, since store.Version) store.Mask

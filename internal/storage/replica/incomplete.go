@@ -105,7 +105,7 @@ func (p *primary) zeroByHalves(whole *store.Op) wire.Code {
 		if p.local.writers.Rule(stamp) != writers.Fresh {
 			continue
 		}
-		if code := p.order(&store.Op{Kind: store.Zero, Offset: at, Length: wire.HalfChunk, Writer: stamp}); code != wire.OK {
+		if code := p.order(&store.Op{Kind: store.Zero, Offset: at, Length: wire.HalfChunk, Leaves: whole.Leaves, Writer: stamp}); code != wire.OK {
 			return code
 		}
 	}

@@ -14,10 +14,11 @@ type opNumber uint64
 // local is the state of this server's copy, and the ops on their way to its disk.
 type local struct {
 	*env
-	// head, writers and terms include every op submitted. durableHead includes those up to durable.
+	// head, writers, terms and layers include every op submitted. durableHead includes those up to durable.
 	head, durableHead  cluster.Head
 	writers            writers.Table
 	terms              cluster.Terms
+	layers             cluster.LayerTable
 	submitted, durable opNumber
 	pending            fifo.Queue[pendingOp]
 	tail               tail
@@ -59,12 +60,12 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		table = op.Writers.Clone() // the store keeps the original
 	}
 	op.Unit = l.rec.ID
-	setsHead := op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState
+	setsHead := op.Kind == store.Write || op.Kind == store.Zero || op.Kind == store.SetState || op.Kind == store.Relink
 	replacesTerms := op.Terms != nil
 	advances := setsHead && !replacesTerms && op.Head.Compare(l.head) > 0
 	if advances {
 		// A term is stored with its first write, so no write is without its term.
-		wrote := op.Length > 0 || len(op.Data.B) > 0
+		wrote := op.Length > 0 || len(op.Data.B) > 0 || op.Layers != nil || op.Kind == store.Relink
 		term := cluster.Term{Since: l.writingTerm, Inherited: l.head, Wrote: wrote, Unbroken: l.tookLast}
 		if terms := l.terms.With(term); terms != nil {
 			op.Terms = new(terms)
@@ -83,6 +84,9 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	}
 	if op.Terms != nil {
 		l.terms = *op.Terms
+	}
+	if op.Layers != nil {
+		l.layers = *op.Layers
 	}
 	if op.Log != 0 {
 		l.logsChanges = op.Log == store.BeginLog
@@ -120,9 +124,10 @@ func (r *Replica) Durable() {
 	r.advance()
 }
 
-// stored reports whether none of the blocks in a range within one chunk is a hole.
+// stored reports whether none of the blocks in a range within one chunk is a hole, in the layer that a write would go to.
 func (l *local) stored(from, to int64) bool {
-	_, blocks, _ := l.Store.Chunk(l.rec.ID, from/cluster.ChunkSize) // a failed store refuses the write anyway
+	layer, _ := l.layerFor(from, to)
+	_, blocks, _ := l.Store.Chunk(l.rec.ID, layer.At(from)/cluster.ChunkSize) // a failed store refuses the write anyway
 	return blocksOf(from, to).Without(blocks).Empty()
 }
 

@@ -198,7 +198,7 @@ func (p *primary) nextHead() cluster.Head {
 	return cluster.Head{Epoch: p.rec.Epoch, Seq: p.local.head.Seq + 1}
 }
 
-// order gives a Write or Zero the next place in the unit's order, here and on the followers.
+// order gives a Write, Zero or Relink the next place in the unit's order, here and on the followers.
 func (p *primary) order(op *store.Op) wire.Code {
 	if p.rec.Incomplete && op.Kind == store.Zero && op.Length >= cluster.ChunkSize {
 		return p.zeroByHalves(op)
@@ -213,6 +213,7 @@ func (p *primary) order(op *store.Op) wire.Code {
 	if op.Kind == store.Zero {
 		msg.Op = wire.ApplyZero
 	}
+	describeLayers(&msg, op)
 	p.local.remember(before, &msg, op.Data)
 	for _, f := range p.followers {
 		switch {

@@ -259,10 +259,15 @@ func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
 	switch c.Op {
 	case wire.ApplyWrite:
 		op.Kind, op.Data = store.Write, c.Data
+		return readLayers(&c.Apply, op)
 	case wire.ApplyRepair:
 		op.Kind, op.Data = store.Repair, c.Data
 	case wire.ApplyZero:
 		op.Kind = store.Zero
+		return readLayers(&c.Apply, op)
+	case wire.ApplyRelink:
+		op.Kind = store.Relink
+		return readLayers(&c.Apply, op)
 	case wire.ApplySeal:
 		var seal wire.Seal
 		if wire.Unmarshal(c.Detail, &seal) != nil || !seal.Writers.Valid() || len(seal.Terms) > cluster.MaxTerms || len(seal.Fence.Spared) > writers.MaxShared {
@@ -271,7 +276,7 @@ func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
 		if seal.Fence.Horizon > v.sealedWith.Horizon {
 			v.sealedWith = seal.Fence
 		}
-		op.Kind, op.Writers, op.Terms = store.SetState, &seal.Writers, &seal.Terms
+		op.Kind, op.Writers, op.Terms, op.Layers = store.SetState, &seal.Writers, &seal.Terms, &seal.Layers
 	case wire.ApplyTerm:
 		*op, v.local.writingTerm = store.Op{Kind: store.Barrier}, c.Head.Epoch
 	case wire.ApplyFence:
@@ -287,7 +292,7 @@ func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
 		if !store.Mask(c.Chunk.Blocks).Empty() && v.rec.Target == v.Self && v.Store.Usage().Full {
 			return wire.NoSpace // what room is left is for the units that live here
 		}
-		op.Kind, op.Data = store.SetChunk, c.Data
+		op.Kind, op.Data, op.Zeroed = store.SetChunk, c.Data, c.Chunk.Zeroed
 		op.Blocks, op.Bad, op.Patch, op.Changed = c.Chunk.Blocks, c.Chunk.Bad, c.Chunk.Patch, c.Chunk.Changed
 		v.local.markMissing(op, c.Chunk)
 	default:

@@ -38,7 +38,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.local = local{env: e, tail: tail{env: e}}
 	r.local.head, r.local.writers = cfg.Store.State(rec.ID)
 	r.local.durableHead, r.local.terms = r.local.head, cfg.Store.Terms(rec.ID)
-	r.local.logsChanges = cfg.Store.LogsChanges(rec.ID)
+	r.local.logsChanges, r.local.layers = cfg.Store.LogsChanges(rec.ID), cfg.Store.Layers(rec.ID)
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.compared = comparison{env: e, local: &r.local, trust: &r.trust}
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust, comparison: &r.compared}
@@ -93,6 +93,7 @@ func (r *Replica) Step(now time.Time) {
 		r.yield()
 	}
 	r.failover.review()
+	r.clients.reviewHold()
 	r.advance()
 	r.deleteIfUnplaced()
 }

@@ -99,6 +99,9 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.pass(ctx, j.nextFreeing); err != nil {
 		return err
 	}
+	if err := j.passUpperLayers(ctx); err != nil {
+		return err
+	}
 	for {
 		// A pass ends when its chunks have landed. After the seal, clients would wait behind them.
 		if err := j.pass(ctx, j.Source.Next); err != nil {

@@ -52,7 +52,7 @@ func (f *fetch) ended(blocks buf.Buf, ok bool) {
 	case ok:
 		u.haveBlocks(q, blocks)
 	default:
-		u.s.spawn(func() { u.readCarefully(q, f.from, f.size) })
+		u.s.spawn(func() { u.readCarefully(q) })
 	}
 }
 

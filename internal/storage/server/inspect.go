@@ -14,7 +14,7 @@ import (
 // answerInspect tells the primary about this copy.
 func (s *Server) answerInspect(_ context.Context, from cluster.Identity, q wire.Inspect) (a wire.Inspected, code wire.Code) {
 	id := q.Session.Unit
-	if q.Index < 0 || q.Index >= cluster.MaxUnitSize/cluster.ChunkSize {
+	if q.Index < 0 || q.Index >= cluster.LayeredSize/cluster.ChunkSize {
 		return a, wire.Invalid
 	}
 	switch q.Op {

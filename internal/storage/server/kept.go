@@ -60,9 +60,13 @@ func (s *Server) keptName(run keptRun, data []byte) string {
 	s.catalog.mu.Lock()
 	v, described := s.catalog.volumes[run.unit.Volume()]
 	s.catalog.mu.Unlock()
-	where := fmt.Sprintf("unit-%d-of-volume-%d-at-%d", run.unit.Index(), run.unit.Volume(), run.offset)
+	layer, offset := cluster.SplitOffset(run.offset)
+	where := fmt.Sprintf("unit-%d-of-volume-%d-at-%d", run.unit.Index(), run.unit.Volume(), offset)
 	if described && !v.SizesUnknown {
-		where = fmt.Sprintf("%s-id-%d-at-%d", url.PathEscape(v.Name), v.ID, int64(run.unit.Index())*v.UnitSize+run.offset)
+		where = fmt.Sprintf("%s-id-%d-at-%d", url.PathEscape(v.Name), v.ID, int64(run.unit.Index())*v.UnitSize+offset)
+	}
+	if layer != 0 {
+		where = fmt.Sprintf("layer-%d-of-%s", layer, where)
 	}
 	return keptPrefix + where + fmt.Sprintf(keptSuffix, uint64(s.member.Joined().Cluster), uint64(run.unit), run.history, run.offset, run.size, crc32.ChecksumIEEE(data))
 }

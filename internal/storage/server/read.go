@@ -18,19 +18,34 @@ const mapChunks = 64
 // read carries out a replica.Read: at once if the blocks are few and cached, and otherwise in the background.
 func (u *unit) read(q *request) {
 	s := u.s
-	from, to := q.Range()
-	size := int(to - from)
 	switch {
 	case q.IO.Op.Writes():
-		s.spawn(func() { u.readCarefully(q, from, size) })
+		s.spawn(func() { u.readCarefully(q) })
 	case q.IO.Op == wire.Map:
 		u.watch()
 		s.spawn(func() {
-			extents, err := u.extents(q.IO.Offset, q.IO.Offset+q.IO.Length)
+			extents, err := u.extents(q.IO.Snapshot, q.IO.Offset, q.IO.Offset+q.IO.Length)
 			u.do(func(r *replica.Replica) {
 				q.Extents = extents
 				r.ReadDone(&q.Request, readCode(err))
 			})
+		})
+	default:
+		u.readBlocks(q)
+	}
+}
+
+func (u *unit) readBlocks(q *request) {
+	s := u.s
+	from, to := q.Range()
+	size := int(to - from)
+	from, together := u.inOneLayer(q.IO.Snapshot, from, size)
+	switch {
+	case !together:
+		u.watch()
+		s.spawn(func() {
+			s.procs.GiveWay(size)
+			u.readCarefully(q)
 		})
 	case u.fetch(q, from, size):
 	case size <= procs.Small:
@@ -39,7 +54,7 @@ func (u *unit) read(q *request) {
 			return
 		}
 		u.watch() // the disk may hang
-		s.spawn(func() { u.readCarefully(q, from, size) })
+		s.spawn(func() { u.readCarefully(q) })
 	default:
 		u.watch()
 		s.spawn(func() {
@@ -47,7 +62,7 @@ func (u *unit) read(q *request) {
 			if blocks, cached := u.readCached(from, size); cached {
 				u.do(func(*replica.Replica) { u.haveBlocks(q, blocks) })
 			} else {
-				u.readCarefully(q, from, size)
+				u.readCarefully(q)
 			}
 		})
 	}
@@ -64,13 +79,15 @@ func (u *unit) readCached(from int64, size int) (_ buf.Buf, cached bool) {
 }
 
 // readCarefully waits for the disk, repairs what it must, and hands the outcome to the replica.
-func (u *unit) readCarefully(q *request, from int64, size int) {
+func (u *unit) readCarefully(q *request) {
+	from, to := q.Range()
+	size := int(to - from)
 	var blocks buf.Buf
 	var err error
 	if q.IO.Op.Writes() {
 		blocks, err = u.readEdges(&q.IO, from, size)
 	} else {
-		blocks, err = u.readPatiently(from, size)
+		blocks, err = u.readLayers(q.IO.Snapshot, from, size)
 	}
 	u.mu.Lock()
 	defer u.unlock()
@@ -95,7 +112,7 @@ func (u *unit) readEdges(write *wire.IO, from int64, size int) (buf.Buf, error) 
 		if write.Offset <= at && at+cluster.BlockSize <= write.Offset+write.Length {
 			continue
 		}
-		edge, err := u.readPatiently(at, cluster.BlockSize)
+		edge, err := u.readLayers(0, at, cluster.BlockSize)
 		if err != nil {
 			blocks.Release()
 			return buf.Buf{}, err
@@ -126,7 +143,7 @@ func readCode(err error) wire.Code {
 }
 
 // extents maps a prefix of a range.
-func (u *unit) extents(from, to int64) ([]wire.Extent, error) {
+func (u *unit) extents(snapshot cluster.SnapshotID, from, to int64) ([]wire.Extent, error) {
 	var extents []wire.Extent
 	add := func(end int64, hole bool) {
 		end = min(end, to)
@@ -137,27 +154,18 @@ func (u *unit) extents(from, to int64) ([]wire.Extent, error) {
 		}
 		from = end
 	}
-	var versions []store.Version
-	for region, looked := int64(-1), 0; from < to && looked < mapChunks; {
+	for looked := 0; from < to && looked < mapChunks; {
 		chunk := from / cluster.ChunkSize
-		if chunk/store.RegionChunks != region {
-			region = chunk / store.RegionChunks
-			versions = u.s.store.Versions(u.id, region)
-		}
-		end := min((chunk+1)*cluster.ChunkSize, to)
-		if versions == nil {
-			end = (region + 1) * store.RegionChunks * cluster.ChunkSize
-		}
-		if versions == nil || versions[chunk%store.RegionChunks] == 0 {
-			add(end, true)
-			continue
-		}
-		looked++
-		_, stored, err := u.s.store.Chunk(u.id, chunk)
+		stored, next, err := u.storedIn(snapshot, chunk)
 		if err != nil {
 			return nil, err
 		}
-		for from < end {
+		if stored.Empty() {
+			add(next*cluster.ChunkSize, true)
+			continue
+		}
+		looked++
+		for from < min((chunk+1)*cluster.ChunkSize, to) {
 			add(from-from%cluster.BlockSize+cluster.BlockSize, !stored.Has(store.BlockIn(from)))
 		}
 	}

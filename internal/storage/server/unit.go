@@ -29,6 +29,7 @@ type unit struct {
 	watched bool          // it is on the watchdog's list
 	doubt   int           // the round of an AskGateways that has not begun, or zero
 	entry   entry         // in the census
+	merging bool          // a mergePass runs
 	origin  origin
 	tail    unitTail
 }
@@ -100,6 +101,8 @@ func (u *unit) perform(out replica.Output) {
 		u.replica.Step(time.Now())
 	case replica.Wake:
 		close(out.Waiter.(chan struct{}))
+	case replica.Committed:
+		out.Waiter.(commit) <- out.Code
 	case replica.Fetch:
 		s.spawn(u.fetchMissing)
 	case replica.OldDisk:

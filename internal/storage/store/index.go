@@ -99,9 +99,6 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		u.recent.add(r, u.head, x.get(r.Unit, r.chunk()).version)
 		u.setHead(r.Head)
 		u.writers.Record(r.Writer)
-	case Relink:
-		x.relink(x.touch(r.Unit), r, free)
-		return effect{}
 	case SetState:
 		u := x.touch(r.Unit)
 		if u.head != (cluster.Head{}) && r.Head.Compare(u.head) > 0 { // a fence, and not the end of a resync
@@ -124,6 +121,8 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		x.touch(r.Unit).setLayers(*r.Layers)
 	}
 	switch {
+	case r.Kind == Relink:
+		x.relink(x.touch(r.Unit), r, free)
 	case r.removes():
 		x.remove(x.touch(r.Unit), r.chunk(), r.chunk()+r.Length/chunkSize, free)
 	case r.zeroesChunks():

@@ -161,7 +161,7 @@ type Op struct {
 
 	// Writers belongs to the store once submitted.
 	Writers *writers.Table
-	// Terms, unless nil, replaces the unit's in a Write, Zero or SetState.
+	// Terms, unless nil, replaces the unit's in a Write, Zero, SetState or Relink.
 	Terms *cluster.Terms
 	// Layers, unless nil, replaces the unit's table in a Write, Zero or SetState. That removes no chunk.
 	Layers *cluster.LayerTable

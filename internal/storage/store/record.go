@@ -59,7 +59,7 @@ func (r *record) check() error {
 	}
 	var changed, blocks, bad, zeroed Mask
 	switch {
-	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState:
+	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState && r.Kind != Relink:
 		return r.invalid("cannot set terms")
 	case r.Log > EndLog || r.Log != 0 && r.Kind != SetState:
 		return r.invalid("cannot set the log of changes")

@@ -1,0 +1,258 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// A snapshot begins an empty layer, and later writes go there. Each change to the layer table, and each op of a merge,
+// takes a place in the unit's order like a write. So copies with equal heads have equal layers.
+//
+// # Why a snapshot is of one instant
+//
+// The leader asks each unit for its position, and only when all have answered tells each to cut. A unit cuts only if it
+// is still at that position. So at any moment between the two rounds, each unit was as its snapshot has it. A deposed
+// primary cannot finish a cut, since that needs every current copy. Parking the writes meanwhile only makes
+// success likely, and no clock takes part in the argument. model/snapshot.pml checks it, and the deletion.
+//
+// # Why no write is hidden by a merging layer
+//
+// While the top layer is merging, a write goes below it unless that layer has its chunk. So the merge ends. The store
+// says which chunks the layer has, and is right because no write starts while an op that may add one is not durable.
+// A merge removes a chunk under a hold that excludes all other work on it, until its ops are committed.
+
+// layering is what clients keeps for snapshots.
+type layering struct {
+	// heldUntil is the end of a hold, or zero.
+	heldUntil time.Time
+	// settledAt is the last op that may add a chunk to a merging layer.
+	settledAt opNumber
+	commits   fifo.Queue[awaitedCommit]
+}
+
+type awaitedCommit struct {
+	op opNumber
+	Committed
+}
+
+// Committed is an Output. It ends a call that took a waiter and returned wire.OK. With wire.Busy the term is
+// over, and the call's ops may or may not survive. With any other code, every required copy has them on disk.
+type Committed struct {
+	Waiter any
+	Code   wire.Code
+}
+
+func (Committed) output() {}
+
+// Layers returns the unit's layer table, with every change that has been ordered.
+func (r *Replica) Layers() cluster.LayerTable { return r.local.layers }
+
+// HoldWrites parks writes until the next Cut or for a while, and returns the unit's position.
+func (r *Replica) HoldWrites(now time.Time, d time.Duration) (wire.Position, wire.Code) {
+	if !r.primary.serving() {
+		return wire.Position{}, wire.Busy
+	}
+	r.clients.heldUntil = now.Add(d)
+	r.env.wantTick()
+	return r.primary.position(), wire.OK
+}
+
+func (p *primary) position() wire.Position { return wire.Position{Term: p.since, Head: p.local.head} }
+
+// Cut begins a snapshot's layer, if the unit is still at a position. Either way the writes go on.
+func (r *Replica) Cut(id cluster.SnapshotID, at wire.Position, waiter any) wire.Code {
+	p, table := &r.primary, r.local.layers
+	r.clients.heldUntil = time.Time{}
+	defer r.advance()
+	_, begun := table.Layers.Of(id)
+	with, mayBegin := table.Begin(id)
+	switch {
+	case !p.serving():
+		return wire.Busy
+	case begun:
+		return r.orderAll(waiter)
+	case id <= table.Newest:
+		return wire.NotFound
+	case p.rec.Incomplete: // nothing says which of its layers' chunks were lost
+		return wire.Corrupt
+	case !mayBegin:
+		return wire.NoSpace
+	case at != p.position():
+		return wire.Busy
+	}
+	return r.orderAll(waiter, store.Op{Kind: store.Write, Layers: &with})
+}
+
+// Delete takes a snapshot's deletion one step on: it marks the layer as merging, or removes it once it
+// is empty. If no layer is left afterwards, the deletion is over. A unit merges one layer at a time.
+func (r *Replica) Delete(id cluster.SnapshotID, waiter any) wire.Code {
+	c, was := &r.clients, r.local.layers
+	another := slices.ContainsFunc(was.Layers, func(l cluster.Layer) bool { return l.Merging && l.Snapshot != id })
+	if !r.primary.serving() || another {
+		return wire.Busy
+	}
+	now := was.Deleting(id)
+	if i := was.Layers.Index(id); i >= 0 && was.Layers[i].Merging && c.settled() && c.Store.LayerBytes(c.rec.ID)[was.Layers[i].Number] == 0 {
+		now = was.Without(id)
+	}
+	if now.Equal(was) {
+		return r.orderAll(waiter)
+	}
+	code := r.orderAll(waiter, store.Op{Kind: store.Write, Layers: &now})
+	c.settledAt = c.local.submitted
+	return code
+}
+
+// HoldToMerge is a Hold on a chunk that excludes all other work on it, reads too.
+func (r *Replica) HoldToMerge(chunk int64, waiter any) *Hold {
+	_, from := cluster.SplitOffset(chunk * cluster.ChunkSize)
+	h := &Hold{from: from, to: from + cluster.ChunkSize, kind: merging, waiter: waiter}
+	r.clients.ranges.acquire(h)
+	return h
+}
+
+// MayMerge is asked under HoldToMerge, before the chunk is read. It returns the epoch to pass to MergeChunk.
+//
+// A copy that is not current may have the last good content of a block. It is asked for that by the chunk's
+// number, which a merge changes. So a merge waits while there is such a copy, or any block is missing.
+func (r *Replica) MayMerge() (cluster.Epoch, bool) {
+	p := &r.primary
+	whole := len(p.rec.Stale) == 0 && !p.wantsFetch() && !p.rec.Incomplete
+	return p.rec.Epoch, p.serving() && whole && r.clients.settled()
+}
+
+// MergeChunk orders the ops of a store.Merge. The caller keeps its hold until the waiter is answered.
+// That keeps back only the writes that this copy orders, so it refuses if another may have led meanwhile.
+func (r *Replica) MergeChunk(epoch cluster.Epoch, ops []store.Op, waiter any) wire.Code {
+	if !r.primary.serving() || r.env.rec.Epoch != epoch {
+		return wire.Busy
+	}
+	return r.orderAll(waiter, ops...)
+}
+
+// orderAll orders ops up to the first that is refused, and answers the waiter once all that has been ordered is committed.
+func (r *Replica) orderAll(waiter any, ops ...store.Op) wire.Code {
+	code := wire.OK
+	for i := 0; i < len(ops) && code == wire.OK; i++ {
+		code = r.primary.order(&ops[i])
+	}
+	r.clients.commits.Push(awaitedCommit{r.primary.lastOrdered, Committed{waiter, code}})
+	r.env.wantTick()
+	r.clients.finish()
+	return wire.OK
+}
+
+// answerCommits runs as more ops are committed.
+func (c *clients) answerCommits(committed opNumber) {
+	for c.commits.Len() > 0 && c.commits.Peek().op <= committed {
+		c.out.push(c.commits.Pop().Committed)
+	}
+}
+
+// endLayering runs as the term ends.
+func (c *clients) endLayering() {
+	c.heldUntil = time.Time{}
+	for c.commits.Len() > 0 {
+		c.out.push(Committed{c.commits.Pop().Waiter, wire.Busy})
+	}
+}
+
+// reviewHold runs at each step.
+func (c *clients) reviewHold() {
+	if !c.heldUntil.IsZero() && c.due(c.heldUntil) {
+		c.heldUntil = time.Time{}
+	}
+}
+
+func (c *clients) settled() bool { return c.local.durable >= c.settledAt }
+
+func (c *clients) parksWrites() bool { return !c.heldUntil.IsZero() || !c.settled() }
+
+// hasSnapshot reports whether the unit has what a request reads. If not, it has been refused.
+// A snapshot that is newer than the table may have been cut by a later primary.
+func (c *clients) hasSnapshot(q *Request) bool {
+	_, found := c.local.layers.Layers.Of(q.IO.Snapshot)
+	switch {
+	case found:
+	case q.IO.Snapshot > c.local.layers.Newest:
+		c.refuse(q)
+	default:
+		c.answer(q, wire.NotFound)
+	}
+	return found
+}
+
+// layerFor returns the layer that takes a write to a range, and whether that may add a chunk to a merging layer.
+// Only a trim spans chunks. It stays one op, so that it lands at most once.
+func (l *local) layerFor(from, to int64) (_ cluster.LayerNumber, unsettles bool) {
+	layers := l.layers.Layers
+	top, last := layers.Top(), len(layers)-1
+	switch {
+	case top == 0 || !layers[last].Merging:
+		return top, false
+	case to-from > cluster.ChunkSize:
+		return top, true
+	case l.absent(top.At(from)):
+		return layers[:last].Top(), false
+	}
+	return top, false
+}
+
+// orderInLayer orders a client's Write or Zero, whose Offset is the unit's.
+func (c *clients) orderInLayer(op *store.Op) wire.Code {
+	layer, unsettles := c.local.layerFor(op.Offset, op.Offset+op.Length)
+	op.Offset = layer.At(op.Offset)
+	if op.Kind == store.Zero && layer != 0 {
+		op.Leaves = store.Zeroed
+	}
+	code := c.primary.order(op)
+	if unsettles {
+		c.settledAt = c.local.submitted
+	}
+	return code
+}
+
+// describeLayers adds to a change what its op says beyond a plain Write or Zero.
+func describeLayers(msg *wire.Apply, op *store.Op) {
+	if op.Kind == store.Relink {
+		msg.Op = wire.ApplyRelink
+	}
+	if change := (wire.LayerChange{Leaves: uint8(op.Leaves), To: op.To, Layers: op.Layers}); change != (wire.LayerChange{}) {
+		msg.Detail = wire.Marshal(new(change))
+	}
+}
+
+// readLayers is the inverse. The store checks what it says.
+func readLayers(msg *wire.Apply, op *store.Op) wire.Code {
+	if len(msg.Detail) == 0 {
+		return wire.OK
+	}
+	var change wire.LayerChange
+	if wire.Unmarshal(msg.Detail, &change) != nil {
+		return wire.Invalid
+	}
+	op.Leaves, op.To, op.Layers = store.Remains(change.Leaves), change.To, change.Layers
+	return wire.OK
+}
+
+// sendLayers gives a learner the table before any chunk, so that a half-filled copy says what its chunks are.
+func (l *Learner) sendLayers() {
+	if table := l.p.local.layers; table.Newest != 0 {
+		msg := wire.Apply{Op: wire.ApplyWrite}
+		describeLayers(&msg, &store.Op{Layers: &table})
+		l.f.send(&msg, buf.Buf{}, l.p.local.submitted, nil)
+	}
+}
+
+// needRelinked has both chunks of a Relink copied, since the learner may lack the one that moves.
+func (l *Learner) needRelinked(op *store.Op) {
+	_, inUnit := cluster.SplitOffset(op.Offset)
+	l.need.Add(uint32(op.Offset / cluster.ChunkSize))
+	l.need.Add(uint32(op.To.At(inUnit) / cluster.ChunkSize))
+}

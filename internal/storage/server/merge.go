@@ -1,0 +1,97 @@
+package server
+
+import (
+	"errors"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
+)
+
+// startMerge runs under the unit's lock. A pass that leaves chunks behind is made again at the leader's next call.
+func (u *unit) startMerge(id cluster.SnapshotID) {
+	if u.merging {
+		return
+	}
+	u.merging = true
+	u.s.spawn(func() {
+		if err := u.mergePass(id); err != nil && u.s.ctx.Err() == nil {
+			u.s.log.Debug("a deleted snapshot's merge has to wait", "unit", u.id, "snapshot", id, "error", err)
+		}
+		u.do(func(*replica.Replica) { u.merging = false })
+	})
+}
+
+// mergePass goes once through the chunks of a deleted snapshot's layer, and then has the layer removed if it is empty.
+func (u *unit) mergePass(id cluster.SnapshotID) error {
+	step := func(r *replica.Replica, waiter any) wire.Code { return r.Delete(id, waiter) }
+	if err := u.commit(step); err != nil { // from here the store shows the layer as merging, and all its chunks
+		return err
+	}
+	layers := u.s.store.Layers(u.id).Layers
+	i := layers.Index(id)
+	if i < 0 {
+		return nil
+	}
+	var unreadable error
+	first := layers[i].Number.At(0) / cluster.ChunkSize
+	for chunk := range u.s.storedChunks(u.id, first) {
+		if chunk >= first+cluster.MaxUnitSize/cluster.ChunkSize {
+			break
+		}
+		err := u.mergeChunk(chunk)
+		if _, corrupt := errors.AsType[*store.CorruptError](err); corrupt {
+			unreadable = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return errors.Join(unreadable, u.commit(step))
+}
+
+// mergeChunk pays afterwards, so that no client waits for the budget.
+func (u *unit) mergeChunk(chunk int64) error {
+	var hold *replica.Hold
+	var copied int
+	err := u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
+		hold = r.HoldToMerge(chunk, waiter)
+		return wire.OK
+	})
+	if err == nil {
+		copied, err = u.mergeHeld(chunk)
+	}
+	u.do(func(r *replica.Replica) { r.Release(hold) })
+	if err != nil {
+		return err
+	}
+	return u.s.pacer.SpendSpare(u.s.ctx, max(copied, 1)*cluster.BlockSize)
+}
+
+// mergeHeld returns how many blocks it has copied. It copies a bad one only if no copy can ever have it.
+func (u *unit) mergeHeld(chunk int64) (copied int, _ error) {
+	var epoch cluster.Epoch
+	var may bool
+	u.do(func(r *replica.Replica) { epoch, may = r.MayMerge() })
+	if !may {
+		return 0, wire.Busy
+	}
+	m, err := u.s.store.PlanMerge(u.id, chunk)
+	if err != nil {
+		return 0, err
+	}
+	var data buf.Buf
+	var bad unread
+	if !m.Copy.Empty() {
+		if data, bad, err = u.readRepaired(m.From, cluster.ChunkSize); err != nil {
+			return 0, err
+		}
+		defer data.Release()
+	}
+	if !bad.Blocks.And(m.Copy).Without(bad.Lost).Empty() {
+		return 0, &bad.CorruptError
+	}
+	ops := m.Ops(data, bad.Lost)
+	return m.Copy.Count(), u.commit(func(r *replica.Replica, waiter any) wire.Code { return r.MergeChunk(epoch, ops, waiter) })
+}
