@@ -70,6 +70,8 @@ func (d *disk) sync() store.Op {
 	if d.values == nil {
 		d.values = map[int]value{}
 	}
+	submitted := op
+	_, op.Offset = cluster.SplitOffset(op.Offset) // it shows the newest blocks, in whichever layer
 	chunk := int(op.Offset / cluster.ChunkSize)
 	if op.Log == store.BeginLog {
 		d.changes = store.ChangeLog{Chunks: map[int64]store.Change{}}
@@ -123,7 +125,7 @@ func (d *disk) sync() store.Op {
 			d.layers = *op.Layers
 		}
 	}
-	return op
+	return submitted
 }
 
 func (d *disk) Usage() store.Usage                                      { return d.usage }
@@ -146,6 +148,9 @@ func (d *disk) Changes(_ cluster.UnitID, chunk int64) []store.Change {
 }
 
 func (d *disk) Chunk(_ cluster.UnitID, chunk int64) (version store.Version, stored store.Mask, _ error) {
+	if chunk >= chunks {
+		return 0, stored, nil
+	}
 	for i := range perChunk {
 		if _, ok := d.values[int(chunk)*perChunk+i]; ok {
 			stored.Set(i)

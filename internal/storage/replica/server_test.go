@@ -34,6 +34,9 @@ func (s *server) sync() bool {
 	}
 	if op := s.disk.sync(); op.Kind != store.Barrier {
 		s.w.tracef("%s syncs, head %s", names[s.id], headText(s.disk.head))
+		if layer, _ := cluster.SplitOffset(op.Offset); layer != 0 {
+			s.w.printf("%s stores that in layer %d", names[s.id], layer)
+		}
 	}
 	s.synced++
 	s.process.do((*replica.Replica).Durable)
@@ -305,6 +308,8 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 		r.Step(w.now)
 	case replica.Wake:
 		p.later(out.Waiter.(func(*replica.Replica)))
+	case replica.Committed:
+		out.Waiter.(func(wire.Code))(out.Code)
 	case replica.OldDisk:
 		w.printf("%s finds that it lacks acknowledged writes", names[p.id])
 	case replica.Delete:

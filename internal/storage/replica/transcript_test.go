@@ -43,6 +43,7 @@ import (
 //	forget, remember             a gateway with no receipt takes over, and then the first is back
 //	log ...                      the managers' own decisions: see decide
 //	forge X Y EPOCH              X asks Y to follow it, with no record to show
+//	hold|cut-layer|delete S ID   the leader's steps for a snapshot
 //	show                         each copy
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -66,6 +67,7 @@ type script struct {
 	saved     [servers + 1]content
 	seq       uint64
 	forgotten wire.Receipt
+	held      wire.Position
 }
 
 func (s *script) number(word string) int {
@@ -166,6 +168,8 @@ func (s *script) do(words []string, verbose bool) {
 		s.call(server().id, s.node(words[2]), "open", func(callee *process, c *call) {
 			callee.do(func(r *replica.Replica) { r.Open(callee.Node(server().id), &open, c) })
 		}, func(code wire.Code, _ *wire.Opened) { s.printf("%s: %s", strings.Join(words, " "), codeText(code)) })
+	case "hold", "cut-layer", "delete":
+		s.snapshotStep(words)
 	case "show":
 		s.show()
 	default:
@@ -174,7 +178,8 @@ func (s *script) do(words []string, verbose bool) {
 }
 
 // request sends `write S BLOCK VALUE`, `zero S CHUNK` or `read S BLOCK`. The options are epoch=N (the log's
-// by default), writer=N (1), seq=N (the next), floor=N, mark=N, fence=N, joined=N, partial (only the
+// by default), writer=N (1), seq=N (the next), floor=N, mark=N, fence=N, joined=N, snapshot=N,
+// partial (only the
 // block's second byte), large (a write with a chunk's worth of data), chunks=N (a longer zero)
 // and beside (the gateway offers to confirm the read).
 func (s *script) request(words []string) {
@@ -197,6 +202,8 @@ func (s *script) request(words []string) {
 			io.Epoch = cluster.Epoch(s.number(n))
 		case "joined":
 			io.Joined = cluster.Epoch(s.number(n))
+		case "snapshot":
+			io.Snapshot = cluster.SnapshotID(s.number(n))
 		case "writer":
 			io.Writer.Generation = cluster.Generation(s.number(n))
 		case "fence":
