@@ -3,6 +3,7 @@ package placement
 import (
 	"testing"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
@@ -64,4 +65,38 @@ func TestAnUpgradeLetsOnlyATaggedOwnerReturn(t *testing.T) {
 			t.Errorf("the owner is %+v", owner)
 		}
 	}
+}
+
+// throughAttach is a client of a port. No gateway's restart shows that it has ended.
+func throughAttach(q *wire.Register) { q.Writer.Attach = true }
+
+func (f *fixture) expectRememberedPastAStranger(idle *plain) {
+	f.mustTurn("/other", asTool)
+	idle.end(false)
+	f.expect("the idle client's return", f.arrive("/vm", asTool).answer.Refusal, wire.Interrupted)
+}
+
+func TestAnIdleConnectionIsRememberedAmongManyThatLeave(t *testing.T) {
+	f := withVolume(t, false, 1)
+	idle := f.arrive("/vm", throughAttach)
+	var others []*plain
+	for range 2 * wire.MaxBeside {
+		others = append(others, f.arrive("/vm", throughAttach))
+	}
+	f.mustTurn("/vm", throughAttach)
+	for _, c := range others {
+		c.end(true)
+	}
+	f.expectRememberedPastAStranger(idle)
+}
+
+func TestAWriterWhoseVisitWasMergedStillCameBeforeAnIdleConnection(t *testing.T) {
+	f := withVolume(t, false, 1)
+	writer := f.arrive("/vm", throughAttach)
+	f.expect("its first write", writer.write(), 0)
+	fenced := []cluster.Generation{writer.Writer.Generation}
+	f.arrive("/vm", func(q *wire.Register) { q.Fence = fenced }).end(false)
+	idle := f.arrive("/vm", throughAttach)
+	f.mustTurn("/vm", func(q *wire.Register) { q.Writer, q.Since, q.Fence = writer.Writer, fenced[0], fenced })
+	f.expectRememberedPastAStranger(idle)
 }

@@ -30,8 +30,7 @@ func underLoadAfter(s *sim.Story, first, script func()) (longest time.Duration) 
 	var mu sync.Mutex
 	for g, gateway := range s.Named("g") {
 		c := s.Connect("w"+gateway, gateway)
-		defer c.Close() // or a later load would open beside it
-		s.Write(c, 1)   // a first write waits for the managers
+		s.Write(c, 1) // a first write waits for the managers
 		for unit := range busyVolume.Size / busyVolume.UnitSize {
 			offset := unit*busyVolume.UnitSize + int64(g+1)*4096
 			clients.Go(func() {
