@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/procs"
@@ -35,10 +36,14 @@ type Conn struct {
 	// freed and sent both mean that held has shrunk. The first is for Await, and the second for the reader.
 	freed, sent chan struct{}
 
+	// loose counts the bytes of short messages that are unsent. No pool pays for them.
+	loose atomic.Int64
+
 	mu          sync.Mutex
 	held        Charge        // all requests whose replies are not yet sent
 	out         *stream.Batch // replies to send; nil once nothing more will be sent
 	finished    Charge        // the part of held that sending out frees
+	said        int64         // the part of loose that is in out
 	owed, moved int64         // bytes that were asked for, and those that have come in this step
 }
 
@@ -79,16 +84,16 @@ func (c *Client) Transmit(o Options) *Conn {
 // Linger waits until every request has been answered. It needs no limit of its own: the export finishes every
 // request, and a client that takes no replies is hung up on when others need its memory, as before its goodbye.
 func (c *Conn) Linger(ctx context.Context) {
-	c.awaitSending(ctx, func(held Charge) bool { return held == Charge{} })
+	c.awaitSending(ctx, func() bool { return !c.Busy() && c.loose.Load() == 0 })
 }
 
 // Pace waits while too many short messages are unsent. A reader that uses Say calls it before each request.
 func (c *Conn) Pace(ctx context.Context) {
-	c.awaitSending(ctx, func(held Charge) bool { return held.loose <= maxLoose })
+	c.awaitSending(ctx, func() bool { return c.loose.Load() <= maxLoose })
 }
 
-func (c *Conn) awaitSending(ctx context.Context, enough func(held Charge) bool) {
-	for !enough(c.holding()) {
+func (c *Conn) awaitSending(ctx context.Context, enough func() bool) {
+	for !enough() {
 		select {
 		case <-c.sent:
 		case <-ctx.Done():
@@ -136,7 +141,6 @@ func (c *Conn) Reply(charge Charge, add func(*stream.Batch)) {
 	if c.finished.requests == 0 {
 		wait.Signal(c.replied)
 	}
-	c.held.loose += charge.loose
 	c.finished = c.finished.plus(charge)
 }
 
@@ -144,7 +148,13 @@ func (c *Conn) Reply(charge Charge, add func(*stream.Batch)) {
 func (c *Conn) Free(charge Charge) { c.Reply(charge, func(*stream.Batch) {}) }
 
 // Say queues a short message, of about this length, that no request was charged for.
-func (c *Conn) Say(length int, add func(*stream.Batch)) { c.Reply(Charge{loose: int64(length)}, add) }
+func (c *Conn) Say(length int, add func(*stream.Batch)) {
+	c.Reply(Charge{}, func(out *stream.Batch) {
+		add(out)
+		c.said += int64(length)
+		c.loose.Add(int64(length))
+	})
+}
 
 func (c *Conn) send(to *stream.Writer) {
 	batch := new(stream.Batch)
@@ -156,8 +166,8 @@ func (c *Conn) send(to *stream.Writer) {
 			c.mu.Unlock()
 			return
 		}
-		finished := c.finished
-		batch, c.out, c.finished = c.out, batch, Charge{}
+		finished, said := c.finished, c.said
+		batch, c.out, c.finished, c.said = c.out, batch, Charge{}, 0
 		c.mu.Unlock()
 
 		if c.Muted() || batch.Send(to, step) != nil {
@@ -170,6 +180,7 @@ func (c *Conn) send(to *stream.Writer) {
 		c.mu.Lock()
 		c.held = c.held.minus(finished)
 		c.mu.Unlock()
+		c.loose.Add(-said)
 		wait.Signal(c.freed)
 		wait.Signal(c.sent)
 	}

@@ -44,19 +44,15 @@ const (
 	MinCost = 1 << 10
 )
 
-// Charge is what some requests hold.
-type Charge struct {
-	requests, reserve, shared, lone int64
-	// loose is for short messages, which no pool pays for. See Conn.Say.
-	loose int64
-}
+// Charge is what some requests hold. Go keeps it in registers only while it has at most four fields.
+type Charge struct{ requests, reserve, shared, lone int64 }
 
 func (c Charge) plus(o Charge) Charge {
-	return Charge{c.requests + o.requests, c.reserve + o.reserve, c.shared + o.shared, c.lone + o.lone, c.loose + o.loose}
+	return Charge{c.requests + o.requests, c.reserve + o.reserve, c.shared + o.shared, c.lone + o.lone}
 }
 
 func (c Charge) minus(o Charge) Charge {
-	return Charge{c.requests - o.requests, c.reserve - o.reserve, c.shared - o.shared, c.lone - o.lone, c.loose - o.loose}
+	return Charge{c.requests - o.requests, c.reserve - o.reserve, c.shared - o.shared, c.lone - o.lone}
 }
 
 // Budget is the memory for requests. All of a process's front ends share one.
