@@ -22,7 +22,7 @@ type Reply interface {
 	// DoneStatus finishes a status request with extents that start at its Offset.
 	// They must cover at least one byte, and need not end where the request does.
 	DoneStatus([]Extent)
-	// Failed reports whether an earlier part of the client's command has failed, so that this one need not be done.
+	// Failed reports whether an earlier part of the client's command has failed, or the client has aborted it, so that this one need not be done.
 	Failed() bool
 }
 

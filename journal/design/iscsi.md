@@ -55,11 +55,38 @@ So access lists and `credential revoke` work unchanged. The price is a key file 
 ## What failed
 
 - **Through `attach`, a login after a paused relay was write-protected.** `attach` took any local connection that had not closed for alive. It now fences a silent one of the same tag.
+- **A write and a logout, both held in a relay, took the volume from the next session.** A goodbye lets a fenced write be repeated, as NBD needs. No write was lost, but the next session's first was refused.
+  Dropping aborted writes from the gateway's claim did not help, since a repeated piece does not know its request. A logout with writes under way now counts as a lost connection.
+- **The first test with a relay passed with the ping removed.** Once a later write has landed, the log refuses the old session anyway. The ping matters before that, and a second test fails without it.
+- **The extraction first cost NBD 6 to 10% on small requests.** A fifth field in the charge probably kept it out of registers. With four again, the cost is gone.
 - **The fuzzer hung within 13 s.** A queued task waited on a mutex that the reader held in the middle of a PDU, which stops virtual time. It also held its memory where eviction did not look. Both are mended.
 - **`iscsi-test-cu` first failed four tests.** Three were ours: `WRITE SAME` with no data, an `UNMAP` limit of 1 GiB, and a read that is flagged as a write.
   `GetLBAStatus.UnmapSingle` still fails. It asks about sector 9, and wants an answer that starts at 16. QEMU's driver gives `EIO` for any answer that starts elsewhere than it asked.
   Dropping the command would turn the failure into a skip, and make every copy read its holes.
 
+## Speed
+
+On a machine that was busy with other work. NBD's server and client on one core, with a backend that does nothing (`BenchmarkLoopback`), in CPU ns a request. Each cell is the median and the worst of 24 alternating runs.
+
+| request | before the core | with it |
+| --- | --- | --- |
+| Read 4 KiB, depth 1 | 10,400; 14,059 | 10,018; 14,354 |
+| Read 4 KiB, depth 32 | 1,436; 1,900 | 1,439; 1,845 |
+| Write 4 KiB, depth 1 | 10,302; 14,227 | 10,776; 14,732 |
+| Write 4 KiB, depth 32 | 1,394; 1,902 | 1,388; 1,954 |
+| Read 1 MiB, depth 8 | 242,635; 311,541 | 239,354; 340,963 |
+| Write 1 MiB, depth 8 | 303,914; 396,214 | 312,269; 395,249 |
+
+A gateway's CPU µs a request under `qemu-img bench`, in a lab on three cores, in three alternating runs:
+
+| request | NBD | iSCSI |
+| --- | --- | --- |
+| Read 4 KiB, depth 32 | 10.2 to 11.1 | 9.5 to 10.5 |
+| Write 4 KiB, depth 32 | 13.5 to 16.0 | 12.5 to 15.0 |
+| Read 1 MiB, depth 8 | 510 to 565 | 515 to 550 |
+| Write 1 MiB, depth 8 | 780 to 870 | 800 to 820 |
+
 ## Not built
 
-`attach` on Windows and macOS, multipath, and targets for snapshots. Multipath needs ALUA, a takeover in the log, and the proof of life after the fence and not before it; model that first.
+`attach` on Windows and macOS, multipath, targets for snapshots, and a unit that mounts over iSCSI. Stalls were not measured. The guest does not yet meet a paused gateway, or go through `attach`.
+Multipath needs ALUA, a takeover in the log, and the proof of life after the fence and not before it; model that first.

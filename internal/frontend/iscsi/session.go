@@ -94,9 +94,10 @@ func (s *session) run(ctx context.Context) error {
 	stop()
 	s.drainer.Wait()
 
-	// An initiator that closes only the connection may mean to come back with its cache.
+	// An initiator that closes only the connection may mean to come back with its cache. One that
+	// logs out with writes under way has given them up, and a goodbye would have them carried out.
 	last := &s.in.Last
-	s.export.Close(err == errLogout && last[1]&^pdu.Final == closeSession)
+	s.export.Close(err == errLogout && last[1]&^pdu.Final == closeSession && !s.writing())
 	if err != errLogout {
 		s.Abandon()
 		return err
@@ -104,6 +105,18 @@ func (s *session) run(ctx context.Context) error {
 	s.tell(new(pdu.New(pdu.LogoutResponse, pdu.Final, last.Get(pdu.TaskTag))), nil) // only now, so that the next owner can start at once
 	s.Linger(ctx)
 	return nil
+}
+
+// writing reports whether any task writes.
+func (s *session) writing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.tasks {
+		if t.Action.Writes() {
+			return true
+		}
+	}
+	return false
 }
 
 // receive acts on PDUs until an error, which at recovery level 0 ends the session.

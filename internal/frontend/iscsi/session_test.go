@@ -121,13 +121,18 @@ func TestAnOrderedCommandRunsAlone(t *testing.T) {
 	})
 }
 
-func TestOnlyClosingTheSessionIsAGoodbye(t *testing.T) {
+func TestOnlyClosingASessionWhoseWritesHaveEndedIsAGoodbye(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.must(r.login().Logout())
 		r.must(r.login().Prepare(pdu.New(pdu.Logout, pdu.Final|1, 0), nil).Do())
 		r.login().Drop()
+		r.hold()
+		c := r.login()
+		c.Write(0, filled(1, 512)).Start()
+		time.AfterFunc(time.Second, func() { r.release() })
+		r.must(c.Logout())
 		synctest.Wait()
-		if !slices.Equal(r.goodbyes, []bool{true, false, false}) {
+		if !slices.Equal(r.goodbyes, []bool{true, false, false, false}) {
 			r.Fatalf("the goodbyes are %v", r.goodbyes)
 		}
 	})

@@ -263,13 +263,7 @@ func TestAWriteHeldInARelayNeverLandsOnALaterOne(t *testing.T) {
 						go func() { _ = old.Logout() }() // it is never waited for
 					}
 
-					c := logIn(s, "w1", portals[1])
-					err := write(c, '2')
-					if shared && errors.Is(err, iscsiclient.ErrClosed) {
-						c = logIn(s, "w1", portals[1])
-						err = write(c, '2')
-					}
-					s.Must(err)
+					c := writeOrLogInAgain(s, logIn(s, "w1", portals[1]), portals[1], '2')
 					if logsOut {
 						s.Must(c.Logout())
 					}
@@ -283,4 +277,44 @@ func TestAWriteHeldInARelayNeverLandsOnALaterOne(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAWriteHeldInARelayDoesNotTakeTheVolumeFromTheNextSession(t *testing.T) {
+	t.Parallel()
+	for variant := range 8 {
+		shared, ownedBefore, heldLogout := variant&1 != 0, variant&2 != 0, variant&4 != 0
+		t.Run(fmt.Sprint(variant), func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: shared}, func(s *sim.Story) {
+				r := &relay{Conn: dial(s, "w1", "g1")}
+				old := logInOn(s, r, nameOf("w1"), false)
+				if ownedBefore {
+					s.Must(write(old, '1'))
+				}
+				r.pause()
+				old.Deaf.Store(true)
+				old.Write(0, sim.BlockOf('!')).Start()
+				if heldLogout {
+					go func() { _ = old.Logout() }() // it is never waited for
+				}
+				c := logIn(s, "w1", "g2")
+				s.Must(r.deliver())
+				time.Sleep(time.Second)
+				c = writeOrLogInAgain(s, c, "g2", '2')
+				time.Sleep(time.Minute)
+				expect(s, c, '2')
+			})
+		})
+	}
+}
+
+// writeOrLogInAgain writes as w1. On a shared volume, a first write beside an earlier session may be hung up on.
+func writeOrLogInAgain(s *sim.Story, c *iscsiclient.Client, portal string, b byte) *iscsiclient.Client {
+	s.Helper()
+	err := write(c, b)
+	if s.Volume().Shared && errors.Is(err, iscsiclient.ErrClosed) {
+		c = logIn(s, "w1", portal)
+		err = write(c, b)
+	}
+	s.Must(err)
+	return c
 }
