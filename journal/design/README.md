@@ -52,6 +52,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
 - [Waiting is not failing](overload.md)
 - [Who may write to a volume](owners.md)
+- [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
 - [Prior art](prior-art.md)
 - [Read errors](read-errors.md)
@@ -79,6 +80,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a write costs a server](store-cost-of-a-write.md)
 - [The store's layout: journal plus in-place, or each block once](store-layout.md)
 - [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
+- [Three copies in the managers](three-copies-control.md)
 - [Three copies](three-copies.md)
 - [Video from disk](video.md)
 - [What a restore believes](what-a-restore-believes.md)

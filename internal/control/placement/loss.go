@@ -121,7 +121,7 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 		case !u.Degraded:
 			loss.Kind = fact.RisksOldDisk
 		case u.Stale(server) && (released || !asked || !u.LostInRestore()): // after a restore, Primary only fills the place
-			loss.Kind = fact.RisksWritesAlone
+			loss.Kind, loss.On = fact.RisksWritesAlone, u.CopyCount() > cluster.MinCopies
 		case asked && u.Incomplete && !released:
 			loss.Kind = fact.RisksStillIncomplete
 		case asked:

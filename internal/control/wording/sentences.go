@@ -39,7 +39,7 @@ var sentences = map[fact.Kind]string{
 	fact.RisksKnownWrites:      "{{.Name}}'s disk is old: it lacks writes that were acknowledged, and every one of them is lost.",
 	fact.RisksGoingBack:        "It goes back to {{.Name}}'s copy as it was when it was set aside, without the writes that {{.Other}} has taken since.",
 	fact.RisksOldDisk:          "Nothing is lost unless {{.Name}}'s disk was put back to an earlier state; then later writes, which only {{.Other}} has, are lost.",
-	fact.RisksWritesAlone:      "Every write that {{.Other}} took alone, since {{.Name}} fell behind, is lost.",
+	fact.RisksWritesAlone:      "Every write {{if .On}}since {{.Name}} fell behind{{else}}that {{.Other}} took alone, since {{.Name}} fell behind,{{end}} is lost.",
 	fact.RisksStillIncomplete:  "{{.Name}}'s copy lacks what an earlier loss took, which still gives I/O errors. It may also be old: every later write is lost.",
 	fact.RisksLaterWrites:      "{{.Name}}'s copy is whole, but may be old: every later write is lost.",
 	fact.RisksStaleCopy:        "{{.Name}}'s disk is old or empty, and every write that it lacks is lost; {{.Other}}'s stale copy will be overwritten.",

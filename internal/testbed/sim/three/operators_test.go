@@ -136,6 +136,8 @@ func TestTheNewestStaleCopyAtHandIsOfferedAndTheOthersAreKept(t *testing.T) {
 				if waits := s.Status().Waits; len(waits) != 1 || waits[0].Command != "causeway node accept-loss "+offered {
 					s.Fatalf("the waits are %+v, and should offer %s", waits, offered)
 				}
+				risks, err := s.Admin().Stuck(s.Context(), offered)
+				s.ExpectRisk(risks, err, "Every write since "+offered+" fell behind is lost")
 				s.AcceptLoss(offered)
 				s.ReadmitW1()
 				s.ExpectIn("v", map[int64]byte{0: '0' + byte(back)})

@@ -1,0 +1,76 @@
+# Three copies in the managers
+
+[Three copies](three-copies.md) has the design, the record and the servers' requests, and [placing on the leader](placing-on-the-leader.md) the allocator.
+This is the rest of what the managers do. Each rule is written once, over a unit's lists of copies. With two copies, the released logs and the
+policy's transcripts are unchanged.
+
+## Changing the number
+
+`SetCopies` changes only the volume's record. The planner then brings each unit to that number.
+
+| a unit gains a copy by | why not, or why |
+| --- | --- |
+| Listing a stale copy, which the primary refills | It was the plan. But a resync has no caps, no pause and no check for room, and raising 100 TB would have needed them all again. |
+| **A move that replaces no copy** | It has all of those, and the servers never read `Leaving`, so they needed no change. |
+
+A unit loses a copy only while two others are current, no server of it is unheard, and it is not contested. The planner also wants those two to be reporting.
+The server deletes on the same terms as after a move. An accepted loss leaves a unit with two copies, and so does a restore that finds no more.
+The same rule then adds the third, so neither needed a path of its own.
+
+## Who goes first
+
+Moves start first for the units that have no two current copies besides the one that leaves. That alone was not enough: moves that only make a third copy may
+hold the caps for hours. So they take their places last in each plan, and pause if none is left (`testdata/three-first`).
+
+A unit has one move at a time. The old rule let a rebuild displace any other move. With two dead servers, the two rebuilds would displace each other,
+so a move that already gains a current copy is now left alone. After an automatic rebuild, a unit's second waits for the cooldown (P5), on two copies.
+
+## Safety rules that had to change
+
+| rule | with three copies |
+| --- | --- |
+| A restore without some server | Two current copies used to show that no other wrote alone. But a third may have dropped both unheard. So catalogs name a unit's three servers, and it waits for an operator if one is gone. |
+| Clones | A unit is contested if any two of its current copies may have earlier processes. "All three" is not enough: the two may go by a record in which they were a pair. |
+| Maintenance | "Not every copy" would allow both current ones, beside a stale third. It is now "no two". |
+| Fences, floors, racks at a join | They cover every copy. |
+| A loss | The last stale copy to have been current is offered, of those at hand. The other may be accepted too, since the first may be half refilled. |
+| News of a drop | It can wait, as the asker has the answer. If a copy drops itself the primary has none, so that is urgent. |
+
+`units.degraded` counts the units with fewer current copies than their volume asks for, so that a script which waits for zero stays safe. `two_of_three` is the part of it that has two.
+The metric `units_degraded` still means one copy, since the released alert says so.
+
+## An open choice: a power cut, and managers on old disks
+
+After most managers restart, no copy of a pair goes on without a server that they have not heard: it may know of a lost end of the log. Under that rule, a power cut
+that kills one of three servers needs an operator, which is what a third copy should spare. So two copies that have both been heard may drop the third (`State.MayDrop`).
+
+That has a price. Let one copy drop both others, which are off, and write alone. Then the power fails, that server stays away, and most managers return on disks from before the drops.
+
+- If any other server had heard of those drops, and is back by then, the managers stop. They did in 30 runs of 30.
+- Otherwise **the two serve old data**. Once the third returns, the managers stop, and a restore brings its writes back. Two copies wait here.
+
+`TestManagersThatForgetAnApprovalLoseNoWrite` shows both. With three servers, nobody in reach can tell this from a plain power cut. So one of these must be chosen before three copies are offered:
+
+| option | cost |
+| --- | --- |
+| Keep it, and add it to the limits of the fault model | A wrong answer that two copies do not give |
+| Wait, as a pair does: delete the last line's exception in `MayDrop` | One `disk-lost` after such a power cut |
+| Approve one copy only once most servers have saved the first drop, and hear most servers after a gap | Not built. A sync more in each double fault, and clusters under five servers still need one of the others. |
+
+## What was checked
+
+- The property test of the log mixes both kinds of volume in 80 of its 120 seeds.
+- `TestNoLastCopyOfThreeIsDeleted` passed 200 seeds of disk swaps, restores, loss commands and changes of the number.
+- Taking out the restore's rule, the third copy's fence, the order of moves, or the two copies that must stay each fails a test.
+- Once on real processes, with commit f116c741: the last release wrote 128 MiB, which was raised to three copies in 2 s under fio. Two of four racks were then killed.
+  fio saw no error, and the old data read back equal. Its slowest write took 488 ms, with all 14 nodes on three cores. That run found that the placement table ran two names together.
+
+## Not built
+
+- **Nothing offers three copies.** Only the simulation can make such a volume. Commit f116c741, which the next one reverts, has `volume create --copies`,
+  `volume set --copies`, the setting `copies` and the API. It lacks the manual's guarantees and runbook, a changelog line, and an end-to-end test.
+- The choice above.
+- An alert on `units_two_of_three`.
+- `volume set` does not refuse three copies for lack of room. Status says which units then lack their third.
+- The brakes on rebuilds are as for two copies. In a small cluster two dead servers hold back every rebuild until `disk-lost` or `approve-rack`, even of units on one copy.
+- Nothing at the fleet's size was timed with three copies: neither a plan while a large volume is raised, nor a rack's drops.
