@@ -59,6 +59,9 @@ type AttachOptions struct {
 
 // Attach serves one volume on a local socket until ctx ends.
 func Attach(parent context.Context, o AttachOptions) error {
+	if err := checkProcessor(); err != nil {
+		return err
+	}
 	listen, listenISCSI, err := o.listeners()
 	if err != nil {
 		return err

@@ -6,7 +6,7 @@
 // of its own (body.go), so that it need not be encrypted again for each link that it crosses.
 // Any two processes exchange signed counts (counts.go), which show if one is put back with its memory.
 //
-// The primitives are the standard library's HMAC-SHA-256, AES-128 and GCM.
+// The primitives are the standard library's HMAC-SHA-256 and AES-128, and AES-128-GCM from package gcm.
 //
 // # What a relay cannot do
 //
@@ -51,10 +51,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
+
+	"causeway/internal/transport/seal/gcm"
 )
 
 const (
-	keySize = 16
+	keySize = gcm.KeySize
 	// Overhead is how much longer sealing makes a record or a segment.
 	Overhead = 16
 )
@@ -84,10 +86,4 @@ func newAES(key []byte) cipher.Block {
 	return block
 }
 
-func newGCM(key []byte) cipher.AEAD {
-	aead, err := cipher.NewGCM(newAES(key))
-	if err != nil {
-		panic(err) // only for a cipher other than AES
-	}
-	return aead
-}
+func newGCM(key []byte) cipher.AEAD { return gcm.New((*[keySize]byte)(key)) }
