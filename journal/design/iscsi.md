@@ -61,7 +61,7 @@ So access lists and `credential revoke` work unchanged. The price is a key file 
 - **The extraction first cost NBD 6 to 10% on small requests.** A fifth field in the charge probably kept it out of registers. With four again, the cost is gone.
 - **The fuzzer hung within 13 s.** A queued task waited on a mutex that the reader held in the middle of a PDU, which stops virtual time. It also held its memory where eviction did not look. Both are mended.
 - **`iscsi-test-cu` first failed four tests.** Three were ours: `WRITE SAME` with no data, an `UNMAP` limit of 1 GiB, and a read that is flagged as a write.
-  `GetLBAStatus.UnmapSingle` still fails. It asks about sector 9, and wants an answer that starts at 16. QEMU's driver gives `EIO` for any answer that starts elsewhere than it asked.
+  Of its 230 tests, 103 skip all or part of their work, and `GetLBAStatus.UnmapSingle` still fails. It asks about sector 9, and wants an answer that starts at 16. QEMU's driver gives `EIO` for any answer that starts elsewhere than it asked.
   Dropping the command would turn the failure into a skip, and make every copy read its holes.
 
 ## Speed
