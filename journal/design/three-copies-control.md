@@ -17,6 +17,16 @@ A unit loses a copy only while two others are current, no server of it is unhear
 The server deletes on the same terms as after a move. An accepted loss leaves a unit with two copies, and so does a restore that finds no more.
 The same rule then adds the third, so neither needed a path of its own.
 
+At first each plan looked at every unit with the wrong number, as it does at a failed server's. But a volume may be a hundred times that, and a plan holds up failovers.
+Now a plan looks at 1,024, stops after 32 searches in vain, and the next goes on from there. `BenchmarkRecount` has 100,000 units on 400 servers:
+
+| one plan | every unit | a part at a time |
+| --- | --- | --- |
+| The caps are reached | 14 ms | 1.1 ms |
+| No server has room | 12 s | 3.5 ms |
+
+The cost is that status's count of the units that cannot get a copy grows through the first pass, which takes up to half an hour at that size.
+
 ## Who goes first
 
 Moves start first for the units that have no two current copies besides the one that leaves. That alone was not enough: moves that only make a third copy may
@@ -73,4 +83,4 @@ That has a price. Let one copy drop both others, which are off, and write alone.
 - An alert on `units_two_of_three`.
 - `volume set` does not refuse three copies for lack of room. Status says which units then lack their third.
 - The brakes on rebuilds are as for two copies. In a small cluster two dead servers hold back every rebuild until `disk-lost` or `approve-rack`, even of units on one copy.
-- Nothing at the fleet's size was timed with three copies: neither a plan while a large volume is raised, nor a rack's drops.
+- A rack's drops were not timed at the fleet's size.

@@ -69,15 +69,16 @@ func (s *State) CopiesLacking(u *Unit) int {
 	return s.volumes[u.ID.Volume()].CopyCount() - u.CopyCount()
 }
 
-// Miscounted yields the units whose CopiesLacking is not zero, in the order of their IDs. It looks at no other volume's units.
-func (s *State) Miscounted() iter.Seq[*Unit] {
+// Miscounted yields the units whose CopiesLacking is not zero, in the order of their IDs and from one on.
+// It looks at no other volume's units.
+func (s *State) Miscounted(from cluster.UnitID) iter.Seq[*Unit] {
 	return func(yield func(*Unit) bool) {
 		for _, v := range s.p.Volumes {
 			if s.index.further[v.ID] == (v.CopyCount()-cluster.MinCopies)*len(v.Records) {
 				continue
 			}
 			for _, u := range v.Records {
-				if u.CopyCount() != v.CopyCount() && !yield(u) {
+				if u.ID >= from && u.CopyCount() != v.CopyCount() && !yield(u) {
 					return
 				}
 			}
@@ -97,7 +98,7 @@ func (s *State) CountTwoOfThree() (n int) {
 			n++
 		}
 	}
-	for u := range s.Miscounted() {
+	for u := range s.Miscounted(0) {
 		if u.AllCurrent() && s.TwoOfThree(u) {
 			n++
 		}

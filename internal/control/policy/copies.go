@@ -9,39 +9,59 @@ import (
 	"causeway/internal/control/placement"
 )
 
-// removeBatch bounds the copies that one decision removes.
-const removeBatch = 1024
+// A plan holds up failovers, and a volume may have 100,000 units. So one plan looks at recountUnits of them at most, and stops
+// after recountMisses for which it has searched every server in vain. The next goes on from there.
+const recountUnits, recountMisses = 1024, 32
+
+// sweep is a pass over the units that have too few copies or too many.
+type sweep struct {
+	next cluster.UnitID
+	// blocked is what this pass has met so far, and lastBlocked what the last whole one did.
+	blocked, lastBlocked obstacles
+}
 
 // tooFewCopies is the reason for a move that replaces no copy.
 var tooFewCopies = &departure{cause: placement.MoveAdd, due: true, why: "their volumes ask for more copies"}
 
 // recount gives each unit as many copies as its volume asks for. It comes after the departures, whose units are more at risk.
 func (p *plan) recount() {
-	var o obstacles
-	removed := 0
-	for u := range p.state.Miscounted() {
+	s, looked := &p.sweep, 0
+	misses := func() int { return s.blocked.tooBig + s.blocked.homeless + s.blocked.occupied + s.blocked.unsized }
+	missedBefore, from := misses(), s.next
+	s.next = 0
+	for u := range p.state.Miscounted(from) {
+		if looked == recountUnits || misses()-missedBefore == recountMisses {
+			s.next = u.ID
+			break
+		}
+		looked++
 		switch {
 		case p.taken[u.ID] || u.Target != 0 && (!u.Paused || u.Cause == placement.MoveAdd): // another that has paused gives way
 		case p.state.CopiesLacking(u) < 0:
-			if removed < removeBatch && p.removeCopy(u) {
-				removed++
-			}
+			p.removeCopy(u)
 		case !p.trash[u.ID.Volume()]:
-			p.addCopy(u, &o)
+			p.addCopy(u, &s.blocked)
 		}
 	}
+	if s.next == 0 {
+		s.blocked, s.lastBlocked = obstacles{}, s.blocked
+	}
+	p.noteLackingCopies(&s.blocked, &s.lastBlocked)
+}
+
+func (p *plan) noteLackingCopies(now, last *obstacles) {
 	note := func(units int, why string) {
 		if units > 0 {
 			p.note("%s cannot get a third copy%s", words.Count(units, "unit"), why)
 		}
 	}
-	note(o.tooBig, ", because no working server in a third rack has room: add one, or free some space.")
-	note(o.homeless, ", because no server in a third rack is working and in reach of the data: bring one back, or add one.")
-	if o.occupied > 0 {
-		keeper := p.state.Name(o.keeper)
-		note(o.occupied, ", because the servers that could take one, such as "+keeper+", have copies set aside: "+placement.AsideChoice(keeper)+". Or add a server.")
+	note(max(now.tooBig, last.tooBig), ", because no working server in a third rack has room: add one, or free some space.")
+	note(max(now.homeless, last.homeless), ", because no server in a third rack is working and in reach of the data: bring one back, or add one.")
+	if occupied := max(now.occupied, last.occupied); occupied > 0 {
+		keeper := p.state.Name(cmp.Or(now.keeper, last.keeper))
+		note(occupied, ", because the servers that could take one, such as "+keeper+", have copies set aside: "+placement.AsideChoice(keeper)+". Or add a server.")
 	}
-	note(o.queued, " until other moves finish: the settings moves-server, moves-rack and moves-cluster limit how many run at once.")
+	note(max(now.queued, last.queued), " until other moves finish: the settings moves-server, moves-rack and moves-cluster limit how many run at once.")
 }
 
 func (p *plan) addCopy(u *placement.Unit, o *obstacles) {
@@ -89,13 +109,12 @@ func (p *plan) needless(u *placement.Unit) cluster.NodeID {
 // copiesOn counts a server's copies, less those that this plan removes.
 func (p *plan) copiesOn(id cluster.NodeID) int { return p.state.Load(id).Copies - p.removed[id] }
 
-func (p *plan) removeCopy(u *placement.Unit) bool {
+func (p *plan) removeCopy(u *placement.Unit) {
 	id := p.needless(u)
 	if !p.state.Removable(u, id) {
-		return false
+		return
 	}
 	p.removed[id]++
 	r := p.add(u, placement.ActionRemoveCopy, "", "Units give up a copy, because their volumes ask for fewer.")
 	r.Remove = append(r.Remove, placement.Copy{Ref: u.Ref(), Server: id})
-	return true
 }

@@ -59,6 +59,7 @@ type Planner struct {
 	// stranded has, for each gateway that has fallen silent, its clients that have not been seen at another.
 	stranded map[cluster.NodeID][]wire.User
 	absences absences
+	sweep    sweep
 	placing  placing
 }
 
