@@ -276,6 +276,20 @@ func TestAServerThatStuttersIsKeptOut(t *testing.T) {
 	}
 }
 
+// The link carries a hundredth of the writes. Its server is dropped, and is filled again and again meanwhile.
+func TestACopyBehindANarrowLinkHoldsUpNobodyAsItReturns(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w, server := startWriters(s), s.Unit().Copies[1]
+		s.Must(s.Throttle(server, 256<<10))
+		time.Sleep(10 * time.Second)
+		s.Must(s.Throttle(server, 0))
+		s.Await("its return under load", func() bool { return !s.Unit().Degraded })
+		w.end(100 * time.Millisecond)
+		s.Whole()
+		expectNeverAlone(s)
+	})
+}
+
 func TestDisksThatAreAllSlowDropNoCopy(t *testing.T) {
 	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 		w := startWriters(s)
