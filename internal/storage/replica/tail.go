@@ -48,11 +48,19 @@ func (l *local) remember(before cluster.Head, msg *wire.Apply, data buf.Buf) {
 	}
 	c := tailChange{before, l.writingTerm, *msg, data.Retain()}
 	c.msg.Detail = slices.Clone(msg.Detail)
+	t.mustEndAt(before)
 	t.keep(int(msg.Unagreed))
 	t.changes.Push(c)
 	t.idle = false
 	if tooMany := t.Host.HoldTail(c.weight()); tooMany {
 		t.keep(0)
+	}
+}
+
+// mustEndAt stops the process if a change has moved the head and was not remembered. A replay would pass over it.
+func (t *tail) mustEndAt(head cluster.Head) {
+	if all := t.changes.All(); len(all) > 0 && all[len(all)-1].msg.Head != head {
+		panic("replica: a tail has a gap")
 	}
 }
 
