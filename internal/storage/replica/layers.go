@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
 	"causeway/internal/cluster"
@@ -24,14 +26,14 @@ import (
 // # Why no write is hidden by a merging layer
 //
 // While the top layer is merging, a write goes below it unless that layer has its chunk. So the merge ends. The store
-// says which chunks the layer has, and is right because no write starts while an op that may add one is not durable.
+// says which chunks the layer has, and is right because no write starts while an op that may add or remove one is not durable.
 // A merge removes a chunk under a hold that excludes all other work on it, until its ops are committed.
 
 // layering is what clients keeps for snapshots.
 type layering struct {
 	// heldUntil is the end of a hold, or zero.
 	heldUntil time.Time
-	// settledAt is the last op that may add a chunk to a merging layer.
+	// settledAt is the last op that marks a layer as merging, or may change which chunks it has.
 	settledAt opNumber
 	commits   fifo.Queue[awaitedCommit]
 }
@@ -188,31 +190,33 @@ func (c *clients) hasSnapshot(q *Request) bool {
 	return found
 }
 
-// layerFor returns the layer that takes a write to a range, and whether that may add a chunk to a merging layer.
-// Only a trim spans chunks. It stays one op, so that it lands at most once.
-func (l *local) layerFor(from, to int64) (_ cluster.LayerNumber, unsettles bool) {
+// layerFor returns the layer that takes a write at an offset.
+func (l *local) layerFor(offset int64) cluster.LayerNumber {
 	layers := l.layers.Layers
-	top, last := layers.Top(), len(layers)-1
-	switch {
-	case top == 0 || !layers[last].Merging:
-		return top, false
-	case to-from > cluster.ChunkSize:
-		return top, true
-	case l.absent(top.At(from)):
-		return layers[:last].Top(), false
+	if l.mergesTop() && l.absent(layers.Top().At(offset)) {
+		return layers[:len(layers)-1].Top()
 	}
-	return top, false
+	return layers.Top()
 }
 
-// orderInLayer orders a client's Write or Zero, whose Offset is the unit's.
+func (l *local) mergesTop() bool {
+	layers := l.layers.Layers
+	return len(layers) > 0 && layers[len(layers)-1].Merging
+}
+
+// orderInLayer orders a client's Write or Zero, whose Offset is the unit's. A trim of whole chunks stays
+// one op, so that it lands at most once. So it goes to the top layer, and may change which chunks that has.
 func (c *clients) orderInLayer(op *store.Op) wire.Code {
-	layer, unsettles := c.local.layerFor(op.Offset, op.Offset+op.Length)
+	layer, trimsChunks := c.local.layerFor(op.Offset), op.Length >= cluster.ChunkSize
+	if trimsChunks {
+		layer = c.local.layers.Layers.Top()
+	}
 	op.Offset = layer.At(op.Offset)
 	if op.Kind == store.Zero && layer != 0 {
 		op.Leaves = store.Zeroed
 	}
 	code := c.primary.order(op)
-	if unsettles {
+	if trimsChunks && c.local.mergesTop() {
 		c.settledAt = c.local.submitted
 	}
 	return code
@@ -255,4 +259,21 @@ func (l *Learner) needRelinked(op *store.Op) {
 	_, inUnit := cluster.SplitOffset(op.Offset)
 	l.need.Add(uint32(op.Offset / cluster.ChunkSize))
 	l.need.Add(uint32(op.To.At(inUnit) / cluster.ChunkSize))
+}
+
+// needZeroed runs as a trim of whole chunks is forwarded. What that leaves of a chunk depends on the layers below. So
+// the chunk is copied if the learner may differ in any of them.
+func (l *Learner) needZeroed(op *store.Op) {
+	_, inUnit := cluster.SplitOffset(op.Offset)
+	first, n := uint64(op.Offset/cluster.ChunkSize), uint64(op.Length/cluster.ChunkSize)
+	if !l.compared {
+		l.need.AddRange(first, first+n)
+		return
+	}
+	for _, layer := range slices.Concat(cluster.Layers{{}}, l.p.local.layers.Layers) {
+		from, differing := uint64(layer.Number.At(inUnit)/cluster.ChunkSize), roaring.New()
+		differing.AddRange(from, from+n)
+		differing.And(l.need)
+		l.need.Or(roaring.AddOffset64(differing, int64(first)-int64(from)))
+	}
 }

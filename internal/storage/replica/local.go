@@ -126,8 +126,7 @@ func (r *Replica) Durable() {
 
 // stored reports whether none of the blocks in a range within one chunk is a hole, in the layer that a write would go to.
 func (l *local) stored(from, to int64) bool {
-	layer, _ := l.layerFor(from, to)
-	_, blocks, _ := l.Store.Chunk(l.rec.ID, layer.At(from)/cluster.ChunkSize) // a failed store refuses the write anyway
+	_, blocks, _ := l.Store.Chunk(l.rec.ID, l.layerFor(from).At(from)/cluster.ChunkSize) // a failed store refuses the write anyway
 	return blocksOf(from, to).Without(blocks).Empty()
 }
 

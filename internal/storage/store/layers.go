@@ -74,7 +74,7 @@ func (s *Store) Locate(runs []Run, id cluster.UnitID, snapshot cluster.SnapshotI
 
 // Written returns the blocks of a unit's chunk that were written or zeroed between two snapshots, and the next
 // chunk that may have any. With no since, it goes back to the unit's beginning. Deleting a snapshot between the two
-// changes no such answer, since a merge keeps each block within those layers.
+// changes no such answer, since a merge keeps each block within those layers. A trim of what was never there is left out.
 func (s *Store) Written(id cluster.UnitID, since, until cluster.SnapshotID, chunk int64) (blocks Mask, next int64, err error) {
 	if chunk < 0 || chunk >= layerChunks {
 		return blocks, 0, fmt.Errorf("%w: there is no chunk %d", ErrInvalid, chunk)
@@ -138,9 +138,26 @@ func inLayer(layer cluster.LayerNumber, number int64) int64 {
 // zeroChunks takes a record for which zeroesChunks holds.
 func (x *index) zeroChunks(u *unit, r *record, free func(slot)) {
 	first, end := r.chunk(), r.chunk()+r.Length/chunkSize
-	u.missing.remove(first, end)
-	for number := first; number < end; number++ {
-		x.replace(u, number, chunk{version: r.Version, place: place{slot: noSlot}, zeroed: fullMask}, free)
+	x.remove(u, first, end, free)
+	layer := layerOf(first)
+	if u.stack == nil || u.stack.height[layer] == 0 {
+		return
+	}
+	zeroed := chunk{version: r.Version, place: place{slot: noSlot}, zeroed: fullMask}
+	for _, below := range slices.Concat(cluster.Layers{{}}, u.layers()[:u.stack.height[layer]-1]) {
+		for base := first - first%RegionChunks; base < end; base += RegionChunks {
+			region := u.regions[inLayer(below.Number, base)/RegionChunks]
+			if region == nil {
+				continue
+			}
+			from, _ := region.find(uint16(max(first-base, 0)))
+			to, _ := region.find(uint16(min(end-base, RegionChunks)))
+			for _, e := range region.entries[from:to] {
+				if number := base + int64(e.index); u.get(number).version == 0 {
+					x.replace(u, number, zeroed, free)
+				}
+			}
+		}
 	}
 }
 

@@ -179,8 +179,13 @@ func (l *timeline) checkWritten() {
 				}
 				number = next
 			}
-			if got != want {
-				l.t.Fatalf("between snapshots %d and %d the written blocks are %x, want %x", since, until, got, want)
+			was, is := l.images[since], l.images[until]
+			for b := range is {
+				listed, written := got[b/ChunkBlocks].Has(b%ChunkBlocks), want[b/ChunkBlocks].Has(b%ChunkBlocks)
+				trimmedNothing := was[b] == holeTag && is[b] == holeTag
+				if listed && !written || written && !listed && !trimmedNothing {
+					l.t.Fatalf("between snapshots %d and %d, block %d is listed: %v", since, until, b, listed)
+				}
 			}
 		}
 	}
@@ -224,6 +229,19 @@ func TestSnapshotsReadAsTheyWere(t *testing.T) {
 				t.Errorf("with no snapshot left the unit takes %d bytes (%v), want %d", used, layers, want)
 			}
 		})
+	}
+}
+
+func TestATrimOfAWholeUnitCostsOnlyWhatItHides(t *testing.T) {
+	l := newTimeline(t, 1)
+	l.change(0, ChunkBlocks, 1<<16)
+	l.snapshot()
+	l.change(ChunkBlocks, 1, 2<<16)
+	l.order(Op{Kind: Zero, Offset: cluster.LayerNumber(1).At(0), Length: cluster.MaxUnitSize, Leaves: Zeroed})
+	l.images[0] = image{}
+	l.checkImages()
+	if bytes := l.s.LayerBytes(1); bytes[1] != blockSize {
+		t.Errorf("the layers take %v", bytes)
 	}
 }
 

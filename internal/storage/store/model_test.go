@@ -97,6 +97,8 @@ func (u *modelUnit) after(op Op) *modelUnit {
 		if n.head = op.Head; c.version != 0 {
 			c.version, n.chunks[target] = op.Version, &c
 		}
+	case op.Leaves == Zeroed && first == 0 && op.Length%chunkSize == 0:
+		n.zeroChunks(number, number+op.Length/chunkSize, op.Version)
 	case op.Leaves != Holes:
 		for at := op.Offset; at < op.Offset+op.Length; at += blockSize {
 			c.version, c.tags[BlockIn(at)] = op.Version, map[Remains]uint64{Zeroed: zeroedTag, Lost: badTag}[op.Leaves]
@@ -139,6 +141,19 @@ func (u *modelUnit) after(op Op) *modelUnit {
 		c.version, n.chunks[number] = op.Version, &c
 	}
 	return n
+}
+
+func (u *modelUnit) zeroChunks(first, end int64, version Version) {
+	maps.DeleteFunc(u.chunks, func(i int64, _ *modelChunk) bool { return first <= i && i < end })
+	stack := slices.Concat(cluster.Layers{{}}, u.layers.Layers)
+	height := slices.IndexFunc(stack, func(l cluster.Layer) bool { return l.Number == layerOf(first) })
+	for _, below := range stack[:max(height, 0)] {
+		for _, number := range modelChunks {
+			if i := inLayer(layerOf(first), number); first <= i && i < end && u.chunks[inLayer(below.Number, number)] != nil {
+				u.chunks[i] = &modelChunk{version, [ChunkBlocks]uint64(slices.Repeat([]uint64{zeroedTag}, ChunkBlocks))}
+			}
+		}
+	}
 }
 
 // observe reads a unit through the store's API, checking that its answers agree with each other.
@@ -327,7 +342,7 @@ func (g *opSource) next(id cluster.UnitID) Op {
 
 // intoLayer moves an op to some layer, and may give it what only layers need. Its tables are in any order, as a stale copy's may be.
 func (g *opSource) intoLayer(op *Op) {
-	order, number := g.Perm(len(modelLayers)), op.Offset/chunkSize
+	order := g.Perm(len(modelLayers))
 	op.Offset = modelLayers[order[0]].At(op.Offset)
 	upper := order[0] != 0
 	if (op.Kind == Write || op.Kind == Zero || op.Kind == SetState) && g.IntN(6) == 0 {
@@ -349,8 +364,5 @@ func (g *opSource) intoLayer(op *Op) {
 		op.Leaves, op.Length = Lost, min(op.Length, chunkSize)
 	case op.Kind == Zero && dice < 9:
 		op.Leaves = Zeroed
-		if op.Length > chunkSize {
-			op.Length = int64(1+bit(slices.Contains(modelChunks, number+1))) * chunkSize
-		}
 	}
 }

@@ -15,8 +15,6 @@ import (
 const (
 	// RegionChunks is how many chunks share one digest.
 	RegionChunks = 1024
-	// MaxZeroed bounds the chunks that one op leaves Zeroed. A client's trim takes two of its writer's numbers for each.
-	MaxZeroed = writers.Window / 2
 	// ChunkBlocks is how many blocks a chunk has.
 	ChunkBlocks = cluster.ChunkSize / cluster.BlockSize
 
@@ -130,8 +128,8 @@ type Remains uint8
 const (
 	// Holes show what the layers below have, or else zeros.
 	Holes Remains = iota
-	// Zeroed blocks read as zeros, whatever is below. Each of the range's chunks,
-	// of which there are at most MaxZeroed, is then present and has Version.
+	// Zeroed blocks read as zeros, whatever is below. Their chunks take Version. But a whole chunk
+	// that no layer below has, by the table, becomes absent. So a trim of empty space costs nothing.
 	Zeroed
 	// Lost blocks are unreadable, and no copy has them. The range lies within one chunk.
 	Lost

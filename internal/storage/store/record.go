@@ -102,8 +102,6 @@ func (r *record) checkLayers() error {
 		return r.invalid("cannot set this layer table")
 	case r.Leaves > Lost || r.Leaves != Holes && (r.Kind != Zero || r.Length == 0):
 		return r.invalid("cannot leave such blocks")
-	case r.Leaves == Zeroed && r.Length > MaxZeroed*chunkSize:
-		return r.invalid("zeroes too many chunks")
 	case r.Kind == Relink && r.To == layer, r.Kind != Relink && r.To != 0:
 		return r.invalid("cannot move a chunk to that layer")
 	}
@@ -129,7 +127,7 @@ func (r *record) removes() bool {
 	return (r.Offset|r.Length)%chunkSize == 0 && (r.Kind == Zero && r.Leaves == Holes || r.Kind == SetChunk && r.Version == 0)
 }
 
-// zeroesChunks reports whether the record leaves its range, of whole chunks, zeroed and with no slots.
+// zeroesChunks reports whether the record has its range, of whole chunks, read as zeros whatever is below.
 func (r *record) zeroesChunks() bool { return r.Leaves == Zeroed && (r.Offset|r.Length)%chunkSize == 0 }
 
 // loses reports whether no copy has the record's Bad blocks.

@@ -71,6 +71,10 @@ func (u *unit) restack(number int64, had, has Mask) {
 	if st == nil || st.height[layer] == 0 || had == has {
 		return
 	}
+	if has == fullMask && layer == st.table.Layers.Top() {
+		st.setOwners(number, &soleOwners[layer])
+		return
+	}
 	if !had.Without(has).Empty() {
 		st.setOwners(number, u.findOwners(st.table.Layers, number, fullMask))
 		return

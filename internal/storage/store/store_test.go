@@ -68,22 +68,22 @@ func TestReadsBesideWrites(t *testing.T) {
 func TestInvalidRequestsChangeNothing(t *testing.T) {
 	s := open(t, disk.NewMem(1), Options{})
 	for name, op := range map[string]Op{
-		"no kind":          {},
-		"unaligned":        write(1, 512, 1, 2),
-		"negative":         write(1, -blockSize, 1, 2),
-		"beyond the unit":  write(1, cluster.LayeredSize, 1, 2),
-		"two layers":       {Kind: Zero, Offset: cluster.MaxUnitSize - chunkSize, Length: 2 * chunkSize},
-		"too many zeroed":  {Kind: Zero, Version: 1, Length: (MaxZeroed + 1) * chunkSize, Leaves: Zeroed},
-		"two lost chunks":  {Kind: Zero, Version: 1, Length: 2 * chunkSize, Leaves: Lost},
-		"relink in place":  {Kind: Relink, Version: 1},
-		"a layer twice":    {Kind: SetState, Layers: &cluster.LayerTable{Layers: cluster.Layers{{Number: 1, Snapshot: 1}, {Number: 1, Snapshot: 2}}, Newest: 2}},
-		"two chunks":       write(1, chunkSize-blockSize, 2, 2),
-		"no version":       write(1, 0, 1, 0),
-		"part of a block":  {Kind: Write, Version: 1, Data: buf.Buf{B: make([]byte, 100)}},
-		"overflow":         {Kind: Zero, Offset: chunkSize, Length: math.MaxInt64 / chunkSize * chunkSize},
-		"ragged zero":      {Kind: Zero, Version: 1, Length: chunkSize + blockSize},
-		"chunk off centre": {Kind: SetChunk, Version: 1, Offset: blockSize},
-		"chunk no data":    {Kind: SetChunk, Version: 1, Blocks: Span(0, 1)},
+		"no kind":            {},
+		"unaligned":          write(1, 512, 1, 2),
+		"negative":           write(1, -blockSize, 1, 2),
+		"beyond the unit":    write(1, cluster.LayeredSize, 1, 2),
+		"two layers":         {Kind: Zero, Offset: cluster.MaxUnitSize - chunkSize, Length: 2 * chunkSize},
+		"zeroed, no version": {Kind: Zero, Length: chunkSize, Leaves: Zeroed},
+		"two lost chunks":    {Kind: Zero, Version: 1, Length: 2 * chunkSize, Leaves: Lost},
+		"relink in place":    {Kind: Relink, Version: 1},
+		"a layer twice":      {Kind: SetState, Layers: &cluster.LayerTable{Layers: cluster.Layers{{Number: 1, Snapshot: 1}, {Number: 1, Snapshot: 2}}, Newest: 2}},
+		"two chunks":         write(1, chunkSize-blockSize, 2, 2),
+		"no version":         write(1, 0, 1, 0),
+		"part of a block":    {Kind: Write, Version: 1, Data: buf.Buf{B: make([]byte, 100)}},
+		"overflow":           {Kind: Zero, Offset: chunkSize, Length: math.MaxInt64 / chunkSize * chunkSize},
+		"ragged zero":        {Kind: Zero, Version: 1, Length: chunkSize + blockSize},
+		"chunk off centre":   {Kind: SetChunk, Version: 1, Offset: blockSize},
+		"chunk no data":      {Kind: SetChunk, Version: 1, Blocks: Span(0, 1)},
 	} {
 		if err := try(s, op); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: %v", name, err)

@@ -15,6 +15,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
+	"causeway/internal/storage/store"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -165,6 +166,40 @@ func TestALayerIsMergedWhileItsUnitMoves(t *testing.T) {
 		s.DrainAway(s.A)
 		s.Whole()
 		expectAll(l, e, images)
+	})
+}
+
+func TestATrimHidesWhatALearnerHasYetToGet(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		l, e := &leader{Story: s}, newEditor(s)
+		image := e.edit(change{0, 5 * sim.MiB, 'a'})
+		id := l.snapshot()
+		s.MoveSlowly(s.A)
+		time.Sleep(2 * time.Second)
+		e.edit(change{0, volumeSize, 0})
+		s.DrainAway(s.A)
+		s.Whole()
+		expectAll(l, e, map[cluster.SnapshotID][]byte{id: image})
+	})
+}
+
+func TestAHalfFilledCopyHasTheTableAndTheNewestLayers(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		l, e := &leader{Story: s}, newEditor(s)
+		for _, with := range []byte("ab") {
+			e.edit(change{0, volumeSize, with})
+			l.snapshot()
+		}
+		e.edit(change{0, volumeSize, 'c'})
+		target := s.MoveSlowly(s.A)
+		time.Sleep(4 * time.Second)
+		half, err := store.Open(s.Disk(target).Crash(), store.Options{})
+		s.Must(err)
+		layers, held := half.Layers(s.Record().ID).Layers, half.LayerBytes(s.Record().ID)
+		s.Must(half.Close())
+		if len(layers) != 2 || len(held) != 1 || held[layers.Top()] == 0 {
+			s.Fatalf("the target has the layers %v, which hold %v", layers, held)
+		}
 	})
 }
 
