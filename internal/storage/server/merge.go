@@ -54,23 +54,23 @@ func (u *unit) mergePass(id cluster.SnapshotID) error {
 // mergeChunk pays afterwards, so that no client waits for the budget.
 func (u *unit) mergeChunk(chunk int64) error {
 	var hold *replica.Hold
-	var copied int
+	var read int
 	err := u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
 		hold = r.HoldToMerge(chunk, waiter)
 		return wire.OK
 	})
 	if err == nil {
-		copied, err = u.mergeHeld(chunk)
+		read, err = u.mergeHeld(chunk)
 	}
 	u.do(func(r *replica.Replica) { r.Release(hold) })
 	if err != nil {
 		return err
 	}
-	return u.s.pacer.SpendSpare(u.s.ctx, max(copied, 1)*cluster.BlockSize)
+	return u.s.pacer.SpendSpare(u.s.ctx, max(read, cluster.BlockSize))
 }
 
-// mergeHeld returns how many blocks it has copied. It copies a bad one only if no copy can ever have it.
-func (u *unit) mergeHeld(chunk int64) (copied int, _ error) {
+// mergeHeld returns how many bytes it has read. It copies a bad block only if no copy can ever have it.
+func (u *unit) mergeHeld(chunk int64) (read int, _ error) {
 	var epoch cluster.Epoch
 	var may bool
 	u.do(func(r *replica.Replica) { epoch, may = r.MayMerge() })
@@ -84,7 +84,7 @@ func (u *unit) mergeHeld(chunk int64) (copied int, _ error) {
 	var data buf.Buf
 	var bad unread
 	if !m.Copy.Empty() {
-		if data, bad, err = u.readRepaired(m.From, cluster.ChunkSize); err != nil {
+		if data, bad, err = u.readRepaired(m.Read.Offset, m.Read.Size); err != nil {
 			return 0, err
 		}
 		defer data.Release()
@@ -93,5 +93,5 @@ func (u *unit) mergeHeld(chunk int64) (copied int, _ error) {
 		return 0, &bad.CorruptError
 	}
 	ops := m.Ops(data, bad.Lost)
-	return m.Copy.Count(), u.commit(func(r *replica.Replica, waiter any) wire.Code { return r.MergeChunk(epoch, ops, waiter) })
+	return m.Read.Size, u.commit(func(r *replica.Replica, waiter any) wire.Code { return r.MergeChunk(epoch, ops, waiter) })
 }

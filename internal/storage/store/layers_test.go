@@ -105,8 +105,8 @@ func (l *timeline) delete(id cluster.SnapshotID, interrupted func() bool) (copie
 		for l.s.index.lookup(1, number).version != 0 {
 			m, err := l.s.PlanMerge(1, number)
 			must(l.t, err)
-			data := buf.Buf{B: make([]byte, chunkSize)}
-			bad := l.read(m.From, data.B)
+			data := buf.Buf{B: make([]byte, m.Read.Size)}
+			bad := l.read(m.Read.Offset, data.B)
 			copied += m.Copy.Count()
 			for _, op := range m.Ops(data, bad.Lost) {
 				l.order(op)

@@ -16,13 +16,13 @@ import (
 
 // Merge is the plan for one chunk. It holds for as long as no other op changes the chunk in either layer.
 type Merge struct {
-	// Copy is the blocks to read, of the chunk at the offset From.
-	From int64
+	// Copy is the blocks to copy. The caller reads the range Read, which has them all.
 	Copy Mask
+	Read Run
 
-	unit         cluster.UnitID
-	upper, lower int64 // offsets
-	zeroed       Mask  // of the chunk at From, to go with Copy
+	unit               cluster.UnitID
+	upper, lower, from int64 // offsets
+	zeroed             Mask  // of the chunk at from, to go with Copy
 	// blank means that the upper chunk zeroes all of the lower one, and that nothing is below that.
 	blank bool
 }
@@ -47,22 +47,24 @@ func planMerge(id cluster.UnitID, u *unit, above, below int64) Merge {
 	showing := lower.blocks.Without(upper.covered())
 	m.blank = layerOf(below) == 0 && showing.Empty() && upper.blocks.Empty()
 	if showing.Count() <= upper.blocks.Count() {
-		m.From, m.Copy, m.zeroed = m.lower, showing, lower.zeroed.Without(upper.covered())
+		m.from, m.Copy, m.zeroed = m.lower, showing, lower.zeroed.Without(upper.covered())
 	} else {
-		m.From, m.Copy, m.zeroed = m.upper, upper.blocks, upper.zeroed
+		m.from, m.Copy, m.zeroed = m.upper, upper.blocks, upper.zeroed
 	}
+	first, end := m.Copy.Bounds()
+	m.Read = Run{m.from + int64(first)*blockSize, (end - first) * blockSize}
 	return m
 }
 
-// Ops returns the ops to submit in order, each with a new Version and Head. They borrow data, a chunk's
-// worth that has Copy at their places. Those of Copy that are in lost stay unreadable.
+// Ops returns the ops to submit in order, each with a new Version and Head. They borrow data,
+// which is what was read. Those of Copy that are in lost stay unreadable.
 func (m *Merge) Ops(data buf.Buf, lost Mask) (ops []Op) {
 	remove := func(at int64) Op { return Op{Kind: Zero, Unit: m.unit, Offset: at, Length: chunkSize} }
 	if m.blank {
 		return []Op{remove(m.lower), remove(m.upper)}
 	}
 	to, last := m.lower, remove(m.upper)
-	if m.From == m.lower {
+	if m.from == m.lower {
 		layer, _ := cluster.SplitOffset(m.lower)
 		to, last = m.upper, Op{Kind: Relink, Unit: m.unit, Offset: m.upper, To: layer}
 	}
@@ -78,7 +80,8 @@ func (m *Merge) Ops(data buf.Buf, lost Mask) (ops []Op) {
 	}
 	zero(m.Copy.And(lost), Lost)
 	for first, n := range m.Copy.Without(lost).Runs() {
-		run := data.Slice(first*blockSize, (first+n)*blockSize)
+		at := (first - BlockIn(m.Read.Offset)) * blockSize
+		run := data.Slice(at, at+n*blockSize)
 		ops = append(ops, Op{Kind: Write, Unit: m.unit, Offset: to + int64(first)*blockSize, Data: run})
 	}
 	return append(ops, last)
