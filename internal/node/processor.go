@@ -1,15 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
+	"causeway/internal/base/crc"
 	"causeway/internal/base/vector"
 	"causeway/internal/transport/seal/gcm"
 )
 
 // checkProcessor compares the vector instructions with the standard library, before they touch any data.
 func checkProcessor() error {
-	err := gcm.Check()
+	err := cmp.Or(gcm.Check(), crc.Check())
 	if err != nil {
 		return fmt.Errorf("in this processor's %v instructions, %w: test the machine, or set GODEBUG=cpu.avx2=off to do without them",
 			vector.Best(), err)

@@ -187,7 +187,6 @@ func (f *fetch) finish() {
 
 func (f *fetch) sound() bool {
 	for i := f.stored.next(0); i < ChunkBlocks; i = f.stored.next(i + 1) {
-		warm(f.blocks(i, 1))
 		if f.key.sum(i, f.blocks(i, 1)) != le.Uint32(f.sums[(i-f.first)*sumSize:]) {
 			return false
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 
+	"causeway/internal/base/crc"
 	"causeway/internal/cluster"
 )
 
@@ -24,7 +25,7 @@ func keyOf(id cluster.UnitID, number int64, p place) sumKey {
 
 // sum is never zero, which stands for a checksum that is not known.
 func (k sumKey) sum(block int, data []byte) uint32 {
-	return max(1, checksum(k.seed(block), data[:blockSize]))
+	return max(1, crc.Block(k.seed(block), (*[blockSize]byte)(data)))
 }
 
 // lost takes the place of the checksum of a block that no copy has. Rot does not make it, as it
@@ -63,7 +64,6 @@ func (k sumKey) plain(block int, sum uint32) uint32 {
 // appendSums adds the checksums of data, whose first block is given.
 func (k sumKey) appendSums(b []byte, first int, data []byte) []byte {
 	for i := range len(data) / blockSize {
-		warm(Block(data, i))
 		b = le.AppendUint32(b, k.sum(first+i, data[i*blockSize:]))
 	}
 	return b
@@ -82,16 +82,4 @@ func (k sumKey) appendBadSums(b []byte, first, n int, r *record) []byte {
 		b = le.AppendUint32(b, sum)
 	}
 	return b
-}
-
-// warm brings a block into the processor's cache. The CRC reads three places of it at once, which
-// the processor does not foresee, so on memory that a disk has just filled it would wait for each line.
-//
-//go:noinline
-func warm(block []byte) (touched byte) {
-	const line = 64
-	for i := 0; i < len(block); i += line {
-		touched |= block[i]
-	}
-	return touched
 }

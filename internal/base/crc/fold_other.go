@@ -1,0 +1,7 @@
+//go:build !amd64 || purego
+
+package crc
+
+import "causeway/internal/base/vector"
+
+func sum(_ vector.Width, seed uint32, block *[BlockSize]byte) uint32 { return standard(seed, block) }
