@@ -65,6 +65,8 @@ type ordeal struct {
 	Lasting
 	target Target
 	volume string
+	// copies are those that its unit began with.
+	copies []string
 	// hit has the victim, and then any bystander.
 	hit []string
 }
@@ -89,7 +91,7 @@ func checkLasting(ctx context.Context, target Target, record *history.History, c
 	if err = errors.Join(err, setRebuildAfter(rebuildAfter)); err != nil {
 		return fmt.Errorf("prepare a lasting fault: %w", err)
 	}
-	o := &ordeal{Lasting: *cfg.Lasting, target: target, volume: volume.Name()}
+	o := &ordeal{Lasting: *cfg.Lasting, target: target, volume: volume.Name(), copies: units[0].Copies}
 	o.choose(units[0].Copies)
 
 	writer := load.Client{Volume: volume, Group: "w2", Dial: target.Dial("w2", target.Fleet().Gateways[0]),
@@ -186,7 +188,11 @@ func (o *ordeal) awaitAnswer(ctx context.Context) error {
 			return nil
 		}
 		excusable := len(o.hit) > 1 || !slices.Contains(exposed, o.volume) || !o.hasSpare()
-		copying := slices.ContainsFunc(status.Copies, func(c admin.Copy) bool { return !c.Paused && c.Sent > 0 })
+		// Writers do not wait for a third copy, so behind a slow link that one may never be filled.
+		outrun := o.Kind == SlowLink && len(o.copies) > cluster.MinCopies && !o.onOneCopy(ctx)
+		copying := slices.ContainsFunc(status.Copies, func(c admin.Copy) bool {
+			return !c.Paused && c.Sent > 0 && (!outrun || c.Volume != o.volume || c.To != o.hit[0])
+		})
 		if stood++; !excusable || copying || !o.named(status) {
 			stood = 0
 		}
@@ -195,13 +201,19 @@ func (o *ordeal) awaitAnswer(ctx context.Context) error {
 		}
 		last = fmt.Errorf("volumes %v; units %+v, copies %+v, verdicts %+v, waits %+v, notes %q", exposed, status.Units, status.Copies, status.Verdicts, status.Waits, status.Notes)
 	}
-	return fmt.Errorf("after %v, units have one copy for no good reason: %w", mending, errors.Join(last, ctx.Err()))
+	return fmt.Errorf("after %v, units lack a copy for no good reason: %w", mending, errors.Join(last, ctx.Err()))
+}
+
+// onOneCopy reports whether the unit that was hit may be.
+func (o *ordeal) onOneCopy(ctx context.Context) bool {
+	units, err := o.target.Admin().Placement(ctx, o.volume)
+	return err != nil || units[0].Current == 1
 }
 
 // hasSpare reports whether every rack's copies could go to some server besides the victim.
 func (o *ordeal) hasSpare() bool {
 	racks := o.target.Fleet().Racks
-	return len(racks) > 2 || !slices.ContainsFunc(racks, func(rack []string) bool { return slices.Equal(rack, o.hit) })
+	return len(racks) > len(o.copies) || !slices.ContainsFunc(racks, func(rack []string) bool { return slices.Equal(rack, o.hit) })
 }
 
 // exposed returns the volumes that have a unit without two current copies on working disks.

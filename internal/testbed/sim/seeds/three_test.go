@@ -22,7 +22,7 @@ func TestSeedsWithThreeCopies(t *testing.T) {
 				c.Copies.Store(sim.Mixed)
 				sim.RunSchedule(t, c, chaos.Config{
 					Seed: seed, Schedule: chaos.Draw(seed, c.Fleet(), *sim.FaultsFor).WithLostCaches(seed, c.Fleet(), *sim.FaultsFor),
-					Standing: chaos.DrawStanding(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
+					Standing: chaos.DrawStanding(seed, c.Fleet()), Lasting: chaos.DrawLasting(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
 				})
 			})
 		})
