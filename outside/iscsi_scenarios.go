@@ -23,7 +23,7 @@ func (t *trial) expectSuccess(what string, cmd *exec.Cmd) {
 	t.expect(err == nil, "%s: %v: %s", what, err, out)
 }
 
-// QEMU's driver writes through a cut and a killed gateway. Then the volume goes to a colleague, and comes back.
+// QEMU's driver writes through a cut and a killed gateway. Then the volume goes to a colleague, and comes back under a new name.
 func qemuOverISCSI(t *trial) {
 	t.up(3, 2)
 	t.do("volume", "create", "Reel_1", "--size", "64MiB", "--unit-size", "16MiB")
@@ -52,5 +52,7 @@ func qemuOverISCSI(t *trial) {
 
 	t.expectSuccess("NBD reads it back", t.qemuIO([]string{"-r", "-f", "raw", "nbd://" + t.node("g2").NBD + "/Reel_1"}, reads...))
 	t.expectSuccess("the colleague's turn", t.qemuIO(as("edit2", "g2"), "read -P 1 0 1M", "write -P 99 512 512"))
-	t.expectSuccess("the editor's next turn", t.qemuIO(as("edit1", "g2"), "read -P 99 512 512", "write -P 1 512 512"))
+	refusal, _ := t.qemuIO(as("edit1", "g2"), "write -P 66 512 512").CombinedOutput()
+	t.expect(strings.Contains(string(refusal), "write protected"), "what may be a saved guest got: %s", refusal)
+	t.expectSuccess("the editor's next turn", t.qemuIO(as("edit1-again", "g2"), "read -P 99 512 512", "write -P 1 512 512"))
 }

@@ -54,6 +54,8 @@ const (
 	IOError
 	// Unavailable means that the cluster could not serve it safely in time. A write may have taken effect, and may yet, but not after a later one.
 	Unavailable
+	// Unsent is Unavailable for a write that never left this process, and so never takes effect.
+	Unsent
 )
 
 // Extent is a run of bytes that are all allocated, or all a hole that reads as zeros.

@@ -157,6 +157,8 @@ func (j *job) release() {
 		j.req.DoneRead(j.parts...)
 	case code == wire.OK && op == frontend.OpStatus:
 		j.req.DoneStatus(j.extents)
+	case !j.started && resultOf(code) == frontend.Unavailable:
+		j.req.Done(frontend.Unsent)
 	default:
 		j.req.Done(resultOf(code))
 	}

@@ -15,12 +15,15 @@ A tag names one cache, and no goodbye clears it. But a workstation keeps its ini
 | **The name, with a mount that never changes** | Chosen. The log already has the rule: a mount ends with its goodbye, and outlasts a lost connection. |
 
 So a logout that closes the session ends the cache. That is true of an operating system's initiator, which removes the disk. One that closes only the connection counts as a loss.
-It is not true of QEMU, which logs out when a guest is saved. Its default names are known, so those map onto the two other kinds of client: a named guest is a plain tag, and the bare name, which every `qemu-img` has, is no tag.
+It is not true of QEMU, which logs out when a guest is saved. So that maps onto the two other kinds of client: the bare name, which every `qemu-img` has, is no tag, and any other is a plain tag.
+QEMU was first known by its default names. But `initiator-name` is the usual way to run it, and real QEMU with a workstation's name then wrote from an old cache. Its bytes do differ:
+libiscsi marks its session's ID as random, and the initiators of Linux and Windows put their maker's number there. So the ID's type decides, and is part of the tag, since a guest may have its host's name.
 The log has no new case.
 
 What it costs:
 
-- A guest that is given a workstation's kind of name, saved, and resumed after another has written, is not found out. Its bytes are those of a workstation that logs in again. The manual says so.
+- A cache above a system's initiator that outlasts its logout, such as a saved guest's on the host's disk, is not found out. Its bytes are those of a workstation that has its volume back.
+- A system's initiator with random IDs needs `readmit` for each hand-back. Those of macOS may be such: none could be run.
 - A workstation that loses a session and never writes again is outdated by the next writer, and a restart does not clear that. It needs `readmit`. If it was the owner, a later session frees the volume only if it writes.
 - Two sessions of one name are one cache. Multipath needs more than this.
 
@@ -29,10 +32,16 @@ What it costs:
 | option | why not, or why |
 | --- | --- |
 | Give each request a flag, and answer the abort at once | It needs a change to the dispatcher and the numbering, and the write could still land after the answer. |
-| **Answer once the export has finished the write** | Chosen. It has landed, or it has failed and set the numbering's barrier. The answer can take the deadline. An initiator that loses patience drops the session, which is fenced. |
+| Answer once the export has finished the write, even with a failure | Built first. The numbering's barrier guards only the same session's later writes. With the gateway cut off for 25 s, TCP delivered the write after the answer: over a colleague's on a shared volume, and after it had been read as absent on any. |
+| Repeat a failed write until it lands, and answer then | It could land on a write that was sent while the abort waited. |
+| Hang up after every failure | An aborted first write fails without having been sent, and that is common. |
+| **Answer once it has landed, or was never sent. Otherwise hang up** | Chosen. The next login fences the session. The answer can take the deadline. An initiator that loses patience drops the session, which comes to the same. |
 
 An abort is immediate, so it can overtake its command. The command's number is then counted as received. Each R2T has a transfer tag of its own, so late data does not reach a task that has the same task tag.
 A session that was given up needs no table for reinstatement: the next login has the gateway ping it, and fence it after 2 s of silence. A fenced write needs an answered ping, which no relay can give.
+
+A write that got `BUSY`, or whose session was lost, is like any failed one: it can still land on *another* client's write to a shared volume, until its unit has the fence.
+Random histories of logins, aborts, paused relays, cuts and restarts (`sim/initiators`) check the rest.
 
 ## Memory
 

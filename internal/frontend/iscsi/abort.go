@@ -11,9 +11,9 @@ import (
 // An aborted write never lands on a later one.
 //
 //   - If the export does not have it yet, it never will. Its data is dropped, and so is its command, if the abort overtook that.
-//   - If the export has it, the abort is answered only once the export has finished it. It has then landed,
-//     or it has failed, and the export keeps a failed write from landing on any that follows.
-//   - If the initiator gives the whole session up instead, its next one fences this one, and a fenced write needs an answered ping.
+//   - If the export has it, the abort is answered only once it has landed, or has turned out never to have been sent.
+//   - If it was sent and has failed, the network may still have it. No answer to the abort would be true, so the session ends.
+//   - If the session ends, or the initiator gives it up, its next one fences this one, and a fenced write needs an answered ping.
 
 // The functions of task management, and their responses.
 const (

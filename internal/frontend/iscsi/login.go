@@ -233,7 +233,7 @@ func (l *login) open(ctx context.Context) (err error) {
 		return nil
 	}
 	var name string
-	name, info.GoodbyeEndsCache = exportFor(l.target.Volume, l.initiator)
+	name, info.GoodbyeEndsCache = exportFor(l.target.Volume, l.initiator, l.in.Last.HasRandomID())
 	info.Viewer = l.target.ReadOnly
 	ctx, cancel := context.WithTimeout(ctx, core.HandshakeTimeout)
 	defer cancel()

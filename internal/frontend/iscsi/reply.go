@@ -48,6 +48,10 @@ func (t *task) end(status scsi.Status, sense scsi.Sense, parts ...buf.Buf) {
 		s.Say(pdu.HeaderSize+len(t.Data), respond)
 	}
 	t.data.Release()
+	if len(t.abortedBy) > 0 && t.inDoubt.Load() {
+		s.log.Warn("hung up on an initiator whose aborted write may yet land", "client", s.Socket.RemoteAddr(), "volume", s.target.Volume)
+		s.HangUp() // before the answers, which are then never sent
+	}
 	for _, a := range t.abortedBy {
 		s.settle(a)
 	}

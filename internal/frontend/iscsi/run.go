@@ -69,6 +69,9 @@ func (t *task) Failed() bool { return t.failure.Load() != 0 || t.aborted.Load() 
 // Done implements frontend.Reply.
 func (t *task) Done(result frontend.Result) {
 	t.failure.CompareAndSwap(0, uint32(result))
+	if t.Action.Writes() && result != frontend.OK && result != frontend.Unsent {
+		t.inDoubt.Store(true)
+	}
 	if t.unfinished.Add(-1) == 0 {
 		t.end(scsi.Outcome(frontend.Result(t.failure.Load()), t.Action.Writes()))
 	}

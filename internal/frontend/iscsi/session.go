@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ type session struct {
 	stretch int64
 	target  iqn.Target
 	listing listing
+	log     *slog.Logger
 	over    chan struct{} // closed once the last PDU has been read
 
 	// turn is held to act on a PDU, and to start a queued task. So the export is called by one goroutine at a time.
@@ -70,7 +72,7 @@ func newSession(l *login) *session {
 	return &session{
 		Conn: conn, terms: l.terms, client: l.client, in: pdu.Reader{From: conn.In, Digests: l.terms.digests}, budget: l.server.Budget,
 		export: l.export, stretch: info.Stretch, target: l.target, listing: listing{portal: conn.Socket.LocalAddr()},
-		disk: scsi.NewDisk(info), numbers: numbers{statSN: l.statSN, expCmdSN: l.expCmdSN},
+		log: l.server.Log, disk: scsi.NewDisk(info), numbers: numbers{statSN: l.statSN, expCmdSN: l.expCmdSN},
 		turn: make(turn, 1), over: make(chan struct{}), ended: make(chan struct{}, 1), tasks: map[uint32]*task{}, pings: map[uint32]chan struct{}{},
 	}
 }

@@ -50,6 +50,7 @@ type task struct {
 	request    frontend.Request // if it needs only one
 	unfinished atomic.Int32     // requests
 	failure    atomic.Uint32    // the first frontend.Result that is not OK
+	inDoubt    atomic.Bool      // a write has failed, and may yet land
 	aborted    atomic.Bool
 	abortedBy  []*abort // the session's mu guards it
 }

@@ -26,7 +26,10 @@ const (
 	ENOTSUP Errno = 95
 )
 
-var errnos = [...]Errno{frontend.OK: OK, frontend.Denied: EPERM, frontend.NoSpace: ENOSPC, frontend.IOError: EIO, frontend.Unavailable: EIO}
+var errnos = [...]Errno{
+	frontend.OK: OK, frontend.Denied: EPERM, frontend.NoSpace: ENOSPC,
+	frontend.IOError: EIO, frontend.Unavailable: EIO, frontend.Unsent: EIO,
+}
 
 func (e Errno) Error() string {
 	switch e {

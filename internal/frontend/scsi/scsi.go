@@ -69,7 +69,7 @@ func Outcome(result frontend.Result, writes bool) (Status, Sense) {
 	switch {
 	case result == frontend.OK:
 		return Good, 0
-	case result == frontend.Unavailable:
+	case result == frontend.Unavailable, result == frontend.Unsent:
 		return Busy, 0
 	case result == frontend.NoSpace:
 		return CheckCondition, NoSpace

@@ -114,12 +114,28 @@ func TestQEMUCopiesAnImageOverISCSIThatNBDReadsBack(t *testing.T) {
 		data := make([]byte, 32<<20)
 		_, _ = source.Read(data[i*(5<<20)+512:][:20<<20])
 		r.must(os.WriteFile(image, data, 0o600))
-		r.run("qemu-img", "convert", "-n", "-f", "raw", image, "--target-image-opts", qemuImage(portal, fmt.Sprint("edit", i%2), "header-digest=crc32c"))
+		r.run("qemu-img", "convert", "-n", "-f", "raw", image, "--target-image-opts", qemuImage(portal, fmt.Sprint("edit", i), "header-digest=crc32c"))
 		r.run("qemu-img", "compare", "-f", "raw", "-F", "raw", image, "nbd://"+r.node("g2").NBD+"/v/"+fmt.Sprint("check", i))
 		r.run("qemu-img", "compare", "-f", "raw", "-F", "raw", image, iscsiURL(portal, iqn.Target{Volume: "v", ReadOnly: true}))
 		if listed := r.run("iscsi-ls", "iscsi://"+portal); !bytes.Contains(listed, []byte("causeway:v Portal:"+portal)) {
 			t.Errorf("discovery gave %s", listed)
 		}
+	}
+}
+
+// QEMU logs out when a guest is saved, and logs in when it is resumed, whatever name it has.
+func TestQEMUWithAWorkstationsNameIsOutdatedPastItsLogout(t *testing.T) {
+	r := newRigWith(t, smallLab, "qemu-io")
+	r.create(admin.NewVolume{Name: "v", Size: 1 << 20})
+	write := func(name string) []string {
+		return []string{"--image-opts", qemuImage(r.node("g1").ISCSI, name), "-c", "write 0 512"}
+	}
+	for _, name := range []string{"saved", "saved", "other"} {
+		r.run("qemu-io", write(name)...)
+	}
+	out, _ := exec.CommandContext(t.Context(), "qemu-io", write("saved")...).CombinedOutput()
+	if !bytes.Contains(out, []byte("write protected")) {
+		t.Errorf("the resumed guest got %q", out)
 	}
 }
 

@@ -39,6 +39,8 @@ type Client struct {
 	Conn net.Conn
 	// Deaf makes it answer no pings.
 	Deaf atomic.Bool
+	// IDType is the first byte of its session's ID.
+	IDType byte
 
 	in                 pdu.Reader
 	immediate, segment int
@@ -74,6 +76,7 @@ func New(conn net.Conn) *Client {
 // Step sends one login request, which asks to go from one stage to another. Each key is "key=value".
 func (c *Client) Step(from, to byte, keys ...string) (pdu.Keys, error) {
 	h := pdu.New(pdu.Login|pdu.Immediate, pdu.Final|from<<2|to, 0)
+	h[8] = c.IDType
 	h.Set(pdu.CmdSN, c.cmdSN)
 	if err := c.Send(&h, []byte(strings.Join(keys, "\x00")+"\x00")); err != nil {
 		return nil, err

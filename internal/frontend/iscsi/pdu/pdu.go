@@ -104,6 +104,12 @@ func (h *Header) DataLength() int { return int(Order.Uint32(h[4:]) & 0xffffff) }
 // LUN returns the logical unit's number, as it is encoded.
 func (h *Header) LUN() uint64 { return Order.Uint64(h[8:]) }
 
+// RandomID is the type of a session's ID that was drawn at random. It is the top two bits of a login's ninth byte.
+const RandomID = 0x80
+
+// HasRandomID reports whether a login's session has an ID of that type.
+func (h *Header) HasRandomID() bool { return h[8]&0xc0 == RandomID }
+
 // Get returns a field.
 func (h *Header) Get(f Field) uint32 { return Order.Uint32(h[f:]) }
 

@@ -13,6 +13,7 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/iscsi/iqn"
+	"causeway/internal/frontend/iscsi/pdu"
 	"causeway/internal/frontend/scsi"
 	"causeway/internal/testbed/iscsiclient"
 	"causeway/internal/testbed/sim"
@@ -140,7 +141,17 @@ func TestAnInitiatorThatWasCutOffWhileAnotherWroteOnlyReads(t *testing.T) {
 
 func TestALogoutDoesNotEndAGuestsCache(t *testing.T) {
 	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
-		as := func(name string) *iscsiclient.Client { return logInOn(s, dial(s, "w1", "g1"), name, false) }
+		as := func(name string) *iscsiclient.Client {
+			c := iscsiclient.New(dial(s, "w1", "g1"))
+			c.IDType = pdu.RandomID
+			s.Must(c.Finish("InitiatorName="+name, "TargetName="+iqn.Target{Volume: "v"}.String()))
+			s.Cleanup(c.Drop)
+			return c
+		}
+		turn(s, as(nameOf("w1")), '0')
+		turn(s, logIn(s, "w1", "g1"), '0') // the host whose name that guest has
+		expectProtected(s, as(nameOf("w1")))
+
 		turn(s, as(qemu+":saved"), '1')
 		turn(s, as(qemu+":saved"), '2')
 		turn(s, as(qemu), '3')
@@ -180,11 +191,54 @@ func TestAnAbortedWriteThatHadNoRouteNeverLandsOnALaterOne(t *testing.T) {
 		for _, outage := range []time.Duration{50 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
 			s.Isolate(true, "g1")
 			time.AfterFunc(outage, func() { s.Isolate(false, "g1") })
-			s.Must(c.Manage(iscsiclient.AbortTask, c.Write(0, sim.BlockOf('!')).Start()).Do())
+			err := c.Manage(iscsiclient.AbortTask, c.Write(0, sim.BlockOf('!')).Start()).Do()
+			if failed := outage > 15*time.Second; failed && errors.Is(err, iscsiclient.ErrClosed) {
+				c, err = logIn(s, "w1", "g1"), nil
+			}
+			s.Must(err)
 			s.Await("the write", func() bool { return write(c, '2') == nil })
 			time.Sleep(time.Minute)
 			expect(s, c, '2')
 		}
+	})
+}
+
+// The network between the gateway and the primary still has the write when the gateway gives it up.
+func TestNothingLandsOnceAnAbortOrTheNextLoginIsAnswered(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		t.Run(fmt.Sprint(shared), func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{Shared: shared}, func(s *sim.Story) {
+				c, other := logIn(s, "w1", "g1"), logIn(s, "w2", "g2")
+				want := byte('1')
+				s.Must(write(c, want))
+				s.Isolate(true, "g1")
+				err := c.Manage(iscsiclient.AbortTask, c.Write(0, sim.BlockOf('!')).Start()).Do()
+				if err != nil {
+					logIn(s, "w1", "g2")
+				}
+				if shared {
+					want = '2'
+					s.Must(write(other, want))
+				}
+				expect(s, other, want)
+				time.Sleep(10 * time.Second)
+				s.Isolate(false, "g1")
+				time.Sleep(time.Minute)
+				expect(s, other, want)
+			})
+		})
+	}
+}
+
+func TestTheAbortOfAWriteThatWasNeverSentKeepsTheSession(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := logIn(s, "w1", "g1")
+		s.Isolate(true, "g1") // so its claim to the volume gets no answer
+		s.Must(c.Manage(iscsiclient.AbortTask, c.Write(0, sim.BlockOf('!')).Start()).Do())
+		s.Isolate(false, "g1")
+		time.Sleep(time.Minute)
+		expect(s, c, 0)
 	})
 }
 
