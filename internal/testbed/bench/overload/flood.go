@@ -264,7 +264,8 @@ func (r *flooded) served(run *load.Run, clients []load.Client) (rates []float64)
 // share is what the flood got, out of what the ports had left once the streams had all that they asked for. So it
 // exceeds 100 if the flood takes from the streams. The fuller direction counts.
 func (r *flooded) share() float64 {
-	var asked, got portLoad
+	asked := portLoad{freeReplication: r.CountsOnePort()}
+	got := asked
 	for _, c := range r.streams {
 		asked.add(c, c.Rate*float64(c.Mix[0].Size))
 	}
@@ -278,13 +279,20 @@ func (r *flooded) share() float64 {
 	return 100 * max(got.out/(capacity-asked.out), got.in/(capacity-asked.in))
 }
 
-// portLoad is bytes a second at the servers' ports. Each byte, read or written, leaves one server. A written byte enters two.
-type portLoad struct{ out, in float64 }
+// portLoad is bytes a second at the servers' ports. A byte that is read leaves one server.
+// One that is written enters two, and leaves the first of them.
+type portLoad struct {
+	out, in         float64
+	freeReplication bool
+}
 
 func (l *portLoad) add(c load.Client, rate float64) {
-	l.out += rate
-	if c.Mix[0].Op == load.Write {
+	writes := c.Mix[0].Op == load.Write
+	if writes {
 		l.in += 2 * rate
+	}
+	if !writes || !l.freeReplication {
+		l.out += rate
 	}
 }
 

@@ -106,6 +106,8 @@ func (b labBed) AttachAt(ctx context.Context, _, volume, gateway string) (load.D
 	return b.cluster.StartAttach(ctx, b.binary, volume, gateway)
 }
 
+func (labBed) CountsOnePort() bool { return false }
+
 func (b labBed) SentBytes(ctx context.Context, node string) (float64, error) {
 	nodes, err := b.cluster.Lab.Select(node)
 	if err != nil {

@@ -38,6 +38,8 @@ type Bed interface {
 	Start(node string) error
 	// Throttle gives the node's port one long queue each way, as a switch has.
 	Throttle(node string, rate int64) error
+	// CountsOnePort reports whether bytes between two throttled nodes count only against the receiver's port.
+	CountsOnePort() bool
 	// SentBytes returns what a node has sent to others since it started.
 	SentBytes(ctx context.Context, node string) (float64, error)
 }

@@ -15,14 +15,16 @@ import (
 
 var (
 	tableRows = flag.String("rows", "", "the rows of `bench overload` for TestTable to play, with commas, or all")
+	tableFor  = flag.Duration("flood", 10*time.Second, "how long TestTable's floods last")
 	tableRuns = flag.Uint64("runs", 3, "how many seeds TestTable plays each of those rows with")
 )
 
 // TestTable plays `causeway bench overload` in virtual time, where a busy machine changes no figure:
 //
-//	go test ./internal/testbed/sim/overload -run TestTable -timeout 0 -v -rows all | grep seed=
+//	GOMEMLIMIT=16GiB go test ./internal/testbed/sim/overload -run TestTable -timeout 0 -parallel 4 -v -rows all | grep seed=
 //
-// With no -rows it plays one short flood, and wants only right answers and figures that make sense.
+// A flood takes about 3 GiB, and two minutes of a core. With no -rows it plays one short flood,
+// and wants only right answers and figures that make sense.
 func TestTable(t *testing.T) {
 	t.Parallel()
 	if *tableRows == "" {
@@ -36,7 +38,7 @@ func TestTable(t *testing.T) {
 		for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*tableRuns; seed++ {
 			t.Run(fmt.Sprint(row.Name, "-", seed), func(t *testing.T) {
 				t.Parallel()
-				playRow(t, row, seed, 10*time.Second)
+				playRow(t, row, seed, *tableFor)
 			})
 		}
 	}
@@ -77,6 +79,8 @@ func (b bed) Throttle(node string, rate int64) error {
 	b.Net.Choke(node, rate)
 	return nil
 }
+
+func (bed) CountsOnePort() bool { return true }
 
 // AttachAt leaves the choice of a gateway to attach.
 func (b bed) AttachAt(ctx context.Context, workstation, volume, _ string) (load.Dialer, error) {
