@@ -50,7 +50,6 @@ type export struct {
 	// reads and writes count the unfinished requests, and served the pieces that have succeeded.
 	reads, writes atomic.Int64
 	served        atomic.Uint64
-	credits       credits
 	// parting is set once its client is known to have said goodbye, and closed once no more requests will come.
 	parting, closed atomic.Bool
 }

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,9 +22,6 @@ type job struct {
 	part    [1]buf.Buf // backs parts, if that is enough
 	extents []frontend.Extent
 	started bool
-	// places has the offset of each of parts, if the job waits for credits. mu then guards both.
-	places []int64
-	mu     sync.Mutex
 }
 
 func (j *job) writes() bool { return j.req.Op.Writes() }
@@ -38,15 +33,6 @@ func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 func (j *job) start(began time.Time) {
 	e, req, timeout := j.e, j.req, j.timeout
 	j.started = true
-	if usesCredits && req.Length > needsNoCredit && (req.Op == frontend.OpRead || req.Op == frontend.OpWrite) {
-		for at := int64(0); at < req.Length; {
-			io, _ := j.locate(at)
-			j.left.Add(1)
-			e.credits.submit(stretch{j, io.Unit, at, at + io.Length})
-			at += io.Length
-		}
-		return
-	}
 	if req.Op == frontend.OpRead {
 		j.parts = j.part[:]
 		if n := j.count(); n > 1 {
@@ -68,25 +54,6 @@ func (j *job) start(began time.Time) {
 		if req.Op == frontend.OpStatus { // a prefix is a whole answer
 			break
 		}
-	}
-}
-
-// send submits a piece that has its credit, and that left has counted. Its deadline runs from now.
-func (j *job) send(at, length int64, answered func(wire.Code)) {
-	p := j.cut(at)
-	p.io.Length = length
-	if j.writes() {
-		p.body = p.body.Slice(0, int(length))
-	}
-	p.began, p.deadline, p.givenUp = time.Now(), time.Now().Add(j.timeout), &j.e.ended
-	p.done = func(code wire.Code, header []byte, body buf.Buf) {
-		answered(code)
-		j.finished(-1-int(at), p, code, header, body)
-	}
-	if j.writes() {
-		j.e.writer.numbers.submit(p)
-	} else {
-		j.e.dispatcher.submit(p)
 	}
 }
 
@@ -145,11 +112,6 @@ func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.
 	case code != wire.OK:
 	case p.io.Op == wire.Read && int64(len(body.B)) != p.io.Length:
 		code = wire.Invalid
-	case p.io.Op == wire.Read && i < 0:
-		j.mu.Lock()
-		place, _ := slices.BinarySearch(j.places, int64(-1-i))
-		j.places, j.parts = slices.Insert(j.places, place, int64(-1-i)), slices.Insert(j.parts, place, body.Retain())
-		j.mu.Unlock()
 	case p.io.Op == wire.Read:
 		j.parts[i] = body.Retain()
 	case p.io.Op == wire.Map:
