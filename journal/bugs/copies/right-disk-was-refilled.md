@@ -23,6 +23,7 @@ The leader puts its finding into the `Join`, so released logs replay as they did
 
 **Cost.** A unit stops needlessly, until `accept-loss`, if three things meet: another disk, an unanswered write on it, and a next term whose process had not taken the last write itself.
 Terms stored by earlier releases all count as such. Eighty schedules that each put back five snapshots of a primary that was cut off under load stopped no unit.
+Random faults do reach it: one seed in about one run of four, where the wait counts as a broken P4. `TestASnapshotWithAnUnansweredWriteStopsNothingThoughItsPartnerRestarted` shows it every time.
 
 **What remains.** Copies that are put back with their memory go on in the same term, and reuse its numbers. Unless a peer's counts stop them, heads cannot tell their right disk from an old one.
 The right disk of a server that has since been removed is set aside, and named by `status`, but stops nothing.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/storage/disk"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -137,4 +138,33 @@ func TestASnapshotWithAnUnansweredWriteStopsNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its partner has restarted since the last write, so the unit's terms cannot tell this write from one that was acknowledged and then put back.
+func TestASnapshotWithAnUnansweredWriteStopsNothingThoughItsPartnerRestarted(t *testing.T) {
+	sim.Tell(t, sim.OneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		s.Must(s.Stop(s.B, true))
+		s.Must(s.Start(s.B))
+		time.Sleep(time.Second)
+		s.Whole()
+		s.Isolate(true, s.A, "g1")
+		s.BeginWrite(c, 0, 4096, 'x')
+		time.Sleep(20 * time.Millisecond)
+		s.Must(s.Stop(s.A, true))
+		s.Must(s.Stop("g1", true))
+		snapshot := s.Disk(s.A).Crash()
+		s.Isolate(false, s.A, "g1")
+		s.Must(s.Start("g1"))
+		time.Sleep(5 * time.Second)
+		s.ExpectIn("v", map[int64]byte{0: '1'})
+		s.Write(s.Connect("w1", "g1"), '2')
+		s.Must(s.Start(s.A))
+		s.Whole()
+
+		s.ChangeDisk(s.A, snapshot)
+		time.Sleep(30 * time.Second)
+		known.Bug(t, known.Always, s.Status().Units.Unavailable > 0, "the unit stopped for a write that was never acknowledged")
+	})
 }
