@@ -103,3 +103,10 @@ has the option off. `TestNoOtherLabTakesAStoppedNodesPort` fails without that.
 and never in 180 runs alone. We suspected the gateway's probe. But the other tests fork all the time, and until its exec a child holds
 every socket, so a `Close` need not end a connection. A copy of the descriptor, planted for 100 ms, gave the same failure and log line
 3 times of 3. The test client now shuts its socket down before closing it, and passes with that copy.
+
+## Two more chance failures
+
+- The guest's iSCSI discovery once offered no CHAP, though `iscsid.conf` had it. In open-iscsi's source, `iscsiadm` asks `iscsid` where that file is, and goes on without it if there is no answer.
+  The failure came just after a restart of `iscsid` on overloaded cores, so that is the likely cause; it was not reproduced. The test now makes each record until it shows CHAP, before it contacts the target.
+- `TestRoomIsTakenBeforeTheWriteWhereAWriteBackMayFindNone` failed once in about 2,000 runs. It compared the whole disk's use before and after, which another file's growth also changes.
+  It now counts the holes in the range itself. It passed 1,500 runs, and fails for every write if the store takes no room first.

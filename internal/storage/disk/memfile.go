@@ -265,6 +265,14 @@ func (f *memFile) holes(off, length int64) (missing []int64, err error) {
 	return missing, nil
 }
 
+// Holes counts the pages in a range of one of this disk's files that have no room yet.
+func (m *Mem) Holes(f File, off, length int64) (int, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	missing, err := f.(*memFile).holes(off, length)
+	return len(missing), err
+}
+
 func (f *memFile) Allocate(off, length int64) error {
 	f.m.change()
 	defer f.m.mu.Unlock()

@@ -55,9 +55,8 @@ func TestRoomIsTakenBeforeTheWriteWhereAWriteBackMayFindNone(t *testing.T) {
 	m := disk.NewMem(1)
 	var writes, taking int
 	writeSparsely(t, open(t, beforeWrites{m, func(f disk.File, off, end int64) {
-		before := m.Used()
-		_ = f.Allocate(off, end-off)
-		writes, taking = writes+1, taking+int(bit(m.Used() > before))
+		holes, err := m.Holes(f, off, end-off)
+		writes, taking = writes+1, taking+int(bit(holes > 0 || err != nil))
 	}}, Options{Kind: disk.Kind{AllocateFirst: true}}))
 	if writes == 0 || taking > 0 {
 		t.Errorf("%d of %d writes had no room yet", taking, writes)

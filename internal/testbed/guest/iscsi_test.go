@@ -86,9 +86,16 @@ func (s *studio) enrolInitiator(w *workstation) {
 		Replace(s.blockOf(guide, "iscsid"))
 	settings += "\nnode.conn[0].iscsi.HeaderDigest = CRC32C\nnode.conn[0].iscsi.DataDigest = CRC32C"
 	w.awaitBoot()
+	portal := "iscsiadm -m discoverydb -t sendtargets -p " + gatewayIP(0)
 	w.sh("echo InitiatorName=iqn.1993-08.org.debian:"+w.name+" >/etc/iscsi/initiatorname.iscsi", appendTo("/etc/iscsi/iscsid.conf", settings),
 		"mkdir -p /run/causeway/dev", "systemctl restart iscsid",
-		"iscsiadm -m discovery -t sendtargets -p "+gatewayIP(0)+" -o nonpersistent | grep causeway:masters")
+		newRecord(portal), portal+" --discover -o nonpersistent | grep causeway:masters")
+}
+
+// newRecord makes one of iscsiadm's records from iscsid.conf. iscsiadm asks iscsid where that file is, and silently
+// takes its own defaults, with no CHAP, if an emulated machine is slow to answer.
+func newRecord(record string) string {
+	return fmt.Sprintf(`until %[1]s -o new && [[ $(%[1]s) == *'authmethod = CHAP'* ]]; do %[1]s -o delete; done`, record)
 }
 
 func target(v volume, kind string) string {
@@ -98,12 +105,12 @@ func target(v volume, kind string) string {
 // logIn names the portal itself, since discovery gives the gateway's own address, which the guest cannot reach.
 func (s *studio) logIn(kind string) (script string) {
 	for _, v := range volumes {
-		script += fmt.Sprintf(`iscsiadm -m node -T %[1]s -p %[2]s -o new
+		script += fmt.Sprintf(`%[2]s
 			iscsiadm -m node -T %[1]s --login
 			disk() { ls /sys/class/iscsi_session/$(grep -lx %[1]s /sys/class/iscsi_session/*/targetname | cut -d/ -f5)/device/target*/*/block; }
 			until [[ -b /dev/$(disk 2>/dev/null) ]]; do sleep 0.1; done
 			ln -sf /dev/$(disk) %[3]s
-			`, target(v, kind), gatewayIP(0), v.device())
+			`, target(v, kind), newRecord("iscsiadm -m node -T "+target(v, kind)+" -p "+gatewayIP(0)), v.device())
 	}
 	return script + "udevadm settle"
 }
