@@ -153,6 +153,16 @@ func loadPlan(dir folder) (*plan, error) {
 	return &p, nil
 }
 
+// dropPortals puts a new plan in format 1. The supervisor upgrades it, and may be an earlier release that a benchmark compares with.
+func (p *plan) dropPortals() {
+	for _, n := range p.Nodes {
+		if n.Role == cluster.Gateway {
+			n.Ports = n.Ports[:len(n.Ports)-1]
+		}
+	}
+	p.Version = 1
+}
+
 // addPortals upgrades a plan of format 1, whose gateways lack their last port.
 func (p *plan) addPortals() {
 	for _, n := range p.Nodes {

@@ -123,6 +123,7 @@ func (o Options) ensurePlan(dir folder) (fresh bool, err error) {
 		if p, err = o.newPlan(dir); err != nil {
 			return false, err
 		}
+		p.dropPortals()
 		return true, p.save(dir)
 	} else if err != nil {
 		return false, err
