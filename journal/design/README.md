@@ -80,6 +80,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a write costs a server](store-cost-of-a-write.md)
 - [The store's layout: journal plus in-place, or each block once](store-layout.md)
 - [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
+- [Three copies after a power cut](three-copies-after-a-power-cut.md)
 - [Three copies in the managers](three-copies-control.md)
 - [Three copies](three-copies.md)
 - [Video from disk](video.md)

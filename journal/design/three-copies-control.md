@@ -49,23 +49,7 @@ so a move that already gains a current copy is now left alone. After an automati
 `units.degraded` counts the units with fewer current copies than their volume asks for, so that a script which waits for zero stays safe. `two_of_three` is the part of it that has two.
 The metric `units_degraded` still means one copy, since the released alert says so.
 
-## An open choice: a power cut, and managers on old disks
-
-After most managers restart, no copy of a pair goes on without a server that they have not heard: it may know of a lost end of the log. Under that rule, a power cut
-that kills one of three servers needs an operator, which is what a third copy should spare. So two copies that have both been heard may drop the third (`State.MayDrop`).
-
-That has a price. Let one copy drop both others, which are off, and write alone. Then the power fails, that server stays away, and most managers return on disks from before the drops.
-
-- If any other server had heard of those drops, and is back by then, the managers stop. They did in 30 runs of 30.
-- Otherwise **the two serve old data**. Once the third returns, the managers stop, and a restore brings its writes back. Two copies wait here.
-
-`TestManagersThatForgetAnApprovalLoseNoWrite` shows both. With three servers, nobody in reach can tell this from a plain power cut. So one of these must be chosen before three copies are offered:
-
-| option | cost |
-| --- | --- |
-| Keep it, and add it to the limits of the fault model | A wrong answer that two copies do not give |
-| Wait, as a pair does: delete the last line's exception in `MayDrop` | One `disk-lost` after such a power cut |
-| Approve one copy only once most servers have saved the first drop, and hear most servers after a gap | Not built. A sync more in each double fault, and clusters under five servers still need one of the others. |
+After a power cut, three copies wait for a server that stays away, as two do. [That entry](three-copies-after-a-power-cut.md) says why.
 
 ## What was checked
 
@@ -79,7 +63,6 @@ That has a price. Let one copy drop both others, which are off, and write alone.
 
 - **Nothing offers three copies.** Only the simulation can make such a volume. Commit f116c741, which the next one reverts, has `volume create --copies`,
   `volume set --copies`, the setting `copies` and the API. It lacks the manual's guarantees and runbook, a changelog line, and an end-to-end test.
-- The choice above.
 - An alert on `units_two_of_three`.
 - `volume set` does not refuse three copies for lack of room. Status says which units then lack their third.
 - The brakes on rebuilds are as for two copies. In a small cluster two dead servers hold back every rebuild until `disk-lost` or `approve-rack`, even of units on one copy.

@@ -231,17 +231,17 @@ func (t *txn) change(c *Change, u *Unit, claim wire.Claim) {
 
 // MayDrop reports whether the log would drop a copy at another's request. A copy may name itself while there is a spare.
 //
-// A server that is Unheard may have writes from a lost end of the log (gap.go), so no copy goes on alone without it.
-// Two may, once both have been heard: a write that neither knows of took two drops in that lost end, which any other server that
-// was running has heard of. Until such a server is back, this can serve old data (journal/design/three-copies-control.md).
+// A server that is Unheard may have dropped all the others in a lost end of the log (gap.go), and written alone. They would
+// show nothing of that if they were off by then, so no number of them goes on without it (journal/design/three-copies-after-a-power-cut.md).
+// Nor is another dropped in its place: that would serve nobody, and leave one copy if the unheard one is then given up.
 func (s *State) MayDrop(u *Unit, asker, dropped cluster.NodeID, cause wire.Cause) bool {
 	if !u.Current(asker) || !u.Current(dropped) {
 		return false
 	}
-	if !u.CanSpareOne() {
-		return dropped != asker && cause != wire.Overdue && !s.isUnheard(dropped)
+	if s.isUnheard(dropped) || slices.ContainsFunc(u.OtherCurrent(asker), s.isUnheard) {
+		return false
 	}
-	return !s.isUnheard(dropped) || !slices.ContainsFunc(u.OtherCurrent(dropped), s.isUnheard)
+	return u.CanSpareOne() || dropped != asker && cause != wire.Overdue
 }
 
 // degradeOnto makes one of the copies the primary and the only current

@@ -69,13 +69,18 @@ func TestACopyLeadsOrResignsAndNoOtherIsDropped(t *testing.T) {
 	}
 }
 
-func TestOnlyTwoHeardCopiesGoOnWithoutAnUnheardOne(t *testing.T) {
+func TestNoCopyIsDroppedWhileOneIsUnheard(t *testing.T) {
 	f, u, a, b, c := newThree(t)
 	f.must(Command{Resume: &Resume{Skip: MinSkip, Await: true}})
 	f.must(Command{Heard: &Heard{Servers: []cluster.NodeID{b}, GapEnd: f.GapEnd()}})
 	f.request(b, wire.Degrade, wire.Unreachable, a, u)
 	f.expectCurrent(u, a, b, c)
 	f.must(Command{Heard: &Heard{Servers: []cluster.NodeID{c}, GapEnd: f.GapEnd()}})
+	for _, dropped := range []cluster.NodeID{a, b, c} {
+		f.request(b, wire.Degrade, wire.Differs, dropped, u)
+		f.expectCurrent(u, a, b, c)
+	}
+	f.must(Command{Heard: &Heard{Servers: []cluster.NodeID{a}, GapEnd: f.GapEnd()}})
 	f.request(b, wire.Degrade, wire.Unreachable, a, u)
 	f.expectCurrent(u, b, c)
 }

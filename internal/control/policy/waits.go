@@ -53,8 +53,13 @@ func (b *Planner) survivor(u *placement.Unit, gone cluster.NodeID) cluster.NodeI
 	return u.Other(gone)
 }
 
-// awaited returns the current copy that a restarted one waits for.
-func awaited(u *placement.Unit, server cluster.NodeID, w wire.Wait) cluster.NodeID {
+// awaited returns the current copy that a restarted one waits for. It waits for them all, so an absent one comes first.
+func (b *Planner) awaited(u *placement.Unit, server cluster.NodeID, w wire.Wait) cluster.NodeID {
+	for _, id := range u.OtherCurrent(server) {
+		if b.Absent(b.state.Node(id)) {
+			return id
+		}
+	}
 	if u.Current(w.For) {
 		return w.For
 	}
@@ -145,9 +150,9 @@ func (b *Planner) waits() []Wait {
 			case w.For == 0:
 				groups.add(u, Wait{Server: n.ID, Offer: n.ID},
 					"%s has the only current copy, but on a disk that lacks writes which others saw: bring back its newer disk, or accept the loss.", n.Name)
-			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(awaited(u, n.ID, w))):
-			case b.inTouch(b.state.Node(awaited(u, n.ID, w)), n.ID):
-				groups.addWhileHeard(u, n, b.state.Node(awaited(u, n.ID, w)))
+			case u.Degraded, b.addForAbsent(groups, u, b.state.Node(b.awaited(u, n.ID, w))):
+			case b.inTouch(b.state.Node(b.awaited(u, n.ID, w)), n.ID):
+				groups.addWhileHeard(u, n, b.state.Node(b.awaited(u, n.ID, w)))
 			default:
 				groups.add(u, Wait{Server: n.ID, For: w.For, Offer: n.ID},
 					"%s has restarted, and waits for %s to confirm that its disk is not old: bring %[2]s back, or accept %[1]s's copy.", n.Name, name(w.For))

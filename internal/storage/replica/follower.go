@@ -42,6 +42,7 @@ type follower struct {
 	session wire.Session
 	joined  cluster.Epoch // names the follower's process
 	openAt  time.Time     // no session opens before this
+	vouched bool          // one end was trusted when the session opened
 
 	sent      uint64              // the last change's Index
 	unacked   fifo.Queue[unacked] // in order
@@ -100,7 +101,7 @@ func (f *follower) close() {
 
 // open names a new session with a follower.
 func (p *primary) open(f *follower) Open {
-	f.state, f.sent = opening, 0
+	f.state, f.sent, f.vouched = opening, 0, p.trust.trusted
 	f.session = wire.Session{Unit: p.rec.ID, Joined: p.Joined, Count: p.Host.NewSession()}
 	return Open{f.id, wire.Open{Session: f.session, Epoch: p.rec.Epoch, Record: p.rec.Signed, Head: p.local.head, Term: p.since,
 		Trusted: p.trust.trusted, HasTail: p.local.tail.changes.Len() > 0}}
@@ -109,7 +110,9 @@ func (p *primary) open(f *follower) Open {
 // keepOpen opens a session with a secondary that has none. Nothing is ordered
 // until the answer comes, so the head that it compares stays as it was sent.
 func (p *primary) keepOpen(f *follower) {
-	if f.restarted() {
+	// A secondary does not meet the other one, so after a restart of them all only the primary can vouch for it.
+	mustVouch := p.rec.hasSpare() && p.trust.trusted && !f.vouched && f.state == streaming
+	if f.restarted() || mustVouch {
 		f.close()
 	}
 	if f.state == closed && p.due(f.openAt) {
@@ -135,7 +138,7 @@ func (r *Replica) Opened(now time.Time, session wire.Session, code wire.Code, re
 
 // meet goes on with a session whose secondary has shown its head.
 func (r *Replica) meet(now time.Time, f *follower, reply *wire.Opened) {
-	f.joined = reply.Joined
+	f.joined, f.vouched = reply.Joined, f.vouched || reply.Trusted
 	switch equal, missed := r.compared.compare(f.id, reply.Head, reply.Trusted); {
 	case equal:
 		f.state, f.acked, f.lacks = streaming, r.local.submitted, reply.Lacks

@@ -11,8 +11,8 @@ import (
 // A unit has a spare while more than two copies are current. Dropping one then puts no write on a single copy,
 // and a wrong guess costs only a short resync. So a copy that clients wait for is dropped on little evidence.
 //
-// With a spare a copy may also ask to be dropped itself. That is safe at any time: two stay, and at most one is on
-// an old disk. So is asking to lead, which drops nobody. The managers may make any current copy the primary.
+// With a spare a copy may also ask to be dropped itself. That is safe at any time: two stay, and neither serves until it
+// is trusted. So is asking to lead, which drops nobody. The managers may make any current copy the primary.
 
 // keepTwo asks for a change that keeps two copies current, where dropping the ones that this copy watches might not.
 // It reports whether there is cause for one.
@@ -23,7 +23,7 @@ func (v *failover) keepTwo() bool {
 		resign(wire.Differs)
 	case spare && v.primary.leading && v.primary.lag.late:
 		resign(wire.Overdue)
-	case v.comparison.mustLead || spare && v.waitsForAbsentPrimary():
+	case v.comparison.mustLead:
 		if v.ails() {
 			return false
 		}
@@ -34,23 +34,13 @@ func (v *failover) keepTwo() bool {
 	return true
 }
 
-// awaitsThirdCopy reports whether a lower copy should stay current until another has answered, or been dropped. After a power
-// cut the log lets no copy go on alone without having heard its partner. So the one that never returns must not be that partner.
+// awaitsThirdCopy reports whether a lower copy should stay current until another has answered, or been dropped.
+// Nothing is served until then, and that one may yet show that it is this copy which should go.
 func (v *failover) awaitsThirdCopy() bool {
 	unanswered := func(f *follower) bool {
 		return f.learner == nil && f.state != streaming && !slices.Contains(v.trust.behind, f.id)
 	}
-	mayDropIt := v.trust.trusted || v.trust.gateways != heard
-	return v.rec.hasSpare() && mayDropIt && slices.ContainsFunc(v.primary.followers, unanswered)
-}
-
-// waitsForAbsentPrimary reports whether a restarted secondary has nobody to compare itself with, since only a primary opens sessions.
-func (v *failover) waitsForAbsentPrimary() bool {
-	absent := func(id cluster.NodeID) bool {
-		node := v.Host.Node(id)
-		return node != nil && (node.Down || node.Failed)
-	}
-	return !v.trust.trusted && !v.isPrimary() && absent(v.rec.Primary) && !absent(v.Self)
+	return v.rec.hasSpare() && slices.ContainsFunc(v.primary.followers, unanswered)
 }
 
 // overdue reports whether clients wait for a copy that the unit can spare.

@@ -15,8 +15,8 @@ import (
 // from before the server's last start. A later one is trusted only once its head
 // has reached each of these:
 //
-//   - The head of another current copy, if there is one. The higher of the two has
-//     all that the lower has, so it is whole unless both disks are old.
+//   - The head of a trusted copy, or else of every other current copy. The highest has
+//     all that the others have, so it is whole unless every disk is old.
 //   - The floor in the record, and any that a manager has yet to put there. See Report and Floor.
 //   - Every receipt that it has been shown. A primary gives a receipt with each answer,
 //     and gateways keep the highest. An only copy also lodges its receipts with two
@@ -33,6 +33,8 @@ type trust struct {
 
 	trusted bool
 	level   level
+	// met lists the copies that had no more than this one when they were last compared.
+	met []cluster.NodeID
 	// behind lists the current copies that cannot go on beside this one, and have no more than it.
 	behind []cluster.NodeID
 	// shown is the highest head that a receipt or a late floor has shown to be needed.
@@ -70,7 +72,7 @@ func (t *trust) judge() {
 	case t.rec.Contested():
 		t.gateways = unasked // they may yet get receipts from the server's earlier process
 	case !t.rec.Current(t.Self):
-		t.level = level{}
+		t.level, t.met = level{}, nil
 	case t.trusted:
 	case t.isPrimary() && t.rec.Accepted > t.Joined:
 		t.trusted = true // an operator has chosen this copy
@@ -93,15 +95,29 @@ func (t *trust) compare(with cluster.NodeID, head cluster.Head, trusted bool) bo
 	} else if t.level.with == with || !t.rec.Current(t.level.with) {
 		t.level = level{}
 	}
+	t.met = withMember(t.met, with, order >= 0)
 	t.setBehind(with, order > 0)
 	t.judgeWithOthers()
 	return order == 0
 }
 
 func (t *trust) setBehind(id cluster.NodeID, behind bool) {
-	if t.behind = slices.DeleteFunc(t.behind, func(o cluster.NodeID) bool { return o == id }); behind {
-		t.behind = append(t.behind, id)
+	t.behind = withMember(t.behind, id, behind)
+}
+
+// withMember adds an ID to a set, or takes it out.
+func withMember(set []cluster.NodeID, id cluster.NodeID, member bool) []cluster.NodeID {
+	set = slices.DeleteFunc(set, func(other cluster.NodeID) bool { return other == id })
+	if member {
+		set = append(set, id)
 	}
+	return set
+}
+
+// metAll reports whether no other current copy can have more than this one. Two restarted copies are not enough
+// beside a third: if both disks were put back, they would drop the only copy of a write, and then overwrite it.
+func (t *trust) metAll() bool {
+	return !slices.ContainsFunc(t.rec.InSync, func(id cluster.NodeID) bool { return id != t.Self && !slices.Contains(t.met, id) })
 }
 
 // judgeWithOthers judges one of several current copies. If the others lack the same
@@ -110,7 +126,7 @@ func (t *trust) judgeWithOthers() {
 	switch {
 	case t.trusted || !t.level.found || !t.level.vouched && t.gateways != heard:
 	case t.local.head.Compare(t.needed()) >= 0:
-		t.trusted = true
+		t.trusted = t.level.vouched || t.metAll()
 	case t.isPrimary():
 		for _, id := range t.rec.secondaries() {
 			if t.level.with == id || t.level.with == 0 {

@@ -233,27 +233,6 @@ func TestASecondFaultDuringAResyncGivesNoError(t *testing.T) {
 	}
 }
 
-// The power fails with writes in flight, so the disks that return have unequal heads and no tails.
-func TestAPowerCutThatKillsAServerNeedsNoOperator(t *testing.T) {
-	t.Parallel()
-	for place, role := range roles {
-		t.Run(role, func(t *testing.T) {
-			sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
-				w, dead := startWriters(s), s.Unit().Copies[place]
-				s.PowerCut(dead, w.c.Close) // it returns 15 s after the power
-				w.all.Wait()
-				began := time.Now()
-				w.expectAcked()
-				if u := s.Record(); time.Since(began) > time.Second || u.CurrentCount() != 2 {
-					s.Errorf("the reads took %v, and the record is %+v", time.Since(began), u)
-				}
-				s.Must(s.Start(dead))
-				s.Whole()
-			})
-		})
-	}
-}
-
 // Each drop costs the clients a stall. They come ever more seldom.
 func TestAServerThatStuttersIsKeptOut(t *testing.T) {
 	t.Parallel()

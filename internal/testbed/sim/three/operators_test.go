@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -217,52 +216,4 @@ func TestARestoreWithoutABystanderServes(t *testing.T) {
 		s.ExpectIn("v", map[int64]byte{0: '1'})
 		awaitCopies(s, 3)
 	})
-}
-
-// forgetAnApproval has one copy take '2' alone, and then cuts the power. That copy's server stays away, and the managers
-// return on disks from before the others were dropped. It returns that server.
-func forgetAnApproval(s *sim.Story) (away string) {
-	s.WriteTo("v", map[int64]byte{0: '1'})
-	copies := s.Unit().Copies
-	var putBack []func() error
-	s.EachManager(func(name string) error {
-		restore, err := s.CopyDisk(name)
-		putBack = append(putBack, restore)
-		return err
-	})
-	s.Must(s.Stop(copies[1], true))
-	s.Must(s.Stop(copies[2], true))
-	s.WriteTo("v", map[int64]byte{0: '2'})
-	s.PowerCut(copies[0], func() {
-		for _, restore := range putBack {
-			s.Must(restore())
-		}
-	})
-	return copies[0]
-}
-
-// With no other server, nobody in reach can tell this from a power cut that kills a server: see journal/design/three-copies-control.md.
-func TestManagersThatForgetAnApprovalLoseNoWrite(t *testing.T) {
-	for name, shape := range map[string]sim.Shape{"other servers remember": sim.FourRacks, "no other server": sim.Shapes[1]} {
-		t.Run(name, func(t *testing.T) {
-			sim.TellOfThree(t, shape, sim.OneUnit, func(s *sim.Story) {
-				away := forgetAnApproval(s)
-				if shape.Servers == 3 {
-					c, err := s.TryToOpen("v")
-					known.Bug(t, known.Always, err == nil && s.ByteAt(c, 0) == '1', "two copies that were dropped serve old data")
-				} else if drops := s.Decided("drop-copy"); drops > 0 {
-					s.Fatalf("the only copy with every write was dropped: %+v", s.Unit())
-				}
-				s.Must(s.Start(away))
-				time.Sleep(30 * time.Second)
-				s.Restart(slices.Concat(s.Named("s"), s.Named("g"))...)
-				time.Sleep(10 * time.Second)
-				s.FinishRestore()
-				if u := s.Unit(); u.Lost {
-					s.AcceptLoss(away)
-				}
-				s.ExpectIn("v", map[int64]byte{0: '2'})
-			})
-		})
-	}
 }
