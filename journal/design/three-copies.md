@@ -9,7 +9,7 @@ server does not survive waits for an operator. **No volume can have three copies
 | --- | --- | --- | --- |
 | One fault | A logged drop: 30 to 40 ms, estimated | 19 to 38 ms in a simulated prototype, with no leader | As B, plus the witness's log |
 | Two servers lost at once | Serves | Waits | Waits |
-| A power cut that kills a server | Serves | Waits for an operator | Waits |
+| A power cut that kills a server | Meant to serve, but [that was unsafe](three-copies-after-a-power-cut.md), so it waits too | Waits for an operator | Waits |
 | Safety argument | Today's | New: elections, turns, old disks | B's, and a new disk format |
 
 B was prototyped first, and looked best. Its model then lost a write when one of two electors had been put back to an old disk. The safe
@@ -49,6 +49,6 @@ Each is a compare-and-swap on the unit's epoch, from the asker's latest process,
 - **Evidence.** The cause `Overdue` needs no witnesses, and is granted only with a spare. The leader first makes one fresh round trip to the asker.
   Else a deaf server, whose requests still arrive, would drop a sound copy, and then be dropped itself. `Lead` needs the same round trip.
   A primary names itself with `Overdue` or `Differs`. Every other cause keeps today's evidence.
-- **`Lead`** is asked by a secondary that must send the primary its tail, and by one that has restarted while the primary is down: only a primary compares heads.
+- **`Lead`** is asked by a secondary that must send the primary its tail, or that is above it: only a primary compares heads.
 - **Racks.** All copies are in different racks. A target shares a rack with no copy but `Leaving`.
 - **Releases, fences, clones and `Unheard`** must look at every current copy where they now look at the other one.
