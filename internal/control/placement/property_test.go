@@ -76,14 +76,15 @@ func (m *mirror) apply(d *cluster.Delta, self *Node) {
 }
 
 func TestInvariantsHoldWhateverIsProposed(t *testing.T) {
-	seen := map[Action]int{}
+	seenWithTwo, seenMixed := map[Action]int{}, map[Action]int{}
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := &model{fixture: newFixture(t, 3+int(seed/40%2), 7, 2), rand: rand.New(rand.NewPCG(seed, 0)), replica: New(), seen: seen,
+			m := &model{fixture: newFixture(t, 3+int(seed/40%2), 7, 2), rand: rand.New(rand.NewPCG(seed, 0)), replica: New(), seen: seenWithTwo,
 				lastMoved: map[cluster.UnitID]time.Duration{}, acked: map[cluster.UnitID]int{}, has: map[copyOf]int{},
 				following: map[copyOf]cluster.Epoch{}, mirrors: map[cluster.NodeID]*mirror{}}
 			m.must(create("base", 4))
 			if m.mixed = seed >= 40; m.mixed {
+				m.seen = seenMixed
 				three := create("three", 4)
 				three.CreateVolume.Copies = 3
 				m.must(three)
@@ -95,12 +96,16 @@ func TestInvariantsHoldWhateverIsProposed(t *testing.T) {
 			m.resnapshot()
 		})
 	}
-	for _, action := range []Action{ActionDegrade, ActionRejoin, ActionStartMove, ActionFinishMove, ActionOldDisk, ActionAccept, ActionRemove, ActionDelete,
-		ActionDrop, ActionSwap, ActionRemoveCopy} {
-		if seen[action] == 0 && !t.Failed() {
-			t.Errorf("no run reached %s", action)
+	expectReached := func(kind string, seen map[Action]int, actions ...Action) {
+		for _, action := range actions {
+			if seen[action] == 0 && !t.Failed() {
+				t.Errorf("no run with %s reached %s", kind, action)
+			}
 		}
 	}
+	both := []Action{ActionDegrade, ActionRejoin, ActionStartMove, ActionFinishMove, ActionOldDisk, ActionAccept, ActionRemove, ActionDelete}
+	expectReached("two copies", seenWithTwo, both...)
+	expectReached("both kinds", seenMixed, append(both, ActionDrop, ActionSwap, ActionRemoveCopy)...)
 }
 
 func pick[T any](m *model, from ...T) T { return from[m.rand.IntN(len(from))] }

@@ -117,6 +117,18 @@ func copyDisks(s *sim.Story, names ...string) (putBack func()) {
 	}
 }
 
+// restoreWith starts a server that shows the managers what they have lost, and ends the restore that follows.
+func restoreWith(s *sim.Story, away string) {
+	s.Must(s.Start(away))
+	time.Sleep(30 * time.Second)
+	s.Restart(slices.Concat(s.Named("s"), s.Named("g"))...)
+	time.Sleep(10 * time.Second)
+	s.FinishRestore()
+	if u := s.Unit(); u.Lost {
+		s.AcceptLoss(away)
+	}
+}
+
 func TestManagersThatForgetAnApprovalLoseNoWrite(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -141,14 +153,7 @@ func TestManagersThatForgetAnApprovalLoseNoWrite(t *testing.T) {
 					if drops := s.Decided("drop-copy"); drops > 0 {
 						s.Fatalf("the only copy with every write was dropped: %+v", s.Unit())
 					}
-					s.Must(s.Start(away))
-					time.Sleep(30 * time.Second)
-					s.Restart(slices.Concat(s.Named("s"), s.Named("g"))...)
-					time.Sleep(10 * time.Second)
-					s.FinishRestore()
-					if u := s.Unit(); u.Lost {
-						s.AcceptLoss(away)
-					}
+					restoreWith(s, away)
 					s.ExpectIn("v", map[int64]byte{0: '2'})
 				})
 			})

@@ -1,0 +1,124 @@
+package three
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/known"
+	"causeway/internal/testbed/sim"
+)
+
+func TestRestoresInTheMiddleOfARaiseLoseNothing(t *testing.T) {
+	sim.TellOn(t, sim.FourRacks, sim.OneUnit, func(s *sim.Story) {
+		want := map[int64]byte{}
+		for chunk := range int64(8) {
+			want[chunk*sim.MiB] = 'a'
+		}
+		c := s.Connect("w1", "g1")
+		s.Fill(c, 8, 'a')
+		c.Disconnect(s.Context())
+		s.CopyRate("64KiB")
+		ofTwo := s.BackUpManagers()
+		s.Must(s.SetCopies(s.Context(), "v", 3))
+		for round := range 4 {
+			// A restore lists a half-filled target as a stale copy.
+			s.Await("the third copy's start", func() bool { u := s.Unit(); return u.MovingTo != "" || len(u.Copies) == 3 })
+			backup := s.BackUpManagers()
+			if round%2 == 1 {
+				backup = ofTwo
+			}
+			want[0] = '1' + byte(round)
+			s.WriteTo("v", map[int64]byte{0: want[0]})
+			if u := s.Unit(); u.Current == 3 {
+				s.Fatalf("the raise was over too soon: %+v", u)
+			}
+			s.CrashAndRestore(backup)
+			s.ExpectIn("v", want)
+		}
+		s.CopyRate("8MiB")
+		awaitCopies(s, 3)
+		s.Whole()
+		s.ExpectIn("v", want)
+	})
+}
+
+// startSlowMove fills the unit with '1', and returns in the middle of a move that takes some seconds.
+func startSlowMove(s *sim.Story, start func(s *sim.Story)) (target string) {
+	c := s.Connect("w1", "g1")
+	s.Fill(c, 8, '1')
+	c.Disconnect(s.Context())
+	s.CopyRate("1MiB")
+	start(s)
+	time.Sleep(5 * time.Second)
+	return s.Unit().MovingTo
+}
+
+// leaveTargetAlone stops the first two copies as soon as the log counts a move's target, and has that one take '2'.
+func leaveTargetAlone(s *sim.Story, target string) {
+	for !slices.Contains(s.Unit().Copies, target) {
+		time.Sleep(time.Millisecond)
+	}
+	s.Must(s.Stop(s.A, true))
+	s.Must(s.Stop(s.B, true))
+	s.WriteTo("v", map[int64]byte{0: '2'})
+}
+
+func raise(s *sim.Story) { s.Must(s.SetCopies(s.Context(), "v", 3)) }
+
+func drain(s *sim.Story) {
+	_, err := s.Admin().Drain(s.Context(), s.B, true)
+	s.Must(err)
+}
+
+func TestARestoreWithoutACopyThatWasJustAddedServesNothing(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
+		backup := s.BackUpManagers()
+		target := startSlowMove(s, raise)
+		leaveTargetAlone(s, target)
+		s.CrashAndRestore(backup, target)
+		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+	})
+}
+
+// No disk in reach has saved the end of the move, and no other server could: see journal/bugs/restore/managers-forgot-the-end-of-a-move.md.
+func TestManagersThatForgetTheEndOfAMoveLoseNoWrite(t *testing.T) {
+	t.Parallel()
+	for name, start := range map[string]func(*sim.Story){"to a third copy": raise, "of one of two copies": drain} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
+				target := startSlowMove(s, start)
+				putBack := copyDisks(s, s.Named("m")...)
+				leaveTargetAlone(s, target)
+				s.PowerCut(target, putBack)
+				c, err := s.TryToOpen("v")
+				known.Bug(t, known.Always, err == nil && s.ByteAt(c, 0) == '1', "the copies from before a move serve old data")
+				restoreWith(s, target)
+				s.ExpectIn("v", map[int64]byte{0: '2'})
+			})
+		})
+	}
+}
+
+// The oldest copy is accepted, and written to. The operator then goes to each of the others, and back.
+func TestUseAsideGoesBetweenThreeAges(t *testing.T) {
+	sim.TellOfThree(t, sim.FourRacks, sim.OneUnit, func(s *sim.Story) {
+		copies := leaveThreeAges(s)
+		s.Must(s.Start(copies[0]))
+		time.Sleep(15 * time.Second)
+		s.AcceptLoss(copies[0])
+		s.ReadmitW1()
+		s.WriteTo("v", map[int64]byte{0: '4'})
+		s.Must(s.Start(copies[1]))
+		s.Must(s.Start(copies[2]))
+		for _, next := range []struct {
+			server string
+			has    byte
+		}{{copies[2], '3'}, {copies[1], '2'}, {copies[0], '4'}, {copies[2], '3'}} {
+			time.Sleep(30 * time.Second)
+			s.Must(s.UseAside(next.server))
+			s.ExpectIn("v", map[int64]byte{0: next.has})
+			s.Must(s.CompareCopies())
+		}
+	})
+}
