@@ -55,6 +55,7 @@ After a power cut, three copies wait for a server that stays away, as two do. [T
 
 - The property test of the log mixes both kinds of volume in 80 of its 120 seeds.
 - `TestNoLastCopyOfThreeIsDeleted` passed 200 seeds of disk swaps, restores, loss commands and changes of the number.
+- `TestNoWrongAnswerWhileTheNumberOfCopiesChanges` reads every block after each cut, drain, restore, old disk or change of the number. Stories cover clones, `use-aside` between three ages, and four restores in one raise.
 - Taking out the restore's rule, the third copy's fence, the order of moves, or the two copies that must stay each fails a test.
 - Once on real processes, with commit f116c741: the last release wrote 128 MiB, which was raised to three copies in 2 s under fio. Two of four racks were then killed.
   fio saw no error, and the old data read back equal. Its slowest write took 488 ms, with all 14 nodes on three cores. That run found that the placement table ran two names together.
@@ -63,6 +64,9 @@ After a power cut, three copies wait for a server that stays away, as two do. [T
 
 - **Nothing offers three copies.** Only the simulation can make such a volume. Commit f116c741, which the next one reverts, has `volume create --copies`,
   `volume set --copies`, the setting `copies` and the API. It lacks the manual's guarantees and runbook, a changelog line, and an end-to-end test.
+- [Managers that forget the end of a move](../bugs/restore/managers-forgot-the-end-of-a-move.md) can let old data be served, after a raise as after a drain of two copies.
+- Serving with no operator after a power cut that kills a server, which [cannot be safe](three-copies-after-a-power-cut.md).
+- A restore lists a half-filled third copy as stale, so it is then filled as a resync, outside the caps on moves.
 - An alert on `units_two_of_three`.
 - `volume set` does not refuse three copies for lack of room. Status says which units then lack their third.
 - The brakes on rebuilds are as for two copies. In a small cluster two dead servers hold back every rebuild until `disk-lost` or `approve-rack`, even of units on one copy.
