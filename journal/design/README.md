@@ -20,6 +20,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a search costs on a real network](cost-of-a-search.md)
 - [When `unavailable` is 0](counting-unavailable.md)
 - [CPU for each request](cpu-per-request.md)
+- [The cipher and the block checksum in vector instructions](vector-cipher.md)
 - [How soon a silent server is given up](deaths.md)
 - [The demo judges every decision, not just the verdict that it shows](demo.md)
 - [Detours: time out, then switch](detours.md)
