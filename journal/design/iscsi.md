@@ -54,6 +54,13 @@ NBD stops reading when memory is short. iSCSI cannot: the data that would let a 
 | `TASK SET FULL` whenever a charge fails | A deep queue of large writes meets its connection's 64 MiB in ordinary use, and QEMU repeats a command only a few times. |
 | **Queue the command, and keep its immediate data in a pool of 128 MiB** | Chosen. `TASK SET FULL` is left for when that is empty too. A client that withholds data is evicted like one that stops within a write. |
 
+24 stopped sessions with full windows empty that pool, and are not evicted while others still get their reserve. Beside them, QEMU's 1,000 writes of 1 MiB at depth 64 did not end in 70 s, where NBD took 2.7 s. There were two causes.
+
+- **QEMU repeats a refused command ever later,** and keeps its depth. So a refusal now narrows the window to the tasks that have memory. With that alone, the same run took 2.6 s.
+- **The refusal was sent before the command's data had been read.** libiscsi then seems to free the PDU that it is sending: the gateway logged PDUs that were cut short or too long, and 2 of 18 shorter runs took 22 and 63 s. With the data read first, 36 runs logged none, and the worst took 9 s.
+
+A window's end cannot move back, so up to 128 more commands can still be refused. At depth 5 one of them was refused 6 times, and QEMU gives up at 8. A share of the pool for each session would end that. It is not built.
+
 `InitialR2T=Yes` leaves immediate data as the only kind that comes unasked. A limit of 4 MiB keeps every command within the budget's reserve.
 
 ## CHAP

@@ -73,6 +73,63 @@ func TestAWriteThatCannotBeQueuedIsToBeRepeated(t *testing.T) {
 	})
 }
 
+// libiscsi frees a command at its answer, and would send something else in place of the rest of it.
+func TestARefusalWaitsForTheRestOfItsCommand(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c := r.login()
+		r.hold()
+		for range 16 {
+			c.Read(0, scsi.MaxTransfer).Start()
+		}
+		r.server.Budget.Stage(128 << 20)
+		defer r.server.Budget.Unstage(128 << 20)
+		write := c.Write(0, filled(1, 4096))
+		whole := pdu.Digests{}.Append(nil, &write.Header, write.Out)
+		_, err := c.Conn.Write(whole[:1000])
+		r.must(err)
+		synctest.Wait()
+		if write.Ended() {
+			r.Error("it was answered early")
+		}
+		_, err = c.Conn.Write(whole[1000:])
+		r.must(err)
+		r.expect(write.Wait(), iscsiclient.Failure{Status: scsi.TaskSetFull})
+	})
+}
+
+func TestTheWindowNarrowsWhileNothingCanBeQueued(t *testing.T) {
+	withRig(t, func(r *rig) {
+		c := r.login()
+		for range 16 {
+			withhold(c, make([]byte, scsi.MaxTransfer))
+		}
+		synctest.Wait()
+		r.server.Budget.Stage(128 << 20)
+		refused := c.Write(0, filled(1, 512))
+		r.expect(refused.Do(), iscsiclient.Failure{Status: scsi.TaskSetFull})
+		r.must(c.Manage(iscsiclient.AbortTaskSet, nil).Do())
+		end := refused.Response.Get(pdu.MaxCmdSN)
+		room := func() uint32 {
+			read := c.Read(0, 512)
+			r.must(read.Do())
+			before := end
+			end = read.Response.Get(pdu.MaxCmdSN)
+			if int32(end-before) < 0 {
+				r.Error("the window's end moved back")
+			}
+			return end + 1 - read.Response.Get(pdu.ExpCmdSN)
+		}
+		for range 128 {
+			room()
+		}
+		narrow := room()
+		r.server.Budget.Unstage(128 << 20)
+		if wide := room(); narrow != 16 || wide != 128 {
+			r.Errorf("the window had room for %d commands, and then for %d", narrow, wide)
+		}
+	})
+}
+
 func TestAnInitiatorThatTakesNoRepliesIsNotReadFrom(t *testing.T) {
 	withRig(t, func(r *rig) {
 		c := iscsiclient.New(r.dial())

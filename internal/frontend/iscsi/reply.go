@@ -33,7 +33,8 @@ func (t *task) end(status scsi.Status, sense scsi.Sense, parts ...buf.Buf) {
 	defer s.mu.Unlock()
 	delete(s.tasks, t.tag)
 	if t.numbered {
-		s.open--
+		s.widen()
+		s.finish()
 	}
 	respond := func(out *stream.Batch) {
 		if !t.aborted.Load() {

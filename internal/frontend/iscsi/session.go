@@ -152,8 +152,7 @@ func (s *session) take(ctx context.Context, q *pdu.Header) error {
 		return s.dataOut(q)
 	case pdu.Command, pdu.NopOut, pdu.TaskManagement, pdu.Text, pdu.Logout:
 	default:
-		s.tell(new(rejection(notSupported)), q[:])
-		return s.in.Skip()
+		return s.reject(q, notSupported)
 	}
 	due, err := s.number(q)
 	switch {
@@ -164,8 +163,7 @@ func (s *session) take(ctx context.Context, q *pdu.Header) error {
 	case q.Opcode() == pdu.Command:
 		return s.command(ctx, q)
 	case q.DataLength() > maxText:
-		s.tell(new(rejection(outOfResources)), q[:])
-		return s.in.Skip()
+		return s.reject(q, outOfResources)
 	}
 	data, err := s.in.Segment()
 	if err != nil {
@@ -211,6 +209,15 @@ func (s *session) newTransferTag() uint32 {
 
 // The reasons for a rejection.
 const notSupported, tooManyImmediate, outOfResources = 0x05, 0x06, 0x0a
+
+// reject drops the rest of a PDU, and then says why.
+func (s *session) reject(q *pdu.Header, reason byte) error {
+	err := s.in.Skip()
+	if err == nil {
+		s.tell(new(rejection(reason)), q[:])
+	}
+	return err
+}
 
 // rejection returns the header that goes before a rejected one.
 func rejection(reason byte) pdu.Header {

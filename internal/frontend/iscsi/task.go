@@ -56,6 +56,7 @@ type task struct {
 }
 
 // command reads a SCSI command's immediate data, and answers, starts or queues it.
+// Nothing is answered before all of it has come: libiscsi would break off within the PDU.
 func (s *session) command(ctx context.Context, q *pdu.Header) error {
 	immediate := int64(q.DataLength())
 	if immediate > 0 && (!s.immediateData || immediate > int64(min(s.firstBurst, s.burst))) {
@@ -65,8 +66,7 @@ func (s *session) command(ctx context.Context, q *pdu.Header) error {
 	if err != nil {
 		return err
 	} else if t == nil {
-		s.tell(new(rejection(tooManyImmediate)), q[:])
-		return s.in.Skip()
+		return s.reject(q, tooManyImmediate)
 	}
 	immediate = min(immediate, t.Takes)
 	switch {
@@ -82,8 +82,10 @@ func (s *session) command(ctx context.Context, q *pdu.Header) error {
 		}
 		t.proceed()
 	case immediate > 0 && !s.budget.Stage(immediate):
+		if err := s.in.Skip(); err != nil {
+			return err
+		}
 		t.end(s.noRoom(), 0)
-		return s.in.Skip()
 	default:
 		t.phase, t.data = queued, buf.Get(int(immediate))
 		s.enqueue(ctx, t)
@@ -131,13 +133,26 @@ func (t *task) fit(q *pdu.Header) {
 }
 
 // noRoom returns the status for a command that cannot even be queued. The first makes an initiator wait for another of its own.
+//
+// QEMU does not wait for that, but repeats the command ever later, and then fails it. So the window
+// narrows to the tasks that have memory, and further commands wait in the initiator.
 func (s *session) noRoom() scsi.Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.toWithhold = uint32(window - min(max(s.started, 1), window))
 	if len(s.tasks) > 1 {
 		return scsi.TaskSetFull
 	}
 	return scsi.Busy
+}
+
+// widen gives a narrowed session its window back, once a whole one could be queued. The caller holds s.mu.
+func (s *session) widen() {
+	const whole = window * maxImmediate
+	if s.toWithhold > 0 && s.budget.Stage(whole) {
+		s.budget.Unstage(whole)
+		s.toWithhold = 0
+	}
 }
 
 func (t *task) cost() (cost int64) {
