@@ -11,6 +11,8 @@
  * the log counts, unless its disk is old (P1). Current copies with equal heads are equal. Once a fence
  * has been acknowledged, no further write appears.
  *
+ * Any two restarted copies vouch for each other here, which is enough for one old disk. The code asks for more.
+ *
  * OLD_DISK puts one server's disk back. MOVES adds a fourth server, moves, and changes of the number of copies.
  * With ONE_FAULT, only one server restarts or is suspected, no tail overflows, and two copies must stay current.
  *

@@ -1,7 +1,7 @@
 # Three copies
 
 With two copies, every failover leaves masters on one disk, two servers lost together give `EIO`, and a power cut that one
-server does not survive waits for an operator. **No volume can have three copies yet.** The last section says what is built.
+server does not survive waits for an operator. **No volume can have three copies yet.** The last section says what remains.
 
 ## The choice
 
@@ -13,7 +13,7 @@ server does not survive waits for an operator. **No volume can have three copies
 | Safety argument | Today's | New: elections, turns, old disks | B's, and a new disk format |
 
 B was prototyped first, and looked best. Its model then lost a write when one of two electors had been put back to an old disk. The safe
-form needs two copies that did not restart, or all three, and so waits at exactly the faults that people buy a third disk for. So A is built.
+form needs two copies that did not restart, or all three, and so waits at the double faults that people buy a third disk for. So A is built.
 
 ## The record
 
@@ -52,3 +52,118 @@ Each is a compare-and-swap on the unit's epoch, from the asker's latest process,
 - **`Lead`** is asked by a secondary that must send the primary its tail, or that is above it: only a primary compares heads.
 - **Racks.** All copies are in different racks. A target shares a rack with no copy but `Leaving`.
 - **Releases, fences, clones and `Unheard`** must look at every current copy where they now look at the other one.
+
+## The tail
+
+A primary that dies leaves its secondaries at different heads. The rule for two copies, that the higher drops the lower, then took a
+three-copy unit to one copy on a single fault. So each copy keeps its last changes in memory, and a primary replays them (`replica/tail.go`).
+
+| question | chosen | turned down |
+| --- | --- | --- |
+| When does a replayed copy count? | The session is opened again, and finds equal heads. The old argument holds word for word, for one more round trip. | Streaming on after the replay needs new rules for trust, reads and floors. |
+| The secondary is the higher | It asks to `Lead`: one more log entry, about 4 ms in the simulation. | Pulling its tail is a second path for data. |
+| A replayed change's term | `ApplyTerm`, only in a replay | Eight bytes on every write of every volume |
+| Freeing an idle unit's last change | A sweep, once a second, of the units that have a tail | A message after the last write doubles the messages of a unit that writes five times a second. |
+| The bound | 256 MiB for each server. Beyond it a unit forgets its tail, and may then need a resync. | A bound for each unit bounds nothing, with thousands of them. |
+
+**A copy that restarts has no tail, and may be the highest.** Three rules were tried:
+
+1. It drops the lower copies, one by one. One restart leaves one copy.
+2. A primary resigns if both others are lower, and otherwise drops the odd one. The model found two holes: a swap makes the restarted copy a secondary,
+   and a server that crashes twice leaves one copy, since it had a sound one dropped in between.
+3. **With a spare, a copy that is above a trusted one and has no tail resigns.** This is also the least code.
+
+No tail survives a power cut. Copies whose heads then differ go through an approval and a short resync.
+
+Serving with no operator after a power cut that kills a server was built too. A restarted secondary asked to `Lead`, since only a primary compares heads, and the absent
+copy was dropped before a lower one. The model passed, because it puts back only one disk and never the managers'. Both assumptions proved too weak:
+see [after a power cut](three-copies-after-a-power-cut.md).
+
+## The quick drop
+
+With a spare, the cause `Overdue` drops a copy that a client waits for (`replica/spare.go`, `server/spare.go`). Idle units take today's path, so a hiccup costs them nothing.
+
+- **Silence:** 20 ms. A secondary waits 10 ms after a gateway's hint, since the gateway has waited the other 10. That alone took a lost primary from 44 ms to 34 in the simulation.
+- **Lag:** both other copies have had a change on disk for 40 ms. That covers a hung disk and a narrow link, and a primary's own disk, for which it resigns. What delays all three counts against none.
+- **Both grow** to three times the longest recent delay of this process, its disk, or a change on its way to all copies.
+- **A dropped server stays out** for 1 s, doubling to 30 s. Thirty pauses of 100 ms cost at most four drops.
+- **A returning copy is sealed only once it keeps up** (`replica/trailing.go`). Behind a link of 256 KiB/s it had been dropped in 45 ms, and then stalled the unit for 2.8 s on its return. Now the worst is 63 ms.
+  The cost is that writers who outrun it for ever keep the unit on two copies.
+
+Wrong drops, counted as the log's decisions in 4 to 6 s of saturating 1 MiB writes, with twelve nodes on two cores:
+
+| patience grows with | decisions |
+| --- | --- |
+| Lags that ended, for the lag rule only | 25, 31 |
+| The time for a change to reach all copies, for the lag rule only | 48, 59, 73 |
+| The same, for silence too | 2, 5 |
+
+The second row was a wrong guess, that lag caused them. Logging each request showed that nearly all were silences of 20 to 40 ms, which the link's own evidence did not excuse.
+Those that remain come mostly in the first half second of a load. Saturating 4 KiB writes on a busy machine still gave 2 to 17 decisions in 5 s.
+A lone cut between two copies may also lose the race with its detour, which was not measured.
+
+**A wrong drop costs more than a resync.** The unit has two copies for a second or more, and a real fault in that time leaves one. In two trials of 46 on real processes, one
+isolated server so led to writes on one copy, for about 0.3 s. The log of the second shows a wrong drop 2 s earlier. The first kept no log.
+
+## Reads
+
+A read needs both secondaries' word. One is not enough: the other may have gone on alone, which is what design A is for. The model's `CONFIRM_ONE` shows it.
+
+| who asks the secondaries | 4 KiB reads for each core, three copies | two copies, alternately |
+| --- | --- | --- |
+| The primary, once for many reads | 9,370 and 9,034 | 12,712 and 12,804 |
+| **The gateway, once for each** | 10,326, 10,180 and 9,662 | 11,343, 11,370 and 10,764 |
+
+Batching looked cheaper, and was not: it makes packets of its own, while the gateway's questions share those that it sends anyway. So a small read costs 10 to 12% more CPU, and not 40%.
+Reads of 1 MiB showed no difference.
+
+## What is checked
+
+- `model/copies.pml` searches three epochs in CI, in about 90 CPU-seconds, and catches 13 planted bugs. Four epochs found no error either, for restarts (16 million states, before
+  the third rule above) and for one fault (4 million). With an old disk, or with moves and two changes, four epochs did not finish in 100 s.
+- The core's seeds, at two and three copies, also compare the copies' terms. `TestOneFaultLeavesTwoCopies` strikes one server 1,000 times.
+- `sim/three` has the stories, and `TestSeedsWithThreeCopies` the random faults on both kinds of volume. Of 212 seeds, one failed,
+  on a volume of two copies: the needless stop of [a right disk](../bugs/copies/right-disk-was-refilled.md).
+- Eleven bugs were planted in the Go code, and four slipped past. The worst was having no tail at all: the simulated network gave both secondaries each write at the same instant,
+  so no story had unequal heads. Each has a test now.
+
+## Figures
+
+The longest stall in ms, in the simulation, over three runs with syncs of about 1 ms:
+
+| fault | of the primary | of a secondary |
+| --- | --- | --- |
+| Killed | 19 to 24 | 17 to 20 |
+| Unpowered, isolated, deaf or paused | 33 to 41 | 29 to 35 |
+| Its disk hangs | 47 | 46 to 48 |
+| Restarted at once | 43 to 44 | 66 to 67 |
+
+Two servers at once took 34 to 100 ms, and a rack of two 19 to 98.
+
+**Real processes were timed only on a machine with a load average over 100, so these settle no target.** They are four alternate trials of `bench cuts`, on twelve shared cores and a tmpfs,
+at half of the three-copy peak, and include the server's return:
+
+| fault | three copies | two copies |
+| --- | --- | --- |
+| None | 84, 154, 221, 380 | 37, 45, 75, 89 |
+| Killed | 66, 113, 165, 290 | 42, 52, 67, 90 |
+| Isolated | 81, 125, 147, 272 | 58, 68, 129, 230 |
+| Paused | 87, 111, 121, 230 | 351, 358, 375, 380 |
+
+Only the pause is better, and **three copies are worse with no fault at all**. The cause was not found. A write waits for the slowest of three starved processes, and wrong drops add resyncs.
+One trial at a quieter moment gave 52 with no fault, 49 killed, 66 isolated, 75 deaf, 41 paused, 46 for a paused rack, and 258 with the leader killed too.
+
+Writes cost the servers 1.4 to 1.6 times the CPU at 4 KiB, and about 1.6 times at 1 MiB. For two copies, before and after the tail and the quick drop, the medians of three runs
+differed by 2 to 4% for the worse, while the runs differed by up to 12%. The later change to the gateway's reads was not timed for them.
+
+## What is not built
+
+[The log's half](three-copies-control.md) has its own list. For the data path, in order:
+
+1. Time it on quiet cores and real disks: `bench cuts`, a rack of 20, and the cost to two copies. Find out why the stall with no fault is longer.
+2. Have fewer wrong drops, or a shorter first hold-off, so that one fault after one hiccup does not leave one copy.
+3. Some faults get no quick drop: a link that is only a little too narrow (476 ms for a primary at 2 MiB/s), a secondary that answers but has not joined, and a read that hangs on the primary's disk, which is hedged after 250 ms.
+4. A third copy's resync gives way to clients, and never becomes urgent as an outrun move does.
+5. The model lacks two old disks, managers on old disks, and clones.
+6. `lab chaos`, `outside` and `demo` use two copies only.
+7. Design B was not put on top and timed, and fan-out was not measured against a chain.
