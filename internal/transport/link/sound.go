@@ -75,7 +75,10 @@ func (s *steering) seekSound() time.Duration {
 	p.node.routing(func(*route.Router, time.Duration) { found = m.survey.Found() })
 	if found != nil {
 		s.endSoundSurvey()
-		s.endSearch() // the next one begins with this path
+		// A search that is under way goes on. A new one would hold its guesses back, and the path may have just been cut.
+		if s.search != nil {
+			p.node.routing(func(*route.Router, time.Duration) { s.search.core.Offer(found) })
+		}
 		m.confirmed = slices.Equal(found, m.path)
 		m.path, m.tryUntil, m.preferUntil = found, p.clock+timing.Retry, p.clock+timing.Memory
 		m.settled = m.uses(c) && !silent
