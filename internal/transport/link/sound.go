@@ -126,8 +126,6 @@ func (s *steering) triesSound() bool {
 func (s *steering) tookDetour(c *conn) {
 	if m := &s.soundRoute; m.uses(c) && s.peer.clock < m.preferUntil {
 		m.settled, s.failures.count, s.failures.until = true, 0, 0
-	} else if !m.uses(c) {
-		m.preferUntil = min(m.preferUntil, m.tryUntil)
 	}
 }
 
