@@ -62,4 +62,4 @@ Secondaries do not meet each other, so the primary opens their sessions again on
 - While one copy has kept running, it vouches for the others, so a rack's power cut needs nobody, unless most managers restart too.
 - After `disk-lost` two copies remain, and the old data of "an old disk's partner is declared lost" takes two old disks.
 
-`sim/three/powercut_test.go` has each history. The model still lets any two copies vouch for each other, and puts back only one disk. It should get this rule, and a second old disk.
+`sim/three/powercut_test.go` has each history. The second rule alone also stops the first history, but not if B and C were only cut off and kept running, so each rule has a story that fails without it. The model still lets any two copies vouch for each other, and puts back only one disk. It should get this rule, and a second old disk.

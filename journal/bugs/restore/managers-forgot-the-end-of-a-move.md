@@ -19,6 +19,7 @@ No copy is put back, so no limit of the fault model covers it. [A restore](unsav
 | option, none built | cost |
 | --- | --- |
 | After a gap, hold every unit whose target or stale copy is unheard | A power cut would stop every unit of a server that has long been dead, until `disk-lost`. |
+| Hold only the units whose target is unheard | It is all in the log, and that server's own units need `disk-lost` anyway. But it leaves out rejoins, stalls moving units at each gap, and the move must not be cancelled meanwhile. |
 | The primary saves that it will ask to count a learner, and in which epoch, before it asks. Restarted after a gap, with that epoch still the unit's, it waits until the learner is heard. | A sync at the end of each move and resync, and a wait only if the power failed just then. The secondary needs it too, for when the primary is given up. |
 
-The second should come next. It changes how two copies behave, and what a server stores.
+The last should come next. It changes how two copies behave, and what a server stores.

@@ -161,6 +161,36 @@ func TestManagersThatForgetAnApprovalLoseNoWrite(t *testing.T) {
 	}
 }
 
+// The two that were dropped were only cut off, so they still trust their disks. Only the log can hold them back.
+func TestTwoCopiesThatKeptRunningWaitForAnUnheardThird(t *testing.T) {
+	t.Parallel()
+	for place, role := range roles {
+		t.Run(role, func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
+				s.WriteTo("v", map[int64]byte{0: '1'})
+				away, putBack := s.Unit().Copies[place], copyDisks(s, s.Named("m")...)
+				dropped, restarted := s.Besides("s", away), slices.Concat(s.Named("m"), s.Named("g"))
+				s.Isolate(true, dropped...)
+				s.WriteTo("v", map[int64]byte{4096: 'x'}) // what is sent before the drops may yet arrive
+				s.WriteTo("v", map[int64]byte{0: '2'})
+				for _, name := range append(restarted, away) {
+					s.Must(s.Stop(name, true))
+				}
+				putBack()
+				s.Isolate(false, dropped...)
+				for _, name := range restarted {
+					s.Must(s.Start(name))
+				}
+				time.Sleep(15 * time.Second)
+				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+				s.ExpectOneWayOut(away)
+				restoreWith(s, away)
+				s.ExpectIn("v", map[int64]byte{0: '2'})
+			})
+		})
+	}
+}
+
 // putTwoBack has all three copies take '2'. Two are then put back to before it, and every gateway forgets. It returns the third, which stays away.
 func putTwoBack(s *sim.Story, place int) (away string) {
 	c, copies := s.Connect("w1", "g1"), s.Unit().Copies
