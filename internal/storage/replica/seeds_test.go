@@ -147,7 +147,7 @@ type run struct {
 	writing [blocks]*write
 	// issued is the last value sent, and least the highest that a client has been told of.
 	issued, least [blocks]value
-	reads         int
+	reads, sweeps int
 
 	delayed []*message // until the next heal
 
@@ -223,10 +223,12 @@ func (r *run) step() {
 		if p := r.anyServer().process; p != nil {
 			r.hint(p, r.rand.IntN(4) == 0)
 		}
-	case n < 94:
-		if p := r.anyServer().process; p != nil {
+	case n < 94: // it draws no number and takes no tick away, so that each seed keeps its schedule
+		r.sweeps++
+		if p := r.servers[1+r.sweeps%servers].process; p != nil {
 			p.do((*replica.Replica).Sweep)
 		}
+		r.tick()
 	default:
 		r.tick()
 	}
