@@ -13,11 +13,20 @@ file = os.open("xvda", os.O_RDONLY)
 ctypes.CDLL(None).mmap(None, 4096, 1, 1, file, 0)
 os.close(file)
 sys.exit(os.system(sys.argv[1]) != 0)' `
+	const threaded = `python3 -c 'import ctypes, os, sys, threading, time
+def work():
+	while "zombie" not in open("/proc/self/status").read(): time.sleep(0.01)
+	os._exit(os.system(sys.argv[1]) != 0)
+os.open("xvda", os.O_RDONLY)
+threading.Thread(target=work).start()
+ctypes.CDLL(None).pthread_exit(None)' `
 	const ask = "./nbd-device unused v 2>/dev/null 3<&-"
 	for name, c := range map[string]struct{ script, status string }{
 		"nothing":   {ask, "0\n"},
 		"a program": {"exec 3<xvda; " + ask, "1\n"},
 		"a mapping": {mapped + "'" + ask + "'", "1\n"},
+
+		"a program whose first thread has ended": {threaded + "'" + ask + "'", "1\n"},
 		"a loop device": {`loop=$(losetup --find --show xvda); trap 'losetup -d $loop' EXIT; rm xvda
 			ln -s /sys/block/${loop##*/} sys/block/; ` + ask, "1\n"},
 	} {
