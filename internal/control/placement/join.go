@@ -209,6 +209,7 @@ func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost boo
 func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	t.epoch()
 	n.DiskLost = true
+	t.drainUnfit(t.servers())
 	if !t.before(5) {
 		n.Declared, n.BackEarly = t.p.Epoch, false
 	}
@@ -229,6 +230,7 @@ func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 func (t *txn) failDisk(n *Node) {
 	t.touchNode(n)
 	n.DiskLost, n.Failed = true, true
+	t.drainUnfit(t.servers())
 	for _, u := range t.Held(n.ID) {
 		if u.Degraded && u.Current(n.ID) {
 			t.loseCopy(u, n.ID, n.Boot)

@@ -246,4 +246,5 @@ func (t *txn) followVerdicts() {
 			n.Fenced = t.p.Epoch
 		}
 	}
+	t.drainUnfit(t.servers())
 }

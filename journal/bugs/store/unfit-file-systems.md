@@ -28,4 +28,14 @@ Deciding that once, at the server's join, would be wrong: in an upgrade, servers
 A state of its own, beside draining, would have needed its own moves, status and override. As a drain it has them, and `node undrain` lasts.
 
 The tests are `TestAnUnfitServerIsDrainedWhileTwoRacksAreFit`, and the one above on real processes, which now waits for the server to empty.
-The cost is that copying, and that a rebuild does not use such a server until an operator undrains it. With fewer than two fit racks, unfit servers still take copies.
+The cost is that copying. With fewer than two fit racks, unfit servers still take copies.
+
+## The drain kept units on one copy
+
+At first a dead server still counted as a fit rack. We upgraded a lab of b302a5a5 with two racks on ext4 and two on btrfs, and then declared one ext4 disk lost.
+All 16 units stayed on one copy beside two empty servers, no volume could be made, and `status` did not offer `node undrain`.
+
+A server that is down, or whose disk is lost, no longer counts, and the log decides again whenever that changes. So the drain pauses, the rebuild uses the unfit servers, and the drain resumes when a fit one returns.
+That now happens at any reboot, so an operator's undrain must outlast it. The test is `TestAnUnfitServerTakesCopiesWhileAFitRackIsOut`.
+The other option was to let the planner use a drained server as a last resort. Each place that chooses a server would have needed that exception.
+Fit servers that are full, slow, blamed or in maintenance still count. There a rebuild waits for `node undrain`.
