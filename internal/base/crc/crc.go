@@ -15,8 +15,9 @@ const BlockSize = 4096
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Block is crc32.Update with the Castagnoli table. It expects memory that no cache has yet, and may prefetch the next block.
-func Block(seed uint32, block *[BlockSize]byte) uint32 { return sum(vector.Best(), seed, block) }
+// Block is crc32.Update with the Castagnoli table, of the first block of data. It expects memory that no cache has yet,
+// and may prefetch the next block if data has the capacity for one.
+func Block(seed uint32, data []byte) uint32 { return sum(vector.Best(), seed, data) }
 
 func standard(seed uint32, block *[BlockSize]byte) uint32 {
 	warm(block)
@@ -39,13 +40,13 @@ func warm(block *[BlockSize]byte) (touched byte) {
 // A fault would make every stored block look bad, and store checksums that no other machine accepts.
 func Check() error { return check(Block) }
 
-func check(sum func(uint32, *[BlockSize]byte) uint32) error {
+func check(sum func(uint32, []byte) uint32) error {
 	source := rand.NewChaCha8([32]byte{})
 	var block [BlockSize]byte
 	for range 4 {
 		_, _ = source.Read(block[:]) // it never fails
 		seed := uint32(source.Uint64())
-		if sum(seed, &block) != standard(seed, &block) {
+		if sum(seed, block[:]) != standard(seed, &block) {
 			return errors.New("CRC-32C gives a wrong value")
 		}
 	}

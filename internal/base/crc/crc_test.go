@@ -17,7 +17,7 @@ func agree(t *testing.T, seed uint32, block []byte) {
 	t.Helper()
 	want := crc32.Update(seed, castagnoli, block[:BlockSize])
 	for _, width := range vector.Usable() {
-		got := sum(width, seed, (*[BlockSize]byte)(block))
+		got := sum(width, seed, block)
 		if got != want {
 			t.Fatalf("%v: got %08x, want %08x", width, got, want)
 		}
@@ -64,7 +64,7 @@ func TestPublishedVectors(t *testing.T) {
 		}
 		for _, width := range vector.Usable() {
 			t.Run(fmt.Sprintf("%v/%08x", width, want), func(t *testing.T) {
-				got := sum(width, ^uint32(0), &block)
+				got := sum(width, ^uint32(0), block[:])
 				if got != want {
 					t.Errorf("got %08x", got)
 				}
@@ -91,7 +91,7 @@ func TestCheckFindsAWrongChecksum(t *testing.T) {
 	if err := Check(); err != nil {
 		t.Fatal(err)
 	}
-	if check(func(_ uint32, block *[BlockSize]byte) uint32 { return Block(0, block) }) == nil {
+	if check(func(_ uint32, block []byte) uint32 { return Block(0, block) }) == nil {
 		t.Error("a checksum that ignores its seed passes")
 	}
 }
@@ -106,18 +106,22 @@ func FuzzAgreement(f *testing.F) {
 
 // Each operation is 1 MiB of blocks: in the processor's cache, in a row beyond it, or scattered as small requests are.
 func BenchmarkBlocks(b *testing.B) {
-	memory := bytes.Repeat([]byte{1}, 1<<30)
+	memory := bytes.Repeat([]byte{1}, 1<<30+BlockSize)
 	for _, c := range []struct {
-		name       string
-		span, step int
-	}{{"hot", 256 << 10, BlockSize}, {"cold", len(memory), BlockSize}, {"scattered", len(memory), 40503 * BlockSize}} {
+		name             string
+		span, step, size int
+	}{
+		{"hot", 256 << 10, BlockSize, 2 * BlockSize},
+		{"cold", 1 << 30, BlockSize, 2 * BlockSize},
+		{"scattered", 1 << 30, 40503 * BlockSize, BlockSize},
+	} {
 		for _, width := range vector.Usable() {
 			b.Run(fmt.Sprintf("%s/%v", c.name, width), func(b *testing.B) {
 				b.SetBytes(1 << 20)
 				at := 0
 				for b.Loop() {
 					for range 1 << 20 / BlockSize {
-						sum(width, 1, (*[BlockSize]byte)(memory[at:]))
+						sum(width, 1, memory[at:][:c.size:c.size])
 						at = (at + c.step) % c.span
 					}
 				}

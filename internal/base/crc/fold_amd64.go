@@ -8,12 +8,17 @@ import (
 	"causeway/internal/base/vector"
 )
 
-func sum(width vector.Width, seed uint32, block *[BlockSize]byte) uint32 {
+func sum(width vector.Width, seed uint32, data []byte) uint32 {
+	block := (*[BlockSize]byte)(data)
+	next := block
+	if cap(data) >= 2*BlockSize { // memory beyond that is another core's, or is not mapped
+		next = (*[BlockSize]byte)(data[BlockSize : 2*BlockSize])
+	}
 	switch width {
 	case vector.Bits512:
-		return ^fold512(^seed, block, &factors512)
+		return ^fold512(^seed, block, next, &factors512)
 	case vector.Bits256:
-		return ^fold256(^seed, block, &factors256)
+		return ^fold256(^seed, block, next, &factors256)
 	}
 	return standard(seed, block)
 }
@@ -39,10 +44,11 @@ func power(n int) uint64 {
 	return uint64(p)
 }
 
-// These take the CRC's register through a block, with no inversion at either end. They are in fold_amd64.h.
+// These take the CRC's register through a block, with no inversion at either end, and prefetch next.
+// They are in fold_amd64.h.
 
 //go:noescape
-func fold256(state uint32, block *[BlockSize]byte, by *factors) uint32
+func fold256(state uint32, block, next *[BlockSize]byte, by *factors) uint32
 
 //go:noescape
-func fold512(state uint32, block *[BlockSize]byte, by *factors) uint32
+func fold512(state uint32, block, next *[BlockSize]byte, by *factors) uint32

@@ -8,14 +8,16 @@
 	VPCLMULQDQ $0x11, FACTORS, v, v; \
 	XOR_BOTH(next, T, v)
 
-// AHEAD asks for a cache line at the same place in the next block. A prefetch never faults.
-#define AHEAD(line) PREFETCHT0 (const_BlockSize+64*line)(SI)
+// AHEAD asks for a cache line at the same place in the next block, which is DX further on.
+#define AHEAD(line) PREFETCHT0 (64*line)(SI)(DX*1)
 
-// func fold(state uint32, block *[4096]byte, by *factors) uint32
-TEXT NAME(SB), NOSPLIT, $64-28
+// func fold(state uint32, block, next *[4096]byte, by *factors) uint32
+TEXT NAME(SB), NOSPLIT, $64-36
 	MOVL      state+0(FP), AX
 	MOVQ      block+8(FP), SI
-	MOVQ      by+16(FP), BX
+	MOVQ      next+16(FP), DX
+	MOVQ      by+24(FP), BX
+	SUBQ      SI, DX
 	LEAQ      (const_BlockSize-4*WIDTH)(SI), CX // the last four vectors
 	BROADCAST (BX), FACTORS
 	VMOVD     AX, X0                            // this clears the rest of V0
@@ -52,5 +54,5 @@ finish:
 	CMPQ   CX, $WIDTH
 	JNE    finish
 
-	MOVL AX, ret+24(FP)
+	MOVL AX, ret+32(FP)
 	RET

@@ -4,4 +4,6 @@ package crc
 
 import "causeway/internal/base/vector"
 
-func sum(_ vector.Width, seed uint32, block *[BlockSize]byte) uint32 { return standard(seed, block) }
+func sum(_ vector.Width, seed uint32, data []byte) uint32 {
+	return standard(seed, (*[BlockSize]byte)(data))
+}

@@ -25,7 +25,7 @@ func keyOf(id cluster.UnitID, number int64, p place) sumKey {
 
 // sum is never zero, which stands for a checksum that is not known.
 func (k sumKey) sum(block int, data []byte) uint32 {
-	return max(1, crc.Block(k.seed(block), (*[blockSize]byte)(data)))
+	return max(1, crc.Block(k.seed(block), data))
 }
 
 // lost takes the place of the checksum of a block that no copy has. Rot does not make it, as it
