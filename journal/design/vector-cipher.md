@@ -48,7 +48,7 @@ Beyond the cache, one core's memory binds instead: 60 µs a MiB on the Zen 3, an
 ## Each change alone
 
 These are µs for a MiB, from `go test -bench . ./internal/transport/seal/gcm ./internal/base/crc`.
-The Zen 3 (AMD EPYC, family 25, model 1) was quiet: medians, and the worst run. The Xeon (Sapphire Rapids, by its flags) had a load of 100 to 230 from other work: one or two runs.
+The Zen 3 (AMD EPYC, family 25, model 1) was quiet: medians, and the worst run. The Xeon (Intel model 207, Emerald Rapids) had a load of 100 to 230 from other work: one or two runs.
 
 | | Zen 3: standard | 256 bits | Xeon: standard | 256 bits | 512 bits |
 | --- | --- | --- | --- | --- | --- |
@@ -73,12 +73,33 @@ These are MiB for each CPU second of all nodes, from `causeway bench video`, whi
 | | Both, 4 runs | 360 (328–363) to 436 (376–450): **1.21** | 462 (422–507) to 529 (512–568): **1.14** | 260 (236–266) to 305 (282–321): **1.17** |
 | Xeon, 512 bits | Cipher, 5 runs | 495 (390–514) to 568 (430–650): 1.15 | 490 (429–510) to 685 (573–709): **1.40** | 243 (224–255) to 322 (294–341): **1.33** |
 | | Then the checksum, 5 runs | 561 (536–640) to 617 (548–653): 1.10 | 649 (625–742) to 753 (636–820): 1.16 | 284 (276–301) to 300 (281–317): 1.06 |
+| | Both, 5 runs | 456 (368–471) to 633 (547–656): **1.39** | 474 (463–510) to 706 (655–756): **1.49** | 276 (245–283) to 367 (326–381): **1.33** |
 | Xeon, 256 bits | Both, 5 runs | 459 (380–513) to 556 (538–618): **1.21** | 527 (472–541) to 687 (656–712): **1.31** | 229 (203–236) to 282 (256–312): **1.23** |
 
 Only in the bold cells are the ranges apart, so the checksum's own gain is likely but not shown. The Zen 3's first two rows compare a commit with its parent, on 32 cores.
 The others compare builds of one commit with paths turned off, and the Xeon's labs had 3 busy cores.
 
+Totals rose by 1.09 to 1.27 on the Xeon, where CPU was short. On the Zen 3, with cores to spare, both changes gave 1.13 at 256 KiB, 1.08 at 1 MiB, 0.97 at 4 MiB and 1.01 for writes.
+Its 4 MiB reads gained 1.17 for each core, and its 4 KiB reads 1.03.
+
+## Small writes, and a wrong guess
+
+On the Zen 3, 4 KiB writes were slower in 7 of 8 pairs of runs: 0.98 with the checksum, and 0.91 with both changes. They ran last, in labs that the faster build had written more to.
+We suspected the checksum's prefetch, which ran past a lone block into memory that another core uses. Then we timed small writes alone, in 20 pairs for each build, against the standard library.
+
+| prefetch | 4 KiB writes for each core, by fives | scattered blocks, µs a MiB |
+| --- | --- | --- |
+| Always the next block, as in the tables above | 1.00, 0.95, 0.98, 1.00 | 188 (177–210) |
+| Only inside the caller's buffer: chosen | 0.98, 1.02, 0.98, 1.00 | 173 (140–192) |
+
+So the prefetch was not the cause, and the loss of 9% did not come back. A loss of 1% would not show in these runs.
+The bounded prefetch stays, since it costs blocks in a row nothing (55 µs against 62) and seems to help lone ones.
+
 ## What is left
 
+- Small writes straight after large ones were not timed again.
+- The cipher is 1.3 to 1.6 times its computed floor. Closing that would save under 100 µs of the 1,400 to 1,900 that a MiB's read still costs, so the sockets come first.
+- The 256-bit path gives the Xeon 87 to 92% of the 512-bit path's ratios. The Zen 3 gains less, and we have not profiled it to see why.
+- The mark of a write is still hashed 128 bytes at a time. In the prototype, `maphash.Comparable` over the whole body gained 1.05 on large writes.
 - Arm, and processors without VAES, use the standard library. So does TLS itself, and with it small requests on direct links.
 - CI tests only the paths of the processor that it runs on, and prints them.
