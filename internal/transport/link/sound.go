@@ -75,15 +75,24 @@ func (s *steering) seekSound() time.Duration {
 	p.node.routing(func(*route.Router, time.Duration) { found = m.survey.Found() })
 	if found != nil {
 		s.endSoundSurvey()
-		// A search that is under way goes on. A new one would hold its guesses back, and the path may have just been cut.
-		if s.search != nil {
-			p.node.routing(func(*route.Router, time.Duration) { s.search.core.Offer(found) })
-		}
+		s.offerSound(found)
 		m.confirmed = slices.Equal(found, m.path)
 		m.path, m.tryUntil, m.preferUntil = found, p.clock+timing.Retry, p.clock+timing.Memory
 		m.settled = m.uses(c) && !silent
 	}
 	return timing.Retry
+}
+
+// offerSound brings a path that has just been found to the search, if there is one. A new search would begin with
+// that path and hold its guesses back, though the path may have just been cut. So a young search goes on.
+// One that has outlasted TCP's repair of a loss is ended: its late echoes would most likely be of lossy paths.
+func (s *steering) offerSound(path route.Path) {
+	p := s.peer
+	if s.search == nil || p.clock-s.search.began >= timing.Cut {
+		s.endSearch()
+		return
+	}
+	p.node.routing(func(*route.Router, time.Duration) { s.search.core.Offer(path) })
 }
 
 // silentDespitePackets reports whether the calls wait on a silent route although packets get through. A peer that is dead or cut off needs no such survey.
