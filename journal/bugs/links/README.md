@@ -29,5 +29,6 @@
 - [Paths that dropped only large packets won every search](small-probes-hide-a-clean-route.md)
 - [Two stalled servers were never rebuilt](stalled-servers-use-up-the-brake.md)
 - [A stopping gateway answered `EIO`](stopping-gateway-errors.md)
+- [A survey's answer began a search again](survey-restarted-a-search.md)
 - [One credential could hold any number of links](unlimited-links.md)
 <!-- end -->
