@@ -55,6 +55,9 @@ func (t *txn) resume(r *Resume) error {
 	}
 	t.epoch()
 	t.startSeries(r.Processes...)
+	if !t.before(6) {
+		t.awaitTargets()
+	}
 	t.decide(Decision{Action: ActionManagers, Fact: fact.Fact{Kind: fact.ManagersRestarted}})
 	return nil
 }

@@ -42,8 +42,10 @@ func (t *txn) heard(h *Heard) error {
 	for _, id := range h.Servers {
 		if n := t.Node(id); n != nil && h.GapEnd == t.GapEnd() {
 			n.Unheard = false
+			t.stopAwaiting(n)
 		}
 	}
+	t.close()
 	for _, id := range h.Informed {
 		if n := t.Node(id); n != nil {
 			n.Informed = max(n.Informed, h.Overlap)
@@ -111,7 +113,7 @@ func (s *State) doubt(u *Unit, server cluster.NodeID) fact.Kind {
 	case !u.Current(server):
 	case u.Contested():
 		return fact.RisksEarlierProcess
-	case slices.ContainsFunc(u.OtherCurrent(server), s.isUnheard):
+	case slices.ContainsFunc(u.OtherCurrent(server), s.isUnheard), len(u.UnheardTargets) > 0:
 		return fact.RisksOldManagers
 	}
 	return ""

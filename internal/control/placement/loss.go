@@ -226,7 +226,7 @@ func (t *txn) accept(a *Accept) error {
 			}
 			u.degradeOnto(n.ID)
 			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch
-			u.StandIns, u.Side = nil, nil
+			u.StandIns, u.Side, u.UnheardTargets = nil, nil, nil
 			if a.Closed || a.Evict {
 				u.Swapped = t.p.Epoch
 			}

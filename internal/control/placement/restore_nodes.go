@@ -94,7 +94,7 @@ func (r *restoration) dropVerdicts() {
 	r.followBlame()
 	r.p.Switches.ApprovedRacks = nil // an approval is for one outage
 	for _, n := range r.p.Nodes {
-		n.Contests, n.Absence = false, nil // no unit keeps its Rival
+		n.Contests, n.Absence, n.AwaitedBy = false, nil, nil // no unit keeps its Rival, or its UnheardTargets
 	}
 }
 

@@ -127,6 +127,8 @@ type env struct {
 	sealedWith cluster.Fence
 	// dropped is set once the copy has no further part in the unit.
 	dropped bool
+	// awaitsTarget is set while the copy may not lead, as a move may have ended unknown to the log. See targets.go.
+	awaitsTarget bool
 	// now is the time of the last event that came with one.
 	now time.Time
 	out outbox

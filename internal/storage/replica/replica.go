@@ -32,7 +32,7 @@ type Replica struct {
 
 // New returns the replica of a unit, as the store holds it. It does nothing until its first Step or Adopt.
 func New(cfg Config, rec *Record) *Replica {
-	r := &Replica{env: env{Config: cfg, rec: rec}}
+	r := &Replica{env: env{Config: cfg, rec: rec, awaitsTarget: len(rec.UnheardTargets) > 0}}
 	e := &r.env
 	r.log = proposer{env: e}
 	r.local = local{env: e, tail: tail{env: e}}
@@ -66,6 +66,7 @@ func (r *Replica) Next() Output {
 // Adopt takes a record that is known to come from the log. It ignores nil, or one that is not newer.
 func (r *Replica) Adopt(now time.Time, rec *Record) {
 	if rec != nil && rec.Epoch > r.env.rec.Epoch {
+		r.reviewTargets(rec)
 		// The suspicions and pauses were all about the old record.
 		r.env.rec = rec
 		r.trust.behind, r.failover.hints = nil, hints{}
@@ -87,7 +88,7 @@ func (r *Replica) Step(now time.Time) {
 	r.weighReturned()
 	r.trust.judge()
 	r.receiver.retry()
-	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() {
+	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() && !e.awaitsTarget {
 		r.lead()
 	} else {
 		r.yield()

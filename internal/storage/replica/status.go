@@ -63,7 +63,7 @@ func (r *Replica) Report(status *wire.Status) (listed bool) {
 		status.Lost = append(status.Lost, wire.Floor{Unit: e.rec.ID, Epoch: head.Epoch, Seq: head.Seq})
 		listed = true
 	}
-	if wait, ok := r.trust.waitsFor(); ok {
+	if wait, ok := r.waitsFor(); ok {
 		status.Waits = append(status.Waits, wait)
 		listed = true
 	}

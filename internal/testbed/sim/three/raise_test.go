@@ -81,23 +81,85 @@ func TestARestoreWithoutACopyThatWasJustAddedServesNothing(t *testing.T) {
 	})
 }
 
+var moves = map[string]func(*sim.Story){"to a third copy": raise, "of one of two copies": drain}
+
 // No disk in reach has saved the end of the move, and no other server could: see journal/bugs/restore/managers-forgot-the-end-of-a-move.md.
 func TestManagersThatForgetTheEndOfAMoveLoseNoWrite(t *testing.T) {
 	t.Parallel()
-	for name, start := range map[string]func(*sim.Story){"to a third copy": raise, "of one of two copies": drain} {
+	for name, start := range moves {
 		t.Run(name, func(t *testing.T) {
 			sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
 				target := startSlowMove(s, start)
 				putBack := copyDisks(s, s.Named("m")...)
 				leaveTargetAlone(s, target)
 				s.PowerCut(target, putBack)
-				c, err := s.TryToOpen("v")
-				known.Bug(t, known.Always, err == nil && s.ByteAt(c, 0) == '1', "the copies from before a move serve old data")
+				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+				s.ExpectOneWayOut(target)
 				restoreWith(s, target)
 				s.ExpectIn("v", map[int64]byte{0: '2'})
 			})
 		})
 	}
+}
+
+func TestAPowerCutThatKillsAMovesTargetNeedsOneCommand(t *testing.T) {
+	t.Parallel()
+	for name, release := range map[string]func(s *sim.Story, target string){
+		"it returns":          func(s *sim.Story, target string) { s.Must(s.Start(target)) },
+		"it is given up":      (*sim.Story).DiskLost,
+		"an operator accepts": func(s *sim.Story, _ string) { s.AcceptLoss(s.A) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+				target := startSlowMove(s, drain)
+				s.PowerCut(target, func() {})
+				time.Sleep(time.Minute)
+				s.ExpectOneWayOut(target)
+				release(s, target)
+				time.Sleep(10 * time.Second)
+				s.ExpectIn("v", map[int64]byte{0: '1'})
+				awaitCopies(s, 2, s.B)
+			})
+		})
+	}
+}
+
+// The primary has run throughout, and has not asked to end the move.
+func TestAMoveHoldsUpNoClientWhenOnlyItsTargetAndTheManagersLosePower(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		target := startSlowMove(s, drain)
+		c := s.Connect("w1", "g1")
+		s.Write(c, '2')
+		s.EachManager(s.Kill)
+		s.Must(s.Stop(target, true))
+		s.EachManager(s.Start)
+		for range 100 {
+			s.Within(100*time.Millisecond, "a write", func() { s.Write(c, '3') })
+			time.Sleep(100 * time.Millisecond)
+		}
+		if waits := s.Status().Waits; len(s.Record().UnheardTargets) != 1 || len(waits) > 0 {
+			s.Errorf("the record is %+v, and the waits are %+v", s.Record(), waits)
+		}
+	})
+}
+
+// The same as the end of a move, for a stale copy's return.
+func TestManagersThatForgetARejoinLoseNoWrite(t *testing.T) {
+	sim.TellOn(t, sim.TwoServers, sim.OneUnit, func(s *sim.Story) {
+		s.Must(s.Stop(s.B, true))
+		startSlowMove(s, func(s *sim.Story) { s.Must(s.Start(s.B)) })
+		putBack := copyDisks(s, s.Named("m")...)
+		for s.Record().Degraded {
+			time.Sleep(time.Millisecond)
+		}
+		s.Must(s.Stop(s.A, true))
+		s.WriteTo("v", map[int64]byte{0: '2'})
+		s.PowerCut(s.B, putBack)
+		c, err := s.TryToOpen("v")
+		known.Bug(t, known.Always, err == nil && s.ByteAt(c, 0) == '1', "the copy from before a rejoin serves old data")
+		restoreWith(s, s.B)
+		s.ExpectIn("v", map[int64]byte{0: '2'})
+	})
 }
 
 // The oldest copy is accepted, and written to. The operator then goes to each of the others, and back.
