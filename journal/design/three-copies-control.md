@@ -64,7 +64,7 @@ After a power cut, three copies wait for a server that stays away, as two do. [T
 
 - **Nothing offers three copies.** Only the simulation can make such a volume. Commit f116c741, which the next one reverts, has `volume create --copies`,
   `volume set --copies`, the setting `copies` and the API. It lacks the manual's guarantees and runbook, a changelog line, and an end-to-end test.
-- [Managers that forget the end of a move](../bugs/restore/managers-forgot-the-end-of-a-move.md) can let old data be served, after a raise as after a drain of two copies.
+- [Managers that forget a rejoin](../bugs/restore/managers-forgot-the-end-of-a-move.md) can let old data be served, with any number of copies.
 - Serving with no operator after a power cut that kills a server, which [cannot be safe](three-copies-after-a-power-cut.md).
 - A restore lists a half-filled third copy as stale, so it is then filled as a resync, outside the caps on moves.
 - An alert on `units_two_of_three`.

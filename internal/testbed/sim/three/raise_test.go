@@ -184,3 +184,34 @@ func TestUseAsideGoesBetweenThreeAges(t *testing.T) {
 		}
 	})
 }
+
+// The primary has run throughout, but has asked to end the move, and cannot know what a lost end of the log made of that.
+func TestAPrimaryThatHasAskedToEndAMoveWaitsForAnUnheardTarget(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		target := startSlowMove(s, drain)
+		// A primary asks only a log that has just committed something.
+		for i := 0; s.Copied(s.A) < 8*sim.MiB; i++ {
+			if i%50 == 0 {
+				s.CopyRate("1MiB")
+			}
+			time.Sleep(2 * time.Millisecond)
+		}
+		putBack := copyDisks(s, s.Named("m")...)
+		s.HangLog(true)
+		time.Sleep(5 * time.Second)
+		s.EachManager(func(name string) error { return s.Stop(name, true) })
+		s.Must(s.Stop(target, true))
+		s.HangLog(false)
+		putBack()
+		s.EachManager(s.Start)
+		time.Sleep(15 * time.Second)
+		if u := s.Record(); len(u.UnheardTargets) != 1 || s.Unit().Copies[0] != s.A {
+			s.Fatalf("the record is %+v", u)
+		}
+		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+		s.ExpectOneWayOut(target)
+		s.Must(s.Start(target))
+		awaitCopies(s, 2, s.B)
+		s.ExpectIn("v", map[int64]byte{0: '1'})
+	})
+}
