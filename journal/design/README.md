@@ -20,7 +20,6 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a search costs on a real network](cost-of-a-search.md)
 - [When `unavailable` is 0](counting-unavailable.md)
 - [CPU for each request](cpu-per-request.md)
-- [The cipher and the block checksum in vector instructions](vector-cipher.md)
 - [How soon a silent server is given up](deaths.md)
 - [The demo judges every decision, not just the verdict that it shows](demo.md)
 - [Detours: time out, then switch](detours.md)
@@ -43,6 +42,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Starting 523 processes on 32 cores](lab-start-up.md)
 - [Writes that arrive twice, or late](late-writes.md)
 - [Upgrades that stop nobody: a level in the log](levels.md)
+- [Link health as a pure core](link-health.md)
 - [Finding a lone link](lone-links.md)
 - [Managers that forget](manager-amnesia.md)
 - [One server with every unit](many-units.md)
@@ -51,7 +51,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A restore follows one history](one-history-for-a-restore.md)
 - [One stream](one-stream.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
-- [Waiting is not failing](overload.md)
+- [A greedy client or a narrow port should hurt nobody else](overload.md)
 - [Who may write to a volume](owners.md)
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
@@ -84,7 +84,9 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Three copies after a power cut](three-copies-after-a-power-cut.md)
 - [Three copies in the managers](three-copies-control.md)
 - [Three copies](three-copies.md)
+- [The cipher and the block checksum in vector instructions](vector-cipher.md)
 - [Video from disk](video.md)
+- [Waiting is not failing](waiting-is-not-failing.md)
 - [What a restore believes](what-a-restore-believes.md)
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)
 - [Whose word counts](whose-word-counts.md)

@@ -33,7 +33,7 @@ machine, and an unmodified NBD client does not reconnect.
   returns it on `EAGAIN`. An idle connection measures 10 KB, its client's socket
   included (`BenchmarkIdleConnection`).
 
-Bounded memory is not bounded time: see [overload](overload.md).
+Bounded memory is not bounded time: see [overload](waiting-is-not-failing.md).
 
 **Cost.** `BenchmarkLoopback`, client and server together, on a busy 32-core
 machine: 3.8 µs of CPU for a 4 KiB read at depth 32, 37 µs at depth 1, no

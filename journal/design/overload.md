@@ -1,110 +1,216 @@
-# Waiting is not failing
+# A greedy client or a narrow port should hurt nobody else
+
+**Not solved.** The product has the [rules of waiting](waiting-is-not-failing.md) and the special cases listed below.
+Three designs have been tried, and none may ship as it is. Built so far: the yardstick, and [link health as a pure core](link-health.md).
 
 ## The problem
 
-A gateway admitted 1 GiB of requests however slow the disks were, and gave each 15 s. In one of four overload runs, 832 healthy requests got EIO.
-To have it every time, we slowed the simulated disks to 0.4 s a sync and sent 1,024 writes of 128 KiB: between 368 and 841 failed. On real processes, with servers
-throttled to 4 MiB/s, `nbdcopy` of 192 MiB failed after 15 s.
+With nothing broken, a render farm or a backup that fills the servers' ports leaves every editor behind by about as long as it runs.
+Ports that are merely narrow cost healthy copies, and give `EIO`. There are two root causes.
 
-The opposite was wrong too. A connection held 1,024 requests, so of 5,000 with no route, some got their EIO after 45 and 60 s.
+1. **Data in flight is bounded by memory, not by time.** A gateway allows 8 MiB for each unit and direction. So the queue forms in a port or a disk,
+   where nothing can be put in order or cancelled, and where pings wait too.
+2. **Probes are not bounded by what a port carries.** An idle gateway sends 560 KiB/s, mostly padding, and lateness makes more probes.
+   With servers at 1 MiB/s, 86% of what the nodes queued in one run was pings, probes and their answers.
 
-## Options
+## The yardstick
 
-| option | result |
-| --- | --- |
-| Admit less, by how long requests wait | Not built. The wait moves into the socket, where the gateway cannot time it, and those with no route fail a batch at a time. |
-| Stop the clock while the server answers anything | Rejected on paper. A unit with no route on a busy server would never fail. |
-| Have a refusal say how long the disk has stood still | Not built. It is exact, but changes the wire for what the gateway can mostly infer. |
-| **Queue each unit's reads and writes in the gateway, and stop the clock while that queue moves** | No errors in those tests, with waits of up to 77 s. The 5,000 all fail between 15 and 16 s. |
+`causeway bench overload` plays each case on a new lab, and `TestTable` in `sim/overload` plays the same code in virtual time. A seed draws the ports
+(40 to 80 MiB/s), the streams (10 to 25 MiB/s each, at depth 2 to 8, a third of the ports in all) and three to six greedy clients (depth 16 to 64).
+Streams and quiet volumes run in an open loop. Every answer is checked, and every block is read back.
 
-An answer only sets a flag. The review that already looks at slow requests every 10 ms turns it into a time, so the ordinary path reads no clock and gains one map look-up.
-The window of 256 requests or 8 MiB also keeps the backlog out of the servers, whose peak in the `overload` set fell from 643 to 220 MiB.
+Streams that meet at one server can exceed its port with no flood, and were then up to 387 ms late. So the yardstick draws starting places until a perfect port would need
+a queue of 50 ms at most. A flood's share is of what the streams *ask* for, so over 100% means that it took from them.
 
-A queue that moves is not enough where there are many units, since each may get no answer until its turn at the disk. A primary refuses everything soon after a disk stops, so one that
-holds a request for seconds is at work. We thought that covered it, but at 0.8 s a sync 80 writes still failed: such a disk looks stopped again and again, and each time its requests are
-refused and sent anew. So a primary that is finishing old requests also earns its others some time.
+These are the figures of 827cc7a1 and its neighbours, which treat overload as b302a5a5 does. Ranges are over three seeds, and floods last 10 s.
+The labs had six cores of a machine whose load was 100 to 250 on 32, so trust the simulation's. A lab's single figures are one run.
 
-## Overload still took units to one copy
+| row | figure | target | simulation | lab |
+| --- | --- | --- | --- | --- |
+| `streams`, with no flood | Streams late, ms | 150 | 31–34 | 44 |
+| `flood` | Streams late, s | 0.15 | 6.9–10.9 | 7.9–11.4 |
+| | Quiet volumes late, s | 0.15 | 4.6–10.4 | 5.6–11.0 |
+| | The flood's share of the rest, % | 85 | 81–139 | 104–136 |
+| | Its slowest client, % of its fastest | even | 52–97 | 55–94 |
+| | Recovery, s | 2 | 8–24 | 16–47 |
+| `flood-reads`; `flood-writes` | Streams late, s | 0.15 | 7.4–12.0; 8.9–11.5 | |
+| `flood-attach` | | 0.15 | 6.9–10.5 | 12.5, and 4 decisions against healthy nodes |
+| `flood-cut`; `flood-kill` | | 0.3 | 6.9–11.3; 7.2–12.2 | 11.9; 12.9 |
+| `slow`; `flood-slow` | Dropped after, s | no later | 0.3–0.5; 0.5–4.0 | 0.5; 1.8 |
+| `narrow-servers` | Errors; decisions against healthy nodes | 0; 0 | 0; 3–9 | 0; 17 |
+| `narrow-sudden` | | 0; 0 | 0–1; 7–12 | 0; 10 |
+| `narrow-attach` | | 0; 0 | 0–11; 0–1 | |
+| `narrow-gateway` | | 0; 0 | 0; 0 | |
+| `idle` | A server; a gateway, KiB/s | 64 | 292–300; 565–567 | 290; 559 |
 
-The same test, with syncs slowing to 0.6 s:
+The simulation charges no CPU time, and counts bytes between two capped servers only at the receiver. So it flatters small pieces and writes.
+Its cap on a gateway also holds for NBD clients, as a lab's does not, so a quiet volume's wait in `narrow-gateway` means little there. Runs of one seed differ, by up to threefold in lateness.
+The yardstick has no row for capped disks, for which the simulation lacks a rate, nor for 120 gateways on one server (`TestManyGatewaysKeepToAServersMemory`).
+`bench video` has quiet volumes beside a hot one with no caps, and `bench cuts` and `bench io` have the costs with no overload.
 
-| a follower has stopped if | degraded-write approvals in a run with 128 units |
-| --- | --- |
-| It answers this primary nothing for 1 s | 38 and 46 |
-| ... or for up to 3 s, if its gaps have lately been long | 1 to 3, in 8 of 28 runs |
-| **... and its disk finishes nothing for anyone else either** | none in 24 runs |
+## What the long waits are, and are not
 
-We put the leftovers down to checkpoints. A trace showed gaps of up to 4.7 s in one follower's answers, with the primary's own disk, under a like load, mostly pausing for under 0.8 s: the follower was
-going round its other units. We had once rejected asking it, because the question would wait behind the writes on the link. The window keeps that queue short. The answer is five spare bits of a count,
-so the follower keeps no state, and older servers, which send zeros, are judged as before.
+These were measured at b302a5a5, on eight virtual cores of a busy host. Samples are small.
 
-A disk that goes from 2 ms to over a second of silence in one step still counts as hung. Nothing tells the two apart, so the test slowed its disks over a few seconds. [It takes one step again](../bugs/operators/weakened-tests.md).
+**The stalls at half load are mostly the lab's.** With nine nodes on four cores, half of the peak takes 70% of the cores, and the longest stall was 37 ms (20–112, 13 runs).
+The same load with a core for each node gave 11 (7–18). A cut adds about 28 ms. Turning off the collector, fixing the governor or dropping the gate for large work changed nothing.
+Touching 2 MiB for the first time cost 6.8 ms there, and slow requests often met page faults, so we guessed that buffers touched in advance would help. They did not: 127 ms against 107, in 12 trials each.
 
-[Slow servers](slow-servers.md#the-old-rule) has how these waits have since become comparisons.
+**The fleet's 93 s waits can come from a clients' path that is only slightly too narrow.** One gateway, 75 clients at depth 64, packets of up to 60,000 bytes:
 
-## Quiet neighbours
+| impairment | longest wait, s | of that, once sent | TCP back-offs in a row |
+| --- | --- | --- | --- |
+| 2% loss; 10% | 1.2; 2.0 | all | 2 |
+| The gateway stopped 90% of the time | 18 | 2.6 | 0 |
+| The clients' port 5% above the load | 0.3 | all | 0 |
+| **5% below it, with a queue of 256 KiB** (4 runs) | **57–65** | all | 7–8 |
+| That, with BBR; with the time-out capped at 1 s | 49; 22 | 29; 15 | 6; 10 |
+| That, with segments of 1,400 bytes (2 runs) | 42–44 | **2.5** | 2 |
 
-We hoped that the window would also keep a hot volume's frames out of a quiet one's way. At 8 MiB it makes no difference that we could measure. Quiet volumes' p99 beside video writes, in 2 s runs
-with everything on 6 cores:
+The bold row served 95 to 97% of its load and hung whole connections, as the fleet did. We think that a nearly full queue keeps refusing one large retransmitted segment while small ones pass.
+About 90% of all the waiting came before sending, behind the clients' depth, which is why `bench load` now gives the two waits apart.
+Capping the segment size is not built, and its cost to video is not measured. Only many machines can say whether the fleet's tunnels were that queue.
 
-| window | p99 ms | hot volume, MiB/s |
+## First try: a window of delay in each gateway
+
+Requests wait in the gateway or `attach`. Each primary and direction has a window, the bytes that it last served in 25 ms. A piece is cut as it leaves, to fit.
+Volumes take turns by bytes, and large ones keep to 3 ms while another has small requests. A deadline runs from the path's last answer.
+All of a node's padding comes from one budget: 16 KiB/s, and a thirty-second of its data.
+
+| ports of 1 MiB/s, 3 runs each | b302a5a5 | with it |
 | --- | --- | --- |
-| In a tmpfs: none | 53, 91, 88 | 1,090, 764, 808 |
-| 8 MiB | 64, 86 | 967, 812 |
-| 2 MiB | 36, 35 | 1,022, 974 |
-| 1 MiB | 27 | 910 |
-| On the disk: 8 MiB | 29, 32 | 674, 661 |
-| 2 MiB for writes, for a second after a small request was slow | 31, 35 | 511, 535 |
+| One gateway, 64 writes of 1 MiB | 5–32 errors | none |
+| A quiet volume's median wait there | 4–50 s | 30 ms |
+| All gateways, nine `attach`es | 9 errors | none |
+| All servers, from the start or suddenly | 3–8 approvals to drop copies | none; a false `down` in 1 run of 12 |
 
-Narrowing helped only where the processors were the limit. On the disk it cost a fifth of the throughput and gained nothing, so it went. What is left to try is a connection of their own for
-small requests, which would double a fleet's 48,000.
+In single runs the window alone cured narrow gateways, and narrow servers needed the budget too. It also cured the simulation's narrow relays, capped disks and returning server.
+Beside hot writes a quiet volume's p99 fell from 23 to 8.9 ms, and the writes lost 26%.
 
-## One rule in place of five
+What failed:
 
-Those findings had grown into five exceptions to the deadline, each with its own fraction of it, which nobody could state. They all say that time spent
-on serving is not time without a route, so they became one balance. A gateway has at most 256 reads or 8 MiB under way to a unit, and as many writes, and the rest wait there in order.
+- **It does nothing for streams beside a flood:** they were 9.9 to 11.1 s late. Gateways share unfairly, so that one greedy reader got 223 MiB/s and another 8. A stream needs more than an equal share of the server that it is passing,
+  and at depth 2 it needs a short queue too. The 3 ms rule starved streams by itself.
+- **It hides a slow server,** whose verdict needs the queue that the window removes: 12 to 15 s of stall, against 0.4 to 0.7.
+- It raised the stall at half load to 84 ms. A target of 60 ms and no 3 ms rule brought back 32. The network's delay and the server's own time need separate targets.
+- It broke 12 of 649 simulation tests, mostly of bad blocks and slow disks. A refused piece must leave the window, and the target must allow for a sync.
+- At 256 KiB/s servers still collapse, and worse than before, since witnesses' echoes of 128 KiB are outside the budget. Ramping those up dropped copies falsely. So 1 MiB/s is the floor to promise.
+- One old window still crosses a port that narrows suddenly, for a stall of up to 6 s. Restarting idle paths at 64 KiB shortened that, and cost large writes 17%.
 
-**A request fails at its deadline only if it has been refused, has waited behind one that failed, or its server is silent. Even then it waits while its unit, or a server that is behind,
-has credit. That grows while they serve requests, up to one deadline, and shrinks while they do not.**
+## Second try: light and heavy volumes, and servers' advice
 
-An answer counts for as long as its request was held by a peer that was heard from. So one that lay in the network during a cut earns nothing, and a route that
-works for an instant earns an instant. A server is behind if an answer took over `stall-after`. Holding a request for four times that counts as serving, since a primary
-that had stopped would have refused it.
+A volume is heavy if it has over 6 MiB outstanding, or is behind and not sequential. Each server, class and direction has a window, with targets of 60 ms for light volumes and 25 for heavy ones.
+When a stream's piece is delayed, or its client is *behind* (at its greatest depth for 30 ms), its gateway tells the unit's servers, and they tell every gateway that asks.
+Heavy windows there then keep to 5 ms, or 1 ms, in pieces of about 32 KiB. A small read frees its room when the primary's data arrives, since waiting for the secondary's confirmation let a queue there shrink the primary's window.
 
-| simpler still | why not, on paper |
-| --- | --- |
-| Any answer restarts the deadline | One late answer then gives `EIO` after 22 s, which a test already forbids. |
-| Stop the clock while a server holds the request | A primary that parks a request for a second and then refuses it, again and again, would hold it for ever. |
-| No credit for the server, only for the unit | That is the rule under which 80 writes failed at 0.8 s a sync. |
+| on a lab | b302a5a5 | with it |
+| --- | --- | --- |
+| Streams' worst lateness | 9.7–10.3 s | 126–327 ms (9 runs) |
+| Quiet volumes' | 7.5–9.4 s | 65–254 ms |
+| The flood's share of the rest | 85% or more | 75–90%; 65–71 if it only writes |
+| Streams through a cut; a kill and resync | 7.7; 8.8 s | 111–698; 323–564 ms |
+| A slow server's stall; dropped in a flood after | 360–543 ms; 2.8 s | 462–548 ms; 3.3 s |
+| Longest stall at half load | 22, 33, 311 ms | 57–66 ms |
 
-At first a second of service earned two at once. One wait of 3.5 s then earned 7 s for all of a server's units, and a unit that was being refused got `EIO` after 22 s, in about 1 run in 30 of one seed.
-We let a server's first slow answers only start its count, and that seed still failed 1 run in 75: two slow answers 2 s apart earned 4 s. A unit's own credit had the same fault.
-An overload lasts as long as the waits that it causes, and a fault brings only a few seconds of slow answers. So the balance now starts a third of a deadline in debt, and the exception is gone.
-It takes 10 s of service to put an `EIO` off by 5 s. The six overload stories failed no request in 8 runs each at 0.6, 0.8 and 1 s a sync, before or after.
-The clause about waiting behind a failure came from a test: through `attach`, a request that left the queue at 15 s had never been refused, and failed at 17.
+| left out, 3 floods each | streams, ms | flood's share |
+| --- | --- | --- |
+| Nothing | 86–347 | 77–92% |
+| **All advice** | 2,370–4,587 | 74–90% |
+| **"Behind"** | 152–1,702 | 77–90% |
+| **Freeing a read's room early** | 171–768 | 48–66% |
+| A window for the secondary | 188–586 | 67–90% |
+| Telling the next unit's servers | 157–561 | 77–90% |
+| Going by the mean delay; pauses; the rule after idleness | 244–336; 214–236; 111–451 | 73–91% |
 
-| limit | what happens |
-| --- | --- |
-| A request has left the queue, and is not answered in `deadline` and 105 s more | `EIO`, however well the others do. One read can hang on a disk that works. |
-| A unit with no route has an overloaded primary | Its `EIO` can be that late too. |
-| A connection has over 64 MiB or 16,384 requests unanswered | The rest are not read until there is room, and their deadlines start then. |
+Only the bold three are clear of the noise. What failed:
 
-A gateway that was itself paused gives its requests 3 s more when it resumes. A first write has at least 3 s left once it has claimed the volume.
+- **Ports that drop suddenly to 1 MiB/s lose copies again** (5 and 6 approvals), probably through the larger light windows.
+- Single requests of the flood waited for 20 s.
+- It has too many constants, and its classes are fixed sizes. A deep stream is heavy, a shallow copy is light, and random floods of depth 4 left streams up to 1 s late. `attach` gets no advice.
+- Having a server check its own link when gateways held pieces gained nothing. Making resyncs yield to streams left those 285 to 862 ms late.
+- Three runs of an earlier build hung at once, on an overloaded host. That is unexplained.
 
-## Measured
+## Third try: each server gives credits to the client that has used least
 
-The `overload` set of `bench wide` offers each gateway 16,000 small requests at once, and then over a GiB of large ones. This is one run of `56209a6` on the EPYC.
+This is b9196e0a, which 7d5440de reverts. Its core, `transport/fair`, is pure and has transcripts. It has no classes, no advice and no "behind".
 
-| load | served | longest wait | errors | decisions | largest gateway, server so far |
-| --- | --- | --- | --- | --- | --- |
-| 4 KiB, 70% reads | 139,200 a second | 3.0 s | 0 | 0 | 181, 87 MiB |
-| 1 MiB reads | 3,291 MiB/s | 3.1 s | 0 | 0 | 675, 188 MiB |
-| 1 MiB writes | 1,324 MiB/s | 4.9 s | 0 | 0 | 811, 189 MiB |
-| Video writes | 767 MiB/s | 6.1 s | 0 | 0 | 1,249, 204 MiB |
+1. Before a gateway sends a piece of over 16 KiB, it asks the unit's primary for a credit. Afterwards it returns that, with the time that the piece took.
+2. Each server has one window for reads and one for writes, moved as in LEDBAT towards a delay of 4 ms, or 8 for writes. A credit is a quarter of the window, and at least 32 KiB.
+3. The next credit goes to the client with the least *use*: its bytes of the last 100 ms in the whole cluster, which its gateway knows, and its backlog up to 8 MiB.
+4. Use falls while a client waits. A much lighter client may fill four windows. A window that is not in use shrinks.
 
-At `257ccae`, with every server throttled to 4 MiB/s, `nbdcopy` of 192 MiB with `--queue-size` at 64 MiB finishes in 27 s, with no error and no decision.
+We chose the constants on seeds 1 to 3. These are seeds 4 to 6, with the second try rebuilt and played by the same yardstick.
 
-| limit | what happens |
-| --- | --- |
-| A disk finishes nothing for `stall-after`, or for three times that if it has been slow | It counts as hung, and its units go to one copy. |
-| Quiet volumes share a gateway with an overloaded one | They are served, but slowly: p99 was 153 and 157 ms in two runs of `257ccae` on 6 Xeon cores, against 29 and 32 beside ordinary video writes. |
+| | no scheduler | second try | third try |
+| --- | --- | --- | --- |
+| Streams late, ms | 6,900–10,900 | **68–170** | 111–198 |
+| Quiet volumes late, ms | 4,600–10,400 | 65–75 | **21–47** |
+| The flood's share, % | 81–139 | **61–79** | 48–60 |
+| Its slowest client, % of its fastest | 52–97 | 27–89 | 43–98 |
+| Its longest request, s | 0.4–2.5 | 1.1–6.3 | 1.0–6.3 |
+| Recovery, s | 8–24 | 0 | 0–1.3 |
+| Only reads: streams, ms; share; evenness | | 54–97; 73–94; 37–80 | 133–257; 63–73; **96–97** |
+| Only writes | | 53–106; 80–90; 72–89 | 235–417; 70–73; **96–98** |
+| Streams through a cut, ms | 6,900–11,300 | 67–356 | 141–278 |
+| Streams through a kill and resync, ms | 7,200–12,200 | 86–2,137 | 983–1,193 |
+| A slow server is dropped after, ms; in a flood | 293–508; 457–4,032 | not run | 306–353; 313–631 |
+| Decisions against healthy servers at 1 MiB/s; suddenly (seeds 1 to 3 with no scheduler) | 3–9; 7–12 | 2–5; 0 | 0–3; 1–2 |
+| **On the busy lab:** streams late, ms | 7,900–11,400 | **140–399** | 486–1,428 |
+| Quiet volumes late, ms | 5,600–11,000 | 76–148 | **32–76** |
+| The flood's share, %; evenness | 104–136; 55–94 | 65–91; 6–65 | 37–59; 63–87 |
+
+**As built, the simpler design loses.** It shares more evenly, serves quiet volumes better and hides no slow server. But it leaves the flood half of the ports, and on real processes its streams are 1.6 to 7 times as late
+as the second try's. It keeps its queues short even when no stream needs that, and each piece pays two more calls and a round trip. Neither design gives a mixed flood 85% in the simulation.
+
+Each rule alone, on seeds 1 to 3, in floods of 3 s, with an overdraft of two windows:
+
+| change | streams late, ms | share, % | longest request, s |
+| --- | --- | --- | --- |
+| None (6 runs) | 229–428 | 60–70 | 1.2–2.3 |
+| No overdraft | 335–826 | 70–75 | 1.3–2.3 |
+| An overdraft of four windows (6 runs, before credits had tickets) | 108–281 | 55–69 | 1.2–2.4 |
+| Use of this server, not of the cluster | 277–1,100 | 68–74 | 1.5 to the whole flood |
+| No backlog in the use | 238–331 | 67–72 | 1.3–2.1 |
+| Use does not fall while waiting | 208–382 | 66–70 | 1.4 to the whole flood |
+| Pieces of at least 256 KiB | 261–569 | 62–69 | 1.5–2.7 |
+| A read's delay taken one way, at its own port only | 160–660 | 55–57 | 1.3 to the whole flood |
+
+What failed, and our wrong guesses:
+
+- **The first build left streams 3 to 13 s late, and the flood 34%.** Syncs alone exceeded its one target of 4 ms, so write windows fell to their floor, which held the streams back too. Writes got their own target, and light clients the overdraft.
+- **A higher target gave the flood less,** down to 25%. Longer queues set off needless detours, a detour loses the replies in flight, and each lost credit held its room for 2 s. Credits must be idempotent: the asker now names the ticket.
+- **A window that grew while the port was free let the flood's first burst through.** Streams were 420 to 1,438 ms late, and quiet volumes up to 1,028. Shrinking unused windows, together with a cap of 2 MiB, gave the figures above. The first try met the same fault.
+- We expected the backlog to matter, at a flood's start. It is within the noise.
+- We blamed the low share on reads' delays including other ports' queues. Measuring one port alone gained nothing. At depth 64, reads alone got 68 to 77%, so the flood's depth is not the whole cause either. The rest is unexplained.
+- Narrow ports still cost copies. Probes are not budgeted here.
+
+It has no part for `attach`, resyncs or a secondary's port. Its cost with no overload was not measured, and the other tests were not run on it.
+
+## The special cases to delete
+
+Each guesses whether a silence is a queue. None is needed once no queue of our making outlasts a few milliseconds.
+
+| where | guess | who acts on it |
+| --- | --- | --- |
+| `health/queue.go` | `Queued`: TCP measured a round trip of 70 ms within the last 20 s. `noteQueue` takes that back if it proves to be loss. | `health`: no packet counts as lost (`Mute`, `Blame`, `CountLosses`, `countRetransmits`, `diagnose`). `link`: later searches (`overdue`), smaller probes (`probeSize`), `checkFailures`, `takeDetour`, `discardCancelled`, `soundLeeway`, `silentDespitePackets` |
+| | `Congested`: the queue is still there | `route.Queued` searches, `overdue`, `pads`, `probeSize` |
+| | `MayBeQueued`, and `PortQueue`: it, or one at our own port, may explain this outage | `Judge` withholds a cut, and `keepsFor` a new connection |
+| | `sampleResends`: a queued link is sound if under an eighth is sent again | `Sound` |
+| | `Trickling`: answers may be queued, in the network or the process | `replica`: `stall.go`, `failover.go`, `throttle.go` |
+| | `BehindQueue`: a queue of 250 ms within the last 10 s | `gateway`: `crowding.go`, `deadline.go`, `giveback.go`, `handover.go`, `standin.go` |
+| | `FullPort`: every pong has been that slow for a second | `gateway/crowding.go`, `wouldPileUp`, `server/trial.go`, `pads` |
+| `link/queue.go` | `noteDetourTrip`: a slow detour crosses a narrow relay | `soundLeeway` |
+| | `inflow`: half a large frame shows that its sender lives | `Heard`, for witnesses |
+| `health/conn.go` | `Slack`: slow pongs stretch every time-out. A slow process causes that too, so it may have to stay. | all of `health` |
+| `gateway` | The credits in `deadline.go`, and the limits in `flow.go` | |
+
+Delete the gateway's first, and keep those in `transport` until every probe is budgeted. With the credits and `Queued` both off, the first try had no error and kept every copy in twelve lab runs.
+But needless fences came back, and 20 s at 256 KiB/s gave `EIO`. Lossy links need a fix of their own.
+
+## What comes next
+
+1. Budget the probes. Every design needs that for narrow ports, it is the whole of the idle row, and it depends on no scheduler.
+2. Keep queues short only while a stream needs it. That is the second try's advice and "behind", and we think that it is why its flood gets more.
+3. Take the third try's order, least use first, in place of the classes and their fixed sizes. It gave the even shares. A read should be its own request for a credit, so that only writes pay a round trip.
+4. In any design, windows must shrink when unused, and resyncs must be scheduled: none kept streams within 300 ms through a kill in every run.
+5. Then delete the special cases, and add the rows that the yardstick lacks.

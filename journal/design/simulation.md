@@ -41,7 +41,7 @@ relays. Hours of flapping take seconds only for the policy, against modelled nod
 
 ### An instant of service
 
-Since [overload](overload.md), any answer to a unit started its waiting requests' deadlines afresh. Under flapping faults a route returns for an instant,
+Since [overload](waiting-is-not-failing.md), any answer to a unit started its waiting requests' deadlines afresh. Under flapping faults a route returns for an instant,
 serves some requests and misses one that is pausing between tries. The 24 seeds of the ordinary tests never showed it. Now a request that is turned away
 again and again gains only twice the time for which answers came.
 So does one whose server has been silent for a third of the deadline: in seed 50757, an answer that had lain in a cut link came after its server's death, and gave the others 15 s more.
@@ -67,7 +67,7 @@ the least margin over the spread. After 15 runs the first in that list was a tes
 | test | failed | cause |
 | --- | --- | --- |
 | Throttled writers and a dead learner | once, and took 550 of 600 ms within 90 runs | [The backlog excused the learner's silence](rebuild-pace.md#writers-wait-for-the-learner). |
-| Seed 24 | 1 in 75 | [Two slow answers put off a deadline](overload.md#one-rule-in-place-of-five). |
+| Seed 24 | 1 in 75 | [Two slow answers put off a deadline](waiting-is-not-failing.md#one-rule-in-place-of-five). |
 | An `attach` among 120 gateways | 1 in 21 | A refused request's pause slowed the lap, which left no room for an approval. |
 | A death after starvation, and after another's pause | 1 in 100 each | One pong that had waited out a pause of 900 ms raised an idle link's usual round trip to 110 ms. Two such pongs counted as a queue, however far apart. That node then excused a dead one. |
 

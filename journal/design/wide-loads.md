@@ -53,7 +53,7 @@ It matters at ordinary depths too. In two runs each of 9 s of 4 KiB writes at de
 The price is p99, which rose from 9 and 13 ms to 19 and 20. Throughput was 20,300 and 25,700 a second before, and 21,200 and 22,800 after.
 
 The brake buys about 11 s on a turn of 64 MiB and 21 s on the largest, so a slower checkpoint still stops writes. Nor does it make the disk faster: one later overload ended with 832 requests
-past their deadline. [That has its own page](overload.md).
+past their deadline. [That has its own page](waiting-is-not-failing.md).
 
 ## A writer displaced itself
 
@@ -98,7 +98,7 @@ Forcing that memory back holds a processor for 84 ms a GiB, long enough to start
 
 - **Overwrites of part of a chunk are still written twice.** Merging with the old chunk into a free slot moves fewer bytes only when the write covers more than two thirds of it.
   Two slots a chunk, with a mask to choose between them, would write any size once, but changes the index and every read. Neither was built.
-- **Links are in order of arrival.** A quiet volume's request still waits behind a busy one's large frames between the same gateway and server. [Narrower windows](overload.md#quiet-neighbours) did not cure it.
+- **Links are in order of arrival.** A quiet volume's request still waits behind a busy one's large frames between the same gateway and server. [Narrower windows](waiting-is-not-failing.md#quiet-neighbours) did not cure it.
 - **One unit's copy takes a chunk at a time**, reading it and then sending it. That reaches the default cap of 200 MiB/s, and a server runs eight moves at once, so we left it.
 - **`nbdcopy` into a 1 TiB volume** took 15 s for 1 GiB of data on the EPYC. The same commit takes 1.8 s on the Xeon, so we could not find out why. We guessed that its 8,432 write-zeroes, each a durable
   record, went one at a time. They do not: against nbdkit with 5 ms added to every request the copy takes 1.2 s. The set now also times `nbdcopy` reading the image alone, to tell its cost from ours.
