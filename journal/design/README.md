@@ -18,6 +18,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The classifier](classifier.md)
 - [Confirming reads](confirming-reads.md)
 - [What a search costs on a real network](cost-of-a-search.md)
+- [What the changes since b302a5a5 cost together](cost-of-the-fixes-since-b302a5a5.md)
 - [When `unavailable` is 0](counting-unavailable.md)
 - [CPU for each request](cpu-per-request.md)
 - [How soon a silent server is given up](deaths.md)

@@ -76,7 +76,8 @@ Debian's packages were installed already. The tests' own processes peaked at 23 
 | the guests | 709 s | 778 s |
 
 In that run the README's command had all the guests' cores, which was a mistake: their image took about 290 s, not 84, and everything
-of theirs waits for it. It now has half. That split has not been timed, and neither has a quiet machine.
+of theirs waits for it. It now has half. With that split, little else running, and the image built afresh, a run took **755 s**, of which the guests took 741.
+Beside other work at a load of 300, ten guests missed their five minutes for a boot: the four consoles that were read showed boots of three to four minutes.
 
 ## Two cores, and `-short`
 
@@ -104,8 +105,10 @@ and never in 180 runs alone. We suspected the gateway's probe. But the other tes
 every socket, so a `Close` need not end a connection. A copy of the descriptor, planted for 100 ms, gave the same failure and log line
 3 times of 3. The test client now shuts its socket down before closing it, and passes with that copy.
 
-## Two more chance failures
+## Three more chance failures
 
+- `TestDecidesACrowdedBlock` takes 0.9 s alone, and once took 13 s beside the other packages. The checker's search then met its 10 s time-out, and called a right history undecided.
+  It is now given up only after 2,000,000 steps as well, which is about 1.5 s of an idle core. That history needs 855,000.
 - The guest's iSCSI discovery once offered no CHAP, though `iscsid.conf` had it. In open-iscsi's source, `iscsiadm` asks `iscsid` where that file is, and goes on without it if there is no answer.
   The failure came just after a restart of `iscsid` on overloaded cores, so that is the likely cause; it was not reproduced. The test now makes each record until it shows CHAP, before it contacts the target.
 - `TestRoomIsTakenBeforeTheWriteWhereAWriteBackMayFindNone` failed once in about 2,000 runs. It compared the whole disk's use before and after, which another file's growth also changes.

@@ -103,3 +103,7 @@ The bounded prefetch stays, since it costs blocks in a row nothing (55 µs again
 - The mark of a write is still hashed 128 bytes at a time. In the prototype, `maphash.Comparable` over the whole body gained 1.05 on large writes.
 - Arm, and processors without VAES, use the standard library. So does TLS itself, and with it small requests on direct links.
 - CI tests only the paths of the processor that it runs on, and prints them.
+
+## Second reading
+
+A second reader (a model) went through the cipher and the checksum line by line: bounds, tails, work in place, the counter's limit and the choice of path. It found nothing.

@@ -8,7 +8,12 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-const searchTimeout = 10 * time.Second
+// A search is given up once it has had both this time and these steps, which take an idle core less than that time.
+// Time alone would let a busy machine call a right history undecided.
+const (
+	searchTimeout = 10 * time.Second
+	searchSteps   = 2_000_000
+)
 
 // register is the state of a block, in the sequential specification.
 type register struct {
@@ -119,9 +124,15 @@ func linearize(segment []event, doubts []doubt, shared bool) porcupine.CheckResu
 	for i, e := range segment {
 		ops[i] = porcupine.Operation{Input: e, Call: int64(e.from), Return: int64(e.to)}
 	}
+	began, steps, givenUp := time.Now(), 0, false
 	search := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{start} },
 		Step: func(state, input, _ any) (next []any) {
+			steps++
+			givenUp = givenUp || steps > searchSteps && time.Since(began) > searchTimeout
+			if givenUp {
+				return nil // no step is legal, so the search unwinds
+			}
 			for _, r := range m.step(state.(register), input.(event)) {
 				next = append(next, r)
 			}
@@ -132,5 +143,12 @@ func linearize(segment []event, doubts []doubt, shared bool) porcupine.CheckResu
 			return x.value == y.value && x.pinned == y.pinned && x.barred.Cmp(y.barred) == 0
 		},
 	}
-	return porcupine.CheckOperationsTimeout(search.ToModel(), ops, searchTimeout)
+	legal := porcupine.CheckOperations(search.ToModel(), ops)
+	switch {
+	case legal:
+		return porcupine.Ok
+	case givenUp:
+		return porcupine.Unknown
+	}
+	return porcupine.Illegal
 }
