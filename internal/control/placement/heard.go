@@ -45,7 +45,9 @@ func (t *txn) heard(h *Heard) error {
 			t.stopAwaiting(n)
 		}
 	}
-	t.close()
+	if !t.before(6) {
+		t.close()
+	}
 	for _, id := range h.Informed {
 		if n := t.Node(id); n != nil {
 			n.Informed = max(n.Informed, h.Overlap)

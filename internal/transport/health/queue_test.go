@@ -11,7 +11,7 @@ func TestEachNewSignOfAQueueIsChecked(t *testing.T) {
 	for _, p.kernel.trip = range []time.Duration{0, time.Second} { // of two outages, the second looks like a queue
 		p.direct.Pinged, p.direct.PingedAt = true, p.link.now
 		p.link.now += time.Second
-		checked = p.link.noteQueue(p.direct)
+		checked = p.link.Pong(p.direct)
 	}
 	if !p.link.Queued() || !checked {
 		t.Errorf("a queue is suspected: %v, and checked: %v", p.link.Queued(), checked)

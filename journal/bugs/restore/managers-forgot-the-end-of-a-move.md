@@ -25,6 +25,8 @@ No copy is put back, so no limit of the fault model covers it. [A restore](unsav
 The name outlasts a cancelled move. A primary that has led throughout, and has not asked to end the move, goes on: otherwise each restart of the managers would stall moving units (`replica/targets.go`).
 
 **Cost.** After a power cut that kills a move's target, that unit waits for `disk-lost` too. The model does not have this rule, and it was not run on real processes.
+A second reader (a model) found two more costs, by reading. While the primary goes on beside a dead target, `status` shows no wait, yet any change of primary would stop the unit.
+And `node remove` of the target ends the wait without saying that it may have later writes.
 
 ## Still open: a rejoin
 
