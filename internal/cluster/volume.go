@@ -6,6 +6,8 @@ type Volume struct {
 	Name     string
 	Size     int64
 	UnitSize int64 // a multiple of BlockSize; never changes once it is known
+	// Stripe is known whenever UnitSize is, and never changes either. See Layout.
+	Stripe Stripe `cbor:",omitzero" json:",omitzero"`
 	// Shared lets several clients write at once. It is off because two mounts of an ordinary file system destroy it
 	// (journal/design/owners.md). Turn it on for live migration or a cluster file system. It is not for speed, and no gain was measured.
 	Shared bool
@@ -78,5 +80,5 @@ func (v *Volume) Units() int {
 	if v.Size == 0 { // only its ID is known
 		return 0
 	}
-	return int((v.Size + v.UnitSize - 1) / v.UnitSize)
+	return v.Layout().Units(v.Size)
 }

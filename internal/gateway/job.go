@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,7 @@ type job struct {
 	failure atomic.Uint32 // a wire.Code
 	parts   []buf.Buf
 	part    [1]buf.Buf // backs parts, if that is enough
-	extents []frontend.Extent
+	maps    [][]wire.Extent
 	started bool
 }
 
@@ -31,53 +32,70 @@ func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 
 // start submits the pieces, whose deadline runs from began.
 func (j *job) start(began time.Time) {
-	e, req, timeout := j.e, j.req, j.timeout
+	req, layout := j.req, j.e.volume.Layout()
 	j.started = true
-	if req.Op == frontend.OpRead {
-		j.parts = j.part[:]
-		if n := j.count(); n > 1 {
-			j.parts = make([]buf.Buf, n)
+	switch req.Op {
+	case frontend.OpStatus: // a prefix is a whole answer, so it asks one group
+		inGroup := min(req.Length, layout.GroupSize()-req.Offset%layout.GroupSize())
+		extents := slices.Collect(layout.Extents(req.Offset, inGroup))
+		j.maps = make([][]wire.Extent, len(extents))
+		for i, x := range extents {
+			j.submit(i, j.cut(x, 0), began)
 		}
-	}
-	for at, i := int64(0), 0; at < req.Length; i++ {
-		p := j.cut(at)
-		p.began, p.deadline = began, began.Add(timeout)
-		p.done = func(code wire.Code, header []byte, body buf.Buf) { j.finished(i, p, code, header, body) }
-		j.left.Add(1)
-		at += p.io.Length
-		p.givenUp = &e.ended
-		if p.io.Op.Writes() {
-			e.writer.numbers.submit(p)
-		} else {
-			e.dispatcher.submit(p)
+	case frontend.OpZero: // it has no data, so one piece can cover many of a unit's runs
+		for x := range layout.Extents(req.Offset, req.Length) {
+			for x.Length > 0 {
+				n := j.submit(0, j.cut(x, 0), began)
+				x.Offset, x.Length = x.Offset+n, x.Length-n
+			}
 		}
-		if req.Op == frontend.OpStatus { // a prefix is a whole answer
-			break
+	default:
+		if req.Op == frontend.OpRead {
+			j.parts = j.part[:]
+			if n := j.count(); n > 1 {
+				j.parts = make([]buf.Buf, n)
+			}
+		}
+		for at, i := int64(0), 0; at < req.Length; i++ {
+			at += j.submit(i, j.cut(j.locate(at), at), began)
 		}
 	}
 }
 
-// locate returns the request from at to the end of its unit or of its chunk, whichever limits it.
-func (j *job) locate(at int64) (io wire.IO, inUnit int64) {
-	v, offset := &j.e.volume, j.req.Offset+at
-	io = wire.IO{Unit: cluster.UnitOf(v.ID, int(offset/v.UnitSize)), Offset: offset % v.UnitSize}
-	inUnit = min(j.req.Length-at, v.UnitSize-io.Offset)
-	io.Length = min(inUnit, cluster.ChunkSize-io.Offset%cluster.ChunkSize)
-	return io, inUnit
+// submit sends off a piece, whose answer goes to this place in parts or maps. It returns the piece's length.
+func (j *job) submit(i int, p *piece, began time.Time) int64 {
+	e, length := j.e, p.io.Length
+	p.began, p.deadline = began, began.Add(j.timeout)
+	p.done = func(code wire.Code, header []byte, body buf.Buf) { j.finished(i, p, code, header, body) }
+	j.left.Add(1)
+	p.givenUp = &e.ended
+	if p.io.Op.Writes() {
+		e.writer.numbers.submit(p)
+	} else {
+		e.dispatcher.submit(p)
+	}
+	return length
+}
+
+// locate returns the request from at to the end of its run or of its chunk, whichever limits it.
+func (j *job) locate(at int64) cluster.Extent {
+	x := j.e.volume.Layout().Locate(j.req.Offset + at)
+	x.Length = min(x.Length, j.req.Length-at, cluster.ChunkSize-x.Offset%cluster.ChunkSize)
+	return x
 }
 
 // count returns how many pieces a read has.
 func (j *job) count() (n int) {
 	for at := int64(0); at < j.req.Length; n++ {
-		io, _ := j.locate(at)
-		at += io.Length
+		at += j.locate(at).Length
 	}
 	return n
 }
 
-// cut returns the longest piece that can start at this place in the request.
-func (j *job) cut(at int64) *piece {
-	io, inUnit := j.locate(at)
+// cut returns the longest piece that can start an extent. A write's data begins at this place in the request.
+func (j *job) cut(x cluster.Extent, at int64) *piece {
+	io, inUnit := wire.IO{Unit: cluster.UnitOf(j.e.volume.ID, x.Unit), Offset: x.Offset}, x.Length
+	io.Length = min(inUnit, cluster.ChunkSize-io.Offset%cluster.ChunkSize)
 	if w := j.e.writer; w != nil { // reads too, since a journal's replay reads before it writes
 		io.Fence, io.Writer.Shared = cluster.Generation(w.fence.Load()), j.e.volume.Shared
 	}
@@ -118,15 +136,15 @@ func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.
 		var extents []wire.Extent
 		if wire.Unmarshal(header, &extents) != nil || len(extents) == 0 {
 			code = wire.Invalid
-		}
-		for _, extent := range extents {
-			j.extents = append(j.extents, frontend.Extent(extent))
+		} else {
+			j.maps[i] = extents
 		}
 	}
-	if code != wire.OK {
-		j.fail(code)
-	} else {
+	switch onlyShortens := p.io.Op == wire.Map && i > 0; {
+	case code == wire.OK:
 		j.e.served.Add(1)
+	case !onlyShortens:
+		j.fail(code)
 	}
 	j.release()
 }
@@ -156,7 +174,7 @@ func (j *job) release() {
 	case code == wire.OK && op == frontend.OpRead:
 		j.req.DoneRead(j.parts...)
 	case code == wire.OK && op == frontend.OpStatus:
-		j.req.DoneStatus(j.extents)
+		j.req.DoneStatus(weave(j.e.volume.Layout(), j.req.Offset, j.req.Length, j.maps))
 	case !j.started && resultOf(code) == frontend.Unavailable:
 		j.req.Done(frontend.Unsent)
 	default:

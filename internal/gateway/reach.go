@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +14,10 @@ import (
 // a route, even an error: a write can mend a block that cannot be read.
 func (e *export) Reach(offset, length int64) <-chan bool {
 	v, began, reached := &e.volume, time.Now(), make(chan bool, 1)
-	first, last := offset/v.UnitSize, (offset+length-1)/v.UnitSize
+	extents := slices.Collect(v.Layout().Extents(offset, length))
 	var left atomic.Int64
 	var missed atomic.Bool
-	left.Store(last - first + 1)
+	left.Store(int64(len(extents)))
 	e.reads.Add(1)
 	done := func(code wire.Code, _ []byte, _ buf.Buf) {
 		if code == wire.TimedOut {
@@ -33,9 +34,9 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 		}
 		reached <- !missed.Load()
 	}
-	for i := first; i <= last; i++ {
+	for _, x := range extents {
 		e.dispatcher.submit(&piece{
-			io:     wire.IO{Op: wire.Read, Unit: cluster.UnitOf(v.ID, int(i)), Offset: max(offset-i*v.UnitSize, 0), Length: 1},
+			io:     wire.IO{Op: wire.Read, Unit: cluster.UnitOf(v.ID, x.Unit), Offset: x.Offset, Length: 1},
 			opened: v.Swapped + 1, began: began, deadline: began.Add(e.timeout()), givenUp: &e.ended, seeksRoute: true, done: done,
 		})
 	}

@@ -79,19 +79,31 @@ func (w *writer) countWrites(oust bool) uint64 {
 	return w.sent
 }
 
+// firstUnfenced returns one of a write's units that may lack a sibling's fence, or zero.
+func (w *writer) firstUnfenced(j *job) cluster.UnitID {
+	if len(w.unfenced) == 0 {
+		return 0
+	}
+	for x := range w.volume.Layout().Extents(j.req.Offset, j.req.Length) {
+		unit := cluster.UnitOf(w.volume.ID, x.Unit)
+		if _, found := slices.BinarySearch(w.unfenced, unit); found {
+			return unit
+		}
+	}
+	return 0
+}
+
 // startUnlessUnfenced starts a write, unless a fenced sibling may have written to one of its units since this connection
 // opened. It is then hung up on, but only once that unit has the fence, or the next connection would fare no better.
 func (w *writer) startUnlessUnfenced(j *job, began time.Time) {
-	first, _ := j.locate(0)
-	last, _ := j.locate(max(j.req.Length-1, 0))
-	at, _ := slices.BinarySearch(w.unfenced, first.Unit)
-	if at == len(w.unfenced) || w.unfenced[at] > last.Unit {
+	unit := w.firstUnfenced(j)
+	if unit == 0 {
 		j.start(began)
 		return
 	}
 	j.left.Add(1)
 	w.dispatcher.submit(&piece{
-		io:         wire.IO{Op: wire.Read, Unit: w.unfenced[at], Length: 1, Fence: cluster.Generation(w.fence.Load())},
+		io:         wire.IO{Op: wire.Read, Unit: unit, Length: 1, Fence: cluster.Generation(w.fence.Load())},
 		seeksRoute: true, opened: w.volume.Swapped + 1, givenUp: &j.e.ended, began: began, deadline: began.Add(j.timeout),
 		done: func(code wire.Code, _ []byte, _ buf.Buf) {
 			if code == wire.OK || code == wire.Corrupt {

@@ -18,5 +18,5 @@ func (s *State) inUse(u *Unit, server cluster.NodeID, h wire.Holding) int64 {
 	case aside.InUse != 0: // or of the history that it was set aside with
 		return aside.InUse
 	}
-	return roundUp(min(v.UnitSize, v.Size-int64(u.ID.Index())*v.UnitSize), cluster.BlockSize)
+	return roundUp(v.Layout().Below(u.ID.Index(), v.Size), cluster.BlockSize)
 }

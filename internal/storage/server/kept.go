@@ -63,7 +63,7 @@ func (s *Server) keptName(run keptRun, data []byte) string {
 	layer, offset := cluster.SplitOffset(run.offset)
 	where := fmt.Sprintf("unit-%d-of-volume-%d-at-%d", run.unit.Index(), run.unit.Volume(), offset)
 	if described && !v.SizesUnknown {
-		where = fmt.Sprintf("%s-id-%d-at-%d", url.PathEscape(v.Name), v.ID, int64(run.unit.Index())*v.UnitSize+offset)
+		where = fmt.Sprintf("%s-id-%d-at-%d", url.PathEscape(v.Name), v.ID, v.Layout().VolumeOffset(run.unit.Index(), offset))
 	}
 	if layer != 0 {
 		where = fmt.Sprintf("layer-%d-of-%s", layer, where)
