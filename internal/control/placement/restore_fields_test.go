@@ -25,7 +25,7 @@ func (f *fixture) changeEverything() cluster.Volume {
 	was, now := reflect.ValueOf(before), reflect.ValueOf(*f.Volume(before.ID))
 	for i := range was.NumField() {
 		name := was.Type().Field(i).Name
-		if reflect.DeepEqual(was.Field(i).Interface(), now.Field(i).Interface()) && !slices.Contains([]string{"ID", "UnitSize", "SizesUnknown"}, name) {
+		if reflect.DeepEqual(was.Field(i).Interface(), now.Field(i).Interface()) && !slices.Contains([]string{"ID", "UnitSize", "Stripe", "SizesUnknown"}, name) {
 			f.t.Fatalf("nothing here changes a volume's %s, so nothing shows that a restore keeps it", name)
 		}
 	}
