@@ -42,6 +42,9 @@ type Node struct {
 	Slow bool `cbor:",omitempty"`
 	// Failed is set from a server's report that its disk has stopped, until it next joins.
 	Failed bool
+	// MayBeAhead is set from a gap in the epochs until the server has been heard, or an operator has given it up.
+	// Meanwhile it may have writes from a lost end of the log.
+	MayBeAhead bool `cbor:",omitempty" json:",omitempty"`
 	// Fenced is the epoch that fenced this gateway, or zero. Servers refuse a
 	// fenced gateway, and it hands its clients' requests to another.
 	Fenced Epoch

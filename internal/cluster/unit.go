@@ -71,8 +71,6 @@ type Unit struct {
 	// Rival is set when a current copy's server joins while its last process may still be running elsewhere.
 	// It is the epoch of that join, and is cleared once every gateway has heard of it.
 	Rival Epoch `cbor:",omitempty"`
-	// UnheardTargets were the targets of running moves when most managers restarted, and have not been heard since.
-	UnheardTargets []NodeID `cbor:",omitempty"`
 	// Target is receiving the unit in order to replace Leaving, which is
 	// one of its Copies, or zero if the unit is to have one more. Target is not a current copy.
 	Target, Leaving NodeID

@@ -163,6 +163,8 @@ type Wait struct {
 	// copy, and the floor or a gateway's receipt shows writes that it lacks.
 	// The server's own ID means that it waits only for Status.Unanswered and Status.AwaitedManagers.
 	For cluster.NodeID
+	// Nominee means that For is no current copy, but may have been counted in a lost end of the log.
+	Nominee bool `cbor:",omitempty"`
 }
 
 // ChangeKind is what a server asks of the log.

@@ -146,6 +146,8 @@ const (
 	ApplyTerm
 	// ApplyRelink moves a chunk to another layer. Its Detail, and that of an ApplyWrite or ApplyZero, is empty or a LayerChange.
 	ApplyRelink
+	// ApplyNominees sets the head, and replaces the nominees with Detail, a cluster.Nominees.
+	ApplyNominees
 )
 
 // ApplySize is the length of an encoded Apply without Detail.

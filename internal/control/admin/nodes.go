@@ -62,6 +62,7 @@ func describeNode(e evidence, n *placement.Node) Node {
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
 		Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.SetAside(n.ID)) - spares, KeptFiles: said.Kept || n.KeptFiles,
 		Undecided: e.State.Undecided(n.ID),
+		Unheard:   n.MayBeAhead,
 		GivenUp:   n.GivenUp && !declaredLost && (!reporting || !said.Bare),
 		Used:      said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
 }

@@ -32,7 +32,26 @@ func (c *Client) ForceRemove(ctx context.Context, node string) (Done, error) {
 
 // RemovalLoss says what the removal of a node may cost, or is empty. A unit that is served has its writes on running servers.
 // Of any other, a gateway may be the last witness, even if the unit's servers have yet to start and ask it.
-func RemovalLoss(n Node, s Status) (loss string) {
+// An unheard server may have its latest writes, though the log knows of no copy there.
+func RemovalLoss(n Node, s Status) string {
+	loss := ownLoss(n)
+	allServed := s.Units.Unavailable == 0 && len(s.Waits) == 0
+	if allServed || n.Role != cluster.Gateway && !n.Unheard {
+		return loss
+	}
+	if loss != "" {
+		loss += "; and "
+	}
+	if n.Unheard {
+		return loss + fmt.Sprintf("some units are not being served, and %s has not been heard since most managers restarted. "+
+			"If the managers' disks were put back to an earlier state, it may have the only copy of later writes: this gives those up, and serves old data", n.Name)
+	}
+	return loss + fmt.Sprintf("some units are not being served, and %s may be the last to know of their latest writes. "+
+		"If a server's disk was put back to an earlier state, or a running server was cloned, this loses those writes and serves old data", n.Name)
+}
+
+// ownLoss is the part of RemovalLoss that holds whether or not the units are served.
+func ownLoss(n Node) string {
 	if n.KeptFiles {
 		return fmt.Sprintf("the kept-* files in the folder of %s may be the last good copy of some blocks: "+
 			"copy them elsewhere before its disk goes, and see docs/runbook.md#bad-blocks", n.Name)
@@ -46,16 +65,9 @@ func RemovalLoss(n Node, s Status) (loss string) {
 			"%s, and see docs/runbook.md#bad-blocks", n.Name, advice)
 	}
 	if n.LastClients > 0 {
-		loss = fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name)
+		return fmt.Sprintf("this cuts off %s of %s", words.Count(n.LastClients, "client"), n.Name)
 	}
-	if n.Role != cluster.Gateway || s.Units.Unavailable == 0 && len(s.Waits) == 0 {
-		return loss
-	}
-	if loss != "" {
-		loss += "; and "
-	}
-	return loss + fmt.Sprintf("some units are not being served, and %s may be the last to know of their latest writes. "+
-		"If a server's disk was put back to an earlier state, or a running server was cloned, this loses those writes and serves old data", n.Name)
+	return ""
 }
 
 func (s *Service) remove(ctx context.Context, c Call, r removal) (Done, error) {

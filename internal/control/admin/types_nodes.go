@@ -35,6 +35,8 @@ type Node struct {
 	KeptFiles bool `json:"kept_files,omitempty"`
 	// GivenUp is set from a give-up until the server reports that it has no copy left, or its disk is declared lost.
 	GivenUp bool `json:"given_up,omitempty"`
+	// Unheard is set if a server has been neither heard nor given up since most managers restarted.
+	Unheard bool `json:"unheard,omitempty"`
 }
 
 // Matrix is the state of every direct link between a server and a gateway.

@@ -56,10 +56,20 @@ func (t *txn) resume(r *Resume) error {
 	t.epoch()
 	t.startSeries(r.Processes...)
 	if !t.before(6) {
-		t.awaitTargets()
+		for _, n := range t.p.Nodes {
+			t.setMayBeAhead(n, n.Unheard)
+		}
 	}
 	t.decide(Decision{Action: ActionManagers, Fact: fact.Fact{Kind: fact.ManagersRestarted}})
 	return nil
+}
+
+// setMayBeAhead tells the servers whether to wait for one that they have nominated (replica/nominees.go).
+func (t *txn) setMayBeAhead(n *Node, may bool) {
+	if n.MayBeAhead != may {
+		n.MayBeAhead = may
+		t.touchNode(n)
+	}
 }
 
 // GapEnd returns the epoch that followed the last gap, or zero.

@@ -42,7 +42,7 @@ func (t *txn) heard(h *Heard) error {
 	for _, id := range h.Servers {
 		if n := t.Node(id); n != nil && h.GapEnd == t.GapEnd() {
 			n.Unheard = false
-			t.stopAwaiting(n)
+			t.setMayBeAhead(n, false)
 		}
 	}
 	if !t.before(6) {
@@ -115,10 +115,20 @@ func (s *State) doubt(u *Unit, server cluster.NodeID) fact.Kind {
 	case !u.Current(server):
 	case u.Contested():
 		return fact.RisksEarlierProcess
-	case slices.ContainsFunc(u.OtherCurrent(server), s.isUnheard), len(u.UnheardTargets) > 0:
+	case slices.ContainsFunc(u.OtherCurrent(server), s.isUnheard):
 		return fact.RisksOldManagers
 	}
 	return ""
+}
+
+// learnerAhead returns a stale copy or a move's target that may have been counted in a lost end of the log, or zero.
+func (s *State) learnerAhead(u *Unit) cluster.NodeID {
+	for _, id := range u.Holders() {
+		if !u.Current(id) && s.Node(id).MayBeAhead {
+			return id
+		}
+	}
+	return 0
 }
 
 func (s *State) isUnheard(id cluster.NodeID) bool { return s.Node(id).Unheard }

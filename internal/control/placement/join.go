@@ -116,7 +116,7 @@ func (t *txn) boot(n *Node, j *Join) {
 	last, known, overlaps := n.Boot, n.Knows(), t.mayOverlap(n, &j.Join)
 	t.touchNode(n)
 	t.recordProcess(n, j)
-	t.stopAwaiting(n)
+	t.setMayBeAhead(n, false)
 	if j.OtherDisk {
 		n.OtherDisk = t.p.Epoch
 	}
@@ -210,7 +210,7 @@ func (t *txn) loseCopy(u *Unit, id cluster.NodeID, boot cluster.Nonce) (lost boo
 func (t *txn) loseDisk(n *Node, keep bool) (kept int) {
 	t.epoch()
 	n.DiskLost = true
-	t.stopAwaiting(n)
+	t.setMayBeAhead(n, false)
 	t.drainUnfit(t.servers())
 	if !t.before(5) {
 		n.Declared, n.BackEarly = t.p.Epoch, false

@@ -116,6 +116,8 @@ func (s *State) risks(server cluster.NodeID, units []cluster.UnitID, copies Copi
 			loss.Kind = fact.RisksKnownWrites
 		case s.doubt(u, server) != "":
 			loss.Kind = s.doubt(u, server)
+		case u.Current(server) && !u.Lacking && s.learnerAhead(u) != 0:
+			loss.Kind, loss.Other = fact.RisksOldManagers, s.Name(s.learnerAhead(u))
 		case u.AsideOn(server) != nil:
 			loss.Kind, loss.Other = fact.RisksGoingBack, s.Name(u.Primary)
 		case !u.Degraded:
@@ -226,7 +228,7 @@ func (t *txn) accept(a *Accept) error {
 			}
 			u.degradeOnto(n.ID)
 			u.Lost, u.Lacking, u.LostBoot, u.Floor, u.Accepted = false, false, 0, cluster.Head{}, t.p.Epoch
-			u.StandIns, u.Side, u.UnheardTargets = nil, nil, nil
+			u.StandIns, u.Side = nil, nil
 			if a.Closed || a.Evict {
 				u.Swapped = t.p.Epoch
 			}
@@ -241,11 +243,16 @@ func (t *txn) accept(a *Accept) error {
 
 func (t *txn) declareDiskLost(name string) error {
 	n, err := t.server(name)
-	if err != nil || n.DiskLost && !n.Failed {
+	if err != nil {
 		return err
 	}
 	d := Decision{Action: ActionDiskLost, Servers: []string{name},
 		Fact: fact.Fact{Kind: fact.DiskDeclaredLost, Name: name}}
+	if n.DiskLost && !n.Failed { // a declaration from before a gap does not show that the server stayed away in a lost end
+		t.setMayBeAhead(n, false)
+		t.decide(d)
+		return nil
+	}
 	only, confirmed := 0, map[Ref]bool{}
 	if c := t.cmd.Confirmed; c != nil {
 		for _, ref := range c.Units {

@@ -117,7 +117,7 @@ func (t *txn) remove(name string) error {
 	}
 	t.touchNode(n)
 	t.forgetDeclared(n)
-	t.stopAwaiting(n)
+	t.setMayBeAhead(n, false)
 	for _, u := range held {
 		t.edit(u, func() { t.endMove(u) })
 	}

@@ -41,8 +41,6 @@ type Node struct {
 	// Unheard is set from a gap in the epochs (gap.go) until the server has shown the managers its epochs.
 	// Contests is set until every gateway has heard of an Overlap that held units back.
 	Unheard, Contests bool `cbor:",omitempty"`
-	// AwaitedBy lists the units that have named it among their UnheardTargets.
-	AwaitedBy []cluster.UnitID `cbor:",omitempty"`
 	// KeptFiles is what the server last reported of its kept-* files, for the leaders that never hear from it.
 	KeptFiles bool `cbor:",omitempty"`
 	// GivenUp is set from a GiveUp until the server has reported a bare disk (sources.go).

@@ -94,7 +94,8 @@ func (r *restoration) dropVerdicts() {
 	r.followBlame()
 	r.p.Switches.ApprovedRacks = nil // an approval is for one outage
 	for _, n := range r.p.Nodes {
-		n.Contests, n.Absence, n.AwaitedBy = false, nil, nil // no unit keeps its Rival, or its UnheardTargets
+		n.Contests, n.Absence = false, nil // no unit keeps its Rival
+		n.MayBeAhead = false               // each server has been read, or given up
 	}
 }
 

@@ -36,6 +36,16 @@ func (b *Planner) waitsForUnheard(groups waitGroups, n *placement.Node, out func
 	}
 }
 
+// addForNominee adds a unit whose copy on n waits for a server that may have been counted in a lost end of the log.
+func (b *Planner) addForNominee(groups waitGroups, u *placement.Unit, n, nominee *placement.Node) {
+	switch {
+	case nominee == nil || !nominee.MayBeAhead: // the report is out of date
+	case b.addForAbsent(groups, u, nominee):
+	default:
+		groups.addWhileHeard(u, n, nominee)
+	}
+}
+
 // waitsForGateways adds the units that a server's earlier process may still be serving.
 func (b *Planner) waitsForGateways(groups waitGroups, n *placement.Node) {
 	if !n.Contests {

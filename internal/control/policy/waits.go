@@ -129,10 +129,8 @@ func (b *Planner) waits() []Wait {
 		for _, w := range b.said(n).Waits {
 			switch u := b.state.Unit(w.Unit); {
 			case u == nil || !u.Current(n.ID) || u.Contested():
-			case slices.Contains(u.UnheardTargets, w.For):
-				if target := b.state.Node(w.For); !b.addForAbsent(groups, u, target) {
-					groups.addWhileHeard(u, n, target)
-				}
+			case w.Nominee:
+				b.addForNominee(groups, u, n, b.state.Node(w.For))
 			case w.For == n.ID:
 				b.addForGateways(groups, u, n, b.said(n).Unanswered)
 				groups.addForManagers(u, n, b.said(n).AwaitedManagers)

@@ -35,6 +35,7 @@ type content struct {
 	head, reached cluster.Head
 	writers       writers.Table
 	terms         cluster.Terms
+	nominees      cluster.Nominees
 	layers        cluster.LayerTable
 	versions      [chunks]store.Version
 	values        map[int]value // holes are absent
@@ -118,6 +119,9 @@ func (d *disk) sync() store.Op {
 		if d.writers.Record(op.Writer); op.Writers != nil {
 			d.writers = *op.Writers
 		}
+		if op.Nominees != nil {
+			d.nominees = *op.Nominees
+		}
 		if op.Terms != nil {
 			d.terms = *op.Terms
 		}
@@ -131,6 +135,7 @@ func (d *disk) sync() store.Op {
 func (d *disk) Usage() store.Usage                                      { return d.usage }
 func (d *disk) State(cluster.UnitID) (cluster.Head, writers.Table)      { return d.head, d.writers.Clone() }
 func (d *disk) Terms(cluster.UnitID) cluster.Terms                      { return d.terms }
+func (d *disk) Nominees(cluster.UnitID) cluster.Nominees                { return d.nominees }
 func (d *disk) Layers(cluster.UnitID) cluster.LayerTable                { return d.layers }
 func (d *disk) LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64 { return nil }
 func (d *disk) Reached(cluster.UnitID) cluster.Head                     { return d.reached }

@@ -108,6 +108,7 @@ type Store interface {
 	Overtaken(cluster.UnitID) time.Duration
 	State(cluster.UnitID) (cluster.Head, writers.Table)
 	Terms(cluster.UnitID) cluster.Terms
+	Nominees(cluster.UnitID) cluster.Nominees
 	Layers(cluster.UnitID) cluster.LayerTable
 	LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64
 	Reached(cluster.UnitID) cluster.Head
@@ -127,8 +128,6 @@ type env struct {
 	sealedWith cluster.Fence
 	// dropped is set once the copy has no further part in the unit.
 	dropped bool
-	// awaitsTarget is set while the copy may not lead, as a move may have ended unknown to the log. See targets.go.
-	awaitsTarget bool
 	// now is the time of the last event that came with one.
 	now time.Time
 	out outbox

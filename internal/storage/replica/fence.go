@@ -65,16 +65,21 @@ func (p *primary) roomForWriter(g cluster.Generation) bool {
 }
 
 func (p *primary) orderFence(fence *cluster.Fence) wire.Code {
+	return p.orderState(store.Op{Writers: new(p.local.writers.Behind(fence))}, wire.ApplyFence, fence)
+}
+
+// orderState gives a change of no data the next place in the unit's order, here and on the required followers.
+func (p *primary) orderState(op store.Op, kind wire.ApplyOp, detail any) wire.Code {
 	before := p.local.head
-	op := store.Op{Kind: store.SetState, Head: p.nextHead(), Unagreed: p.unagreed(), Writers: new(p.local.writers.Behind(fence))}
+	op.Kind, op.Head, op.Unagreed = store.SetState, p.nextHead(), p.unagreed()
 	if code := p.local.submit(&op, then{}); code != wire.OK {
 		return code
 	}
 	p.lastOrdered = p.local.submitted
-	msg := wire.Apply{Op: wire.ApplyFence, Head: op.Head, Unagreed: op.Unagreed, Detail: wire.Marshal(fence)}
+	msg := wire.Apply{Op: kind, Head: op.Head, Unagreed: op.Unagreed, Detail: wire.Marshal(detail)}
 	p.local.remember(before, &msg, buf.Buf{})
 	for _, f := range p.followers {
-		if f.required && f.state == streaming { // any other gets the table with its seal
+		if f.required && f.state == streaming { // any other gets the table with its seal, and the nominees after it
 			f.send(&msg, buf.Buf{}, p.lastOrdered, nil)
 		}
 	}

@@ -14,11 +14,12 @@ type opNumber uint64
 // local is the state of this server's copy, and the ops on their way to its disk.
 type local struct {
 	*env
-	// head, writers, terms and layers include every op submitted. durableHead includes those up to durable.
+	// head, writers, terms, layers and nominees include every op submitted. durableHead includes those up to durable.
 	head, durableHead  cluster.Head
 	writers            writers.Table
 	terms              cluster.Terms
 	layers             cluster.LayerTable
+	nominees           cluster.Nominees
 	submitted, durable opNumber
 	pending            fifo.Queue[pendingOp]
 	tail               tail
@@ -87,6 +88,9 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 	}
 	if op.Layers != nil {
 		l.layers = *op.Layers
+	}
+	if op.Nominees != nil {
+		l.nominees = *op.Nominees
 	}
 	if op.Log != 0 {
 		l.logsChanges = op.Log == store.BeginLog

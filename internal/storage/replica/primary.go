@@ -32,7 +32,8 @@ type primary struct {
 
 	term
 	followers []*follower
-	// complete is set while every secondary is among the followers. Without it nothing has enough consent.
+	// complete is set while every secondary is among the followers, and no nominee is awaited.
+	// Without it nothing has enough consent.
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.
 	alone bool

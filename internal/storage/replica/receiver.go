@@ -121,7 +121,8 @@ func (v *receiver) begin(from *cluster.Node, msg *wire.Open, op *store.Op) {
 	v.lastEpoch, v.lastSession, v.local.writingTerm = msg.Epoch, msg.Session, msg.Term
 	if !v.rec.Current(v.Self) {
 		// Until it is sealed this copy is a mixture, so it forgets its head and loses every comparison.
-		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}, Terms: new(cluster.Terms), Log: store.EndLog}
+		*op = store.Op{Kind: store.SetState, Writers: &writers.Table{}, Terms: new(cluster.Terms),
+			Nominees: &cluster.Nominees{}, Log: store.EndLog}
 		v.trust.trusted = false
 	} else {
 		equal, _ := v.comparison.compare(from.ID, msg.Head, msg.Trusted)
@@ -285,6 +286,11 @@ func (v *receiver) toOp(c *Change, op *store.Op) wire.Code {
 			return wire.Invalid
 		}
 		op.Kind, op.Writers = store.SetState, new(v.local.writers.Behind(&fence))
+	case wire.ApplyNominees:
+		op.Kind, op.Nominees = store.SetState, &cluster.Nominees{}
+		if wire.Unmarshal(c.Detail, op.Nominees) != nil || len(op.Nominees.Servers) > cluster.MaxCopies {
+			return wire.Invalid
+		}
 	case wire.ApplyChunk:
 		if c.Chunk == nil {
 			return wire.Invalid

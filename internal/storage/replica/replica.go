@@ -32,13 +32,14 @@ type Replica struct {
 
 // New returns the replica of a unit, as the store holds it. It does nothing until its first Step or Adopt.
 func New(cfg Config, rec *Record) *Replica {
-	r := &Replica{env: env{Config: cfg, rec: rec, awaitsTarget: len(rec.UnheardTargets) > 0}}
+	r := &Replica{env: env{Config: cfg, rec: rec}}
 	e := &r.env
 	r.log = proposer{env: e}
 	r.local = local{env: e, tail: tail{env: e}}
 	r.local.head, r.local.writers = cfg.Store.State(rec.ID)
 	r.local.durableHead, r.local.terms = r.local.head, cfg.Store.Terms(rec.ID)
 	r.local.logsChanges, r.local.layers = cfg.Store.LogsChanges(rec.ID), cfg.Store.Layers(rec.ID)
+	r.local.nominees = cfg.Store.Nominees(rec.ID)
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.compared = comparison{env: e, local: &r.local, trust: &r.trust}
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust, comparison: &r.compared}
@@ -66,7 +67,6 @@ func (r *Replica) Next() Output {
 // Adopt takes a record that is known to come from the log. It ignores nil, or one that is not newer.
 func (r *Replica) Adopt(now time.Time, rec *Record) {
 	if rec != nil && rec.Epoch > r.env.rec.Epoch {
-		r.reviewTargets(rec)
 		// The suspicions and pauses were all about the old record.
 		r.env.rec = rec
 		r.trust.behind, r.failover.hints = nil, hints{}
@@ -88,7 +88,7 @@ func (r *Replica) Step(now time.Time) {
 	r.weighReturned()
 	r.trust.judge()
 	r.receiver.retry()
-	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() && !e.awaitsTarget {
+	if e.isPrimary() && !e.rec.Lost && !e.rec.Contested() {
 		r.lead()
 	} else {
 		r.yield()
@@ -115,7 +115,12 @@ func (r *Replica) lead() {
 		}
 	}
 	r.primary.reviewFollowers()
+	if r.primary.awaitedNominee() != 0 { // it orders nothing either, so that a restore finds its head as it was
+		r.primary.complete = false
+		return
+	}
 	r.primary.goAlone()
+	r.primary.reviewNominees()
 	r.primary.startLearners()
 	r.reviewMissing()
 }

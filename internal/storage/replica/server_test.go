@@ -230,7 +230,7 @@ func (p *process) ifFollows(to cluster.NodeID, session wire.Session, text string
 }
 
 func (p *process) send(out replica.Send) {
-	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplySeal: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term"}[out.Msg.Op]
+	op := []string{wire.ApplyWrite: "write", wire.ApplyZero: "zero", wire.ApplyChunk: "chunk", wire.ApplySeal: "seal", wire.ApplyFence: "fence", wire.ApplyTerm: "term", wire.ApplyNominees: "nominees"}[out.Msg.Op]
 	p.call(out.To, out.Msg.Session, fmt.Sprintf("%s #%d", op, out.Msg.Index), func(callee *process, c *call) bool {
 		change := replica.Change{Apply: out.Msg, From: names[p.id], Data: out.Data, Call: c}
 		if out.Msg.Op == wire.ApplyChunk {

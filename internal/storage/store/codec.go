@@ -119,6 +119,14 @@ func appendTerms(b []byte, terms cluster.Terms) []byte {
 	return b
 }
 
+func appendNominees(b []byte, n cluster.Nominees) []byte {
+	b = appendNumbers(b, uint64(n.Epoch), uint64(len(n.Servers)))
+	for _, id := range n.Servers {
+		b = appendNumbers(b, uint64(id))
+	}
+	return b
+}
+
 func appendLayers(b []byte, t cluster.LayerTable) []byte {
 	b = appendNumbers(b, uint64(t.Newest), uint64(len(t.Layers)))
 	for _, l := range t.Layers {
@@ -191,6 +199,14 @@ func (d *decoder) terms() (terms cluster.Terms) {
 		terms = append(terms, t)
 	}
 	return terms
+}
+
+func (d *decoder) nominees() cluster.Nominees {
+	n := cluster.Nominees{Epoch: cluster.Epoch(d.number())}
+	for range d.atMost(cluster.MaxCopies) {
+		n.Servers = append(n.Servers, cluster.NodeID(d.number()))
+	}
+	return n
 }
 
 func (d *decoder) layers() cluster.LayerTable {

@@ -32,6 +32,8 @@ type unit struct {
 	missing missingChunks
 	changes loggedChanges
 	recent  recentWrites
+	// nominees is zero if there are none.
+	nominees cluster.Nominees
 	// reached is the highest that head has been. A resync sets head to zero, but not this.
 	reached cluster.Head
 
@@ -106,6 +108,12 @@ func (x *index) apply(r *record, free func(slot)) effect {
 		}
 		if u.setHead(r.Head); r.Writers != nil {
 			u.writers = *r.Writers
+		}
+		if r.Nominees != nil {
+			u.nominees = cluster.Nominees{}
+			if len(r.Nominees.Servers) > 0 {
+				u.nominees = *r.Nominees
+			}
 		}
 		switch r.Log {
 		case BeginLog:

@@ -61,6 +61,8 @@ func (r *record) check() error {
 	switch {
 	case r.Terms != nil && r.Kind != Write && r.Kind != Zero && r.Kind != SetState && r.Kind != Relink:
 		return r.invalid("cannot set terms")
+	case r.Nominees != nil && (r.Kind != SetState || len(r.Nominees.Servers) > cluster.MaxCopies):
+		return r.invalid("cannot have these nominees")
 	case r.Log > EndLog || r.Log != 0 && r.Kind != SetState:
 		return r.invalid("cannot set the log of changes")
 	case len(r.Proofs) > MaxProofs || len(r.Proofs) > 0 && r.Kind != SetChunk && (r.Kind != Repair || r.Length > 0):
@@ -160,13 +162,16 @@ func (r *record) data() iter.Seq2[int, []byte] {
 
 // size is at least the record's bytes in the journal.
 func (r *record) size() int {
-	const perTerm, perProof, perLayer = 32, 48, 16
+	const perTerm, perProof, perLayer, allNominees = 32, 48, 16, 32
 	fields := 256 + int(bit(!r.Zeroed.Empty()))*ChunkBlocks/8 + r.Bad.Count()*sumSize + len(r.Proofs)*perProof
 	if r.Terms != nil {
 		fields += perTerm * len(*r.Terms)
 	}
 	if r.Layers != nil {
 		fields += perLayer * (len(r.Layers.Layers) + 1)
+	}
+	if r.Nominees != nil {
+		fields += allNominees
 	}
 	switch {
 	case r.staged():
@@ -191,7 +196,8 @@ const (
 	layersFlag
 	leavesFlag
 	zeroedFlag // a SetChunk's
-	allFlags   = 1<<iota - 1
+	nomineesFlag
+	allFlags = 1<<iota - 1
 )
 
 func (r *record) appendTo(b []byte) []byte {
@@ -203,7 +209,8 @@ func (r *record) appendTo(b []byte) []byte {
 		uint64(r.Writer.Generation), r.Writer.Seq, r.Writer.LowWater, bit(r.Writer.Shared),
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
-			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag)
+			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag|
+			bit(r.Nominees != nil)*nomineesFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -227,6 +234,9 @@ func (r *record) appendTo(b []byte) []byte {
 	}
 	if zeroed {
 		b = appendMask(b, r.Zeroed)
+	}
+	if r.Nominees != nil {
+		b = appendNominees(b, *r.Nominees)
 	}
 	switch r.Kind {
 	case Relink:
@@ -292,6 +302,9 @@ func (d *decoder) record() *record {
 	}
 	if flags&zeroedFlag != 0 {
 		r.Zeroed = d.mask()
+	}
+	if flags&nomineesFlag != 0 {
+		r.Nominees = new(d.nominees())
 	}
 	switch r.Kind {
 	case Relink:

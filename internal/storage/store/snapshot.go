@@ -30,6 +30,8 @@ type unitSnapshot struct {
 	missing map[int64]Missing // nil if the items before say it all
 	changes changesSnapshot
 	recent  recentWrites
+
+	nominees cluster.Nominees
 }
 
 // fate says how an item of the index file relates to the items before it.
@@ -56,7 +58,7 @@ func (x *index) snapshot(whole bool) snapshot {
 		us := unitSnapshot{id: id, head: u.head, writers: u.writers.Clone(), terms: u.terms, regions: map[int64]*region{}}
 		us.reached, us.missing = u.reached, u.missing.snapshot(whole || u.fresh)
 		us.changes = u.changes.snapshot(whole || u.fresh)
-		us.recent = u.recent.clone()
+		us.recent, us.nominees = u.recent.clone(), u.nominees
 		if u.stack != nil {
 			us.layers = new(u.stack.table)
 		}
@@ -112,6 +114,8 @@ const (
 	writtenItem
 	// layersItem replaces the layer table.
 	layersItem
+	// nomineesItem has the nominees, if there are any.
+	nomineesItem
 )
 
 // The flags on an entry's index say which masks follow: that of its stored blocks, and that of its zeroed ones.
@@ -138,6 +142,9 @@ func (s snapshot) items() iter.Seq[[]byte] {
 			}
 			if len(u.terms) > 0 {
 				b = appendTerms(appendNumbers(b, termsItem, uint64(u.id)), u.terms)
+			}
+			if len(u.nominees.Servers) > 0 {
+				b = appendNominees(appendNumbers(b, nomineesItem, uint64(u.id)), u.nominees)
 			}
 			if u.layers != nil {
 				b = appendLayers(appendNumbers(b, layersItem, uint64(u.id)), *u.layers)
@@ -236,7 +243,7 @@ func (x *index) load(items []byte) error {
 	d := decoder{rest: items}
 	ignore := func(slot) {}
 	for d.more() {
-		switch kind, id := d.atMost(layersItem), cluster.UnitID(d.number()); kind {
+		switch kind, id := d.atMost(nomineesItem), cluster.UnitID(d.number()); kind {
 		case unitItem:
 			f, head, table := fate(d.atMost(uint64(removed))), d.head(), d.table()
 			if f != amended {
@@ -245,7 +252,7 @@ func (x *index) load(items []byte) error {
 			if f != removed {
 				u := x.touch(id)
 				u.setHead(head)
-				u.writers, u.terms = table, nil
+				u.writers, u.terms, u.nominees = table, nil, cluster.Nominees{}
 			}
 		case regionItem:
 			u, n := x.touch(id), int64(d.atMost(allChunks/RegionChunks-1))
@@ -277,6 +284,8 @@ func (x *index) load(items []byte) error {
 			x.touch(id).terms = d.terms()
 		case layersItem:
 			x.touch(id).setLayers(d.layers())
+		case nomineesItem:
+			x.touch(id).nominees = d.nominees()
 		case recentItem:
 			x.touch(id).recent = d.recent()
 		case logItem:

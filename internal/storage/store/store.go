@@ -212,6 +212,12 @@ func (s *Store) Terms(id cluster.UnitID) (terms cluster.Terms) {
 	return terms
 }
 
+// Nominees returns the nominees that a unit was last given.
+func (s *Store) Nominees(id cluster.UnitID) (nominees cluster.Nominees) {
+	s.index.inspect(id, func(u *unit) { nominees = u.nominees })
+	return nominees
+}
+
 // Units lists the units, in order.
 func (s *Store) Units() []cluster.UnitID {
 	s.index.mu.RLock()

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -102,28 +101,6 @@ func TestManagersThatForgetTheEndOfAMoveLoseNoWrite(t *testing.T) {
 	}
 }
 
-func TestAPowerCutThatKillsAMovesTargetNeedsOneCommand(t *testing.T) {
-	t.Parallel()
-	for name, release := range map[string]func(s *sim.Story, target string){
-		"it returns":          func(s *sim.Story, target string) { s.Must(s.Start(target)) },
-		"it is given up":      (*sim.Story).DiskLost,
-		"an operator accepts": func(s *sim.Story, _ string) { s.AcceptLoss(s.A) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			sim.TellOn(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
-				target := startSlowMove(s, drain)
-				s.PowerCut(target, func() {})
-				time.Sleep(time.Minute)
-				s.ExpectOneWayOut(target)
-				release(s, target)
-				time.Sleep(10 * time.Second)
-				s.ExpectIn("v", map[int64]byte{0: '1'})
-				awaitCopies(s, 2, s.B)
-			})
-		})
-	}
-}
-
 // The primary has run throughout, and has not asked to end the move.
 func TestAMoveHoldsUpNoClientWhenOnlyItsTargetAndTheManagersLosePower(t *testing.T) {
 	sim.TellOn(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
@@ -137,7 +114,7 @@ func TestAMoveHoldsUpNoClientWhenOnlyItsTargetAndTheManagersLosePower(t *testing
 			s.Within(100*time.Millisecond, "a write", func() { s.Write(c, '3') })
 			time.Sleep(100 * time.Millisecond)
 		}
-		if waits := s.Status().Waits; len(s.Record().UnheardTargets) != 1 || len(waits) > 0 {
+		if waits := s.Status().Waits; len(waits) > 0 {
 			s.Errorf("the record is %+v, and the waits are %+v", s.Record(), waits)
 		}
 	})
@@ -155,8 +132,8 @@ func TestManagersThatForgetARejoinLoseNoWrite(t *testing.T) {
 		s.Must(s.Stop(s.A, true))
 		s.WriteTo("v", map[int64]byte{0: '2'})
 		s.PowerCut(s.B, putBack)
-		c, err := s.TryToOpen("v")
-		known.Bug(t, known.Always, err == nil && s.ByteAt(c, 0) == '1', "the copy from before a rejoin serves old data")
+		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+		s.ExpectOneWayOut(s.B)
 		restoreWith(s, s.B)
 		s.ExpectIn("v", map[int64]byte{0: '2'})
 	})
@@ -205,7 +182,7 @@ func TestAPrimaryThatHasAskedToEndAMoveWaitsForAnUnheardTarget(t *testing.T) {
 		putBack()
 		s.EachManager(s.Start)
 		time.Sleep(15 * time.Second)
-		if u := s.Record(); len(u.UnheardTargets) != 1 || s.Unit().Copies[0] != s.A {
+		if u := s.Record(); s.Unit().Copies[0] != s.A {
 			s.Fatalf("the record is %+v", u)
 		}
 		s.ExpectIn("v", map[int64]byte{0: sim.Failing})

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// Why a log that forgets having counted a learner causes no wrong answer.
+//
+// If the managers' disks are put back, the log loses its end (placement/gap.go). A learner may have been counted there,
+// and then have written alone, while the old copies were off or cut off and heard nothing. The log calls those current.
+//
+// So a primary first nominates the learner: it puts the name in the unit's order of writes, and asks the log only once
+// every required copy has that on disk. This is a write-ahead record of the request. After a gap the log marks every
+// server as MayBeAhead, until it has checked that server's epochs or an operator has given it up. A copy neither serves
+// nor takes over without a nominee that is so marked. A server takes no record from after a gap before it has those
+// marks (member/records.go), and until the epoch moves on, a primary that has asked keeps its learner required anyway.
+//
+// A primary that may serve withdraws a name as soon as it goes on without that server. So a unit does not wait
+// for one that was merely being filled, or has long been dead. The name of a current copy has no effect, and is left.
+
+// reviewNominees nominates the learners that are ready to be counted, and withdraws those that have been let go.
+func (p *primary) reviewNominees() {
+	var servers []cluster.NodeID
+	var unsaved []*Learner
+	for _, f := range p.followers {
+		if f.learner == nil || !f.learner.nominated {
+			continue
+		}
+		servers = append(servers, f.id)
+		if f.learner.nominatedAt == 0 {
+			unsaved = append(unsaved, f.learner)
+		}
+	}
+	letGo := func(id cluster.NodeID) bool { return !p.rec.Current(id) && !slices.Contains(servers, id) }
+	if len(unsaved) == 0 && !slices.ContainsFunc(p.local.nominees.Servers, letGo) {
+		return
+	}
+	if !p.trust.trusted || !p.complete { // a step follows when either changes
+		return
+	}
+	if !p.serving() || p.orderNominees(servers) != wire.OK {
+		p.wantTick()
+		return
+	}
+	for _, l := range unsaved {
+		l.nominatedAt = p.lastOrdered
+	}
+}
+
+func (p *primary) orderNominees(servers []cluster.NodeID) wire.Code {
+	nominees := &cluster.Nominees{Epoch: p.rec.Epoch, Servers: servers}
+	return p.orderState(store.Op{Nominees: nominees}, wire.ApplyNominees, nominees)
+}
+
+// nominationIsEverywhere reports whether every required copy has the learner's name on disk.
+func (l *Learner) nominationIsEverywhere() bool {
+	committed, _ := l.p.consent()
+	return l.nominatedAt != 0 && committed >= l.nominatedAt
+}
+
+// awaitedNominee returns a nominee that may have later writes than this copy, or zero. It holds for a secondary too.
+// One that is current, or still a required follower, is not waited for: nothing is answered without its consent.
+func (p *primary) awaitedNominee() cluster.NodeID {
+	nominees := &p.local.nominees
+	if !p.rec.Covers(nominees.Epoch) { // an operator has chosen a copy since
+		return 0
+	}
+	for _, id := range nominees.Servers {
+		node, f := p.Host.Node(id), p.follower(id)
+		consents := p.rec.Current(id) || f != nil && f.required
+		if node != nil && node.MayBeAhead && !consents {
+			return id
+		}
+	}
+	return 0
+}
+
+// waitsFor says what keeps a current copy from serving.
+func (r *Replica) waitsFor() (wire.Wait, bool) {
+	if wait, untrusted := r.trust.waitsFor(); untrusted {
+		return wait, true
+	}
+	e, nominee := &r.env, r.primary.awaitedNominee()
+	return wire.Wait{Unit: e.rec.ID, For: nominee, Nominee: true}, nominee != 0 && e.rec.Current(e.Self)
+}
+
+// DependsOn reports whether the copy needs a Step when the log's word about a server changes.
+func (r *Replica) DependsOn(id cluster.NodeID) bool {
+	return r.env.rec.Holds(id) || slices.Contains(r.local.nominees.Servers, id)
+}
