@@ -30,7 +30,7 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 }
 
 func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q wire.Attach) (wire.Attached, wire.Code) {
-	ctx, cancel := context.WithTimeout(ctx, openWait)
+	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
 	if !q.Patient && !g.member.HearsLeader() {
 		cancel() // a goodbye is still passed on

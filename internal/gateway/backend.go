@@ -53,28 +53,28 @@ func (g *Gateway) List(client frontend.ClientInfo) (names []string) {
 
 // Open implements frontend.Backend.
 func (g *Gateway) Open(ctx context.Context, export string, client frontend.ClientInfo) (frontend.Export, error) {
-	name, err := exportFor(export, client)
+	name, err := ExportFor(export, client)
 	if err != nil {
 		return nil, err
 	}
 	if err := g.turnsAway(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, openWait)
+	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
-	who := caller{callerOf(client), name.tag}
-	defer g.callers.add(who.identity(), name.volume)()
-	v, readOnly, err := g.lookUp(ctx, name.volume, who.Caller)
+	who := caller{callerOf(client), name.Tag}
+	defer g.callers.add(who.identity(), name.Volume)()
+	v, readOnly, err := g.lookUp(ctx, name.Volume, who.Caller)
 	switch {
 	case errors.Is(err, wire.NotFound):
 		return nil, frontend.ErrUnknownExport
 	case errors.Is(err, wire.Denied):
 		return nil, frontend.ErrDenied
 	case err != nil:
-		return nil, unsettled(name.volume)
+		return nil, Unsettled(name.Volume)
 	}
 	readOnly = readOnly || client.Viewer
-	var w *writer
+	var w *Writer
 	if !readOnly {
 		if w, err = g.openWriter(ctx, *v, who, client.Session, name); err != nil {
 			return nil, err

@@ -28,7 +28,7 @@ func (next waiter) unwanted() bool {
 }
 
 // submit starts a write, or queues it until the log has made this writer the owner.
-func (w *writer) submit(next waiter) {
+func (w *Writer) submit(next waiter) {
 	w.mu.Lock()
 	w.away = w.away && next.givenUp.Load()
 	w.sent++
@@ -49,7 +49,7 @@ func (w *writer) submit(next waiter) {
 }
 
 // holdsBack reports whether a write can neither start nor be refused yet. The caller holds w.mu.
-func (w *writer) holdsBack(next waiter) bool {
+func (w *Writer) holdsBack(next waiter) bool {
 	return w.refusal == 0 && !w.writing && !next.unwanted()
 }
 
@@ -57,7 +57,7 @@ func (w *writer) holdsBack(next waiter) bool {
 //
 // A client that closes one of its connections may repeat that one's writes on another, and go on to newer ones.
 // So a write is started only while its connection is still open, which numbers it before those.
-func (w *writer) start(next waiter) wire.Code {
+func (w *Writer) start(next waiter) wire.Code {
 	switch j := next.job; {
 	case w.refusal != 0:
 		return wire.Denied
@@ -81,7 +81,7 @@ func (next waiter) release(code wire.Code) {
 }
 
 // claim asks the log for the volume, for as long as any write waits.
-func (w *writer) claim() {
+func (w *Writer) claim() {
 	watching, stop := context.WithCancel(w.ctx)
 	defer stop()
 	go w.watchPauses(watching)
@@ -116,7 +116,7 @@ func (w *writer) claim() {
 }
 
 // dropGivenUp ends the waiting writes of a connection that has ended. Their claim must not take the volume for nobody.
-func (w *writer) dropGivenUp() {
+func (w *Writer) dropGivenUp() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.rethink != nil && slices.ContainsFunc(w.waiting, waiter.unwanted) {
@@ -125,7 +125,7 @@ func (w *writer) dropGivenUp() {
 }
 
 // claimed takes a claim's outcome, and removes the writes that need wait no longer.
-func (w *writer) claimed(err error) (ending []waiter) {
+func (w *Writer) claimed(err error) (ending []waiter) {
 	var refusal wire.Refusal
 	hopeless := false
 	switch {
@@ -156,7 +156,7 @@ func (w *writer) claimed(err error) (ending []waiter) {
 // others: it may have given this connection up, and gone back to one of those.
 //
 // A claim that is refused may only have met a fence, with nobody writing since. So only a refusal of a new generation is final.
-func (w *writer) own(wanted context.Context) error {
+func (w *Writer) own(wanted context.Context) error {
 	ctx, cancel := w.untilDeadline(wanted)
 	defer cancel()
 	w.mu.Lock()
@@ -180,7 +180,7 @@ func (w *writer) own(wanted context.Context) error {
 		if w.volume.Shared && replaces == 0 {
 			return nil
 		}
-		owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.identity(), Unproven: !proven, Began: replaces})
+		owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.Identity(), Unproven: !proven, Began: replaces})
 		contested = owning.Refusal == wire.Contested
 		fenced = !contested
 		switch {
@@ -203,19 +203,19 @@ func (w *writer) own(wanted context.Context) error {
 }
 
 // untilDeadline returns a context that ends when the first waiting write has had its time.
-func (w *writer) untilDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+func (w *Writer) untilDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return context.WithDeadline(ctx, w.deadlineOf(w.waiting[0]))
 }
 
 // deadlineOf returns when a waiting write will have had its time. The caller holds w.mu.
-func (w *writer) deadlineOf(next waiter) time.Time {
+func (w *Writer) deadlineOf(next waiter) time.Time {
 	return later(next.began.Add(next.timeout), w.pauses.look(time.Now(), beatEvery))
 }
 
 // watchPauses keeps looking until ctx ends, since a claim has no reviews.
-func (w *writer) watchPauses(ctx context.Context) {
+func (w *Writer) watchPauses(ctx context.Context) {
 	for wait.Sleep(ctx, beatEvery) {
 		w.mu.Lock()
 		w.pauses.look(time.Now(), beatEvery)
@@ -224,7 +224,7 @@ func (w *writer) watchPauses(ctx context.Context) {
 }
 
 // discount gives the waiting writes back the time since a moment.
-func (w *writer) discount(since time.Time) {
+func (w *Writer) discount(since time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i, next := range w.waiting {
@@ -233,7 +233,7 @@ func (w *writer) discount(since time.Time) {
 }
 
 // replaced takes the fence that shuts out the connections which this one has replaced, if any.
-func (w *writer) replaced(fence cluster.Generation) {
+func (w *Writer) replaced(fence cluster.Generation) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.replaces = 0
@@ -243,13 +243,13 @@ func (w *writer) replaced(fence cluster.Generation) {
 // stillWanted returns nil once the client has shown that it has not given its writes up: it has the connection open, or has said goodbye.
 //
 // A client with a full window shows nothing until it reads. That wait is its own, and so is no part of a write's deadline.
-func (w *writer) stillWanted(ctx context.Context) error {
+func (w *Writer) stillWanted(ctx context.Context) error {
 	defer w.discount(time.Now())
 	open, err := w.prove(ctx)
 	switch {
 	case open || err != nil:
 		return err
-	case !happens(ctx, w.ended):
+	case !wait.Happens(ctx, w.ended):
 		return ctx.Err()
 	case !w.orderly:
 		return wire.Outdated
@@ -261,13 +261,13 @@ func (w *writer) stillWanted(ctx context.Context) error {
 //
 // The claim may take the place of the client's earlier connection in the roster. So from here on, a handshake that
 // fails counts as a lost connection, and the log goes on remembering a client that may have a cache.
-func (w *writer) claimAtOpen(ctx context.Context) error {
+func (w *Writer) claimAtOpen(ctx context.Context) error {
 	w.mu.Lock()
 	w.listed, w.holds = true, true
 	w.mu.Unlock()
-	owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.identity()})
+	owning, err := w.registry.Own(ctx, wire.Own{Volume: w.volume.ID, Writer: w.Identity()})
 	if err == nil && owning.Refusal != 0 { // the winner may be a handshake that this client gave up, which the next one will fence
-		return unsettled(w.volume.Name)
+		return Unsettled(w.volume.Name)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -279,9 +279,9 @@ func (w *writer) claimAtOpen(ctx context.Context) error {
 }
 
 // renew gets a fenced writer a new generation. The log refuses if another has owned the volume since the last.
-func (w *writer) renew(ctx context.Context) error {
+func (w *Writer) renew(ctx context.Context) error {
 	q := w.request
-	q.Since, q.Rival = w.identity().Generation, 0
+	q.Since, q.Rival = w.Identity().Generation, 0
 	q.Fence = []cluster.Generation{q.Since}
 	granted, err := w.registry.Register(ctx, q)
 	if err = refusalOr(err, granted); err == nil {
@@ -290,12 +290,12 @@ func (w *writer) renew(ctx context.Context) error {
 	return err
 }
 
-func (w *writer) beginNumbering() {
+func (w *Writer) beginNumbering() {
 	w.writing = true
 	w.numbers.use(w.record.Generation, cluster.Generation(w.fence.Load()))
 }
 
-func (w *writer) refuse(why wire.Refusal) {
+func (w *Writer) refuse(why wire.Refusal) {
 	if w.refusal == 0 {
 		w.refusal = why
 		w.log.Warn("refused a writer", "reason", why)
@@ -310,14 +310,14 @@ func (w *writer) refuse(why wire.Refusal) {
 }
 
 // rewound refuses the writer for good. Its client's cache lacks writes that the volume has, and a new generation would not mend that.
-func (w *writer) rewound() {
+func (w *Writer) rewound() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.refuse(wire.Rewound)
 }
 
 // finished takes note of a write's end.
-func (w *writer) finished(j *job, code wire.Code) {
+func (w *Writer) finished(j *job, code wire.Code) {
 	if code == wire.OK {
 		w.wrote.Store(true)
 	} else if j.started {
@@ -325,11 +325,21 @@ func (w *writer) finished(j *job, code wire.Code) {
 	}
 }
 
-// noteFenced has later writes wait for a new generation, if the writer still uses this one.
-func (w *writer) noteFenced(generation cluster.Generation) {
+// NoteFenced has later writes wait for a new generation, if the writer still uses this one.
+func (w *Writer) NoteFenced(generation cluster.Generation) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.writing && w.record.Generation == generation {
+		w.writing, w.fenced = false, true
+	}
+}
+
+// NoteFencedUpTo is NoteFenced for every generation up to one. A renewal
+// fences the writes that are open, so while there are any it is left to those to find the fence.
+func (w *Writer) NoteFencedUpTo(ended cluster.Generation) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.writing && w.unfinished.Load() == 0 && w.record.Generation <= ended {
 		w.writing, w.fenced = false, true
 	}
 }
@@ -341,8 +351,8 @@ func (w *writer) noteFenced(generation cluster.Generation) {
 // numbering finds that safe. On a shared volume it never is.
 //
 // The refusal shows that the piece had a route, however long it waited its turn. So its deadline starts again.
-func (w *writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {
-	w.noteFenced(p.io.Writer.Generation)
+func (w *Writer) displaced(p *piece, repeatable bool, resume func(wire.Code, time.Time)) {
+	w.NoteFenced(p.io.Writer.Generation)
 	w.submit(waiter{began: time.Now(), timeout: p.timeout(), givenUp: p.givenUp, resume: func(code wire.Code, began time.Time) {
 		if code == wire.OK && !repeatable {
 			code = wire.Superseded // EIO and not EPERM, since its next write may succeed

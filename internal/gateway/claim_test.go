@@ -14,7 +14,7 @@ import (
 
 // lateLog grants every claim, but none before a time.
 type lateLog struct {
-	registry
+	Registry
 	back time.Time
 }
 

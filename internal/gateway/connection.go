@@ -21,7 +21,7 @@ type connections struct {
 	// connected has those that are open, and those that have closed their volume but may still be sent replies.
 	connected map[*guarded]struct{}
 	// writers has each by its token, from before the log lists it until the log knows of its end.
-	writers map[cluster.Nonce]*writer
+	writers map[cluster.Nonce]*Writer
 }
 
 func (c *connections) all() []*guarded {
@@ -37,7 +37,7 @@ func (c *connections) allConnected() []*guarded {
 	return slices.Collect(maps.Keys(c.connected))
 }
 
-func (c *connections) writer(token cluster.Nonce) *writer {
+func (c *connections) writer(token cluster.Nonce) *Writer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.writers[token]
@@ -78,28 +78,28 @@ type direct struct {
 	g *Gateway
 }
 
-// Register implements registry.
+// Register implements Registry.
 func (d direct) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	return d.g.register(ctx, q)
 }
 
 // openWriter makes a connection's writer. It returns nil for a client that may only read.
-func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, name exportName) (*writer, error) {
+func (g *Gateway) openWriter(ctx context.Context, v cluster.Volume, who caller, s frontend.Session, name ExportName) (*Writer, error) {
 	q := wire.Register{Volume: v.ID, Name: v.Name, Shared: v.Shared, Writer: cluster.Writer{Identity: who.identity(), Token: cluster.NewNonce(), Caller: who.Caller}, Plain: true}
-	name.describe(&q)
-	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*writer, error) {
+	name.Describe(&q)
+	return g.pipeline.pacer.open(ctx, pacedClient{volume: v.ID, identity: q.Writer.Identity}, func() (*Writer, error) {
 		w := g.pipeline.newWriter(v, q, direct{g.member, g}, s)
 		g.connections.change(func() { g.connections.writers[q.Writer.Token] = w })
-		w.forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
-		return w.open(ctx, s, name.own)
+		w.Forget = func() { g.connections.change(func() { delete(g.connections.writers, q.Writer.Token) }) }
+		return w.Open(ctx, s, name.Own)
 	})
 }
 
-// open registers a new writer. It returns nil if the log is sure that the client may only
+// Open registers a new writer. It returns nil if the log is sure that the client may only
 // read. Doubt is an error: QEMU takes a read-only answer to a reconnection as the end of its disk.
-func (w *writer) open(ctx context.Context, s frontend.Session, own bool) (*writer, error) {
+func (w *Writer) Open(ctx context.Context, s frontend.Session, own bool) (*Writer, error) {
 	defer close(w.opened)
-	ctx, cancel := context.WithTimeout(ctx, openWait)
+	ctx, cancel := context.WithTimeout(ctx, OpenWait)
 	defer cancel()
 	granted, err := w.registry.Register(ctx, w.request)
 	w.registered(granted)
@@ -125,13 +125,14 @@ func (w *writer) open(ctx context.Context, s frontend.Session, own bool) (*write
 	case errors.Is(err, wire.NotFound):
 		err = frontend.ErrUnknownExport
 	case ctx.Err() != nil:
-		err = unsettled(w.volume.Name)
+		err = Unsettled(w.volume.Name)
 	}
 	w.log.Warn("refused a writer", "reason", err)
 	return nil, err
 }
 
-func unsettled(volume string) error {
+// Unsettled is the error of a handshake that could not learn whether its client may write.
+func Unsettled(volume string) error {
 	return fmt.Errorf("%w to volume %s: the managers have no leader in reach, or its last writer is still ending; try again", frontend.ErrUnsettled, volume)
 }
 

@@ -11,45 +11,8 @@ import (
 // Servers ask only gateways for receipts, and a gateway forgets its own when it stops. So an
 // attach leaves its receipts with the gateway that takes its heartbeats, and again with each new one.
 
-const (
-	// maxDeposit bounds the receipts in one heartbeat.
-	maxDeposit = 1024
-	// depositsWait is how long a new gateway keeps servers waiting, so that attaches can find it first.
-	depositsWait = 3 * beatEvery
-)
-
-// deposit is the receipts that an attach has left with one process of one gateway.
-type deposit struct {
-	joined cluster.Epoch // names that process
-	left   receipts
-}
-
-// owed returns some of the receipts that have not been left.
-func (dep *deposit) owed(d *dispatcher) receipts {
-	owed := receipts{}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for id, r := range d.receipts {
-		if dep.left[id] != r {
-			if owed[id] = r; len(owed) == maxDeposit {
-				break
-			}
-		}
-	}
-	return owed
-}
-
-// taken notes that a gateway's process has taken some receipts, and reports whether it may lack older ones.
-func (dep *deposit) taken(joined cluster.Epoch, sent receipts) (more bool) {
-	if joined != dep.joined || dep.left == nil {
-		more = len(dep.left) > 0
-		*dep = deposit{joined, receipts{}}
-	}
-	for id, r := range sent {
-		dep.left[id] = r
-	}
-	return more || len(sent) == maxDeposit
-}
+// depositsWait is how long a new gateway keeps servers waiting, so that attaches can find it first.
+const depositsWait = 3 * beatEvery
 
 // takeDeposit keeps the receipts of an attach that may write to a volume. The unit's
 // copies may have asked this gateway already, so it shows them any that is news to it.

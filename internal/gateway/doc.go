@@ -6,8 +6,8 @@
 // is answered or its deadline passes.
 //
 // There are two routers. A Gateway's follows the placement, and hands over to another
-// gateway only while it is fenced: going round a cut is the link's work. An Attachment,
-// on a workstation, always hands over. Either way a piece keeps its writer's
+// gateway only while it is fenced: going round a cut is the link's work. A Remote,
+// which package attach runs on a workstation, always hands over. Either way a piece keeps its writer's
 // generation and number, so the primary applies it once however it travels.
 // Nothing in this package bears on whether copies agree: a gateway may be wrong
 // about anything, and the servers will refuse it.

@@ -39,7 +39,7 @@ type export struct {
 	volume  cluster.Volume
 	info    frontend.Info
 	session frontend.Session
-	writer  *writer // nil if read-only
+	writer  *Writer // nil if read-only
 	// reader is its client, and judged is what its access was last checked by. An attach leaves both to its gateway.
 	reader *cluster.Caller
 	judged wire.Judged
@@ -54,11 +54,11 @@ type export struct {
 	parting, closed atomic.Bool
 }
 
-func (p *pipeline) newExport(name exportName, v cluster.Volume, w *writer, s frontend.Session, joinable bool) *export {
+func (p *pipeline) newExport(name ExportName, v cluster.Volume, w *Writer, s frontend.Session, joinable bool) *export {
 	p.counts.clients.Add(1)
 	info := describe(&v, w == nil, joinable)
 	p.dispatcher.mu.Lock()
-	info.Serial = uint64(nonceFor(fmt.Sprintf("%d %d", p.dispatcher.origin.Cluster, v.ID)))
+	info.Serial = uint64(NonceFor(fmt.Sprintf("%d %d", p.dispatcher.origin.Cluster, v.ID)))
 	p.dispatcher.mu.Unlock()
 	return &export{pipeline: p, volume: v, info: info, session: s, writer: w, patience: name.patience}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
 )
 
@@ -38,7 +39,7 @@ func (g *Gateway) passOn(ctx context.Context, q wire.Leave) error {
 		}()
 	}
 	all.mu.Unlock()
-	if b == nil || !happens(ctx, b.done) {
+	if b == nil || !wait.Happens(ctx, b.done) {
 		return wire.Busy
 	}
 	return b.err

@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// maxNear bounds the gateways that a handover keeps links to: the current one, a spare, and one that is being tried.
-	maxNear = 3
+	// MaxNear bounds the gateways that a handover keeps links to: the current one, a spare, and one that is being tried.
+	MaxNear = 3
 	// quickTries is how many gateways are tried in quick succession, before the pace of a lap applies.
 	quickTries = 4
 	// maxAwaited bounds the gateways whose first answer is still looked for after their turn: a second's worth among 120.
 	maxAwaited = 12
 )
 
-// handover routes pieces through other gateways. It is the whole router of an Attachment, and the router of a Gateway that is fenced.
+// handover routes pieces through other gateways. It is the whole router of a Remote, and the router of a Gateway that is fenced.
 //
 // It sends to one gateway and keeps a link to a spare, so that a change of gateway needs no handshake. It changes only
 // to one that answers. While it has no good spare, it tries the others in turn.
@@ -201,7 +201,7 @@ func (h *handover) tend(now time.Time) {
 	case spare != nil:
 		h.near, h.next = append(h.near[:1], spare), slices.Index(h.gateways, spare.name)+1
 	case slices.ContainsFunc(h.near[1:], func(c *candidate) bool { return !c.failed && !suspect(c.peer) }): // its answer is on the way
-	case now.Sub(h.triedAt) >= askNextAfter/2 && h.pace.AllowN(now, 1):
+	case now.Sub(h.triedAt) >= AskNextAfter/2 && h.pace.AllowN(now, 1):
 		h.triedAt = now
 		h.tryNext()
 	}
@@ -234,7 +234,7 @@ func (h *handover) use(c *candidate) {
 	h.near = slices.DeleteFunc(h.near, c.sameGateway)
 	h.near = slices.Insert(h.near, 0, c)
 	h.awaited = slices.DeleteFunc(h.awaited, c.sameGateway)
-	h.near = h.near[:min(len(h.near), maxNear)]
+	h.near = h.near[:min(len(h.near), MaxNear)]
 }
 
 // tryNext gives the next gateway its turn, unless there is none but the current one.
@@ -263,7 +263,7 @@ func (h *handover) tryNext() bool {
 // bringNear adds a gateway that is not the current one, in place of the oldest other.
 func (h *handover) bringNear(c *candidate) {
 	h.near, h.awaited = slices.DeleteFunc(h.near, c.sameGateway), slices.DeleteFunc(h.awaited, c.sameGateway)
-	if len(h.near) == maxNear {
+	if len(h.near) == MaxNear {
 		if oldest := h.near[1]; !oldest.failed {
 			h.awaited = append(h.awaited[max(len(h.awaited)+1-maxAwaited, 0):], oldest)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -28,7 +29,7 @@ func (g *Gateway) lookUp(ctx context.Context, name string, who cluster.Caller) (
 		if v = g.volumeNamed(name); v != nil && v.Equal(&found) {
 			return v, !write, nil
 		}
-		if !happens(ctx, news) {
+		if !wait.Happens(ctx, news) {
 			return nil, false, ctx.Err()
 		}
 	}

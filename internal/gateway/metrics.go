@@ -1,17 +1,14 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"causeway/internal/base/wait"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
-	"causeway/internal/transport/timing"
 )
 
 // latencyBounds are the upper bounds of all but the last of wire.Served.Took, in seconds.
@@ -75,22 +72,6 @@ func (c *counters) collectLatency(out chan<- prometheus.Metric) {
 	}
 	desc := prometheus.NewDesc("causeway_gateway_request_seconds", "Time from a request's arrival to its answer.", nil, nil)
 	out <- prometheus.MustNewConstHistogram(desc, count, float64(c.micros.Load())/1e6, buckets)
-}
-
-// reportServed passes an attach's counts on, until ctx ends. They wait while no gateway takes them. If
-// only the answer is lost they count twice, which is better than an error that no alert hears of.
-func (a *Attachment) reportServed(ctx context.Context) {
-	for wait.Sleep(ctx, timing.Retry) {
-		served := a.pipeline.counts.take()
-		if served == (wire.Served{}) {
-			continue
-		}
-		asking, cancel := context.WithTimeout(ctx, timing.Retry)
-		if _, err := a.call(asking, a.gateways()[0], wire.Attach{Served: &served}); err != nil {
-			a.pipeline.counts.add(&served)
-		}
-		cancel()
-	}
 }
 
 // Collector returns the gateway's metrics.

@@ -31,7 +31,7 @@ type pacedClient struct {
 }
 
 // open calls a function that makes a client's writer, or returns nil if the client may only read.
-func (p *pacer) open(ctx context.Context, who pacedClient, open func() (*writer, error)) (*writer, error) {
+func (p *pacer) open(ctx context.Context, who pacedClient, open func() (*Writer, error)) (*Writer, error) {
 	if p.count(who, 0) >= paceAfter {
 		wait.Sleep(ctx, pacePause)
 	}

@@ -29,21 +29,17 @@ func (ps *passes) of(io *wire.IO) wire.Pass {
 	return ps.reads[io.Unit.Volume()]
 }
 
-// keepPass takes a pass that has come for a writer, and drops those of the writers that are forgotten.
-func (a *Attachment) keepPass(volume cluster.VolumeID, w cluster.Writer, pass *wire.Pass) {
-	if pass == nil {
-		return
-	}
-	programs := a.allPrograms()
-	a.dispatcher.mu.Lock()
-	defer a.dispatcher.mu.Unlock()
-	ps := &a.dispatcher.passes
+// KeepPass takes a pass that has come for a writer, and drops those of the writers that are not remembered.
+func (r *Remote) KeepPass(volume cluster.VolumeID, w cluster.Writer, pass *wire.Pass, remembered []cluster.Writer) {
+	r.dispatcher.mu.Lock()
+	defer r.dispatcher.mu.Unlock()
+	ps := &r.dispatcher.passes
 	if ps.writes == nil {
 		ps.writes, ps.reads = map[cluster.Generation]heldPass{}, map[cluster.VolumeID]wire.Pass{}
 	}
 	maps.DeleteFunc(ps.writes, func(g cluster.Generation, held heldPass) bool {
 		// A later generation may be of a program that came after the list was taken.
-		return g < pass.Generation && !slices.ContainsFunc(programs, func(p *program) bool { return p.request.Writer.Same(held.writer) })
+		return g < pass.Generation && !slices.ContainsFunc(remembered, func(w cluster.Writer) bool { return w.Same(held.writer) })
 	})
 	if pass.Generation != 0 && pass.Fence >= ps.writes[pass.Generation].Fence {
 		ps.writes[pass.Generation] = heldPass{*pass, w}

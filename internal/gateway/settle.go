@@ -190,10 +190,10 @@ func (g *Gateway) answerLife(ctx context.Context, _ cluster.Identity, q wire.Ask
 	switch {
 	case q.Writer.Attach:
 		return wire.LifeSign{Life: g.attached.ask(ctx, q)}, wire.OK
-	case w != nil && q.Passive && !happened(w.ended):
+	case w != nil && q.Passive && !wait.Happened(w.ended):
 		return wire.LifeSign{Life: wire.Alive, Writes: new(w.countWrites(q.Ousted))}, wire.OK
 	case w != nil:
-		return wire.LifeSign{Life: w.life(ctx, q.Prove)}, wire.OK
+		return wire.LifeSign{Life: w.Life(ctx, q.Prove)}, wire.OK
 	}
 	// This process keeps each writer until the log knows of its end. If the log
 	// still has it open, that is from a registration which took effect too late.

@@ -53,7 +53,7 @@ func (g *Gateway) mayStillWrite(ctx context.Context, volume cluster.VolumeID, si
 	return open
 }
 
-// StayedIdle implements registry.
+// StayedIdle implements Registry.
 func (d direct) StayedIdle(ctx context.Context, volume cluster.VolumeID, siblings []wire.Sibling) bool {
 	if slices.ContainsFunc(siblings, func(s wire.Sibling) bool { return s.Writes == nil }) {
 		return false
@@ -66,13 +66,8 @@ func (d direct) StayedIdle(ctx context.Context, volume cluster.VolumeID, sibling
 	return true
 }
 
-// StayedIdle implements registry. An attach does not ask.
-func (*program) StayedIdle(_ context.Context, _ cluster.VolumeID, siblings []wire.Sibling) bool {
-	return len(siblings) == 0
-}
-
 // countWrites returns how many writes the client has sent. With oust, every later one is refused.
-func (w *writer) countWrites(oust bool) uint64 {
+func (w *Writer) countWrites(oust bool) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ousted = w.ousted || oust
@@ -80,7 +75,7 @@ func (w *writer) countWrites(oust bool) uint64 {
 }
 
 // firstUnfenced returns one of a write's units that may lack a sibling's fence, or zero.
-func (w *writer) firstUnfenced(j *job) cluster.UnitID {
+func (w *Writer) firstUnfenced(j *job) cluster.UnitID {
 	if len(w.unfenced) == 0 {
 		return 0
 	}
@@ -95,7 +90,7 @@ func (w *writer) firstUnfenced(j *job) cluster.UnitID {
 
 // startUnlessUnfenced starts a write, unless a fenced sibling may have written to one of its units since this connection
 // opened. It is then hung up on, but only once that unit has the fence, or the next connection would fare no better.
-func (w *writer) startUnlessUnfenced(j *job, began time.Time) {
+func (w *Writer) startUnlessUnfenced(j *job, began time.Time) {
 	unit := w.firstUnfenced(j)
 	if unit == 0 {
 		j.start(began)

@@ -43,7 +43,7 @@ func (g *Gateway) status() wire.Status {
 	return status
 }
 
-func (w *writer) inLog() bool {
+func (w *Writer) inLog() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.holds

@@ -26,11 +26,11 @@ var errNoStart = fmt.Errorf("%w: a guest must open VOLUME/TAG/own/START, with a 
 // mountedPatience is what VOLUME/TAG/wait asks for. One error aborts a file system, so its requests should wait out an outage.
 const mountedPatience = time.Hour
 
-// exportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own/START.
-type exportName struct {
-	volume, tag string
-	// own makes the client the owner as it opens the volume, and not at its first write.
-	own bool
+// ExportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own/START.
+type ExportName struct {
+	Volume, Tag string
+	// Own makes the client the owner as it opens the volume, and not at its first write.
+	Own bool
 	// start is new at each start of a guest's emulator.
 	start string
 	// mount is new at each mount. It says that the tag's earlier mounts are over, and that this one ends with its goodbye.
@@ -40,31 +40,31 @@ type exportName struct {
 }
 
 // splitExport refuses an empty part: it comes from an unset variable, and would make one client of all that run the same script.
-func splitExport(export string) (exportName, error) {
+func splitExport(export string) (ExportName, error) {
 	parts := strings.Split(export, "/")
 	malformed := slices.ContainsFunc(parts[1:], func(part string) bool { return !tagPattern.MatchString(part) })
 	if malformed || len(parts) > 4 {
-		return exportName{}, errMalformedExport
+		return ExportName{}, errMalformedExport
 	}
 	parts = append(parts, "", "", "")
-	name := exportName{volume: parts[0], tag: parts[1]}
+	name := ExportName{Volume: parts[0], Tag: parts[1]}
 	switch parts[2] {
 	case "":
 	case "wait":
 		name.patience, name.mount = mountedPatience, parts[3]
 	case "own":
-		name.own, name.start = true, parts[3]
+		name.Own, name.start = true, parts[3]
 		if name.start == "" {
-			return exportName{}, errNoStart
+			return ExportName{}, errNoStart
 		}
 	default:
-		return exportName{}, errMalformedExport
+		return ExportName{}, errMalformedExport
 	}
 	return name, nil
 }
 
-// exportFor returns what a client asks for. One whose goodbye ends its cache has a mount that never changes.
-func exportFor(export string, client frontend.ClientInfo) (exportName, error) {
+// ExportFor returns what a client asks for. One whose goodbye ends its cache has a mount that never changes.
+func ExportFor(export string, client frontend.ClientInfo) (ExportName, error) {
 	name, err := splitExport(export)
 	if client.GoodbyeEndsCache {
 		name.mount = "until its goodbye"
@@ -72,30 +72,30 @@ func exportFor(export string, client frontend.ClientInfo) (exportName, error) {
 	return name, err
 }
 
-// describe adds to a plain client's registration what its export's name says of it.
-func (name exportName) describe(q *wire.Register) {
-	q.Guest, q.Writer.Untagged = name.own, name.tag == ""
-	if name.tag != "" {
+// Describe adds to a plain client's registration what its export's name says of it.
+func (name ExportName) Describe(q *wire.Register) {
+	q.Guest, q.Writer.Untagged = name.Own, name.Tag == ""
+	if name.Tag != "" {
 		q.Boot = 0 // a tag's cache may be saved, and outlast a restart of its host
 	}
 	if name.mount != "" {
-		q.Boot = nonceFor(name.mount)
+		q.Boot = NonceFor(name.mount)
 	}
 	if name.start != "" {
-		q.Writer.Start = nonceFor(name.start)
+		q.Writer.Start = NonceFor(name.start)
 	}
 }
 
-// nonceFor returns a name as the log keeps it.
-func nonceFor(name string) cluster.Nonce {
+// NonceFor returns a name as the log keeps it.
+func NonceFor(name string) cluster.Nonce {
 	sum := sha256.Sum256([]byte(name))
 	return cluster.Nonce(binary.BigEndian.Uint64(sum[:]))
 }
 
 // identityUnder returns the identity that an attach may use: its certificate's name, with the tag that it claims.
 func identityUnder(certificate, claimed string) string {
-	if name, _ := splitExport(claimed); name.tag != "" {
-		return cluster.Tagged(certificate, name.tag)
+	if name, _ := splitExport(claimed); name.Tag != "" {
+		return cluster.Tagged(certificate, name.Tag)
 	}
 	return certificate
 }

@@ -16,14 +16,14 @@ const (
 	// A refused piece is sent again after its age divided by backoffShare, so a retry adds little to any stall.
 	// maxBackoff bounds that, and with it how long after a heal a piece is still waiting.
 	backoffShare, maxBackoff = 16, timing.Beat / 4
-	// askNextAfter is how long one gateway has to answer before the next is tried as well. It covers a handshake on a busy host.
-	askNextAfter = timing.Beat / 4
+	// AskNextAfter is how long one gateway has to answer before the next is tried as well. It covers a handshake on a busy host.
+	AskNextAfter = timing.Beat / 4
 	// hintEvery is less than wire.HintHold, so that a hint is always waiting for the outcome.
 	hintEvery = timing.Beat / 4
-	// openWait bounds a handshake's wait to learn whether its client may write. It outlasts several elections.
-	openWait = 5 * timing.Grace
-	// leaveWait is how long a connection's close waits for the log to hear of it.
-	leaveWait = openWait / 3
+	// OpenWait bounds a handshake's wait to learn whether its client may write. It outlasts several elections.
+	OpenWait = 5 * timing.Grace
+	// LeaveWait is how long a connection's close waits for the log to hear of it.
+	LeaveWait = OpenWait / 3
 	// forgetAfter is how long idle flows and logged failures are remembered.
 	forgetAfter = 6 * timing.Memory
 

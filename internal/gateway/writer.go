@@ -15,8 +15,8 @@ import (
 	"causeway/internal/frontend"
 )
 
-// registry is the log's record of owners, which a gateway reaches directly and an attach through a gateway.
-type registry interface {
+// Registry is the log's record of owners, which a gateway reaches directly and an attach through a gateway.
+type Registry interface {
 	// Register also settles the earlier writers.
 	Register(context.Context, wire.Register) (wire.Registered, error)
 	Own(context.Context, wire.Own) (wire.Owning, error)
@@ -25,17 +25,18 @@ type registry interface {
 	StayedIdle(context.Context, cluster.VolumeID, []wire.Sibling) bool
 }
 
-// writer is a client that may write: one NBD connection to a gateway, or one
+// Writer is a client that may write: one NBD connection to a gateway, or one
 // program's connections to an attach. placement.Ownership has the rules.
-type writer struct {
+type Writer struct {
 	*pipeline
 	volume   cluster.Volume
-	registry registry
+	registry Registry
 	request  wire.Register // how it first registered
-	// uncached, if set, is called if its client ends with no cache of the volume. forget is, once the log knows of its end.
-	uncached, forget func()
-	// cached, if set, reports whether its client may have a cache from an earlier connection, which this one's end does not speak for.
-	cached func() bool
+	// Uncached, if set, is called if its client ends with no cache of the volume. Forget is, once the log knows of its end.
+	Uncached func(unopened bool)
+	Forget   func()
+	// Cached, if set, reports whether its client may have a cache from an earlier connection, which this one's end does not speak for.
+	Cached func() bool
 	log    *slog.Logger
 
 	numbers    numbering
@@ -78,8 +79,8 @@ type writer struct {
 	pauses   ownPauses          // while a claim runs
 }
 
-func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, first frontend.Session) *writer {
-	w := &writer{
+func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r Registry, first frontend.Session) *Writer {
+	w := &Writer{
 		pipeline: p, volume: v, request: q, record: q.Writer, away: q.Since != 0, registry: r, sessions: []frontend.Session{first},
 		log:    p.log.With("volume", v.Name, "client", q.Writer.Identity),
 		opened: make(chan struct{}), ended: make(chan struct{}), drained: make(chan struct{}), left: make(chan struct{}),
@@ -88,8 +89,44 @@ func (p *pipeline) newWriter(v cluster.Volume, q wire.Register, r registry, firs
 	return w
 }
 
+// Request returns how it first registered.
+func (w *Writer) Request() wire.Register { return w.request }
+
+// Ended closes when its last connection has ended.
+func (w *Writer) Ended() <-chan struct{} { return w.ended }
+
+// Left closes when the log knows of its end, or this process has stopped telling it.
+func (w *Writer) Left() <-chan struct{} { return w.left }
+
+// Standing is a writer's state at one moment.
+type Standing struct {
+	// Writing means that the log has let it write under its generation, and Refused that it never will again.
+	Writing, Refused bool
+	Connected        bool
+	// Away means that its client has lost a connection, and has sent no write since.
+	Away bool
+	// TurnedAway means that a request has been refused, so that no goodbye counts.
+	TurnedAway bool
+}
+
+// Standing returns its state.
+func (w *Writer) Standing() Standing {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return Standing{Writing: w.writing, Refused: w.refusal != 0, Connected: len(w.sessions) > 0,
+		Away: w.away, TurnedAway: w.turnedAway.Load()}
+}
+
+// WarnIfUnfreed logs an owner's goodbye that the log has not confirmed.
+func (w *Writer) WarnIfUnfreed() {
+	if wait.Happened(w.drained) && w.orderly && w.holds && !w.told.Load() {
+		w.log.Warn("the managers have not confirmed that the volume is free: any gateway that heard the goodbye " +
+			"will pass it on, and otherwise it needs `causeway volume release`")
+	}
+}
+
 // registered takes a generation.
-func (w *writer) registered(granted wire.Registered) {
+func (w *Writer) registered(granted wire.Registered) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.fence.Store(uint64(granted.Fence))
@@ -106,20 +143,21 @@ func (w *writer) registered(granted wire.Registered) {
 
 // unanswered takes note that a registration may still commit. The connection would then keep one of a shared volume's places,
 // or count as a client with a cache, so the log must hear of its end. That names only its own token, and it has never written.
-func (w *writer) unanswered() {
+func (w *Writer) unanswered() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.listed = w.listed || w.request.Plain || !w.volume.Shared
 }
 
-func (w *writer) identity() cluster.Writer {
+// Identity returns the writer as the log has it, with its present generation.
+func (w *Writer) Identity() cluster.Writer {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.record
 }
 
-// join adds a connection, unless the writer has ended or been refused.
-func (w *writer) join(s frontend.Session) (joined bool, refusal wire.Refusal) {
+// Join adds a connection, unless the writer has ended or been refused.
+func (w *Writer) Join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.sessions) == 0 || w.refusal != 0 {
@@ -130,7 +168,7 @@ func (w *writer) join(s frontend.Session) (joined bool, refusal wire.Refusal) {
 }
 
 // part removes a connection. The last one ends the writer, and part then reports true.
-func (w *writer) part(s frontend.Session, orderly bool) (last bool) {
+func (w *Writer) part(s frontend.Session, orderly bool) (last bool) {
 	w.mu.Lock()
 	w.sessions = slices.DeleteFunc(w.sessions, func(other frontend.Session) bool { return other == s })
 	last = len(w.sessions) == 0
@@ -144,14 +182,14 @@ func (w *writer) part(s frontend.Session, orderly bool) (last bool) {
 }
 
 // lose takes note that a connection has ended without a goodbye.
-func (w *writer) lose() {
+func (w *Writer) lose() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.away = true
 }
 
 // withdraw removes a connection whose client never got the export.
-func (w *writer) withdraw(s frontend.Session) {
+func (w *Writer) withdraw(s frontend.Session) {
 	w.mu.Lock()
 	w.unopened = !w.multiConn && !w.claimedAtOpen
 	w.mu.Unlock()
@@ -159,12 +197,12 @@ func (w *writer) withdraw(s frontend.Session) {
 }
 
 // leave tells the log of the writer's end, once its writes have ended.
-func (w *writer) leave() {
+func (w *Writer) leave() {
 	defer close(w.left)
 	w.writes.Wait()
-	w.cleared = (w.orderly || w.unopened) && !w.turnedAway.Load() && (w.cached == nil || !w.cached())
-	if w.uncached != nil && w.cleared {
-		w.uncached()
+	w.cleared = (w.orderly || w.unopened) && !w.turnedAway.Load() && (w.Cached == nil || !w.Cached())
+	if w.Uncached != nil && w.cleared {
+		w.Uncached(w.unopened)
 	}
 	close(w.drained)
 	var err error
@@ -177,31 +215,31 @@ func (w *writer) leave() {
 	}
 	if err == nil || errors.Is(err, wire.NotFound) { // answerLife relies on this
 		w.told.Store(true)
-		w.forget()
+		w.Forget()
 	}
 }
 
 // awaitLeave gives the log a while to hear, so that a client which waits for the
 // socket to close can start the next owner at once.
-func (w *writer) awaitLeave() {
+func (w *Writer) awaitLeave() {
 	<-w.drained
 	if !w.holds {
 		return
 	}
 	select {
 	case <-w.left:
-	case <-time.After(leaveWait):
+	case <-time.After(LeaveWait):
 	}
 }
 
-// life finds out whether the writer's client is still there. It returns Unsure if ctx ends first.
-func (w *writer) life(ctx context.Context, prove bool) wire.Life {
+// Life finds out whether the writer's client is still there. It returns Unsure if ctx ends first.
+func (w *Writer) Life(ctx context.Context, prove bool) wire.Life {
 	waiting, cancel := context.WithTimeout(ctx, frontend.SilentAfter)
 	defer cancel()
-	if !w.volume.Shared && !happens(waiting, w.opened) { // on a shared volume, two attaches' handshakes could wait for each other
+	if !w.volume.Shared && !wait.Happens(waiting, w.opened) { // on a shared volume, two attaches' handshakes could wait for each other
 		return wire.Unsure
 	}
-	for !happened(w.ended) {
+	for !wait.Happened(w.ended) {
 		if life, open := w.probe(ctx, prove); open {
 			return life
 		}
@@ -215,7 +253,7 @@ func (w *writer) life(ctx context.Context, prove bool) wire.Life {
 	switch {
 	case !w.orderly && !w.unopened:
 		return wire.Lost
-	case !happens(waiting, w.drained):
+	case !wait.Happens(waiting, w.drained):
 		return wire.Unsure
 	case !w.cleared:
 		return wire.Lost
@@ -226,8 +264,8 @@ func (w *writer) life(ctx context.Context, prove bool) wire.Life {
 }
 
 // probe asks the first of the connections that has not ended, if there is one.
-func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool) {
-	for _, s := range w.connections() {
+func (w *Writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool) {
+	for _, s := range w.Connections() {
 		switch life := s.Probe(ctx, prove); {
 		case life == frontend.Unsure:
 			return wire.Unsure, true
@@ -245,8 +283,8 @@ func (w *writer) probe(ctx context.Context, prove bool) (_ wire.Life, open bool)
 }
 
 // prove waits until the client shows that it still has a connection open, or ctx ends. It reports false if none is left.
-func (w *writer) prove(ctx context.Context) (open bool, _ error) {
-	for _, s := range w.connections() {
+func (w *Writer) prove(ctx context.Context) (open bool, _ error) {
+	for _, s := range w.Connections() {
 		switch s.Prove(ctx) {
 		case frontend.Alive:
 			return true, nil
@@ -257,18 +295,9 @@ func (w *writer) prove(ctx context.Context) (open bool, _ error) {
 	return false, nil
 }
 
-func (w *writer) connections() []frontend.Session {
+// Connections returns those that have not ended.
+func (w *Writer) Connections() []frontend.Session {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.Clone(w.sessions)
-}
-
-// happens reports whether a channel is closed before ctx ends.
-func happens(ctx context.Context, event <-chan struct{}) bool {
-	select {
-	case <-event:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

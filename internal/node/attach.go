@@ -27,7 +27,7 @@ import (
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/gateway"
+	"causeway/internal/gateway/attach"
 	"causeway/internal/storage/disk"
 	"causeway/internal/transport/link"
 )
@@ -84,7 +84,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	defer l.Close()
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	var started atomic.Pointer[gateway.Attachment]
+	var started atomic.Pointer[attach.Attachment]
 	go FollowRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log, func() {
 		l.Reconnect()
 		if a := started.Load(); a != nil {
@@ -94,7 +94,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	if err := governor.Start(ctx); err != nil {
 		return err
 	}
-	attachment, err := o.start(ctx, gateway.AttachConfig{
+	attachment, err := o.start(ctx, attach.Config{
 		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Cluster: o.Cluster.ID(), Gateways: gateways,
 		Tokens: tokens, Exited: nbd.Exited, SameProcess: nbd.SameProcess, Deadline: o.Deadline, Log: o.Log,
 	})
@@ -140,9 +140,9 @@ func Attach(parent context.Context, o AttachOptions) error {
 }
 
 // start attaches. With Wait, only a gateway's refusal ends its attempts.
-func (o AttachOptions) start(ctx context.Context, cfg gateway.AttachConfig) (*gateway.Attachment, error) {
+func (o AttachOptions) start(ctx context.Context, cfg attach.Config) (*attach.Attachment, error) {
 	for logged := ""; ; {
-		attachment, err := gateway.Attach(ctx, cfg)
+		attachment, err := attach.Start(ctx, cfg)
 		refused := errors.Is(err, frontend.ErrDenied) || errors.Is(err, frontend.ErrUnknownExport)
 		if err == nil || refused || !o.Wait || !wait.Sleep(ctx, time.Second) {
 			return attachment, err
@@ -155,10 +155,10 @@ func (o AttachOptions) start(ctx context.Context, cfg gateway.AttachConfig) (*ga
 }
 
 // tokenFile lies beside a Unix socket, and for a port in the user's cache folder.
-func tokenFile(listen string) (gateway.TokenFile, error) {
+func tokenFile(listen string) (attach.TokenFile, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
-		return gateway.TokenFile{}, fmt.Errorf("cannot tell whether this host has restarted (%w): mount /proc", err)
+		return attach.TokenFile{}, fmt.Errorf("cannot tell whether this host has restarted (%w): mount /proc", err)
 	}
 	path, isUnix := strings.CutPrefix(listen, "unix:")
 	if !isUnix {
@@ -167,11 +167,11 @@ func tokenFile(listen string) (gateway.TokenFile, error) {
 			err = os.MkdirAll(filepath.Dir(path), 0o700)
 		}
 		if err != nil {
-			return gateway.TokenFile{}, fmt.Errorf("there is no folder in which to remember this port's writer (%w): set XDG_CACHE_HOME, or listen on unix:PATH", err)
+			return attach.TokenFile{}, fmt.Errorf("there is no folder in which to remember this port's writer (%w): set XDG_CACHE_HOME, or listen on unix:PATH", err)
 		}
 	}
 	path += ".writer"
-	return gateway.TokenFile{
+	return attach.TokenFile{
 		FS: disk.OS(filepath.Dir(path)), Name: filepath.Base(path), Path: path, Boot: strings.TrimSpace(string(boot)),
 		Lock: func() (io.Closer, error) { return lockFile(path + ".lock") },
 	}, nil

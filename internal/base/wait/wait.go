@@ -23,3 +23,23 @@ func Signal(c chan<- struct{}) {
 	default:
 	}
 }
+
+// Happens reports whether a channel is closed before ctx ends.
+func Happens(ctx context.Context, event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Happened reports whether a channel is closed.
+func Happened(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
+}

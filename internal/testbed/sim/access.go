@@ -18,7 +18,7 @@ import (
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/gateway"
+	"causeway/internal/gateway/attach"
 	"causeway/internal/storage/server"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/simnet"
@@ -117,9 +117,9 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	c.mu.Lock()
 	c.links[workstation] = links
 	c.mu.Unlock()
-	tokens := gateway.TokenFile{FS: c.Tokens, Name: workstation + "." + volume, Path: "the token file"}
+	tokens := attach.TokenFile{FS: c.Tokens, Name: workstation + "." + volume, Path: "the token file"}
 	tokens.Lock = func() (io.Closer, error) { return io.NopCloser(nil), nil } // each attach has a file of its own
-	a, err := gateway.Attach(ctx, gateway.AttachConfig{
+	a, err := attach.Start(ctx, attach.Config{
 		Link: links, Identity: identity, Volume: volume, Gateways: c.Gateways, Tokens: tokens, Deadline: deadline, Log: log,
 		Exited: func(frontend.Process) bool { return c.Exited.Load() }, SameProcess: nbd.SameProcess,
 	})

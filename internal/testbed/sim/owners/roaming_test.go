@@ -14,7 +14,7 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/gateway"
+	"causeway/internal/gateway/attach"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
@@ -64,9 +64,9 @@ func newLaptop(s *sim.Story) (_ *laptop, detach func()) {
 	l, log := &laptop{s: s, at: "w1", serial: firstSerial}, slog.New(slog.DiscardHandler)
 	id := cluster.Identity{Name: "laptop", Role: cluster.Client}
 	l.links = link.New(link.Config{Self: id, Network: l, Security: laptopSecurity{simnet.Security{Identity: id}, l}, Log: log})
-	a, err := gateway.Attach(s.Context(), gateway.AttachConfig{
+	a, err := attach.Start(s.Context(), attach.Config{
 		Link: l.links, Identity: id.Name, Volume: "v", Gateways: s.Gateways[:1], Log: log,
-		Tokens: gateway.TokenFile{FS: s.Tokens, Name: id.Name, Lock: func() (io.Closer, error) { return io.NopCloser(nil), nil }},
+		Tokens: attach.TokenFile{FS: s.Tokens, Name: id.Name, Lock: func() (io.Closer, error) { return io.NopCloser(nil), nil }},
 		Exited: func(frontend.Process) bool { return false }, SameProcess: nbd.SameProcess,
 	})
 	s.Must(err)

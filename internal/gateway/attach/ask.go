@@ -1,4 +1,4 @@
-package gateway
+package attach
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/gateway"
 	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
@@ -16,18 +17,16 @@ import (
 // An attach puts a question to one gateway after another, and takes the first good answer. Any gateway that hears the
 // leader is as good as another, and one that hears none says Busy at once. The first is then told to wait for a leader, while the others have their turns.
 
-// leaderWait replaces askNextAfter for a call that must reach the leader, unless the gateway is silent.
-const leaderWait = grace
+// leaderWait replaces gateway.AskNextAfter for a call that must reach the leader, unless the gateway is silent.
+const leaderWait = timing.Grace
 
 // ask may try every gateway. The attach goes on with the one that answers.
 func (a *Attachment) ask(ctx context.Context, q wire.Attach) (wire.Attached, error) {
-	gateways := a.gateways()
+	gateways := a.remote.Linked()
 	gateways = append(gateways, a.others(gateways)...)
 	found, from, err := a.askAny(ctx, gateways, q)
 	if err == nil && from != gateways[0] {
-		a.dispatcher.mu.Lock()
-		a.router.use(a.router.candidate(from))
-		a.dispatcher.mu.Unlock()
+		a.remote.Use(from)
 	}
 	return found, err
 }
@@ -69,7 +68,7 @@ func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attac
 	for turn := 0; ; turn++ {
 		at, asked := turn%len(gateways), time.Now()
 		name := gateways[at]
-		if at >= maxNear {
+		if at >= gateway.MaxNear {
 			a.reached.Store(&name)
 		}
 		asking.dropSilent()
@@ -88,8 +87,8 @@ func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attac
 					return wire.Attached{}, "", got.err
 				}
 				waiting = got.from != name
-			case <-time.After(askNextAfter):
-				waiting = put && forLeader && time.Since(asked) < leaderWait && !suspect(a.cfg.Link.Peer(name, link.Main))
+			case <-time.After(gateway.AskNextAfter):
+				waiting = put && forLeader && time.Since(asked) < leaderWait && !a.remote.Suspect(name)
 			case <-ctx.Done():
 				return wire.Attached{}, "", ctx.Err()
 			}
@@ -98,25 +97,25 @@ func (a *Attachment) askAny(ctx context.Context, gateways []string, q wire.Attac
 }
 
 // put asks a gateway, unless that has the question already. Busy comes no sooner than the pace of a lap allows.
-func (asking *question) put(ctx context.Context, gateway string, patient bool) bool {
-	if asking.open[gateway] != nil {
+func (asking *question) put(ctx context.Context, name string, patient bool) bool {
+	if asking.open[name] != nil {
 		return false
 	}
 	a, q, began := asking.a, asking.q, time.Now()
 	q.Patient = patient
 	ctx, cancel := context.WithCancel(ctx)
-	asking.open[gateway] = cancel
+	asking.open[name] = cancel
 	go func() {
 		defer cancel()
-		found, err := a.call(ctx, gateway, q)
+		found, err := a.call(ctx, name, q)
 		if errors.Is(err, wire.Busy) {
-			wait.Sleep(ctx, min(timing.Lap/time.Duration(len(a.cfg.Gateways)), 2*askNextAfter)-time.Since(began))
+			wait.Sleep(ctx, min(timing.Lap/time.Duration(len(a.cfg.Gateways)), 2*gateway.AskNextAfter)-time.Since(began))
 		}
 		if ctx.Err() != nil {
 			return
 		}
 		select {
-		case asking.answers <- answer{found, gateway, err}:
+		case asking.answers <- answer{found, name, err}:
 		case <-ctx.Done():
 		}
 	}()

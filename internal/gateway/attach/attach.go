@@ -1,7 +1,10 @@
-package gateway
+// Package attach serves a volume on a workstation, through whichever gateway works.
+//
+// A gateway.Remote carries the requests. This package has the rest: the questions and heartbeats
+// to gateways, and the local programs that write, which it remembers in a file across its own restarts.
+package attach
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,14 +15,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
+	"causeway/internal/gateway"
 	"causeway/internal/transport/link"
 )
 
-// AttachConfig is what a workstation needs to serve a volume locally.
-type AttachConfig struct {
+// Config is what a workstation needs to serve a volume locally.
+type Config struct {
 	Link *link.Node
 	// Identity is the name in the link's credential.
 	Identity string
@@ -45,18 +50,15 @@ type AttachConfig struct {
 // It belongs to the cluster that it started in, and names that in every call. Its volume's ID,
 // its generations and its receipts would mean something else in one that was made afresh.
 type Attachment struct {
-	cfg        AttachConfig
-	process    cluster.Nonce
-	router     attachRouter
-	dispatcher *dispatcher // its lock guards the router
-	pipeline   *pipeline
-	failures   *failureLog
-	tokens     tokens
-	sharers    sharers
-	turn       *semaphore.Weighted // held while a handshake chooses its writer
-	stop       context.CancelFunc
-	reached    atomic.Pointer[string]         // the last gateway to have had its turn in a lap of questions
-	latest     atomic.Pointer[cluster.Volume] // the last that a gateway has described
+	cfg     Config
+	process cluster.Nonce
+	remote  *gateway.Remote
+	tokens  tokens
+	sharers sharers
+	turn    *semaphore.Weighted // held while a handshake chooses its writer
+	running context.Context     // ends with stop
+	stop    context.CancelFunc
+	reached atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
 	// Since askSpares last looked, a gateway that hears a leader has answered, or one that hears none.
 	led, unled atomic.Bool
 
@@ -65,25 +67,11 @@ type Attachment struct {
 	cluster  cluster.Nonce // the one that it started in
 	revoked  uint64        // the Extent of the revocations that the link has
 	epoch    cluster.Epoch // the highest that a gateway has answered from
-	deadline atomic.Int64  // as of that epoch
 }
 
-// attachRouter sends every piece through a gateway. It ends at once any piece of a volume that has lost the name.
-type attachRouter struct {
-	handover
-	named atomic.Uint64 // the cluster.VolumeID that has the name as of the attachment's epoch, or zero
-}
-
-func (r *attachRouter) route(p *piece) (hop, wire.Code) {
-	if uint64(p.io.Unit.Volume()) != r.named.Load() {
-		return hop{}, wire.NotFound
-	}
-	return r.handover.route(p)
-}
-
-// Attach returns once the leader has confirmed that this client may use
+// Start returns once the leader has confirmed that this client may use
 // the volume. The attachment runs until Close.
-func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
+func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("there are no gateways to attach through")
 	}
@@ -93,10 +81,7 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 	for _, g := range cfg.Gateways {
 		names = append(names, g.Name)
 	}
-	a.failures = &failureLog{log: cfg.Log.With("volume", cfg.Volume), last: map[any]time.Time{}}
-	a.router.handover = handover{link: cfg.Link, insists: true, left: a.failures.left}
-	a.router.offer(names)
-	a.dispatcher = newDispatcher(&a.router)
+	a.remote = gateway.NewRemote(gateway.RemoteConfig{Link: cfg.Link, Gateways: names, Volume: cfg.Volume, Deadline: cfg.Deadline, Log: cfg.Log})
 	found, err := a.lookUp(ctx)
 	if err != nil {
 		return nil, err
@@ -110,18 +95,14 @@ func Attach(ctx context.Context, cfg AttachConfig) (*Attachment, error) {
 		return nil, err
 	}
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
-	a.stop = stop
-	a.pipeline = newPipeline(running, a.dispatcher, func() time.Duration { return time.Duration(a.deadline.Load()) }, cfg.Log)
-	a.pipeline.deadline = func() time.Duration { return cmp.Or(cfg.Deadline, a.pipeline.usualDeadline()) }
-	a.pipeline.failures, a.pipeline.latest = a.failures, func(cluster.VolumeID) *cluster.Volume { return a.latest.Load() }
-	cfg.Link.OnSuspect(func(string) { a.dispatcher.review(false) }) // and not up to a tick later
-	a.pipeline.tasks.Go(func() { a.dispatcher.run(running) })
-	a.pipeline.tasks.Go(func() { a.stopIfPutBack(running) })
-	a.pipeline.tasks.Go(func() { a.beat(running) })
-	a.pipeline.tasks.Go(func() { a.askSpares(running) })
-	a.pipeline.tasks.Go(func() { a.reportStuck(running) })
-	a.pipeline.tasks.Go(func() { a.watchExits(running) })
-	a.pipeline.tasks.Go(func() { a.reportServed(running) })
+	a.running, a.stop = running, stop
+	a.remote.Start(running)
+	a.remote.Go(func() { a.stopIfPutBack(running) })
+	a.remote.Go(func() { a.beat(running) })
+	a.remote.Go(func() { a.askSpares(running) })
+	a.remote.Go(func() { a.reportStuck(running) })
+	a.remote.Go(func() { a.watchExits(running) })
+	a.remote.Go(func() { a.reportServed(running) })
 	return a, nil
 }
 
@@ -131,23 +112,21 @@ func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) e
 	serving, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer hangUp()
 	defer context.AfterFunc(ctx, func() {
-		time.AfterFunc(leaveWait, func() {
+		time.AfterFunc(gateway.LeaveWait, func() {
 			hangUp() // first, or its clients would get errors for the requests that the stop ends
 			a.stop()
 		})
 		for _, p := range a.allPrograms() {
-			p.life(serving, true) // which reads all that its client has sent
+			p.Life(serving, true) // which reads all that its client has sent
 		}
 		hangUp()
 	})()
 	err := frontEnd(serving)
-	waiting, cancel := context.WithTimeout(a.pipeline.ctx, leaveWait)
+	waiting, cancel := context.WithTimeout(a.running, gateway.LeaveWait)
 	defer cancel()
 	for _, p := range a.allPrograms() {
-		happens(waiting, p.left)
-		if happened(p.drained) && p.orderly && p.holds && !p.told.Load() {
-			p.log.Warn("the managers have not confirmed that the volume is free: any gateway that heard the goodbye will pass it on, and otherwise it needs `causeway volume release`")
-		}
+		wait.Happens(waiting, p.Left())
+		p.WarnIfUnfreed()
 	}
 	return err
 }
@@ -155,8 +134,8 @@ func (a *Attachment) Serve(ctx context.Context, frontEnd func(context.Context) e
 // Close stops the attachment. Requests that are still waiting fail.
 func (a *Attachment) Close() {
 	a.stop()
-	a.pipeline.tasks.Wait()
-	ctx, cancel := context.WithTimeout(context.Background(), 2*askNextAfter)
+	a.remote.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), 2*gateway.AskNextAfter)
 	defer cancel()
 	_, _ = a.ask(ctx, wire.Attach{Stopping: true}) // otherwise the volume counts as open for attachedFor
 }
@@ -166,10 +145,10 @@ func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.
 
 // lookUp returns the leader's word on the volume.
 func (a *Attachment) lookUp(ctx context.Context) (wire.Attached, error) {
-	if happened(a.cfg.Link.PutBack()) {
+	if wait.Happened(a.cfg.Link.PutBack()) {
 		return wire.Attached{}, errPutBack
 	}
-	ctx, cancel := context.WithTimeout(ctx, openWait)
+	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
 	defer cancel()
 	found, err := a.ask(ctx, wire.Attach{LookUp: true})
 	switch {
@@ -185,19 +164,19 @@ func (a *Attachment) lookUp(ctx context.Context) (wire.Attached, error) {
 
 // Open implements frontend.Backend.
 func (a *Attachment) Open(ctx context.Context, export string, client frontend.ClientInfo) (frontend.Export, error) {
-	name, err := exportFor(export, client)
+	name, err := gateway.ExportFor(export, client)
 	if err != nil {
 		return nil, err
 	}
-	if name.volume != "" && name.volume != a.cfg.Volume {
+	if name.Volume != "" && name.Volume != a.cfg.Volume {
 		return nil, frontend.ErrUnknownExport
 	}
-	if name.own { // a guest that is saved and resumed is a new process, so only the log can know it again
+	if name.Own { // a guest that is saved and resumed is a new process, so only the log can know it again
 		client.Process, client.Local = "", false
 	}
 	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
 	found, err := a.lookUp(ctx)
-	var w *writer
+	var w *gateway.Writer
 	if err == nil && !found.ReadOnly && !client.Viewer {
 		a.checkSharers(ctx)
 		w, err = a.writerFor(ctx, found.Volume, name, client)
@@ -205,9 +184,9 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err != nil {
 		return nil, err
 	}
-	e := a.pipeline.newExport(name, found.Volume, w, client.Session, client.Process != "")
+	e := a.remote.NewExport(name, found.Volume, w, client.Session, client.Process != "")
 	if w != nil && found.Volume.Shared && client.Process != "" {
-		return a.share(e, client.Process)
+		return a.share(e, w, client.Process)
 	}
 	return e, nil
 }

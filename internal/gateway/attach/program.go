@@ -1,4 +1,4 @@
-package gateway
+package attach
 
 import (
 	"context"
@@ -10,6 +10,8 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
+	"causeway/internal/gateway"
+	"causeway/internal/transport/timing"
 )
 
 // endedKept is how many writers that have ended an attach still answers for.
@@ -26,7 +28,7 @@ var errRestored = errors.New("the managers were restored, so its connection was 
 // shared volume, all processes have the same one. On a port nothing tells who has connected, so each
 // connection is a plain client, as on a gateway, and the log remembers it by its identity.
 type program struct {
-	*writer
+	*gateway.Writer
 	a       *Attachment
 	process frontend.Process
 	// exited is set once its process has ended. Its connections may live on, as the kernel's do.
@@ -40,9 +42,9 @@ type program struct {
 // watchExits runs until ctx ends. Where /proc hides other users' processes and Linux is older than 6.9, a process
 // is named by its ID alone. A later one with that ID must not join the writer of a mounted file system.
 func (a *Attachment) watchExits(ctx context.Context) {
-	for wait.Sleep(ctx, beatEvery) {
+	for wait.Sleep(ctx, timing.Beat) {
 		for _, p := range a.allPrograms() {
-			if p.process != "" && !happened(p.ended) && !p.exited.Load() {
+			if p.process != "" && !wait.Happened(p.Ended()) && !p.exited.Load() {
 				p.exited.Store(a.cfg.Exited(p.process))
 			}
 		}
@@ -50,20 +52,20 @@ func (a *Attachment) watchExits(ctx context.Context) {
 }
 
 // writerFor returns a new connection's writer, or nil for a client that may only read.
-func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name exportName, client frontend.ClientInfo) (*writer, error) {
-	return a.pipeline.pacer.open(ctx, pacedClient{v.ID, name.tag, client.Process}, func() (*writer, error) { return a.openProgram(ctx, v, name, client) })
+func (a *Attachment) writerFor(ctx context.Context, v cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) (*gateway.Writer, error) {
+	return a.remote.Pace(ctx, v.ID, name.Tag, client.Process, func() (*gateway.Writer, error) { return a.openProgram(ctx, v, name, client) })
 }
 
-func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exportName, client frontend.ClientInfo) (*writer, error) {
-	ctx, cancel := context.WithTimeout(ctx, openWait)
+func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name gateway.ExportName, client frontend.ClientInfo) (*gateway.Writer, error) {
+	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
 	defer cancel()
 	if a.turn.Acquire(ctx, 1) != nil {
-		return nil, unsettled(v.Name)
+		return nil, gateway.Unsettled(v.Name)
 	}
 	defer a.turn.Release(1)
 	p := &program{a: a, process: client.Process}
 	q := wire.Register{Volume: v.ID, Shared: v.Shared, Writer: cluster.Writer{Identity: a.cfg.Identity, Token: cluster.NewNonce(), Attach: true}}
-	q.Boot = nonceFor(a.cfg.Tokens.Boot)
+	q.Boot = gateway.NonceFor(a.cfg.Tokens.Boot)
 	if v.Shared && client.Local {
 		p.process = ""
 		list, err := a.tokens.of(v.ID)
@@ -75,12 +77,12 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 		}
 	} else if client.Process == "" {
 		q.Plain = true
-		name.describe(&q)
+		name.Describe(&q)
 	}
-	if q.Plain && name.tag != "" {
-		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.tag)
+	if q.Plain && name.Tag != "" {
+		q.Writer.Identity = cluster.Tagged(a.cfg.Identity, name.Tag)
 	}
-	if q.Plain && client.Local && name.tag == "" {
+	if q.Plain && client.Local && name.Tag == "" {
 		return a.readOnly(client, errUnknownProcess)
 	}
 	for {
@@ -89,23 +91,23 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 			break
 		}
 		if other.givenUpBy(ctx, q.Writer) {
-			q.Fence = append(q.Fence, other.identity().Generation)
+			q.Fence = append(q.Fence, other.Identity().Generation)
 			break
 		}
-		if other.life(ctx, true) == wire.Alive {
+		if other.Life(ctx, true) == wire.Alive {
 			if !same { // only the log knows whether the volume has since been taken from it
-				q.Rival = other.request.Writer.Token
+				q.Rival = other.Request().Writer.Token
 				break
 			}
-			joined, refusal := other.join(client.Session)
+			joined, refusal := other.Join(client.Session)
 			if joined {
-				return other.writer, nil
+				return other.Writer, nil
 			} else if refusal != 0 {
 				return a.readOnly(client, refusal)
 			}
 		}
-		if !happens(ctx, other.left) {
-			return nil, unsettled(v.Name)
+		if !wait.Happens(ctx, other.Left()) {
+			return nil, gateway.Unsettled(v.Name)
 		}
 	}
 	if !q.Plain {
@@ -118,31 +120,29 @@ func (a *Attachment) openProgram(ctx context.Context, v cluster.Volume, name exp
 		}
 	}
 	a.addProgram(v, client.Session, p, q)
-	return p.open(ctx, client.Session, name.own)
+	return p.Open(ctx, client.Session, name.Own)
 }
 
 // givenUpBy reports whether a program may be a new connection's client, and answers nothing. A relay can
 // hide its close even on loopback. As on a gateway, a wrong guess costs it only a new generation.
 func (p *program) givenUpBy(ctx context.Context, next cluster.Writer) bool {
-	sessions := p.connections()
-	mayBeItsClient := p.request.Plain && len(sessions) == 1 && p.request.Writer.MayReturnAs(next)
+	sessions, q := p.Connections(), p.Request()
+	mayBeItsClient := q.Plain && len(sessions) == 1 && q.Writer.MayReturnAs(next)
 	return mayBeItsClient && sessions[0].Probe(ctx, false) == frontend.Silent
 }
 
 // inTheWay returns a program that a new connection must join, if it is the same, or else yield to while that is the owner.
 func (a *Attachment) inTheWay(v cluster.VolumeID, process frontend.Process, plain bool) (other *program, same bool) {
 	for _, p := range a.allPrograms() {
-		if p.volume.ID != v || happened(p.left) {
+		if p.Request().Volume != v || wait.Happened(p.Left()) {
 			continue
 		}
-		p.mu.Lock()
-		writing, refused := p.writing, p.refusal != 0
-		p.mu.Unlock()
+		is := p.Standing()
 		switch {
-		case refused && p.volume.Shared: // other processes keep it open, and the log may have readmitted this host
-		case !plain && !p.request.Plain && p.process == process && !p.exited.Load():
+		case is.Refused && p.Request().Shared: // other processes keep it open, and the log may have readmitted this host
+		case !plain && !p.Request().Plain && p.process == process && !p.exited.Load():
 			return p, true
-		case writing && !refused && !p.volume.Shared:
+		case is.Writing && !is.Refused && !p.Request().Shared:
 			other = p
 		}
 	}
@@ -165,16 +165,16 @@ func (a *Attachment) resume(process frontend.Process, q *wire.Register) (outdate
 	return outdated, err
 }
 
-func (a *Attachment) readOnly(client frontend.ClientInfo, why error) (*writer, error) {
-	a.pipeline.log.Warn("gave a client a read-only export", "volume", a.cfg.Volume, "process", client.Process, "reason", why)
+func (a *Attachment) readOnly(client frontend.ClientInfo, why error) (*gateway.Writer, error) {
+	a.cfg.Log.Warn("gave a client a read-only export", "volume", a.cfg.Volume, "process", client.Process, "reason", why)
 	return nil, nil
 }
 
 func (a *Attachment) addProgram(v cluster.Volume, s frontend.Session, p *program, q wire.Register) {
-	p.writer = a.pipeline.newWriter(v, q, p, s)
-	p.forget = a.forgetPrograms
+	p.Writer = a.remote.NewWriter(v, q, p, s)
+	p.Forget = a.forgetPrograms
 	if !q.Plain {
-		p.uncached, p.cached = p.dropToken, p.mayBeCached
+		p.Uncached, p.Cached = p.dropToken, p.mayBeCached
 	}
 	a.mu.Lock()
 	a.programs = append(a.programs, p)
@@ -184,7 +184,7 @@ func (a *Attachment) addProgram(v cluster.Volume, s frontend.Session, p *program
 // program returns the latest with a token, or nil.
 func (a *Attachment) program(token cluster.Nonce) *program {
 	for _, p := range slices.Backward(a.allPrograms()) {
-		if p.request.Writer.Token == token {
+		if p.Request().Writer.Token == token {
 			return p
 		}
 	}
@@ -203,11 +203,11 @@ func (a *Attachment) forgetPrograms() {
 	spare := len(a.programs) - endedKept
 	a.programs = slices.DeleteFunc(a.programs, func(p *program) bool {
 		spare--
-		return spare >= 0 && happened(p.left)
+		return spare >= 0 && wait.Happened(p.Left())
 	})
 }
 
-// Register implements registry. A new generation is stored before it is used, and
+// Register implements gateway.Registry. A new generation is stored before it is used, and
 // stays until its process ends: until then that may rely on what it has read.
 func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registered, error) {
 	found, err := p.a.ask(ctx, wire.Attach{Register: &q})
@@ -219,7 +219,7 @@ func (p *program) Register(ctx context.Context, q wire.Register) (wire.Registere
 	if err != nil || q.Plain || found.Registered.Generation == 0 {
 		return found.Registered, err
 	}
-	return found.Registered, p.a.changeTokens(p.volume.ID, func(list []token) []token {
+	return found.Registered, p.a.changeTokens(p.Request().Volume, func(list []token) []token {
 		return p.a.withToken(list, token{Process: p.process, Token: q.Writer.Token, Generation: found.Registered.Generation})
 	})
 }
@@ -233,7 +233,7 @@ func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
 	if !fenced || !found.Registered.MayReturn {
 		return nil
 	}
-	for _, s := range p.connections() {
+	for _, s := range p.Connections() {
 		s.HangUp()
 	}
 	return errRestored
@@ -241,13 +241,9 @@ func (p *program) hangUpIfRestored(q wire.Register, found wire.Attached) error {
 
 // noteEnded makes a shared volume's socket ask for a new generation before its next write, if a release, a restore or the like has fenced its last.
 // That write would be refused otherwise, and on a shared volume a refused write cannot be repeated. The log still decides whether it goes on.
-//
-// A renewal fences the writes that are open. So it is left to those to find the fence.
 func (p *program) noteEnded(volume cluster.VolumeID, ended cluster.Generation) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.isSharedSocket() && p.writing && p.unfinished.Load() == 0 && volume == p.volume.ID && p.record.Generation <= ended {
-		p.writing, p.fenced = false, true
+	if p.isSharedSocket() && volume == p.Request().Volume {
+		p.NoteFencedUpTo(ended)
 	}
 }
 
@@ -265,54 +261,50 @@ func (a *Attachment) tokenOf(process frontend.Process) func(token) bool {
 // mayBeCached reports whether a connection that was lost may yet return. A process can have several uses
 // for one volume, so its new connection counts as that return only once it has written, as a plain client's does.
 func (p *program) mayBeCached() bool {
-	if p.volume.Shared {
-		return p.a.remembersSharers(p.volume.ID)
+	if p.Request().Shared {
+		return p.a.remembersSharers(p.Request().Volume)
 	}
-	return p.away
+	return p.Standing().Away
 }
 
-// Own implements registry.
+// Own implements gateway.Registry.
 func (p *program) Own(ctx context.Context, q wire.Own) (wire.Owning, error) {
 	found, err := p.a.ask(ctx, wire.Attach{Own: &q})
 	p.noteRecorded(found, err)
 	return found.Owning, err
 }
 
-// Leave implements registry.
+// Leave implements gateway.Registry.
 func (p *program) Leave(ctx context.Context, q wire.Leave) error { return p.a.Leave(ctx, q) }
+
+// StayedIdle implements gateway.Registry. An attach does not ask.
+func (*program) StayedIdle(_ context.Context, _ cluster.VolumeID, siblings []wire.Sibling) bool {
+	return len(siblings) == 0
+}
 
 func (a *Attachment) connected(token cluster.Nonce) bool {
 	p := a.program(token)
-	return p != nil && !happened(p.ended)
+	return p != nil && !wait.Happened(p.Ended())
 }
 
 // changeTokens does nothing while another volume has the name: the file is then that one's.
 func (a *Attachment) changeTokens(volume cluster.VolumeID, f func([]token) []token) error {
-	if uint64(volume) != a.router.named.Load() {
+	if volume != a.remote.Named() {
 		return wire.NotFound
 	}
 	return a.tokens.change(volume, f)
 }
 
 // dropToken forgets a process that has no cache. One that has said goodbye may have, unless the volume is shared.
-func (p *program) dropToken() {
-	if p.volume.Shared || p.unopened {
-		p.a.dropTokens(p.volume.ID, func(k token) bool { return k.Token == p.request.Writer.Token })
+func (p *program) dropToken(unopened bool) {
+	if p.Request().Shared || unopened {
+		p.a.dropTokens(p.Request().Volume, func(k token) bool { return k.Token == p.Request().Writer.Token })
 	}
 }
 
 func (a *Attachment) dropTokens(volume cluster.VolumeID, which func(token) bool) {
 	err := a.changeTokens(volume, func(list []token) []token { return slices.DeleteFunc(list, which) })
 	if err != nil && !errors.Is(err, wire.NotFound) {
-		a.pipeline.log.Warn("cannot forget a client that has disconnected", "volume", a.cfg.Volume, "error", err)
-	}
-}
-
-func happened(event <-chan struct{}) bool {
-	select {
-	case <-event:
-		return true
-	default:
-		return false
+		a.cfg.Log.Warn("cannot forget a client that has disconnected", "volume", a.cfg.Volume, "error", err)
 	}
 }

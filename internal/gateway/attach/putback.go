@@ -1,10 +1,9 @@
-package gateway
+package attach
 
 import (
 	"context"
 	"fmt"
 
-	"causeway/internal/cluster"
 	"causeway/internal/frontend"
 	"causeway/internal/transport/link"
 )
@@ -23,7 +22,7 @@ func (a *Attachment) stopIfPutBack(ctx context.Context) {
 	case <-a.cfg.Link.PutBack():
 	}
 	a.cfg.Log.Error("every request will fail", "volume", a.cfg.Volume, "reason", errPutBack)
-	err := a.changeTokens(cluster.VolumeID(a.router.named.Load()), func(list []token) []token {
+	err := a.changeTokens(a.remote.Named(), func(list []token) []token {
 		for i := range list {
 			list[i].Outdated = list[i].Outdated || list[i].Process != ""
 		}

@@ -1,4 +1,4 @@
-package gateway
+package attach
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/frontend"
+	"causeway/internal/gateway"
 )
 
 // On a shared volume all the processes on an attach's socket are one writer. But each has a cache of its own, which
@@ -31,15 +32,16 @@ type sharer struct {
 
 // sharing is a sharer's connection.
 type sharing struct {
-	*export
-	a     *Attachment
-	key   sharerKey
-	wrote bool
+	frontend.Export
+	writer *gateway.Writer
+	a      *Attachment
+	key    sharerKey
+	wrote  bool
 }
 
 // share stores a process's token before it can read.
-func (a *Attachment) share(e *export, process frontend.Process) (frontend.Export, error) {
-	key, generation := sharerKey{e.volume.ID, process}, e.writer.identity().Generation
+func (a *Attachment) share(e frontend.Export, w *gateway.Writer, process frontend.Process) (frontend.Export, error) {
+	key, generation := sharerKey{w.Request().Volume, process}, w.Identity().Generation
 	a.sharers.mu.Lock()
 	defer a.sharers.mu.Unlock()
 	s := a.sharers.open[key]
@@ -56,25 +58,25 @@ func (a *Attachment) share(e *export, process frontend.Process) (frontend.Export
 		a.sharers.open[key] = s
 	}
 	s.connections++
-	return &sharing{export: e, a: a, key: key}, nil
+	return &sharing{Export: e, writer: w, a: a, key: key}, nil
 }
 
 // Submit implements frontend.Export.
 func (c *sharing) Submit(req *frontend.Request) {
 	c.wrote = c.wrote || req.Op.Writes()
-	c.export.Submit(req)
+	c.Export.Submit(req)
 }
 
 // Close implements frontend.Export.
 func (c *sharing) Close(orderly bool) {
-	c.part(orderly && !c.writer.turnedAway.Load())
-	c.export.Close(orderly)
+	c.part(orderly && !c.writer.Standing().TurnedAway)
+	c.Export.Close(orderly)
 }
 
 // Withdraw implements frontend.Export.
 func (c *sharing) Withdraw() {
 	c.part(true)
-	c.export.Withdraw()
+	c.Export.Withdraw()
 }
 
 func (c *sharing) part(orderly bool) {

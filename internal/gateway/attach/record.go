@@ -1,4 +1,4 @@
-package gateway
+package attach
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 // its writers go on. So each heartbeat's answer says how the gateway sees the attach, and the log is told until it has the same.
 
 // recordEvery bounds how often the log is told of a change of gateway, which only `volume show` needs.
-const recordEvery = 25 * beatEvery
+const recordEvery = 25 * timing.Beat
 
 // record is what the heartbeat remembers of telling the log.
 type record struct {
@@ -36,7 +36,7 @@ func (a *Attachment) keepRecorded(ctx context.Context, last *record, gateway str
 		last.gateway, last.at = gateway, time.Now()
 	}
 	last.busy.Store(true)
-	a.pipeline.tasks.Go(func() {
+	a.remote.Go(func() {
 		defer last.busy.Store(false)
 		a.record(ctx, programs)
 		wait.Sleep(ctx, timing.Retry) // another gateway may have passed it on, and see another address
@@ -45,7 +45,7 @@ func (a *Attachment) keepRecorded(ctx context.Context, last *record, gateway str
 
 // Renewed tells the log that the attach's writers have a new certificate, without waiting
 // for a heartbeat. The old one can then be revoked without fencing them.
-func (a *Attachment) Renewed() { a.record(a.pipeline.ctx, a.writingPrograms()) }
+func (a *Attachment) Renewed() { a.record(a.running, a.writingPrograms()) }
 
 // record gives the log some writers' gateway, certificate and address.
 func (a *Attachment) record(ctx context.Context, programs []*program) {
@@ -53,11 +53,11 @@ func (a *Attachment) record(ctx context.Context, programs []*program) {
 	defer cancel()
 	for _, p := range programs {
 		if p.isWriting() {
-			w := p.identity()
-			found, _, err := a.askAny(ctx, a.gateways(), wire.Attach{Own: &wire.Own{Volume: p.volume.ID, Writer: w}})
+			w := p.Identity()
+			found, _, err := a.askAny(ctx, a.remote.Linked(), wire.Attach{Own: &wire.Own{Volume: p.Request().Volume, Writer: w}})
 			p.noteRecorded(found, err)
 			if refusal := found.Owning.Refusal; p.isSharedSocket() && (refusal == wire.Outdated || refusal == wire.Barred) {
-				p.noteFenced(w.Generation)
+				p.NoteFenced(w.Generation)
 			}
 		}
 	}
@@ -82,7 +82,7 @@ func (a *Attachment) checkSharers(ctx context.Context) {
 	a.record(ctx, a.doubtSharers())
 }
 
-func (p *program) isSharedSocket() bool { return p.volume.Shared && !p.request.Plain }
+func (p *program) isSharedSocket() bool { return p.Request().Shared && !p.Request().Plain }
 
 // writingPrograms have all registered, and so have a recorded caller.
 func (a *Attachment) writingPrograms() []*program {
@@ -90,9 +90,8 @@ func (a *Attachment) writingPrograms() []*program {
 }
 
 func (p *program) isWriting() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.writing && len(p.sessions) > 0
+	is := p.Standing()
+	return is.Writing && is.Connected
 }
 
 // noteRecorded takes the answer to a Register or an Own.

@@ -1,4 +1,4 @@
-package gateway
+package attach
 
 import (
 	"context"
@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
-	"causeway/internal/transport/link"
 	"causeway/internal/transport/timing"
 )
 
@@ -16,23 +16,23 @@ import (
 
 // beat keeps the attach known to a gateway, and its links ready, until ctx ends.
 func (a *Attachment) beat(ctx context.Context) {
-	recorded := record{gateway: a.gateways()[0]}
+	recorded := record{gateway: a.remote.Linked()[0]}
 	var deposited deposit
 	answered := time.Now().Round(0) // by the time of day, which goes on while the machine sleeps
-	for pause := beatEvery; wait.Sleep(ctx, pause); {
+	for pause := timing.Beat; wait.Sleep(ctx, pause); {
 		asking, cancel := context.WithTimeout(ctx, timing.Retry)
-		if a.router.named.Load() == 0 { // no gateway takes a heartbeat while the volume is in the trash, so each carries the receipts
+		if a.remote.Named() == 0 { // no gateway takes a heartbeat while the volume is in the trash, so each carries the receipts
 			deposited = deposit{}
 		}
-		owed := deposited.owed(a.dispatcher)
-		found, from, err := a.askAny(asking, a.gateways(), wire.Attach{Receipts: owed})
+		owed := a.remote.ReceiptsBeyond(deposited.left, maxDeposit)
+		found, from, err := a.askAny(asking, a.remote.Linked(), wire.Attach{Receipts: owed})
 		cancel()
-		if pause = beatEvery; err == nil && deposited.taken(found.Joined, owed) {
+		if pause = timing.Beat; err == nil && deposited.taken(found.Joined, owed) {
 			pause = 0
 		}
 		for _, q := range found.Questions {
 			if p := a.asked(q); p != nil {
-				a.pipeline.tasks.Go(func() { a.answer(ctx, from, p, q) })
+				a.remote.Go(func() { a.answer(ctx, from, p, q) })
 			}
 		}
 		if err == nil && !found.ReadOnly {
@@ -48,29 +48,36 @@ func (a *Attachment) beat(ctx context.Context) {
 	}
 }
 
-// gateways returns the few that the attach has links to, the current one first.
-func (a *Attachment) gateways() []string {
-	a.dispatcher.mu.Lock()
-	defer a.dispatcher.mu.Unlock()
-	a.router.tend(time.Now())
-	return a.router.linked()
+// reportServed passes the counts of requests on, until ctx ends. They wait while no gateway takes them. If
+// only the answer is lost they count twice, which is better than an error that no alert hears of.
+func (a *Attachment) reportServed(ctx context.Context) {
+	for wait.Sleep(ctx, timing.Retry) {
+		served := a.remote.TakeServed()
+		if served == (wire.Served{}) {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, timing.Retry)
+		if _, err := a.call(asking, a.remote.Linked()[0], wire.Attach{Served: &served}); err != nil {
+			a.remote.ReturnServed(&served)
+		}
+		cancel()
+	}
 }
 
 // reportStuck tells of units that stand still, until ctx ends. It tells every gateway that it has a link to,
 // since the managers may not hear the one that has the requests. Those change for as long as pieces are given back.
 func (a *Attachment) reportStuck(ctx context.Context) {
-	stuck := stuckFlows{}
-	for wasStuck := false; wait.Sleep(ctx, beatEvery); {
-		units := stuck.find(a.dispatcher)
+	for wasStuck := false; wait.Sleep(ctx, timing.Beat); {
+		units := a.remote.Stuck()
 		if len(units) > 0 && !wasStuck {
-			a.cfg.Log.Warn("requests are waiting for a route: check this host's network, that its credential has not expired or been revoked, and `causeway status`", "volume", a.cfg.Volume, "deadline", a.pipeline.deadline())
+			a.cfg.Log.Warn("requests are waiting for a route: check this host's network, that its credential has not expired or been revoked, and `causeway status`", "volume", a.cfg.Volume, "deadline", a.remote.Deadline())
 		}
 		wasStuck = len(units) > 0
 		if !wasStuck {
 			continue
 		}
-		for _, gateway := range a.gateways() {
-			a.pipeline.tasks.Go(func() {
+		for _, gateway := range a.remote.Linked() {
+			a.remote.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 				defer cancel()
 				_, _ = a.call(ctx, gateway, wire.Attach{Stuck: units})
@@ -82,7 +89,7 @@ func (a *Attachment) reportStuck(ctx context.Context) {
 // asked returns the program that a question is about, or nil. Another attach may have one with the same token.
 func (a *Attachment) asked(q wire.Question) *program {
 	for _, p := range a.allPrograms() {
-		if w := p.request.Writer; w.Token == q.Token && w.Incarnation == q.Incarnation {
+		if w := p.Request().Writer; w.Token == q.Token && w.Incarnation == q.Incarnation {
 			return p
 		}
 	}
@@ -91,9 +98,9 @@ func (a *Attachment) asked(q wire.Question) *program {
 
 // answer tells a gateway whether a program is alive. It must answer in time, or the program is fenced.
 func (a *Attachment) answer(ctx context.Context, gateway string, p *program, q wire.Question) {
-	looking, cancel := context.WithTimeout(ctx, beatEvery)
+	looking, cancel := context.WithTimeout(ctx, timing.Beat)
 	defer cancel()
-	q.Life = p.life(looking, true)
+	q.Life = p.Life(looking, true)
 	ctx, cancel = context.WithTimeout(ctx, timing.Retry)
 	defer cancel()
 	_, _ = a.call(ctx, gateway, wire.Attach{Answer: &q}) // the next heartbeat brings the question again
@@ -108,12 +115,9 @@ func (a *Attachment) Leave(ctx context.Context, q wire.Leave) error {
 func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (wire.Attached, error) {
 	a.mu.Lock()
 	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked
-	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !happened(p.ended) })
+	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !wait.Happened(p.Ended()) })
 	a.mu.Unlock()
-	found, err := link.Ask[wire.Attach, wire.Attached](ctx, besideTheQueue(a.cfg.Link.Peer(gateway, link.Main)), wire.KindAttach, q)
-	if q.Cluster != 0 && found.Cluster != 0 && found.Cluster != q.Cluster {
-		a.failures.foreign(gateway)
-	}
+	found, err := a.remote.Ask(ctx, gateway, q)
 	a.learn(&found)
 	if q.Register != nil {
 		a.keepPass(q.Register.Volume, q.Register.Writer, found.Registered.Pass)
@@ -121,6 +125,18 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 		a.keepPass(q.Own.Volume, q.Own.Writer, found.Owning.Pass)
 	}
 	return found, err
+}
+
+// keepPass takes the pass that has come for a writer, if any.
+func (a *Attachment) keepPass(volume cluster.VolumeID, w cluster.Writer, pass *wire.Pass) {
+	if pass == nil {
+		return
+	}
+	var remembered []cluster.Writer
+	for _, p := range a.allPrograms() {
+		remembered = append(remembered, p.Request().Writer)
+	}
+	a.remote.KeepPass(volume, w, pass, remembered)
 }
 
 // learn takes the news in a gateway's answer, unless another gateway knew better.
@@ -140,17 +156,8 @@ func (a *Attachment) learn(found *wire.Attached) {
 		return
 	}
 	a.epoch = found.Epoch
-	a.deadline.Store(int64(found.Deadline))
-	a.latest.Store(new(found.Volume))
-	a.dispatcher.mu.Lock()
-	a.dispatcher.deadlines.stallAfter = found.StallAfter
-	a.dispatcher.origin.Cluster = found.Cluster
-	if found.Volume.Size > 0 && !found.ReadOnly || a.dispatcher.origin.Granted == 0 {
-		a.dispatcher.origin.Granted = found.Epoch
-	}
-	a.dispatcher.mu.Unlock()
-	had := a.router.named.Swap(uint64(found.Volume.ID))
-	if had != 0 && had != uint64(found.Volume.ID) {
+	had := a.remote.Learn(found)
+	if had != 0 && had != found.Volume.ID {
 		a.cfg.Log.Warn("the volume has been deleted or renamed: clients that have it open get errors, unless `causeway volume undelete` gives it this name again", "volume", a.cfg.Volume)
 	}
 }

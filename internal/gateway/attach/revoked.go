@@ -1,4 +1,4 @@
-package gateway
+package attach
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 // askSpares takes the revocations that the spare gateways know of, until ctx ends.
 func (a *Attachment) askSpares(ctx context.Context) {
 	for turn := 0; wait.Sleep(ctx, timing.Retry); {
-		near := a.gateways()
+		near := a.remote.Linked()
 		spares, others := near[1:], a.others(near)
 		led, unled := a.led.Swap(false), a.unled.Swap(false)
 		if unled && !led && len(others) > 0 {
@@ -24,7 +24,7 @@ func (a *Attachment) askSpares(ctx context.Context) {
 			turn++
 		}
 		for _, spare := range spares {
-			a.pipeline.tasks.Go(func() {
+			a.remote.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, timing.Retry)
 				defer cancel()
 				_, _ = a.call(ctx, spare, wire.Attach{OnlyRevoked: true})
