@@ -47,6 +47,7 @@ func (a *app) volumeCreate() *cobra.Command {
 	sizeFlag(cmd, &spec.Size, "size", "the volume's size; it takes no space until written")
 	sizeFlag(cmd, &spec.UnitSize, "unit-size", "the size of the pieces that are placed and moved (default: by the volume's size)")
 	cmd.Flags().BoolVar(&spec.Shared, "shared", false, "allow several writers at once")
+	cmd.Flags().IntVar(&spec.Copies, "copies", 0, "keep 2 or 3 copies, each in a rack of its own (default: the cluster's setting)")
 	accessFlags(cmd, &spec.Readers, &spec.Writers)
 	cmd.Flags().BoolVar(&spec.Open, "open", false, "let every client that a gateway admits write; outside a lab, give this or a list")
 	return cmd
@@ -115,7 +116,7 @@ func (a *app) volumeShow() *cobra.Command {
 			}{v, usage, units, unfenced}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
-				a.printf("\nUsed: %s.\niSCSI target: %s\n", formatSize(usage.Used), v.IQN)
+				a.printf("\nUsed: %s.\nCopies: %d.\niSCSI target: %s\n", formatSize(usage.Used), v.Copies, v.IQN)
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)
 				a.printf("\n")

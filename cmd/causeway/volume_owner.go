@@ -146,17 +146,34 @@ func (a *app) printReleased(v admin.Volume, from string) {
 
 func (a *app) volumeSet() *cobra.Command {
 	var shared bool
-	cmd := a.operate("set NAME --shared[=false]", "Let a volume that is not open have several writers, or one owner again", cobra.ExactArgs(1),
+	var copies int
+	var cmd *cobra.Command
+	cmd = a.operate("set NAME --shared[=false] | --copies N", "Change whether a volume is shared, or how many copies it keeps", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
+			if cmd.Flags().Changed("copies") {
+				return a.setCopies(ctx, c, args[0], copies)
+			}
 			v, err := c.SetShared(ctx, args[0], shared)
 			if err != nil {
 				return err
 			}
 			return a.emit(v, func() { a.printSharing(v) })
 		})
-	cmd.Flags().BoolVar(&shared, "shared", false, "allow several writers at once, as a live migration needs")
-	_ = cmd.MarkFlagRequired("shared") // it fails only for a flag that does not exist
+	cmd.Flags().BoolVar(&shared, "shared", false, "allow several writers at once, as a live migration needs; not while the volume is open")
+	cmd.Flags().IntVar(&copies, "copies", 0, "keep 2 or 3 copies; clients may go on writing")
+	cmd.MarkFlagsOneRequired("shared", "copies")
+	cmd.MarkFlagsMutuallyExclusive("shared", "copies")
 	return cmd
+}
+
+func (a *app) setCopies(ctx context.Context, c *admin.Client, name string, copies int) error {
+	v, err := c.SetCopies(ctx, name, copies)
+	if err != nil {
+		return err
+	}
+	return a.emit(v, func() {
+		a.printf("%s keeps %d copies. Its units follow one by one: see `causeway volume show %[1]s`.\n", v.Name, copies)
+	})
 }
 
 func (a *app) printSharing(v admin.Volume) {

@@ -48,6 +48,8 @@ type Settings struct {
 	FullPercent int
 	// The moves that may run at once.
 	MovesServer, MovesRack, MovesCluster int
+	// Copies is how many a new volume gets, unless it names a number. Zero means MinCopies.
+	Copies int `cbor:",omitempty"`
 }
 
 // A disk that has lately been slow counts as stopped only once it has
@@ -175,7 +177,22 @@ func (s *Settings) fields() []field {
 		number("moves-server", &s.MovesServer, 1, 1000, "moves that one server may send, and receive, at once"),
 		number("moves-rack", &s.MovesRack, 1, 10000, "the same for a rack"),
 		number("moves-cluster", &s.MovesCluster, 1, 10000, "moves that may run at once"),
+		s.copies(),
 	}
+}
+
+func (s *Settings) copies() field {
+	f := number("copies", &s.Copies, MinCopies, MaxCopies, "how many copies a new volume gets, unless it names a number")
+	f.get = func() string { return strconv.Itoa(max(s.Copies, MinCopies)) }
+	set := f.set
+	f.set = func(text string) bool {
+		ok := set(text)
+		if s.Copies == MinCopies {
+			s.Copies = 0
+		}
+		return ok
+	}
+	return f
 }
 
 func bounded[T ~int | ~int64](name string, p *T, lo, hi T, help, noun string, parse, typed func(string) (T, error), format func(T) string) field {

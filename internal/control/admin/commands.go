@@ -23,6 +23,9 @@ func (s *Service) handleCommands() {
 	changeVolume(s, opResizeVolume, func(r resize) cmd {
 		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
 	})
+	changeVolume(s, opSetCopies, func(r recount) cmd {
+		return cmd{SetCopies: &placement.SetCopies{Name: r.Name, Copies: r.Copies}}
+	})
 	s.handleAccess()
 
 	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
@@ -77,8 +80,8 @@ func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume
 	if err := checkNetworks(v.Readers, v.Writers); err != nil {
 		return Volume{}, err
 	}
-	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers}
-	if s.options.Copies != nil {
+	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers, Copies: v.Copies}
+	if v.Copies == 0 && s.options.Copies != nil {
 		create.Copies = s.options.Copies()
 	}
 	return s.commitVolume(ctx, c, placement.Command{CreateVolume: create})
@@ -110,7 +113,7 @@ func (s *Service) describe(result placement.Result) (v Volume) {
 		v = describeVolume(e.State, result.Volume, evidence{Evidence: e}.judgement().Service)
 	})
 	if result.ListsUnknown {
-		v.Readers, v.Writers = nil, nil
+		v.Readers, v.Writers, v.Copies = nil, nil, 0
 	}
 	return v
 }

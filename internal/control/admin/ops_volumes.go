@@ -10,6 +10,7 @@ var (
 	opVolume       = op[named, Volume]{"volume", question}
 	opCreateVolume = op[NewVolume, Volume]{"create-volume", command}
 	opResizeVolume = op[resize, Volume]{"resize-volume", command}
+	opSetCopies    = op[recount, Volume]{"set-copies", command}
 	opSetAccess    = op[Access, AccessChange]{"set-access", command}
 	opEditAccess   = op[AccessEdit, AccessChange]{"edit-access", command}
 )
@@ -17,6 +18,16 @@ var (
 type resize struct {
 	Name string `json:"name"`
 	Size int64  `json:"size"`
+}
+
+type recount struct {
+	Name   string `json:"name"`
+	Copies int    `json:"copies"`
+}
+
+// SetCopies changes how many copies a volume keeps. It does not wait for its units to follow.
+func (c *Client) SetCopies(ctx context.Context, name string, copies int) (Volume, error) {
+	return do(ctx, c, opSetCopies, recount{name, copies})
 }
 
 // Placement returns a volume's units, or with no name every volume's.

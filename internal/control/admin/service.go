@@ -35,8 +35,7 @@ type Service struct {
 type Options struct {
 	// OpenVolumes takes a new volume with no access list to be open: see config.OpenVolumesVariable.
 	OpenVolumes bool
-	// Copies, if set, says how many copies a new volume gets. A third survives two faults at once. Only the simulation
-	// sets it, and nothing else should until journal/design/three-copies.md says that all of that is built.
+	// Copies, if set, stands in for the setting, so that the simulation can mix both kinds of volume.
 	Copies func() int
 }
 

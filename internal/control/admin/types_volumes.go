@@ -37,6 +37,8 @@ type Volume struct {
 	// IQN is its iSCSI target's name, and ReadOnlyIQN that of one which is always write-protected.
 	IQN         string `json:"iqn"`
 	ReadOnlyIQN string `json:"read_only_iqn"`
+	// Copies is how many each unit should have. It is left out of the answer to a command from before a restore.
+	Copies int `json:"copies,omitempty"`
 	// Readers and Writers are left out of the answer to a command from before a restore, which keeps no such lists.
 	Readers []string   `json:"readers,omitzero"`
 	Writers []string   `json:"writers,omitzero"`
@@ -54,4 +56,6 @@ type NewVolume struct {
 	Writers  []string `json:"writers"`
 	// Open lets every admitted client write. Outside a lab, a volume needs that or some readers or writers.
 	Open bool `json:"open,omitempty"`
+	// Copies is 2 or 3. Zero takes the cluster's setting.
+	Copies int `json:"copies,omitempty"`
 }

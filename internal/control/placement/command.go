@@ -227,7 +227,7 @@ type CreateVolume struct {
 	Size, UnitSize   int64
 	Shared           bool
 	Readers, Writers []string
-	// Copies is as in cluster.Volume.
+	// Copies, if zero, is as the settings say.
 	Copies int `cbor:",omitempty"`
 }
 

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -42,6 +43,11 @@ func (s *State) needsRacks(volume string, copies int) error {
 	}
 	return fmt.Errorf("volume %s needs working servers in %s racks: start more, or see `causeway status` for what keeps them out",
 		volume, [cluster.MaxCopies + 1]string{2: "two", 3: "three"}[copies])
+}
+
+// copiesFor is storedCopies for a new volume.
+func (s *State) copiesFor(c *CreateVolume) (int, error) {
+	return storedCopies(cmp.Or(c.Copies, s.p.Settings.Copies, cluster.MinCopies))
 }
 
 func (t *txn) setCopies(c *SetCopies) error {

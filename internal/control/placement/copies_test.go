@@ -161,3 +161,15 @@ func TestTheThirdCopyCountsWhenADiskIsDeclaredLost(t *testing.T) {
 		t.Errorf("the unit is %+v", u)
 	}
 }
+
+func TestANewVolumeTakesTheClustersNumberOfCopies(t *testing.T) {
+	f := newFixture(t, 3, 6, 1)
+	f.must(Command{Set: map[string]string{"copies": "3"}})
+	pair := create("pair", 1)
+	pair.CreateVolume.Copies = 2
+	for want, c := range map[int]Command{2: pair, 3: create("v", 1)} {
+		if got := f.UnitsOf(f.must(c).Volume.ID)[0].CopyCount(); got != want {
+			t.Errorf("%s has %d copies", c.CreateVolume.Name, got)
+		}
+	}
+}

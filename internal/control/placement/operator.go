@@ -195,7 +195,7 @@ func (t *txn) approveRack(sw Switch) error {
 func (t *txn) set(values map[string]string) error {
 	settings := t.p.Settings
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if name == "trash-for" && t.replayedBefore(3) {
+		if name == "trash-for" && t.replayedBefore(3) || name == "copies" && t.before(6) {
 			return fmt.Errorf("there was no setting %q", name)
 		}
 		if err := settings.Set(name, values[name]); err != nil {

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -46,7 +45,7 @@ func (s *State) growth(c *Command) (v *volume, size int64) {
 	case c.CreateVolume != nil:
 		v, size, unitSize = &volume{}, c.CreateVolume.Size, c.CreateVolume.UnitSize
 		var err error
-		if v.Copies, err = storedCopies(cmp.Or(c.CreateVolume.Copies, cluster.MinCopies)); err != nil {
+		if v.Copies, err = s.copiesFor(c.CreateVolume); err != nil {
 			return nil, 0
 		}
 	case c.ResizeVolume != nil:

@@ -74,7 +74,7 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	if err := checkAccess(c.Readers, c.Writers); err != nil {
 		return err
 	}
-	copies, err := storedCopies(cmp.Or(c.Copies, cluster.MinCopies))
+	copies, err := t.copiesFor(c)
 	if err != nil {
 		return err
 	}
