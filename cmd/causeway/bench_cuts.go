@@ -34,12 +34,13 @@ func benchCutsCommand(a *app) *cobra.Command {
 			"  causeway bench cuts --rows control,storm --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --iops 4800",
 		Args: cobra.ExactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.All = !cmd.Flags().Changed("rows")
 			config.Played = func(row, binary string, t bench.Trial) {
 				if binary == config.Against {
 					row += " (other build)"
 				}
-				a.notef("%s #%d (%s): %.0f ms at %.2f s (%.0f before the heal, %.0f after); calm at %.1f s; %.1f cores, %d handshakes, %d degraded, %d false downs %v%s %s\n",
-					row, t.Number, t.Fault, t.Stall, t.StallAt, t.OnsetStall, t.HealStall, t.CalmAt, t.Cores, t.Handshakes, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.NamingSummary(), t.Failure)
+				a.notef("%s #%d (%s): %.0f ms at %.2f s (%.0f before the heal, %.0f after); calm at %.1f s; %.1f cores, %d handshakes, %d drops, %d degraded, %d false downs %v%s %s\n",
+					row, t.Number, t.Fault, t.Stall, t.StallAt, t.OnsetStall, t.HealStall, t.CalmAt, t.Cores, t.Handshakes, t.Drops, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.NamingSummary(), t.Failure)
 			}
 			result, err := bench.Cuts(cmd.Context(), config)
 			if err != nil {
@@ -68,6 +69,7 @@ func benchCutsCommand(a *app) *cobra.Command {
 	flags.IntVar(&config.Servers, "servers", 6, "servers in each lab")
 	flags.IntVar(&config.Gateways, "gateways", 3, "gateways in each lab, each with one client and its volume")
 	flags.Int64Var(&config.Units, "units", 12, "units in each volume")
+	flags.IntVar(&config.Copies, "copies", 0, "copies of each unit; 3 has targets and rows of its own (default 2)")
 	flags.BoolVar(&config.Small, "small", false, "send only 4 KiB requests")
 	flags.BoolVar(&config.Reuse, "reuse", false, "play all rows of a trial in one lab, in the order given")
 	flags.StringToStringVar(&config.Settings, "set", nil, "cluster settings to change, as `name=value`")

@@ -19,6 +19,8 @@ import (
 // CutsConfig says what Cuts measures.
 type CutsConfig struct {
 	Rows []string
+	// All replaces Rows with every row that the number of copies allows.
+	All bool
 	// Each row gets Trials trials, numbered from First.
 	Trials, First int
 	// Labs is how many trials run side by side, each on its own share of the cores.
@@ -79,6 +81,8 @@ func (r row) judge(t Trial, median float64) string {
 		return Failed
 	case t.FalseDowns > 0 || r.healthy && (len(t.Verdicts) > 0 || t.DegradedWrites > 0 || t.Resent >= mostResent):
 		return missed
+	case r.keepsTwo && t.DegradedWrites > 0:
+		return missed
 	case r.healthy:
 		return metGoal
 	case t.Stall > milliseconds(r.limit) || t.Kept < leastKept && !r.strands || r.named && !t.inTime():
@@ -129,6 +133,18 @@ func findRow(name string) (row, error) {
 }
 
 func (c *CutsConfig) check() (chosen []row, err error) {
+	if c.Copies != 0 && (c.Copies < cluster.MinCopies || c.Copies > cluster.MaxCopies) {
+		return nil, fmt.Errorf("give %d to %d copies", cluster.MinCopies, cluster.MaxCopies)
+	}
+	playable := func(r row) bool { return !r.needsSpare || c.Copies > cluster.MinCopies }
+	if c.All {
+		c.Rows = nil
+		for _, r := range rows() {
+			if playable(r) {
+				c.Rows = append(c.Rows, r.name)
+			}
+		}
+	}
 	for _, name := range c.Rows {
 		r, err := findRow(name)
 		if err != nil {
@@ -137,7 +153,10 @@ func (c *CutsConfig) check() (chosen []row, err error) {
 		if slices.ContainsFunc(chosen, func(c row) bool { return c.name == name }) {
 			return nil, fmt.Errorf("row %s is named twice: use --trials to repeat it", name)
 		}
-		chosen = append(chosen, r)
+		if !playable(r) {
+			return nil, fmt.Errorf("row %s loses two copies of a unit: add --copies 3", name)
+		}
+		chosen = append(chosen, r.forCopies(c.Copies))
 	}
 	settings := cluster.DefaultSettings()
 	for name, value := range c.Settings {

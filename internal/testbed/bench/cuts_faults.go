@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"causeway/internal/testbed/lab"
+	"causeway/internal/testbed/slowdisk"
 )
 
 // stormPairs is the most pairs that flap in a storm. A small lab flaps half of its own.
@@ -91,6 +92,8 @@ func (f fault) String() string {
 		return "drain " + f.drain
 	case f.throttle != "":
 		return fmt.Sprintf("throttle %s to %d MiB/s%s", f.throttle, f.rate>>20, map[lab.Way]string{lab.Sending: " out", lab.Receiving: " in"}[f.way])
+	case f.ops == slowdisk.Hung:
+		return "hang the disk of " + f.disks
 	case f.disks != "":
 		return fmt.Sprintf("cap the disk of %s at %d operations a second", f.disks, f.ops)
 	case len(f.pairs) > 0:
@@ -234,9 +237,17 @@ func after(first func(stage) fault, gap time.Duration, then func(stage) fault) f
 // congestion fills the queues of a server's links.
 func congestion(s stage) fault { return fault{throttle: s.server, rate: 16 << 20, lasts: time.Second} }
 
-// otherPause stops a server outside the victim's rack for longer than its partners wait.
-func otherPause(s stage) fault {
-	f := paused(s.servers(1, 1))
-	f.lasts = 650 * time.Millisecond
-	return f
+// otherPause stops a server outside the victim's rack for a while.
+func otherPause(lasts time.Duration) func(stage) fault {
+	return func(s stage) fault {
+		f := paused(s.servers(1, 1))
+		f.lasts = lasts
+		return f
+	}
+}
+
+// secondInResync loses a server soon after one of another rack has come back. The trials sweep that one's resync.
+func secondInResync(s stage) fault {
+	gap := time.Duration(s.trial%10+1) * 50 * time.Millisecond
+	return after(otherPause(3*time.Second), gap, loseInTurn(func(s stage) string { return s.server }))(s)
 }

@@ -87,6 +87,9 @@ func (t *trial) measureCluster(ctx context.Context, f fault, before admin.Status
 		if d.Action == string(placement.ActionDown) && slices.ContainsFunc(slices.Concat(d.Servers, d.Gateways), healthy) {
 			r.FalseDowns++
 		}
+		if d.Action == string(placement.ActionDrop) {
+			r.Drops++
+		}
 		if d.Verdict != "" && !slices.Contains(r.Verdicts, string(d.Verdict)) {
 			r.Verdicts = append(r.Verdicts, string(d.Verdict))
 		}
@@ -111,7 +114,7 @@ func meanwhile(ctx context.Context, measure func(context.Context) time.Duration)
 	}
 }
 
-// timeOnOneCopy returns for how long the leader counted any unit as degraded.
+// timeOnOneCopy returns for how long the leader counted any unit as on one copy.
 func (t *trial) timeOnOneCopy(ctx context.Context) (sum time.Duration) {
 	for degraded, last := false, time.Now(); Sleep(ctx, t.pollGap()) == nil; {
 		s, err := t.Admin.Status(ctx)
@@ -119,7 +122,7 @@ func (t *trial) timeOnOneCopy(ctx context.Context) (sum time.Duration) {
 			sum += time.Since(last)
 		}
 		if last = time.Now(); err == nil && !s.Stale {
-			degraded = s.Units.Degraded > 0
+			degraded = s.Units.OnOneCopy() > 0
 		}
 	}
 	return sum

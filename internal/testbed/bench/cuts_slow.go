@@ -33,6 +33,8 @@ func evenLinks(s stage) fault {
 
 func slowDisk(s stage) fault { return fault{disks: s.server, ops: 50} }
 
+func hungDisk(s stage) fault { return fault{disks: s.server, ops: slowdisk.Hung} }
+
 func evenDisks(s stage) fault { return fault{disks: "servers", ops: []int{200, 50}[s.trial%2]} }
 
 // slowDisks names the servers whose disks some row caps.

@@ -25,6 +25,8 @@ type Disk struct {
 	server *fuse.Server
 
 	mu     sync.Mutex
+	hung   bool
+	freed  sync.Cond
 	opTime time.Duration
 	freeAt time.Time
 	dirty  map[uint64]int // operations, by file
@@ -44,6 +46,7 @@ func Mount(dir string) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{RawFileSystem: fs.NewNodeFS(root, &fs.Options{EntryTimeout: new(time.Hour), AttrTimeout: new(time.Hour)}), dirty: map[uint64]int{}}
+	d.freed.L = &d.mu
 	d.server, err = fuse.NewServer(d, dir, &fuse.MountOptions{
 		DirectMountStrict: true, AllowOther: true, DisableXAttrs: true, ExplicitDataCacheControl: true, MaxWrite: longestWrite, MaxBackground: 256,
 		ExtraCapabilities: fuse.CAP_ASYNC_DIO, DisabledCapabilities: fuse.CAP_PASSTHROUGH,
@@ -58,11 +61,16 @@ func Mount(dir string) (*Disk, error) {
 // Unmount needs all files to be closed.
 func (d *Disk) Unmount() error { return d.server.Unmount() }
 
+// Hung, as a cap, lets no operation finish.
+const Hung = -1
+
 // Cap sets the operations a second. Zero lifts the cap.
 func (d *Disk) Cap(ops int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.opTime = 0; ops > 0 {
+	d.hung, d.opTime = ops == Hung, 0
+	d.freed.Broadcast()
+	if ops > 0 {
 		d.opTime = time.Second / time.Duration(ops)
 	}
 }
@@ -71,6 +79,9 @@ func (d *Disk) Cap(ops int) {
 func (d *Disk) work(ops int) {
 	for range ops {
 		d.mu.Lock()
+		for d.hung {
+			d.freed.Wait()
+		}
 		wait := max(time.Until(d.freeAt), 0) + d.opTime
 		d.freeAt = time.Now().Add(wait)
 		d.mu.Unlock()
