@@ -117,7 +117,7 @@ func (c *Cluster) AwaitLinks(ctx context.Context) (admin.Status, error) {
 // pollGap grows with the lab, whose status and metrics cost more to ask for.
 func (c *Cluster) pollGap() time.Duration { return pollEvery * time.Duration(1+len(c.Gateways)/12) }
 
-// Calm reports whether no fault stands, and every unit is at rest with two copies.
+// Calm reports whether no fault stands, and every unit is at rest with all its copies.
 func Calm(s admin.Status) bool {
 	return !s.Rebuilding && len(s.Verdicts)+len(s.Settling)+len(s.FencedGateways)+s.Units.Degraded+s.Units.Moving+s.Units.Unavailable == 0
 }

@@ -49,7 +49,7 @@ func (spec TrialSpec) slowDisks() string {
 }
 
 // mountDisks restarts those servers on disks that can be capped.
-func (t *trial) mountDisks() error {
+func (t *trial) mountDisks(ctx context.Context) error {
 	names := t.spec.slowDisks()
 	if names == "" {
 		return nil
@@ -66,7 +66,15 @@ func (t *trial) mountDisks() error {
 		}
 		t.disks[n.Name] = d
 	}
-	return t.Lab.Start(names)
+	if err := errors.Join(t.Lab.Start(names), t.Lab.WaitJoined(ctx, names)); err != nil {
+		return err
+	}
+	for _, n := range nodes { // FUSE is unfit for a store, so the managers drain it
+		if _, err := t.Admin.Drain(ctx, n.Name, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *trial) unmountDisks() (err error) {
