@@ -20,7 +20,9 @@ type departure struct {
 	// on: a new leader's fresh timers must not stop what the log has begun.
 	due bool
 	why string
-	// units are those that it gives up. Only for MoveStalled are they not all that it holds, and listed from the start.
+	// braked is set if it gives up only the units that have lost two copies.
+	braked bool
+	// units are those that it gives up. Only then, and for MoveStalled, are they not all that it holds, and listed from the start.
 	units []*placement.Unit
 }
 
@@ -65,6 +67,12 @@ func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node)
 	}
 }
 
+// lostTwo reports whether a unit of three copies is left with one, which is not a server's. The brakes let it get a second.
+// Where a share of the servers fails, these units are about the square of that share, so they add little load.
+func lostTwo(u *placement.Unit, server cluster.NodeID) bool {
+	return u.Degraded && u.CopyCount() > cluster.MinCopies && u.Stale(server)
+}
+
 // departures applies the brakes, and returns the servers that should give up units, most urgent first.
 func (b *Planner) departures() []*departure {
 	settings, switches := b.state.Settings(), b.state.Switches()
@@ -73,6 +81,7 @@ func (b *Planner) departures() []*departure {
 	holdsSlow := b.brakes(blamedOrSlow)
 	var all []*departure
 	var braked, doubted []cluster.NodeID
+	what := "Nothing moves"
 	handled := map[cluster.NodeID]bool{}
 	b.movesIn = map[cluster.NodeID]time.Duration{}
 	for _, n := range servers {
@@ -113,7 +122,12 @@ func (b *Planner) departures() []*departure {
 				d.cause, d.why = placement.MoveApproved, "an operator approved the evacuation of rack "+n.Rack
 			} else if holds(n) || key.Kind == cluster.VerdictSlow && holdsSlow(n) {
 				braked, handled[n.ID] = append(braked, n.ID), true
-				continue
+				d.braked = true
+				d.units = slices.DeleteFunc(slices.Clone(b.state.Held(n.ID)), func(u *placement.Unit) bool { return !lostTwo(u, n.ID) })
+				if !n.Down || len(d.units) == 0 {
+					continue
+				}
+				what = "Only units that have lost two copies move"
 			}
 			waited := max(b.now-f.since, b.state.Away(n, b.stamp(b.now)))
 			b.movesIn[n.ID] = max(0, wait-waited)
@@ -125,7 +139,7 @@ func (b *Planner) departures() []*departure {
 		all, handled[n.ID] = append(all, d), d.due || n.Down
 	}
 	if len(braked) > 0 {
-		b.note("Nothing moves off %s, because a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway moves approve-rack RACK`.", b.state.List(braked))
+		b.note("%s off %s, because a whole rack or too many servers are failing at once: mend the shared cause, or run `causeway moves approve-rack RACK`.", what, b.state.List(braked))
 	}
 	if slow := b.result.SlowBeyondBrake; len(slow) > 0 {
 		b.note("Clients wait for %s, which keep their copies because too many servers are slow at once: mend the shared cause, or run `causeway node drain SERVER`.", b.state.List(slow))

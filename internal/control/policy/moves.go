@@ -16,9 +16,10 @@ const keepPaused = 6 * time.Hour
 type plan struct {
 	*budget
 	// leaving has the servers that give up every unit, and lagging those that give up the copies that stall.
-	leaving, lagging map[cluster.NodeID]*departure
-	allocator        *placement.Allocator
-	trash            map[cluster.VolumeID]bool
+	// Those in braked give up the units that have lost two.
+	leaving, lagging, braked map[cluster.NodeID]*departure
+	allocator                *placement.Allocator
+	trash                    map[cluster.VolumeID]bool
 	// taken has the units that already have a part in this plan.
 	taken map[cluster.UnitID]bool
 	// removed counts the copies that it takes from each server.
@@ -44,11 +45,14 @@ func (b *Planner) moves() []placement.Reaction {
 		return nil
 	}
 	p := &plan{budget: b.newBudget(), leaving: map[cluster.NodeID]*departure{}, lagging: map[cluster.NodeID]*departure{},
-		taken: map[cluster.UnitID]bool{}, removed: map[cluster.NodeID]int{}}
+		braked: map[cluster.NodeID]*departure{}, taken: map[cluster.UnitID]bool{}, removed: map[cluster.NodeID]int{}}
 	for _, d := range departures {
-		if d.cause == placement.MoveStalled {
+		switch {
+		case d.cause == placement.MoveStalled:
 			p.lagging[d.ID] = d
-		} else {
+		case d.braked:
+			p.braked[d.ID] = d
+		default:
 			p.leaving[d.ID] = d
 		}
 	}
@@ -87,6 +91,8 @@ func (p *plan) reasonFor(u *placement.Unit) *departure {
 		}
 	case lagging != nil && p.stalled(u, u.Leaving):
 		return lagging
+	case p.braked[u.Leaving] != nil && lostTwo(u, u.Leaving):
+		return p.braked[u.Leaving]
 	case d != nil && d.due:
 		return d
 	case u.Degraded && p.leaving[u.Primary] != nil:
