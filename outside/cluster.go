@@ -114,7 +114,7 @@ func (t *trial) whole() bool {
 	return s.Leader != "" && s.Units.Degraded+s.Units.Moving+s.Units.Unavailable == 0
 }
 
-func (t *trial) awaitWhole() { t.await("two copies of every unit", t.whole) }
+func (t *trial) awaitWhole() { t.await("every copy to be current", t.whole) }
 
 // save copies the folders of stopped or paused nodes.
 func (t *trial) save(tag string, nodes ...string) {

@@ -52,6 +52,8 @@ type trial struct {
 	lab     lab.Lab
 	nodes   []lab.Node
 	volumes []*volume
+	// withThree names the volumes that are created with three copies.
+	withThree []string
 	// limit, if set, is the manual's exception that this scenario is aimed at.
 	limit limit
 

@@ -53,6 +53,9 @@ type volume struct {
 
 func (t *trial) create(name string, units int, unitSize int64, flags ...string) *volume {
 	size := int64(units) * unitSize
+	if slices.Contains(t.withThree, name) {
+		flags = append(flags, "--copies", "3")
+	}
 	t.do(append([]string{"volume", "create", name, "--size", strconv.FormatInt(size, 10), "--unit-size", strconv.FormatInt(unitSize, 10)}, flags...)...)
 	v := &volume{t: t, name: name, blocks: size / blockSize}
 	v.record = history.History{Shared: slices.Contains(flags, "--shared"), UnitBlocks: unitSize / blockSize}

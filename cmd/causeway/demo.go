@@ -16,8 +16,9 @@ func demoCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Serve checked I/O through each kind of cut, on a throwaway lab",
-		Long: "Starts a lab, and runs checked reads and writes through a link cut, a server cut, a gateway cut, a many-to-many cut\n" +
-			"and a cut that leaves no safe route. Prints the matrix, verdict, decisions, longest stall, errors and bytes moved of each.\n" +
+		Long: "Starts a lab, and runs checked reads and writes through a link cut, a server cut, a gateway cut, a many-to-many cut,\n" +
+			"a cut that leaves no safe route, and with three copies the loss of two racks.\n" +
+			"Prints the matrix, verdict, decisions, longest stall, errors and bytes moved of each.\n" +
 			"It takes about two minutes, removes its lab, and exits 0 only if all was right.",
 		GroupID: groupLab,
 		Args:    cobra.ExactArgs(0),

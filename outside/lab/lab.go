@@ -48,11 +48,14 @@ type Status struct {
 	Leader     string
 	AnsweredBy string `json:"answered_by"`
 	Verdicts   []Verdict
-	Units      struct{ Degraded, Moving, Unavailable int }
-	Waits      []struct{ Reason, Command string }
-	Notes      []string
-	Moved      int64 `json:"bytes_moved"`
-	Resynced   int64 `json:"bytes_resynced"`
+	Units      struct {
+		Degraded, Moving, Unavailable int
+		TwoOfThree                    int `json:"two_of_three"`
+	}
+	Waits    []struct{ Reason, Command string }
+	Notes    []string
+	Moved    int64 `json:"bytes_moved"`
+	Resynced int64 `json:"bytes_resynced"`
 }
 
 // Run runs a command, and returns all that it printed.

@@ -23,9 +23,7 @@ func (s *Service) handleCommands() {
 	changeVolume(s, opResizeVolume, func(r resize) cmd {
 		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
 	})
-	changeVolume(s, opSetCopies, func(r recount) cmd {
-		return cmd{SetCopies: &placement.SetCopies{Name: r.Name, Copies: r.Copies}}
-	})
+	handle(s, opSetCopies, s.setCopies)
 	s.handleAccess()
 
 	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
@@ -81,9 +79,6 @@ func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume
 		return Volume{}, err
 	}
 	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers, Copies: v.Copies}
-	if v.Copies == 0 && s.options.Copies != nil {
-		create.Copies = s.options.Copies()
-	}
 	return s.commitVolume(ctx, c, placement.Command{CreateVolume: create})
 }
 

@@ -35,8 +35,6 @@ type Service struct {
 type Options struct {
 	// OpenVolumes takes a new volume with no access list to be open: see config.OpenVolumesVariable.
 	OpenVolumes bool
-	// Copies, if set, stands in for the setting, so that the simulation can mix both kinds of volume.
-	Copies func() int
 }
 
 type handler struct {

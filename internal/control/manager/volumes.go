@@ -40,6 +40,8 @@ func askEach[Q, A any](ctx context.Context, m *Manager, kind wire.Kind, question
 type Usage struct {
 	// Data counts each unit's fullest copy, and Held all of its copies.
 	Data, Held int64
+	// Units has the fullest copy's bytes, by unit.
+	Units map[cluster.UnitID]int64
 }
 
 // Usage asks the servers how much they store of some volumes.
@@ -62,7 +64,7 @@ func (m *Manager) Usage(ctx context.Context, volumes ...cluster.VolumeID) map[cl
 		for i, unit := range units[:min(len(units), len(stored))] {
 			sum, more := usage[unit.Volume()], max(0, stored[i]-fullest[unit])
 			fullest[unit] += more
-			usage[unit.Volume()] = Usage{Data: sum.Data + more, Held: sum.Held + stored[i]}
+			usage[unit.Volume()] = Usage{Data: sum.Data + more, Held: sum.Held + stored[i], Units: fullest}
 		}
 	}
 	return usage

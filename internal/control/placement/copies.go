@@ -30,15 +30,19 @@ func storedCopies(n int) (int, error) {
 	return n, nil
 }
 
-// needsRacks refuses a number of copies that the working servers cannot keep apart.
-func (s *State) needsRacks(volume string, copies int) error {
+// HasRacksFor reports whether the working servers can keep so many copies apart.
+func (s *State) HasRacksFor(copies int) bool {
 	racks := map[string]bool{}
 	for _, n := range s.p.Nodes {
 		if n.Takes() {
 			racks[n.Rack] = true
 		}
 	}
-	if len(racks) >= copies {
+	return len(racks) >= copies
+}
+
+func (s *State) needsRacks(volume string, copies int) error {
+	if s.HasRacksFor(copies) {
 		return nil
 	}
 	return fmt.Errorf("volume %s needs working servers in %s racks: start more, or see `causeway status` for what keeps them out",

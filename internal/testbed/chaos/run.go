@@ -37,6 +37,8 @@ type Config struct {
 	Rate float64
 	// CopyRate, if set, becomes the cluster's copy-rate-server. See DrawCopyRate.
 	CopyRate string
+	// WithThree names the volumes that have three copies. See DrawWithThree.
+	WithThree []string
 	// Prefix starts the volumes' names.
 	Prefix string
 	// Recovered, if set, runs once the faults are over and the load has
@@ -129,8 +131,20 @@ func startLoad(ctx context.Context, stations []workstation, seed uint64) (*load.
 	return run, nil
 }
 
+// DrawWithThree returns three of a run's five volumes, or none if there are too few racks. Consecutive seeds take them in turn.
+func DrawWithThree(seed uint64, fleet Fleet) []string {
+	if len(fleet.Racks) < 3 {
+		return nil
+	}
+	kinds := []string{"plain", "shared", "heavy", "attached", "contested"}
+	return slices.Concat(kinds, kinds)[seed%uint64(len(kinds)):][:3]
+}
+
 func makeVolume(ctx context.Context, target Target, record *history.History, cfg Config, kind string) (*history.Volume, error) {
 	v := admin.NewVolume{Name: cfg.Prefix + kind, Size: cfg.VolumeSize, UnitSize: cfg.UnitSize, Shared: kind == "shared"}
+	if slices.Contains(cfg.WithThree, kind) {
+		v.Copies = 3
+	}
 	if _, err := target.Admin().CreateVolume(ctx, v); err != nil {
 		return nil, fmt.Errorf("create volume %s: %w", v.Name, err)
 	}
@@ -173,7 +187,7 @@ func makeWorkstations(ctx context.Context, target Target, record *history.Histor
 	return stations, nil
 }
 
-// AwaitWhole waits until every unit has two current copies, every manager votes, and nothing is blamed or waiting.
+// AwaitWhole waits until every copy is current, every manager votes, and nothing is blamed or waiting.
 func AwaitWhole(ctx context.Context, target Target) error {
 	for end := time.Now().Add(settling); ; {
 		err := whole(ctx, target)

@@ -66,22 +66,22 @@ func (t *take) play(ctx context.Context, number int, plan func(stage) scene) err
 	}
 	t.scene = plan(stage)
 	t.Name = t.name
+	t.printf("\n== %d. %s ==\n%s\n", number, t.name, t.story)
+	if err := t.setCopies(ctx); err != nil {
+		return err
+	}
 	before, err := t.Admin.Status(ctx)
 	if err != nil {
 		return err
 	}
-	t.printf("\n== %d. %s ==\n%s\n", number, t.name, t.story)
 
 	t.told, t.cutAt = before.Epoch, time.Now()
-	if err := t.Lab.Cut(strings.Join(t.from, ","), strings.Join(t.to, ","), lab.Fault{}); err != nil {
-		return err
-	}
-	for _, step := range []func(context.Context) error{t.awaitVerdict, t.tell, t.endure, t.tell, t.heal} {
+	for _, step := range []func(context.Context) error{t.strike, t.awaitVerdict, t.tell, t.endure, t.tell, t.heal} {
 		if err := step(ctx); err != nil {
 			return err
 		}
 	}
-	after, err := t.Await(ctx, settleLimit, "the verdict to be lifted and every unit to have two copies", bench.Calm)
+	after, err := t.Await(ctx, settleLimit, "the verdict to be lifted and every copy to be current", bench.Calm)
 	if err != nil {
 		return err
 	}
@@ -92,6 +92,39 @@ func (t *take) play(ctx context.Context, number int, plan func(stage) scene) err
 	t.judge()
 	t.printOutcome()
 	return nil
+}
+
+func (t *take) setCopies(ctx context.Context) error {
+	if t.copies == 0 {
+		return nil
+	}
+	began := time.Now()
+	for _, volume := range t.volumesOtherThan(nil) {
+		if _, err := t.Admin.SetCopies(ctx, volume, t.copies); err != nil {
+			return err
+		}
+	}
+	if _, err := t.Await(ctx, settleLimit, "the further copies", bench.Calm); err != nil {
+		return err
+	}
+	meanwhile := t.run.Window(began, time.Now())
+	t.line("copies", "%d of every unit, after %.1f s", t.copies, time.Since(began).Seconds())
+	t.require(meanwhile.Errors == 0, "%d requests failed while the copies were made: %v", meanwhile.Errors, meanwhile.LastError)
+	return nil
+}
+
+func (t *take) strike(context.Context) error {
+	if t.kills {
+		return t.Lab.Kill(strings.Join(t.from, ","))
+	}
+	return t.Lab.Cut(strings.Join(t.from, ","), strings.Join(t.to, ","), lab.Fault{})
+}
+
+func (t *take) mend() error {
+	if t.kills {
+		return t.Lab.Start(strings.Join(t.from, ","))
+	}
+	return t.Lab.HealAll()
 }
 
 func (d *demo) stage(ctx context.Context) (s stage, err error) {
@@ -161,7 +194,7 @@ func (t *take) endure(ctx context.Context) (err error) {
 }
 
 func (t *take) heal(ctx context.Context) error {
-	if err := t.Lab.HealAll(); err != nil {
+	if err := t.mend(); err != nil {
 		return err
 	}
 	healed := time.Now()

@@ -15,6 +15,10 @@ type scene struct {
 	name, story string
 	// Every link between these two sets of nodes is cut.
 	from, to []string
+	// kills means that the nodes in from are killed instead.
+	kills bool
+	// copies, if set, is how many every volume is given first.
+	copies int
 	// The verdict should be of one of these kinds, and name only nodes of the cut.
 	verdicts []cluster.VerdictKind
 	fenced   []string
@@ -98,6 +102,22 @@ var scenes = []func(stage) scene{
 			stranded: stranded,
 		}
 	},
+	twoRacksLost,
+}
+
+func twoRacksLost(s stage) scene {
+	var lost []string
+	for _, n := range s.nodes {
+		if n.Role == cluster.Server && (n.Rack == "r1" || n.Rack == "r2") {
+			lost = append(lost, n.Name)
+		}
+	}
+	return scene{
+		name:  "two racks lost",
+		story: "Every volume gets a third copy while its clients write. Then r1 and r2 die at once, and no request should fail.",
+		from:  lost, kills: true, copies: 3,
+		verdicts: []cluster.VerdictKind{cluster.VerdictAmbiguous, cluster.VerdictDown},
+	}
 }
 
 // expects reports whether a verdict is a right one for the scene.

@@ -22,8 +22,8 @@ func smallStage() stage {
 	return s
 }
 
-func TestLastSceneCutsEveryRelay(t *testing.T) {
-	s := scenes[len(scenes)-1](smallStage())
+func TestTheSceneWithNoRouteCutsEveryRelay(t *testing.T) {
+	s := scenes[4](smallStage())
 	if !slices.Equal(s.to, []string{"m1", "s3", "g1", "g2"}) || !slices.Equal(s.stranded, []string{"a", "c"}) {
 		t.Errorf("it cuts %v from %v and strands %v", s.from, s.to, s.stranded)
 	}

@@ -191,7 +191,7 @@ func TestWhatTheReleasesStoredOpensWhole(t *testing.T) {
 	}
 }
 
-// The two parts share the stored lab's port for links, so they take turns.
+// The parts share the stored lab's port for links, so they take turns.
 func (old release) opensWhole(t *testing.T) {
 	t.Run("its disks", func(t *testing.T) {
 		r := old.open(t)
@@ -205,6 +205,7 @@ func (old release) opensWhole(t *testing.T) {
 		r.expectReleasedState(old, 1<<62)
 		r.expectReleasedTrash(old)
 	})
+	t.Run("raised to three copies", old.isRaisedUnderLoad)
 	t.Run("its backup", func(t *testing.T) {
 		r := old.open(t)
 		r.do("lab wipe all") // the servers' disks too, which today's program has opened by now

@@ -40,8 +40,6 @@ type Shape struct{ Managers, Racks, Servers, Gateways int }
 type Cluster struct {
 	// Exited is what every attach finds when it asks whether a process has ended.
 	Exited atomic.Bool
-	// Copies is how many copies each volume gets that is created from now on. Zero means two.
-	Copies atomic.Int32
 
 	Net    *simnet.Network
 	shape  Shape
@@ -174,7 +172,7 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 		}
 		defer m.Close()
 		c.mu.Lock()
-		p.Manager, p.Service = m, admin.NewService(m, links, self.Name, admin.Options{OpenVolumes: true, Copies: c.copiesOfNewVolume})
+		p.Manager, p.Service = m, admin.NewService(m, links, self.Name, admin.Options{OpenVolumes: true})
 		c.mu.Unlock()
 		<-m.Done()
 		return m.Err()

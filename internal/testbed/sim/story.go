@@ -30,14 +30,9 @@ type Story struct {
 func Tell(t *testing.T, v admin.NewVolume, script func(s *Story)) { TellOn(t, Shapes[0], v, script) }
 
 func TellOn(t *testing.T, shape Shape, v admin.NewVolume, script func(s *Story)) {
-	tell(t, shape, 2, v, script)
-}
-
-func tell(t *testing.T, shape Shape, copies int32, v admin.NewVolume, script func(s *Story)) {
 	t.Parallel()
 	Simulate(t, 1, shape, func(t *testing.T, c *Cluster) {
 		s := &Story{T: t, Cluster: c}
-		c.Copies.Store(copies)
 		v.Name = "v"
 		if v.Size == 0 {
 			v.Size = 4 << 20

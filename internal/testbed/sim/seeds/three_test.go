@@ -19,10 +19,10 @@ func TestSeedsWithThreeCopies(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			sim.Simulate(t, seed, shapes[seed%uint64(len(shapes))], func(t *testing.T, c *sim.Cluster) {
-				c.Copies.Store(sim.Mixed)
 				sim.RunSchedule(t, c, chaos.Config{
 					Seed: seed, Schedule: chaos.Draw(seed, c.Fleet(), *sim.FaultsFor).WithLostCaches(seed, c.Fleet(), *sim.FaultsFor),
 					Standing: chaos.DrawStanding(seed, c.Fleet()), Lasting: chaos.DrawLasting(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
+					WithThree: []string{"plain", "attached", "contested", "heavy"},
 				})
 			})
 		})

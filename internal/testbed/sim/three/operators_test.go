@@ -173,7 +173,7 @@ func TestARestoreKeepsThreeCopies(t *testing.T) {
 				backup := s.BackUpManagers()
 				if early {
 					s.DeleteVolume("v", true)
-					s.Create(admin.NewVolume{Name: "v", Size: 4 * sim.MiB})
+					s.Create(admin.NewVolume{Name: "v", Size: 4 * sim.MiB, Copies: 3})
 				}
 				s.WriteTo("v", map[int64]byte{0: '1'})
 				before := s.Unit().Copies

@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/manager"
+	"causeway/internal/control/placement"
+)
+
+func (s *Service) setCopies(ctx context.Context, c Call, r recount) (Volume, error) {
+	if !s.repeated(c) {
+		if err := s.checkRoom(ctx, r); err != nil {
+			return Volume{}, err
+		}
+	}
+	return s.commitVolume(ctx, c, placement.Command{SetCopies: &placement.SetCopies{Name: r.Name, Copies: r.Copies}})
+}
+
+// checkRoom refuses more copies than would fit. Volumes are thin, so status may still find later that one lacks room.
+func (s *Service) checkRoom(ctx context.Context, r recount) error {
+	var raised *cluster.Volume
+	s.manager.View(func(state *placement.State) {
+		v, err := findVolume(state, r.Name)
+		valid := err == nil && r.Copies <= cluster.MaxCopies // the log words the other refusals
+		if valid && r.Copies > v.CopyCount() && state.HasRacksFor(r.Copies) {
+			raised = &v
+		}
+	})
+	if raised == nil {
+		return nil
+	}
+	sizes := s.manager.Usage(ctx, raised.ID)[raised.ID].Units
+	var need, room int64
+	s.manager.Inspect(func(e manager.Evidence) {
+		if e.Planner != nil {
+			need, room = e.Planner.RoomFor(raised.ID, r.Copies, sizes)
+		}
+	})
+	if room < need {
+		return errorf(Refused, "a further copy of %s takes %s, and working servers in other racks have room for %s below full-percent: "+
+			"add a server, or free some space", r.Name, humanize.IBytes(uint64(need)), humanize.IBytes(uint64(room)))
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package policy
+
+import "causeway/internal/cluster"
+
+// RoomFor returns how many more bytes a volume needs to have so many copies, and the most of that which the
+// servers could take. sizes has what each unit holds. A rack's room is of use only to the units with no copy there.
+func (b *Planner) RoomFor(volume cluster.VolumeID, copies int, sizes map[cluster.UnitID]int64) (need, room int64) {
+	budget, spare, usable := b.newBudget(), map[string]int64{}, map[string]int64{}
+	for _, n := range b.nodes(cluster.Server) {
+		bytes, known := budget.spare(n.ID)
+		if !known { // as under a new leader, which is no reason to refuse
+			bytes = 1 << 50
+		}
+		if n.Takes() {
+			spare[n.Rack] += max(bytes, 0)
+		}
+	}
+	for _, u := range b.state.UnitsOf(volume) {
+		if u.CopyCount() >= copies {
+			continue
+		}
+		need += sizes[u.ID]
+		holders := u.Copies()
+		for rack := range spare {
+			if !b.state.InRack(holders, rack) {
+				usable[rack] += sizes[u.ID]
+			}
+		}
+	}
+	for rack, bytes := range spare {
+		room += min(bytes, usable[rack])
+	}
+	return need, min(room, need)
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// Volumes of three copies, beside volumes of two.
+var threeScenarios = []scenario{
+	{"three-random-processes", func(t *trial) { underMixedLoad(t, killSome, pauseSome, killAll, cutSome, isolateSome) }},
+	{"three-random-disks", func(t *trial) { underMixedLoad(t, wipeOne, putOneBack, drainOne, recount, killSome) }},
+	{"three-faults", threeCopiesGiveNoError},
+}
+
+func underMixedLoad(t *trial, mishaps ...mishap) {
+	t.withThree = []string{"owned", "shared"}
+	underLoad(t, mishaps...)
+	auditEachOfThree(t)
+}
+
+// auditEachOfThree reads the volumes of three copies with each two servers gone in turn, so that every copy answers alone.
+func auditEachOfThree(t *trial) {
+	servers := t.named("server")
+	for i, a := range servers {
+		for _, b := range servers[:i] {
+			t.awaitWhole()
+			t.inflict("kill", a, b)
+			for _, v := range t.volumes {
+				if slices.Contains(t.withThree, v.name) {
+					v.audit("g1")
+				}
+			}
+			t.inflict("start", a, b)
+		}
+	}
+}
+
+func recount(s stage) func() {
+	volume := s.pick(s.withThree)
+	set := func(copies string) {
+		s.await("the change of copies", func() bool { // a rack that has just returned may not count yet
+			_, err := s.try("volume", "set", volume, "--copies", copies)
+			return err == nil
+		})
+	}
+	set("2")
+	return func() { set("3") }
+}
+
+// One lost server never leaves a unit on one copy, and two give no error.
+func threeCopiesGiveNoError(t *trial) {
+	t.up(3, 2)
+	t.withThree = []string{"v"}
+	v := t.create("v", 6, mib, "--shared")
+	loads := []*load{v.plainLoad(alice, habits{writes: true}, "g1"), v.plainLoad(bob, habits{writes: true}, "g2")}
+	t.expectService("at the start", loads...)
+	faults := []func(servers ...string) (end func()){
+		func(servers ...string) func() { return t.between("kill", "start", servers...) },
+		func(servers ...string) func() { return t.between("pause", "resume", servers...) },
+		func(servers ...string) func() { t.isolate(servers...); return t.heal },
+	}
+	for lost := 1; lost <= 2; lost++ {
+		for i, inflict := range faults {
+			t.awaitWhole()
+			end := inflict([]string{"s1", "s2", "s3", "s1"}[i : i+lost]...)
+			t.sleep(2 * time.Second)
+			t.expectService("during the fault", loads...)
+			units := t.status().Units
+			t.expect(lost > 1 || units.Degraded == units.TwoOfThree, "one lost server left units on one copy: %+v", units)
+			end()
+		}
+	}
+	t.finish(false, loads...)
+	auditEachOfThree(t)
+}
