@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "{{ $value }} units have one current copy."
           runbook: docs/runbook.md#down
+      - alert: CausewayUnitsOnTwoOfThree
+        expr: (max(causeway_cluster_units_two_of_three) or max(last_over_time(causeway_cluster_units_two_of_three[2m]))) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} units have two current copies of three."
+          runbook: docs/runbook.md#units-on-two-of-three-copies
 
   - name: causeway-verdicts
     rules:

@@ -19,6 +19,7 @@ func labChaosCommand(a *app) *cobra.Command {
 		Short: "Inflict random faults on a throwaway lab under load, and check every promise",
 		Long: "Starts a lab of its own, so it never touches the one in --dir. Draws cuts, kills, pauses, empty, old and failed disks and drains\n" +
 			"from the seed, and inflicts them while seven clients read and write skewed blocks, three of them the same ones.\n" +
+			"With three racks or more, some volumes have three copies.\n" +
 			"After every 3 minutes of faults it checks each answer, the time to recover, service under a cut that stays, the\n" +
 			"return of redundancy under a fault that stays, the decision log and the servers' disks, and goes on with the next\n" +
 			"seed. It exits 0 only if every promise was kept. " +

@@ -126,7 +126,7 @@ func (e evidence) nextForMissing(m *Missing) string {
 	if u.CopyCount() > cluster.MinCopies {
 		return "Every copy lacks blocks, and no other is kept. Those that none has give I/O errors: write them again from a backup."
 	}
-	return "Both copies lack blocks, and no other is kept. Those that neither has give I/O errors: write them again from a backup."
+	return "The copies all lack blocks, and no other is kept. Those that none has give I/O errors: write them again from a backup."
 }
 
 // noteDamaged names the servers that keep the files of a damaged store, or blocks that a resync has overwritten.
