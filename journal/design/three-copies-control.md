@@ -27,6 +27,19 @@ Now a plan looks at 1,024, stops after 32 searches in vain, and the next goes on
 
 The cost is that status's count of the units that cannot get a copy grows through the first pass, which takes up to half an hour at that size.
 
+`volume set` refuses a third copy that cannot fit (`policy/room.go`). The cluster's total room would miss the usual case, a small third rack. So each rack counts
+only for the units that have no copy there. That is an upper bound, so nothing that would fit is refused, and with three racks it is nearly exact.
+
+## The brakes
+
+In a cluster of under 20 servers, two dead ones are "too many", and nothing was rebuilt until an operator came. That left some units of three on one disk.
+
+| option | why not, or why |
+| --- | --- |
+| Let every unit on one copy past the brakes | With two copies that is all of a rack's data, which is what the brakes are for. |
+| Count only servers beyond the second | It changes the released rule for two copies, and still holds these units when two racks go. |
+| **Let a unit past that has lost two copies, until it has a second** | Such units are about the square of the failed share. In `testdata/three-brakes`, 3 of the dead servers' 22 copies move. |
+
 ## Who goes first
 
 Moves start first for the units that have no two current copies besides the one that leaves. That alone was not enough: moves that only make a third copy may
@@ -57,17 +70,14 @@ After a power cut, three copies wait for a server that stays away, as two do. [T
 - `TestNoLastCopyOfThreeIsDeleted` passed 200 seeds of disk swaps, restores, loss commands and changes of the number.
 - `TestNoWrongAnswerWhileTheNumberOfCopiesChanges` reads every block after each cut, drain, restore, old disk or change of the number. It passed 76 seeds. Stories cover clones, `use-aside` between three ages, and four restores in one raise.
 - Taking out the restore's rule, the third copy's fence, the order of moves, or the two copies that must stay each fails a test.
-- Once on real processes, with commit f116c741: the last release wrote 128 MiB, which was raised to three copies in 2 s under fio. Two of four racks were then killed.
+- `lab chaos` and `outside` mix both kinds of volume, and `demo` loses two racks. Three releases' stored labs are raised under load, and each copy then serves alone.
+- Once at a larger size: the last release wrote 128 MiB, which was raised to three copies in 2 s under fio. Two of four racks were then killed.
   fio saw no error, and the old data read back equal. Its slowest write took 488 ms, with all 14 nodes on three cores. That run found that the placement table ran two names together.
 
 ## Not built
 
-- **Nothing offers three copies.** Only the simulation can make such a volume. Commit f116c741, which the next one reverts, has `volume create --copies`,
-  `volume set --copies`, the setting `copies` and the API. It lacks the manual's guarantees and runbook, a changelog line, and an end-to-end test.
 - [Managers that forget a rejoin](../bugs/restore/managers-forgot-the-end-of-a-move.md) can let old data be served, with any number of copies.
 - Serving with no operator after a power cut that kills a server, which [cannot be safe](three-copies-after-a-power-cut.md).
 - A restore lists a half-filled third copy as stale, so it is then filled as a resync, outside the caps on moves.
-- An alert on `units_two_of_three`.
-- `volume set` does not refuse three copies for lack of room. Status says which units then lack their third.
-- The brakes on rebuilds are as for two copies. In a small cluster two dead servers hold back every rebuild until `disk-lost` or `approve-rack`, even of units on one copy.
+- The check for room does not count other volumes that are still being raised.
 - A rack's drops were not timed at the fleet's size.

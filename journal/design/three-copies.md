@@ -1,7 +1,7 @@
 # Three copies
 
 With two copies, every failover leaves masters on one disk, two servers lost together give `EIO`, and a power cut that one
-server does not survive waits for an operator. **No volume can have three copies yet.** The last section says what remains.
+server does not survive waits for an operator. A third copy ends the first two. The last section says what remains.
 
 ## The choice
 
@@ -165,5 +165,4 @@ differed by 2 to 4% for the worse, while the runs differed by up to 12%. The lat
 3. Some faults get no quick drop: a link that is only a little too narrow (476 ms for a primary at 2 MiB/s), a secondary that answers but has not joined, and a read that hangs on the primary's disk, which is hedged after 250 ms.
 4. A third copy's resync gives way to clients, and never becomes urgent as an outrun move does.
 5. The model lacks two old disks, managers on old disks, and clones.
-6. `lab chaos`, `outside` and `demo` use two copies only.
-7. Design B was not put on top and timed, and fan-out was not measured against a chain.
+6. Design B was not put on top and timed, and fan-out was not measured against a chain.
