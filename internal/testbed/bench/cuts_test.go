@@ -76,10 +76,11 @@ func TestCutsRefusesBadSettingsBeforeStarting(t *testing.T) {
 		"at least 12MiB":      func(c *CutsConfig) { c.VolumeSize = 1 },
 		"at least 3 racks":    func(c *CutsConfig) { c.Racks = 2 },
 		"named twice":         func(c *CutsConfig) { c.Rows = []string{"link", "link"} },
+		"add --copies 3":      func(c *CutsConfig) { c.Copies = 0 },
 		"a core of their own": func(c *CutsConfig) { c.Labs = 1 << 20 },
 		"there is no setting": func(c *CutsConfig) { c.Settings = map[string]string{"haste": "1"} },
 	} {
-		config := CutsConfig{Rows: CutRows(), Trials: 1, Labs: 1, TrialOptions: TrialOptions{Shape: Shape{3, 6, 3}, VolumeSize: 1 << 30, Units: 12}}
+		config := CutsConfig{Rows: CutRows(), Trials: 1, Labs: 1, TrialOptions: TrialOptions{Shape: Shape{3, 6, 3}, Copies: 3, VolumeSize: 1 << 30, Units: 12}}
 		spoil(&config)
 		if _, err := Cuts(t.Context(), config); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
