@@ -176,6 +176,16 @@ func (s *Server) burst(ctx context.Context, trial wire.Trial, except cluster.Nod
 	data := buf.Buf{B: make([]byte, max(trial.Size&^(disk.Alignment-1), disk.Alignment))}
 	var step func() error
 	if trial.Link {
+		// Only the first step is paid for. The others follow only if it is answered in time.
+		answered, may := s.link.MayTest(len(data.B))
+		if !may {
+			return work, wire.Busy
+		}
+		defer func() {
+			if err == nil {
+				answered(work.Took / time.Duration(max(work.Steps, 1)))
+			}
+		}()
 		step, err = s.echoes(ctx, data, !trial.OneWay, except)
 	} else {
 		var f disk.File

@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"causeway/internal/base/buf"
 	"causeway/internal/transport/timing"
 )
 
@@ -39,6 +38,6 @@ func (p *Peer) discardCancelled() time.Duration {
 		c.close()
 		return never
 	}
-	p.ping(c, buf.Buf{})
+	p.ping(c, 0)
 	return max(tick, p.quiet(c)/4)
 }

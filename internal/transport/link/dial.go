@@ -49,6 +49,7 @@ type dialer struct {
 type handshake struct {
 	sock   *socket
 	began  time.Duration
+	paid   int // for its padding
 	acks   health.AckWatch
 	cancel context.CancelFunc
 }
@@ -175,7 +176,7 @@ func (p *Peer) dial(to cluster.Address) {
 	}
 	ctx, cancel := context.WithTimeout(o.ctx, handshakeTimeout)
 	h := &handshake{cancel: cancel}
-	why, pad := forMain, p.probeSize()
+	why := forMain
 	if p.lane != Main {
 		why = forBulk
 	}
@@ -183,8 +184,14 @@ func (p *Peer) dial(to cluster.Address) {
 		defer cancel()
 		c, err := n.dial(ctx, to.Addr, func(sock *socket) (*conn, error) {
 			var proceed bool
+			var pad uint32
 			h.sock = sock
-			p.update(func() { proceed = o == p.outage && p.beginHandshake(h) })
+			p.update(func() {
+				proceed = o == p.outage && p.beginHandshake(h)
+				if proceed {
+					pad, h.paid = n.affordPadding(p.probeSize(), smallProbe, forWatching)
+				}
+			})
 			if !proceed {
 				return nil, errNotNow
 			}
@@ -206,6 +213,7 @@ func (p *Peer) dial(to cluster.Address) {
 				o.handshake = nil
 			}
 			if err == nil {
+				n.settle(h.paid, 0, c.greeting)
 				p.adopt(o, c)
 			}
 		})

@@ -91,9 +91,11 @@ func (o *outbox) run(stop <-chan struct{}) {
 }
 
 // send queues a frame of the link's own.
-func (c *conn) send(typ frameType, header []byte, body buf.Buf) {
+func (c *conn) send(typ frameType, header []byte, body buf.Buf) { c.sendTagged(typ, 0, header, body) }
+
+func (c *conn) sendTagged(typ frameType, tag uint8, header []byte, body buf.Buf) {
 	c.mu.Lock()
-	c.queue(typ, 0, 0, header, body)
+	c.queue(typ, tag, 0, header, body)
 	c.mu.Unlock()
 	c.wake()
 }

@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"causeway/internal/base/buf"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/transport/health"
@@ -74,9 +73,20 @@ func (p *Peer) listen(c *conn) bool {
 	return false
 }
 
-func (p *Peer) ping(c *conn, pad buf.Buf) {
+// ping sends one, unless one is unanswered. It has less padding than is wanted if the budget has run out.
+func (p *Peer) ping(c *conn, wanted uint32) {
+	if !p.health.Ping(&c.health) {
+		return
+	}
+	size, paid := p.node.affordPadding(wanted, leastProbe, forWatching)
+	c.early, c.paid = false, paid
+	c.send(framePing, nil, padding(size))
+}
+
+// pingHealthy is ping for a routine visit.
+func (p *Peer) pingHealthy(c *conn) {
 	if p.health.Ping(&c.health) {
 		c.early = false
-		c.send(framePing, nil, pad)
+		c.sendTagged(framePing, tagVisit, nil, padding(p.visitPadding(visitBurst)))
 	}
 }

@@ -3,7 +3,6 @@ package link
 import (
 	"time"
 
-	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/transport/route"
 	"causeway/internal/transport/timing"
@@ -24,7 +23,7 @@ func (s *steering) pingCarrier() time.Duration {
 		return never
 	}
 	if c != nil && p.probing {
-		p.ping(c, padding(min(p.probeSize(), smallProbe)))
+		p.ping(c, min(p.probeSize(), smallProbe))
 	}
 	if c == nil || c.health.Pinged {
 		return s.silentWait()
@@ -35,7 +34,7 @@ func (s *steering) pingCarrier() time.Duration {
 	}
 	wait := c.health.HeardAt + gap - p.clock
 	if wait <= 0 {
-		p.ping(c, buf.Buf{})
+		p.ping(c, 0)
 	}
 	if gap <= timing.Stall {
 		return tick

@@ -69,6 +69,8 @@ const (
 type Search struct {
 	// Early has the first waves spaced as if nothing were crowded.
 	Early bool
+	// Pay, unless nil, is asked before each probe that can wait, and told whether its path is among the likely ones.
+	Pay func(likely bool) bool
 
 	router *Router
 	target string
@@ -158,6 +160,7 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 	s.need = need
 	for _, path := range s.offers {
 		if r.mayProbe(now, probeBurst) {
+			s.pay(true) // an offer is not made twice, so it goes in any case
 			probes = append(probes, s.probe(now, path, true))
 		}
 	}
@@ -190,7 +193,8 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 func (s *Search) wave(now time.Duration) (probes []Probe) {
 	r := s.router
 	size, limit := s.waveSize(now), float64(probeBurst)
-	if s.waves >= firstWaves || s.need > Probing {
+	likely := s.waves < firstWaves && s.need <= Probing
+	if !likely {
 		limit /= 2 // the rest is for likelier guesses
 	}
 	if len(s.guesses) == 0 {
@@ -199,7 +203,7 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 		s.hoistProven(now)
 	}
 	// The budget slows a search and never stops it: a later wave's first probe is free.
-	for len(probes) < size && len(s.guesses) > 0 && (r.mayProbe(now, limit) || len(probes) == 0 && s.waves > 0) {
+	for len(probes) < size && len(s.guesses) > 0 && (r.mayProbe(now, limit) && s.pay(likely) || len(probes) == 0 && s.waves > 0) {
 		probes = append(probes, s.probe(now, s.guesses[0], s.rounds > 1 && s.need != Optional))
 		s.guesses = s.guesses[1:]
 	}
@@ -213,6 +217,8 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 	s.waves++
 	return probes
 }
+
+func (s *Search) pay(likely bool) bool { return s.Pay == nil || s.Pay(likely) }
 
 func (s *Search) waveSize(now time.Duration) int {
 	share := min(max(fleetWave/s.router.fleet.Size(), minWave), maxWave)

@@ -1,0 +1,55 @@
+# One budget for probes
+
+## The problem
+
+An idle gateway sent 560 KiB/s and an idle server 290, nearly all of it padding: every ping and pong had 9 KiB, to find paths that drop only large packets.
+Trouble made more. A gateway that missed six servers sent 1,850 KiB/s, one link on probation could take 1,280, and three witnesses echoed 128 KiB each off a doubted server.
+On ports of 1 MiB/s, lateness thus caused the probes that [caused the lateness](overload.md).
+
+## The rules
+
+They are in `link/padding.go`.
+
+1. **Visits to healthy links have 52 KiB/s.** They are as frequent as before, and go bare when that has run out, so clean cuts are found as quickly as ever. The link that has been bare for longest goes first.
+2. **Most of their padding is 1,500 bytes,** which the usual wrong MTU already drops. One in three has 9 KiB, and one in twelve in a fleet.
+3. **Each end pays for its own direction.** At 400 × 120 a gateway answers 67 visits a second, and could not pad them all.
+4. **All else has 128 KiB/s, and a thirty-second of the node's traffic:** doubted links, sweeps, handshakes, searches, witnesses' echoes and trials. Pings stop at a debt of 128 KiB, a search's first waves at 256, and tests at 384.
+5. **What is answered briskly is given back.** So on a wide network the budget holds nothing back, and it needs no knowledge of the port's rate.
+6. **A proof is put off, and not weakened.** A search sends fewer probes, down to one in a wave, and a witness says that it cannot tell. Only a ping shrinks, to 1,500 bytes.
+
+## Results
+
+In virtual time, with 6 servers and 3 gateways unless it says otherwise. Ranges are over 6 to 10 runs.
+
+| | before | after |
+| --- | --- | --- |
+| An idle server; gateway, KiB/s | 294; 566 | 52; 55 |
+| A gateway that misses six servers, KiB/s | 1,850 | up to 400 |
+| An idle link that drops packets over 1,400 bytes is called cut after, ms | 310–470 | 330–770 |
+| Over 8,000 bytes | 310–470 | 340–1,000 |
+| A gateway's whole row of 400, over 1,500 bytes | 840–1,010 | 840–1,030 |
+
+On a lab, from the fault on one idle link to its verdict, four times each:
+
+| | before, s | after |
+| --- | --- | --- |
+| A clean cut | 2.25–2.33 | 2.18–2.35 |
+| `--min-bytes 1400` | 2.05–2.37 | 2.20–2.61 |
+| That, one way | 2.27–2.33 | 2.25–2.72 |
+| `--min-bytes 8000` | 2.24–2.31 | 2.36–2.61 |
+
+**The price** is those 0.2 s, on links that carry no large request. No design avoids it: 9 KiB on each of nine links, five times a second, is 405 KiB/s.
+By calculation, at 400 × 120 nearly every visit of a server still has 1,500 bytes. But a single idle link that drops only packets of 1,600 to 9,000 bytes takes up to twelve of its turns to show,
+which is over a minute, and a gateway receives about 140 KiB/s while it sends under 64.
+
+## Options
+
+| option | result |
+| --- | --- |
+| One rate of 16 KiB/s, and any probe goes bare beyond it. This was the first prototype. | Not taken. It pads each link of a small lab once in five seconds, and a bare probe lets a search choose the very path that drops large packets. |
+| Trials ramp up, and stop at the first late echo | The prototype dropped healthy copies. A trial now pays for its first step, and already stops when it is late. |
+| Visits and trouble draw on one bucket | Rejected on paper: the search for one dead server would end the padding of every healthy link. |
+| Padding to the connection's segment size | Not built. It gains nothing on loopback or with jumbo frames. |
+
+**The budget alone does not cure narrow ports.** With gateways that still sent 8 MiB for each unit, servers at 1 MiB/s had 5 to 8 decisions against them, where they had 7 to 9, and 0 to 8 against 6 to 10 when the ports narrowed suddenly.
+They served 270 to 520 KiB/s each, against 170 to 420. Every one of those decisions was for a write that had waited for seconds behind other data.
