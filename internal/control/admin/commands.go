@@ -78,7 +78,12 @@ func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume
 	if err := checkNetworks(v.Readers, v.Writers); err != nil {
 		return Volume{}, err
 	}
-	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers, Copies: v.Copies}
+	layout, err := s.chooseLayout(v.Size, cluster.Layout{UnitSize: v.UnitSize})
+	if err != nil {
+		return Volume{}, err
+	}
+	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: layout.UnitSize,
+		Shared: v.Shared, Readers: v.Readers, Writers: v.Writers, Copies: v.Copies}
 	return s.commitVolume(ctx, c, placement.Command{CreateVolume: create})
 }
 

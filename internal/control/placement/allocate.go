@@ -4,35 +4,51 @@ import (
 	"cmp"
 	"container/heap"
 	"maps"
-	"math/bits"
+	"math"
 	"slices"
 
 	"causeway/internal/cluster"
 )
 
-// Partnerships is how many other servers one server shares units with, where
-// there is a choice. Each partner costs connections and probes; too few make a
-// rebuild slow.
-const Partnerships = 10
+const (
+	// Partnerships is how many other servers one server shares units with, where there is a choice. Each partner costs
+	// a link, and is one more whose death beside the server's loses data. But partners send a rebuild: of 12 TB, each
+	// of 40 has 300 GB, which one disk reads in under half an hour.
+	Partnerships = 40
+	// leastBatch is the fewest copies of which a server is allowed its share.
+	leastBatch = 24
+	// shareSlack keeps a server whose share is barely above a whole number from getting one more.
+	shareSlack = 0.1
+)
 
 // Allocator chooses servers for copies. Only the leader runs it, and the log checks and stores its choices (placed.go),
 // so it may change freely. It only reads the state, and counts what it has placed itself.
+//
+// It takes the server with the fewest bytes promised for its free room. Alone, that would give a new server a copy of
+// everything until it had caught up. So copies are placed in batches: one group of a volume's units, or the moves
+// that run together. No server gets more than its share of a batch while another can take the copy.
 type Allocator struct {
 	state *State
-	// servers is a heap of those that may take copies, lightest first.
+	// servers is a heap of those that may take copies, the best first.
 	servers candidates
 	byID    []*candidate
 	// partners replaces the index's for the servers that have been given new units.
 	partners map[cluster.NodeID]map[cluster.NodeID]int
+	// batch is how many copies the present batch is to have, and placed how many it has.
+	batch, placed int
 }
 
 type candidate struct {
 	*Node
 	// trouble ranks servers that are a last resort.
 	trouble int
-	// room weighs the server's share, in MiB that are free.
-	room   uint64
-	copies int
+	// room is its free bytes, and share its part of those of all servers that are not in trouble.
+	room, share float64
+	promised    int64
+	// taken counts its copies in the present batch, and rounds how often they have come to its share.
+	taken, rounds int
+	// fill is what it would be promised for each free byte, with one more copy of the batch.
+	fill float64
 	// surplus is as in Load.
 	surplus int
 	// tie scatters equal servers, so that partners are not all neighbours.
@@ -40,12 +56,16 @@ type candidate struct {
 	position int
 }
 
-// NewAllocator returns an allocator. The hints may be nil.
+// quota returns a server's share of so many things, rounded up.
+func (c *candidate) quota(of int) int { return max(1, int(math.Ceil(c.share*float64(of)-shareSlack))) }
+
+// NewAllocator returns an allocator, whose first batch has the moves that run. The hints may be nil.
 func (s *State) NewAllocator(hints *Hints) *Allocator {
 	if hints == nil {
 		hints = &Hints{}
 	}
-	a := &Allocator{state: s, byID: make([]*candidate, len(s.p.Nodes)+1), partners: map[cluster.NodeID]map[cluster.NodeID]int{}}
+	a := &Allocator{state: s, byID: make([]*candidate, len(s.p.Nodes)+1), partners: map[cluster.NodeID]map[cluster.NodeID]int{},
+		batch: leastBatch}
 	var largest int64
 	for _, n := range s.p.Nodes {
 		largest = max(largest, n.Capacity)
@@ -54,12 +74,13 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 		if !n.Takes() {
 			continue
 		}
-		c := &candidate{Node: n, copies: s.Load(n.ID).Copies, surplus: s.Load(n.ID).Surplus, tie: uint32(n.ID) * 2654435761, position: len(a.servers)}
+		load := s.Load(n.ID)
+		c := &candidate{Node: n, promised: load.Bytes, surplus: load.Surplus, tie: uint32(n.ID) * 2654435761, position: len(a.servers)}
 		free := 100
 		if int(n.ID) < len(hints.Fullness) {
 			free = max(1, 100-int(hints.Fullness[n.ID]))
 		}
-		c.room = uint64(max(cmp.Or(n.Capacity, largest)>>20, 1)) * uint64(free)
+		c.room = float64(cmp.Or(n.Capacity, largest, 1)) * float64(free) / 100
 		if n.Held {
 			c.trouble = 1
 		}
@@ -69,19 +90,39 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 		a.servers = append(a.servers, c)
 		a.byID[n.ID] = c
 	}
-	mark := func(ids []cluster.NodeID, trouble int) {
-		for _, id := range ids {
-			if c := a.candidate(id); c != nil {
-				c.trouble = max(c.trouble, trouble)
-			}
+	for _, n := range s.p.Nodes {
+		a.mark(n.Avoid, 1)
+	}
+	a.mark(hints.Shun, 3)
+	a.shareOut()
+	for _, u := range s.index.moves {
+		if c := a.candidate(u.Target); c != nil && !u.Paused {
+			c.taken++
+			a.placed++
 		}
 	}
-	for _, n := range s.p.Nodes {
-		mark(n.Avoid, 1)
-	}
-	mark(hints.Shun, 3)
-	heap.Init(&a.servers)
 	return a
+}
+
+func (a *Allocator) mark(ids []cluster.NodeID, trouble int) {
+	for _, id := range ids {
+		if c := a.candidate(id); c != nil {
+			c.trouble = max(c.trouble, trouble)
+		}
+	}
+}
+
+func (a *Allocator) shareOut() {
+	var sound, all float64
+	for _, c := range a.servers {
+		all += c.room
+		if c.trouble == 0 {
+			sound += c.room
+		}
+	}
+	for _, c := range a.servers {
+		c.share = c.room / cmp.Or(sound, all)
+	}
 }
 
 // HasEveryServer reports whether the servers that may take copies are still those that it chooses among.
@@ -99,23 +140,31 @@ func (a *Allocator) candidate(id cluster.NodeID) *candidate {
 	return a.byID[id]
 }
 
-// newUnit chooses a new unit's servers, the primary first, and counts them. They must span enough racks.
-func (a *Allocator) newUnit(copies int) []cluster.NodeID {
-	servers := []cluster.NodeID{a.servers[0].ID}
-	a.count(servers[0])
-	for len(servers) < copies {
-		servers = append(servers, a.Partner(servers, nil))
+// newUnits chooses the servers for a batch of new units of these sizes, each one's primary first, and counts them.
+// The servers must span enough racks.
+func (a *Allocator) newUnits(sizes []int64, copies int) [][]cluster.NodeID {
+	a.batch, a.placed = len(sizes)*copies, 0
+	for _, c := range a.servers {
+		c.taken = 0
+		a.rank(c, sizes[0])
 	}
-	// Every server should lead its share of its units.
-	primary := slices.MinFunc(servers, func(x, y cluster.NodeID) int {
-		return cmp.Or(cmp.Compare(a.byID[x].trouble, a.byID[y].trouble), cmp.Compare(a.byID[x].surplus, a.byID[y].surplus))
-	})
-	at := slices.Index(servers, primary)
-	servers[0], servers[at] = primary, servers[0]
+	heap.Init(&a.servers)
+	units := make([][]cluster.NodeID, len(sizes))
+	for i, size := range sizes {
+		units[i] = []cluster.NodeID{a.servers[0].ID}
+		a.count(a.servers[0], size)
+		for len(units[i]) < copies {
+			units[i] = append(units[i], a.Partner(units[i], size, nil))
+		}
+		a.pair(units[i])
+	}
+	a.choosePrimaries(units)
+	return units
+}
 
-	a.byID[primary].surplus += copies
+// pair counts a unit that some servers are to share.
+func (a *Allocator) pair(servers []cluster.NodeID) {
 	for _, id := range servers {
-		a.byID[id].surplus--
 		if a.partners[id] == nil {
 			a.partners[id] = maps.Clone(a.partnersOf(id))
 		}
@@ -125,7 +174,6 @@ func (a *Allocator) newUnit(copies int) []cluster.NodeID {
 			}
 		}
 	}
-	return servers
 }
 
 // partnersOf counts the units that a server shares with each other one.
@@ -137,14 +185,14 @@ func (a *Allocator) partnersOf(id cluster.NodeID) map[cluster.NodeID]int {
 }
 
 // Partner chooses a server, in a rack of its own and among those that suit, to join the copies
-// that stay. It counts the copy, or returns zero.
-func (a *Allocator) Partner(stay []cluster.NodeID, suits func(*Node) bool) cluster.NodeID {
+// that stay of a unit with so many bytes promised. It counts the copy, or returns zero.
+func (a *Allocator) Partner(stay []cluster.NodeID, size int64, suits func(*Node) bool) cluster.NodeID {
 	var best bid
 	consider := func(c *candidate) {
 		if c == nil || a.state.InRack(stay, c.Rack) {
 			return
 		}
-		b := a.bid(c, stay)
+		b := a.bid(c, stay, size)
 		if (best.candidate == nil || b.beats(best)) && (suits == nil || suits(c.Node)) {
 			best = b
 		}
@@ -153,7 +201,7 @@ func (a *Allocator) Partner(stay []cluster.NodeID, suits func(*Node) bool) clust
 	for id := range shared { // the order is total, so the map's does not matter
 		consider(a.candidate(id))
 	}
-	if best.candidate == nil || best.trouble > 0 || best.excess > 0 || len(shared) < Partnerships {
+	if best.candidate == nil || best.trouble+best.rounds+best.excess > 0 || len(shared) < Partnerships {
 		for _, c := range a.servers {
 			consider(c)
 		}
@@ -161,48 +209,54 @@ func (a *Allocator) Partner(stay []cluster.NodeID, suits func(*Node) bool) clust
 	if best.candidate == nil {
 		return 0
 	}
-	a.count(best.ID)
+	a.count(best.candidate, size)
 	return best.ID
 }
 
-// bid is what it would cost to put a copy on a server.
+// bid is what it would cost to put a copy on a server. Its rounds and fill are the candidate's, for this copy.
 type bid struct {
 	*candidate
+	rounds int
 	// excess counts the new partnerships that it would bring to servers which have enough.
 	excess int
-	weight int
+	fill   float64
 }
 
-func (a *Allocator) bid(c *candidate, stay []cluster.NodeID) bid {
-	b := bid{candidate: c}
+// bid is the one place that weighs a server against the copies that stay.
+func (a *Allocator) bid(c *candidate, stay []cluster.NodeID, size int64) bid {
+	b, together := bid{candidate: c, rounds: a.rounds(c)}, 0
 	for _, id := range stay {
 		shared := a.partnersOf(id)
-		if shared[c.ID] == 0 && (len(shared) >= Partnerships || len(a.partnersOf(c.ID)) >= Partnerships+2) {
+		units := shared[c.ID]
+		if units == 0 && (len(shared) >= Partnerships || len(a.partnersOf(c.ID)) >= Partnerships+2) {
 			b.excess++
 		}
-		// Units already shared count a little against a server. Otherwise servers that fill in step
-		// would always choose each other, and each have only one partner.
-		b.weight += 4*(c.copies+1) + shared[c.ID]
+		together += units
 	}
+	// Each unit that is shared already counts as half a copy more. Otherwise servers that fill in step
+	// would always choose each other, and one of them would send most of the other's rebuild.
+	b.fill = (float64(c.promised) + float64(size)*(1+float64(together)/2)) / c.room
 	return b
 }
 
-// beats is the whole of the choice: a server in trouble is the last resort, then too many partners, and then the weight for its room decides.
+// beats is the whole of the choice: a server in trouble is the last resort, then one that has had its share of
+// the batch, then too many partners, and then the fill decides.
 func (b bid) beats(o bid) bool {
-	return cmp.Or(cmp.Compare(b.trouble, o.trouble), cmp.Compare(b.excess, o.excess), b.compare(b.weight, o.candidate, o.weight)) < 0
+	return cmp.Or(b.trouble-o.trouble, b.rounds-o.rounds, b.excess-o.excess, cmp.Compare(b.fill, o.fill), cmp.Compare(b.tie, o.tie)) < 0
 }
 
-func (a *Allocator) count(id cluster.NodeID) {
-	c := a.byID[id]
-	c.copies++
+func (a *Allocator) rounds(c *candidate) int { return c.taken / c.quota(max(a.batch, a.placed+1)) }
+
+func (a *Allocator) rank(c *candidate, size int64) {
+	c.rounds, c.fill = a.rounds(c), float64(c.promised+size)/c.room
+}
+
+func (a *Allocator) count(c *candidate, size int64) {
+	c.promised += size
+	c.taken++
+	a.placed++
+	a.rank(c, size)
 	heap.Fix(&a.servers, c.position)
-}
-
-// compare orders two servers by their weights per unit of room.
-func (c *candidate) compare(weight int, o *candidate, oWeight int) int {
-	cHi, cLo := bits.Mul64(uint64(weight), o.room)
-	oHi, oLo := bits.Mul64(uint64(oWeight), c.room)
-	return cmp.Or(cmp.Compare(cHi, oHi), cmp.Compare(cLo, oLo), cmp.Compare(c.tie, o.tie))
 }
 
 type candidates []*candidate
@@ -210,7 +264,7 @@ type candidates []*candidate
 func (h candidates) Len() int { return len(h) }
 func (h candidates) Less(i, j int) bool {
 	x, y := h[i], h[j]
-	return cmp.Or(cmp.Compare(x.trouble, y.trouble), x.compare(x.copies+1, y, y.copies+1)) < 0
+	return bid{candidate: x, rounds: x.rounds, fill: x.fill}.beats(bid{candidate: y, rounds: y.rounds, fill: y.fill})
 }
 func (h candidates) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]

@@ -2,6 +2,9 @@ package placement
 
 import (
 	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -88,4 +91,87 @@ func BenchmarkFleet(b *testing.B) {
 			b.Fatal(err)
 		}
 	})
+}
+
+// createDefault creates a volume as the admin API does.
+func (f *fixture) createDefault(name string, size int64, copies int) []*Unit {
+	f.t.Helper()
+	l, err := f.ChooseLayout(size, cluster.Layout{})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return f.UnitsOf(f.must(Command{CreateVolume: &CreateVolume{Name: name, Size: size, UnitSize: l.UnitSize, Copies: copies}}).Volume.ID)
+}
+
+// Volumes of 20 GB to 20 TB fill 400 servers with 6 TB each.
+func TestVolumesOfAllSizesArePromisedEvenly(t *testing.T) {
+	for copies := 2; copies <= 3; copies++ {
+		f, r := newFixture(t, 20, 400, 0), rand.New(rand.NewPCG(1, 1))
+		shared, promised, total := map[[2]cluster.NodeID]int64{}, map[cluster.NodeID]int64{}, int64(0)
+		for total < 400*6e12 {
+			size := int64(2e10 * math.Pow(1000, r.Float64()))
+			for _, u := range f.createDefault(fmt.Sprint("v", total), size, copies) {
+				v := f.Volume(u.ID.Volume())
+				bytes := v.Layout().Below(u.ID.Index(), v.Size)
+				for _, id := range u.Copies() {
+					promised[id], total = promised[id]+bytes, total+bytes
+					for _, other := range u.OtherCopies(id) {
+						shared[[2]cluster.NodeID{id, other}] += bytes / int64(copies-1)
+					}
+				}
+			}
+		}
+		mean, all := float64(total)/400, slices.Collect(maps.Values(promised))
+		least, most := float64(slices.Min(all))/mean, float64(slices.Max(all))/mean
+		busiest := float64(slices.Max(slices.Collect(maps.Values(shared)))) / mean
+		got := fmt.Sprintf("%d copies, %d units: servers have %.3f to %.3f of the mean, and one partner up to %.3f",
+			copies, f.Counts().Units, least, most, busiest)
+		t.Log(got)
+		if most > 1.1 || busiest > 2.0/Partnerships {
+			t.Error(got)
+		}
+	}
+}
+
+func TestANewServerGetsOnlyItsShareOfAVolume(t *testing.T) {
+	for _, servers := range []int{3, 6, 12, 60} {
+		for copies := 2; copies <= 3; copies++ {
+			f := newFixture(t, 3, servers, 0)
+			f.must(create("old", 100*servers))
+			f.must(f.start("new", "r1"))
+			units := len(f.createDefault("v", 384<<30, copies))
+			if got, share := f.Load(f.Named("new").ID).Copies, units*copies/(servers+1); got == 0 || got > share+1 {
+				t.Errorf("beside %d servers it got %d of %d units with %d copies", servers, got, units, copies)
+			}
+		}
+	}
+}
+
+// One reader is as slow as the server that leads the most units of a group.
+func TestTwelveServersEachLeadOneUnitOfAGroup(t *testing.T) {
+	for copies := 2; copies <= 3; copies++ {
+		f, r := newFixture(t, 3, 12, 0), rand.New(rand.NewPCG(1, 1))
+		for i := range 50 {
+			f.must(create(fmt.Sprint("odd", i), 1+r.IntN(5)))
+			for group := range slices.Chunk(f.createDefault(fmt.Sprint("v", i), 3*384<<30, copies), 12) {
+				leaders := map[cluster.NodeID]bool{}
+				for _, u := range group {
+					leaders[u.Primary] = true
+				}
+				if len(leaders) != 12 {
+					t.Fatalf("with %d copies, %d servers lead the group of unit %s", copies, len(leaders), group[0].ID)
+				}
+			}
+		}
+	}
+}
+
+func TestAUnitIsPromisedOnlyWhatItsVolumeReaches(t *testing.T) {
+	f := newFixture(t, 2, 2, 0)
+	f.must(Command{CreateVolume: &CreateVolume{Name: "v", Size: 1 << 30, UnitSize: cluster.MaxUnitSize}})
+	f.must(Command{ResizeVolume: &ResizeVolume{Name: "v", Size: 5 << 30}})
+	restored := New()
+	if err := restored.Restore(f.Snapshot()); err != nil || f.Load(1).Bytes != 5<<30 || restored.Load(1) != f.Load(1) {
+		t.Errorf("got %+v, and from a snapshot %+v, %v", f.Load(1), restored.Load(1), err)
+	}
 }

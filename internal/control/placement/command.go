@@ -169,12 +169,13 @@ const (
 	MoveDrain     MoveCause = "drain"     // an operator drains the leaving server
 	MoveApproved  MoveCause = "approved"  // an operator approved the leaving server's rack's evacuation
 	MoveRebalance MoveCause = "rebalance" // an operator asked for balance
+	MoveEven      MoveCause = "even-out"  // the leaving server is much fuller than the target
 	MoveAdd       MoveCause = "add-copy"  // the volume asks for more copies, so none leaves
 )
 
 // Automatic reports whether the cause rests on the leader's judgement alone, so that the cooldown applies.
 func (c MoveCause) Automatic() bool {
-	return c == MoveEvacuate || c == MoveRebuild || c == MoveSlow || c == MoveStalled
+	return c == MoveEvacuate || c == MoveRebuild || c == MoveSlow || c == MoveStalled || c == MoveEven
 }
 
 // Move starts a move, in place of any that the unit has.
@@ -221,7 +222,7 @@ type Reaction struct {
 	Alternatives []string `cbor:",omitempty"`
 }
 
-// CreateVolume makes a volume. A UnitSize of zero means DefaultUnitSize(Size).
+// CreateVolume makes a volume. Its sizes are as ChooseLayout gave them.
 type CreateVolume struct {
 	Name             string
 	Size, UnitSize   int64

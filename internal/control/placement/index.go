@@ -97,7 +97,7 @@ func (x *index) count(u *Unit, by int) {
 		sv := &x.servers[id]
 		sv.Copies += by
 		sv.Surplus -= by
-		sv.Bytes += int64(by) * u.Size
+		sv.Bytes += int64(by) * u.promised
 		sv.held.count(u, by)
 		for _, other := range holders {
 			if other == id {
@@ -106,6 +106,17 @@ func (x *index) count(u *Unit, by int) {
 			if sv.partners[other] += by; sv.partners[other] == 0 {
 				delete(sv.partners, other)
 			}
+		}
+	}
+}
+
+// promise brings the units of a volume that has grown, which are all in the index, up to date with its size.
+func (x *index) promise(v *volume) {
+	for i, u := range v.Records {
+		if promised := v.Layout().Below(i, v.Size); promised != u.promised {
+			x.count(u, -1)
+			u.promised = promised
+			x.count(u, 1)
 		}
 	}
 }

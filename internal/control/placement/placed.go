@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -32,8 +33,14 @@ func (a *Allocator) Place(c *Command) (placed [][]cluster.NodeID) {
 	if err != nil || added == 0 {
 		return nil
 	}
-	for range added {
-		placed = append(placed, a.newUnit(v.CopyCount()))
+	// A volume without stripes is spread as if it had them, since its writer may fill any stretch of it.
+	layout, width := v.Layout(), cmp.Or(v.Stripe.Width, DefaultStripe.Width)
+	var sizes []int64
+	for i, end := len(v.Records), len(v.Records)+added; i < end; i++ {
+		sizes = append(sizes, layout.Below(i, size))
+		if (i+1)%width == 0 || i+1 == end {
+			placed, sizes = append(placed, a.newUnits(sizes, v.CopyCount())...), nil
+		}
 	}
 	return placed
 }
@@ -75,7 +82,7 @@ func (a *Allocator) placeAccepted(c *Accept) (placed [][]cluster.NodeID) {
 			return nil
 		}
 		passed := u.passedOver()
-		second := a.Partner([]cluster.NodeID{accepted.ID}, func(n *Node) bool { return u.AsideOn(n.ID) == nil && !slices.Contains(passed, n.ID) })
+		second := a.Partner([]cluster.NodeID{accepted.ID}, u.promised, func(n *Node) bool { return u.AsideOn(n.ID) == nil && !slices.Contains(passed, n.ID) })
 		placed = append(placed, slices.DeleteFunc([]cluster.NodeID{second}, func(id cluster.NodeID) bool { return id == 0 }))
 	}
 	return placed

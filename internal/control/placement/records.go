@@ -69,7 +69,12 @@ type Unit struct {
 	Strayed cluster.Epoch `cbor:",omitempty"`
 	// StandIns, while LostInRestore, are those of its copies that only fill the place: the restore found nothing on them.
 	StandIns []cluster.NodeID `cbor:",omitempty"`
+	// promised is derived from the volume's size.
+	promised int64
 }
+
+// Promised returns how many of its volume's bytes the unit has.
+func (u *Unit) Promised() int64 { return u.promised }
 
 // LostInRestore reports whether the unit waits because a restore found no copy that is known to be whole.
 func (u *Unit) LostInRestore() bool { return u.Lost && u.LostBoot == 0 }
@@ -160,7 +165,7 @@ type Counts struct {
 
 // Load is what the log has placed on one server.
 type Load struct {
-	// Copies and Bytes (as provisioned) count moves' targets too.
+	// Copies and Bytes (as promised) count moves' targets too.
 	Copies, Primaries int
 	Bytes             int64
 	// Surplus is zero if it leads its share of its units: one in two of those with two copies, and one in three of those

@@ -248,7 +248,7 @@ func TestSettingsReadBackWhatTheyShow(t *testing.T) {
 
 func TestDefaultUnitSize(t *testing.T) {
 	for size, want := range map[int64]int64{1: 16 << 20, 256 << 20: 16 << 20, 256<<20 + 1: 32 << 20, 2e12: 128 << 30, math.MaxInt64: 2 << 40} {
-		if got := DefaultUnitSize(size); got != want {
+		if got := defaultUnitSize5(size); got != want {
 			t.Errorf("size %d: got %d, want %d", size, got, want)
 		}
 	}

@@ -35,7 +35,8 @@ func (s *State) derive() {
 	}
 	for _, v := range s.p.Volumes {
 		s.enter(v)
-		for _, u := range v.Records {
+		for i, u := range v.Records {
+			u.promised = v.Layout().Below(i, v.Size)
 			s.index.count(u, 1)
 		}
 	}

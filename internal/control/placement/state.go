@@ -183,6 +183,13 @@ func (s *State) UnitsOf(id cluster.VolumeID) []*Unit {
 	return nil
 }
 
+// Group returns the units that a unit takes turns with, itself included.
+func (s *State) Group(u *Unit) []*Unit {
+	v := s.volumes[u.ID.Volume()]
+	first, end := v.Layout().Group(u.ID.Index())
+	return v.Records[first:min(end, len(v.Records))]
+}
+
 // Units yields every unit in the order of their IDs.
 func (s *State) Units() iter.Seq[*Unit] {
 	return func(yield func(*Unit) bool) {

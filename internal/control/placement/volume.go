@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"regexp"
 	"slices"
 
@@ -29,13 +28,6 @@ var (
 	clientName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,252}$`)
 )
 
-// DefaultUnitSize returns the unit size of a volume that names none: the power
-// of two from 16 MiB to 2 TiB that gives it at most 16 units, if there is one.
-func DefaultUnitSize(size int64) int64 {
-	sixteenth := uint64(max(size, 1)-1) / 16
-	return min(max(int64(1)<<bits.Len64(sixteenth), 16<<20), cluster.MaxUnitSize)
-}
-
 func sized(n int64) string { return humanize.IBytes(uint64(n)) }
 
 func (s *State) volume(name string) (*volume, error) {
@@ -60,7 +52,7 @@ func chooseUnitSize(size, asked int64) (int64, error) {
 		return 0, fmt.Errorf("a unit cannot have %d bytes: give a unit size of at most %s", asked, sized(cluster.MaxUnitSize))
 	}
 	// A size such as 1MB is not whole blocks.
-	return roundUp(cmp.Or(asked, DefaultUnitSize(size)), cluster.BlockSize), nil
+	return roundUp(cmp.Or(asked, defaultUnitSize5(size)), cluster.BlockSize), nil
 }
 
 func (t *txn) createVolume(c *CreateVolume) error {
@@ -132,6 +124,7 @@ func (t *txn) grow(v *volume, size int64) error {
 		}
 	}
 	v.Size = roundUp(size, sector)
+	t.index.promise(v)
 	return nil
 }
 

@@ -117,7 +117,7 @@ func (p *plan) firstToLeave(d *departure, u *placement.Unit) cluster.NodeID {
 		return d.ID
 	}
 	for _, stale := range slices.Backward(u.StaleCopies()) {
-		if p.allocate().Partner(u.OtherCopies(stale), func(n *placement.Node) bool { return n.ID != stale && p.offered(u, n) }) != 0 {
+		if p.allocate().Partner(u.OtherCopies(stale), u.Promised(), func(n *placement.Node) bool { return n.ID != stale && p.offered(u, n) }) != 0 {
 			return stale
 		}
 	}
@@ -151,7 +151,7 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 		// Choose the best target first, and wait if it is at its cap. Taking whichever
 		// server is free would scatter units over the whole fleet.
 		reached := false
-		target := p.allocate().Partner(u.OtherCopies(leaving), func(n *placement.Node) bool {
+		target := p.allocate().Partner(u.OtherCopies(leaving), u.Promised(), func(n *placement.Node) bool {
 			if n.ID == leaving || !p.reaches(u, n) {
 				return false
 			}

@@ -24,6 +24,8 @@ type plan struct {
 	taken map[cluster.UnitID]bool
 	// removed counts the copies that it takes from each server.
 	removed map[cluster.NodeID]int
+	// giving counts the moves that take a copy from each server.
+	giving map[cluster.NodeID]int
 	// yielding has the moves that yield, and should run. The running ones come first.
 	yielding  []*placement.Unit
 	reactions []placement.Reaction
@@ -45,7 +47,8 @@ func (b *Planner) moves() []placement.Reaction {
 		return nil
 	}
 	p := &plan{budget: b.newBudget(), leaving: map[cluster.NodeID]*departure{}, lagging: map[cluster.NodeID]*departure{},
-		braked: map[cluster.NodeID]*departure{}, taken: map[cluster.UnitID]bool{}, removed: map[cluster.NodeID]int{}}
+		braked: map[cluster.NodeID]*departure{}, taken: map[cluster.UnitID]bool{}, removed: map[cluster.NodeID]int{},
+		giving: map[cluster.NodeID]int{}}
 	for _, d := range departures {
 		switch {
 		case d.cause == placement.MoveStalled:
@@ -65,6 +68,8 @@ func (b *Planner) moves() []placement.Reaction {
 	p.recount()
 	if switches.Rebalancing && b.result.Ready {
 		p.rebalance()
+	} else if b.result.Ready {
+		p.evenOut()
 	}
 	return p.reactions
 }
@@ -101,6 +106,8 @@ func (p *plan) reasonFor(u *placement.Unit) *departure {
 		return d
 	case u.Cause == placement.MoveRebalance && p.state.Switches().Rebalancing:
 		return &departure{due: true, why: "an operator asked for balance"}
+	case u.Cause == placement.MoveEven:
+		return tooFull
 	case u.Cause == placement.MoveStalled && lagging != nil && p.behind(u, u.Leaving):
 		// A copy that has stalled once may do so again, so the move goes on until one of the two is current.
 		return &departure{Node: lagging.Node}
@@ -117,6 +124,7 @@ func (p *plan) tend() {
 		if u.Lost {
 			continue
 		}
+		p.giving[u.Leaving]++
 		since, known := p.pausedSince[u.ID]
 		if !known {
 			since = p.now
@@ -172,8 +180,11 @@ func (p *plan) tend() {
 				p.taken[u.ID] = true // it may fit after all
 			} else if d.Node == nil {
 				format := "The rebalance gives up its moves to %s, which is not fit to take them."
-				if d == tooFewCopies {
+				switch d {
+				case tooFewCopies:
 					format = "Further copies on %s are given up, because it is not fit to take them."
+				case tooFull:
+					format = "Moves that would fill %s are given up, because it is not fit to take them."
 				}
 				r := p.add(u, placement.ActionCancelMove, "", format, target.Name)
 				r.Cancel = append(r.Cancel, u.Ref())

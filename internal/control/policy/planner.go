@@ -47,8 +47,11 @@ type Planner struct {
 	progress progress
 	measures map[cluster.NodeID]*measurement
 	balance  balance
-	// troubled is the last time that a verdict stood or a copy was stale.
-	troubled time.Duration
+	// fullerSince and searches are explained in even.go.
+	fullerSince map[cluster.NodeID]time.Duration
+	searches    map[cluster.NodeID]search
+	// troubled has the last time that a verdict named each server, or a copy there was stale.
+	troubled map[cluster.NodeID]time.Duration
 
 	planned      time.Duration
 	plannedEpoch cluster.Epoch
@@ -67,7 +70,9 @@ type Planner struct {
 // applied every entry of earlier terms. Times are on the matrix's clock.
 func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Planner {
 	b := &Planner{
-		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now, troubled: now,
+		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now,
+		troubled: map[cluster.NodeID]time.Duration{},
+		searches: map[cluster.NodeID]search{},
 		faults:   map[verdict.Key]*fault{},
 		swapDebt: map[cluster.UnitID]time.Duration{},
 		setbacks: map[copyID]setback{},
@@ -130,9 +135,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	b.watchStranded()
 	b.watchWriters()
 	b.watchProgress()
-	if len(standing) > 0 || b.state.Counts().Behind > 0 {
-		b.troubled = now
-	}
+	b.watchVerdicts(standing)
 
 	// Each stage plans on the state as it is, so it runs only if the ones before change nothing.
 	reactions := b.failedDisks()
@@ -141,6 +144,7 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 	}
 	if len(reactions) == 0 && (now-b.planned >= replanEvery || b.plannedEpoch != b.state.Epoch()) {
 		b.planned, b.plannedEpoch = now, b.state.Epoch()
+		b.watchStale()
 		if reactions = b.swaps(); len(reactions) == 0 {
 			reactions = b.moves()
 		}

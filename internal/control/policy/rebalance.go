@@ -163,7 +163,18 @@ func (s *scale) choose(target *placement.Node, partners []cluster.NodeID) (*plac
 	return nil, 0
 }
 
+// siblingsOn counts the units of a unit's group that a server has, or may be about to get from this plan.
+func (p *plan) siblingsOn(u *placement.Unit, id cluster.NodeID) (count int) {
+	for _, sibling := range p.state.Group(u) {
+		if sibling.HasCopy(id) || sibling.Target == id || p.taken[sibling.ID] {
+			count++
+		}
+	}
+	return count
+}
+
 // best returns the unit whose move between two servers would lower the sum the most, or nil.
+// One counts for less if the target has others of its group.
 func (s *scale) best(from, target *placement.Node, suits func(*placement.Unit) bool) (best *placement.Unit) {
 	if s.held[from.ID] == nil {
 		s.held[from.ID] = s.state.Held(from.ID)
@@ -178,7 +189,7 @@ func (s *scale) best(from, target *placement.Node, suits func(*placement.Unit) b
 		}
 		size, known := sizes[u.ID]
 		weight := size + s.empty
-		gain := float64(weight) * (s.cost(from, -weight) - s.cost(target, weight)/worthMoving)
+		gain := float64(weight) * (s.cost(from, -weight) - s.cost(target, weight)/worthMoving) / float64(1+s.siblingsOn(u, target.ID))
 		if known && gain > most && (size >= s.empty || !crowded) && !s.taken[u.ID] && s.moved[u.ID] < movesAtMost && s.sends(u) && s.offered(u, target) {
 			best, most = u, gain
 		}

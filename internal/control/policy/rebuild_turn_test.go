@@ -10,10 +10,12 @@ import (
 )
 
 // The rebalance's moves fill the new server's slots, and it is the best target for the rebuilds too.
+// With a low cap, they take the whole cluster's.
 func TestARebuildDoesNotWaitForARebalanceOfTheTrash(t *testing.T) {
 	t.Parallel()
-	leftOnOneCopy := func(rebalance bool) (units int) {
+	leftOnOneCopy := func(rebalance bool, movesCluster string) (units int) {
 		w := newWorld(t, 1, 4, 4, 1)
+		w.must(&placement.Command{Set: map[string]string{"moves-cluster": movesCluster}})
 		w.must(&placement.Command{CreateVolume: &placement.CreateVolume{Name: "big", Size: 24 << 35, UnitSize: 1 << 35}})
 		w.volume("small", 8)
 		for _, u := range w.state.UnitsOf(w.state.VolumeNamed("big").ID) {
@@ -37,9 +39,12 @@ func TestARebuildDoesNotWaitForARebalanceOfTheTrash(t *testing.T) {
 		}
 		return units
 	}
-	if units := leftOnOneCopy(false); units > 0 {
+	if units := leftOnOneCopy(false, "8"); units > 0 {
 		t.Fatalf("with no rebalance, the rebuilds of %d units have not begun", units)
 	}
-	units := leftOnOneCopy(true)
+	if units := leftOnOneCopy(true, "256"); units > 0 {
+		t.Errorf("the rebuilds of %d units wait for the new server, though others are free", units)
+	}
+	units := leftOnOneCopy(true, "8")
 	known.Bug(t, known.Always, units > 0, fmt.Sprintf("the rebuilds of %d units in use have not begun", units))
 }

@@ -87,7 +87,7 @@ func (b *Planner) size(u *placement.Unit) (bytes int64, known bool) {
 		}
 	}
 	if !known {
-		return u.Size, false
+		return u.Promised(), false
 	}
 	return bytes, true
 }

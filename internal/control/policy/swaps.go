@@ -48,7 +48,7 @@ func (b *Planner) swaps() []placement.Reaction {
 			reactions = append(reactions, r)
 		}
 	}
-	if len(reactions) == 0 && b.now-b.troubled >= b.state.Settings().Cooldown {
+	if len(reactions) == 0 && b.now-b.start >= b.state.Settings().Cooldown { // a new leader has not seen what came before
 		if r := b.balanceRoles(false); len(r.Swap) > 0 {
 			reactions = append(reactions, r)
 		}
@@ -174,6 +174,24 @@ func (b *Planner) verdictOn(server cluster.NodeID) cluster.VerdictKind {
 	return ""
 }
 
+// mostCrowdedFirst returns a server's units, beginning with those whose primaries lead more of their groups than it does.
+// Taking those back gives a stream as many servers as it had.
+func (b *Planner) mostCrowdedFirst(id cluster.NodeID) []*placement.Unit {
+	units, excess := b.state.Held(id), map[*placement.Unit]int{}
+	for _, u := range units {
+		for _, sibling := range b.state.Group(u) {
+			switch sibling.Primary {
+			case id:
+				excess[u]--
+			case u.Primary:
+				excess[u]++
+			}
+		}
+	}
+	slices.SortStableFunc(units, func(x, y *placement.Unit) int { return excess[y] - excess[x] })
+	return units
+}
+
 // balanceRoles makes servers primary again where faults or maintenance demoted
 // them. Unless exact, it leaves a small imbalance alone.
 func (b *Planner) balanceRoles(exact bool) placement.Reaction {
@@ -188,17 +206,17 @@ func (b *Planner) balanceRoles(exact bool) placement.Reaction {
 		if exact {
 			slack = 0
 		}
-		if n.Takes() && !n.Held && lead[n.ID] < -slack {
+		if n.Takes() && !n.Held && (exact || b.calm(n.ID)) && lead[n.ID] < -slack {
 			short = append(short, n.ID)
 		}
 	}
 	for _, id := range short {
-		for _, u := range b.state.Held(id) {
+		for _, u := range b.mostCrowdedFirst(id) {
 			if len(r.Swap) == balanceBatch {
 				return r
 			}
 			evensOut := u.Target == 0 && lead[u.Primary]-lead[id] > u.CopyCount()
-			if evensOut && slices.Contains(b.successors(u), id) && len(b.cutOff[id]) == 0 && (exact || b.paySwap(u)) {
+			if evensOut && slices.Contains(b.successors(u), id) && len(b.cutOff[id]) == 0 && (exact || b.calm(u.Primary) && b.paySwap(u)) {
 				r.Swap = append(r.Swap, placement.Copy{Ref: u.Ref(), Server: id})
 				lead[u.Primary] -= u.CopyCount()
 				lead[id] += u.CopyCount()
