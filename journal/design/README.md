@@ -57,6 +57,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
 - [Prior art](prior-art.md)
+- [One budget for probes](probe-budget.md)
 - [Read errors](read-errors.md)
 - [What reading found that random faults had not](reading-for-faults.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
