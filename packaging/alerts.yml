@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: "{{ $value }} units have blocks that could not be read for a copy."
           runbook: docs/runbook.md#bad-blocks
+      - alert: CausewaySnapshotsMissed
+        expr: (max(causeway_cluster_snapshot_schedules_behind) or max(last_over_time(causeway_cluster_snapshot_schedules_behind[2m]))) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scheduled snapshots are failing, or were missed in the last day: `causeway status` names the volumes."
+          runbook: docs/snapshots.md#schedules
       - alert: CausewayUnitsOnOneCopy
         expr: (max(causeway_cluster_units_degraded) or max(last_over_time(causeway_cluster_units_degraded[2m]))) > 0
         for: 15m

@@ -23,7 +23,8 @@ func (a *app) completeNames(root *cobra.Command) {
 		"volume show": volumes, "volume resize": volumes, "volume access": volumes, "volume delete": volumes,
 		"volume release": volumes, "volume readmit": volumes, "volume set": volumes,
 		"volume undelete": trash, "volume empty-trash": trash,
-		"settings get": settings,
+		"snapshot create": volumes, "snapshot list": volumes, "snapshot delete": volumes, "snapshot lock": volumes,
+		"snapshot schedule": volumes, "settings get": settings,
 	} {
 		cmd, _, _ := root.Find(strings.Fields(path))
 		cmd.ValidArgsFunction = complete

@@ -9,3 +9,9 @@ func (u *Unit) LostEnd() int64 {
 	}
 	return cmp.Or(u.InUse, u.Size)
 }
+
+// LostSnapshot reports whether a snapshot is from before the unit became Incomplete.
+// Nothing says which of its layers' chunks were lost, so none of it is served.
+func (u *Unit) LostSnapshot(id SnapshotID) bool {
+	return u.Incomplete && id != 0 && Epoch(id) <= u.Accepted
+}

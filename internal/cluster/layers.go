@@ -3,8 +3,10 @@ package cluster
 import "slices"
 
 const (
-	// MaxSnapshots bounds the snapshots that a unit holds, with those that are being deleted.
+	// MaxSnapshots bounds a volume's snapshots.
 	MaxSnapshots = 64
+	// MaxLayers bounds a unit's layers. It leaves room for deleted snapshots, whose merges wait while a copy is stale.
+	MaxLayers = 2 * MaxSnapshots
 	// LayerNumbers is how many numbers a layer can have. That many fit a resync's 32-bit chunk numbers.
 	LayerNumbers = 256
 	// LayeredSize bounds the offsets at which a copy is stored.
@@ -50,6 +52,16 @@ func (ls Layers) Index(s SnapshotID) int {
 	return slices.IndexFunc(ls, func(l Layer) bool { return l.Snapshot == s })
 }
 
+// Merging returns the snapshot whose layer is merging, or zero.
+func (ls Layers) Merging() SnapshotID {
+	for _, l := range ls {
+		if l.Merging {
+			return l.Snapshot
+		}
+	}
+	return 0
+}
+
 // Of returns the layers that, with layer 0, make up a snapshot. One that is being deleted is not found.
 func (ls Layers) Of(s SnapshotID) (_ Layers, found bool) {
 	if s == 0 {
@@ -80,7 +92,7 @@ func (t LayerTable) Valid() bool {
 		}
 		taken[l.Number], last = true, l.Snapshot
 	}
-	return len(t.Layers) <= MaxSnapshots && last <= t.Newest
+	return len(t.Layers) <= MaxLayers && last <= t.Newest
 }
 
 // Equal reports whether two tables say the same.
@@ -89,15 +101,18 @@ func (t LayerTable) Equal(o LayerTable) bool {
 }
 
 // Begin returns the table with a new layer on top, unless it is full or the snapshot is not new.
-func (t LayerTable) Begin(s SnapshotID) (_ LayerTable, ok bool) {
-	if s <= t.Newest || len(t.Layers) == MaxSnapshots {
+// The layer gets none of the occupied numbers.
+func (t LayerTable) Begin(s SnapshotID, occupied ...LayerNumber) (_ LayerTable, ok bool) {
+	if s <= t.Newest || len(t.Layers) == MaxLayers {
 		return t, false
 	}
-	free := LayerNumber(1)
-	for slices.ContainsFunc(t.Layers, func(l Layer) bool { return l.Number == free }) {
-		free++
+	for free := LayerNumber(1); free != 0; free++ {
+		listed := slices.ContainsFunc(t.Layers, func(l Layer) bool { return l.Number == free })
+		if !listed && !slices.Contains(occupied, free) {
+			return LayerTable{slices.Concat(t.Layers, Layers{{Number: free, Snapshot: s}}), s}, true
+		}
 	}
-	return LayerTable{slices.Concat(t.Layers, Layers{{Number: free, Snapshot: s}}), s}, true
+	return t, false
 }
 
 // Deleting returns the table in which a snapshot can no longer begin, and its layer, if it has one, is merging.
@@ -108,6 +123,9 @@ func (t LayerTable) Deleting(s SnapshotID) LayerTable {
 	}
 	return t
 }
+
+// Deleted reports whether a snapshot has no layer, and can never begin one.
+func (t LayerTable) Deleted(s SnapshotID) bool { return s <= t.Newest && t.Layers.Index(s) < 0 }
 
 // Without returns the table that lacks a snapshot's layer. That must be empty, since its number will be reused.
 func (t LayerTable) Without(s SnapshotID) LayerTable {

@@ -44,7 +44,7 @@ type Settings struct {
 	ScrubEvery time.Duration
 	// TrashFor is how long a deleted volume is kept.
 	TrashFor time.Duration
-	// FullPercent is how full moves may leave a disk.
+	// FullPercent is how full moves may leave a disk, and how full it may be for a snapshot.
 	FullPercent int
 	// The moves that may run at once.
 	MovesServer, MovesRack, MovesCluster int
@@ -173,7 +173,7 @@ func (s *Settings) fields() []field {
 		rate("copy-rate-cluster", &s.CopyRateCluster, "the same for the cluster"),
 		duration("scrub-every", &s.ScrubEvery, time.Second, 365*day, "the time between checks of each copy's data"),
 		durationWithUnit("trash-for", &s.TrashFor, time.Second, 365*day, "how long a deleted volume is kept in the trash"),
-		number("full-percent", &s.FullPercent, 1, 100, "how full moves may leave a disk"),
+		number("full-percent", &s.FullPercent, 1, 100, "how full moves may leave a disk, and how full it may be for a snapshot"),
 		number("moves-server", &s.MovesServer, 1, 1000, "moves that one server may send, and receive, at once"),
 		number("moves-rack", &s.MovesRack, 1, 10000, "the same for a rack"),
 		number("moves-cluster", &s.MovesCluster, 1, 10000, "moves that may run at once"),

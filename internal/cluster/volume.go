@@ -45,6 +45,8 @@ type Description struct {
 	Dates      Dates   `cbor:",omitzero"`
 	Clients    Clients `cbor:",omitzero"`
 	Series     Series  `cbor:",omitempty"`
+
+	Snapshots Snapshots `cbor:",omitzero" json:",omitzero"`
 }
 
 // Clients is what a restore must know of a volume's plain clients and guests, besides its last writer.

@@ -40,9 +40,11 @@ func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q 
 	}
 	a, v, err := g.admitAttach(from, &q)
 	if q.LookUp || err != nil && q.ForLeader() {
-		_, _, err = g.lookUp(ctx, q.Volume, from)
+		var found *wire.LookedUp
+		found, _, err = g.lookUp(ctx, q.Volume, q.Snapshot, from)
 		if err == nil {
 			a, v, err = g.admitAttach(from, &q)
+			a.Snapshot = found.Snapshot
 		}
 	} else if err != nil {
 		return a, wire.Busy

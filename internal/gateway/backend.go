@@ -64,7 +64,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	defer cancel()
 	who := caller{callerOf(client), name.Tag}
 	defer g.callers.add(who.identity(), name.Volume)()
-	v, readOnly, err := g.lookUp(ctx, name.Volume, who.Caller)
+	v, readOnly, err := g.lookUp(ctx, name.Volume, name.Snapshot, who.Caller)
 	switch {
 	case errors.Is(err, wire.NotFound):
 		return nil, frontend.ErrUnknownExport
@@ -76,7 +76,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	readOnly = readOnly || client.Viewer
 	var w *Writer
 	if !readOnly {
-		if w, err = g.openWriter(ctx, *v, who, client.Session, name); err != nil {
+		if w, err = g.openWriter(ctx, v.Volume, who, client.Session, name); err != nil {
 			return nil, err
 		}
 	}

@@ -40,6 +40,8 @@ type export struct {
 	info    frontend.Info
 	session frontend.Session
 	writer  *Writer // nil if read-only
+	// snapshot, unless zero, is what it reads. volume then has the size that it had.
+	snapshot cluster.SnapshotID
 	// reader is its client, and judged is what its access was last checked by. An attach leaves both to its gateway.
 	reader *cluster.Caller
 	judged wire.Judged
@@ -54,13 +56,20 @@ type export struct {
 	parting, closed atomic.Bool
 }
 
-func (p *pipeline) newExport(name ExportName, v cluster.Volume, w *Writer, s frontend.Session, joinable bool) *export {
+func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s frontend.Session, joinable bool) *export {
 	p.counts.clients.Add(1)
+	v, snapshot := found.Volume, found.Snapshot.ID
+	if snapshot != 0 {
+		v.Size = found.Snapshot.Size
+	}
 	info := describe(&v, w == nil, joinable)
 	p.dispatcher.mu.Lock()
 	info.Serial = uint64(NonceFor(fmt.Sprintf("%d %d", p.dispatcher.origin.Cluster, v.ID)))
 	p.dispatcher.mu.Unlock()
-	return &export{pipeline: p, volume: v, info: info, session: s, writer: w, patience: name.patience}
+	if snapshot != 0 { // or a host would take it for another path to its volume
+		info.Serial = uint64(NonceFor(fmt.Sprintf("%d %d", info.Serial, snapshot)))
+	}
+	return &export{pipeline: p, volume: v, snapshot: snapshot, info: info, session: s, writer: w, patience: name.patience}
 }
 
 // describe offers multi-conn only where a second connection would not be refused as a
@@ -74,7 +83,7 @@ func (e *export) Info() frontend.Info { return e.info }
 
 // CurrentSize implements frontend.Export.
 func (e *export) CurrentSize() int64 {
-	if v := e.latest(e.volume.ID); v != nil && v.ID == e.volume.ID {
+	if v := e.latest(e.volume.ID); v != nil && v.ID == e.volume.ID && e.snapshot == 0 {
 		return max(v.Size, e.info.Size)
 	}
 	return e.info.Size

@@ -94,7 +94,7 @@ func (j *job) count() (n int) {
 
 // cut returns the longest piece that can start an extent. A write's data begins at this place in the request.
 func (j *job) cut(x cluster.Extent, at int64) *piece {
-	io, inUnit := wire.IO{Unit: cluster.UnitOf(j.e.volume.ID, x.Unit), Offset: x.Offset}, x.Length
+	io, inUnit := wire.IO{Unit: cluster.UnitOf(j.e.volume.ID, x.Unit), Offset: x.Offset, Snapshot: j.e.snapshot}, x.Length
 	io.Length = min(inUnit, cluster.ChunkSize-io.Offset%cluster.ChunkSize)
 	if w := j.e.writer; w != nil { // reads too, since a journal's replay reads before it writes
 		io.Fence, io.Writer.Shared = cluster.Generation(w.fence.Load()), j.e.volume.Shared

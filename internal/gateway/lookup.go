@@ -9,27 +9,29 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// lookUp returns the volume that has a name now, and whether the caller may only read it. The error is
-// wire.NotFound, wire.Denied, or ctx's.
+// lookUp returns the volume that has a name now, with its snapshot if one is named, and whether the caller may only read.
+// The error is wire.NotFound, wire.Denied, or ctx's.
 //
 // A gateway cannot tell that it is behind. If it went by its own record, a client could get an old size, the
 // name's former volume, or access that it has lost, and then be served by nodes that know better. So the leader
 // says what the name stands for, and the answer waits until this gateway has heard the same.
-func (g *Gateway) lookUp(ctx context.Context, name string, who cluster.Caller) (v *cluster.Volume, readOnly bool, _ error) {
+func (g *Gateway) lookUp(ctx context.Context, name, snapshot string, who cluster.Caller) (_ *wire.LookedUp, readOnly bool, _ error) {
 	for {
 		news := g.news.Next()
-		found, err := g.member.LookUp(ctx, wire.LookUp{Name: name, Credential: who.Credential})
+		found, err := g.member.LookUp(ctx, wire.LookUp{Name: name, Snapshot: snapshot, Credential: who.Credential})
 		if err != nil {
 			return nil, false, err
 		}
 		read, write := found.Grants(who, cluster.Revocations{})
-		if !read {
+		v := g.volumeNamed(name)
+		switch {
+		case !read:
 			return nil, false, wire.Denied
-		}
-		if v = g.volumeNamed(name); v != nil && v.Equal(&found) {
-			return v, !write, nil
-		}
-		if !wait.Happens(ctx, news) {
+		case found.Snapshot.Name != snapshot:
+			return nil, false, wire.NotFound
+		case v != nil && v.Equal(&found.Volume):
+			return &found, !write || snapshot != "", nil
+		case !wait.Happens(ctx, news):
 			return nil, false, ctx.Err()
 		}
 	}

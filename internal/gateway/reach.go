@@ -36,7 +36,7 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 	}
 	for _, x := range extents {
 		e.dispatcher.submit(&piece{
-			io:     wire.IO{Op: wire.Read, Unit: cluster.UnitOf(v.ID, x.Unit), Offset: x.Offset, Length: 1},
+			io:     wire.IO{Op: wire.Read, Unit: cluster.UnitOf(v.ID, x.Unit), Offset: x.Offset, Length: 1, Snapshot: e.snapshot},
 			opened: v.Swapped + 1, began: began, deadline: began.Add(e.timeout()), givenUp: &e.ended, seeksRoute: true, done: done,
 		})
 	}

@@ -162,6 +162,6 @@ func (r *Remote) NewWriter(v cluster.Volume, q wire.Register, log Registry, firs
 
 // NewExport returns a connection's export, which is read-only without a writer.
 // joinable means that a second connection would count as the same writer.
-func (r *Remote) NewExport(name ExportName, v cluster.Volume, w *Writer, s frontend.Session, joinable bool) frontend.Export {
+func (r *Remote) NewExport(name ExportName, v wire.LookedUp, w *Writer, s frontend.Session, joinable bool) frontend.Export {
 	return r.pipeline.newExport(name, v, w, s, joinable)
 }

@@ -56,5 +56,6 @@ func (p *piece) useStandIn() {
 }
 
 func (p *piece) firstByte() wire.IO {
-	return wire.IO{Op: wire.Read, Unit: p.io.Unit, Epoch: p.io.Epoch, Offset: p.io.Offset, Length: min(p.io.Length, 1), Joined: p.io.Joined, Seen: p.io.Seen}
+	return wire.IO{Op: wire.Read, Unit: p.io.Unit, Epoch: p.io.Epoch, Offset: p.io.Offset, Length: min(p.io.Length, 1),
+		Snapshot: p.io.Snapshot, Joined: p.io.Joined, Seen: p.io.Seen}
 }

@@ -23,12 +23,15 @@ var errMalformedExport = fmt.Errorf("%w: in VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] 
 var errNoStart = fmt.Errorf("%w: a guest must open VOLUME/TAG/own/START, with a TAG that is new at each cold boot "+
 	"and a START that is new each time that QEMU starts", frontend.ErrUnknownExport)
 
+// ErrMalformedSnapshot keeps a script with an unset variable from opening the volume itself.
+var ErrMalformedSnapshot = fmt.Errorf("%w: VOLUME@SNAPSHOT needs both names", frontend.ErrUnknownExport)
+
 // mountedPatience is what VOLUME/TAG/wait asks for. One error aborts a file system, so its requests should wait out an outage.
 const mountedPatience = time.Hour
 
-// ExportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own/START.
+// ExportName is VOLUME, VOLUME/TAG, VOLUME/TAG/wait[/MOUNT] or VOLUME/TAG/own/START. VOLUME may have @SNAPSHOT.
 type ExportName struct {
-	Volume, Tag string
+	Volume, Snapshot, Tag string
 	// Own makes the client the owner as it opens the volume, and not at its first write.
 	Own bool
 	// start is new at each start of a guest's emulator.
@@ -47,7 +50,11 @@ func splitExport(export string) (ExportName, error) {
 		return ExportName{}, errMalformedExport
 	}
 	parts = append(parts, "", "", "")
-	name := ExportName{Volume: parts[0], Tag: parts[1]}
+	volume, snapshot, ok := cluster.SplitExport(parts[0])
+	if !ok {
+		return ExportName{}, ErrMalformedSnapshot
+	}
+	name := ExportName{Volume: volume, Snapshot: snapshot, Tag: parts[1]}
 	switch parts[2] {
 	case "":
 	case "wait":

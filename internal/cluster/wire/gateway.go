@@ -38,6 +38,8 @@ type Attach struct {
 	Volume string
 	// LookUp asks for an answer that the leader has confirmed.
 	LookUp bool `cbor:",omitempty"`
+	// Snapshot may go with LookUp. The code is NotFound unless the volume has one of that name.
+	Snapshot string `cbor:",omitempty"`
 	// Revoked is the Extent of the revocations that the attach has. OnlyRevoked asks for nothing but newer ones.
 	Revoked     uint64 `cbor:",omitempty"`
 	OnlyRevoked bool   `cbor:",omitempty"`
@@ -84,6 +86,7 @@ type Attached struct {
 	Joined   cluster.Epoch // names the gateway's process
 	Volume   cluster.Volume
 	ReadOnly bool
+	Snapshot cluster.Snapshot `cbor:",omitzero"`
 	// Restored is the last epoch before the last restore that the gateway knows of.
 	Restored cluster.Epoch `cbor:",omitempty"`
 	// Ended is the volume's, as in cluster.Delta.

@@ -6,18 +6,17 @@ import (
 	"causeway/internal/cluster"
 )
 
-// SnapshotOp is a step in making or deleting a snapshot. Each may be repeated, or come late.
+// SnapshotOp is a step in making a snapshot. Each may be repeated, or come late.
 type SnapshotOp uint8
 
 // The steps. A unit that does not serve answers Busy to each.
 const (
 	// HoldWrites parks new writes until the Cut, or for Hold at most. It answers with the unit's position.
+	// With no Hold it ends any earlier one.
 	HoldWrites SnapshotOp = iota + 1
 	// Cut begins the snapshot's layer if the unit is still at that position, and is otherwise Busy. It is sent only
 	// once every unit has answered HoldWrites. NoSpace means that the unit has all the snapshots that it may.
 	Cut
-	// DeleteSnapshot is Busy until the snapshot's layer is gone, and can never begin.
-	DeleteSnapshot
 )
 
 // MaxHold bounds a Snapshot's Hold.
@@ -42,6 +41,42 @@ type SnapshotUnit struct {
 type Position struct {
 	Term cluster.Epoch
 	Head cluster.Head
+}
+
+// Prune is the header of KindPrune. It takes the deletion of some snapshots one step on, in units of one volume.
+type Prune struct {
+	// Delete and Keep are all the snapshots that the log listed at AsOf.
+	Delete, Keep []cluster.SnapshotID
+	AsOf         cluster.Epoch
+	// Units has the epoch of each unit's record.
+	Units map[cluster.UnitID]cluster.Epoch
+}
+
+// Pruned answers a Prune, for all its units together.
+type Pruned struct {
+	// Answered counts the units that serve. The other fields say nothing of the rest.
+	Answered int
+	// Left has those of Delete that some unit still has, or could still begin.
+	Left []cluster.SnapshotID `cbor:",omitempty"`
+	// Unlisted has the snapshots up to AsOf that some unit has, and that neither list does.
+	// Merging has those that some unit is deleting, and that Delete lacks.
+	Unlisted, Merging []cluster.SnapshotID `cbor:",omitempty"`
+	// Waits counts the units whose merge cannot go on: for another copy (Busy), a bad block (Corrupt) or room (NoSpace).
+	Waits map[Code]int `cbor:",omitempty"`
+}
+
+// SnapshotRoom is what one snapshot takes in some units. KindSnapshotRoom takes a list of units of one
+// volume, and is answered with a map from each snapshot that any of them has.
+type SnapshotRoom struct {
+	// Held is the data that no later snapshot has, nor the volume. Own is the part that no earlier one has either.
+	Held, Own int64
+	// Units counts those that can be read as of the snapshot.
+	Units int
+}
+
+// Plus returns the sum of two.
+func (r SnapshotRoom) Plus(o SnapshotRoom) SnapshotRoom {
+	return SnapshotRoom{r.Held + o.Held, r.Own + o.Own, r.Units + o.Units}
 }
 
 // LayerChange is the Detail of a change that has more to say than its layer, which is in its Offset. Its fields are those of the store's op.

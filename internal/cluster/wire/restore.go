@@ -113,6 +113,8 @@ type Holding struct {
 	Written cluster.Generation `cbor:",omitempty"`
 	// Chunks counts the copy's chunks, and End is where its last stored block ends.
 	Chunks, End int64 `cbor:",omitempty"`
+	// Snapshot is the newest that the copy has begun or deleted.
+	Snapshot cluster.SnapshotID `cbor:",omitempty"`
 	// Incomplete is set unless the server knows that the unit was not, when a record last covered this copy. An Inventory lacks it.
 	Incomplete bool `cbor:",omitempty"`
 	// Standing is set only in an Inventory, and only if the disk has it.

@@ -19,4 +19,12 @@ type LookUp struct {
 	Joined     cluster.Epoch // names the gateway's process
 	Name       string
 	Credential cluster.Credential `cbor:",omitzero"`
+	// Snapshot, if set, names one of that volume's.
+	Snapshot string `cbor:",omitempty"`
+}
+
+// LookedUp answers a LookUp. Snapshot is zero unless the volume has a ready one of that name.
+type LookedUp struct {
+	cluster.Volume
+	Snapshot cluster.Snapshot `cbor:",omitzero"`
 }

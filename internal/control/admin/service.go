@@ -52,6 +52,7 @@ func NewService(m *manager.Manager, l *link.Node, name string, o Options) *Servi
 	s.handleCommands()
 	s.handleRevocations()
 	s.handleTrash()
+	s.handleSnapshots()
 	s.handleOwners()
 	s.handleUpgrade()
 	link.Answer(l, wire.KindAdmin, func(ctx context.Context, _ cluster.Identity, c Call) (Reply, wire.Code) {

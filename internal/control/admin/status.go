@@ -73,6 +73,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status.Cluster = cluster.FormatID(e.State.Cluster())
 		status.countNodes(e)
 		status.noteTrash(e.State)
+		status.noteSnapshots(e.State, s.manager)
 		status.noteFileSystems(e)
 		status.countMissing(e)
 		status.noteLosses(e.State)

@@ -49,6 +49,8 @@ type Status struct {
 	// Missing holds the first few of Units.Missing, and MissingBytes counts them all.
 	Missing      []Missing `json:"missing"`
 	MissingBytes int64     `json:"missing_bytes"`
+
+	Snapshots SnapshotCounts `json:"snapshots"`
 	// Notes say what is held back, and what would release it.
 	Notes []string `json:"notes"`
 

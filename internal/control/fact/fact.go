@@ -141,3 +141,14 @@ const (
 	SharingSet            Kind = "sharing-set"
 	AccessSet             Kind = "access-set"
 )
+
+// The kinds that are about snapshots. Name is the volume, and Other the snapshot.
+const (
+	SnapshotTaken      Kind = "snapshot-taken"
+	SnapshotDeleted    Kind = "snapshot-deleted"
+	SnapshotLocked     Kind = "snapshot-locked"
+	SnapshotsMissed    Kind = "snapshots-missed"
+	SnapshotsRecovered Kind = "snapshots-recovered"
+	ScheduleSet        Kind = "schedule-set"
+	ScheduleEnded      Kind = "schedule-ended"
+)

@@ -9,7 +9,7 @@ import (
 )
 
 // lookUp tells a gateway what a name stands for, as of every command that had been answered when it asked.
-func (l *leader) lookUp(ctx context.Context, from cluster.Identity, q wire.LookUp) (found cluster.Volume, err error) {
+func (l *leader) lookUp(ctx context.Context, from cluster.Identity, q wire.LookUp) (found wire.LookedUp, err error) {
 	if err := l.doors.pass(ctx, q.Name); err != nil {
 		return found, err
 	}
@@ -25,7 +25,8 @@ func (l *leader) lookUp(ctx context.Context, from cluster.Identity, q wire.LookU
 		case v == nil:
 			err = wire.NotFound
 		default:
-			found = *v
+			found.Volume = *v
+			found.Snapshot, _ = s.SnapshotsOf(v.ID).Named(q.Snapshot)
 		}
 	})
 	return found, err

@@ -18,7 +18,11 @@ const answerWait = time.Second
 
 // askEach puts a question to each of some nodes at once, and returns the answers that came in time.
 func askEach[Q, A any](ctx context.Context, m *Manager, kind wire.Kind, questions map[string]Q) map[string]A {
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	return askEachWithin[Q, A](ctx, m, answerWait, kind, questions)
+}
+
+func askEachWithin[Q, A any](ctx context.Context, m *Manager, limit time.Duration, kind wire.Kind, questions map[string]Q) map[string]A {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup

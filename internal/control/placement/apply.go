@@ -155,6 +155,8 @@ func (t *txn) run() error {
 		return t.emptyTrash(c.EmptyTrash)
 	case c.DeleteVolume != "":
 		return t.deleteVolume(c.DeleteVolume)
+	case c.Snapshots != nil:
+		return t.changeSnapshots(c.Snapshots)
 	case c.Level != 0:
 		return t.raiseLevel(c.Level)
 	case c.Drain != nil:

@@ -100,6 +100,9 @@ func (t *txn) discard(c *Discard) error {
 		if u := t.Unit(ref.Unit); u == nil || u.AsideOn(n.ID) == nil || max(u.Accepted, u.Strayed) > ref.Epoch {
 			return errChanged(ref.Unit)
 		}
+		if err := t.guardAside(t.Unit(ref.Unit)); err != nil {
+			return err
+		}
 		ids = append(ids, ref.Unit)
 	}
 	ids = distinct(ids)

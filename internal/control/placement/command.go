@@ -5,6 +5,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/control/snapshots"
 )
 
 // Command is one entry of the log. Reactions and Changes may go together, and
@@ -82,6 +83,8 @@ type Command struct {
 	GiveUp       *GiveUp         `cbor:",omitempty"` // State.SourceRisks is the dry run
 	Rebuild      *Rebuild        `cbor:",omitempty"` // only logs before format 6 have it
 	Restored     *Restored       `cbor:",omitempty"` // ends a restore
+	// Snapshots is an operator's, or the leader's own.
+	Snapshots *snapshots.Command `cbor:",omitempty"`
 	// Level raises the cluster's level.
 	Level cluster.Level `cbor:",omitempty"`
 	// Set changes settings by name: see cluster.Settings.Set.

@@ -28,6 +28,8 @@ type changed struct {
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID
+	// snapshots has the volumes whose snapshots changed.
+	snapshots []cluster.VolumeID
 	// vacated has the names that volumes gave up.
 	vacated []string
 	// byServer has the units that each server held before or after.
@@ -121,7 +123,7 @@ func (s *State) Delta(id cluster.NodeID, since cluster.Epoch) (d *cluster.Delta,
 	if !d.Full { // a full delta describes every volume that is held
 		c.owners = append(c.owners, c.fences...)
 	}
-	for _, id := range distinct(c.owners) {
+	for _, id := range distinct(append(c.owners, c.snapshots...)) {
 		if s.holdsPartOf(n.ID, id) {
 			described = append(described, id)
 		}
@@ -153,7 +155,7 @@ func (s *State) description(v *volume) cluster.Description {
 	o := &v.Ownership
 	d := cluster.Description{Volume: v.Volume, Owner: o.Owner, Barred: o.Barred, Accounted: o.accounted(), Dates: v.Dates, Series: v.Series}
 	d.LastWriter, d.GuestsOnly = s.lastWriterOf(v)
-	d.Clients = s.describeClients(v)
+	d.Clients, d.Snapshots = s.describeClients(v), cluster.Snapshots(v.Snapshots)
 	if v.Trash != nil {
 		d.InTrash, d.Trashed, d.TrashedAt = true, v.Trash.Epoch, v.Trash.Wall
 	}
@@ -192,6 +194,7 @@ func (h *history) since(e cluster.Epoch, id cluster.NodeID, server bool) changed
 		all.volumes = append(all.volumes, c.volumes...)
 		if server {
 			all.fences, all.owners = append(all.fences, c.fences...), append(all.owners, c.owners...)
+			all.snapshots = append(all.snapshots, c.snapshots...)
 			all.units, all.vacated = append(all.units, c.byServer[id]...), append(all.vacated, c.vacated...)
 		} else {
 			all.units = append(all.units, c.units...)

@@ -14,7 +14,7 @@ func (s *State) entrusted(c *changed) (ids []cluster.VolumeID) {
 	if !s.downInTwoRacks() {
 		return nil
 	}
-	ids = slices.Concat(c.volumes, c.owners, c.fences)
+	ids = slices.Concat(c.volumes, c.owners, c.fences, c.snapshots)
 	// A change may have come between a server's end and the verdict on it.
 	if slices.ContainsFunc(c.nodes, func(id cluster.NodeID) bool { return s.Node(id).Down }) {
 		for _, v := range s.p.Volumes {

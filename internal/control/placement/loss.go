@@ -180,6 +180,9 @@ func (t *txn) accept(a *Accept) error {
 	}
 	ids = distinct(ids)
 	volumes := t.volumesOfUnits(ids)
+	if err := t.guardAccept(a); err != nil {
+		return err
+	}
 	if a.Closed {
 		if err := t.checkClosed(volumes); err != nil {
 			return err
@@ -193,6 +196,7 @@ func (t *txn) accept(a *Accept) error {
 			t.takeBack(v)
 		}
 	}
+	t.doubtSnapshots(volumes, a)
 	held := map[cluster.UnitID]wire.Holding{}
 	for _, h := range a.Copies {
 		held[h.Unit] = h
@@ -267,6 +271,10 @@ func (t *txn) declareDiskLost(name string) error {
 		}
 		if t.cmd.Confirmed != nil && !confirmed[r.Ref] {
 			return errChanged(r.Unit)
+		}
+		running := t.cmd.Confirmed != nil && !t.cmd.Confirmed.KeepCopies && !n.Failed
+		if err := t.guardVolume(t.volumes[r.Unit.Volume()]); err != nil && running {
+			return err
 		}
 	}
 	if only > 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
+	"causeway/internal/control/snapshots"
 )
 
 // Node is a server or gateway, with what only the managers keep.
@@ -181,7 +182,8 @@ type volume struct {
 	// LastWriter is the identity of the last owner, if it is known that the data under this name has not changed since.
 	LastWriter string `cbor:",omitempty"`
 	// Dates are explained in restore_returned.go.
-	Dates cluster.Dates `cbor:",omitzero"`
+	Dates     cluster.Dates `cbor:",omitzero"`
+	Snapshots snapshots.Set `cbor:",omitzero" json:",omitzero"`
 	// Trash is set while the volume is in the trash.
 	Trash *trashed `cbor:",omitempty"`
 	// Written is set while SizesUnknown.

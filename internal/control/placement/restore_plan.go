@@ -162,6 +162,7 @@ func (r *restoration) rebuild(servers []Inventory, q RestoreRequest) {
 	r.enrol(servers, gone)
 	r.recallVolumes()
 	r.restoreVolumes()
+	r.restoreSnapshots()
 	r.placeUnits()
 	r.markStandIns()
 	r.derive()
@@ -200,7 +201,7 @@ func (r *restoration) skipPast(disks []Inventory, q RestoreRequest) {
 	}
 	for _, in := range disks {
 		for _, h := range in.Holdings {
-			pass(h.Head.Epoch, h.Generation, h.Unit.Volume())
+			pass(max(h.Head.Epoch, cluster.Epoch(h.Snapshot)), h.Generation, h.Unit.Volume())
 		}
 		if c := in.Catalog; c != nil {
 			pass(c.Epoch, 0, 0)

@@ -80,6 +80,7 @@ func (r *restoration) catchUp(d wire.Described) {
 	v.Dates.Unseen = slices.Clone(v.Dates.Unseen)
 	unseen := &v.Dates.Unseen[at]
 	r.catchUpSize(v, d)
+	v.Snapshots = v.Snapshots.With(r.describedSnapshots(&d.Description))
 	v.Series = cmp.Or(v.Series, d.Series)
 	v.Swapped, v.SharedAt = max(v.Swapped, d.Swapped), max(v.SharedAt, d.SharedAt)
 	if max(v.Dates.Defined, v.Dates.Listed, v.Dates.Handed) <= unseen.After {

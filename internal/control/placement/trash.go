@@ -121,6 +121,9 @@ func (t *txn) trashVolume(c *TrashVolume) error {
 	if err != nil {
 		return err
 	}
+	if err := t.guardVolume(v); err != nil {
+		return err
+	}
 	if users := t.Users(v.ID); len(users) > 0 && !c.Force {
 		return InUse(v.Name, users)
 	}
@@ -184,6 +187,9 @@ func (t *txn) emptyTrash(deletions []cluster.Epoch) error {
 		at, found := slices.BinarySearchFunc(t.trash, e, func(v *volume, e cluster.Epoch) int { return cmp.Compare(v.Trash.Epoch, e) })
 		if !found {
 			return errors.New("the trash has changed since it was listed, so nothing was done: run the command again")
+		}
+		if err := t.guardVolume(t.trash[at]); err != nil { // a restore may have put it there
+			return err
 		}
 		doomed = append(doomed, t.trash[at])
 	}

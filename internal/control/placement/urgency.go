@@ -12,7 +12,7 @@ type Urgency int
 // The urgencies, in rising order.
 const (
 	NoNews Urgency = iota
-	// ForCatalogs is for a change of owner. Servers only note it on disk, and the new owner's first write is on its way to them.
+	// ForCatalogs is for a change of owner or snapshots. Servers only note it on disk, and the new owner's first write is on its way to them.
 	ForCatalogs
 	// CanWait is for the news of a failover. The server that asked has the leader's answer, and passes it on
 	// to gateways in its replies. When a rack dies, telling everybody else at once would only delay those few.
@@ -51,7 +51,7 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 			n.Role == cluster.Server && len(c.byServer[n.ID])+len(c.fences) > 0,
 			n.Role != cluster.Server && len(c.units) > 0:
 			return Urgent
-		case n.Role == cluster.Server && len(c.owners) > 0:
+		case n.Role == cluster.Server && len(c.owners)+len(c.snapshots) > 0:
 			highest = max(highest, ForCatalogs)
 		}
 	}

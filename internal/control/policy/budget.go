@@ -66,6 +66,12 @@ func (b *budget) spare(id cluster.NodeID) (int64, bool) {
 	return min(st.Capacity/100*int64(b.settings.FullPercent), st.Capacity-st.Margin) - st.Used, true
 }
 
+// OverFull reports whether a server has said that it has no room to spare.
+func (b *Planner) OverFull(id cluster.NodeID) bool {
+	spare, known := (&budget{Planner: b, settings: b.state.Settings()}).spare(id)
+	return known && spare <= 0
+}
+
 // fit reports whether a server is known to be well enough for new copies.
 func (b *budget) fit(n *placement.Node) bool {
 	return n.Takes() && !n.Held && b.matrix.Fresh(n.ID) && !b.hung(n.ID)

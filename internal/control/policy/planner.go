@@ -91,6 +91,9 @@ func (b *Planner) Prepare(now time.Duration, wall time.Time, c *placement.Comman
 	c.Stamp.Wall = wall.UnixNano()
 }
 
+// Clock returns the log's clock, as an entry would read it now.
+func (b *Planner) Clock(now time.Duration) time.Duration { return b.state.Clock(b.stamp(now)) }
+
 func (b *Planner) stamp(now time.Duration) placement.Stamp {
 	return placement.Stamp{Term: b.term, Elapsed: now - b.start, Seen: b.state.Epoch()}
 }

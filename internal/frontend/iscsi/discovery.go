@@ -96,7 +96,10 @@ func (l *login) discover() error {
 
 func (l *login) targets() (targets []iqn.Target) {
 	for _, volume := range l.server.Backend.List(l.client.Info) {
-		targets = append(targets, iqn.Target{Volume: volume}, iqn.Target{Volume: volume, ReadOnly: true})
+		if writable := (iqn.Target{Volume: volume}); !writable.IsSnapshot() {
+			targets = append(targets, writable)
+		}
+		targets = append(targets, iqn.Target{Volume: volume, ReadOnly: true})
 	}
 	return targets
 }

@@ -50,15 +50,16 @@ type Config struct {
 // It belongs to the cluster that it started in, and names that in every call. Its volume's ID,
 // its generations and its receipts would mean something else in one that was made afresh.
 type Attachment struct {
-	cfg     Config
-	process cluster.Nonce
-	remote  *gateway.Remote
-	tokens  tokens
-	sharers sharers
-	turn    *semaphore.Weighted // held while a handshake chooses its writer
-	running context.Context     // ends with stop
-	stop    context.CancelFunc
-	reached atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
+	cfg      Config
+	snapshot string // if set, the only export: it was started for VOLUME@SNAPSHOT
+	process  cluster.Nonce
+	remote   *gateway.Remote
+	tokens   tokens
+	sharers  sharers
+	turn     *semaphore.Weighted // held while a handshake chooses its writer
+	running  context.Context     // ends with stop
+	stop     context.CancelFunc
+	reached  atomic.Pointer[string] // the last gateway to have had its turn in a lap of questions
 	// Since askSpares last looked, a gateway that hears a leader has answered, or one that hears none.
 	led, unled atomic.Bool
 
@@ -75,14 +76,19 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("there are no gateways to attach through")
 	}
-	a := &Attachment{cfg: cfg, cluster: cfg.Cluster, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharers: sharers{open: map[sharerKey]*sharer{}}}
+	volume, snapshot, ok := cluster.SplitExport(cfg.Volume)
+	if !ok {
+		return nil, gateway.ErrMalformedSnapshot
+	}
+	cfg.Volume = volume
+	a := &Attachment{cfg: cfg, snapshot: snapshot, cluster: cfg.Cluster, process: cluster.NewNonce(), turn: semaphore.NewWeighted(1), sharers: sharers{open: map[sharerKey]*sharer{}}}
 	cfg.Link.Learn(cfg.Gateways...)
 	var names []string
 	for _, g := range cfg.Gateways {
 		names = append(names, g.Name)
 	}
 	a.remote = gateway.NewRemote(gateway.RemoteConfig{Link: cfg.Link, Gateways: names, Volume: cfg.Volume, Deadline: cfg.Deadline, Log: cfg.Log})
-	found, err := a.lookUp(ctx)
+	found, err := a.lookUp(ctx, a.snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -141,19 +147,26 @@ func (a *Attachment) Close() {
 }
 
 // List implements frontend.Backend.
-func (a *Attachment) List(frontend.ClientInfo) []string { return []string{a.cfg.Volume} }
+func (a *Attachment) List(frontend.ClientInfo) []string {
+	if a.snapshot != "" {
+		return []string{cluster.SnapshotExport(a.cfg.Volume, a.snapshot)}
+	}
+	return []string{a.cfg.Volume}
+}
 
-// lookUp returns the leader's word on the volume.
-func (a *Attachment) lookUp(ctx context.Context) (wire.Attached, error) {
+// lookUp returns the leader's word on the volume, and on its snapshot if one is named.
+func (a *Attachment) lookUp(ctx context.Context, snapshot string) (wire.Attached, error) {
 	if wait.Happened(a.cfg.Link.PutBack()) {
 		return wire.Attached{}, errPutBack
 	}
 	ctx, cancel := context.WithTimeout(ctx, gateway.OpenWait)
 	defer cancel()
-	found, err := a.ask(ctx, wire.Attach{LookUp: true})
+	found, err := a.ask(ctx, wire.Attach{LookUp: true, Snapshot: snapshot})
 	switch {
 	case errors.Is(err, wire.Denied):
 		err = fmt.Errorf("%w: add this credential's name to the readers or writers of volume %q", frontend.ErrDenied, a.cfg.Volume)
+	case errors.Is(err, wire.NotFound) && snapshot != "":
+		err = fmt.Errorf("%w: `causeway snapshot list %s` has no snapshot %q", frontend.ErrUnknownExport, a.cfg.Volume, snapshot)
 	case errors.Is(err, wire.NotFound):
 		err = fmt.Errorf("%w: `causeway volume list` has no volume %q", frontend.ErrUnknownExport, a.cfg.Volume)
 	case err != nil:
@@ -168,23 +181,26 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err != nil {
 		return nil, err
 	}
-	if name.Volume != "" && name.Volume != a.cfg.Volume {
+	if name.Volume == "" {
+		name.Volume, name.Snapshot = a.cfg.Volume, a.snapshot
+	}
+	if name.Volume != a.cfg.Volume || a.snapshot != "" && name.Snapshot != a.snapshot {
 		return nil, frontend.ErrUnknownExport
 	}
 	if name.Own { // a guest that is saved and resumed is a new process, so only the log can know it again
 		client.Process, client.Local = "", false
 	}
 	// Even while a client here writes as the owner: the volume may have been released, grown and written elsewhere.
-	found, err := a.lookUp(ctx)
+	found, err := a.lookUp(ctx, name.Snapshot)
 	var w *gateway.Writer
-	if err == nil && !found.ReadOnly && !client.Viewer {
+	if err == nil && !found.ReadOnly && !client.Viewer && name.Snapshot == "" {
 		a.checkSharers(ctx)
 		w, err = a.writerFor(ctx, found.Volume, name, client)
 	}
 	if err != nil {
 		return nil, err
 	}
-	e := a.remote.NewExport(name, found.Volume, w, client.Session, client.Process != "")
+	e := a.remote.NewExport(name, wire.LookedUp{Volume: found.Volume, Snapshot: found.Snapshot}, w, client.Session, client.Process != "")
 	if w != nil && found.Volume.Shared && client.Process != "" {
 		return a.share(e, w, client.Process)
 	}

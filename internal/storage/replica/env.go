@@ -111,6 +111,7 @@ type Store interface {
 	Nominees(cluster.UnitID) cluster.Nominees
 	Layers(cluster.UnitID) cluster.LayerTable
 	LayerBytes(cluster.UnitID) map[cluster.LayerNumber]int64
+	Written(id cluster.UnitID, since, until cluster.SnapshotID, chunk int64) (store.Mask, int64, error)
 	Reached(cluster.UnitID) cluster.Head
 	Shortfall(cluster.UnitID) store.Shortfall
 	Unwritten(id cluster.UnitID, chunk int64, since store.Version) store.Mask

@@ -18,6 +18,8 @@ import (
 //     copy does that for itself. It changes nothing that a client can see, so
 //     copies with equal heads are still equal if only one of them has done it.
 //   - Zeroing leaves a chunk present, and all holes.
+//
+// All this is about layer 0. A block that a higher layer has is not lost: a copy is filled from the top layer down.
 
 // allBadVersion is the version of every chunk that has only just been made present.
 const allBadVersion = 1
@@ -49,7 +51,7 @@ func (c *clients) answerLost(q *Request) bool {
 	case q.IO.Op == wire.Map: // a hole would promise zeros
 		q.Extents = []wire.Extent{{Length: q.IO.Length}}
 		c.answer(q, wire.OK)
-	case (!q.IO.Op.Writes() || q.partial()) && c.local.lost(q.IO.Offset):
+	case (!q.IO.Op.Writes() || q.partial()) && c.local.lost(q.IO.Offset) && !c.inHigherLayers(q):
 		c.answer(q, wire.Corrupt)
 	default:
 		return false
@@ -57,9 +59,26 @@ func (c *clients) answerLost(q *Request) bool {
 	return true
 }
 
+// inHigherLayers reports whether those have every block that a request reads. Layer 0 lacks its chunk.
+func (c *clients) inHigherLayers(q *Request) bool {
+	from, to := q.Range()
+	needed := blocksOf(from, to)
+	if q.IO.Op.Writes() {
+		needed = store.Mask{}
+		for _, edge := range []int64{q.IO.Offset, q.IO.Offset + q.IO.Length} {
+			if edge%cluster.BlockSize != 0 {
+				needed.Set(store.BlockIn(edge))
+			}
+		}
+	}
+	covered, _, err := c.Store.Written(c.rec.ID, 0, q.IO.Snapshot, from/cluster.ChunkSize)
+	return err == nil && needed.Without(covered).Empty()
+}
+
 // makePresent runs before each op of an Incomplete unit is submitted.
 func (l *local) makePresent(op *store.Op) wire.Code {
-	if op.Kind != store.Zero && (op.Kind != store.Write || len(op.Data.B) == 0) {
+	changes := op.Kind == store.Zero || op.Kind == store.Write && len(op.Data.B) > 0
+	if !changes || op.Offset >= cluster.MaxUnitSize {
 		return wire.OK
 	}
 	chunk := op.Offset / cluster.ChunkSize

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -55,13 +56,18 @@ func (Committed) output() {}
 // Layers returns the unit's layer table, with every change that has been ordered.
 func (r *Replica) Layers() cluster.LayerTable { return r.local.layers }
 
-// HoldWrites parks writes until the next Cut or for a while, and returns the unit's position.
+// HoldWrites parks writes until the next Cut or for a while, and returns the unit's position. With no while, it ends a hold.
 func (r *Replica) HoldWrites(now time.Time, d time.Duration) (wire.Position, wire.Code) {
 	if !r.primary.serving() {
 		return wire.Position{}, wire.Busy
 	}
-	r.clients.heldUntil = now.Add(d)
-	r.env.wantTick()
+	if d == 0 {
+		r.clients.heldUntil = time.Time{}
+		r.advance()
+	} else {
+		r.clients.heldUntil = now.Add(d)
+		r.env.wantTick()
+	}
 	return r.primary.position(), wire.OK
 }
 
@@ -73,16 +79,18 @@ func (r *Replica) Cut(id cluster.SnapshotID, at wire.Position, waiter any) wire.
 	r.clients.heldUntil = time.Time{}
 	defer r.advance()
 	_, begun := table.Layers.Of(id)
-	with, mayBegin := table.Begin(id)
+	var occupied []cluster.LayerNumber
+	if p.rec.Incomplete { // a resync that did not end may have left chunks in layers that the table lacks
+		occupied = slices.Collect(maps.Keys(p.Store.LayerBytes(p.rec.ID)))
+	}
+	with, mayBegin := table.Begin(id, occupied...)
 	switch {
 	case !p.serving():
 		return wire.Busy
 	case begun:
 		return r.orderAll(waiter)
-	case id <= table.Newest:
+	case r.local.tooLateFor(id):
 		return wire.NotFound
-	case p.rec.Incomplete: // nothing says which of its layers' chunks were lost
-		return wire.Corrupt
 	case !mayBegin:
 		return wire.NoSpace
 	case at != p.position():
@@ -91,12 +99,33 @@ func (r *Replica) Cut(id cluster.SnapshotID, at wire.Position, waiter any) wire.
 	return r.orderAll(waiter, store.Op{Kind: store.Write, Layers: &with})
 }
 
+// tooLateFor reports whether no primary will ever begin a snapshot that the table lacks.
+// An accepted copy may be older than a snapshot, and must then say that it has none.
+func (l *local) tooLateFor(id cluster.SnapshotID) bool {
+	return id <= l.layers.Newest || cluster.Epoch(id) <= max(l.rec.Accepted, l.rec.Born)
+}
+
+// Prune is Delete for whichever of some snapshots has its turn. If none has, it only waits until the table is committed.
+func (r *Replica) Prune(ids []cluster.SnapshotID, waiter any) wire.Code {
+	if !r.primary.serving() {
+		return wire.Busy
+	}
+	table := r.local.layers
+	merging := table.Layers.Merging()
+	for _, id := range ids {
+		if id == merging || merging == 0 && !table.Deleted(id) {
+			return r.Delete(id, waiter)
+		}
+	}
+	return r.orderAll(waiter)
+}
+
 // Delete takes a snapshot's deletion one step on: it marks the layer as merging, or removes it once it
 // is empty. If no layer is left afterwards, the deletion is over. A unit merges one layer at a time.
 func (r *Replica) Delete(id cluster.SnapshotID, waiter any) wire.Code {
 	c, was := &r.clients, r.local.layers
-	another := slices.ContainsFunc(was.Layers, func(l cluster.Layer) bool { return l.Merging && l.Snapshot != id })
-	if !r.primary.serving() || another {
+	merging := was.Layers.Merging()
+	if !r.primary.serving() || merging != 0 && merging != id {
 		return wire.Busy
 	}
 	now := was.Deleting(id)
@@ -125,7 +154,7 @@ func (r *Replica) HoldToMerge(chunk int64, waiter any) *Hold {
 // number, which a merge changes. So a merge waits while there is such a copy, or any block is missing.
 func (r *Replica) MayMerge() (cluster.Epoch, bool) {
 	p := &r.primary
-	whole := len(p.rec.Stale) == 0 && !p.wantsFetch() && !p.rec.Incomplete
+	whole := len(p.rec.Stale) == 0 && !p.wantsFetch()
 	return p.rec.Epoch, p.serving() && whole && r.clients.settled()
 }
 
@@ -181,13 +210,16 @@ func (c *clients) parksWrites() bool { return !c.heldUntil.IsZero() || !c.settle
 func (c *clients) hasSnapshot(q *Request) bool {
 	_, found := c.local.layers.Layers.Of(q.IO.Snapshot)
 	switch {
+	case c.rec.LostSnapshot(q.IO.Snapshot):
+		c.answer(q, wire.Corrupt)
 	case found:
-	case q.IO.Snapshot > c.local.layers.Newest:
-		c.refuse(q)
-	default:
+		return true
+	case c.local.tooLateFor(q.IO.Snapshot):
 		c.answer(q, wire.NotFound)
+	default:
+		c.refuse(q)
 	}
-	return found
+	return false
 }
 
 // layerFor returns the layer that takes a write at an offset.
@@ -215,7 +247,12 @@ func (c *clients) orderInLayer(op *store.Op) wire.Code {
 	if op.Kind == store.Zero && layer != 0 {
 		op.Leaves = store.Zeroed
 	}
-	code := c.primary.order(op)
+	var code wire.Code
+	if trimsChunks && c.rec.Incomplete {
+		code = c.primary.zeroByHalves(op)
+	} else {
+		code = c.primary.order(op)
+	}
 	if trimsChunks && c.local.mergesTop() {
 		c.settledAt = c.local.submitted
 	}

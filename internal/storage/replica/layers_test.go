@@ -6,6 +6,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/storage/store"
 )
 
 // snapshotStep cuts at the position that the last hold gave. A hold lasts two ticks.
@@ -28,4 +29,9 @@ func (s *script) snapshotStep(words []string) {
 			answer(code)
 		}
 	})
+}
+
+// Written is asked only of an Incomplete unit, and no transcript gives one of those a layer.
+func (d *disk) Written(cluster.UnitID, cluster.SnapshotID, cluster.SnapshotID, int64) (store.Mask, int64, error) {
+	return store.Mask{}, 0, nil
 }

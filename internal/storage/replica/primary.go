@@ -201,9 +201,6 @@ func (p *primary) nextHead() cluster.Head {
 
 // order gives a Write, Zero or Relink the next place in the unit's order, here and on the followers.
 func (p *primary) order(op *store.Op) wire.Code {
-	if p.rec.Incomplete && op.Kind == store.Zero && op.Length >= cluster.ChunkSize {
-		return p.zeroByHalves(op)
-	}
 	before := p.local.head
 	op.Head, op.Version, op.Unagreed = p.nextHead(), p.Host.NewVersion(), p.unagreed()
 	if code := p.local.submit(op, then{}); code != wire.OK {

@@ -206,5 +206,9 @@ func (s *Server) needless(run keptRun) bool {
 		return false
 	}
 	data.Release()
+	version, _, _ := s.store.Chunk(run.unit, run.offset/cluster.ChunkSize)
+	if version == 0 && run.offset >= cluster.MaxUnitSize { // a merge has moved its blocks, which may be just as bad
+		return false
+	}
 	return bad.Blocks.Empty() && look(u, current) // a copy that was deleted meanwhile reads as zeros
 }

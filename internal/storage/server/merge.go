@@ -10,17 +10,25 @@ import (
 	"causeway/internal/storage/store"
 )
 
+// merge is the state of a unit's merges. waits is why the last pass left chunks behind.
+type merge struct {
+	running bool
+	waits   wire.Code
+}
+
 // startMerge runs under the unit's lock. A pass that leaves chunks behind is made again at the leader's next call.
 func (u *unit) startMerge(id cluster.SnapshotID) {
-	if u.merging {
+	if u.merge.running {
 		return
 	}
-	u.merging = true
+	u.merge.running = true
 	u.s.spawn(func() {
-		if err := u.mergePass(id); err != nil && u.s.ctx.Err() == nil {
-			u.s.log.Debug("a deleted snapshot's merge has to wait", "unit", u.id, "snapshot", id, "error", err)
+		err := u.mergePass(id)
+		waits := readCode(err)
+		if errors.Is(err, wire.NoSpace) {
+			waits = wire.NoSpace
 		}
-		u.do(func(*replica.Replica) { u.merging = false })
+		u.do(func(*replica.Replica) { u.merge = merge{waits: waits} })
 	})
 }
 
@@ -35,20 +43,24 @@ func (u *unit) mergePass(id cluster.SnapshotID) error {
 	if i < 0 {
 		return nil
 	}
-	var unreadable error
+	var passedOver error // the other chunks may free room
 	first := layers[i].Number.At(0) / cluster.ChunkSize
 	for chunk := range u.s.storedChunks(u.id, first) {
 		if chunk >= first+cluster.MaxUnitSize/cluster.ChunkSize {
 			break
 		}
 		err := u.mergeChunk(chunk)
-		if _, corrupt := errors.AsType[*store.CorruptError](err); corrupt {
-			unreadable = err
-		} else if err != nil {
+		_, corrupt := errors.AsType[*store.CorruptError](err)
+		switch {
+		case corrupt || errors.Is(err, wire.NoSpace):
+			passedOver = err
+		case err != nil:
 			return err
+		default:
+			u.do(func(*replica.Replica) { u.merge.waits = wire.OK })
 		}
 	}
-	return errors.Join(unreadable, u.commit(step))
+	return errors.Join(passedOver, u.commit(step))
 }
 
 // mergeChunk pays afterwards, so that no client waits for the budget.
@@ -73,11 +85,15 @@ func (u *unit) mergeChunk(chunk int64) error {
 func (u *unit) mergeHeld(chunk int64) (read int, _ error) {
 	var epoch cluster.Epoch
 	var may bool
-	u.do(func(r *replica.Replica) { epoch, may = r.MayMerge() })
+	var lostEnd int64
+	u.do(func(r *replica.Replica) {
+		epoch, may = r.MayMerge()
+		lostEnd = r.Record().LostEnd()
+	})
 	if !may {
 		return 0, wire.Busy
 	}
-	m, err := u.s.store.PlanMerge(u.id, chunk)
+	m, err := u.s.store.PlanMerge(u.id, chunk, lostEnd)
 	if err != nil {
 		return 0, err
 	}

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
@@ -11,7 +13,7 @@ import (
 
 // answerSnapshot takes one step on many units. It starts them all before it waits for any, since writes are parked meanwhile.
 func (s *Server) answerSnapshot(ctx context.Context, _ cluster.Identity, q wire.Snapshot) ([]wire.SnapshotUnit, wire.Code) {
-	if q.Op < wire.HoldWrites || q.Op > wire.DeleteSnapshot || q.ID == 0 || q.Hold < 0 || q.Hold > wire.MaxHold {
+	if q.Op < wire.HoldWrites || q.Op > wire.Cut || q.Op == wire.Cut && q.ID == 0 || q.Hold < 0 || q.Hold > wire.MaxHold {
 		return nil, wire.Invalid
 	}
 	units, commits := make([]*unit, len(q.Units)), make([]commit, len(q.Units))
@@ -27,21 +29,104 @@ func (s *Server) answerSnapshot(ctx context.Context, _ cluster.Identity, q wire.
 				part.Position, part.Code = r.HoldWrites(time.Now(), q.Hold)
 			case wire.Cut:
 				part.Code = r.Cut(q.ID, part.Position, commits[i])
-			case wire.DeleteSnapshot:
-				part.Code = r.Delete(q.ID, commits[i])
-				if r.Layers().Layers.Index(q.ID) >= 0 && part.Code == wire.OK {
-					part.Code = wire.Busy
-					units[i].startMerge(q.ID)
-				}
 			}
 		})
 	}
+	if q.Hold > 0 {
+		s.spawn(func() { s.endHolds(units, q.Hold) })
+	}
 	for i := range q.Units {
-		if q.Op != wire.HoldWrites && q.Units[i].Code == wire.OK {
+		if q.Op == wire.Cut && q.Units[i].Code == wire.OK {
 			q.Units[i].Code = commits[i].await(ctx)
 		}
 	}
 	return q.Units, wire.OK
+}
+
+// endHolds ends them on time if the leader falls silent, and not up to a tick later.
+func (s *Server) endHolds(units []*unit, after time.Duration) {
+	if !wait.Sleep(s.ctx, after) {
+		return
+	}
+	for _, u := range units {
+		if u != nil {
+			u.do(func(r *replica.Replica) { r.Step(time.Now()) })
+		}
+	}
+}
+
+// answerPrune goes by each unit's table only once that is committed.
+func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Prune) (wire.Pruned, wire.Code) {
+	a := wire.Pruned{Waits: map[wire.Code]int{}}
+	tables := map[commit]cluster.LayerTable{}
+	for id, epoch := range q.Units {
+		u, c := s.unit(id), newCommit()
+		if u == nil {
+			continue
+		}
+		u.do(func(r *replica.Replica) {
+			if r.Record().Epoch < epoch || r.Prune(q.Delete, c) != wire.OK {
+				return
+			}
+			tables[c] = r.Layers()
+			if merging := r.Layers().Layers.Merging(); slices.Contains(q.Delete, merging) {
+				a.Waits[u.merge.waits]++
+				u.startMerge(merging)
+			}
+		})
+	}
+	delete(a.Waits, wire.OK)
+	for c, table := range tables {
+		if c.await(ctx) == wire.OK {
+			a.Answered++
+			compareTable(&q, table, &a)
+		}
+	}
+	return a, wire.OK
+}
+
+// compareTable adds to an answer how one unit differs from the log.
+func compareTable(q *wire.Prune, table cluster.LayerTable, a *wire.Pruned) {
+	note := func(list *[]cluster.SnapshotID, id cluster.SnapshotID) {
+		if !slices.Contains(*list, id) {
+			*list = append(*list, id)
+		}
+	}
+	for _, id := range q.Delete {
+		if !table.Deleted(id) {
+			note(&a.Left, id)
+		}
+	}
+	for _, l := range table.Layers {
+		switch {
+		case slices.Contains(q.Delete, l.Snapshot) || cluster.Epoch(l.Snapshot) > q.AsOf:
+		case l.Merging:
+			note(&a.Merging, l.Snapshot)
+		case !slices.Contains(q.Keep, l.Snapshot):
+			note(&a.Unlisted, l.Snapshot)
+		}
+	}
+}
+
+type snapshotRooms = map[cluster.SnapshotID]wire.SnapshotRoom
+
+func (s *Server) answerSnapshotRoom(_ context.Context, _ cluster.Identity, ids []cluster.UnitID) (snapshotRooms, wire.Code) {
+	sums := snapshotRooms{}
+	for _, id := range ids {
+		u := s.unit(id)
+		if u == nil {
+			return nil, wire.Busy
+		}
+		rec, rooms := u.record(), s.store.SnapshotRoom(id)
+		for _, l := range s.store.Layers(id).Layers {
+			room := wire.SnapshotRoom{Held: rooms[l.Snapshot].Held, Own: rooms[l.Snapshot].Own}
+			if !l.Merging && !rec.LostSnapshot(l.Snapshot) {
+				room.Units = 1
+			}
+			sums[l.Snapshot] = sums[l.Snapshot].Plus(room)
+		}
+	}
+	return sums, wire.OK
 }
 
 // commit is the waiter of a replica.Committed. Nobody need wait for it.

@@ -29,7 +29,7 @@ type unit struct {
 	watched bool          // it is on the watchdog's list
 	doubt   int           // the round of an AskGateways that has not begun, or zero
 	entry   entry         // in the census
-	merging bool          // a mergePass runs
+	merge   merge
 	origin  origin
 	tail    unitTail
 }

@@ -211,7 +211,7 @@ func (d *decoder) nominees() cluster.Nominees {
 
 func (d *decoder) layers() cluster.LayerTable {
 	t := cluster.LayerTable{Newest: cluster.SnapshotID(d.number())}
-	for range d.atMost(cluster.MaxSnapshots) {
+	for range d.atMost(cluster.MaxLayers) {
 		number := cluster.LayerNumber(d.atMost(cluster.LayerNumbers - 1))
 		t.Layers = append(t.Layers, cluster.Layer{Number: number, Snapshot: cluster.SnapshotID(d.number()), Merging: d.bit()})
 	}

@@ -103,7 +103,7 @@ func (l *timeline) delete(id cluster.SnapshotID, interrupted func() bool) (copie
 	for i := range int64(imageChunks) {
 		number := inLayer(layers.Layers[layers.Layers.Index(id)].Number, firstImageChunk+i)
 		for l.s.index.lookup(1, number).version != 0 {
-			m, err := l.s.PlanMerge(1, number)
+			m, err := l.s.PlanMerge(1, number, 0)
 			must(l.t, err)
 			data := buf.Buf{B: make([]byte, m.Read.Size)}
 			bad := l.read(m.Read.Offset, data.B)
@@ -282,12 +282,12 @@ func TestAFullStoreDeletesASnapshotOfWholeChunks(t *testing.T) {
 
 func TestAUnitTakesSoManySnapshotsAndNoMore(t *testing.T) {
 	l := newTimeline(t, 1)
-	for i := range cluster.MaxSnapshots + 1 {
+	for i := range cluster.MaxLayers + 1 {
 		l.change(i, 2, uint64(i+1)<<16)
 		l.snapshot()
 	}
 	l.restart()
-	if n := len(l.s.Layers(1).Layers); n != cluster.MaxSnapshots {
+	if n := len(l.s.Layers(1).Layers); n != cluster.MaxLayers {
 		t.Errorf("the unit has %d snapshots", n)
 	}
 	l.checkImages()
@@ -301,5 +301,40 @@ func TestRelinkedBlocksAreMissingAsOfTheRelink(t *testing.T) {
 		Op{Kind: Relink, Unit: 1, Offset: upper, Version: 6, Head: after})
 	if got := s.Missing(1, 0); !got.equal(Missing{Blocks: Span(3, 1), Since: after, Version: 6}) || s.Shortfall(1).Blocks != 1 {
 		t.Errorf("the chunk is missing %+v, of %d blocks in all", got, s.Shortfall(1).Blocks)
+	}
+}
+
+func TestASnapshotsRoomIsWhatOnlyItsImageHas(t *testing.T) {
+	l := newTimeline(t, 1)
+	for range 6 {
+		for range 5 {
+			first, n := l.g.Span()
+			tag := (l.g.count + 1) << 16
+			if l.g.IntN(4) == 0 {
+				tag = holeTag
+			}
+			l.change(first+l.g.IntN(imageChunks)*ChunkBlocks, n, tag)
+		}
+		l.snapshot()
+	}
+	l.change(0, ChunkBlocks, holeTag)
+	rooms := l.s.SnapshotRoom(1)
+	for id := cluster.SnapshotID(1); id <= l.newest; id++ {
+		var want Room
+		for i, tag := range l.images[id] {
+			if tag == holeTag || tag == l.images[(id+1)%(l.newest+1)][i] {
+				continue
+			}
+			want.Held += blockSize
+			if id == 1 || tag != l.images[id-1][i] {
+				want.Own += blockSize
+			}
+		}
+		if rooms[id] != want {
+			t.Errorf("snapshot %d has the room %+v, and its image gives %+v", id, rooms[id], want)
+		}
+	}
+	if last := rooms[l.newest]; last.Held == last.Own {
+		t.Errorf("the last snapshot shares nothing, which tests too little: %+v", rooms)
 	}
 }

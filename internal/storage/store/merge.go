@@ -23,29 +23,35 @@ type Merge struct {
 	unit               cluster.UnitID
 	upper, lower, from int64 // offsets
 	zeroed             Mask  // of the chunk at from, to go with Copy
+	// lost has the blocks that only an absent chunk of layer 0 shows to be lost.
+	lost Mask
 	// blank means that the upper chunk zeroes all of the lower one, and that nothing is below that.
 	blank bool
 }
 
 // PlanMerge plans for a chunk, by its number in a layer that is merging.
-func (s *Store) PlanMerge(id cluster.UnitID, number int64) (Merge, error) {
+// Up to lostEnd, a chunk that layer 0 lacks is lost, and not zeros.
+func (s *Store) PlanMerge(id cluster.UnitID, number, lostEnd int64) (Merge, error) {
 	s.index.mu.RLock()
 	defer s.index.mu.RUnlock()
 	u := s.index.units[id]
 	layers := u.layers()
 	for i, l := range layers {
 		if l.Merging && inLayer(l.Number, number) == number && number >= 0 && u.get(number).version != 0 {
-			return planMerge(id, u, number, inLayer(layers[:i].Top(), number)), nil
+			return planMerge(id, u, number, inLayer(layers[:i].Top(), number), lostEnd), nil
 		}
 	}
 	return Merge{}, fmt.Errorf("%w: no merging layer of unit %v has chunk %d", ErrInvalid, id, number)
 }
 
-func planMerge(id cluster.UnitID, u *unit, above, below int64) Merge {
+func planMerge(id cluster.UnitID, u *unit, above, below, lostEnd int64) Merge {
 	upper, lower := u.get(above), u.get(below)
 	m := Merge{unit: id, upper: above * chunkSize, lower: below * chunkSize}
 	showing := lower.blocks.Without(upper.covered())
-	m.blank = layerOf(below) == 0 && showing.Empty() && upper.blocks.Empty()
+	m.blank = layerOf(below) == 0 && showing.Empty() && upper.blocks.Empty() && lostEnd == 0
+	if lower.version == 0 && m.lower < lostEnd {
+		m.lost = Span(0, int(min(lostEnd-m.lower, chunkSize)/blockSize)).Without(upper.covered())
+	}
 	if showing.Count() <= upper.blocks.Count() {
 		m.from, m.Copy, m.zeroed = m.lower, showing, lower.zeroed.Without(upper.covered())
 	} else {
@@ -78,7 +84,7 @@ func (m *Merge) Ops(data buf.Buf, lost Mask) (ops []Op) {
 	} else {
 		zero(m.zeroed, Zeroed)
 	}
-	zero(m.Copy.And(lost), Lost)
+	zero(m.Copy.And(lost).Or(m.lost), Lost)
 	for first, n := range m.Copy.Without(lost).Runs() {
 		at := (first - BlockIn(m.Read.Offset)) * blockSize
 		run := data.Slice(at, at+n*blockSize)

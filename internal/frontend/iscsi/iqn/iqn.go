@@ -11,16 +11,22 @@ const (
 	readOnly = "iqn.2027-01.internal.causeway.read-only:"
 )
 
-// Target is a volume, as it is or write-protected.
+// MaxLength bounds any iSCSI name.
+const MaxLength = 223
+
+// Target is a volume, as it is or write-protected. VOLUME@SNAPSHOT has only the write-protected name.
 type Target struct {
 	Volume   string
 	ReadOnly bool
 }
 
-// String returns the target's name. That can have neither capitals nor '_'. So those become
-// small letters and '-', and a last part has their places, as the bits of a hexadecimal number.
+// IsSnapshot reports whether the target is VOLUME@SNAPSHOT.
+func (t Target) IsSnapshot() bool { return strings.Contains(t.Volume, "@") }
+
+// String returns the target's name. That can have no capitals, '_' or '@'. So those become small
+// letters, '-' and '.', and a last part has their places, as the bits of a hexadecimal number.
 func (t Target) String() string {
-	name := strings.ReplaceAll(strings.ToLower(t.Volume), "_", "-")
+	name := strings.NewReplacer("_", "-", "@", ".").Replace(strings.ToLower(t.Volume))
 	changed := new(big.Int)
 	for i := range min(len(name), len(t.Volume)) {
 		if name[i] != t.Volume[i] {
@@ -30,7 +36,7 @@ func (t Target) String() string {
 	if changed.Sign() != 0 {
 		name += ":" + changed.Text(16)
 	}
-	if t.ReadOnly {
+	if t.ReadOnly || t.IsSnapshot() {
 		return readOnly + name
 	}
 	return writable + name
@@ -51,6 +57,8 @@ func Parse(name string) (t Target, ok bool) {
 		case changed.Bit(i) == 0:
 		case c == '-':
 			volume[i] = '_'
+		case c == '.':
+			volume[i] = '@'
 		case 'a' <= c && c <= 'z':
 			volume[i] = c - 'a' + 'A'
 		}

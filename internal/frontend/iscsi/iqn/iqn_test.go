@@ -22,3 +22,14 @@ func TestEveryVolumeHasALegalNameOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotHasOnlyAReadOnlyName(t *testing.T) {
+	const name = readOnly + "a.b.mon:18"
+	want := Target{"a.b@Mon", true}
+	if got, ok := Parse(name); !ok || got != want || (Target{Volume: want.Volume}).String() != name {
+		t.Errorf("%s names %+v, which is called %s", name, got, want)
+	}
+	if got, ok := Parse(writable + "a.b.mon:18"); ok {
+		t.Errorf("a writable name gives %+v", got)
+	}
+}

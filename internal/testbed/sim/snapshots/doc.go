@@ -1,2 +1,2 @@
-// Package snapshots tells stories of the layers that servers keep. Its tests make the leader's calls themselves.
+// Package snapshots tells stories of snapshots: their layers, exports, locks and schedules, and what losses do to them.
 package snapshots

@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/control/fact"
+	"causeway/internal/control/snapshots"
+)
+
+// This file keeps the records of volumes' snapshots. Package snapshots has their rules.
+
+var snapshotActions = map[fact.Kind]Action{
+	fact.SnapshotTaken: "create-snapshot", fact.SnapshotDeleted: "delete-snapshot", fact.SnapshotLocked: "lock-snapshot",
+	fact.ScheduleSet: "schedule-snapshots", fact.ScheduleEnded: "schedule-snapshots",
+	fact.SnapshotsMissed: "miss-snapshots", fact.SnapshotsRecovered: "recover-snapshots",
+}
+
+// ErrVolumeGone refuses a command for snapshots whose volume was deleted after it was looked up.
+var ErrVolumeGone = errors.New("that volume has just been deleted, so nothing was done: see `causeway volume list --trash`")
+
+// SnapshotsOf returns a volume's snapshots.
+func (s *State) SnapshotsOf(id cluster.VolumeID) snapshots.Set {
+	if v := s.volumes[id]; v != nil {
+		return v.Snapshots
+	}
+	return snapshots.Set{}
+}
+
+// SnapshotSets yields the snapshots of every volume whose sizes are known, in the trash too.
+func (s *State) SnapshotSets() iter.Seq2[cluster.VolumeID, snapshots.Set] {
+	return func(yield func(cluster.VolumeID, snapshots.Set) bool) {
+		for _, v := range s.p.Volumes {
+			if !v.SizesUnknown && !yield(v.ID, v.Snapshots) {
+				return
+			}
+		}
+	}
+}
+
+// DueSnapshot returns what a volume's schedule asks for at a time of day, or nil. In the trash it asks for nothing.
+func (s *State) DueSnapshot(id cluster.VolumeID, wall time.Time) *snapshots.Request {
+	if s.inTrash(id) {
+		return nil
+	}
+	return s.SnapshotsOf(id).Due(wall.UnixNano())
+}
+
+// CheckSnapshot returns what the log would refuse a request with.
+func (s *State) CheckSnapshot(id cluster.VolumeID, q *snapshots.Request) error {
+	v := s.volumes[id]
+	if v == nil || v.Trash != nil {
+		return ErrVolumeGone
+	}
+	if err := v.needsSizes(); err != nil {
+		return err
+	}
+	return v.Snapshots.Check(q, v.Name)
+}
+
+// Clock returns the log's clock at a stamp. With the zero Stamp, that is as of the last entry.
+func (s *State) Clock(at Stamp) time.Duration {
+	now, _ := s.p.Clock.at(at)
+	return now
+}
+
+func (t *txn) changeSnapshots(c *snapshots.Command) error {
+	v := t.volumes[c.Volume]
+	if v == nil || v.Trash != nil && (c.Begin != nil || c.Ready != nil || c.Lock != nil) {
+		return ErrVolumeGone
+	}
+	outcome, err := v.Snapshots.Apply(c, snapshots.Entry{
+		Moment: snapshots.Moment{Now: t.p.Clock.Now, Wall: t.cmd.Stamp.Wall},
+		Epoch:  t.p.Epoch + 1 + t.p.Skip,
+		Volume: &v.Volume,
+		Issued: func(e cluster.Epoch) bool { return e > t.p.Restored && t.Knows(e) },
+	})
+	if err != nil {
+		return err
+	}
+	t.setSnapshots(v, outcome.Set)
+	t.result.Volume = v.Volume
+	if outcome.Fact.Kind == "" {
+		t.close()
+		return nil
+	}
+	t.decide(Decision{Action: snapshotActions[outcome.Fact.Kind], Volumes: []string{v.Name}, Fact: outcome.Fact})
+	return nil
+}
+
+// setSnapshots tells only the volume's servers, for their catalogs. A gateway asks the leader at each handshake.
+func (t *txn) setSnapshots(v *volume, set snapshots.Set) {
+	c := t.epoch()
+	v.Snapshots, c.snapshots = set, append(c.snapshots, v.ID)
+}
+
+// Why no command destroys a locked snapshot.
+//
+// Data goes only with its volume, or with a copy that was set aside. So the volume cannot be deleted, and no copy can
+// be discarded that was passed over after the snapshot. Nor can a unit be made to do without it, unless its servers are
+// really gone. Accepting a loss stays possible, since it only sets copies aside, and a unit may serve nothing without it.
+
+// guardVolume refuses to delete a volume that has a locked snapshot.
+func (s *State) guardVolume(v *volume) error {
+	return v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(cluster.SnapshotID) bool { return true })
+}
+
+// guardAside refuses to discard what may be the last copy of a locked snapshot.
+func (s *State) guardAside(u *Unit) error {
+	v := s.volumes[u.ID.Volume()]
+	return v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(id cluster.SnapshotID) bool {
+		return u.inDoubt() || cluster.Epoch(id) <= u.Accepted
+	})
+}
+
+// guardAccept refuses to take a unit that serves a locked snapshot back to a copy from before that.
+func (s *State) guardAccept(a *Accept) error {
+	for _, h := range a.Copies {
+		u, v := s.Unit(h.Unit), s.volumes[h.Unit.Volume()]
+		if !a.Closed || u == nil || u.Lost || u.Outrun() != 0 {
+			continue
+		}
+		err := v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(id cluster.SnapshotID) bool { return id > h.Snapshot })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// doubtSnapshots follows an accepted loss. The copy may have snapshots that were deleted, and lack the cut of a pending one.
+func (t *txn) doubtSnapshots(volumes []*volume, a *Accept) {
+	layered := map[cluster.VolumeID]bool{}
+	for _, h := range a.Copies {
+		layered[h.Unit.Volume()] = layered[h.Unit.Volume()] || h.Snapshot != 0
+	}
+	for _, v := range volumes {
+		if layered[v.ID] || len(v.Snapshots.List) > 0 {
+			set := v.Snapshots.GiveUpPending()
+			set.Doubted = t.epoch().epoch
+			t.setSnapshots(v, set)
+		}
+	}
+}
+
+// describedSnapshots returns a catalog's snapshots on this log's clock.
+func (r *restoration) describedSnapshots(d *cluster.Description) snapshots.Set {
+	return snapshots.Set(d.Snapshots).Rebased(r.p.Clock.Now)
+}
+
+// restoreSnapshots has the leader compare each volume's snapshots with its units', if either knows of any.
+func (r *restoration) restoreSnapshots() {
+	layered := func(u *Unit) bool {
+		return slices.ContainsFunc(r.copies[u.ID], func(c found) bool { return c.Snapshot != 0 })
+	}
+	for _, v := range r.p.Volumes {
+		if len(v.Snapshots.List) > 0 || slices.ContainsFunc(v.Records, layered) {
+			v.Snapshots = v.Snapshots.Restored(r.p.Restored)
+		}
+	}
+}

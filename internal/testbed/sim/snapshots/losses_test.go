@@ -1,0 +1,200 @@
+package snapshots
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/frontend/nbd"
+	"causeway/internal/testbed/chaos"
+	"causeway/internal/testbed/sim"
+)
+
+func TestAnAcceptedOlderCopyHasExactlyItsOwnSnapshots(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		images := history(o, e)
+		putBack, err := s.CopyDisk(s.B)
+		s.Must(err)
+		o.delete("s2")
+		s.Must(s.Kill(s.B))
+		s.Must(putBack())
+		newest := e.edit(change{0, block, 'x'})
+		s.Must(o.create("locked", 3600))
+		e.c.Close()
+		s.Must(s.Kill(s.A))
+		s.Must(s.Start(s.B))
+		time.Sleep(10 * time.Second)
+		o.expectRefusal(o.create("none", 0), "units on "+s.A)
+		s.AcceptLoss(s.B)
+		time.Sleep(10 * time.Second)
+
+		s.Await("the deleted snapshot to go again", o.pruned)
+		o.expectNoStrayLayers()
+		o.expect("s1", images["s1"])
+		o.expect("s3", images["s3"])
+		reader := o.open("locked")
+		s.Within(time.Second, "a read", func() { s.ExpectError("a read", reader.Read(make([]byte, block), 0), nbd.EIO) })
+		if list := o.list(); len(list) != 3 || list[1].LostUnits != 0 || list[2].LostUnits != 1 {
+			s.Fatalf("the list is %+v", list)
+		}
+
+		s.Must(s.Start(s.A))
+		time.Sleep(10 * time.Second)
+		risks, err := s.Admin().Aside(s.Context(), s.A)
+		s.Must(err)
+		_, err = s.Admin().DiscardAside(s.Context(), s.A, risks)
+		o.expectRefusal(err, "v@locked is locked")
+		reader.Close()
+		s.Must(s.UseAside(s.A))
+		o.expect("locked", newest)
+		s.Whole()
+		o.expectRefusal(s.UseAside(s.B), "v@locked is locked")
+	})
+}
+
+// Here the accepted copy has the top layer, and little or nothing below it.
+func TestAHalfFilledCopyServesWhatItHasAndTakesNewSnapshots(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		e.edit(change{0, volumeSize, 'a'})
+		o.snapshot()
+		later := []change{{5 * sim.MiB, sim.MiB, 'b'}, {4*sim.MiB + block, block, 'c'}}
+		e.edit(later...)
+		e.c.Close()
+		s.CopyRate("1MiB")
+		s.Must(s.Kill(s.B))
+		s.Must(s.Wipe(s.B))
+		s.Must(s.Start(s.B))
+		time.Sleep(3 * time.Second)
+		s.Must(s.Stop(s.A, true))
+		time.Sleep(10 * time.Second)
+		s.CopyRate("1GiB")
+		s.AcceptLoss(s.B)
+		s.ExpectError("a read of the snapshot", o.open("s1").Read(make([]byte, block), 0), nbd.EIO)
+
+		e.c = s.Connect("w3", "g1")
+		afresh := []change{{4*sim.MiB + 3*block, block, 'd'}, {4*sim.MiB + block + 5, 9, 'e'}, {3 * sim.MiB, sim.MiB, 0}}
+		image := e.edit(afresh...)
+		check := func(export string, image []byte) {
+			s.Helper()
+			c, err := s.TryExport("w2", "g2", export)
+			s.Must(err)
+			defer c.Close()
+			for _, known := range slices.Concat(later, afresh) {
+				got := make([]byte, known.size)
+				if err := c.Read(got, known.at); err != nil || !bytes.Equal(got, image[known.at:][:known.size]) {
+					s.Fatalf("%s has other data for %+v, or gave %v", export, known, err)
+				}
+			}
+			s.ExpectError("a read of what was lost", c.Read(make([]byte, 2*block), 4*sim.MiB), nbd.EIO)
+		}
+		check("v", image)
+		o.snapshot()
+		now := e.edit(change{5 * sim.MiB, sim.MiB, 0}, change{4*sim.MiB + block, block, 'f'})
+		check("v@s2", image)
+		o.delete("s1")
+		check("v@s2", image)
+		o.delete("s2")
+		check("v", now)
+		s.Must(s.Kill(s.B))
+		check("v", now)
+	})
+}
+
+func TestARestoreKeepsSnapshotsLocksAndSchedules(t *testing.T) {
+	sim.Tell(t, twoUnits, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		images := history(o, e)
+		backup := s.BackUpManagers()
+		o.delete("s2")
+		delete(images, "s2")
+		_, err := s.Admin().ScheduleSnapshots(s.Context(), admin.Retention{Volume: "v", Weekly: 2})
+		s.Must(err)
+		time.Sleep(2 * time.Second)
+		images["locked"] = e.edit(change{0, block, 'x'})
+		s.Must(o.create("locked", 120))
+		s.CrashAndRestore(backup)
+
+		for name, image := range images {
+			o.expect(name, image)
+		}
+		schedule, err := s.Admin().SnapshotSchedule(s.Context(), "v")
+		s.Must(err)
+		if names := o.names(); len(names) != 4 || schedule.Weekly != 2 {
+			s.Fatalf("the snapshots are %v, and the schedule is %+v", names, schedule)
+		}
+		o.expectRefusal(o.beginDelete("locked"), "is locked")
+		o.expect(o.snapshot(), images["locked"])
+		time.Sleep(2 * time.Minute)
+		o.delete("locked")
+	})
+}
+
+func TestARestoreWithNoCatalogsFindsSnapshotsOnTheDisks(t *testing.T) {
+	sim.Tell(t, twoUnits, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		restore := s.BackUp()
+		images := history(o, e)
+		restore(false)
+		s.FinishRestore()
+		names := o.names()
+		if len(names) != 3 || !strings.HasPrefix(names[0], "recovered-") {
+			s.Fatalf("the snapshots are %v", names)
+		}
+		for i, was := range []string{"s1", "s2", "s3"} {
+			o.expect(names[i], images[was])
+			o.delete(names[i])
+		}
+		o.expectNoStrayLayers()
+	})
+}
+
+func TestAFullDiskRefusesASnapshotAndADeletionFreesIt(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		images := history(o, e)
+		time.Sleep(5 * time.Second)
+		before, err := s.Admin().Usage(s.Context(), "v")
+		s.Must(err)
+		s.Must(s.BreakDisk(s.A, chaos.FullDisk, true))
+		s.Must(s.BreakDisk(s.B, chaos.FullDisk, true))
+		time.Sleep(3 * time.Second)
+		o.expectRefusal(o.create("more", 0), "full-percent")
+		s.ExpectError("an overwrite", change{4 * sim.MiB, sim.MiB, 'x'}.send(e.c), nbd.ENOSPC)
+		for _, name := range []string{"s2", "s1", "s3"} {
+			expectAll(o, e, images)
+			o.delete(name)
+			delete(images, name)
+		}
+		e.edit(change{4 * sim.MiB, block, 'x'})
+		after, err := s.Admin().Usage(s.Context(), "v")
+		s.Must(err)
+		if after.Used > before.Used-3*sim.MiB {
+			s.Fatalf("the deletions left %d of %d bytes", after.Used, before.Used)
+		}
+	})
+}
+
+func TestADeletionWaitsForAStaleCopyAndSaysSo(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		s.Must(s.Kill(s.B))
+		images := history(o, e)
+		for _, name := range []string{"s3", "s1"} {
+			s.Must(o.beginDelete(name))
+			delete(images, name)
+			s.Await("a note", func() bool { return s.Noted("until all their copies are current") })
+		}
+		s.Restart(s.Leader())
+		s.Must(s.Start(s.B))
+		s.Await("the deletions", o.pruned)
+		expectAll(o, e, images)
+		if s.Noted("Deleted snapshots") {
+			s.Fatal("the note stays")
+		}
+	})
+}
