@@ -39,6 +39,8 @@ type Config struct {
 	CopyRate string
 	// WithThree names the volumes that have three copies. See DrawWithThree.
 	WithThree []string
+	// Snapshots has snapshots come and go under the load.
+	Snapshots bool
 	// Prefix starts the volumes' names.
 	Prefix string
 	// Recovered, if set, runs once the faults are over and the load has
@@ -50,6 +52,7 @@ type Config struct {
 type Result struct {
 	load.Stats
 	Decisions int
+	Snapshots int
 	// Refused counts the rivals' writes, and Turns how often the contested volume changed hands.
 	Refused, Turns int
 	Outcome
@@ -79,6 +82,8 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 		return Result{}, err
 	}
 	defer clients.abandon()
+	archivists := startArchivists(ctx, target, stations, cfg)
+	defer func() { _ = archivists.end() }()
 	var result Result
 	if result.Outcome, err = Inflict(ctx, target, cfg.Schedule); err != nil {
 		return result, fmt.Errorf("inflict the faults: %w", err)
@@ -88,7 +93,7 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	operator.Go(func() { overruleLateApprovals(recovering, target, result.replaced, clients.expectEviction) })
 	defer operator.Wait()
 	defer recovered()
-	broken := clients.finish(ctx, target, &result)
+	broken := errors.Join(archivists.end(), clients.finish(ctx, target, &result))
 	result.Stats = clients.run.Total()
 	if broken == nil && clients.wereEvicted() {
 		stations, broken = remount(ctx, target, stations, contested, cfg.Seed, &result)
@@ -105,6 +110,9 @@ func Run(ctx context.Context, target Target, cfg Config) (Result, error) {
 	}
 	if broken == nil && cfg.Lasting != nil {
 		broken = checkLasting(ctx, target, record, cfg)
+	}
+	if broken == nil {
+		result.Snapshots, broken = archivists.check(ctx)
 	}
 	if broken == nil && cfg.Recovered != nil {
 		broken = cfg.Recovered()

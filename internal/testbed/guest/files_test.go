@@ -117,22 +117,35 @@ func (a *archive) stopEditing() {
 	}
 }
 
-// check reads back every file that was ever saved.
-func (a *archive) check(w *workstation) {
+// sums lists the files that have been saved on a volume so far, for md5sum to check in a folder.
+func (a *archive) sums(v volume, folder string) string {
 	a.Helper()
 	var sums strings.Builder
 	for _, t := range a.takes {
+		if t.volume != v {
+			continue
+		}
 		for line := range strings.Lines(t.read("")) {
 			var file string
 			var first, pages int
 			_, err := fmt.Sscan(line, &file, &first, &pages)
 			must(a.T, err)
-			fmt.Fprintf(&sums, "%x  %s/%s\n", md5.Sum(footage[first*page:][:pages*page]), t.folder(), file)
+			fmt.Fprintf(&sums, "%x  %s/%s\n", md5.Sum(footage[first*page:][:pages*page]), folder, file)
 		}
 	}
-	w.share("sums", []byte(sums.String()))
+	return sums.String()
+}
+
+// check reads back every file that was ever saved.
+func (a *archive) check(w *workstation) {
+	a.Helper()
+	var sums string
+	for _, v := range volumes {
+		sums += a.sums(v, v.folder())
+	}
+	w.share("sums", []byte(sums))
 	w.sh("md5sum --check --strict --quiet sums")
-	a.Logf("%s read back %d files", w.name, strings.Count(sums.String(), "\n"))
+	a.Logf("%s read back %d files", w.name, strings.Count(sums, "\n"))
 }
 
 // fsck checks the file systems, which must be connected and not mounted.
