@@ -14,15 +14,24 @@
  * any later time. Checked too: no receipt stops a primary while no write is lost,
  * and the head that a serving primary inherited is a floor for every current copy.
  *
+ * With REWIND, the log is put back once, and no server's disk is. A server then
+ * takes no record until it has been heard, which needs it to show no lost epoch.
+ * A restart forgets every epoch but the head's. A nomination, or its withdrawal,
+ * reaches all required copies in one step (replica/nominees.go).
+ *
  * Define one of these to take a defence out; each must then find an error:
  * NO_CONFIRM, NO_RENEW, NO_JOINED, NO_TRUST, NO_CAS, NO_CLOSE, and with RECEIPTS,
- * NO_SINCE and EARLY_FLOOR.
+ * NO_SINCE and EARLY_FLOOR, and with REWIND, NO_NOMINEES, ACK_HELD and PRIMARY_NOMINATES.
  */
 #ifndef EPOCHS
 #define EPOCHS 5
 #endif
+#ifndef WRITES
 #define WRITES 2
+#endif
+#ifndef RESTARTS
 #define RESTARTS 1
+#endif
 #define NONE 3
 
 typedef Record { byte epoch, primary, secondary, target, leaving; bit degraded }
@@ -72,7 +81,46 @@ byte joined[3], since[3], inherited[3], seenHead, seenSince; /* a start counts a
 #define RECEIPT_STEPS(s)
 #endif
 
-#define SERVING(p) (leading[p] && rec[p].primary == p && trusted[p] && (alone[p] || open[AT(p, rec[p].secondary)]))
+#ifdef REWIND
+Record backup;
+byte lostAfter, lostUpTo;   /* the epochs of the log's lost end */
+bit unheard[3];
+byte nominees[3];           /* on disk; a bit for each server */
+#define LOST(e) (e > lostAfter && e <= lostUpTo)
+#define HEARD(s) (!unheard[s])
+#define LOG_IS_WHOLE (!lostUpTo)
+#define MAY_JOIN(s) (!LOST(head[s] / 8))
+#define HEAR(s) unheard[s] = 0
+#define LET_GO(p, f) ((nominees[p] & (1 << f)) && !CURRENT(rec[p], f) && !required[AT(p, f)])
+#define AWAITS(p, f) (LET_GO(p, f) && HEARD(p) && unheard[f])
+#ifdef NO_NOMINEES
+#define HELD(p) 0
+#else
+#define HELD(p) (AWAITS(p, 0) || AWAITS(p, 1) || AWAITS(p, 2))
+#endif
+#ifdef PRIMARY_NOMINATES
+#define KEPT(p, f) (f == p -> nominees[p] : 0)
+#else
+#define KEPT(p, f) nominees[p]
+#endif
+#define STORE(p, f) if :: f == p || required[AT(p, f)] -> nominees[f] = KEPT(p, f); head[f] = rec[p].epoch * 8 + head[f] % 8 :: else fi
+#define NOMINATE(p) nominees[p] = asked[AT(p, 0)] + 2 * asked[AT(p, 1)] + 4 * asked[AT(p, 2)]; STORE(p, 0); STORE(p, 1); STORE(p, 2)
+#define MAY_NOMINATE(p) (SERVING(p) && ALL_HAVE(p))
+#define REWIND_STEPS(s) \
+	:: d_step { MAY_NOMINATE(s) && (LET_GO(s, 0) || LET_GO(s, 1) || LET_GO(s, 2)) -> NOMINATE(s) } \
+	:: d_step { unheard[s] && MAY_JOIN(s) && !LOST(rec[s].epoch) -> HEAR(s); learn(s, log) }
+#else
+#define HEARD(s) 1
+#define LOG_IS_WHOLE 1
+#define MAY_JOIN(s) 1
+#define HEAR(s) skip
+#define HELD(p) 0
+#define NOMINATE(p) skip
+#define MAY_NOMINATE(p) 1
+#define REWIND_STEPS(s)
+#endif
+
+#define SERVING(p) (leading[p] && rec[p].primary == p && trusted[p] && !HELD(p) && (alone[p] || open[AT(p, rec[p].secondary)]))
 #define HAS(p, f) (!required[AT(p, f)] || (open[AT(p, f)] && head[f] == head[p] && follows[f] == p))
 #define ALL_HAVE(p) (HAS(p, 0) && HAS(p, 1) && HAS(p, 2))
 #ifdef NO_CAS
@@ -126,7 +174,7 @@ inline learnFromPeer(f, p) {
 /* What primary p may do with follower f. */
 #define PAIR(p, f) \
 	/* open a session with the current secondary */ \
-	:: d_step { leading[p] && rec[p].primary == p && CURRENT(rec[p], f) && rec[f].epoch <= rec[p].epoch -> \
+	:: d_step { leading[p] && rec[p].primary == p && CURRENT(rec[p], f) && rec[f].epoch <= rec[p].epoch && HEARD(p) == HEARD(f) -> \
 		learnFromPeer(f, p); \
 		if :: head[p] >= head[f] -> trusted[p] = 1 :: else fi; \
 		if :: head[f] >= head[p] -> trusted[f] = 1 :: else fi; \
@@ -135,13 +183,13 @@ inline learnFromPeer(f, p) {
 	/* the write in flight reaches the follower */ \
 	:: d_step { pending[p] && open[AT(p, f)] && follows[f] == p && head[f] != head[p] -> value[f] = value[p]; head[f] = head[p] } \
 	/* a learner is opened, and is a mixture until it is sealed */ \
-	:: d_step { SERVING(p) && !required[AT(p, f)] && rec[f].epoch <= rec[p].epoch && \
+	:: d_step { SERVING(p) && !required[AT(p, f)] && rec[f].epoch <= rec[p].epoch && HEARD(p) == HEARD(f) && \
 			(rec[p].target == f || rec[p].secondary == f) -> \
 		learnFromPeer(f, p); follows[f] = p; open[AT(p, f)] = 1; head[f] = 0; value[f] = 0; trusted[f] = 0 } \
 	/* it is sealed, and the log is asked to count it */ \
-	:: d_step { leading[p] && rec[p].primary == p && open[AT(p, f)] && !required[AT(p, f)] && follows[f] == p -> \
+	:: d_step { leading[p] && rec[p].primary == p && open[AT(p, f)] && !required[AT(p, f)] && follows[f] == p && MAY_NOMINATE(p) -> \
 		value[f] = value[p]; head[f] = head[p]; trusted[f] = 1; old[f] = 0; required[AT(p, f)] = 1; \
-		asked[AT(p, f)] = 1; wantCount[AT(p, f)] = ASKED(p) } \
+		asked[AT(p, f)] = 1; NOMINATE(p); wantCount[AT(p, f)] = ASKED(p) } \
 	/* it seems to have failed */ \
 	:: d_step { asked[AT(p, f)] != 0 -> GIVE_UP(p, f) } \
 	/* the log counts it */ \
@@ -164,6 +212,12 @@ inline learnFromPeer(f, p) {
 #define GIVE_UP(p, f) wantRenew[p] = ASKED(p)
 #endif
 
+#ifdef ACK_HELD
+#define MAY_ACK(p) 1
+#else
+#define MAY_ACK(p) (!HELD(p))
+#endif
+
 #ifdef NO_CONFIRM
 #define CONFIRMED(p) 1
 #else
@@ -183,7 +237,7 @@ inline learnFromPeer(f, p) {
 #endif
 
 inline restart(s) {
-	restarts++; JOIN(s); savedValue = 0; savedHead = 0; stopLeading(s); follows[s] = NONE; FORGET_REQUESTS(s);
+	restarts++; JOIN(s); HEAR(s); savedValue = 0; savedHead = 0; stopLeading(s); follows[s] = NONE; FORGET_REQUESTS(s);
 	/* An only copy is judged by witnesses, which the model takes as right. */
 	trusted[s] = TRUST_AT_START || (log.degraded && log.primary == s);
 	open[AT(0, s)] = 0; open[AT(1, s)] = 0; open[AT(2, s)] = 0;
@@ -191,17 +245,18 @@ inline restart(s) {
 }
 
 #define SERVER(s) \
-	:: d_step { rec[s].epoch < log.epoch -> learn(s, log) } \
+	:: d_step { rec[s].epoch < log.epoch && HEARD(s) -> learn(s, log) } \
 	:: d_step { SERVING(s) && !pending[s] && written < WRITES -> written++; value[s] = written; head[s] = rec[s].epoch * 8 + head[s] % 8 + 1; pending[s] = 1 } \
-	:: d_step { pending[s] && ALL_HAVE(s) -> pending[s] = 0; assert(value[s] >= acked); acked = value[s] } \
+	:: d_step { pending[s] && ALL_HAVE(s) && MAY_ACK(s) -> pending[s] = 0; assert(value[s] >= acked); acked = value[s] } \
 	:: d_step { SERVING(s) && !pending[s] && CONFIRMED(s) -> assert(value[s] >= acked) } \
 	:: d_step { trusted[s] && !rec[s].degraded && CURRENT(rec[s], s) -> wantDegrade[s] = ASKED(s) } \
-	:: d_step { MAY_COMMIT(wantDegrade[s]) && (log.primary == s || log.secondary == s) -> wantDegrade[s] = 0; NEXT_EPOCH; log.degraded = 1; \
+	:: d_step { MAY_COMMIT(wantDegrade[s]) && (log.primary == s || log.secondary == s) && HEARD(log.primary) && HEARD(log.secondary) -> \
+		wantDegrade[s] = 0; NEXT_EPOCH; log.degraded = 1; \
 		if :: log.secondary == s -> log.secondary = log.primary; log.primary = s :: else fi } \
 	:: d_step { MAY_COMMIT(wantRenew[s]) -> wantRenew[s] = 0; NEXT_EPOCH } \
-	:: d_step { restarts < RESTARTS -> restart(s) } \
-	:: d_step { CURRENT(log, s) && !old[s] && value[s] < acked -> assert(0) } \
-	RECEIPT_STEPS(s)
+	:: d_step { restarts < RESTARTS && MAY_JOIN(s) -> restart(s) } \
+	:: d_step { LOG_IS_WHOLE && CURRENT(log, s) && !old[s] && value[s] < acked -> assert(0) } \
+	RECEIPT_STEPS(s) REWIND_STEPS(s)
 
 init {
 	d_step {
@@ -218,9 +273,17 @@ end:	do
 	:: d_step { log.epoch < EPOCHS && log.target == NONE -> NEXT_EPOCH; log.target = 3 - log.primary - log.secondary; log.leaving = log.primary }
 	:: d_step { log.epoch < EPOCHS && log.target == NONE -> NEXT_EPOCH; log.target = 3 - log.primary - log.secondary; log.leaving = log.secondary }
 	:: d_step { log.epoch < EPOCHS && log.target != NONE -> NEXT_EPOCH; log.target = NONE; log.leaving = NONE }
+#ifdef REWIND
+	/* The managers' disks are copied, and later put back. The gap takes an epoch. */
+	:: d_step { LOG_IS_WHOLE && !backup.epoch -> COPY(backup, log) }
+	:: d_step { LOG_IS_WHOLE && backup.epoch && backup.epoch < log.epoch ->
+		lostAfter = backup.epoch; lostUpTo = log.epoch; COPY(log, backup); log.epoch = lostUpTo; NEXT_EPOCH;
+		unheard[0] = 1; unheard[1] = 1; unheard[2] = 1 }
+#else
 	/* Server 1's disk is copied, and it later restarts on that copy, while it is not the only one. */
 	:: d_step { restarts < RESTARTS -> savedValue = value[1]; savedHead = head[1] }
 	:: d_step { restarts < RESTARTS && !(log.degraded && log.primary == 1) && log.target != 1 ->
 		value[1] = savedValue; head[1] = savedHead; old[1] = 1; restart(1) }
+#endif
 	od
 }
