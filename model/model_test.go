@@ -20,6 +20,12 @@ func TestReceiptsModel(t *testing.T) {
 	search(t, "unit.pml", "EPOCHS=3", []string{"RECEIPTS"}, []string{"RECEIPTS,NO_SINCE", "RECEIPTS,EARLY_FLOOR"})
 }
 
+// TestRewindModel checks a log that loses its end. With a restart too, the search takes half a minute.
+func TestRewindModel(t *testing.T) {
+	const rewind = "REWIND,WRITES=1,RESTARTS=0"
+	search(t, "unit.pml", "EPOCHS=4", []string{rewind}, []string{rewind + ",NO_NOMINEES", rewind + ",ACK_HELD"})
+}
+
 // TestCopiesModel searches three epochs of a unit with three copies. Four take minutes.
 func TestCopiesModel(t *testing.T) {
 	const moves = "MOVES,RESTARTS=0"

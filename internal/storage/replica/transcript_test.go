@@ -277,6 +277,8 @@ func (s *script) decide(words []string) {
 		})
 	case "down":
 		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.Down = true })
+	case "unheard", "heard": // since a gap in the epochs
+		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.MayBeAhead = words[0] == "unheard" })
 	case "clone": // another process joins in a server's name, and the first runs on
 		m.changeNode(s.node(words[1]), func(n *cluster.Node) { n.Joined = m.epoch })
 	case "fence-gateway":

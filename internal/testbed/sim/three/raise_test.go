@@ -166,20 +166,10 @@ func TestUseAsideGoesBetweenThreeAges(t *testing.T) {
 func TestAPrimaryThatHasAskedToEndAMoveWaitsForAnUnheardTarget(t *testing.T) {
 	sim.TellOn(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 		target := startSlowMove(s, drain)
-		// A primary asks only a log that has just committed something.
-		for i := 0; s.Copied(s.A) < 8*sim.MiB; i++ {
-			if i%50 == 0 {
-				s.CopyRate("1MiB")
-			}
-			time.Sleep(2 * time.Millisecond)
-		}
-		putBack := copyDisks(s, s.Named("m")...)
-		s.HangLog(true)
-		time.Sleep(5 * time.Second)
+		forget := leaveARequestInAHungLog(s)
 		s.EachManager(func(name string) error { return s.Stop(name, true) })
 		s.Must(s.Stop(target, true))
-		s.HangLog(false)
-		putBack()
+		forget()
 		s.EachManager(s.Start)
 		time.Sleep(15 * time.Second)
 		if u := s.Record(); s.Unit().Copies[0] != s.A {
