@@ -21,7 +21,7 @@
  *
  * Define one of these to take a defence out; each must then find an error:
  * NO_CONFIRM, NO_RENEW, NO_JOINED, NO_TRUST, NO_CAS, NO_CLOSE, and with RECEIPTS,
- * NO_SINCE and EARLY_FLOOR, and with REWIND, NO_NOMINEES, ACK_HELD and PRIMARY_NOMINATES.
+ * NO_SINCE and EARLY_FLOOR, and with REWIND, NO_NOMINEES and ACK_HELD.
  */
 #ifndef EPOCHS
 #define EPOCHS 5
@@ -98,12 +98,7 @@ byte nominees[3];           /* on disk; a bit for each server */
 #else
 #define HELD(p) (AWAITS(p, 0) || AWAITS(p, 1) || AWAITS(p, 2))
 #endif
-#ifdef PRIMARY_NOMINATES
-#define KEPT(p, f) (f == p -> nominees[p] : 0)
-#else
-#define KEPT(p, f) nominees[p]
-#endif
-#define STORE(p, f) if :: f == p || required[AT(p, f)] -> nominees[f] = KEPT(p, f); head[f] = rec[p].epoch * 8 + head[f] % 8 :: else fi
+#define STORE(p, f) if :: f == p || required[AT(p, f)] -> nominees[f] = nominees[p]; head[f] = rec[p].epoch * 8 + head[f] % 8 :: else fi
 #define NOMINATE(p) nominees[p] = asked[AT(p, 0)] + 2 * asked[AT(p, 1)] + 4 * asked[AT(p, 2)]; STORE(p, 0); STORE(p, 1); STORE(p, 2)
 #define MAY_NOMINATE(p) (SERVING(p) && ALL_HAVE(p))
 #define REWIND_STEPS(s) \

@@ -30,7 +30,7 @@ Each limit of [the fault model](../../docs/guarantees.md#the-limits-of-the-fault
 | This history | **None** | Gateways, the log and any other servers | No | **Waits** |
 
 It would have been a new and weaker limit, which only those who paid for a third disk could meet.
-A pair has one history of this kind, which is far narrower, and is [a bug that can be fixed](../bugs/restore/managers-forgot-the-end-of-a-move.md).
+A pair had one history of this kind, which was far narrower, and [has been fixed](../bugs/restore/managers-forgot-the-end-of-a-move.md).
 
 | option | why not, or why |
 | --- | --- |

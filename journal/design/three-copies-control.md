@@ -76,7 +76,6 @@ After a power cut, three copies wait for a server that stays away, as two do. [T
 
 ## Not built
 
-- [Managers that forget a rejoin](../bugs/restore/managers-forgot-the-end-of-a-move.md) can let old data be served, with any number of copies.
 - Serving with no operator after a power cut that kills a server, which [cannot be safe](three-copies-after-a-power-cut.md).
 - A restore lists a half-filled third copy as stale, so it is then filled as a resync, outside the caps on moves.
 - The check for room does not count other volumes that are still being raised.

@@ -1,6 +1,6 @@
 # Managers that forgot the end of a move let the old copies serve
 
-**Fixed for moves, and open for rejoins.** `TestManagersThatForgetTheEndOfAMoveLoseNoWrite` read old data, after a drain of one of two copies and after a move that adds a third.
+**Fixed, for moves and rejoins alike.** `TestManagersThatForgetTheEndOfAMoveLoseNoWrite` read old data, after a drain of one of two copies and after a move that adds a third.
 
 1. A unit on A and B is moving to C. The managers' disks are copied.
 2. The log ends the move. A and B lose power before either has saved a catalog with that epoch.
@@ -15,22 +15,44 @@ It needs every other server to have forgotten too. With six servers the managers
 
 No copy is put back, so no limit of the fault model covers it. [A restore](unsaved-move-to-a-gone-server.md) already waits in the same history.
 
+`TestManagersThatForgetARejoinLoseNoWrite` has the same history on two servers, with a stale copy in the target's place.
+
 | option | why not, or why |
 | --- | --- |
 | After a gap, hold every unit whose target or stale copy is unheard | A power cut would stop every unit of a server that has long been dead, until `disk-lost`. |
-| The primary saves that it will ask to count a learner, and in which epoch, before it asks | It is exact, and covers rejoins. But it needs a sync before each request and a new thing on each current copy's disk. Not built. |
-| **Hold the units whose running move's target is unheard** | It changes no disk format, and a target that is dead usually holds up its own units too. |
+| Hold the units whose running move's target is unheard | The first fix (7320e252), now deleted. It missed rejoins: the log cannot tell a stale copy that is being filled from a dead one. It held a unit at any stage of a move, so a running primary needed an exception, and that hid the wait from `status`. |
+| The log notes that a resync has begun | Two more commits for a resync that fails, none could start without a leader, and it keeps that exception. Not built. |
+| A copy that was just counted may not go on alone until the old ones have saved that epoch | It needs no wait after a gap. But a primary that dies just then stops a unit that the log calls whole, with no disk put back. Not built. |
+| **Every current copy stores the learner's name before the log is asked to count it** | It holds a unit only if a request may have been made, and needs no exception. |
 
-**Fix.** The gap's epoch names such a target in the unit's record, and no copy leads until the log has heard it, or an operator gives it up or accepts a copy (`placement/targets.go`).
-The name outlasts a cancelled move. A primary that has led throughout, and has not asked to end the move, goes on: otherwise each restart of the managers would stall moving units (`replica/targets.go`).
+## The rule
 
-**Cost.** After a power cut that kills a move's target, that unit waits for `disk-lost` too. The model does not have this rule, and it was not run on real processes.
-A second reader (a model) found two more costs, by reading. While the primary goes on beside a dead target, `status` shows no wait, yet any change of primary would stop the unit.
-And `node remove` of the target ends the wait without saying that it may have later writes.
+The primary *nominates* a learner with a change of no data in the unit's order, and asks the log once every required copy has synced that.
+A gap marks every server `MayBeAhead`, until it is heard, declared lost or removed, or a restore ends. No copy serves, orders anything or asks for a drop
+while a nominee is so marked, unless that nominee's consent is needed anyway. Accepting a copy ends the wait for that unit. `replica/nominees.go` has the argument.
 
-## Still open: a rejoin
+| case | what happens |
+| --- | --- |
+| The managers' disks are from before the resync began | The name holds all the same. If they lack the unit's epoch too, the nomination has put it in the old copies' heads, and they are kept out. |
+| The secondary leads afterwards | It has the name too. |
+| The learner dies for good during the request | With no gap, the primary renews the epoch, lets it go, and withdraws the name. A later power cut does not wait for it. |
+| Its disk was declared lost before the gap | It is waited for: such a disk may rejoin. `disk-lost` can be given again. |
+| `node remove` of an unheard server | It asks first while any unit waits or is unavailable. Only the copies know their nominees, and they may be down, so the question cannot be narrower. |
+| Released data | It has no nominees. A request that an earlier release made is not covered. |
 
-`TestManagersThatForgetARejoinLoseNoWrite` has the same history on two servers, with a stale copy in the target's place. With a third server, which remembered, the managers stopped.
-The fix does not carry over, since the log cannot tell a stale copy that is being filled from one that has long been dead: even a server that is `down` may rejoin.
+**Cost.** One more sync on each copy for each rejoin or move, beside the confirmation that the request already waited for, and one when that copy is next dropped.
+After a gap, each batch of servers that are heard takes an epoch. A power cut that kills a half-filled target needs no operator now; under the first fix it did.
 
-Next, either build the second option, or have the log note that a resync has begun. The old copy's head must then be in that note's epoch before it asks, as for a move, and `awaitTargets` can cover both.
+## Wrong turns
+
+- The name was at first withdrawn as soon as the copy was counted. That is a further sync, and put the new epoch in a head before the catalog had the proof of it.
+  The moves' test then sometimes found an old copy absent, as one that is kept out is, or the managers stopped. A current copy's name has no effect, so it is now left.
+- The first plan had a waiting primary stop leading, as the first fix did. But a gap no longer changes the unit's epoch, so a request for a *second* learner
+  could still commit after the primary had forgotten it. It now leads on, with too little consent to answer.
+- The model's first search failed: it let a waiting primary acknowledge a write that was already in flight. The code did not. That is now the planted fault `ACK_HELD`, and the transcript `nominees`.
+
+## Checks
+
+`unit.pml` with `REWIND` and one write finds no error in four epochs with a restart (7.9 million states), or five without (16.9 million). With two writes it was stopped unfinished.
+Without nominees it finds a stale answer in 56,000 states. Five epochs are too few to show that a secondary needs the name; `sim/three/nominees_test.go` does.
+`copies.pml` has no log that is put back. The history needs a stop within a millisecond, and was not staged on real processes.
