@@ -79,6 +79,8 @@ type Report struct {
 	Applied cluster.Epoch
 	// Cells has the direct links to the other side, and to a server's partners.
 	Cells cluster.Cells
+	// Losses has what was lost on the way to some of the nodes whose links are impaired.
+	Losses map[cluster.NodeID]cluster.PacketLoss `cbor:",omitempty"`
 	// Lead is how long a link must be in trouble before Cells shows it. The managers count that towards its window.
 	Lead time.Duration `cbor:",omitempty"`
 	// NoRoute lists the nodes that not even a detour reaches.

@@ -185,6 +185,16 @@ func (m *Matrix) Cell(a, b cluster.NodeID) cluster.Cell {
 	return max(one, other)
 }
 
+// Loss returns what the direct link between two nodes loses both ways, by their fresh reports.
+func (m *Matrix) Loss(a, b cluster.NodeID) (loss cluster.PacketLoss) {
+	for _, ends := range [][2]cluster.NodeID{{a, b}, {b, a}} {
+		if m.Fresh(ends[0]) {
+			loss = loss.Plus(m.byID[ends[0]].Report.Losses[ends[1]])
+		}
+	}
+	return loss
+}
+
 // NoRoute reports whether from's fresh report says that not even a detour reaches to.
 func (m *Matrix) NoRoute(from, to cluster.NodeID) bool {
 	return m.Fresh(from) && slices.Contains(m.byID[from].Report.NoRoute, to)

@@ -100,8 +100,26 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 			troubled = true
 		}
 	}
+	report.Losses = r.losses()
 	m.cutFrom.Store(new(m.mostlyCutFrom(r)))
 	return report, troubled
+}
+
+// maxLosses keeps a report small. The other ends tell of the rest.
+const maxLosses = 16
+
+// losses returns the counts of the impaired links that lose packets.
+func (r *row) losses() map[cluster.NodeID]cluster.PacketLoss {
+	losses := map[cluster.NodeID]cluster.PacketLoss{}
+	for i, p := range r.peers {
+		if p.Cell() != cluster.Impaired || len(losses) == maxLosses {
+			continue
+		}
+		if loss := p.Loss(); loss.Lost > 0 {
+			losses[r.ids[i]] = loss
+		}
+	}
+	return losses
 }
 
 func (m *Member) post(r *wire.Report) {

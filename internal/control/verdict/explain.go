@@ -37,7 +37,26 @@ func (r *round) view(from, to *matrix.Node) string {
 	if !r.m.Fresh(from.ID) {
 		return from.Name + " is not reporting"
 	}
+	if loss, lossy := from.Report.Losses[to.ID]; lossy {
+		return fmt.Sprintf("%s lost %d of the last %s that it sent there", from.Name, loss.Lost, words.Count(loss.Sent, "packet"))
+	}
 	return fmt.Sprintf("%s reports it %v", from.Name, from.Report.Cells.At(to.ID))
+}
+
+// loss sums what the links between two sets of nodes lose. It reports whether most of those that fail are lossy, and not cut.
+func (r *round) loss(some, others []cluster.NodeID) (sum cluster.PacketLoss, lossy bool) {
+	lead := 0
+	for _, a := range some {
+		for _, b := range others {
+			switch cell, loss := r.m.Cell(a, b), r.m.Loss(a, b); {
+			case cell == cluster.Impaired && loss.Lost > 0:
+				sum, lead = sum.Plus(loss), lead+1
+			case cell == cluster.Cut:
+				lead--
+			}
+		}
+	}
+	return sum, lead > 0
 }
 
 func (r *round) explainLink(server, gateway *matrix.Node) Finding {
@@ -45,6 +64,10 @@ func (r *round) explainLink(server, gateway *matrix.Node) Finding {
 		Verdict:  verdictOn(cluster.VerdictLink, server, gateway),
 		Reason:   fmt.Sprintf("The direct link between %s and %s has been failing for at least %v.", server.Name, gateway.Name, r.settings.Window),
 		Evidence: []string{r.view(server, gateway) + ", and " + r.view(gateway, server) + "."},
+	}
+	if loss, lossy := r.loss(f.Servers, f.Gateways); lossy {
+		f.Reason = fmt.Sprintf("The direct link between %s and %s has been losing %v of its packets for at least %v.",
+			server.Name, gateway.Name, loss, r.settings.Window)
 	}
 	for _, n := range []*matrix.Node{server, gateway} {
 		misses := words.Count(r.possible.misses[n.Side][n.Index], noun[n.Side.Other()])
@@ -65,10 +88,14 @@ func (r *round) explainBlame(v cluster.Verdict, n *matrix.Node) Finding {
 	if r.silent(n) {
 		alive = "others still reach it"
 	}
+	fault := "cut from"
+	if loss, lossy := r.loss([]cluster.NodeID{n.ID}, missed); lossy {
+		fault = fmt.Sprintf("losing %v of its packets with", loss)
+	}
 	return Finding{
 		Verdict: v,
-		Reason: fmt.Sprintf("%s has been cut from %d of %s (%s) for at least %v.",
-			n.Name, len(missed), words.Count(r.live[far].Count(), noun[far]), r.list(missed), r.settings.Window),
+		Reason: fmt.Sprintf("%s has been %s %d of %s (%s) for at least %v.",
+			n.Name, fault, len(missed), words.Count(r.live[far].Count(), noun[far]), r.list(missed), r.settings.Window),
 		Evidence: []string{
 			fmt.Sprintf("%d of those cuts have lasted the whole window and lead to %ss that are otherwise well connected.", own, noun[far]),
 			r.reporting(),
@@ -91,10 +118,14 @@ func (r *round) explainHold(v cluster.Verdict) Finding {
 	if v.Rack != "" {
 		who += " in rack " + v.Rack
 	}
+	fault := "failing"
+	if loss, lossy := r.loss(v.Servers, v.Gateways); lossy {
+		fault = fmt.Sprintf("losing %v of their packets", loss)
+	}
 	f := Finding{
 		Verdict: v,
-		Reason: fmt.Sprintf("Links between %s and %s (%s) are failing, and no single node explains it.",
-			who, words.Count(len(v.Gateways), "gateway"), r.list(v.Gateways)),
+		Reason: fmt.Sprintf("Links between %s and %s (%s) are %s, and no single node explains it.",
+			who, words.Count(len(v.Gateways), "gateway"), r.list(v.Gateways), fault),
 		Evidence: []string{
 			fmt.Sprintf("%d of the %s between them are cut or impaired.", cuts, words.Count(len(v.Servers)*len(v.Gateways), "link")),
 			r.reporting(),

@@ -23,6 +23,7 @@ import (
 //	fleet SERVERS GATEWAYS RACKS    start again
 //	cut A B [DOWN/UP]               A and B are like s1 or g1-40
 //	impair A B                      the links are lossy
+//	lose A B PERCENT                the same, and both ends know how much
 //	blind A B                       A goes on reporting its links to B as up
 //	heal                            end all cuts
 //	kill A, revive A                nobody reaches A
@@ -60,6 +61,7 @@ func TestTranscripts(t *testing.T) {
 type flap struct {
 	from, down, up time.Duration
 	cell           cluster.Cell
+	lost           int // of 100 packets
 }
 
 // bench is a fleet whose nodes see the truth at once and report it at every tick.
@@ -113,12 +115,15 @@ func (b *bench) do(t *testing.T, out *strings.Builder, verb string, args []strin
 		return d
 	}
 	switch verb {
-	case "cut", "impair", "blind":
+	case "cut", "impair", "lose", "blind":
 		f := flap{from: b.now, down: time.Hour, cell: cluster.Cut}
 		if verb == "impair" {
 			f.cell = cluster.Impaired
 		}
-		if len(args) > 2 {
+		if verb == "lose" {
+			f.cell = cluster.Impaired
+			_, _ = fmt.Sscan(args[2], &f.lost) // the output shows a bad number
+		} else if len(args) > 2 {
 			down, up, _ := strings.Cut(args[2], "/")
 			f.down, f.up = duration(down), duration(up)
 		}
@@ -182,7 +187,7 @@ func (b *bench) do(t *testing.T, out *strings.Builder, verb string, args []strin
 }
 
 func (b *bench) report(n *cluster.Node) wire.Report {
-	r := wire.Report{Joined: 1, Seq: uint64(b.now)}
+	r := wire.Report{Joined: 1, Seq: uint64(b.now), Losses: map[cluster.NodeID]cluster.PacketLoss{}}
 	for i := range b.nodes {
 		far := &b.nodes[i]
 		if far.Role == n.Role {
@@ -191,6 +196,9 @@ func (b *bench) report(n *cluster.Node) wire.Report {
 		cell := cluster.Up
 		if f, ok := b.cuts[[2]cluster.NodeID{n.ID, far.ID}]; ok && (b.now-f.from-1)%(f.down+f.up) < f.down {
 			cell = f.cell
+			if f.lost > 0 {
+				r.Losses[far.ID] = cluster.PacketLoss{Sent: 100, Lost: f.lost}
+			}
 		}
 		if b.dead[far.ID] {
 			cell, r.NoRoute = cluster.Cut, append(r.NoRoute, far.ID)

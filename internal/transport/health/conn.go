@@ -53,6 +53,7 @@ type Conn struct {
 	acks        AckWatch
 	retransmits retransmits
 	atLastProbe sendCount
+	atLastRate  lossReading
 	queue       queueWatch
 }
 

@@ -10,6 +10,7 @@
 //	outage.go    when a silent link is cut
 //	history.go   flap damping
 //	loss.go      light loss on an idle link, and retransmits.go on a busy one
+//	lossrate.go  how much is lost
 //	pauses.go    this process's own lateness
 //	queue.go     every guess at whether a silence is a queue; see journal/design/overload.md
 package health
@@ -51,6 +52,7 @@ type Link struct {
 	outage *Outage // or nil
 	history
 	losses lossRecord
+	rate   lossRate
 	silence
 	queue queueRecord
 	// unsoundUntil is when the last packet that loss held up will be forgotten, on the node's clock.

@@ -45,6 +45,7 @@ func (c *Conn) forgetLosses(now time.Duration) {
 func (l *Link) CountLosses(c *Conn) {
 	was, now := c.atLastProbe, sendCount{flushes: c.Socket.Flushes()}
 	now.segments, now.suspected = c.Socket.Segments()
+	l.measureLoss(c, now.segments, now.suspected)
 	now.lost = min(now.suspected, was.suspected)
 	now.quiet = now.flushes-was.flushes <= ProbeFlushes
 	c.atLastProbe = now

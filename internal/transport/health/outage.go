@@ -96,6 +96,9 @@ func (l *Link) Judge(d Dials) (f Finding, doubt bool) {
 func (l *Link) Show(f Finding) {
 	switch f {
 	case Cut:
+		if c := l.host.Observed(); c != nil {
+			c.atLastRate.taken = false
+		}
 		l.setCell(cluster.Cut)
 	case Late:
 		l.setCell(cluster.Unknown)

@@ -25,6 +25,7 @@ import (
 //	probes COUNT TRIP GAP   so many pings, each answered after TRIP and followed by GAP
 //	pause DURATION          this process does not run
 //	restart                 the peer turns out to be a new process
+//	rate                    print how many packets were lost
 //	ask                     print what others may ask about queues and loss
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -128,6 +129,8 @@ func (p *player) do(verb string, args []string) {
 		l.SetTime(p.now, p.nodeNow)
 	case "restart":
 		l.Restarted()
+	case "rate":
+		p.say("lost %d of %d packets: %v", l.Loss().Lost, l.Loss().Sent, l.Loss())
 	case "ask":
 		p.say("slack %v, %d strikes; %s", l.Slack(p.direct), l.Strikes(), holding("nothing else", []fact{
 			{"sound", l.Sound(p.nodeNow)}, {"trickling", l.Trickling()}, {"behind a queue", l.BehindQueue()},
