@@ -6,7 +6,9 @@ import "fmt"
 type PacketLoss struct{ Sent, Lost int }
 
 // Plus returns the sum.
-func (l PacketLoss) Plus(m PacketLoss) PacketLoss { return PacketLoss{l.Sent + m.Sent, l.Lost + m.Lost} }
+func (l PacketLoss) Plus(m PacketLoss) PacketLoss {
+	return PacketLoss{l.Sent + m.Sent, l.Lost + m.Lost}
+}
 
 // String gives the rate. The sample is small, so it has no decimals.
 func (l PacketLoss) String() string {

@@ -15,7 +15,8 @@ They are in `link/padding.go`.
 3. **Each end pays for its own direction.** At 400 × 120 a gateway answers 67 visits a second, and could not pad them all.
 4. **All else has 128 KiB/s, and a thirty-second of the node's traffic:** doubted links, sweeps, handshakes, searches, witnesses' echoes and trials. Pings stop at a debt of 128 KiB, a search's first waves at 256, and tests at 384.
 5. **What is answered briskly is given back.** So on a wide network the budget holds nothing back, and it needs no knowledge of the port's rate.
-6. **A proof is put off, and not weakened.** A search sends fewer probes, down to one in a wave, and a witness says that it cannot tell. Only a ping shrinks, to 1,500 bytes.
+6. **A proof is put off, and not weakened.** A search pads one probe in each wave, and sends the rest bare, as scouts. The first of those to echo has its path probed in full.
+   A witness says that it cannot tell. Only a ping shrinks, to 1,500 bytes.
 
 ## Results
 
@@ -47,6 +48,7 @@ which is over a minute, and a gateway receives about 140 KiB/s while it sends un
 | option | result |
 | --- | --- |
 | One rate of 16 KiB/s, and any probe goes bare beyond it. This was the first prototype. | Not taken. It pads each link of a small lab once in five seconds, and a bare probe lets a search choose the very path that drops large packets. |
+| A search leaves out the probes that it cannot pay for (638211a8) | Where four routes of five are cut every 300 ms, the slowest call took over 250 ms in 10 runs of 48, and up to 523. With scouts it takes 241 at most in 80 runs, as it did with no budget. |
 | Trials ramp up, and stop at the first late echo | The prototype dropped healthy copies. A trial now pays for its first step, and already stops when it is late. |
 | Visits and trouble draw on one bucket | Rejected on paper: the search for one dead server would end the padding of every healthy link. |
 | Padding to the connection's segment size | Not built. It gains nothing on loopback or with jumbo frames. |

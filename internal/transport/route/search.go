@@ -50,6 +50,8 @@ type Probe struct {
 	ID   uint64
 	Path Path
 	Kind ProbeKind
+	// Scout is set if its padding could not be paid for, so that it goes without. If it echoes, its path is probed in full.
+	Scout bool
 }
 
 // ProbeKind is what a probe asks of its relays.
@@ -69,7 +71,7 @@ const (
 type Search struct {
 	// Early has the first waves spaced as if nothing were crowded.
 	Early bool
-	// Pay, unless nil, is asked before each probe that can wait, and told whether its path is among the likely ones.
+	// Pay, unless nil, is asked to pay for a probe's padding, and told whether its path is among the likely ones.
 	Pay func(likely bool) bool
 
 	router *Router
@@ -83,6 +85,7 @@ type Search struct {
 	broadcast                 broadcast
 	sent                      int
 	echoed, prompt            bool // prompt is of its first echo
+	scouted                   bool // a scout has echoed since the last wave
 }
 
 // Search returns a search whose first wave is due at the time given, or for a Routine need a random while later.
@@ -203,10 +206,14 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 		s.hoistProven(now)
 	}
 	// The budget slows a search and never stops it: a later wave's first probe is free.
-	for len(probes) < size && len(s.guesses) > 0 && (r.mayProbe(now, limit) && s.pay(likely) || len(probes) == 0 && s.waves > 0) {
-		probes = append(probes, s.probe(now, s.guesses[0], s.rounds > 1 && s.need != Optional))
-		s.guesses = s.guesses[1:]
+	for len(probes) < size && len(s.guesses) > 0 && (r.mayProbe(now, limit) || len(probes) == 0 && s.waves > 0) {
+		probe := s.probe(now, s.guesses[0], s.rounds > 1 && s.need != Optional)
+		if !s.pay(likely) && len(probes) > 0 {
+			probe.Scout, r.probes.last().scout = true, true
+		}
+		probes, s.guesses = append(probes, probe), s.guesses[1:]
 	}
+	s.scouted = false
 	// Everybody reaches the managers, so they would win most searches in a wide fault, and then carry its traffic.
 	if s.waves >= firstWaves && s.need <= Probing && now-s.wavesBegan >= r.fleet.Spread()/4 {
 		managers := r.ranked(now, slices.Clone(r.fleet.rings[cluster.Manager]), s.target, suspect)
@@ -315,6 +322,13 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 		sent.search.broadcast.found(now, sent.path)
 		return Echo{Search: sent.search, Path: sent.path, Bare: true}, true
 	}
+	if s := sent.search; sent.scout {
+		if !s.scouted {
+			s.scouted = true
+			s.Offer(sent.path)
+		}
+		return Echo{Search: s, Path: sent.path, Bare: true}, true
+	}
 	trip := now - sent.at
 	r.relays.echoed(now, sent.path[0])
 	// When a cut heals, all the probes that it held come back together. Their trips say nothing of crowding.
@@ -331,10 +345,10 @@ func (r *Router) Echoed(now time.Duration, id uint64) (Echo, bool) {
 }
 
 type sentProbe struct {
-	search          *Search
-	path            Path
-	at              time.Duration
-	afterEcho, bare bool
+	search                 *Search
+	path                   Path
+	at                     time.Duration
+	afterEcho, bare, scout bool
 }
 
 // probeLog holds the probes of the last timing.Memory, which are numbered in turn.
@@ -350,6 +364,8 @@ func (l *probeLog) add(p sentProbe) (id uint64) {
 	l.sent = append(l.sent, p)
 	return l.firstID + uint64(len(l.sent)) - 1
 }
+
+func (l *probeLog) last() *sentProbe { return &l.sent[len(l.sent)-1] }
 
 func (l *probeLog) find(id uint64) (sentProbe, bool) {
 	if id-l.firstID >= uint64(len(l.sent)) {
