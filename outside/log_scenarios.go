@@ -65,6 +65,8 @@ func restoreChangedVolumes(t *trial) {
 	made.blocks -= mib / blockSize // its end is never written
 	fill(made)
 	made.blocks += mib / blockSize
+	striped := t.createStriped("striped", 2, 3)
+	fill(striped)
 	t.do("volume", "resize", "grown", "--size", "5MiB")
 	grown.blocks = 5 * mib / blockSize
 	grown.own(alice, "g1").goodbye()
@@ -75,7 +77,7 @@ func restoreChangedVolumes(t *trial) {
 	fill(successor)
 	t.sleep(time.Second)
 	t.restore()
-	for _, v := range []*volume{made, grown, successor} {
+	for _, v := range []*volume{made, striped, grown, successor} {
 		v.audit("g2")
 	}
 	t.do("volume", "undelete", "trashed")

@@ -31,8 +31,8 @@ func underLoad(t *trial, mishaps ...mishap) {
 	const length = 75 * time.Second
 	t.up(4, 3)
 	gateways := t.named("gateway")
-	owned, shared := t.create("owned", 4, mib), t.create("shared", 4, mib, "--shared")
-	attached, contested := t.create("attached", 4, mib), t.create("contested", 4, mib)
+	owned, shared := t.createStriped("owned", 2, 2), t.create("shared", 4, mib, "--shared")
+	attached, contested := t.createStriped("attached", 1, 4), t.createStriped("contested", 2, 2)
 	s := stage{t, contested, attached.workstation("editor")}
 	owned.own(alice, "g1").Drop()
 	hasty := habits{writes: true, patience: 700 * time.Millisecond}

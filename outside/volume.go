@@ -63,6 +63,18 @@ func (t *trial) create(name string, units int, unitSize int64, flags ...string) 
 	return v
 }
 
+// createStriped makes a volume of so many groups. In each, width units take two turns of a MiB.
+func (t *trial) createStriped(name string, groups, width int, flags ...string) *volume {
+	v := t.create(name, groups*width, 2*mib, append(flags, "--stripe", "1MiB", "--stripe-width", strconv.Itoa(width))...)
+	v.record.UnitBlocks = mib / blockSize
+	for group := range groups {
+		for turn := range 2 * width {
+			v.record.Runs = append(v.record.Runs, int64(group*width+turn%width))
+		}
+	}
+	return v
+}
+
 func (v *volume) change(f func(*history.History)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -72,6 +72,7 @@ func benchLoadCommand(a *app) *cobra.Command {
 	flags.IntVar(&c.Sharers, "sharers", 3, "how many clients write to each shared volume")
 	sizeFlag(cmd, &c.Size, "size", "each volume's size")
 	sizeFlag(cmd, &c.UnitSize, "unit-size", "the size of their units (default: by the volume's size)")
+	newStripeFlags(cmd, &c.Striping)
 	flags.BoolVar(&c.Keep, "keep", false, "do not delete the volumes")
 	flags.StringVar(&f.mix, "mix", "small", "small (4 KiB), editing (small requests and video) or hostile (overlapping requests of every kind)")
 	flags.Float64Var(&f.reads, "reads", 0.7, "the small mix's share of reads")

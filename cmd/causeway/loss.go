@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/base/words"
 	"causeway/internal/control/admin"
 )
 
@@ -146,7 +145,7 @@ func (a *app) nodeDiscardAside() *cobra.Command {
 func (a *app) volumeRecover() *cobra.Command {
 	var r admin.Recovery
 	var yes bool
-	cmd := a.operate("recover NAME --size SIZE", "State the sizes of a volume that a restore found with no description", cobra.ExactArgs(1),
+	cmd := a.operate("recover NAME --size SIZE --unit-size SIZE --stripe SIZE|none", "State the sizes of a volume that a restore found with no description", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) error {
 			if r.Name = args[0]; r.Size == 0 {
 				return errNoSize
@@ -159,12 +158,12 @@ func (a *app) volumeRecover() *cobra.Command {
 				return err
 			}
 			return a.emit(v, func() {
-				a.printf("Recovered %s: %s in %s of %s. Open it to clients with `causeway volume access %[1]s`.\n",
-					v.Name, formatSize(v.Size), words.Count(v.Units.Total, "unit"), formatSize(v.UnitSize))
+				a.printf("Recovered %s: %s. Open it to clients with `causeway volume access %[1]s`.\n", v.Name, describeLayout(v))
 			})
 		})
 	sizeFlag(cmd, &r.Size, "size", "the volume's size")
-	sizeFlag(cmd, &r.UnitSize, "unit-size", "its unit size, if it was given one or has been resized (default: as at creation)")
+	sizeFlag(cmd, &r.UnitSize, "unit-size", "its unit size, exactly")
+	stripeFlags(cmd, &r.Striping, "")
 	cmd.Flags().BoolVar(&r.Shared, "shared", false, "it was created with --shared")
 	cmd.Flags().StringVar(&r.As, "as", "", "give it this `name`")
 	return yesFlag(cmd, &yes)

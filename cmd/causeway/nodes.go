@@ -188,7 +188,7 @@ func describeRisks(risks []admin.Risk) string {
 func riskLines(risks []admin.Risk) []string {
 	var lines []string
 	for _, r := range risks {
-		lines = append(lines, fmt.Sprintf("%s, bytes %d to %d: %s", volumeAtRisk(r), r.Offset, r.Offset+r.Length-1, r.Loss))
+		lines = append(lines, fmt.Sprintf("%s, %s: %s", volumeAtRisk(r), bytesAtRisk(r), r.Loss))
 	}
 	return lines
 }

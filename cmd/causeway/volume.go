@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"causeway/internal/base/words"
 	"causeway/internal/control/admin"
 )
 
@@ -40,12 +39,13 @@ func (a *app) volumeCreate() *cobra.Command {
 				return err
 			}
 			return a.emit(v, func() {
-				a.printf("Created %s: %s in %s of %s.\n", v.Name, formatSize(v.Size), words.Count(v.Units.Total, "unit"), formatSize(v.UnitSize))
+				a.printf("Created %s: %s.\n", v.Name, describeLayout(v))
 				a.printBarred(v)
 			})
 		})
 	sizeFlag(cmd, &spec.Size, "size", "the volume's size; it takes no space until written")
-	sizeFlag(cmd, &spec.UnitSize, "unit-size", "the size of the pieces that are placed and moved (default: by the volume's size)")
+	sizeFlag(cmd, &spec.UnitSize, "unit-size", "the size of the pieces that are placed and moved (default: by the volume's and the servers' sizes)")
+	newStripeFlags(cmd, &spec.Striping)
 	cmd.Flags().BoolVar(&spec.Shared, "shared", false, "allow several writers at once")
 	cmd.Flags().IntVar(&spec.Copies, "copies", 0, "keep 2 or 3 copies, each in a rack of its own (default: the cluster's setting)")
 	accessFlags(cmd, &spec.Readers, &spec.Writers)
@@ -77,7 +77,7 @@ func (a *app) printVolumes(volumes ...admin.Volume) {
 			if known := v.Units.Unavailable - v.Units.Unknown; v.Units.Unknown > 0 && known == 0 {
 				unavailable = "unknown"
 			}
-			row(v.Name, formatSize(v.Size), v.Units.Total, formatSize(v.UnitSize), v.Shared, v.Units.OnOneCopy(), unavailable, describeOwner(v), describeAccess(v))
+			row(v.Name, formatSize(v.Size), v.Units.Total, formatUnitSize(v.UnitSize), v.Shared, v.Units.OnOneCopy(), unavailable, describeOwner(v), describeAccess(v))
 		}
 	})
 }
@@ -116,7 +116,7 @@ func (a *app) volumeShow() *cobra.Command {
 			}{v, usage, units, unfenced}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
-				a.printf("\nUsed: %s.\nCopies: %d.\niSCSI target: %s\n", formatSize(usage.Used), v.Copies, v.IQN)
+				a.printf("\nUsed: %s.\nCopies: %d.\nLayout: %s.\niSCSI target: %s\n", formatSize(usage.Used), v.Copies, describeLayout(v), v.IQN)
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)
 				a.printf("\n")

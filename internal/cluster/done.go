@@ -30,13 +30,15 @@ type Done struct {
 
 	// Key names the idempotency key that Request was made under, or is zero.
 	Key Nonce
+	// Stripe goes with UnitSize.
+	Stripe Stripe
 }
 
 // UnmarshalCBOR also reads what catalogs before version 4 and logs before format 6 hold, which ends before Key.
 func (d *Done) UnmarshalCBOR(data []byte) error {
-	const arrayOf10, arrayOf11, zero = 0x8a, 0x8b, 0x00 // RFC 8949, appendix B
+	const arrayOf10, arrayOf12, zero, emptyMap = 0x8a, 0x8c, 0x00, 0xa0 // RFC 8949, appendix B
 	if data[0] == arrayOf10 {
-		data = slices.Concat([]byte{arrayOf11}, data[1:], []byte{zero})
+		data = slices.Concat([]byte{arrayOf12}, data[1:], []byte{zero, emptyMap})
 	}
 	type plain Done
 	return cbor.Unmarshal(data, (*plain)(d))

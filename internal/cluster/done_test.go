@@ -10,7 +10,7 @@ import (
 func TestADoneIsReadWithOrWithoutItsKey(t *testing.T) {
 	want := Done{Request: 7, Epoch: 3, Volume: 2, Loss: &Loss{Server: "s1"}, Name: "v", Size: 8192, UnitSize: 4096, Shared: true}
 	released := []any{7, 3, 2, false, false, want.Loss, "v", 8192, 4096, true}
-	for key, stored := range map[Nonce][]any{0: released, 9: append(released, 9)} {
+	for key, stored := range map[Nonce][]any{0: released, 9: append(released, 9, Stripe{})} {
 		data, err := cbor.Marshal([]any{stored})
 		if err != nil {
 			t.Fatal(err)

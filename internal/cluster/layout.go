@@ -8,8 +8,8 @@ const MaxStripeWidth = 64
 // Stripe deals a volume's bytes over groups of Width units: each unit gets Run bytes, and then the next has its turn.
 // The next group begins when one is full. With the zero Stripe, each unit is one range of the volume.
 type Stripe struct {
-	Run   int64 // a multiple of ChunkSize that divides the unit size
-	Width int
+	Run   int64 `cbor:",omitempty"` // a multiple of ChunkSize that divides the unit size
+	Width int   `cbor:",omitempty"`
 }
 
 // Layout maps a volume's bytes to its units. It does not depend on the volume's size, so growth moves no byte.

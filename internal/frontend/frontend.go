@@ -60,6 +60,8 @@ type Info struct {
 	MultiConn bool
 	// Stretch, if set, is the most that the export zeroes in one step, in whole blocks. Each step takes a request's memory.
 	Stretch int64
+	// Turns, if set, is how many stretches are woven together, in runs of a MiB or more. A zeroing takes a step in each that it meets.
+	Turns int64
 }
 
 // Holds reports whether a range lies within the export.

@@ -75,7 +75,8 @@ func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s 
 // describe offers multi-conn only where a second connection would not be refused as a
 // second writer. joinable means that it would count as the same writer.
 func describe(v *cluster.Volume, readOnly, joinable bool) frontend.Info {
-	return frontend.Info{Device: v.ID, Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || joinable, Stretch: v.UnitSize}
+	return frontend.Info{Device: v.ID, Size: v.Size, ReadOnly: readOnly, MultiConn: readOnly || joinable, Stretch: v.UnitSize,
+		Turns: int64(v.Stripe.Width)}
 }
 
 // Info implements frontend.Export.

@@ -137,7 +137,7 @@ func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.
 		if wire.Unmarshal(header, &extents) != nil || len(extents) == 0 {
 			code = wire.Invalid
 		} else {
-			j.maps[i] = extents
+			j.maps[i] = slices.Clone(extents[:min(len(extents), maxExtents/len(j.maps))])
 		}
 	}
 	switch onlyShortens := p.io.Op == wire.Map && i > 0; {

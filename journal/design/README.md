@@ -54,6 +54,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
 - [A greedy client or a narrow port should hurt nobody else](overload.md)
 - [Who may write to a volume](owners.md)
+- [Placing by bytes, and evening out unasked](placing-by-bytes.md)
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
 - [Prior art](prior-art.md)
@@ -83,6 +84,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a write costs a server](store-cost-of-a-write.md)
 - [The store's layout: journal plus in-place, or each block once](store-layout.md)
 - [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
+- [Stripes](stripes.md)
 - [Three copies after a power cut](three-copies-after-a-power-cut.md)
 - [Three copies in the managers](three-copies-control.md)
 - [Three copies](three-copies.md)

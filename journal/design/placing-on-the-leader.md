@@ -40,6 +40,4 @@ leads is one in N: each copy counts minus one, and each lead N. With two copies 
 
 An entry grows by a few bytes for each new unit. The second copy after an accepted loss now also avoids full and ailing servers, as the leader knows those.
 
-## Not built
-
-The weight is still a count of copies over free room. Placement by bytes, and of a stripe's units on different servers, would go in `Allocator.bid`.
+[Placing by bytes](placing-by-bytes.md) has since replaced the count of copies, and the ten partners.

@@ -35,9 +35,17 @@ type unit struct {
 	barriers []barrier
 }
 
+func (h *History) unitOf(block int64) int64 {
+	if run := block / h.UnitBlocks; run < int64(len(h.Runs)) {
+		return h.Runs[run]
+	}
+	return block / h.UnitBlocks
+}
+
 func (h *History) units(blocks map[int64][]*effect) (units []*unit) {
-	for _, block := range slices.Sorted(maps.Keys(blocks)) {
-		if index := block / h.UnitBlocks; len(units) == 0 || units[len(units)-1].index != index {
+	byUnit := func(a, b int64) int { return cmp.Or(cmp.Compare(h.unitOf(a), h.unitOf(b)), cmp.Compare(a, b)) }
+	for _, block := range slices.SortedFunc(maps.Keys(blocks), byUnit) {
+		if index := h.unitOf(block); len(units) == 0 || units[len(units)-1].index != index {
 			units = append(units, &unit{index: index, blocks: map[int64][]*effect{}, by: map[*Writer][]*effect{}, writes: map[*Writer][]*effect{}})
 		}
 		u := units[len(units)-1]

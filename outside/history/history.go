@@ -67,8 +67,10 @@ type Bar struct {
 
 // History is one volume's record. Times are from one monotonic clock.
 type History struct {
-	Shared     bool
+	Shared bool
+	// UnitBlocks is how many blocks in a row go to one unit. Runs, if set, has the unit of each such run.
 	UnitBlocks int64
+	Runs       []int64
 	Ops        []*Op
 	// Claimants are the writers that asked to own the volume as they opened it.
 	Claimants []*Writer

@@ -128,3 +128,12 @@ func durationUnit(name string) time.Duration {
 	}
 	return 0
 }
+
+// ExactSize words a size so that ParseSize reads the same one back.
+func ExactSize(n int64) string {
+	units := []string{"B", "KiB", "MiB", "GiB", "TiB"}
+	for n != 0 && n%1024 == 0 && len(units) > 1 {
+		n, units = n/1024, units[1:]
+	}
+	return fmt.Sprint(n, units[0])
+}

@@ -78,11 +78,11 @@ func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume
 	if err := checkNetworks(v.Readers, v.Writers); err != nil {
 		return Volume{}, err
 	}
-	layout, err := s.chooseLayout(v.Size, cluster.Layout{UnitSize: v.UnitSize})
+	layout, err := s.chooseLayout(v.Size, v.UnitSize, v.Striping)
 	if err != nil {
 		return Volume{}, err
 	}
-	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: layout.UnitSize,
+	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: layout.UnitSize, Stripe: layout.Stripe,
 		Shared: v.Shared, Readers: v.Readers, Writers: v.Writers, Copies: v.Copies}
 	return s.commitVolume(ctx, c, placement.Command{CreateVolume: create})
 }

@@ -25,12 +25,13 @@ var (
 	opRecoverVolume = op[Recovery, Volume]{"recover-volume", command}
 )
 
-// Recovery states what a restore could not learn of a volume. A UnitSize of zero takes the default.
+// Recovery states what a restore could not learn of a volume. Size, UnitSize and Stripe have no defaults.
 type Recovery struct {
 	Name     string `json:"name"`
 	Size     int64  `json:"size"`
 	UnitSize int64  `json:"unit_size"`
-	Shared   bool   `json:"shared"`
+	Striping
+	Shared bool `json:"shared"`
 	// As, if set, is the volume's new name.
 	As string `json:"as"`
 }
@@ -69,9 +70,7 @@ func (s *Service) handleLosses() {
 	commit(s, opDiscardAside, func(a acceptance) placement.Command {
 		return placement.Command{Discard: &placement.Discard{Server: a.Name, Units: a.units()}}
 	})
-	changeVolume(s, opRecoverVolume, func(r Recovery) placement.Command {
-		return placement.Command{StateSizes: &placement.StateSizes{Name: r.Name, Size: r.Size, UnitSize: r.UnitSize, Shared: r.Shared, Rename: r.As}}
-	})
+	handle(s, opRecoverVolume, s.recoverVolume)
 }
 
 // offer lists the units of which a server's copy may be accepted.
@@ -259,7 +258,7 @@ func describeRisk(state *placement.State) func(placement.Risk) Risk {
 	return func(r placement.Risk) Risk {
 		loss := wording.Sentence(r.Loss)
 		return Risk{Unit: r.Unit, Epoch: r.Epoch, Volume: r.Volume, Offset: r.Offset, Length: r.Length, Loss: loss, Digest: digestOf(loss),
-			Primary: state.Name(state.Unit(r.Unit).Primary), InTrash: inTrash(state, r.Unit)}
+			Striping: stripingOf(r.Stripe), Primary: state.Name(state.Unit(r.Unit).Primary), InTrash: inTrash(state, r.Unit)}
 	}
 }
 
@@ -301,7 +300,7 @@ func (s *Status) noteLosses(state *placement.State) {
 	}
 	for _, v := range state.Volumes() {
 		if v.SizesUnknown {
-			s.Waits = append(s.Waits, Wait{Units: v.Units(), Command: fmt.Sprintf("causeway volume recover %s --size SIZE", v.Name),
+			s.Waits = append(s.Waits, Wait{Units: v.Units(), Command: fmt.Sprintf("causeway volume recover %s --size SIZE --unit-size SIZE --stripe SIZE", v.Name),
 				Reason: fmt.Sprintf("A restore found volume %s on disks that do not describe it, so it is not served until its sizes are stated.", v.Name)})
 		}
 	}

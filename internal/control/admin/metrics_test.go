@@ -42,7 +42,7 @@ func TestTheLeaderAloneExportsWhatTheAlertsAndTheManualName(t *testing.T) {
 		}
 		series := scrape(t, f.services[leader])
 		for name, want := range map[string]float64{
-			"verdicts gateway": 1, "verdicts server": 0, "links cut": 6, "links up": 12, "units": 16, "nodes_in_state gateway fenced": 1,
+			"verdicts gateway": 1, "verdicts server": 0, "links cut": 6, "links up": 12, "units": 12, "nodes_in_state gateway fenced": 1,
 		} {
 			if got, ok := series["causeway_cluster_"+name]; !ok || got != want {
 				t.Errorf("%s is %v, want %v", name, got, want)

@@ -12,6 +12,8 @@ type Risk struct {
 	Offset int64          `json:"offset"`
 	Length int64          `json:"length"`
 	Loss   string         `json:"loss"`
+	// With a Striping, the unit has only the range's first run, and one in every StripeWidth after that.
+	Striping
 	// Digest stands for Loss in a command, which may then leave out all else but Unit and Epoch.
 	Digest string `json:"digest"`
 	// Primary is the server whose copy serves now, or last did.

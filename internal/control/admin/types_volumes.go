@@ -33,7 +33,8 @@ type Volume struct {
 	Name     string           `json:"name"`
 	Size     int64            `json:"size"`
 	UnitSize int64            `json:"unit_size"`
-	Shared   bool             `json:"shared"`
+	Striping
+	Shared bool `json:"shared"`
 	// IQN is its iSCSI target's name, and ReadOnlyIQN that of one which is always write-protected.
 	IQN         string `json:"iqn"`
 	ReadOnlyIQN string `json:"read_only_iqn"`
@@ -46,14 +47,15 @@ type Volume struct {
 	Ownership
 }
 
-// NewVolume describes a volume to create. A UnitSize of zero takes the default.
+// NewVolume describes a volume to create. What is zero takes the default, but a UnitSize without a Striping gives no stripes.
 type NewVolume struct {
-	Name     string   `json:"name"`
-	Size     int64    `json:"size"`
-	UnitSize int64    `json:"unit_size"`
-	Shared   bool     `json:"shared"`
-	Readers  []string `json:"readers"`
-	Writers  []string `json:"writers"`
+	Name     string `json:"name"`
+	Size     int64  `json:"size"`
+	UnitSize int64  `json:"unit_size"`
+	Striping
+	Shared  bool     `json:"shared"`
+	Readers []string `json:"readers"`
+	Writers []string `json:"writers"`
 	// Open lets every admitted client write. Outside a lab, a volume needs that or some readers or writers.
 	Open bool `json:"open,omitempty"`
 	// Copies is 2 or 3. Zero takes the cluster's setting.

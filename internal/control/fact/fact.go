@@ -74,6 +74,7 @@ const (
 	RisksUnknown          Kind = "risks-unknown"
 	Accepted              Kind = "accepted"
 	RangeAtRisk           Kind = "range-at-risk"
+	RunsAtRisk            Kind = "runs-at-risk"
 	DiskDeclaredLost      Kind = "disk-declared-lost"
 	StraysSetAside        Kind = "strays-set-aside"
 	DiskTurnedUp          Kind = "disk-turned-up"

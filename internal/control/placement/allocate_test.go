@@ -100,7 +100,7 @@ func (f *fixture) createDefault(name string, size int64, copies int) []*Unit {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	return f.UnitsOf(f.must(Command{CreateVolume: &CreateVolume{Name: name, Size: size, UnitSize: l.UnitSize, Copies: copies}}).Volume.ID)
+	return f.UnitsOf(f.must(Command{CreateVolume: &CreateVolume{Name: name, Size: size, UnitSize: l.UnitSize, Stripe: l.Stripe, Copies: copies}}).Volume.ID)
 }
 
 // Volumes of 20 GB to 20 TB fill 400 servers with 6 TB each.

@@ -26,7 +26,7 @@ func (s *State) Check() error {
 	}
 	var last cluster.VolumeID
 	for _, v := range s.p.Volumes {
-		if v == nil || v.ID <= last || v.UnitSize <= 0 || len(v.Records) != v.Units() {
+		if v == nil || v.ID <= last || !v.Layout().Valid() || len(v.Records) != v.Units() {
 			return fmt.Errorf("the volume after %d is malformed", last)
 		}
 		last = v.ID

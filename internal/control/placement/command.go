@@ -229,6 +229,7 @@ type Reaction struct {
 type CreateVolume struct {
 	Name             string
 	Size, UnitSize   int64
+	Stripe           cluster.Stripe `cbor:",omitzero"`
 	Shared           bool
 	Readers, Writers []string
 	// Copies, if zero, is as the settings say.

@@ -19,7 +19,7 @@ func (s *State) doneSince(e cluster.Epoch) (done []cluster.Done) {
 func (a *answer) done() cluster.Done {
 	v := &a.Volume
 	return cluster.Done{Request: a.Request, Key: a.Key, Epoch: a.Epoch, Refused: a.Refusal != "", Unknown: a.Refusal == unknownAfterRestore, Loss: a.Loss,
-		Volume: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Shared: v.Shared}
+		Volume: v.ID, Name: v.Name, Size: v.Size, UnitSize: v.UnitSize, Stripe: v.Stripe, Shared: v.Shared}
 }
 
 // noteCompleted lets a request's repeats succeed without asking any node again.
@@ -78,7 +78,7 @@ func (r *restoration) recallDone() {
 	}
 	for _, d := range done {
 		a := answer{Request: d.Request, Key: d.Key, Epoch: d.Epoch, Loss: d.Loss,
-			Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Shared: d.Shared}}
+			Volume: cluster.Volume{ID: d.Volume, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize, Stripe: d.Stripe, Shared: d.Shared}}
 		if d.Unknown {
 			a.Refusal = unknownAfterRestore
 		} else if d.Refused {

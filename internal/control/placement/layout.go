@@ -12,7 +12,7 @@ import (
 // A new volume's layout is chosen before its command is proposed. The entry carries it, and the log only
 // checks it, so the defaults may change freely. journal/design/stripes.md has the figures behind them.
 
-// DefaultStripe is that of a volume that asks for neither a stripe nor a unit size.
+// DefaultStripe is that of a volume that asks for neither a stripe nor a unit size, and fills a group.
 var DefaultStripe = cluster.Stripe{Run: 1 << 20, Width: 12}
 
 // NoStripe is the Run that asks for units which are each one range of the volume.
@@ -29,7 +29,7 @@ const (
 
 // ChooseLayout fills in what an operator has left at zero, for a new volume of this size.
 func (s *State) ChooseLayout(size int64, asked cluster.Layout) (cluster.Layout, error) {
-	stripe, err := chooseStripe(asked)
+	stripe, err := chooseStripe(size, asked)
 	if err != nil {
 		return cluster.Layout{}, err
 	}
@@ -40,11 +40,25 @@ func (s *State) ChooseLayout(size int64, asked cluster.Layout) (cluster.Layout, 
 	return cluster.Layout{UnitSize: unitSize, Stripe: stripe}, err
 }
 
-func chooseStripe(asked cluster.Layout) (cluster.Stripe, error) {
+// setLayout gives a volume the layout in an entry, if that is valid.
+func (v *volume) setLayout(size, unitSize int64, stripe cluster.Stripe) error {
+	unitSize, err := chooseUnitSize(size, unitSize)
+	if err != nil {
+		return err
+	}
+	if !(cluster.Layout{UnitSize: unitSize, Stripe: stripe}).Valid() {
+		return fmt.Errorf("units of %d bytes cannot have a stripe of %d, %d wide", unitSize, stripe.Run, stripe.Width)
+	}
+	v.UnitSize, v.Stripe = unitSize, stripe
+	return nil
+}
+
+func chooseStripe(size int64, asked cluster.Layout) (cluster.Stripe, error) {
 	stripe := cluster.Stripe{Run: cmp.Or(asked.Run, DefaultStripe.Run), Width: cmp.Or(asked.Width, DefaultStripe.Width)}
-	onlyUnitSize := asked.Stripe == cluster.Stripe{} // GATE
+	tiny := size < int64(stripe.Width)*smallestUnit // its units are short runs already, however it grows
+	noneByDefault := asked.Stripe == cluster.Stripe{} && (asked.UnitSize != 0 || tiny)
 	switch {
-	case onlyUnitSize, asked.Stripe == cluster.Stripe{Run: NoStripe}:
+	case noneByDefault, asked.Stripe == cluster.Stripe{Run: NoStripe}:
 		return cluster.Stripe{}, nil
 	case stripe.Run == NoStripe:
 		return stripe, fmt.Errorf("a volume without stripes cannot have a width of %d: leave that out", stripe.Width)
@@ -69,6 +83,12 @@ func (s *State) defaultUnitSize(size int64, stripe cluster.Stripe) int64 {
 	width := int64(stripe.Width)
 	units := ((size-1)/(most*width) + 1) * width
 	return max((size-1)/units+1, smallestUnit)
+}
+
+// UsualLayouts returns the default for a volume of this size, and what that was before format 6.
+func (s *State) UsualLayouts(size int64) (now, before cluster.Layout) {
+	now, _ = s.ChooseLayout(size, cluster.Layout{}) // it refuses only what is asked for
+	return now, cluster.Layout{UnitSize: defaultUnitSize5(size)}
 }
 
 // medianCapacity takes a server that has stated none for a large one.

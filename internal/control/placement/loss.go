@@ -15,16 +15,27 @@ import (
 // Risk is one unit's part in a command that can lose data.
 type Risk struct {
 	Ref
-	Volume         string
+	Volume string
+	// Offset and Length reach from the unit's first byte in the volume to its last. With a Stripe, it has only its runs there.
 	Offset, Length int64
+	Stripe         cluster.Stripe
 	// Loss is what may be lost.
 	Loss fact.Fact
 }
 
 func (s *State) risk(u *Unit, loss fact.Fact) Risk {
 	v := s.Volume(u.ID.Volume())
-	offset := int64(u.ID.Index()) * v.UnitSize
-	return Risk{u.Ref(), v.Name, offset, min(v.UnitSize, v.Size-offset), loss}
+	layout, i := v.Layout(), u.ID.Index()
+	first, last := layout.VolumeOffset(i, 0), layout.VolumeOffset(i, layout.Below(i, v.Size)-1)
+	return Risk{u.Ref(), v.Name, first, last + 1 - first, v.Stripe, loss}
+}
+
+func (r *Risk) fact() fact.Fact {
+	f := fact.Fact{Kind: fact.RangeAtRisk, Name: r.Volume, Offset: r.Offset, Size: r.Length, Cause: &r.Loss}
+	if r.Stripe.Run != 0 {
+		f.Kind, f.UnitSize, f.Count = fact.RunsAtRisk, r.Stripe.Run, r.Stripe.Width
+	}
+	return f
 }
 
 // Copies is what servers have said that they hold, by server and unit.
@@ -204,7 +215,7 @@ func (t *txn) accept(a *Accept) error {
 	d := Decision{Action: ActionAccept, Servers: []string{n.Name},
 		Fact: fact.Fact{Kind: fact.Accepted, Name: n.Name, Count: len(ids)}}
 	for _, r := range t.risks(n.ID, ids[:min(len(ids), namedVolumes)], Copies{n.ID: held}, t.before(5)) {
-		d.Details = append(d.Details, fact.Fact{Kind: fact.RangeAtRisk, Name: r.Volume, Offset: r.Offset, Size: r.Length, Cause: &r.Loss})
+		d.Details = append(d.Details, r.fact())
 	}
 	servers := t.placer()
 	for _, id := range ids {

@@ -48,9 +48,10 @@ func (a *Allocator) Place(c *Command) (placed [][]cluster.NodeID) {
 // growth returns a volume as grow will find it, and the size that the command asks for. It returns nil if grow will not be reached.
 func (s *State) growth(c *Command) (v *volume, size int64) {
 	var unitSize int64
+	var stripe cluster.Stripe
 	switch {
 	case c.CreateVolume != nil:
-		v, size, unitSize = &volume{}, c.CreateVolume.Size, c.CreateVolume.UnitSize
+		v, size, unitSize, stripe = &volume{}, c.CreateVolume.Size, c.CreateVolume.UnitSize, c.CreateVolume.Stripe
 		var err error
 		if v.Copies, err = s.copiesFor(c.CreateVolume); err != nil {
 			return nil, 0
@@ -58,12 +59,11 @@ func (s *State) growth(c *Command) (v *volume, size int64) {
 	case c.ResizeVolume != nil:
 		return s.volumeNames[c.ResizeVolume.Name], c.ResizeVolume.Size
 	case c.StateSizes != nil && s.volumeNames[c.StateSizes.Name] != nil:
-		v, size, unitSize = new(*s.volumeNames[c.StateSizes.Name]), c.StateSizes.Size, c.StateSizes.UnitSize
+		v, size, unitSize, stripe = new(*s.volumeNames[c.StateSizes.Name]), c.StateSizes.Size, c.StateSizes.UnitSize, c.StateSizes.Stripe
 	default:
 		return nil, 0
 	}
-	var err error
-	if v.UnitSize, err = chooseUnitSize(size, unitSize); err != nil {
+	if v.setLayout(size, unitSize, stripe) != nil {
 		return nil, 0
 	}
 	return v, size

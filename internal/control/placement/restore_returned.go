@@ -139,9 +139,9 @@ func (r *restoration) catchUpSize(v *volume, d wire.Described) {
 	switch {
 	case d.SizesUnknown:
 	case v.SizesUnknown && d.Units() >= len(v.Records):
-		v.Size, v.UnitSize, v.SizesUnknown = d.Size, d.UnitSize, false
+		v.Size, v.UnitSize, v.Stripe, v.SizesUnknown = d.Size, d.UnitSize, d.Stripe, false
 		r.note(fact.Fact{Kind: fact.BackAsDescribed, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize})
-	case v.UnitSize == d.UnitSize && d.Size > v.Size:
+	case v.Layout() == d.Layout() && d.Size > v.Size:
 		v.Size = d.Size
 		r.note(fact.Fact{Kind: fact.GrewAsDescribed, Name: v.Name, Size: d.Size})
 	}

@@ -13,8 +13,7 @@ import (
 
 func plausible(v cluster.Volume) bool {
 	return v.ID != 0 && volumeName.MatchString(v.Name) && checkAccess(v.Readers, v.Writers) == nil &&
-		v.UnitSize > 0 && v.UnitSize <= cluster.MaxUnitSize && v.UnitSize%cluster.BlockSize == 0 &&
-		v.Size > 0 && (v.Size-1)/v.UnitSize < MaxVolumeUnits && v.Copies >= 0 && v.Copies <= cluster.MaxCopies
+		v.Layout().Valid() && v.Size > 0 && v.Units() <= MaxVolumeUnits && v.Copies >= 0 && v.Copies <= cluster.MaxCopies
 }
 
 // recallDestroyed takes the destroyed volumes from the past that is followed. No ID that it knows is given out again.
@@ -91,19 +90,21 @@ func (r *restoration) surelyUsed(c found) int64 {
 type reach struct {
 	written
 	units  int
-	used   int64 // how much of the last unit the volume surely had
-	stored bool  // some copy has data
+	used   map[int]int64 // how much of each unit with data the volume surely had
+	stored bool          // some copy has data
 }
 
 // with takes copies in the order of their units.
 func (r *reach) with(c found, used int64) *reach {
 	if r == nil {
-		r = &reach{}
+		r = &reach{written: written{Ends: map[int]int64{}}, used: map[int]int64{}}
 	}
 	if c.Unit.Index() >= r.units {
-		r.units, r.Last, r.used = c.Unit.Index()+1, 0, 0
+		r.units, r.Last = c.Unit.Index()+1, 0
 	}
-	r.used = max(r.used, used)
+	if i := c.Unit.Index(); c.End > 0 {
+		r.used[i], r.Ends[i] = max(r.used[i], used), max(r.Ends[i], c.End)
+	}
 	r.Last, r.Longest, r.stored = max(r.Last, c.End), max(r.Longest, c.End), r.stored || !c.Empty
 	return r
 }
@@ -127,12 +128,12 @@ func (r *restoration) restoreDescribed(d wire.Described, stored bool) {
 		if !d.SizesUnknown {
 			r.note(fact.Fact{Kind: fact.BackAsDescribed, Name: d.Name, Size: d.Size, UnitSize: d.UnitSize})
 		}
-	case v.SizesUnknown && d.Units() >= len(v.Records), v.UnitSize == d.UnitSize && d.Size >= v.Size:
+	case v.SizesUnknown && d.Units() >= len(v.Records), v.Layout() == d.Layout() && d.Size >= v.Size:
 		if d.Size > v.Size && !v.SizesUnknown {
 			r.note(fact.Fact{Kind: fact.GrewAsDescribed, Name: d.Name, Size: d.Size})
 		}
 		r.describe(v, d)
-	case v.UnitSize == d.UnitSize: // it grew in a history that an earlier restore missed
+	case v.Layout() == d.Layout(): // it grew in a history that an earlier restore missed
 		d.Size = v.Size
 		r.describe(v, d)
 	}
@@ -198,12 +199,15 @@ func (r *restoration) makeRoom(id cluster.VolumeID, found *reach) {
 		v = &volume{Volume: cluster.Volume{ID: id, Name: r.spareName(id), UnitSize: cluster.MaxUnitSize, Readers: []string{cluster.Nobody}, SizesUnknown: true}}
 		r.volumes[id] = v
 	case v.SizesUnknown:
-	case found.units > len(v.Records), int64(found.units-1)*v.UnitSize+found.used > roundUp(v.Size, cluster.BlockSize):
+	case found.units > len(v.Records), endOf(v.Layout(), found.used) > roundUp(v.Size, cluster.BlockSize):
 		r.note(fact.Fact{Kind: fact.GrewToLastUnit, Name: v.Name})
 	default:
 		return
 	}
-	r.extend(v, max(v.Size, int64(found.units)*v.UnitSize))
+	// It ends where the first unit begins that nothing shows it to have had.
+	layout := v.Layout()
+	units := max(found.units, layout.Units(endOf(layout, found.used)))
+	r.extend(v, max(v.Size, layout.VolumeOffset(units, 0)))
 	if v.SizesUnknown {
 		v.Written = &found.written
 		v.Written.Partly = len(r.gone) > 0 || r.anyOld

@@ -8,10 +8,11 @@ import (
 )
 
 // StateSizes is an operator's word on a volume whose sizes a restore could not
-// learn. A UnitSize of zero means DefaultUnitSize(Size), as it did at creation.
+// learn. Only one before format 6 may leave UnitSize to the default.
 type StateSizes struct {
 	Name           string
 	Size, UnitSize int64
+	Stripe         cluster.Stripe `cbor:",omitzero"`
 	Shared         bool
 	// Rename, if set, is the volume's new name.
 	Rename string `cbor:",omitempty"`
@@ -21,8 +22,18 @@ type StateSizes struct {
 type written struct {
 	// Longest is the highest end within any unit, and Last the end within the last unit.
 	Longest, Last int64
+	// Ends has the end within each unit that has data. A restore before format 6 left it out, and met no stripes.
+	Ends map[int]int64 `cbor:",omitempty" json:",omitempty"`
 	// Partly is set if the restore did not see every disk, so that later units may have been written too.
 	Partly bool `cbor:",omitempty"`
+}
+
+// endOf returns where in a volume the data ends, if it reaches so far into some units.
+func endOf(l cluster.Layout, ends map[int]int64) (last int64) {
+	for unit, end := range ends {
+		last = max(last, l.VolumeOffset(unit, end-1)+1)
+	}
+	return last
 }
 
 func (v *volume) needsSizes() error {
@@ -47,19 +58,15 @@ func (t *txn) stateSizes(c *StateSizes) error {
 		}
 		name = c.Rename
 	}
-	unitSize, err := chooseUnitSize(c.Size, c.UnitSize)
-	if err != nil {
+	stated := volume{}
+	if err := stated.setLayout(c.Size, c.UnitSize, c.Stripe); err != nil {
 		return err
 	}
-	if unitSize < v.Written.Longest {
-		return fmt.Errorf("a unit of %s has data up to %s, so its units are larger than %s: give the --size and --unit-size that it was created with", v.Name, sized(v.Written.Longest), sized(unitSize))
-	}
-	// The last block of a volume may reach past its end.
-	if end := int64(len(v.Records)-1)*unitSize + max(v.Written.Last, cluster.BlockSize); c.Size <= end-cluster.BlockSize {
-		return fmt.Errorf("in units of %s, %s has data up to byte %d, which is past that size: check --size and --unit-size", sized(unitSize), v.Name, end)
+	if err := v.checkRoom(c.Size, stated.Layout()); err != nil {
+		return err
 	}
 	found, before := v.Records, v.Volume
-	v.UnitSize, v.Shared = unitSize, c.Shared
+	v.UnitSize, v.Stripe, v.Shared = stated.UnitSize, stated.Stripe, c.Shared
 	if err := t.grow(v, c.Size); err != nil {
 		v.Volume = before
 		return err
@@ -78,5 +85,20 @@ func (t *txn) stateSizes(c *StateSizes) error {
 	delete(t.volumeNames, v.Name)
 	v.Name, v.SizesUnknown, v.Written, t.volumeNames[name] = name, false, nil, v
 	t.decideVolume(v, ActionRestore, fact.Fact{Kind: fact.SizesStated})
+	return nil
+}
+
+// checkRoom refuses sizes that have no room for the data that was found.
+func (v *volume) checkRoom(size int64, l cluster.Layout) error {
+	if l.UnitSize < v.Written.Longest {
+		return fmt.Errorf("a unit of %s has data up to %s, so its units are larger than %s: give the --size and --unit-size that it was created with",
+			v.Name, sized(v.Written.Longest), sized(l.UnitSize))
+	}
+	last := map[int]int64{len(v.Records) - 1: max(v.Written.Last, cluster.BlockSize)}
+	end := max(endOf(l, last), endOf(l, v.Written.Ends))
+	if size <= end-cluster.BlockSize { // the last block of a volume may reach past its end
+		return fmt.Errorf("in units of %s, %s has data up to byte %d, which is past that size: check --size and --unit-size",
+			sized(l.UnitSize), v.Name, end)
+	}
 	return nil
 }

@@ -59,8 +59,8 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	if err := t.checkNewName(c.Name); err != nil {
 		return err
 	}
-	unitSize, err := chooseUnitSize(c.Size, c.UnitSize)
-	if err != nil {
+	v := &volume{Volume: cluster.Volume{ID: t.p.LastVolume + 1, Name: c.Name, Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}}
+	if err := v.setLayout(c.Size, c.UnitSize, c.Stripe); err != nil {
 		return err
 	}
 	if err := checkAccess(c.Readers, c.Writers); err != nil {
@@ -70,8 +70,7 @@ func (t *txn) createVolume(c *CreateVolume) error {
 	if err != nil {
 		return err
 	}
-	v := &volume{Volume: cluster.Volume{ID: t.p.LastVolume + 1, Name: c.Name, UnitSize: unitSize,
-		Copies: copies, Shared: c.Shared, Readers: c.Readers, Writers: c.Writers}, Series: t.series()}
+	v.Copies, v.Series = copies, t.series()
 	if err := t.grow(v, c.Size); err != nil {
 		return err
 	}
@@ -89,12 +88,12 @@ func (s *State) unitsToAdd(v *volume, size int64) (int, error) {
 	if size <= 0 {
 		return 0, fmt.Errorf("a volume cannot have %d bytes: give a size such as 10GiB", size)
 	}
-	units := (size-1)/v.UnitSize + 1
+	units := v.Layout().Units(size)
 	if units > MaxVolumeUnits {
 		return 0, fmt.Errorf("%s in units of %s is %d units, and a volume may have %d: choose a larger unit size or a smaller volume",
 			sized(size), sized(v.UnitSize), units, MaxVolumeUnits)
 	}
-	added := int(units) - len(v.Records)
+	added := units - len(v.Records)
 	switch {
 	case s.index.units+added > MaxUnits:
 		return 0, fmt.Errorf("%d more units would take the cluster past its limit of %d: choose a larger unit size, or delete a volume and empty the trash", added, MaxUnits)

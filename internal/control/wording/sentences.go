@@ -49,6 +49,7 @@ var sentences = map[fact.Kind]string{
 	fact.RisksUnknown:          "{{.Name}} is not serving, so what its copy holds is not known.",
 	fact.Accepted:              `An operator accepted {{.Name}}'s copy of {{count .Count "unit"}} as the only current one, whatever it lacks.`,
 	fact.RangeAtRisk:           "{{.Name}}, bytes {{.Offset}} to {{add .Offset .Size}}: {{word .Cause}}",
+	fact.RunsAtRisk:            "{{.Name}}, one run of {{size .UnitSize}} in every {{.Count}} of bytes {{.Offset}} to {{add .Offset .Size}}: {{word .Cause}}",
 	fact.DiskDeclaredLost:      "An operator declared {{.Name}}'s disk lost, so its units are rebuilt elsewhere at once.",
 	fact.StraysSetAside:        `{{.Name}} has copies of {{count .Count "unit"}} that may hold data which no other does, so they are set aside.`,
 	fact.DiskTurnedUp:          `A disk that the cluster went on without has turned up, with copies of {{count .Count "unit"}}. Any unit of which it has later writes stops.`,

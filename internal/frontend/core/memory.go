@@ -193,10 +193,13 @@ func BufferCost(length int64) int64 {
 }
 
 // ZeroingCost stands for a request in each stretch, and for a block of zeros at each end that lies within a block.
-func ZeroingCost(stretch, offset, length int64) (cost int64) {
-	if stretch > 0 {
+func ZeroingCost(info *frontend.Info, offset, length int64) (cost int64) {
+	if stretch := info.Stretch; stretch > 0 {
 		cost = ((offset+length-1)/stretch - offset/stretch + 1) * MinCost
 	}
+	// Each end may lie in a group of which every stretch is met.
+	const leastRun = 1 << 20
+	cost += min((offset+length-1)/leastRun-offset/leastRun, 2*info.Turns) * MinCost
 	if (offset|length)%frontend.BlockSize != 0 {
 		cost += min(length, 2*frontend.BlockSize)
 	}

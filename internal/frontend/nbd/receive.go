@@ -61,7 +61,7 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	case c.info.Stretch > 0 && length > maxStretches*c.info.Stretch:
 		return c.inParts(ctx, h, frontend.OpZero, maxStretches*c.info.Stretch)
 	default:
-		cost = core.ZeroingCost(c.info.Stretch, int64(h.Offset), length)
+		cost = core.ZeroingCost(&c.info, int64(h.Offset), length)
 	}
 	r, err := c.admit(ctx, h, cost, payloadOf(h))
 	if errors.Is(err, core.ErrNoRoute) {
@@ -155,7 +155,7 @@ func (c *conn) inParts(ctx context.Context, h proto.Header, op frontend.Op, size
 		// Parts end on round offsets, so that no block is split between two.
 		length, cost := min(end-at, size-at%size), size
 		if op == frontend.OpZero {
-			cost = core.ZeroingCost(c.info.Stretch, at, length)
+			cost = core.ZeroingCost(&c.info, at, length)
 		}
 		r, err := c.admit(ctx, h, cost, 0)
 		if err != nil {

@@ -35,6 +35,7 @@ type LoadConfig struct {
 	// Load writes only to volumes that it has created itself: Prefix-1 and on.
 	Prefix         string
 	Size, UnitSize int64
+	Striping       admin.Striping
 	Private        int // volumes with one client each
 	Shared         int // volumes with Sharers clients each, on different gateways
 	Sharers        int
@@ -227,7 +228,7 @@ func Load(ctx context.Context, c LoadConfig) (result LoadResult, err error) {
 // plan deals the clients out to the gateways in turn.
 func (c LoadConfig) plan(h *history.History) (specs []admin.NewVolume, clients []load.Client) {
 	for i := range c.Private + c.Shared {
-		spec := admin.NewVolume{Name: fmt.Sprintf("%s-%d", c.Prefix, i+1), Size: c.Size, UnitSize: c.UnitSize, Shared: i >= c.Private}
+		spec := admin.NewVolume{Name: fmt.Sprintf("%s-%d", c.Prefix, i+1), Size: c.Size, UnitSize: c.UnitSize, Striping: c.Striping, Shared: i >= c.Private}
 		specs = append(specs, spec)
 		volume, n := h.Volume(spec.Name, spec.Shared), 1
 		if spec.Shared {

@@ -33,6 +33,8 @@ type Config struct {
 	Seed    uint64
 	// VolumeSize and UnitSize shape each of the run's volumes.
 	VolumeSize, UnitSize int64
+	// Striping is that of each volume with several units. See DrawStriping.
+	Striping admin.Striping
 	// Rate is each client's requests a second.
 	Rate float64
 	// CopyRate, if set, becomes the cluster's copy-rate-server. See DrawCopyRate.
@@ -148,8 +150,19 @@ func DrawWithThree(seed uint64, fleet Fleet) []string {
 	return slices.Concat(kinds, kinds)[seed%uint64(len(kinds)):][:3]
 }
 
+// DrawStriping gives three seeds in four stripes of this width.
+func DrawStriping(seed uint64, width int) admin.Striping {
+	if seed%4 == 0 {
+		return admin.Striping{}
+	}
+	return admin.Striping{Stripe: 1 << 20, StripeWidth: width}
+}
+
 func makeVolume(ctx context.Context, target Target, record *history.History, cfg Config, kind string) (*history.Volume, error) {
 	v := admin.NewVolume{Name: cfg.Prefix + kind, Size: cfg.VolumeSize, UnitSize: cfg.UnitSize, Shared: kind == "shared"}
+	if v.Size > v.UnitSize {
+		v.Striping = cfg.Striping
+	}
 	if slices.Contains(cfg.WithThree, kind) {
 		v.Copies = 3
 	}

@@ -96,7 +96,7 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 	result, err := chaos.Run(ctx, t, chaos.Config{
 		Schedule: schedule, Standing: standing, Lasting: lasting, Seed: seed, Prefix: fmt.Sprint("seed", seed, "-"),
 		VolumeSize: 16 << 20, UnitSize: 4 << 20, Rate: rate, CopyRate: chaos.DrawCopyRate(seed),
-		WithThree: chaos.DrawWithThree(seed, t.fleet), Snapshots: seed%3 == 0,
+		WithThree: chaos.DrawWithThree(seed, t.fleet), Snapshots: seed%3 == 0, Striping: chaos.DrawStriping(seed, 3),
 		Recovered: func() error { return t.CompareCopies(ctx) },
 	})
 	if err = errors.Join(err, t.checkRunning("all")); err == nil {

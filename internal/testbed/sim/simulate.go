@@ -31,6 +31,7 @@ var Shapes = []Shape{
 
 func RunSchedule(t *testing.T, c *Cluster, cfg chaos.Config) chaos.Result {
 	cfg.VolumeSize, cfg.UnitSize, cfg.Rate, cfg.Recovered = 4<<20, 2<<20, 25, c.CompareCopies
+	cfg.Striping = chaos.DrawStriping(cfg.Seed, 2)
 	result, err := chaos.Run(t.Context(), c, cfg)
 	if err != nil {
 		// A subtest's log is held back until all the seeds have run, and is lost if the process ends first.

@@ -37,8 +37,7 @@ func TellOn(t *testing.T, shape Shape, v admin.NewVolume, script func(s *Story))
 		if v.Size == 0 {
 			v.Size = 4 << 20
 		}
-		_, err := c.Admin().CreateVolume(t.Context(), v)
-		s.Must(err)
+		s.Create(v)
 		s.A, s.B = s.Unit().Copies[0], s.Unit().Copies[1]
 		script(s)
 	})

@@ -67,8 +67,12 @@ func (s *Story) FinishRestore(gone ...string) {
 	time.Sleep(10 * time.Second)
 }
 
+// Create gives a volume no stripes unless it asks for them, since a story aims its faults at the servers of given bytes.
 func (s *Story) Create(v admin.NewVolume) {
 	s.Helper()
+	if v.Striping == (admin.Striping{}) {
+		v.Stripe = admin.NoStripe
+	}
 	_, err := s.Admin().CreateVolume(s.Context(), v)
 	s.Must(err)
 }

@@ -110,8 +110,7 @@ func (s *Story) PassName() {
 	s.Must(err)
 	_, err = s.Admin().UndeleteVolume(s.Context(), admin.Undeletion{Name: "v", As: "archive"})
 	s.Must(err)
-	_, err = s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: "v", Size: v.Size, Shared: v.Shared})
-	s.Must(err)
+	s.Create(admin.NewVolume{Name: "v", Size: v.Size, Shared: v.Shared})
 }
 
 // These are stories of a later connection that replaces those of its identity on a shared volume.

@@ -82,8 +82,7 @@ func TestAnOnlyCopyFailsNoWriteForAStaleCopyBehindANarrowPort(t *testing.T) {
 		var clients []*nbdclient.Client
 		for i := range units {
 			name := fmt.Sprint("v", i)
-			_, err := s.Admin().CreateVolume(s.Context(), admin.NewVolume{Name: name, Size: 2 * depth << 20})
-			s.Must(err)
+			s.Create(admin.NewVolume{Name: name, Size: 2 * depth << 20})
 			c, err := s.OpenExport(s.Dial("w1", "g1"), name+"/w1")
 			s.Must(err)
 			clients = append(clients, c)

@@ -92,12 +92,14 @@ func TestARestoreServesNothingThatNoDiskDescribes(t *testing.T) {
 		if _, err := s.TryToOpen(name); err == nil || !slices.ContainsFunc(s.Status().Waits, func(w admin.Wait) bool { return strings.Contains(w.Command, "recover "+name) }) {
 			s.Fatalf("opening it gave %v, and status has %+v", err, s.Status().Waits)
 		}
+		none := admin.Striping{Stripe: admin.NoStripe}
 		for _, wrong := range []admin.Recovery{{Name: name, Size: 10 * sim.MiB, UnitSize: sim.MiB}, {Name: name, Size: 3 * sim.MiB, UnitSize: 2 * sim.MiB}} {
+			wrong.Striping = none
 			if _, err := api.RecoverVolume(ctx, wrong); err == nil {
 				s.Fatalf("%+v has no room for the data, and was taken", wrong)
 			}
 		}
-		_, err = api.RecoverVolume(ctx, admin.Recovery{Name: name, As: "new", Size: 10 * sim.MiB, UnitSize: 2 * sim.MiB})
+		_, err = api.RecoverVolume(ctx, admin.Recovery{Name: name, As: "new", Size: 10 * sim.MiB, UnitSize: 2 * sim.MiB, Striping: none})
 		s.Must(err)
 		_, err = api.SetAccess(ctx, admin.Access{Name: "new", Open: true})
 		s.Must(err)
