@@ -19,7 +19,7 @@ import (
 	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/web"
-	"causeway/internal/node"
+	"causeway/internal/node/host"
 )
 
 type webOptions struct {
@@ -53,14 +53,14 @@ func (a *app) renewingClient(ctx context.Context, log *slog.Logger) (*admin.Clie
 	if err != nil {
 		return nil, err
 	}
-	go node.FollowRenewals(ctx, creds, file.AdminCredential, log, func() {})
+	go host.FollowRenewals(ctx, creds, file.AdminCredential, log, func() {})
 	return admin.Dial(creds, file.Managers), nil
 }
 
 func (a *app) serveWeb(ctx context.Context, o webOptions) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	log, flush := node.OpenLog(a.stderr, slog.LevelInfo, false)
+	log, flush := host.OpenLog(a.stderr, slog.LevelInfo, false)
 	defer flush()
 	c, err := a.renewingClient(ctx, log)
 	if err != nil {
@@ -76,7 +76,7 @@ func (a *app) serveWeb(ctx context.Context, o webOptions) error {
 	if password != "" && len(o.allowUsers) > 0 {
 		return errors.New("the password decides who sees the page: give either --password-file or --allow-user")
 	}
-	restrict, err := node.OnlyUsers(o.allowUsers, log)
+	restrict, err := host.OnlyUsers(o.allowUsers, log)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/frontend"
@@ -17,6 +15,7 @@ import (
 	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway"
+	"causeway/internal/node/host"
 )
 
 func (p *process) runGateway(ctx context.Context) error {
@@ -26,7 +25,7 @@ func (p *process) runGateway(ctx context.Context) error {
 		return err
 	}
 	served := make(chan error, 1)
-	go func() { served <- serveAll(ctx, frontEnds) }() // a client is not left to hang while there is no leader
+	go func() { served <- host.ServeAll(ctx, frontEnds) }() // a client is not left to hang while there is no leader
 	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Log: p.log})
 	if err != nil {
 		return err
@@ -37,32 +36,7 @@ func (p *process) runGateway(ctx context.Context) error {
 	return <-served
 }
 
-// frontEnd is a protocol's server, and its socket.
-type frontEnd struct {
-	serve    func(context.Context, net.Listener) error
-	listener net.Listener
-}
-
-// serveAll serves until ctx ends, or one of the front ends fails.
-func serveAll(ctx context.Context, frontEnds []frontEnd) error {
-	// Each gets ctx itself, which is what mutes it before its backend stops.
-	var group errgroup.Group
-	for _, f := range frontEnds {
-		group.Go(func() error {
-			defer closeFrontEnds(frontEnds)
-			return f.serve(ctx, f.listener)
-		})
-	}
-	return group.Wait()
-}
-
-func closeFrontEnds(frontEnds []frontEnd) {
-	for _, f := range frontEnds {
-		_ = f.listener.Close() // its server may have closed it already
-	}
-}
-
-func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget) ([]frontEnd, error) {
+func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget) ([]host.FrontEnd, error) {
 	l, err := p.listenForClients("nbd.listen", p.settings.NBD.Listen, p.settings.CheckNBDAddress)
 	if err != nil {
 		return nil, err
@@ -71,7 +45,7 @@ func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget
 	if p.settings.NBD.TLS {
 		s.TLS = workstationsOnly(p.settings.Credentials.ServerTLS())
 	}
-	frontEnds := []frontEnd{{s.Serve, l}}
+	frontEnds := []host.FrontEnd{{Serve: s.Serve, Listener: l}}
 	if p.settings.ISCSI.Listen == "" {
 		return frontEnds, nil
 	}
@@ -79,7 +53,7 @@ func (p *process) gatewayFrontEnds(backend frontend.Backend, budget *core.Budget
 		Backend: backend, CHAP: p.settings.CHAPKey, Admit: within(p.settings.ISCSIAllowed), Procs: &p.procs, Budget: budget, Log: p.log,
 	}
 	l, err = p.listenForClients("iscsi.listen", p.settings.ISCSI.Listen, p.settings.CheckISCSIAddress)
-	return append(frontEnds, frontEnd{target.Serve, l}), err
+	return append(frontEnds, host.FrontEnd{Serve: target.Serve, Listener: l}), err
 }
 
 func (p *process) listenForClients(key, address string, check func(address string) error) (net.Listener, error) {

@@ -8,12 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 )
-
-// share is the part of the process's descriptors that one Set may take: 1/16.
-// A node has seven sets with the usual settings.
-const share = 16
 
 // Set holds a bounded number of connections. A new one closes the oldest. If it
 // were refused or left waiting instead, idle sockets could lock real clients out.
@@ -26,15 +21,6 @@ type Set struct {
 
 // New returns a set of at most so many connections, or fewer if the process may open few files.
 func New(most int) *Set { return &Set{most: most} }
-
-// limit is read each time, since prlimit can change it.
-func (s *Set) limit() int {
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
-		return s.most
-	}
-	return int(min(uint64(s.most), max(files.Cur/share, 1)))
-}
 
 // Add counts c until remove is called, which may be done more than once.
 func (s *Set) Add(c net.Conn) (remove func()) {

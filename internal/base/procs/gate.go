@@ -1,3 +1,5 @@
+//go:build linux
+
 package procs
 
 import (
@@ -19,10 +21,6 @@ import (
 // It stands where large work enters or leaves a node: at clients' sockets and at the disk. A link between nodes never
 // waits at it, so pings do not either. A backlog then gathers at the gate, and not in sockets that small frames share.
 const (
-	// Small is the largest request that others give way to.
-	Small = 64 << 10
-	// Slice is about how much large work to do between two calls of GiveWay.
-	Slice = 256 << 10
 	// mixedLooks is for how many of the governor's looks a small request keeps the gate in use.
 	mixedLooks = 25
 )

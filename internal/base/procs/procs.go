@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package procs runs a node on as few processors as its load needs.
 //
 // Go wakes an idle processor for every goroutine that becomes ready, and lets it

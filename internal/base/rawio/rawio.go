@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package rawio makes the system calls of a busy node as cheaply as each allows. One that cannot
 // block is made without telling Go's scheduler. Telling it would wake the runtime's monitor thread,
 // which then polls every 20 µs: more CPU than the calls themselves.

@@ -43,7 +43,7 @@ func ReadPrivate[Key any](path string, parse func([]byte) (*Key, error)) (*Key, 
 	}
 	key, err := parse(bytes.TrimPrefix(data, []byte("\uFEFF")))
 	if err == nil && !isPrivate(f, info.Mode()) {
-		return nil, fmt.Errorf("%s holds a private key and is open to other users: run chmod 600 on it", path)
+		return nil, fmt.Errorf("%s holds a private key and is open to other users: %s", path, makePrivate)
 	}
 	return key, err
 }

@@ -11,10 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"causeway/internal/base/buf"
-	"causeway/internal/base/rawio"
 )
 
 const (
@@ -45,10 +42,7 @@ type Reader struct {
 // NewReader returns a Reader, which must be released.
 func NewReader(conn net.Conn) *Reader {
 	r := &Reader{conn: conn}
-	if s, ok := conn.(syscall.Conn); ok {
-		r.socket, r.err = s.SyscallConn()
-		r.try = r.trySocket
-	}
+	r.useDescriptor()
 	return r
 }
 
@@ -101,17 +95,7 @@ func (r *Reader) Peek() []byte {
 	if simulated, ok := r.conn.(interface{ Peek() []byte }); ok {
 		return append(ahead, simulated.Peek()...)
 	}
-	if r.socket != nil {
-		_ = r.socket.Control(func(fd uintptr) { // it fails only on a closed socket
-			if queued, err := unix.IoctlGetInt(int(fd), unix.SIOCINQ); err == nil && queued > 0 {
-				at := len(ahead)
-				ahead = append(ahead, make([]byte, queued)...)
-				n, _, _ := unix.Recvfrom(int(fd), ahead[at:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-				ahead = ahead[:at+max(n, 0)]
-			}
-		})
-	}
-	return ahead
+	return r.appendQueued(ahead)
 }
 
 // decryptAhead buffers as much as a plain socket's reader may. A read that times out leaves TLS as it was, even within a record.
@@ -145,27 +129,6 @@ func (r *Reader) readSocket(p []byte) (n int) {
 		n, r.unread, r.direct = len(r.unread), nil, nil
 	}
 	return n
-}
-
-func (r *Reader) trySocket(fd uintptr) (done bool) {
-	into := r.direct
-	if into == nil {
-		r.mem = buf.Get(socketBuffer)
-		into = r.mem.B
-	}
-	n, err := rawio.Receive(fd, into)
-	switch {
-	case err == syscall.EAGAIN:
-		r.Release()
-		return false
-	case err != 0:
-		r.err = os.NewSyscallError("read", err)
-	case n == 0:
-		r.err = io.EOF
-	default:
-		r.unread = into[:n]
-	}
-	return true
 }
 
 // Release gives the buffer back, with any unread bytes.

@@ -2,14 +2,10 @@ package stream
 
 import (
 	"net"
-	"os"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/procs"
-	"causeway/internal/base/rawio"
 )
 
 // maxVectors is Linux's limit for one writev.
@@ -32,17 +28,14 @@ type Writer struct {
 	fitting []buf.Buf
 	unsent  []buf.Buf
 	sent    int // of unsent[0]
-	vectors []unix.Iovec
+	vectors []vector
 	err     error
 }
 
 // NewWriter returns a Writer for one goroutine. The governor may be nil.
 func NewWriter(conn net.Conn, governor *procs.Governor) *Writer {
 	w := &Writer{conn: conn, procs: governor}
-	if s, ok := conn.(syscall.Conn); ok {
-		w.socket, w.err = s.SyscallConn()
-		w.try = w.trySocket
-	}
+	w.useDescriptor()
 	return w
 }
 
@@ -82,25 +75,4 @@ func (w *Writer) writeAll(parts []buf.Buf) error {
 		_, w.err = w.conn.Write(parts[i].B)
 	}
 	return w.err
-}
-
-func (w *Writer) trySocket(fd uintptr) (done bool) {
-	for len(w.unsent) > 0 {
-		w.vectors = append(w.vectors[:0], rawio.Vector(w.unsent[0].B[w.sent:]))
-		for _, part := range w.unsent[1:] {
-			w.vectors = append(w.vectors, rawio.Vector(part.B))
-		}
-		n, errno := rawio.Writev(fd, w.vectors)
-		clear(w.vectors)
-		if errno == syscall.EAGAIN {
-			return false
-		} else if errno != 0 {
-			w.err = os.NewSyscallError("writev", errno)
-			return true
-		}
-		for w.sent += n; len(w.unsent) > 0 && w.sent >= len(w.unsent[0].B); w.unsent = w.unsent[1:] {
-			w.sent -= len(w.unsent[0].B)
-		}
-	}
-	return true
 }

@@ -11,7 +11,6 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/frontend"
-	"causeway/internal/storage/disk"
 )
 
 const (
@@ -20,10 +19,18 @@ const (
 	maxTokens = 4096
 )
 
-// TokenFile is where an attach remembers its writers across its own restarts.
+// Store is a file that is replaced whole, and durably.
+type Store interface {
+	// Read returns fs.ErrNotExist if there is none.
+	Read() ([]byte, error)
+	Replace([]byte) error
+	Remove() error
+}
+
+// TokenFile is where an attach remembers the processes on its Unix socket across its own restarts.
+// A port's clients have no tokens: the log remembers those.
 type TokenFile struct {
-	FS   disk.FS
-	Name string
+	Store Store
 	// Path is for messages.
 	Path string
 	// Boot names this start of the host. A restart unmounts everything, and so voids the file.
@@ -65,7 +72,7 @@ type tokens struct {
 }
 
 func (t *tokens) load() ([]token, error) {
-	data, err := disk.ReadFile(t.file.FS, t.file.Name)
+	data, err := t.file.Store.Read()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -109,11 +116,11 @@ func (t *tokens) change(volume cluster.VolumeID, f func([]token) []token) error 
 		err = fmt.Errorf("%d processes have had the volume open and not disconnected: end some, or if they are outside this PID namespace, end all and remove that file", len(old))
 	case slices.Equal(old, list):
 	case len(list) == 0:
-		err = t.file.FS.Remove(t.file.Name)
+		err = t.file.Store.Remove()
 	default:
 		var data []byte
 		if data, err = json.Marshal(storedTokens{tokensVersion, t.scope, list}); err == nil {
-			err = disk.WriteFile(t.file.FS, t.file.Name, data)
+			err = t.file.Store.Replace(data)
 		}
 	}
 	if err != nil {

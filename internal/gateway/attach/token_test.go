@@ -17,7 +17,7 @@ func TestAReleasedWriterFileOpens(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, "s.writer"), []byte(stored), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	kept := tokens{file: TokenFile{FS: disk.OS(dir), Name: "s.writer"}, scope: tokenScope{Boot: "b", Cluster: 7}}
+	kept := tokens{file: TokenFile{Store: disk.Whole{FS: disk.OS(dir), Name: "s.writer"}}, scope: tokenScope{Boot: "b", Cluster: 7}}
 	want := []token{{Process: "pid 1, started at tick 2", Token: 11, Outdated: true}, {Process: "pid 3, started at tick 4", Token: 12, Generation: 9}}
 	if got, err := kept.of(3); err != nil || !slices.Equal(got, want) {
 		t.Fatalf("read %+v: %v", got, err)

@@ -18,7 +18,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/control/admin"
-	"causeway/internal/node"
+	"causeway/internal/node/workstation"
 	"causeway/internal/testbed/bench"
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/lab"
@@ -92,29 +92,29 @@ func (t *Target) Fleet() chaos.Fleet { return t.fleet }
 func (t *Target) Admin() *admin.Client { return t.cluster.Admin }
 
 // Dial implements chaos.Target. Each workstation has an address of its own on loopback.
-func (t *Target) Dial(workstation, gateway string) load.Dialer {
-	if !slices.Contains(t.workstations, workstation) {
-		t.workstations = append(t.workstations, workstation)
+func (t *Target) Dial(name, gateway string) load.Dialer {
+	if !slices.Contains(t.workstations, name) {
+		t.workstations = append(t.workstations, name)
 	}
-	from := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+slices.Index(t.workstations, workstation)))}}
+	from := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+slices.Index(t.workstations, name)))}}
 	return func(ctx context.Context) (net.Conn, error) { return from.DialContext(ctx, "tcp", t.nodes[gateway].NBD) }
 }
 
 // Attach implements chaos.Target. The attachment runs in this process.
-func (t *Target) Attach(ctx context.Context, workstation, volume string) (load.Dialer, error) {
+func (t *Target) Attach(ctx context.Context, name, volume string) (load.Dialer, error) {
 	settings, err := config.LoadCluster(t.lab.Dir())
 	if err != nil {
 		return nil, err
 	}
-	log, err := os.Create(filepath.Join(t.lab.Dir(), "logs", workstation+"."+volume+".log"))
+	log, err := os.Create(filepath.Join(t.lab.Dir(), "logs", name+"."+volume+".log"))
 	if err != nil {
 		return nil, err
 	}
-	socket := filepath.Join(t.lab.Dir(), workstation+"."+volume+".sock")
+	socket := filepath.Join(t.lab.Dir(), name+"."+volume+".sock")
 	ready, ended := make(chan struct{}), make(chan error, 1)
 	go func() {
 		defer func() { _ = log.Close() }()
-		ended <- node.Attach(ctx, node.AttachOptions{
+		ended <- workstation.Attach(ctx, workstation.Options{
 			Cluster: settings, Volume: volume, Listen: "unix:" + socket, Gateway: t.fleet.Gateways[0],
 			Log: slog.New(slog.NewTextHandler(log, nil)), Ready: func() { close(ready) },
 		})

@@ -19,6 +19,7 @@ import (
 	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway/attach"
+	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/simnet"
@@ -117,7 +118,7 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	c.mu.Lock()
 	c.links[workstation] = links
 	c.mu.Unlock()
-	tokens := attach.TokenFile{FS: c.Tokens, Name: workstation + "." + volume, Path: "the token file"}
+	tokens := attach.TokenFile{Store: disk.Whole{FS: c.Tokens, Name: workstation + "." + volume}, Path: "the token file"}
 	tokens.Lock = func() (io.Closer, error) { return io.NopCloser(nil), nil } // each attach has a file of its own
 	a, err := attach.Start(ctx, attach.Config{
 		Link: links, Identity: identity, Volume: volume, Gateways: c.Gateways, Tokens: tokens, Deadline: deadline, Log: log,

@@ -7,12 +7,12 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"causeway/internal/transport/timing"
 )
 
 const (
+	// These options are Linux's, from tcp(7).
+	tcpThinLinearTimeouts, tcpUserTimeout = 16, 18
 	// tcpRTOMin is TCP_RTO_MIN_US, which kernels before 6.15 refuse.
 	tcpRTOMin = 45
 	shortRTO  = 8 * time.Millisecond
@@ -39,8 +39,8 @@ type shortRTOKey struct{}
 
 func setRTO(c syscall.RawConn, rto, linear int) {
 	_ = c.Control(func(fd uintptr) { // without these, connections still work
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMin, rto)
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, linear)
+		_ = setTCPOption(int(fd), tcpRTOMin, rto)
+		_ = setTCPOption(int(fd), tcpThinLinearTimeouts, linear)
 	})
 }
 
@@ -49,7 +49,7 @@ func shortenRTO(c syscall.RawConn) { setRTO(c, int(shortRTO.Microseconds()), 1) 
 // hasShortRTO reports whether the connection was made with the short time-out.
 func (s *socket) hasShortRTO() (yes bool) {
 	s.inspect(func(fd int) {
-		linear, _ := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS)
+		linear, _ := getTCPOption(fd, tcpThinLinearTimeouts)
 		yes = linear != 0
 	})
 	return yes
@@ -64,9 +64,9 @@ func (s *socket) persist() (gap time.Duration) {
 		return simulated.CapRetransmits(timing.Retry)
 	}
 	s.inspect(func(fd int) {
-		if unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMax, int(timing.Retry.Milliseconds())) == nil {
+		if setTCPOption(fd, tcpRTOMax, int(timing.Retry.Milliseconds())) == nil {
 			gap = timing.Retry
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(persistFor.Milliseconds())) // or TCP gives up after 15 tries
+			_ = setTCPOption(fd, tcpUserTimeout, int(persistFor.Milliseconds())) // or TCP gives up after 15 tries
 		}
 	})
 	return gap
@@ -81,7 +81,7 @@ func (h *rtoPolicy) govern(l net.Listener) {
 	defer h.mu.Unlock()
 	raw, _ := tcp.SyscallConn() // fails only for a nil listener
 	h.listeners = append(h.listeners, raw)
-	_ = raw.Control(func(fd uintptr) { h.usualRTO, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMin) })
+	_ = raw.Control(func(fd uintptr) { h.usualRTO, _ = getTCPOption(int(fd), tcpRTOMin) })
 }
 
 // shorten gives new connections the short time-out for a while.

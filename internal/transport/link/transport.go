@@ -9,8 +9,6 @@ import (
 	"net/netip"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"causeway/internal/base/rawio"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
@@ -35,12 +33,7 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 			shortenRTO(c)
 		}
 		rawio.UseReno(c)
-		// Left to bind, the port must be unique to the address; connect can reuse one, and finds it faster.
-		var set error
-		err := c.Control(func(fd uintptr) {
-			set = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-		})
-		return errors.Join(err, set)
+		return deferPort(c)
 	}
 	return d.DialContext(ctx, "tcp", addr)
 }

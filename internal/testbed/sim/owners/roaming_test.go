@@ -15,6 +15,7 @@ import (
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway/attach"
+	"causeway/internal/storage/disk"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
@@ -66,7 +67,7 @@ func newLaptop(s *sim.Story) (_ *laptop, detach func()) {
 	l.links = link.New(link.Config{Self: id, Network: l, Security: laptopSecurity{simnet.Security{Identity: id}, l}, Log: log})
 	a, err := attach.Start(s.Context(), attach.Config{
 		Link: l.links, Identity: id.Name, Volume: "v", Gateways: s.Gateways[:1], Log: log,
-		Tokens: attach.TokenFile{FS: s.Tokens, Name: id.Name, Lock: func() (io.Closer, error) { return io.NopCloser(nil), nil }},
+		Tokens: attach.TokenFile{Store: disk.Whole{FS: s.Tokens, Name: id.Name}, Lock: func() (io.Closer, error) { return io.NopCloser(nil), nil }},
 		Exited: func(frontend.Process) bool { return false }, SameProcess: nbd.SameProcess,
 	})
 	s.Must(err)

@@ -1,39 +1,33 @@
-package node
+// Package workstation turns the options of `causeway attach` into a process, on Linux, Windows or macOS.
+package workstation
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"causeway/internal/base/procs"
-	"causeway/internal/base/unixsock"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
-	"causeway/internal/frontend/nbd"
 	"causeway/internal/gateway/attach"
-	"causeway/internal/storage/disk"
+	"causeway/internal/node/host"
 	"causeway/internal/transport/link"
 )
 
-// AttachOptions say which volume to serve on a workstation, and where.
-type AttachOptions struct {
+// Options say which volume to serve on a workstation, and where.
+type Options struct {
 	Cluster *config.Cluster
 	Volume  string
 	// Listen is unix:PATH, or a host and port on loopback.
@@ -58,8 +52,8 @@ type AttachOptions struct {
 }
 
 // Attach serves one volume on a local socket until ctx ends.
-func Attach(parent context.Context, o AttachOptions) error {
-	if err := checkProcessor(); err != nil {
+func Attach(parent context.Context, o Options) error {
+	if err := host.CheckProcessor(); err != nil {
 		return err
 	}
 	listen, listenISCSI, err := o.listeners()
@@ -85,7 +79,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	var started atomic.Pointer[attach.Attachment]
-	go FollowRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log, func() {
+	go host.FollowRenewals(ctx, credentials, o.Cluster.ClientCredential, o.Log, func() {
 		l.Reconnect()
 		if a := started.Load(); a != nil {
 			a.Renewed()
@@ -96,7 +90,7 @@ func Attach(parent context.Context, o AttachOptions) error {
 	}
 	attachment, err := o.start(ctx, attach.Config{
 		Link: l, Identity: credentials.Identity().Name, Volume: o.Volume, Cluster: o.Cluster.ID(), Gateways: gateways,
-		Tokens: tokens, Exited: nbd.Exited, SameProcess: nbd.SameProcess, Deadline: o.Deadline, Log: o.Log,
+		Tokens: tokens, Exited: exited, SameProcess: sameProcess, Deadline: o.Deadline, Log: o.Log,
 	})
 	if ctx.Err() != nil && err != nil {
 		return nil // it was stopped while it waited
@@ -114,13 +108,13 @@ func Attach(parent context.Context, o AttachOptions) error {
 		}
 	}
 	budget := core.NewBudget(o.Log)
-	var frontEnds []frontEnd
+	var frontEnds []host.FrontEnd
 	for _, f := range []struct { // the socket comes last, since it is the sign of being ready
 		open  opener
 		serve func(context.Context, net.Listener) error
 	}{
 		{listenISCSI, (&iscsi.Server{Backend: attachment, Procs: governor, Budget: budget, Log: o.Log}).Serve},
-		{listen, (&nbd.Server{Backend: attachment, Procs: governor, Budget: budget, Log: o.Log}).Serve},
+		{listen, o.serveNBD(attachment, governor, budget)},
 	} {
 		if f.open == nil {
 			continue
@@ -130,17 +124,17 @@ func Attach(parent context.Context, o AttachOptions) error {
 			return err
 		}
 		defer func() { _ = listener.Close() }()
-		frontEnds = append(frontEnds, frontEnd{f.serve, listener})
+		frontEnds = append(frontEnds, host.FrontEnd{Serve: f.serve, Listener: listener})
 	}
 	o.Ready()
-	if err := attachment.Serve(ctx, func(ctx context.Context) error { return serveAll(ctx, frontEnds) }); ctx.Err() == nil {
+	if err := attachment.Serve(ctx, func(ctx context.Context) error { return host.ServeAll(ctx, frontEnds) }); ctx.Err() == nil {
 		return err
 	}
 	return nil
 }
 
 // start attaches. With Wait, only a gateway's refusal ends its attempts.
-func (o AttachOptions) start(ctx context.Context, cfg attach.Config) (*attach.Attachment, error) {
+func (o Options) start(ctx context.Context, cfg attach.Config) (*attach.Attachment, error) {
 	for logged := ""; ; {
 		attachment, err := attach.Start(ctx, cfg)
 		refused := errors.Is(err, frontend.ErrDenied) || errors.Is(err, frontend.ErrUnknownExport)
@@ -154,43 +148,8 @@ func (o AttachOptions) start(ctx context.Context, cfg attach.Config) (*attach.At
 	}
 }
 
-// tokenFile lies beside a Unix socket, and for a port in the user's cache folder.
-func tokenFile(listen string) (attach.TokenFile, error) {
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err != nil {
-		return attach.TokenFile{}, fmt.Errorf("cannot tell whether this host has restarted (%w): mount /proc", err)
-	}
-	path, isUnix := strings.CutPrefix(listen, "unix:")
-	if !isUnix {
-		cache, err := os.UserCacheDir()
-		if path = filepath.Join(cache, "causeway", strings.TrimPrefix(listen, "tcp:")); err == nil {
-			err = os.MkdirAll(filepath.Dir(path), 0o700)
-		}
-		if err != nil {
-			return attach.TokenFile{}, fmt.Errorf("there is no folder in which to remember this port's writer (%w): set XDG_CACHE_HOME, or listen on unix:PATH", err)
-		}
-	}
-	path += ".writer"
-	return attach.TokenFile{
-		FS: disk.OS(filepath.Dir(path)), Name: filepath.Base(path), Path: path, Boot: strings.TrimSpace(string(boot)),
-		Lock: func() (io.Closer, error) { return lockFile(path + ".lock") },
-	}, nil
-}
-
-// lockFile waits for its turn. An attach whose socket was removed may still run beside its successor.
-func lockFile(path string) (io.Closer, error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
 // gateways puts the chosen one first. Without a choice they are shuffled, so that workstations spread out.
-func (o AttachOptions) gateways() ([]cluster.Address, error) {
+func (o Options) gateways() ([]cluster.Address, error) {
 	list := config.Addresses(cluster.Gateway, o.Cluster.Gateways)
 	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 	if o.Gateway != "" {
@@ -207,7 +166,7 @@ func (o AttachOptions) gateways() ([]cluster.Address, error) {
 type opener func() (net.Listener, error)
 
 // listeners checks the addresses now, and returns the ways to open them later. One that is not wanted is nil.
-func (o AttachOptions) listeners() (forNBD, forISCSI opener, err error) {
+func (o Options) listeners() (forNBD, forISCSI opener, err error) {
 	if o.ISCSI != "" {
 		forISCSI, err = o.port(o.ISCSI, "a port on loopback, like 127.0.0.1:3260")
 	}
@@ -217,24 +176,14 @@ func (o AttachOptions) listeners() (forNBD, forISCSI opener, err error) {
 	return forNBD, forISCSI, err
 }
 
-func (o AttachOptions) listener() (opener, error) {
-	if path, ok := strings.CutPrefix(o.Listen, "unix:"); ok && path != "" {
-		if len(o.AllowUsers) > 0 && o.ISCSI == "" {
-			return nil, errors.New("--allow-user is for a port: let others use a Unix socket with chown or setfacl")
-		}
-		return func() (net.Listener, error) { return unixsock.Listen(path) }, unixsock.Vacate(path)
-	}
-	return o.port(o.Listen, "unix:PATH or a port on loopback, like 127.0.0.1:10809")
-}
-
-func (o AttachOptions) port(address, wanted string) (opener, error) {
+func (o Options) port(address, wanted string) (opener, error) {
 	hostPort := strings.TrimPrefix(address, "tcp:")
-	if !config.IsLoopback(hostPort) || strings.HasSuffix(hostPort, ":0") {
+	if !tellsUsersApart(hostPort) || strings.HasSuffix(hostPort, ":0") {
 		return nil, fmt.Errorf("cannot listen on %q: only this host's users can be told apart, so give %s", address, wanted)
 	}
-	restrict, err := OnlyUsers(o.AllowUsers, o.Log)
+	restrict, err := host.OnlyUsers(o.AllowUsers, o.Log)
 	return func() (net.Listener, error) {
-		l, err := listenTCP(hostPort)
+		l, err := host.ListenTCP(hostPort)
 		if err != nil {
 			return nil, err
 		}

@@ -18,6 +18,8 @@ const (
 	aclMask             = 0x10
 )
 
+const makePrivate = "run chmod 600 on it"
+
 // isPrivate reports whether only a file's owner and this process's user have access to it.
 //
 // systemd's LoadCredential= lets a service's user in through an ACL. The mode then shows that ACL's mask as the group's bits.

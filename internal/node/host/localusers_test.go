@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"log/slog"
@@ -19,14 +19,15 @@ func TestAPortServesOnlyItsUsers(t *testing.T) {
 			}
 			address := free.Addr().String()
 			_ = free.Close()
-			listen, err := AttachOptions{Listen: address, AllowUsers: []string{"4001"}, Log: slog.New(slog.DiscardHandler)}.listener()
+			restrict, err := OnlyUsers([]string{"4001"}, slog.New(slog.DiscardHandler))
 			if err != nil {
 				t.Fatal(err)
 			}
-			l, err := listen()
+			l, err := ListenTCP(address)
 			if err != nil {
 				t.Fatal(err)
 			}
+			l = restrict(l)
 			defer func() { _ = l.Close() }()
 			dialAs := func(user int) net.Conn {
 				conn, err := net.Dial("tcp", address)

@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"net"
@@ -9,7 +9,7 @@ import (
 
 // This can fail only where the sysctl net.mptcp.enabled is 1, as it is by default.
 func TestListenersArePlainTCP(t *testing.T) {
-	l, err := listenTCP("127.0.0.1:0")
+	l, err := ListenTCP("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}

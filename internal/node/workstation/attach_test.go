@@ -1,4 +1,4 @@
-package node
+package workstation
 
 import (
 	"context"
@@ -84,7 +84,7 @@ func TestAttachNeverPicksOneOfTwoClusters(t *testing.T) {
 			served := false
 			file, err := config.LoadCluster(dir)
 			if err == nil {
-				err = Attach(ctx, AttachOptions{Cluster: file, Volume: "v", Listen: "unix:" + filepath.Join(dir, "socket"),
+				err = Attach(ctx, Options{Cluster: file, Volume: "v", Listen: "unix:" + filepath.Join(dir, "socket"),
 					Gateway: "g0", Wait: true, Log: log, Ready: func() { served = true; stop() }})
 			}
 			if served != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) {

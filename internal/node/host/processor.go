@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"cmp"
@@ -9,8 +9,8 @@ import (
 	"causeway/internal/transport/seal/gcm"
 )
 
-// checkProcessor compares the vector instructions with the standard library, before they touch any data.
-func checkProcessor() error {
+// CheckProcessor compares the vector instructions with the standard library, before they touch any data.
+func CheckProcessor() error {
 	err := cmp.Or(gcm.Check(), crc.Check())
 	if err != nil {
 		return fmt.Errorf("in this processor's %v instructions, %w: test the machine, or set GODEBUG=cpu.avx2=off to do without them",

@@ -1,0 +1,79 @@
+package link
+
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"causeway/internal/base/rawio"
+)
+
+type tcpInfo = unix.TCPInfo
+
+func (s *socket) useDescriptor(tcp *net.TCPConn) {
+	s.raw, _ = tcp.SyscallConn() // fails only for a nil connection
+	s.readFD, s.writeFD = s.readOnce, s.writeOnce
+}
+
+func (s *socket) readOnce(fd uintptr) bool {
+	if s.in == nil {
+		s.in = slabs.Get().(*slab)
+	}
+	n, errno := rawio.Receive(fd, s.in[:])
+	switch {
+	case errno == unix.EAGAIN:
+	case errno != 0:
+		s.readErr = errno
+	case n == 0:
+		s.readErr = io.EOF
+	default:
+		s.unread = s.in[:n]
+		return true
+	}
+	slabs.Put(s.in)
+	s.in = nil
+	return errno != unix.EAGAIN
+}
+
+func (s *socket) writeOnce(fd uintptr) bool {
+	if n, errno := rawio.Send(fd, s.unsent); errno == 0 {
+		s.unsent = s.unsent[n:]
+	}
+	return true
+}
+
+func (s *socket) hasUnread() (yes bool) {
+	s.inspect(func(fd int) {
+		n, errno := rawio.Unread(uintptr(fd))
+		yes = errno == 0 && n > 0
+	})
+	return yes
+}
+
+// abandoned reports whether the other end has reset the connection. What it sent before can still be read.
+func (s *socket) abandoned() bool { return s.tcpInfo().State == unix.BPF_TCP_CLOSE }
+
+func (s *socket) tcpInfo() (info tcpInfo) {
+	s.inspect(func(fd int) { _ = rawio.TCPInfo(uintptr(fd), &info) }) // it fails only on a closed socket
+	return info
+}
+
+// deferPort leaves the choice of a port to connect, which can reuse one and finds it faster. For bind it must be unique to the address.
+func deferPort(c syscall.RawConn) error {
+	var set error
+	err := c.Control(func(fd uintptr) {
+		set = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+	})
+	return errors.Join(err, set)
+}
+
+func getTCPOption(fd, option int) (int, error) {
+	return unix.GetsockoptInt(fd, unix.IPPROTO_TCP, option)
+}
+
+func setTCPOption(fd, option, value int) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, option, value)
+}
