@@ -65,7 +65,7 @@ func (d *osFS) OpenLog(name string) (Direct, error) {
 func (f *osLog) WriteSync(p []byte, off int64) error {
 	began := time.Now()
 	defer f.disk.note(began)
-	return f.write(p, off, f.disk.shown(began) && rawio.Chosen() == nil)
+	return f.write(p, off, f.disk.shown(began))
 }
 
 func (f *osLog) writeAsync(p []byte, off int64) (int, syscall.Errno) {

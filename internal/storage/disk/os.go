@@ -70,14 +70,6 @@ func (f osDirect) WriteSync(p []byte, off int64) error {
 		defer room.Release()
 		p = aligned[:copy(aligned, p)]
 	}
-	result := make(chan int, 1)
-	if rawio.Chosen().Start(rawio.OpWrite, f.Fd(), p, off, func(n int) { result <- n }) {
-		n := <-result
-		if n < 0 { // never repeated: Linux reports a failed sync only once
-			return orFull(failure(f.File, "write", syscall.Errno(-n)))
-		}
-		p, off = p[n:], off+int64(n)
-	}
 	_, err := transfer(f.File, "write", rawio.WriteDisk, p, off)
 	return orFull(err)
 }

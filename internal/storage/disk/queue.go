@@ -92,9 +92,6 @@ func (f *osUncached) Cached(off int64, length int) bool {
 }
 
 func (f *osUncached) StartRead(p []byte, off int64, done func(n int)) {
-	if rawio.Chosen().Start(rawio.OpRead, f.fd, p, off, func(n int) { done(max(n, 0)) }) {
-		return
-	}
 	q := f.q
 	q.begin.Do(func() { q.workers.Go(q.submit) })
 	q.mu.Lock()
