@@ -3,6 +3,7 @@ package gateway
 import (
 	"hash/maphash"
 	"time"
+	"unsafe"
 
 	"causeway/internal/cluster/wire"
 )
@@ -21,6 +22,7 @@ func markOf(p *piece) uint32 {
 		data                   uint64
 		offset, length, moment int64
 	}
-	data := maphash.Bytes(markSeed, p.body.B)
+	// maphash.Bytes would start afresh for each 128 bytes, and cost as much as the cipher. A string is hashed in one run.
+	data := maphash.Comparable(markSeed, unsafe.String(unsafe.SliceData(p.body.B), len(p.body.B)))
 	return uint32(maphash.Comparable(markSeed, write{p.io.Op, p.io.Trims, data, p.io.Offset, p.io.Length, time.Now().UnixNano()}))
 }
