@@ -18,17 +18,17 @@ func entersyscallblock()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-// block makes a call that waits for a disk, and gives its processor away first.
+// Block makes a call that may wait for a disk, and gives its processor away first.
 // An ordinary call keeps it until the runtime's monitor notices, up to 20 ms
 // later, and a node that is running on one processor would stand still.
 //
 //go:nosplit
 //go:norace
 //go:uintptrescapes
-func block(trap, a, b, c, d uintptr) (int, syscall.Errno) {
+func Block(trap, a, b, c, d, e uintptr) (int, syscall.Errno) {
 	for {
 		entersyscallblock()
-		n, _, errno := syscall.RawSyscall6(trap, a, b, c, d, 0, 0)
+		n, _, errno := syscall.RawSyscall6(trap, a, b, c, d, e, 0)
 		exitsyscall()
 		if errno != unix.EINTR {
 			return int(n), errno
@@ -38,17 +38,17 @@ func block(trap, a, b, c, d uintptr) (int, syscall.Errno) {
 
 // ReadDisk is pread, for a range that is not in the page cache.
 func ReadDisk(fd uintptr, p []byte, off int64) (int, syscall.Errno) {
-	return block(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(off))
+	return Block(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(off), 0)
 }
 
-// WriteDisk is pwrite, for a descriptor that syncs each write.
+// WriteDisk is pwrite, where that may wait for the disk.
 func WriteDisk(fd uintptr, p []byte, off int64) (int, syscall.Errno) {
-	return block(unix.SYS_PWRITE64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(off))
+	return Block(unix.SYS_PWRITE64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(off), 0)
 }
 
 // Sync is fdatasync.
 func Sync(fd uintptr) syscall.Errno {
-	_, errno := block(unix.SYS_FDATASYNC, fd, 0, 0, 0)
+	_, errno := Block(unix.SYS_FDATASYNC, fd, 0, 0, 0, 0)
 	return errno
 }
 

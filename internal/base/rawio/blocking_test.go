@@ -36,7 +36,7 @@ func TestBlockedCallGivesItsProcessorAway(t *testing.T) {
 		_, _ = out.WriteString("x") // the read reports a failure
 	}()
 	var got [1]byte
-	if n, errno := block(unix.SYS_READ, in.Fd(), uintptr(unsafe.Pointer(&got)), 1, 0); n != 1 || got[0] != 'x' {
+	if n, errno := Block(unix.SYS_READ, in.Fd(), uintptr(unsafe.Pointer(&got)), 1, 0, 0); n != 1 || got[0] != 'x' {
 		t.Fatalf("read %d bytes, %q: %v", n, got, errno)
 	}
 }

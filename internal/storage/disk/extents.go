@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"causeway/internal/base/rawio"
 )
 
 // These are from linux/fiemap.h.
@@ -32,10 +34,7 @@ func (f *osFile) Shares(from int64) (shared bool, next int64, err error) {
 	m := &fiemap{start: uint64(from), length: math.MaxInt64}
 	m.room = uint32(len(m.extents))
 	err = call(f.File, "list the extents of", func() error {
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(f.fd), getFiemap, uintptr(unsafe.Pointer(m))); errno != 0 {
-			return errno
-		}
-		return nil
+		return orNil(rawio.Block(unix.SYS_IOCTL, uintptr(f.fd), getFiemap, uintptr(unsafe.Pointer(m)), 0, 0))
 	})
 	if err != nil {
 		return false, from, err

@@ -46,7 +46,7 @@ func (d *osFS) callAt(name, op string, do func(dirfd int, path string) error) er
 func (d *osFS) openFile(name string, flags int) (*os.File, error) {
 	var fd int
 	err := d.callAt(name, "open", func(dirfd int, path string) (err error) {
-		fd, err = unix.Openat(dirfd, path, flags|unix.O_CLOEXEC, 0o600)
+		fd, err = openat(dirfd, path, flags|unix.O_CLOEXEC, 0o600)
 		return err
 	})
 	if err != nil {
@@ -67,7 +67,7 @@ func (d *osFS) withFolder(name string, use func(*os.File) error) error {
 func (d *osFS) rename(from, to string, flags uint) error {
 	return d.callAt(from, "rename", func(dirfd int, path string) error {
 		_, target := d.at(to)
-		return unix.Renameat2(dirfd, path, dirfd, target, flags)
+		return renameat2(dirfd, path, target, flags)
 	})
 }
 
@@ -82,7 +82,7 @@ func (d *osFS) Exchange(a, b string) error {
 }
 
 func (d *osFS) Remove(name string) error {
-	return d.callAt(name, "remove", func(dirfd int, path string) error { return unix.Unlinkat(dirfd, path, 0) })
+	return d.callAt(name, "remove", unlinkat)
 }
 
 func (d *osFS) List() (names []string, err error) {
@@ -94,7 +94,9 @@ func (d *osFS) List() (names []string, err error) {
 	return names, err
 }
 
-func syncFolder(f *os.File) error { return syncFailure(f.Sync()) }
+func syncFolder(f *os.File) error {
+	return syncFailure(call(f, "sync", func() error { return fsync(f.Fd()) }))
+}
 
 func (d *osFS) SyncDir() error { return d.withFolder(".", syncFolder) }
 

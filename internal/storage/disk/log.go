@@ -11,30 +11,6 @@ import (
 	"causeway/internal/base/rawio"
 )
 
-// Submitting a request can itself wait for the disk, despite RWF_NOWAIT: ext4 first logs a written
-// file's new time, or reads where a range lies. That wait would hold the node's processor until Go's monitor takes it back.
-// So a submitter keeps its processor only while the disk keeps showing that it is quick.
-const (
-	// quick bounds a call's duration, and the pause since the last one.
-	quick = 50 * time.Millisecond
-	// distrust is how long a slower call counts against the disk.
-	distrust = 5 * time.Second
-)
-
-// quickness has when the last call ended, and when the last one did that was not quick.
-type quickness struct{ ended, slow time.Time }
-
-func (q *quickness) shown(now time.Time) bool {
-	return now.Sub(q.ended) < quick && now.Sub(q.slow) > distrust
-}
-
-// note takes a call that has just ended.
-func (q *quickness) note(began time.Time) {
-	if q.ended = time.Now(); q.ended.Sub(began) > quick {
-		q.slow = q.ended
-	}
-}
-
 // osLog is a Direct for one goroutine.
 type osLog struct {
 	osDirect
@@ -64,14 +40,17 @@ func (d *osFS) OpenLog(name string) (Direct, error) {
 
 func (f *osLog) WriteSync(p []byte, off int64) error {
 	began := time.Now()
-	defer f.disk.note(began)
+	defer f.disk.noteRequest(began)
 	return f.write(p, off, f.disk.shown(began))
 }
 
 func (f *osLog) writeAsync(p []byte, off int64) (int, syscall.Errno) {
 	*f.request[0], f.writing = f.async.Request(0, rawio.OpWrite, f.Fd(), p, off), p
 	defer func() { f.writing = nil }()
-	if _, errno := f.async.Submit(f.request[:], true); errno != 0 {
+	began := time.Now()
+	_, errno := f.async.Submit(f.request[:], true)
+	f.disk.noteCall(began)
+	if errno != 0 {
 		return 0, errno
 	}
 	result := f.async.Await()[0].Result

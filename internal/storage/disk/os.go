@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -105,7 +106,8 @@ func misalignment(p []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.Slice
 
 type osFile struct {
 	*os.File
-	fd int // valid until Close, which callers order after every other call
+	fd     int // valid until Close, which callers order after every other call
+	writes quickness
 }
 
 // orFull makes a spent quota count as a full disk, and not as a failed one.
@@ -116,8 +118,14 @@ func orFull(err error) error {
 	return err
 }
 
-func (f *osFile) WriteAt(p []byte, off int64) (int, error) {
-	n, err := f.File.WriteAt(p, off)
+func (f *osFile) WriteAt(p []byte, off int64) (n int, err error) {
+	began := time.Now()
+	defer f.writes.noteCall(began)
+	if f.writes.shown(began) {
+		n, err = f.File.WriteAt(p, off)
+	} else {
+		n, err = transfer(f.File, "write", rawio.WriteDisk, p, off)
+	}
 	return n, orFull(err)
 }
 
@@ -144,7 +152,7 @@ func (f *osFile) WriteBack(from int64, ends ...int64) error {
 }
 
 func (f *osFile) Evict(off, length int64) error {
-	return call(f.File, "fadvise", func() error { return unix.Fadvise(f.fd, off, length, unix.FADV_DONTNEED) })
+	return call(f.File, "fadvise", func() error { return fadvise(f.fd, off, length, unix.FADV_DONTNEED) })
 }
 
 func (f *osFile) Size() (int64, error) {
@@ -155,15 +163,17 @@ func (f *osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f *osFile) Truncate(size int64) error { return orFull(f.File.Truncate(size)) }
+func (f *osFile) Truncate(size int64) error {
+	return call(f.File, "truncate", func() error { return ftruncate(f.fd, size) })
+}
 
 func (f *osFile) Allocate(off, length int64) error {
-	return call(f.File, "fallocate", func() error { return unix.Fallocate(f.fd, 0, off, length) })
+	return call(f.File, "fallocate", func() error { return fallocate(f.fd, 0, off, length) })
 }
 
 func (f *osFile) Punch(off, length int64) error {
 	return call(f.File, "punch", func() error {
-		return unix.Fallocate(f.fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
+		return fallocate(f.fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
 	})
 }
 

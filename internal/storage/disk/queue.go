@@ -148,7 +148,7 @@ func (q *osQueue) start(tags []uint64) int {
 	}
 	q.mu.Unlock()
 	began := time.Now()
-	defer q.disk.note(began)
+	defer q.disk.noteCall(began)
 	n, errno := q.async.Submit(q.list[:len(tags)], q.disk.shown(began))
 	if errno != 0 {
 		return 0

@@ -137,6 +137,9 @@ func (s *supervisor) spawn(m *member) error {
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads(m.Role, len(s.members))),
 		config.ScratchVariable + "=" + string(s.dir), config.OpenVolumesVariable + "=1"}, os.Environ()...) // a later value wins
+	if m.Role == cluster.Server {
+		cmd.Env = append([]string{serverEnvironment}, cmd.Env...)
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	refuse := func() {
 		for _, p := range m.ports {
@@ -168,6 +171,9 @@ func (s *supervisor) spawn(m *member) error {
 	}()
 	return nil
 }
+
+// serverEnvironment is what the server's systemd unit sets, which says why.
+const serverEnvironment = "GODEBUG=schedtrace=2147483647"
 
 // threads shares out the cores. Each Go process would otherwise keep threads
 // and caches for all of them, and spin on several whenever it wakes.
