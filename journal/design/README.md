@@ -25,6 +25,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [How soon a silent server is given up](deaths.md)
 - [The demo judges every decision, not just the verdict that it shows](demo.md)
 - [Detours: time out, then switch](detours.md)
+- [Calls to the disk, and Go's monitor thread](disk-calls.md)
 - [Closing the stated limits](evidence-of-loss.md)
 - [Failover amnesia](failover-amnesia.md)
 - [Faster tests, with none left out](fast-tests.md)
