@@ -24,6 +24,7 @@ type clients struct {
 	parkedFor time.Duration
 	throttled fifo.Queue[*Request] // writes that wait for a learner: see throttle.go
 	writes    fifo.Queue[*Request] // ordered, and not yet on every required copy
+	committed fifo.Queue[*Request] // writes that wait for the reserve: see reserve.go
 	reads     fifo.Queue[*Request] // not yet confirmed
 }
 
@@ -141,8 +142,9 @@ func (c *clients) finish() {
 		p.fenced = c.local.writers.Horizon
 	}
 	for c.writes.Len() > 0 && c.writes.Peek().op <= committed {
-		c.acknowledge(c.writes.Pop())
+		c.settle(c.writes.Pop())
 	}
+	c.answerWrites()
 	c.answerCommits(committed)
 	for c.reads.Len() > 0 && c.reads.Peek().number <= confirmed {
 		c.finishRead(c.popRead())
@@ -211,6 +213,9 @@ func (c *clients) shed(spareReads bool) {
 // or may not survive. Their gateways send them again, and the writer table sorts that out.
 func (c *clients) stopLeading() {
 	c.shed(false)
+	for c.committed.Len() > 0 {
+		c.refuse(c.committed.Pop())
+	}
 	for c.writes.Len() > 0 {
 		c.ranges.release(&c.writes.Pop().hold)
 	}

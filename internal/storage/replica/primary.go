@@ -37,6 +37,8 @@ type primary struct {
 	complete bool
 	// alone is set while the primary uses its approval to acknowledge writes by itself.
 	alone bool
+	// reserveUntil is the latest that it then waits for its reserve.
+	reserveUntil time.Time
 	// ledAll is set if this process has led all the copies since it last went on without one.
 	ledAll bool
 	// stalled is set while a disk has stopped, here or on a required follower.
@@ -137,6 +139,7 @@ func (p *primary) goAlone() {
 	p.beginLog()
 	if p.enterEpoch() {
 		p.complete, p.alone = true, true
+		p.callUpReserve()
 	}
 }
 

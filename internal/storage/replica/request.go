@@ -53,8 +53,9 @@ type Result struct {
 	Extents []wire.Extent
 	// Record goes with wire.Stale.
 	Record *wire.Signed
-	// Duplicate is set for a write that had already taken effect, and Alone for one that was acknowledged on one copy.
-	Duplicate, Alone bool
+	// Duplicate is set for a write that had already taken effect, and Alone for one that was acknowledged by the only current copy.
+	// OnOneDisk adds that no learner was sure to have it.
+	Duplicate, Alone, OnOneDisk bool
 }
 
 // Range returns the whole blocks that the request touches.

@@ -63,8 +63,8 @@ type lag struct {
 	late    bool
 }
 
-// tickLags runs at each tick.
-func (p *primary) tickLags() {
+// tickLags runs at each tick. parkedFor is how long requests have waited for the primary to be in step.
+func (p *primary) tickLags(parkedFor time.Duration) {
 	timed := p.leading && p.rec.hasSpare() && p.inStep()
 	tick := func(l *lag, has opNumber, of *follower) {
 		switch {
@@ -82,8 +82,15 @@ func (p *primary) tickLags() {
 	for _, f := range p.followers {
 		if f.learner == nil {
 			tick(&f.lag, f.acked, f)
+			f.lag.late = f.lag.late || parkedFor > 0 && p.lacksOnly(f) && parkedFor >= p.Host.LagPatience()
 		}
 	}
+}
+
+// lacksOnly reports whether the primary would serve, but that one secondary of two has no session. Its server may be starting.
+func (p *primary) lacksOnly(f *follower) bool {
+	inSession := func(other *follower) bool { return other.learner == nil && other.state == streaming }
+	return p.trust.trusted && f.state < replaying && slices.ContainsFunc(p.followers, inSession)
 }
 
 // timeCommit follows one change at a time until all copies have it. Where that takes long for

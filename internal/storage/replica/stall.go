@@ -35,12 +35,12 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 		p.stalled = p.stalled || f.required && f.stall.stuck >= limit && !f.stall.overtaken // that one may be only slow
 		waiting = waiting || f.owes(p.lastRead) && r.trust.trusted
 	}
-	p.tickLags()
 	if len(c.parked) > 0 || p.isPrimary() && !p.inStep() && c.writeIsUnanswered() { // a follower with no session may still work for other units
 		c.parkedFor += TickEvery
 	} else {
 		c.parkedFor = 0
 	}
+	p.tickLags(c.parkedFor)
 	c.limitThrottle()
 	r.Step(now)
 	if p.stalled || c.parkedFor >= e.Host.Settings().StallAfter {

@@ -30,7 +30,7 @@ func (c *counters) add(q *request) {
 	case q.IO.Op.Writes():
 		c.writes.Add(1)
 		c.writtenBytes.Add(uint64(len(q.Data.B)))
-		if q.Alone {
+		if q.OnOneDisk {
 			c.degradedWrites.Add(1)
 		}
 	default:
@@ -57,7 +57,7 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("read_bytes", "Bytes read as primary.", &c.readBytes)
 	counter("writes", "Writes acknowledged as primary.", &c.writes)
 	counter("written_bytes", "Bytes written as primary.", &c.writtenBytes)
-	counter("degraded_writes", "Writes acknowledged under a degraded-write approval.", &c.degradedWrites)
+	counter("degraded_writes", "Writes acknowledged on one copy, under an approval.", &c.degradedWrites)
 	counter("duplicate_writes", "Re-sent writes that had already taken effect.", &c.duplicates)
 	counter("stale_refusals", "Requests refused for an old epoch.", &c.stale)
 	counter("fenced_refusals", "Requests refused from fenced gateways.", &c.fenced)

@@ -50,7 +50,7 @@ func (s *Server) noteOverdue(n *cluster.Node, p *partner) {
 
 func (p *partner) Steady() bool { return p.holdOff.over() }
 
-// holdOff keeps a partner's stale copies from being filled.
+// holdOff keeps a partner's stale copies from counting again.
 type holdOff struct {
 	mu     sync.Mutex
 	length time.Duration

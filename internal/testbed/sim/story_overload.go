@@ -72,16 +72,19 @@ func (s *Story) SlowDisks(sync time.Duration) {
 }
 
 // Copied returns what a server has sent to learners.
-func (s *Story) Copied(server string) int64 {
+func (s *Story) Copied(server string) int64 { return s.Counted(server, "copied_bytes") }
+
+// Counted returns one of a server's counters.
+func (s *Story) Counted(server, counter string) int64 {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(s.Server(server).Collector())
 	families, err := registry.Gather()
 	s.Must(err)
 	for _, f := range families {
-		if f.GetName() == "causeway_server_copied_bytes_total" {
+		if f.GetName() == "causeway_server_"+counter+"_total" {
 			return int64(f.Metric[0].GetCounter().GetValue())
 		}
 	}
-	s.Fatal("no metric counts the bytes copied")
+	s.Fatal("no metric counts", counter)
 	return 0
 }

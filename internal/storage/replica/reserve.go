@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// The first copy of three is dropped on little evidence, so it may well be sound. If a real fault then leaves one copy,
+// that first one is the unit's reserve. It has been trailing (trailing.go), and needs little to be sealed. So the primary
+// holds back its acknowledgements until it is, and a wrong drop puts no acknowledged write on one disk.
+//
+// Safety does not rest on the wait. The log has approved the single copy, and no failover can take these writes
+// back. So they give up their ranges at once, as they must, since the filling reads the same blocks.
+
+// reserveWait bounds the wait. There is none for a reserve that lacks more than could be sent in that time.
+const reserveWait = 8 * TickEvery
+
+// reserve returns the stale copy that was dropped first, if there are two, and otherwise zero.
+func (r *Record) reserve() cluster.NodeID {
+	if len(r.Stale) < 2 {
+		return 0
+	}
+	return r.Stale[1]
+}
+
+// callUpReserve runs as the primary goes on alone.
+func (p *primary) callUpReserve() {
+	if id := p.rec.reserve(); id != 0 && p.wantsFilled(id) {
+		p.reserveUntil = p.now.Add(reserveWait)
+		p.out.push(Probe{id})
+	}
+}
+
+// onOneDisk reports whether no other copy is sure to have the writes that are committed.
+func (p *primary) onOneDisk() bool {
+	sealed := func(f *follower) bool { return f.learner != nil && f.learner.sealed }
+	return p.alone && !slices.ContainsFunc(p.followers, sealed)
+}
+
+func (p *primary) awaitsReserve() bool {
+	id := p.rec.reserve()
+	if id == 0 || !p.now.Before(p.reserveUntil) || !p.onOneDisk() || !p.wantsFilled(id) {
+		return false
+	}
+	f, sendable := p.follower(id), float64(p.Host.Settings().CopyRateServer)*reserveWait.Seconds()
+	farBehind := f != nil && f.learner != nil && float64(f.learner.need.GetCardinality()*cluster.ChunkSize) > sendable
+	return !farBehind && !p.Host.Peer(id).Overdue(false)
+}
+
+// answerWrites acknowledges the writes that are committed, unless they wait for the reserve.
+func (c *clients) answerWrites() {
+	p := c.primary
+	if c.committed.Len() > 0 && p.awaitsReserve() {
+		c.wantTick()
+		return
+	}
+	for c.committed.Len() > 0 {
+		q := c.committed.Pop()
+		q.Alone, q.OnOneDisk = p.alone, p.onOneDisk()
+		c.answer(q, wire.OK)
+	}
+}

@@ -1,0 +1,41 @@
+package three
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"causeway/internal/testbed/sim"
+)
+
+// A sound copy is dropped for some hiccups, and kept out. Then another server fails, which is the only real fault.
+func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"killed", "isolated"} {
+		for place, role := range roles[:2] {
+			t.Run(fmt.Sprint(role, " ", name), func(t *testing.T) {
+				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+					s.CopyRate("16MiB")
+					w, copies := startWriters(s), s.Unit().Copies
+					s.PauseFor(copies[2], 100*time.Millisecond)
+					time.Sleep(200 * time.Millisecond)
+					for chunk := range int64(8) {
+						s.Must(w.c.Write(sim.ChunkOf(chunk), (1+chunk)*sim.MiB))
+					}
+					time.Sleep(100 * time.Millisecond)
+					expectCounts(s, 0, 1)
+
+					end := faults[name](s, copies[place])
+					time.Sleep(time.Second)
+					w.end(150 * time.Millisecond)
+					if alone := s.Counted(copies[1-place], "degraded_writes"); alone > 0 {
+						s.Errorf("%d writes were acknowledged on one copy", alone)
+					}
+					end()
+					s.Whole()
+					w.expectAcked()
+				})
+			})
+		}
+	}
+}
