@@ -78,7 +78,9 @@ func (m *managers) decide(from *process, p replica.Propose) {
 	case p.Kind == wire.Lead && r.Current(from.id):
 		m.commit(name+" asks to lead", func(r *replica.Record) { lead(r, from.id) })
 	case p.Kind == wire.Degrade && r.Current(from.id) && p.Partner == from.id && spare:
-		m.commit(name+" resigns", func(r *replica.Record) { r.InSync, r.Stale = without(r.InSync, from.id), slices.Insert(r.Stale, 0, from.id) })
+		m.commit(name+" resigns", func(r *replica.Record) {
+			r.InSync, r.Stale = without(r.InSync, from.id), slices.Insert(r.Stale, 0, from.id)
+		})
 	case p.Kind == wire.Degrade && r.Current(from.id) && r.Current(p.Partner) && p.Partner != from.id && (spare || p.Cause != wire.Overdue):
 		cause := []string{wire.Unreachable: "is unreachable", wire.Stalled: "has stalled", wire.Differs: "cannot go on", wire.Slow: "is slow", wire.Overdue: "is overdue", wire.NoRoom: "sent more than it has room for"}[p.Cause]
 		m.commit(fmt.Sprintf("%s says that %s %s", name, partner, cause), func(r *replica.Record) {
