@@ -40,12 +40,8 @@ func (s *Server) unitToOpen(msg *wire.Open) *unit {
 }
 
 func (s *Server) handleApply(call *link.Request) {
-	s.applyChange(call, call.From.Name, call.Header)
-}
-
-func (s *Server) applyChange(call *link.Request, from string, header []byte) {
-	change := replica.Change{From: from, Data: call.Body, Call: call}
-	if code := change.Parse(header); code != wire.OK {
+	change := replica.Change{From: call.From.Name, Data: call.Body, Call: call}
+	if code := change.Parse(call.Header); code != wire.OK {
 		call.Reply(code, nil, buf.Buf{})
 		return
 	}
@@ -60,9 +56,6 @@ func (s *Server) applyChange(call *link.Request, from string, header []byte) {
 	if (change.Op == wire.ApplyAhead || change.Op == wire.ApplyChunk) && u.replica.Follows(change.From, change.Session) {
 		u.assemble(call, &change)
 	} else {
-		if len(change.Data.B) > 0 && from == call.From.Name && u.replica.Record().CopyCount() > cluster.MinCopies {
-			u.chain.keep(&change)
-		}
 		u.replica.Apply(&change)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
-	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
 	"causeway/internal/transport/link"
@@ -18,7 +17,6 @@ type stream struct {
 	u       *unit
 	session wire.Session
 	peer    *partner
-	to      cluster.NodeID
 	// ctx ends with the session.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -38,7 +36,7 @@ type call struct {
 }
 
 func (u *unit) addStream(open replica.Open) *stream {
-	st := &stream{u: u, session: open.Msg.Session, peer: u.s.partner(open.To), to: open.To}
+	st := &stream{u: u, session: open.Msg.Session, peer: u.s.partner(open.To)}
 	st.ctx, st.cancel = context.WithCancel(u.s.ctx)
 	u.streams = append(u.streams, st)
 	return st
@@ -79,11 +77,7 @@ func (st *stream) send(change *replica.Send) {
 		st.peer.window.Forward(forwarded)
 	}
 	var header [wire.ApplySize]byte
-	kind, prefix, data := wire.KindApply, header[:0], change.Data
-	if middle := st.u.chain.through(st, change); middle != nil {
-		peer, kind, prefix, data = middle.main, wire.KindPassOn, appendServer(nil, st.to), buf.Buf{}
-	}
-	id := peer.Call(kind, change.Msg.Append(prefix), data, func(code wire.Code, reply []byte, _ buf.Buf) {
+	id := peer.Call(wire.KindApply, change.Msg.Append(header[:0]), change.Data, func(code wire.Code, reply []byte, _ buf.Buf) {
 		u := st.u
 		u.mu.Lock()
 		defer u.unlock()

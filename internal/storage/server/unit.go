@@ -32,7 +32,6 @@ type unit struct {
 	merge   merge
 	origin  origin
 	tail    unitTail
-	chain   chain
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
