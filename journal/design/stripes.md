@@ -22,6 +22,45 @@ A default unit is cut so that the volume fills whole groups. A constant 32 GiB w
 
 The compiler found the one dangerous place. The check for units that lack a sibling's fence took a write's units to be those from its first byte's to its last's, which is false once a write wraps round a group.
 
+## Choosing the default
+
+`scripts/stripes.py ./causeway --stripe 1MiB --stripe-width 12` runs twelve servers with ports of 10 MiB/s each way, a 2 TB volume, and requests of 1 MiB that fio checks.
+These are MiB/s, the worst to the best of three runs of `2eaadc73` that alternated with `ebe9bbfb`. Each lab had 6 cores of an AMD EPYC, and a tmpfs.
+
+| run × width | a reader, 16 deep | 48 deep | ten readers of one range | a writer |
+| --- | --- | --- | --- | --- |
+| `ebe9bbfb` | 10 | 10 | 9 to 11 | 10 |
+| None | 9 to 10 | 10 | 10 to 11 | 10 |
+| 1 MiB × 4 | 33 to 37 | 38 | 36 | 38 to 39 |
+| 4 MiB × 4 | 36 | 35 to 39 | 28 to 36 | 19 to 38 |
+| 4 MiB × 12 | 53 to 56 | 77 to 80 | 70 to 77 | 43 to 46 |
+| **1 MiB × 12** | **84 to 90** | 84 to 86 | 77 to 80 | 55 to 56 |
+
+The aim was eight ports' rate for each. **A writer cannot have that:** every byte enters two of the twelve ports, so six is the limit, and it gets 5.6.
+Ten readers get 7.7 to 8.0 in these runs of 4 s, and got 8.2 in one of 15 s. Readers could have twelve ports, and more depth gains nothing. Four wide they get all four.
+A guess, not checked: with twelve, each secondary's confirmation queues behind its own replies.
+
+On open ports the layouts were within about 20% of each other for a writer, and stripes were never slower for a reader. But the host took the cores away so often that the rates varied fivefold between runs, so that settles little.
+It spoilt the stalls too, and they were taken in virtual time: `go test ./internal/testbed/sim/writes -run RideOutAFault -stripe-stalls -count 3 -v`.
+Four readers and four writers each go on by 24 MiB a second, while six servers pause for a second and six lose the gateways, one after another.
+
+| run × width | reads over 42 ms | writes over 42 ms | the longest stall, ms |
+| --- | --- | --- | --- |
+| None | 2 to 6 | 3 to 6 | 283 to 291 |
+| 4 MiB × 12 | 9 to 11 | 6 to 12 | 290 to 292 |
+| 4 MiB × 4 | 9 to 13 | 8 to 14 | 288 to 294 |
+| 1 MiB × 4 | 14 to 16 | 15 to 18 | 291 to 294 |
+| **1 MiB × 12** | 22 | 19 to 21 | 289 to 294 |
+
+The least disturbed real run agrees for writes: 3 were late without stripes and 23 with, and the longest took 342 and 350 ms. Only 1 and 4 reads were late there.
+It also had one write of 996 ms, with 4 MiB × 12, which was not traced.
+
+**So stripes leave the longest stall as it is, but nearly every stream meets a paused server, where one in five did.** Longer runs halve that, because a slow stream may not come round to the server before it is dropped.
+But they need 48 MiB in flight to use twelve ports, which few clients have. The default is 1 MiB × 12. The cure for the stalls is to shorten them, as no layout removes them.
+Wider stripes were not tried: 9,000 volumes of one group are already 108,000 units.
+
+The other cost is in a loss. The same number of bytes is gone, but from every large file of a group of up to 384 GiB.
+
 ## Restores
 
 A catalog has the stripe with the other sizes, and a striped volume is in the catalogs of up to 24 servers. With no catalog:
