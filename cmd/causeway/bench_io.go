@@ -23,7 +23,7 @@ func benchIOCommand(a *app) *cobra.Command {
 		Long: "Starts a throwaway lab of 3 managers, 6 servers and 3 gateways with default settings, and fills a volume for each gateway.\n" +
 			"The 4k loads are random, at depth 32 on each gateway; the mix is 70% reads, zipf 0.99. The 1m loads are sequential, at\n" +
 			"depth 8 on each. The depth1 loads are 4 KiB, one at a time. Cores count every node's CPU time, but not the clients'.\n" +
-			"It needs free space for six times --size. Point --scratch at the disk to measure: in a tmpfs, a sync costs nothing.",
+			"It needs free space for three times --size for each copy. Point --scratch at the disk to measure: in a tmpfs, a sync costs nothing.",
 		Args: cobra.ExactArgs(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			headed := false
@@ -52,6 +52,7 @@ func benchIOCommand(a *app) *cobra.Command {
 	cmd.Flags().StringSliceVar(&config.Loads, "loads", bench.IOLoads(), "the loads to run, in order")
 	durationFlag(cmd, &config.Duration, "duration", "how long to measure each load")
 	sizeFlag(cmd, &config.VolumeSize, "size", "the size of each of the three volumes")
+	cmd.Flags().IntVar(&config.Copies, "copies", 2, "copies of each unit")
 	scratchFlag(cmd, &config.Lab.Dir)
 	return cmd
 }

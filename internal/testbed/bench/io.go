@@ -60,6 +60,7 @@ type IOConfig struct {
 	Loads      []string
 	Duration   time.Duration // of each load, after a second's warm-up
 	VolumeSize int64
+	Copies     int // zero leaves it to the cluster
 	// Measured, if set, gets each result as it is ready.
 	Measured func(IOResult)
 }
@@ -108,7 +109,9 @@ func IO(ctx context.Context, config IOConfig) (results []IOResult, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
-	owners, err := c.filledVolumes(ctx, ioVolumes, spread("bench", config.VolumeSize, ioUnits))
+	volume := spread("bench", config.VolumeSize, ioUnits)
+	volume.Copies = config.Copies
+	owners, err := c.filledVolumes(ctx, ioVolumes, volume)
 	if err != nil {
 		return nil, err
 	}
