@@ -2,6 +2,7 @@ package three
 
 import (
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -59,4 +60,27 @@ func TestWrongDropsPutNoUnitOnOneCopy(t *testing.T) {
 		w.expectAcked()
 		expectNeverAlone(s)
 	})
+}
+
+// A rack's pause first leaves the units with every order of copies, and with sessions of every age.
+func TestTwoLostServersHoldUpNoUnit(t *testing.T) {
+	t.Parallel()
+	for _, lost := range [][]string{{"s4", "s5"}, {"s2", "s3"}, {"s1", "s6"}} {
+		t.Run(strings.Join(lost, ","), func(t *testing.T) {
+			sim.TellOfThree(t, sim.Shapes[0], sim.Spread, func(s *sim.Story) {
+				w := startWritersEvery(s, sim.Spread.UnitSize)
+				resume1, resume4 := faults["paused"](s, "s1"), faults["paused"](s, "s4")
+				time.Sleep(300 * time.Millisecond)
+				resume1()
+				resume4()
+				s.Await("every copy", func() bool { return s.Status().Units.Degraded == 0 })
+				for _, server := range lost {
+					s.Must(s.Kill(server))
+				}
+				time.Sleep(500 * time.Millisecond)
+				w.end(150 * time.Millisecond)
+				w.expectAcked()
+			})
+		})
+	}
 }
