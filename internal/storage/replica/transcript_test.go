@@ -234,7 +234,7 @@ func (s *script) request(words []string) {
 		if q.Code == wire.OK && !io.Op.Writes() {
 			result = fmt.Sprint(q.read, unless(q.Sessions[0].Count == 0, ", if the secondary vouches"), unless(q.Sessions[1].Count == 0, ", and the other"))
 		}
-		s.printf("%s: %s%s%s", strings.Join(words, " "), result, unless(!q.Duplicate, ", a duplicate"), unless(!q.OnOneDisk, ", on one copy"))
+		s.printf("%s: %s%s%s", strings.Join(words, " "), result, unless(!q.Duplicate, ", a duplicate"), unless(!q.Alone, ", on one copy"))
 	})
 }
 
