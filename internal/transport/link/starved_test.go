@@ -1,13 +1,10 @@
 package link_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
-
-	"causeway/internal/testbed/known"
 )
 
 // No link is cut, and every process gets a moment's turn about twice a second. A fleet
@@ -51,7 +48,9 @@ func TestAStarvedFleetAddsNoWork(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		calls[0].finish(spell)
-		known.Bug(t, known.Always, starved-healthy > healthy-before,
-			fmt.Sprintf("a fleet that took %d frames while healthy took %d, and %d detours, while starved for as long", healthy-before, starved-healthy, detours))
+		if starved-healthy > healthy-before {
+			t.Errorf("a fleet that took %d frames while healthy took %d, and %d detours, while starved for as long",
+				healthy-before, starved-healthy, detours)
+		}
 	})
 }

@@ -44,6 +44,7 @@ type Router struct {
 	// These are the budgets of guesses, of broadcasts, and of both surveys.
 	budget, broadcast, queries Bucket
 	early                      Bucket // of searches; see MayStartEarly
+	late                       Bucket // of guesses for a Late need
 
 	// One survey walks all the links that work at all, and the other only those that are sound.
 	survey, soundSurvey survey

@@ -43,6 +43,9 @@ const (
 	maxWaveYield = 8
 	// A node may have earlyBurst searches that began early and have found nothing, and its share of fleetEarly more a second.
 	earlyBurst, fleetEarly = 8, 200
+	// Of its wasted probes, lateBurst and its share of fleetLate a second may be for peers that seem only late. In a
+	// fleet that is short of CPU every peer does, and each probe is four more frames for processes that are behind.
+	lateBurst, fleetLate = 64, 640
 )
 
 // Probe is to be sent along a path to the search's target, which echoes it.
@@ -117,6 +120,9 @@ func (s *Search) Offer(path Path) {
 // Won gives the search's probes back to the budget, and ends it.
 func (s *Search) Won() {
 	s.router.budget.Earn(float64(s.sent))
+	if s.prompt {
+		s.router.late.Earn(float64(s.sent))
+	}
 	if s.Early && s.prompt {
 		s.router.early.Earn(1)
 	}
@@ -130,9 +136,10 @@ func (s *Search) End() {
 }
 
 // Prefer has a path probed first, and holds the guesses back. A lossy path is shorter than a sound one, and may echo sooner.
+// But the path may have been cut since. So the first waves still leave before TCP would have repaired a loss.
 func (s *Search) Prefer(path Path) {
 	s.Offer(path)
-	s.nextAt += timing.Routine
+	s.nextAt += timing.Cut / 2
 	s.began, s.wavesBegan = s.nextAt, s.nextAt
 }
 
@@ -195,18 +202,15 @@ func (s *Search) Step(now time.Duration, need Need) (probes []Probe, wait time.D
 
 func (s *Search) wave(now time.Duration) (probes []Probe) {
 	r := s.router
-	size, limit := s.waveSize(now), float64(probeBurst)
-	likely := s.waves < firstWaves && s.need <= Probing
-	if !likely {
-		limit /= 2 // the rest is for likelier guesses
-	}
+	size, likely := s.waveSize(now), s.waves < firstWaves && s.need <= Probing
 	if len(s.guesses) == 0 {
 		s.nextRound(now)
 	} else if s.rounds == 1 {
 		s.hoistProven(now)
 	}
 	// The budget slows a search and never stops it: a later wave's first probe is free.
-	for len(probes) < size && len(s.guesses) > 0 && (r.mayProbe(now, limit) || len(probes) == 0 && s.waves > 0) {
+	free := s.waves > 0 && (s.need != Late || now-s.wavesBegan >= timing.Retry)
+	for len(probes) < size && len(s.guesses) > 0 && (s.mayGuess(now, likely) || len(probes) == 0 && free) {
 		probe := s.probe(now, s.guesses[0], s.rounds > 1 && s.need != Optional)
 		if !s.pay(likely) && len(probes) > 0 {
 			probe.Scout, r.probes.last().scout = true, true
@@ -223,6 +227,24 @@ func (s *Search) wave(now time.Duration) (probes []Probe) {
 	}
 	s.waves++
 	return probes
+}
+
+// mayGuess spends the budgets on one probe of a wave. Half of each is kept for the likelier guesses.
+func (s *Search) mayGuess(now time.Duration, likely bool) bool {
+	r := s.router
+	if s.need == Late {
+		limit := float64(lateBurst)
+		if s.waves >= firstWaves {
+			limit /= 2
+		}
+		if !r.late.Take(now, fleetLate/float64(max(r.fleet.Size(), 40)), 1, limit) {
+			return false
+		}
+	}
+	if likely {
+		return r.mayProbe(now, probeBurst)
+	}
+	return r.mayProbe(now, probeBurst/2)
 }
 
 func (s *Search) pay(likely bool) bool { return s.Pay == nil || s.Pay(likely) }
