@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"time"
 
 	"causeway/internal/transport/timing"
@@ -9,12 +10,17 @@ import (
 // pauseHalfLife is short, so that one busy moment does not delay the next failover.
 const pauseHalfLife = timing.MaxPatience / 2
 
+// A process is starved once its pauses add up to starvedAfter, where each counts half as much every starvedHalfLife.
+// That takes at least three long ones in a row, or losing a sixth of its time for some seconds.
+const starvedAfter, starvedHalfLife = 2 * timing.MaxPatience, 2 * time.Second
+
 // Pauses is how late this process's timers have been, on the node's clock. What starves it may starve
 // its own readers and its peers too, so it is slower to accuse them.
 type Pauses struct {
 	longest  peak
 	repeated repeated
 	endedAt  time.Duration // of the last
+	total    time.Duration // as of then
 }
 
 // With returns the record after one more pause.
@@ -23,9 +29,18 @@ func (p Pauses) With(now, late time.Duration) Pauses {
 	p.longest.note(now, counted)
 	if now-late >= p.endedAt { // or else another link has reported it
 		p.repeated.note(now, pauseHalfLife, counted)
-		p.endedAt = now
+		p.total, p.endedAt = p.totalAt(now)+counted, now
 	}
 	return p
+}
+
+func (p Pauses) totalAt(now time.Duration) time.Duration {
+	return time.Duration(float64(p.total) * math.Exp2(-float64(now-p.endedAt)/float64(starvedHalfLife)))
+}
+
+// Starved reports whether the process keeps having to wait for a processor.
+func (p Pauses) Starved(now time.Duration) bool {
+	return p.Lateness(now) >= timing.DelayedAck && p.totalAt(now) > starvedAfter
 }
 
 // Lateness is the longest of the recent pauses.

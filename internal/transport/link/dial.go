@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"syscall"
 	"time"
 
 	"causeway/internal/cluster"
@@ -41,6 +42,7 @@ type dialer struct {
 	// resendGap is the longest between TCP's retransmissions on the old connection, or zero if they back off.
 	resendGap time.Duration
 
+	refused     bool // the last dial to fail was answered so
 	connected   bool // the other kernel has accepted a dial, first at connectedAt
 	connectedAt time.Duration
 	handshake   *handshake
@@ -152,7 +154,11 @@ func (p *Peer) dialJitter() time.Duration {
 // handshakeMayFinish reports whether a handshake is under way, and better left alone than repeated.
 func (p *Peer) handshakeMayFinish() bool {
 	h := p.outage.handshake
-	return h != nil && p.clock-h.began < timing.MaxKeep && h.acks.Read(h.sock, p.readAt) < lastRedial
+	if h == nil {
+		return false
+	}
+	young := p.clock-h.began < timing.MaxKeep || p.node.starved()
+	return young && h.acks.Read(h.sock, p.readAt) < lastRedial
 }
 
 // dialIsPromising reports whether a direct handshake is under way, with no sign
@@ -206,6 +212,9 @@ func (p *Peer) dial(to cluster.Address) {
 			n.warn("cannot link to a node: check its address, credentials and release", "peer", p.name, "addr", to.Addr, "err", err)
 		}
 		if h.sock == nil {
+			p.mu.Lock()
+			o.refused = errors.Is(err, syscall.ECONNREFUSED)
+			p.mu.Unlock()
 			return
 		}
 		p.update(func() {
