@@ -39,7 +39,8 @@ Our guess, not traced: an old search has many probes on lossy paths, and their l
 
 ## What remains
 
-The usual 200 ms is unchanged, and the worst run is only 9 ms inside the limit. Neither of these was built:
+The usual 200 ms is TCP's. The hold is now 150 ms, so that the first waves leave before TCP's repair: in 80 runs the slowest call took 231 ms once and otherwise 219 at most,
+where 6 of 80 had taken 236 to 241. Neither of these was built:
 
 - Hold the guesses only for the sound path's own round trip. That is unknown for a path that has just been found, and a distant or narrow one would lose every search to lossy paths.
 - Have a relay dial anew for a probe, and not wait for TCP. Every search for a dead node would then have its neighbours dial it, which is [what overloads a fleet](../overload/starved-fleet.md).
