@@ -49,6 +49,7 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 			highest = CanWait
 		case c.settings || c.managers || c.revoked || len(c.nodes)+len(c.volumes) > 0,
 			n.Role == cluster.Server && len(c.byServer[n.ID])+len(c.fences) > 0,
+			n.Role == cluster.Server && len(c.snapshots) > 0 && c.request != 0, // an operator waits for the catalogs
 			n.Role != cluster.Server && len(c.units) > 0:
 			return Urgent
 		case n.Role == cluster.Server && len(c.owners)+len(c.snapshots) > 0:

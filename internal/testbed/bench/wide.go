@@ -42,6 +42,8 @@ func WideSets() []WideSet {
 		{"copies", "a resync and a move, with the default copy rates and with none", (*wide).copies},
 		{"nbdcopy", "nbdcopy of a sparse 1 TiB image, in and out", (*wide).nbdcopy},
 		{"trim", "a trim of a whole 2 TiB volume", (*wide).trim},
+		{"snapshots", "the time that a snapshot takes, and a writer's stall, on 32 GiB to 128 TiB", (*wide).snapshotStalls},
+		{"layers", "reads and writes with no snapshot, and with 64", (*wide).layers},
 		{"restart", "the time to serve again after SIGKILL of one server, and of every node", (*wide).restart},
 		{"overload", "far more requests than the gateways admit, with the nodes' peak memory", (*wide).overload},
 	}
