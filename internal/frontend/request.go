@@ -7,6 +7,8 @@ type Request struct {
 	Op             Op
 	Offset, Length int64
 	Data           buf.Buf // a write's bytes, borrowed until the request is finished
+	// Since, if set, is the version against which a status request finds what is Dirty.
+	Since *Base
 	Reply
 }
 
@@ -62,7 +64,22 @@ const (
 type Extent struct {
 	Length int64
 	Hole   bool
+	// Dirty is false only for bytes that read as they did in the request's Since.
+	Dirty bool
 }
+
+// Like reports whether two extents differ at most in their lengths.
+func (e Extent) Like(o Extent) bool { return e.Hole == o.Hole && e.Dirty == o.Dirty }
+
+// Base is an earlier version of an export. ID and Size are the Backend's own.
+type Base struct {
+	Name string
+	ID   uint64
+	Size int64
+}
+
+// Versioned is an Export that may have earlier versions, and can tell what has changed since each.
+type Versioned interface{ Bases() []Base }
 
 // MergeExtents joins like neighbours, and stops after length bytes or limit extents.
 func MergeExtents(extents []Extent, length int64, limit int) []Extent {
@@ -72,7 +89,7 @@ func MergeExtents(extents []Extent, length int64, limit int) []Extent {
 		length -= e.Length
 		switch last := len(merged) - 1; {
 		case e.Length == 0:
-		case last >= 0 && merged[last].Hole == e.Hole:
+		case last >= 0 && merged[last].Like(e):
 			merged[last].Length += e.Length
 		case len(merged) == limit:
 			return merged

@@ -44,7 +44,7 @@ func (g *Gateway) answerAboutVolume(ctx context.Context, from cluster.Caller, q 
 		found, _, err = g.lookUp(ctx, q.Volume, q.Snapshot, from)
 		if err == nil {
 			a, v, err = g.admitAttach(from, &q)
-			a.Snapshot = found.Snapshot
+			a.Snapshot, a.Earlier = found.Snapshot, found.Earlier
 		}
 	} else if err != nil {
 		return a, wire.Busy

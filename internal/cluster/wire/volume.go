@@ -27,4 +27,6 @@ type LookUp struct {
 type LookedUp struct {
 	cluster.Volume
 	Snapshot cluster.Snapshot `cbor:",omitzero"`
+	// Earlier has the ready snapshots from before that one.
+	Earlier []cluster.Snapshot `cbor:",omitempty"`
 }

@@ -27,6 +27,7 @@ func (l *leader) lookUp(ctx context.Context, from cluster.Identity, q wire.LookU
 		default:
 			found.Volume = *v
 			found.Snapshot, _ = s.SnapshotsOf(v.ID).Named(q.Snapshot)
+			found.Earlier = s.SnapshotsOf(v.ID).Before(found.Snapshot.ID)
 		}
 	})
 	return found, err

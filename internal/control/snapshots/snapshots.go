@@ -201,6 +201,16 @@ func (s Set) Named(name string) (_ cluster.Snapshot, found bool) {
 	return cluster.Snapshot{}, false
 }
 
+// Before returns the ready snapshots that are older than one.
+func (s Set) Before(id cluster.SnapshotID) (earlier []cluster.Snapshot) {
+	for _, p := range s.List {
+		if p.State == cluster.SnapshotReady && p.ID < id {
+			earlier = append(earlier, p)
+		}
+	}
+	return earlier
+}
+
 // IDs lists the snapshots that are in any of some states.
 func (s Set) IDs(states ...cluster.SnapshotState) (ids []cluster.SnapshotID) {
 	for _, p := range s.List {

@@ -17,7 +17,7 @@ type conn struct {
 	export     frontend.Export
 	info       frontend.Info
 	structured bool
-	status     bool // the client may ask for block status
+	contexts   contexts
 
 	// parting is set once the client's stream is known to have a goodbye in it, and goodbyeAhead once that stream has ended too. Only the reader uses them.
 	parting, goodbyeAhead bool
@@ -35,7 +35,10 @@ type conn struct {
 
 // transmit serves the export that a handshake has chosen.
 func transmit(ctx context.Context, h *handshake) error {
-	c := &conn{export: h.export, info: h.export.Info(), structured: h.structured, status: h.statusFor != nil && *h.statusFor == h.name}
+	c := &conn{export: h.export, info: h.export.Info(), structured: h.structured}
+	if h.contexts.export == h.name {
+		c.contexts = h.contexts
+	}
 	c.Conn = h.session.Transmit(core.Options{
 		Conn: h.conn, Name: h.name, Device: c.info.Device, Budget: h.server.Budget, Procs: h.server.Procs, AwaitRoom: c.awaitRoom,
 	})

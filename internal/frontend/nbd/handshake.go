@@ -21,7 +21,6 @@ const (
 	// MaxPayload is not even skipped.
 	maxOption      = 16 << 10
 	preferredBlock = frontend.BlockSize
-	allocationID   = 1
 )
 
 var order = proto.Order
@@ -38,7 +37,7 @@ type handshake struct {
 	noZeroes   bool
 	secure     bool
 	structured bool
-	statusFor  *string // the export for which base:allocation is selected
+	contexts   contexts
 
 	option proto.Option // the one being answered
 	out    []byte

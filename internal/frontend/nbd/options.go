@@ -18,7 +18,7 @@ func (h *handshake) answer(ctx context.Context, data []byte) error {
 	needsTLS := h.server.TLS != nil && !h.secure
 	takesNoData := h.option == proto.OptList || h.option == proto.OptStartTLS || h.option == proto.OptStructuredReply
 	if h.option == proto.OptSetMetaContext {
-		h.statusFor = nil // even if the option fails
+		h.contexts = contexts{} // even if the option fails
 	}
 	if h.option != proto.OptGo {
 		h.withdraw()
@@ -57,7 +57,7 @@ func (h *handshake) answer(ctx context.Context, data []byte) error {
 	case h.option == proto.OptInfo, h.option == proto.OptGo:
 		h.infoOrGo(ctx, data)
 	case h.option == proto.OptListMetaContext, h.option == proto.OptSetMetaContext:
-		h.metaContext(data)
+		h.metaContext(ctx, data)
 	default:
 		h.refuse(proto.RepErrUnsupported, "unsupported option")
 	}
@@ -105,7 +105,7 @@ func (h *handshake) open(ctx context.Context, name string) (frontend.Info, error
 		}
 		h.name, h.export = name, export
 	}
-	h.chosen = h.option != proto.OptInfo
+	h.chosen = h.option == proto.OptGo || h.option == proto.OptExportName
 	return h.export.Info(), nil
 }
 
@@ -166,36 +166,4 @@ func (h *handshake) appendExport(b []byte, info frontend.Info) []byte {
 		flags |= proto.SendDF
 	}
 	return order.AppendUint16(order.AppendUint64(b, uint64(info.Size)), flags)
-}
-
-func (h *handshake) metaContext(data []byte) {
-	listing := h.option == proto.OptListMetaContext
-	if !listing && !h.structured {
-		h.refuse(proto.RepErrInvalid, "negotiate structured replies first")
-		return
-	}
-	name, rest, ok := cutString(data)
-	if !ok || len(rest) < 4 {
-		h.refuse(proto.RepErrInvalid, "malformed export name")
-		return
-	}
-	queries, rest := order.Uint32(rest), rest[4:]
-	matched := listing && queries == 0
-	for ; ok && queries > 0; queries-- {
-		var query string
-		query, rest, ok = cutString(rest)
-		matched = matched || query == proto.AllocationContext || listing && query == "base:"
-	}
-	if !ok || len(rest) > 0 {
-		h.refuse(proto.RepErrInvalid, "malformed queries")
-		return
-	}
-	if matched {
-		var id uint32
-		if !listing {
-			id, h.statusFor = allocationID, &name
-		}
-		h.reply(proto.RepMetaContext, append(order.AppendUint32(nil, id), proto.AllocationContext...))
-	}
-	h.reply(proto.RepAck, nil)
 }

@@ -55,7 +55,7 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	case h.Command == proto.CmdWrite:
 		op, cost = frontend.OpWrite, core.BufferCost(length)
 	case h.Command == proto.CmdBlockStatus:
-		op, cost = frontend.OpStatus, 8*maxExtents
+		op, cost = frontend.OpStatus, 8*maxExtents*c.contexts.count()
 	case h.Flags&proto.FlagNoHole != 0:
 		return c.inParts(ctx, h, frontend.OpWrite, stream.Step)
 	case c.info.Stretch > 0 && length > maxStretches*c.info.Stretch:
@@ -69,7 +69,7 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	} else if err != nil {
 		return err
 	}
-	r.Op, r.Offset, r.Length = op, int64(h.Offset), length
+	r.Op, r.Offset, r.Length, r.Since = op, int64(h.Offset), length, c.contexts.since
 	if op == frontend.OpWrite {
 		r.Data = buf.Get(int(length))
 		if err := c.ReadPayload(r.Data.B); err != nil {
@@ -108,7 +108,7 @@ func (c *conn) check(h proto.Header) Errno {
 		allowed |= proto.FlagNoHole | proto.FlagFastZero
 		writes, pastEnd = true, ENOSPC
 	case proto.CmdBlockStatus:
-		if !c.status || h.Length == 0 {
+		if c.contexts.count() == 0 || h.Length == 0 {
 			return EINVAL
 		}
 		allowed |= proto.FlagReqOne

@@ -104,15 +104,7 @@ func (r *request) DoneStatus(extents []frontend.Extent) {
 	if r.Op != frontend.OpStatus || len(merged) == 0 {
 		panic(fmt.Sprintf("nbd: %d extents answer operation %d", len(merged), r.Op))
 	}
-	b := order.AppendUint32(r.appendChunk(nil, proto.ChunkBlockStatus, 4+8*len(merged)), allocationID)
-	for _, e := range merged {
-		var state uint32
-		if e.Hole {
-			state = proto.StateHole | proto.StateZero
-		}
-		b = order.AppendUint32(order.AppendUint32(b, uint32(e.Length)), state)
-	}
-	r.finish(b, nil)
+	r.finish(r.appendStatus(nil, merged), nil)
 }
 
 func (r *request) appendSimple(b []byte, errno Errno) []byte {
@@ -123,8 +115,12 @@ func (r *request) appendSimple(b []byte, errno Errno) []byte {
 
 // appendChunk starts the only chunk of a structured reply.
 func (r *request) appendChunk(b []byte, kind uint16, length int) []byte {
+	return r.appendChunkWith(b, proto.ChunkDone, kind, length)
+}
+
+func (r *request) appendChunkWith(b []byte, flags, kind uint16, length int) []byte {
 	b = order.AppendUint32(b, proto.MagicChunk)
-	b = order.AppendUint16(b, proto.ChunkDone)
+	b = order.AppendUint16(b, flags)
 	b = order.AppendUint16(b, kind)
 	b = order.AppendUint64(b, r.header.Cookie)
 	return order.AppendUint32(b, uint32(length))

@@ -200,7 +200,8 @@ func (a *Attachment) Open(ctx context.Context, export string, client frontend.Cl
 	if err != nil {
 		return nil, err
 	}
-	e := a.remote.NewExport(name, wire.LookedUp{Volume: found.Volume, Snapshot: found.Snapshot}, w, client.Session, client.Process != "")
+	served := wire.LookedUp{Volume: found.Volume, Snapshot: found.Snapshot, Earlier: found.Earlier}
+	e := a.remote.NewExport(name, served, w, client.Session, client.Process != "")
 	if w != nil && found.Volume.Shared && client.Process != "" {
 		return a.share(e, w, client.Process)
 	}

@@ -112,12 +112,17 @@ const (
 	ChunkError       = 1<<15 | 1
 )
 
-// The one metadata context, and the states that it gives an extent.
+// The metadata contexts, and the states that they give an extent.
 const (
 	AllocationContext = "base:allocation"
 
 	StateHole = 1 << 0
 	StateZero = 1 << 1
+
+	// DirtyContext is QEMU's. It is followed by a name.
+	DirtyContext = "qemu:dirty-bitmap:"
+
+	StateDirty = 1 << 0
 )
 
 // HeaderSize is the length of an encoded Header.
