@@ -117,6 +117,9 @@ func (a *app) volumeShow() *cobra.Command {
 			return a.emit(shown, func() {
 				a.printVolumes(v)
 				a.printf("\nUsed: %s.\nCopies: %d.\nLayout: %s.\niSCSI target: %s\n", formatSize(usage.Used), v.Copies, describeLayout(v), v.IQN)
+				if v.Snapshots > 0 {
+					a.printf("Snapshots: %d, whose room counts as used.\n", v.Snapshots)
+				}
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)
 				a.printf("\n")

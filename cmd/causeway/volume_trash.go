@@ -34,6 +34,9 @@ func (a *app) volumeDelete() *cobra.Command {
 			if o.Now {
 				loss, outcome = fmt.Sprintf("this destroys all the data in volume %s (%s), for good", v.Name, formatSize(v.Size)), "Deleted %s."
 			}
+			if v.Snapshots > 0 {
+				loss += ", along with its " + words.Count(v.Snapshots, "snapshot")
+			}
 			if o.Force {
 				loss += ", and any client that has it open gets I/O errors"
 			}

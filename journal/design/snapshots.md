@@ -4,7 +4,7 @@ Copies protect against hardware. Nothing protects a master from `rm`, `mkfs` or 
 half a second. A snapshot must be of one instant across a volume's units, copy nothing, stall a writer for under 42 ms, and cost
 nothing where there is none.
 
-The servers' half is built. No manager calls it and no command exists, so no unit has a layer. The last section says what is next.
+Snapshots, locks and schedules are built. Backup, clones and rollback are not: the last section says what they need.
 
 ## Layers
 
@@ -89,28 +89,85 @@ of 1 MiB writes gave 261 against 199, and 212 against 238. **Scattered 4 KiB ove
 - A large read becomes about 200 reads of one block. From a disk that will be far worse, and it was not measured. Only a merge mends it.
 - A small write is the first to its block in the layer. So it goes to its file at once, where an overwrite is held in RAM. One snapshot costs about as much as 64.
 
-A whole cluster spends about 44 µs of CPU on a cached 4 KiB read, 195 on a 4 KiB write and 2,100 on a cached 1 MiB read. By that the
-three would add 3%, 7% and 14%. That is computed, and not measured.
+### On a lab
+
+`causeway bench wide --sets snapshots,layers --size 128MiB --duration 3s` ran twelve nodes and the clients on three cores, of a machine
+whose load was 60 to 110. Each cell has three runs. In `layers`, at least the volume's size is overwritten across the 64 snapshots.
+
+| MiB/s for each core | no snapshot | 64, of video | 64, of 4 KiB blocks |
+|---|---|---|---|
+| Cached 4 KiB reads | 124, 120, 134 | 133, 113, 120 | 135, 105, 118 |
+| Cached video | 823, 669, 718 | 920, 683, 745 | **636, 482, 557** |
+| Video from disk | 757, 686, 811 | **592, 565, 641** | **140, 138, 133** |
+| Video writes | 275, 284, 229 | 266, 281, 246 | 242, 280, 217 |
+| 4 KiB writes | 23, 27, 25 | 24, 27, 29 | 25, 28, 26 |
+
+So writes and small reads are within 15%, and the bold cells miss it. Video from disk over video layers delivers 0 to 16% less, for a
+fifth more CPU: a read across layers goes through the page cache. Over scattered blocks it delivers a third. At this size most writes land on
+blocks that the top layer already has, so the store's table above is the better guide to first writes.
+
+In the first run, video writes were half as fast with snapshots (351 and 288 MiB/s against 657). That run did its 4 KiB writes first. With the order
+reversed the gap vanished. The likely cause is that a layer's slot is sparse, so blocks that first arrive at random lie at random in the file system.
+
+| ms: median of 11 snapshots (worst) | the command | a writer's longest stall | with no snapshot |
+|---|---|---|---|
+| 1 unit, 32 GiB | 18, 22, 19 (31) | 3, 9, 3 (15) | 2, 8, 2 (11) |
+| 16 units | 20, 24, 21 (27) | 4, 9, 3 (13) | 3, 7, 2 (10) |
+| 256 units, 8 TiB | 24, 30, 23 (56) | 9, 13, 6 (28) | 6, 9, 3 (14) |
+| 4,096 units, 128 TiB | 156, 125, 134 (445) | **82, 67, 80 (228)** | 9, 10, 5 (18) |
+
+The last row misses 42 ms. With the machine's load near 10 it was 43 (54), and 256 units stalled for 4 (4). The stall grows with the units, at about 10 µs each here, where
+three cores do the work of six servers. Whether separate machines divide it, as they should, was not measured.
+At first every command took 106 ms: servers hear late of news that is only for their catalogs, and the command waits for those. An operator's entry is now urgent.
+
+Deleting all 64 took 4.6 s (video) and 8.0 s (blocks), in one run. An editor at 1,000 IOPS on that volume waited for 18 and 28 ms at most.
+
+## The control side
+
+`control/snapshots` has the rules as a pure core, and `manager` makes the calls. A snapshot is two entries: the first gives it an ID, and the second its name.
+Only the second carries the operator's request, so a new leader simply begins again.
+
+- **Gateways are told nothing.** Each handshake already asks the leader, which now names the snapshot too. Putting the list in the volume's record would have sent
+  hourly deltas for 9,000 volumes to 520 nodes. The price is that gateways cannot list snapshots. An iSCSI initiator that logs in to all that it discovers is better off so.
+- **A probe comes first.** The plan was to retry a failed snapshot with a new ID and twice the hold. With one server dead, that would stall the other units' writers
+  for up to a second each time. Now a round that parks nothing must succeed first. A late hold is ended at once, and tried again under the same ID, since no cut was sent.
+  A hold ended at the next tick, up to 20 ms late. It now has a timer, so a leader that stops stalls a writer for 30 ms.
+- **128 layers for 64 snapshots.** Merges wait while a copy is stale. With one bound for both, a dead server would have stopped a full schedule within an hour.
+- **The unit chooses what to merge.** With one ID in each call, a new leader could ask about one snapshot for ever while the unit was merging another.
+  So a call lists them all, and its answer also says how the unit's table differs from the log.
+- **Restores and accepted losses share one rule.** Either marks the volume as doubted, until that call has been answered by every unit. Carrying each table in the
+  inventories was the plan, and would not have served accepted losses. A layer that the log does not know is listed as `recovered-ID`. The plan called those unusable, but
+  any units that have a layer cut it at one instant, so it is safe to read.
+- **A log that has lost its end could delete a ready snapshot.** It has it as pending, gives it up, and tells the units before any server has shown it the loss.
+  That was found by reading, and then reproduced. Deletions now wait until the servers of all current copies have been heard.
+- **An `Incomplete` unit** refused cuts and never merged, for good, and a write to its top layer read back as `EIO`. Now only layer 0 has lost chunks, and a merge marks the rest of one as lost.
+
+### Locks and schedules
+
+A lock runs on the log's clock, as the trash does. A date would have been simpler to show, and any leader with a wrong clock could end it. A restored log's clock may be
+ahead of the lost one's, so a catalog's lock is carried over as the time that was left. It is written anew each day, or a restore would begin a ten-year lock again.
+
+`accept-loss` stays possible under a lock, since a unit may serve nothing without it, and it destroys nothing. `discard-aside` is refused instead. The log
+does not know which aside copy has the snapshot, so it refuses them all. A cluster with no spare server then stays on one copy until it gets one.
+
+For a clock that races, two guards were weighed. Spacing the snapshots by the log's clock would skip some on a cluster that is often switched off. Instead all
+are taken, and none is deleted before the log's clock agrees. A schedule's routine records no decisions: an hour of them would push out half of all that are kept.
 
 ## Tests
 
 The store's crash test runs again with layers, relinks and tables in any order. Another keeps a whole image of each snapshot, and restarts between
-the ops of merges. `sim/snapshots` makes the leader's calls itself, and checks under failing servers that each snapshot is a prefix
-of one writer's changes. Of fifteen bugs planted in the code, two were missed at first: the order in which a learner gets the layers, and
+the ops of merges. Of fifteen bugs planted in the layers, two were missed at first: the order in which a learner gets them, and
 the wait after a trim. Each now has a test.
+
+`sim/snapshots` and `outside` have writers on two gateways take turns while servers and leaders fail, and check that each snapshot is a prefix. In the random schedules
+a snapshot is a read of the whole volume in the checked history, and must never change; 40 seeds passed. In the guest, ext4 and XFS pass fsck with every synced file.
+Of twelve bugs planted in the later work, one was missed at first: a new layer that takes the number of one that an unfinished resync left behind.
 
 ## What is not built
 
-In this order. Offer nothing before all of it holds.
-
-1. **The log**: snapshots that are `pending`, `ready` or `deleting`, with their sizes, names and locks. An ID is its entry's epoch.
-2. **The leader's rounds**, with `wire.KindSnapshot`; `sim/snapshots/leader_test.go` shows them. After a refusal or under a new leader, delete, and try again
-   with a new ID and twice the hold. Repeat `DeleteSnapshot` until all units agree. Refuse while a server is over `full-percent`. A hold that no cut ends lasts up to one tick more.
-3. **Accepted losses.** An `Incomplete` unit refuses a cut and never merges, and judges a read by layer 0 alone. Its earlier snapshots must give
-   `EIO`. An accepted older copy may lack a snapshot, and then answers `Busy` for ever if that is above its newest. A file of kept blocks names its layer, and the runbook does not.
-4. **Restores.** `Holding` and the catalog lack the table. After a restore, IDs must begin above every unit's newest.
-5. **The export** `VOLUME@SNAPSHOT`, which only has to set `wire.IO.Snapshot`. Then commands, schedules and status, which must name a merge that waits.
-6. **Costs.** Nothing bounds the RAM of partial chunks but `capacity`. A trim takes the index's lock for each chunk that it hides. A read across layers goes
-   through the page cache. A merge does one chunk at a time. The stall of a cut is not measured on real processes.
-
-Backup can use `Store.Written`, which no call offers yet. Clones need trims that zero in layer 0 and hide a parent, and rollback needs its epoch in the table.
+- **Backup.** It can use `Store.Written`, which no call offers yet.
+- **Clones** need trims that zero in layer 0 and hide a parent. **Rollback** needs its epoch in the table.
+- Nothing bounds the RAM of partial chunks but `capacity`, nor how many of a server's units merge at once but the copy rate.
+- A read across layers should go straight to the disk, as one within a layer does. Nothing gathers a scattered chunk but a merge.
+- Every server's catalog has the whole list of each of its volumes. Schedules on thousands of volumes were not measured.
+- A file of kept blocks whose layer has been merged stays until an operator deletes it. No test covers that.

@@ -28,19 +28,21 @@ var mergeWaits = []struct {
 	code  wire.Code
 	until string
 }{
-	{wire.NoRoute, "all their units answer"},
+	{wire.NoRoute, "the servers of all their units answer"},
 	{wire.Busy, "all their copies are current, and miss no blocks"},
 	{wire.Corrupt, "a block that no copy can read is read again, or overwritten"},
 	{wire.NoSpace, "their full servers have a little room"},
 }
 
 func (s *Status) noteSnapshots(state *placement.State, m *manager.Manager) {
-	var overdue, missed []string
+	var overdue, missed, keeping []string
 	var cause error
 	waiting := map[wire.Code][]string{}
 	for id, set := range state.SnapshotSets() {
 		name, trouble, deleting := state.Volume(id).Name, m.SnapshotTrouble(id), len(set.IDs(cluster.SnapshotDeleting))
-		s.Snapshots.Ready += len(set.IDs(cluster.SnapshotReady))
+		if ready := len(set.IDs(cluster.SnapshotReady)); ready > 0 {
+			s.Snapshots.Ready, keeping = s.Snapshots.Ready+ready, append(keeping, name)
+		}
 		s.Snapshots.Deleting += deleting
 		if trouble.Overdue != nil {
 			overdue, cause = append(overdue, name), fmt.Errorf("%s, %w", name, trouble.Overdue)
@@ -63,6 +65,9 @@ func (s *Status) noteSnapshots(state *placement.State, m *manager.Manager) {
 	}
 	note(overdue, "A scheduled snapshot is overdue for ", fmt.Sprint(". For ", cause))
 	note(missed, "Scheduled snapshots were missed in the last day for ", ": see `causeway snapshot schedule VOLUME`")
+	if s.anyFull() {
+		note(keeping, "A server is full, and there are snapshots of ", ": `causeway snapshot list VOLUME` says what each holds")
+	}
 	for _, w := range mergeWaits {
 		note(waiting[w.code], "Deleted snapshots of ", " keep their room until "+w.until)
 	}

@@ -135,10 +135,14 @@ func (s *Service) deleteVolume(ctx context.Context, c Call, d deletion) (Done, e
 
 // noteTrash points an operator whose disks are full to the room that deleted volumes still take.
 func (s *Status) noteTrash(state *placement.State) {
-	if !slices.ContainsFunc(s.Attention, func(n Node) bool { return strings.Contains(n.State, "full") }) {
+	if !s.anyFull() {
 		return
 	}
 	if n := len(state.Trash()); n > 0 {
 		s.Notes = append(s.Notes, fmt.Sprintf("A server is full, and the trash holds %s: see `causeway volume list --trash`, and free the room with `causeway volume empty-trash`.", words.Count(n, "volume")))
 	}
+}
+
+func (s *Status) anyFull() bool {
+	return slices.ContainsFunc(s.Attention, func(n Node) bool { return strings.Contains(n.State, "full") })
 }

@@ -44,6 +44,8 @@ type Volume struct {
 	Readers []string   `json:"readers,omitzero"`
 	Writers []string   `json:"writers,omitzero"`
 	Units   UnitCounts `json:"units"`
+	// Snapshots counts those that are ready.
+	Snapshots int `json:"snapshots"`
 	Ownership
 }
 

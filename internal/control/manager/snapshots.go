@@ -183,6 +183,9 @@ func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, un
 	questions = map[string]wire.Prune{}
 	k.l.View(func(s *placement.State) {
 		set, units = s.SnapshotsOf(id), len(s.UnitsOf(id))
+		if !s.MayPrune(id) {
+			return
+		}
 		for _, u := range s.UnitsOf(id) {
 			q, found := questions[s.Name(u.Primary)]
 			if !found {

@@ -61,6 +61,13 @@ func (s *State) CheckSnapshot(id cluster.VolumeID, q *snapshots.Request) error {
 	return v.Snapshots.Check(q, v.Name)
 }
 
+// MayPrune reports whether a volume's units may be told of deletions. A log that has lost its end may give up a
+// snapshot that then became ready, or was locked. So it first hears each server that could show it that (gap.go).
+func (s *State) MayPrune(id cluster.VolumeID) bool {
+	unheard := func(u *Unit) bool { return slices.ContainsFunc(u.CurrentCopies(), s.isUnheard) }
+	return !s.p.Restoring && !slices.ContainsFunc(s.UnitsOf(id), unheard)
+}
+
 // Clock returns the log's clock at a stamp. With the zero Stamp, that is as of the last entry.
 func (s *State) Clock(at Stamp) time.Duration {
 	now, _ := s.p.Clock.at(at)

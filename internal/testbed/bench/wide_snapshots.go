@@ -100,7 +100,31 @@ func (w *wide) layers(ctx context.Context) error {
 			w.report(r, nil)
 		}
 	}
+	for i, kind := range []string{"video ", "blocks "} {
+		if err := w.timed(ctx, kind+"delete", func() (load.Stats, error) { return w.deleteAll(ctx, owners[i+1]) }); err != nil {
+			return err
+		}
+	}
 	return w.Verify(ctx, owners)
+}
+
+// deleteAll returns what a light editor goes through until the room of all its volume's snapshots is free.
+func (w *wide) deleteAll(ctx context.Context, editor load.Client) (load.Stats, error) {
+	editor.Workload = load.Workload{Mix: load.Small(0.5, 0), Depth: 64, Rate: 1000}
+	run, err := load.Start(ctx, load.Config{Clients: []load.Client{editor}})
+	if err != nil {
+		return load.Stats{}, err
+	}
+	defer run.Stop()
+	list, err := w.Admin.Snapshots(ctx, editor.Volume.Name())
+	for i := 0; i < len(list) && err == nil; i++ {
+		_, err = w.Admin.DeleteSnapshot(ctx, admin.SnapshotRef{Volume: list[i].Volume, Name: list[i].Name})
+	}
+	for err == nil && len(list) > 0 {
+		list, err = w.Admin.Snapshots(ctx, editor.Volume.Name())
+		err = errors.Join(err, Sleep(ctx, 100*time.Millisecond), run.Total().LastError)
+	}
+	return run.Total(), err
 }
 
 func (w *wide) stack(ctx context.Context, writer load.Client, between ioLoad) error {

@@ -10,13 +10,10 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
-	"causeway/internal/control/placement"
-	"causeway/internal/control/snapshots"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/storage/store"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
-	"causeway/internal/transport/link"
 )
 
 const (
@@ -246,21 +243,11 @@ func TestALateLeaderBeginsNoLayer(t *testing.T) {
 	sim.Tell(t, twoUnits, func(s *sim.Story) {
 		o := &operator{Story: s}
 		newEditor(s).edit(change{0, volumeSize, 'a'})
-		var begun cluster.SnapshotID
-		unit := s.Record().ID
-		s.Command(placement.Command{Snapshots: &snapshots.Command{Volume: unit.Volume(), Begin: &snapshots.Request{Name: "late"}}})
-		s.View(func(state *placement.State) { begun = state.SnapshotsOf(unit.Volume()).List[0].ID })
+		id := o.begin()
 		time.Sleep(3 * time.Second)
 		s.Await("the pending snapshot to be forgotten", o.pruned)
-		units := []wire.SnapshotUnit{{Unit: unit}}
-		for _, op := range []wire.SnapshotOp{wire.HoldWrites, wire.Cut} {
-			var err error
-			q := wire.Snapshot{Op: op, ID: begun, Hold: time.Second, Units: units}
-			units, err = link.Ask[wire.Snapshot, []wire.SnapshotUnit](s.Context(), s.LinksOf("m1").Peer(s.A, link.Main), wire.KindSnapshot, q)
-			s.Must(err)
-		}
-		if units[0].Code != wire.NotFound {
-			s.Fatalf("the cut of a snapshot that was deleted gave %v", units[0].Code)
+		if code := o.cut(id, 0); code != wire.NotFound {
+			s.Fatalf("the cut of a snapshot that was deleted gave %v", code)
 		}
 	})
 }

@@ -2,13 +2,20 @@ package snapshots
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/control/snapshots"
 	"causeway/internal/frontend/nbd"
+	"causeway/internal/storage/store"
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/sim"
 )
@@ -196,5 +203,62 @@ func TestADeletionWaitsForAStaleCopyAndSaysSo(t *testing.T) {
 		if s.Noted("Deleted snapshots") {
 			s.Fatal("the note stays")
 		}
+	})
+}
+
+// The managers go back to before the snapshot was ready. Only the first unit's servers have heard that it is, and they are away.
+func TestALogThatHasLostItsEndDeletesNoSnapshot(t *testing.T) {
+	sim.Tell(t, twoUnits, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		image := e.edit(change{0, volumeSize, 'a'})
+		second, managers := o.units()[1].Copies, s.Named("m")
+		if slices.Contains(second, s.A) || slices.Contains(second, s.B) {
+			s.Fatalf("the units share a server: %+v", o.units())
+		}
+		id := o.begin()
+		time.Sleep(5 * time.Millisecond)
+		rewind := s.CopyDisks(managers...)
+		for index := range 2 {
+			if code := o.cut(id, index); code != wire.OK {
+				s.Fatal(code)
+			}
+		}
+		ignorant := slices.Concat(s.Besides("s", s.A, s.B), s.Named("g"))
+		s.CutBetween(true, ignorant, slices.Concat(managers, []string{s.A, s.B}))
+		ready := &snapshots.Ready{Request: snapshots.Request{Name: "a"}, ID: id}
+		s.Command(placement.Command{Snapshots: &snapshots.Command{Volume: s.Record().ID.Volume(), Ready: ready}})
+		time.Sleep(time.Second)
+		s.Isolate(true, s.A, s.B)
+		rewind()
+		s.CutBetween(false, ignorant, managers)
+		time.Sleep(20 * time.Second)
+		s.Isolate(false, s.A, s.B)
+		time.Sleep(10 * time.Second)
+		s.Restart(slices.Concat(s.Named("s"), s.Named("g"))...)
+		time.Sleep(10 * time.Second)
+		s.FinishRestore()
+		o.expect("a", image)
+	})
+}
+
+// A learner gets the table first. So a half-filled copy may still have chunks of a layer that was merged while it was away.
+func TestANewLayerShowsNothingThatAnUnfinishedResyncLeft(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Size: 16 * sim.MiB, UnitSize: 16 * sim.MiB}, func(s *sim.Story) {
+		o := &operator{Story: s}
+		s.LoseDuringRefill()
+		s.Must(s.Kill(s.B))
+		half, err := store.Open(s.Disk(s.B), store.Options{})
+		s.Must(err)
+		stored := make(chan error, 1)
+		s.Must(half.Submit(store.Op{Kind: store.Write, Unit: s.Record().ID, Offset: cluster.LayerNumber(1).At(0), Version: 2,
+			Data: buf.Buf{B: sim.BlockOf('a')}, Done: func(err error) { stored <- err }}))
+		s.Must(errors.Join(<-stored, half.Close(), s.Start(s.B)))
+		time.Sleep(10 * time.Second)
+		s.AcceptLoss(s.B)
+
+		c := s.Connect("w3", "g1")
+		s.Write(c, 'c')
+		s.Expect(o.open(o.snapshot()), 'c')
+		s.Expect(c, 'c')
 	})
 }

@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/control/placement"
+	"causeway/internal/control/snapshots"
 	"causeway/internal/storage/store"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
 )
 
 // operator takes and deletes the snapshots of a story's volume, and reads them through g2.
@@ -135,4 +138,25 @@ func (o *operator) awaitPending() {
 			pending = len(state.SnapshotsOf(state.VolumeNamed("v").ID).IDs(cluster.SnapshotPending)) > 0
 		})
 	}
+}
+
+// begin lists a pending snapshot that the leader is not taking. Its next review gives that up.
+func (o *operator) begin() cluster.SnapshotID {
+	c := &snapshots.Command{Volume: o.Record().ID.Volume(), Begin: &snapshots.Request{Name: "a"}}
+	result, err := o.Process(o.Leader()).Manager.Propose(o.Context(), &placement.Command{Snapshots: c})
+	o.Must(err)
+	return cluster.SnapshotID(result.Epoch)
+}
+
+// cut makes a leader's two calls to one unit.
+func (o *operator) cut(id cluster.SnapshotID, index int) wire.Code {
+	units := []wire.SnapshotUnit{{Unit: cluster.UnitOf(o.Record().ID.Volume(), index)}}
+	primary := o.LinksOf("m1").Peer(o.units()[index].Copies[0], link.Main)
+	for _, op := range []wire.SnapshotOp{wire.HoldWrites, wire.Cut} {
+		var err error
+		q := wire.Snapshot{Op: op, ID: id, Hold: time.Second, Units: units}
+		units, err = link.Ask[wire.Snapshot, []wire.SnapshotUnit](o.Context(), primary, wire.KindSnapshot, q)
+		o.Must(err)
+	}
+	return units[0].Code
 }
