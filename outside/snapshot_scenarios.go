@@ -145,6 +145,7 @@ func lockedSnapshot(t *trial) {
 	t.do("snapshot", "schedule", "Reel_1", "--off")
 
 	t.refused("its name is taken", "snapshot", "create", "Reel_1", "Mon_1")
+	t.refused("its lock has no unit", "snapshot", "create", "Reel_1", "b", "--lock", "7")
 	t.refused("it is locked", "snapshot", "delete", "Reel_1", "Mon_1", "--yes")
 	t.refused("it is locked for longer", "snapshot", "lock", "Reel_1", "Mon_1", "--for", "1s")
 	t.refused("it has a locked snapshot", "volume", "delete", "Reel_1", "--force", "--now", "--yes")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/base/quantity"
 	"causeway/internal/base/words"
 	"causeway/internal/control/admin"
 )
@@ -38,7 +39,7 @@ func (a *app) snapshotCreate() *cobra.Command {
 				}
 			})
 		})
-	durationFlag(cmd, &lock, "lock", "keep it and its volume from every command for this long; nothing undoes that")
+	lockFlag(cmd, &lock, "lock", "keep it and its volume from every command for this long; nothing undoes that")
 	return cmd
 }
 
@@ -94,7 +95,7 @@ func (a *app) snapshotLock() *cobra.Command {
 			done, err := c.LockSnapshot(ctx, admin.SnapshotLock{SnapshotRef: ref, LockSeconds: lock.Seconds()})
 			return a.committed(done, err, "No command can delete %s@%s or its volume for %s.", args[0], args[1], formatDuration(lock))
 		})
-	durationFlag(cmd, &lock, "for", "how long, from now")
+	lockFlag(cmd, &lock, "for", "how long, from now")
 	return cmd
 }
 
@@ -144,7 +145,7 @@ func (a *app) snapshotSchedule() *cobra.Command {
 	cmd.Flags().IntVar(&asked.Hourly, "hourly", 0, "keep this `number` of snapshots, taken on the hour")
 	cmd.Flags().IntVar(&asked.Daily, "daily", 0, "keep this `number`, taken at midnight UTC")
 	cmd.Flags().IntVar(&asked.Weekly, "weekly", 0, "keep this `number`, taken as Monday begins in UTC")
-	durationFlag(cmd, &lock, "lock", "lock each for this long")
+	lockFlag(cmd, &lock, "lock", "lock each for this long")
 	cmd.Flags().BoolVar(&off, "off", false, "take no more, and keep those that there are")
 	return yesFlag(cmd, &yes)
 }
@@ -196,4 +197,9 @@ func (a *app) printSchedule(s admin.Schedule) {
 	if s.Overdue != "" {
 		a.printf("One is overdue: %s.\n", s.Overdue)
 	}
+}
+
+// lockFlag refuses a bare number, which would be seconds where days may have been meant.
+func lockFlag(cmd *cobra.Command, p *time.Duration, name, usage string) {
+	cmd.Flags().Var(quantityFlag[time.Duration]{p, "duration", quantity.ParseDurationWithUnit, formatDuration}, name, usage)
 }

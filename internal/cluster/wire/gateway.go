@@ -87,8 +87,8 @@ type Attached struct {
 	Volume   cluster.Volume
 	ReadOnly bool
 	// Snapshot and Earlier are as in LookedUp.
-	Snapshot cluster.Snapshot `cbor:",omitzero"`
-	Earlier []cluster.Snapshot `cbor:",omitempty"`
+	Snapshot cluster.Snapshot   `cbor:",omitzero"`
+	Earlier  []cluster.Snapshot `cbor:",omitempty"`
 	// Restored is the last epoch before the last restore that the gateway knows of.
 	Restored cluster.Epoch `cbor:",omitempty"`
 	// Ended is the volume's, as in cluster.Delta.
