@@ -68,3 +68,8 @@ A catalog has the stripe with the other sizes, and a striped volume is in the ca
 - **Growth** was inferred from the last unit alone. A striped volume can grow in its first unit only, and the restore would then cut that data off. Every unit's end now counts.
 - **`volume recover`** took the unit size from the volume's size. The default now depends on the release and on the servers, and the data does not show its layout. So the operator must state it, and the refusal names both usual ones.
   Sizes of units are printed exactly, since "31 GiB" typed back would serve the wrong bytes. Keeping the layout in each unit's store would spare the question, and is not built.
+
+## Block status is dearer
+
+It asks every unit of a group, and each maps up to 64 chunks, though QEMU wants one extent at a time. On a busy machine, `qemu-img map` of 8,000 extents took 20 s, against 16 s with `b302a5a5`.
+Widely scattered data could cost up to twelve times as much. The next step is to tell the servers how many extents are wanted. The answer also waits out the deadline of an unavailable unit, and then ends before it.
