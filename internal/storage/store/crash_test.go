@@ -43,16 +43,20 @@ type crash struct {
 
 // TestCrashes cuts the power or kills the process at random steps of commits,
 // checkpoints and recoveries, and goes on from what is left.
-func TestCrashes(t *testing.T) { crashes(t, false) }
+func TestCrashes(t *testing.T) { crashes(t, opSource{}) }
 
-func TestCrashesWithLayers(t *testing.T) { crashes(t, true) }
+func TestCrashesWithLayers(t *testing.T) { crashes(t, opSource{layered: true}) }
 
-func crashes(t *testing.T, layered bool) {
+func TestCrashesWithSplitChunks(t *testing.T) { crashes(t, opSource{overwriting: true}) }
+
+func crashes(t *testing.T, kind opSource) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				w := &world{t: t, ops: opSource{Rand: rand.New(rand.NewPCG(seed, 1)), layered: layered}, dice: rand.New(rand.NewPCG(seed, 2)), losses: rand.New(rand.NewPCG(seed, 3))}
+				ops := kind
+				ops.Rand = rand.New(rand.NewPCG(seed, 1))
+				w := &world{t: t, ops: ops, dice: rand.New(rand.NewPCG(seed, 2)), losses: rand.New(rand.NewPCG(seed, 3))}
 				from := crash{disk.NewMem(seed), [modelUnits][]*modelUnit{{nil}, {nil}, {nil}}}
 				for life := range 7 {
 					from = w.live(from, life >= 5)
@@ -142,7 +146,7 @@ func (w *world) live(from crash, lossy bool) crash {
 			w.disk.FailWriteBack(syscall.EIO)
 			w.disk.DropCache()
 		}
-		if w.ops.IntN(100) == 0 {
+		if w.ops.IntN(100) == 0 || w.ops.overwriting && w.ops.IntN(10) == 0 {
 			time.Sleep(3 * spareTime)
 		}
 		slots <- struct{}{}

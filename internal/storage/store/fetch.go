@@ -30,9 +30,13 @@ const (
 type fetch struct {
 	s     *Store
 	class *fetchClass
-	unit  cluster.UnitID
-	due   rank
-	done  func(data buf.Buf, ok bool)
+	chunkKey
+	due  rank
+	done func(data buf.Buf, ok bool)
+
+	// chunk is as it was looked up, after so many joins.
+	chunk  chunk
+	joined uint64
 
 	slot         slot
 	key          sumKey
@@ -64,18 +68,21 @@ func (s *Store) Miss(u cluster.UnitID, off int64, size int) (_ Miss, missed bool
 	if size <= procs.Small && s.hits.Load() >= trustedHits {
 		return Miss{}, false
 	}
+	joined := s.index.joined.Load()
 	c, missing, err := s.beginRead(u, off, size)
 	if err != nil {
 		return Miss{}, false
 	}
 	first, count := BlockIn(off), size/blockSize
 	stored := c.blocks.And(Span(first, count))
-	if stored.Empty() || !missing.Empty() || !s.blocks.missed(c.slot, stored) {
+	home, _, together := c.homeOf(stored)
+	if stored.Empty() || !missing.Empty() || !together || !s.blocks.missed(home.slot, stored) {
 		s.readers.Done()
 		return Miss{}, false
 	}
 	s.hits.Store(0)
-	f := &fetch{s: s, class: &s.small, unit: u, slot: c.slot, key: keyOf(u, off/chunkSize, c.place), first: first, count: count, stored: stored}
+	f := &fetch{s: s, class: &s.small, chunkKey: chunkKey{u, off / chunkSize}, chunk: c, joined: joined,
+		slot: home.slot, key: keyOf(u, off/chunkSize, home), first: first, count: count, stored: stored}
 	if size > procs.Small {
 		f.class = &s.large
 	}
@@ -174,7 +181,7 @@ func (f *fetch) arrived(ok bool) {
 
 func (f *fetch) finish() {
 	defer f.s.readers.Done()
-	if f.failed.Load() || !f.sound() {
+	if f.failed.Load() || !f.sound() || f.s.index.overtaken(f.chunkKey, &f.chunk, f.joined) {
 		f.data.Release()
 		f.done(buf.Buf{}, false)
 		return

@@ -9,7 +9,7 @@ import "os"
 // minStaged is the least that is worth a synchronous write of its own.
 const minStaged = 256 << 10
 
-// worthStaging reports whether a record that covers only holes should be written once.
+// worthStaging reports whether a write of part of a chunk should be written once.
 // It must share no page with other blocks, which may be changing in the page cache meanwhile.
 func (r *record) worthStaging() bool {
 	return r.Kind == Write && r.Length >= minStaged && !r.whole() && (r.Offset|r.Length)%int64(os.Getpagesize()) == 0
@@ -23,24 +23,21 @@ func (r *record) worthStaging() bool {
 // does not reflect is still in the queue, and is looked at here.
 func (q *queue) holesFor(t *task, c chunk) (p place, placed, ok bool) {
 	p, placed = c.place, c.hasSlot()
-	for _, tasks := range [][]*task{q.taken, q.tasks} {
-		for _, earlier := range tasks {
-			switch {
-			case earlier.Unit != t.Unit:
-			case earlier.Kind == Drop || earlier.Kind == Relink && earlier.target() == t.chunk():
-				return place{}, false, false
-			case earlier.Offset >= (t.chunk()+1)*chunkSize || earlier.Offset+earlier.Length <= t.chunk()*chunkSize:
-			case earlier.removes() || earlier.zeroesChunks() || earlier.Kind == Relink || !earlier.Changed.And(t.Blocks).Empty():
-				return place{}, false, false
-			case earlier.creates() && !placed:
-				p, placed = earlier.place, true
-			}
+	if c.split != nil {
+		return place{}, false, false
+	}
+	for earlier := range q.touching(t.key()) {
+		switch {
+		case earlier.replacesSlots() || !earlier.Changed.And(t.Blocks).Empty():
+			return place{}, false, false
+		case earlier.creates() && !placed:
+			p, placed = earlier.place, true
 		}
 	}
 	return p, placed, true
 }
 
-// stagedRuns lists, for a replay, the writes that were staged onto each slot's holes.
+// stagedRuns lists, for a replay, the writes that were staged in part of each slot.
 // The journal may hold older writes and trims of those blocks, and could not undo them.
 type stagedRuns map[slot][]stagedRun
 
@@ -64,12 +61,7 @@ func (s stagedRuns) spare(n int, r *record, e *effect) {
 		}
 	}
 	e.holes = e.holes.Without(later)
-	if r.staged() || r.Blocks.And(later).Empty() {
-		return
+	if !r.staged() {
+		r.omit(later)
 	}
-	spread := make([]byte, chunkSize)
-	for first, run := range r.data() {
-		copy(spread[first*blockSize:], run)
-	}
-	r.Data.B, r.packed, r.Blocks = spread, false, r.Blocks.Without(later)
 }

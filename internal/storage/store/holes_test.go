@@ -37,8 +37,8 @@ func TestLargeWritesOntoHolesSkipTheJournal(t *testing.T) {
 		if n := journalled(t, m); n >= minStaged {
 			t.Errorf("the journal took %d bytes", n)
 		}
-		ops[2] = write(1, ops[2].Offset, stagedBlocks, 9<<16)
-		do(t, s, ops[2])
+		ops[4] = write(1, ops[4].Offset, stagedBlocks, 9<<16) // its chunk has holes, so it is not redirected
+		do(t, s, ops[4])
 		if n := journalled(t, m); n < minStaged {
 			t.Errorf("the journal has only %d bytes after an overwrite", n)
 		}

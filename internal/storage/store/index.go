@@ -20,7 +20,8 @@ type index struct {
 	chunks  int64
 	blocks  atomic.Int64 // that are stored
 	// upper counts the chunks above layer 0. The units' sizes do not bound them, so each is charged as a block.
-	upper atomic.Int64
+	upper  atomic.Int64
+	joined atomic.Uint64 // counts the joins
 }
 
 type unit struct {
@@ -83,6 +84,10 @@ type effect struct {
 	// overwrites means that all the record's blocks had data until now, in this place.
 	overwrites bool
 	holes      Mask // blocks that had data until now
+	// split is the chunk's, unless all of the record goes to place.
+	split *split
+	// left is the slot that was the home of a redirected record's blocks.
+	left slot
 }
 
 // apply takes a durable record, and calls free with each slot that falls out
@@ -96,6 +101,8 @@ func (x *index) apply(r *record, free func(slot)) effect {
 	case Drop:
 		x.drop(r.Unit, free)
 		return effect{}
+	case join:
+		return x.join(r, free)
 	case Write, Zero:
 		u := x.touch(r.Unit)
 		u.recent.add(r, u.head, x.get(r.Unit, r.chunk()).version)
@@ -162,10 +169,8 @@ func (x *index) changeChunk(r *record, free func(slot)) effect {
 	u.missing.apply(r, u.recent.stillBad(r, c.version))
 	placed := r.creates() && !c.hasSlot() || r.staged() && r.whole()
 	if placed {
-		if c.hasSlot() {
-			free(c.slot)
-		}
-		c.place, c.blocks = r.place, Mask{}
+		c.freeSlots(free)
+		c.place, c.blocks, c.split = r.place, Mask{}, nil
 	} else if c.version == 0 {
 		c.slot = noSlot
 	}
@@ -175,8 +180,14 @@ func (x *index) changeChunk(r *record, free func(slot)) effect {
 	had := c.blocks
 	c.blocks = had.Without(r.Changed).Or(r.Blocks).Or(r.Bad)
 	c.zeroed = c.zeroed.Without(r.Changed).Or(r.Zeroed)
+	e := effect{place: c.place, split: c.split, present: c.hasSlot(), placed: placed,
+		overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
+	if r.redirected {
+		left, _, _ := c.homeOf(r.Blocks)
+		e.place, e.split, e.left, e.placed = r.place, nil, left.slot, c.redirect(r)
+	}
 	x.set(u, r.chunk(), c)
-	return effect{place: c.place, present: c.hasSlot(), placed: placed, overwrites: r.Blocks.Without(had).Empty(), holes: had.Without(c.blocks)}
+	return e
 }
 
 // touch returns a unit that is about to change, making it if need be.
@@ -229,7 +240,7 @@ func (x *index) remove(u *unit, first, end int64, free func(slot)) {
 		from, _ := r.find(uint16(max(first-base, 0)))
 		to, _ := r.find(uint16(min(end-base, RegionChunks)))
 		for at := to - 1; at >= from; at-- { // backwards, so that a removal moves no entry that is still to come
-			r.entries[at].release(free)
+			r.release(r.entries[at], free)
 			x.set(u, base+int64(r.entries[at].index), chunk{})
 		}
 	}
@@ -241,7 +252,7 @@ func (x *index) removeRegion(u *unit, n int64, free func(slot)) {
 		return
 	}
 	for _, e := range r.entries {
-		e.release(free)
+		r.release(e, free)
 	}
 	x.chunks -= int64(len(r.entries))
 	x.blocks.Add(-r.blocks)
@@ -252,12 +263,6 @@ func (x *index) removeRegion(u *unit, n int64, free func(slot)) {
 		for _, e := range r.entries {
 			u.restack(base+int64(e.index), fullMask, Mask{})
 		}
-	}
-}
-
-func (e entry) release(free func(slot)) {
-	if e.slot != noSlot {
-		free(e.slot)
 	}
 }
 

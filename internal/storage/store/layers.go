@@ -164,9 +164,7 @@ func (x *index) zeroChunks(u *unit, r *record, free func(slot)) {
 // replace sets all of a chunk, and frees the slot that it had.
 func (x *index) replace(u *unit, number int64, c chunk, free func(slot)) {
 	old := u.get(number)
-	if old.hasSlot() {
-		free(old.slot)
-	}
+	old.freeSlots(free)
 	u.changes.note(number, old.version, fullMask)
 	x.set(u, number, c)
 }

@@ -267,6 +267,8 @@ type opSource struct {
 	count uint64
 	// layered spreads the ops over modelLayers.
 	layered bool
+	// overwriting makes many split chunks.
+	overwriting bool
 }
 
 func (g *opSource) Span() (first, n int) {
@@ -336,6 +338,9 @@ func (g *opSource) next(id cluster.UnitID) Op {
 	}
 	if g.layered {
 		g.intoLayer(&op)
+	}
+	if g.overwriting {
+		g.overwrite(&op)
 	}
 	return op
 }

@@ -120,6 +120,8 @@ const (
 	// Relink moves the chunk at Offset, with its slot, to layer To, where it takes Version and replaces what
 	// was there. The chunk at Offset becomes absent. It treats Head as Write does.
 	Relink
+	// join is the store's own. It copies Blocks to one of a split chunk's slots, and frees the other.
+	join
 )
 
 // Remains is what a Zero leaves of its blocks. The values are part of the disk format.

@@ -42,7 +42,9 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.closeFiles())
 	}
 	s.running = true
+	s.queue.joins = joinsIn(s.index)
 	s.workers.Go(c.run)
+	s.workers.Go(s.keepJoining)
 	s.workers.Go(s.reclaim)
 	if o.Kind.MayShare {
 		s.workers.Go(func() { s.watchSharing(sharingRest) })
@@ -265,11 +267,13 @@ func (c *committer) replay() error {
 		if n++; n == len(effects) {
 			return damaged("the journal changed while it was read")
 		}
-		if n < lastFreed[effects[n].slot] {
-			return nil
-		}
-		staged.spare(n, r, &effects[n])
-		return c.withRoom(func() error { return c.blocks.apply(r, effects[n]) })
+		return eachPart(r, effects[n], func(r *record, e effect) error {
+			if n < lastFreed[e.slot] {
+				return nil
+			}
+			staged.spare(n, r, &e)
+			return c.withRoom(func() error { return c.blocks.apply(r, e) })
+		})
 	})
 }
 
@@ -288,13 +292,19 @@ func (c *committer) forgetWriteError(f disk.File) {
 // prepareBlockFiles clears what a failed disk may have left of the writes that a replay repeats.
 func (c *committer) prepareBlockFiles(effects []effect) error {
 	c.forgetWriteError(c.blocks.sums.File)
-	evicted := map[slot]bool{}
+	var slots []slot
 	for _, e := range effects {
-		if e.present && !evicted[e.slot] {
-			evicted[e.slot] = true
-			if err := c.blocks.data[e.slot%stripes].Evict(e.slot.offset(0), chunkSize); err != nil {
-				return err
-			}
+		if e.present {
+			slots = append(slots, e.slot)
+		}
+		if e.split != nil {
+			slots = append(slots, e.split.slot)
+		}
+	}
+	slices.Sort(slots)
+	for _, s := range slices.Compact(slots) {
+		if err := c.blocks.data[s%stripes].Evict(s.offset(0), chunkSize); err != nil {
+			return err
 		}
 	}
 	return c.blocks.sums.Evict(0, 0)

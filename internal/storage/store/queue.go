@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,7 @@ type queue struct {
 	stagers int
 	closed  bool
 	passing passing
+	joins   joins
 }
 
 // Submit queues an op. It never blocks and never calls Done. An error means
@@ -69,9 +71,26 @@ func (t *task) recycle() {
 }
 
 func (s *Store) enqueue(t *task) error {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	return s.enqueueLocked(t)
+}
+
+// touching yields, in order, the tasks that may change a chunk and are not done.
+func (q *queue) touching(key chunkKey) iter.Seq[*task] {
+	return func(yield func(*task) bool) {
+		for _, tasks := range [...][]*task{q.taken, q.tasks} {
+			for _, t := range tasks {
+				if t.touches(key) && !yield(t) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *Store) enqueueLocked(t *task) error {
 	q := &s.queue
-	q.mu.Lock()
-	defer q.mu.Unlock()
 	if q.closed {
 		return ErrFailed
 	}
@@ -85,6 +104,7 @@ func (s *Store) enqueue(t *task) error {
 		t.Data = buf.Buf{}
 	}
 	t.Data.Retain()
+	q.joins.admitted(t)
 	t.due = q.fair.nextTask(t)
 	q.tasks = inRank(q.tasks, t)
 	if !t.staging {
@@ -100,9 +120,12 @@ func (s *Store) enqueue(t *task) error {
 
 // admit finds room for a task, and chooses between its two ways to the disk.
 // A whole chunk is staged: written once, to a free slot. So is a large write
-// that covers only holes, in its chunk's own slot. Anything else, and a whole
-// chunk where there is no room for a second copy, goes through the journal.
+// that covers only holes, in its chunk's own slot, and a large overwrite, in a second one.
+// Anything else, and an overwrite where there is no room for a second copy, goes through the journal.
 func (s *Store) admit(t *task) error {
+	if t.Kind == join {
+		return s.admitJoin(t)
+	}
 	var placed bool
 	// A record that outgrows the journal's own room needs more. If it waited for that, so would every op behind it.
 	if t.tableSize > maxBatch {
@@ -128,6 +151,9 @@ func (s *Store) admit(t *task) error {
 		}
 		if growth == t.Length && t.worthStaging() {
 			t.place, placed, t.staging = s.queue.holesFor(t, c)
+		}
+		if growth == 0 && t.worthStaging() {
+			placed = s.tryRedirect(t, c)
 		}
 	}
 	// Only when the record is applied is it known whether its chunk is absent,

@@ -42,17 +42,15 @@ type blockRead struct {
 
 func (r *blockRead) part(block, n int) []byte { return r.p[(block-r.first)*blockSize:][:n*blockSize] }
 
-// run fills p, with zeros for holes and for the blocks that it leaves in bad.
-func (r *blockRead) run(stored, missing Mask) {
-	asked := Span(r.first, len(r.p)/blockSize)
-	stored = stored.And(asked)
+// run fills the asked blocks of p from one slot, with zeros for holes and for the blocks that it adds to bad.
+func (r *blockRead) run(asked, stored, missing Mask) {
 	// A block that is not held now is in the files, since no op on it is unfinished.
 	held := r.held.read(r.slot, stored.Without(missing), r.first, r.p)
 	if inFiles := stored.Without(held); !inFiles.Empty() {
 		var sums [sumsSize]byte
-		known := r.sums.read(r.slot, r.first, sums[r.first*sumSize:][:asked.Count()*sumSize], r.from)
-		r.bad.Failed = inFiles.Without(known).Without(missing)
-		r.bad.Blocks = r.bad.Failed.Or(missing)
+		known := r.sums.read(r.slot, r.first, sums[r.first*sumSize:][:len(r.p)/blockSize*sumSize], r.from)
+		r.bad.Failed = r.bad.Failed.Or(inFiles.Without(known).Without(missing))
+		r.bad.Blocks = r.bad.Blocks.Or(r.bad.Failed).Or(missing)
 		for i := missing.And(known).next(0); i < ChunkBlocks; i = missing.And(known).next(i + 1) {
 			r.refuse(i, le.Uint32(sums[i*sumSize:]))
 		}

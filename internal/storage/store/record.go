@@ -20,12 +20,19 @@ type record struct {
 	sums []byte
 	// packed means that Data holds just Blocks, with no gaps between runs.
 	packed bool
+	// omitted are blocks that Data has, though they have been taken out of Blocks.
+	omitted Mask
+	// redirected means that the record is staged beside its blocks' old content: see split.go.
+	redirected bool
 	// tableSize is at least what Writers takes in the journal.
 	tableSize int
 }
 
 // prepare checks the op and works out its masks.
 func (r *record) prepare() error {
+	if r.Kind == join {
+		return r.invalid("is of no known kind")
+	}
 	if r.Kind == Write || r.Kind == Repair {
 		r.Length, r.packed = int64(len(r.Data.B)), true
 	}
@@ -48,7 +55,7 @@ func (r *record) check() error {
 	switch r.Kind {
 	case SetState, Drop, Barrier:
 		r.Offset, r.Length = 0, 0
-	case SetChunk, Relink:
+	case SetChunk, Relink, join:
 		r.Length = chunkSize
 	case Write, Zero, Repair:
 	default:
@@ -72,6 +79,8 @@ func (r *record) check() error {
 	case r.Length == 0, r.removes():
 	case !inChunk(r.Offset, r.Length) && !r.zeroesChunks():
 		return r.invalid("crosses a chunk boundary")
+	case r.Kind == join:
+		changed, blocks = r.Blocks, r.Blocks
 	case r.Version == 0 && r.Kind != Repair:
 		return r.invalid("has no version")
 	case r.zeroesChunks(), r.Kind == Relink:
@@ -124,6 +133,22 @@ func inChunk(off, length int64) bool { return off%chunkSize+length <= chunkSize 
 
 func (r *record) chunk() int64 { return r.Offset / chunkSize }
 
+func (r *record) key() chunkKey { return chunkKey{r.Unit, r.chunk()} }
+
+// touches reports whether the record may change a chunk.
+func (r *record) touches(key chunkKey) bool {
+	if r.Unit != key.unit {
+		return false
+	}
+	inRange := r.Offset < (key.number+1)*chunkSize && r.Offset+r.Length > key.number*chunkSize
+	return inRange || r.Kind == Drop || r.Kind == Relink && r.target() == key.number
+}
+
+// replacesSlots reports whether a chunk that the record touches may lose a slot, whatever Changed says.
+func (r *record) replacesSlots() bool {
+	return r.Kind == Drop || r.Kind == Relink || r.Kind == join || r.removes() || r.zeroesChunks()
+}
+
 // removes reports whether the record makes its range, of whole chunks, absent.
 func (r *record) removes() bool {
 	return (r.Offset|r.Length)%chunkSize == 0 && (r.Kind == Zero && r.Leaves == Holes || r.Kind == SetChunk && r.Version == 0)
@@ -147,17 +172,21 @@ func (r *record) whole() bool { return r.Blocks == fullMask }
 // data yields the first block and the bytes of each run of Blocks.
 func (r *record) data() iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		at := 0
 		for first, n := range r.Blocks.Runs() {
-			if !r.packed {
-				at = first
+			at := first
+			if r.packed {
+				at = r.Blocks.Or(r.omitted).And(Span(0, first)).Count()
 			}
 			if !yield(first, r.Data.B[at*blockSize:(at+n)*blockSize]) {
 				return
 			}
-			at += n
 		}
 	}
+}
+
+// omit takes some blocks out of Blocks.
+func (r *record) omit(blocks Mask) {
+	r.omitted, r.Blocks = r.omitted.Or(r.Blocks.And(blocks)), r.Blocks.Without(blocks)
 }
 
 // size is at least the record's bytes in the journal.
@@ -197,6 +226,7 @@ const (
 	leavesFlag
 	zeroedFlag // a SetChunk's
 	nomineesFlag
+	redirectedFlag
 	allFlags = 1<<iota - 1
 )
 
@@ -210,7 +240,7 @@ func (r *record) appendTo(b []byte) []byte {
 		uint64(r.place.slot), uint64(r.place.salt), bit(r.staged())*stagedFlag|bit(r.Terms != nil)*termsFlag|bit(r.BadSums != nil)*badSumsFlag|
 			bit(r.Log != 0)*logFlag|bit(r.Unagreed != 0)*unagreedFlag|bit(len(r.Proofs) > 0)*proofsFlag|bit(r.Writer.Mark != 0)*markFlag|bit(tableMarks)*tableMarksFlag|
 			bit(tableWritten)*tableWrittenFlag|bit(r.Layers != nil)*layersFlag|bit(r.Leaves != Holes)*leavesFlag|bit(zeroed)*zeroedFlag|
-			bit(r.Nominees != nil)*nomineesFlag)
+			bit(r.Nominees != nil)*nomineesFlag|bit(r.redirected)*redirectedFlag)
 	if r.Terms != nil {
 		b = appendTerms(b, *r.Terms)
 	}
@@ -241,6 +271,8 @@ func (r *record) appendTo(b []byte) []byte {
 	switch r.Kind {
 	case Relink:
 		b = appendNumbers(b, uint64(r.To))
+	case join:
+		b = appendMask(b, r.Blocks)
 	case SetChunk:
 		b = appendMask(appendMask(appendMask(b, r.Changed), r.Blocks), r.Bad)
 		for i := r.Bad.next(0); r.BadSums != nil && i < ChunkBlocks; i = r.Bad.next(i + 1) {
@@ -266,10 +298,14 @@ func (r *record) appendTo(b []byte) []byte {
 	return b
 }
 
+func (d *decoder) place() place {
+	return place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
+}
+
 // record reads one record, which borrows the decoder's bytes.
 func (d *decoder) record() *record {
 	r := &record{packed: true, Op: Op{
-		Kind:    OpKind(d.atMost(uint64(Relink))),
+		Kind:    OpKind(d.atMost(uint64(join))),
 		Unit:    cluster.UnitID(d.number()),
 		Offset:  int64(d.number()),
 		Length:  int64(d.number()),
@@ -277,7 +313,7 @@ func (d *decoder) record() *record {
 		Head:    d.head(),
 		Writer:  writers.Stamp{Generation: cluster.Generation(d.number()), Seq: d.number(), LowWater: d.number(), Shared: d.bit()},
 	}}
-	r.place = place{slot(d.atMost(maxSlot)), uint16(d.atMost(math.MaxUint16))}
+	r.place = d.place()
 	flags := d.atMost(allFlags)
 	if flags&termsFlag != 0 {
 		r.Terms = new(d.terms())
@@ -309,6 +345,8 @@ func (d *decoder) record() *record {
 	switch r.Kind {
 	case Relink:
 		r.To = cluster.LayerNumber(d.atMost(cluster.LayerNumbers - 1))
+	case join:
+		r.Blocks = d.mask()
 	case SetChunk:
 		r.Patch, r.Changed, r.Blocks, r.Bad = true, d.mask(), d.mask(), d.mask()
 		if flags&badSumsFlag != 0 {
@@ -330,8 +368,9 @@ func (d *decoder) record() *record {
 	if d.require(r.Kind != Barrier && r.check() == nil); d.bad {
 		return nil
 	}
+	r.redirected = flags&redirectedFlag != 0
 	if flags&stagedFlag != 0 {
-		d.require(r.creates() && (r.whole() || r.Kind == Write))
+		d.require(r.Kind == join || r.creates() && (r.whole() || r.Kind == Write))
 		r.sums = d.bytes(r.Blocks.Count() * sumSize)
 	} else {
 		r.Data.B = d.bytes(r.Blocks.Count() * blockSize)

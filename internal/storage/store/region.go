@@ -25,8 +25,9 @@ type entry struct {
 type chunk struct {
 	version Version
 	place
-	blocks Mask // those that are stored
-	zeroed Mask // those that are not, and yet hide the layers below
+	blocks Mask   // those that are stored
+	zeroed Mask   // those that are not, and yet hide the layers below
+	split  *split // nil unless it has two slots
 }
 
 // noSlot is the slot of a chunk that has only been zeroed.
@@ -42,6 +43,7 @@ type region struct {
 	entries []entry         // sorted by index
 	sparse  map[uint16]Mask // the blocks of each chunk that has holes
 	zeroed  map[uint16]Mask // for each of those that has zeroed blocks
+	splits  map[uint16]*split
 	digest  uint64
 	blocks  int64 // that are not holes
 
@@ -69,11 +71,17 @@ func (r *region) get(index uint16) chunk {
 }
 
 func (r *region) expand(e entry) chunk {
-	blocks, sparse := r.sparse[e.index]
-	if !sparse {
-		return chunk{version: e.version, place: place{e.slot, e.salt}, blocks: fullMask}
+	c := chunk{version: e.version, place: place{e.slot, e.salt}, blocks: fullMask, split: r.splits[e.index]}
+	if blocks, sparse := r.sparse[e.index]; sparse {
+		c.blocks, c.zeroed = blocks, r.zeroed[e.index]
 	}
-	return chunk{e.version, place{e.slot, e.salt}, blocks, r.zeroed[e.index]}
+	return c
+}
+
+// release gives up an entry's slots.
+func (r *region) release(e entry, free func(slot)) {
+	c := r.expand(e)
+	c.freeSlots(free)
 }
 
 // set replaces the chunk with a given number in its unit, and returns what it was.
@@ -99,25 +107,26 @@ func (r *region) set(number int64, c chunk) (old chunk) {
 		r.entries = slices.Delete(r.entries, at, at+1)
 	}
 
-	r.sparse = withMask(r.sparse, index, c.blocks, c.version != 0 && c.blocks != fullMask)
-	r.zeroed = withMask(r.zeroed, index, c.zeroed, !c.zeroed.Empty())
+	r.sparse = listing(r.sparse, index, c.blocks, c.version != 0 && c.blocks != fullMask)
+	r.zeroed = listing(r.zeroed, index, c.zeroed, !c.zeroed.Empty())
+	r.splits = listing(r.splits, index, c.split, c.split != nil)
 	return old
 }
 
-// withMask lists a chunk's mask, or takes it off the list. An empty list takes no RAM.
-func withMask(masks map[uint16]Mask, index uint16, m Mask, listed bool) map[uint16]Mask {
+// listing lists a chunk's value, or takes it off the list. An empty list takes no RAM.
+func listing[V any](list map[uint16]V, index uint16, value V, listed bool) map[uint16]V {
 	if listed {
-		if masks == nil {
-			masks = map[uint16]Mask{}
+		if list == nil {
+			list = map[uint16]V{}
 		}
-		masks[index] = m
-		return masks
+		list[index] = value
+		return list
 	}
-	delete(masks, index)
-	if len(masks) == 0 {
+	delete(list, index)
+	if len(list) == 0 {
 		return nil
 	}
-	return masks
+	return list
 }
 
 func digestOf(number int64, v Version) uint64 {
@@ -129,5 +138,6 @@ func digestOf(number int64, v Version) uint64 {
 
 // thaw returns a copy of a frozen region that may change.
 func (r *region) thaw() *region {
-	return &region{entries: slices.Clone(r.entries), sparse: maps.Clone(r.sparse), zeroed: maps.Clone(r.zeroed), digest: r.digest, blocks: r.blocks}
+	return &region{entries: slices.Clone(r.entries), sparse: maps.Clone(r.sparse), zeroed: maps.Clone(r.zeroed),
+		splits: maps.Clone(r.splits), digest: r.digest, blocks: r.blocks}
 }

@@ -32,21 +32,30 @@ type allocator struct {
 // rebuild frees each slot that the index does not use. A crash may have left data in any below extent.
 func (a *allocator) rebuild(x *index, extent slot, salt uint16) error {
 	used := make([]bool, extent)
+	var err error
+	claim := func(s slot) {
+		if int(s) >= len(used) {
+			used = append(used, make([]bool, int(s)+1-len(used))...)
+		}
+		if used[s] {
+			err = damaged("two chunks claim slot %d", s)
+		}
+		used[s] = true
+	}
 	for _, u := range x.units {
 		for _, r := range u.regions {
 			for _, e := range r.entries {
-				if e.slot == noSlot {
-					continue
+				if e.slot != noSlot {
+					claim(e.slot)
 				}
-				if int(e.slot) >= len(used) {
-					used = append(used, make([]bool, int(e.slot)+1-len(used))...)
-				}
-				if used[e.slot] {
-					return damaged("two chunks claim slot %d", e.slot)
-				}
-				used[e.slot] = true
+			}
+			for _, second := range r.splits {
+				claim(second.slot)
 			}
 		}
+	}
+	if err != nil {
+		return err
 	}
 	for s, taken := range used {
 		if !taken {

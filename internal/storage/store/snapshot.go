@@ -119,9 +119,11 @@ const (
 )
 
 // The flags on an entry's index say which masks follow: that of its stored blocks, and that of its zeroed ones.
+// A split comes after them.
 const (
 	sparseFlag = 1 << 15
 	hidingFlag = 1 << 14
+	splitFlag  = 1 << 13
 )
 
 // items yields the snapshot's encoding, in a buffer that it reuses.
@@ -210,13 +212,17 @@ func appendRegion(b []byte, r *region, whole bool) []byte {
 
 func appendChunk(b []byte, index uint16, c chunk) []byte {
 	sparse := c.version != 0 && c.blocks != fullMask
-	b = le.AppendUint16(b, index|uint16(bit(sparse))*sparseFlag|uint16(bit(!c.zeroed.Empty()))*hidingFlag)
+	flags := bit(sparse)*sparseFlag | bit(!c.zeroed.Empty())*hidingFlag | bit(c.split != nil)*splitFlag
+	b = le.AppendUint16(b, index|uint16(flags))
 	b = le.AppendUint16(le.AppendUint32(le.AppendUint64(b, uint64(c.version)), uint32(c.slot)), c.salt)
 	if sparse {
 		b = appendMask(b, c.blocks)
 	}
 	if !c.zeroed.Empty() {
 		b = appendMask(b, c.zeroed)
+	}
+	if c.split != nil {
+		b = appendMask(appendNumbers(b, uint64(c.split.slot), uint64(c.split.salt)), c.split.homed)
 	}
 	return b
 }
@@ -232,7 +238,10 @@ func (d *decoder) chunk() (index int64, c chunk) {
 	if le.Uint16(b)&hidingFlag != 0 {
 		c.zeroed = d.mask()
 	}
-	index = int64(le.Uint16(b) &^ (sparseFlag | hidingFlag))
+	if le.Uint16(b)&splitFlag != 0 {
+		c.split = &split{d.place(), d.mask()}
+	}
+	index = int64(le.Uint16(b) &^ (sparseFlag | hidingFlag | splitFlag))
 	d.require(index < RegionChunks && c.blocks.And(c.zeroed).Empty())
 	d.require(c.slot <= maxSlot || c.slot == noSlot && c.blocks.Empty())
 	return index, c

@@ -5,7 +5,8 @@
 // which. Ops are committed in batches, by one synchronous write to a journal.
 // A whole chunk is first written to a free slot, and the journal takes only
 // its place. A large write onto holes goes straight into its slot in the same
-// way. Other writes go into the journal and then, unsynced, into their
+// way, and a large overwrite into a second slot.
+// Other writes go into the journal and then, unsynced, into their
 // slot, small ones after a while in RAM. A checkpoint syncs the slots and saves
 // what changed in the index, in the background, after which the journal's room
 // is reused.
@@ -153,18 +154,27 @@ func (s *Store) TryRead(u cluster.UnitID, off int64, p []byte) bool {
 }
 
 func (s *Store) read(u cluster.UnitID, off int64, p []byte, from source) (CorruptError, error) {
-	c, missing, err := s.beginRead(u, off, len(p))
-	if err != nil {
-		return CorruptError{}, err
+	for {
+		joined := s.index.joined.Load()
+		c, missing, err := s.beginRead(u, off, len(p))
+		if err != nil {
+			return CorruptError{}, err
+		}
+		r := blockRead{blockFiles: &s.blocks, from: from, first: BlockIn(off), p: p}
+		for home, asked := range homes(c.place, c.split, Span(r.first, len(p)/blockSize)) {
+			r.slot, r.key = home.slot, keyOf(u, off/chunkSize, home)
+			r.run(asked, c.blocks.And(asked), missing.And(asked))
+		}
+		s.readers.Done()
+		if s.index.overtaken(chunkKey{u, off / chunkSize}, &c, joined) {
+			continue
+		}
+		if r.wantsSync {
+			s.syncWanted.Store(true)
+			wait.Signal(s.work)
+		}
+		return r.bad, nil
 	}
-	defer s.readers.Done()
-	r := blockRead{blockFiles: &s.blocks, from: from, slot: c.slot, key: keyOf(u, off/chunkSize, c.place), first: BlockIn(off), p: p}
-	r.run(c.blocks, missing)
-	if r.wantsSync {
-		s.syncWanted.Store(true)
-		wait.Signal(s.work)
-	}
-	return r.bad, nil
 }
 
 // beginRead returns a range's chunk, and its missing blocks. Unless it fails, the caller is one of readers.
