@@ -20,14 +20,15 @@ func (m *Mem) FailOpens(err error) { m.set(func() { m.openErr = err }) }
 
 // FailWriteBack acts as Linux does when it cannot write its cache to the disk. What was
 // written and not synced can still be read until it leaves the cache, but never becomes
-// durable. The next sync of each such file returns err, once, even in a Clone.
+// durable. Each descriptor of such a file returns err from its next sync, once. So does one that
+// is opened before any has, even in a Clone.
 func (m *Mem) FailWriteBack(err error) {
 	m.set(func() {
 		for _, n := range m.names {
 			n.edits = slices.DeleteFunc(n.edits, func(e edit) bool {
 				lost := e.page != nil && e.page != &zeroPage && !e.direct
 				if lost {
-					n.unreported = err
+					n.failures.count, n.failures.last = n.failures.count+1, err
 				}
 				if lost && n.now.pages[e.at] == e.page {
 					n.hidden[e.at] = n.synced.page(e.at)

@@ -122,7 +122,7 @@ func (m *Mem) Open(name string) (File, error) {
 	if m.names[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
-	return &memFile{m, m.names[name], name}, nil
+	return &memFile{m, m.names[name], name, m.names[name].failures.told}, nil
 }
 
 // OpenDirect implements FS.
@@ -158,7 +158,7 @@ func (m *Mem) Create(name string) (File, error) {
 		m.rename(rename{to: name, node: newInode(image{pages: map[int64]*page{}})})
 	}
 	m.names[name].truncate(0)
-	return &memFile{m, m.names[name], name}, nil
+	return &memFile{m, m.names[name], name, m.names[name].failures.told}, nil
 }
 
 // Rename implements FS.

@@ -60,7 +60,7 @@ type inode struct {
 	now, synced image
 	edits       []edit // what turns synced into now
 	serial      int    // of the latest edit
-	unreported  error  // see FailWriteBack
+	failures writeBackFailures
 	// hidden has what the disk holds of each page that the cache has otherwise, and takes for clean.
 	hidden map[int64]*page
 	// bad has the offsets of the sectors that cannot be read until they are written, and how long a read of each takes.
@@ -72,7 +72,7 @@ func newInode(im image) *inode {
 }
 
 func (n *inode) clone() *inode {
-	return &inode{now: n.now.clone(), synced: n.synced.clone(), edits: slices.Clone(n.edits), serial: n.serial, unreported: n.unreported,
+	return &inode{now: n.now.clone(), synced: n.synced.clone(), edits: slices.Clone(n.edits), serial: n.serial, failures: n.failures,
 		hidden: maps.Clone(n.hidden), bad: maps.Clone(n.bad)}
 }
 
@@ -173,6 +173,13 @@ type memFile struct {
 	m    *Mem
 	n    *inode
 	name string
+	told int // how many of the inode's failures it has reported, or another had before it was opened
+}
+
+// writeBackFailures is Linux's errseq_t: see FailWriteBack.
+type writeBackFailures struct {
+	count, told int // told is the most that any descriptor has reported
+	last        error
 }
 
 func (f *memFile) Close() error { return nil }
@@ -352,9 +359,9 @@ func (f *memFile) sync(covers func(edit) bool) error {
 	}
 	f.m.change()
 	defer f.m.mu.Unlock()
-	if err := f.n.unreported; err != nil {
-		f.n.unreported = nil
-		return syncFailure(err)
+	if failures := &f.n.failures; f.told < failures.count {
+		f.told, failures.told = failures.count, failures.count
+		return syncFailure(failures.last)
 	}
 	left := f.n.edits[:0]
 	for _, e := range f.n.edits {

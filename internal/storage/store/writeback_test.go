@@ -131,3 +131,39 @@ func TestReadOfALostWriteHasTheStoreFindOutAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// slowToTell is a disk on which a direct write that has failed returns a minute late.
+type slowToTell struct{ *disk.Mem }
+
+type slowDirect struct{ disk.Direct }
+
+func (d slowToTell) OpenDirect(name string) (disk.Direct, error) {
+	f, err := d.Mem.OpenDirect(name)
+	return slowDirect{f}, err
+}
+
+func (f slowDirect) WriteSync(p []byte, off int64) error {
+	err := f.Direct.WriteSync(p, off)
+	if err != nil {
+		time.Sleep(time.Minute)
+	}
+	return err
+}
+
+// Linux tells each descriptor once, so staged writes must not share theirs with the checkpoint.
+func TestACheckpointHearsOfALossThatAStagedWriteHeardFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := disk.NewMem(1)
+		s, lost := open(t, slowToTell{m}, Options{}), write(1, 0, 1, 1000)
+		do(t, s, lost)
+		time.Sleep(checkpointAfter - time.Second)
+		sums, err := m.Open(sumsName)
+		must(t, err)
+		must(t, sums.Sync()) // as the checkpoint may have, since it syncs its files side by side
+		m.FailWriteBack(syscall.EIO)
+		if try(s, write(1, minStaged, stagedBlocks, 2000)) == nil {
+			t.Error("the staged write heard nothing")
+		}
+		holds(t, open(t, m.Crash(), Options{}), lost)
+	})
+}
