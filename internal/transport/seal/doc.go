@@ -2,7 +2,8 @@
 //
 // Two processes that have shaken hands once are paired (pairing.go). From then on either can
 // open a stream to the other through any relays, with no handshake, and the stream's bytes
-// travel in sealed records (records.go). On any connection, a large body is sealed under a key
+// travel in sealed records (records.go). So do a direct connection's, under keys from its own TLS handshake.
+// On any connection, a large body is sealed under a key
 // of its own (body.go), so that it need not be encrypted again for each link that it crosses.
 // Any two processes exchange signed counts (counts.go), which show if one is put back with its memory.
 //

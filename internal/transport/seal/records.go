@@ -2,10 +2,10 @@ package seal
 
 import (
 	"crypto/cipher"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
-	"net"
 
 	"causeway/internal/base/buf"
 )
@@ -25,10 +25,32 @@ var ErrBroken = errors.New("sealed bytes were changed on their way")
 // Keys are one end's secrets for one stream. They may secure only one connection.
 type Keys struct{ send, receive []byte }
 
+// KeysAfter returns one end's keys for the rest of a connection that has made this handshake. Nobody
+// but its two ends has them, and no other connection (RFC 8446, section 7.5).
+func KeysAfter(handshake *tls.ConnectionState, accepted bool) (Keys, error) {
+	const each = 32
+	secrets, err := handshake.ExportKeyingMaterial("EXPERIMENTAL causeway records", nil, 2*each)
+	if err != nil {
+		return Keys{}, err
+	}
+	if accepted {
+		return Keys{send: secrets[each:], receive: secrets[:each]}, nil
+	}
+	return Keys{send: secrets[:each], receive: secrets[each:]}, nil
+}
+
+// Buffers is a connection that lends its own memory, so that sealing and opening are the only passes over it.
+type Buffers interface {
+	// Next returns as many bytes as space has, there or elsewhere. They are valid until the next call.
+	Next(space []byte) ([]byte, error)
+	// Room returns memory for the next n bytes to be sent. The caller fills it before anything else is written or sent.
+	Room(n int) []byte
+}
+
 // Secure returns a connection that seals what is written to raw, and opens what is read from it.
 // It never reads beyond the record that it is returning. One goroutine may read while another writes.
-func (k Keys) Secure(raw net.Conn) net.Conn {
-	return &conn{Conn: raw, out: direction{secret: k.send}, in: direction{secret: k.receive}}
+func (k Keys) Secure(raw Buffers) io.ReadWriter {
+	return &conn{raw: raw, out: direction{secret: k.send}, in: direction{secret: k.receive}}
 }
 
 type direction struct {
@@ -49,30 +71,28 @@ func (d *direction) advance() {
 }
 
 type conn struct {
-	net.Conn
+	raw     Buffers
 	out, in direction
 
 	length [lengthSize]byte
-	record buf.Buf // held only while some of it is unread
+	// record is held only while some of it is unread. It is not opened in raw's memory, which may serve
+	// another connection by then: the other end chooses where a record ends, and so what is left of it.
+	record buf.Buf
 	unread []byte
 	failed error
 }
 
-func (c *conn) Write(p []byte) (written int, err error) {
-	space := buf.Get(saltSize + lengthSize + min(len(p), maxRecord) + Overhead)
-	defer space.Release()
+func (c *conn) Write(p []byte) (written int, _ error) {
 	for written < len(p) {
 		plain := p[written:min(len(p), written+maxRecord)]
-		record := space.B[:0]
 		if c.out.records == 0 {
 			draw(c.out.salt[:])
-			record = append(record, c.out.salt[:]...)
+			copy(c.raw.Room(saltSize), c.out.salt[:])
 		}
 		c.out.advance()
-		record = binary.BigEndian.AppendUint16(record, uint16(len(plain)+Overhead))
-		if _, err := c.Conn.Write(c.out.aead.Seal(record, c.out.nonce[:], plain, nil)); err != nil {
-			return written, err
-		}
+		record := c.raw.Room(lengthSize + len(plain) + Overhead)
+		binary.BigEndian.PutUint16(record, uint16(len(plain)+Overhead))
+		c.out.aead.Seal(record[:lengthSize], c.out.nonce[:], plain, nil)
 		written += len(plain)
 	}
 	return written, nil
@@ -89,29 +109,34 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.unread = c.unread[n:]
 	if len(c.unread) == 0 {
 		c.record.Release()
+		c.record, c.unread = buf.Buf{}, nil // so that an idle connection keeps no buffer from the collector
 	}
 	return n, nil
 }
 
-func (c *conn) readRecord() (err error) {
+func (c *conn) readRecord() error {
 	if c.in.records == 0 {
-		if _, err := io.ReadFull(c.Conn, c.in.salt[:]); err != nil {
+		salt, err := c.raw.Next(c.in.salt[:])
+		if err != nil {
 			return err
 		}
+		copy(c.in.salt[:], salt)
 	}
-	if _, err := io.ReadFull(c.Conn, c.length[:]); err != nil {
+	length, err := c.raw.Next(c.length[:])
+	if err != nil {
 		return err
 	}
-	size := int(binary.BigEndian.Uint16(c.length[:]))
+	size := int(binary.BigEndian.Uint16(length))
 	if size <= Overhead || size > maxRecord+Overhead {
 		return ErrBroken
 	}
 	c.record = buf.Get(size)
-	if _, err := io.ReadFull(c.Conn, c.record.B); err != nil {
+	sealed, err := c.raw.Next(c.record.B)
+	if err != nil {
 		return err
 	}
 	c.in.advance()
-	c.unread, err = c.in.aead.Open(c.record.B[:0], c.in.nonce[:], c.record.B, nil)
+	c.unread, err = c.in.aead.Open(c.record.B[:0], c.in.nonce[:], sealed, nil)
 	if err != nil {
 		return ErrBroken
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"testing"
 
@@ -41,13 +40,17 @@ func streamKeys(t testing.TB, from, to *Pairing) (opener, acceptor Keys) {
 }
 
 // tape is a connection that reads what was written to it.
-type tape struct {
-	net.Conn
-	bytes *bytes.Buffer
+type tape struct{ bytes *bytes.Buffer }
+
+func (t tape) Next(space []byte) ([]byte, error) {
+	_, err := io.ReadFull(t.bytes, space)
+	return space, err
 }
 
-func (t tape) Read(p []byte) (int, error)  { return t.bytes.Read(p) }
-func (t tape) Write(p []byte) (int, error) { return t.bytes.Write(p) }
+func (t tape) Room(n int) []byte {
+	t.bytes.Write(make([]byte, n))
+	return t.bytes.Bytes()[t.bytes.Len()-n:]
+}
 
 // records seals each message, and returns what went on the wire for it.
 func records(k Keys, messages ...string) (sealed [][]byte) {
