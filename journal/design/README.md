@@ -55,6 +55,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [One stream](one-stream.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
 - [A greedy client or a narrow port should hurt nobody else](overload.md)
+- [Writing a large overwrite once](overwrites-once.md)
 - [Who may write to a volume](owners.md)
 - [Placing by bytes, and evening out unasked](placing-by-bytes.md)
 - [The leader places copies, and the log checks them](placing-on-the-leader.md)

@@ -64,7 +64,9 @@ CRC-32C takes 45 µs a MiB hot and 213 cold. Asking for huge pages under buffers
 - **Checksumming in `Submit`**, in the hope that the data was still in the cache (`df0fde0`, removed in `2a3cae1`). For 1 MiB it was not: 9% of the profile either way.
 - **Holding first writes too** (not committed). `bench wide --sets thin` gave 24 to 26 MiB/s a core with it and without.
 
-## Overwrites of part of a chunk are still written twice
+## Overwrites of part of a chunk were written twice
+
+Large ones are now [written once](overwrites-once.md).
 
 | servers µs, two runs each | 64 KiB | 256 KiB |
 | --- | --- | --- |

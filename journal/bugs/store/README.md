@@ -22,6 +22,7 @@
 - [A missing `ballast` file condemned a sound store](missing-ballast-condemned-a-store.md)
 - [A folder that was swapped under a running server served old data](moved-folder-served-old-data.md)
 - [With no free inode, overwrites hung the store](no-inodes.md)
+- [The disk in memory reported a failed write-back to only one descriptor](one-report-of-a-failed-write-back.md)
 - [A busy disk was probed as if it had stopped](probe-of-a-busy-disk.md)
 - [Reads of a slow bad sector kept the disk busy for two minutes](reads-of-a-slow-bad-sector-kept-the-disk-busy.md)
 - [One bad bit in `boots` made a restore erase the disk](rotten-boots-erased-a-disk.md)

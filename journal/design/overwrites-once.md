@@ -1,0 +1,49 @@
+# Writing a large overwrite once
+
+## The problem
+
+An overwrite of part of a chunk went into the journal and then into place. With two copies, 256 KiB overwrites sent 4.1 bytes to the disks for each byte, and cost twice the CPU of writes onto holes.
+A workstation that does not trim writes all its video that way, once its volume has been full.
+
+## Options
+
+| option | for and against |
+| --- | --- |
+| Join adjacent writes in the gateway, into whole chunks | A prototype reached 2.01 disk bytes at depth 8, and gained nothing at depth 1 or at random. A chunk's first write could wait 20 ms, and one failure failed all four. |
+| A slot for each quarter of a chunk | Only aligned quarters gain, and each later read is up to four. |
+| A second slot for good, with the old blocks punched | Every write allocates and punches. RAM and seeks grow with each chunk that was ever overwritten, and an archive mostly reads. |
+| **A second slot for a while** | Chosen. |
+
+The overwrite is staged in a second slot, and a mask says where each block lives. In the background the chunk is joined again: the slot with more of its blocks stays.
+After a stream there is nothing to copy, at any depth and through any front end. So the gateway joins nothing, and no write waits for another.
+
+A lone overwrite is copied back after 2 s, so it is still written twice, and read once. At most 256 chunks are split, which bounds the borrowed room at 256 MiB.
+Beyond that, and for chunks with holes or on a nearly full disk, the journal takes the write as before.
+
+## What it gains alone
+
+These are medians of five alternating runs of fio on four cores of a busy Xeon (Emerald Rapids), with 256 chunks on each server. CPU is that of servers and gateways.
+
+| overwrites | µs before | after | ratio in each round | disk bytes a byte | a second | p50, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 256 KiB in order, depth 8 | 1,224 | 763 | **1.62** (1.48–1.66) | 4.10 to 2.03 | 1,451 to 2,695 | 16.7 to 8.3 |
+| The same at depth 1 | 1,636 | 1,416 | 1.16 (0.94–1.24) | 4.10 to 2.08 | 415 to 438 | 1.84 to 1.78 |
+| 256 KiB at random | 1,208 | 940 | 1.35 (1.15–1.40) | 4.11 to 2.57 | 1,428 to 2,122 | 14.9 to 10.9 |
+| 384 KiB at random blocks | 1,951 | 1,894 | 1.02 (0.97–1.24) | 5.22 to 4.06 | 952 to 1,282 | 23.5 to 17.4 |
+
+The random rows flatter it, since every chunk could stay split.
+
+## What it costs
+
+A staged write is two syncs in a row, where the journal's was one. That did not show on this disk, whose syncs are quick. On one where they are slow, expect a lone overwrite to take as long as a write onto holes.
+
+## A wrong first version
+
+A join is the first op that reads do not wait for. It changed the index and then the files, as every other op does. But the slot that stays still has the old blocks, with checksums that fit them,
+so a read in between returned old data with no error. The crash tests passed, since they read only at rest. We found it by reasoning, before it was released, and `TestAReadAtAnyStepOfAJoinIsCurrent` showed it.
+Now the files come first, and any read that a join has overtaken is made again, whatever its checksums said.
+
+## What is left
+
+- Writes under 256 KiB still go through the journal. So do the pieces at each chunk's edges of a stream that is not aligned, and the join then copies them.
+- A join that copies reads through the page cache, one chunk at a time.
