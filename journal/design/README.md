@@ -79,6 +79,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Simulating the real nodes](simulation.md)
 - [Slow is not cut](slow-is-not-cut.md)
 - [Slow servers](slow-servers.md)
+- [The path of a healthy small request](small-requests.md)
 - [Snapshots as layers](snapshots.md)
 - [Copies that stay behind, and moves by real size](stalled-copies.md)
 - [The stall table: how it is measured, and what it found](stalls.md)

@@ -49,7 +49,7 @@ the cause of those peaks. The pacing stays for slower disks, where it is unmeasu
 ## What is left
 
 Anything short of a whole chunk is written twice: 256 KiB writes cost 0.9 ms of CPU a MiB and reach 740
-MB/s. Those that land on holes are [now written once](wide-loads.md#writing-first-writes-once), and [overwrites are not](store-cost-of-a-write.md#overwrites-of-part-of-a-chunk-are-still-written-twice).
+MB/s. Those that land on holes are [now written once](wide-loads.md#writing-first-writes-once), and [overwrites are not](store-cost-of-a-write.md#overwrites-of-part-of-a-chunk-were-written-twice).
 
 ## The rules for writes
 
