@@ -34,14 +34,16 @@ func videoRows() []videoRow {
 	rates := func(unit, target string) []Figure {
 		return []Figure{{Name: unit + " a core", Target: target}, {Name: unit}}
 	}
-	fromDisk := func(unit string) []Figure {
-		return append(rates(unit, "2 times"), Figure{Name: "% from disk"})
+	fromDisk := func(unit, target string) []Figure {
+		return append(rates(unit, target), Figure{Name: "% from disk"})
 	}
 	quiet := func(target string) []Figure {
 		return []Figure{{Name: "quiet p99 ms", Target: target}, {Name: "hot MiB/s"}, {Name: "% of hot alone", Target: "90"}}
 	}
 	frames := []Figure{{Name: "% late", Target: "0"}, {Name: "slowest ms"}, {Name: "streams"}}
 	one := []Figure{{Name: "MiB/s", Target: "2 times"}}
+	scattered := stream(load.Write, 256*kib)
+	scattered.mix[0].Sequential = false
 	return []videoRow{
 		{"cache-4k", rates("IOPS", "1 time"), plain(named("read-4k"))},
 		{"cache-1m", rates("MiB/s", "1.3 times"), plain(named("read-1m"))},
@@ -50,14 +52,17 @@ func videoRows() []videoRow {
 		{"beside-reads", quiet("5"), beside(load.Read)},
 		{"beside-writes", quiet("8"), beside(load.Write)},
 		{"editing", []Figure{{Name: "MiB/s a core", Target: "1 time"}, {Name: "p99 ms"}}, (*videoLab).edit},
-		{"disk-4k", fromDisk("IOPS"), uncached(named("read-4k"))},
-		{"disk-256k", fromDisk("MiB/s"), uncached(stream(load.Read, 256*kib))},
-		{"disk-1m", fromDisk("MiB/s"), uncached(stream(load.Read, mib))},
-		{"disk-4m", fromDisk("MiB/s"), uncached(stream(load.Read, frameSize))},
+		{"disk-4k", fromDisk("IOPS", "1.4 times"), uncached(named("read-4k"))},
+		{"disk-256k", fromDisk("MiB/s", "1.7 times"), uncached(stream(load.Read, 256*kib))},
+		{"disk-1m", fromDisk("MiB/s", "1.8 times"), uncached(stream(load.Read, mib))},
+		{"disk-4m", fromDisk("MiB/s", "1.8 times"), uncached(stream(load.Read, frameSize))},
 		{"frames", frames, playFrames(false)},
 		{"frames-cut", frames, playFrames(true)},
-		{"write-1m", rates("MiB/s", "1.4 times"), plain(named("write-1m"))},
-		{"write-4k", rates("IOPS", "1 time"), plain(named("write-4k"))},
+		{"write-1m", rates("MiB/s", "2.1 times"), plain(named("write-1m"))},
+		{"write-256k", rates("MiB/s", "3 times"), plain(stream(load.Write, 256*kib))},
+		{"scatter-256k", rates("MiB/s", "1 time"), plain(scattered)},
+		{"write-4k", rates("IOPS", "1.4 times"), plain(named("write-4k"))},
+		{"sparse-4k", []Figure{{Name: "IOPS a core", Target: "1.5 times"}, {Name: "p99 ms"}}, (*videoLab).trickle},
 	}
 }
 
@@ -151,6 +156,16 @@ func (l *videoLab) edit(ctx context.Context) ([]float64, error) {
 	}
 	r, _, err := l.measureClients(ctx, "editing", editors, l.config.Duration)
 	return []float64{r.MiBpsPerCore, r.P99}, err
+}
+
+// trickle offers small requests, 70% of them reads from disk, so slowly that each travels alone, as in a large fleet.
+func (l *videoLab) trickle(ctx context.Context) ([]float64, error) {
+	clients := slices.Clone(l.owners)
+	for i := range clients {
+		clients[i].Workload = load.Workload{Mix: load.Small(0.7, 0), Depth: openDepth, Rate: 2000}
+	}
+	r, _, _, err := l.measureCold(ctx, "sparse", clients)
+	return []float64{r.IOPSPerCore, r.P99}, err
 }
 
 // playFrames finds the peak of frames from disk, and then plays a share of that as films.
