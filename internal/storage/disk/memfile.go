@@ -60,7 +60,7 @@ type inode struct {
 	now, synced image
 	edits       []edit // what turns synced into now
 	serial      int    // of the latest edit
-	failures writeBackFailures
+	failures    writeBackFailures
 	// hidden has what the disk holds of each page that the cache has otherwise, and takes for clean.
 	hidden map[int64]*page
 	// bad has the offsets of the sectors that cannot be read until they are written, and how long a read of each takes.
