@@ -53,14 +53,17 @@ func Simulate(t *testing.T, seed uint64, shape Shape, test func(*testing.T, *Clu
 	synctest.Test(t, func(t *testing.T) {
 		c := New(seed, shape, slog.New(handler))
 		defer c.Close()
-		test(t, c)
-		if t.Failed() && *logsTo != "" {
+		defer func() { // also after Fatal
+			if !t.Failed() || *logsTo == "" {
+				return
+			}
 			logs.mu.Lock()
 			defer logs.mu.Unlock()
 			if err := os.WriteFile(filepath.Join(*logsTo, filepath.Base(t.Name())+".log"), logs.buf.Bytes(), 0o600); err != nil {
 				t.Error(err)
 			}
-		}
+		}()
+		test(t, c)
 	})
 }
 
