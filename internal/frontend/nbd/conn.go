@@ -17,6 +17,7 @@ type conn struct {
 	export     frontend.Export
 	info       frontend.Info
 	structured bool
+	horizon    horizon
 	contexts   contexts
 
 	// parting is set once the client's stream is known to have a goodbye in it, and goodbyeAhead once that stream has ended too. Only the reader uses them.

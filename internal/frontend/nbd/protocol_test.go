@@ -282,6 +282,35 @@ func TestBlockStatus(t *testing.T) {
 	})
 }
 
+func TestAskingForOneExtentAtATimeMapsLittleMore(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		const blocks = 200
+		c, disk := r.client("a", nbdclient.Options{}), r.Backend["a"]
+		for i := range int64(blocks) {
+			must(t, c.Write(randomBytes(1, 4096), i*8192))
+		}
+		var asked, far int
+		disk.Intercept = func(q *frontend.Request) {
+			if q.Length > 128<<10 {
+				far++
+			}
+			disk.Serve(q)
+		}
+		for at := int64(0); at < diskSize; asked++ {
+			one := nbdclient.Request{Command: proto.CmdBlockStatus, Flags: proto.FlagReqOne, Offset: at, Length: diskSize - at}
+			must(t, c.Do(&one))
+			e := one.Extents[0]
+			if written := at < blocks*8192 && at%8192 == 0; e.Hole == written || e.Length != 4096 && at < blocks*8192-4096 {
+				t.Fatalf("at %d is %+v", at, e)
+			}
+			at += e.Length
+		}
+		if asked > 2*blocks+4 || far > 5 {
+			t.Errorf("it took %d questions, of which %d looked far", asked, far)
+		}
+	})
+}
+
 func TestZeroingWithoutHolesFailsIfAnyPieceDoes(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		disk := r.Backend["a"]

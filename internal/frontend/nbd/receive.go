@@ -70,6 +70,9 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 		return err
 	}
 	r.Op, r.Offset, r.Length, r.Since = op, int64(h.Offset), length, c.contexts.since
+	if op == frontend.OpStatus && h.Flags&proto.FlagReqOne != 0 {
+		r.Length = c.horizon.limit(length)
+	}
 	if op == frontend.OpWrite {
 		r.Data = buf.Get(int(length))
 		if err := c.ReadPayload(r.Data.B); err != nil {

@@ -99,6 +99,7 @@ func (r *request) DoneStatus(extents []frontend.Extent) {
 	limit := maxExtents
 	if r.header.Flags&proto.FlagReqOne != 0 {
 		limit = 1
+		r.conn.horizon.learn(frontend.MergeExtents(extents, r.Length, horizonExtents+1))
 	}
 	merged := frontend.MergeExtents(extents, r.Length, limit)
 	if r.Op != frontend.OpStatus || len(merged) == 0 {
