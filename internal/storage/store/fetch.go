@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,8 @@ type fetch struct {
 	chunkKey
 	due  rank
 	done func(data buf.Buf, ok bool)
+	// unchecked, if set, takes the place of the check and of done.
+	unchecked func()
 
 	// chunk is as it was looked up, after so many joins.
 	chunk  chunk
@@ -56,10 +59,11 @@ func (f *fetch) size() int  { return f.count * blockSize }
 type fetchClass struct {
 	most int
 
-	mu             sync.Mutex
-	fair           fairness
-	waiting        []*fetch // by due
-	running, bytes int
+	mu      sync.Mutex
+	fair    fairness
+	waiting []*fetch // by due
+	running []*fetch
+	bytes   int
 }
 
 // Miss returns the way to make a Read of size bytes, unless that is better made through the cache.
@@ -68,25 +72,33 @@ func (s *Store) Miss(u cluster.UnitID, off int64, size int) (_ Miss, missed bool
 	if size <= procs.Small && s.hits.Load() >= trustedHits {
 		return Miss{}, false
 	}
+	f := s.newFetch(u, off, size, s.blocks.missed)
+	if f != nil {
+		s.hits.Store(0)
+	}
+	return Miss{f}, f != nil
+}
+
+// newFetch returns nil unless a range's stored blocks are in one slot, and wanted says so of them.
+func (s *Store) newFetch(u cluster.UnitID, off int64, size int, wanted func(slot, Mask) bool) *fetch {
 	joined := s.index.joined.Load()
 	c, missing, err := s.beginRead(u, off, size)
 	if err != nil {
-		return Miss{}, false
+		return nil
 	}
 	first, count := BlockIn(off), size/blockSize
 	stored := c.blocks.And(Span(first, count))
 	home, _, together := c.homeOf(stored)
-	if stored.Empty() || !missing.Empty() || !together || !s.blocks.missed(home.slot, stored) {
+	if stored.Empty() || !missing.Empty() || !together || !wanted(home.slot, stored) {
 		s.readers.Done()
-		return Miss{}, false
+		return nil
 	}
-	s.hits.Store(0)
 	f := &fetch{s: s, class: &s.small, chunkKey: chunkKey{u, off / chunkSize}, chunk: c, joined: joined,
 		slot: home.slot, key: keyOf(u, off/chunkSize, home), first: first, count: count, stored: stored}
 	if size > procs.Small {
 		f.class = &s.large
 	}
-	return Miss{f}, true
+	return f
 }
 
 // Miss is a read of blocks that are only on the disk.
@@ -95,13 +107,21 @@ type Miss struct{ f *fetch }
 // Fetch never blocks, and calls done on another goroutine. If ok, done takes over data. If not, call Read.
 func (m Miss) Fetch(done func(data buf.Buf, ok bool)) {
 	m.f.done = done
-	m.f.class.add(m.f)
+	if s := m.f.s; m.f.class == &s.large {
+		s.fetchLarge(m.f)
+	} else {
+		s.small.add(m.f)
+	}
 }
 
 // missed reports whether some stored blocks are only on the disk, and should stay out of the cache.
 func (b *blockFiles) missed(s slot, stored Mask) bool {
+	return b.onlyOnDisk(s, stored) && !b.misses.again(s.block(stored.next(0)))
+}
+
+func (b *blockFiles) onlyOnDisk(s slot, stored Mask) bool {
 	from, to := stored.bounds()
-	return !b.held.any(s, stored) && !b.uncached[s%stripes].Cached(s.offset(from), (to-from)*blockSize) && !b.misses.again(s.block(from))
+	return !b.held.any(s, stored) && !b.uncached[s%stripes].Cached(s.offset(from), (to-from)*blockSize)
 }
 
 func (c *fetchClass) add(f *fetch) {
@@ -122,11 +142,11 @@ func (c *fetchClass) dispatch() {
 func (c *fetchClass) take() *fetch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.waiting) == 0 || c.running == c.most || c.bytes >= largeBytes {
+	if len(c.waiting) == 0 || len(c.running) == c.most || c.bytes >= largeBytes {
 		return nil
 	}
 	f := c.waiting[0]
-	c.waiting[0], c.running, c.bytes, c.fair.now = nil, c.running+1, c.bytes+f.size(), max(c.fair.now, f.due)
+	c.waiting[0], c.running, c.bytes, c.fair.now = nil, append(c.running, f), c.bytes+f.size(), max(c.fair.now, f.due)
 	if len(c.waiting) > 1 {
 		c.waiting = c.waiting[1:]
 	} else {
@@ -136,9 +156,17 @@ func (c *fetchClass) take() *fetch {
 	return f
 }
 
+// serves reports whether the disk has a read that was asked of a unit.
+func (c *fetchClass) serves(u cluster.UnitID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.running, func(f *fetch) bool { return f.unit == u && f.unchecked == nil })
+}
+
 func (c *fetchClass) remove(f *fetch) {
 	c.mu.Lock()
-	c.running, c.bytes = c.running-1, c.bytes-f.size()
+	i := slices.Index(c.running, f)
+	c.running, c.bytes = slices.Delete(c.running, i, i+1), c.bytes-f.size()
 	c.mu.Unlock()
 	c.dispatch()
 }
@@ -169,10 +197,19 @@ func (f *fetch) arrived(ok bool) {
 		return
 	}
 	f.class.remove(f)
-	if f.size() <= procs.Small {
+	switch {
+	case f.unchecked != nil:
+		f.unchecked()
+		f.s.readers.Done()
+	case f.size() <= procs.Small:
 		f.finish()
-		return
+	default:
+		f.finishInTurn()
 	}
+}
+
+// finishInTurn lets small requests go first.
+func (f *fetch) finishInTurn() {
 	go func() {
 		f.s.procs.GiveWay(f.size())
 		f.finish()
@@ -215,7 +252,12 @@ const (
 )
 
 // again counts a miss of the range that begins at a block, and reports whether the cache should take it.
-func (m *missCounts) again(first blockID) bool {
+func (m *missCounts) again(first blockID) bool { return m.miss(first, true) }
+
+// offersNext reports what again would.
+func (m *missCounts) offersNext(first blockID) bool { return m.miss(first, false) }
+
+func (m *missCounts) miss(first blockID, counts bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.table == nil {
@@ -226,6 +268,8 @@ func (m *missCounts) again(first blockID) bool {
 	if *entry&^(offerEvery-1) == tag {
 		count = (*entry + 1) % offerEvery
 	}
-	*entry = tag | count
+	if counts {
+		*entry = tag | count
+	}
 	return count == 2
 }

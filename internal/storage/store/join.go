@@ -132,7 +132,7 @@ func (s *Store) joinIfDue(key chunkKey) {
 // planJoin returns a chunk's join without its data, or nil if none is due. The caller holds the queue's lock.
 func (s *Store) planJoin(key chunkKey) *task {
 	j := &s.queue.joins
-	for range s.queue.touching(key) {
+	if s.queue.busyWith(key) {
 		return nil
 	}
 	c := s.index.lookup(key.unit, key.number)

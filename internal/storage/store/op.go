@@ -51,6 +51,8 @@ type Options struct {
 	Procs *procs.Governor
 	// Capacity limits the bytes of data. Zero means whatever the file system holds.
 	Capacity int64
+	// ReadAhead bounds the bytes that are read before they are asked for.
+	ReadAhead int64
 	// Kind describes the file system.
 	Kind disk.Kind
 }

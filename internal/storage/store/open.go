@@ -42,7 +42,7 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.closeFiles())
 	}
 	s.running = true
-	s.queue.joins = joinsIn(s.index)
+	s.queue.joins, s.queue.ahead.room = joinsIn(s.index), int(o.ReadAhead/chunkSize)
 	s.workers.Go(c.run)
 	s.workers.Go(s.keepJoining)
 	s.workers.Go(s.reclaim)

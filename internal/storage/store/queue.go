@@ -43,6 +43,7 @@ type queue struct {
 	stagers int
 	closed  bool
 	passing passing
+	ahead   readAhead
 	joins   joins
 }
 
@@ -89,6 +90,13 @@ func (q *queue) touching(key chunkKey) iter.Seq[*task] {
 	}
 }
 
+func (q *queue) busyWith(key chunkKey) bool {
+	for range q.touching(key) {
+		return true
+	}
+	return false
+}
+
 func (s *Store) enqueueLocked(t *task) error {
 	q := &s.queue
 	if q.closed {
@@ -105,6 +113,7 @@ func (s *Store) enqueueLocked(t *task) error {
 	}
 	t.Data.Retain()
 	q.joins.admitted(t)
+	q.ahead.admitted(t)
 	t.due = q.fair.nextTask(t)
 	q.tasks = inRank(q.tasks, t)
 	if !t.staging {
