@@ -51,6 +51,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
+- [Block status, one extent at a time](one-extent-at-a-time.md)
 - [A restore follows one history](one-history-for-a-restore.md)
 - [One stream](one-stream.md)
 - [Refusing or undoing an operator's mistakes](operator-mistakes.md)
@@ -62,6 +63,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Can the tests fail? Seventeen planted bugs](planted-bugs.md)
 - [Prior art](prior-art.md)
 - [One budget for probes](probe-budget.md)
+- [Reading ahead](read-ahead.md)
 - [Read errors](read-errors.md)
 - [What reading found that random faults had not](reading-for-faults.md)
 - [How fast a unit gets its second copy back](rebuild-pace.md)
