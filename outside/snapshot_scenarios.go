@@ -3,7 +3,9 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ var snapshotScenarios = []scenario{
 	{"snapshot-prefixes", func(t *trial) { snapshotsArePrefixes(t) }},
 	{"snapshot-prefixes-three-copies", func(t *trial) { snapshotsArePrefixes(t, "--copies", "3") }},
 	{"snapshot-locked", lockedSnapshot},
+	{"snapshot-changed-blocks", changedBlocks},
 }
 
 type listedSnapshot struct {
@@ -159,4 +162,37 @@ func lockedSnapshot(t *trial) {
 	t.expectSuccess("a read over iSCSI", t.qemuIO([]string{"-r", "-f", "raw", "iscsi://" + t.node("g2").ISCSI + "/" + kept.IQN + "/0"}, reads...))
 	viewer := (&volume{t: t, name: "Reel_1@Mon_1"}).workstation("viewer")
 	t.expectSuccess("a read through attach", t.qemuIO([]string{"-r", "-f", "raw", "nbd+unix:///?socket=" + viewer.socket()}, reads...))
+}
+
+// The manual's two tools list what was written and trimmed between two snapshots.
+func changedBlocks(t *trial) {
+	t.up(3, 2)
+	t.do("volume", "create", "a", "--size", "8GiB")
+	uri := "nbd://" + t.node("g1").NBD + "/a"
+	t.expectSuccess("the first edit", t.qemuIO([]string{"-f", "raw", uri}, "write 0 8M"))
+	t.do("snapshot", "create", "a", "monday")
+	t.expectSuccess("the second", t.qemuIO([]string{"-f", "raw", uri}, "write 4k 4k", "write -z -u 2M 3M", "write 7G 1M"))
+	t.do("snapshot", "create", "a", "tuesday")
+	t.expectSuccess("the third", t.qemuIO([]string{"-f", "raw", uri}, "write 0 16M"))
+
+	host, port, _ := strings.Cut(t.node("g1").NBD, ":")
+	for _, command := range [][]string{
+		{"nbdinfo", "--json", "--map=qemu:dirty-bitmap:monday", uri + "@tuesday"},
+		{"qemu-img", "map", "--output=json", "--image-opts",
+			"driver=nbd,host=" + host + ",port=" + port + ",export=a@tuesday,x-dirty-bitmap=qemu:dirty-bitmap:monday"},
+	} {
+		out, err := exec.CommandContext(t.ctx, command[0], command[1:]...).Output()
+		var extents []struct {
+			Offset, Start, Length, Type int64
+			Data                        *bool // QEMU shows what is dirty as having none
+		}
+		t.expect(err == nil && json.Unmarshal(out, &extents) == nil, "%s gave %v: %s", command[0], err, out)
+		var dirty []int64
+		for _, e := range extents {
+			if e.Type == 1 || e.Data != nil && !*e.Data {
+				dirty = append(dirty, e.Offset+e.Start, e.Length)
+			}
+		}
+		t.expect(slices.Equal(dirty, []int64{4096, 4096, 2 << 20, 3 << 20, 7 << 30, 1 << 20}), "%s lists %v", command[0], dirty)
+	}
 }

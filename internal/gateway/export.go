@@ -42,6 +42,7 @@ type export struct {
 	writer  *Writer // nil if read-only
 	// snapshot, unless zero, is what it reads. volume then has the size that it had.
 	snapshot cluster.SnapshotID
+	earlier  []cluster.Snapshot
 	// reader is its client, and judged is what its access was last checked by. An attach leaves both to its gateway.
 	reader *cluster.Caller
 	judged wire.Judged
@@ -69,7 +70,8 @@ func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s 
 	if snapshot != 0 { // or a host would take it for another path to its volume
 		info.Serial = uint64(NonceFor(fmt.Sprintf("%d %d", info.Serial, snapshot)))
 	}
-	return &export{pipeline: p, volume: v, snapshot: snapshot, info: info, session: s, writer: w, patience: name.patience}
+	return &export{pipeline: p, volume: v, snapshot: snapshot, earlier: found.Earlier,
+		info: info, session: s, writer: w, patience: name.patience}
 }
 
 // describe offers multi-conn only where a second connection would not be refused as a

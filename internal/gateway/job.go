@@ -107,7 +107,7 @@ func (j *job) cut(x cluster.Extent, at int64) *piece {
 	case frontend.OpRead:
 		p.io.Op = wire.Read
 	case frontend.OpStatus:
-		p.io.Op, p.io.Length = wire.Map, inUnit
+		p.io.Op, p.io.Length, p.body = wire.Map, inUnit, j.since(x.Unit)
 	case frontend.OpWrite:
 		p.io.Op, p.body = wire.Write, j.req.Data.Slice(int(at), int(at+io.Length))
 	case frontend.OpZero:

@@ -19,9 +19,9 @@ func weave(l cluster.Layout, offset, length int64, maps [][]wire.Extent) (woven 
 				return woven
 			}
 			next := &(*rest)[0]
-			part := frontend.Extent{Length: min(next.Length, runEnd-offset), Hole: next.Hole}
+			part := frontend.Extent{Length: min(next.Length, runEnd-offset), Hole: next.Hole, Dirty: next.Dirty}
 			switch last := len(woven) - 1; {
-			case last >= 0 && woven[last].Hole == part.Hole:
+			case last >= 0 && woven[last].Like(part):
 				woven[last].Length += part.Length
 			case len(woven) == maxExtents:
 				return woven

@@ -4,7 +4,7 @@ Copies protect against hardware. Nothing protects a master from `rm`, `mkfs` or 
 half a second. A snapshot must be of one instant across a volume's units, copy nothing, stall a writer for under 42 ms, and cost
 nothing where there is none.
 
-Snapshots, locks and schedules are built. Backup, clones and rollback are not: the last section says what they need.
+Snapshots, locks, schedules and changed blocks are built. Backup, clones and rollback are not: the last section says what they need.
 
 ## Layers
 
@@ -153,6 +153,14 @@ does not know which aside copy has the snapshot, so it refuses them all. A clust
 For a clock that races, two guards were weighed. Spacing the snapshots by the log's clock would skip some on a cluster that is often switched off. Instead all
 are taken, and none is deleted before the log's clock agrees. A schedule's routine records no decisions: an hour of them would push out half of all that are kept.
 
+## Changed blocks
+
+`VOLUME@B` offers `qemu:dirty-bitmap:A` for each earlier A. The layers' masks already say that, so nothing is tracked. One `Map` answers for both of
+a connection's contexts. It names A in its body, so no read or write carries a longer header.
+
+A unit that lacks A gives an error, never "clean". One that the volume gained after A reports all that it has. The gateway tells the two apart by A's size, since a
+restore can change a unit's `Born`. An `Incomplete` unit is all dirty.
+
 ## Tests
 
 The store's crash test runs again with layers, relinks and tables in any order. Another keeps a whole image of each snapshot, and restarts between
@@ -160,12 +168,12 @@ the ops of merges. Of fifteen bugs planted in the layers, two were missed at fir
 the wait after a trim. Each now has a test.
 
 `sim/snapshots` and `outside` have writers on two gateways take turns while servers and leaders fail, and check that each snapshot is a prefix. In the random schedules
-a snapshot is a read of the whole volume in the checked history, and must never change; 40 seeds passed. In the guest, ext4 and XFS pass fsck with every synced file.
+a snapshot is a read of the whole volume in the checked history, and must never change; 100 seeds passed. In the guest, ext4 and XFS pass fsck with every synced file.
 Of twelve bugs planted in the later work, one was missed at first: a new layer that takes the number of one that an unfinished resync left behind.
 
 ## What is not built
 
-- **Backup.** It can use `Store.Written`, which no call offers yet.
+- **Backup.** It should be an ordinary client of the changed blocks, and must keep the volume's layout, stripes too.
 - **Clones** need trims that zero in layer 0 and hide a parent. **Rollback** needs its epoch in the table.
 - Nothing bounds the RAM of partial chunks but `capacity`, nor how many of a server's units merge at once but the copy rate.
 - A read across layers should go straight to the disk, as one within a layer does. Nothing gathers a scattered chunk but a merge.

@@ -129,6 +129,8 @@ func (m *IO) Aligned(n int64) bool { return (m.Offset|m.Length)&(n-1) == 0 }
 type Extent struct {
 	Length int64
 	Hole   bool
+	// Dirty is explained at AppendSince.
+	Dirty bool `cbor:",omitempty"`
 }
 
 const stampSize = 29

@@ -79,6 +79,18 @@ func (r SnapshotRoom) Plus(o SnapshotRoom) SnapshotRoom {
 	return SnapshotRoom{r.Held + o.Held, r.Own + o.Own, r.Units + o.Units}
 }
 
+// AppendSince encodes the body of a Map that also asks which extents are Dirty: written or trimmed after an earlier
+// snapshot, and before the Map's own. Zero stands for the unit's beginning. The code is NotFound if the unit lacks either.
+func AppendSince(b []byte, since cluster.SnapshotID) []byte { return le.AppendUint64(b, uint64(since)) }
+
+// ParseSince decodes a Map's body.
+func ParseSince(body []byte) (since cluster.SnapshotID, asked bool) {
+	if len(body) != 8 {
+		return 0, false
+	}
+	return cluster.SnapshotID(le.Uint64(body)), true
+}
+
 // LayerChange is the Detail of a change that has more to say than its layer, which is in its Offset. Its fields are those of the store's op.
 type LayerChange struct {
 	Leaves uint8               `cbor:",omitempty"`

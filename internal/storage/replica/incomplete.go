@@ -49,7 +49,7 @@ func (c *clients) answerLost(q *Request) bool {
 	case !c.rec.Incomplete:
 		return false
 	case q.IO.Op == wire.Map: // a hole would promise zeros
-		q.Extents = []wire.Extent{{Length: q.IO.Length}}
+		q.Extents = []wire.Extent{{Length: q.IO.Length, Dirty: true}}
 		c.answer(q, wire.OK)
 	case (!q.IO.Op.Writes() || q.partial()) && c.local.lost(q.IO.Offset) && !c.inHigherLayers(q):
 		c.answer(q, wire.Corrupt)

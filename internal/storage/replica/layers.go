@@ -212,7 +212,7 @@ func (c *clients) hasSnapshot(q *Request) bool {
 	switch {
 	case c.rec.LostSnapshot(q.IO.Snapshot):
 		c.answer(q, wire.Corrupt)
-	case found:
+	case found && c.hasSince(q):
 		return true
 	case c.local.tooLateFor(q.IO.Snapshot):
 		c.answer(q, wire.NotFound)
@@ -220,6 +220,16 @@ func (c *clients) hasSnapshot(q *Request) bool {
 		c.refuse(q)
 	}
 	return false
+}
+
+// hasSince reports whether the unit has the snapshot that a Map compares with, if any.
+func (c *clients) hasSince(q *Request) bool {
+	if q.IO.Op != wire.Map {
+		return true
+	}
+	since, _ := wire.ParseSince(q.Data.B)
+	_, found := c.local.layers.Layers.Of(since)
+	return found
 }
 
 // layerFor returns the layer that takes a write at an offset.

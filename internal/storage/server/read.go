@@ -23,8 +23,9 @@ func (u *unit) read(q *request) {
 		s.spawn(func() { u.readCarefully(q) })
 	case q.IO.Op == wire.Map:
 		u.watch()
+		mapRange := u.mapper(q)
 		s.spawn(func() {
-			extents, err := u.extents(q.IO.Snapshot, q.IO.Offset, q.IO.Offset+q.IO.Length)
+			extents, err := mapRange()
 			u.do(func(r *replica.Replica) {
 				q.Extents = extents
 				r.ReadDone(&q.Request, readCode(err))

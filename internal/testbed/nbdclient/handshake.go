@@ -1,6 +1,7 @@
 package nbdclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,6 +23,8 @@ type Options struct {
 	TLS *tls.Config
 	// Simple makes it do without structured replies, and so without block status.
 	Simple bool
+	// Context, if set, is asked for in place of base:allocation. An Extent's Hole is then the lowest bit of its state.
+	Context string
 }
 
 // RefusedError is a server's refusal during the handshake.
@@ -86,7 +89,7 @@ func (h *handshake) run(export string, o Options) error {
 		if err := h.ask(proto.OptStructuredReply, nil); err != nil {
 			return err
 		}
-		query := proto.AppendString(order.AppendUint32(proto.AppendString(nil, export), 1), proto.AllocationContext)
+		query := proto.AppendString(order.AppendUint32(proto.AppendString(nil, export), 1), cmp.Or(o.Context, proto.AllocationContext))
 		if err := h.ask(proto.OptSetMetaContext, query); err != nil {
 			return err
 		}

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/store"
+)
+
+// mapper returns the work of a Map. That may outlast the request's body.
+func (u *unit) mapper(q *request) func() ([]wire.Extent, error) {
+	since, wantsDirty := wire.ParseSince(q.Data.B)
+	return func() ([]wire.Extent, error) {
+		extents, err := u.extents(q.IO.Snapshot, q.IO.Offset, q.IO.Offset+q.IO.Length)
+		if err != nil || !wantsDirty {
+			return extents, err
+		}
+		return u.markDirty(extents, q.IO.Offset, since, q.IO.Snapshot)
+	}
+}
+
+// markDirty splits a prefix of some extents where they begin or cease to differ between two snapshots.
+func (u *unit) markDirty(extents []wire.Extent, at int64, since, until cluster.SnapshotID) (marked []wire.Extent, _ error) {
+	for _, e := range extents {
+		for end := at + e.Length; at < end; {
+			written, next, err := u.s.store.Written(u.id, since, until, at/cluster.ChunkSize)
+			if err != nil || len(marked) == mapChunks*store.ChunkBlocks {
+				return marked, err
+			}
+			dirty, to := written.Has(store.BlockIn(at)), next*cluster.ChunkSize
+			if !written.Empty() {
+				to = at - at%cluster.BlockSize + cluster.BlockSize
+				for to%cluster.ChunkSize != 0 && written.Has(store.BlockIn(to)) == dirty {
+					to += cluster.BlockSize
+				}
+			}
+			length := min(to, end) - at
+			if last := len(marked) - 1; last >= 0 && marked[last].Hole == e.Hole && marked[last].Dirty == dirty {
+				marked[last].Length += length
+			} else {
+				marked = append(marked, wire.Extent{Length: length, Hole: e.Hole, Dirty: dirty})
+			}
+			at += length
+		}
+	}
+	return marked, nil
+}
