@@ -11,6 +11,9 @@
  * the log counts, unless its disk is old (P1). Current copies with equal heads are equal. Once a fence
  * has been acknowledged, no further write appears.
  *
+ * Any current copy may also answer a read by itself, if the managers confirm that its record stands (standing.pml). Each change is to
+ * a block of its own. The copy leaves out the blocks, and the fence, that it has and does not know every current copy to have.
+ *
  * Any two restarted copies vouch for each other here, which is enough for one old disk. The code asks for more.
  *
  * OLD_DISK puts one server's disk back. MOVES adds a fourth server, moves, and changes of the number of copies.
@@ -19,6 +22,8 @@
  * Define one of these to take a defence out; each must then find an error:
  * ACK_TWO, CONFIRM_ONE, NO_CLOSE, NO_CAS, TAIL_GAP, TAIL_SKIPS_FENCE, SERVE_EARLY, NO_RENEW; with OLD_DISK, NO_TRUST
  * and UNTRUSTED_DROPS; and with ONE_FAULT, NO_TAIL, NO_LEAD and NO_RESIGN. SEE_MOVE shows that a move can end.
+ * For hedged reads: HEDGE_ANY_EPOCH, HEDGE_UNAGREED, HEDGE_NO_FENCE and HEDGE_UNAGREED_FENCE; with OLD_DISK, HEDGE_UNTRUSTED;
+ * and with MOVES, HEDGE_ANY_COPY. SEE_HEDGE shows that a secondary returns a write.
  */
 #ifndef EPOCHS
 #define EPOCHS 4
@@ -292,7 +297,40 @@ inline restart(s) {
 #define PLACE(s)
 #endif
 
+/* hedge.go. The managers are asked after the blocks are chosen, so a record that they confirm stood at that moment too. */
+#ifdef HEDGE_ANY_EPOCH
+#define STANDS_IN(s) (trusted[s] && IN(s, rec[s].current))
+#elif defined(HEDGE_UNTRUSTED)
+#define STANDS_IN(s) (rec[s].epoch == log.epoch && IN(s, rec[s].current))
+#elif defined(HEDGE_ANY_COPY)
+#define STANDS_IN(s) (rec[s].epoch == log.epoch && trusted[s] && !IN(s, rec[s].stale))
+#else
+#define STANDS_IN(s) (rec[s].epoch == log.epoch && trusted[s] && IN(s, rec[s].current))
+#endif
+#ifdef HEDGE_UNAGREED
+#define LEFT_OUT(s) (has[s] & ~acked & fences)
+#else
+#define LEFT_OUT(s) (has[s] & ~acked & ~MIXTURE)
+#endif
+#ifdef HEDGE_NO_FENCE
+#define HAS_FENCE(s) (has[s] != 0)
+#elif defined(HEDGE_UNAGREED_FENCE)
+#define HAS_FENCE(s) (has[s] & fences)
+#else
+#define HAS_FENCE(s) (has[s] & fences & acked)
+#endif
+
+/* What a read has returned must last, as what was acknowledged must. */
+inline hedge(s) {
+#ifdef SEE_HEDGE
+	assert(rec[s].primary == s || has[s] == LEFT_OUT(s));
+#endif
+	assert(WHOLE_COPY(s) && !(has[s] & MIXTURE)); acked = acked | has[s] & ~LEFT_OUT(s)
+}
+
 #define SERVER(s) \
+	:: d_step { STANDS_IN(s) -> hedge(s) } \
+	:: d_step { STANDS_IN(s) && HAS_FENCE(s) && !fencedAt -> fencedAt = has[s] } \
 	:: d_step { rec[s].epoch < log.epoch -> learn(s, log) } \
 	:: d_step { SERVING(s) && changes < CHANGES && !(has[s] & fences) -> order(s, 0) } \
 	:: d_step { SERVING(s) && changes < CHANGES && !fences -> order(s, 1) } \

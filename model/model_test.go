@@ -33,6 +33,16 @@ func TestCopiesModel(t *testing.T) {
 		"ACK_TWO", "CONFIRM_ONE", "NO_CLOSE", "NO_CAS", "TAIL_GAP", "TAIL_SKIPS_FENCE", "SERVE_EARLY", "NO_RENEW",
 		"OLD_DISK,NO_TRUST", "OLD_DISK,UNTRUSTED_DROPS", "ONE_FAULT,NO_TAIL", "ONE_FAULT,NO_LEAD", "ONE_FAULT,NO_RESIGN",
 		moves + ",SEE_MOVE",
+		"HEDGE_ANY_EPOCH", "HEDGE_UNAGREED", "HEDGE_NO_FENCE", "HEDGE_UNAGREED_FENCE", "OLD_DISK,HEDGE_UNTRUSTED",
+		moves + ",HEDGE_ANY_COPY", "SEE_HEDGE",
+	})
+}
+
+// TestStandingModel checks the managers' word that a record stands, on which hedged reads rest.
+func TestStandingModel(t *testing.T) {
+	search(t, "standing.pml", "ADDED=2", []string{"WHOLE"}, []string{
+		"ONE_MANAGER", "APPLIED_ONLY", "ANY_ROSTER", "ANY_PROCESS", "NO_UNHEARD", "NO_JOINED", "LATE_COMPANY", "GATEWAY_ASKS",
+		"SEE_READ", "SEE_READ_AFTER_GAP",
 	})
 }
 
