@@ -86,6 +86,9 @@ func (g *Gateway) Collector() prometheus.Collector {
 	counter("written_bytes", "Bytes written by NBD clients.", &c.writtenBytes)
 	counter("errors", "NBD requests answered with an error.", &c.failed)
 	counter("deadline_errors", "NBD requests that found no safe route before the deadline.", &c.timedOut)
+	counter("hedged_reads", "Pieces of reads that were late, and were sent once more to do without a slow copy.", &g.routes.hedger.hedged)
+	counter("diverted_reads", "Pieces of reads that went to a secondary first, because the primary was slow.", &g.routes.hedger.diverted)
+	counter("secondary_reads", "Pieces of reads that a secondary answered.", &g.routes.hedger.answered)
 	counter("forwarded", "Calls served for workstations and fenced gateways.", &c.forwarded)
 	registry.MustRegister(prometheus.CollectorFunc(c.collectLatency), prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "causeway_gateway_clients", Help: "Open NBD connections."},

@@ -50,6 +50,7 @@ type piece struct {
 	probing       bool // a read of its first byte is sent in its place, until one is answered. See feedsTheQueue.
 	awaitsCopy    bool // it has been refused with wire.AwaitsCopy
 	parallel      parallel
+	hedging       hedging
 	watch         watch
 
 	// When the piece took its epoch, and when and in which epoch a primary last said Busy.

@@ -164,6 +164,7 @@ func (n *Node) save(m *pb.Message) {
 	if entries := m.GetEntries(); len(entries) > 0 {
 		n.last = positionOf(entries[len(entries)-1])
 	}
+	n.noteAppended(m)
 	last := n.last
 	n.onDisk(func() error { return n.store.save(m) }, func() {
 		n.durable = last
@@ -211,6 +212,7 @@ func (n *Node) raiseTerm(term Term) {
 func (n *Node) term() Term { return Term(n.raft.BasicStatus().GetTerm()) }
 
 func (n *Node) publish() {
+	n.publishReached()
 	raftStatus := n.raft.BasicStatus()
 	s := &Status{
 		Term:      Term(raftStatus.GetTerm()),

@@ -57,6 +57,8 @@ type Config struct {
 	// once it has applied an entry of that term, and so all earlier ones. Its
 	// context ends with the leadership.
 	Lead func(ctx context.Context, term Term)
+	// Inert, unless nil, picks the commands that CatchUp need not wait for. It must be quick.
+	Inert func(command []byte) bool
 	// SnapshotBytes is how much log is kept before it is compacted. Zero means 4 MiB.
 	SnapshotBytes int
 }
@@ -94,6 +96,7 @@ type Node struct {
 	// confirmations need no disk, so they do not wait for it as proposals do. `status` must answer while it hangs.
 	confirmations chan *proposal
 	status        atomic.Pointer[Status]
+	quorumReads   quorumReads
 
 	store    *store   // owned by storing
 	applier  *applier // owned by applying
@@ -140,6 +143,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	store.retrier = &retrier{ctx: n.ctx, log: cfg.Log}
+	n.quorumReads.needed.Store(n.last.Index)
 	n.publish()
 	n.tasks.Go(func() { n.storing.run(n.ctx) })
 	n.tasks.Go(func() { n.applying.run(n.ctx) })
@@ -190,6 +194,9 @@ func (n *Node) load() error {
 
 // Status returns the current status. Callers must not change it.
 func (n *Node) Status() *Status { return n.status.Load() }
+
+// Process names this process, as Following does.
+func (n *Node) Process() cluster.Nonce { return n.boot }
 
 // Following returns the voters' processes that have stored an entry of this
 // leader's term, its own among them, and how many voters there are.

@@ -76,16 +76,10 @@ func (c *clients) weighReceipt(receipt wire.Receipt) {
 // parked. A write passes here again at the moment that it is ordered, so a stale
 // or fenced gateway never writes, however long its request has waited.
 func (c *clients) admit(q *Request) bool {
-	if q.answered {
+	if q.answered || !c.admitSender(q) {
 		return false
 	}
-	switch gateway := c.Host.Named(q.Gateway); {
-	case gateway == nil:
-		c.answer(q, wire.Busy) // until the managers tell this server
-	case q.IO.Joined > c.Joined:
-		c.answer(q, wire.Busy) // it is meant for a later process in this server's name
-	case gateway.Fenced != 0 || gateway.Removed:
-		c.answer(q, wire.Fenced)
+	switch {
 	case q.IO.Epoch < c.rec.Epoch || !c.isPrimary() || c.rec.Lost || c.dropped:
 		c.refuse(q)
 	case q.Access != nil && q.Access.ChangedSince(&q.IO):
@@ -94,6 +88,20 @@ func (c *clients) admit(q *Request) bool {
 		c.park(q)
 	case q.IO.Op.Writes() && c.parksWrites():
 		c.park(q)
+	default:
+		return true
+	}
+	return false
+}
+
+func (c *clients) admitSender(q *Request) bool {
+	switch gateway := c.Host.Named(q.Gateway); {
+	case gateway == nil:
+		c.answer(q, wire.Busy) // until the managers tell this server
+	case q.IO.Joined > c.Joined:
+		c.answer(q, wire.Busy) // it is meant for a later process in this server's name
+	case gateway.Fenced != 0 || gateway.Removed:
+		c.answer(q, wire.Fenced)
 	default:
 		return true
 	}
@@ -141,6 +149,9 @@ func (c *clients) finish() {
 	if c.local.horizonAt <= committed {
 		p.fenced = c.local.writers.Horizon
 	}
+	if committed >= p.lastOrdered && p.serving() {
+		c.local.agreed.reach(c.local.head)
+	}
 	for c.writes.Len() > 0 && c.writes.Peek().op <= committed {
 		c.settle(c.writes.Pop())
 	}
@@ -164,8 +175,9 @@ func (c *clients) answer(q *Request, code wire.Code) {
 	if q.answered {
 		return
 	}
-	if code == wire.OK {
+	if code == wire.OK && !q.Hedged {
 		q.Receipt = c.primary.receipt()
+		q.Agreed = cluster.MaxHead(q.Receipt.Head, c.local.agreed.head)
 	}
 	q.answered, q.Code = true, code
 	c.out.push(Answer{q})

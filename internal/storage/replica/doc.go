@@ -27,6 +27,9 @@
 // read also waits for the writes that overlap it, so it never returns one that a
 // failover could take back. See clients.go and primary.go.
 //
+// While another copy is slow, most managers may confirm a read in its place, and a
+// secondary may answer one. See hedge.go.
+//
 // # Why a deposed primary is harmless
 //
 // The log makes a new primary only of a current copy, and every current copy is a

@@ -23,6 +23,8 @@ type local struct {
 	submitted, durable opNumber
 	pending            fifo.Queue[pendingOp]
 	tail               tail
+	agreed             agreement
+	hedges             hedges
 	// logsChanges is whether the store has a ChangeLog, once it has finished those ops.
 	logsChanges bool
 	// writingTerm is the term whose writes the copy takes, as primary or follower.
@@ -76,6 +78,9 @@ func (l *local) submit(op *store.Op, after then) wire.Code {
 		return code
 	}
 	l.submitted++
+	if advances || replacesTerms {
+		l.noteChange(op, replacesTerms)
+	}
 	if replacesTerms {
 		l.tail.keep(0)
 	}

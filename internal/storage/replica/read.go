@@ -32,6 +32,11 @@ func (c *clients) continueRead(q *Request) {
 // other failure the gateway tries again, and by then another copy may have taken over.
 func (r *Replica) ReadDone(q *Request, code wire.Code) {
 	c := &r.clients
+	if q.Hedged {
+		q.unread, q.spoilt = false, q.spoilt || code != wire.OK
+		c.finishHedge(q)
+		return
+	}
 	c.ranges.release(&q.hold)
 	switch code {
 	case wire.OK:

@@ -40,6 +40,7 @@ func New(cfg Config, rec *Record) *Replica {
 	r.local.durableHead, r.local.terms = r.local.head, cfg.Store.Terms(rec.ID)
 	r.local.logsChanges, r.local.layers = cfg.Store.LogsChanges(rec.ID), cfg.Store.Layers(rec.ID)
 	r.local.nominees = cfg.Store.Nominees(rec.ID)
+	r.local.agreed.startAt(r.local.head)
 	r.trust = trust{env: e, log: &r.log, local: &r.local, trusted: bornHere(e)}
 	r.compared = comparison{env: e, local: &r.local, trust: &r.trust}
 	r.receiver = receiver{env: e, local: &r.local, trust: &r.trust, comparison: &r.compared}

@@ -34,6 +34,8 @@ type Request struct {
 	// A read is answered when it has been read, and its number has been confirmed.
 	unread bool
 	number ReadNumber // zero if it waits for no confirmation
+	// spoilt is set once a hedged read is bound to be refused.
+	spoilt bool
 }
 
 // Access knows of changes to who may use a volume.
@@ -47,6 +49,10 @@ type Result struct {
 	Code wire.Code
 	// Receipt goes with a read or write that succeeded.
 	Receipt wire.Receipt
+	// Agreed goes with it. See wire.TrailerSize.
+	Agreed cluster.Head
+	// Hedged is set from the moment that a secondary takes a read.
+	Hedged bool
 	// Sessions are what the gateway must find the secondaries following. See wire.ReadParallel.
 	Sessions wire.Sessions
 	// Extents answer a wire.Map.

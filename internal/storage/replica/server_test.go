@@ -260,6 +260,7 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 			if q.Receipt.Head.Compare(w.receipt.Head) > 0 {
 				w.receipt = q.Receipt
 			}
+			w.agreed = cluster.MaxHead(w.agreed, q.Agreed)
 			q.done(q)
 		})
 	case replica.Read:
@@ -295,6 +296,8 @@ func (p *process) perform(r *replica.Replica, out replica.Output) {
 		w.reply(out.Call.(*call), out.Code, nil)
 	case replica.Propose:
 		p.propose(r, out)
+	case replica.AskManagers:
+		p.later(p.askManagers)
 	case replica.AskGateways:
 		w.send(gateway, p.id, "receipts", func() {
 			if p.replica == r {

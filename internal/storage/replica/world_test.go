@@ -35,6 +35,7 @@ type world struct {
 	log      managers
 	servers  [servers + 1]*server
 	receipt  wire.Receipt // the gateway's highest
+	agreed   cluster.Head // the same
 
 	messages []*message
 	calls    []*call                         // unanswered

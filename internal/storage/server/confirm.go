@@ -21,6 +21,9 @@ func (st *stream) confirm(upTo replica.ReadNumber) {
 	p := st.peer
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.lateness.late {
+		st.u.replica.FollowerIsLate()
+	}
 	if at := st.confirmAt; at < len(p.waiting) && p.waiting[at].stream == st {
 		p.waiting[at].upTo = upTo
 		return
@@ -35,6 +38,7 @@ func (st *stream) confirm(upTo replica.ReadNumber) {
 func (p *partner) ask() {
 	batch := p.waiting
 	p.waiting, p.asking = nil, true
+	p.timeConfirms(batch)
 	header := make([]byte, 0, len(batch)*wire.SessionSize)
 	for _, c := range batch {
 		header = c.stream.session.Append(header)
@@ -54,7 +58,9 @@ func (p *partner) ask() {
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.asking = false; len(p.waiting) > 0 {
+		p.asking = false
+		p.lateness.end()
+		if len(p.waiting) > 0 {
 			p.ask()
 		}
 	})

@@ -14,6 +14,7 @@ type counters struct {
 	stale, fenced                          atomic.Uint64
 	copiedBytes, scrubbedBytes             atomic.Uint64
 	repaired, unreadable, hedged           atomic.Uint64
+	quorumReads, managerConfirmed          atomic.Uint64
 }
 
 // add counts a request that has been answered.
@@ -34,6 +35,9 @@ func (c *counters) add(q *request) {
 			c.degradedWrites.Add(1)
 		}
 	default:
+		if q.Hedged {
+			c.managerConfirmed.Add(1)
+		}
 		c.reads.Add(1)
 		c.readBytes.Add(uint64(len(q.read.B)))
 	}
@@ -53,8 +57,8 @@ func (s *Server) Collector() prometheus.Collector {
 			func() float64 { return float64(value()) }))
 	}
 	c := &s.counts
-	counter("reads", "Reads answered as primary.", &c.reads)
-	counter("read_bytes", "Bytes read as primary.", &c.readBytes)
+	counter("reads", "Reads answered.", &c.reads)
+	counter("read_bytes", "Bytes in those reads.", &c.readBytes)
 	counter("writes", "Writes acknowledged as primary.", &c.writes)
 	counter("written_bytes", "Bytes written as primary.", &c.writtenBytes)
 	counter("degraded_writes", "Writes acknowledged on one copy, under an approval.", &c.degradedWrites)
@@ -66,6 +70,8 @@ func (s *Server) Collector() prometheus.Collector {
 	counter("repaired_blocks", "Bad blocks here that were rewritten from the other copy.", &c.repaired)
 	counter("unreadable_blocks", "Bad blocks found for which no current copy had good data.", &c.unreadable)
 	counter("hedged_reads", "Reads that the other copy answered because this disk was late.", &c.hedged)
+	counter("manager_confirmed_reads", "Reads that most managers confirmed, because another copy was slow.", &c.managerConfirmed)
+	counter("quorum_reads", "Calls to the managers to confirm such reads.", &c.quorumReads)
 	gauge("used_bytes", "Bytes stored.", func() int64 { return s.store.Usage().Used })
 	gauge("capacity_bytes", "Bytes that may be stored.", func() int64 { return s.store.Usage().Capacity })
 	return registry

@@ -62,7 +62,7 @@ func (s *Server) noteSize(bytes int64) {
 }
 
 func (s *Server) answer(q *request) {
-	var space [len(q.Sessions)*wire.SessionSize + wire.ReceiptSize]byte
+	var space [len(q.Sessions)*wire.SessionSize + wire.TrailerSize]byte
 	header, body := space[:0], buf.Buf{}
 	news, missed := s.access.missedBy(&q.IO)
 	switch {
@@ -76,7 +76,7 @@ func (s *Server) answer(q *request) {
 	case q.IO.Op == wire.Map:
 		header = wire.Marshal(q.Extents)
 	default:
-		header, body = q.Receipt.Append(q.Sessions.Append(header)), q.read
+		header, body = q.Receipt.Append(wire.AppendHead(q.Sessions.Append(header), q.Agreed)), q.read
 	}
 	if q.Alone {
 		s.keepers.owe(q.IO.Unit, q.Receipt)

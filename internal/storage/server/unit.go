@@ -87,6 +87,8 @@ func (u *unit) perform(out replica.Output) {
 
 	case replica.Propose:
 		u.propose(out)
+	case replica.AskManagers:
+		u.wantManagers()
 	case replica.AskGateways:
 		u.doubt = out.Round
 		wait.Signal(s.doubts)

@@ -46,6 +46,18 @@ const (
 	MaxKeep = 8 * time.Second
 )
 
+// Reading without a slow copy.
+const (
+	// A read, or its confirmation by a secondary, is late after LateTimes the median, and no sooner than these.
+	// A confirmation is the sooner, so that its primary is not blamed for it.
+	LateTimes             = 4
+	LateRead, LateConfirm = 2 * Tick, Tick
+	// QuorumRead is how long most managers have to say that a record stands.
+	QuorumRead = 100 * time.Millisecond
+	// QuorumGapPerNode, times the fleet's size, is the least time between one server's such questions. So a manager gets under 50,000 a second.
+	QuorumGapPerNode = 20 * time.Microsecond
+)
+
 // Gateways and attach. The deadline and stall-after are the cluster's settings.
 const (
 	// Beat is how often an attach calls its gateway, and a spare gateway is pinged. An attach must answer

@@ -1,0 +1,24 @@
+package median
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestOutliersHardlyMoveTheEstimate(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var r Running
+	for _, usual := range []time.Duration{40 * time.Millisecond, 3 * time.Millisecond} {
+		for range 500 {
+			sample := usual*3/4 + time.Duration(random.Int64N(int64(usual/2)))
+			if random.IntN(10) == 0 {
+				sample = time.Hour
+			}
+			r.Add(sample)
+		}
+		if got := r.Value(); got < usual*3/4 || got > usual*5/4 {
+			t.Errorf("the estimate is %v, want about %v", got, usual)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"slices"
+
+	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
+	"causeway/internal/storage/store"
+)
+
+// A change is agreed once every required copy has it on disk. No failover can take it back from then on. A copy
+// hears of that at no cost: each change says how many before it are not agreed, and a gateway that hedges passes on
+// the last head that the primary has called agreed. A head names one change, and with it all before it.
+
+// agreement lists the changes that this copy has, and does not know to be agreed.
+type agreement struct {
+	// head is the last that it does.
+	head     cluster.Head
+	unagreed fifo.Queue[unagreedChange]
+}
+
+type unagreedChange struct {
+	head cluster.Head
+	// shown is where a read would show it.
+	shown span
+	// horizon is the writer table's before it.
+	horizon cluster.Generation
+}
+
+// span is a range of the unit, in every layer.
+type span struct{ from, to int64 }
+
+var wholeUnit = span{0, cluster.MaxUnitSize}
+
+func (s span) overlaps(o span) bool { return s.from < o.to && o.from < s.to }
+
+func (q *Request) span() (s span) {
+	s.from, s.to = q.Range()
+	return s
+}
+
+// startAt is for a copy that was found on the disk, or sealed. Nothing says where its last changes were.
+func (a *agreement) startAt(head cluster.Head) {
+	*a = agreement{}
+	if head != (cluster.Head{}) {
+		a.unagreed.Push(unagreedChange{head: head, shown: wholeUnit})
+	}
+}
+
+// reach takes a head that is agreed. One that is not of this copy's history says nothing.
+func (a *agreement) reach(head cluster.Head) {
+	at := slices.IndexFunc(a.unagreed.All(), func(c unagreedChange) bool { return c.head == head })
+	for range at + 1 {
+		a.head = a.unagreed.Pop().head
+	}
+}
+
+// covers reports whether all that a read would show is agreed.
+func (a *agreement) covers(read span) bool {
+	return !slices.ContainsFunc(a.unagreed.All(), func(c unagreedChange) bool { return c.shown.overlaps(read) })
+}
+
+// agreedHorizon is the writer table's horizon as every required copy is known to have it.
+func (l *local) agreedHorizon() cluster.Generation {
+	if l.agreed.unagreed.Len() > 0 {
+		return l.agreed.unagreed.Peek().horizon
+	}
+	return l.writers.Horizon
+}
+
+// noteChange takes an op that moves the head on or replaces the copy's history, before the rest of local shows it.
+func (l *local) noteChange(op *store.Op, replacesHistory bool) {
+	a := &l.agreed
+	if replacesHistory {
+		l.spoilHedges(wholeUnit)
+		a.startAt(op.Head)
+		return
+	}
+	for a.unagreed.Len() > 0 && a.unagreed.Peek().head.Seq+uint64(op.Unagreed) < op.Head.Seq {
+		a.head = a.unagreed.Pop().head
+	}
+	shown := l.shownBy(op)
+	l.spoilHedges(shown)
+	a.unagreed.Push(unagreedChange{op.Head, shown, l.writers.Horizon})
+}
+
+// shownBy returns where an op may change what a read finds. Of one that it does not know, that is everywhere.
+func (l *local) shownBy(op *store.Op) span {
+	_, from := cluster.SplitOffset(op.Offset)
+	switch {
+	case op.Layers != nil:
+		if begun, ok := l.layers.Begin(op.Layers.Newest); ok && begun.Equal(*op.Layers) {
+			return span{} // a snapshot begins an empty layer
+		}
+	case op.Kind == store.SetState:
+		return span{}
+	case op.Kind == store.Write, op.Kind == store.Zero:
+		return span{from, from + max(op.Length, int64(len(op.Data.B)))}
+	case op.Kind == store.Relink:
+		return span{from, from + cluster.ChunkSize}
+	}
+	return wholeUnit
+}

@@ -1,0 +1,109 @@
+package replica_test
+
+import (
+	"testing"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/replica"
+)
+
+func (p *process) askManagers(r *replica.Replica) {
+	w, asked := p.w, r.Question()
+	w.send(p.id, theLog, "", func() {
+		stands := w.log.record.Epoch == asked.Epoch && w.log.nodes[p.id].Joined == p.joined
+		w.send(theLog, p.id, "", func() {
+			if p.replica == r {
+				p.do(func(r *replica.Replica) { r.Stood(asked, stands) })
+			}
+		})
+	})
+}
+
+// hedge sends a read to a secondary. It shows no receipt, as if another gateway had made the writes.
+func (w *world) hedge(to cluster.NodeID, io wire.IO, done func(*request)) {
+	io.Unit, io.Op, io.Length = unitID, wire.Read, cluster.BlockSize
+	agreed := w.agreed
+	w.send(gateway, to, "", func() {
+		q := &request{done: done}
+		q.IO, q.Gateway, q.Call = io, names[gateway], q
+		w.servers[to].process.do(func(r *replica.Replica) { r.Hedge(&q.Request, agreed) })
+	})
+}
+
+// TestSeedsWithHedges is TestSeeds with reads that go to any server, and primaries that turn to the managers at any time.
+func TestSeedsWithHedges(t *testing.T) {
+	t.Parallel()
+	var answered, refused int
+	for seed := range uint64(2 * *seeds) {
+		r := newRun(t, 2+int(seed%2), seed)
+		for range *steps {
+			switch n := r.rand.IntN(60); {
+			case n == 0:
+				r.fault()
+			case n < 3:
+				if p := r.anyServer().process; p != nil {
+					p.do((*replica.Replica).FollowerIsLate)
+				}
+			case n < 7:
+				to, block := r.anyServer().id, r.rand.IntN(blocks)
+				least := r.least[block]
+				r.hedge(to, wire.IO{Epoch: r.anyRecord().Epoch, Offset: offsetOf(block)}, func(q *request) {
+					if q.Code != wire.OK {
+						refused++
+						return
+					}
+					if q.read < least || q.read > r.issued[block] {
+						t.Fatalf("seed %d, P2: %s read %d from block %d, which held %d before", seed, names[to], q.read, block, least)
+					}
+					r.least[block] = max(r.least[block], q.read)
+					answered++
+				})
+			default:
+				r.step()
+			}
+			r.checkCopies()
+		}
+		r.recover()
+	}
+	t.Logf("%d hedges were answered, and %d refused", answered, refused)
+	if answered < *seeds || refused < *seeds {
+		t.Error("that is too few")
+	}
+}
+
+// hedged returns the secondary's answer to a read of block 0.
+func (s *script) hedged(io wire.IO) (answer *request) {
+	io.Epoch = s.log.record.Epoch
+	s.hedge(2, io, func(q *request) { answer = q })
+	s.settle()
+	return answer
+}
+
+func TestAHedgeWaitsForItsFenceToBeAgreed(t *testing.T) {
+	s := &script{t: t}
+	s.run("create 2", "write A 0 1")
+	fenced := wire.IO{Op: wire.Read, Length: cluster.BlockSize, Epoch: s.log.record.Epoch, Fence: 5}
+	if q := s.hedged(fenced); q.Code != wire.Busy {
+		t.Errorf("a secondary without the fence said %v", q.Code)
+	}
+	s.servers[1].hung, s.servers[1].unnoticed = true, true
+	s.world.request(1, fenced, nil, func(*request) {})
+	s.settle()
+	if q := s.hedged(fenced); q.Code != wire.Busy {
+		t.Errorf("with a fence that the primary may lose, the secondary said %v", q.Code)
+	}
+	s.servers[1].hung = false
+	s.settle()
+	if q := s.hedged(fenced); q.Code != wire.OK || q.read != 1 {
+		t.Errorf("with the fence on both disks, the secondary said %v and read %d", q.Code, q.read)
+	}
+}
+
+func TestAHedgeOfASnapshotThatTheCopyLacksIsRefused(t *testing.T) {
+	s := &script{t: t}
+	s.run("create 2", "write A 0 1")
+	if q := s.hedged(wire.IO{Snapshot: 7}); q.Code != wire.Busy {
+		t.Errorf("the secondary said %v", q.Code)
+	}
+}

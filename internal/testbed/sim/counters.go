@@ -1,0 +1,40 @@
+package sim
+
+import "github.com/prometheus/client_golang/prometheus"
+
+// Counted returns the sum of a counter over the servers and gateways that run now.
+func (c *Cluster) Counted(name string) (sum int64) {
+	var collectors []prometheus.Collector
+	c.mu.Lock()
+	for _, n := range c.nodes {
+		switch p := n.running; {
+		case p == nil:
+		case p.server != nil:
+			collectors = append(collectors, p.server.Collector())
+		case p.Gateway != nil:
+			collectors = append(collectors, p.Gateway.Collector())
+		}
+	}
+	c.mu.Unlock()
+	known := false
+	for _, collector := range collectors {
+		n, found := counter(collector, name)
+		sum, known = sum+n, known || found
+	}
+	if !known {
+		panic("sim: no node has the counter " + name)
+	}
+	return sum
+}
+
+func counter(of prometheus.Collector, name string) (n int64, found bool) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(of)
+	families, _ := registry.Gather() // whatever could be gathered
+	for _, f := range families {
+		if f.GetName() == name {
+			return int64(f.Metric[0].GetCounter().GetValue()), true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,143 @@
+package hedging
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/load"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+)
+
+const (
+	frame = time.Second / 24
+
+	hedged      = "causeway_gateway_hedged_reads_total"
+	diverted    = "causeway_gateway_diverted_reads_total"
+	bySecondary = "causeway_gateway_secondary_reads_total"
+	byManagers  = "causeway_server_manager_confirmed_reads_total"
+	quorumReads = "causeway_server_quorum_reads_total"
+)
+
+var oneUnit = admin.NewVolume{Size: 4 << 20, UnitSize: 4 << 20}
+
+// play reads the start of the volume, which is filled with '1', at a steady pace. It returns how long each read took.
+func play(s *sim.Story, c *nbdclient.Client, size, reads int, every time.Duration) []time.Duration {
+	took, errs := sim.Flood(reads, func(i int) error {
+		time.Sleep(time.Duration(i) * every)
+		got := make([]byte, size)
+		if err := c.Read(got, 0); err != nil {
+			return err
+		}
+		if !bytes.Equal(got, bytes.Repeat([]byte{'1'}, size)) {
+			return fmt.Errorf("read %d gave %q", i, got[0])
+		}
+		return nil
+	})
+	for i, err := range errs {
+		s.Must(err)
+		took[i] -= time.Duration(i) * every
+	}
+	return took
+}
+
+func TestAFilmHasNoLateFrame(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(s *sim.Story){
+		"paused primary":      func(s *sim.Story) { s.Must(s.Pause(s.A, true)) },
+		"paused secondary":    func(s *sim.Story) { s.Must(s.Pause(s.B, true)) },
+		"unpowered primary":   func(s *sim.Story) { s.Must(s.Stop(s.A, true)) },
+		"unpowered secondary": func(s *sim.Story) { s.Must(s.Stop(s.B, true)) },
+		"narrow primary":      func(s *sim.Story) { s.Must(s.Throttle(s.A, 50<<10)) },
+		"hung disk": func(s *sim.Story) {
+			s.Disk(s.A).DropCache()
+			until := time.Now().Add(2500 * time.Millisecond)
+			s.Disk(s.A).InterceptReads(func(string, int64, int64) error {
+				time.Sleep(time.Until(until))
+				return nil
+			})
+		},
+		"paused primary and leader": func(s *sim.Story) {
+			s.Must(s.Pause(s.Leader(), true))
+			s.Must(s.Pause(s.A, true))
+		},
+	} {
+		for _, size := range []int{4 << 10, 512 << 10} {
+			t.Run(fmt.Sprint(name, "/", size), func(t *testing.T) {
+				sim.EitherWay(t, oneUnit, func(s *sim.Story, dial load.Dialer) {
+					c := s.Open(dial)
+					s.Fill(c, 1, '1')
+					time.Sleep(5 * time.Second)
+					play(s, c, size, 3, frame)
+					fault(s)
+					took := play(s, c, size, 48, frame)
+					s.Logf("the longest read took %v", slices.Max(took))
+					if slices.Max(took) >= frame {
+						s.Errorf("the frames took %v", took)
+					}
+					if s.Counted(byManagers) == 0 {
+						s.Error("no read met the fault")
+					}
+					time.Sleep(time.Second)
+				})
+			})
+		}
+	}
+}
+
+// A pause that is too short for a failover.
+func TestReadersStayAwayFromASlowCopyAndThenReturn(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"primary", "secondary"} {
+		t.Run(role, func(t *testing.T) {
+			sim.Tell(t, oneUnit, func(s *sim.Story) {
+				c, slow := s.Connect("w1", "g1"), map[string]string{"primary": s.A, "secondary": s.B}[role]
+				s.Fill(c, 1, '1')
+				time.Sleep(5 * time.Second)
+				play(s, c, 4096, 100, time.Millisecond)
+				if n := s.Counted(quorumReads); n != 0 {
+					s.Errorf("with no fault, the managers were asked %d times", n)
+				}
+				s.Must(s.Pause(slow, true))
+				took := play(s, c, 4096, 150, time.Millisecond)
+				s.Must(s.Pause(slow, false))
+				if slices.Max(took) >= frame || slices.Max(took[30:]) >= 5*time.Millisecond {
+					s.Errorf("the reads took %v", took)
+				}
+				if n := s.Counted(hedged); n > 30 {
+					s.Errorf("%d reads waited to be hedged", n)
+				}
+				play(s, c, 4096, 30, 10*time.Millisecond)
+				before := s.Counted(quorumReads)
+				play(s, c, 4096, 30, 10*time.Millisecond)
+				if n := s.Counted(quorumReads) - before; n != 0 {
+					s.Errorf("after the pause, the managers were asked %d more times", n)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOverloadOfEveryServerStartsNoHedge(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{Size: 24 << 20, UnitSize: 1 << 20}, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Fill(c, 24, '1')
+		for _, server := range s.Named("s") {
+			s.Must(s.Throttle(server, 4<<20))
+		}
+		// Each server needs 2.5 s. Those that finish first may then help the others.
+		meanwhile := make(chan int64, 1)
+		time.AfterFunc(2*time.Second, func() { meanwhile <- s.Counted(hedged) + s.Counted(diverted) })
+		_, errs := sim.Flood(480, func(i int) error { return c.Read(make([]byte, 128<<10), int64(i%24)<<20) })
+		if n := s.CountEIO(errs); n != 0 {
+			s.Errorf("%d reads failed", n)
+		}
+		if n := <-meanwhile; n != 0 {
+			s.Errorf("%d reads were hedged", n)
+		}
+	})
+}
