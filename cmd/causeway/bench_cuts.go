@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -28,6 +29,8 @@ func benchCutsCommand(a *app) *cobra.Command {
 			"A row's median is held to its goal, and its worst trial to its limit. A trial within 10 ms of the control with its number\n" +
 			"meets both. Labs run side by side, each with its clients on its own share of the cores.\n" +
 			"It fails on an error, a wrong answer or a lab that does not recover. A missed target is only printed.\n" +
+			"With --reads, a second table has reads and writes apart, and the late frames of a film of 24 frames of 4 MiB a second.\n" +
+			"A re-read overlaps a write that its own client has in flight, and waits for that. No control excuses a miss there.\n" +
 			"The rows with slow disks need /dev/fuse.\n\n" +
 			"Rows: " + strings.Join(bench.CutRows(), ", ") + ".",
 		Example: "  causeway bench cuts --rows control,link,server-killed --trials 3 --against ./causeway-old\n" +
@@ -41,6 +44,10 @@ func benchCutsCommand(a *app) *cobra.Command {
 				}
 				a.notef("%s #%d (%s): %.0f ms at %.2f s (%.0f before the heal, %.0f after); calm at %.1f s; %.1f cores, %d handshakes, %d drops, %d degraded, %d false downs %v%s %s\n",
 					row, t.Number, t.Fault, t.Stall, t.StallAt, t.OnsetStall, t.HealStall, t.CalmAt, t.Cores, t.Handshakes, t.Drops, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.NamingSummary(), t.Failure)
+				if p := t.Apart; p != nil {
+					a.notef("  reads %.0f ms at %.1f s, writes %.0f, frames %.0f; %.1f%% hedged\n",
+						p.Reads.Longest, p.Reads.LongestAt, p.Writes.Longest, p.LongestFrame, p.Hedged)
+				}
 			}
 			result, err := bench.Cuts(cmd.Context(), config)
 			if err != nil {
@@ -71,6 +78,7 @@ func benchCutsCommand(a *app) *cobra.Command {
 	flags.Int64Var(&config.Units, "units", 12, "units in each volume")
 	flags.IntVar(&config.Copies, "copies", 0, "copies of each unit; 3 has targets and rows of its own (default 2)")
 	flags.BoolVar(&config.Small, "small", false, "send only 4 KiB requests")
+	flags.BoolVar(&config.Reads, "reads", false, "measure reads and writes apart, beside a film, all read from disk")
 	flags.BoolVar(&config.Reuse, "reuse", false, "play all rows of a trial in one lab, in the order given")
 	flags.StringToStringVar(&config.Settings, "set", nil, "cluster settings to change, as `name=value`")
 	flags.StringVar(&config.Logs, "logs", "", "`folder` to keep the nodes' logs in, for each trial that misses its goal")
@@ -136,6 +144,30 @@ func printCuts(a *app, result bench.CutsResult) {
 		}
 		_, _ = fmt.Fprintf(w, "%s\t%.0f, %.0f\t%s%s\t%.0f\t%s\t%s\t%.1f\t%s\t%d\t%.2f%%\t%d\t%s\t%s\n", r.Name, r.Median, t.Stall, other(i), targets, t.SlowestSync, errors,
 			formatSize(t.BytesMoved), t.OneCopy, kept, t.DegradedWrites, t.Resent, t.Handshakes, verdicts, r.Result)
+	}
+	_ = w.Flush()
+	printApart(a, "FAULT", result.Rows)
+	printApart(a, "OTHER BUILD", result.Against)
+}
+
+func printApart(a *app, heading string, rows []bench.CutRow) {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(r bench.CutRow) bool { return r.Apart == nil })
+	if len(rows) == 0 {
+		return
+	}
+	w := tabwriter.NewWriter(a.stdout, 0, 0, 2, ' ', 0)
+	_, _ = fmt.Fprintln(w, "\n"+heading+"\tREADS: MEDIAN, WORST ms\tp99.9\tworst second\tWRITES\tp99.9\tworst second\tre-reads\t"+
+		"late frames\thedged\tstolen\tgoal, limit\tRESULT")
+	tail := func(median float64, t bench.Tail) string {
+		return fmt.Sprintf("%.0f, %.0f\t%.0f\t%.0f%%", median, t.Longest, t.P999, t.WorstSecond)
+	}
+	for _, r := range rows {
+		p, t, targets := r.Apart, r.Apart.Worst, "-"
+		if p.Limit > 0 {
+			targets = fmt.Sprintf("%.0f, %.0f", p.Goal, p.Limit)
+		}
+		_, _ = fmt.Fprintf(w, "%s\t%s\t%s\t%.0f\t%d of %d\t%.1f%%\t%.1f%%\t%s\t%s\n", r.Name, tail(p.ReadMedian, t.Reads),
+			tail(p.WriteMedian, t.Writes), t.Reread, t.LateFrames, t.Frames, t.Hedged, t.Stolen, targets, p.Result)
 	}
 	_ = w.Flush()
 }

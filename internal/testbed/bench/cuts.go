@@ -19,7 +19,7 @@ import (
 // CutsConfig says what Cuts measures.
 type CutsConfig struct {
 	Rows []string
-	// All replaces Rows with every row that the number of copies allows.
+	// All replaces Rows with every row that the number of copies allows, or with Reads, those that have a target for reads.
 	All bool
 	// Each row gets Trials trials, numbered from First.
 	Trials, First int
@@ -61,6 +61,8 @@ type CutRow struct {
 	Worst  Trial   `json:"worst"`
 	Result string  `json:"result"`
 	Trials []Trial `json:"trials"`
+	// Apart needs TrialOptions.Reads.
+	Apart *ApartRow `json:"apart,omitempty"`
 }
 
 // The values of CutRow.Result.
@@ -121,6 +123,7 @@ func (r row) summarize(trials, controls []Trial) CutRow {
 	return CutRow{
 		Name: r.name, Goal: milliseconds(r.goal), Limit: milliseconds(r.limit),
 		Median: sorted[len(sorted)/2].Stall, Worst: w, Result: r.judge(judged, felt[len(felt)/2]), Trials: trials,
+		Apart: r.summarizeApart(trials),
 	}
 }
 
@@ -140,7 +143,8 @@ func (c *CutsConfig) check() (chosen []row, err error) {
 	if c.All {
 		c.Rows = nil
 		for _, r := range rows() {
-			if playable(r) {
+			_, judgesReads := readTargets[r.name]
+			if playable(r) && (!c.Reads || judgesReads || r.name == control) {
 				c.Rows = append(c.Rows, r.name)
 			}
 		}

@@ -23,6 +23,8 @@ type stage struct {
 	trial                 int
 	server, rack, gateway string
 	leader                string
+	// bytesPerSecond is the load of all clients.
+	bytesPerSecond float64
 }
 
 func newStage(shape Shape, trial int, leader string) stage {
@@ -53,7 +55,7 @@ func many(all int) int { return max(2, all/4) }
 type fault struct {
 	pairs []lab.Pair
 	lab.Fault
-	kill, stop, pause, drain string
+	kill, stop, pause, stutter, drain string
 	// throttle names nodes whose links carry only rate bytes a second.
 	throttle string
 	rate     int64
@@ -88,6 +90,8 @@ func (f fault) String() string {
 		return "stop " + f.stop
 	case f.pause != "":
 		return "pause " + f.pause
+	case f.stutter != "":
+		return "stutter " + f.stutter
 	case f.drain != "":
 		return "drain " + f.drain
 	case f.throttle != "":
@@ -111,6 +115,8 @@ func (t *trial) start(ctx context.Context, f fault) error {
 		return t.Lab.Stop(f.stop)
 	case f.pause != "":
 		return t.Lab.Pause(f.pause)
+	case f.stutter != "":
+		t.stopStutter = t.stutter(ctx, f.stutter)
 	case f.drain != "":
 		_, err := t.Admin.Drain(ctx, f.drain, true)
 		return err
@@ -133,6 +139,8 @@ func (t *trial) end(ctx context.Context, f fault) (err error) {
 		err = t.Lab.Start(cmp.Or(f.kill, f.stop))
 	case f.pause != "":
 		err = t.Lab.Resume(f.pause)
+	case f.stutter != "":
+		err = t.stopStutter()
 	case f.drain != "":
 		_, err = t.Admin.Drain(ctx, f.drain, false)
 	case f.throttle != "":

@@ -99,6 +99,9 @@ func (t *trial) measureCluster(ctx context.Context, f fault, before admin.Status
 	r.DegradedWrites = int64(grown("causeway_server_degraded_writes_total"))
 	r.Handshakes = int64(grown("causeway_link_handshakes_total") / 2) // both ends count
 	r.Cores = grown("process_cpu_seconds_total") / time.Since(r.Began).Seconds()
+	if r.Apart != nil {
+		r.Apart.Hedged = 100 * grown("causeway_server_manager_confirmed_reads_total") / max(1, grown("causeway_server_reads_total"))
+	}
 	r.Resent = 100 * grown("causeway_link_resent_bytes_total") / max(1, grown("causeway_link_sent_bytes_total"))
 	return err
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/testbed/load"
@@ -82,26 +81,22 @@ func (w *wide) measureCold(ctx context.Context, name string, clients []load.Clie
 	if err := w.dropCaches(); err != nil {
 		return r, nil, 0, err
 	}
-	dropping, stop := context.WithCancel(ctx)
-	var dropper errgroup.Group
-	dropper.Go(func() error {
-		for {
-			if err := w.dropCaches(); err != nil || Sleep(dropping, 100*time.Millisecond) != nil {
-				return err
-			}
-		}
-	})
+	stop := w.keepCold(ctx)
 	r, run, err = w.measureClients(ctx, name, clients, w.config.Duration)
-	stop()
-	if err := errors.Join(err, dropper.Wait()); err != nil {
+	if err := errors.Join(err, stop()); err != nil {
 		return r, nil, 0, err
 	}
 	after, err := w.diskBytes()
 	return r, run, 100 * float64(after.ReadBytes-before.ReadBytes) / float64(run.Total().Bytes), err
 }
 
-func (w *wide) dropCaches() error {
-	servers, err := w.Lab.Select("servers")
+// keepCold keeps the servers' data out of the page cache, until the returned function is called.
+func (c *Cluster) keepCold(ctx context.Context) (stop func() error) {
+	return repeat(ctx, 100*time.Millisecond, c.dropCaches)
+}
+
+func (c *Cluster) dropCaches() error {
+	servers, err := c.Lab.Select("servers")
 	for _, s := range servers {
 		names, err := filepath.Glob(filepath.Join(s.Dir, "data-*"))
 		if len(names) == 0 {

@@ -79,6 +79,8 @@ type Config struct {
 	// Timeout is how long a client waits for an answer before it counts a hang
 	// and drops its connection. The default is a minute.
 	Timeout time.Duration
+	// Apart fills in Stats.Kinds.
+	Apart bool
 }
 
 // Run is a load in progress, or its results.

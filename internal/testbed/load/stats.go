@@ -37,6 +37,8 @@ type Stats struct {
 	P50, P99, P999 time.Duration
 	// Latencies counts the successes by latency, rounded up in the same way.
 	Latencies map[time.Duration]int64
+	// Kinds needs Config.Apart.
+	Kinds [kinds]KindStats
 }
 
 // Wait is one part of some requests' latency.
@@ -69,6 +71,7 @@ type bucket struct {
 	unsent, sent Wait
 	lastError    error
 	latencies    histogram
+	kinds        [kinds]kindBucket
 }
 
 func (b *bucket) add(o *bucket) {
@@ -88,6 +91,9 @@ func (b *bucket) add(o *bucket) {
 		b.lastError = o.lastError
 	}
 	b.latencies.merge(o.latencies)
+	for i := range b.kinds {
+		b.kinds[i].add(&o.kinds[i])
+	}
 }
 
 func (b *bucket) stats(duration time.Duration) Stats {
@@ -95,7 +101,7 @@ func (b *bucket) stats(duration time.Duration) Stats {
 	return Stats{
 		Duration: duration, Due: b.due, Reads: b.reads, Writes: b.writes, Bytes: b.bytes,
 		Errors: b.errors, Dropped: b.dropped, Hangs: b.hangs, FailedDials: b.failedDials, ReadOnly: b.readOnly, LastError: b.lastError,
-		Unsent: b.unsent, Sent: b.sent,
+		Unsent: b.unsent, Sent: b.sent, Kinds: b.kindStats(),
 		LongestStall: b.stall, P50: percentile(0.5), P99: percentile(0.99), P999: percentile(0.999), Latencies: b.latencies.byTop(),
 	}
 }

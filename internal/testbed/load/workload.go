@@ -114,6 +114,15 @@ func (w Workload) Validate() error {
 	return nil
 }
 
+// MeanSize returns the bytes in an average request.
+func (w Workload) MeanSize() float64 {
+	var bytes, weight float64
+	for _, c := range w.Mix {
+		bytes, weight = bytes+c.Weight*float64(c.Size+max(c.Size, c.MaxSize))/2, weight+c.Weight
+	}
+	return bytes / weight
+}
+
 func (w Workload) writes() bool {
 	return slices.ContainsFunc(w.Mix, func(c Class) bool { return c.Op != Read && c.Weight > 0 })
 }
