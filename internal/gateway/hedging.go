@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,7 @@ type hedger struct {
 	routes *routes
 	policy hedge.Policy
 
-	hedged, diverted, answered atomic.Int64
+	hedged, diverted, won atomic.Int64
 }
 
 // hedging is a read's part in that. It outlasts the attempts at the primary.
@@ -34,14 +35,22 @@ type hedging struct {
 	diverted bool
 	tries    int
 	triedAt  time.Time
-	call     *hedgeCall // nil unless a secondary has it
+	call     *hedgeCall // nil unless one is in flight
+	// term is the Since of the primary's last answer.
+	term cluster.Epoch
 }
 
 type hedgeCall struct {
-	server cluster.NodeID
-	peer   *link.Peer
-	id     link.CallID
+	server, against cluster.NodeID
+	peer            *link.Peer
+	id              link.CallID
+	late            bool
+	// confirms is set for a wire.Confirm, which is of the data from one attempt.
+	confirms bool
+	attempt  int
 }
+
+func (state *hedging) confirming() bool { return state.call != nil && state.call.confirms }
 
 func (p *piece) hedgeable() bool {
 	return p.io.Op == wire.Read && !p.seeksRoute && !p.probing && !p.awaitsCopy
@@ -70,7 +79,7 @@ func (h *hedger) diverts(p *piece, to hop) bool {
 	if secondary := h.fitSecondary(p, unit, now); secondary != nil {
 		p.hedging.diverted = true
 		h.diverted.Add(1)
-		h.send(p, unit, secondary, now)
+		h.send(p, unit, secondary, unit.primary, now)
 	}
 	return p.hedging.diverted
 }
@@ -81,32 +90,58 @@ func (h *hedger) review(now time.Time) {
 		return
 	}
 	var late []*piece
-	patience := h.policy.Patience()
+	patience, races := h.policy.Patience(), map[cluster.NodeID]hedge.Races{}
+	count := func(p *piece) {
+		if call := p.hedging.call; call != nil {
+			r := races[call.against]
+			r.Add(p.io.Length)
+			races[call.against] = r
+		}
+	}
 	for p := range h.d.pieces.all() {
-		state := &p.hedging
-		if state.since.IsZero() || now.Sub(state.since) < patience {
-			continue
-		}
-		unit := h.routes.units[p.io.Unit]
-		if unit == nil || unit.epoch != p.io.Epoch || !p.hedgeable() {
-			continue
-		}
-		h.policy.Late(h.holder(p, unit), !state.late, now)
-		state.late, state.diverted = true, false
-		if state.call == nil && state.tries < hedgeTries && now.Sub(state.triedAt) >= patience<<state.tries/4 {
+		if h.noteLateness(p, patience, now) {
+			count(p)
 			late = append(late, p)
 		}
 	}
 	for _, p := range late {
-		h.hedge(p, h.routes.units[p.io.Unit], now)
+		state, unit := &p.hedging, h.routes.units[p.io.Unit]
+		holder := holderOf(p, unit)
+		if holder != unit.primary && state.call != nil && !state.confirming() { // the primary has answered since
+			state.cancel()
+		}
+		rested := now.Sub(state.triedAt) >= patience<<state.tries/hedgeTries
+		hasRoom := holder != unit.primary || h.policy.MayRace(holder, races[holder]) // a confirmation reads nothing
+		if state.call == nil && state.tries < hedgeTries && rested && hasRoom {
+			h.hedge(p, unit, holder, now)
+			count(p)
+		}
 	}
 }
 
-// holder returns the server that a read waits for.
-func (h *hedger) holder(p *piece, unit *route) cluster.NodeID {
-	if p.hedging.diverted {
-		return p.hedging.call.server
+// noteLateness reports whether a read is late, and tells the policy where.
+func (h *hedger) noteLateness(p *piece, patience time.Duration, now time.Time) bool {
+	state := &p.hedging
+	if state.since.IsZero() || now.Sub(state.since) < patience && !slices.ContainsFunc(p.to.confirmers[:], overdue) {
+		return false
 	}
+	unit := h.routes.units[p.io.Unit]
+	if unit == nil || unit.epoch != p.io.Epoch || !p.hedgeable() {
+		return false
+	}
+	if call := state.call; call != nil && now.Sub(state.triedAt) >= patience {
+		h.policy.Late(call.server, !call.late, now)
+		call.late = true
+	}
+	if !state.diverted {
+		h.policy.Late(holderOf(p, unit), !state.late, now)
+	}
+	state.late, state.diverted = true, false
+	return true
+}
+
+// holderOf returns the server that a read's attempt at the primary waits for.
+func holderOf(p *piece, unit *route) cluster.NodeID {
 	if p.parallel.named != (wire.Sessions{}) {
 		for i, id := range unit.secondaries() {
 			if p.parallel.followed[i] == (wire.Session{}) {
@@ -117,19 +152,16 @@ func (h *hedger) holder(p *piece, unit *route) cluster.NodeID {
 	return unit.primary
 }
 
-func (h *hedger) hedge(p *piece, unit *route, now time.Time) {
-	if holder := h.holder(p, unit); holder != unit.primary {
-		// The primary turns to the managers if that secondary is late for it too.
-		if h.policy.Fit(unit.primary, now) && h.policy.Spend(now) {
-			p.parallel.unaided = true
-			p.hedging.since, p.hedging.late = now, false
-			h.policy.Beaten(holder, now)
-			h.hedged.Add(1)
-		}
-		return
+// hedge tries to do without the holder. Only a read's first try is paid for.
+func (h *hedger) hedge(p *piece, unit *route, holder cluster.NodeID, now time.Time) {
+	var to *cluster.Node
+	switch {
+	case holder == unit.primary:
+		to = h.fitSecondary(p, unit, now)
+	case h.policy.Fit(unit.primary, now):
+		to = h.routes.view.Node(unit.primary)
 	}
-	secondary := h.fitSecondary(p, unit, now)
-	if secondary == nil {
+	if to == nil || h.d.deadlines.portIsFull {
 		return
 	}
 	if p.hedging.tries == 0 {
@@ -138,7 +170,7 @@ func (h *hedger) hedge(p *piece, unit *route, now time.Time) {
 		}
 		h.hedged.Add(1)
 	}
-	h.send(p, unit, secondary, now)
+	h.send(p, unit, to, holder, now)
 }
 
 // fitSecondary may return nil. Each try starts at another.
@@ -153,19 +185,22 @@ func (h *hedger) fitSecondary(p *piece, unit *route, now time.Time) *cluster.Nod
 	return nil
 }
 
-func (h *hedger) send(p *piece, unit *route, secondary *cluster.Node, now time.Time) {
+// send asks a secondary for the read, or the primary to confirm the data that it has given.
+func (h *hedger) send(p *piece, unit *route, to *cluster.Node, against cluster.NodeID, now time.Time) {
 	h.d.receipts.show(p)
-	io, call := p.io, &hedgeCall{server: secondary.ID, peer: h.routes.peer(secondary.ID)}
-	io.Joined = secondary.Joined
+	call := &hedgeCall{server: to.ID, against: against, peer: h.routes.peer(to.ID), confirms: to.ID == unit.primary}
 	p.hedging.call, p.hedging.triedAt = call, now
 	p.hedging.tries++
+	done := func(code wire.Code, header []byte, body buf.Buf) { h.replied(p, call, code, header, body) }
 	var room [wire.HedgeSize]byte
-	header := wire.AppendHead(io.Append(room[:0]), unit.agreed)
-	done := func(code wire.Code, header []byte, body buf.Buf) {
-		if code, finished := h.replied(p, call, code, header); finished {
-			p.done(code, header, body)
-		}
+	io := p.io
+	io.Joined = to.Joined
+	if call.confirms {
+		io.Op, io.Offset, io.Length = wire.Confirm, 0, 0
+		call.attempt, call.id = p.attempt, call.peer.Call(wire.KindIO, io.Append(room[:0]), buf.Buf{}, done)
+		return
 	}
+	header := wire.AppendHead(io.Append(room[:0]), unit.agreed)
 	if p.passedOn {
 		call.id = call.peer.Pass(wire.KindHedge, header, buf.Buf{}, done)
 	} else {
@@ -173,32 +208,44 @@ func (h *hedger) send(p *piece, unit *route, secondary *cluster.Node, now time.T
 	}
 }
 
-// replied takes a secondary's answer. After any refusal the primary has the last word.
-func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byte) (_ wire.Code, finished bool) {
+// replied takes the answer to a hedge. After any refusal the primary has the last word.
+func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byte, body buf.Buf) {
 	d, state := h.d, &p.hedging
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	if state.call != call {
-		return code, false
+		d.mu.Unlock()
+		return
 	}
-	unit, raced := h.routes.units[p.io.Unit], !state.diverted
+	won, raced := code == wire.OK && p.hedgeable(), !state.diverted
 	state.call, state.diverted = nil, false
-	if code != wire.OK || unit == nil || !p.hedgeable() {
+	if call.confirms {
+		won = won && call.attempt == p.attempt && wire.ParseReceipt(header).Since == state.term
+		body = p.parallel.data.Retain()
+		defer body.Release()
+	}
+	firstLoss := won && raced && !h.policy.Slow(call.against)
+	if won {
+		now := time.Now()
+		h.policy.Answered(call.server, now.Sub(state.triedAt))
+		if firstLoss {
+			h.policy.Beaten(call.against, now)
+		}
+		h.won.Add(1)
+		d.deadlines.answered(p)
+		d.remove(p)
+	} else {
 		if code == wire.Stale {
 			h.routes.learnFrom(header, p.io.Unit)
 		}
 		code = d.place(p)
-		return code, code != wire.OK
 	}
-	now := time.Now()
-	h.policy.Answered(call.server, now.Sub(state.triedAt))
-	if raced {
-		h.policy.Beaten(unit.primary, now)
+	d.mu.Unlock()
+	if won || code != wire.OK {
+		p.done(code, header, body)
 	}
-	h.answered.Add(1)
-	d.deadlines.answered(p)
-	d.remove(p)
-	return wire.OK, true
+	if firstLoss { // the loser's other late reads need not wait for the next tick
+		d.review(false)
+	}
 }
 
 // served takes the header of a primary's good reply.
@@ -212,6 +259,7 @@ func (h *hedger) served(p *piece, header []byte) {
 	}
 	unit.agreed = cluster.MaxHead(unit.agreed, wire.ParseAgreed(header))
 	if !p.hedging.since.IsZero() {
+		p.hedging.term = wire.ParseReceipt(header).Since
 		h.policy.Answered(unit.primary, time.Since(p.hedging.since))
 	}
 }
@@ -242,10 +290,14 @@ func (h *hedger) try(id cluster.NodeID, p *piece, unit *route, now time.Time) {
 	})
 }
 
-// end cancels the call to a secondary, if there is one.
-func (state *hedging) end() {
+func (state *hedging) cancel() {
 	if state.call != nil {
 		state.call.peer.Cancel(state.call.id)
+		state.call = nil
 	}
+}
+
+func (state *hedging) end() {
+	state.cancel()
 	*state = hedging{}
 }

@@ -88,7 +88,7 @@ func (g *Gateway) Collector() prometheus.Collector {
 	counter("deadline_errors", "NBD requests that found no safe route before the deadline.", &c.timedOut)
 	counter("hedged_reads", "Pieces of reads that were late, and were sent once more to do without a slow copy.", &g.routes.hedger.hedged)
 	counter("diverted_reads", "Pieces of reads that went to a secondary first, because the primary was slow.", &g.routes.hedger.diverted)
-	counter("secondary_reads", "Pieces of reads that a secondary answered.", &g.routes.hedger.answered)
+	counter("rescued_reads", "Pieces of reads, hedged or diverted, that were answered without the slow copy.", &g.routes.hedger.won)
 	counter("forwarded", "Calls served for workstations and fenced gateways.", &c.forwarded)
 	registry.MustRegister(prometheus.CollectorFunc(c.collectLatency), prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "causeway_gateway_clients", Help: "Open NBD connections."},

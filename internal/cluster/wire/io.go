@@ -30,6 +30,9 @@ const (
 	// only if, for each, a secondary that was asked after the read began names that same one.
 	// KindVouch asks: its header is the UnitID, and its reply's is a Session or empty.
 	ReadParallel
+	// Confirm is a Read of nothing. It stands in for a late secondary's KindVouch, if its Receipt has the same Since as the
+	// ReadParallel's: the primary then led without a break until after that began. To read again could mean waiting for a later write.
+	Confirm
 )
 
 // Writes reports whether the operation changes the unit.
@@ -111,6 +114,8 @@ func (m *IO) Valid(body int, size int64) bool {
 	switch m.Op {
 	case Read, ReadParallel:
 		return oneChunk && m.Length > 0
+	case Confirm:
+		return m.Offset == 0 && m.Length == 0
 	case Write:
 		return oneChunk && int64(body) == m.Length
 	case Zero:

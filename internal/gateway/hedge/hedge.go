@@ -20,6 +20,8 @@ const (
 	readsPerHedge, earnEvery = 32, 100 * time.Millisecond
 	// burst hedges can be saved up: enough for the reads that one server holds as it stops.
 	burst = 256
+	// See MayRace.
+	firstRaces, firstRaceBytes = 4, cluster.ChunkSize
 	// A server is crowded while its last crowdedAfter reads have all been late, until it has had no late one for crowdedFor.
 	crowdedAfter, crowdedFor = 4, timing.Recent
 	// A slow server's trial comes after a rest. That doubles between these while it fails them, or soon relapses.
@@ -84,6 +86,21 @@ func (p *Policy) Fit(id cluster.NodeID, now time.Time) bool {
 	s := p.server(id)
 	crowded := s.lateRun >= crowdedAfter && now.Sub(s.lateAt) < crowdedFor
 	return !s.slow && !crowded
+}
+
+// Races counts the hedges that are in flight against one server.
+type Races struct {
+	reads int
+	bytes int64
+}
+
+// Add counts one more.
+func (r *Races) Add(bytes int64) { r.reads, r.bytes = r.reads+1, r.bytes+bytes }
+
+// MayRace reports whether there is room for one more. Until a server has lost a race, only a few of its
+// reads are hedged at a time. So little is wasted if hedges cannot help, as when the gateway's own port is full.
+func (p *Policy) MayRace(id cluster.NodeID, running Races) bool {
+	return p.Slow(id) || running.reads < firstRaces && running.bytes < firstRaceBytes
 }
 
 // Spend takes one hedge from the budget, and reports whether there was one.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -47,7 +48,7 @@ func (u *unit) readHedged(q *request) {
 		part := rest[:runs[0].Size]
 		rest = rest[len(part):]
 		if !s.store.TryRead(u.id, runs[0].Offset, part) {
-			err = s.readDisk(s.store.Read, u.id, runs[0].Offset, part)
+			err = s.readStandingIn(u.id, runs[0].Offset, part)
 		}
 	}
 	u.do(func(r *replica.Replica) {
@@ -58,6 +59,20 @@ func (u *unit) readHedged(q *request) {
 		blocks.Release()
 		r.ReadDone(&q.Request, wire.Busy)
 	})
+}
+
+// maxStandIns bounds the reads that a disk makes for all primaries. With its own probes, they stay within maxHedges.
+const maxStandIns = maxHedges - 2
+
+// readStandingIn waits its turn briefly, so that an overloaded disk does not overload its partners too.
+func (s *Server) readStandingIn(id cluster.UnitID, offset int64, p []byte) error {
+	ctx, cancel := context.WithTimeout(s.ctx, timing.QuorumRead)
+	defer cancel()
+	if err := s.standIns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.standIns.Release(1)
+	return s.readDisk(s.store.Read, id, offset, p)
 }
 
 // questions has the units that wait to ask the managers whether their records stand.

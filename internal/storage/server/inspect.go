@@ -54,6 +54,11 @@ func (s *Server) inspectBlocks(q *wire.Inspect) (a wire.Inspected, code wire.Cod
 	if q.Op == wire.InspectChunk {
 		data, bad, _, err = s.verifyChunk(q.Session.Unit, q.Index)
 	} else {
+		turn, cancel := context.WithTimeout(s.ctx, s.settings().StallAfter)
+		defer cancel()
+		if s.standIns.Acquire(turn, 1) == nil { // otherwise it goes on, as the primary may have no other way to a block
+			defer s.standIns.Release(1)
+		}
 		first, end = store.Mask(q.Want).Bounds()
 		data, bad, err = s.readPromptly(s.store.Read, q.Session.Unit, q.Index*cluster.ChunkSize+int64(first)*cluster.BlockSize, (end-first)*cluster.BlockSize)
 	}

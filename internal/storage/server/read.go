@@ -21,6 +21,8 @@ func (u *unit) read(q *request) {
 	switch {
 	case q.IO.Op.Writes():
 		s.spawn(func() { u.readCarefully(q) })
+	case q.IO.Op == wire.Confirm:
+		u.replica.ReadDone(&q.Request, wire.OK)
 	case q.Hedged:
 		s.spawn(func() { u.readHedged(q) })
 	case q.IO.Op == wire.Map:

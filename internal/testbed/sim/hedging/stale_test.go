@@ -72,7 +72,7 @@ func TestASecondaryShowsNoWriteThatThePrimaryMayLack(t *testing.T) {
 		s.Within(frame, "a read of another block", func() { s.ExpectAt(viewer, map[int64]byte{4096: '1'}) })
 		outcome := s.BeginRead(viewer, 0, 4096)
 		time.Sleep(100 * time.Millisecond)
-		if n := s.Counted(bySecondary); n != 1 || s.Counted(hedged)+s.Counted(diverted) < 2 {
+		if n := s.Counted(rescued); n != 1 || s.Counted(hedged)+s.Counted(diverted) < 2 {
 			s.Errorf("the secondary answered %d of the two reads, want only that of the other block", n)
 		}
 		s.Must(outcome())

@@ -18,7 +18,7 @@ const (
 
 	hedged      = "causeway_gateway_hedged_reads_total"
 	diverted    = "causeway_gateway_diverted_reads_total"
-	bySecondary = "causeway_gateway_secondary_reads_total"
+	rescued     = "causeway_gateway_rescued_reads_total"
 	byManagers  = "causeway_server_manager_confirmed_reads_total"
 	quorumReads = "causeway_server_quorum_reads_total"
 )
@@ -120,6 +120,18 @@ func TestReadersStayAwayFromASlowCopyAndThenReturn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The primary has given the data by the time that the write comes, so the read need not wait for that.
+func TestAReadIsNotOvertakenByAWriteThatItsSecondaryHoldsUp(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		time.Sleep(5 * time.Second)
+		s.Must(s.Pause(s.B, true))
+		time.AfterFunc(2*time.Millisecond, func() { sim.StartWrite(s, c, '2') })
+		s.Within(frame, "the read", func() { s.Expect(c, '1') })
+	})
 }
 
 func TestAnOverloadOfEveryServerStartsNoHedge(t *testing.T) {

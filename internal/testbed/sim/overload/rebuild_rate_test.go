@@ -121,6 +121,7 @@ func TestOnALinkThatClientsFillARebuildGetsAQuarterAndAMoveGivesWay(t *testing.T
 				} else {
 					s.Must(c.Write(bytes.Repeat([]byte{1}, size), 0))
 					s.Net.Throttle(s.A, narrowLink)
+					s.Net.Throttle(s.B, narrowLink) // or the readers would go there
 					_, err := s.Admin().Drain(s.Context(), s.B, true)
 					s.Must(err)
 					awaitCopying(s)
