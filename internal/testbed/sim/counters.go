@@ -2,8 +2,8 @@ package sim
 
 import "github.com/prometheus/client_golang/prometheus"
 
-// Counted returns the sum of a counter over the servers and gateways that run now.
-func (c *Cluster) Counted(name string) (sum int64) {
+// Total returns the sum of a counter over the servers and gateways that run now.
+func (c *Cluster) Total(name string) (sum int64) {
 	var collectors []prometheus.Collector
 	c.mu.Lock()
 	for _, n := range c.nodes {

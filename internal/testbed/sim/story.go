@@ -159,6 +159,13 @@ func (s *Story) Await(what string, done func() bool) {
 	}
 }
 
+// FailOver cuts a server's power, and waits until the first unit has gone on without it. A read does not wait for that.
+func (s *Story) FailOver(from string) {
+	s.Helper()
+	s.Must(s.Stop(from, true))
+	s.Await("the failover", func() bool { return s.Unit().Degraded })
+}
+
 func (s *Story) EachManager(do func(name string) error) {
 	s.Helper()
 	for _, m := range s.Managers {

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/testbed/load"
@@ -75,16 +73,10 @@ func (s *Story) SlowDisks(sync time.Duration) {
 func (s *Story) Copied(server string) int64 { return s.Counted(server, "copied_bytes") }
 
 // Counted returns one of a server's counters.
-func (s *Story) Counted(server, counter string) int64 {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(s.Server(server).Collector())
-	families, err := registry.Gather()
-	s.Must(err)
-	for _, f := range families {
-		if f.GetName() == "causeway_server_"+counter+"_total" {
-			return int64(f.Metric[0].GetCounter().GetValue())
-		}
+func (s *Story) Counted(server, name string) int64 {
+	n, found := counter(s.Server(server).Collector(), "causeway_server_"+name+"_total")
+	if !found {
+		s.Fatal("no metric counts", name)
 	}
-	s.Fatal("no metric counts", counter)
-	return 0
+	return n
 }

@@ -33,7 +33,7 @@ func TestADroppedSecondaryAnswersNoHedge(t *testing.T) {
 func expectHedgeRefused(s *sim.Story, viewer *nbdclient.Client) {
 	s.Helper()
 	s.ExpectUnavailable(viewer)
-	if hedges, questions := s.Counted(hedged), s.Counted(quorumReads); hedges == 0 || questions == 0 {
+	if hedges, questions := s.Total(hedged), s.Total(quorumReads); hedges == 0 || questions == 0 {
 		s.Errorf("there were %d hedges and %d questions to the managers, want some of each", hedges, questions)
 	}
 }
@@ -72,7 +72,7 @@ func TestASecondaryShowsNoWriteThatThePrimaryMayLack(t *testing.T) {
 		s.Within(frame, "a read of another block", func() { s.ExpectAt(viewer, map[int64]byte{4096: '1'}) })
 		outcome := s.BeginRead(viewer, 0, 4096)
 		time.Sleep(100 * time.Millisecond)
-		if n := s.Counted(rescued); n != 1 || s.Counted(hedged)+s.Counted(diverted) < 2 {
+		if n := s.Total(rescued); n != 1 || s.Total(hedged)+s.Total(diverted) < 2 {
 			s.Errorf("the secondary answered %d of the two reads, want only that of the other block", n)
 		}
 		s.Must(outcome())
@@ -88,7 +88,7 @@ func TestASecondaryShowsTheLastWrite(t *testing.T) {
 		s.Write(editor, '2')
 		s.Must(s.Pause(s.A, true))
 		s.Within(frame, "the read", func() { s.Expect(editor, '2') })
-		if s.Counted(byManagers) != 1 {
+		if s.Total(byManagers) != 1 {
 			s.Error("the managers confirmed no read")
 		}
 	})

@@ -79,7 +79,7 @@ func TestAFilmHasNoLateFrame(t *testing.T) {
 					if slices.Max(took) >= frame {
 						s.Errorf("the frames took %v", took)
 					}
-					if s.Counted(byManagers) == 0 {
+					if s.Total(byManagers) == 0 {
 						s.Error("no read met the fault")
 					}
 					time.Sleep(time.Second)
@@ -99,7 +99,7 @@ func TestReadersStayAwayFromASlowCopyAndThenReturn(t *testing.T) {
 				s.Fill(c, 1, '1')
 				time.Sleep(5 * time.Second)
 				play(s, c, 4096, 100, time.Millisecond)
-				if n := s.Counted(quorumReads); n != 0 {
+				if n := s.Total(quorumReads); n != 0 {
 					s.Errorf("with no fault, the managers were asked %d times", n)
 				}
 				s.Must(s.Pause(slow, true))
@@ -108,13 +108,13 @@ func TestReadersStayAwayFromASlowCopyAndThenReturn(t *testing.T) {
 				if slices.Max(took) >= frame || slices.Max(took[30:]) >= 5*time.Millisecond {
 					s.Errorf("the reads took %v", took)
 				}
-				if n := s.Counted(hedged); n > 30 {
+				if n := s.Total(hedged); n > 30 {
 					s.Errorf("%d reads waited to be hedged", n)
 				}
 				play(s, c, 4096, 30, 10*time.Millisecond)
-				before := s.Counted(quorumReads)
+				before := s.Total(quorumReads)
 				play(s, c, 4096, 30, 10*time.Millisecond)
-				if n := s.Counted(quorumReads) - before; n != 0 {
+				if n := s.Total(quorumReads) - before; n != 0 {
 					s.Errorf("after the pause, the managers were asked %d more times", n)
 				}
 			})
@@ -143,7 +143,7 @@ func TestAnOverloadOfEveryServerStartsNoHedge(t *testing.T) {
 		}
 		// Each server needs 2.5 s. Those that finish first may then help the others.
 		meanwhile := make(chan int64, 1)
-		time.AfterFunc(2*time.Second, func() { meanwhile <- s.Counted(hedged) + s.Counted(diverted) })
+		time.AfterFunc(2*time.Second, func() { meanwhile <- s.Total(hedged) + s.Total(diverted) })
 		_, errs := sim.Flood(480, func(i int) error { return c.Read(make([]byte, 128<<10), int64(i%24)<<20) })
 		if n := s.CountEIO(errs); n != 0 {
 			s.Errorf("%d reads failed", n)

@@ -39,7 +39,7 @@ func TestOldEpochsAndOldNumbersNeverWrite(t *testing.T) {
 		g.Send(s.A, '4', 2+writers.Window, 2, wire.Invalid) // or the table could grow without end
 		s.Expect(c, '3')
 
-		s.Must(s.Stop(s.A, true))
+		s.FailOver(s.A)
 		s.Expect(c, '3')
 		g.Send(s.B, '5', 3, 2, wire.Stale)
 		g.IO.Epoch = s.Unit().Epoch

@@ -68,7 +68,7 @@ func TestEveryCopyTellsARepeatFromAnotherWriteWithItsNumber(t *testing.T) {
 			s.Expect(c, '3')
 		}
 		g.SendMarked(s.A, '2', 2, 2, 22, wire.OK)
-		s.Must(s.Stop(s.A, true))
+		s.FailOver(s.A)
 		s.Expect(c, '2')
 		g.IO.Epoch = s.Unit().Epoch
 		g.SendMarked(s.B, '3', 3, 2, 33, wire.OK)
@@ -76,7 +76,7 @@ func TestEveryCopyTellsARepeatFromAnotherWriteWithItsNumber(t *testing.T) {
 
 		s.Must(s.Start(s.A))
 		s.Whole()
-		s.Must(s.Stop(s.B, true))
+		s.FailOver(s.B)
 		check() // the other has had its table replaced by a resync
 	})
 }
