@@ -35,6 +35,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Floors and receipts](floors-and-receipts.md)
 - [A server behind a full port](full-ports.md)
 - [Large work gives way](giving-way.md)
+- [Hedged reads](hedged-reads.md)
 - [Checking hot blocks: reduce first, then search](history-checker.md)
 - [Hot blocks](hot-blocks.md)
 - [The check from outside](independent-checks.md)

@@ -38,6 +38,8 @@ type Round struct {
 	Writes    int64    `json:"writes"`
 	Errors    int64    `json:"errors"`
 	Decisions int      `json:"decisions"`
+	// Rescued counts the reads that did without a slow copy, since each gateway last started.
+	Rescued int64 `json:"reads_rescued"`
 	// RivalWrites counts the writes that were refused because another owned the volume.
 	RivalWrites int `json:"rival_writes_refused"`
 	// OwnerChanges counts how often the volume that several workstations want changed hands.
@@ -107,6 +109,11 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 	round.RivalWrites, round.OwnerChanges = result.Refused, result.Turns
 	_, _ = fmt.Fprintf(out, "%d faults; %d reads and %d writes answered, %d requests failed; %d rival writes refused, %d changes of owner; %d decisions so far; %d disks spared.\n",
 		len(schedule), round.Reads, round.Writes, round.Errors, round.RivalWrites, round.OwnerChanges, round.Decisions, round.Spared)
+	for _, g := range t.cluster.Gateways {
+		n, _ := bench.Metric(ctx, g, "causeway_gateway_rescued_reads_total") // a gateway that has ended is reported above
+		round.Rescued += int64(n)
+	}
+	_, _ = fmt.Fprintf(out, "At least %d reads so far did without a slow copy.\n", round.Rescued)
 	if err != nil {
 		round.Violation = err.Error()
 	} else {

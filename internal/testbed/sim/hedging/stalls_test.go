@@ -18,7 +18,7 @@ const (
 
 	hedged      = "causeway_gateway_hedged_reads_total"
 	diverted    = "causeway_gateway_diverted_reads_total"
-	rescued     = "causeway_gateway_rescued_reads_total"
+	rescued     = sim.RescuedReads
 	byManagers  = "causeway_server_manager_confirmed_reads_total"
 	quorumReads = "causeway_server_quorum_reads_total"
 )

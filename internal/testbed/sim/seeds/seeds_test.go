@@ -2,6 +2,7 @@ package seeds
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"causeway/internal/testbed/chaos"
@@ -32,6 +33,13 @@ func runSeeds(t *testing.T, first, count uint64, lossy bool) {
 	if testing.Short() {
 		t.Skip("-short leaves out the random schedules")
 	}
+	var rescued, played atomic.Int64
+	t.Cleanup(func() {
+		const enough = 8 // one schedule may slow no copy
+		if played.Load() >= enough && rescued.Load() < 10*played.Load() {
+			t.Errorf("in %d seeds, only %d reads did without a slow copy", played.Load(), rescued.Load())
+		}
+	})
 	for seed := first; seed < first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -44,6 +52,8 @@ func runSeeds(t *testing.T, first, count uint64, lossy bool) {
 					Seed: seed, Schedule: schedule,
 					Standing: chaos.DrawStanding(seed, c.Fleet()), Lasting: chaos.DrawLasting(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
 				})
+				played.Add(1)
+				rescued.Add(c.Total(sim.RescuedReads))
 			})
 		})
 	}

@@ -1,0 +1,65 @@
+# Hedged reads
+
+## The problem
+
+A dead link cost 15 to 35 ms. A paused server cost 330 ms, one that stuttered 125 ms at every stutter, and a narrow port 300 to 1,400 ms.
+Those were the faults that dropped frames. A read needed every current copy: the primary for its data, and each secondary to
+[confirm](confirming-reads.md) it. A shorter timer is no cure: with `suspect-after=10ms` a pause still cost 60 to 167 ms, and each wrong guess costs a resync.
+
+## The rule
+
+While a unit's record stands in the log, every write needs all its current copies. So any trusted one of them has every acknowledged write.
+It may answer a read once most managers have said, after the read arrived, that the record stands. That needs no leader, no entry and no clock.
+
+- **A secondary** answers only for blocks whose writes it knows every copy to have, since a failover can take the others back. It refuses if a
+  write comes while it reads, or if the read names a fence that is not everywhere. No write waits for it.
+- **A primary** whose secondary is 5 ms late takes the managers' word instead of that copy's.
+- **A manager** first applies all that its log holds, except entries that only raise floors. It answers only if its state lists its own
+  process, and says no while a current copy's server is unheard since a gap. That covers managers whose disks were put back.
+
+`model/copies.pml` checks the first two, with old disks, restarts, fences, moves and three copies, and catches six planted bugs.
+`model/standing.pml` checks the third, and catches eight. Neither has nominees or snapshots. The core's seeds hedge too.
+
+## Who asks the managers
+
+The plan was one call for each gateway. These were weighed on paper, and only the second was built.
+
+| | the gateway | **the server that answers** |
+| --- | --- | --- |
+| A server that was put back with its memory | Answers with old data, since an idle gateway holds no [signed count](signed-counts.md) of its. `GATEWAY_ASKS` in the model. | Is found out: it reports to every manager each second. |
+| A late secondary | The gateway cannot tell which copy holds a large read up, and must read again. | The primary knows, and has the data ready. |
+| Calls to each manager, computed for a paused rack of the full fleet | About 23,000 a second | Under 40,000, by a gap that grows with the fleet |
+
+## How a secondary knows what is agreed
+
+| option | what became of it |
+| --- | --- |
+| Each write says how many before it are not agreed | It did already. But nothing follows a unit's last write. |
+| A notice from the primary, or a question from the secondary, once a unit is idle | Not built. It gives idle links work, and so turns harmless pauses into failovers. |
+| Raise receipts for fences and snapshots too | Not built. Receipts stop units, and this needs no such power. |
+| **Each reply has the agreed head, and a hedge passes it on. The record's floor counts too.** | Chosen. It costs 16 bytes and no message. |
+
+## The gateway's policy
+
+`gateway/hedge` has it. A read is late after four times the gateway's median, and at least 10 ms. One read in 32 may be hedged, and ten more a second.
+A server that loses a race is slow: its reads go straight to the secondary until it passes a trial, for which no client waits.
+
+What went wrong on the way:
+
+| first try | what showed it | now |
+| --- | --- | --- |
+| A server was crowded for 200 ms after its reads became late | An even overload outlasted that: 267 hedges and diversions for 480 reads. | It is crowded for as long as it has late reads: none. |
+| All of a server's late reads were hedged at once | 128 reads from a busy disk became 289 on its partner's, and a gateway with a narrow port took 33 s for a request. | Four reads, or 1 MiB, until one wins, and 14 at a time on the partner's disk: 37. |
+| A small read was sent again if its secondary was late | Under a stutter one read took 105 ms. A read that is sent again can land behind a later write, which that secondary holds up. | The gateway keeps the data, and asks the primary only to confirm it. |
+
+## Figures
+
+In the simulation a read takes at most 15 ms beside a primary that is paused, unpowered or narrow, or whose disk hangs, even with the leader paused.
+
+## What it does not do
+
+- A read of blocks whose write is in flight waits for that write. Its old content is gone, and its new may be taken back.
+- The first read after a fence needs the primary. So does a read of a unit's last write, through a gateway that has never had an answer from that unit.
+- Without most managers, reads wait as they did.
+- Reads no longer bring a failover about, since they do not wait. The first write does, or the verdict.
+- The primary's own hedge, after 250 ms, stays for partial writes and for when the managers are away.
