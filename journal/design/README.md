@@ -51,6 +51,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Managers that forget](manager-amnesia.md)
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
+- [Loss is called loss](naming-loss.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
 - [Block status, one extent at a time](one-extent-at-a-time.md)
 - [A restore follows one history](one-history-for-a-restore.md)
@@ -100,6 +101,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Waiting is not failing](waiting-is-not-failing.md)
 - [What a restore believes](what-a-restore-believes.md)
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)
+- [Where a cut's time goes](where-a-cuts-time-goes.md)
 - [Whose word counts](whose-word-counts.md)
 - [Going wide](wide-loads.md)
 - [A workstation's volumes: three units and one script](workstation-units.md)
