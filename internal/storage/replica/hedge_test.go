@@ -107,3 +107,28 @@ func TestAHedgeOfASnapshotThatTheCopyLacksIsRefused(t *testing.T) {
 		t.Errorf("the secondary said %v", q.Code)
 	}
 }
+
+func TestAnEarlierQuestionConfirmsNoLaterRead(t *testing.T) {
+	s := &script{t: t}
+	s.run("create 2", "write A 0 1")
+	s.cut(1, 2)
+	for _, id := range []cluster.NodeID{1, 2} {
+		s.cut(id, theLog)
+		p, answers := s.servers[id].process, 0
+		earlier := p.replica.Question()
+		io, count := wire.IO{Op: wire.Read, Length: cluster.BlockSize, Epoch: s.log.record.Epoch}, func(*request) { answers++ }
+		if id == 1 {
+			s.world.request(id, io, nil, count)
+		} else {
+			s.hedge(id, io, count)
+		}
+		s.settle()
+		for want, asked := range []replica.Question{earlier, p.replica.Question()} {
+			p.do(func(r *replica.Replica) { r.Stood(asked, true) })
+			s.settle()
+			if answers != want {
+				t.Errorf("%s has given %d answers, want %d", names[id], answers, want)
+			}
+		}
+	}
+}

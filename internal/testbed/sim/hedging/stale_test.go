@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/control/admin"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -104,5 +105,22 @@ func TestAWriterBehindAFenceIsHedgedOnceTheUnitHasIt(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		s.Must(s.Pause(s.A, true))
 		s.Within(frame, "the read", func() { s.Expect(next, '1') })
+	})
+}
+
+func TestASecondaryAnswersForASnapshot(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		editor := s.Connect("w1", "g1")
+		s.Write(editor, '1')
+		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "v", Name: "before"})
+		s.Must(err)
+		s.Write(editor, '2')
+		viewer, err := s.OpenExport(s.Dial("w2", "g2"), "v@before")
+		s.Must(err)
+		s.Expect(viewer, '1')
+		time.Sleep(3 * time.Second)
+		s.Must(s.Pause(s.A, true))
+		s.Within(frame, "the snapshot's read", func() { s.Expect(viewer, '1') })
+		s.Within(frame, "the volume's read", func() { s.Expect(editor, '2') })
 	})
 }
