@@ -57,6 +57,8 @@ type Cluster struct {
 	links map[string]*link.Node
 	// lossy counts the HalfLost cuts of each link, by its sorted ends.
 	lossy map[[2]string]int
+	// rescuedBefore is the RescuedReads of the processes that have ended.
+	rescuedBefore atomic.Int64
 }
 
 type node struct {
@@ -230,6 +232,7 @@ func (c *Cluster) end(name string, only *Process, power bool) {
 	}
 	if p != nil {
 		n.running = nil
+		c.keepCount(p)
 		old.HangSyncs(false)
 		p.stop()
 	}

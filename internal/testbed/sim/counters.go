@@ -26,6 +26,16 @@ func (c *Cluster) Total(name string) (sum int64) {
 	return sum
 }
 
+// Rescued returns the RescuedReads of every gateway that has run.
+func (c *Cluster) Rescued() int64 { return c.rescuedBefore.Load() + c.Total(RescuedReads) }
+
+func (c *Cluster) keepCount(ending *Process) {
+	if ending.Gateway != nil {
+		n, _ := counter(ending.Gateway.Collector(), RescuedReads)
+		c.rescuedBefore.Add(n)
+	}
+}
+
 func counter(of prometheus.Collector, name string) (n int64, found bool) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(of)

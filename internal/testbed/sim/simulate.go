@@ -38,7 +38,7 @@ func RunSchedule(t *testing.T, c *Cluster, cfg chaos.Config) chaos.Result {
 		fmt.Fprintf(os.Stderr, "%s broke a promise: %v\n", t.Name(), err)
 		t.Errorf("seed %d on %+v broke a promise:\n%v\nIts faults:\n%v", cfg.Seed, c.shape, err, cfg.Schedule)
 	}
-	t.Logf("%v; %d decisions; %d reads rescued", result.Stats, result.Decisions, c.Total(RescuedReads))
+	t.Logf("%v; %d decisions; %d reads rescued", result.Stats, result.Decisions, c.Rescued())
 	return result
 }
 

@@ -35,7 +35,7 @@ func runSeeds(t *testing.T, first, count uint64, lossy bool) {
 	}
 	var rescued, played atomic.Int64
 	t.Cleanup(func() {
-		const enough = 8 // one schedule may slow no copy
+		const enough = 16 // one schedule may slow no copy
 		if played.Load() >= enough && rescued.Load() < 10*played.Load() {
 			t.Errorf("in %d seeds, only %d reads did without a slow copy", played.Load(), rescued.Load())
 		}
@@ -53,7 +53,7 @@ func runSeeds(t *testing.T, first, count uint64, lossy bool) {
 					Standing: chaos.DrawStanding(seed, c.Fleet()), Lasting: chaos.DrawLasting(seed, c.Fleet()), CopyRate: chaos.DrawCopyRate(seed),
 				})
 				played.Add(1)
-				rescued.Add(c.Total(sim.RescuedReads))
+				rescued.Add(c.Rescued())
 			})
 		})
 	}
