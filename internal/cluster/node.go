@@ -23,6 +23,8 @@ type Address struct {
 	Identity
 	Rack string // servers only
 	Addr string // host:port
+	// MachineName is the same for the servers of one machine, or empty. Count by Machine.
+	MachineName string `cbor:",omitempty" json:",omitempty"`
 }
 
 // Node is the log's record of a server or gateway.

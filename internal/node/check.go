@@ -25,7 +25,7 @@ func CheckRack(ctx context.Context, settings *config.Node) error {
 	defer l.Close()
 	managers := config.Addresses(cluster.Manager, settings.Managers)
 	l.Learn(managers...)
-	site := wire.Site{Address: settings.Self, Machine: nameMachine(), System: nameSystem(settings)}
+	site := wire.Site{Address: settings.Self, Kernel: nameKernel(), System: nameSystem(settings)}
 	refusals := make(chan string, len(managers))
 	for _, m := range managers {
 		go func() {

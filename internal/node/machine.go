@@ -10,8 +10,8 @@ import (
 	"causeway/internal/cluster/wire"
 )
 
-// nameMachine returns a number that every process of this running kernel shares, whatever its container or address, or zero.
-func nameMachine() uint64 {
+// nameKernel returns a number that every process of this running kernel shares, whatever its container or address, or zero.
+func nameKernel() uint64 {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return numberOf(string(id), 0)
 }

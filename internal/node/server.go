@@ -17,7 +17,7 @@ func (p *process) runServer(ctx context.Context) error {
 	closePorts := sync.OnceFunc(p.startPortCloser())
 	defer closePorts()
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
-		FS: disk.OS(p.settings.Dir), Kind: kind, Machine: nameMachine(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
+		FS: disk.OS(p.settings.Dir), Kind: kind, Machine: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,8 @@ type NodeFile struct {
 	Dir string `toml:"dir,omitempty"`
 	// Rack is a server's failure domain. Required.
 	Rack string `toml:"rack,omitempty"`
+	// Machine names a server's machine, and is the same for all its disks. The default is the host in `address`.
+	Machine string `toml:"machine,omitempty"`
 	// MachineID stands for `/etc/machine-id`, for a server in a container: give the host's. A new server off loopback needs one.
 	MachineID string `toml:"machine_id,omitempty"`
 	// Capacity is the most that a server stores; at least `"512MiB"`. The default is the whole disk.
@@ -213,7 +215,8 @@ func (n *Node) checkRole() {
 		key  string
 		role cluster.Role
 	}{
-		{"rack", cluster.Server}, {"machine_id", cluster.Server}, {"capacity", cluster.Server}, {"memory", cluster.Server},
+		{"rack", cluster.Server}, {"machine", cluster.Server}, {"machine_id", cluster.Server},
+		{"capacity", cluster.Server}, {"memory", cluster.Server},
 		{"admin", cluster.Manager}, {"nbd", cluster.Gateway}, {"iscsi", cluster.Gateway},
 	} {
 		f.require(role == only.role || !f.has(only.key), only.key, "only a %s has this setting: remove it from a %s's file", only.role, role)
@@ -249,6 +252,10 @@ func (n *Node) checkServer() {
 	f := n.file
 	f.require(n.Rack != "", "rack", "missing: name this server's rack, so that a unit's copies go to different ones")
 	f.check("rack", pki.CheckName(n.Rack))
+	if n.Machine != "" {
+		f.check("machine", pki.CheckName(n.Machine))
+	}
+	n.Self.MachineName = cmp.Or(n.Machine, cluster.Host(n.Address))
 	var err error
 	n.MemoryBytes, err = quantity.ParseSize(cmp.Or(n.Memory, "512MiB"))
 	f.check("memory", err)

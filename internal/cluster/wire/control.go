@@ -26,8 +26,10 @@ type Join struct {
 	Folder uint64 `cbor:",omitempty"`
 	// Stopped is the last start whose end the disk recorded.
 	Stopped cluster.Nonce `cbor:",omitempty"`
-	// Machine is the same for all the servers that one running kernel has, or zero.
-	Machine uint64 `cbor:",omitempty"`
+	// MachineName is as in cluster.Address.
+	MachineName string `cbor:",omitempty" json:",omitempty"`
+	// Kernel is the same for all the servers that one running kernel has, or zero.
+	Kernel uint64 `cbor:"Machine,omitempty"`
 	// System is the same for all the boots of one installed system, and for its careless clones, or zero.
 	System uint64 `cbor:",omitempty"`
 	// Unfit means that a server's file system cannot keep a store's promises.
@@ -54,8 +56,9 @@ type Join struct {
 // Site is where a server runs, as far as its rack is concerned.
 type Site struct {
 	cluster.Address
-	// Machine and System are as in Join.
-	Machine, System uint64 `cbor:",omitempty"`
+	// Kernel and System are as in Join.
+	Kernel uint64 `cbor:"Machine,omitempty"`
+	System uint64 `cbor:",omitempty"`
 }
 
 // Joined answers Join.

@@ -66,7 +66,8 @@ func (s *Service) summarise(stale bool) (status Status) {
 			Volumes: judged.Units.Volumes, BytesMoved: totals.BytesMoved, BytesResynced: totals.BytesResynced,
 			Verdicts: each(judged.Verdicts, e.describeVerdict), Settling: each(judged.Pending, e.describeSettling),
 			Waits: each(judged.Waits, e.describeWait), PendingFences: e.pendingFences(judged.Fences),
-			Copies: describeCopies(e, judged.Moves), CopyCount: len(judged.Moves), OneCopy: e.oneCopy(), Notes: list(slices.Concat(judged.Notes, e.State.RackWarnings())),
+			Copies: describeCopies(e, judged.Moves), CopyCount: len(judged.Moves), OneCopy: e.oneCopy(),
+			Notes:       list(slices.Concat(judged.Notes, e.State.RackWarnings(), e.State.MachineWarnings())),
 			Maintenance: switches.Maintenance, MovesPaused: switches.MovesPaused, Rebalancing: switches.Rebalancing,
 			ApprovedRacks: list(switches.ApprovedRacks), Managers: []Manager{},
 		}

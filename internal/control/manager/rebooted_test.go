@@ -13,7 +13,7 @@ import (
 func (f *fleet) joinOnSystem(name, rack string, boot uint64) error {
 	a := addressOf(name, cluster.Server)
 	a.Rack = rack
-	return f.join(a, wire.Join{System: 7, Machine: boot}, nil)
+	return f.join(a, wire.Join{System: 7, Kernel: boot}, nil)
 }
 
 func TestAMachineIsKnownBeforeItsServerIsFoundDown(t *testing.T) {

@@ -42,6 +42,8 @@ type Node struct {
 	// Slowness, unless nil, is what the leader has found of a server whose reports wait behind its full port.
 	Slowness *wire.Slowness
 
+	// machine is a server's position in Matrix.Machines.
+	machine int
 	// merged is the report's cells as the rows have them.
 	merged cluster.Cells
 	// up and bad are a gateway's merged cells, as sets of servers.
@@ -50,11 +52,12 @@ type Node struct {
 
 // Matrix is not safe for concurrent use.
 type Matrix struct {
-	now   time.Duration
-	byID  []*Node
-	sides [2][]*Node
-	ids   [2][]cluster.NodeID // of sides
-	rows  []Row
+	now      time.Duration
+	byID     []*Node
+	sides    [2][]*Node
+	ids      [2][]cluster.NodeID // of sides
+	rows     []Row
+	machines [][]int
 }
 
 // New returns a matrix with no nodes.
@@ -84,6 +87,7 @@ func (m *Matrix) SetNodes(nodes []cluster.Node) {
 	if len(m.sides[Servers])+len(m.sides[Gateways]) > known {
 		m.grow()
 	}
+	m.groupByMachine()
 }
 
 func (m *Matrix) add(record cluster.Node) *Node {

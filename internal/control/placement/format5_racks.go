@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
 
@@ -17,7 +18,7 @@ func (t *txn) checkRack5(a wire.Site) error {
 	}
 	for _, other := range servers {
 		cloned := slices.ContainsFunc(servers, func(n *Node) bool { return n.System == a.System && n.Rack != other.Rack })
-		sameSystem := a.System != 0 && a.System == other.System && machine(a.Addr) != "" && machine(other.Addr) != ""
+		sameSystem := a.System != 0 && a.System == other.System && cluster.Host(a.Addr) != "" && cluster.Host(other.Addr) != ""
 		if sameSystem && other.Rack != a.Rack && other.Down && !cloned {
 			return fmt.Errorf("%s names the rack %s, but has the /etc/machine-id of %s of rack %s, which is down", a.Name, a.Rack, other.Name, other.Rack)
 		}

@@ -67,7 +67,7 @@ func (t *txn) admit(j *Join) (*Node, error) {
 	switch {
 	case name == "" || !server && j.From.Role != cluster.Gateway:
 		return nil, errors.New("only servers and gateways join: start this node with a certificate for one of those roles")
-	case j.Boot == 0 || len(j.Addr) > maxAddress:
+	case j.Boot == 0 || max(len(j.Addr), len(j.MachineName)) > maxAddress:
 		return nil, fmt.Errorf("%s sent a malformed request to join", name)
 	case j.Cluster != 0 && j.Cluster != t.p.Cluster:
 		return nil, fmt.Errorf("%s's disk belongs to another cluster: point it at that cluster's managers, or if those have lost their disks, keep this one as it is and run `causeway managers restore`; only if its data is not wanted, give it an empty folder", name)

@@ -12,7 +12,7 @@ func TestAMachineWithTwoAddressesIsInOneRack(t *testing.T) {
 	f := newFixture(t, 1, 0, 0)
 	on := func(machine uint64, name, rack, addr string) Command {
 		c := f.startAt(name, rack, addr)
-		c.Join.Machine = machine
+		c.Join.Kernel = machine
 		return c
 	}
 	f.must(on(1, "s1", "r1", "10.0.0.1:1"))
@@ -35,7 +35,7 @@ func TestAMachineWithTwoAddressesIsInOneRack(t *testing.T) {
 // onSystem is a server's start in one boot of an installed system.
 func (f *fixture) onSystem(system, boot uint64, name, rack, addr string) Command {
 	c := f.startAt(name, rack, addr)
-	c.Join.System, c.Join.Machine = system, boot
+	c.Join.System, c.Join.Kernel = system, boot
 	return c
 }
 
@@ -94,7 +94,7 @@ func TestAServerThatMovesToAnotherRacksMachineIsNoSecondRack(t *testing.T) {
 	f := newFixture(t, 1, 0, 0)
 	start := func(machine uint64, name, rack, addr string) {
 		c := f.startAt(name, rack, addr)
-		c.Join.Machine = machine
+		c.Join.Kernel = machine
 		f.must(c)
 	}
 	start(1, "s1", "r1", "10.0.0.1:1")
@@ -108,4 +108,23 @@ func TestAServerThatMovesToAnotherRacksMachineIsNoSecondRack(t *testing.T) {
 	f.refuse(create("new", 1), "two racks")
 	start(2, "s2", "r2", "10.0.0.2:1")
 	f.must(create("new", 1))
+}
+
+func TestMachinesNamesAreChecked(t *testing.T) {
+	f := newFixture(t, 1, 0, 0)
+	on := func(machine string, kernel uint64, name, rack, addr string) Command {
+		c := f.startAt(name, rack, addr)
+		c.Join.MachineName, c.Join.Kernel = machine, kernel
+		return c
+	}
+	f.must(on("h1", 1, "s1", "r1", "10.0.0.1:1"))
+	f.refuse(on("h1", 2, "s2", "r2", "10.0.0.2:1"), "correct its rack or its machine")
+	f.must(on("h3", 1, "s3", "r1", "10.0.0.3:1"))
+	if warnings := f.MachineWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "s1, s3 run on one machine") {
+		t.Error(warnings)
+	}
+	f.must(on("h1", 1, "s3", "r1", "10.0.0.3:1"))
+	if warnings := f.MachineWarnings(); len(warnings) > 0 || f.Named("s1").Machine() != f.Named("s3").Machine() {
+		t.Error(warnings, f.Named("s3").Machine())
+	}
 }

@@ -3,8 +3,6 @@ package placement
 import (
 	"cmp"
 	"fmt"
-	"net"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
@@ -36,30 +34,17 @@ func rackKey(rack string) string {
 
 func isSeparator(r rune) bool { return strings.ContainsRune(" ._-", r) }
 
-// machine returns an address's host in one spelling, or "" for loopback, where a lab runs all its racks.
-func machine(addr string) string {
-	host, _, _ := net.SplitHostPort(addr)
-	if ip, err := netip.ParseAddr(host); err == nil && ip.Unmap().IsLoopback() {
-		return ""
-	} else if err == nil {
-		return ip.Unmap().String()
-	}
-	if host = strings.TrimSuffix(strings.ToLower(host), "."); host == "localhost" {
-		return ""
-	}
-	return host
-}
-
 // sameMachine reports whether two servers run on one machine, by their addresses or by their kernel.
 func sameMachine(a, b wire.Site) bool {
-	here, there := machine(a.Addr), machine(b.Addr)
-	return here != "" && there != "" && (here == there || a.Machine != 0 && a.Machine == b.Machine)
+	here, there := cluster.Host(a.Addr), cluster.Host(b.Addr)
+	return here != "" && there != "" && (here == there || a.Kernel != 0 && a.Kernel == b.Kernel)
 }
 
-func (n *Node) site() wire.Site { return wire.Site{Address: n.Address, Machine: n.Machine} }
+func (n *Node) site() wire.Site { return wire.Site{Address: n.Address, Kernel: n.Kernel} }
 
 func (j *Join) site() wire.Site {
-	return wire.Site{Address: cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr}, Machine: j.Machine, System: j.System}
+	at := cluster.Address{Identity: j.From, Rack: j.Rack, Addr: j.Addr, MachineName: j.MachineName}
+	return wire.Site{Address: at, Kernel: j.Kernel, System: j.System}
 }
 
 func (s *State) servers() []*Node {
@@ -69,7 +54,7 @@ func (s *State) servers() []*Node {
 // CheckRack says why a server may not join with this rack and address, if so.
 func (s *State) CheckRack(a wire.Site) error {
 	servers := s.servers()
-	return cmp.Or(s.checkRackAmong(a, servers), s.checkSystem(a, servers))
+	return cmp.Or(s.checkRackAmong(a, servers), s.checkSystem(a, servers), s.checkMachineName(a, servers))
 }
 
 func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
@@ -86,7 +71,7 @@ func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 		}
 		if sameMachine(a, other.site()) && !mayShareMachine(was, a.Address, other) {
 			return fmt.Errorf("%s names the rack %s, but is at %s with %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[5]s; if the machine has changed racks, stop %[4]s first; if %[4]s has left that address, restart or remove it",
-				a.Name, a.Rack, machine(other.Addr), other.Name, other.Rack)
+				a.Name, a.Rack, cluster.Host(other.Addr), other.Name, other.Rack)
 		}
 	}
 	return nil
@@ -95,14 +80,14 @@ func (s *State) checkRackAmong(a wire.Site, servers []*Node) error {
 // checkSystem refuses a new server that may be on another rack's machine, in a later boot and at another address.
 // Only the system's ID can tell, so it must have one, and clones in different racks need their own.
 func (s *State) checkSystem(a wire.Site, servers []*Node) error {
-	if s.named[a.Name] != nil || machine(a.Addr) == "" || a.System == 0 {
+	if s.named[a.Name] != nil || cluster.Host(a.Addr) == "" || a.System == 0 {
 		return nil
 	}
 	if a.System == wire.NoSystem {
 		return fmt.Errorf("%s has no /etc/machine-id, so it could share a machine with another rack's server unnoticed: run systemd-machine-id-setup; in a container, mount the host's file, or set machine_id to what that holds", a.Name)
 	}
 	for _, other := range servers {
-		if other.System == a.System && other.Rack != a.Rack && machine(other.Addr) != "" {
+		if other.System == a.System && other.Rack != a.Rack && cluster.Host(other.Addr) != "" {
 			return fmt.Errorf("%s names the rack %s, but has the machine ID of %s of rack %s, so one machine could hold both copies of a unit: set its rack to %[4]s; if this is another machine, give it an /etc/machine-id of its own, or set machine_id",
 				a.Name, a.Rack, other.Name, other.Rack)
 		}
@@ -115,7 +100,7 @@ func mayShareMachine(was *Node, now cluster.Address, other *Node) bool {
 	switch {
 	case was == nil:
 		return false
-	case machine(was.Addr) != machine(now.Addr):
+	case cluster.Host(was.Addr) != cluster.Host(now.Addr):
 		return now.Addr == other.Addr // it has the other's very port, so the other has been renumbered too
 	case was.Rack == now.Rack:
 		return !other.Reracked // the log had both before it checked
@@ -142,7 +127,7 @@ func (t *txn) checkRacks(inventories []Inventory) error {
 	var servers []*Node
 	for _, in := range inventories {
 		at := (&Join{From: in.From, Join: in.Join}).site()
-		servers = append(servers, &Node{Node: cluster.Node{Address: at.Address}, Machine: at.Machine})
+		servers = append(servers, &Node{Node: cluster.Node{Address: at.Address}, Kernel: at.Kernel})
 	}
 	for _, n := range servers {
 		if err := t.checkRackAmong(n.site(), servers); err != nil {
@@ -157,9 +142,9 @@ func (s *State) RackWarnings() (sentences []string) {
 	spellings, racks := map[string][]string{}, map[string][]string{}
 	servers := s.servers()
 	for _, n := range servers {
-		key, host := rackKey(n.Rack), machine(n.Addr)
-		if first := slices.IndexFunc(servers, func(o *Node) bool { return n.Machine != 0 && o.Machine == n.Machine && machine(o.Addr) != "" }); first >= 0 && host != "" {
-			host = machine(servers[first].Addr)
+		key, host := rackKey(n.Rack), cluster.Host(n.Addr)
+		if first := slices.IndexFunc(servers, func(o *Node) bool { return n.Kernel != 0 && o.Kernel == n.Kernel && cluster.Host(o.Addr) != "" }); first >= 0 && host != "" {
+			host = cluster.Host(servers[first].Addr)
 		}
 		spellings[key], racks[host] = append(spellings[key], n.Rack), append(racks[host], n.Rack)
 	}

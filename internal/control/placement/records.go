@@ -27,8 +27,9 @@ type Node struct {
 	Over []cluster.Nonce
 	// Folder is the running process's wire.Join.Folder, which only the entries of earlier formats read.
 	Folder uint64 `cbor:",omitempty"`
-	// Machine and System are as in its wire.Join.
-	Machine, System uint64 `cbor:",omitempty"`
+	// Kernel and System are as in its wire.Join.
+	Kernel uint64 `cbor:"Machine,omitempty" json:"Machine"`
+	System uint64 `cbor:",omitempty"`
 	// Unfit is as in its wire.Join. DrainedAsUnfit is set once that has begun a drain, even if an operator has ended it (unfit.go).
 	Unfit, DrainedAsUnfit bool `cbor:",omitempty"`
 	// DrainedAgain is set if an operator has ended that drain, and begun one of their own.

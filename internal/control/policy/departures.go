@@ -41,30 +41,41 @@ func (b *Planner) approved(n *placement.Node) bool {
 // fault explains, the cause is probably shared, and copying their units would load the network that is failing.
 // So the brakes are all or nothing: none of those servers is evacuated, not even the first few.
 func (b *Planner) brakes(fails func(*placement.Node) bool) func(*placement.Node) bool {
-	servers, failing := b.nodes(cluster.Server), 0
-	inRack, soundInRack := map[string]int{}, map[string]int{}
+	servers := b.nodes(cluster.Server)
+	inRack, soundInRack := map[string][]*placement.Node{}, map[string]int{}
 	away := func(n *placement.Node) time.Duration { return b.state.Away(n, b.stamp(b.now)) }
-	var empty []*placement.Node
+	var empty, failing []*placement.Node
 	for _, n := range servers {
 		if fails(n) && b.state.Load(n.ID).Copies == 0 {
 			empty = append(empty, n)
 			continue
 		}
-		inRack[n.Rack]++
+		inRack[n.Rack] = append(inRack[n.Rack], n)
 		if !fails(n) {
 			soundInRack[n.Rack]++
 		} else if !n.Maintenance && !b.approved(n) {
-			failing++
+			failing = append(failing, n)
 		}
 	}
-	tooMany := failing > verdict.Brake(len(servers), b.state.Settings())
+	tooMany := len(failing) > 0 && census(failing).OverBrake(census(servers), b.state.Settings())
 	return func(n *placement.Node) bool {
+		elsewhere := func(o *placement.Node) bool { return o.Machine() != n.Machine() }
 		// An empty server is part of this fault unless it went so much earlier that its units have been rebuilt meanwhile.
 		together := func(o *placement.Node) bool {
-			return o.Rack == n.Rack && away(o)-away(n) < b.state.Settings().RebuildAfter
+			return o.Rack == n.Rack && elsewhere(o) && away(o)-away(n) < b.state.Settings().RebuildAfter
 		}
-		return !b.approved(n) && (tooMany || soundInRack[n.Rack] == 0 && (inRack[n.Rack] > 1 || slices.ContainsFunc(empty, together)))
+		severalMachines := slices.ContainsFunc(inRack[n.Rack], elsewhere) || slices.ContainsFunc(empty, together)
+		wholeRack := soundInRack[n.Rack] == 0 && severalMachines
+		return !b.approved(n) && (tooMany || wholeRack)
 	}
+}
+
+func census(servers []*placement.Node) verdict.Census {
+	machines := map[cluster.Machine]bool{}
+	for _, n := range servers {
+		machines[n.Machine()] = true
+	}
+	return verdict.Census{Servers: len(servers), Machines: len(machines)}
 }
 
 // lostTwo reports whether a unit of three copies is left with one, which is not a server's. The brakes let it get a second.

@@ -13,6 +13,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/placement"
 	"causeway/internal/control/wording"
+	"causeway/internal/testbed/bays"
 )
 
 // TestTranscripts runs the scripts in testdata. Each `do` block has one
@@ -62,8 +63,10 @@ func (s *script) do(t *testing.T, words []string) {
 	}
 	on := words[len(words)-1] != "off"
 	switch words[0] {
-	case "cluster": // racks, servers, gateways, units, and if not 1, their GiB
-		s.world = newWorld(t, 1, number(1), number(2), number(3))
+	case "cluster": // racks, servers or servers/disks, gateways, units, and if not 1, their GiB
+		layout := bays.Layout{Racks: number(1)}
+		_, _ = fmt.Sscanf(words[2], "%d/%d", &layout.Servers, &layout.Disks) // the disks are optional
+		s.world = newWorldOf(t, 1, layout, number(3))
 		unitSize := int64(1 << 30)
 		if len(words) > 5 {
 			unitSize *= int64(number(5))

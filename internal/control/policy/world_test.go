@@ -14,6 +14,7 @@ import (
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/matrix"
 	"causeway/internal/control/placement"
+	"causeway/internal/testbed/bays"
 )
 
 const (
@@ -35,6 +36,7 @@ type world struct {
 	term    uint64
 	now     time.Duration
 
+	layout            bays.Layout
 	servers, gateways []cluster.NodeID
 	nodes             []*modelNode // by ID
 	cuts              [][]bool
@@ -78,11 +80,16 @@ type job struct {
 }
 
 func newWorld(t testing.TB, seed uint64, racks, servers, gateways int) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 1)), state: placement.New(), nodes: []*modelNode{nil}, copied: map[job]time.Duration{}, sizes: map[cluster.UnitID]int64{}}
+	return newWorldOf(t, seed, bays.Layout{Servers: servers, Racks: racks}, gateways)
+}
+
+func newWorldOf(t testing.TB, seed uint64, layout bays.Layout, gateways int) *world {
+	w := &world{t: t, layout: layout, rand: rand.New(rand.NewPCG(seed, 1)), state: placement.New(), nodes: []*modelNode{nil}, copied: map[job]time.Duration{}, sizes: map[cluster.UnitID]int64{}}
 	w.elect()
 	w.must(&placement.Command{Init: &placement.Init{Cluster: 1}})
-	for i := range servers {
-		w.add(fmt.Sprintf("s%d", i+1), fmt.Sprintf("r%d", i%racks+1))
+	for i := range layout.Servers {
+		rack, _ := layout.Place(i)
+		w.add(fmt.Sprintf("s%d", i+1), rack)
 	}
 	for i := range gateways {
 		w.add(fmt.Sprintf("g%d", i+1), "")
@@ -110,6 +117,7 @@ func (w *world) add(name, rack string) {
 func (w *world) boot(id cluster.NodeID, who cluster.Identity, rack string) {
 	n, boot := w.nodes[id], cluster.Nonce(w.rand.Uint64()|1)
 	join := wire.Join{Rack: rack, Boot: boot, Earlier: n.boots, Capacity: diskSize}
+	_, join.MachineName = w.layout.Place(int(id) - 1)
 	if last := w.state.Node(id); last != nil {
 		join.Stopped = last.Boot // this world has no clones, and no leader's loop that would end a contest
 	}
@@ -176,7 +184,7 @@ func (w *world) ids(list string) []cluster.NodeID {
 		hi, _ := strconv.Atoi(last)
 		for _, n := range w.state.Nodes() {
 			k, _ := strconv.Atoi(n.Name[1:])
-			if n.Name == word || n.Rack == word || string(n.Role)+"s" == word || isRange && n.Name[0] == word[0] && lo <= k && k <= hi {
+			if n.Name == word || n.Rack == word || n.MachineName == word || string(n.Role)+"s" == word || isRange && n.Name[0] == word[0] && lo <= k && k <= hi {
 				ids = append(ids, n.ID)
 			}
 		}

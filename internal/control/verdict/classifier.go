@@ -142,13 +142,13 @@ func (r *round) read() {
 // cells are cut, even though they are blamed when all or none are.
 func (r *round) doubts() nodeSet {
 	// More nodes may turn out to be at fault by themselves than the brake allows.
-	own := r.possible.count(r.live.without(r.seen.heavy))
+	own := r.possible.count(r.wellConnected(r.seen))
 	crowded := r.overBrakes(r.live.where(func(side matrix.Side, i int) bool {
 		return r.alone(side, own[side][i], r.seen.shared[side][i])
 	}))
 	// Or a node that it misses may turn out to be at the edge of a block, and draw it in.
 	seen, possible := r.seen, r.possible
-	sureOwn := seen.count(r.live.without(possible.heavy))
+	sureOwn := seen.count(r.wellConnected(possible))
 	unsure := possible.count(possible.heavy.where(func(side matrix.Side, i int) bool {
 		misses, shared := possible.misses[side][i], possible.shared[side][i]
 		switch {
@@ -209,7 +209,7 @@ func (r *round) hold(s *shape) cluster.Verdict {
 		}
 	}
 	v := verdictOn(cluster.VerdictAmbiguous, nodes...)
-	if len(v.Servers) > 1 {
+	if r.size(s.held, servers) > 1 {
 		racks := r.byRack(s.held)
 		if rack := nodes[0].Rack; len(racks) == 1 && 2*racks[rack] > r.byRack(r.live)[rack] {
 			v.Rack = rack

@@ -54,10 +54,19 @@ func settle(f pattern.Fleet, cells []cluster.Cell) map[verdict.Key]bool {
 // Blame that is given despite unknown cells must be given for every way of
 // filling them in. The verdicts that blame nobody must hold at both extremes.
 func TestVerdictsHoldHoweverUnknownCellsTurnOut(t *testing.T) {
+	checkUnknownCells(t, []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3}, {Servers: 8, Gateways: 6, Racks: 4}, {Servers: 20, Gateways: 9, Racks: 5}})
+}
+
+func TestVerdictsOnMachinesHoldHoweverUnknownCellsTurnOut(t *testing.T) {
+	checkUnknownCells(t, []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3, Disks: 2}, {Servers: 12, Gateways: 6, Racks: 2, Disks: 3},
+		{Servers: 24, Gateways: 9, Racks: 2, Disks: 2}})
+}
+
+func checkUnknownCells(t *testing.T, fleets []pattern.Fleet) {
 	checked := map[cluster.VerdictKind]int{}
 	for seed := range uint64(6000) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		f := []pattern.Fleet{{Servers: 6, Gateways: 3, Racks: 3}, {Servers: 8, Gateways: 6, Racks: 4}, {Servers: 20, Gateways: 9, Racks: 5}}[seed%3]
+		f := fleets[seed%3]
 		cells := make([]cluster.Cell, f.Servers*f.Gateways)
 		for k := range cells {
 			cells[k] = cluster.Up
@@ -155,7 +164,8 @@ func TestFlappingGivesFewChanges(t *testing.T) {
 
 // BenchmarkClassify times one round, with a new report from every node before it.
 func BenchmarkClassify(b *testing.B) {
-	for _, f := range []pattern.Fleet{{Servers: 400, Gateways: 120, Racks: 20}, {Servers: 4000, Gateways: 1200, Racks: 200}} {
+	for _, f := range []pattern.Fleet{{Servers: 400, Gateways: 120, Racks: 20}, {Servers: 1600, Gateways: 120, Racks: 20, Disks: 4},
+		{Servers: 4000, Gateways: 1200, Racks: 200}} {
 		r := rand.New(rand.NewPCG(1, 1))
 		for _, tc := range []struct {
 			name string

@@ -81,7 +81,9 @@ func (r *round) appoint(q *inquiry, n *matrix.Node) {
 	others := r.nodes[n.Side.Other()]
 	for k := 0; k < len(others) && len(q.checkers) < checkers; k++ {
 		q.turn = (q.turn + 1) % len(others)
-		if far := others[q.turn]; !unfit(far) && !slices.ContainsFunc(q.checkers, func(c checker) bool { return c.Node == far }) {
+		far := others[q.turn]
+		sharesMachine := func(c checker) bool { return c.Machine() == far.Machine() }
+		if !unfit(far) && !slices.ContainsFunc(q.checkers, sharesMachine) {
 			q.checkers = append(q.checkers, checker{Node: far})
 		}
 	}
@@ -103,13 +105,11 @@ func (r *round) ripe(n *matrix.Node) bool {
 	if n.Side == servers {
 		return true
 	}
-	count, rows := 0, r.m.Rows()
-	for i := range r.live[servers].All() {
-		if rows[i].Settled.Has(n.Index) && r.now-rows[i].Since(n.Index) >= r.settings.Window {
-			count++
-		}
-	}
-	return count >= r.many[gateways]
+	rows := r.m.Rows()
+	missed := r.live.where(func(side matrix.Side, i int) bool {
+		return side == servers && rows[i].Settled.Has(n.Index) && r.now-rows[i].Since(n.Index) >= r.settings.Window
+	})
+	return r.size(missed, servers) >= r.many[gateways]
 }
 
 // entangled reports whether a gateway may be just the most visible part of a block. A busy gateway
@@ -117,7 +117,7 @@ func (r *round) ripe(n *matrix.Node) bool {
 // it is blamed only if the checkers find a plain cut, or it misses most servers, or few of the servers
 // that it misses have trouble with any other gateway.
 func (r *round) entangled(n *matrix.Node) bool {
-	if n.Side == servers || 2*r.seen.misses[gateways][n.Index] > r.live[servers].Count() {
+	if n.Side == servers || 2*r.seen.misses[gateways][n.Index] > r.size(r.live, servers) {
 		return false
 	}
 	all := r.lives[n.ID].inquiry.checkers
@@ -128,11 +128,9 @@ func (r *round) entangled(n *matrix.Node) bool {
 		_, stands := r.index[keyOf(blameKind[side], r.nodes[side][i])]
 		return !stands
 	})
-	troubled := 0
+	troubled := r.newSet()
 	for i, misses := range r.seen.count(unfenced)[servers] {
-		if misses > 1 && r.seen.row(i).Has(n.Index) {
-			troubled++
-		}
+		troubled[servers].Put(i, misses > 1 && r.seen.row(i).Has(n.Index))
 	}
-	return troubled > max(1, r.seen.misses[gateways][n.Index]/8)
+	return r.size(troubled, servers) > max(1, r.seen.misses[gateways][n.Index]/8)
 }

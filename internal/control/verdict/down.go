@@ -147,7 +147,9 @@ func (r *round) pollPanel(n *matrix.Node, p *liveness) (lost bool, at time.Durat
 	}
 	// Each node's search starts elsewhere, to spread the work when a rack is lost.
 	for k := 0; k < len(r.reporters) && len(p.panel) < panelSize; k++ {
-		if w := r.reporters[(k+int(n.ID)*panelSize)%len(r.reporters)]; misses(w, n) && !slices.Contains(p.panel, w) {
+		w := r.reporters[(k+int(n.ID)*panelSize)%len(r.reporters)]
+		sharesMachine := func(o *matrix.Node) bool { return o.Machine() == w.Machine() }
+		if misses(w, n) && !slices.ContainsFunc(p.panel, sharesMachine) {
 			p.panel = append(p.panel, w)
 		}
 	}

@@ -10,6 +10,14 @@ import (
 
 var noun = [2]string{servers: "server", gateways: "gateway"}
 
+// counted returns the noun for what a side's thresholds count.
+func (r *round) counted(side matrix.Side) string {
+	if r.size(r.live, side) < r.live[side].Count() {
+		return "machine"
+	}
+	return noun[side]
+}
+
 func (r *round) list(ids []cluster.NodeID) string {
 	var names []string
 	for _, id := range ids {
@@ -70,7 +78,7 @@ func (r *round) explainLink(server, gateway *matrix.Node) Finding {
 			server.Name, gateway.Name, loss, r.settings.Window)
 	}
 	for _, n := range []*matrix.Node{server, gateway} {
-		misses := words.Count(r.possible.misses[n.Side][n.Index], noun[n.Side.Other()])
+		misses := words.Count(r.possible.misses[n.Side][n.Index], r.counted(n.Side.Other()))
 		why := fmt.Sprintf("and many is %d", r.many[n.Side])
 		if r.possible.heavy.has(n) {
 			why = "but a wider fault accounts for the others"
@@ -83,7 +91,7 @@ func (r *round) explainLink(server, gateway *matrix.Node) Finding {
 func (r *round) explainBlame(v cluster.Verdict, n *matrix.Node) Finding {
 	far := n.Side.Other()
 	missed := [2][]cluster.NodeID{v.Servers, v.Gateways}[far]
-	own := r.activeCuts(n, r.live.without(r.possible.heavy))
+	own := r.activeCuts(n, r.wellConnected(r.possible))
 	alive := "it is still reporting"
 	if r.silent(n) {
 		alive = "others still reach it"
@@ -92,18 +100,22 @@ func (r *round) explainBlame(v cluster.Verdict, n *matrix.Node) Finding {
 	if loss, lossy := r.loss([]cluster.NodeID{n.ID}, missed); lossy {
 		fault = fmt.Sprintf("losing %v of its packets with", loss)
 	}
+	lasting := fmt.Sprintf("%d of those cuts have lasted the whole window and lead to %ss that are otherwise well connected.", own, noun[far])
+	if r.counted(far) != noun[far] {
+		lasting = fmt.Sprintf("Cuts that have lasted the whole window lead to %d machines that are otherwise well connected.", own)
+	}
 	return Finding{
 		Verdict: v,
 		Reason: fmt.Sprintf("%s has been %s %d of %s (%s) for at least %v.",
 			n.Name, fault, len(missed), words.Count(r.live[far].Count(), noun[far]), r.list(missed), r.settings.Window),
 		Evidence: []string{
-			fmt.Sprintf("%d of those cuts have lasted the whole window and lead to %ss that are otherwise well connected.", own, noun[far]),
+			lasting,
 			r.reporting(),
 		},
 		Rejected: []string{
 			fmt.Sprintf("Not separate link faults: many is %d.", r.many[n.Side]),
 			fmt.Sprintf("Not ambiguous: however the unknown and unsettled cells turn out, %s stands apart, with %s blamed and the brake at %d.",
-				n.Name, words.Count(r.possible.blamed[n.Side].Count(), noun[n.Side]), r.brake[n.Side]),
+				n.Name, words.Count(r.size(r.possible.blamed, n.Side), r.counted(n.Side)), r.brake[n.Side]),
 			fmt.Sprintf("Not down: %s.", alive),
 		},
 	}
@@ -134,13 +146,13 @@ func (r *round) explainHold(v cluster.Verdict) Finding {
 	for _, side := range sides {
 		far := noun[side.Other()]
 		why := fmt.Sprintf("the %ss that they miss have other cuts too, so none stands apart", far)
-		switch braked := r.seen.braked[side].Count(); {
+		switch braked := r.size(r.seen.braked, side); {
 		case braked > r.brake[side]:
-			why = fmt.Sprintf("it would blame %s at once, and the brake is at %d", words.Count(braked, noun[side]), r.brake[side])
+			why = fmt.Sprintf("it would blame %s at once, and the brake is at %d", words.Count(braked, r.counted(side)), r.brake[side])
 		case braked > 0:
 			why = "it would blame half of a rack or more"
 		case r.seen.heavy[side].Count() == 0:
-			why = fmt.Sprintf("none misses many (%d) %ss", r.many[side], far)
+			why = fmt.Sprintf("none misses many (%d) %ss", r.many[side], r.counted(side.Other()))
 		}
 		f.Rejected = append(f.Rejected, fmt.Sprintf("Not a %s fault: %s.", noun[side], why))
 	}

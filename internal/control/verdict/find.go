@@ -135,7 +135,7 @@ func (r *round) findBlame(n *matrix.Node, wait func(cluster.Verdict)) bool {
 	// Take the reading that is kindest to the node: count only its certain cuts to
 	// well-connected nodes, but every possible cut to others.
 	settled := r.sure.blamed.has(n) && r.possible.blamed.has(n) && !r.doubtful.has(n) && (stands || r.confirmed(n) && r.ripe(n) && !r.entangled(n)) &&
-		r.alone(n.Side, r.activeCuts(n, r.live.without(r.possible.heavy)), r.possible.shared[n.Side][n.Index]) && !r.remnant(v)
+		r.alone(n.Side, r.activeCuts(n, r.wellConnected(r.possible)), r.possible.shared[n.Side][n.Index]) && !r.remnant(v)
 	switch {
 	case settled && stands:
 		if v, changed := r.revise(r.standing[at], r.blame(r.sure, n), v, r.blame(r.possible, n)); changed {

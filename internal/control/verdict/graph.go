@@ -51,14 +51,16 @@ func (s nodeSet) common(o nodeSet) nodeSet { return s.without(s.without(o)) }
 
 // graph is a set of cells that are taken as cut.
 type graph struct {
-	size  [2]int
-	words int // in a row
-	cells matrix.Bits
+	size     [2]int
+	words    int // in a row
+	cells    matrix.Bits
+	machines machines
 }
 
 // fill makes g the cells that pick chooses, a word at a time, among some nodes.
 func (g *graph) fill(m *matrix.Matrix, among nodeSet, pick func(r *matrix.Row, word int) uint64) {
 	rows := m.Rows()
+	g.machines = m.Machines()
 	g.size, g.words = [2]int{len(rows), len(m.Side(gateways))}, len(among[gateways])
 	g.cells = append(g.cells[:0], make(matrix.Bits, len(rows)*g.words)...)
 	for i := range among[servers].All() {
@@ -82,17 +84,24 @@ func (g *graph) cut(a, b *matrix.Node) bool {
 // tally is a number for each node.
 type tally [2][]int
 
-// count returns how many of the given nodes each node is cut from.
+// count returns how many of the given nodes each node is cut from. A gateway counts machines: it is cut
+// from one if it is cut from any of the given servers there.
 func (g *graph) count(from nodeSet) tally {
 	t := tally{make([]int, g.size[servers]), make([]int, g.size[gateways])}
 	// planes[k][p] holds bit p of the counts of 64 gateways, so adding a row is
 	// a short carry chain for each word, however many of its cells are cut.
 	planes := make([][32]uint64, g.words)
-	for i := range t[servers] {
-		counted := from[servers].Has(i)
-		for k, w := range g.row(i) {
-			t[servers][i] += bits.OnesCount64(w & from[gateways][k])
-			for p := 0; counted && w != 0; p++ {
+	for _, machine := range g.machines {
+		for k, counted := range from[gateways] {
+			var w uint64
+			for _, i := range machine {
+				cuts := g.cells[i*g.words+k]
+				t[servers][i] += bits.OnesCount64(cuts & counted)
+				if from[servers].Has(i) {
+					w |= cuts
+				}
+			}
+			for p := 0; w != 0; p++ {
 				planes[k][p], w = planes[k][p]^w, planes[k][p]&w
 			}
 		}

@@ -6,6 +6,8 @@
 // "block": no single node explains it, so it gets the ambiguous verdict, which "holds" its nodes and
 // blames none. A node that nobody reaches, even by a detour, is down.
 //
+// The servers of one machine count as one: see machines.go.
+//
 // shape.go finds those patterns, classifier.go allows for cells that are new or unknown, confirm.go tests a
 // suspect, down.go judges who is down, slow.go who is slow, review.go lifts verdicts, and sweep.go asks for probes.
 package verdict

@@ -135,15 +135,11 @@ func (r *round) isActive(server, gateway *matrix.Node) bool {
 	return r.activeCuts(n, r.live) >= r.many[n.Side]
 }
 
-// activeCuts counts the given nodes that n misses at this moment.
-func (r *round) activeCuts(n *matrix.Node, among nodeSet) (count int) {
+// activeCuts counts the given gateways, or the given servers' machines, that n misses at this moment.
+func (r *round) activeCuts(n *matrix.Node, among nodeSet) int {
 	far := n.Side.Other()
-	for i := range among[far].All() {
-		if r.active.cut(n, r.nodes[far][i]) {
-			count++
-		}
-	}
-	return count
+	missed := among.where(func(side matrix.Side, i int) bool { return side == far && r.active.cut(n, r.nodes[far][i]) })
+	return r.size(missed, far)
 }
 
 func (r *round) explainCleared(v cluster.Verdict, server, gateway *matrix.Node) string {

@@ -5,12 +5,12 @@ import (
 	"causeway/internal/control/matrix"
 )
 
-// Many returns how many of a side's live nodes are "many".
+// Many returns how many of the live machines, or gateways, are "many".
 func Many(live int, s cluster.Settings) int {
 	return max(1, s.ManyMin, min(s.ManyMax, (live*s.ManyPercent+99)/100))
 }
 
-// Brake returns how many of a side's live nodes may be blamed at once: a tenth
+// Brake returns how many of the live machines, or gateways, may be blamed at once: a tenth
 // of them or one, but fewer than many, and never the last.
 func Brake(live int, s cluster.Settings) int {
 	return min(max(1, min(live/10, Many(live, s)-1)), max(0, live-1))
@@ -18,20 +18,21 @@ func Brake(live int, s cluster.Settings) int {
 
 // fleet is the nodes that are judged, and the thresholds that follow from them.
 type fleet struct {
-	nodes [2][]*matrix.Node
+	nodes    [2][]*matrix.Node
+	machines machines
 	// live leaves out the nodes that are removed or down.
 	live nodeSet
 	// many is how many nodes a node of each side must miss; brake is how many of
-	// that side may be blamed.
+	// that side may be blamed. Servers count by their machines.
 	many, brake [2]int
 }
 
 func newFleet(m *matrix.Matrix, live nodeSet, s cluster.Settings) *fleet {
-	f := &fleet{live: live}
+	f := &fleet{live: live, machines: m.Machines()}
 	for _, side := range sides {
 		f.nodes[side] = m.Side(side)
-		f.many[side] = Many(live[side.Other()].Count(), s)
-		f.brake[side] = Brake(live[side].Count(), s)
+		f.many[side] = Many(f.size(live, side.Other()), s)
+		f.brake[side] = Brake(f.size(live, side), s)
 	}
 	return f
 }
@@ -40,7 +41,7 @@ func newFleet(m *matrix.Matrix, live nodeSet, s cluster.Settings) *fleet {
 // time. docs/verdicts.md has the rules as a table.
 type shape struct {
 	*graph
-	// misses counts each node's cuts, and shared those whose far end is heavy.
+	// misses counts each node's cuts, and shared those whose far end is not well connected.
 	misses, shared tally
 	// heavy nodes miss many.
 	heavy nodeSet
@@ -76,7 +77,7 @@ func (f *fleet) holdSpeckledRacks(s *shape) {
 	missing := func(misses tally) nodeSet {
 		return unblamed.where(func(side matrix.Side, i int) bool { return side == servers && misses[side][i] >= several })
 	}
-	if missing(s.misses)[servers].Count() < f.many[gateways] {
+	if f.size(missing(s.misses), servers) < f.many[gateways] {
 		return
 	}
 	toLight := s.count(light)
@@ -100,7 +101,7 @@ func (f *fleet) shapeOfHeavy(g *graph) *shape {
 		s.shared = tally{make([]int, g.size[servers]), make([]int, g.size[gateways])}
 		return s
 	}
-	s.shared = g.count(s.heavy)
+	s.shared = g.count(f.withNeighbours(s.heavy))
 	own := func(side matrix.Side, i int) int { return s.misses[side][i] - s.shared[side][i] }
 	alone := s.heavy.where(func(side matrix.Side, i int) bool { return f.alone(side, own(side, i), s.shared[side][i]) })
 	s.braked = f.overBrakes(alone)
@@ -133,9 +134,9 @@ func (f *fleet) shapeOfHeavy(g *graph) *shape {
 }
 
 // overBrakes returns those of the nodes that are too many to blame: all on a
-// side that is over its brake, and two or more servers that are half a rack.
+// side that is over its brake, and two or more machines that are half a rack.
 func (f *fleet) overBrakes(nodes nodeSet) nodeSet {
-	count := [2]int{nodes[servers].Count(), nodes[gateways].Count()}
+	count := [2]int{f.size(nodes, servers), f.size(nodes, gateways)}
 	var inRack, rackSize map[string]int
 	if count[servers] > 1 {
 		inRack, rackSize = f.byRack(nodes), f.byRack(f.live)
@@ -144,14 +145,6 @@ func (f *fleet) overBrakes(nodes nodeSet) nodeSet {
 		rack := f.nodes[side][i].Rack
 		return count[side] > f.brake[side] || side == servers && inRack[rack] > 1 && 2*inRack[rack] >= rackSize[rack]
 	})
-}
-
-func (f *fleet) byRack(nodes nodeSet) map[string]int {
-	count := map[string]int{}
-	for i := range nodes[servers].All() {
-		count[f.nodes[servers][i].Rack]++
-	}
-	return count
 }
 
 // link reports whether a cell is cut, and no wider verdict accounts for it.

@@ -16,8 +16,8 @@ import (
 // whose port is too full for that. What is added here is the window, and the brake.
 // More slow servers than that share a cause, or are a slower kind of machine, and could not all be rebuilt.
 func (r *round) judgeSpeeds() {
-	var slow []*matrix.Node
-	unknown := 0 // as with cuts, a verdict must hold however these turn out
+	slow := matrix.NewBits(len(r.nodes[servers]))
+	possible := matrix.NewBits(len(r.nodes[servers])) // as with cuts, a verdict must hold however the unknown turn out
 	for _, n := range r.nodes[servers] {
 		p := &r.lives[n.ID]
 		alive := !n.Removed && !r.down.has(n)
@@ -25,11 +25,8 @@ func (r *round) judgeSpeeds() {
 		says := known && n.Report.Status.Slow != nil || alive && n.Slowness != nil
 		p.slow.set(says, r.now)
 		p.quick.set(known && !says, r.now)
-		if says {
-			slow = append(slow, n)
-		} else if !known && alive {
-			unknown++
-		}
+		slow.Put(n.Index, says)
+		possible.Put(n.Index, says || alive && !known)
 		switch at, committed := r.index[keyOf(cluster.VerdictSlow, n)]; {
 		case committed && says:
 			r.Standing[at].State = Holds
@@ -37,22 +34,29 @@ func (r *round) judgeSpeeds() {
 			r.Standing[at] = Review{State: Cleared, Reason: n.Name + " has passed a burst of work as quickly as its partners."}
 		}
 	}
-	for _, n := range slow {
+	all := r.census(r.live[servers])
+	tooMany, maybeTooMany := r.census(slow).OverBrake(all, r.settings), r.census(possible).OverBrake(all, r.settings)
+	for i := range slow.All() {
+		n := r.nodes[servers][i]
 		_, committed := r.index[keyOf(cluster.VerdictSlow, n)]
 		repeated := n.Slowness != nil || !r.silent(n) && n.At > r.lives[n.ID].slow.since+r.settings.Window/4
 		switch left := r.lives[n.ID].slow.since + r.settings.Window - r.now; {
 		case committed:
-		case len(slow) > r.brake[servers]:
+		case tooMany:
 			r.SlowBeyondBrake = append(r.SlowBeyondBrake, n.ID)
-		case left > 0 || len(slow)+unknown > r.brake[servers] || !r.Ready || !repeated:
+		case left > 0 || maybeTooMany || !r.Ready || !repeated:
 			r.Pending = append(r.Pending, Pending{verdictOn(cluster.VerdictSlow, n), max(0, left)})
 		default:
-			r.New = append(r.New, r.explainSlow(n, len(slow)))
+			r.New = append(r.New, r.explainSlow(n, r.census(slow)))
 		}
 	}
 }
 
-func (r *round) explainSlow(n *matrix.Node, slow int) Finding {
+func (r *round) explainSlow(n *matrix.Node, slow Census) Finding {
+	few, brake := words.Count(slow.Servers, "server"), Brake(r.live[servers].Count(), r.settings)
+	if slow.Servers > brake {
+		few, brake = words.Count(slow.Machines, "machine"), r.brake[servers]
+	}
 	found := n.Slowness
 	if found == nil {
 		found = n.Report.Status.Slow
@@ -68,7 +72,7 @@ func (r *round) explainSlow(n *matrix.Node, slow int) Finding {
 		Reason:  fmt.Sprintf("%s's %s has been far slower than its partners' for at least %v, so they write without it.", n.Name, part, r.settings.Window),
 		Rejected: []string{
 			"Not overload: its partners were shown to do ten times as much in the same time.",
-			fmt.Sprintf("Not a shared cause: with %s slow, the brake is at %d.", words.Count(slow, "server"), r.brake[servers]),
+			fmt.Sprintf("Not a shared cause: with %s slow, the brake is at %d.", few, brake),
 		},
 	}
 	if len(found.Quicker) > 0 {

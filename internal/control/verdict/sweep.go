@@ -30,6 +30,7 @@ const (
 // the first node to notice a block would seem to be its only victim.
 func (r *round) sweep() {
 	troubled := r.askFarEnds()
+	r.askNeighbours(troubled)
 	r.widen()
 	r.retest()
 	r.seekSilent(troubled)
@@ -142,7 +143,7 @@ func (r *round) askFarEnds() nodeSet {
 		n := r.nodes[side][i]
 		return !r.silent(n) && r.now-r.lives[n.ID].askedAt >= askEvery
 	})
-	allowed := askBurst - int(max(0, r.asksPaidAt-r.now)/askCost)
+	allowed := r.asksAllowed()
 	check := func(asked, target *matrix.Node) {
 		if len(r.Sweeps) >= allowed {
 			due[asked.Side].Put(asked.Index, false)
@@ -178,6 +179,37 @@ func (r *round) askFarEnds() nodeSet {
 		}
 	}
 	return troubled
+}
+
+// asksAllowed returns how many nodes this round may ask to check new cuts.
+func (r *round) asksAllowed() int { return askBurst - int(max(0, r.asksPaidAt-r.now)/askCost) }
+
+// askNeighbours has a server's new cuts checked by the others on its machine, which share its cable.
+func (r *round) askNeighbours(troubled nodeSet) {
+	rows, allowed := r.m.Rows(), r.asksAllowed()
+	doubted := matrix.NewBits(len(r.nodes[gateways]))
+	for i := range r.withNeighbours(troubled).common(r.live)[servers].All() {
+		n := r.nodes[servers][i]
+		if r.silent(n) || r.now-r.lives[n.ID].askedAt < askEvery || len(r.Sweeps) >= allowed {
+			continue
+		}
+		clear(doubted)
+		for _, other := range r.m.Neighbours(n) {
+			if other == i || !troubled[servers].Has(other) || r.silent(r.nodes[servers][other]) {
+				continue
+			}
+			for k, live := range r.live[gateways] {
+				doubted[k] |= rows[other].Bad[k] &^ rows[other].Settled[k] & live & rows[i].Up(servers)[k]
+			}
+		}
+		for j := range doubted.All() {
+			if len(r.Sweeps[n.ID]) >= askFor {
+				break
+			}
+			r.ask(n, r.nodes[gateways][j])
+			r.lives[n.ID].askedAt = r.now
+		}
+	}
 }
 
 // ask has a node probe its links to the targets, or just report if there are none.

@@ -20,8 +20,8 @@ import (
 // TestTranscripts plays the files in testdata; -rewrite regenerates their
 // output. A `play` block has one step a line:
 //
-//	fleet SERVERS GATEWAYS RACKS    start again
-//	cut A B [DOWN/UP]               A and B are like s1 or g1-40
+//	fleet SERVERS GATEWAYS RACKS    start again; a fourth number is the disks on each machine
+//	cut A B [DOWN/UP]               A and B are like s1, h2 or g1-40
 //	impair A B                      the links are lossy
 //	lose A B PERCENT                the same, and both ends know how much
 //	blind A B                       A goes on reporting its links to B as up
@@ -45,7 +45,7 @@ func TestTranscripts(t *testing.T) {
 				words := strings.Fields(line)
 				if words[0] == "fleet" {
 					var f pattern.Fleet
-					if _, err := fmt.Sscan(strings.Join(words[1:], " "), &f.Servers, &f.Gateways, &f.Racks); err != nil {
+					if _, err := fmt.Sscan(strings.Join(words[1:], " ")+" 1", &f.Servers, &f.Gateways, &f.Racks, &f.Disks); err != nil {
 						t.Fatal(err)
 					}
 					b = newBench(f)
@@ -97,9 +97,16 @@ func (b *bench) ids(word string) (ids []cluster.NodeID) {
 	var first, last int
 	_, _ = fmt.Sscanf(word[1:], "%d-%d", &first, &last) // last is optional
 	for i := first - 1; i < max(first, last); i++ {
-		if word[0] == 's' {
+		switch word[0] {
+		case 's':
 			ids = append(ids, b.Server(i))
-		} else {
+		case 'h':
+			for _, n := range b.nodes {
+				if n.MachineName == fmt.Sprint("h", i+1) {
+					ids = append(ids, n.ID)
+				}
+			}
+		default:
 			ids = append(ids, b.Gateway(i))
 		}
 	}
@@ -144,7 +151,9 @@ func (b *bench) do(t *testing.T, out *strings.Builder, verb string, args []strin
 	case "starve":
 		b.starved = b.ids(args[0])
 	case "choke", "unchoke":
-		b.m.SetSlowness(b.ids(args[0])[0], map[string]*wire.Slowness{"choke": {Link: true}}[verb])
+		for _, id := range b.ids(args[0]) {
+			b.m.SetSlowness(id, map[string]*wire.Slowness{"choke": {Link: true}}[verb])
+		}
 	case "mute", "unmute":
 		for _, id := range b.ids(args[0]) {
 			b.mute[id] = verb == "mute"

@@ -10,7 +10,7 @@ import (
 )
 
 // Fleets are the sizes that Generate draws from.
-var Fleets = []Fleet{{6, 3, 3}, {12, 4, 3}, {24, 8, 4}, {60, 20, 6}, {160, 48, 10}, {400, 120, 20}}
+var Fleets = []Fleet{{6, 3, 3, 1}, {12, 4, 3, 1}, {24, 8, 4, 1}, {60, 20, 6, 1}, {160, 48, 10, 1}, {400, 120, 20, 1}}
 
 var families = []struct {
 	name  string

@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/testbed/bays"
 )
 
-// Fleet is a cluster's size. Servers are dealt to racks in turn.
-type Fleet struct{ Servers, Gateways, Racks int }
+// Fleet is a cluster's size. Disks is as in bays.Layout.
+type Fleet struct{ Servers, Gateways, Racks, Disks int }
 
 // Server returns the ID of a server, counted from 0.
 func (f Fleet) Server(i int) cluster.NodeID { return cluster.NodeID(1 + i) }
@@ -25,7 +26,8 @@ func (f Fleet) Nodes() []cluster.Node {
 		n := &nodes[i]
 		n.ID, n.Joined = cluster.NodeID(i+1), 1
 		if i < f.Servers {
-			n.Name, n.Role, n.Rack = fmt.Sprint("s", i+1), cluster.Server, fmt.Sprint("r", i%f.Racks+1)
+			n.Name, n.Role = fmt.Sprint("s", i+1), cluster.Server
+			n.Rack, n.MachineName = bays.Layout{Servers: f.Servers, Racks: f.Racks, Disks: f.Disks}.Place(i)
 		} else {
 			n.Name, n.Role = fmt.Sprint("g", i-f.Servers+1), cluster.Gateway
 		}
