@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"causeway/internal/testbed/lab"
 )
 
-const nodesHelp = "Name nodes as s1, g1-40, r2, servers, gateways, managers, all, or a comma list of these."
+const nodesHelp = "Name nodes as s1, g1-40, h3 (a machine), r2 (a rack), servers, gateways, managers, all, or a comma list of these."
 
 func init() {
 	register(func(a *app) *cobra.Command {
@@ -57,10 +58,11 @@ func (a *app) completeLabNodes(*cobra.Command, []string, string) ([]string, cobr
 	if l, err := lab.Open(a.dir); err == nil {
 		nodes, _ := l.Nodes()
 		for _, n := range nodes {
-			names = append(names, n.Name)
+			names = append(names, n.Name, n.Machine)
 		}
 	}
-	return names, cobra.ShellCompDirectiveNoFileComp
+	slices.Sort(names)
+	return slices.Compact(names), cobra.ShellCompDirectiveNoFileComp
 }
 
 func (a *app) labAction(verb, past, short string, act func(*lab.Lab, string) error) *cobra.Command {
@@ -116,14 +118,14 @@ func waitAlive(l *lab.Lab, nodes string) error {
 }
 
 func labAddCommand(a *app) *cobra.Command {
-	var rack string
+	var rack, machine string
 	cmd := &cobra.Command{
 		Use:       "add manager|server|gateway",
 		Short:     "Make and start one more node",
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: []string{"manager", "server", "gateway"},
 		RunE: a.withLab(func(_ *cobra.Command, l *lab.Lab, args []string) error {
-			n, err := l.Add(cluster.Role(args[0]), rack)
+			n, err := l.AddOn(cluster.Role(args[0]), rack, machine)
 			if err == nil {
 				err = waitAlive(l, n.Name)
 			}
@@ -139,6 +141,7 @@ func labAddCommand(a *app) *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVar(&rack, "rack", "", "a server's rack, which may be new (default: the next in turn)")
+	cmd.Flags().StringVar(&machine, "machine", "", "a server's machine, such as h1, which may be new (default: one to itself)")
 	return cmd
 }
 
@@ -159,7 +162,7 @@ func labNodesCommand(a *app) *cobra.Command {
 }
 
 func (a *app) printLabNodes(nodes []lab.Node) {
-	a.table("NAME\tROLE\tRACK\tIP\tPID\tSTATE\tNBD\tISCSI\tMETRICS", func(row func(...any)) {
+	a.table("NAME\tROLE\tRACK\tMACHINE\tIP\tPID\tSTATE\tNBD\tISCSI\tMETRICS", func(row func(...any)) {
 		for _, n := range nodes {
 			pid, state := strconv.Itoa(n.PID), "running"
 			if n.PID == 0 {
@@ -170,7 +173,7 @@ func (a *app) printLabNodes(nodes []lab.Node) {
 			if n.Throttle != 0 {
 				state += ", held to " + formatSize(n.Throttle) + "/s"
 			}
-			row(n.Name, n.Role, orNone(n.Rack), n.IP, pid, state, orNone(n.NBD), orNone(n.ISCSI), "http://"+n.Health+"/metrics")
+			row(n.Name, n.Role, orNone(n.Rack), n.Machine, n.IP, pid, state, orNone(n.NBD), orNone(n.ISCSI), "http://"+n.Health+"/metrics")
 		}
 	})
 }

@@ -104,7 +104,7 @@ func labHealCommand(a *app) *cobra.Command {
 func labThrottleCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:               "throttle NODE RATE|off",
-		Short:             "Cap the bandwidth between nodes and the rest, each way",
+		Short:             "Cap the bandwidth of nodes' machines, each way",
 		Example:           "  causeway lab throttle servers 50MiB/s\n  causeway lab throttle s1 100mbit\n  causeway lab throttle all off",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: a.completeLabNodes,
@@ -121,7 +121,7 @@ func labThrottleCommand(a *app) *cobra.Command {
 			if rate == 0 {
 				return a.labDone(l, "Lifted the cap on %s.", args[0])
 			}
-			return a.labDone(l, "Capped %s at %s/s a node, each way.", args[0], formatSize(rate))
+			return a.labDone(l, "Capped %s at %s/s a machine, each way.", args[0], formatSize(rate))
 		}),
 	}
 }

@@ -25,10 +25,12 @@ func upCommand(a *app) *cobra.Command {
 		GroupID: groupLab,
 		Args:    cobra.ExactArgs(0),
 	}
-	counts := map[string]*int{"managers": &o.Managers, "racks": &o.Racks, "servers": &o.Servers, "gateways": &o.Gateways}
+	counts := map[string]*int{"managers": &o.Managers, "racks": &o.Racks, "servers": &o.Servers, "gateways": &o.Gateways,
+		"disks": &o.Disks}
 	cmd.Flags().IntVar(&o.Managers, "managers", 3, "how many managers")
 	cmd.Flags().IntVar(&o.Racks, "racks", 3, "how many racks the servers are dealt to")
-	cmd.Flags().IntVar(&o.Servers, "servers", 6, "how many storage servers")
+	cmd.Flags().IntVar(&o.Servers, "servers", 6, "how many storage servers in all")
+	cmd.Flags().IntVar(&o.Disks, "disks", 1, "how many of the servers share each machine")
 	cmd.Flags().IntVar(&o.Gateways, "gateways", 3, "how many gateways")
 	cmd.Flags().BoolVar(&o.Detach, "detach", false, "return once the cluster serves, and leave it running")
 	sizeFlag(cmd, &o.Capacity, "capacity", "what each server may store (default: all of the disk)")

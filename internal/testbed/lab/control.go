@@ -49,6 +49,7 @@ type request struct {
 	Way     Way
 	Role    cluster.Role
 	Rack    string
+	Machine string
 }
 
 type response struct {

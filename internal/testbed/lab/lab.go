@@ -3,7 +3,7 @@
 //
 // A supervisor process owns the namespace, the nodes and their sockets on the
 // host's loopback. A Lab is a handle that talks to it. Wherever a method takes
-// nodes as a string, it takes what Select does: "s1", "g1-40", "r2",
+// nodes as a string, it takes what Select does: "s1", "g1-40", "h3", "r2",
 // "servers", "gateways", "managers", "all", or a comma list of these.
 package lab
 
@@ -27,6 +27,8 @@ type Node struct {
 	Name string       `json:"name"`
 	Role cluster.Role `json:"role"`
 	Rack string       `json:"rack,omitempty"`
+	// Machine is h1, h2... for servers that share one, and otherwise the node's own name.
+	Machine string `json:"machine"`
 	// IP is the node's address inside the namespace.
 	IP string `json:"ip"`
 	// Address is the host:port where other nodes reach it there.
@@ -44,7 +46,7 @@ type Node struct {
 	Admin    string `json:"admin,omitempty"` // a manager's admin API
 	// Health serves /healthz, /metrics and /debug/pprof over plain HTTP.
 	Health string `json:"health"`
-	// Throttle is the node's cap in bytes a second, or 0.
+	// Throttle is its machine's cap in bytes a second, or 0.
 	Throttle int64 `json:"throttle,omitempty"`
 }
 
@@ -167,7 +169,7 @@ func (l *Lab) Start(nodes string) error { return l.do(request{Op: opStart, Nodes
 // Wipe kills nodes and empties their folders. They stay stopped.
 func (l *Lab) Wipe(nodes string) error { return l.do(request{Op: opWipe, Nodes: nodes}) }
 
-// Throttle caps the bytes a second that each of the nodes exchanges with other nodes. Zero lifts the cap.
+// Throttle caps the bytes a second that each of the nodes' machines exchanges with the others. Zero lifts the cap.
 func (l *Lab) Throttle(nodes string, rate int64) error { return l.ThrottleWay(nodes, rate, EachWay) }
 
 // ThrottleWay is Throttle for a cap that may hold one way only.
@@ -177,8 +179,11 @@ func (l *Lab) ThrottleWay(nodes string, rate int64, way Way) error {
 
 // Add makes and starts one more node. A server goes to the given rack, which
 // may be new, or with none to the next in turn.
-func (l *Lab) Add(role cluster.Role, rack string) (Node, error) {
-	info, err := l.call(request{Op: opAdd, Role: role, Rack: rack})
+func (l *Lab) Add(role cluster.Role, rack string) (Node, error) { return l.AddOn(role, rack, "") }
+
+// AddOn is Add for a server on a given machine, which may be new.
+func (l *Lab) AddOn(role cluster.Role, rack, machine string) (Node, error) {
+	info, err := l.call(request{Op: opAdd, Role: role, Rack: rack, Machine: machine})
 	if err != nil {
 		return Node{}, err
 	}

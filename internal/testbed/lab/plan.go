@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
+	"causeway/internal/testbed/bays"
 )
 
 const planVersion = 2
@@ -23,6 +25,8 @@ var roles = []cluster.Role{cluster.Manager, cluster.Server, cluster.Gateway}
 type plan struct {
 	Version int
 	Racks   int
+	// Disks is how many servers each machine began with. Zero means one.
+	Disks int `json:",omitempty"`
 	// Capacity is each server's, or 0 for all of the disk.
 	Capacity int64
 	// LinkPort is where every node listens on its own IP. It is drawn at
@@ -39,6 +43,8 @@ type planned struct {
 	Role   cluster.Role
 	Number int // from 1
 	Rack   string
+	// Machine is empty for a node that has one to itself.
+	Machine string `json:",omitempty"`
 	// Added is set on a manager that the lab did not begin with. It lists only the others.
 	Added bool
 	// Ports are on the host's loopback, in the order of services(Role). Zero is not chosen yet.
@@ -68,6 +74,8 @@ func services(role cluster.Role) []service {
 
 func (n *planned) name() string { return string(n.Role[:1]) + strconv.Itoa(n.Number) }
 
+func (n *planned) machine() string { return cmp.Or(n.Machine, n.name()) }
+
 // ip is 127.1.x.y for managers, 127.2.x.y for servers and 127.3.x.y for gateways.
 func (n *planned) ip() netip.Addr {
 	const perByte = 250
@@ -90,15 +98,20 @@ func (p *plan) linkAddress(n *planned) string {
 }
 
 // add appends a node to those of its role. Servers are dealt to racks in turn.
-func (p *plan) add(role cluster.Role, rack string) *planned {
+func (p *plan) add(role cluster.Role, rack, machine string) *planned {
 	p.Made[role]++
-	n := &planned{Role: role, Number: p.Made[role], Rack: rack, Ports: make([]int, len(services(role)))}
+	n := &planned{Role: role, Number: p.Made[role], Rack: rack, Machine: machine, Ports: make([]int, len(services(role)))}
 	if role == cluster.Server && rack == "" {
-		n.Rack = "r" + strconv.Itoa((n.Number-1)%p.Racks+1)
+		n.Rack, _ = bays.Layout{Racks: p.Racks}.Place(n.Number - 1)
 	}
 	p.Nodes = append(p.Nodes, n)
 	slices.SortStableFunc(p.Nodes, func(a, b *planned) int { return a.ip().Compare(b.ip()) })
 	return n
+}
+
+// on lists the nodes on a machine.
+func (p *plan) on(machine string) []*planned {
+	return slices.DeleteFunc(slices.Clone(p.Nodes), func(n *planned) bool { return n.machine() != machine })
 }
 
 func (p *plan) count(role cluster.Role) (count int) {
@@ -122,7 +135,7 @@ func (p *plan) describe(dir folder) Info {
 func (p *plan) describeNode(dir folder, n *planned) Node {
 	name := n.name()
 	return Node{
-		Name: name, Role: n.Role, Rack: n.Rack, IP: n.ip().String(), Address: p.linkAddress(n),
+		Name: name, Role: n.Role, Rack: n.Rack, Machine: n.machine(), IP: n.ip().String(), Address: p.linkAddress(n),
 		Dir: dir.state(name), Settings: dir.settings(name), Log: dir.log(name),
 		NBD: n.address(serviceNBD), ISCSI: n.address(serviceISCSI),
 		Link: n.address(serviceLink), Admin: n.address(serviceAdmin), Health: n.address(serviceHealth),

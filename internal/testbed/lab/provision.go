@@ -83,6 +83,7 @@ func (p *plan) settings(n *planned) config.NodeFile {
 		Source:     n.ip().String(),
 		Dir:        folder("..").state(n.name()),
 		Rack:       n.Rack,
+		Machine:    n.Machine,
 		Health:     config.Health{Listen: inherited(serviceHealth), Pprof: true},
 	}
 	for _, m := range p.Nodes {

@@ -35,7 +35,7 @@ func (s *supervisor) handle(q request) (Info, error) {
 		err = s.changeCuts(q)
 	case opAdd:
 		info.Nodes = make([]Node, 1)
-		info.Nodes[0], err = s.add(q.Role, q.Rack)
+		info.Nodes[0], err = s.add(q.Role, q.Rack, q.Machine)
 	default:
 		err = s.changeNodes(q)
 	}
@@ -60,7 +60,7 @@ func (s *supervisor) describeMember(m *member) Node {
 	if c := m.condition(); c != stopped {
 		n.PID, n.Paused = m.last.Pid, c == paused
 	}
-	n.Throttle = s.shaper.rates[m.ip()]
+	n.Throttle = s.shaper.limits[m.machine()].rate
 	return n
 }
 
@@ -84,9 +84,8 @@ func (s *supervisor) changeNodes(q request) error {
 		return err
 	}
 	var members []*member
-	var ips []netip.Addr
 	for _, n := range nodes {
-		members, ips = append(members, s.members[n.Name]), append(ips, s.members[n.Name].ip())
+		members = append(members, s.members[n.Name])
 	}
 	switch q.Op {
 	case opKill:
@@ -104,9 +103,22 @@ func (s *supervisor) changeNodes(q request) error {
 	case opRemove:
 		return s.remove(members)
 	case opThrottle:
-		return s.ns.configure(func() error { return s.shaper.set(ips, q.Rate, q.Way) })
+		return s.throttle(members, limit{q.Rate, q.Way})
 	}
 	return fmt.Errorf("the lab cannot %q", q.Op)
+}
+
+// throttle caps the members' machines. The servers on one share its port.
+func (s *supervisor) throttle(members []*member, to limit) error {
+	ports := map[string][]netip.Addr{}
+	for _, m := range members {
+		var ips []netip.Addr
+		for _, n := range s.plan.on(m.machine()) {
+			ips = append(ips, n.ip())
+		}
+		ports[m.machine()] = ips
+	}
+	return s.ns.configure(func() error { return s.shaper.set(ports, to) })
 }
 
 // freeze pauses or resumes those of the members that have a process, and waits for that to take hold.
@@ -161,9 +173,13 @@ func (s *supervisor) wipe(members []*member) error {
 	return nil
 }
 
-var rackPattern = regexp.MustCompile(`^r[1-9]\d{0,3}$`)
+var (
+	rackPattern    = regexp.MustCompile(`^r[1-9]\d{0,3}$`)
+	machinePattern = regexp.MustCompile(`^h[1-9]\d{0,3}$`)
+)
 
-func (s *supervisor) add(role cluster.Role, rack string) (Node, error) {
+func (s *supervisor) add(role cluster.Role, rack, machine string) (Node, error) {
+	neighbours := s.plan.on(machine)
 	switch {
 	case !slices.Contains(roles, role):
 		return Node{}, fmt.Errorf("%q is not a kind of node: use manager, server or gateway", role)
@@ -171,12 +187,24 @@ func (s *supervisor) add(role cluster.Role, rack string) (Node, error) {
 		return Node{}, errors.New("only a server has a rack: leave it out")
 	case rack != "" && !rackPattern.MatchString(rack):
 		return Node{}, fmt.Errorf("%q is not a lab's rack: use r1, r2 and so on", rack)
+	case machine != "" && role != cluster.Server:
+		return Node{}, errors.New("only servers share a machine: leave it out")
+	case machine != "" && !machinePattern.MatchString(machine):
+		return Node{}, fmt.Errorf("%q is not a lab's machine with bays: use h1, h2 and so on", machine)
+	case rack != "" && len(neighbours) > 0 && rack != neighbours[0].Rack:
+		return Node{}, fmt.Errorf("%s is in rack %s: leave the rack out", machine, neighbours[0].Rack)
 	case len(s.members) >= maxNodes:
 		return Node{}, fmt.Errorf("a lab holds at most %d nodes: remove one first", maxNodes)
 	}
-	n := s.plan.add(role, rack)
+	if len(neighbours) > 0 {
+		rack = neighbours[0].Rack
+	}
+	n := s.plan.add(role, rack, machine)
 	n.Added = role == cluster.Manager
 	err := s.admit([]*planned{n})
+	if to, capped := s.shaper.limits[machine]; capped && err == nil {
+		err = s.throttle([]*member{s.members[n.name()]}, to)
+	}
 	if err == nil {
 		err = s.spawn(s.members[n.name()])
 	}

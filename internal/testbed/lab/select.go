@@ -10,7 +10,7 @@ import (
 	"causeway/internal/cluster"
 )
 
-var rangePattern = regexp.MustCompile(`^([msgr])(\d{1,5})(?:-([msgr]?)(\d{1,5}))?$`)
+var rangePattern = regexp.MustCompile(`^([msgrh])(\d{1,5})(?:-([msgrh]?)(\d{1,5}))?$`)
 
 // Select returns the nodes that text names, each once and in the order of all.
 func Select(all []Node, text string) ([]Node, error) {
@@ -23,12 +23,12 @@ func Select(all []Node, text string) ([]Node, error) {
 		for _, name := range names {
 			found := false
 			for i := range all {
-				if n := &all[i]; name == n.Name || name == n.Rack || name == "all" || name == plural(n.Role) {
+				if n := &all[i]; name == n.Name || name == n.Rack || name == n.Machine || name == "all" || name == plural(n.Role) {
 					chosen[i], found = true, true
 				}
 			}
 			if !found {
-				return nil, fmt.Errorf("this lab has no %s: `causeway lab nodes` lists its nodes and racks", name)
+				return nil, fmt.Errorf("this lab has no %s: `causeway lab nodes` lists its nodes, machines and racks", name)
 			}
 		}
 	}
@@ -58,7 +58,7 @@ func expand(term string) ([]string, error) {
 	}
 	m := rangePattern.FindStringSubmatch(term)
 	if m == nil || m[3] != "" && m[3] != m[1] {
-		return nil, fmt.Errorf("%q names no nodes: write s1, g1-40, r2, servers, gateways, managers, or a comma list of these", term)
+		return nil, fmt.Errorf("%q names no nodes: write s1, g1-40, h3, r2, servers, gateways, managers, or a comma list of these", term)
 	}
 	if m[4] == "" {
 		return []string{term}, nil

@@ -30,31 +30,40 @@ const (
 	Receiving
 )
 
-// shaper caps nodes' bandwidth. A packet crosses two htb queueing disciplines:
+// shaper caps machines' bandwidth. A packet crosses two htb queueing disciplines:
 // on lo, the class of its receiver; then, redirected to an ifb device, that of
 // its sender. Both exist only while some node is capped, since each is one
 // lock for all of the lab's traffic. Its methods run in the namespace.
 type shaper struct {
-	classes map[netip.Addr]uint16
-	rates   map[netip.Addr]int64
+	classes map[string]uint16
+	limits  map[string]limit
+	// filtered has the addresses whose packets go to their machine's class.
+	filtered map[netip.Addr]bool
+}
+
+// limit is a cap in bytes a second, or zero for none.
+type limit struct {
+	rate int64
+	way  Way
 }
 
 var shaperRoot = netlink.MakeHandle(1, 0)
 
-func (s *shaper) set(ips []netip.Addr, rate int64, way Way) error {
+func (s *shaper) set(ports map[string][]netip.Addr, to limit) error {
+	rate := to.rate
 	if rate != 0 && (rate < minRate || rate > noCap) {
 		return fmt.Errorf("the lab cannot hold a node to %d bytes a second: give 64KiB/s to 4GB/s, or off", rate)
 	}
 	var err error
-	if s.rates == nil && rate != 0 {
+	if s.limits == nil && rate != 0 {
 		err = s.install()
 	}
-	for _, ip := range ips {
-		if err == nil && (rate != 0 || s.rates[ip] != 0) {
-			err = s.cap(ip, rate, way)
+	for machine, ips := range ports {
+		if err == nil && (rate != 0 || s.limits[machine].rate != 0) {
+			err = s.cap(machine, ips, to)
 		}
 	}
-	if s.rates != nil && len(s.rates) == 0 {
+	if s.limits != nil && len(s.limits) == 0 {
 		s.uninstall()
 	}
 	if err != nil {
@@ -79,7 +88,7 @@ func ingressQdisc(lo netlink.Link) netlink.Qdisc {
 }
 
 func (s *shaper) install() error {
-	s.classes, s.rates = map[netip.Addr]uint16{}, map[netip.Addr]int64{}
+	s.classes, s.limits, s.filtered = map[string]uint16{}, map[string]limit{}, map[netip.Addr]bool{}
 	if err := netlink.LinkAdd(&netlink.Ifb{LinkAttrs: netlink.LinkAttrs{Name: senderLink, TxQLen: shapedQueue}}); err != nil {
 		return err
 	}
@@ -98,7 +107,7 @@ func (s *shaper) install() error {
 
 // uninstall removes whatever part of the shaping exists.
 func (s *shaper) uninstall() {
-	s.classes, s.rates = nil, nil
+	*s = shaper{}
 	if lo, ifb, err := shapedLinks(); err == nil {
 		_ = netlink.QdiscDel(ingressQdisc(lo))
 		_ = netlink.QdiscDel(rootQdisc(lo))
@@ -106,28 +115,31 @@ func (s *shaper) uninstall() {
 	}
 }
 
-// cap changes a node's classes in place, so that no waiting packet is lost.
-func (s *shaper) cap(ip netip.Addr, rate int64, way Way) error {
+// cap changes a machine's classes in place, so that no waiting packet is lost.
+func (s *shaper) cap(machine string, ips []netip.Addr, to limit) error {
 	lo, ifb, err := shapedLinks()
 	if err != nil {
 		return err
 	}
-	number, known := s.classes[ip]
+	number, known := s.classes[machine]
 	if !known {
 		number = uint16(len(s.classes) + 1)
-		s.classes[ip] = number
+		s.classes[machine] = number
 	}
 	const sourceOffset, destinationOffset = 12, 16
 	for link, offset := range map[int]int32{lo.Attrs().Index: destinationOffset, ifb.Attrs().Index: sourceOffset} {
-		limit := rate
-		if rate == 0 || way == Sending && offset != sourceOffset || way == Receiving && offset != destinationOffset {
-			limit = noCap
+		rate := to.rate
+		if rate == 0 || to.way == Sending && offset != sourceOffset || to.way == Receiving && offset != destinationOffset {
+			rate = noCap
 		}
-		class, burst := netlink.MakeHandle(1, number), uint32(max(2*loopbackMTU, limit/500))
+		class, burst := netlink.MakeHandle(1, number), uint32(max(2*loopbackMTU, rate/500))
 		err = errors.Join(err, netlink.ClassReplace(netlink.NewHtbClass(
 			netlink.ClassAttrs{LinkIndex: link, Parent: shaperRoot, Handle: class},
-			netlink.HtbClassAttrs{Rate: uint64(limit) * 8, Buffer: burst, Cbuffer: burst, Quantum: loopbackMTU})))
-		if !known {
+			netlink.HtbClassAttrs{Rate: uint64(rate) * 8, Buffer: burst, Cbuffer: burst, Quantum: loopbackMTU})))
+		for _, ip := range ips {
+			if s.filtered[ip] {
+				continue
+			}
 			err = errors.Join(err, netlink.FilterAdd(&netlink.U32{
 				FilterAttrs: netlink.FilterAttrs{LinkIndex: link, Parent: shaperRoot, Priority: 1, Protocol: unix.ETH_P_IP},
 				ClassId:     class,
@@ -136,10 +148,13 @@ func (s *shaper) cap(ip netip.Addr, rate int64, way Way) error {
 			}))
 		}
 	}
-	if rate == 0 {
-		delete(s.rates, ip)
+	for _, ip := range ips {
+		s.filtered[ip] = true
+	}
+	if to.rate == 0 {
+		delete(s.limits, machine)
 	} else if err == nil {
-		s.rates[ip] = rate
+		s.limits[machine] = to
 	}
 	return err
 }

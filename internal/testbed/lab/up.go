@@ -16,6 +16,7 @@ import (
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/config"
+	"causeway/internal/testbed/bays"
 )
 
 // maxNodes keeps a mistyped count from exhausting the machine.
@@ -28,6 +29,8 @@ type Options struct {
 	Binary string
 	// Zero means 3 managers, 3 racks, 6 servers and 3 gateways.
 	Managers, Racks, Servers, Gateways int
+	// Disks is how many of the servers each machine has. Zero means one. More raise the default of Servers to fill every rack.
+	Disks int
 	// Capacity is the bytes that each server may store. Zero means all of the disk.
 	Capacity int64
 	// Env is added to the nodes' environment.
@@ -129,16 +132,26 @@ func (o Options) ensurePlan(dir folder) (fresh bool, err error) {
 		return false, err
 	}
 	m, s, g := p.count(cluster.Manager), p.count(cluster.Server), p.count(cluster.Gateway)
-	if cmp.Or(o.Managers, m) != m || cmp.Or(o.Racks, p.Racks) != p.Racks || cmp.Or(o.Servers, s) != s || cmp.Or(o.Gateways, g) != g || cmp.Or(o.Capacity, p.Capacity) != p.Capacity {
+	otherDisks := o.Disks != 0 && o.Disks != max(1, p.Disks)
+	if otherDisks || cmp.Or(o.Managers, m) != m || cmp.Or(o.Racks, p.Racks) != p.Racks || cmp.Or(o.Servers, s) != s || cmp.Or(o.Gateways, g) != g || cmp.Or(o.Capacity, p.Capacity) != p.Capacity {
 		o.Warn(fmt.Sprintf("this folder's lab restarts as it was made (%d managers, %d servers in %d racks, %d gateways): grow it with `causeway lab add`, or give another --dir", m, s, p.Racks, g))
 	}
 	return false, nil
 }
 
 func (o Options) newPlan(dir folder) (*plan, error) {
-	counts := []int{cmp.Or(o.Managers, 3), cmp.Or(o.Servers, 6), cmp.Or(o.Gateways, 3)}
-	racks := cmp.Or(o.Racks, min(3, counts[1]))
+	disks, servers := max(1, o.Disks), 6
+	if disks > 1 {
+		servers = min(disks, maxNodes) * min(max(3, o.Racks), maxNodes)
+	}
+	counts := []int{cmp.Or(o.Managers, 3), cmp.Or(o.Servers, servers), cmp.Or(o.Gateways, 3)}
+	machines := counts[1] / disks
+	racks := cmp.Or(o.Racks, min(3, machines))
 	switch {
+	case counts[1]%disks != 0:
+		return nil, fmt.Errorf("%d servers do not fill machines of %d disks: use a multiple of %[2]d", counts[1], disks)
+	case disks > 1 && machines < max(2, racks):
+		return nil, fmt.Errorf("each of %d racks needs a machine: use at least %d servers, or fewer disks", max(2, racks), max(2, racks)*disks)
 	case counts[0] < 1 || counts[0] > 7:
 		return nil, fmt.Errorf("a lab cannot have %d managers: use 1, 3, 5 or 7", counts[0])
 	case racks < 2 || counts[1] < 2:
@@ -157,10 +170,14 @@ func (o Options) newPlan(dir folder) (*plan, error) {
 			return nil, fmt.Errorf("%s exists and is not a lab's: give the lab a --dir of its own", path)
 		}
 	}
-	p := &plan{Version: planVersion, Racks: racks, Capacity: o.Capacity, LinkPort: randomPort(), Made: map[cluster.Role]int{}}
+	p := &plan{Version: planVersion, Racks: racks, Disks: o.Disks, Capacity: o.Capacity, LinkPort: randomPort(), Made: map[cluster.Role]int{}}
 	for i, role := range roles {
-		for range counts[i] {
-			p.add(role, "")
+		for k := range counts[i] {
+			var rack, machine string
+			if role == cluster.Server {
+				rack, machine = bays.Layout{Servers: counts[i], Racks: racks, Disks: disks}.Place(k)
+			}
+			p.add(role, rack, machine)
 		}
 	}
 	return p, nil
