@@ -19,6 +19,9 @@ const (
 	leastBatch = 24
 	// shareSlack keeps a server whose share is barely above a whole number from getting one more.
 	shareSlack = 0.1
+	// neighbourWeight is what a unit counts for that is shared with another server of the same machine, and so takes
+	// its port but not its disk. It counts at both ends, so at a half or more nothing would spread units over disks.
+	neighbourWeight = 0.3
 )
 
 // Allocator chooses servers for copies. Only the leader runs it, and the log checks and stores its choices (placed.go),
@@ -26,7 +29,7 @@ const (
 //
 // It takes the server with the fewest bytes promised for its free room. Alone, that would give a new server a copy of
 // everything until it had caught up. So copies are placed in batches: one group of a volume's units, or the moves
-// that run together. No server gets more than its share of a batch while another can take the copy.
+// that run together. No server or machine gets more than its share of a batch while another can take the copy.
 type Allocator struct {
 	state *State
 	// servers is a heap of those that may take copies, the best first.
@@ -42,11 +45,13 @@ type candidate struct {
 	*Node
 	// trouble ranks servers that are a last resort.
 	trouble int
-	// room is its free bytes, and share its part of those of all servers that are not in trouble.
-	room, share float64
-	promised    int64
-	// taken counts its copies in the present batch, and rounds how often they have come to its share.
-	taken, rounds int
+	// room is its free bytes.
+	room     float64
+	promised int64
+	allotment
+	machine *machine
+	// rounds is how often it, or its machine, has had its share of the present batch.
+	rounds int
 	// fill is what it would be promised for each free byte, with one more copy of the batch.
 	fill float64
 	// surplus is as in Load.
@@ -56,8 +61,22 @@ type candidate struct {
 	position int
 }
 
-// quota returns a server's share of so many things, rounded up.
-func (c *candidate) quota(of int) int { return max(1, int(math.Ceil(c.share*float64(of)-shareSlack))) }
+// machine is the candidates that share a port.
+type machine struct {
+	allotment
+	servers []*candidate
+}
+
+// allotment is what a server or a machine is due, and has had.
+type allotment struct {
+	// share is its part of the free bytes of all servers that are not in trouble.
+	share float64
+	// taken counts its copies in the present batch.
+	taken int
+}
+
+// quota returns its share of so many things, rounded up.
+func (c *allotment) quota(of int) int { return max(1, int(math.Ceil(c.share*float64(of)-shareSlack))) }
 
 // NewAllocator returns an allocator, whose first batch has the moves that run. The hints may be nil.
 func (s *State) NewAllocator(hints *Hints) *Allocator {
@@ -66,6 +85,7 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 	}
 	a := &Allocator{state: s, byID: make([]*candidate, len(s.p.Nodes)+1), partners: map[cluster.NodeID]map[cluster.NodeID]int{},
 		batch: leastBatch}
+	machines := map[cluster.Machine]*machine{}
 	var largest int64
 	for _, n := range s.p.Nodes {
 		largest = max(largest, n.Capacity)
@@ -87,6 +107,11 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 		if 100-free >= s.p.Settings.FullPercent {
 			c.trouble = 2
 		}
+		if machines[n.Machine()] == nil {
+			machines[n.Machine()] = &machine{}
+		}
+		c.machine = machines[n.Machine()]
+		c.machine.servers = append(c.machine.servers, c)
 		a.servers = append(a.servers, c)
 		a.byID[n.ID] = c
 	}
@@ -98,6 +123,7 @@ func (s *State) NewAllocator(hints *Hints) *Allocator {
 	for _, u := range s.index.moves {
 		if c := a.candidate(u.Target); c != nil && !u.Paused {
 			c.taken++
+			c.machine.taken++
 			a.placed++
 		}
 	}
@@ -122,6 +148,7 @@ func (a *Allocator) shareOut() {
 	}
 	for _, c := range a.servers {
 		c.share = c.room / cmp.Or(sound, all)
+		c.machine.share += c.share
 	}
 }
 
@@ -145,7 +172,7 @@ func (a *Allocator) candidate(id cluster.NodeID) *candidate {
 func (a *Allocator) newUnits(sizes []int64, copies int) [][]cluster.NodeID {
 	a.batch, a.placed = len(sizes)*copies, 0
 	for _, c := range a.servers {
-		c.taken = 0
+		c.taken, c.machine.taken = 0, 0
 		a.rank(c, sizes[0])
 	}
 	heap.Init(&a.servers)
@@ -224,19 +251,33 @@ type bid struct {
 
 // bid is the one place that weighs a server against the copies that stay.
 func (a *Allocator) bid(c *candidate, stay []cluster.NodeID, size int64) bid {
-	b, together := bid{candidate: c, rounds: a.rounds(c)}, 0
+	b, together := bid{candidate: c, rounds: a.rounds(c)}, 0.0
 	for _, id := range stay {
 		shared := a.partnersOf(id)
 		units := shared[c.ID]
 		if units == 0 && (len(shared) >= Partnerships || len(a.partnersOf(c.ID)) >= Partnerships+2) {
 			b.excess++
 		}
-		together += units
+		beside := c.besides(shared) + a.candidate(id).besides(a.partnersOf(c.ID))
+		together += float64(units) + float64(beside)*neighbourWeight
 	}
 	// Each unit that is shared already counts as half a copy more. Otherwise servers that fill in step
 	// would always choose each other, and one of them would send most of the other's rebuild.
-	b.fill = (float64(c.promised) + float64(size)*(1+float64(together)/2)) / c.room
+	b.fill = (float64(c.promised) + float64(size)*(1+together/2)) / c.room
 	return b
+}
+
+// besides sums the units that some server shares with the others on this one's machine. This one may be nil.
+func (c *candidate) besides(shared map[cluster.NodeID]int) (units int) {
+	if c == nil {
+		return 0
+	}
+	for _, other := range c.machine.servers {
+		if other != c {
+			units += shared[other.ID]
+		}
+	}
+	return units
 }
 
 // beats is the whole of the choice: a server in trouble is the last resort, then one that has had its share of
@@ -245,7 +286,10 @@ func (b bid) beats(o bid) bool {
 	return cmp.Or(b.trouble-o.trouble, b.rounds-o.rounds, b.excess-o.excess, cmp.Compare(b.fill, o.fill), cmp.Compare(b.tie, o.tie)) < 0
 }
 
-func (a *Allocator) rounds(c *candidate) int { return c.taken / c.quota(max(a.batch, a.placed+1)) }
+func (a *Allocator) rounds(c *candidate) int {
+	batch := max(a.batch, a.placed+1)
+	return max(c.taken/c.quota(batch), c.machine.taken/c.machine.quota(batch))
+}
 
 func (a *Allocator) rank(c *candidate, size int64) {
 	c.rounds, c.fill = a.rounds(c), float64(c.promised+size)/c.room
@@ -254,9 +298,12 @@ func (a *Allocator) rank(c *candidate, size int64) {
 func (a *Allocator) count(c *candidate, size int64) {
 	c.promised += size
 	c.taken++
+	c.machine.taken++
 	a.placed++
-	a.rank(c, size)
-	heap.Fix(&a.servers, c.position)
+	for _, each := range c.machine.servers {
+		a.rank(each, size)
+		heap.Fix(&a.servers, each.position)
+	}
 }
 
 type candidates []*candidate

@@ -163,6 +163,8 @@ func (t *txn) run() error {
 		return t.drain(*c.Drain)
 	case c.Maintenance != nil:
 		return t.maintenance(*c.Maintenance)
+	case c.DrainAll != nil:
+		return t.drainAll(c.DrainAll)
 	case c.Maintain != nil:
 		return t.maintain(c.Maintain)
 	case c.Rebalance != nil:

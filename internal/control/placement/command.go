@@ -70,6 +70,7 @@ type Command struct {
 	Release      *Release        `cbor:",omitempty"`
 	Readmit      *Readmit        `cbor:",omitempty"`
 	Drain        *Switch         `cbor:",omitempty"` // a server or gateway
+	DrainAll     *DrainAll       `cbor:",omitempty"`
 	Maintenance  *Switch         `cbor:",omitempty"` // the cluster; only logs before format 6 name a server
 	Maintain     *Maintain       `cbor:",omitempty"`
 	Rebalance    *Switch         `cbor:",omitempty"` // no name; goes off by itself when done

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -45,11 +46,8 @@ func (t *txn) drain(sw Switch) error {
 		return err
 	}
 	if sw.On && n.Role == cluster.Server {
-		for _, u := range t.Held(n.ID) {
-			stay := u.OtherCopies(n.ID)
-			if n.ID != u.Target && t.CopiesLacking(u) >= 0 && !t.hasServerOutside(stay, n) {
-				return fmt.Errorf("%s's units would have nowhere to go: add a server outside %s first", n.Name, t.racksOf(stay))
-			}
+		if err := t.checkDrain(n); err != nil {
+			return err
 		}
 	}
 	n.Draining, n.DrainedAgain = sw.On, sw.On && n.DrainedAsUnfit
@@ -66,6 +64,50 @@ func (t *txn) drain(sw Switch) error {
 	return nil
 }
 
+// DrainAll begins or ends the drains of some servers, of all or of none.
+type DrainAll struct {
+	Servers []string
+	On      bool
+}
+
+func (t *txn) drainAll(d *DrainAll) error {
+	if len(d.Servers) == 0 {
+		return errors.New("the list of servers is empty")
+	}
+	var servers []*Node
+	for _, name := range d.Servers {
+		n, err := t.server(name)
+		if err != nil {
+			return err
+		}
+		servers = append(servers, n)
+	}
+	if d.On {
+		if err := t.checkDrain(servers...); err != nil {
+			return err
+		}
+	}
+	for _, name := range d.Servers {
+		if err := t.drain(Switch{name, d.On}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDrain refuses to drain some servers together if any of their units would have nowhere to go.
+func (s *State) checkDrain(servers ...*Node) error {
+	for _, n := range servers {
+		for _, u := range s.Held(n.ID) {
+			stay := u.OtherCopies(n.ID)
+			if n.ID != u.Target && s.CopiesLacking(u) >= 0 && !s.hasServerOutside(stay, servers...) {
+				return fmt.Errorf("%s's units would have nowhere to go: add a server outside %s first", n.Name, s.racksOf(stay))
+			}
+		}
+	}
+	return nil
+}
+
 func (s *State) racksOf(servers []cluster.NodeID) string {
 	var racks []string
 	for _, id := range servers {
@@ -75,9 +117,9 @@ func (s *State) racksOf(servers []cluster.NodeID) string {
 }
 
 // hasServerOutside reports whether some server could take a copy that must be kept apart from others.
-func (s *State) hasServerOutside(others []cluster.NodeID, besides *Node) bool {
+func (s *State) hasServerOutside(others []cluster.NodeID, besides ...*Node) bool {
 	return slices.ContainsFunc(s.p.Nodes, func(n *Node) bool {
-		return n != besides && n.Role == cluster.Server && !n.Removed && !n.Draining && !s.InRack(others, n.Rack)
+		return !slices.Contains(besides, n) && n.Role == cluster.Server && !n.Removed && !n.Draining && !s.InRack(others, n.Rack)
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // leads matches a batch's units to their primaries. A stream reads a group's units in turn, so the server
-// that leads the most of them sets its pace: one that leads two of twelve halves it.
+// or machine that leads the most of them sets its pace: one that leads two of twelve halves it.
 type leads struct {
 	*Allocator
 	// units have their primaries first, once they are in led.
@@ -16,7 +16,7 @@ type leads struct {
 	led   map[cluster.NodeID][]int
 }
 
-// choosePrimaries puts each unit's primary first. No server leads more than its share of the batch, if that
+// choosePrimaries puts each unit's primary first. No server or machine leads more than its share of the batch, if that
 // can be arranged. Within that, every server should lead its share of all its units.
 func (a *Allocator) choosePrimaries(units [][]cluster.NodeID) {
 	l := leads{a, units, map[cluster.NodeID][]int{}}
@@ -45,23 +45,48 @@ func (l leads) able(unit int) []cluster.NodeID {
 func (l leads) match(unit int, seen map[cluster.NodeID]bool) bool {
 	able := l.able(unit)
 	for _, id := range able {
-		if len(l.led[id]) < l.byID[id].quota(len(l.units)) {
+		if len(l.inTheWay(id)) == 0 {
 			l.give(unit, id)
 			return true
 		}
 	}
 	for _, id := range able {
-		if seen[id] {
-			continue
+		untried := slices.DeleteFunc(l.inTheWay(id), func(c *candidate) bool { return seen[c.ID] })
+		for _, c := range untried {
+			seen[c.ID] = true
 		}
-		seen[id] = true
-		for i, other := range l.led[id] {
-			if l.match(other, seen) {
-				l.led[id] = slices.Delete(l.led[id], i, i+1)
-				l.byID[id].surplus -= len(l.units[other])
+		for _, c := range untried {
+			if l.shed(c, seen) {
 				l.give(unit, id)
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// inTheWay returns the servers of which one must lead a unit less before this one may lead another, if any must.
+func (l leads) inTheWay(id cluster.NodeID) []*candidate {
+	c, onMachine := l.byID[id], 0
+	for _, each := range c.machine.servers {
+		onMachine += len(l.led[each.ID])
+	}
+	switch {
+	case len(l.led[id]) >= c.quota(len(l.units)):
+		return []*candidate{c}
+	case onMachine >= c.machine.quota(len(l.units)):
+		return slices.Clone(c.machine.servers)
+	}
+	return nil
+}
+
+// shed finds another primary for one of the units that a server leads.
+func (l leads) shed(c *candidate, seen map[cluster.NodeID]bool) bool {
+	for i, unit := range l.led[c.ID] {
+		if l.match(unit, seen) {
+			l.led[c.ID] = slices.Delete(l.led[c.ID], i, i+1)
+			c.surplus -= len(l.units[unit])
+			return true
 		}
 	}
 	return false
