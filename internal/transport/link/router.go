@@ -41,13 +41,15 @@ func (n *Node) fleet() *route.Fleet {
 	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	var nodes []cluster.Identity
+	var nodes []cluster.Address
 	if isNode(n.self.Role) {
-		nodes = append(nodes, n.self)
+		self := n.directory[n.self.Name]
+		self.Identity = n.self
+		nodes = append(nodes, self)
 	}
 	for _, a := range n.directory {
 		if isNode(a.Role) && a.Name != n.self.Name {
-			nodes = append(nodes, a.Identity)
+			nodes = append(nodes, a)
 		}
 	}
 	f := route.NewFleet(nodes)

@@ -98,7 +98,8 @@ func (r *Router) oneRelay(now time.Duration, target string, worst rank) (paths [
 		theirs = r.sample(across(r.self.Role), 2*buddies)
 		ours = slices.DeleteFunc(ours, func(name string) bool { return !slices.Contains(r.fleet.Buddies(target), name) })
 	}
-	theirs, ours = r.ranked(now, theirs, target, worst), r.ranked(now, ours, target, worst)
+	theirs = r.fleet.elsewhereFirst(r.ranked(now, theirs, target, worst), r.self.Name, target)
+	ours = r.fleet.elsewhereFirst(r.ranked(now, ours, target, worst), r.self.Name, target)
 	for i := range max(len(theirs), len(ours)) {
 		for _, side := range [][]string{theirs, ours} {
 			if i < len(side) {

@@ -41,18 +41,18 @@ type event struct {
 
 func newNetwork(self string, managers, gateways, servers int, seed uint64) *network {
 	n := &network{self: self, dialled: map[[2]string]bool{}, isCut: func(_, _ string) bool { return false }, log: func(string, ...any) {}}
-	var nodes []cluster.Identity
+	var nodes []cluster.Address
 	add := func(role cluster.Role, prefix string, count int) {
 		for i := range count {
 			name := fmt.Sprint(prefix, i+1)
-			nodes, n.names = append(nodes, cluster.Identity{Name: name, Role: role}), append(n.names, name)
+			nodes, n.names = append(nodes, cluster.Address{Identity: cluster.Identity{Name: name, Role: role}}), append(n.names, name)
 		}
 	}
 	add(cluster.Manager, "m", managers)
 	add(cluster.Gateway, "g", gateways)
 	add(cluster.Server, "s", servers)
 	n.fleet = route.NewFleet(nodes)
-	n.router = route.New(nodes[slices.Index(n.names, self)], n.link, rand.New(rand.NewPCG(seed, 0)))
+	n.router = route.New(nodes[slices.Index(n.names, self)].Identity, n.link, rand.New(rand.NewPCG(seed, 0)))
 	n.router.SetFleet(n.fleet)
 	return n
 }
