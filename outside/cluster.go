@@ -18,9 +18,14 @@ import (
 // floorWindow is a little over the 2 s in which the managers must learn of a write.
 const floorWindow = 2200 * time.Millisecond
 
-func (t *trial) up(servers, gateways int) {
+func (t *trial) up(machines, gateways int) {
 	t.atEnd(func() { _, _ = t.lab.Run("down") })
-	t.do("up", "--detach", "--servers", strconv.Itoa(servers), "--racks", strconv.Itoa(min(servers, 3)), "--gateways", strconv.Itoa(gateways))
+	args := []string{"up", "--detach", "--servers", strconv.Itoa(machines * max(1, t.disks)),
+		"--racks", strconv.Itoa(min(machines, 3)), "--gateways", strconv.Itoa(gateways)}
+	if t.disks > 1 {
+		args = append(args, "--disks", strconv.Itoa(t.disks))
+	}
+	t.do(args...)
 	t.must(t.lab.Ask(&t.nodes, "lab", "nodes"))
 }
 

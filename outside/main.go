@@ -23,7 +23,8 @@ type scenario struct {
 }
 
 // The longest come first, so that they run beside the rest.
-var scenarios = slices.Concat(threeScenarios, randomScenarios, steadyScenarios, mendingScenarios, briefScenarios, hastyScenarios, hedgeScenarios, cutScenarios, routeScenarios, unitScenarios,
+var scenarios = slices.Concat(threeScenarios, machineScenarios, randomScenarios,
+	steadyScenarios, mendingScenarios, briefScenarios, hastyScenarios, hedgeScenarios, cutScenarios, routeScenarios, unitScenarios,
 	powerScenarios, diskScenarios, logScenarios, lossScenarios, readScenarios, ownerScenarios, guestScenarios, claimScenarios, lastCopyScenarios,
 	closerScenarios, attachScenarios, lateScenarios, operatorScenarios, iscsiScenarios, snapshotScenarios)
 

@@ -54,6 +54,8 @@ type trial struct {
 	volumes []*volume
 	// withThree names the volumes that are created with three copies.
 	withThree []string
+	// disks is how many servers each machine has, if more than one.
+	disks int
 	// limit, if set, is the manual's exception that this scenario is aimed at.
 	limit limit
 

@@ -26,6 +26,9 @@ func benchVerdictsCommand(a *app) *cobra.Command {
 			if trials.Count < 1 || trials.Workers < 1 {
 				return errors.New("--patterns and --workers must be at least 1")
 			}
+			if trials.Disks < 1 || trials.Disks > 24 {
+				return errors.New("--disks must be from 1 to 24")
+			}
 			a.notef("Playing %d patterns from seed %d.\n", trials.Count, trials.FirstSeed)
 			score, err := pattern.Run(cmd.Context(), trials)
 			if err != nil {
@@ -37,6 +40,7 @@ func benchVerdictsCommand(a *app) *cobra.Command {
 	cmd.Flags().IntVar(&trials.Count, "patterns", 10000, "how many patterns to play")
 	cmd.Flags().Uint64Var(&trials.FirstSeed, "seed", 7_000_000, "the first pattern's seed")
 	cmd.Flags().IntVar(&trials.Workers, "workers", runtime.GOMAXPROCS(0), "how many patterns to play at once")
+	cmd.Flags().IntVar(&trials.Disks, "disks", 1, "put a machine of this many servers in place of each server")
 	cmd.Flags().BoolVar(&trials.Failover, "failover", false, "replace the leader at a random moment of each pattern")
 	return cmd
 }

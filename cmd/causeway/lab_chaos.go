@@ -33,6 +33,13 @@ func labChaosCommand(a *app) *cobra.Command {
 			if !(config.Rate >= 5 && config.Rate <= 10000) {
 				return errors.New("that --rate cannot be checked: give 5 to 10000 requests a second")
 			}
+			ownShape := cmd.Flags().Changed("servers") || cmd.Flags().Changed("racks")
+			switch {
+			case config.Lab.Disks < 1:
+				return errors.New("a machine needs a disk: give --disks 1 or more")
+			case ownShape && !cmd.Flags().Changed("disks"):
+				config.Lab.Disks = 1
+			}
 			story := a.stdout
 			if a.json {
 				story = a.stderr
@@ -48,7 +55,8 @@ func labChaosCommand(a *app) *cobra.Command {
 	durationFlag(cmd, &config.Duration, "duration", "how long the faults go on")
 	cmd.Flags().Float64Var(&config.Rate, "rate", 200, "each client's `requests` a second")
 	cmd.Flags().IntVar(&config.Lab.Racks, "racks", 0, "how many racks (default 3)")
-	cmd.Flags().IntVar(&config.Lab.Servers, "servers", 6, "how many servers")
+	cmd.Flags().IntVar(&config.Lab.Servers, "servers", 0, "how many servers (default 6, or three machines')")
+	cmd.Flags().IntVar(&config.Lab.Disks, "disks", 2, "how many of them share each machine; one if only --servers or --racks is given")
 	cmd.Flags().IntVar(&config.Lab.Gateways, "gateways", 3, "how many gateways")
 	scratchFlag(cmd, &config.Lab.Dir)
 	return cmd

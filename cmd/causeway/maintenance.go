@@ -2,15 +2,12 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"causeway/internal/base/words"
-	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
@@ -27,13 +24,12 @@ type serverProgress func(ctx context.Context, c *admin.Client, server string) (p
 
 func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Command {
 	var noWait bool
-	var rack string
+	var group serverGroup
 	on := verb == "on"
-	cmd := a.operate(verb+" [SERVER...]", short, serversOrAll, func(ctx context.Context, c *admin.Client, servers []string) (err error) {
-		if rack != "" {
-			if servers, err = serversIn(ctx, c, rack); err != nil {
-				return err
-			}
+	cmd := a.operate(verb+" [SERVER...]", short, serversOrAll, func(ctx context.Context, c *admin.Client, servers []string) error {
+		servers, err := group.or(ctx, c, servers)
+		if err != nil {
+			return err
 		}
 		done, label, err := switchMaintenance(ctx, c, servers, on)
 		if len(servers) == 0 && !on {
@@ -45,35 +41,9 @@ func (a *app) maintenance(verb, short string, progress serverProgress) *cobra.Co
 		return a.committed(done, err, "Maintenance is %s for %s.", verb, label)
 	})
 	noWaitFlag(cmd, &noWait)
-	cmd.Flags().StringVar(&rack, "rack", "", "take all the servers of this `rack`")
+	cmd.Flags().StringVar(&group.rack, "rack", "", "take all the servers of this `rack`")
+	group.machineFlag(cmd)
 	return cmd
-}
-
-// serversOrAll refuses an empty name, which a script's unset variable gives, and which would mean every server.
-func serversOrAll(cmd *cobra.Command, args []string) error {
-	rack := cmd.Flag("rack")
-	switch {
-	case slices.Contains(args, ""):
-		return errors.New("the server's name is empty: give one, or leave it out for the whole cluster")
-	case rack.Changed && rack.Value.String() == "":
-		return errors.New("the rack's name is empty: give one")
-	case rack.Changed && len(args) > 0:
-		return errors.New("give either servers or --rack")
-	}
-	return nil
-}
-
-func serversIn(ctx context.Context, c *admin.Client, rack string) (servers []string, err error) {
-	nodes, err := c.Nodes(ctx)
-	for _, n := range nodes {
-		if n.Role == cluster.Server && n.Rack == rack {
-			servers = append(servers, n.Name)
-		}
-	}
-	if err == nil && len(servers) == 0 {
-		err = fmt.Errorf("no server is in a rack %q: `causeway node list` lists the racks", rack)
-	}
-	return servers, err
 }
 
 func switchMaintenance(ctx context.Context, c *admin.Client, servers []string, on bool) (done admin.Done, label string, err error) {

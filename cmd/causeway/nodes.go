@@ -33,13 +33,13 @@ func (a *app) nodeList() *cobra.Command {
 				return err
 			}
 			return a.emit(nodes, func() {
-				a.table("NAME\tROLE\tRACK\tADDRESS\tCOPIES\tPRIMARIES\tUSED\tCAPACITY\tCLIENTS\tRELEASE\tSTATE", func(row func(...any)) {
+				a.table("NAME\tROLE\tRACK\tMACHINE\tADDRESS\tCOPIES\tPRIMARIES\tUSED\tCAPACITY\tCLIENTS\tRELEASE\tSTATE", func(row func(...any)) {
 					for _, n := range nodes {
 						release := cmp.Or(n.Version, "-")
 						if n.Role == cluster.Server {
-							row(n.Name, n.Role, n.Rack, n.Addr, n.Copies, n.Primaries, formatSize(n.Used), formatSize(n.Capacity), "-", release, n.State)
+							row(n.Name, n.Role, n.Rack, n.Machine, n.Addr, n.Copies, n.Primaries, formatSize(n.Used), formatSize(n.Capacity), "-", release, n.State)
 						} else {
-							row(n.Name, n.Role, "-", n.Addr, "-", "-", "-", "-", n.Clients, release, n.State)
+							row(n.Name, n.Role, "-", "-", n.Addr, "-", "-", "-", "-", n.Clients, release, n.State)
 						}
 					}
 				})
@@ -61,18 +61,34 @@ func findNode(ctx context.Context, c *admin.Client, name string) (admin.Node, er
 
 func (a *app) nodeDrain() *cobra.Command {
 	var noWait bool
-	cmd := a.operate("drain NAME", "Move a server's units away, or stop a gateway taking new clients", cobra.ExactArgs(1),
+	var group serverGroup
+	cmd := a.operate("drain NAME", "Move a server's or a machine's units away, or stop a gateway taking new clients", nodeOrMachine,
 		func(ctx context.Context, c *admin.Client, args []string) error {
-			name := args[0]
-			done, err := c.Drain(ctx, name, true)
-			if err != nil || noWait {
-				return a.committed(done, err, "%s is draining.", name)
+			names, err := group.or(ctx, c, args)
+			if err != nil {
+				return err
 			}
-			err = a.follow(ctx, func() (string, bool, error) { return drainProgress(ctx, c, name) })
-			return a.committed(done, err, "%s is drained. Take it out with `causeway node remove %[1]s`.", name)
+			label := cmp.Or(group.machine, names[0])
+			done, err := drainAll(ctx, c, names, true)
+			if err != nil || noWait {
+				return a.committed(done, err, "%s is draining.", label)
+			}
+			err = a.follow(ctx, func() (string, bool, error) { return serverProgress(drainProgress).ofAll(ctx, c, names) })
+			if len(names) > 1 {
+				return a.committed(done, err, "%s is drained. Take out each of %s with `causeway node remove`.", label, some(names))
+			}
+			return a.committed(done, err, "%s is drained. Take it out with `causeway node remove %s`.", label, names[0])
 		})
 	noWaitFlag(cmd, &noWait)
+	group.machineFlag(cmd)
 	return cmd
+}
+
+func drainAll(ctx context.Context, c *admin.Client, names []string, on bool) (admin.Done, error) {
+	if len(names) == 1 {
+		return c.Drain(ctx, names[0], on)
+	}
+	return c.DrainServers(ctx, names, on)
 }
 
 func drainProgress(ctx context.Context, c *admin.Client, name string) (progress string, done bool, err error) {
@@ -115,11 +131,18 @@ func givenUpProgress(n admin.Node) (progress string, done bool, err error) {
 }
 
 func (a *app) nodeUndrain() *cobra.Command {
-	return a.operate("undrain NAME", "Put a draining server or gateway back in service", cobra.ExactArgs(1),
+	var group serverGroup
+	cmd := a.operate("undrain NAME", "Put a draining server, machine or gateway back in service", nodeOrMachine,
 		func(ctx context.Context, c *admin.Client, args []string) error {
-			done, err := c.Drain(ctx, args[0], false)
-			return a.committed(done, err, "%s is back in service.", args[0])
+			names, err := group.or(ctx, c, args)
+			if err != nil {
+				return err
+			}
+			done, err := drainAll(ctx, c, names, false)
+			return a.committed(done, err, "%s is back in service.", cmp.Or(group.machine, names[0]))
 		})
+	group.machineFlag(cmd)
+	return cmd
 }
 
 func (a *app) nodeRemove() *cobra.Command {

@@ -51,6 +51,13 @@ func (a *app) printSummary(s admin.Status) {
 	}
 	line("epoch", "%d", s.Epoch)
 	line("managers", "%s", strings.Join(managers, ", "))
+	if m := s.Machines; m.Total < s.Servers.Total {
+		var silent string
+		if len(s.SilentMachines) > 0 {
+			silent = ", not " + some(s.SilentMachines)
+		}
+		line("machines", "%d of %d reporting%s", m.Reporting, m.Total, silent)
+	}
 	line("servers", "%d of %d reporting, %s of %s used", s.Servers.Reporting, s.Servers.Total, formatSize(s.Used), formatSize(s.Capacity))
 	line("gateways", "%d of %d reporting, %d fenced", s.Gateways.Reporting, s.Gateways.Total, len(s.FencedGateways))
 	line("units", "%d in %s: %s, %s, %d moving",

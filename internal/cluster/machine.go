@@ -30,3 +30,26 @@ func Host(addr string) string {
 	}
 	return host
 }
+
+// Copiers counts the servers that share each of the budgets for copying with one of them.
+type Copiers struct {
+	With                         Machine
+	onMachine, inRack, inCluster int64
+}
+
+// Add counts a server on a machine.
+func (c *Copiers) Add(m Machine) {
+	c.inCluster++
+	if m.Rack == c.With.Rack {
+		c.inRack++
+	}
+	if m == c.With {
+		c.onMachine++
+	}
+}
+
+// Share returns the bytes a second that the one may copy.
+func (c *Copiers) Share(s Settings) int64 {
+	return max(1, min(s.CopyRateServer, s.MachineCopyRate()/max(1, c.onMachine),
+		s.CopyRateRack/max(1, c.inRack), s.CopyRateCluster/max(1, c.inCluster)))
+}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -40,13 +41,15 @@ type Settings struct {
 	Deadline time.Duration
 	// The bytes a second that moves, resyncs and scrubs may send.
 	CopyRateServer, CopyRateRack, CopyRateCluster int64
+	// CopyRateMachine is zero until it is set. Read it with MachineCopyRate.
+	CopyRateMachine int64 `cbor:",omitempty" json:",omitempty"`
 	// ScrubEvery is the time between checks of each copy's data.
 	ScrubEvery time.Duration
 	// TrashFor is how long a deleted volume is kept.
 	TrashFor time.Duration
 	// FullPercent is how full moves may leave a disk, and how full it may be for a snapshot.
 	FullPercent int
-	// The moves that may run at once.
+	// The moves that may run at once. The servers of one machine share MovesServer.
 	MovesServer, MovesRack, MovesCluster int
 	// Copies is how many a new volume gets, unless it names a number. Zero means MinCopies.
 	Copies int `cbor:",omitempty"`
@@ -169,16 +172,31 @@ func (s *Settings) fields() []field {
 		duration("stall-after", &s.StallAfter, 10*ms, time.Hour, "the same for a partner that answers but makes no progress"),
 		durationWithUnit("deadline", &s.Deadline, time.Second, day, "how long a request waits for a safe route before it fails"),
 		rate("copy-rate-server", &s.CopyRateServer, "bytes a second that one server may send for moves, resyncs and scrubs"),
+		s.copyRateMachine(),
 		rate("copy-rate-rack", &s.CopyRateRack, "the same for a rack"),
 		rate("copy-rate-cluster", &s.CopyRateCluster, "the same for the cluster"),
 		duration("scrub-every", &s.ScrubEvery, time.Second, 365*day, "the time between checks of each copy's data"),
 		durationWithUnit("trash-for", &s.TrashFor, time.Second, 365*day, "how long a deleted volume is kept in the trash"),
 		number("full-percent", &s.FullPercent, 1, 100, "how full moves may leave a disk, and how full it may be for a snapshot"),
-		number("moves-server", &s.MovesServer, 1, 1000, "moves that one server may send, and receive, at once"),
+		number("moves-server", &s.MovesServer, 1, 1000, "moves that one machine's servers may send, and receive, at once"),
 		number("moves-rack", &s.MovesRack, 1, 10000, "the same for a rack"),
 		number("moves-cluster", &s.MovesCluster, 1, 10000, "moves that may run at once"),
 		s.copies(),
 	}
+}
+
+// defaultCopyRateMachine is under half of a 10 Gb/s port.
+const defaultCopyRateMachine = 512 << 20
+
+// MachineCopyRate returns the bytes a second that a machine's servers may copy together. It never holds back a lone server.
+func (s Settings) MachineCopyRate() int64 {
+	return max(s.CopyRateServer, cmp.Or(s.CopyRateMachine, defaultCopyRateMachine))
+}
+
+func (s *Settings) copyRateMachine() field {
+	f := rate("copy-rate-machine", &s.CopyRateMachine, "the same for a machine, which always gets at least one server's")
+	f.get = func() string { return formatRate(cmp.Or(s.CopyRateMachine, defaultCopyRateMachine)) }
+	return f
 }
 
 func (s *Settings) copies() field {
@@ -229,6 +247,7 @@ func number(name string, p *int, lo, hi int, help string) field {
 }
 
 func rate(name string, p *int64, help string) field {
-	format := func(n int64) string { return humanize.IBytes(uint64(n)) + "/s" }
-	return bounded(name, p, 64<<10, 1<<40, help, "a rate", quantity.LoggedRate, quantity.ParseRate, format)
+	return bounded(name, p, 64<<10, 1<<40, help, "a rate", quantity.LoggedRate, quantity.ParseRate, formatRate)
 }
+
+func formatRate(n int64) string { return humanize.IBytes(uint64(n)) + "/s" }

@@ -19,8 +19,8 @@ type Lab struct{ Binary, Dir string }
 
 // Node is a row of `lab nodes`.
 type Node struct {
-	Name, Role, Rack, Dir, Settings, NBD, ISCSI, Health string
-	PID                                                 int
+	Name, Role, Rack, Machine, Dir, Settings, NBD, ISCSI, Health string
+	PID                                                          int
 }
 
 // Use is part of a row of `node list`.

@@ -77,8 +77,9 @@ type SlowWord struct {
 	Slow   bool
 }
 
-// Meter asks a node to count its traffic with a server for some time.
+// Meter asks a node to count its traffic with a server's machine for some time.
 type Meter struct {
+	// Node is zero to count all its traffic, for another server on its own machine.
 	Node cluster.NodeID
 	For  time.Duration
 	// Quick is the time in which a port with no queue accepts a connection.

@@ -27,6 +27,7 @@ func (s *Service) handleCommands() {
 	s.handleAccess()
 
 	commit(s, opDrain, func(t toggle) cmd { return cmd{Drain: flip(t)} })
+	commit(s, opDrainServers, func(t serversToggle) cmd { return cmd{DrainAll: &placement.DrainAll{Servers: t.Servers, On: t.On}} })
 	commit(s, opMaintenance, func(t toggle) cmd {
 		if t.Name == "" {
 			return cmd{Maintenance: flip(t)}

@@ -58,7 +58,11 @@ func describeNode(e evidence, n *placement.Node) Node {
 	}
 	load, declaredLost := e.State.Load(n.ID), n.DiskLost && !n.Failed
 	spares := len(e.State.SpareFor(n.ID))
-	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Addr: n.Addr, Version: n.Release.Version,
+	var machine string
+	if n.Role == cluster.Server {
+		machine = n.Machine().Name
+	}
+	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Machine: machine, Addr: n.Addr, Version: n.Release.Version,
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
 		Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.SetAside(n.ID)) - spares, KeptFiles: said.Kept || n.KeptFiles,
 		Undecided: e.State.Undecided(n.ID),

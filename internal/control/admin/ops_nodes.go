@@ -7,6 +7,7 @@ import (
 var (
 	opNodes           = op[none, []Node]{"nodes", question}
 	opDrain           = op[toggle, Done]{"drain", command}
+	opDrainServers    = op[serversToggle, Done]{"drain-servers", command}
 	opMaintenance     = op[toggle, Done]{"maintenance", command}
 	opMaintainServers = op[serversToggle, Done]{"maintain-servers", command}
 	opRebalance       = op[toggle, Done]{"rebalance", command}
@@ -25,6 +26,11 @@ func (c *Client) Nodes(ctx context.Context) ([]Node, error) { return do(ctx, c, 
 // Drain starts or stops the draining of a server or gateway. It does not wait for it.
 func (c *Client) Drain(ctx context.Context, node string, on bool) (Done, error) {
 	return do(ctx, c, opDrain, toggle{node, on})
+}
+
+// DrainServers is Drain for all of some servers, such as a machine's, or none.
+func (c *Client) DrainServers(ctx context.Context, servers []string, on bool) (Done, error) {
+	return do(ctx, c, opDrainServers, serversToggle{servers, on})
 }
 
 // Maintenance says whether a server's absence moves nothing; with no name, any server's.

@@ -73,6 +73,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		}
 		status.Cluster = cluster.FormatID(e.State.Cluster())
 		status.countNodes(e)
+		status.countMachines(e)
 		status.noteTrash(e.State)
 		status.noteSnapshots(e.State, s.manager)
 		status.noteFileSystems(e)
@@ -123,7 +124,7 @@ func (e evidence) describeFault(v cluster.Verdict) Fault {
 	f := Fault{Kind: v.Kind, Servers: sortedNames(e.State, v.Servers), Gateways: sortedNames(e.State, v.Gateways), Rack: v.Rack}
 	servers, gateways := words.Some(f.Servers, len(f.Servers)), words.Some(f.Gateways, len(f.Gateways))
 	if len(v.Servers) == 1 {
-		servers += " (rack " + e.State.Node(v.Servers[0]).Rack + ")"
+		servers += " (" + whereabouts(e.State.Node(v.Servers[0])) + ")"
 	}
 	switch refused := e.refusedCredentials(slices.Concat(v.Servers, v.Gateways)); {
 	case len(refused) > 0:

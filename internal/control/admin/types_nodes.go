@@ -9,7 +9,9 @@ type Node struct {
 	Name string       `json:"name"`
 	Role cluster.Role `json:"role"`
 	Rack string       `json:"rack,omitempty"`
-	Addr string       `json:"addr"`
+	// Machine is the same for the servers that share one.
+	Machine string `json:"machine,omitempty"`
+	Addr    string `json:"addr"`
 	// Version names the release that it ran at its last start.
 	Version string `json:"version"`
 	// State is "up", or a comma list of: down, silent, fenced, disk-failed,

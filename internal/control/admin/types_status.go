@@ -35,6 +35,9 @@ type Status struct {
 	Volumes  int        `json:"volumes"`
 	Used     int64      `json:"used_bytes"`
 	Capacity int64      `json:"capacity_bytes"`
+	// Machines counts those that have servers. One is reporting if any of them is; SilentMachines names the rest.
+	Machines       NodeCounts `json:"machines"`
+	SilentMachines []string   `json:"silent_machines"`
 	// Attention lists the servers and gateways whose State is not "up".
 	Attention     []Node         `json:"attention"`
 	Settling      []Settling     `json:"settling"`

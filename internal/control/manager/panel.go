@@ -22,6 +22,7 @@ type witness struct {
 // chooseWitnesses picks a few gateways, and a few servers from racks other
 // than the suspect's. It favours nodes that have reported lately, and the suspect's
 // partners, who need no handshake with it. It spreads over the racks, the asker's last.
+// A machine's servers share its faults, so each machine speaks once, and the asker has spoken for its own.
 func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
 	l.stateMu.RLock()
 	defer l.stateMu.RUnlock()
@@ -52,9 +53,11 @@ func (l *leader) chooseWitnesses(suspect, asker cluster.NodeID) []witness {
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
 	room := map[cluster.Role]int{cluster.Server: serverWitnesses, cluster.Gateway: gatewayWitnesses}
+	heard := map[cluster.Machine]bool{l.state.Node(asker).Machine(): true}
 	var chosen []witness
 	for _, c := range candidates {
-		if room[c.Role] > 0 {
+		if room[c.Role] > 0 && !heard[c.Machine()] {
+			heard[c.Machine()] = true
 			room[c.Role]--
 			chosen = append(chosen, witness{c.ID, c.Name})
 		}

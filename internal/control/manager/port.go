@@ -33,9 +33,9 @@ const (
 	longestLook, longestQueue = 5 * time.Second, time.Minute
 )
 
-// ports lists the servers whose ports are being examined.
+// ports lists the machines whose ports are being examined.
 type ports struct {
-	examined sync.Map // by NodeID
+	examined sync.Map // by cluster.Machine
 	// comparisons paces a step that costs every node a message. In a fleet that is driven flat out, many ports are full.
 	comparisons *rate.Limiter
 }
@@ -43,14 +43,33 @@ type ports struct {
 func newPorts() *ports { return &ports{comparisons: rate.NewLimiter(rate.Every(time.Second/2), 4)} }
 
 // examinePort has a server's partners go on without it, if its port stays full and is far slower than theirs.
+// What is found holds for every server behind that port.
 func (l *leader) examinePort(id cluster.NodeID) {
-	if _, already := l.ports.examined.LoadOrStore(id, true); already {
+	var machine cluster.Machine
+	var behind []cluster.NodeID
+	l.View(func(s *placement.State) {
+		machine = s.Node(id).Machine()
+		for _, n := range s.Nodes() {
+			if !n.Removed && n.Machine() == machine {
+				behind = append(behind, n.ID)
+			}
+		}
+	})
+	if _, already := l.ports.examined.LoadOrStore(machine, true); already {
 		return
 	}
-	defer l.ports.examined.Delete(id)
-	if found := l.findSlowPort(id); found != nil {
-		l.speakFor(id, found)
+	defer l.ports.examined.Delete(machine)
+	found := l.findSlowPort(id)
+	if found == nil {
+		return
 	}
+	var speaking sync.WaitGroup
+	for _, server := range behind {
+		if server == id || !l.isOut(server) {
+			speaking.Go(func() { l.speakFor(server, found) })
+		}
+	}
+	speaking.Wait()
 }
 
 // findSlowPort gives up at the first connection that is accepted quickly, by anybody.
@@ -122,7 +141,7 @@ func (l *leader) meterPort(ctx context.Context, q wire.Meter) (work wire.Work, a
 	questions := map[string]wire.Meter{}
 	l.View(func(s *placement.State) {
 		for _, n := range s.Nodes() {
-			if n.ID != q.Node && !n.Removed && !n.Down {
+			if n.Machine() != s.Node(q.Node).Machine() && !n.Removed && !n.Down {
 				questions[n.Name] = q
 			}
 		}

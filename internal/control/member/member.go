@@ -173,7 +173,8 @@ func (m *Member) Change(ctx context.Context, c wire.Change) (wire.Changed, error
 
 // CopyRate returns the bytes a second that this server may copy.
 func (m *Member) CopyRate() int64 {
-	return max(m.granted.Load(), m.View().copyRate(m.cfg.Join.Rack))
+	self := cluster.Address{Identity: m.cfg.Self, Rack: m.cfg.Join.Rack, MachineName: m.cfg.Join.MachineName}
+	return max(m.granted.Load(), m.View().copyRate(self.Machine()))
 }
 
 // Report asks for a report soon, because Status or Partners has changed.

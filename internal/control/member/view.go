@@ -87,20 +87,21 @@ func (v *View) after(d *cluster.Delta) *View {
 	return &next
 }
 
-// copyRate divides the rack's and the cluster's budgets evenly among their
+// Neighbours returns the servers on a server's machine, with itself.
+func (v *View) Neighbours(of *cluster.Node) []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(v.nodes), func(n *cluster.Node) bool { return n.Machine() != of.Machine() })
+}
+
+// copyRate divides the machine's, the rack's and the cluster's budgets evenly among their
 // live servers, so that no coordination is needed to stay within them.
-func (v *View) copyRate(rack string) int64 {
-	var inRack, inCluster int64
+func (v *View) copyRate(on cluster.Machine) int64 {
+	sharing := cluster.Copiers{With: on}
 	for _, n := range v.nodes {
 		if n.Role == cluster.Server && !n.Down {
-			inCluster++
-			if n.Rack == rack {
-				inRack++
-			}
+			sharing.Add(n.Machine())
 		}
 	}
-	s := &v.Settings
-	return max(1, min(s.CopyRateServer, s.CopyRateRack/max(1, inRack), s.CopyRateCluster/max(1, inCluster)))
+	return sharing.Share(v.Settings)
 }
 
 func (v *View) hasManager(name string) bool {

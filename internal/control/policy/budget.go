@@ -14,7 +14,7 @@ type budget struct {
 	*Planner
 	settings           cluster.Settings
 	running            int
-	sending, receiving map[cluster.NodeID]int
+	sending, receiving map[cluster.Machine]int
 	rackOut, rackIn    map[string]int
 	reserved           map[cluster.NodeID]int64
 }
@@ -22,7 +22,7 @@ type budget struct {
 func (b *Planner) newBudget() *budget {
 	return &budget{
 		Planner: b, settings: b.state.Settings(),
-		sending: map[cluster.NodeID]int{}, receiving: map[cluster.NodeID]int{},
+		sending: map[cluster.Machine]int{}, receiving: map[cluster.Machine]int{},
 		rackOut: map[string]int{}, rackIn: map[string]int{},
 		reserved: map[cluster.NodeID]int64{},
 	}
@@ -35,21 +35,23 @@ func (b *budget) spend(u *placement.Unit, target cluster.NodeID) {
 }
 
 func (b *budget) takeSlots(u *placement.Unit, target cluster.NodeID) {
+	from, to := b.state.Node(u.Primary).Machine(), b.state.Node(target).Machine()
 	b.running++
-	b.sending[u.Primary]++
-	b.receiving[target]++
-	b.rackOut[b.state.Node(u.Primary).Rack]++
-	b.rackIn[b.state.Node(target).Rack]++
+	b.sending[from]++
+	b.receiving[to]++
+	b.rackOut[from.Rack]++
+	b.rackIn[to.Rack]++
 }
 
 // sendSlot and receiveSlot report whether the caps allow one more move.
 func (b *budget) sendSlot(u *placement.Unit) bool {
-	return b.running < b.settings.MovesCluster && b.sending[u.Primary] < b.settings.MovesServer &&
-		b.rackOut[b.state.Node(u.Primary).Rack] < b.settings.MovesRack
+	from := b.state.Node(u.Primary).Machine()
+	return b.running < b.settings.MovesCluster && b.sending[from] < b.settings.MovesServer &&
+		b.rackOut[from.Rack] < b.settings.MovesRack
 }
 
 func (b *budget) receiveSlot(n *placement.Node) bool {
-	return b.receiving[n.ID] < b.settings.MovesServer && b.rackIn[n.Rack] < b.settings.MovesRack
+	return b.receiving[n.Machine()] < b.settings.MovesServer && b.rackIn[n.Rack] < b.settings.MovesRack
 }
 
 // spare returns how many bytes a server has below FullPercent, and before it

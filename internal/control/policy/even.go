@@ -89,7 +89,7 @@ func (l leveller) lastinglyFuller(servers []*placement.Node) (fuller []*placemen
 
 // busy reports whether a server receives too many moves for another of these.
 func (l leveller) busy(n *placement.Node) bool {
-	return !slack(l.receiving[n.ID], l.settings.MovesServer) || !slack(l.rackIn[n.Rack], l.settings.MovesRack)
+	return !slack(l.receiving[n.Machine()], l.settings.MovesServer) || !slack(l.rackIn[n.Rack], l.settings.MovesRack)
 }
 
 func slack(taken, most int) bool { return taken*evenShare < most }
@@ -143,7 +143,7 @@ var tooFull = &departure{cause: placement.MoveEven, due: true, why: "it is much 
 func (l leveller) mayGo(u *placement.Unit) bool {
 	settled := u.Target == 0 && !l.taken[u.ID] && u.AllCurrent() && l.state.CopiesLacking(u) == 0
 	sender := l.state.Node(u.Primary)
-	idle := slack(l.sending[sender.ID], l.settings.MovesServer) && slack(l.rackOut[sender.Rack], l.settings.MovesRack)
+	idle := slack(l.sending[sender.Machine()], l.settings.MovesServer) && slack(l.rackOut[sender.Rack], l.settings.MovesRack)
 	return settled && idle && l.sends(u) && l.calm(sender.ID) && l.state.Cooling(u, l.stamp(l.now)) == 0
 }
 

@@ -38,9 +38,9 @@ func (s *Server) checkLink(c *linkChecks) *wire.Slowness {
 	var work wire.Work
 	lossy := s.wasLossy(c)
 	if lossy {
-		work = s.fillLink(ctx)
+		work = s.withNeighbours(ctx, func() wire.Work { return s.fillLink(ctx) })
 	} else if late() {
-		work = s.watchLink(late, trips)
+		work = s.withNeighbours(ctx, func() wire.Work { return s.watchLink(late, trips) })
 	}
 	if work.Took == 0 && !lossy {
 		c.until = time.Now().Add(linkCheckEvery)
@@ -56,6 +56,26 @@ func (s *Server) checkLink(c *linkChecks) *wire.Slowness {
 		return nil
 	}
 	return found
+}
+
+// withNeighbours adds to a measurement what the machine's other servers carry meanwhile. By its own share, each of
+// a dozen would take a port that is merely full for a slow one. It returns nothing if one of them does not say.
+func (s *Server) withNeighbours(ctx context.Context, measure func() wire.Work) wire.Work {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	var rate float64
+	asked := make(chan error, 1)
+	go func() {
+		var err error
+		rate, err = s.member.NeighboursRate(ctx, doubtAfter(s.settings().StallAfter)*3/4)
+		asked <- err
+	}()
+	work := measure()
+	if work.Took == 0 || <-asked != nil {
+		return wire.Work{}
+	}
+	work.Bytes += int64(rate * work.Took.Seconds())
+	return work
 }
 
 // watchLink returns what a link carries while its echoes are late at every look. That is nothing if it recovers, or is mostly silent.

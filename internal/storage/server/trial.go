@@ -26,7 +26,8 @@ const (
 )
 
 // panel returns the servers to compare with: first those that share the writes which
-// are waiting now, the busiest ahead, then other partners, and then any. It leaves one out.
+// are waiting now, the busiest ahead, then other partners, and then any. Each is on a machine of its own, which is
+// neither this server's nor that of the one left out.
 func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
 	shared := map[cluster.NodeID]int{}
 	for _, id := range s.partnerIDs() {
@@ -40,11 +41,23 @@ func (s *Server) panel(except cluster.NodeID) []*cluster.Node {
 		})
 	}
 	servers := slices.DeleteFunc(slices.Clone(s.member.View().Nodes()), func(n *cluster.Node) bool {
-		return n.Role != cluster.Server || n.ID == s.id || n.ID == except || n.Down || n.Slow || n.Failed
+		return n.Role != cluster.Server || n.Down || n.Slow || n.Failed
 	})
 	rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
 	slices.SortStableFunc(servers, func(a, b *cluster.Node) int { return cmp.Compare(shared[b.ID], shared[a.ID]) })
-	return servers[:min(len(servers), panelSize)]
+	taken := map[cluster.Machine]bool{}
+	for _, id := range []cluster.NodeID{s.id, except} {
+		if n := s.member.View().Node(id); n != nil {
+			taken[n.Machine()] = true
+		}
+	}
+	var chosen []*cluster.Node
+	for _, n := range servers {
+		if len(chosen) < panelSize && !taken[n.Machine()] {
+			chosen, taken[n.Machine()] = append(chosen, n), true
+		}
+	}
+	return chosen
 }
 
 // compare returns the finding, with its witnesses, if it is borne out. Most of the panel must pass. For a disk the first

@@ -84,6 +84,8 @@ func (s Schedule) String() string {
 type Fleet struct {
 	Managers, Servers, Gateways []string
 	Racks                       [][]string
+	// Machines names each server's machine, where it may share one.
+	Machines map[string]string
 	// Workstations are the clients' hosts, where the target can cut those too.
 	Workstations []string
 	// DiskFaults lists what the target can do to the disks of Breakable. A kind that is listed twice is drawn twice as often.
@@ -122,6 +124,7 @@ func Draw(seed uint64, fleet Fleet, duration time.Duration) Schedule {
 		}
 	}
 	slices.SortStableFunc(s, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	s.widenToMachines(seed, fleet)
 	return s
 }
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"causeway/internal/cluster"
 )
 
 // udpHeaders is what IP and UDP add to a datagram.
@@ -173,4 +175,30 @@ func TestCutOfManyBatches(t *testing.T) {
 	check(t, n.Heal("s1-40", "all"))
 	n.expect(true, "s1>s80", "s40>g2")
 	n.expect(false, "g3>m1", "s41>g2")
+}
+
+func TestAMachinesServersShareItsNameAndItsPort(t *testing.T) {
+	t.Parallel()
+	n := networkOf(t, Options{Dir: t.TempDir(), Servers: 8, Disks: 2})
+	check(t, n.Cut("h1,h4", "g2", Fault{}))
+	n.expect(false, "s1>g2", "s4>g2", "s7>g2", "s8>g2")
+	n.expect(true, "s2>g2")
+
+	check(t, n.Throttle("s1", 4<<20))
+	start := time.Now()
+	if got := n.stream("s4", "g1", 2<<20); got != "<nil>" || time.Since(start) < 400*time.Millisecond {
+		t.Errorf("behind a port of 4 MiB/s, s4 sent 2 MiB in %v: %s", time.Since(start), got)
+	}
+	check(t, n.Throttle("h1", minRate))
+	start = time.Now()
+	if got := n.stream("s4", "s1", 4<<20); got != "<nil>" || time.Since(start) > 30*time.Second {
+		t.Errorf("within the machine, 4 MiB took %v: %s", time.Since(start), got)
+	}
+
+	_, err := n.AddOn(cluster.Server, "r1", "h2")
+	wantError(t, err, "h2 is in rack r2")
+	added, err := n.AddOn(cluster.Server, "", "h1")
+	if err != nil || added.Rack != "r1" || added.Throttle != minRate {
+		t.Errorf("got %+v, %v", added, err)
+	}
 }

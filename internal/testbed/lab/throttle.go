@@ -136,16 +136,16 @@ func (s *shaper) cap(machine string, ips []netip.Addr, to limit) error {
 		err = errors.Join(err, netlink.ClassReplace(netlink.NewHtbClass(
 			netlink.ClassAttrs{LinkIndex: link, Parent: shaperRoot, Handle: class},
 			netlink.HtbClassAttrs{Rate: uint64(rate) * 8, Buffer: burst, Cbuffer: burst, Quantum: loopbackMTU})))
-		for _, ip := range ips {
+		for i, ip := range ips {
 			if s.filtered[ip] {
 				continue
 			}
-			err = errors.Join(err, netlink.FilterAdd(&netlink.U32{
-				FilterAttrs: netlink.FilterAttrs{LinkIndex: link, Parent: shaperRoot, Priority: 1, Protocol: unix.ETH_P_IP},
-				ClassId:     class,
-				Sel: &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL,
-					Keys: []netlink.TcU32Key{{Mask: ^uint32(0), Val: binary.BigEndian.Uint32(ip.AsSlice()), Off: offset}}},
-			}))
+			err = errors.Join(err, addFilter(link, portPriority, class, addressAt(offset, ip)))
+			for _, other := range ips[:i] {
+				err = errors.Join(err,
+					addFilter(link, localPriority, shaperRoot, addressAt(sourceOffset, ip), addressAt(destinationOffset, other)),
+					addFilter(link, localPriority, shaperRoot, addressAt(sourceOffset, other), addressAt(destinationOffset, ip)))
+			}
 		}
 	}
 	for _, ip := range ips {
@@ -157,4 +157,19 @@ func (s *shaper) cap(machine string, ips []netip.Addr, to limit) error {
 		s.limits[machine] = to
 	}
 	return err
+}
+
+// Packets between one machine's servers do not cross its port. They are matched first, and sent to the root, which is not shaped.
+const localPriority, portPriority = 1, 2
+
+func addFilter(link int, priority uint16, class uint32, keys ...netlink.TcU32Key) error {
+	return netlink.FilterAdd(&netlink.U32{
+		FilterAttrs: netlink.FilterAttrs{LinkIndex: link, Parent: shaperRoot, Priority: priority, Protocol: unix.ETH_P_IP},
+		ClassId:     class,
+		Sel:         &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: keys},
+	})
+}
+
+func addressAt(offset int32, ip netip.Addr) netlink.TcU32Key {
+	return netlink.TcU32Key{Mask: ^uint32(0), Val: binary.BigEndian.Uint32(ip.AsSlice()), Off: offset}
 }

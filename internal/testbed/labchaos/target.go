@@ -59,7 +59,7 @@ func New(c *bench.Cluster) (*Target, error) {
 		return nil, err
 	}
 	t := &Target{cluster: c, lab: c.Lab, nodes: map[string]lab.Node{}, cuts: map[lab.Fault]map[lab.Pair]int{}, stopped: map[string]bool{}, starts: map[string]*start{}}
-	t.fleet.GreyCuts = true
+	t.fleet.GreyCuts, t.fleet.Machines = true, map[string]string{}
 	var racks []string
 	for _, n := range nodes {
 		t.nodes[n.Name] = n
@@ -72,6 +72,7 @@ func New(c *bench.Cluster) (*Target, error) {
 			}
 			rack := &t.fleet.Racks[slices.Index(racks, n.Rack)]
 			t.fleet.Servers, *rack = append(t.fleet.Servers, n.Name), append(*rack, n.Name)
+			t.fleet.Machines[n.Name] = n.Machine
 		default:
 			t.fleet.Gateways = append(t.fleet.Gateways, n.Name)
 		}

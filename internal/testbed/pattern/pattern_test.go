@@ -3,6 +3,7 @@ package pattern
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 )
 
@@ -63,6 +64,22 @@ func TestBrieflyFlappingBlockFencesNobody(t *testing.T) {
 		p := Generate(seed)
 		if out := Play(&p, false); out.Fenced > 0 {
 			t.Errorf("seed %d fenced %d healthy gateways", seed, out.Fenced)
+		}
+	}
+}
+
+// The smaller of the same patterns, on machines with four disks.
+func TestGeneratedPatternsOnMachinesHarmNobody(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(100); seed < 200; seed++ {
+		p := Generate(seed).WithDisks(4)
+		if p.Servers > 240 {
+			continue
+		}
+		out := Play(&p, false)
+		misnamed := slices.ContainsFunc(out.Answers, func(a Answer) bool { return a.Got != a.Want })
+		if out.Fenced+out.Evacuated+out.Left > 0 || p.Clear && misnamed {
+			t.Errorf("seed %d: %+v", seed, out)
 		}
 	}
 }

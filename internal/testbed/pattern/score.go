@@ -71,6 +71,8 @@ type Trials struct {
 	FirstSeed      uint64
 	Count, Workers int
 	Failover       bool
+	// Disks is as in Pattern.WithDisks.
+	Disks int
 }
 
 // The groups of Score.Times.
@@ -101,7 +103,7 @@ func Run(ctx context.Context, t Trials) (*Score, error) {
 	workers.SetLimit(t.Workers)
 	for i := 0; i < t.Count && ctx.Err() == nil; i++ {
 		workers.Go(func() error {
-			p := Generate(t.FirstSeed + uint64(i))
+			p := Generate(t.FirstSeed + uint64(i)).WithDisks(t.Disks)
 			out := Play(&p, t.Failover)
 			mu.Lock()
 			defer mu.Unlock()

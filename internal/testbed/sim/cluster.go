@@ -23,6 +23,7 @@ import (
 	"causeway/internal/gateway"
 	"causeway/internal/storage/disk"
 	"causeway/internal/storage/server"
+	"causeway/internal/testbed/bays"
 	"causeway/internal/testbed/simnet"
 	"causeway/internal/transport/link"
 )
@@ -34,7 +35,8 @@ const (
 )
 
 // Shape says how many of each node a cluster has. Names are as in a lab.
-type Shape struct{ Managers, Racks, Servers, Gateways int }
+// Disks is how many of the servers share each machine. Each still has a port of its own.
+type Shape struct{ Managers, Racks, Servers, Gateways, Disks int }
 
 // Cluster is a simulated cluster.
 type Cluster struct {
@@ -89,7 +91,7 @@ func New(seed uint64, shape Shape, log *slog.Logger) *Cluster {
 			name := fmt.Sprintf("%c%d", role[0], i+1)
 			a := cluster.Address{Identity: cluster.Identity{Name: name, Role: role}, Addr: name + ":7000"}
 			if role == cluster.Server {
-				a.Rack = fmt.Sprintf("r%d", i%shape.Racks+1)
+				a.Rack, a.MachineName = bays.Layout{Servers: count, Racks: shape.Racks, Disks: shape.Disks}.Place(i)
 			}
 			c.nodes[name] = &node{Address: a, disk: disk.NewMem(random.Uint64())}
 			c.Names, added = append(c.Names, name), append(added, a)

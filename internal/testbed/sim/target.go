@@ -18,15 +18,17 @@ const plenty = 1 << 50
 
 // Fleet implements chaos.Target.
 func (c *Cluster) Fleet() chaos.Fleet {
-	f := chaos.Fleet{Racks: make([][]string, c.shape.Racks), SlowLinks: true,
+	f := chaos.Fleet{Racks: make([][]string, c.shape.Racks), Machines: map[string]string{}, SlowLinks: true,
 		DiskFaults: []chaos.Kind{chaos.HangDisk, chaos.HangDisk, chaos.FailDisk, chaos.FullDisk}}
 	for _, name := range c.Names {
 		switch c.nodes[name].Role {
 		case cluster.Manager:
 			f.Managers = append(f.Managers, name)
 		case cluster.Server:
-			rack := len(f.Servers) % c.shape.Racks
+			fits := func(rack []string) bool { return len(rack) == 0 || c.nodes[rack[0]].Rack == c.nodes[name].Rack }
+			rack := slices.IndexFunc(f.Racks, fits)
 			f.Servers, f.Racks[rack] = append(f.Servers, name), append(f.Racks[rack], name)
+			f.Machines[name] = c.nodes[name].MachineName
 		default:
 			f.Gateways = append(f.Gateways, name)
 		}
