@@ -195,18 +195,22 @@ func (s Settings) MachineCopyRate() int64 {
 
 func (s *Settings) copyRateMachine() field {
 	f := rate("copy-rate-machine", &s.CopyRateMachine, "the same for a machine, which always gets at least one server's")
-	f.get = func() string { return formatRate(cmp.Or(s.CopyRateMachine, defaultCopyRateMachine)) }
-	return f
+	return zeroMeans(defaultCopyRateMachine, &s.CopyRateMachine, f, formatRate)
 }
 
 func (s *Settings) copies() field {
 	f := number("copies", &s.Copies, MinCopies, MaxCopies, "how many copies a new volume gets, unless it names a number")
-	f.get = func() string { return strconv.Itoa(max(s.Copies, MinCopies)) }
+	return zeroMeans(MinCopies, &s.Copies, f, strconv.Itoa)
+}
+
+// zeroMeans is for a setting that earlier logs lack. It stores the default as zero.
+func zeroMeans[T int | int64](usual T, p *T, f field, format func(T) string) field {
+	f.get = func() string { return format(cmp.Or(*p, usual)) }
 	set := f.set
 	f.set = func(text string) bool {
 		ok := set(text)
-		if s.Copies == MinCopies {
-			s.Copies = 0
+		if *p == usual {
+			*p = 0
 		}
 		return ok
 	}

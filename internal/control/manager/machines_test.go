@@ -61,7 +61,7 @@ func TestAPortCarriesWhatAllItsServersDo(t *testing.T) {
 				go func() { _ = member.Echo(ctx, peer, buf.Buf{B: make([]byte, size)}, false) }()
 			}
 		}()
-		f.cut("s1", "g1") // or a quick connection would clear the port
+		f.cut("s1", "g1", "g2", "g3", "s2", "s3", "s5", "s6", "s8", "s9") // or a quick connection would clear the port
 		work, _ := f.leader().leader.Load().meterPort(ctx, wire.Meter{Node: f.id("s1"), For: 100 * gap, Quick: 20 * gap})
 		rate, err := f.nodes["s1"].NeighboursRate(ctx, time.Second)
 		for who, got := range map[string]float64{"the leader": float64(work.Bytes) * 10, "s1": rate} {
