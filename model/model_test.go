@@ -69,6 +69,14 @@ func TestSnapshotModel(t *testing.T) {
 	})
 }
 
+// TestMultipathModel checks a design for several iSCSI paths, which is not built. Three paths take minutes.
+func TestMultipathModel(t *testing.T) {
+	search(t, "multipath.pml", "PATHS=2", []string{"WHOLE", "SHARED"}, []string{
+		"ALL_ACTIVE", "NO_PROOF", "PROOF_BEFORE_LOG", "PROOF_BEFORE_FENCE", "UNPROVEN_SHORTCUT", "REPEAT_FENCED",
+		"ABORT_AT_ONCE", "NO_BARRIER", "SEE_FAILOVER", "SEE_FAILBACK",
+	})
+}
+
 // search expects a whole search without errors for each sound variant, and a
 // failed assertion for each planted one. A variant is a list of names to define.
 func search(t *testing.T, file, size string, sound, planted []string) {
