@@ -103,14 +103,18 @@ func target(v volume, kind string) string {
 }
 
 // logIn names the portal itself, since discovery gives the gateway's own address, which the guest cannot reach.
-func (s *studio) logIn(kind string) (script string) {
-	for _, v := range volumes {
+func (s *studio) logIn(kind string) string {
+	return logInAt(func(int) string { return gatewayIP(0) }, kind, newRecord)
+}
+
+func logInAt(portal func(volume int) string, kind string, create func(record string) string) (script string) {
+	for i, v := range volumes {
 		script += fmt.Sprintf(`%[2]s
 			iscsiadm -m node -T %[1]s --login
 			disk() { ls /sys/class/iscsi_session/$(grep -lx %[1]s /sys/class/iscsi_session/*/targetname | cut -d/ -f5)/device/target*/*/block; }
 			until [[ -b /dev/$(disk 2>/dev/null) ]]; do sleep 0.1; done
 			ln -sf /dev/$(disk) %[3]s
-			`, target(v, kind), newRecord("iscsiadm -m node -T "+target(v, kind)+" -p "+gatewayIP(0)), v.device())
+			`, target(v, kind), create("iscsiadm -m node -T "+target(v, kind)+" -p "+portal(i)), v.device())
 	}
 	return script + "udevadm settle"
 }
