@@ -14,6 +14,7 @@ import (
 	"causeway/internal/frontend/core"
 	"causeway/internal/frontend/iscsi"
 	"causeway/internal/frontend/nbd"
+	"causeway/internal/frontend/stream"
 	"causeway/internal/gateway"
 	"causeway/internal/node/host"
 )
@@ -24,6 +25,7 @@ func (p *process) runGateway(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.health.registry.MustRegister(backoffCollector(budget.Sockets))
 	served := make(chan error, 1)
 	go func() { served <- host.ServeAll(ctx, frontEnds) }() // a client is not left to hang while there is no leader
 	g, err := gateway.Start(ctx, gateway.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers, Log: p.log})
@@ -64,7 +66,7 @@ func (p *process) listenForClients(key, address string, check func(address strin
 	if err := check(l.Addr().String()); err != nil { // only now is an inherited socket's address known
 		return nil, p.settings.Blame(key, err)
 	}
-	return l, nil
+	return l, stream.CapSegments(l)
 }
 
 // within admits the addresses in some networks. With none it admits all.

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"net"
+
 	"github.com/prometheus/client_golang/prometheus"
 
+	"causeway/internal/frontend/stream"
 	"causeway/internal/transport/link"
 )
 
@@ -24,4 +27,21 @@ func (c linkCollector) Collect(out chan<- prometheus.Metric) {
 	emit("detours_total", "Detours taken.", prometheus.CounterValue, s.Detours)
 	emit("handshakes_total", "TLS handshakes made.", prometheus.CounterValue, s.Handshakes)
 	emit("detoured", "Peers now reached by a detour.", prometheus.GaugeValue, uint64(s.Detoured))
+}
+
+// backoffCollector exports the waits in clients' sockets, which come after a request has been counted as answered.
+func backoffCollector(sockets func() []net.Conn) prometheus.CollectorFunc {
+	return func(out chan<- prometheus.Metric) {
+		var clients, most int
+		for _, socket := range sockets() {
+			times := stream.Backoff(socket)
+			clients, most = clients+min(times, 1), max(most, times)
+		}
+		emit := func(name, help string, value int) {
+			desc := prometheus.NewDesc("causeway_gateway_"+name, help, nil, nil)
+			out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value))
+		}
+		emit("clients_backed_off", "Clients to which TCP is sending again after a time-out: their path drops packets, or they sleep.", clients)
+		emit("client_backoff", "The most time-outs in a row among those. Each doubles the wait, from 0.2 s.", most)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/bits"
+	"net"
 	"sync"
 	"time"
 
@@ -80,6 +81,16 @@ func NewBudget(log *slog.Logger) *Budget {
 		conns:   make(map[*Conn]struct{}),
 		devices: make(map[any]*account),
 	}
+}
+
+// Sockets returns those of the clients that have an export open.
+func (m *Budget) Sockets() (sockets []net.Conn) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for c := range m.conns {
+		sockets = append(sockets, c.Socket)
+	}
+	return sockets
 }
 
 // account is the memory as the connections to one device see it.
