@@ -17,6 +17,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Checking owners: a model, rivals and a contest](checking-owners.md)
 - [Checkpoints without bursts](checkpoint-pace.md)
 - [The classifier](classifier.md)
+- [Clients' segments fit Ethernet](client-segments.md)
 - [Confirming reads](confirming-reads.md)
 - [What a search costs on a real network](cost-of-a-search.md)
 - [What the changes since b302a5a5 cost together](cost-of-the-fixes-since-b302a5a5.md)
@@ -51,6 +52,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Managers that forget](manager-amnesia.md)
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)
+- [Multipath by ALUA: a model and a plan](multipath.md)
 - [Loss is called loss](naming-loss.md)
 - [NBD back-pressure: two pools, and eviction only under need](nbd-back-pressure.md)
 - [Block status, one extent at a time](one-extent-at-a-time.md)

@@ -1,6 +1,6 @@
 # `attach` on Windows and macOS
 
-**Problem.** Their desktop initiators have no multipath, so a gateway's death stalls the disk until that gateway is back. Only `attach` hides it, and it made Linux's system calls in eight packages.
+**Problem.** Their desktop initiators have no multipath, so a gateway's death stalls the disk until that gateway is back. Only `attach` hides it, and it made Linux's system calls throughout.
 Neither system could be run. So the aim was the least code that no test reaches.
 
 ## Choices

@@ -102,7 +102,22 @@ A gateway's CPU µs a request under `qemu-img bench`, in a lab on three cores, i
 | Read 1 MiB, depth 8 | 510 to 565 | 515 to 550 |
 | Write 1 MiB, depth 8 | 780 to 870 | 800 to 820 |
 
+[Later runs](client-segments.md#what-it-costs) also have iSCSI no dearer than NBD.
+
+## Stalls through `attach`
+
+The guest ran open-iscsi, two `attach` and two editors on one emulated processor. Each figure is the longest direct 4 KiB request, in ms, in two runs. Each gateway had each fault in turn, so about half hit the spare.
+
+| fault | first run | second |
+| --- | --- | --- |
+| None | 167 | 209 |
+| A server cut from the gateways | 206 | 206 |
+| A gateway cut from the servers | 198, 214 | 881, 256 |
+| A gateway paused | 193, 254 | 216, 366 |
+| A gateway killed | 475, 251 | 223, 170 |
+
+No session was lost. The emulator's own stalls hide anything near 42 ms, so this shows only that no initiator's time-out is involved. The 881 ms was not traced.
+
 ## Not built
 
-`attach` on Windows and macOS, multipath, targets for snapshots, and a unit that mounts over iSCSI. Stalls were not measured. The guest does not yet meet a paused gateway, or go through `attach`.
-Multipath needs ALUA, a takeover in the log, and the proof of life after the fence and not before it; model that first.
+[Multipath](multipath.md), and a unit that mounts over iSCSI. [Windows and macOS](attach-on-windows-and-macos.md) have their own entry.
