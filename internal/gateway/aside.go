@@ -19,6 +19,7 @@ import (
 // standAside takes a write that has been told to await a copy.
 func (n *numbering) standAside(s *sequence, p *piece, done outcome) {
 	again := &piece{io: p.io, body: p.body, opened: p.opened, givenUp: p.givenUp, began: p.began, deadline: p.deadline, done: done}
+	n.dispatcher.admission.release(p)
 	n.mu.Lock()
 	s.barrier = s.last
 	s.close(p)
@@ -129,11 +130,12 @@ func (n *numbering) comeBack(s *sequence, p *piece, code wire.Code, lastRead int
 }
 
 // putBehind takes the next write in line, if it overlaps one that stands aside or is behind such a one.
-func (s *sequence) putBehind(p *piece) bool {
+func (n *numbering) putBehind(s *sequence, p *piece) bool {
 	overlaps := func(other *piece) bool { return other.overlaps(p.io.Offset, p.io.Offset+p.io.Length) }
 	if !slices.ContainsFunc(s.aside, overlaps) && !slices.ContainsFunc(s.behind, overlaps) {
 		return false
 	}
 	s.behind = append(s.behind, p)
+	n.dispatcher.admission.release(p)
 	return true
 }

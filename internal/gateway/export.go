@@ -55,6 +55,7 @@ type export struct {
 	served        atomic.Uint64
 	// parting is set once its client is known to have said goodbye, and closed once no more requests will come.
 	parting, closed atomic.Bool
+	sender          sender // of its reads
 }
 
 func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s frontend.Session, joinable bool) *export {
@@ -118,6 +119,7 @@ func (e *export) giveUp() {
 	writing := e.writer != nil && e.writer.unfinished.Load() > 0
 	if writing || e.reads.Load() > 0 {
 		e.dispatcher.giveUp(&e.ended)
+		e.dispatcher.admission.giveUp(e)
 	}
 	if writing {
 		e.writer.dropGivenUp()

@@ -124,6 +124,7 @@ func (d *dispatcher) leave(p *piece) {
 // It goes to the end of the list, so that all such pieces take turns.
 func (d *dispatcher) awaitCopy(p *piece) {
 	d.leave(p)
+	d.admission.release(p)
 	p.awaitsCopy, p.flow.copyAway = true, true
 	d.flows.count(p, 1)
 	d.pieces.remove(p)

@@ -32,6 +32,10 @@ func (g *Gateway) handleForward(call *link.Request, insisted bool) {
 		if code == wire.OK && call.From.Role == cluster.Client && p.io.Op.HasReceipt() {
 			header = g.member.View().ReceiptKey.Seal(p.io.Unit, wire.ParseReceipt(header)).Append(nil)
 		}
+		var space [wire.TimedSize + 2*wire.ReceiptSize]byte
+		if code == wire.OK && p.io.Scheduled {
+			header = append(p.timed.Append(space[:0]), header...)
+		}
 		call.Reply(code, header, body)
 	}
 	origin, code := wire.ParseForward(call.Header, &p.io)

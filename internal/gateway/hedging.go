@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,7 @@ type hedgeCall struct {
 	// confirms is set for a wire.Confirm, which is of the data from one attempt.
 	confirms bool
 	attempt  int
+	timed    wire.Timed // of its answer
 }
 
 func (state *hedging) confirming() bool { return state.call != nil && state.call.confirms }
@@ -191,10 +193,17 @@ func (h *hedger) send(p *piece, unit *route, to *cluster.Node, against cluster.N
 	call := &hedgeCall{server: to.ID, against: against, peer: h.routes.peer(to.ID), confirms: to.ID == unit.primary}
 	p.hedging.call, p.hedging.triedAt = call, now
 	p.hedging.tries++
-	done := func(code wire.Code, header []byte, body buf.Buf) { h.replied(p, call, code, header, body) }
+	if p.hedging.diverted { // its window then follows it to the secondary
+		h.d.admission.stamp(p)
+	}
+	scheduled := p.io.Scheduled && p.hedging.diverted
+	done := func(code wire.Code, header []byte, body buf.Buf) {
+		call.timed, header = cutTimed(scheduled, code, header)
+		h.replied(p, call, code, header, body)
+	}
 	var room [wire.HedgeSize]byte
 	io := p.io
-	io.Joined = to.Joined
+	io.Joined, io.Scheduled = to.Joined, scheduled
 	if call.confirms {
 		io.Op, io.Offset, io.Length = wire.Confirm, 0, 0
 		call.attempt, call.id = p.attempt, call.peer.Call(wire.KindIO, io.Append(room[:0]), buf.Buf{}, done)
@@ -231,6 +240,7 @@ func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byt
 			h.policy.Beaten(call.against, now)
 		}
 		h.won.Add(1)
+		p.timed = cmp.Or(call.timed, p.timed)
 		d.deadlines.answered(p)
 		d.remove(p)
 	} else {

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,49 @@ type job struct {
 	part    [1]buf.Buf // backs parts, if that is enough
 	maps    [][]wire.Extent
 	started bool
+
+	// shreds are the answers to the parts of a read that have left in several pieces.
+	mu     sync.Mutex
+	shreds []shred
+
+	// The admission's lock guards these. It counts the job as its client's while some bytes are unfinished.
+	counted    bool
+	unfinished int64
+}
+
+// shred is some of the part at a place.
+type shred struct {
+	place  int
+	offset int64
+	data   buf.Buf
+}
+
+// keep takes a read's data.
+func (j *job) keep(p *piece, data buf.Buf) {
+	if w := p.turn.Of; p == w.whole {
+		j.parts[w.place] = data
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.shreds = append(j.shreds, shred{p.turn.Of.place, p.io.Offset, data})
+}
+
+// gather puts the shreds among the parts, in order.
+func (j *job) gather() {
+	if len(j.shreds) == 0 {
+		return
+	}
+	for place, part := range j.parts {
+		if len(part.B) > 0 {
+			j.shreds = append(j.shreds, shred{place: place, data: part})
+		}
+	}
+	slices.SortFunc(j.shreds, func(a, b shred) int { return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.offset, b.offset)) })
+	j.parts = make([]buf.Buf, len(j.shreds))
+	for i, s := range j.shreds {
+		j.parts[i] = s.data
+	}
 }
 
 func (j *job) writes() bool { return j.req.Op.Writes() }
@@ -62,18 +107,12 @@ func (j *job) start(began time.Time) {
 	}
 }
 
-// submit sends off a piece, whose answer goes to this place in parts or maps. It returns the piece's length.
+// submit puts a piece in line, whose answer goes to this place in parts or maps. It returns the piece's length.
 func (j *job) submit(i int, p *piece, began time.Time) int64 {
-	e, length := j.e, p.io.Length
-	p.began, p.deadline = began, began.Add(j.timeout)
-	p.done = func(code wire.Code, header []byte, body buf.Buf) { j.finished(i, p, code, header, body) }
+	length := p.io.Length
+	p.givenUp = &j.e.ended
 	j.left.Add(1)
-	p.givenUp = &e.ended
-	if p.io.Op.Writes() {
-		e.writer.numbers.submit(p)
-	} else {
-		e.dispatcher.submit(p)
-	}
+	j.e.dispatcher.admission.submit(work{j, i, p}, began)
 	return length
 }
 
@@ -125,13 +164,14 @@ func (j *job) cut(x cluster.Extent, at int64) *piece {
 	return p
 }
 
-func (j *job) finished(i int, p *piece, code wire.Code, header []byte, body buf.Buf) {
+func (j *job) finished(p *piece, code wire.Code, header []byte, body buf.Buf) {
+	i := p.turn.Of.place
 	switch {
 	case code != wire.OK:
 	case p.io.Op == wire.Read && int64(len(body.B)) != p.io.Length:
 		code = wire.Invalid
 	case p.io.Op == wire.Read:
-		j.parts[i] = body.Retain()
+		j.keep(p, body.Retain())
 	case p.io.Op == wire.Map:
 		var extents []wire.Extent
 		if wire.Unmarshal(header, &extents) != nil || len(extents) == 0 {
@@ -162,6 +202,7 @@ func (j *job) release() {
 	} else {
 		j.e.reads.Add(-1)
 	}
+	j.gather()
 	op, code := j.req.Op, wire.Code(j.failure.Load())
 	if j.e.writer != nil && (code == wire.NotFound || resultOf(code) == frontend.Denied) {
 		j.e.writer.turnedAway.Store(true)

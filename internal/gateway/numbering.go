@@ -36,6 +36,8 @@ type numbering struct {
 	displaced func(p *piece, repeatable bool, resume func(wire.Code, time.Time))
 	// rewound is called when a unit shows that this process was put back to an earlier state, or cloned.
 	rewound func()
+	// sender has the writes that are yet to come here.
+	sender sender
 
 	mu                sync.Mutex
 	generation, fence cluster.Generation
@@ -115,7 +117,7 @@ func (n *numbering) submit(p *piece) {
 		s = &sequence{}
 		n.units[p.io.Unit] = s
 	}
-	if len(s.held) == 0 && s.putBehind(p) {
+	if len(s.held) == 0 && n.putBehind(s, p) {
 		n.mu.Unlock()
 		return
 	}
@@ -198,7 +200,7 @@ func (n *numbering) finish(s *sequence, p *piece, done outcome, code wire.Code, 
 // release numbers the held writes that may now go. The caller holds the lock, and submits them once it has let go.
 func (n *numbering) release(s *sequence, merge bool) (released []*piece) {
 	for len(s.held) > 0 {
-		if s.putBehind(s.held[0]) {
+		if n.putBehind(s, s.held[0]) {
 			s.held = s.held[1:]
 			continue
 		}

@@ -28,6 +28,7 @@ func (e *export) watchParting(usual, still time.Duration, served uint64) {
 		case idle, latest != served: // an idle one waits for memory, or for its client to take replies
 			e.watchParting(usual, 0, latest)
 		case still+beatEvery < usual, e.dispatcher.inMovingFlow(&e.ended, time.Now().Add(-usual)),
+			e.dispatcher.admission.waitsItsTurn(e, time.Now().Add(-usual)),
 			still < usual+timing.LongestWait && e.dispatcher.hasQueued(&e.ended, usual):
 			e.watchParting(usual, still+beatEvery, served)
 		default:

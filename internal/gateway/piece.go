@@ -36,6 +36,10 @@ type piece struct {
 	// givenUp, which only a client's own request has, is set once its connection has ended. See giveUp.
 	givenUp *atomic.Bool
 	done    outcome
+	// turn is zero unless it is a client's own. sentAt is its last attempt, on the admission's clock, and timed came with the answer.
+	turn   turn
+	sentAt time.Duration
+	timed  wire.Timed
 
 	// The rest belongs to the dispatcher.
 	before, after *piece // in its pieceList

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"encoding/binary"
+	"time"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/transport/fair"
 )
 
 // Messages on the I/O path have fixed little-endian layouts. Each has an
@@ -39,7 +41,7 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 74 + stampSize + ReceiptSize
+const IOSize = 83 + demandSize + stampSize + ReceiptSize
 
 // IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
 // A gateway's has none, and asks for the piece again.
@@ -60,6 +62,11 @@ type IO struct {
 	Trims bool
 	// Judged is what a gateway knew as it let a client's read, or an attach's write, in. It is zero for any other.
 	Judged Judged
+	// Scheduled asks for a Timed with the answer. Demand is what the sender's scheduler says of the client.
+	Scheduled bool
+	Demand    fair.Demand
+	// Waited is how long its request had waited there.
+	Waited time.Duration
 	// Seen is the highest Receipt that the sender has for the unit.
 	Seen Receipt
 }
@@ -76,7 +83,9 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Judged.Epoch))
 	b = le.AppendUint64(b, m.Judged.Revoked)
 	b = le.AppendUint64(b, uint64(m.Snapshot))
-	return m.Seen.Append(appendStamp(appendBool(b, m.Trims), m.Writer))
+	b = appendDemand(appendBool(appendBool(b, m.Trims), m.Scheduled), m.Demand)
+	b = le.AppendUint64(b, uint64(m.Waited))
+	return m.Seen.Append(appendStamp(b, m.Writer))
 }
 
 // Parse decodes the message.
@@ -95,9 +104,11 @@ func (m *IO) Parse(b []byte) Code {
 		Judged:   Judged{cluster.Epoch(le.Uint64(b[49:])), le.Uint64(b[57:])},
 		Snapshot: cluster.SnapshotID(le.Uint64(b[65:])),
 		Trims:    b[73] != 0,
-		Writer:   parseStamp(b[74:]),
+		Writer:   parseStamp(b[83+demandSize:]),
 		Seen:     ParseReceipt(b),
 	}
+	m.Scheduled, m.Demand = b[74] != 0, parseDemand(b[75:])
+	m.Waited = time.Duration(le.Uint64(b[75+demandSize:]))
 	return OK
 }
 

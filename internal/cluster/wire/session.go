@@ -6,6 +6,7 @@ import (
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
+	"causeway/internal/transport/fair"
 )
 
 // Session names one stream of changes from a unit's primary to another copy.
@@ -151,7 +152,7 @@ const (
 )
 
 // ApplySize is the length of an encoded Apply without Detail.
-const ApplySize = SessionSize + 37 + HeadSize + stampSize
+const ApplySize = SessionSize + 38 + HeadSize + stampSize
 
 // Apply is the header of KindApply: one change in a session.
 type Apply struct {
@@ -165,7 +166,8 @@ type Apply struct {
 	Unagreed uint32
 	Head     cluster.Head
 	Writer   writers.Stamp
-	Detail   []byte // CBOR
+	Need     fair.Need // of the unit's writer
+	Detail   []byte    // CBOR
 }
 
 // Append encodes the message.
@@ -175,7 +177,8 @@ func (m *Apply) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Offset))
 	b = le.AppendUint64(b, uint64(m.Length))
 	b = le.AppendUint32(le.AppendUint64(b, m.Version), m.Unagreed)
-	return append(appendStamp(AppendHead(b, m.Head), m.Writer), m.Detail...)
+	b = append(appendStamp(AppendHead(b, m.Head), m.Writer), byte(m.Need))
+	return append(b, m.Detail...)
 }
 
 // Parse decodes the message. Detail aliases b.
@@ -194,6 +197,7 @@ func (m *Apply) Parse(b []byte) Code {
 		Unagreed: le.Uint32(rest[33:]),
 		Head:     ParseHead(rest[37:]),
 		Writer:   parseStamp(rest[37+HeadSize:]),
+		Need:     fair.Need(b[ApplySize-1]),
 		Detail:   b[ApplySize:],
 	}
 	return OK

@@ -119,7 +119,7 @@ func (p *primary) urgent() bool { return p.alone || p.outran != 0 }
 // throttle starts a write, unless it must wait. Writes start in order of arrival.
 func (c *clients) throttle(q *Request) {
 	if c.throttled.Len() > 0 || c.primary.outrunsLearners() {
-		q.throttledAt = c.now
+		q.throttledAt = c.now.Add(-q.IO.Waited) // its gateway holds writes back while earlier ones wait here
 		c.throttled.Push(q)
 	} else {
 		c.startWrite(q)

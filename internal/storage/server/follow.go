@@ -8,6 +8,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/transport/fair"
 	"causeway/internal/transport/link"
 )
 
@@ -45,6 +46,7 @@ func (s *Server) handleApply(call *link.Request) {
 		call.Reply(code, nil, buf.Buf{})
 		return
 	}
+	s.adviser.arrive(call, fair.Demand{Need: change.Need})
 	s.noteSize(int64(len(call.Body.B)))
 	u := s.unit(change.Session.Unit)
 	if u == nil {
@@ -58,6 +60,11 @@ func (s *Server) handleApply(call *link.Request) {
 	} else {
 		u.replica.Apply(&change)
 	}
+}
+
+func (s *Server) acknowledge(call *link.Request, code wire.Code) {
+	reply, timed := [1 + wire.TimedSize]byte{s.flags()}, s.adviser.answer(call)
+	call.Reply(code, timed.Append(reply[:1]), buf.Buf{})
 }
 
 // assemble collects the pieces of a chunk, and gives the replica the whole.

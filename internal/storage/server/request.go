@@ -43,12 +43,13 @@ func (s *Server) handleIO(call *link.Request) {
 	if q.IO.Op == wire.Zero && get(u, (*replica.Replica).Incomplete) {
 		call.Expect(int(min(q.IO.Numbers(), writers.Window)) * bytesPerHalf)
 	}
+	s.adviser.arrive(call, q.IO.Demand)
 	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
-	if q.IO.Op.Writes() {
-		q.Access = &s.access
-	}
 	u.mu.Lock()
+	if q.IO.Op.Writes() {
+		q.Access, u.need = &s.access, q.IO.Demand.Need
+	}
 	u.replica.Request(&q.Request)
 	s.hurry(u.id)
 	u.unlock()
@@ -61,9 +62,13 @@ func (s *Server) noteSize(bytes int64) {
 	}
 }
 
-func (s *Server) answer(q *request) {
-	var space [len(q.Sessions)*wire.SessionSize + wire.TrailerSize]byte
+func (s *Server) answer(u *unit, q *request) {
+	var space [wire.TimedSize + len(q.Sessions)*wire.SessionSize + wire.TrailerSize]byte
 	header, body := space[:0], buf.Buf{}
+	if q.Code == wire.OK && q.IO.Scheduled {
+		timed := u.timed(q)
+		header = timed.Append(header)
+	}
 	news, missed := s.access.missedBy(&q.IO)
 	switch {
 	case q.Code == wire.OK && missed && !q.IO.Op.Writes(), q.Code == wire.Rejudge:
@@ -74,7 +79,7 @@ func (s *Server) answer(q *request) {
 		header = append(header, wire.AwaitsCopy...)
 	case q.Code != wire.OK:
 	case q.IO.Op == wire.Map:
-		header = wire.Marshal(q.Extents)
+		header = append(header, wire.Marshal(q.Extents)...)
 	default:
 		header, body = q.Receipt.Append(wire.AppendHead(q.Sessions.Append(header), q.Agreed)), q.read
 	}

@@ -7,8 +7,10 @@ import (
 
 	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
+	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/transport/fair"
 	"causeway/internal/transport/link"
 )
 
@@ -16,7 +18,11 @@ import (
 type stream struct {
 	u       *unit
 	session wire.Session
+	to      cluster.NodeID
 	peer    *partner
+	// onward and need are as of the last change that was answered. See noteTrip.
+	onward time.Duration
+	need   fair.Need
 	// ctx ends with the session.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -36,7 +42,7 @@ type call struct {
 }
 
 func (u *unit) addStream(open replica.Open) *stream {
-	st := &stream{u: u, session: open.Msg.Session, peer: u.s.partner(open.To)}
+	st := &stream{u: u, session: open.Msg.Session, to: open.To, peer: u.s.partner(open.To)}
 	st.ctx, st.cancel = context.WithCancel(u.s.ctx)
 	u.streams = append(u.streams, st)
 	return st
@@ -77,6 +83,8 @@ func (st *stream) send(change *replica.Send) {
 		st.peer.window.Forward(forwarded)
 	}
 	var header [wire.ApplySize]byte
+	change.Msg.Need = st.u.need
+	sent := st.u.s.adviser.now()
 	id := peer.Call(wire.KindApply, change.Msg.Append(header[:0]), change.Data, func(code wire.Code, reply []byte, _ buf.Buf) {
 		u := st.u
 		u.mu.Lock()
@@ -87,6 +95,9 @@ func (st *stream) send(change *replica.Send) {
 			u.replica.Refused(time.Now(), st.session)
 		default:
 			st.peer.heard(reply)
+			if peer == st.peer.main {
+				st.noteTrip(sent, reply)
+			}
 			st.answered(index)
 			u.replica.Acked(st.session, index)
 		}

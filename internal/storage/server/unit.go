@@ -14,6 +14,7 @@ import (
 	"causeway/internal/storage/replica"
 	"causeway/internal/storage/resync"
 	"causeway/internal/storage/store"
+	"causeway/internal/transport/fair"
 	"causeway/internal/transport/link"
 )
 
@@ -32,6 +33,7 @@ type unit struct {
 	merge   merge
 	origin  origin
 	tail    unitTail
+	need    fair.Need // of its last writer
 }
 
 func newUnit(s *Server, rec *replica.Record) *unit {
@@ -61,7 +63,7 @@ func (u *unit) perform(out replica.Output) {
 	s := u.s
 	switch out := out.(type) {
 	case replica.Answer:
-		s.answer(out.Call.(*request))
+		s.answer(u, out.Call.(*request))
 	case replica.Read:
 		u.read(out.Call.(*request))
 
@@ -81,7 +83,7 @@ func (u *unit) perform(out replica.Output) {
 	case *replica.OpenReply:
 		out.Call.(*link.Request).Reply(out.Code, wire.Marshal(&out.Msg), buf.Buf{})
 	case *replica.Ack:
-		out.Call.(*link.Request).Reply(out.Code, []byte{s.flags()}, buf.Buf{})
+		s.acknowledge(out.Call.(*link.Request), out.Code)
 	case replica.Unfollowed:
 		u.ahead = resync.Buffer{}
 

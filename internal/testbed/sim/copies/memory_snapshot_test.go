@@ -17,7 +17,7 @@ func acknowledgeWrites(fork *link.Node) {
 		var io wire.IO
 		code := io.Parse(r.Header)
 		io.Seen.Head.Seq++
-		r.Reply(code, io.Seen.Append(nil), buf.Buf{})
+		r.Reply(code, io.Seen.Append(new(wire.Timed).Append(nil)), buf.Buf{})
 	})
 }
 

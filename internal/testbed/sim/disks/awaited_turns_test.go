@@ -10,7 +10,6 @@ import (
 
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -88,7 +87,9 @@ func TestASoundReadDoesNotWaitForReadsOfManyBadSectors(t *testing.T) {
 			s.Must(other.Read(first, chunks*sim.MiB))
 			slowest = max(slowest, time.Since(began))
 		}
-		known.Bug(s, known.Always, slowest > 2*time.Second, "a read of a sound block waited behind those of bad sectors")
+		if slowest > 2*time.Second {
+			s.Errorf("a read of a sound block waited %v behind those of bad sectors", slowest)
+		}
 		for _, outcome := range outcomes {
 			s.ExpectError("a read of a bad sector", outcome(), nbd.EIO)
 		}

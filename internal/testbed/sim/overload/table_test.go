@@ -24,13 +24,16 @@ var (
 //	GOMEMLIMIT=16GiB go test ./internal/testbed/sim/overload -run TestTable -timeout 0 -parallel 4 -v -rows all | grep seed=
 //
 // A flood takes about 3 GiB, and two minutes of a core. With no -rows it plays one short flood,
-// and wants only right answers and figures that make sense.
+// and wants right answers, figures that make sense, and nobody else held up.
 func TestTable(t *testing.T) {
 	t.Parallel()
 	if *tableRows == "" {
 		f := playRow(t, rowsNamed(t, "flood")[0], 1, time.Second)
 		if share := f["flood, % of the rest"]; share < 25 || share > 200 || f["streams late, ms"] <= 0 || f["least, % of most"] > 100 {
 			t.Errorf("the figures make no sense: %v", f)
+		}
+		if f["streams late, ms"] > 250 || f["quiet late, ms"] > 250 {
+			t.Errorf("the flood held the others up: %v", f)
 		}
 		return
 	}

@@ -1,37 +1,29 @@
 package owners
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
 )
 
-func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherVolumes(t *testing.T) {
-	const size = 8 * sim.MiB
+func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherTraffic(t *testing.T) {
+	const ahead = 48 // MiB
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 2, Gateways: 1}, admin.NewVolume{}, func(s *sim.Story) {
-		open := func(export string) *nbdclient.Client {
-			c, err := s.TryExport("w1", "g1", export)
-			s.Must(err)
-			s.Write(c, '1')
-			return c
-		}
-		var others []*nbdclient.Client
-		for i := range 6 {
-			name := fmt.Sprint("other", i)
-			s.Create(admin.NewVolume{Name: name, Size: size, UnitSize: size})
-			others = append(others, open(name+"/desk"))
-			defer others[i].Close()
-		}
-		c := open("v/desk/wait")
+		c, err := s.TryExport("w1", "g1", "v/desk/wait")
+		s.Must(err)
 		defer c.Close()
-		s.Net.Throttle(s.A, 2*sim.MiB)
-		s.Net.Throttle(s.B, 2*sim.MiB)
-		for _, other := range others {
-			s.BeginWrite(other, 0, size, 'o')
+		s.Write(c, '1')
+		for _, server := range []string{s.A, s.B} { // other volumes would wait in the gateway, and let the write pass
+			s.Net.Throttle(server, 2*sim.MiB)
+			for range ahead {
+				s.LinksOf("g1").Peer(server, link.Main).Call(wire.KindEcho, wire.Marshal(false), buf.Buf{B: make([]byte, sim.MiB)}, nil)
+			}
 		}
 		time.Sleep(time.Second)
 		began := time.Now()
@@ -47,7 +39,7 @@ func TestAGoodbyeFailsNoWriteThatWaitsBehindOtherVolumes(t *testing.T) {
 // Disks that are this far behind refuse the write again and again, while they work through another volume's.
 func TestAGoodbyeFailsNoWriteThatASlowDiskPutsOff(t *testing.T) {
 	t.Parallel()
-	const size, piece = 32 * sim.MiB, 128 << 10
+	const size, piece = 32 * sim.MiB, 16 << 10
 	for name, open := range map[string]func(*sim.Story) (*nbdclient.Client, func()){
 		"plain": func(s *sim.Story) (*nbdclient.Client, func()) {
 			c, err := s.TryExport("w1", "g1", "v/desk/wait")

@@ -113,6 +113,9 @@ func prefixes(s *sim.Story, seed uint64) {
 			if n >= one.most {
 				s.Fatalf("snapshot %s holds no prefix of %d to %d changes", one.name, one.least, one.most)
 			}
+			if n >= one.least && changes[n].isPartlyIn(one.image, image) {
+				break
+			}
 			changes[n].applyTo(image)
 		}
 	}
@@ -162,4 +165,17 @@ func disturb(o *operator, dice *rand.Rand) *sync.WaitGroup {
 		}
 	})
 	return &fault
+}
+
+// isPartlyIn reports whether got is an image with some whole blocks of the change, as it may be while that is under way.
+func (c change) isPartlyIn(got, image []byte) bool {
+	after := bytes.Clone(image)
+	c.applyTo(after)
+	for at := 0; at < len(got); at += block {
+		b := got[at : at+block]
+		if !bytes.Equal(b, image[at:at+block]) && !bytes.Equal(b, after[at:at+block]) {
+			return false
+		}
+	}
+	return !bytes.Equal(got, after)
 }

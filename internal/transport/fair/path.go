@@ -1,0 +1,166 @@
+package fair
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// The targets are for the time that a piece's data queues in ports.
+const (
+	// lightTarget is under timing.Queue, so that links see no queue of our making. It is long enough for a slow port to show.
+	lightTarget = 60 * time.Millisecond
+	// Heavy clients have looseTarget, and tightTarget while a light one is delayed.
+	looseTarget, tightTarget = 10 * time.Millisecond, 2 * time.Millisecond
+	// A write's data crosses writeTimes as many ports as a read's.
+	writeTimes = 3
+	// While a light client is behind, heavy windows count as yieldTimes smaller.
+	yieldTimes = 16
+	// Disks have diskTarget, or diskTimes a tight one.
+	diskTarget, diskTimes = 250 * time.Millisecond, 4
+)
+
+// Route names the servers that a piece's data crosses. The zero Route stands for any that is not yet known.
+type Route struct {
+	Primary uint32
+	// Followers is any number that differs with the servers to which a write is passed on.
+	Followers uint32
+}
+
+type pathKey struct {
+	Route
+	writes bool
+}
+
+// path is the reads, or the writes, that take one route.
+type path[T any] struct {
+	pathKey
+	windows [classes]window
+	need    Need // as of the last answer
+	flooded bool // its server has heavy clients
+	// took is the usual time of a piece.
+	took, answeredAt time.Duration
+	quickUntil       time.Duration
+	// diskBase is the time that its disks take however little they are given.
+	diskBase time.Duration
+	// lines are those that use it, and waiting those of them that have work left.
+	lines, waiting []*line[T]
+	// listed is set while it is among the scheduler's blocked paths.
+	listed bool
+}
+
+func (p *path[T]) hear(a Answer) {
+	p.need, p.flooded, p.answeredAt = a.Advice.Need, a.Advice.Use > 0, a.Trip.Returned
+}
+
+// target returns the delay that a client's data may meet in ports.
+func (p *path[T]) target(c class, u *usage) time.Duration {
+	if c == light || p.need == Behind {
+		return lightTarget
+	}
+	target := looseTarget
+	if p.need == Delayed {
+		target = tightTarget
+	}
+	if p.writes {
+		target *= writeTimes
+	}
+	return min(time.Duration(float64(target)*u.weight()), lightTarget)
+}
+
+// learn adjusts a window. One that has all but stopped for a client that is behind keeps its size, for when that has caught up.
+func (p *path[T]) learn(now time.Duration, c class, u *usage, s sample) {
+	w := &p.windows[c]
+	if w.size <= diskFloor && s.disks > s.ports || s.disks < p.diskBase/2 {
+		p.diskBase += (s.disks - p.diskBase) / 4
+	}
+	if c == heavy && p.need == Behind && s.ports <= lightTarget {
+		return
+	}
+	target, forDisks := p.target(c, u), diskTarget
+	if c == heavy && p.need == Delayed {
+		forDisks = diskTimes * target
+	}
+	w.adjust(s, target, forDisks+2*p.diskBase)
+	if now < p.quickUntil {
+		w.size = max(w.size, largePiece)
+	}
+}
+
+// limit returns the bytes that a class may have under way now.
+func (p *path[T]) limit(c class) float64 {
+	if c == heavy && p.need == Behind {
+		return p.windows[c].size / yieldTimes
+	}
+	return p.windows[c].size
+}
+
+// longest returns the most that a line's next piece may have.
+func (s *Scheduler[T]) longest(now time.Duration, l *line[T]) int64 {
+	p, c := l.path, l.client.class()
+	limit := p.limit(c)
+	lone := c == light && l.client.backlog <= firstBurst
+	switch {
+	case l.stalls > 0:
+		return l.trickle()
+	case now < p.quickUntil:
+		return uncut
+	case p.need == Behind, p.need == Delayed && p.flooded:
+		return blocks(min(limit, c.piece()))
+	case limit >= largePiece, lone && now >= s.narrowUntil:
+		return uncut
+	}
+	return blocks(max(limit/4, min(limit/2, smallPiece)))
+}
+
+// blocks rounds down to a power of two.
+func blocks(bytes float64) int64 { return max(int64(1)<<bits.Len64(uint64(bytes))/2, Block) }
+
+// piece is the longest that a class sends on a narrow network while some client is delayed. A write's two hops then overlap.
+func (c class) piece() float64 {
+	if c == light {
+		return 2 * smallPiece
+	}
+	return smallPiece
+}
+
+// refresh restarts a window that is new or unused. What it grew to while a port was free would let a flood's first burst through.
+func (p *path[T]) refresh(now time.Duration, c class) {
+	w := &p.windows[c]
+	unused := w.underWay == 0 && now-w.filledAt > unusedAfter+p.took
+	switch first := 2 * c.piece(); {
+	case w.size > 0 && !unused:
+	case now < p.quickUntil:
+		w.size = 2 * largePiece
+	case w.size == 0, w.size > first:
+		w.size = first
+	}
+}
+
+func (p *path[T]) add(l *line[T]) {
+	l.path, l.index = p, len(p.lines)
+	p.lines = append(p.lines, l)
+	if l.queue.Len() > 0 {
+		p.waiting = append(p.waiting, l)
+	}
+	for c, bytes := range l.counted {
+		p.windows[c].underWay += bytes
+	}
+}
+
+func (p *path[T]) remove(l *line[T]) {
+	last := len(p.lines) - 1
+	p.lines[l.index], p.lines[last].index = p.lines[last], l.index
+	p.lines = slices.Delete(p.lines, last, last+1)
+	if l.queue.Len() > 0 {
+		p.stopWaiting(l)
+	}
+	for c, bytes := range l.counted {
+		p.windows[c].underWay -= bytes
+	}
+}
+
+func (p *path[T]) stopWaiting(l *line[T]) {
+	at := slices.Index(p.waiting, l)
+	p.waiting = slices.Delete(p.waiting, at, at+1)
+}
