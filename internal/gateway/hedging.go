@@ -235,7 +235,7 @@ func (h *hedger) replied(p *piece, call *hedgeCall, code wire.Code, header []byt
 	firstLoss := won && raced && !h.policy.Slow(call.against)
 	if won {
 		now := time.Now()
-		h.policy.Answered(call.server, now.Sub(state.triedAt))
+		h.policy.Answered(call.server, now.Sub(state.triedAt), call.late)
 		if firstLoss {
 			h.policy.Beaten(call.against, now)
 		}
@@ -270,7 +270,7 @@ func (h *hedger) served(p *piece, header []byte) {
 	unit.agreed = cluster.MaxHead(unit.agreed, wire.ParseAgreed(header))
 	if !p.hedging.since.IsZero() {
 		p.hedging.term = wire.ParseReceipt(header).Since
-		h.policy.Answered(unit.primary, time.Since(p.hedging.since))
+		h.policy.Answered(unit.primary, time.Since(p.hedging.since), p.hedging.late)
 	}
 }
 

@@ -49,6 +49,7 @@ What went wrong on the way:
 | first try | what showed it | now |
 | --- | --- | --- |
 | A server was crowded for 200 ms after its reads became late | An even overload outlasted that: 267 hedges and diversions for 480 reads. | It is crowded for as long as it has late reads: none. |
+| A read was prompt if it took less than the patience | That grows in an overload, so servers looked fit for a moment: 4 hedges in 3 runs of 40. | A read that was ever late is not prompt. |
 | All of a server's late reads were hedged at once | 128 reads from a busy disk became 289 on its partner's, and a gateway with a narrow port took 33 s for a request. | Four reads, or 1 MiB, until one wins, and 14 at a time on the partner's disk: 37. |
 | A small read was sent again if its secondary was late | Under a stutter one read took 105 ms. A read that is sent again can land behind a later write, which that secondary holds up. | The gateway keeps the data, and asks the primary only to confirm it. |
 

@@ -61,9 +61,9 @@ func (p *Policy) Patience() time.Duration {
 	return max(timing.LateRead, timing.LateTimes*p.usual.Value())
 }
 
-// Answered takes a server's good answer to a read.
-func (p *Policy) Answered(id cluster.NodeID, took time.Duration) {
-	if took < p.Patience() {
+// Answered takes a server's good answer to a read. One that was Late is not prompt, however the Patience has grown since.
+func (p *Policy) Answered(id cluster.NodeID, took time.Duration, wasLate bool) {
+	if took < p.Patience() && !wasLate {
 		s := p.server(id)
 		s.lateRun = 0
 		s.prompt++

@@ -16,7 +16,7 @@ func TestTheBudgetIsAFewPercentOfReads(t *testing.T) {
 	const reads = 100_000
 	hedges := 0
 	for i := range reads {
-		p.Answered(1, ms)
+		p.Answered(1, ms, false)
 		if p.Spend(start.Add(time.Duration(i) * 100 * time.Microsecond)) {
 			hedges++
 		}
@@ -44,7 +44,7 @@ func TestWhereAllAreSlowNoneIsLate(t *testing.T) {
 		t.Errorf("the first patience is %v", p.Patience())
 	}
 	for range 200 {
-		p.Answered(1, 50*ms)
+		p.Answered(1, 50*ms, false)
 	}
 	if p.Patience() < 150*ms {
 		t.Errorf("after reads of 50 ms, the patience is %v", p.Patience())
@@ -64,7 +64,7 @@ func TestACrowdedServerTakesNoHedges(t *testing.T) {
 	if p.Fit(1, later) || !p.Fit(1, later.Add(crowdedFor)) {
 		t.Error("want it unfit just for as long as it has late reads")
 	}
-	p.Answered(1, ms)
+	p.Answered(1, ms, false)
 	if !p.Fit(1, later) {
 		t.Error("it is unfit after a prompt read")
 	}
@@ -115,7 +115,7 @@ func TestAServerThatRelapsesRestsForLonger(t *testing.T) {
 		}
 	}
 	for range readsPerHedge {
-		p.Answered(1, ms)
+		p.Answered(1, ms, false)
 	}
 	if got := relapse(); got != leastRest {
 		t.Errorf("after many prompt reads it rested for %v", got)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/control/admin"
@@ -38,7 +40,7 @@ type Round struct {
 	Writes    int64    `json:"writes"`
 	Errors    int64    `json:"errors"`
 	Decisions int      `json:"decisions"`
-	// Rescued counts the reads that did without a slow copy, since each gateway last started.
+	// Rescued counts the reads that did without a slow copy. It misses a gateway's last ones before it ends.
 	Rescued int64 `json:"reads_rescued"`
 	// RivalWrites counts the writes that were refused because another owned the volume.
 	RivalWrites int `json:"rival_writes_refused"`
@@ -95,6 +97,7 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 	}
 	_, _ = fmt.Fprintf(out, "\nSeed %d, from %s:\n%v   then a cut that stays: %v x %v\n   then a fault that stays: %v\n",
 		seed, time.Now().Format(time.TimeOnly), schedule, standing.Nodes, standing.Others, lasting)
+	rescued := t.countRescued(ctx)
 	result, err := chaos.Run(ctx, t, chaos.Config{
 		Schedule: schedule, Standing: standing, Lasting: lasting, Seed: seed, Prefix: fmt.Sprint("seed", seed, "-"),
 		VolumeSize: 16 << 20, UnitSize: 4 << 20, Rate: rate, CopyRate: chaos.DrawCopyRate(seed),
@@ -109,17 +112,39 @@ func (t *Target) play(ctx context.Context, seed uint64, length time.Duration, ra
 	round.RivalWrites, round.OwnerChanges = result.Refused, result.Turns
 	_, _ = fmt.Fprintf(out, "%d faults; %d reads and %d writes answered, %d requests failed; %d rival writes refused, %d changes of owner; %d decisions so far; %d disks spared.\n",
 		len(schedule), round.Reads, round.Writes, round.Errors, round.RivalWrites, round.OwnerChanges, round.Decisions, round.Spared)
-	for _, g := range t.cluster.Gateways {
-		n, _ := bench.Metric(ctx, g, "causeway_gateway_rescued_reads_total") // a gateway that has ended is reported above
-		round.Rescued += int64(n)
-	}
-	_, _ = fmt.Fprintf(out, "At least %d reads so far did without a slow copy.\n", round.Rescued)
+	round.Rescued = rescued()
+	_, _ = fmt.Fprintf(out, "At least %d reads did without a slow copy.\n", round.Rescued)
 	if err != nil {
 		round.Violation = err.Error()
 	} else {
 		_, _ = fmt.Fprintln(out, "Every answer was right, service came back in time, redundancy returned or status said why not, and the copies on the disks are equal.")
 	}
 	return round
+}
+
+// countRescued follows the gateways' counters through their restarts, until the returned function is called.
+func (t *Target) countRescued(ctx context.Context) (end func() int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sum atomic.Int64
+	var following sync.WaitGroup
+	for _, g := range t.cluster.Gateways {
+		following.Go(func() {
+			const metric = "causeway_gateway_rescued_reads_total"
+			last, _ := bench.Metric(ctx, g, metric)
+			for bench.Sleep(ctx, time.Second) == nil {
+				n, err := bench.Metric(ctx, g, metric)
+				if err == nil {
+					sum.Add(int64(max(n-last, 0)))
+					last = n
+				}
+			}
+		})
+	}
+	return func() int64 {
+		cancel()
+		following.Wait()
+		return sum.Load()
+	}
 }
 
 func (t *Target) deleteVolumes(ctx context.Context) error {
