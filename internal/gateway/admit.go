@@ -269,3 +269,14 @@ func (a *admission) stamp(p *piece) {
 		p.io.Waited = p.sentAt - a.clock(p.turn.Of.job.began)
 	}
 }
+
+// isHeavy reports whether a piece's client takes all that it can get.
+func (a *admission) isHeavy(p *piece) bool {
+	if p.forwarded {
+		return p.io.Demand.Use > 0
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	j := p.turn.Of.job
+	return j != nil && j.sender().Heavy()
+}

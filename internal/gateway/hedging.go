@@ -163,7 +163,7 @@ func (h *hedger) hedge(p *piece, unit *route, holder cluster.NodeID, now time.Ti
 	case h.policy.Fit(unit.primary, now):
 		to = h.routes.view.Node(unit.primary)
 	}
-	if to == nil || h.d.deadlines.portIsFull {
+	if to == nil || h.d.deadlines.portIsFull || h.inOwnQueue(p, holder, now) {
 		return
 	}
 	if p.hedging.tries == 0 {
@@ -173,6 +173,13 @@ func (h *hedger) hedge(p *piece, unit *route, holder cluster.NodeID, now time.Ti
 		h.hedged.Add(1)
 	}
 	h.send(p, unit, to, holder, now)
+}
+
+// inOwnQueue reports whether a heavy client's read is most likely late for the queue that the scheduler lets it make.
+func (h *hedger) inOwnQueue(p *piece, holder cluster.NodeID, now time.Time) bool {
+	peer := h.routes.peer(holder)
+	heard := peer != nil && !overdue(peer)
+	return heard && now.Sub(p.hedging.since) < timing.MaxPatience && h.d.admission.isHeavy(p)
 }
 
 // fitSecondary may return nil. Each try starts at another.

@@ -125,6 +125,9 @@ func (u *usage) class() class {
 	return light
 }
 
+// Heavy reports whether the client takes all that it can get.
+func (u *usage) Heavy() bool { return u.class() == heavy }
+
 func (u *usage) demand(now time.Duration) Demand {
 	switch {
 	case u.class() == heavy:
