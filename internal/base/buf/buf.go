@@ -26,7 +26,7 @@ type Buf struct {
 
 type allocation struct {
 	refs atomic.Int32
-	pool *sync.Pool
+	home interface{ Put(any) } // a sync.Pool or a region
 	mem  []byte
 	note any
 }
@@ -42,12 +42,20 @@ func Get(n int) Buf {
 	if shift > maxShift {
 		return Buf{B: make([]byte, n)}
 	}
-	a, _ := pools[shift].Get().(*allocation)
-	if a == nil {
-		a = &allocation{pool: &pools[shift], mem: allocate(1 << shift)}
-	}
+	a := allocate(shift)
 	a.refs.Store(1)
 	return Buf{B: a.mem[:n], owner: a}
+}
+
+func allocate(shift int) *allocation {
+	size := 1 << shift
+	if minHuge <= size && size <= maxHuge {
+		return arenas[shift].get(size)
+	}
+	if a, pooled := pools[shift].Get().(*allocation); pooled {
+		return a
+	}
+	return &allocation{home: &pools[shift], mem: make([]byte, size)}
 }
 
 // Slice returns a view of part of b that shares its references.
@@ -80,7 +88,7 @@ func (b Buf) Release() {
 	switch refs := b.owner.refs.Add(-1); {
 	case refs == 0:
 		b.owner.note = nil
-		b.owner.pool.Put(b.owner)
+		b.owner.home.Put(b.owner)
 	case refs < 0:
 		panic("buf: released twice")
 	}

@@ -10,6 +10,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/base/rawio"
 	"causeway/internal/base/wait"
 )
@@ -42,8 +43,10 @@ func release(ctx context.Context) {
 			kept = min(kept, now)
 			continue
 		}
-		runtime.GC()
-		runtime.GC() // the pools are now empty
+		for range 2 { // which empties the pools
+			buf.Trim()
+			runtime.GC()
+		}
 		if retained()-read("/gc/heap/live:bytes") <= releaseAtOnce {
 			debug.FreeOSMemory()
 		} else {

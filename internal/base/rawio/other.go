@@ -7,5 +7,5 @@ import "syscall"
 // UseReno leaves other systems to their own congestion control.
 func UseReno(syscall.RawConn) {}
 
-// AdviseHuge does nothing on other systems.
-func AdviseHuge([]byte) {}
+// UseHugePages does nothing on other systems.
+func UseHugePages([]byte) {}

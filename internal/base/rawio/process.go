@@ -24,11 +24,8 @@ func SetTimer(fd uintptr, d time.Duration) syscall.Errno {
 	return errno
 }
 
-// AdviseHuge asks for huge pages under mem. It is only advice: it changes no
-// content, so it may cover the heap's neighbouring objects, or fail.
-func AdviseHuge(mem []byte) {
-	const hugePage = 2 << 20
-	start := uintptr(unsafe.Pointer(unsafe.SliceData(mem)))
-	from, to := start&^(hugePage-1), (start+uintptr(len(mem))+hugePage-1)&^(hugePage-1)
-	_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE)
+// UseHugePages asks for huge pages under mem, which is aligned to them and holds only zeros. It is only advice.
+func UseHugePages(mem []byte) {
+	_ = unix.Madvise(mem, unix.MADV_HUGEPAGE)
+	_ = unix.Madvise(mem, unix.MADV_DONTNEED) // Go may have cleared it on small pages
 }
