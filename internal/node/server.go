@@ -17,7 +17,8 @@ func (p *process) runServer(ctx context.Context) error {
 	closePorts := sync.OnceFunc(p.startPortCloser())
 	defer closePorts()
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
-		FS: disk.OS(p.settings.Dir), Kind: kind, Machine: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
+		ReadAhead: p.settings.MemoryBytes / readAheadShare,
+		FS:        disk.OS(p.settings.Dir), Kind: kind, Machine: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
 	}
@@ -42,3 +43,6 @@ func (p *process) startPortCloser() (closePorts func()) {
 		stopCloser()
 	}
 }
+
+// readAheadShare divides a server's memory, to give what it may read ahead.
+const readAheadShare = 16

@@ -181,7 +181,8 @@ func (c *Cluster) run(ctx context.Context, self cluster.Address, p *Process, lin
 		<-m.Done()
 		return m.Err()
 	case cluster.Server:
-		s, err := server.Start(ctx, server.Config{Link: links, Self: self, Managers: c.Managers, FS: fs, Log: log})
+		s, err := server.Start(ctx, server.Config{Link: links, Self: self, Managers: c.Managers, FS: fs, Log: log,
+			ReadAhead: 32 << 20})
 		if err != nil {
 			return err
 		}

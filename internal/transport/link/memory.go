@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"sync/atomic"
 
 	"causeway/internal/cluster"
@@ -29,12 +28,6 @@ const (
 type memory struct {
 	size                            int64 // of each of a server's pools; zero means no limit
 	gateways, servers, workstations atomic.Int64
-}
-
-// MayReadAhead is how many bytes a server may read before they are asked for: a sixteenth of its memory.
-func (n *Node) MayReadAhead() int64 {
-	const withNoLimit = 32 << 20
-	return cmp.Or(n.memory.size*poolShare/16, withNoLimit)
 }
 
 // MayHoldBack is how many bytes of servers' calls may stay unanswered for long: half of what would stop one connection.
