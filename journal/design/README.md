@@ -45,6 +45,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [A killed or stopped server](killed-servers.md)
 - [One supervisor, in two networks](lab-namespace.md)
 - [Starting 523 processes on 32 cores](lab-start-up.md)
+- [Large buffers, and a write's mark](large-buffers.md)
 - [Writes that arrive twice, or late](late-writes.md)
 - [Upgrades that stop nobody: a level in the log](levels.md)
 - [Link health as a pure core](link-health.md)
