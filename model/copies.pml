@@ -14,14 +14,14 @@
  * Any current copy may also answer a read by itself, if the managers confirm that its record stands (standing.pml). Each change is to
  * a block of its own. The copy leaves out the blocks, and the fence, that it has and does not know every current copy to have.
  *
- * Any two restarted copies vouch for each other here, which is enough for one old disk. The code asks for more.
- *
- * OLD_DISK puts one server's disk back. MOVES adds a fourth server, moves, and changes of the number of copies.
+ * OLD_DISK puts one server's disk back, and with TWO_OLD a second, while some current copy is on a right one.
+ * MOVES adds a fourth server, moves, and changes of the number of copies.
  * With ONE_FAULT, only one server restarts or is suspected, no tail overflows, and two copies must stay current.
  *
  * Define one of these to take a defence out; each must then find an error:
  * ACK_TWO, CONFIRM_ONE, NO_CLOSE, NO_CAS, TAIL_GAP, TAIL_SKIPS_FENCE, SERVE_EARLY, NO_RENEW; with OLD_DISK, NO_TRUST
- * and UNTRUSTED_DROPS; and with ONE_FAULT, NO_TAIL, NO_LEAD and NO_RESIGN. SEE_MOVE shows that a move can end.
+ * and UNTRUSTED_DROPS; with TWO_OLD, TWO_VOUCH;
+ * and with ONE_FAULT, NO_TAIL, NO_LEAD and NO_RESIGN. SEE_MOVE shows that a move can end.
  * For hedged reads: HEDGE_ANY_EPOCH, HEDGE_UNAGREED, HEDGE_NO_FENCE and HEDGE_UNAGREED_FENCE; with OLD_DISK, HEDGE_UNTRUSTED;
  * and with MOVES, HEDGE_ANY_COPY. SEE_HEDGE shows that a secondary returns a write.
  */
@@ -63,10 +63,11 @@ byte follows[N];                         /* the primary whose session is open he
 byte required[N], open[N], replaying[N]; /* a primary's followers */
 byte pending[N];                         /* its changes in flight */
 byte behind[N];                          /* copies that were found lower */
+byte met[N];                             /* copies that an untrusted one has found no higher */
 bit mustLead[N], mustResign[N];
 
 byte before[CHANGES], after[CHANGES];    /* each change's heads */
-byte changes, fences, acked, fencedAt, restarts, savedHas, savedHead, faulty;
+byte changes, fences, acked, fencedAt, restarts, savedHas[N], savedHead[N], faulty;
 hidden byte i, was;
 
 #ifdef NO_TAIL
@@ -126,9 +127,25 @@ hidden byte i, was;
 
 inline stopLeading(p) { leading[p] = 0; pending[p] = 0; required[p] = 0; open[p] = 0; replaying[p] = 0 }
 
+/* trust.go: a restarted copy must reach the head of a trusted one, or else of every other current one. */
+#ifdef TWO_VOUCH
+#define MET_ALL(s) (met[s] != 0)
+#else
+#define MET_ALL(s) (met[s] != 0 && (OTHERS(s) & ~met[s]) == 0)
+#endif
+inline judge(s, vouched) {
+	trusted[s] = trusted[s] || IN(s, rec[s].current) && (vouched || MET_ALL(s));
+	met[s] = (trusted[s] || !IN(s, rec[s].current) -> 0 : met[s])
+}
+
+inline meet(s, other) {
+	met[s] = (head[s] >= head[other] -> met[s] | BIT(other) : met[s] & ~BIT(other));
+	judge(s, head[s] >= head[other] && trusted[other])
+}
+
 /* A learner that the log was asked to count stays required until the epoch has moved on, which is here. */
 inline learn(s, from) {
-	COPY(rec[s], from); behind[s] = 0; mustLead[s] = 0; mustResign[s] = 0;
+	COPY(rec[s], from); behind[s] = 0; mustLead[s] = 0; mustResign[s] = 0; judge(s, 0);
 	if
 	:: rec[s].primary == s ->
 #ifndef NO_CLOSE
@@ -157,7 +174,6 @@ inline beOpened(f, p) {
 
 /* s is higher than the other copy, and has no tail for it. */
 inline above(s, lower) {
-	trusted[s] = 1;
 	if
 #ifndef NO_RESIGN
 	:: trusted[lower] && SPARE(rec[s]) -> mustResign[s] = 1
@@ -168,13 +184,13 @@ inline above(s, lower) {
 
 /* compare.go. A tail may have been forgotten, if its server had too many. */
 inline compare(p, f, kept) {
-	behind[p] = behind[p] & ~BIT(f); behind[f] = 0; mustLead[f] = 0;
+	behind[p] = behind[p] & ~BIT(f); behind[f] = 0; mustLead[f] = 0; meet(f, p); meet(p, f);
 	if
-	:: head[p] == head[f] -> trusted[p] = 1; trusted[f] = 1; open[p] = open[p] | BIT(f); follows[f] = p
-	:: head[p] > head[f] && kept && COVERS(p, head[f]) -> trusted[p] = 1; replaying[p] = replaying[p] | BIT(f); follows[f] = p
+	:: head[p] == head[f] -> open[p] = open[p] | BIT(f); follows[f] = p
+	:: head[p] > head[f] && kept && COVERS(p, head[f]) -> replaying[p] = replaying[p] | BIT(f); follows[f] = p
 	:: head[p] > head[f] && !(kept && COVERS(p, head[f])) -> above(p, f)
 #ifndef NO_LEAD
-	:: head[p] < head[f] && kept && COVERS(f, head[p]) -> trusted[f] = 1; mustLead[f] = 1
+	:: head[p] < head[f] && kept && COVERS(f, head[p]) -> mustLead[f] = 1
 #endif
 	:: else -> above(f, p)
 	fi
@@ -237,7 +253,8 @@ byte asked[N];
 #define GIVES_UP(p, f)
 #define ASKED(p, f) IN(f, required[p])
 #endif
-#define OPENS(p, f) (LEADS(p) && IN(f, rec[p].current) && !FOLLOWS(p, f) && rec[f].epoch <= rec[p].epoch)
+#define OPENS(p, f) (LEADS(p) && IN(f, rec[p].current) && (!FOLLOWS(p, f) || trusted[p] > trusted[f] && !pending[p]) && \
+	rec[f].epoch <= rec[p].epoch)
 #define LEARNER(r, f) (IN(f, r.stale) || r.target == f)
 
 /* What p may do with f. */
@@ -265,7 +282,11 @@ byte asked[N];
 #endif
 
 inline restart(s) {
-	restarts++; savedHas = 0; savedHead = 0; stopLeading(s); follows[s] = NONE; tail[s] = 0; trusted[s] = TRUST_AT_START;
+	restarts++; savedHas[s] = 0; savedHead[s] = 0; met[s] = 0;
+	stopLeading(s); follows[s] = NONE; tail[s] = 0; trusted[s] = TRUST_AT_START;
+	for (was : 0 .. N - 1) { /* a snapshot that cannot be used would only add states */
+		savedHas[was] = savedHas[was] * (restarts < RESTARTS); savedHead[was] = savedHead[was] * (restarts < RESTARTS)
+	};
 	learn(s, log)
 }
 
@@ -275,11 +296,18 @@ inline restart(s) {
 #define OVERFLOWS 1
 #endif
 
+#ifdef TWO_OLD
+#define AGES(s) (s != faulty)
+#else
+#define AGES(s) (s == faulty)
+#endif
+/* If every copy that stays current is put back, only floors and receipts can tell, and they are not modelled. */
+#define RIGHT_BESIDE(s) (log.current & ~BIT(s) & ~(old[0] | old[1] << 1 | old[2] << 2))
 #ifdef OLD_DISK
 #define DISK(s) \
-	:: d_step { s == faulty && restarts < RESTARTS -> savedHas = has[s]; savedHead = head[s] } \
-	:: d_step { s == faulty && restarts < RESTARTS && savedHead && log.current != BIT(s) -> \
-		has[s] = savedHas; head[s] = savedHead; old[s] = 1; restart(s) }
+	:: d_step { AGES(s) && restarts < RESTARTS && !old[s] -> savedHas[s] = has[s]; savedHead[s] = head[s] } \
+	:: d_step { AGES(s) && restarts < RESTARTS && savedHead[s] && RIGHT_BESIDE(s) -> \
+		has[s] = savedHas[s]; head[s] = savedHead[s]; old[s] = 1; restart(s) }
 #else
 #define DISK(s)
 #endif
@@ -341,8 +369,8 @@ inline hedge(s) {
 	:: d_step { MAY_COMMIT && IN(s, log.current) && log.primary != s -> log.epoch++; log.primary = s } \
 	:: d_step { ASKS(s) && mustLead[s] -> log.epoch++; log.primary = s } \
 	/* a copy resigns if it is above a trusted one and has no tail, or if it leads and its disk is late */ \
-	:: d_step { ASKS(s) && mustResign[s] -> resign(s) } \
-	:: d_step { ASKS(s) && SPARE(log) && SERVING(s) && FAULTY(s) -> resign(s) } \
+	:: d_step { ASKS(s) && mustResign[s] && RIGHT_BESIDE(s) -> resign(s) } \
+	:: d_step { ASKS(s) && SPARE(log) && SERVING(s) && FAULTY(s) && RIGHT_BESIDE(s) -> resign(s) } \
 	/* a restart, which may lose the last change if that was in flight */ \
 	:: d_step { restarts < RESTARTS && FAULTY(s) -> restart(s) } \
 	:: d_step { restarts < RESTARTS && FAULTY(s) && changes && IN(changes - 1, pending[s]) -> \

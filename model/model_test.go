@@ -46,6 +46,13 @@ func TestStandingModel(t *testing.T) {
 	})
 }
 
+// TestRestartRuleModel puts two of three disks back. With three restarts, it searches one epoch less.
+func TestRestartRuleModel(t *testing.T) {
+	const twoOld = "OLD_DISK,TWO_OLD,CHANGES=1"
+	search(t, "copies.pml", "EPOCHS=3", []string{twoOld + ",RESTARTS=2"}, []string{twoOld + ",RESTARTS=2,TWO_VOUCH"})
+	search(t, "copies.pml", "EPOCHS=2", []string{twoOld + ",RESTARTS=3"}, nil)
+}
+
 // TestRangesModel checks the order of five overlapping requests on one primary.
 func TestRangesModel(t *testing.T) {
 	search(t, "ranges.pml", "REQUESTS=5", []string{"WHOLE"}, []string{"READS_FOLLOW", "NO_HOLD_BACK", "JOIN_WIDER", "SEE_PASS"})

@@ -98,6 +98,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Stripes](stripes.md)
 - [Three copies after a power cut](three-copies-after-a-power-cut.md)
 - [Three copies in the managers](three-copies-control.md)
+- [Three copies on real processes](three-copies-timed.md)
 - [Three copies](three-copies.md)
 - [The cipher and the block checksum in vector instructions](vector-cipher.md)
 - [Video from disk](video.md)

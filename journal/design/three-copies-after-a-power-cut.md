@@ -62,4 +62,12 @@ Secondaries do not meet each other, so the primary opens their sessions again on
 - While one copy has kept running, it vouches for the others, so a rack's power cut needs nobody, unless most managers restart too.
 - After `disk-lost` two copies remain, and the old data of "an old disk's partner is declared lost" takes two old disks.
 
-`sim/three/powercut_test.go` has each history. The second rule alone also stops the first history, but not if B and C were only cut off and kept running, so each rule has a story that fails without it. The model still lets any two copies vouch for each other, and puts back only one disk. It should get this rule, and a second old disk.
+`sim/three/powercut_test.go` has each history. The second rule alone also stops the first history, but not if B and C were only cut off and kept running, so each rule has a story that fails without it.
+
+## The model
+
+`model/copies.pml` has the restart rule, and `TWO_OLD` puts two disks back. With the old rule (`TWO_VOUCH`) it finds the loss in 0.9 million states.
+With the new, it finds none in three epochs, three restarts and one change (32 million), or in two epochs and two changes (14 million). CI runs two smaller searches.
+
+Its first run failed with the new rule too. A asks to resign, B and C are both put back, and only then does the request commit. No node can tell that from a drop
+that came first, after which every current copy is put back. There only floors and receipts show the old disks, as with a pair. The model has neither, so it leaves that history out.

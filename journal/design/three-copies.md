@@ -85,7 +85,8 @@ With a spare, the cause `Overdue` drops a copy that a client waits for (`replica
 
 - **Silence:** 20 ms. A secondary waits 10 ms after a gateway's hint, since the gateway has waited the other 10. That alone took a lost primary from 44 ms to 34 in the simulation.
 - **Lag:** both other copies have had a change on disk for 40 ms. That covers a hung disk and a narrow link, and a primary's own disk, for which it resigns. What delays all three counts against none.
-- **Both grow** to three times the longest recent delay of this process, its disk, or a change on its way to all copies.
+- **No session:** requests have waited as long for one secondary's, and the other has its own. That alone took a secondary that restarts at once from 67 ms to 47.
+- **All grow** to three times the longest recent delay of this process, its disk, or a change on its way to all copies.
 - **A dropped server stays out** for 1 s, doubling to 30 s. Thirty pauses of 100 ms cost at most four drops.
 - **A returning copy is sealed only once it keeps up** (`replica/trailing.go`). Behind a link of 256 KiB/s it had been dropped in 45 ms, and then stalled the unit for 2.8 s on its return. Now the worst is 63 ms.
   The cost is that writers who outrun it for ever keep the unit on two copies.
@@ -104,6 +105,20 @@ A lone cut between two copies may also lose the race with its detour, which was 
 
 **A wrong drop costs more than a resync.** The unit has two copies for a second or more, and a real fault in that time leaves one. In two trials of 46 on real processes, one
 isolated server so led to writes on one copy, for about 0.3 s. The log of the second shows a wrong drop 2 s earlier. The first kept no log.
+
+| option | why not, or why |
+| --- | --- |
+| A shorter first hold-off | It only narrows the window, and a server that stutters still reaches 30 s. |
+| Count the sound copy again before the dead one is dropped | A rejoin needs every current copy's word, and so the dead one's. |
+| Refuse the approval while a stale copy answers | Only a primary that serves can fill it. |
+| **The hold-off delays the seal, not the filling.** The copy trails meanwhile. | It is then always a few writes behind. That alone leaves on one disk the writes between the approval and the seal. |
+| **And an only copy holds its acknowledgements until that seal** (`replica/reserve.go`) | It waits 160 ms at most, and not at all for a server that is silent or far behind. |
+
+In `TestAFaultAfterHiccupsPutsNoWriteOnOneCopy`, 1,400 to 1,600 writes went to one copy before, and none now. The stalls went from 31 to 63 ms to 30 to 68, and those of two faults at once changed by 5 ms or less.
+The log still approves one copy for a moment. Two mistakes on the way:
+
+- The first plan held writes back from being committed. But the filling waits for the writes in flight on a chunk, so each would have waited for the other. Now only the answers wait.
+- "Far behind" was first 32 chunks. With a low `copy-rate-server`, a second fault in a resync then waited in vain: 214 to 238 ms, against 56 to 68 now that it goes by that rate.
 
 ## Reads
 
@@ -136,33 +151,18 @@ The longest stall in ms, in the simulation, over three runs with syncs of about 
 | Killed | 19 to 24 | 17 to 20 |
 | Unpowered, isolated, deaf or paused | 33 to 41 | 29 to 35 |
 | Its disk hangs | 47 | 46 to 48 |
-| Restarted at once | 43 to 44 | 66 to 67 |
+| Restarted at once | 43 to 44 | 47 to 48 |
 
 Two servers at once took 34 to 100 ms, and a rack of two 19 to 98.
 
-**Real processes were timed only on a machine with a load average over 100, so these settle no target.** They are four alternate trials of `bench cuts`, on twelve shared cores and a tmpfs,
-at half of the three-copy peak, and include the server's return:
-
-| fault | three copies | two copies |
-| --- | --- | --- |
-| None | 84, 154, 221, 380 | 37, 45, 75, 89 |
-| Killed | 66, 113, 165, 290 | 42, 52, 67, 90 |
-| Isolated | 81, 125, 147, 272 | 58, 68, 129, 230 |
-| Paused | 87, 111, 121, 230 | 351, 358, 375, 380 |
-
-Only the pause is better, and **three copies are worse with no fault at all**. The cause was not found. A write waits for the slowest of three starved processes, and wrong drops add resyncs.
-One trial at a quieter moment gave 52 with no fault, 49 killed, 66 isolated, 75 deaf, 41 paused, 46 for a paused rack, and 258 with the leader killed too.
-
-Writes cost the servers 1.4 to 1.6 times the CPU at 4 KiB, and about 1.6 times at 1 MiB. For two copies, before and after the tail and the quick drop, the medians of three runs
-differed by 2 to 4% for the worse, while the runs differed by up to 12%. The later change to the gateway's reads was not timed for them.
+[Three copies on real processes](three-copies-timed.md) has the other figures, and those of design B and of a chain.
 
 ## What is not built
 
 [The log's half](three-copies-control.md) has its own list. For the data path, in order:
 
-1. Time it on quiet cores and real disks: `bench cuts`, a rack of 20, and the cost to two copies. Find out why the stall with no fault is longer.
-2. Have fewer wrong drops, or a shorter first hold-off, so that one fault after one hiccup does not leave one copy.
-3. Some faults get no quick drop: a link that is only a little too narrow (476 ms for a primary at 2 MiB/s), a secondary that answers but has not joined, and a read that hangs on the primary's disk, which is hedged after 250 ms.
-4. A third copy's resync gives way to clients, and never becomes urgent as an outrun move does.
-5. The model lacks two old disks, managers on old disks, and clones.
-6. Design B was not put on top and timed, and fan-out was not measured against a chain.
+1. A narrow port and a hung disk miss their targets. The timed entry says why, and what to try.
+2. A copy that is kept out is not current. If both others are lost meanwhile, the unit waits.
+3. A third copy's resync gives way to clients, and never becomes urgent as an outrun move does.
+4. `model/copies.pml` lacks managers on old disks, and clones.
+5. Nothing was timed on real disks, where each drop also waits for the log's sync.

@@ -1,0 +1,89 @@
+# Three copies on real processes
+
+[Three copies](three-copies.md) were chosen from a model and a simulation. This entry times them, and the two designs that lost.
+All figures are longest stalls in ms from `causeway bench cuts --copies 3 --scratch /dev/shm`, with 12 nodes. They include the server's return.
+
+The quiet machine has 32 AMD EPYC cores, and ran two labs of 16. **It was not always quiet:** its host kept its cores waiting for 0.2 s in some runs, and for over 1,000 s in others.
+The first measurement of the peak fell in such a run, and gave 3,808 IOPS. The second gave 7,329, so the load here is 3,664, or 400 MiB/s. The true peak may be higher.
+
+## All acknowledge (A), or two of three (B)
+
+B's prototype no longer applies: 43 of its 65 file changes conflict. So it was built on b302a5a5, and lacks A's later work on CPU. Commit 35aab4a6, which the next reverts, has it as a patch.
+It also lacks the rule for restarts that would make it safe. The two took turns, with two trials in each run:
+
+| run | cores waited, s | killed | isolated | paused | a server and the leader |
+| --- | --- | --- | --- | --- | --- |
+| B | 415 | 117, 135 | 187, 566 | 155, 370 | 260, 1,822 |
+| A | 69 | 70, 73 | 75, 93 | 40, 43 | 233 |
+| B | 40 | 43, 54 | 30, 41 | 22, 29 | 41 |
+| A | 35 | 43, 98 | 47, 65 | 43, 54 | 343 |
+| B | 0.2 | 32, 46 | 32, 33 | 21, 24 | 17, 51 |
+| A | 0.2 | 31, 37 | 38, 48 | 49, 61 | 364 |
+| A's target: median, worst | | 42, 80 | 42, 80 | 60, 100 | 247 to 320 |
+
+Where there is one figure, the run's time limit cut the other trial off. No write went to one copy.
+
+**B stalls less:** by about 10 ms for an isolated server, by half for a paused one, and by a factor of five or more when the leader goes too.
+A stays, because a safe B waits whenever two servers are lost together, and A serves. A's six trials meet the target for a pause. For a kill they meet it only in the quiet run, and for the rest they miss it.
+
+## Fan-out, or a chain
+
+In commit e1cd2739, which the next reverts, the primary sends a write's data to one secondary, and that passes it on. Three alternate runs, on four cores of a shared machine, with fio on one unit:
+
+| | fan-out | chain |
+| --- | --- | --- |
+| One 4 KiB write, median µs | 155, 234, 338 | 167, 289, 338 |
+| One 1 MiB write | 1,663, 2,056, 2,376 | 2,040, 2,900, 2,736 |
+| One stream through ports of 200 MiB/s, MiB/s | 99, 99, 99 | **198, 198, 198** |
+| A server paused for 5 s, ms | 64, 64, 68 | The whole pause |
+
+A chain doubles one unit's stream where the primary's port is the limit. But the cluster carries the same bytes, and a striped volume has its primaries on many servers, so their ports even out.
+A large write takes 15 to 40% longer. And a paused middle copy holds the last one's data. The prototype does not send that again. A whole chain would, but only after the drop, and it would have to tell which of two late copies is at fault. So fan-out stays.
+
+## With no fault
+
+Three copies had stalled far longer than two with no fault at all, on a starved machine. At 3,660 IOPS:
+
+| | two copies | three | wrong drops |
+| --- | --- | --- | --- |
+| Four idle cores, in turn | 21, 21, 25, 29 | 28, 29, 33, 46 | 0 |
+| The quiet machine, just before the run in which its cores waited 415 s | 29, 40 | 183, 809 | 4, 8 |
+
+With cores to themselves, three copies take about 1.4 times as long, near the ratio of their work for a write. The long stalls came only on machines that were, or soon became, starved, and together with wrong drops.
+The guess that a drop makes a hiccup longer was not borne out: in the simulation, none of 120 pauses of 15 to 45 ms stalled a request for 25 ms more than it lasted.
+**So starvation is the likely cause, but it is not proven.** Next, record each node's own lateness beside the stalls.
+
+## The other faults
+
+| fault | quiet machine, 1,904 IOPS | four cores, 3,660 IOPS | target |
+| --- | --- | --- | --- |
+| A deaf server | | 46, 62, 81 | 42, 80 |
+| A paused rack | 47, 58 | | 60, 100 |
+| A hung disk | 92, 95, 221, 260 | 73, 91, 217 | 60, 100 |
+| A port of 4, 10 or 25 MiB/s | 54, 112, 135, 250 | 132, 215, 630 | 60, 100 |
+| Two servers killed or isolated | 42, 66 | 111, 128 | 150, 300 |
+| Two servers paused | | 371 | 150, 300 |
+| A second server, in a resync | 59, 130 | | 150, 300 |
+| A server killed or isolated, after another's hiccup | 42, 66 | 64, 78 | |
+| A server paused, after another's hiccup | | 355 | |
+
+- **A paused second copy** needs the witnesses' 280 ms, since what is left is one copy.
+- **A hung disk** is found by each unit for itself, at its next write. A read there waits until then, which probably explains the longer figures.
+- **A narrow port** escapes the rule for lag in two ways. A narrow primary makes both secondaries equally late. And a queue that grows slowly raises the patience, which is three times the longest recent wait.
+  Leaving a partner's own waits out of the patience for it would end the second. It was not tried: under saturation the queue gathers at one sound server, which that would drop. It needs the link's own evidence of a narrow port.
+- **Once, two killed servers held a unit up until they returned**, for 5.7 s. That was in a run whose cores waited for 637 s, with wrong drops in most trials.
+  If one had just taken that unit's third copy, it had no current one left. No log was kept, so that is not proven. 36 runs of `TestTwoLostServersHoldUpNoUnit` stalled for 53 ms at most.
+
+## CPU
+
+`causeway bench io --copies N --size 64MiB`, in turn on four cores of a busy machine. The figures are requests a second for each core: of any node for reads, and of the servers for writes.
+
+| load | two copies | three | chain | cost of three, by the medians |
+| --- | --- | --- | --- | --- |
+| 4 KiB reads | 12,684, 12,936, 13,152 | 11,839, 12,224, 19,703 | | 1.06 |
+| 1 MiB reads | 632, 654, 783 | 594, 668, 1,006 | | 0.98 |
+| 4 KiB writes | 12,161, 13,097, 14,320 | 8,724, 9,241, 14,272 | 7,033, 8,261, 8,486 | 1.42 |
+| 1 MiB writes | 434, 462, 652 | 248, 320, 357 | 232, 301, 359 | 1.44 |
+
+The medians meet the targets of 1.1 and 1.5, but the runs differ by more than that margin: taken pair by pair, 1 MiB writes cost 1.4, 1.8 and 1.9.
+What the tail and the quick drop cost volumes of two copies was measured earlier, as 2 to 4% between runs that differed by 12%. That does not settle its target of 3%.
