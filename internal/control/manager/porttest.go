@@ -151,14 +151,11 @@ func (c *portRecord) note(outcome carried) {
 }
 
 // testPort goes by most of the witnesses. One that is itself behind the fault is outvoted, or not heard.
-// A port that is merely full would fail too, and be filled more. But it delays every packet, so the test follows a connection that was quick.
+// A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
 // A refused one does not count: that process has ended, and its failures must not be held against the next.
 func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried {
-	if !l.hasQuickPort(ctx, id) {
-		return carriedUnknown
-	}
-	ctx, cancel := context.WithTimeout(l.ctx, carryWait+carryWait/4)
-	defer cancel()
+	quick := make(chan bool, 1)
+	go func() { quick <- l.hasQuickPort(ctx, id) }()
 	panel := l.chooseWitnesses(id, other)
 	panel = panel[:min(len(panel), carryWitnesses)]
 	votes := make(chan int, len(panel))
@@ -185,7 +182,7 @@ func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried
 		return carriedBriskly
 	case lead > 0:
 		return carriedInTime
-	case lead < 0:
+	case lead < 0 && <-quick:
 		return carriedNothing
 	}
 	return carriedUnknown
