@@ -55,3 +55,21 @@ which is over a minute, and a gateway receives about 140 KiB/s while it sends un
 
 **The budget alone does not cure narrow ports.** With gateways that still sent 8 MiB for each unit, servers at 1 MiB/s had 5 to 8 decisions against them, where they had 7 to 9, and 0 to 8 against 6 to 10 when the ports narrowed suddenly.
 They served 270 to 520 KiB/s each, against 170 to 420. Every one of those decisions was for a write that had waited for seconds behind other data.
+
+## With the gateways' windows
+
+**Narrow servers still lose copies.** These are the simulation's rows, on three or four seeds. No request failed.
+
+| | decisions against healthy nodes; when sudden | KiB/s served for each port; when sudden |
+| --- | --- | --- |
+| The budget and the windows | 3–9; 0–4 | 209–227; 279–388 |
+| And witnesses echo only after a quick connection. The gain is near the noise, so "Test a port only after a quick connection" is reverted. | 3–6; 0–4 | 219–297; 310–438 |
+| As a bound, no echo or trial at all, and padding only on visits | 3–9; 0–1 | 396–485; 620–721 |
+
+On labs that ran side by side, narrow gateways cost `attach` nothing. But narrow servers had 8 approvals, or 11 and three `down`s if sudden, and one narrow gateway failed 57 of a plain client's 64 writes, behind a queue of 8 MiB.
+
+So there are two faults left.
+
+1. **The copies are lost to data.** A window that grew while the port was wide puts megabytes into it, and a follower is dropped after one to three seconds in that queue. So every [guess at a queue](overload.md#the-special-cases-to-delete) in `transport` stays.
+2. **Probes still cost about half of what could be served.** We guessed that an eighth of a port for each node would cost an eighth. But twelve nodes aim at six ports, each answer is as large again, and a relay carries both twice.
+   The least pings, each wave's first probe and the probes of offered paths are also sent unpaid. Next, charge a late answer several times its size, and count the relays.
