@@ -18,7 +18,7 @@ func (p *process) runServer(ctx context.Context) error {
 	defer closePorts()
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
 		ReadAhead: p.settings.MemoryBytes / readAheadShare,
-		FS:        disk.OS(p.settings.Dir), Kind: kind, Machine: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
+		FS:        disk.OS(p.settings.Dir), Kind: kind, Kernel: nameKernel(), System: nameSystem(p.settings), Capacity: p.settings.CapacityBytes, Procs: &p.procs, Log: p.log})
 	if err != nil {
 		return err
 	}

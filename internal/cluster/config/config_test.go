@@ -76,6 +76,19 @@ func TestSettingsAsEditorsSaveThem(t *testing.T) {
 	}
 }
 
+func TestAServersMachineIsItsHostUnlessNamed(t *testing.T) {
+	for want, text := range map[string]string{
+		"10.0.1.1": serverFile,
+		"store1":   "machine = \"store1\"\n" + serverFile,
+		"s1":       strings.ReplaceAll(serverFile, "10.0.", "127.0."),
+	} {
+		n, err := load(t, cluster.Server, text)
+		if err != nil || n.Self.Machine().Name != want {
+			t.Errorf("want the machine %s, got %+v, %v", want, n, err)
+		}
+	}
+}
+
 func TestBadSettingIsNamedWithItsLine(t *testing.T) {
 	files := map[cluster.Role]string{cluster.Server: serverFile, cluster.Gateway: gatewayFile}
 	for _, c := range []struct {

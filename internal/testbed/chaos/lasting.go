@@ -148,7 +148,7 @@ func (o *ordeal) begin(ctx context.Context) (err error) {
 	err = errors.Join(err, t.Stop(victim, false))
 	wait.Sleep(ctx, fallBehind)
 	if o.Kind == SlowLink {
-		return errors.Join(err, t.Throttle(victim, linkRate), t.Start(victim))
+		return errors.Join(err, o.throttle(linkRate), t.Start(victim))
 	}
 	return errors.Join(err, t.BreakDisk(victim, o.Kind, true), t.Start(victim))
 }
@@ -159,7 +159,7 @@ func (o *ordeal) end() (err error) {
 	case Kill:
 		err = t.Start(victim)
 	case SlowLink:
-		err = t.Throttle(victim, 0)
+		err = o.throttle(0)
 	case FailDisk:
 		err = errors.Join(t.BreakDisk(victim, o.Kind, false), t.Stop(victim, false), t.Start(victim))
 	default:
@@ -213,7 +213,24 @@ func (o *ordeal) onOneCopy(ctx context.Context) bool {
 // hasSpare reports whether every rack's copies could go to some server besides the victim.
 func (o *ordeal) hasSpare() bool {
 	racks := o.target.Fleet().Racks
-	return len(racks) > len(o.copies) || !slices.ContainsFunc(racks, func(rack []string) bool { return slices.Equal(rack, o.hit) })
+	return len(racks) > len(o.copies) || !slices.ContainsFunc(racks, func(rack []string) bool { return slices.Equal(rack, o.afflicted()) })
+}
+
+// afflicted returns the victim, and for a SlowLink the other servers behind its port.
+func (o *ordeal) afflicted() []string {
+	if o.Kind != SlowLink {
+		return o.hit[:1]
+	}
+	fleet := o.target.Fleet()
+	behind := fleet.withNeighbours(o.hit[:1])
+	return slices.DeleteFunc(slices.Clone(fleet.Servers), func(server string) bool { return !slices.Contains(behind, server) })
+}
+
+func (o *ordeal) throttle(rate int64) (err error) {
+	for _, server := range o.afflicted() {
+		err = errors.Join(err, o.target.Throttle(server, rate))
+	}
+	return err
 }
 
 // exposed returns the volumes that have a unit without two current copies on working disks.
