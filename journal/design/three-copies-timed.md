@@ -74,6 +74,13 @@ The guess that a drop makes a hiccup longer was not borne out: in the simulation
 - **Once, two killed servers held a unit up until they returned**, for 5.7 s. That was in a run whose cores waited for 637 s, with wrong drops in most trials.
   If one had just taken that unit's third copy, it had no current one left. No log was kept, so that is not proven. 36 runs of `TestTwoLostServersHoldUpNoUnit` stalled for 53 ms at most.
 
+All of that was before hedged reads and the gateway's scheduler. One later try, on the four cores at a load average of about 150, was worse: 156, 589 and 669 for a hung disk, and 329 and 562 for a narrow port.
+Its stalls after the fault's end were 70 to 369, so it cannot tell starvation from a regression. Next, repeat both rows on quiet cores, give every row its ten trials, and time a rack of 20:
+
+```sh
+causeway bench cuts --copies 3 --rows rack-killed,rack-isolated --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --size 12MiB --iops 4800
+```
+
 ## CPU
 
 `causeway bench io --copies N --size 64MiB`, in turn on four cores of a busy machine. The figures are requests a second for each core: of any node for reads, and of the servers for writes.
