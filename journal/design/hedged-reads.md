@@ -57,6 +57,23 @@ What went wrong on the way:
 
 In the simulation a read takes at most 15 ms beside a primary that is paused, unpowered or narrow, or whose disk hangs, even with the leader paused.
 
+[Performance](../../docs/performance.md#reads) has the table, from three trials of `ed8aced4` on a quiet machine, at 3,932 requests a second. The host stole at most 0.5%.
+The targets were a median of 30 ms and a worst of 42. The medians are 29 to 34, against 28 with no fault, and one kill took 46.
+Reads kept 98% of their throughput in every second, and writes as little as 78%. With no fault the managers confirmed 0.2% of reads, and under a stutter 5 to 6.5%.
+
+Work for each core with no fault, just before and just after the change, in alternate runs of `bench io`. The runs differ by more than the builds, so a cost of 2% would not show.
+
+| | before | after |
+| --- | --- | --- |
+| Reads of 4 KiB a second | 7,031, 7,324, 6,389 | 7,641, 7,165, 6,472 |
+| Of 1 MiB | 534, 529, 451 | 542, 522, 482 |
+
+Twenty-four of the simulation's seeds answered about 1,700 reads without a slow copy, and `hedge-stutters`, from outside, 871. None was stale.
+Eight bugs were planted in the Go code. Two slipped past: both let a read share a question that was asked before it came. They have a test now.
+
+**Not measured:** the full fleet, three copies, cuts other than one link's, and the earlier build under this same load.
+**Next:** find what takes 28 ms with no fault. That is now the limit, not the hedge.
+
 ## What it does not do
 
 - A read of blocks whose write is in flight waits for that write. Its old content is gone, and its new may be taken back.
