@@ -50,6 +50,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Upgrades that stop nobody: a level in the log](levels.md)
 - [Link health as a pure core](link-health.md)
 - [Finding a lone link](lone-links.md)
+- [Machines with many disks](machines.md)
 - [Managers that forget](manager-amnesia.md)
 - [One server with every unit](many-units.md)
 - [The mechanisms at b302a5a5, with their timers](mechanisms-at-b302a5a5.md)

@@ -151,7 +151,7 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 		// Choose the best target first, and wait if it is at its cap. Taking whichever
 		// server is free would scatter units over the whole fleet.
 		reached := false
-		target := p.allocate().Partner(u.OtherCopies(leaving), u.Promised(), func(n *placement.Node) bool {
+		target := p.bestTarget(d, u, leaving, func(n *placement.Node) bool {
 			if n.ID == leaving || !p.reaches(u, n) {
 				return false
 			}
@@ -172,6 +172,18 @@ func (p *plan) chooseTarget(d *departure, u *placement.Unit, leaving cluster.Nod
 		}
 	}
 	return 0
+}
+
+// bestTarget chooses among the servers that suit. A copy may stall for its machine's port, so it goes to another if it can.
+func (p *plan) bestTarget(d *departure, u *placement.Unit, leaving cluster.NodeID, suits func(*placement.Node) bool) cluster.NodeID {
+	stay := u.OtherCopies(leaving)
+	if d.cause == placement.MoveStalled {
+		elsewhere := func(n *placement.Node) bool { return n.Machine() != d.Machine() && suits(n) }
+		if target := p.allocate().Partner(stay, u.Promised(), elsewhere); target != 0 {
+			return target
+		}
+	}
+	return p.allocate().Partner(stay, u.Promised(), suits)
 }
 
 // countHomeless counts a unit that no server can take, apart if one could but for its copy that is set aside.

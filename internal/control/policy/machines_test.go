@@ -63,3 +63,27 @@ func BenchmarkMachines(b *testing.B) {
 	w.run(time.Second)
 	b.Run("r2 approved", step)
 }
+
+// The cause may be the machine's port.
+func TestACopyThatStallsLeavesItsMachine(t *testing.T) {
+	w := newWorldOf(t, 1, bays.Layout{Servers: 16, Racks: 2, Disks: 4}, 3)
+	w.volume("a", 64)
+	s1 := w.state.Named("s1")
+	for _, u := range w.state.Held(s1.ID) {
+		w.sizes[u.ID] = 1 << 30
+	}
+	w.run(5 * time.Second)
+	copiesOn := func(servers string) (n int) {
+		for _, id := range w.ids(servers) {
+			n += w.state.Load(id).Copies
+		}
+		return n
+	}
+	before := copiesOn("s3,s5,s7")
+	w.nodes[s1.ID].refuses, w.nodes[s1.ID].boots = true, nil
+	w.boot(s1.ID, s1.Identity, s1.Rack)
+	w.run(7 * time.Minute)
+	if copiesOn("s1") > 0 || copiesOn("h1") != before {
+		t.Errorf("s1 has %d copies, and its neighbours went from %d to %d", copiesOn("s1"), before, copiesOn("s3,s5,s7"))
+	}
+}
