@@ -14,7 +14,7 @@ They are in `link/padding.go`.
 2. **Most of their padding is 1,500 bytes,** which the usual wrong MTU already drops. One in three has 9 KiB, and one in twelve in a fleet.
 3. **Each end pays for its own direction.** At 400 × 120 a gateway answers 67 visits a second, and could not pad them all.
 4. **All else has 128 KiB/s, and a thirty-second of the node's traffic:** doubted links, sweeps, handshakes, searches, witnesses' echoes and trials. Pings stop at a debt of 128 KiB, a search's first waves at 256, and tests at 384.
-5. **What is answered briskly is given back.** So on a wide network the budget holds nothing back, and it needs no knowledge of the port's rate.
+5. **What is answered briskly is given back.** So on a wide network the budget holds nothing back, and it needs no knowledge of the port's rate. What takes over 250 ms costs eight times its size.
 6. **A proof is put off, and not weakened.** A search pads one probe in each wave, and sends the rest bare, as scouts. The first of those to echo has its path probed in full.
    A witness says that it cannot tell. Only a ping shrinks, to 1,500 bytes.
 
@@ -62,14 +62,16 @@ They served 270 to 520 KiB/s each, against 170 to 420. Every one of those decisi
 
 | | decisions against healthy nodes; when sudden | KiB/s served for each port; when sudden |
 | --- | --- | --- |
-| The budget and the windows | 3–9; 0–4 | 209–227; 279–388 |
+| The windows, and a late answer costs only its size | 3–9; 0–4 | 209–227; 279–388 |
 | And witnesses echo only after a quick connection. The gain is near the noise, so "Test a port only after a quick connection" is reverted. | 3–6; 0–4 | 219–297; 310–438 |
+| **A late answer costs eight times its size** (chosen) | 1–5; 0–2 | 280–382; 533–566 |
 | As a bound, no echo or trial at all, and padding only on visits | 3–9; 0–1 | 396–485; 620–721 |
 
-On labs that ran side by side, narrow gateways cost `attach` nothing. But narrow servers had 8 approvals, or 11 and three `down`s if sudden, and one narrow gateway failed 57 of a plain client's 64 writes, behind a queue of 8 MiB.
+With the first row's build, on labs that ran side by side, narrow gateways cost `attach` nothing. But narrow servers had 8 approvals, or 11 and three `down`s if sudden, and one narrow gateway failed 57 of a plain client's 64 writes, behind a queue of 8 MiB.
+A second run failed 38, beside 6 with the budget alone and 5 with neither.
 
 So there are two faults left.
 
 1. **The copies are lost to data.** A window that grew while the port was wide puts megabytes into it, and a follower is dropped after one to three seconds in that queue. So every [guess at a queue](overload.md#the-special-cases-to-delete) in `transport` stays.
-2. **Probes still cost about half of what could be served.** We guessed that an eighth of a port for each node would cost an eighth. But twelve nodes aim at six ports, each answer is as large again, and a relay carries both twice.
-   The least pings, each wave's first probe and the probes of offered paths are also sent unpaid. Next, charge a late answer several times its size, and count the relays.
+2. **Probes still cost about a quarter of what could be served.** We guessed that an eighth of a port for each node would cost an eighth. But twelve nodes aim at six ports, each answer is as large again, and a relay carries both twice.
+   The least pings, each wave's first probe and the probes of offered paths are also sent unpaid. Next, count those and the relays.

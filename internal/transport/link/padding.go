@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"causeway/internal/transport/health"
+	"causeway/internal/transport/timing"
 )
 
 // Padding finds a path that loses only large packets, and a test's body shows what a port carries. But lateness is what
@@ -60,10 +61,13 @@ func (n *Node) afford(bytes int, u urgency) bool {
 }
 
 // settle gives back what was paid, if a round trip with some of those bytes shows neither a queue nor a narrow port.
+// Bytes that were very late cost several times more, since many nodes are most likely sending theirs into the same queue.
 func (n *Node) settle(paid, carried int, trip time.Duration) {
-	const wideRate = 8 << 20
+	const wideRate, lateTimes, mostDebt = 8 << 20, 8, 4 * float64(forTesting)
 	if trip <= health.BriskTrip+time.Duration(carried)*time.Second/wideRate {
 		n.probes.doubts.earn(float64(paid))
+	} else if trip >= timing.MaxPatience {
+		n.probes.doubts.take(n.now(), doubtRate, float64((lateTimes-1)*paid), mostDebt)
 	}
 }
 
