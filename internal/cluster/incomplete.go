@@ -10,8 +10,8 @@ func (u *Unit) LostEnd() int64 {
 	return cmp.Or(u.InUse, u.Size)
 }
 
-// LostSnapshot reports whether a snapshot is from before the unit became Incomplete.
+// LostSnapshot reports whether a snapshot is from before the unit last lost chunks.
 // Nothing says which of its layers' chunks were lost, so none of it is served.
 func (u *Unit) LostSnapshot(id SnapshotID) bool {
-	return u.Incomplete && id != 0 && Epoch(id) <= u.Accepted
+	return u.Incomplete && id != 0 && Epoch(id) <= cmp.Or(u.LostAt, u.Accepted)
 }

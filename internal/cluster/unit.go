@@ -56,6 +56,8 @@ type Unit struct {
 	Incomplete bool `cbor:",omitempty"`
 	// InUse, unless zero, is how much of an Incomplete unit its volume then reached into. Nothing beyond that was lost.
 	InUse int64 `cbor:",omitempty"`
+	// LostAt, unless zero, is the acceptance at which an Incomplete unit last lost chunks. Zero stands for Accepted.
+	LostAt Epoch `cbor:",omitempty" json:",omitempty"`
 	// Aside lists the copies that an operator passed over in accepting another, or that the log cannot account for.
 	// Nothing changes or deletes one, even on Secondary, until an operator says so.
 	Aside []Aside `cbor:",omitempty"`
@@ -82,8 +84,9 @@ type Unit struct {
 type Aside struct {
 	Server     NodeID
 	Incomplete bool `cbor:",omitempty"`
-	// InUse, unless zero, is as its unit's was too.
-	InUse int64 `cbor:",omitempty"`
+	// InUse and LostAt, unless zero, are as its unit's were too.
+	InUse  int64 `cbor:",omitempty"`
+	LostAt Epoch `cbor:",omitempty" json:",omitempty"`
 	// Declared is set until its head has been shown, if the unit went on without it: its disk was declared lost, or missed a restore.
 	Declared bool `cbor:",omitempty"`
 	// Stale is set if the unit had already gone on without it, so that its head says nothing of acknowledged writes.

@@ -147,8 +147,8 @@ Only the second carries the operator's request, so a new leader simply begins ag
 A lock runs on the log's clock, as the trash does. A date would have been simpler to show, and any leader with a wrong clock could end it. A restored log's clock may be
 ahead of the lost one's, so a catalog's lock is carried over as the time that was left. It is written anew each day, or a restore would begin a ten-year lock again.
 
-`accept-loss` stays possible under a lock, since a unit may serve nothing without it, and it destroys nothing. `discard-aside` is refused instead. The log
-does not know which aside copy has the snapshot, so it refuses them all. A cluster with no spare server then stays on one copy until it gets one.
+`accept-loss` stays possible under a lock, since a unit may serve nothing without it, and it destroys nothing. `discard-aside` is refused instead, unless the copies that serve
+have the whole snapshot. The log does not know which aside copy has it, so it refuses them all. A cluster with no spare server then stays on one copy until it gets one.
 
 For a clock that races, two guards were weighed. Spacing the snapshots by the log's clock would skip some on a cluster that is often switched off. Instead all
 are taken, and none is deleted before the log's clock agrees. A schedule's routine records no decisions: an hour of them would push out half of all that are kept.

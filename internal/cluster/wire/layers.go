@@ -70,13 +70,13 @@ type Pruned struct {
 type SnapshotRoom struct {
 	// Held is the data that no later snapshot has, nor the volume. Own is the part that no earlier one has either.
 	Held, Own int64
-	// Units counts those that can be read as of the snapshot.
-	Units int
+	// Units counts those that can be read as of the snapshot. Whole counts those of them that serve, and miss no block.
+	Units, Whole int
 }
 
 // Plus returns the sum of two.
 func (r SnapshotRoom) Plus(o SnapshotRoom) SnapshotRoom {
-	return SnapshotRoom{r.Held + o.Held, r.Own + o.Own, r.Units + o.Units}
+	return SnapshotRoom{r.Held + o.Held, r.Own + o.Own, r.Units + o.Units, r.Whole + o.Whole}
 }
 
 // AppendSince encodes the body of a Map that also asks which extents are Dirty: written or trimmed after an earlier

@@ -121,8 +121,9 @@ type Holding struct {
 	Standing *Standing `cbor:",omitempty"`
 	// Kept goes with Standing.Aside.
 	Kept Kept `cbor:",omitempty"`
-	// InUse is the unit's, as of Standing.Accepted.
-	InUse int64 `cbor:",omitempty"`
+	// InUse and LostAt are the unit's, as of Standing.Accepted. With Standing.Aside, LostAt is the copy's own.
+	InUse  int64         `cbor:",omitempty"`
+	LostAt cluster.Epoch `cbor:",omitempty"`
 	// Doubts goes with Standing, and is nil for most units.
 	Doubts *Doubts `cbor:",omitempty"`
 }

@@ -67,8 +67,10 @@ func (s *Service) handleLosses() {
 	handle(s, opAside, s.aside)
 	handle(s, opAcceptLoss, func(ctx context.Context, c Call, a acceptance) (Done, error) { return s.accept(ctx, c, a, stuck) })
 	handle(s, opUseAside, s.useAside)
-	commit(s, opDiscardAside, func(a acceptance) placement.Command {
-		return placement.Command{Discard: &placement.Discard{Server: a.Name, Units: a.units()}}
+	handle(s, opDiscardAside, func(ctx context.Context, c Call, a acceptance) (Done, error) {
+		discard := &placement.Discard{Server: a.Name, Units: a.units(), Whole: s.wholeAndLocked(ctx, a.units())}
+		result, err := s.commit(ctx, c, placement.Command{Discard: discard})
+		return Done{result.Epoch}, err
 	})
 	handle(s, opRecoverVolume, s.recoverVolume)
 }

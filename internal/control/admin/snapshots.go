@@ -90,6 +90,10 @@ func timeOfDay(wall int64) time.Time {
 func (s *Service) listSnapshots(ctx context.Context, _ Call, of ofVolume) ([]Snapshot, error) {
 	all := []Snapshot{}
 	v, err := s.snapshotsOf(of.Volume)
+	if v.volume.SizesUnknown {
+		return nil, errorf(Refused, "the snapshots of volume %s are found only once its sizes are known: "+
+			"state them with `causeway volume recover %[1]s`", of.Volume)
+	}
 	if err != nil || len(v.List) == 0 {
 		return all, err
 	}
@@ -181,4 +185,35 @@ func (s *Service) describeSchedule(volume string) (Schedule, error) {
 		d.Overdue = overdue.Error()
 	}
 	return d, err
+}
+
+// wholeAndLocked returns the locked snapshots, of some units' volumes, that every unit serves whole.
+func (s *Service) wholeAndLocked(ctx context.Context, units []placement.Ref) (whole []cluster.SnapshotID) {
+	unitsOfLocked := map[cluster.VolumeID]map[cluster.SnapshotID]int{}
+	s.manager.View(func(state *placement.State) {
+		for _, ref := range units {
+			v := state.Volume(ref.Unit.Volume())
+			if v == nil || unitsOfLocked[v.ID] != nil {
+				continue
+			}
+			unitsOfLocked[v.ID] = map[cluster.SnapshotID]int{}
+			for _, p := range state.SnapshotsOf(v.ID).List {
+				if p.LockedUntil != 0 {
+					unitsOfLocked[v.ID][p.ID] = v.Layout().Units(p.Size)
+				}
+			}
+		}
+	})
+	for volume, locked := range unitsOfLocked {
+		if len(locked) == 0 {
+			continue
+		}
+		rooms, _ := s.manager.SnapshotRoom(ctx, volume)
+		for id, count := range locked {
+			if rooms[id].Whole == count {
+				whole = append(whole, id)
+			}
+		}
+	}
+	return whole
 }

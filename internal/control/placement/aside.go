@@ -18,6 +18,8 @@ import (
 type Discard struct {
 	Server string
 	Units  []Ref
+	// Whole lists the locked snapshots that the leader has since found whole without those copies.
+	Whole []cluster.SnapshotID `cbor:",omitempty"`
 }
 
 // SetAside returns the units of which a server has a copy set aside, in the order of their IDs.
@@ -59,6 +61,7 @@ func (t *txn) setAsideFor(u *Unit, accepted *Node, servers placer) {
 			kept := cluster.Aside{Server: id, Incomplete: u.Incomplete, Second: goingBack && id != u.Primary}
 			if u.Current(id) {
 				kept.InUse = u.InUse // zero before format 5
+				kept.LostAt = t.presentLostAt(u, id)
 			}
 			aside = append(aside, kept)
 		}
@@ -100,7 +103,7 @@ func (t *txn) discard(c *Discard) error {
 		if u := t.Unit(ref.Unit); u == nil || u.AsideOn(n.ID) == nil || max(u.Accepted, u.Strayed) > ref.Epoch {
 			return errChanged(ref.Unit)
 		}
-		if err := t.guardAside(t.Unit(ref.Unit)); err != nil {
+		if err := t.guardAside(t.Unit(ref.Unit), c.Whole); err != nil {
 			return err
 		}
 		ids = append(ids, ref.Unit)

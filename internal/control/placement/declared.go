@@ -19,7 +19,8 @@ import (
 // setAsideDeclared leaves a unit to its other current copies.
 func (t *txn) setAsideDeclared(u *Unit, id cluster.NodeID) {
 	t.edit(u, func() {
-		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: id, Incomplete: u.Incomplete, Declared: true})
+		u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: id, Incomplete: u.Incomplete, Declared: true,
+			LostAt: t.presentLostAt(u, id)})
 		u.Drop(id)
 	})
 }

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 )
@@ -19,4 +21,47 @@ func (s *State) inUse(u *Unit, server cluster.NodeID, h wire.Holding) int64 {
 		return aside.InUse
 	}
 	return roundUp(v.Layout().Below(u.ID.Index(), v.Size), cluster.BlockSize)
+}
+
+// incompleteWith reports whether a unit will be Incomplete once a server's copy is accepted.
+func (u *Unit) incompleteWith(server cluster.NodeID, h wire.Holding) bool {
+	was := u.Incomplete
+	if aside := u.AsideOn(server); aside != nil {
+		was = aside.Incomplete
+	}
+	// A unit is Lost when its primary is on another disk, whose copy may be of another history than the record.
+	return was || u.incomplete(server, h) || u.Lost && u.Accepted != 0 && h.Incomplete
+}
+
+// lostAt returns a unit's LostAt once a server's copy is accepted. A whole copy has lost no more than its history had.
+// Too early an epoch would serve a snapshot with chunks missing, so it is zero unless that history is known.
+func (s *State) lostAt(u *Unit, server cluster.NodeID, h wire.Holding) cluster.Epoch {
+	switch aside := u.AsideOn(server); {
+	case u.incomplete(server, h):
+	case aside != nil:
+		return aside.LostAt
+	case u.Current(server) || h.Head.Epoch >= u.Accepted:
+		return s.presentLostAt(u, server)
+	}
+	return 0
+}
+
+// presentLostAt is lostAt for a whole copy that the record takes to be of its own history. Only snapshots need it.
+func (s *State) presentLostAt(u *Unit, server cluster.NodeID) cluster.Epoch {
+	onAnotherDisk := u.Lost && server == u.Primary
+	if !u.Incomplete || onAnotherDisk || len(s.SnapshotsOf(u.ID.Volume()).List) == 0 {
+		return 0
+	}
+	return cmp.Or(u.LostAt, u.Accepted)
+}
+
+// lostAt is for a copy with a Standing that a restore sets aside.
+func (c found) lostAt() cluster.Epoch {
+	switch s := c.Standing; {
+	case s.Aside:
+		return c.LostAt
+	case s.Current && s.Incomplete && c.Snapshot != 0:
+		return cmp.Or(c.LostAt, s.Accepted)
+	}
+	return 0
 }

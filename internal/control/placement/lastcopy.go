@@ -19,7 +19,8 @@ import (
 func (t *txn) replaceLeaving(u *Unit, lacks bool) {
 	if u.Degraded && u.Leaving == u.Primary && !t.before(4) {
 		if t.Node(u.Target).Rack == t.Node(u.Primary).Rack {
-			u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Primary, Incomplete: u.Incomplete, Spare: true})
+			u.Aside = append(slices.Clone(u.Aside), cluster.Aside{Server: u.Primary, Incomplete: u.Incomplete, Spare: true,
+				LostAt: t.presentLostAt(u, u.Primary)})
 		} else {
 			u.Leaving = u.Copies()[u.CopyCount()-1]
 		}

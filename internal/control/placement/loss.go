@@ -191,7 +191,7 @@ func (t *txn) accept(a *Accept) error {
 	}
 	ids = distinct(ids)
 	volumes := t.volumesOfUnits(ids)
-	if err := t.guardAccept(a); err != nil {
+	if err := t.guardAccept(a, n.ID); err != nil {
 		return err
 	}
 	if a.Closed {
@@ -225,15 +225,10 @@ func (t *txn) accept(a *Accept) error {
 			t.keepDeclared(u)
 			switch h, asked := held[id]; {
 			case asked:
-				incomplete := u.Incomplete
-				if aside := u.AsideOn(n.ID); aside != nil {
-					incomplete = aside.Incomplete
-				}
-				// A unit is Lost when its primary is on another disk, whose copy may be of another history than the record.
-				incomplete = incomplete || u.incomplete(n.ID, h) || u.Lost && u.Accepted != 0 && h.Incomplete
-				inUse := t.inUse(u, n.ID, h)
+				incomplete := u.incompleteWith(n.ID, h)
+				inUse, lostAt := t.inUse(u, n.ID, h), t.lostAt(u, n.ID, h)
 				t.setAsideFor(u, n, servers)
-				u.Incomplete, u.InUse = incomplete, 0
+				u.Incomplete, u.InUse, u.LostAt = incomplete, 0, lostAt
 				if incomplete && !t.before(5) {
 					u.InUse = inUse
 				}

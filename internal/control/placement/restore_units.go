@@ -40,6 +40,7 @@ func (c found) heard() cluster.Epoch {
 func (c *found) heedHead() {
 	if s := c.Standing; s != nil && s.Aside && c.Kept == wire.KeptForOperator && c.Head.Epoch > s.Epoch {
 		c.Standing = &wire.Standing{Epoch: c.Head.Epoch, Accepted: c.Head.Epoch, Current: true, Incomplete: s.Incomplete}
+		c.LostAt = 0
 	}
 }
 
@@ -115,7 +116,7 @@ func (r *restoration) dateAside(u *Unit) {
 func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 	for _, c := range copies {
 		if s := c.Standing; s != nil && s.Accepted > u.Accepted { // an operator has started the unit afresh
-			u.Accepted, u.Floor, u.Incomplete, u.InUse = s.Accepted, cluster.Head{}, false, 0
+			u.Accepted, u.Floor, u.Incomplete, u.InUse, u.LostAt = s.Accepted, cluster.Head{}, false, 0, 0
 		}
 	}
 	wasIncomplete := u.Incomplete
@@ -123,6 +124,9 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 		if s := c.Standing; s != nil && s.Accepted == u.Accepted {
 			u.Incomplete = u.Incomplete || s.Incomplete && !s.Aside && s.Accepted != 0 // only an acceptance makes it so
 			u.InUse = max(u.InUse, c.InUse)                                            // only an acceptance changes it
+			if !s.Aside {
+				u.LostAt = max(u.LostAt, c.LostAt)
+			}
 			if s.Floor.Compare(u.Floor) > 0 {
 				u.Floor = s.Floor
 			}
@@ -144,7 +148,7 @@ func (r *restoration) recall(u *Unit, copies []found) (rest []found) {
 		case !passedOver && c.Kept != wire.KeptForOperator: // it is merely stale, and may be the best that is left
 			rest = append(rest, c)
 		case s != nil && (s.Aside || passedOver):
-			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: s.Incomplete})
+			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: s.Incomplete, LostAt: c.lostAt()})
 		case passedOver:
 			u.Aside = append(u.Aside, cluster.Aside{Server: c.server, Incomplete: wasIncomplete})
 		default:
@@ -276,7 +280,7 @@ func (r *restoration) replace(u *Unit, copies []found, present []*Node, lost boo
 	*u = Unit{Unit: cluster.Unit{
 		ID: u.ID, Epoch: r.p.Epoch, Size: u.Size, Shared: u.Shared, Born: u.Born,
 		Accepted: u.Accepted, Incomplete: u.Incomplete, InUse: u.InUse, Aside: u.Aside, Awaited: u.Awaited, Sources: u.Sources,
-		Floor: head, Lost: lost,
+		Floor: head, Lost: lost, LostAt: u.LostAt,
 	}}
 	u.SetCopies([]cluster.NodeID{primary.ID}, stale)
 	if lost {

@@ -122,7 +122,7 @@ func (t *txn) setAsideStrays(n *Node, strays []Stray, weighBefore cluster.Epoch)
 		if mayBeAhead {
 			aside.Declared, aside.Stale, n.BackEarly = true, false, false
 		}
-		aside.Incomplete, aside.InUse, aside.Written = c.Incomplete && u.Accepted != 0, 0, c.Written
+		aside.Incomplete, aside.InUse, aside.LostAt, aside.Written = c.Incomplete && u.Accepted != 0, 0, 0, c.Written
 		t.edit(u, func() {
 			u.dropSource(n.ID)
 			u.Aside, u.Strayed = append(withoutServer(u.Aside, n.ID), aside), t.p.Epoch

@@ -107,8 +107,9 @@ func (t *txn) setSnapshots(v *volume, set snapshots.Set) {
 // Why no command destroys a locked snapshot.
 //
 // Data goes only with its volume, or with a copy that was set aside. So the volume cannot be deleted, and no copy can
-// be discarded that was passed over after the snapshot. Nor can a unit be made to do without it, unless its servers are
-// really gone. Accepting a loss stays possible, since it only sets copies aside, and a unit may serve nothing without it.
+// be discarded that was passed over after the snapshot, unless the copies that serve have all of that.
+// Nor can a unit be made to do without it, unless its servers are really gone.
+// Accepting a loss stays possible, since it only sets copies aside, and a unit may serve nothing without it.
 
 // guardVolume refuses to delete a volume that has a locked snapshot.
 func (s *State) guardVolume(v *volume) error {
@@ -116,21 +117,24 @@ func (s *State) guardVolume(v *volume) error {
 }
 
 // guardAside refuses to discard what may be the last copy of a locked snapshot.
-func (s *State) guardAside(u *Unit) error {
+func (s *State) guardAside(u *Unit, whole []cluster.SnapshotID) error {
 	v := s.volumes[u.ID.Volume()]
 	return v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(id cluster.SnapshotID) bool {
-		return u.inDoubt() || cluster.Epoch(id) <= u.Accepted
+		return u.inDoubt() || cluster.Epoch(id) <= u.Accepted && !slices.Contains(whole, id)
 	})
 }
 
-// guardAccept refuses to take a unit that serves a locked snapshot back to a copy from before that.
-func (s *State) guardAccept(a *Accept) error {
+// guardAccept refuses to take a unit that serves a locked snapshot back to a copy that would not.
+func (s *State) guardAccept(a *Accept, server cluster.NodeID) error {
 	for _, h := range a.Copies {
 		u, v := s.Unit(h.Unit), s.volumes[h.Unit.Volume()]
 		if !a.Closed || u == nil || u.Lost || u.Outrun() != 0 {
 			continue
 		}
-		err := v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(id cluster.SnapshotID) bool { return id > h.Snapshot })
+		then := cluster.Unit{Incomplete: u.incompleteWith(server, h), LostAt: s.lostAt(u, server, h), Accepted: s.p.Epoch}
+		err := v.Snapshots.Guard(v.Name, s.p.Clock.Now, func(id cluster.SnapshotID) bool {
+			return !u.LostSnapshot(id) && (id > h.Snapshot || then.LostSnapshot(id))
+		})
 		if err != nil {
 			return err
 		}

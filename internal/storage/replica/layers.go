@@ -56,6 +56,9 @@ func (Committed) output() {}
 // Layers returns the unit's layer table, with every change that has been ordered.
 func (r *Replica) Layers() cluster.LayerTable { return r.local.layers }
 
+// ServesWhole reports whether this is a primary that serves, and misses no block in any layer.
+func (r *Replica) ServesWhole() bool { return r.primary.serving() && !r.local.missesBlocks() }
+
 // HoldWrites parks writes until the next Cut or for a while, and returns the unit's position. With no while, it ends a hold.
 func (r *Replica) HoldWrites(now time.Time, d time.Duration) (wire.Position, wire.Code) {
 	if !r.primary.serving() {

@@ -118,10 +118,14 @@ func (s *Server) answerSnapshotRoom(_ context.Context, _ cluster.Identity, ids [
 			return nil, wire.Busy
 		}
 		rec, rooms := u.record(), s.store.SnapshotRoom(id)
+		whole := look(u, (*replica.Replica).ServesWhole)
 		for _, l := range s.store.Layers(id).Layers {
 			room := wire.SnapshotRoom{Held: rooms[l.Snapshot].Held, Own: rooms[l.Snapshot].Own}
 			if !l.Merging && !rec.LostSnapshot(l.Snapshot) {
 				room.Units = 1
+			}
+			if whole {
+				room.Whole = room.Units
 			}
 			sums[l.Snapshot] = sums[l.Snapshot].Plus(room)
 		}

@@ -77,6 +77,7 @@
 - [`credential revoke` cut off a writer without asking](revoke-cut-off-a-writer-unasked.md)
 - [Revoking a name missed a credential from an earlier cluster](revoked-name-from-an-earlier-cluster.md)
 - [A revoked operator gave commands through a manager that was behind](revoked-operator-at-a-follower.md)
+- [A second accepted loss took snapshots that were whole](second-loss-took-whole-snapshots.md)
 - [A server that moved to another rack's machine counted as a second rack](server-moved-to-another-racks-machine.md)
 - [A server that ran but could not join still counted as a copy](server-that-cannot-join.md)
 - [A server with a manager's name took that manager out](server-with-a-managers-name.md)

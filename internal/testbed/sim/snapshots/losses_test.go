@@ -262,3 +262,104 @@ func TestANewLayerShowsNothingThatAnUnfinishedResyncLeft(t *testing.T) {
 		s.Expect(c, 'c')
 	})
 }
+
+// The unit stays Incomplete for good, though all of it has been written again.
+func TestASecondAcceptedLossKeepsTheSnapshotsThatItsCopyHas(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		backup := s.BackUpManagers()
+		acceptHalfFilled(o, e, 0)
+		e.c = s.Connect("w3", "g1")
+		image := e.edit(change{0, volumeSize, 'b'})
+		s.Must(o.create("after", 3600))
+		s.Await("a second copy", func() bool { return !o.units()[0].Degraded })
+		copies := o.units()[0].Copies
+		s.Must(s.Kill(copies[1]))
+		e.edit(change{0, block, 'c'})
+		e.c.Close()
+		s.Must(errors.Join(s.Kill(copies[0]), s.Start(copies[1])))
+		time.Sleep(10 * time.Second)
+		check := func() {
+			s.Helper()
+			o.expect("after", image)
+			lost := o.open("before")
+			defer lost.Close()
+			s.ExpectError("a read of the earlier snapshot", lost.Read(make([]byte, block), 0), nbd.EIO)
+		}
+		s.AcceptLoss(copies[1])
+		check()
+		s.Must(errors.Join(s.Start(copies[0]), s.Start(s.A)))
+		time.Sleep(10 * time.Second)
+		s.Must(s.UseAside(copies[0]))
+		check()
+		s.CrashAndRestore(backup)
+		check()
+		s.Must(s.UseAside(copies[1]))
+		check()
+	})
+}
+
+// A half-filled copy has the whole layer table, so that does not show it to have a snapshot.
+func TestALockRefusesToGoBackToAHalfFilledCopy(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		image := acceptHalfFilled(o, e, 3600)
+		s.Must(s.Start(s.A))
+		time.Sleep(10 * time.Second)
+		o.expectRefusal(discardAside(s, s.A), "v@before is locked")
+		s.Must(s.UseAside(s.A))
+		s.Whole()
+		o.expectRefusal(s.UseAside(s.B), "v@before is locked")
+		o.expect("before", image)
+	})
+}
+
+// acceptHalfFilled takes the snapshot "before" and returns its image. A then dies as it refills B, whose copy is accepted.
+func acceptHalfFilled(o *operator, e *editor, lockSeconds float64) []byte {
+	image := e.edit(change{0, volumeSize, 'a'})
+	o.Must(o.create("before", lockSeconds))
+	e.c.Close()
+	o.CopyRate("1MiB")
+	o.Must(errors.Join(o.Kill(o.B), o.Wipe(o.B), o.Start(o.B)))
+	time.Sleep(3 * time.Second)
+	o.Must(o.Stop(o.A, true))
+	time.Sleep(10 * time.Second)
+	o.CopyRate("1GiB")
+	o.AcceptLoss(o.B)
+	return image
+}
+
+func TestAVolumeWhoseSizesAreUnknownIsNotSaidToHaveNoSnapshots(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, restore := &operator{Story: s}, s.BackUp()
+		s.Create(admin.NewVolume{Name: "new", Size: sim.MiB})
+		_, err := s.Admin().CreateSnapshot(s.Context(), admin.NewSnapshot{Volume: "new", Name: "a"})
+		s.Must(err)
+		restore(false)
+		s.FinishRestore()
+		_, err = s.Admin().Snapshots(s.Context(), "recovered-2")
+		o.expectRefusal(err, "volume recover")
+	})
+}
+
+func TestALockKeepsNoCopyAsideThatItsSnapshotDoesNotNeed(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		image := e.edit(change{0, volumeSize, 'a'})
+		s.Must(errors.Join(o.create("a", 3600), s.Kill(s.B)))
+		e.edit(change{0, block, 'b'})
+		e.c.Close()
+		s.Must(errors.Join(s.Kill(s.A), s.Start(s.B)))
+		time.Sleep(10 * time.Second)
+		s.AcceptLoss(s.B)
+		s.Must(discardAside(s, s.A))
+		o.expect("a", image)
+	})
+}
+
+func discardAside(s *sim.Story, server string) error {
+	risks, err := s.Admin().Aside(s.Context(), server)
+	s.Must(err)
+	_, err = s.Admin().DiscardAside(s.Context(), server, risks)
+	return err
+}
