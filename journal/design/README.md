@@ -109,5 +109,6 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Where a cut's time goes](where-a-cuts-time-goes.md)
 - [Whose word counts](whose-word-counts.md)
 - [Going wide](wide-loads.md)
+- [Work for each core: where it stands](work-for-each-core.md)
 - [A workstation's volumes: three units and one script](workstation-units.md)
 <!-- end -->

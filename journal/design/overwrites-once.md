@@ -31,7 +31,7 @@ These are medians of five alternating runs of fio on four cores of a busy Xeon (
 | 256 KiB at random | 1,208 | 940 | 1.35 (1.15–1.40) | 4.11 to 2.57 | 1,428 to 2,122 | 14.9 to 10.9 |
 | 384 KiB at random blocks | 1,951 | 1,894 | 1.02 (0.97–1.24) | 5.22 to 4.06 | 952 to 1,282 | 23.5 to 17.4 |
 
-The random rows flatter it, since every chunk could stay split.
+The random rows flatter it, since every chunk could stay split. With 1,024 chunks or more on each server, random 256 KiB overwrites gained 1.02.
 
 ## What it costs
 

@@ -100,8 +100,7 @@ The bounded prefetch stays, since it costs blocks in a row nothing (55 µs again
 - Small writes straight after large ones were not timed again.
 - The cipher is 1.3 to 1.6 times its computed floor. Closing that would save under 100 µs of the 1,400 to 1,900 that a MiB's read still costs, so the sockets come first.
 - The 256-bit path gives the Xeon 87 to 92% of the 512-bit path's ratios. The Zen 3 gains less, and we have not profiled it to see why.
-- The mark of a write is still hashed 128 bytes at a time. In the prototype, `maphash.Comparable` over the whole body gained 1.05 on large writes.
-- Arm, and processors without VAES, use the standard library. So does TLS itself, and with it small requests on direct links.
+- Arm, and processors without VAES, use the standard library. So does TLS itself, which links now [leave after their handshake](small-requests.md).
 - CI tests only the paths of the processor that it runs on, and prints them.
 
 ## Second reading

@@ -1,0 +1,45 @@
+# Work for each core: where it stands
+
+The steps have their own entries: [the cipher](vector-cipher.md), [calls to the disk](disk-calls.md), [overwrites](overwrites-once.md), [large buffers](large-buffers.md),
+[small requests](small-requests.md) and [reading ahead](read-ahead.md). **Together they miss every target.** The build below also has the gateway's scheduler, hedged reads and the [cap on clients' segments](client-segments.md), which all cost CPU.
+
+## Beside b302a5a5 and Vitastor
+
+These are µs of servers and gateways for each request, and b302a5a5's divided by them in each round. They are medians of five rounds of fio, 1 s each, in random order.
+All ran on four cores of a Xeon (Emerald Rapids, with AVX-512) whose load was 140 to 240, on one shared disk, with three filled volumes of 256 MiB.
+
+| load | b302a5a5 | now | ratio | target | Vitastor | its ratio | a second: b302a5a5, now, Vitastor |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 MiB reads from disk | 7,655 | 5,028 | 1.42 (1.40–1.52) | 1.8 | 6,348 | 1.12 (1.02–1.25) | 358, 414, 316 |
+| 1 MiB | 1,731 | 1,262 | 1.37 (1.29–1.49) | 1.8 | 1,590 | 1.14 (1.06–1.28) | 1,187, 1,231, 1,346 |
+| 256 KiB | 487 | 374 | 1.30 (1.28–1.47) | 1.7 | 409 | 1.17 (1.13–1.36) | 5,020, 5,423, 5,725 |
+| 1 MiB writes | 3,851 | 2,624 | 1.49 (1.26–1.63) | 2.1 | 3,242 | 1.26 (1.13–1.30) | 554, 684, 529 |
+| 256 KiB overwrites in order | 1,504 | 827 | 1.77 (1.69–2.03) | 3 | 693 | 2.10 (2.05–2.41) | 1,147, 2,158, 2,267 |
+| 4 KiB reads from disk | 70 | 65 | 1.07 (1.03–1.16) | 1.4 | 37 | 1.97 (1.40–2.04) | 41,600, 42,600, 69,300 |
+| 4 KiB writes | 128 | 135 | 0.96 (0.90–1.11) | 1.4 | 123 | 1.08 (0.93–1.15) | 19,600, 18,400, 17,900 |
+| 4 KiB, 70% reads, sparse | 366 | 362 | 1.01 (0.91–1.14) | 1.5 | 273 | 1.34 (1.28–1.44) | 3,000 offered |
+
+Other sets gave 1.08 for 4 KiB writes, and 1.06 and 1.07 for the sparse load. That load had 6 servers and 3 gateways, not the 40 and 12 of its target.
+So little is left of the 1.19 that it gained from the monitor thread alone, though that thread is gone from the profile. We have not found where all of it went.
+
+Vitastor 3.2.3 had six daemons, two copies, synced writes, CRC-32C, 256 KiB objects, AES-GCM on everything by OpenSSL 3.6, and no zero-copy sends.
+Its NBD server was changed to take a TCP socket, with the same cap on segments, and its allocator to ask for transparent huge pages.
+
+`causeway bench video --against`, which checks every answer, ran on the same cores with volumes of 1 GiB, while the disk was busier. In the table's order its ratios were 1.47, 1.40, 1.38, 1.53, 1.37, 0.99, 0.94 and 1.08.
+Its totals for 4 KiB reads and writes were 0.93 and 0.80, with ranges that overlap. Random 256 KiB overwrites gave 1.02: on volumes that large they gain nothing.
+
+On a 32-core Zen 3 without AVX-512, before the gateway's three changes, the medians of three pairs were 1.34, 1.33, 1.27, 1.52, 2.08, 1.11, 1.04 and 1.26.
+Its host took so much CPU that single pairs ranged from 0.73 to 3.02. The table has yet to be measured on a quiet machine.
+
+## What stands between each load and its floor
+
+The floor is one bare thread for each node, with real sockets, the same cipher and checksum, and the disk. On this Xeon, at a quieter time, it took 936 µs to read a MiB and 1,751 to write one.
+Causeway then took 1,034 and 2,581: **1.1 and 1.5 times**. The targets came from a Zen 5, whose floor is a third of b302a5a5's cost. Here it is about half, so 1.8 for reads is nearly the floor itself.
+
+| load | what is left | what to try next |
+| --- | --- | --- |
+| Large reads | A gateway is 37% the kernel's copies and 26% the cipher. A server is 21% the cipher, and 14% each the checksum and a copy. | Zero-copy sends, on a real network |
+| 256 KiB overwrites | Each has its own messages, staged write and commit. Four cost 3,300 µs, and a whole chunk 2,600. | Joining those that are already in the gateway's socket together, which adds no wait |
+| 4 KiB reads | Five messages, since reads are confirmed. These loads also reread blocks whose cache has been dropped. Such a second miss takes two new goroutines and a blocking read, and was over a quarter of a server in one profile. | Serving a second miss with no goroutine; timing volumes too large to be reread |
+| 4 KiB writes | Each is written twice. Putting it in place and writing it back are 17% of a server. | A longer, indexed journal |
+| All small requests | They still allocate, and look their unit up more than once. That is under a tenth of either node. | Pooling the gateway's jobs and pieces |
