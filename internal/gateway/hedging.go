@@ -287,7 +287,7 @@ func (h *hedger) try(id cluster.NodeID, p *piece, unit *route, now time.Time) {
 	if peer == nil || !h.policy.BeginTrial(id, now) {
 		return
 	}
-	kind, header := wire.KindVouch, wire.AppendUnit(nil, p.io.Unit)
+	kind, header := wire.KindVouch, p.io.Vouch().Append(nil)
 	if id == unit.primary {
 		h.d.receipts.show(p)
 		io := p.io

@@ -29,8 +29,8 @@ const (
 	Map
 	// ReadParallel is a Read that the gateway confirms with the secondaries itself.
 	// If the reply's header has Sessions before its Receipt, the data is good
-	// only if, for each, a secondary that was asked after the read began names that same one.
-	// KindVouch asks: its header is the UnitID, and its reply's is a Session or empty.
+	// only if, for each, a secondary that was asked after the read began names that same one,
+	// and has no change to those blocks beyond the reply's agreed head. KindVouch asks.
 	ReadParallel
 	// Confirm is a Read of nothing. It stands in for a late secondary's KindVouch, if its Receipt has the same Since as the
 	// ReadParallel's: the primary then led without a break until after that began. To read again could mean waiting for a later write.
@@ -193,15 +193,4 @@ func ParseHead(b []byte) cluster.Head {
 		return cluster.Head{}
 	}
 	return cluster.Head{Epoch: cluster.Epoch(le.Uint64(b)), Seq: le.Uint64(b[8:])}
-}
-
-// AppendUnit encodes a unit's ID.
-func AppendUnit(b []byte, id cluster.UnitID) []byte { return le.AppendUint64(b, uint64(id)) }
-
-// ParseUnit decodes a unit's ID. The wrong length gives zero, which is no unit.
-func ParseUnit(b []byte) cluster.UnitID {
-	if len(b) != 8 {
-		return 0
-	}
-	return cluster.UnitID(le.Uint64(b))
 }

@@ -60,6 +60,16 @@ func (a *agreement) covers(read span) bool {
 	return !slices.ContainsFunc(a.unagreed.All(), func(c unagreedChange) bool { return c.shown.overlaps(read) })
 }
 
+// lastChange returns a head at or after the last change that a read would show.
+func (a *agreement) lastChange(read span) cluster.Head {
+	for _, c := range slices.Backward(a.unagreed.All()) {
+		if c.shown.overlaps(read) {
+			return c.head
+		}
+	}
+	return a.head
+}
+
 // agreedHorizon is the writer table's horizon as every required copy is known to have it.
 func (l *local) agreedHorizon() cluster.Generation {
 	if l.agreed.unagreed.Len() > 0 {

@@ -18,6 +18,15 @@ func (c *clients) startRead(q *Request) {
 	}
 }
 
+// Vouch answers a gateway that confirms a read.
+//
+// The session alone would not do. A primary that is put back with its memory is still in it, has forgotten its later
+// writes, and in such a read meets no other copy. It can get nothing agreed, so its agreed head stays below those writes.
+func (r *Replica) Vouch(read wire.Vouch) wire.Vouched {
+	session, _ := r.Following()
+	return wire.Vouched{Session: session, Changed: r.local.agreed.lastChange(span{read.Offset, read.Offset + read.Length})}
+}
+
 // continueRead runs once no write to the range is in flight. If those writes
 // were given up instead of acknowledged, so was this read: see stopLeading.
 func (c *clients) continueRead(q *Request) {

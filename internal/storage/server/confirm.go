@@ -87,19 +87,18 @@ func (s *Server) handleConfirm(call *link.Request) {
 	call.Reply(wire.OK, reply, buf.Buf{})
 }
 
-// handleVouch tells a gateway which session this copy follows at this moment.
+// handleVouch is a secondary's part in a read that the gateway confirms.
 func (s *Server) handleVouch(call *link.Request) {
 	s.procs.NoteSmall() // only small reads ask
-	var space [wire.SessionSize]byte
-	reply := space[:0]
-	if u := s.unit(wire.ParseUnit(call.Header)); u != nil {
+	var reply wire.Vouched
+	read := wire.ParseVouch(call.Header)
+	if u := s.unit(read.Unit); u != nil {
 		u.mu.Lock()
-		if session, ok := u.replica.Following(); ok {
-			reply = session.Append(reply)
-		}
+		reply = u.replica.Vouch(read)
 		u.mu.Unlock()
 	}
-	call.Reply(wire.OK, reply, buf.Buf{})
+	var space [wire.VouchedSize]byte
+	call.Reply(wire.OK, reply.Append(space[:0]), buf.Buf{})
 }
 
 // sessionState says whether the caller's session is open at this moment.

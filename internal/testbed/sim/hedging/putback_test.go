@@ -1,0 +1,78 @@
+package hedging
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/admin"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+	"causeway/internal/transport/link"
+)
+
+// forgetAWrite writes '2' over '1', and puts the primary back to a snapshot of its memory from before that.
+// All have heard from it since the snapshot but the viewer's gateway, which is the first to reach it afterwards.
+func forgetAWrite(s *sim.Story) (viewer *nbdclient.Client) {
+	primary, witnesses := []string{s.A}, slices.Concat(s.Besides("s", s.A), s.Besides("g", "g2"), s.Named("m"))
+	editor, viewer := s.Connect("w1", "g1"), s.Connect("w2", "g2")
+	s.Must(viewer.Write(sim.BlockOf('x'), 1<<20))
+	s.Write(editor, '1')
+	s.Expect(viewer, '1')
+	time.Sleep(3 * time.Second)
+
+	followed := make(chan wire.Session, 1)
+	question := wire.Vouch{Unit: s.Record().ID}.Append(nil)
+	s.LinksOf("g1").Peer(s.B, link.Main).Call(wire.KindVouch, question, buf.Buf{}, func(_ wire.Code, reply []byte, _ buf.Buf) {
+		followed <- wire.ParseSession(reply)
+	})
+	session := <-followed
+	s.CutBetween(true, primary, []string{"g2"}) // or it would dial the fork
+	fork, putBack := s.SnapshotMemory(s.A)
+	fork.Handle(wire.KindIO, func(r *link.Request) {
+		var io wire.IO
+		_ = io.Parse(r.Header)
+		io.Seen.Head.Seq++
+		change := wire.Apply{Session: session, Index: io.Seen.Head.Seq, Op: wire.ApplyWrite, Length: io.Length,
+			Version: 1, Head: io.Seen.Head, Writer: io.Writer}
+		fork.Peer(s.B, link.Main).Call(wire.KindApply, change.Append(nil), r.Body, func(code wire.Code, _ []byte, _ buf.Buf) {
+			r.Reply(code, io.Seen.Append(new(wire.Timed).Append(nil)), buf.Buf{})
+		})
+	})
+	sim.BeSeenBy(fork, s.B)
+	s.Write(editor, '2')
+	sim.BeSeenBy(fork, witnesses...)
+	s.CutBetween(true, primary, witnesses)
+	putBack()
+	s.CutBetween(false, primary, []string{"g2"})
+	time.AfterFunc(100*time.Millisecond, func() { s.CutBetween(false, primary, witnesses) })
+	return viewer
+}
+
+var sharedUnit = admin.NewVolume{Size: 4 << 20, UnitSize: 4 << 20, Shared: true}
+
+func TestAPrimaryThatIsPutBackAloneServesNoOldData(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ size, writes int }{
+		"small read": {size: 4 << 10},
+		"large read": {size: 512 << 10},
+		"new writes carry its head past the secondary's": {size: 4 << 10, writes: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sharedUnit, func(s *sim.Story) {
+				viewer := forgetAWrite(s)
+				for range test.writes {
+					outcome := s.BeginWrite(viewer, 1<<20, 4096, 'y')
+					defer func() { s.Must(outcome()) }()
+				}
+				got := make([]byte, test.size)
+				s.Must(viewer.Read(got, 0))
+				if got[0] != '2' {
+					s.Errorf("the read gave %q", got[0])
+				}
+			})
+		})
+	}
+}
