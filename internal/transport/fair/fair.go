@@ -226,8 +226,8 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 	}
 	l.client.serve(now, met.bytes, there+onward+back, met.disks, a.Advice)
 	s.took = met.took
-	if met.ports > lightTarget {
-		s.narrowUntil = now + timing.Memory
+	if there+onward+back > lightTarget {
+		s.doubtSpeed(l.path, now+timing.Memory)
 	}
 
 	p := l.path
@@ -244,6 +244,12 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 		s.move(l, a)
 	}
 	s.sweep(now)
+}
+
+// doubtSpeed takes a sign of a narrow port. Until a time, only a path that has itself shown its speed sends whole chunks.
+func (s *Scheduler[T]) doubtSpeed(p *path[T], until time.Duration) {
+	p.quickUntil, s.narrowUntil = 0, max(s.narrowUntil, until)
+	clear(s.quickUntil)
 }
 
 // move puts a line on the path by which it has been answered.
@@ -327,7 +333,9 @@ func (s *Scheduler[T]) Tick(now time.Duration) {
 		}
 		for _, l := range p.lines {
 			l.client.advance(now)
-			l.watch(now)
+			if l.watch(now) {
+				s.doubtSpeed(p, now+timing.Retry)
+			}
 		}
 		s.wake(p)
 	}

@@ -136,3 +136,27 @@ func TestAGaugeFollowsAClockThatJumps(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuickPathThatFallsSilentIsNotSentAChunkForEachUnit(t *testing.T) {
+	r, c := newRig(), &fair.Client[int]{Writes: true}
+	add := func(unit uint64) {
+		c.Begin(r.now, mib)
+		r.Add(c, unit, fair.Work[int]{Length: mib, Since: r.now})
+	}
+	add(0)
+	r.pump()
+	r.answer(0, fair.Answer{Route: fair.Route{Primary: 1}, Trip: fair.Trip{Sent: ms}})
+	for unit := range uint64(64) {
+		add(unit)
+	}
+	var sent int64
+	for range 100 {
+		for _, p := range r.pump() {
+			sent += p.Length
+		}
+		r.tick()
+	}
+	if sent > 5*mib {
+		t.Errorf("%d KiB were sent in a second of silence", sent/kib)
+	}
+}

@@ -58,25 +58,27 @@ func (l *line[T]) trickle() int64 {
 	return 0
 }
 
-// watch stalls the line if it is time to.
-func (l *line[T]) watch(now time.Duration) {
+// watch stalls the line if it is time to. It reports whether its port may have narrowed: the whole path is silent.
+func (l *line[T]) watch(now time.Duration) (silent bool) {
 	p := l.path
 	patience := max(timing.Stall, stallTimes*p.took)
 	unanswered := l.pieces > 0 && now-l.watchedFrom >= patience<<min(l.stalls, mostDoublings)
 	// On a path that is dead, each line must get a piece out to find its own route, however many there are.
 	unsent := l.pieces == 0 && now-max(p.answeredAt, l.watchedFrom) >= patience<<mostDoublings
 	if !unanswered && !unsent {
-		return
+		return false
 	}
+	silent = now-p.answeredAt >= patience && l.stalls == 0
 	for c, bytes := range l.counted {
 		w := &p.windows[c]
 		w.underWay -= bytes
-		if bytes > 0 && now-p.answeredAt >= patience { // the port may have narrowed, and then those bytes are still in it
+		if bytes > 0 && silent { // those bytes may still be in the port
 			w.size = max(w.size/2, min(w.size, smallPiece))
 		}
 	}
 	l.counted, l.era = [classes]int64{}, l.era+1
 	l.stalls, l.due, l.watchedFrom = l.stalls+1, true, now
+	return silent
 }
 
 // take cuts the next piece, of up to so many bytes.

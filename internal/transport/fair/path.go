@@ -107,7 +107,7 @@ func (s *Scheduler[T]) longest(now time.Duration, l *line[T]) int64 {
 		return uncut
 	case p.need == Behind, p.need == Delayed && p.flooded:
 		return blocks(min(limit, c.piece()))
-	case limit >= largePiece, lone && now >= s.narrowUntil:
+	case (limit >= largePiece || lone) && now >= s.narrowUntil:
 		return uncut
 	}
 	return blocks(max(limit/4, min(limit/2, smallPiece)))
