@@ -100,7 +100,7 @@ func (c *clients) admitSender(q *Request) bool {
 		c.answer(q, wire.Busy) // until the managers tell this server
 	case q.IO.Joined > c.Joined:
 		c.answer(q, wire.Busy) // it is meant for a later process in this server's name
-	case gateway.Fenced != 0 && !q.IO.Stranded || gateway.Removed:
+	case gateway.Fenced != 0 || gateway.Removed:
 		c.answer(q, wire.Fenced)
 	default:
 		return true

@@ -26,7 +26,6 @@ func (s *Server) handleHedge(call *link.Request) {
 		call.Reply(wire.Invalid, nil, buf.Buf{})
 		return
 	}
-	q.IO.Stranded = false // a hedge needs the managers, so its gateway could reach them
 	u := s.unit(q.IO.Unit)
 	if u == nil {
 		call.Reply(wire.Busy, nil, buf.Buf{})

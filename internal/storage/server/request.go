@@ -32,8 +32,6 @@ func (s *Server) handleIO(call *link.Request) {
 		call.Reply(code, nil, buf.Buf{})
 		return
 	}
-	// While this server hears a leader, the gateway can reach that through it, and have its fence lifted.
-	q.IO.Stranded = q.IO.Stranded && !s.member.HearsLeader()
 	u := s.unit(q.IO.Unit)
 	if u == nil { // one of us is behind, and the managers will soon tell it
 		call.Reply(wire.Busy, nil, buf.Buf{})

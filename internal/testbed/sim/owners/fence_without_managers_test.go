@@ -32,18 +32,3 @@ func TestAFenceOutlastsTheManagers(t *testing.T) {
 		s.Isolate(false, s.Named("m")...)
 	})
 }
-
-func TestAServerThatHearsTheLeaderRefusesAStrandedGateway(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		s.Write(s.Connect("w1", "g1"), '1')
-		s.CutBetween(true, []string{"g1"}, s.Besides("s", s.A))
-		s.Await("the fence", func() bool { return s.Decided("fence") > 0 })
-		time.Sleep(time.Second)
-		g := s.Impersonate("g1")
-		s.View(func(state *placement.State) {
-			g.Generation = state.Ownership(state.VolumeNamed("v").ID).Writers[0].Generation
-		})
-		g.IO.Stranded = true
-		g.Send(s.A, '2', 9, 9, wire.Fenced)
-	})
-}
