@@ -46,8 +46,8 @@ take heads: a change that took none would be missing from the tail that three co
 
 - While the top layer merges, writes go below it unless it has their chunk. The store lags what has been ordered, so writes wait for
   one sync after the mark, and after a trim of whole chunks.
-- A stale copy is asked for a bad block by its chunk's number, which a merge changes. So a merge waits while a copy is stale, a block
-  is missing or a source is kept. It also waits for a block that is bad, unless that is known to be lost. A write to the block ends that.
+- A stale copy is asked for a bad block by its chunk's number, which a merge changes. So a merge waits while a copy is stale, or a former
+  one may have a missing block. It [goes the other way](../bugs/store/bad-block-stopped-every-merge.md) rather than copy a block that is bad.
 - A learner may lack the chunk that is relinked, so it is sent both chunks.
 
 ## Trims
@@ -178,4 +178,3 @@ Of twelve bugs planted in the later work, one was missed at first: a new layer t
 - Nothing bounds the RAM of partial chunks but `capacity`, nor how many of a server's units merge at once but the copy rate.
 - A read across layers should go straight to the disk, as one within a layer does. Nothing gathers a scattered chunk but a merge.
 - Every server's catalog has the whole list of each of its volumes. Schedules on thousands of volumes were not measured.
-- A file of kept blocks whose layer has been merged stays until an operator deletes it. No test covers that.

@@ -50,6 +50,8 @@ type Prune struct {
 	AsOf         cluster.Epoch
 	// Units has the epoch of each unit's record.
 	Units map[cluster.UnitID]cluster.Epoch
+	// NoFormerCopies means that no server that has left a unit may still have blocks that it misses.
+	NoFormerCopies bool
 }
 
 // Pruned answers a Prune, for all its units together.

@@ -186,11 +186,12 @@ func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, un
 		if !s.MayPrune(id) {
 			return
 		}
+		noFormerCopies := s.NoFormerCopies(id)
 		for _, u := range s.UnitsOf(id) {
 			q, found := questions[s.Name(u.Primary)]
 			if !found {
 				q = set.Prune(s.Epoch())
-				q.Units = map[cluster.UnitID]cluster.Epoch{}
+				q.Units, q.NoFormerCopies = map[cluster.UnitID]cluster.Epoch{}, noFormerCopies
 				questions[s.Name(u.Primary)] = q
 			}
 			q.Units[u.ID] = u.Epoch

@@ -68,6 +68,17 @@ func (s *State) MayPrune(id cluster.VolumeID) bool {
 	return !s.p.Restoring && !slices.ContainsFunc(s.UnitsOf(id), unheard)
 }
 
+// NoFormerCopies reports whether a volume has no source, nor one that was given up and may have blocks yet to be kept in files.
+func (s *State) NoFormerCopies(id cluster.VolumeID) bool {
+	unsaved := func(server cluster.NodeID) bool {
+		n := s.Node(server)
+		return n != nil && n.GivenUp && !n.Removed
+	}
+	return !slices.ContainsFunc(s.UnitsOf(id), func(u *Unit) bool {
+		return len(u.Sources) > 0 || slices.ContainsFunc(u.Dropped, unsaved)
+	})
+}
+
 // Clock returns the log's clock at a stamp. With the zero Stamp, that is as of the last entry.
 func (s *State) Clock(at Stamp) time.Duration {
 	now, _ := s.p.Clock.at(at)

@@ -154,11 +154,13 @@ func (r *Replica) HoldToMerge(chunk int64, waiter any) *Hold {
 // MayMerge is asked under HoldToMerge, before the chunk is read. It returns the epoch to pass to MergeChunk.
 //
 // A copy that is not current may have the last good content of a block. It is asked for that by the chunk's
-// number, which a merge changes. So a merge waits while there is such a copy, or any block is missing.
-func (r *Replica) MayMerge() (cluster.Epoch, bool) {
+// number, which a merge changes. So a merge waits while a copy is stale. It also waits while a block is missing, unless
+// the leader has said that no former copy is left: no write may ever reach that block.
+func (r *Replica) MayMerge(noFormerCopies bool) (cluster.Epoch, bool) {
 	p := &r.primary
-	whole := len(p.rec.Stale) == 0 && !p.wantsFetch()
-	return p.rec.Epoch, p.serving() && whole && r.clients.settled()
+	mayBeSupplied := !noFormerCopies || len(p.rec.Retained()) > 0
+	waits := len(p.rec.Stale) > 0 || p.wantsFetch() && mayBeSupplied
+	return p.rec.Epoch, p.serving() && !waits && r.clients.settled()
 }
 
 // MergeChunk orders the ops of a store.Merge. The caller keeps its hold until the waiter is answered.

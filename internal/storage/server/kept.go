@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -201,14 +202,21 @@ func (s *Server) needless(run keptRun) bool {
 	if destroyed || u == nil || !look(u, current) {
 		return destroyed
 	}
-	data, bad, err := s.readPromptly(s.store.Read, run.unit, run.offset, run.size)
-	if err != nil {
-		return false
+	return s.readableInEveryLayer(run) && look(u, current) // a copy that was deleted meanwhile reads as zeros
+}
+
+// readableInEveryLayer goes from the top, since a merge may move the blocks down at any time, and their layer's number is reused.
+func (s *Server) readableInEveryLayer(run keptRun) bool {
+	_, inUnit := cluster.SplitOffset(run.offset)
+	for _, l := range slices.Backward(slices.Concat(cluster.Layers{{}}, s.store.Layers(run.unit).Layers)) {
+		data, bad, err := s.readPromptly(s.store.Read, run.unit, l.Number.At(inUnit), run.size)
+		if err != nil {
+			return false
+		}
+		data.Release()
+		if !bad.Blocks.Empty() {
+			return false
+		}
 	}
-	data.Release()
-	version, _, _ := s.store.Chunk(run.unit, run.offset/cluster.ChunkSize)
-	if version == 0 && run.offset >= cluster.MaxUnitSize { // a merge has moved its blocks, which may be just as bad
-		return false
-	}
-	return bad.Blocks.Empty() && look(u, current) // a copy that was deleted meanwhile reads as zeros
+	return true
 }

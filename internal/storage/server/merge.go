@@ -14,6 +14,8 @@ import (
 type merge struct {
 	running bool
 	waits   wire.Code
+	// noFormerCopies is as in the last wire.Prune.
+	noFormerCopies bool
 }
 
 // startMerge runs under the unit's lock. A pass that leaves chunks behind is made again at the leader's next call.
@@ -82,13 +84,14 @@ func (u *unit) mergeChunk(chunk int64) error {
 }
 
 // mergeHeld returns how many bytes it has read. It copies a bad block only if no copy can ever have it.
+// The other way leaves it in its slot, where a copy may yet read it.
 func (u *unit) mergeHeld(chunk int64) (read int, _ error) {
 	var epoch cluster.Epoch
-	var may bool
+	var may, retained bool
 	var lostEnd int64
 	u.do(func(r *replica.Replica) {
-		epoch, may = r.MayMerge()
-		lostEnd = r.Record().LostEnd()
+		epoch, may = r.MayMerge(u.merge.noFormerCopies)
+		lostEnd, retained = r.Record().LostEnd(), len(r.Record().Retained()) > 0
 	})
 	if !may {
 		return 0, wire.Busy
@@ -97,6 +100,15 @@ func (u *unit) mergeHeld(chunk int64) (read int, _ error) {
 	if err != nil {
 		return 0, err
 	}
+	read, err = u.mergeAsPlanned(epoch, &m)
+	if _, corrupt := errors.AsType[*store.CorruptError](err); corrupt && !retained {
+		m.Reverse()
+		return u.mergeAsPlanned(epoch, &m)
+	}
+	return read, err
+}
+
+func (u *unit) mergeAsPlanned(epoch cluster.Epoch, m *store.Merge) (read int, err error) {
 	var data buf.Buf
 	var bad unread
 	if !m.Copy.Empty() {

@@ -71,6 +71,7 @@ func (s *Server) answerPrune(ctx context.Context, _ cluster.Identity, q wire.Pru
 			tables[c] = r.Layers()
 			if merging := r.Layers().Layers.Merging(); slices.Contains(q.Delete, merging) {
 				a.Waits[u.merge.waits]++
+				u.merge.noFormerCopies = q.NoFormerCopies
 				u.startMerge(merging)
 			}
 		})

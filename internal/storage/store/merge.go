@@ -16,17 +16,25 @@ import (
 
 // Merge is the plan for one chunk. It holds for as long as no other op changes the chunk in either layer.
 type Merge struct {
-	// Copy is the blocks to copy. The caller reads the range Read, which has them all.
-	Copy Mask
-	Read Run
+	mergeWay
+	other mergeWay
 
-	unit               cluster.UnitID
-	upper, lower, from int64 // offsets
-	zeroed             Mask  // of the chunk at from, to go with Copy
+	unit         cluster.UnitID
+	upper, lower int64 // offsets
 	// lost has the blocks that only an absent chunk of layer 0 shows to be lost.
 	lost Mask
 	// blank means that the upper chunk zeroes all of the lower one, and that nothing is below that.
 	blank bool
+}
+
+// mergeWay is what a merge copies, if it goes one way.
+type mergeWay struct {
+	// Copy is the blocks to copy. The caller reads the range Read, which has them all.
+	Copy Mask
+	Read Run
+
+	from   int64 // the offset of their chunk
+	zeroed Mask  // of that chunk, to go with Copy
 }
 
 // PlanMerge plans for a chunk, by its number in a layer that is merging.
@@ -52,15 +60,21 @@ func planMerge(id cluster.UnitID, u *unit, above, below, lostEnd int64) Merge {
 	if lower.version == 0 && m.lower < lostEnd {
 		m.lost = Span(0, int(min(lostEnd-m.lower, chunkSize)/blockSize)).Without(upper.covered())
 	}
-	if showing.Count() <= upper.blocks.Count() {
-		m.from, m.Copy, m.zeroed = m.lower, showing, lower.zeroed.Without(upper.covered())
-	} else {
-		m.from, m.Copy, m.zeroed = m.upper, upper.blocks, upper.zeroed
+	m.mergeWay = copying(m.lower, showing, lower.zeroed.Without(upper.covered()))
+	m.other = copying(m.upper, upper.blocks, upper.zeroed)
+	if showing.Count() > upper.blocks.Count() {
+		m.Reverse()
 	}
-	first, end := m.Copy.Bounds()
-	m.Read = Run{m.from + int64(first)*blockSize, (end - first) * blockSize}
 	return m
 }
+
+func copying(from int64, blocks, zeroed Mask) mergeWay {
+	first, end := blocks.Bounds()
+	return mergeWay{blocks, Run{from + int64(first)*blockSize, (end - first) * blockSize}, from, zeroed}
+}
+
+// Reverse has the merge go the other way.
+func (m *Merge) Reverse() { m.mergeWay, m.other = m.other, m.mergeWay }
 
 // Ops returns the ops to submit in order, each with a new Version and Head. They borrow data,
 // which is what was read. Those of Copy that are in lost stay unreadable.

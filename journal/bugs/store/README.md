@@ -10,6 +10,7 @@
 
 <!-- generated: titles -->
 - [Bytes added by `resize` gave errors in a unit that was once accepted empty](added-bytes-gave-errors.md)
+- [One bad block stopped a unit's merges for good](bad-block-stopped-every-merge.md)
 - [ext4 with bigalloc was accepted if it also had inline_data](bigalloc-with-inline-data.md)
 - [A stale copy's good block was refused once its chunk had been written](checksums-of-missing-blocks.md)
 - [A failed write-back served old data](failed-write-back.md)

@@ -12,6 +12,7 @@ import (
 	"causeway/internal/control/admin"
 	"causeway/internal/frontend/nbd"
 	"causeway/internal/storage/store"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -225,15 +226,13 @@ func TestABlockThatIsRottenInEveryCopyNeverShowsAnOlderLayer(t *testing.T) {
 		s.Rot(s.A, sim.BlockOf('c'))
 		o.expect(name, before)
 		s.Must(o.beginDelete(name))
-		for range 20 { // the merge waits for the block, which a copy may yet read
-			if err := e.c.Read(make([]byte, 2*block), 0); err == nil || o.pruned() {
-				s.Fatalf("the read gave %v, or the layer is gone", err)
-			}
+		for range 20 {
+			s.ExpectError("a read", e.c.Read(make([]byte, 2*block), 0), nbd.EIO)
 			time.Sleep(200 * time.Millisecond)
 		}
-		s.Await("a note", func() bool { return s.Noted("a block that no copy can read") })
-		e.edit(change{block, block, 'd'})
 		s.Await("the deletion", o.pruned)
+		s.ExpectError("a read", e.c.Read(make([]byte, 2*block), 0), nbd.EIO)
+		e.edit(change{block, block, 'd'})
 		e.check(true)
 		s.Whole()
 	})
@@ -264,5 +263,74 @@ func TestSixtyFourSnapshotsAreTheLimit(t *testing.T) {
 		s.Must(o.beginDelete("s2"))
 		o.snapshot()
 		expectAll(o, e, map[string][]byte{"s1": first})
+	})
+}
+
+// No write reaches a block that only snapshots have, so a merge that waited for one would wait for ever.
+func TestARottenBlockThatOnlySnapshotsHaveStopsNoDeletion(t *testing.T) {
+	for name, layers := range map[string][2][]change{
+		"in the upper layer": {{{0, sim.MiB, 'a'}}, {{0, block, 'x'}}},
+		"in the lower layer": {{{0, block, 'x'}}, {{block, sim.MiB, 'a'}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, oneUnit, func(s *sim.Story) {
+				o, e := &operator{Story: s}, newEditor(s)
+				for _, changes := range layers {
+					e.edit(changes...)
+					o.snapshot()
+				}
+				e.edit(change{0, block, 'c'})
+				time.Sleep(time.Minute / 3)
+				s.Rot(s.A, sim.BlockOf('x'))
+				s.Rot(s.B, sim.BlockOf('x'))
+				o.delete("s1")
+				s.ExpectAt(o.open("s2"), map[int64]byte{0: sim.Failing, block: 'a'})
+				o.delete("s2")
+				e.check(true)
+				s.Whole()
+			})
+		})
+	}
+}
+
+func TestAMergeCopiesNoRottenBlock(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		e.edit(change{0, block, 'x'})
+		name := o.snapshot()
+		e.edit(change{block, block, 'y'})
+		time.Sleep(time.Minute / 3)
+		for _, server := range []string{s.A, s.B} {
+			s.Rot(server, sim.BlockOf('x'))
+			s.Rot(server, sim.BlockOf('y'))
+		}
+		s.Must(o.beginDelete(name))
+		s.Await("a note", func() bool { return s.Noted("a block that no copy can read") })
+		s.ExpectAt(e.c, map[int64]byte{0: sim.Failing, block: sim.Failing})
+		if o.pruned() {
+			s.Fatal("the layer is gone")
+		}
+		e.edit(change{0, 2 * block, 'c'})
+		s.Await("the deletion", o.pruned)
+		e.check(true)
+	})
+}
+
+func TestRottenBlocksOnBothSidesOfASnapshotStopNoDeletion(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		for i, b := range []byte("xy") {
+			e.edit(change{int64(i) * block, block, b})
+			o.snapshot()
+			time.Sleep(time.Minute / 3)
+			s.Rot(s.A, sim.BlockOf(b))
+			s.Rot(s.B, sim.BlockOf(b))
+		}
+		e.edit(change{0, 2 * block, 'c'})
+		s.Must(o.beginDelete("s1"))
+		s.Must(o.beginDelete("s2"))
+		time.Sleep(time.Minute / 3)
+		e.check(true)
+		known.Bug(s, known.Always, !o.pruned(), "the deletions wait for blocks that nothing shows")
 	})
 }

@@ -363,3 +363,54 @@ func discardAside(s *sim.Story, server string) error {
 	_, err = s.Admin().DiscardAside(s.Context(), server, risks)
 	return err
 }
+
+// The merge moves the unreadable block down, and the next snapshot's layer has the number that the file names.
+func TestAKeptFileStaysUntilItsBlockCanBeReadWhateverLayerHasThat(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		o.snapshot()
+		e.edit(change{0, sim.MiB, 'a'})
+		s.Must(s.Kill(s.B))
+		e.edit(change{0, block, 'x'})
+		time.Sleep(time.Minute / 3) // for a checkpoint
+		s.Rot(s.A, sim.BlockOf('x'))
+		s.ResyncSecondary()
+		s.Await("the note", func() bool { return s.Noted("kept-*") })
+		o.delete("s1")
+		o.snapshot()
+		e.edit(change{block, block, 'b'})
+		time.Sleep(time.Minute / 3)
+		s.ExpectError("a read", e.c.Read(make([]byte, block), 0), nbd.EIO)
+		s.ExpectKeptFile("while the volume cannot read the block")
+		e.edit(change{0, block, 'c'})
+		time.Sleep(time.Minute / 3)
+		s.ExpectKeptFile("while a snapshot cannot read the block")
+		o.delete("s2")
+		s.Await("the file to go", func() bool { return len(s.KeptFiles(s.B)) == 0 })
+	})
+}
+
+func TestAMergeWaitsUntilASourceThatWasGivenUpHasBeenSaved(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		o.snapshot()
+		e.edit(change{0, sim.MiB, 'a'})
+		s.Must(s.Kill(s.B))
+		e.edit(change{0, block, 'x'})
+		time.Sleep(time.Minute / 3)
+		s.Rot(s.A, sim.BlockOf('x'))
+		s.Set("rebuild-after", "3s")
+		s.AwaitWithin(time.Minute, "the rebuild", func() bool { return !s.Unit().Degraded && s.Status().MissingBytes > 0 })
+		s.Must(o.beginDelete("s1"))
+		risks, err := s.Admin().Sources(s.Context(), s.B)
+		s.Must(err)
+		_, err = s.Admin().GiveUp(s.Context(), s.B, risks)
+		s.Must(err)
+		time.Sleep(time.Minute / 3)
+		s.Must(s.Start(s.B))
+		s.AwaitWithin(2*time.Minute, "the deletion", func() bool { return o.pruned() && !s.HasData(s.B) })
+		if files := s.KeptFiles(s.A); len(files) != 1 {
+			s.Fatalf("the primary keeps %v", files)
+		}
+	})
+}
