@@ -93,7 +93,7 @@ func (h *handshake) replyContext(id uint32, name string) {
 
 // bases opens only a snapshot, since opening a volume may register a writer. If that fails, so will the client's choice of it.
 func (h *handshake) bases(ctx context.Context, export string) []frontend.Base {
-	if _, snapshot, _ := cluster.SplitExport(export); snapshot == "" {
+	if !h.isSnapshot(export) {
 		return nil
 	}
 	_, err := h.open(ctx, export)
@@ -101,6 +101,19 @@ func (h *handshake) bases(ctx context.Context, export string) []frontend.Base {
 		return versioned.Bases()
 	}
 	return nil
+}
+
+// isSnapshot takes the default export for the one that the backend lists.
+func (h *handshake) isSnapshot(export string) bool {
+	names := []string{export}
+	if export == "" {
+		names = h.server.Backend.List(h.session.Info)
+	}
+	if len(names) != 1 {
+		return false
+	}
+	_, snapshot, _ := cluster.SplitExport(names[0])
+	return snapshot != ""
 }
 
 // appendStatus makes a chunk for each context. So a reply may not begin with the sixth byte

@@ -2,6 +2,7 @@ package snapshots
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"testing"
 
@@ -79,6 +80,26 @@ func TestTheDirtyBlocksAreThoseThatDifferAndOnlyOnesThatWereChanged(t *testing.T
 		for _, since := range []string{"s4", "s3", "s5"} {
 			_, err := openDirty(s, dial, since, "s3").Status(0, block)
 			s.ExpectError("a comparison of s3 with "+since, err, nbd.EINVAL)
+		}
+	})
+}
+
+func TestTheDefaultExportOfAnAttachedSnapshotHasDirtyBlocksToo(t *testing.T) {
+	sim.Tell(t, oneUnit, func(s *sim.Story) {
+		o, e := &operator{Story: s}, newEditor(s)
+		o.snapshot()
+		e.edit(change{block, block, 'a'})
+		ctx, detach := context.WithCancel(s.Context())
+		defer detach()
+		dial, err := s.Attach(ctx, "w2", "v@"+o.snapshot())
+		s.Must(err)
+		conn, err := dial(ctx)
+		s.Must(err)
+		c, err := nbdclient.Connect(ctx, conn, "", nbdclient.Options{Context: proto.DirtyContext + "s1"})
+		s.Must(err)
+		defer c.Close()
+		if dirty := dirtyBlocks(s, c); dirty[0] || !dirty[1] {
+			s.Fatalf("the first blocks have dirty=%v", dirty[:2])
 		}
 	})
 }
