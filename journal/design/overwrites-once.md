@@ -43,7 +43,14 @@ A join is the first op that reads do not wait for. It changed the index and then
 so a read in between returned old data with no error. The crash tests passed, since they read only at rest. We found it by reasoning, before it was released, and `TestAReadAtAnyStepOfAJoinIsCurrent` showed it.
 Now the files come first, and any read that a join has overtaken is made again, whatever its checksums said.
 
+## Room that a join kept
+
+A review found two ways, neither of which lost data:
+
+- A staged join punched no holes. Blocks that were redirected and then trimmed kept their old room in the first slot for good, and `Used` did not count it. Only a full chunk's join is now staged.
+- A join asked for free room even to copy into the first slot, which has it. So a disk that another program had filled could not get up to 256 MiB back. Such a join now goes on for as long as overwrites do.
+
 ## What is left
 
 - Writes under 256 KiB still go through the journal. So do the pieces at each chunk's edges of a stream that is not aligned, and the join then copies them.
-- A join that copies reads through the page cache, one chunk at a time.
+- A join that copies reads through the page cache, one chunk at a time. One of several runs goes through the journal, so those blocks are written three times.

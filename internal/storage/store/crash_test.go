@@ -49,6 +49,8 @@ func TestCrashesWithLayers(t *testing.T) { crashes(t, opSource{layered: true}) }
 
 func TestCrashesWithSplitChunks(t *testing.T) { crashes(t, opSource{overwriting: true}) }
 
+func TestCrashesWithSplitLayers(t *testing.T) { crashes(t, opSource{layered: true, overwriting: true}) }
+
 func crashes(t *testing.T, kind opSource) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

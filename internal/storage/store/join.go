@@ -12,7 +12,7 @@ import (
 
 // A split chunk is joined in the background, so that no chunk lastingly takes more room, RAM or seeks. The slot with
 // more of its blocks stays, and the others are copied there. After a stream has passed, there is nothing to copy.
-// No join copies more than was redirected, so nothing is written more often than it would be through the journal.
+// No join copies more than was redirected.
 //
 // A join changes no content and no version. It is submitted only if no op on its chunk has been unfinished since
 // before its blocks were read, so they are still current. A read that it overtakes is made again.
@@ -172,14 +172,19 @@ func (s *Store) readForJoin(t *task) (buf.Buf, error) {
 	return data, nil
 }
 
-// admitJoin stages a join of one large run. Any other goes through the journal.
+// admitJoin stages a join of one large run in a full chunk. Any other goes through the journal, and punches the holes.
+// A join into the first slot is an overwrite, so it goes on when the disk is full, which is when its room is wanted back.
 func (s *Store) admitJoin(t *task) error {
-	first, end := t.Blocks.Bounds()
-	size := int64(len(t.Data.B))
-	if size > 0 && 2*size > s.space.available() {
+	c, size := s.index.lookup(t.Unit, t.chunk()), int64(len(t.Data.B))
+	room := s.space.utmost()
+	if t.place != c.place || s.space.copyOnWrite.Load() {
+		room, t.borrowed = s.space.available(), size
+	}
+	if size > 0 && room <= 2*t.borrowed {
 		return ErrNoSpace
 	}
-	t.staging, t.borrowed = size >= minStaged && end-first == t.Blocks.Count(), size
+	first, end := t.Blocks.Bounds()
+	t.staging = size >= minStaged && end-first == t.Blocks.Count() && c.blocks == fullMask
 	s.space.borrowed.Add(t.borrowed)
 	return nil
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/cluster"
 	"causeway/internal/storage/disk"
 )
 
@@ -190,10 +193,102 @@ func TestARelinkedChunkIsStillJoined(t *testing.T) {
 	})
 }
 
+func TestAJoinGivesBackTheRoomOfTrimmedBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, s, op := splitStore(t)
+		do(t, s, write(1, 0, stagedBlocks, 3<<16))
+		do(t, s, Op{Kind: Zero, Unit: 1, Length: minStaged, Version: 4}) // what is left to copy is one large run
+		time.Sleep(joinAfter + 3*spareTime)
+		if pages := dataPages(m); pages != ChunkBlocks-stagedBlocks {
+			t.Errorf("%d blocks take %d pages", ChunkBlocks-stagedBlocks, pages)
+		}
+		holds(t, open(t, m.Crash(), Options{}), op)
+	})
+}
+
+func TestAFullDiskGetsBackWhatASplitBorrowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, s, op := splitStore(t)
+		m.SetCapacity(m.Used())
+		time.Sleep(joinAfter + 3*spareTime)
+		if pages := dataPages(m); pages != ChunkBlocks {
+			t.Errorf("%d blocks take %d pages", ChunkBlocks, pages)
+		}
+		holds(t, s, op)
+	})
+}
+
+// TestReadsBetweenOpsOnSplitChunks reads in every way, on a slow disk, while joins run and the disk fills and empties.
+func TestReadsBetweenOpsOnSplitChunks(t *testing.T) {
+	for seed := range *seeds / 3 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { readBetweenOps(t, seed) })
+		})
+	}
+}
+
+func readBetweenOps(t *testing.T, seed uint64) {
+	m, ops := disk.NewMem(seed), opSource{Rand: rand.New(rand.NewPCG(seed, 1)), layered: true, overwriting: true}
+	s := open(t, m, Options{})
+	m.SetLatency(joinLook / 3)
+	m.InterceptReads(func(string, int64, int64) error { time.Sleep(joinLook / 3); return nil })
+	var want *modelUnit
+	for range 300 {
+		op := ops.next(1)
+		if err := try(s, op); !errors.Is(err, ErrNoSpace) {
+			must(t, err)
+			want = want.after(op)
+		}
+		if ops.IntN(30) == 0 {
+			m.SetCapacity(m.Used() + 8<<20<<(10*ops.IntN(2)))
+		}
+		if ops.IntN(6) != 0 {
+			continue
+		}
+		m.SetCapacity(1 << 40)
+		time.Sleep(joinAfter - time.Duration(ops.Int64N(int64(5*joinLook))))
+		got, err := observe(s, 1)
+		must(t, err)
+		if !got.equal(want) {
+			t.Fatalf("the unit is wrong after op %d", ops.count)
+		}
+		if want != nil {
+			scrubAndFetch(t, s, want)
+		}
+	}
+}
+
+func scrubAndFetch(t *testing.T, s *Store, want *modelUnit) {
+	for number, c := range want.chunks {
+		check := func(how string, first int, data []byte, bad Mask) {
+			for i, tag := range c.tags[first:][:len(data)/blockSize] {
+				if bad.Has(first+i) != (tag == badTag) || isStored(tag) && tag != badTag && le.Uint64(data[i*blockSize:]) != tag {
+					t.Fatalf("a %s is wrong about block %d of chunk %d", how, first+i, number)
+				}
+			}
+		}
+		data, corrupt := make([]byte, chunkSize), &CorruptError{}
+		if err := s.Verify(1, number*chunkSize, data); !errors.As(err, &corrupt) {
+			must(t, err)
+		}
+		check("scrub", 0, data, corrupt.Blocks)
+		if miss, missed := s.Miss(1, number*chunkSize+minStaged, minStaged); missed {
+			fetched := make(chan []byte)
+			miss.Fetch(func(data buf.Buf, _ bool) { fetched <- data.B })
+			check("fetch", stagedBlocks, <-fetched, Mask{})
+		}
+	}
+}
+
 // overwrite turns most ops into writes that keep two chunks full, split them, and straddle their homes.
 func (g *opSource) overwrite(op *Op) {
 	first, n := g.Span()
+	layer, within := cluster.SplitOffset(op.Offset)
 	switch dice := g.IntN(20); {
+	case dice < 3 && g.layered: // so that merges' ops, too, meet the one chunk of each layer that is split
+		op.Offset = layer.At(within % chunkSize)
+		return
 	case dice < 3:
 		return
 	case dice < 5:
@@ -205,4 +300,7 @@ func (g *opSource) overwrite(op *Op) {
 	}
 	*op = Op{Kind: Write, Unit: op.Unit, Offset: g.Int64N(2)*chunkSize + int64(first)*blockSize, Data: tagged(n, g.count<<16),
 		Version: Version(mix(g.count)), Head: op.Head, Writer: op.Writer}
+	if g.layered {
+		op.Offset = layer.At(op.Offset % chunkSize)
+	}
 }
