@@ -30,6 +30,8 @@ Ways round it, none built: every call that can wait goes through the ring too, w
 With `GODEBUG=schedtrace=N`, the runtime never puts the monitor into the sleep from which a call wakes it. It settles at one look every 10 ms, and still takes a processor back from a call that waits.
 The server's systemd unit and the lab set the largest N. No call is raw that was not, and no more writes are asynchronous, so a freeze and the folder's lock are as they were.
 
+With a real file system frozen under load, the server was `disk-hung` and never `down`, in two runs of two.
+
 The price is that a call which waits after all holds its processor for up to 20 ms. So:
 
 - Opening, renaming, removing, truncating, allocating, punching and syncing a folder now give the processor away first.

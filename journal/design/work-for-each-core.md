@@ -1,7 +1,7 @@
 # Work for each core: where it stands
 
 The steps have their own entries: [the cipher](vector-cipher.md), [calls to the disk](disk-calls.md), [overwrites](overwrites-once.md), [large buffers](large-buffers.md),
-[small requests](small-requests.md) and [reading ahead](read-ahead.md). **Together they miss every target.** The build below also has the gateway's scheduler, hedged reads and the [cap on clients' segments](client-segments.md), which all cost CPU.
+[small requests](small-requests.md) and [reading ahead](read-ahead.md). **Together they miss every target.** The build below also has the gateway's scheduler, hedged reads and the [cap on clients' segments](client-segments.md). Those were not timed alone here.
 
 ## Beside b302a5a5 and Vitastor
 
