@@ -44,8 +44,8 @@ type Piece[T any] struct {
 	line  *line[T]
 	class class
 	era   int
-	// counted is the room that it holds, and ahead is as in sample.
-	counted, ahead int64
+	// counted is the room that it holds, and ahead is as in sample. allAhead is the same for all paths.
+	counted, ahead, allAhead int64
 }
 
 // Answer is what a server says with a piece that it has served.
@@ -72,6 +72,7 @@ type Scheduler[T any] struct {
 	took       time.Duration
 	// narrowUntil is a while after the last long queue in a port.
 	narrowUntil time.Duration
+	port        ownPort
 	// ready paths may have a piece to send, and blocked ones had work left when they last had none.
 	ready, blocked []*path[T]
 	spare          []*line[T]
@@ -89,7 +90,7 @@ func New[T any]() *Scheduler[T] {
 func (s *Scheduler[T]) path(key pathKey) *path[T] {
 	p := s.paths[key]
 	if p == nil {
-		p = &path[T]{pathKey: key, took: s.took}
+		p = &path[T]{pathKey: key, port: &s.port, took: s.took}
 		s.paths[key] = p
 	}
 	return p
@@ -162,7 +163,7 @@ func (s *Scheduler[T]) Next(now time.Duration) (_ Piece[T], ok bool) {
 // choose returns the line with the best claim among those that have room. Of very many, it compares those that have waited longest.
 func (s *Scheduler[T]) choose(now time.Duration, p *path[T]) (chosen *line[T]) {
 	const mostCompared = 32
-	if p.answeredAt == 0 || now-p.answeredAt > quickFor+p.took {
+	if p.answeredAt <= s.port.silentAt || now-p.answeredAt > quickFor+p.took {
 		p.quickUntil = s.quickUntil[p.writes]
 	}
 	var open [classes]bool
@@ -173,6 +174,10 @@ func (s *Scheduler[T]) choose(now time.Duration, p *path[T]) (chosen *line[T]) {
 	best, compared := 0.0, 0
 	for _, l := range p.waiting {
 		if !l.mayGo(open) {
+			continue
+		}
+		if l.isBurst() && !s.port.open(now) {
+			s.port.refused = true
 			continue
 		}
 		claim := l.client.claim(now - l.queue.Peek().Since)
@@ -195,10 +200,14 @@ func (s *Scheduler[T]) Release(p *Piece[T]) {
 	}
 	if p.era == l.era {
 		l.counted[p.class] -= p.counted
+		s.port.underWay -= p.counted
 		l.path.windows[p.class].underWay -= p.counted
 	}
 	p.counted, l.stalls = 0, 0
 	s.wake(l.path)
+	if s.port.refused {
+		s.port.refused, s.ready = false, append(s.ready, s.blocked...)
+	}
 }
 
 func (s *Scheduler[T]) wake(p *path[T]) {
@@ -226,6 +235,7 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 	}
 	l.client.serve(now, met.bytes, there+onward+back, met.disks, a.Advice)
 	s.took = met.took
+	s.port.answered(now, piece.allAhead)
 	if there+onward+back > lightTarget {
 		s.doubtSpeed(l.path, now+timing.Memory)
 	}

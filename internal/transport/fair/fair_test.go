@@ -143,11 +143,14 @@ func TestAQuickPathThatFallsSilentIsNotSentAChunkForEachUnit(t *testing.T) {
 		c.Begin(r.now, mib)
 		r.Add(c, unit, fair.Work[int]{Length: mib, Since: r.now})
 	}
-	add(0)
-	r.pump()
-	r.answer(0, fair.Answer{Route: fair.Route{Primary: 1}, Trip: fair.Trip{Sent: ms}})
+	for server := range uint32(6) {
+		add(uint64(server))
+		r.pump()
+		r.answer(0, fair.Answer{Route: fair.Route{Primary: server + 1}, Trip: fair.Trip{Sent: ms}})
+		c.End(r.now, mib, ms)
+	}
 	for unit := range uint64(64) {
-		add(unit)
+		add(unit / 4)
 	}
 	var sent int64
 	for range 100 {
@@ -156,7 +159,7 @@ func TestAQuickPathThatFallsSilentIsNotSentAChunkForEachUnit(t *testing.T) {
 		}
 		r.tick()
 	}
-	if sent > 5*mib {
+	if sent > 4*mib {
 		t.Errorf("%d KiB were sent in a second of silence", sent/kib)
 	}
 }

@@ -11,8 +11,8 @@ import (
 // usual time is stalled: it gives its room back, and only trickles until it gets one.
 const (
 	stallTimes = 4
-	// The pause between the blocks of a trickle doubles so many times.
-	mostDoublings = 4
+	// The pause between the blocks of a trickle doubles so many times. All are sent again on each new route, so they must stay few.
+	mostDoublings = 10
 	// Small requests cost little, and the next may be for a sound block. So a stalled line sends them until it has so many pieces.
 	smallRequest, mostStalled = 16 << 10, 256
 )
@@ -47,6 +47,12 @@ func (l *line[T]) mayGo(open [classes]bool) bool {
 	return open[c] || c == light && l.pieces == 0
 }
 
+// isBurst reports whether its next piece is a large one of many.
+func (l *line[T]) isBurst() bool {
+	next := l.queue.Peek()
+	return l.stalls == 0 && next.bytes() > smallRequest && l.client.backlog > firstBurst
+}
+
 // trickle is the room of a stalled line.
 func (l *line[T]) trickle() int64 {
 	switch next := l.queue.Peek(); {
@@ -64,7 +70,7 @@ func (l *line[T]) watch(now time.Duration) (silent bool) {
 	patience := max(timing.Stall, stallTimes*p.took)
 	unanswered := l.pieces > 0 && now-l.watchedFrom >= patience<<min(l.stalls, mostDoublings)
 	// On a path that is dead, each line must get a piece out to find its own route, however many there are.
-	unsent := l.pieces == 0 && now-max(p.answeredAt, l.watchedFrom) >= patience<<mostDoublings
+	unsent := l.pieces == 0 && now-max(p.answeredAt, l.watchedFrom) >= patience*stallTimes*stallTimes
 	if !unanswered && !unsent {
 		return false
 	}
@@ -72,9 +78,13 @@ func (l *line[T]) watch(now time.Duration) (silent bool) {
 	for c, bytes := range l.counted {
 		w := &p.windows[c]
 		w.underWay -= bytes
+		p.port.underWay -= bytes
 		if bytes > 0 && silent { // those bytes may still be in the port
 			w.size = max(w.size/2, min(w.size, smallPiece))
 		}
+	}
+	if silent && now-p.port.answeredAt >= patience {
+		p.port.silentAt = now
 	}
 	l.counted, l.era = [classes]int64{}, l.era+1
 	l.stalls, l.due, l.watchedFrom = l.stalls+1, true, now
@@ -108,8 +118,9 @@ func (l *line[T]) take(now time.Duration, most int64) Piece[T] {
 		piece.counted = piece.bytes()
 		l.counted[piece.class] += piece.counted
 		w.underWay += piece.counted
+		p.port.underWay += piece.counted
 	}
-	piece.ahead = max(w.underWay, piece.bytes())
+	piece.ahead, piece.allAhead = max(w.underWay, piece.bytes()), p.port.underWay
 	if float64(2*w.underWay) >= w.size || p.need == Behind {
 		w.filledAt = now
 	}

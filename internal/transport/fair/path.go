@@ -35,6 +35,7 @@ type pathKey struct {
 // path is the reads, or the writes, that take one route.
 type path[T any] struct {
 	pathKey
+	port    *ownPort
 	windows [classes]window
 	need    Need // as of the last answer
 	flooded bool // its server has heavy clients
@@ -127,7 +128,7 @@ func (c class) piece() float64 {
 // refresh restarts a window that is new or unused. What it grew to while a port was free would let a flood's first burst through.
 func (p *path[T]) refresh(now time.Duration, c class) {
 	w := &p.windows[c]
-	unused := w.underWay == 0 && now-w.filledAt > unusedAfter+p.took
+	unused := w.underWay == 0 && (now-w.filledAt > unusedAfter+p.took || p.answeredAt < p.port.silentAt)
 	switch first := 2 * c.piece(); {
 	case w.size > 0 && !unused:
 	case now < p.quickUntil:
