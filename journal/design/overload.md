@@ -1,7 +1,8 @@
 # A greedy client or a narrow port should hurt nobody else
 
-**Not solved.** The product has the [rules of waiting](waiting-is-not-failing.md) and the special cases listed below.
-Three designs have been tried, and none may ship as it is. Built so far: the yardstick, and [link health as a pure core](link-health.md).
+**Floods now do little harm, and very narrow ports are not solved.** The [fourth try](#fourth-try-the-scheduler-as-built) is the product's scheduler.
+Streams beside a flood are mostly 0.1 to 0.4 s late, where they were 10 s. The target is 0.15. Ports that drop to 1 MiB/s can still cost copies, so the
+[rules of waiting](waiting-is-not-failing.md) and the special cases listed below all remain.
 
 ## The problem
 
@@ -186,6 +187,102 @@ What failed, and our wrong guesses:
 
 It has no part for `attach`, resyncs or a secondary's port. Its cost with no overload was not measured, and the other tests were not run on it.
 
+## Fourth try: the scheduler as built
+
+The core is `transport/fair`, which is pure. `gateway/admit.go` runs it, above the numbering of writes, and `server/advice.go` is the servers' part.
+`attach` runs the same code from end to end, and its gateway only passes the words on. Nothing has a call or a round trip of its own.
+
+1. **A client is heavy if it has no slack:** each request follows an answer at once. Its bytes then count as greed, and otherwise against it. Greed and backlog of over 6 MiB make it heavy.
+2. **Each path has a window for either class.** A path is a primary's reads, or the writes to one set of servers, and is learned from the answers. Targets are 60 ms for light clients and 10 for heavy ones, which triples for writes.
+3. **Each answer has the server's times,** so the wait in the data's own ports is told from that on the way back, and from the disks'. Disks have a target of 250 ms, plus twice what they take when given little.
+4. **Each piece says whether its client is delayed or behind, and each answer passes that on.** "Delayed" makes the heavy target 2 ms. "Behind" counts heavy windows as a sixteenth, and keeps their size for afterwards.
+5. **Answers give the heavy clients' mean use.** One with less gets up to twice the target. Within a gateway, the order is by wait over use to the fourth power.
+6. **A quick path cuts nothing.** It has lately carried a large piece at 170 MiB/s.
+7. **A unit that stands still gives its room back,** and trickles. A piece's deadline leaves out the time for which it only waited its turn.
+8. **All of a sender's paths together get twice what it has lately carried,** so that their first windows do not add up.
+9. **Moves, scrubs and merges work for a quarter of the time** at a server whose requests have waited 70 ms at their senders. Without that, a move took up to 25% of a full link, since it saw no queue.
+
+### Results
+
+These were measured before rules 8 and 9.
+
+`TestTable`, with floods of 6 s, on seeds 31 to 33, which we did not tune on. "Before" is the yardstick's table above, with other seeds.
+
+| row | streams late, ms: before | now | quiet volumes, ms | flood's share, % | evenness, % |
+| --- | --- | --- | --- | --- | --- |
+| `flood` | 6,900–10,900 | 60–385 | 74–147 | 58–77 | 31–82 |
+| `flood-reads` | 7,400–12,000 | 47–173 | 53–93 | 86–92 | 81–86 |
+| `flood-writes` | 8,900–11,500 | 58–191 | 41–116 | 80–88 | 76–97 |
+| `flood-attach` | 6,900–10,500 | 53–101 | 39–59 | 62–78 | 61–79 |
+| `flood-cut` | 6,900–11,300 | 84–176 | 61–69 | 63–71 | 60–87 |
+| `flood-kill` | 7,200–12,200 | 575–770 | 130–256 | 67–73 | 36–76 |
+
+A slow server is dropped after 311 to 493 ms, or 531 to 1,837 in a flood, as before. No row had an error. The flood's longest request took 1 to 4 s, which is mostly its own depth.
+
+**Real processes do worse.** On a quiet machine, `flood` with seeds 41 to 43 and 10 s left streams **278, 399 and 2,401 ms** late, and quiet volumes 127 to 326. The flood got 62 to 70%.
+Recovery took 0, 0.4 and 7.9 s. Seeds 1 and 2, with 5 s on an earlier build, gave 166 and 192 ms and 81%. We have not found what makes the difference.
+
+With no overload, on that machine (AMD EPYC, 32 cores), in three runs each, by turns:
+
+| | without the scheduler | with it |
+| --- | --- | --- |
+| Mixed 4 KiB, thousands a second | 37.8–39.6 | 38.9–40.4 |
+| Reads of 1 MiB, MiB/s | 2,377–2,534 | 2,330–2,487 |
+| Writes of 1 MiB, MiB/s; p99, ms | 1,364–1,471; 32–33 | 1,320–1,415; **39–51** |
+| `editing`: MiB/s a core; p99, ms | 226–233; 8.8–9.4 | **217–220; 9.5–11** |
+| A quiet volume's p99 beside hot writes, ms | 10–14 | 12–14 |
+
+The last misses its target of 8. The first build met it in two runs of three, by cutting the writes, and halved them.
+
+### What each rule gains alone
+
+`TestFloods` plays the yardstick's load on the core alone, with ports, disks and replication in outline. It takes a second where the simulation takes minutes, and its figures proved close to those.
+We chose the constants on seeds 1 to 24. These are seeds 101 to 110: the median, and the range without the best and worst.
+
+| left out | streams late, ms | quiet, ms | share, % | evenness, % |
+| --- | --- | --- | --- | --- |
+| Nothing | 142 (87–190) | 85 | 78 | 75 |
+| **All advice** | 5,100 (4,280–5,922) | 4,120 | 94 | 88 |
+| **Credit for slack** | 2,988 (779–5,202) | 85 | 84 | 83 |
+| **"Behind"** | 222 (114–328) | 105 | 86 | 82 |
+| **Cutting light pieces too, to 64 KiB** | 154 (88–805) | 90 | 66 | 71 |
+| **Freeing a read's room early** | 150 (109–281) | 109 | 69 | 87 |
+| **Targets by use** | 150 (73–214) | 84 | 81 | 53 |
+| Delays taken one way | 153 (73–217) | 87 | 76 | 83 |
+| A window for each set of servers, and not each primary | 148 (87–164) | 93 | 76 | 71 |
+
+The last two are within the noise here. On the tuning seeds, in an earlier build, they together raised the share from 69% to 82.
+That outline frees a read's room early through `attach` too, as the product cannot.
+
+| harder floods, in outline | streams late, ms | quiet, ms | share, % | evenness, % |
+| --- | --- | --- | --- | --- |
+| Disks are capped, and not ports | 195 (142–341) | 128 | 91 | 76 |
+| Twelve clients of depth 4 | 226 (137–389) | 156 | 63 | 61 |
+| Streams start in the flood | 206 (147–**5,774**) | 103 | 80 | 79 |
+| Forty clients, each on its own gateway | 366 (231–**5,904**) | 343 | 92 | **14** |
+
+### What failed, and our wrong guesses
+
+- **Least use cannot tell a stream from a flood.** Each of six greedy clients gets about what one stream needs, and each of forty far less. Use now only orders the heavy ones.
+- **Staying at its greatest depth is too weak a sign of greed.** A writer of depth 2 does that while it is on time. It was heavy before the flood began, and ended 1.8 s late. Judging a pause by the last request's time, and not the mean, let a flood become light and take everything.
+- **A stream that is taken for heavy stays so,** since it never catches up. That is what we saw behind earlier lateness of seconds, and we think it is behind the bold figures.
+- **The first build halved large writes with no overload:** 707–747 MiB/s against 1,202–1,341. Part of a chunk went through the journal, so a cut made the server slower, which cut more. Hence rule 6. A mean speed did not do: one hiccup started the spiral.
+- **Syncs of up to 0.8 s left a backup 0.2 MiB/s,** since a window grew by its spare time over the whole trip. It now grows by the ports' part alone, and gets 8.6.
+- **The scheduler hides its queue from whoever judged by it.** A primary holds a write for a learner for 25 s at most, and now held each piece for that long, so writes failed. Pieces now say how long their request has waited. The hedger no longer saw servers as crowded, so heavy reads are not hedged for 250 ms while their server is heard.
+- Pausing between pieces, for windows below one piece, kept streams on time beside forty clients. But it left a flood of writes 49% and not 71, since windows were slow to return. It is not built.
+- Telling a read's secondary gained nothing. Having streams with slack yield to one that is behind cost 4 points of share, for no clear gain.
+- With true priority in every port, the outline gives 77 ms and 98%. Windows at the edge cannot have both: a port that is nearly full has a queue, and a write crosses six.
+
+### Narrow ports
+
+At 1 MiB/s the simulation gave no error, and no decision against a healthy node in `narrow-sudden` or `narrow-gateway`. It gave 0 to 1 in `narrow-attach`, and **1 to 7 in `narrow-servers`**.
+On labs, narrow servers lost copies in most runs, sudden or not, and a narrow gateway is still fenced for a while.
+That gateway at first failed up to all of 64 writes, in about one run in three, where 5 failed with no scheduler. Its port held 5 to 8 MiB for two minutes, as pieces went from one other gateway to the next.
+Rule 8 and a slower trickle left one such run in six. Large writes now also back off from moving: none failed in ten runs.
+A narrow relay that is already in use no longer gives `EIO`. Evenly capped disks failed their test in 1 run of 10, where they did in 5 of 5.
+Whole chunks that left while the port was quick take seconds to cross it, and are sent again whole on each detour, since a numbered write cannot be cut.
+Later, queues of 200 to 400 ms still come and go, probably from searches and trials. They keep windows at a few blocks, and servers' ports carry only 160 to 365 KiB/s for clients.
+
 ## The special cases to delete
 
 Each guesses whether a silence is a queue. None is needed once no queue of our making outlasts a few milliseconds.
@@ -209,8 +306,9 @@ But needless fences came back, and 20 s at 256 KiB/s gave `EIO`. Lossy links nee
 
 ## What comes next
 
-1. Budget the probes. Every design needs that for narrow ports, it is the whole of the idle row, and it depends on no scheduler.
-2. Keep queues short only while a stream needs it. That is the second try's advice and "behind", and we think that it is why its flood gets more.
-3. Take the third try's order, least use first, in place of the classes and their fixed sizes. It gave the even shares. A read should be its own request for a credit, so that only writes pay a round trip.
-4. In any design, windows must shrink when unused, and resyncs must be scheduled: none kept streams within 300 ms through a kill in every run.
-5. Then delete the special cases, and add the rows that the yardstick lacks.
+1. Bound the first burst into a port that has narrowed. It is still 2 MiB from each sender, which at 1 MiB/s outlasts a verdict's window. Then delete the special cases.
+2. Make resyncs heed the advice. They still have only their own window, and a unit on one copy claims a quarter of the link. We have not measured whether that, or the lost server's port, makes streams late through a kill.
+3. Let a stream that was taken for heavy come back, perhaps by a short trial as a light client.
+4. Free a read's room early through `attach`, which needs the gateway to say that it has the data.
+5. Test 120 gateways against a server's `memory`. `TestManyGatewaysKeepToAServersMemory` uses bare links, so it still fails. Windows should lower the steady use, but not a first burst.
+6. Add rows for capped disks to the yardstick, and metrics for the windows. Hard disks, and links with a long round trip, have not been tried.

@@ -52,7 +52,9 @@ func TestRequestsBehindANarrowRelayOnlyWait(t *testing.T) {
 		took, errs := writeThroughNarrowRelay(s, c, sim.MiB*3/4)
 		s.Log("the writes took", took)
 		failed := s.CountEIO(errs)
-		known.Bug(s, known.Sometimes, failed > 0, fmt.Sprintf("%d writes got EIO in the relay's queue", failed))
+		if failed > 0 {
+			s.Errorf("%d writes got EIO in the relay's queue", failed)
+		}
 	})
 }
 
