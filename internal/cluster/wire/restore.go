@@ -140,6 +140,8 @@ type Doubts struct {
 	Side *cluster.Side `cbor:",omitempty"`
 	// Copies names all the servers of a unit that has more than two. Any of them may since have gone on without the others.
 	Copies []string `cbor:",omitempty"`
+	// Nominees names the servers that the copy was waiting for (replica/nominees.go). Its record need not list them.
+	Nominees []string `cbor:",omitempty"`
 }
 
 // NamedAside names its server, which a restore may give another ID.
@@ -148,8 +150,8 @@ type NamedAside struct {
 	Name string
 }
 
-// DoubtsOf returns a record's Doubts, or nil.
-func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string) *Doubts {
+// DoubtsOf returns the Doubts of a record and of a copy's awaited nominees, or nil.
+func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string, awaited ...cluster.NodeID) *Doubts {
 	var declared []NamedAside
 	for _, a := range u.Aside {
 		if a.Declared || a.Shown != 0 {
@@ -166,10 +168,14 @@ func DoubtsOf(u *cluster.Unit, name func(cluster.NodeID) string) *Doubts {
 			copies = append(copies, cmp.Or(name(id), "?"))
 		}
 	}
-	if !u.Lost && len(declared)+len(u.Awaited)+len(copies) == 0 && target == "" {
+	var nominees []string
+	for _, id := range awaited {
+		nominees = append(nominees, cmp.Or(name(id), "?"))
+	}
+	if !u.Lost && len(declared)+len(u.Awaited)+len(copies)+len(nominees) == 0 && target == "" {
 		return nil
 	}
-	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side, copies}
+	return &Doubts{u.Lost, declared, u.Awaited, target, u.Side, copies, nominees}
 }
 
 // Kept is why a server keeps a copy that has no part in serving its unit.

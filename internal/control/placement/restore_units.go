@@ -175,6 +175,8 @@ func (r *restoration) lacksWrites(u *Unit, copies []found) bool {
 		return true // a server that is gone may have been its partner, and have written alone
 	case anyGone && !r.stayed(copies):
 		return true // or the unit may have moved there, as the last thing that these servers did
+	case anyGone && slices.ContainsFunc(r.contemporaries(copies), r.awaitsGoneNominee):
+		return true
 	case r.line.fork.since(u.Born) && u.Born < r.p.Restored && r.line.fork.lost(best.Head.Epoch):
 		return true // the lost end gave its ID to another unit
 	case unequalSinceEarlyRestore(r.copies[u.ID]):
@@ -218,11 +220,17 @@ func (r *restoration) stayed(copies []found) bool {
 // allPartnersFound reports whether the copies that are found rule out that one on a server which is gone went on without them.
 // Two that are current do, unless their record lists a third: that one may have dropped both, and neither have heard.
 func (r *restoration) allPartnersFound(copies []found) bool {
-	isGone := func(name string) bool { return r.named[name] == nil || r.named[name].DiskLost }
-	listsGone := func(c found) bool { return c.Doubts != nil && slices.ContainsFunc(c.Doubts.Copies, isGone) }
+	listsGone := func(c found) bool { return c.Doubts != nil && slices.ContainsFunc(c.Doubts.Copies, r.isGone) }
 	latest := r.contemporaries(copies)
 	return paired(latest) && !slices.ContainsFunc(latest, listsGone)
 }
+
+// awaitsGoneNominee reports whether a copy was waiting for a server that is gone. A lost end of the log may have counted that one.
+func (r *restoration) awaitsGoneNominee(c found) bool {
+	return c.Doubts != nil && slices.ContainsFunc(c.Doubts.Nominees, r.isGone)
+}
+
+func (r *restoration) isGone(name string) bool { return r.named[name] == nil || r.named[name].DiskLost }
 
 // paired reports whether two copies take themselves for current. One alone shows nothing: it is
 // not told that it has been left behind, and the other servers may have stopped before they heard.

@@ -65,18 +65,30 @@ func (l *Learner) nominationIsEverywhere() bool {
 // awaitedNominee returns a nominee that may have later writes than this copy, or zero. It holds for a secondary too.
 // One that is current, or still a required follower, is not waited for: nothing is answered without its consent.
 func (p *primary) awaitedNominee() cluster.NodeID {
-	nominees := &p.local.nominees
-	if !p.rec.Covers(nominees.Epoch) { // an operator has chosen a copy since
-		return 0
-	}
-	for _, id := range nominees.Servers {
-		node, f := p.Host.Node(id), p.follower(id)
-		consents := p.rec.Current(id) || f != nil && f.required
-		if node != nil && node.MayBeAhead && !consents {
+	for _, id := range p.local.nomineesAhead(p.Host.Node) {
+		if f := p.follower(id); f == nil || !f.required {
 			return id
 		}
 	}
 	return 0
+}
+
+// NomineesAhead returns the nominees that this copy would wait for after a restart, given the log's word about each node.
+// The server's catalog keeps them, because a restore ends every mark, and the record may no longer name them.
+func (r *Replica) NomineesAhead(node func(cluster.NodeID) *cluster.Node) []cluster.NodeID {
+	return r.local.nomineesAhead(node)
+}
+
+func (l *local) nomineesAhead(node func(cluster.NodeID) *cluster.Node) (ahead []cluster.NodeID) {
+	if !l.rec.Covers(l.nominees.Epoch) { // an operator has chosen a copy since
+		return nil
+	}
+	for _, id := range l.nominees.Servers {
+		if n := node(id); n != nil && n.MayBeAhead && !l.rec.Current(id) {
+			ahead = append(ahead, id)
+		}
+	}
+	return ahead
 }
 
 // waitsFor says what keeps a current copy from serving.

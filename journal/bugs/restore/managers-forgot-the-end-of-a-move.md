@@ -38,6 +38,8 @@ while a nominee is so marked, unless that nominee's consent is needed anyway. Ac
 | The learner dies for good during the request | With no gap, the primary renews the epoch, lets it go, and withdraws the name. A later power cut does not wait for it. |
 | Its disk was declared lost before the gap | It is waited for: such a disk may rejoin. `disk-lost` can be given again. |
 | `node remove` of an unheard server | It asks first while any unit waits or is unavailable. Only the copies know their nominees, and they may be down, so the question cannot be narrower. |
+| The managers are restored without the nominee | The unit waits for `accept-loss`. Each catalog names the nominees that its copies await. |
+| The nominee returns on an empty disk | It counts as heard, and the old copies serve, just as when a current partner does. Every disk that knew of the write is then put back or erased, which is a limit of the fault model. If the right disk returns, the managers stop, and a restore brings the write back. |
 | Released data | It has no nominees. A request that an earlier release made is not covered. |
 
 **Cost.** One more sync on each copy for each rejoin or move, beside the confirmation that the request already waited for, and one when that copy is next dropped.
@@ -50,9 +52,19 @@ After a gap, each batch of servers that are heard takes an epoch. A power cut th
 - The first plan had a waiting primary stop leading, as the first fix did. But a gap no longer changes the unit's epoch, so a request for a *second* learner
   could still commit after the primary had forgotten it. It now leads on, with too little consent to answer.
 - The model's first search failed: it let a waiting primary acknowledge a write that was already in flight. The code did not. That is now the planted fault `ACK_HELD`, and the transcript `nominees`.
+- **A restore at first ended the wait.** It clears every mark, and doubted a unit only if some record still named a server that is gone. But a move can be called off while its unit waits.
+  After `finish-restore --gone`, the old copies then served old data with no `accept-loss`, in four of four kinds of move (`TestARestoreWithoutAnAwaitedNomineeServesNothing`).
+  Keeping the mark through the restore was rejected: the gone server may be in no backup, or run on an empty disk and be heard at once.
+- The moves' test failed in 4 of 400 runs. It asked the managers whether the move had ended, and that round trip could outlast an old copy's save of its catalog.
+  That copy then rightly stopped the managers. A gateway that had joined by then refused the client, and one that had not never listened, which had looked like a second fault.
+  The test now looks into the managers' state more often than a sync can end.
 
 ## Checks
 
 `unit.pml` with `REWIND` and one write finds no error in four epochs with a restart (7.9 million states), or five without (16.9 million). With two writes it was stopped unfinished.
 Without nominees it finds a stale answer in 56,000 states. Five epochs are too few to show that a secondary needs the name; `sim/three/nominees_test.go` does.
-`copies.pml` has no log that is put back. The history needs a stop within a millisecond, and was not staged on real processes.
+`copies.pml` has no log that is put back.
+
+Seven ways to be counted were crossed with twelve sequels in the simulation. The ways included a third copy's rejoin, two learners at once and the drain of one of three.
+The sequels included a second power cut, a long wait, `node remove` at once or after the move was called off, `disk-lost` of an old copy, and restores from three ages. Only the restore and the empty disk above gave old data.
+On real processes the history needs no quick stop: a folder named `catalog.tmp` keeps the old copies from saving the move's end.

@@ -105,9 +105,7 @@ func TestManagersThatForgetTheRejoinOfADiskDeclaredLostWaitForIt(t *testing.T) {
 		s.DiskLost(s.B)
 		time.Sleep(time.Second)
 		putBack := copyDisks(s, s.Named("m")...)
-		for s.Record().Degraded {
-			time.Sleep(time.Millisecond)
-		}
+		awaitCounted(s, s.B)
 		s.Must(s.Stop(s.A, true))
 		s.WriteTo("v", map[int64]byte{0: '2'})
 		s.PowerCut(s.B, putBack)
@@ -131,5 +129,22 @@ func TestASecondaryThatComesToLeadWaitsForTheNominee(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
 		s.ExpectOneWayOut(target)
+	})
+}
+
+// Once the move is called off, no record names its target. Only the old copies know that it may have written alone.
+func TestARestoreWithoutAnAwaitedNomineeServesNothing(t *testing.T) {
+	sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
+		target := startSlowMove(s, raise)
+		putBack := copyDisks(s, s.Named("m")...)
+		leaveTargetAlone(s, target)
+		s.PowerCut(target, putBack)
+		s.Must(s.SetCopies(s.Context(), "v", 2))
+		s.Await("the move's end", func() bool { return s.Record().Target == 0 })
+		time.Sleep(time.Second)
+		s.CrashAndRestore(s.BackUpManagers(), target)
+		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+		s.AcceptLoss(s.A)
+		s.ExpectIn("v", map[int64]byte{0: '1'})
 	})
 }

@@ -1,10 +1,10 @@
 package three
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"causeway/internal/control/placement"
 	"causeway/internal/testbed/sim"
 )
 
@@ -53,11 +53,20 @@ func startSlowMove(s *sim.Story, start func(s *sim.Story)) (target string) {
 	return s.Unit().MovingTo
 }
 
+// awaitCounted returns once any manager counts a server's copy, and before any server can have saved that.
+// A sync takes at least half of SyncTime. A request to the managers can take longer, so this looks into their state.
+func awaitCounted(s *sim.Story, server string) {
+	for counted := false; !counted; {
+		time.Sleep(sim.SyncTime / 4)
+		s.View(func(state *placement.State) {
+			counted = state.UnitsOf(state.VolumeNamed("v").ID)[0].Current(state.Named(server).ID)
+		})
+	}
+}
+
 // leaveTargetAlone stops the first two copies as soon as the log counts a move's target, and has that one take '2'.
 func leaveTargetAlone(s *sim.Story, target string) {
-	for !slices.Contains(s.Unit().Copies, target) {
-		time.Sleep(time.Millisecond)
-	}
+	awaitCounted(s, target)
 	s.Must(s.Stop(s.A, true))
 	s.Must(s.Stop(s.B, true))
 	s.WriteTo("v", map[int64]byte{0: '2'})
@@ -126,9 +135,7 @@ func TestManagersThatForgetARejoinLoseNoWrite(t *testing.T) {
 		s.Must(s.Stop(s.B, true))
 		startSlowMove(s, func(s *sim.Story) { s.Must(s.Start(s.B)) })
 		putBack := copyDisks(s, s.Named("m")...)
-		for s.Record().Degraded {
-			time.Sleep(time.Millisecond)
-		}
+		awaitCounted(s, s.B)
 		s.Must(s.Stop(s.A, true))
 		s.WriteTo("v", map[int64]byte{0: '2'})
 		s.PowerCut(s.B, putBack)
