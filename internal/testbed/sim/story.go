@@ -163,7 +163,7 @@ func (s *Story) Await(what string, done func() bool) {
 func (s *Story) FailOver(from string) {
 	s.Helper()
 	s.Must(s.Stop(from, true))
-	s.Await("the failover", func() bool { return s.Unit().Degraded })
+	s.AwaitWithin(Deadline, "the failover", func() bool { return s.Unit().Degraded })
 }
 
 func (s *Story) EachManager(do func(name string) error) {

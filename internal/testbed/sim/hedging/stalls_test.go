@@ -141,14 +141,11 @@ func TestAnOverloadOfEveryServerStartsNoHedge(t *testing.T) {
 		for _, server := range s.Named("s") {
 			s.Must(s.Throttle(server, 4<<20))
 		}
-		// Each server needs 2.5 s. Those that finish first may then help the others.
-		meanwhile := make(chan int64, 1)
-		time.AfterFunc(2*time.Second, func() { meanwhile <- s.Total(hedged) + s.Total(diverted) })
 		_, errs := sim.Flood(480, func(i int) error { return c.Read(make([]byte, 128<<10), int64(i%24)<<20) })
 		if n := s.CountEIO(errs); n != 0 {
 			s.Errorf("%d reads failed", n)
 		}
-		if n := <-meanwhile; n != 0 {
+		if n := s.Total(hedged) + s.Total(diverted); n != 0 {
 			s.Errorf("%d reads were hedged", n)
 		}
 	})
