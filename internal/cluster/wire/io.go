@@ -41,7 +41,7 @@ const (
 func (op IOOp) Writes() bool { return op == Write || op == Zero }
 
 // IOSize is the length of an encoded IO.
-const IOSize = 83 + demandSize + stampSize + ReceiptSize
+const IOSize = 83 + demandSize + stampSize + 1 + ReceiptSize
 
 // IO is the header of KindIO, and begins that of KindForward. A Stale reply's header is a Signed with the newer record.
 // A gateway's has none, and asks for the piece again.
@@ -67,6 +67,8 @@ type IO struct {
 	Demand    fair.Demand
 	// Waited is how long its request had waited there.
 	Waited time.Duration
+	// Doubted marks a read whose blocks a secondary may have changed since the primary's answer. The managers may not confirm it.
+	Doubted bool
 	// Seen is the highest Receipt that the sender has for the unit.
 	Seen Receipt
 }
@@ -85,7 +87,7 @@ func (m *IO) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(m.Snapshot))
 	b = appendDemand(appendBool(appendBool(b, m.Trims), m.Scheduled), m.Demand)
 	b = le.AppendUint64(b, uint64(m.Waited))
-	return m.Seen.Append(appendStamp(b, m.Writer))
+	return m.Seen.Append(appendBool(appendStamp(b, m.Writer), m.Doubted))
 }
 
 // Parse decodes the message.
@@ -105,6 +107,7 @@ func (m *IO) Parse(b []byte) Code {
 		Snapshot: cluster.SnapshotID(le.Uint64(b[65:])),
 		Trims:    b[73] != 0,
 		Writer:   parseStamp(b[83+demandSize:]),
+		Doubted:  b[IOSize-ReceiptSize-1] != 0,
 		Seen:     ParseReceipt(b),
 	}
 	m.Scheduled, m.Demand = b[74] != 0, parseDemand(b[75:])

@@ -8,15 +8,16 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/transport/link"
 )
 
 // forgetAWrite writes '2' over '1', and puts the primary back to a snapshot of its memory from before that.
-// All have heard from it since the snapshot but the viewer's gateway, which is the first to reach it afterwards.
-func forgetAWrite(s *sim.Story) (viewer *nbdclient.Client) {
-	primary, witnesses := []string{s.A}, slices.Concat(s.Besides("s", s.A), s.Besides("g", "g2"), s.Named("m"))
+// Only the witnesses have heard from it since the snapshot. They include the secondary and g1.
+func forgetAWrite(s *sim.Story, witnesses []string) (viewer *nbdclient.Client) {
+	primary, unaware := []string{s.A}, s.Besides("", slices.Concat(witnesses, []string{s.A})...)
 	editor, viewer := s.Connect("w1", "g1"), s.Connect("w2", "g2")
 	s.Must(viewer.Write(sim.BlockOf('x'), 1<<20))
 	s.Write(editor, '1')
@@ -29,7 +30,7 @@ func forgetAWrite(s *sim.Story) (viewer *nbdclient.Client) {
 		followed <- wire.ParseSession(reply)
 	})
 	session := <-followed
-	s.CutBetween(true, primary, []string{"g2"}) // or it would dial the fork
+	s.CutBetween(true, primary, unaware) // or they would dial the fork
 	fork, putBack := s.SnapshotMemory(s.A)
 	fork.Handle(wire.KindIO, func(r *link.Request) {
 		var io wire.IO
@@ -44,10 +45,8 @@ func forgetAWrite(s *sim.Story) (viewer *nbdclient.Client) {
 	sim.BeSeenBy(fork, s.B)
 	s.Write(editor, '2')
 	sim.BeSeenBy(fork, witnesses...)
-	s.CutBetween(true, primary, witnesses)
 	putBack()
-	s.CutBetween(false, primary, []string{"g2"})
-	time.AfterFunc(100*time.Millisecond, func() { s.CutBetween(false, primary, witnesses) })
+	s.CutBetween(false, primary, unaware)
 	return viewer
 }
 
@@ -62,7 +61,10 @@ func TestAPrimaryThatIsPutBackAloneServesNoOldData(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			sim.Tell(t, sharedUnit, func(s *sim.Story) {
-				viewer := forgetAWrite(s)
+				witnesses := s.Besides("", s.A, "g2")
+				viewer := forgetAWrite(s, witnesses)
+				s.CutBetween(true, []string{s.A}, witnesses) // so that the read is the first to reach it
+				time.AfterFunc(100*time.Millisecond, func() { s.CutBetween(false, []string{s.A}, witnesses) })
 				for range test.writes {
 					outcome := s.BeginWrite(viewer, 1<<20, 4096, 'y')
 					defer func() { s.Must(outcome()) }()
@@ -75,4 +77,29 @@ func TestAPrimaryThatIsPutBackAloneServesNoOldData(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The primary has forgotten too little to have sent the managers a report. To them and to it, the secondary is merely paused.
+func TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		witnesses := []string{s.B, "g1"}
+		viewer := forgetAWrite(s, witnesses)
+		for _, name := range witnesses {
+			s.Must(s.Pause(name, true))
+		}
+		known.Bug(s, known.Always, s.ByteAt(viewer, 0) == '1', "the read gave the older data")
+	})
+}
+
+// The managers would confirm the read, but the gateway has heard from the secondary.
+func TestTheManagersDoNotOverruleASecondaryThatHasMore(t *testing.T) {
+	sim.Tell(t, sharedUnit, func(s *sim.Story) {
+		viewer := forgetAWrite(s, []string{s.B, "g1"})
+		s.Must(s.Stop("g1", true))
+		s.CutBetween(true, []string{s.B}, s.Besides("", s.B, "g2")) // so that a detour takes some finding
+		for _, name := range append(s.Named("m"), "g2") {           // a real snapshot leaves idle connections open
+			s.LinksOf(s.A).Peer(name, link.Main).Reach(s.Context())
+		}
+		s.Expect(viewer, '2')
+	})
 }
