@@ -34,4 +34,5 @@ approval takes, so it should not lengthen a stall; this was reasoned, not measur
   again for the primary to confirm, and it does that from the start while the link is known to be bad. So both ways stay in the code.
 - A gateway handles two messages for each read. With 400 servers few of them share a packet, so there the work moves from the
   primary to the gateway and does not shrink.
+- The two copies do not meet, so the gateway must [compare them](../bugs/copies/primary-put-back-alone.md).
 - The primary must still confirm for itself while a sealed copy waits to be counted, since the gateway does not know of that copy.

@@ -81,10 +81,9 @@ Eight bugs were planted in the Go code. Two slipped past: both let a read share 
 - Without most managers, reads wait as they did.
 - Reads no longer bring a failover about, since they do not wait. The first write does, or the verdict.
 - The primary's own hedge, after 250 ms, stays for partial writes and for when the managers are away.
+- It does not find out a server whose memory was [put back by under a second](../bugs/copies/primary-put-back-alone.md).
 
-## Two failures that are not explained
+## Two failures in which hedges were suspected
 
-Both were seen once, on `ed8aced4`, which also had the new scheduler and machines of several disks. Neither was a wrong answer. Hedges move load between ports, so they may have a part.
-
-- `lab chaos --seed 5 --duration 60s` throttled s5 for good. Only s2, in the same rack, was called `slow`, and units still lacked a copy after three minutes.
-- `TestEvenlySlowServersBlameNobody/narrow_links,_one_unit` saw one approval of degraded writes. Eight later runs saw none.
+- `lab chaos --seed 5` throttled s5, and s2 was called `slow`. They share a machine, and so its port. The check was wrong: it took s2 for a spare.
+- `TestEvenlySlowServersBlameNobody` saw one approval of degraded writes: [a narrowed port had passed for a dead machine](../bugs/overload/narrowed-port-passes-for-dead.md).

@@ -78,6 +78,7 @@
 - [One stuck write stopped its unit](one-stuck-write.md)
 - [A drain can move an only copy while its partner is catching up](only-copy-moved-beside-its-resync.md)
 - [A copy whose clock was stopped lost the wait that it had inherited](paused-copy-lost-its-inherited-wait.md)
+- [A primary that was put back alone, with its memory, served old data](primary-put-back-alone.md)
 - [A server that was put back with its memory served old data](put-back-with-its-memory.md)
 - [A raised copy rate left the resyncs asleep](raised-rate-left-resyncs-asleep.md)
 - [Reads of bad blocks through attach hold up sound reads](reads-of-bad-blocks-through-attach-hold-up-sound-reads.md)

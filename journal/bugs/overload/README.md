@@ -30,6 +30,7 @@
 - [Resent writes kept servers' narrow ports full](narrow-server-ports-stay-full.md)
 - [Requests for servers with narrow ports got EIO](narrow-server-ports.md)
 - [A stale copy behind a narrow port failed its unit's writers](narrow-stale-copy-failed-its-writers.md)
+- [A port that has just narrowed passes for a dead machine](narrowed-port-passes-for-dead.md)
 - [TCP's back-off holds up a plain NBD client](nbd-back-off.md)
 - [One of two servers returns behind a narrow port](one-of-two-servers-returns-behind-a-narrow-port.md)
 - [Overload took healthy units to one copy](overload-drops-healthy-copies.md)

@@ -1,0 +1,26 @@
+# A primary that was put back alone, with its memory, served old data
+
+**Found by** a developer (a model), by reading, and staged in the simulation. A fork of the primary's links passes a write to the real secondary and acknowledges it. It was not tried with a real snapshot.
+
+**How it showed.** A read of 4 KiB gave the older data, through a gateway that had been idle since the snapshot. The secondary had the write, and confirmed the read.
+
+**Cause.** [Signed counts](../../design/signed-counts.md) stop such a process when it meets a peer that remembers it. But where [the gateway confirms](../../design/confirming-reads.md) a read,
+the primary meets only that gateway. The secondary named the session that it followed, and the primary was still in that session.
+
+**Fix.** The secondary also names a head at or after its last change to the read's blocks. If that is beyond the primary's agreed head, the gateway sends the read again, for the primary to confirm with its secondaries.
+
+| option | what became of it |
+| --- | --- |
+| Compare the two copies' heads | Not built. New writes carry the primary's head past the forgotten ones before any copy refuses them. The test has that case. |
+| Compare the secondary's head with the agreed head | Not built. Any write in flight in the unit would have the read sent again. |
+| **Only for the read's own blocks** | Chosen. The secondary already lists its unagreed changes, for hedges. |
+| Send it again as an ordinary read | The first try. After 5 ms the primary took the managers' word instead, and 12 runs of 20 read old data. The read is now marked `Doubted`. |
+
+**Tests.** `sim` `TestAPrimaryThatIsPutBackAloneServesNoOldData` and `TestTheManagersDoNotOverruleASecondaryThatHasMore`.
+
+**Cost.** 16 bytes each way. With fio at depth 32, 4 KiB and 30% writes, 15 of 42,000 reads were sent again. With zipf 1.2 it was 1,389 of 78,000. Such a read can land behind the write that it met.
+
+**What remains.** [Hedges](../../design/hedged-reads.md) rely on the managers to find such a process out, and it reports to them once a second. If it forgot less than that, and its partner is silent,
+they confirm its read: to every node in reach, that partner is merely paused. `TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent` shows it.
+By the same reasoning a secondary can answer a hedge, and a failover could always do this. But a failover needs some hundred ms of silence, and a hedge 5.
+Only a message to the managers before each acknowledgement would close it.
