@@ -192,6 +192,10 @@ func (a *app) nodeDiskLost() *cobra.Command {
 				loss += fmt.Sprintf(". Without %s, nothing can show that a restarted partner's disk was put back by a few seconds, and such a one would serve old data. "+
 					"%[1]s's current copies are set aside: if its disk turns up with later writes, those units stop until you choose", name)
 			}
+			if n.Unheard {
+				loss += fmt.Sprintf(". %s has not been heard since most managers restarted: if their disks were put back, "+
+					"it may have the only copy of later writes, even of units that are not counted here", name)
+			}
 			if err := a.confirm(ctx, yes, loss, riskLines(risks)...); err != nil {
 				return err
 			}

@@ -73,6 +73,8 @@ The guess that a drop makes a hiccup longer was not borne out: in the simulation
   Leaving a partner's own waits out of the patience for it would end the second. It was not tried: under saturation the queue gathers at one sound server, which that would drop. It needs the link's own evidence of a narrow port.
 - **Once, two killed servers held a unit up until they returned**, for 5.7 s. That was in a run whose cores waited for 637 s, with wrong drops in most trials.
   If one had just taken that unit's third copy, it had no current one left. No log was kept, so that is not proven. 36 runs of `TestTwoLostServersHoldUpNoUnit` stalled for 53 ms at most.
+  `TestTwoFaultsAfterAHiccupWaitAndLoseNothing` stages that history, and gives the same picture. The window is the hold-off: 1 s at first, and 30 s for a server that keeps being dropped.
+  If both disks are lost for good in it, `accept-loss` calls the trailing copy incomplete, since it has no head. In one simulated run it had every acknowledged write, but chunks that were never written gave `EIO`.
 
 All of that was before hedged reads and the gateway's scheduler. One later try, on the four cores at a load average of about 150, was worse: 156, 589 and 669 for a hung disk, and 329 and 562 for a narrow port.
 Its stalls after the fault's end were 70 to 369, so it cannot tell starvation from a regression. Next, repeat both rows on quiet cores, give every row its ten trials, and time a rack of 20:

@@ -52,7 +52,7 @@ After a gap, each batch of servers that are heard takes an epoch. A power cut th
 - The first plan had a waiting primary stop leading, as the first fix did. But a gap no longer changes the unit's epoch, so a request for a *second* learner
   could still commit after the primary had forgotten it. It now leads on, with too little consent to answer.
 - The model's first search failed: it let a waiting primary acknowledge a write that was already in flight. The code did not. That is now the planted fault `ACK_HELD`, and the transcript `nominees`.
-- **A restore at first ended the wait.** It clears every mark, and doubted a unit only if some record still named a server that is gone. But a move can be called off while its unit waits.
+- **A restore at first ended the wait.** It clears every mark, and doubted a unit only if some record still named a server that is gone. But a move can be called off while its unit waits, and the managers pause it by themselves.
   After `finish-restore --gone`, the old copies then served old data with no `accept-loss`, in four of four kinds of move (`TestARestoreWithoutAnAwaitedNomineeServesNothing`).
   Keeping the mark through the restore was rejected: the gone server may be in no backup, or run on an empty disk and be heard at once.
 - The moves' test failed in 4 of 400 runs. It asked the managers whether the move had ended, and that round trip could outlast an old copy's save of its catalog.
@@ -68,3 +68,4 @@ Without nominees it finds a stale answer in 56,000 states. Five epochs are too f
 Seven ways to be counted were crossed with twelve sequels in the simulation. The ways included a third copy's rejoin, two learners at once and the drain of one of three.
 The sequels included a second power cut, a long wait, `node remove` at once or after the move was called off, `disk-lost` of an old copy, and restores from three ages. Only the restore and the empty disk above gave old data.
 On real processes the history needs no quick stop: a folder named `catalog.tmp` keeps the old copies from saving the move's end.
+There the unit waited, the nominee's return and a restore brought its write back, and the restore with `--gone` served old data before its fix and none after.

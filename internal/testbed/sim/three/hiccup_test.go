@@ -39,3 +39,26 @@ func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) {
 		}
 	}
 }
+
+// The copy that trails has probably got every write, but nothing shows that. So the unit waits for the others.
+func TestTwoFaultsAfterAHiccupWaitAndLoseNothing(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w, copies := startWriters(s), s.Unit().Copies
+		s.PauseFor(copies[2], 100*time.Millisecond)
+		time.Sleep(300 * time.Millisecond)
+		expectCounts(s, 0, 1)
+		for _, server := range copies[:2] {
+			s.Must(s.Kill(server))
+		}
+		time.Sleep(5 * time.Second)
+		if u := s.Unit(); !u.Unavailable {
+			s.Errorf("with only a stale copy running, the unit is %+v", u)
+		}
+		for _, server := range copies[:2] {
+			s.Must(s.Start(server))
+		}
+		w.end(7 * time.Second)
+		s.Whole()
+		w.expectAcked()
+	})
+}

@@ -132,19 +132,24 @@ func TestASecondaryThatComesToLeadWaitsForTheNominee(t *testing.T) {
 	})
 }
 
-// Once the move is called off, no record names its target. Only the old copies know that it may have written alone.
+// Once the move is paused or called off, no record says that it may have ended. Only the old copies know that.
 func TestARestoreWithoutAnAwaitedNomineeServesNothing(t *testing.T) {
-	sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
-		target := startSlowMove(s, raise)
-		putBack := copyDisks(s, s.Named("m")...)
-		leaveTargetAlone(s, target)
-		s.PowerCut(target, putBack)
-		s.Must(s.SetCopies(s.Context(), "v", 2))
-		s.Await("the move's end", func() bool { return s.Record().Target == 0 })
-		time.Sleep(time.Second)
-		s.CrashAndRestore(s.BackUpManagers(), target)
-		s.ExpectIn("v", map[int64]byte{0: sim.Failing})
-		s.AcceptLoss(s.A)
-		s.ExpectIn("v", map[int64]byte{0: '1'})
-	})
+	t.Parallel()
+	for name, copies := range map[string]int{"paused": 3, "called off": 2} {
+		t.Run(name, func(t *testing.T) {
+			sim.TellOn(t, sim.Shapes[1], sim.OneUnit, func(s *sim.Story) {
+				target := startSlowMove(s, raise)
+				putBack := copyDisks(s, s.Named("m")...)
+				leaveTargetAlone(s, target)
+				s.PowerCut(target, putBack)
+				s.Must(s.SetCopies(s.Context(), "v", copies))
+				s.Await("the move's halt", func() bool { u := s.Record(); return u.Target == 0 || copies == 3 && u.Paused })
+				time.Sleep(time.Second)
+				s.CrashAndRestore(s.BackUpManagers(), target)
+				s.ExpectIn("v", map[int64]byte{0: sim.Failing})
+				s.AcceptLoss(s.A)
+				s.ExpectIn("v", map[int64]byte{0: '1'})
+			})
+		})
+	}
 }

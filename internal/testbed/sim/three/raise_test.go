@@ -123,8 +123,10 @@ func TestAMoveHoldsUpNoClientWhenOnlyItsTargetAndTheManagersLosePower(t *testing
 			s.Within(100*time.Millisecond, "a write", func() { s.Write(c, '3') })
 			time.Sleep(100 * time.Millisecond)
 		}
-		if waits := s.Status().Waits; len(waits) > 0 {
-			s.Errorf("the record is %+v, and the waits are %+v", s.Record(), waits)
+		var marked bool
+		s.View(func(state *placement.State) { marked = state.Named(target).MayBeAhead })
+		if waits := s.Status().Waits; !marked || len(waits) > 0 {
+			s.Errorf("the target's mark is %v, the record %+v, and the waits %+v", marked, s.Record(), waits)
 		}
 	})
 }
