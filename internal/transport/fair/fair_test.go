@@ -163,3 +163,26 @@ func TestAQuickPathThatFallsSilentIsNotSentAChunkForEachUnit(t *testing.T) {
 		t.Errorf("%d KiB were sent in a second of silence", sent/kib)
 	}
 }
+
+func TestAClientThatTurnsGreedyIsHeavyAtOnce(t *testing.T) {
+	for _, rest := range []time.Duration{0, 2 * time.Second} {
+		var c fair.Client[int]
+		r := newRig()
+		for range 100 {
+			r.now += 10 * ms
+			c.Begin(r.now, mib)
+			r.Add(&c, 0, fair.Work[int]{Length: mib, Since: r.now})
+			r.pump()
+			r.now += ms
+			r.answer(0, fair.Answer{Route: fair.Route{Primary: 1}, Trip: fair.Trip{Sent: ms}})
+			c.End(r.now, mib, ms)
+		}
+		wasHeavy := c.Heavy()
+		for range 16 {
+			c.Begin(r.now+rest, mib)
+		}
+		if wasHeavy || !c.Heavy() {
+			t.Errorf("with a rest of %v, it was heavy: %v as a stream, and %v as a flood", rest, wasHeavy, c.Heavy())
+		}
+	}
+}

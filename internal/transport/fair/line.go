@@ -114,6 +114,11 @@ func (l *line[T]) take(now time.Duration, most int64) Piece[T] {
 	l.pieces, l.due = l.pieces+1, false
 	piece := Piece[T]{Work: work, Demand: l.client.demand(now), line: l, class: l.client.class(), era: l.era}
 	w := &p.windows[piece.class]
+	if w.underWay == 0 {
+		w.spell = spell{began: now}
+	}
+	w.spell.bytes += piece.bytes()
+	piece.spell = w.spell
 	if l.stalls == 0 {
 		piece.counted = piece.bytes()
 		l.counted[piece.class] += piece.counted

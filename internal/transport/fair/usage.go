@@ -46,6 +46,8 @@ type usage struct {
 	ended         bool
 	// slack is set if its latest requests came in their own time, and not as soon as there was room for them.
 	slack bool
+	// sinceRest is the bytes that it has been served since it was last idle.
+	sinceRest float64
 	// served and greed are bytes that fade. usual is what the heavy clients at its servers have been served.
 	served, greed, usual float64
 	delayedUntil         time.Duration
@@ -72,8 +74,8 @@ func (u *usage) advance(now time.Duration) {
 func (u *usage) Begin(now time.Duration, bytes int64) {
 	u.advance(now)
 	switch pause := now - u.eventAt; {
-	case pause > unusedAfter || u.took == 0: // a flood begins so too
-		u.slack = false
+	case pause > unusedAfter && u.depth == 0, u.took == 0: // a flood begins so too, whatever the client did before
+		u.slack, u.greed, u.sinceRest = false, max(u.greed, 0), 0
 	case pause > u.took/promptShare:
 		u.slack = true
 	case u.ended:
@@ -101,6 +103,7 @@ func (u *usage) presses() bool { return u.took > lightTarget || u.meanDepth >= f
 func (u *usage) serve(now time.Duration, bytes float64, ports, disks time.Duration, advice Demand) {
 	u.advance(now)
 	u.served += bytes
+	u.sinceRest += bytes
 	if !u.slack {
 		u.greed += bytes
 	} else {
@@ -117,7 +120,11 @@ func (u *usage) serve(now time.Duration, bytes float64, ports, disks time.Durati
 }
 
 func (u *usage) class() class {
-	deep := u.backlog+min(u.greed, 0) > min(allowance, firstBurst+2*u.served) // which shows before it has been served anything
+	mostBacklog := min(allowance, firstBurst+2*u.sinceRest)
+	if u.slack { // as with a stream of large frames
+		mostBacklog -= min(u.greed, 0)
+	}
+	deep := u.backlog > mostBacklog // which shows before it has been served anything
 	greedy := u.backlog+u.greed > max(allowance, u.usual*usualShare)
 	if deep || greedy {
 		return heavy

@@ -22,12 +22,22 @@ type window struct {
 	size     float64
 	underWay int64
 	filledAt time.Duration
+	spell    spell
+}
+
+// spell is the bytes that have left since a window was last empty.
+type spell struct {
+	began time.Duration
+	bytes int64
 }
 
 // sample is what one piece met.
 type sample struct {
 	// bytes is its size, and ahead what its window had under way once it had left.
 	bytes, ahead float64
+	// spell is the time since its window was last empty, in which spellBytes left, up to its own.
+	spell      time.Duration
+	spellBytes float64
 	// took is its whole time, of which its data waited in ports, and then for disks.
 	took, ports, disks time.Duration
 }
@@ -70,5 +80,5 @@ func (s sample) quick() bool {
 		return bytes >= largePiece && float64(took) <= float64(forMiB)*bytes/(1<<20)
 	}
 	alone := within(s.took-s.disks, quickPorts, s.bytes) && within(s.disks, quickDisks, s.bytes)
-	return alone || within(s.took, quickPorts, s.ahead)
+	return alone || s.bytes >= smallPiece && within(s.spell, quickPorts, s.spellBytes)
 }
