@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"causeway/internal/cluster"
-	"causeway/internal/cluster/config"
 	"causeway/internal/cluster/pki"
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
@@ -66,9 +65,6 @@ func (p *process) listenForClients(key, address string, check func(address strin
 	}
 	if err := check(l.Addr().String()); err != nil { // only now is an inherited socket's address known
 		return nil, p.settings.Blame(key, err)
-	}
-	if config.IsLoopback(l.Addr().String()) { // no port lies between, so small segments would only cost CPU
-		return l, nil
 	}
 	return l, stream.CapSegments(l)
 }

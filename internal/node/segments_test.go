@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -22,11 +21,10 @@ func withDescriptor(t *testing.T, conn net.Conn, use func(fd int) error) {
 	}
 }
 
-// connectAClient comes from loopback, whatever the address that is listened on.
-func connectAClient(t *testing.T, address string) (client, server net.Conn) {
-	l, err := new(process).listenForClients("nbd.listen", address, func(string) error { return nil })
+func connectAClient(t *testing.T) (client, server net.Conn) {
+	l, err := new(process).listenForClients("nbd.listen", "127.0.0.1:0", func(string) error { return nil })
 	if err == nil {
-		client, err = net.Dial("tcp", fmt.Sprint("127.0.0.1:", l.Addr().(*net.TCPAddr).Port))
+		client, err = net.Dial("tcp", l.Addr().String())
 	}
 	if err == nil {
 		server, err = l.Accept()
@@ -39,7 +37,7 @@ func connectAClient(t *testing.T, address string) (client, server net.Conn) {
 }
 
 func TestAClientsSegmentsFitEthernetBothWays(t *testing.T) {
-	client, server := connectAClient(t, "0.0.0.0:0")
+	client, server := connectAClient(t)
 	for _, end := range []net.Conn{client, server} {
 		withDescriptor(t, end, func(fd int) error {
 			size, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
@@ -51,20 +49,9 @@ func TestAClientsSegmentsFitEthernetBothWays(t *testing.T) {
 	}
 }
 
-func TestAListenerOnLoopbackKeepsItsLargeSegments(t *testing.T) {
-	client, _ := connectAClient(t, "127.0.0.1:0")
-	withDescriptor(t, client, func(fd int) error {
-		size, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
-		if size <= 1460 {
-			t.Errorf("segments have %d bytes", size)
-		}
-		return err
-	})
-}
-
 func TestAClientThatLosesPacketsShowsAsBackedOff(t *testing.T) {
-	deaf, toDeaf := connectAClient(t, "127.0.0.1:0")
-	_, toSound := connectAClient(t, "127.0.0.1:0")
+	deaf, toDeaf := connectAClient(t)
+	_, toSound := connectAClient(t)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(backoffCollector(func() []net.Conn { return []net.Conn{toDeaf, toSound} }))
 	read := func() (most, clients float64) {

@@ -32,17 +32,7 @@ Nothing on a network without jumbo frames. On loopback, whose segments had 64 Ki
 By the medians, reading video costs 3% more, and writing it 15%. Both ranges overlap. **QEMU's small NBD writes cost 30% more.** The guess is that Nagle's rule had gathered those that were smaller than a segment; that was not checked.
 A real card with jumbo frames was not measured. `attach` has no cap.
 
+Commit 93b883db spared listeners on loopback, and was reverted. It took a gateway's CPU for a 4 KiB write from 23.6 µs (22.8 to 25.5) to 18.9 (17.8 to 20.0), and for 1 MiB from 570 to 550, in six alternating runs on a busy machine.
+But every lab listens on loopback, so its figures would have shown a gain that no workstation gets. And a narrow queue on loopback hung clients again: 57 s once sent, against 2.8 s.
+
 `causeway_gateway_clients_backed_off` and `causeway_gateway_client_backoff` now show such waits. They are read from the sockets at each scrape, and see only the gateway's direction.
-
-## A listener on loopback has no cap
-
-No port lies between it and its clients, and it is the default. A gateway's CPU µs for each NBD request, as the median and range of six alternating runs on a busy machine:
-
-| request | capped | not |
-| --- | --- | --- |
-| Write 1 MiB, depth 8 | 570 (560 to 590) | 550 (520 to 570) |
-| Write 4 KiB, depth 32 | 23.6 (22.8 to 25.5) | 18.9 (17.8 to 20.0) |
-
-- A local client of a listener on any other address still pays. The size is agreed in the handshake, before the gateway knows who has come.
-- A lab listens on loopback, so its figures leave out what Ethernet's segments cost.
-- Whoever puts a narrow queue on loopback itself gets the long waits back: 57 s once sent, against 2.8 s side by side with the gateway on another address of the same device. So the trial above needs such an address.
