@@ -77,7 +77,22 @@ The guess that a drop makes a hiccup longer was not borne out: in the simulation
   If both disks are lost for good in it, `accept-loss` calls the trailing copy incomplete, since it has no head. In one simulated run it had every acknowledged write, but chunks that were never written gave `EIO`.
 
 All of that was before hedged reads and the gateway's scheduler. One later try, on the four cores at a load average of about 150, was worse: 156, 589 and 669 for a hung disk, and 329 and 562 for a narrow port.
-Its stalls after the fault's end were 70 to 369, so it cannot tell starvation from a regression. Next, repeat both rows on quiet cores, give every row its ten trials, and time a rack of 20:
+Its stalls after the fault's end were 70 to 369, so it cannot tell starvation from a regression.
+
+With both, 8e35e5ec and its neighbour 7e153ab9 had six runs in turn on a quiet AMD EPYC, on 16 cores at half of the peak. Each figure is the worse of a run's two trials, but two servers were killed in one and paused in the other.
+The cores waited for the host for 128 s in the first run and 46 s in the last, and for about 2 s in the others. No request failed.
+
+| fault | ms | target: median, worst |
+| --- | --- | --- |
+| None | 56, 36, 41, 37, 29, 56 | |
+| Killed | 143, 56, 58, 51, 44, 84 | 42, 80 |
+| Paused | 44, 68, 63, 72, 58, 70 | 60, 100 |
+| A port of 4 MiB/s | 211, 374, 154, 112, 212, 501 | 60, 100 |
+| Two killed | 59, 64, 56, 60, 59, 67 | 150, 300 |
+| Two paused | 341, 357, 409, 329, 424, 378 | 150, 300 |
+
+So the narrow port and the second pause miss on quiet cores too. One narrow server was falsely called `down`, and in the last run a unit had one current copy for 0.1 s, with no write on it.
+**For these misses `--copies` is hidden, and the manual does not offer it.** Next, mend those two, repeat the hung disk, give every row its ten trials, and time a rack of 20:
 
 ```sh
 causeway bench cuts --copies 3 --rows rack-killed,rack-isolated --racks 20 --servers 400 --gateways 120 --labs 1 --reuse --small --size 12MiB --iops 4800
