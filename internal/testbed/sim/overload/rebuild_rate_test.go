@@ -8,12 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/control/admin"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
+	"causeway/internal/transport/link"
 )
 
 // narrowLink is in bytes a second.
@@ -121,7 +124,8 @@ func TestOnALinkThatClientsFillARebuildGetsAQuarterAndAMoveGivesWay(t *testing.T
 				} else {
 					s.Must(c.Write(bytes.Repeat([]byte{1}, size), 0))
 					s.Net.Throttle(s.A, narrowLink)
-					s.Net.Throttle(s.B, narrowLink) // or the readers would go there
+					refuse := func(r *link.Request) { r.Reply(wire.Busy, nil, buf.Buf{}) }
+					s.LinksOf(s.B).Handle(wire.KindHedge, refuse) // or the readers would go there, and not fill the link
 					_, err := s.Admin().Drain(s.Context(), s.B, true)
 					s.Must(err)
 					awaitCopying(s)
