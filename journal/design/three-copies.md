@@ -101,6 +101,8 @@ Wrong drops, counted as the log's decisions in 4 to 6 s of saturating 1 MiB writ
 
 The second row was a wrong guess, that lag caused them. Logging each request showed that nearly all were silences of 20 to 40 ms, which the link's own evidence did not excuse.
 Those that remain come mostly in the first half second of a load. Saturating 4 KiB writes on a busy machine still gave 2 to 17 decisions in 5 s.
+With the gateway's scheduler, on four cores of a busy machine, each flood of 12 s brought 0 to 8 wrong drops, and light clients beside it waited 179 ms at most.
+They do not feed on each other: a flood of 90 s at 551 MiB/s brought 12 in its first 10 s, and one in the other 80.
 A lone cut between two copies may also lose the race with its detour, which was not measured.
 
 **A wrong drop costs more than a resync.** The unit has two copies for a second or more, and a real fault in that time leaves one. In two trials of 46 on real processes, one
