@@ -87,15 +87,27 @@ func MergeExtents(extents []Extent, length int64, limit int) []Extent {
 	for _, e := range extents {
 		e.Length = min(e.Length, length)
 		length -= e.Length
-		switch last := len(merged) - 1; {
-		case e.Length == 0:
-		case last >= 0 && merged[last].Like(e):
-			merged[last].Length += e.Length
-		case len(merged) == limit:
-			return merged
-		default:
-			merged = append(merged, e)
+		if e.Length == 0 {
+			continue
+		}
+		var fits bool
+		merged, fits = AppendExtent(merged, e, limit)
+		if !fits {
+			break
 		}
 	}
 	return merged
+}
+
+// AppendExtent joins e to the last extent if they are alike. Otherwise it adds e, unless there are limit already.
+func AppendExtent(extents []Extent, e Extent, limit int) (_ []Extent, fits bool) {
+	last := len(extents) - 1
+	switch {
+	case last >= 0 && extents[last].Like(e):
+		extents[last].Length += e.Length
+		return extents, true
+	case len(extents) == limit:
+		return extents, false
+	}
+	return append(extents, e), true
 }

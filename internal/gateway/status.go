@@ -20,13 +20,10 @@ func weave(l cluster.Layout, offset, length int64, maps [][]wire.Extent) (woven 
 			}
 			next := &(*rest)[0]
 			part := frontend.Extent{Length: min(next.Length, runEnd-offset), Hole: next.Hole, Dirty: next.Dirty}
-			switch last := len(woven) - 1; {
-			case last >= 0 && woven[last].Like(part):
-				woven[last].Length += part.Length
-			case len(woven) == maxExtents:
+			var fits bool
+			woven, fits = frontend.AppendExtent(woven, part, maxExtents)
+			if !fits {
 				return woven
-			default:
-				woven = append(woven, part)
 			}
 			offset += part.Length
 			next.Length -= part.Length
