@@ -52,6 +52,8 @@ type Settings struct {
 	// The moves that may run at once. The servers of one machine share MovesServer.
 	MovesServer, MovesRack, MovesCluster int
 	// Copies is how many a new volume gets, unless it names a number. Zero means MinCopies.
+	// With three, writes stay on two copies while a server is away. That is off because it takes half as much disk
+	// again, and misses its targets for stalls (journal/design/three-copies-timed.md). Turn it on only for tests.
 	Copies int `cbor:",omitempty"`
 }
 

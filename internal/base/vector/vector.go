@@ -1,6 +1,8 @@
 // Package vector says which wide instructions the cipher and the block checksum may use.
 //
 // The build tag purego and FIPS mode allow none. So does GODEBUG=cpu.avx2=off, and cpu.avx512f=off allows 256 bits.
+// Those switches are off because they only cost CPU (journal/design/vector-cipher.md). Turn one on to run Go's own
+// code, where a policy demands it or a node refuses to start because the two differ.
 package vector
 
 import (
