@@ -220,9 +220,14 @@ These were measured before rules 8 and 9.
 A slow server is dropped after 311 to 493 ms, or 531 to 1,837 in a flood, as before. No row had an error. The flood's longest request took 1 to 4 s, which is mostly its own depth.
 
 **Real processes do worse.** On a quiet machine, `flood` with seeds 41 to 43 and 10 s left streams **278, 399 and 2,401 ms** late, and quiet volumes 127 to 326. The flood got 62 to 70%.
-Recovery took 0, 0.4 and 7.9 s. Seeds 1 and 2, with 5 s on an earlier build, gave 166 and 192 ms and 81%. We have not found what makes the difference.
+Recovery took 0, 0.4 and 7.9 s. Seeds 1 and 2, with 5 s on an earlier build, gave 166 and 192 ms and 81%.
 
-With no overload, on that machine (AMD EPYC, 32 cores), in three runs each, by turns:
+Most of that was in the flood's first second. Its clients had earned credit while their volumes were filled, and stayed light. And a small piece that overtook others could pass a capped path for quick.
+Credit now excuses a backlog only while the client has slack, and ends after an idle second. Speed is taken over a window's whole busy spell.
+The two together took those seeds from 415–503 ms to 162–256, on six cores whose other load fell meanwhile. The simulation had not shown it: it gave 73 to 91 ms.
+**As it now stands,** with new seeds 51 to 53, streams are **165, 229 and 389 ms** late, quiet volumes 145 to 234, the flood gets 52 to 80%, and recovery takes no time. That host was taking a third of the machine's speed.
+
+With no overload, on that machine (AMD EPYC, 32 cores), in three runs each, by turns, before those changes:
 
 | | without the scheduler | with it |
 | --- | --- | --- |
@@ -233,6 +238,8 @@ With no overload, on that machine (AMD EPYC, 32 cores), in three runs each, by t
 | A quiet volume's p99 beside hot writes, ms | 10–14 | 12–14 |
 
 The last misses its target of 8. The first build met it in two runs of three, by cutting the writes, and halved them.
+On the disturbed host, with all later changes to the product, large writes had a p99 of **41 to 190 ms** against 45 to 100, and hot writes beside a quiet volume got **656–772 MiB/s** against 856–864.
+So pauses of the processors may still start some cutting. Measure that again on a quiet machine.
 
 ### What each rule gains alone
 
