@@ -89,7 +89,11 @@ func (n *Node) affordPadding(wanted, least uint32, u urgency) (size uint32, paid
 type paddedVisits struct {
 	count atomic.Uint32 // from a random start
 	at    atomic.Int64  // of the last, on the node's clock
+	bytes atomic.Int64
 }
+
+// PaddingSent returns how many bytes of padding routine visits have sent to the peer.
+func (p *Peer) PaddingSent() int64 { return p.padded.bytes.Load() }
 
 // longestUnpadded orders a round's visits, so that the links take turns at what the budget allows.
 func longestUnpadded(a, b *Peer) int { return cmp.Compare(a.padded.at.Load(), b.padded.at.Load()) }
@@ -106,6 +110,7 @@ func (p *Peer) visitPadding(burst float64) uint32 {
 		return 1
 	}
 	p.padded.count.Add(1)
+	p.padded.bytes.Add(int64(size))
 	p.padded.at.Store(int64(n.now()))
 	return size
 }

@@ -3,6 +3,7 @@ package owners
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"causeway/internal/control/admin"
@@ -11,6 +12,7 @@ import (
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 	"causeway/internal/testbed/simnet"
+	"causeway/internal/transport/link"
 )
 
 // identityOf returns the identity that connect gives a workstation.
@@ -199,10 +201,14 @@ func TestATakeoverFencesEveryUnitAndWritesToNone(t *testing.T) {
 		}
 		s.Must(s.Cut(append(cut, [2]string{"g1", "w1"}), true))
 		next := s.Connect("w1+b", "g2")
-		before := s.Net.Sent("g2", s.A)
+		unpadded := func() int64 {
+			synctest.Wait() // for what is queued to be sent
+			return s.Net.Sent("g2", s.A) - s.LinksOf("g2").Peer(s.A, link.Main).PaddingSent()
+		}
+		before := unpadded()
 		s.Write(next, '2')
-		const probe = 9<<10 + 18 // the link's routine pings and pongs are padded to this, and may fall within the write
-		if sent := s.Net.Sent("g2", s.A) - before; sent%probe < 4096 || sent%probe > 4096+500 {
+		const probe = 9<<10 + 18 // the link's other pings and pongs are padded to this, and may fall within the write
+		if sent := unpadded() - before; sent%probe < 4096 || sent%probe > 4096+500 {
 			s.Errorf("a first write of 4,096 bytes sent %d to one server", sent)
 		}
 		s.Net.Heal("g1", "w1")
