@@ -30,4 +30,4 @@ One gateway of three had its port capped at 1 MiB/s, and a plain client sent it 
 | 64 | not run | not run | `EIO` in 2 runs of 3 |
 
 So the `EIO` is real, and the fix seems to shorten the waits, but **it does not cure them**. With the fix, other nodes still relayed 34 to 230 MB in all for 24 MiB of writes, against 145 to 283 MB before. We did not find out how much of that was probes, and how much was pieces sent again.
-No further fix was tried, for lack of time. The script `eio-behind-one-narrow-gateway-port` shows what is left, and is expected to fail. The simulation served 64 writes in all of 6 runs.
+No further fix was tried. The script `eio-behind-one-narrow-gateway-port` shows what is left, and is expected to fail. The simulation served 64 writes in all of 6 runs.
