@@ -42,6 +42,20 @@ type ports struct {
 
 func newPorts() *ports { return &ports{comparisons: rate.NewLimiter(rate.Every(time.Second/2), 4)} }
 
+// awaited examines the port of a server whose learner holds up writers. It has no copy to lose, so it is nobody's suspect.
+func (l *leader) awaited(_ context.Context, _ cluster.Identity, id cluster.NodeID) (struct{}, error) {
+	var isServer bool
+	l.View(func(s *placement.State) {
+		n := s.Node(id)
+		isServer = n != nil && n.Role == cluster.Server && !n.Removed
+	})
+	if !isServer {
+		return struct{}{}, wire.Invalid
+	}
+	go l.examinePort(id)
+	return struct{}{}, nil
+}
+
 // examinePort has a server's partners go on without it, if its port stays full and is far slower than theirs.
 // What is found holds for every server behind that port.
 func (l *leader) examinePort(id cluster.NodeID) {

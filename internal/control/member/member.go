@@ -164,6 +164,12 @@ func (m *Member) Joined() wire.Joined { return m.joined }
 // View returns the newest view.
 func (m *Member) View() *View { return m.view.Load() }
 
+// TellAwaited tells the leader that writers wait for a learner on a server.
+func (m *Member) TellAwaited(ctx context.Context, server cluster.NodeID) error {
+	_, err := askLeader[struct{}](ctx, m, wire.KindAwaited, server, patientRetry)
+	return err
+}
+
 // Change asks the leader to change some units. It retries until ctx ends.
 func (m *Member) Change(ctx context.Context, c wire.Change) (wire.Changed, error) {
 	c.Joined = m.joined.Epoch

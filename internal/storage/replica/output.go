@@ -83,6 +83,8 @@ type (
 	Probe struct{ To cluster.NodeID }
 	// ProbeBulk pings on the connection that fills learners, which by itself pings ever less often while its calls are old.
 	ProbeBulk struct{ To cluster.NodeID }
+	// Awaited tells a learner's server that writers are waiting for it.
+	Awaited struct{ To cluster.NodeID }
 )
 
 // For this server.
@@ -117,6 +119,7 @@ func (Propose) output()     {}
 func (AskGateways) output() {}
 func (Probe) output()       {}
 func (ProbeBulk) output()   {}
+func (Awaited) output()     {}
 func (WantTick) output()    {}
 func (WantStep) output()    {}
 func (Wake) output()        {}

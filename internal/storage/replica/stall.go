@@ -42,6 +42,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	}
 	p.tickLags(c.parkedFor)
 	c.limitThrottle()
+	c.tellAwaited()
 	r.Step(now)
 	if p.stalled || c.parkedFor >= e.Host.Settings().StallAfter {
 		c.shed(p.reading())

@@ -137,6 +137,22 @@ func (c *clients) limitThrottle() {
 	}
 }
 
+// tellAwaited has the servers that hold up an only copy's writers check their links. One that has no current
+// copy leads no unit, so nothing else would make it find that it is slow.
+func (c *clients) tellAwaited() {
+	p := c.primary
+	if !p.rec.Alone() {
+		return
+	}
+	throttledLong := c.throttled.Len() > 0 && c.now.Sub(c.throttled.Peek().throttledAt) >= lateAfter
+	for _, f := range p.followers {
+		sealedAndLate := f.required && f.stall.awaitedFor >= lateAfter
+		if f.learner != nil && (sealedAndLate || throttledLong && f.farBehind()) {
+			p.out.push(Awaited{f.id})
+		}
+	}
+}
+
 // unthrottle starts the next write that need wait no longer, and reports whether there was one.
 func (c *clients) unthrottle() bool {
 	if c.throttled.Len() == 0 || c.primary.outrunsLearners() && c.now.Sub(c.throttled.Peek().throttledAt) < longestHeld {

@@ -29,7 +29,23 @@ type linkChecks struct {
 	metered time.Time // when that was started
 }
 
-// checkLink runs when a follower is late. An outage makes one late too. But little arrives during one, and the link is well by the time that the trial is over.
+// tellAwaited casts doubt on the link of a partner for which writers wait. It looks from inside, and the leader from outside.
+func (s *Server) tellAwaited(id cluster.NodeID) {
+	peer := s.partner(id).main
+	call := peer.Call(wire.KindAwaited, wire.Marshal(id), buf.Buf{}, nil)
+	time.AfterFunc(answerWait, func() { peer.Cancel(call) })
+	ctx, cancel := context.WithTimeout(s.ctx, linkCheckEvery)
+	defer cancel()
+	_ = s.member.TellAwaited(ctx, id) // it is said again for as long as they wait
+}
+
+func (s *Server) handleAwaited(call *link.Request) {
+	wait.Signal(s.speed.linkDoubt)
+	call.Reply(wire.OK, nil, buf.Buf{})
+}
+
+// checkLink runs when a follower is late, or when writers wait for a learner here. An outage makes them late too.
+// But little arrives during one, and the link is well by the time that the trial is over.
 func (s *Server) checkLink(c *linkChecks) *wire.Slowness {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()

@@ -98,6 +98,8 @@ func (u *unit) perform(out replica.Output) {
 		s.partner(out.To).main.Probe()
 	case replica.ProbeBulk:
 		s.partner(out.To).bulk.Probe()
+	case replica.Awaited:
+		s.partner(out.To).awaited.Do(func() { s.spawn(func() { s.tellAwaited(out.To) }) })
 
 	case replica.WantTick:
 		u.watch()
