@@ -37,6 +37,7 @@
 - [Padded probes filled a gateway's narrow port](padded-probes-filled-a-narrow-port.md)
 - [Pieces with no route held up a workstation's healthy ones](pieces-with-no-route-fill-a-gateway.md)
 - [Requests got EIO behind a queue at a relay](queue-at-a-relay.md)
+- [A server that returned behind a narrow port was never examined](returning-narrow-port-was-never-examined.md)
 - [A write behind a crawling link got EIO as the resync ended](sealed-writes-crowded-out-their-backlog.md)
 - [Many gateways take a server past its memory](server-memory-under-many-gateways.md)
 - [A client that slept with replies unread was dropped](sleeping-with-a-full-window.md)

@@ -4,7 +4,7 @@
 
 **How it showed.** A stopped server returned behind a port of 1 MiB/s. Each of its 20 units had a sound only copy, and a client with 8 MiB of writes under way. They got `EIO` after two minutes, in 3 runs of 3.
 
-**Cause.** The writers of an only copy wait for its learner, so that the resync ends. That wait had no limit, unlike a move's. A server with only stale copies serves no client, so it gets no `slow` verdict either.
+**Cause.** The writers of an only copy wait for its learner, so that the resync ends. That wait had no limit, unlike a move's. A server with only stale copies serves no client, so it got no `slow` verdict either, [until later](returning-narrow-port-was-never-examined.md).
 
 **Fix.** No write waits for a learner for more than 25 s, a fifth of the time after which its gateway would give it up. A resync that held writes for less is unchanged.
 
