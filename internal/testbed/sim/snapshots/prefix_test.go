@@ -114,6 +114,7 @@ func prefixes(s *sim.Story, seed uint64) {
 				s.Fatalf("snapshot %s holds no prefix of %d to %d changes", one.name, one.least, one.most)
 			}
 			if n >= one.least && changes[n].isPartlyIn(one.image, image) {
+				copy(image, one.image) // later snapshots must have these blocks too
 				break
 			}
 			changes[n].applyTo(image)
