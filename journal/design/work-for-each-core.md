@@ -29,7 +29,24 @@ Its NBD server was changed to take a TCP socket, with the same cap on segments, 
 Its totals for 4 KiB reads and writes were 0.93 and 0.80, with ranges that overlap. Random 256 KiB overwrites gave 1.02: on volumes that large they gain nothing.
 
 On a 32-core Zen 3 without AVX-512, before the gateway's three changes, the medians of three pairs were 1.34, 1.33, 1.27, 1.52, 2.08, 1.11, 1.04 and 1.26.
-Its host took so much CPU that single pairs ranged from 0.73 to 3.02. The table has yet to be measured on a quiet machine.
+Its host took so much CPU that single pairs ranged from 0.73 to 3.02.
+
+### On a quiet machine
+
+b302a5a5 and 779f9d73 ran in turn, three times each, on 32 cores of an AMD EPYC without AVX-512, whose host took no CPU.
+Each used its own `bench io` and `bench video`, with `--size 256MiB --duration 4s`. This is the sum of all changes, the scheduler, hedges and the cap on segments among them.
+
+| load | in all: b302a5a5 | 779f9d73 | for each core: b302a5a5 | 779f9d73 | ratio of the medians |
+| --- | --- | --- | --- | --- | --- |
+| 1 MiB reads from disk, MiB/s | 2,016, 1,917, 1,987 | 2,008, 2,121, 2,072 | 452, 434, 449 | 611, 632, 640 | 1.41 |
+| Cached 1 MiB reads | 2,283, 2,408, 2,200 | 2,927, 3,039, 2,966 | 525, 467, 456 | 488, 607, 539 | 1.15 |
+| 1 MiB writes | 1,092, 953, 879 | 1,026, 1,206, 1,067 | 264, 252, 238 | 299, 364, 343 | 1.36 |
+| Cached 4 KiB reads, thousands a second | 124, 117, 123 | **111, 105, 111** | 28.5, 25.8, 28.5 | 25.7, 23.8, 25.1 | **0.88** |
+| 4 KiB writes | 26.0, 23.3, 24.9 | 23.6, 24.9, 23.9 | 4.8, 4.7, 4.9 | 5.1, 5.3, 5.3 | 1.10 |
+| 4 KiB, 70% reads, skewed | 61.9, 57.7, 57.4 | 56.2, 59.4, 57.6 | 8.9, 8.2, 8.2 | 9.1, 9.8, 9.4 | 1.15 |
+
+**Cached small reads have lost a tenth.** A server's part rose from 18.2 to 19.5 µs, and the rest, which is the gateway's, from 16.9 to 20.3. Which change costs that has not been found.
+A quiet volume's p99 beside hot reads was 3.7 to 5.2 ms, and is 3.7 to 4.0, but the hot one now keeps 87 to 97% where it kept all. Beside hot writes it was 14 to 15, and is 12 to 13.
 
 ## What stands between each load and its floor
 
