@@ -58,6 +58,9 @@ func TestEveryCopyTellsARepeatFromAnotherWriteWithItsNumber(t *testing.T) {
 		c := s.Connect("w1", "g1")
 		s.Write(c, '1')
 		g := impersonateWriter(s)
+		s.View(func(state *placement.State) { // or no server could dial it, and it would be fenced before the story ends
+			g.Links.Serve(s.Net.Host("g3").Listen(state.Named("g3").Addr))
+		})
 		check := func() {
 			s.Helper()
 			s.Expect(c, '3')
