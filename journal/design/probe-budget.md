@@ -75,3 +75,9 @@ So there are two faults left.
 1. **The copies are lost to data.** A window that grew while the port was wide puts megabytes into it, and a follower is dropped after one to three seconds in that queue. So every [guess at a queue](overload.md#the-special-cases-to-delete) in `transport` stays.
 2. **Probes still cost about a quarter of what could be served.** We guessed that an eighth of a port for each node would cost an eighth. But twelve nodes aim at six ports, each answer is as large again, and a relay carries both twice.
    The least pings, each wave's first probe and the probes of offered paths are also sent unpaid. Next, count those and the relays.
+
+## A small ping whose padded pong is lost
+
+`TestAWrongMTUShowsInAFleetsWholeRow` failed in 48 of 640 runs: a link took 8 s. We first guessed that an unpadded visit in flight stood in for the sweep's probe, but deferring that probe changed nothing (32 of 480).
+Each end pays for its own direction, so a bare ping can get a padded pong. The ping arrives, and to its sender the peer is merely late. It tells the peer, which probed only a link that it watched or used.
+Now it probes any, and none of 480 runs failed; the slowest took 1.03 s. Real servers watch their gateways, so this concerned other pairs. Having the test's servers watch too also passed, but would no longer have tested the sweep.

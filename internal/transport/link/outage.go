@@ -56,9 +56,10 @@ func (p *Peer) pursue() time.Duration {
 }
 
 // answerDoubt takes the peer's word that our pong is overdue. If it has not arrived, a probe will show the link to be cut.
+// Only we can tell that from a pause, so we probe even a link that we do not otherwise watch.
 func (p *Peer) answerDoubt(c *conn) {
 	if _, owed := c.sock.Acknowledged(); owed {
-		p.update(func() { p.check = true })
+		p.update(func() { p.testUntil, p.check = p.clock+testFor, true })
 	}
 }
 
