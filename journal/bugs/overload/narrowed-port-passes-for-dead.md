@@ -5,4 +5,4 @@
 **Cause.** About 0.1 s after every port dropped to 1 MiB/s, a server had accepted no connection, and nobody had had a packet from it for 54 ms. The leader convicts after `leastSilence`, 50 ms.
 That is sized for 2 MiB/s. At 1 MiB/s the largest packet takes 62 ms. The longer patience for a known queue had not begun.
 
-**Not fixed.** A longer `leastSilence` should cure it, and would be waited out whenever a machine dies. Neither was measured. The test excuses only that verdict, in that case.
+**Not fixed.** A longer `leastSilence` should cure it, and would be waited out whenever a machine dies. Neither was measured. So that case of the test still fails now and then.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -187,11 +186,6 @@ func TestEvenlySlowServersBlameNobody(t *testing.T) {
 					}
 					time.Sleep(6 * time.Second)
 					w.stop()
-					passedForDead := s.Decided("mark-down") == 1 && s.Decided("degrade") == 1 && s.Decided("sideline") == 0
-					if name == "narrow links" && units == 1 && passedForDead {
-						known.Bug(s, known.Sometimes, true, "a server that runs was marked down")
-						return
-					}
 					s.BlamesNobody()
 				})
 			})
