@@ -108,7 +108,7 @@ func (h *handover) stays(p *piece, untried bool) bool {
 // If that port is narrow, which may be why it was fenced, the copies are what makes every gateway late.
 func (p *piece) backsOff() bool {
 	const freeMoves, mostDoublings = 2, 4
-	return p.moves >= freeMoves && len(p.body.B) > parallelLimit && time.Since(p.movedAt) < timing.Retry<<min(p.moves-1, mostDoublings)
+	return p.moves >= freeMoves && len(p.body.B) > wire.ParallelLimit && time.Since(p.movedAt) < timing.Retry<<min(p.moves-1, mostDoublings)
 }
 
 // best returns the gateway for a piece, and whether that has yet to give its unit back.

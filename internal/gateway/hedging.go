@@ -124,7 +124,7 @@ func (h *hedger) review(now time.Time) {
 // noteLateness reports whether a read is late, and tells the policy where.
 func (h *hedger) noteLateness(p *piece, patience time.Duration, now time.Time) bool {
 	state := &p.hedging
-	if state.since.IsZero() || now.Sub(state.since) < patience && !slices.ContainsFunc(p.to.confirmers[:], overdue) {
+	if state.since.IsZero() || now.Sub(state.since) < patience && !slices.ContainsFunc(p.parallel.asked[:], overdue) {
 		return false
 	}
 	unit := h.routes.units[p.io.Unit]

@@ -35,7 +35,7 @@ type spreads map[*link.Peer]*spread
 
 // choose returns the lane for a piece that is about to be sent to main's node.
 func (ss spreads) choose(p *piece, main *link.Peer) *link.Peer {
-	if p.io.Op != wire.Read || p.io.Length <= parallelLimit || !p.watch.since.IsZero() {
+	if p.io.Op != wire.Read || p.io.Length <= wire.ParallelLimit || !p.watch.since.IsZero() {
 		return main
 	}
 	s := ss[main]

@@ -39,7 +39,7 @@ func (d *dispatcher) makeWay(p *piece) {
 // wouldPileUp reports whether a large piece that has just come may be in a late peer's queue already. A queue that is
 // new looks like a cut until something comes through it. Meanwhile a piece goes round the gateways, and would leave a copy at each turn.
 func (ds *deadlines) wouldPileUp(p *piece, to *link.Peer) bool {
-	return p.request != nil && p.again && p.attempt == 0 && p.size() > parallelLimit && overdue(to) && !ds.portIsFull && !to.BehindQueue()
+	return p.request != nil && p.again && p.attempt == 0 && p.size() > wire.ParallelLimit && overdue(to) && !ds.portIsFull && !to.BehindQueue()
 }
 
 func (p *piece) useStandIn() {

@@ -31,11 +31,16 @@ const (
 	// If the reply's header has Sessions before its Receipt, the data is good
 	// only if, for each, a secondary that was asked after the read began names that same one,
 	// and has no change to those blocks beyond the reply's agreed head. KindVouch asks.
+	// The primary confirms one beyond ParallelLimit itself, unless a secondary is late.
 	ReadParallel
 	// Confirm is a Read of nothing. It stands in for a late secondary's KindVouch, if its Receipt has the same Since as the
 	// ReadParallel's: the primary then led without a break until after that began. To read again could mean waiting for a later write.
 	Confirm
 )
+
+// ParallelLimit is the longest read that the gateway confirms from the start. A longer
+// one gains little, and would cost more to read again.
+const ParallelLimit = 64 << 10
 
 // Writes reports whether the operation changes the unit.
 func (op IOOp) Writes() bool { return op == Write || op == Zero }

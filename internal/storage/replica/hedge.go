@@ -91,8 +91,25 @@ func (c *clients) finishHedge(q *Request) {
 }
 
 // FollowerIsLate says that a Confirm has long been unanswered.
+//
+// A read is left to its gateway where that has offered to confirm it. A primary that was put back with its memory has broken
+// its own connections to the followers, and the managers may not know. The gateway's still work, and so it hears the truth.
 func (r *Replica) FollowerIsLate() {
-	if r.clients.reads.Len() > 0 {
+	c := &r.clients
+	if c.reads.Len() == 0 {
+		return
+	}
+	secondaries, learners := c.primary.required()
+	for range c.reads.Len() {
+		q := c.reads.Pop()
+		if learners || q.IO.Op != wire.ReadParallel {
+			c.reads.Push(q)
+			continue
+		}
+		q.Sessions, q.number = secondaries, 0
+		c.finishRead(q)
+	}
+	if c.reads.Len() > 0 {
 		r.env.out.push(AskManagers{})
 	}
 }

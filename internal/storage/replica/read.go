@@ -6,7 +6,7 @@ import "causeway/internal/cluster/wire"
 // may do the asking instead if only secondaries are required, since it knows of no learner.
 func (c *clients) startRead(q *Request) {
 	switch secondaries, learners := c.primary.required(); {
-	case !learners && q.IO.Op == wire.ReadParallel:
+	case !learners && q.IO.Op == wire.ReadParallel && q.IO.Length <= wire.ParallelLimit:
 		q.Sessions = secondaries
 	case learners || secondaries != wire.Sessions{}:
 		q.number = c.primary.confirmRead()

@@ -79,6 +79,28 @@ func TestAPrimaryThatIsPutBackAloneServesNoOldData(t *testing.T) {
 	}
 }
 
+// The snapshot itself silences the secondary, since it breaks their connection. Only the reader's gateway still hears it.
+func TestAPrimaryThatIsPutBackByAMomentServesNoOldData(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"small read": 4 << 10, "large read": 512 << 10} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sharedUnit, func(s *sim.Story) {
+				viewer := forgetAWrite(s, []string{s.B, "g1"})
+				s.Must(s.Stop("g1", true))
+				s.CutBetween(true, []string{s.B}, s.Besides("", s.B, "g2")) // so that a detour takes some finding
+				for _, name := range append(s.Named("m"), "g2") {           // a real snapshot leaves idle connections open
+					s.LinksOf(s.A).Peer(name, link.Main).Reach(s.Context())
+				}
+				got := make([]byte, size)
+				s.Must(viewer.Read(got, 0))
+				if got[0] != '2' {
+					s.Errorf("the read gave %q", got[0])
+				}
+			})
+		})
+	}
+}
+
 // The primary has forgotten too little to have sent the managers a report. To them and to it, the secondary is merely paused.
 func TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent(t *testing.T) {
 	sim.Tell(t, sharedUnit, func(s *sim.Story) {
