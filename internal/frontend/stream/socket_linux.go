@@ -62,7 +62,7 @@ const coarseGrain = 4096
 
 func usable(room, grain int) (bytes int, ample bool) {
 	bytes = max(room-room/(smallestRecord/recordOverhead)-recordOverhead, 0)
-	return bytes, bytes > grain || bytes > 0 && grain >= coarseGrain
+	return bytes, bytes >= grain || bytes > 0 && grain >= coarseGrain
 }
 
 // CheckKernel refuses a TCP listener if Room could never find any on its connections.
