@@ -88,11 +88,7 @@ func (s *Server) answer(u *unit, q *request) {
 		s.keepers.owe(q.IO.Unit, q.Receipt)
 	}
 	s.counts.add(q)
-	if q.Code == wire.OK && q.IO.Op.Writes() {
-		s.replyOnceWitnessed(q.call, header)
-	} else {
-		q.call.Reply(q.Code, header, body)
-	}
+	q.call.Reply(q.Code, header, body)
 	q.read.Release()
 	if q.call, q.read = nil, (buf.Buf{}); q.Forgotten() {
 		*q = request{}
