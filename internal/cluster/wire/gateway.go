@@ -15,6 +15,12 @@ type FailoverHint struct {
 	Stalled []cluster.UnitID
 }
 
+// Stuck is a primary's word that its own disk has kept a change waiting For so long.
+type Stuck struct {
+	Session Session
+	For     time.Duration
+}
+
 // HintHold is the longest that a server keeps a FailoverHint waiting.
 const HintHold = 150 * time.Millisecond
 

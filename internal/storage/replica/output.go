@@ -85,6 +85,11 @@ type (
 	ProbeBulk struct{ To cluster.NodeID }
 	// Awaited tells a learner's server that writers are waiting for it.
 	Awaited struct{ To cluster.NodeID }
+	// Stuck tells a secondary how long the primary has waited for its own disk.
+	Stuck struct {
+		To  cluster.NodeID
+		Msg wire.Stuck
+	}
 )
 
 // For this server.
@@ -120,6 +125,7 @@ func (AskGateways) output() {}
 func (Probe) output()       {}
 func (ProbeBulk) output()   {}
 func (Awaited) output()     {}
+func (Stuck) output()       {}
 func (WantTick) output()    {}
 func (WantStep) output()    {}
 func (Wake) output()        {}

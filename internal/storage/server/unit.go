@@ -100,6 +100,8 @@ func (u *unit) perform(out replica.Output) {
 		s.partner(out.To).bulk.Probe()
 	case replica.Awaited:
 		s.partner(out.To).awaited.Do(func() { s.spawn(func() { s.tellAwaited(out.To) }) })
+	case replica.Stuck:
+		s.tellStuck(out)
 
 	case replica.WantTick:
 		u.watch()

@@ -53,7 +53,7 @@
 - [A returning server's last copy was overwritten before it could be set aside](healed-servers-copy-overwritten.md)
 - [A copy with a hung disk could take over](hung-copy-took-over.md)
 - [A new primary with a hung disk could have the old one dropped](hung-successor-had-the-old-primary-dropped.md)
-- [An idle server with a hung disk fails reads once its partner is dead](hung-survivor-fails-reads.md)
+- [An idle server with a hung disk failed reads once its partner was dead](hung-survivor-fails-reads.md)
 - [An idle server with a hung disk was approved as the only copy](idle-hung-disk-went-on-alone.md)
 - [`accept-loss` called an incomplete unit's copy whole](incomplete-copy-was-called-whole.md)
 - [A server joined before a returned manager's floors were read](join-came-before-a-managers-floors.md)

@@ -14,9 +14,11 @@ Crediting the wait only in ticks in which the disk finishes was rejected: slow r
 
 **Cost.** None was seen.
 
-**Still open.** With syncs of 0.3 s, a hung *primary* is dropped after 9.6 s, and 10.2 s before this fix. It refuses requests after 3 s, and its secondary's patience allows for only 1 s of that.
-`TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline` shows it in some runs.
+**A hung primary,** with syncs of 0.3 s, was still dropped only after 9.6 s, and 10.2 s before this fix. It refuses requests after 3 s, and its secondary's patience allowed for only 1 s of that.
+`TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline` showed it in some runs.
 
 **What was tried for that.** The secondary allowed for all of the time that a primary with its own patience waits before it refuses. It was run in the simulation, once each, on 72 pairs of healthy disks that were slow alike, with syncs of up to 0.8 to 9 s and one to four writers.
 A healthy copy was dropped in 28 of them, against 10 without the change. All of those had syncs of up to 5 s or more. The likely reason is that a primary's refusals count as unbroken across a short gap, so two slow syncs pass for one hang.
 The attempt was dropped, so it has no cost. It was not run on real processes.
+
+**What mended it.** The primary [says how long its disk has finished nothing](one-stuck-write.md). That wait is unbroken, so two slow syncs do not add up. It was run only in the simulation.

@@ -17,9 +17,12 @@ since a refusal uses up a request's deadline. `TestLargeWritesThatAreLateOnEvery
 
 **Cost.** One more value in the reply to a confirmation, and a confirmation every 0.3 s while a change is late. A copy whose large write is suddenly passed for over 3 s is dropped, and resynced.
 
-**Still open.** A write that sticks on the *primary* holds up its unit's writes for as long as it sticks. `TestAPrimaryWithOneStuckWriteGivesWay` shows it.
+**On the primary** such a write went on holding up its unit's writes for as long as it stuck.
 A fix was tried: the primary refused requests once it was out of patience with its own write and its secondary had stored everything. The secondary then took over, after 5.1 s.
 But where it could not, [the whole unit failed](stuck-primary-refused-everything.md), so that was taken out.
+Now the primary refuses nothing. It tells its secondary how long it has waited, and that one asks the log, if the wait is beyond its own patience too (`replica/stuck.go`).
+The write takes 5 s, not 30 (`TestAPrimaryWithOneStuckWriteGivesWay`). A wait of 3 s, as for a secondary, was tried first. The test in which the secondary dies at 4 s
+then lost its only current copy. Any wait has such a moment, but this primary still serves reads, so the longer one stayed.
 
 **Not covered.** A stuck write also holds back other units' barriers, which open sessions;
 one attempt to show a stall from that did not.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -40,21 +39,32 @@ func TestAnIdleServerWithAHungDiskDoesNotBecomeTheOnlyCopy(t *testing.T) {
 }
 
 // The managers decide nothing until the partner is dead, or it would have the hung copy dropped first. Only syncs hang.
+
+// The hung copy asks for no approval. Its reads need none, since the managers confirm them.
 func TestAnIdleServerWithAHungDiskServesReadsOnceItsPartnerIsDead(t *testing.T) {
-	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
-		c := s.Connect("w1", "g1")
-		s.Write(c, '1')
-		time.Sleep(30 * time.Second)
-		s.HangLog(true)
-		s.Disk(s.A).HangSyncs(true)
-		time.Sleep(20 * time.Second)
-		s.Must(s.Kill(s.B))
-		time.Sleep(5 * time.Second)
-		s.HangLog(false)
-		time.Sleep(10 * time.Second)
-		known.Bug(s, known.Sometimes, s.ByteAt(c, 0) == sim.Failing, "a read failed, though the live copy has every write and can be read")
-		s.Disk(s.A).HangSyncs(false)
-		time.Sleep(10 * time.Second)
-		s.Expect(c, '1')
-	})
+	t.Parallel()
+	for place, role := range []string{"primary", "secondary"} {
+		t.Run("the "+role+" hangs", func(t *testing.T) {
+			sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+				c, copies := s.Connect("w1", "g1"), s.Unit().Copies
+				s.Write(c, '1')
+				time.Sleep(30 * time.Second)
+				s.HangLog(true)
+				s.Disk(copies[place]).HangSyncs(true)
+				time.Sleep(20 * time.Second)
+				s.Must(s.Kill(copies[1-place]))
+				time.Sleep(5 * time.Second)
+				s.HangLog(false)
+				time.Sleep(10 * time.Second)
+				for _, reader := range []*nbdclient.Client{c, s.Connect("w2", "g2")} {
+					if got := s.ByteAt(reader, 0); got != '1' {
+						s.Errorf("read %q, though the live copy has every write and can be read", got)
+					}
+				}
+				s.Disk(copies[place]).HangSyncs(false)
+				time.Sleep(10 * time.Second)
+				s.Expect(c, '1')
+			})
+		})
+	}
 }

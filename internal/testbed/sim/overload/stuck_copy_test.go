@@ -58,7 +58,7 @@ func TestAHungSecondaryIsDroppedThoughItsPrimarysDiskIsBusy(t *testing.T) {
 	}
 }
 
-// The secondary's patience runs from the primary's first refusal, which slow syncs put off too.
+// Slow syncs put off the primary's first refusal, so the secondary's patience must not run from that.
 func TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		c := s.Connect("w1", "g1")
@@ -68,9 +68,7 @@ func TestAHungPrimaryAmongSlowDisksIsDroppedWithinHalfTheDeadline(t *testing.T) 
 		}
 		s.Disk(s.A).HangSyncs(true)
 		defer s.Disk(s.A).HangSyncs(false)
-		began := time.Now()
-		s.Write(c, '2')
-		known.Bug(s, known.Sometimes, time.Since(began) > sim.Deadline/2+time.Second, "the write took "+time.Since(began).String())
+		s.Within(sim.Deadline/2+time.Second, "the write", func() { s.Write(c, '2') })
 	})
 }
 
@@ -115,9 +113,10 @@ func TestACopyWithOneStuckWriteIsDroppedThoughItsDiskDoesOtherWork(t *testing.T)
 
 func TestAPrimaryWithOneStuckWriteGivesWay(t *testing.T) {
 	withOneStuckWrite(t, "primary", 2*sim.Deadline, func(s *sim.Story, c *nbdclient.Client) {
-		began := time.Now()
-		s.Must(c.Write(slices.Repeat([]byte{'2'}, sim.MiB), sim.MiB))
-		known.Bug(s, known.Always, time.Since(began) > sim.Deadline/2, "the write took "+time.Since(began).String())
+		s.Within(sim.Deadline/2, "the write", func() { s.Must(c.Write(slices.Repeat([]byte{'2'}, sim.MiB), sim.MiB)) })
+		if u := s.Unit(); !u.Degraded || u.Copies[0] != s.B {
+			s.Errorf("a write is stuck on %s; the unit is %+v", s.A, u)
+		}
 	})
 }
 
