@@ -13,7 +13,7 @@ It may answer a read once most managers have said, after the read arrived, that 
 
 - **A secondary** answers only for blocks whose writes it knows every copy to have, since a failover can take the others back. It refuses if a
   write comes while it reads, or if the read names a fence that is not everywhere. No write waits for it.
-- **A primary** whose secondary is 5 ms late takes the managers' word instead of that copy's.
+- **A primary** whose secondary is 5 ms late takes the managers' word instead of that copy's, once the gateway [cannot hear that copy either](../bugs/copies/primary-put-back-alone.md#put-back-by-a-moment).
 - **A manager** first applies all that its log holds, except entries that only raise floors. It answers only if its state lists its own
   process, and says no while a current copy's server is unheard since a gap. That covers managers whose disks were put back.
 
@@ -81,7 +81,7 @@ Eight bugs were planted in the Go code. Two slipped past: both let a read share 
 - Without most managers, reads wait as they did.
 - Reads no longer bring a failover about, since they do not wait. The first write does, or the verdict.
 - The primary's own hedge, after 250 ms, stays for partial writes and for when the managers are away.
-- It does not find out a server whose memory was [put back by under a second](../bugs/copies/primary-put-back-alone.md).
+- It does not find out a server whose memory was [put back by under a second](../bugs/copies/primary-put-back-alone.md), if its partner is silent to the gateway too.
 
 ## Two failures in which hedges were suspected
 

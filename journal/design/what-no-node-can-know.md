@@ -25,6 +25,27 @@ It was narrowed instead: [a silent gateway](../bugs/operators/silent-gateway-was
 An `attach` that knows of B, and is paused or cut off while the gateways restart, is the same case until it is heard: in the first history its workstation is switched off.
 Waiting for it as for a gateway would close that. It would also let any laptop that was carried home hold its volume after a power cut, so it was not built.
 
+## One copy is put back by a moment, and all who know fall silent
+
+1. At T a primary is paused. Its partner and a gateway die. The primary goes on.
+2. At T its memory and disk are copied. That gateway writes B, and is answered. The partner and the gateway die. The primary is put back before its next report.
+
+Only the dead have heard from the primary since T. So the primary, the managers and the reader have the same state in both, and in the first they must serve A, by a hedge or a failover.
+`TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent` shows it, with pauses for deaths. A secondary that is put back can answer a hedge in the same way.
+
+So any fix must send a message, before each acknowledgement, to somebody whom every later read or failover consults: most managers. That was built (`e67d4f0a`, and reverted).
+It needs no entry in the log, only a [signed count](signed-counts.md), and one call covers all of a server's waiting writes.
+These are three alternate runs of `bench io` in a tmpfs, on a busy Xeon. The last row spaces each server's calls as 1,720 nodes would have to, so that a manager gets under 50,000 a second.
+
+| | writes of 4 KiB for each core | their p50, ms | one at a time, each second |
+| --- | --- | --- | --- |
+| Without | 8,601, 8,992, 6,740 | 3.5, 2.6, 4.5 | 2,526, 2,161, 1,631 |
+| With, in a fleet of 9 | 5,219, 4,866, 4,012 | 5.1, 4.6, 5.6 | 1,373, 1,252, 1,097 |
+| With, at the full fleet's pace | 4,241, 3,376, 3,143 | 34, 35, 33 | 78, 77, 76 |
+
+It costs 40% of the work for each core at best, and most of a frame on every write at full size. And it is not whole: writes must go on without the managers, and those can again be forgotten.
+It was [narrowed](../bugs/copies/primary-put-back-alone.md#put-back-by-a-moment) instead, so that the snapshot alone is not enough.
+
 ## The whole cluster is put back
 
 1. At T the power fails everywhere. Everything starts again.

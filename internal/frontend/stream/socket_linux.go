@@ -46,7 +46,7 @@ func askTCP(conn net.Conn) Delivery {
 // Room returns how many more bytes fit in the window of a TCP socket's peer, less what TLS may add to them.
 // Any other socket has room without end, and so has one that is closed: a write to it fails.
 //
-// A window is a multiple of a grain. Linux rounds it up, so a peer that has stopped reading may always offer one more. ample means that there is more than that.
+// A window is a multiple of a grain. Linux rounds it up, so a peer that has stopped reading may always offer one more. ample means that the window is more than that.
 func Room(conn net.Conn) (bytes int, ample bool) {
 	info, queued, ok := sendQueue(conn)
 	if !ok || info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {

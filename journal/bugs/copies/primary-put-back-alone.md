@@ -20,7 +20,22 @@ the primary meets only that gateway. The secondary named the session that it fol
 
 **Cost.** 16 bytes each way. With fio at depth 32, 4 KiB and 30% writes, 15 of 42,000 reads were sent again. With zipf 1.2 it was 1,389 of 78,000. Such a read can land behind the write that it met.
 
-**What remains.** [Hedges](../../design/hedged-reads.md) rely on the managers to find such a process out, and it reports to them once a second. If it forgot less than that, and its partner is silent,
-they confirm its read: to every node in reach, that partner is merely paused. `TestAPrimaryIsPutBackByAMomentWhileAllWhoKnowAreSilent` shows it.
-By the same reasoning a secondary can answer a hedge, and a failover could always do this. But a failover needs some hundred ms of silence, and a hedge 5.
-Only a message to the managers before each acknowledgement would close it.
+## Put back by a moment
+
+[Hedges](../../design/hedged-reads.md) rely on the managers to find such a process out, and it reports to them once a second. If it forgot less than that, and its partner is silent, they confirm its read.
+
+That was first taken for two faults at once. It is one: the snapshot breaks the primary's connection to its partner, which is then silent to it until a detour is found.
+With the partner healthy and in the gateway's reach, a read of 512 KiB gave old data in 14 runs of 20. Small reads were right, since the gateway asks the partner itself.
+
+**Fix.** A primary whose secondary is late leaves the read to its gateway, as it does a small one. The managers stand in only once the gateway cannot hear the secondary either.
+`TestAPrimaryThatIsPutBackByAMomentServesNoOldData` then passed 60 runs of 60. A healthy read sends no more messages than before.
+
+| option | what became of it |
+| --- | --- |
+| The gateway asks the secondary beside every read | Not built. Two more messages for each large read, and each would wait in two servers' queues. |
+| The primary waits for its first detour | Not built. A link's patience grows to 250 ms under load, and every hedge would wait for that. |
+| Compare the primary's clock with the managers' | Not built. A hypervisor may set the clock right, and safety may not rest on one. |
+| **Leave it to the gateway when the secondary is late** | Chosen. |
+
+**What remains** takes a second fault, and is [a limit of the fault model](../../design/what-no-node-can-know.md#one-copy-is-put-back-by-a-moment-and-all-who-know-fall-silent).
+A unit whose new copy is about to be counted still asks the managers directly, since a gateway knows of no such copy.

@@ -19,6 +19,7 @@
 - [A gateway's memory grew with every attach](gateway-memory-and-workstations.md)
 - [Requests with no route hold up other volumes' large ones](large-requests-wait-for-stuck-ones.md)
 - [Large writes fail on evenly capped disks](large-writes-fail-on-capped-disks.md)
+- [A window's last byte was held back, and then gave a proof](last-byte-of-a-window.md)
 - [A long queue left the only copy on a server in maintenance](long-queue-and-maintenance.md)
 - [A narrow clean route lost to lossy detours](narrow-clean-route.md)
 - [Requests behind a narrow gateway port got EIO](narrow-gateway-port.md)
