@@ -58,6 +58,14 @@ func (l *leader) silenceLeft(suspect cluster.NodeID, t *testimony, heard wire.He
 type recallOf struct {
 	suspect  cluster.NodeID
 	refusing bool
+	// awaited are the nodes without whose word the suspect's silence shows nothing.
+	awaited []cluster.NodeID
+}
+
+// recollection is what everybody has heard of one suspect. It is complete if all who were awaited have replied.
+type recollection struct {
+	wire.Heard
+	complete bool
 }
 
 // hasEnded reports whether a server's process has ended, given that its port has refused the leader.
@@ -65,28 +73,49 @@ type recallOf struct {
 // A firewall can refuse too. But one that refuses every node leaves no path by which anybody could be served, and a single node that
 // is not refused speaks for the server. So does a recent answer, since a firewall may spare the connections that it has.
 func (l *leader) hasEnded(ctx context.Context, suspect cluster.NodeID) bool {
-	heard, answered := l.recalls.ask(ctx, recallOf{suspect, true})
+	heard, answered := l.recalls.ask(ctx, recallOf{suspect: suspect, refusing: true})
 	return answered && heard.Answer >= endedSilence
 }
 
-// recall asks, at a time on the manager's clock, how long ago the suspect last answered anybody. No answer comes if ctx ends first.
-func (l *leader) recall(ctx context.Context, suspect cluster.NodeID, at time.Duration) <-chan wire.Heard {
-	answer := make(chan wire.Heard, 1)
+// recall asks, at a time on the manager's clock, how long ago a round's suspect last answered anybody. No answer comes
+// if the round ends first.
+//
+// A machine that is shut may have a full port. Those who fill it are the only ones to hear it, and are in the same queue,
+// so they are the last to reply. Such a recall therefore awaits all who have asked to drop the suspect, who are known to live.
+func (l *leader) recall(r *round, shut bool, at time.Duration) <-chan recollection {
+	answer := make(chan recollection, 1)
 	go func() {
-		wait.Sleep(ctx, at-l.now())
-		if ago, answered := l.recalls.ask(ctx, recallOf{suspect: suspect}); answered {
-			answer <- ago
+		wait.Sleep(r.ctx, at-l.now())
+		q := recallOf{suspect: r.suspect}
+		if shut {
+			q.awaited = l.askersOf(r)
+		}
+		heard, answered := l.recalls.ask(r.ctx, q)
+		if answered {
+			answer <- heard
 		}
 	}()
 	return answer
 }
 
 // askEverybody finds how long ago each suspect in the queue last answered anybody.
+// It returns once most have replied, so that a wait for the last holds up no later question.
 func (l *leader) askEverybody() {
 	waiting := l.recalls.take()
 	if len(waiting) == 0 {
 		return
 	}
+	most, enough := context.WithTimeout(l.ctx, recallLimit)
+	defer enough()
+	go l.gatherRecalls(most, enough, waiting)
+	<-most.Done()
+}
+
+// gatherRecalls answers some tickets. The dead do not reply, so once most have replied the rest get as long again,
+// and it then calls enough. Those who are awaited get recallLimit.
+func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*ticket[recallOf, recollection]) {
+	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
+	defer cancel()
 	var q wire.Recall
 	for _, t := range waiting {
 		q.Nodes = append(q.Nodes, t.request.suspect)
@@ -94,46 +123,50 @@ func (l *leader) askEverybody() {
 			q.Refusing = append(q.Refusing, t.request.suspect)
 		}
 	}
-	for i, ago := range l.gatherRecalls(q) {
-		waiting[i].answer <- ago
+	type reply struct {
+		wire.Recalled
+		from cluster.NodeID
 	}
-}
-
-// gatherRecalls returns how long ago each of the nodes last answered anybody. The dead do not
-// reply, so once most have replied the rest get as long again.
-func (l *leader) gatherRecalls(q wire.Recall) []wire.Heard {
-	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
-	defer cancel()
-	began, names, header := l.now(), l.bystanders(q), wire.Marshal(q)
-	replies := make(chan wire.Recalled, len(names))
-	for _, name := range names {
+	began, owing, header := l.now(), l.bystanders(q), wire.Marshal(q)
+	asked, replies := len(owing), make(chan reply, len(owing))
+	for id, name := range owing {
 		peer := l.cfg.Link.Peer(name, link.Main)
 		defer peer.Cancel(peer.Call(wire.KindRecall, header, buf.Buf{}, func(_ wire.Code, header []byte, _ buf.Buf) {
-			var a wire.Recalled
-			_ = wire.Unmarshal(header, &a) // a node that cannot say has heard nothing
+			a := reply{from: id}
+			_ = wire.Unmarshal(header, &a.Recalled) // a node that cannot say has heard nothing
 			replies <- a
 		}))
 	}
-	ago := slices.Repeat([]wire.Heard{wire.Unheard}, len(q.Nodes))
-	for replied := range names {
-		if replied == len(names)/2+1 {
-			defer time.AfterFunc(max(l.now()-began, wire.WitnessProbe/4), cancel).Stop()
-		}
-		select {
-		case a := <-replies:
-			for i, d := range a.Heard[:min(len(a.Heard), len(ago))] {
-				ago[i] = ago[i].With(d)
+	heard := slices.Repeat([]wire.Heard{wire.Unheard}, len(q.Nodes))
+	gather := func(ctx context.Context, until func() bool) (done bool) {
+		for !until() {
+			select {
+			case a := <-replies:
+				delete(owing, a.from)
+				for i, h := range a.Heard[:min(len(a.Heard), len(heard))] {
+					heard[i] = heard[i].With(h)
+				}
+			case <-ctx.Done():
+				return false
 			}
-		case <-ctx.Done():
-			return ago
 		}
+		return true
 	}
-	return ago
+	gather(most, func() bool { return 2*len(owing) < max(asked, 1) })
+	defer time.AfterFunc(max(l.now()-began, wire.WitnessProbe/4), enough).Stop()
+	gather(most, func() bool { return len(owing) == 0 })
+	enough()
+	owes := func(id cluster.NodeID) bool { return owing[id] != "" }
+	for i, t := range waiting {
+		complete := gather(ctx, func() bool { return !slices.ContainsFunc(t.request.awaited, owes) })
+		t.answer <- recollection{heard[i], complete}
+	}
 }
 
 // bystanders returns the nodes whose word may count for some suspects. Only gateways and partners have work for a server, but a
 // connection may be accepted from any node. A rack's servers can be cut off together and still answer each other.
-func (l *leader) bystanders(q wire.Recall) (names []string) {
+func (l *leader) bystanders(q wire.Recall) map[cluster.NodeID]string {
+	names := map[cluster.NodeID]string{}
 	l.View(func(s *placement.State) {
 		racks, partners := map[string]bool{}, map[cluster.NodeID]bool{}
 		for _, id := range q.Nodes {
@@ -145,7 +178,7 @@ func (l *leader) bystanders(q wire.Recall) (names []string) {
 		for _, n := range s.Nodes() {
 			concerned := n.Role == cluster.Gateway || !racks[n.Rack] && (partners[n.ID] || len(q.Refusing) > 0)
 			if concerned && !n.Removed && !n.Down {
-				names = append(names, n.Name)
+				names[n.ID] = n.Name
 			}
 		}
 	})
