@@ -46,6 +46,7 @@ func (a *app) printSummary(s admin.Status) {
 	if s.Stale {
 		line("STALE", "no leader is in reach, so all this is only what %s last knew", s.AnsweredBy)
 	}
+	line("clients", "%s", s.Serving.Headline)
 	if s.Cluster != "" {
 		line("cluster", "%s", s.Cluster)
 	}

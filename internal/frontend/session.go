@@ -23,6 +23,8 @@ type Session interface {
 	Prove(ctx context.Context) Life
 	// Answers reports whether the client's host has answered lately. It sends nothing, and proves nothing.
 	Answers() bool
+	// HeldUp returns how long the connection itself has now kept a request waiting: for memory, or for the client or its network to move bytes.
+	HeldUp() time.Duration
 }
 
 // SilentAfter is how long a client has to answer a probe.

@@ -17,7 +17,7 @@ func (g *Gateway) answerAttach(ctx context.Context, from cluster.Caller, q wire.
 		return a, wire.Busy
 	}
 	if q.Served != nil {
-		g.pipeline.counts.add(q.Served)
+		g.takeServed(from, &q)
 	} else if !q.OnlyRevoked {
 		a, code = g.answerAboutVolume(ctx, from, q)
 	}

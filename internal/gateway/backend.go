@@ -82,6 +82,7 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 	}
 	e := &guarded{export: g.pipeline.newExport(name, *v, w, client.Session, false), g: g, who: who, read: true, write: !readOnly}
 	e.reader = &e.who.Caller
+	e.traffic.Open(time.Now(), wire.Use{Volume: v.Name, Client: who.identity()}, &e.meter, e)
 	if client.Certificate != nil {
 		e.expiry = time.AfterFunc(time.Until(client.Certificate.NotAfter), func() {
 			g.pipeline.log.Warn("hung up on a client whose credential has expired", "client", who.identity(), "volume", v.Name)
@@ -157,6 +158,7 @@ func (e *guarded) Submit(req *frontend.Request) {
 		if e.writer != nil {
 			e.writer.turnedAway.Store(true)
 		}
+		e.count(req, wire.Denied, 0)
 		req.Done(frontend.Denied)
 		return
 	}

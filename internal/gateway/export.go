@@ -11,6 +11,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
+	"causeway/internal/gateway/traffic"
 )
 
 // pipeline is what all the connections of a gateway, or of an attach, have in common.
@@ -24,6 +25,7 @@ type pipeline struct {
 	// latest returns what is known now of a volume. It may return nil, or another volume.
 	latest   func(cluster.VolumeID) *cluster.Volume
 	counts   counters
+	traffic  traffic.Table
 	pacer    pacer
 	failures *failureLog // nil on a gateway, which has metrics
 	log      *slog.Logger
@@ -56,6 +58,7 @@ type export struct {
 	// parting is set once its client is known to have said goodbye, and closed once no more requests will come.
 	parting, closed atomic.Bool
 	sender          sender // of its reads
+	meter           traffic.Meter
 }
 
 func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s frontend.Session, joinable bool) *export {
@@ -99,6 +102,7 @@ func (e *export) timeout() time.Duration { return max(e.deadline(), e.patience) 
 // Close implements frontend.Export.
 func (e *export) Close(orderly bool) {
 	e.counts.clients.Add(-1)
+	e.meter.Close()
 	e.closed.Store(true)
 	if !orderly {
 		e.giveUp()
@@ -128,6 +132,7 @@ func (e *export) giveUp() {
 
 // Withdraw implements frontend.Export.
 func (e *export) Withdraw() {
+	e.meter.Close()
 	e.counts.clients.Add(-1)
 	if e.writer != nil {
 		e.writer.withdraw(e.session)

@@ -207,7 +207,7 @@ func (j *job) release() {
 	if j.e.writer != nil && (code == wire.NotFound || resultOf(code) == frontend.Denied) {
 		j.e.writer.turnedAway.Store(true)
 	}
-	j.e.counts.finished(j.req, code, time.Since(j.began))
+	j.e.count(j.req, code, time.Since(j.began))
 	if code != wire.OK && j.e.failures != nil && !j.e.ended.Load() {
 		j.e.failures.failed(j, code)
 	}

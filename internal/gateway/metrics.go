@@ -1,77 +1,84 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"causeway/internal/cluster/wire"
-	"causeway/internal/frontend"
+	"causeway/internal/gateway/traffic"
 )
 
-// latencyBounds are the upper bounds of all but the last of wire.Served.Took, in seconds.
-var latencyBounds = [len(wire.Served{}.Took) - 1]float64{.00025, .001, .005, .025, .1, .25, 1, 5}
+// latencyBounds are some of package traffic's, in microseconds.
+var latencyBounds = []time.Duration{250, 1e3, 5e3, 25e3, 100e3, 250e3, 1e6, 5e6}
 
-// counters has what a process's NBD clients have seen. An attach passes that on to a gateway, which counts it as its own.
-type counters struct {
-	clients, forwarded      atomic.Int64
-	readBytes, writtenBytes atomic.Int64
-	failed, timedOut        atomic.Int64
-	took                    [len(wire.Served{}.Took)]atomic.Int64
-	micros                  atomic.Int64
-}
+// namedInMetrics bounds the series of each metric that names clients.
+const namedInMetrics = 5
 
-func (c *counters) finished(req *frontend.Request, code wire.Code, took time.Duration) {
-	bucket, _ := slices.BinarySearch(latencyBounds[:], took.Seconds())
-	c.took[bucket].Add(1)
-	c.micros.Add(took.Microseconds())
-	switch {
-	case code == wire.TimedOut:
-		c.timedOut.Add(1)
-		c.failed.Add(1)
-	case code != wire.OK:
-		c.failed.Add(1)
-	case req.Op == frontend.OpRead:
-		c.readBytes.Add(req.Length)
-	case req.Op == frontend.OpWrite:
-		c.writtenBytes.Add(req.Length)
+type counters struct{ clients, forwarded atomic.Int64 }
+
+// collectTotals exports what all clients have seen, those of attaches too.
+func (g *Gateway) collectTotals(out chan<- prometheus.Metric) {
+	total, seconds := g.pipeline.traffic.Total()
+	counter := func(name, help string, n int64) {
+		desc := prometheus.NewDesc("causeway_gateway_"+name+"_total", help, nil, nil)
+		out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(n))
 	}
-}
-
-// pair calls f with each counter and its field in s.
-func (c *counters) pair(s *wire.Served, f func(*atomic.Int64, *int64)) {
-	f(&c.readBytes, &s.ReadBytes)
-	f(&c.writtenBytes, &s.WrittenBytes)
-	f(&c.failed, &s.Failed)
-	f(&c.timedOut, &s.TimedOut)
-	f(&c.micros, &s.Micros)
-	for i := range c.took {
-		f(&c.took[i], &s.Took[i])
-	}
-}
-
-// take returns the counts, and starts them again.
-func (c *counters) take() (s wire.Served) {
-	c.pair(&s, func(counter *atomic.Int64, field *int64) { *field = counter.Swap(0) })
-	return s
-}
-
-func (c *counters) add(s *wire.Served) {
-	c.pair(s, func(counter *atomic.Int64, field *int64) { counter.Add(max(*field, 0)) })
-}
-
-func (c *counters) collectLatency(out chan<- prometheus.Metric) {
-	buckets, count := map[float64]uint64{}, uint64(0)
-	for i := range c.took {
-		count += uint64(c.took[i].Load())
-		if i < len(latencyBounds) {
-			buckets[latencyBounds[i]] = count
-		}
+	counter("read_bytes", "Bytes read by NBD clients.", total.ReadBytes)
+	counter("written_bytes", "Bytes written by NBD clients.", total.WrittenBytes)
+	counter("errors", "NBD requests answered with an error.", traffic.Errors(&total))
+	counter("deadline_errors", "NBD requests that found no safe route before the deadline.", total.Failed[wire.TimedOut])
+	buckets := map[float64]uint64{}
+	for _, bound := range latencyBounds {
+		bound *= time.Microsecond
+		buckets[bound.Seconds()] = uint64(traffic.Within(&total, bound))
 	}
 	desc := prometheus.NewDesc("causeway_gateway_request_seconds", "Time from a request's arrival to its answer.", nil, nil)
-	out <- prometheus.MustNewConstHistogram(desc, count, float64(c.micros.Load())/1e6, buckets)
+	out <- prometheus.MustNewConstHistogram(desc, uint64(traffic.Requests(&total)), seconds, buckets)
+}
+
+// ranking exports the few clients with the highest values of one measure, leaving out zeros.
+type ranking struct {
+	desc  *prometheus.Desc
+	value func(*wire.Activity) float64
+}
+
+func newRanking(name, help string, value func(*wire.Activity) float64) ranking {
+	return ranking{prometheus.NewDesc("causeway_gateway_top_"+name, help, []string{"volume", "client"}, nil), value}
+}
+
+var rankings = []ranking{
+	newRanking("bytes_per_second", "What the busiest clients read and write.",
+		func(a *wire.Activity) float64 { return float64(a.Bytes()) }),
+	newRanking("wait_seconds", "The longest recent wait of the clients that wait most.",
+		func(a *wire.Activity) float64 { return max(a.Longest, a.HeldUp).Seconds() }),
+	newRanking("errors", "The errors, since they connected, of the clients that have had most.",
+		func(a *wire.Activity) float64 { return float64(a.Errors) }),
+}
+
+// topClients is the collector of the rankings.
+type topClients struct{ table *traffic.Table }
+
+func (topClients) Describe(out chan<- *prometheus.Desc) {
+	for _, r := range rankings {
+		out <- r.desc
+	}
+}
+
+func (t topClients) Collect(out chan<- prometheus.Metric) {
+	all := t.table.Activities()
+	for _, r := range rankings {
+		slices.SortFunc(all, func(a, b wire.Activity) int { return cmp.Or(cmp.Compare(r.value(&b), r.value(&a)), a.Compare(b.Use)) })
+		for _, a := range all[:min(len(all), namedInMetrics)] {
+			if value := r.value(&a); value > 0 {
+				out <- prometheus.MustNewConstMetric(r.desc, prometheus.GaugeValue, value, a.Volume, strings.ToValidUTF8(a.Client, "?"))
+			}
+		}
+	}
 }
 
 // Collector returns the gateway's metrics.
@@ -82,15 +89,11 @@ func (g *Gateway) Collector() prometheus.Collector {
 			prometheus.CounterOpts{Name: "causeway_gateway_" + name + "_total", Help: help},
 			func() float64 { return float64(n.Load()) }))
 	}
-	counter("read_bytes", "Bytes read by NBD clients.", &c.readBytes)
-	counter("written_bytes", "Bytes written by NBD clients.", &c.writtenBytes)
-	counter("errors", "NBD requests answered with an error.", &c.failed)
-	counter("deadline_errors", "NBD requests that found no safe route before the deadline.", &c.timedOut)
 	counter("hedged_reads", "Pieces of reads that were late, and were sent once more to do without a slow copy.", &g.routes.hedger.hedged)
 	counter("diverted_reads", "Pieces of reads that went to a secondary first, because the primary was slow.", &g.routes.hedger.diverted)
 	counter("rescued_reads", "Pieces of reads, hedged or diverted, that were answered without the slow copy.", &g.routes.hedger.won)
 	counter("forwarded", "Calls served for workstations and fenced gateways.", &c.forwarded)
-	registry.MustRegister(prometheus.CollectorFunc(c.collectLatency), prometheus.NewGaugeFunc(
+	registry.MustRegister(prometheus.CollectorFunc(g.collectTotals), topClients{&g.pipeline.traffic}, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "causeway_gateway_clients", Help: "Open NBD connections."},
 		func() float64 { return float64(c.clients.Load()) }))
 	return registry

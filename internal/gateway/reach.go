@@ -30,7 +30,7 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 		}
 		e.reads.Add(-1)
 		if missed.Load() {
-			e.counts.finished(nil, wire.TimedOut, time.Since(began))
+			e.count(nil, wire.TimedOut, time.Since(began))
 		}
 		reached <- !missed.Load()
 	}

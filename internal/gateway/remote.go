@@ -144,12 +144,6 @@ func (r *Remote) ReceiptsBeyond(known wire.Receipts, most int) wire.Receipts {
 	return found
 }
 
-// TakeServed returns the counts of requests, and starts them again.
-func (r *Remote) TakeServed() wire.Served { return r.pipeline.counts.take() }
-
-// ReturnServed undoes TakeServed.
-func (r *Remote) ReturnServed(s *wire.Served) { r.pipeline.counts.add(s) }
-
 // Pace calls a function that makes a client's writer, or returns nil if it may only read. One that keeps getting nil waits first.
 func (r *Remote) Pace(ctx context.Context, v cluster.VolumeID, tag string, process frontend.Process, open func() (*Writer, error)) (*Writer, error) {
 	return r.pipeline.pacer.open(ctx, pacedClient{v, tag, process}, open)
@@ -163,5 +157,7 @@ func (r *Remote) NewWriter(v cluster.Volume, q wire.Register, log Registry, firs
 // NewExport returns a connection's export, which is read-only without a writer.
 // joinable means that a second connection would count as the same writer.
 func (r *Remote) NewExport(name ExportName, v wire.LookedUp, w *Writer, s frontend.Session, joinable bool) frontend.Export {
-	return r.pipeline.newExport(name, v, w, s, joinable)
+	e := r.pipeline.newExport(name, v, w, s, joinable)
+	e.traffic.Open(time.Now(), wire.Use{Volume: r.cfg.Volume}, &e.meter, e)
+	return e
 }

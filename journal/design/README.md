@@ -107,6 +107,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [What a restore believes](what-a-restore-believes.md)
 - [Wrong answers that no node can know to be wrong](what-no-node-can-know.md)
 - [Where a cut's time goes](where-a-cuts-time-goes.md)
+- [Counting what each client gets](who-is-hurt.md)
 - [Whose word counts](whose-word-counts.md)
 - [Going wide](wide-loads.md)
 - [Work for each core: where it stands](work-for-each-core.md)

@@ -116,6 +116,10 @@ type Status struct {
 	Missing        []Shortfall `cbor:",omitempty"`
 	Clients        int
 	Survey         Survey `cbor:",omitempty"`
+	// Traffic is what a gateway's clients get.
+	Traffic Traffic `cbor:",omitzero"`
+	// Copied counts the bytes that a server's process has sent for moves and resyncs.
+	Copied int64 `cbor:",omitempty"`
 	// Margin is how far below Capacity a server becomes Full.
 	Margin int64 `cbor:",omitempty"`
 	// Damaged is set while the folder keeps the files of a store that would not open.

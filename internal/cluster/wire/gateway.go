@@ -67,16 +67,8 @@ type Attach struct {
 	Receipts map[cluster.UnitID]Receipt `cbor:",omitempty"`
 	// Stuck is for the gateway to add to its Survey.
 	Stuck []cluster.UnitID `cbor:",omitempty"`
-	// Served is for the gateway to add to its metrics. A call that has it asks nothing about the volume.
+	// Served is for the gateway to count. A call that has it asks nothing about the volume.
 	Served *Served `cbor:",omitempty"`
-}
-
-// Served is what an attach's clients have seen since it last said so.
-type Served struct {
-	ReadBytes, WrittenBytes, Failed, TimedOut int64
-	// Took counts the requests by the buckets of the gateway's histogram, and Micros is their whole time.
-	Took   [9]int64
-	Micros int64
 }
 
 // ForLeader reports whether the call's answer must come from the leader.

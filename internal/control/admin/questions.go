@@ -15,6 +15,8 @@ import (
 func (s *Service) handleQuestions() {
 	handle(s, opStatus, s.status)
 	s.handleMissing()
+	handle(s, opTop, s.top)
+	handle(s, opTraffic, s.traffic)
 	handle(s, opSilent, s.silentServers)
 	inspect(s, opMatrix, describeMatrix)
 	inspect(s, opNodes, func(e evidence, _ none) ([]Node, error) { return describeNodes(e), nil })

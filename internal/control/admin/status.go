@@ -79,6 +79,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 		status.noteFileSystems(e)
 		status.countMissing(e)
 		status.noteLosses(e.State)
+		status.judgeServing(e.Traffic())
 	})
 	if sentence := s.manager.Restoring(); sentence != "" {
 		status.Waits = append(status.Waits, Wait{Node: s.name, Units: status.Units.Total, Reason: sentence, Command: "causeway managers finish-restore"})

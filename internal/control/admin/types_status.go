@@ -23,6 +23,9 @@ type Status struct {
 	BytesMoved    int64 `json:"bytes_moved"`
 	BytesResynced int64 `json:"bytes_resynced"`
 
+	// Serving says whether clients are being served.
+	Serving Serving `json:"serving"`
+
 	AnsweredBy string `json:"answered_by"`
 	// Stale means that no leader could be reached, and this is what AnsweredBy last knew.
 	Stale bool `json:"stale"`

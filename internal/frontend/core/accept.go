@@ -105,6 +105,7 @@ type Client struct {
 	serving, ctx context.Context // the second ends with the connection
 	hangUp       func()
 	negotiated   func()                    // takes it out of the count of handshakes
+	transmitting atomic.Pointer[Conn]      // nil during the handshake
 	answered     atomic.Pointer[time.Time] // when Answers last found that it does
 }
 

@@ -27,6 +27,8 @@ func (c *Conn) Try(cost int64) (_ Charge, ok bool) {
 // Await is a Try that waits. It calls look now and then, and at the end, and gives up with its error.
 // reach, if set, tells whether the request has a route. It is asked only above ModestCost.
 func (c *Conn) Await(ctx context.Context, cost int64, look func() error, reach func() <-chan bool) (Charge, error) {
+	c.awaiting.Store(c.memory.now())
+	defer c.awaiting.Store(0)
 	taken, err := c.await(ctx, max(cost, MinCost), look, reach)
 	if err != nil {
 		return Charge{}, err

@@ -31,6 +31,8 @@ type Conn struct {
 
 	// Waiting for the next request holds no memory, and is no step.
 	receiving, soliciting, sending step
+	// awaiting is when Await began, on the memory's clock, or zero.
+	awaiting atomic.Int64
 
 	replied chan struct{} // out is no longer empty
 	// freed and sent both mean that held has shrunk. The first is for Await, and the second for the reader.
@@ -70,6 +72,7 @@ func (c *Client) Transmit(o Options) *Conn {
 	}
 	account, done := o.Budget.open(o.Device)
 	conn.memory = account
+	c.transmitting.Store(conn)
 	untrack := o.Budget.track(conn)
 	conn.release = func() {
 		untrack()

@@ -19,5 +19,8 @@ func (*Reader) appendQueued(ahead []byte) []byte { return ahead }
 // Room leaves the peer's window to TCP.
 func Room(net.Conn) (bytes int, ample bool) { return math.MaxInt, true }
 
+// Backoff is zero, since loopback loses nothing.
+func Backoff(net.Conn) int { return 0 }
+
 // HeardWithin is true until the peer closes: on loopback, its TCP is this host's.
 func HeardWithin(conn net.Conn, _ time.Duration) bool { return !Ended(conn) }

@@ -108,7 +108,7 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	a.remote.Go(func() { a.askSpares(running) })
 	a.remote.Go(func() { a.reportStuck(running) })
 	a.remote.Go(func() { a.watchExits(running) })
-	a.remote.Go(func() { a.reportServed(running) })
+	a.remote.Go(func() { a.remote.ReportServed(a.reportServed) })
 	return a, nil
 }
 

@@ -48,20 +48,10 @@ func (a *Attachment) beat(ctx context.Context) {
 	}
 }
 
-// reportServed passes the counts of requests on, until ctx ends. They wait while no gateway takes them. If
-// only the answer is lost they count twice, which is better than an error that no alert hears of.
-func (a *Attachment) reportServed(ctx context.Context) {
-	for wait.Sleep(ctx, timing.Retry) {
-		served := a.remote.TakeServed()
-		if served == (wire.Served{}) {
-			continue
-		}
-		asking, cancel := context.WithTimeout(ctx, timing.Retry)
-		if _, err := a.call(asking, a.remote.Linked()[0], wire.Attach{Served: &served}); err != nil {
-			a.remote.ReturnServed(&served)
-		}
-		cancel()
-	}
+// reportServed passes the counts of requests on to the current gateway.
+func (a *Attachment) reportServed(ctx context.Context, served *wire.Served) error {
+	_, err := a.call(ctx, a.remote.Linked()[0], wire.Attach{Served: served})
+	return err
 }
 
 // reportStuck tells of units that stand still, until ctx ends. It tells every gateway that it has a link to,
