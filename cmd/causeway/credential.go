@@ -143,8 +143,10 @@ func (a *app) saveCredentials(made []*pki.Credentials, infos []credentialInfo, n
 
 func credentialIssueCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "issue manager|server|gateway|client|admin NAME...",
-		Short:   "Issue credentials: one file for each node, workstation or operator",
+		Use:   "issue manager|server|gateway|client|viewer|helpdesk|admin NAME...",
+		Short: "Issue credentials: one file for each node, workstation or operator",
+		Long: "Issue credentials: one file for each node, workstation (client) or operator.\n" +
+			"Of operators, a viewer changes nothing, a helpdesk destroys nothing, and an admin may do everything.",
 		Example: "  causeway credential issue server s1 s2 s3\n  causeway credential issue gateway g1 --host gw1.example.com",
 		Args:    cobra.MinimumNArgs(2),
 	}

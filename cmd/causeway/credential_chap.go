@@ -39,6 +39,9 @@ func credentialCHAPCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !a.hasIssued(name) {
+				_ = a.recordIssued([]credentialInfo{{Name: name, Serial: chapSerial}}) // a read-only folder may still show secrets
+			}
 			last := a.lastRevoked(cmd.Context())(name, cluster.Credential{})
 			info := chapInfo{User: chap.User(name, last), TargetUser: chap.TargetUser, KeyFile: config.CHAPKeyPath(a.dir)}
 			info.Secret, info.TargetSecret = key.Secrets(info.User)

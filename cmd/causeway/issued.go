@@ -41,6 +41,18 @@ func (a *app) recordIssued(infos []credentialInfo) error {
 	return errors.Join(err, f.Close())
 }
 
+// chapSerial stands in the list for a name's CHAP secrets.
+const chapSerial = "chap"
+
+// hasIssued reports whether this folder has given a name a certificate or CHAP secrets.
+func (a *app) hasIssued(name string) bool {
+	if _, err := os.Stat(config.CredentialPath(a.dir, name)); err == nil {
+		return true
+	}
+	issued, _ := os.ReadFile(a.issuedPath()) // without it, there is only a warning too many
+	return strings.Contains(string(issued), " "+name+"\n")
+}
+
 // unknownSerials returns the numbers that this folder has neither issued nor holds, and that are not revoked already.
 // Whatever cannot be read leaves more of them unknown, and so only costs a question.
 func (a *app) unknownSerials(ctx context.Context, c *admin.Client, serials []string) []string {

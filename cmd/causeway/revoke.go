@@ -98,6 +98,7 @@ func (a *app) revoke(ctx context.Context, c *admin.Client, args []string, yes bo
 	if members = slices.DeleteFunc(members, func(name string) bool { return !slices.Contains(holders, name) }); len(members) > 0 {
 		warnings = append(warnings, fmt.Sprintf("this cuts %s off from the cluster until given a new credential", some(members)))
 	}
+	unknown = slices.DeleteFunc(unknown, a.hasIssued)
 	if len(unknown) > 0 {
 		warnings = append(warnings, fmt.Sprintf("%s has no credential of %s, so check the spelling: a misspelt name revokes nothing", a.dir, some(unknown)))
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
@@ -45,6 +47,7 @@ func (a *app) volumeCreate() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			a.warnOfNames(spec.Readers, spec.Writers)
 			return a.emit(v, func() {
 				a.printf("Created %s: %s.\n", v.Name, describeLayout(v))
 				a.printBarred(v)
@@ -92,6 +95,9 @@ func (a *app) printVolumes(volumes ...admin.Volume) {
 func describeAccess(v admin.Volume) string {
 	if len(v.Readers)+len(v.Writers) == 0 {
 		return "any admitted client"
+	}
+	if len(v.Writers) == 0 && slices.Equal(v.Readers, []string{cluster.Nobody}) {
+		return "nobody"
 	}
 	return fmt.Sprintf("writers: %s; readers: %s", orNone(strings.Join(v.Writers, ", ")), orNone(strings.Join(v.Readers, ", ")))
 }

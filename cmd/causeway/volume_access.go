@@ -6,13 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/admin"
 )
 
 func (a *app) volumeAccess() *cobra.Command {
 	var lists admin.Access
 	var edit admin.AccessEdit
-	var open, force, yes bool
+	var open, nobody, force, yes bool
 	cmd := a.operate("access NAME", "Say who may read and who may write a volume", cobra.ExactArgs(1),
 		func(ctx context.Context, c *admin.Client, args []string) (err error) {
 			lists.Name, lists.Open, lists.Force = args[0], open, force
@@ -27,17 +28,21 @@ func (a *app) volumeAccess() *cobra.Command {
 			}
 			var v admin.AccessChange
 			switch {
-			case edits && !replaces && !open:
+			case nobody && !edits && !replaces && !open:
+				lists.Readers = []string{cluster.Nobody}
+				v, err = c.SetAccess(ctx, lists)
+			case edits && !nobody && !replaces && !open:
 				v, err = c.EditAccess(ctx, edit)
-			case !edits && replaces != open:
+			case !edits && !nobody && replaces != open:
 				v, err = c.SetAccess(ctx, lists)
 			default:
 				err = errors.New("say who may use the volume in one way: --writers and --readers replace both lists, " +
-					"--add-writer, --add-reader and --remove change one entry, and --open lets in every admitted client")
+					"--add-writer, --add-reader and --remove change one entry, --open lets in every admitted client, and --nobody none")
 			}
 			if err != nil {
 				return err
 			}
+			a.warnOfNames(lists.Readers, lists.Writers, edit.AddReaders, edit.AddWriters)
 			return a.emit(v, func() {
 				a.printf("Access to %s: %s.\n", v.Name, describeAccess(v.Volume))
 				a.printUnheard(v.Unheard)
@@ -48,6 +53,7 @@ func (a *app) volumeAccess() *cobra.Command {
 	cmd.Flags().StringSliceVar(&edit.AddWriters, "add-writer", nil, "let this `identity` read and write, and keep the other entries")
 	cmd.Flags().StringSliceVar(&edit.Remove, "remove", nil, "take this `identity` off its list")
 	cmd.Flags().BoolVar(&open, "open", false, "empty both lists, so that every client that a gateway admits may write")
+	cmd.Flags().BoolVar(&nobody, "nobody", false, "shut every client out")
 	cmd.Flags().BoolVar(&force, "force", false, "go ahead even if that cuts off a connected writer, which loses what it has not yet written")
 	return yesFlag(cmd, &yes)
 }

@@ -49,3 +49,23 @@ func TestAForcedChangeOfAccessAsksFirst(t *testing.T) {
 		t.Errorf("status %d, and %q", status, out.String())
 	}
 }
+
+func TestOddNamesInAnAccessListDrawAWarning(t *testing.T) {
+	dir := t.TempDir()
+	var out strings.Builder
+	for _, command := range []string{"init", "issue client edit1", "chap edit2"} {
+		if run(t.Context(), append([]string{"--dir", dir, "credential"}, strings.Fields(command)...), nil, &out, &out) != 0 {
+			t.Fatal(out.String())
+		}
+	}
+	for entry, want := range map[string]string{
+		"edit1": "", "edit2": "", "10.1.0.0/16": "",
+		"edti1": "check the spelling", "10.1.2": "not an address", "10.1.2.3-9": "not an address", "edit1.pem": "not a file",
+	} {
+		out.Reset()
+		(&app{dir: dir, stderr: &out}).warnOfNames([]string{entry})
+		if got := out.String(); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("%s drew %q", entry, got)
+		}
+	}
+}

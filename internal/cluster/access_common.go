@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Nobody is an entry that keeps a volume closed, where empty lists would open it to all.
+// Nobody is an entry that keeps a volume closed, where empty lists would open it to all. No credential is issued to it.
 const Nobody = "nobody-until-set"
 
 // CommonAccess returns lists that give no caller more than either volume's do, and most callers all of that.

@@ -10,7 +10,13 @@ const (
 	Gateway Role = "gateway"
 	Client  Role = "client"
 	Admin   Role = "admin"
+	// A viewer is an operator who changes nothing, and a help desk one who destroys nothing.
+	Viewer   Role = "viewer"
+	HelpDesk Role = "helpdesk"
 )
+
+// OperatorRoles may use the admin API. Each may do all that those before it may.
+var OperatorRoles = []Role{Viewer, HelpDesk, Admin}
 
 // Identity is what a certificate proves.
 type Identity struct {

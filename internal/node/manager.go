@@ -21,7 +21,7 @@ func (p *process) runManager(ctx context.Context) error {
 		return err
 	}
 	defer m.Close()
-	api := admin.NewService(m, p.link, p.settings.Self.Name, admin.Options{OpenVolumes: os.Getenv(config.OpenVolumesVariable) == "1"})
+	api := admin.NewService(m, p.link, p.settings.Self.Name, admin.Options{Log: p.log, OpenVolumes: os.Getenv(config.OpenVolumesVariable) == "1"})
 	p.health.registry.MustRegister(api.Collector())
 	p.serveHTTP(ctx, tls.NewListener(l, p.settings.Credentials.ServerTLS()), maxAdminConns, api)
 	p.joined(m)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/pki"
@@ -80,7 +81,7 @@ func (c *Cluster) Admin() (*pki.Credentials, error) {
 	if len(c.Managers) == 0 {
 		return nil, c.file.blame("managers", errors.New("none is listed: add each one's name and admin address"))
 	}
-	return c.file.credentials("admin_credential", c.AdminCredential, cluster.Admin)
+	return c.file.credentials("admin_credential", c.AdminCredential, cluster.Admin, cluster.OperatorRoles...)
 }
 
 // Client loads the workstation's credentials. It fails if there is no gateway to show them to.
@@ -101,13 +102,13 @@ func Addresses(role cluster.Role, list []Endpoint) []cluster.Address {
 }
 
 // credentials loads the credential that a setting points at, which must be in date and of the role.
-func (f *file) credentials(key, path string, role cluster.Role) (*pki.Credentials, error) {
+func (f *file) credentials(key, path string, role cluster.Role, others ...cluster.Role) (*pki.Credentials, error) {
 	c, err := pki.Load(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = fmt.Errorf("%s does not exist: copy a credential there, from `causeway credential issue %s NAME`", path, role)
 	case err != nil:
-	case c.Identity().Role != role:
+	case c.Identity().Role != role && !slices.Contains(others, c.Identity().Role):
 		err = fmt.Errorf("%s was issued to %s %s: use one from `causeway credential issue %s NAME`", path, c.Identity().Role, c.Identity().Name, role)
 	default:
 		err = c.CheckDates()

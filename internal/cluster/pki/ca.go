@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"causeway/internal/cluster"
@@ -87,7 +88,7 @@ func (ca *CA) IssueAfter(revoked cluster.RevokedName, lifetime time.Duration, id
 	if revoked.Epoch != 0 {
 		template.Subject.SerialNumber = revoked.Mark()
 	}
-	if id.Role != cluster.Client && id.Role != cluster.Admin {
+	if id.Role != cluster.Client && !slices.Contains(cluster.OperatorRoles, id.Role) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	for _, host := range hosts {

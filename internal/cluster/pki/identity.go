@@ -14,7 +14,7 @@ import (
 )
 
 // Roles lists the roles that a certificate can carry.
-var Roles = []cluster.Role{cluster.Manager, cluster.Server, cluster.Gateway, cluster.Client, cluster.Admin}
+var Roles = append([]cluster.Role{cluster.Manager, cluster.Server, cluster.Gateway, cluster.Client}, cluster.OperatorRoles...)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
@@ -32,6 +32,9 @@ func CheckHost(host string) error {
 // CheckName refuses a name that could not safely be a file name, a metric
 // label and an item in a comma list.
 func CheckName(name string) error {
+	if name == cluster.Nobody {
+		return fmt.Errorf("%s is what access lists call nobody: choose another name", name)
+	}
 	if !namePattern.MatchString(name) {
 		return fmt.Errorf("%q is not a valid name: use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit", name)
 	}
@@ -40,7 +43,7 @@ func CheckName(name string) error {
 
 func checkIdentity(id cluster.Identity) error {
 	if !slices.Contains(Roles, id.Role) {
-		return fmt.Errorf("%q is not a role: use manager, server, gateway, client or admin", id.Role)
+		return fmt.Errorf("%q is not a role: use manager, server, gateway, client, viewer, helpdesk or admin", id.Role)
 	}
 	return CheckName(id.Name)
 }

@@ -60,7 +60,7 @@ func (s *Service) handleAccess() {
 		if err := checkNetworks(e.AddReaders, e.AddWriters); err != nil {
 			return AccessChange{}, err
 		}
-		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove}
+		edit := &placement.AccessEdit{AddReaders: e.AddReaders, AddWriters: e.AddWriters, Remove: e.Remove, Closes: true}
 		return s.changeAccess(ctx, c, placement.SetAccess{Name: e.Name, Edit: edit, Careful: !e.Force})
 	})
 }

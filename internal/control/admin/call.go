@@ -57,7 +57,7 @@ const (
 	Invalid     Code = "invalid"     // the call is malformed
 	NotFound    Code = "not_found"
 	Refused     Code = "refused" // the cluster's state rules it out, and nothing changed
-	Denied      Code = "denied"  // the credentials are not an operator's, or are revoked
+	Denied      Code = "denied"  // the credentials are not an operator's, lack the role, or are revoked
 )
 
 // Error is a refusal. Its message names the cause and the next step.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,6 +56,9 @@ func (s *Service) answerHTTP(w http.ResponseWriter, r *http.Request) Reply {
 	if !posted && (r.Method != http.MethodGet || s.handlers[name].kind != question) {
 		return s.failed(errorf(Invalid, "send this as a POST with Content-Type: application/json"))
 	}
+	if r.URL.RawQuery != "" {
+		return s.failed(errorf(Invalid, "arguments do not go in the URL: send them as a POST with Content-Type: application/json"))
+	}
 	args, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxArgs))
 	if err != nil {
 		return s.failed(errorf(Invalid, "cannot read the arguments: %v", err))
@@ -93,8 +97,8 @@ func (s *Service) authorise(r *http.Request) (cluster.Credential, *Error) {
 	cert := r.TLS.PeerCertificates[0]
 	id, err := pki.CredentialOf(cert)
 	switch {
-	case err != nil || id.Role != cluster.Admin:
-		return id, errorf(Denied, "the credential of %q is not an operator's: use one with the role admin", id.Name)
+	case err != nil || !slices.Contains(cluster.OperatorRoles, id.Role):
+		return id, errorf(Denied, "the credential of %q is not an operator's: use one with the role viewer, helpdesk or admin", id.Name)
 	case time.Now().After(cert.NotAfter):
 		return id, errorf(Denied, "the credential of %s has expired: run `causeway credential renew %[1]s`", id.Name)
 	}

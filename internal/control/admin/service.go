@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"strconv"
 	"time"
 
@@ -31,8 +32,10 @@ type Service struct {
 	running  singleflight.Group // commands, by ID
 }
 
-// Options are how a lab's Service differs from a real cluster's.
+// Options configure a Service.
 type Options struct {
+	// Log, unless nil, gets each command.
+	Log *slog.Logger
 	// OpenVolumes takes a new volume with no access list to be open: see config.OpenVolumesVariable.
 	OpenVolumes bool
 }
@@ -47,6 +50,7 @@ type handler struct {
 // NewService returns the service of the manager of that name, and has its link
 // take the calls that other managers forward.
 func NewService(m *manager.Manager, l *link.Node, name string, o Options) *Service {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	s := &Service{manager: m, link: l, name: name, options: o, handlers: map[string]handler{}}
 	s.handleQuestions()
 	s.handleCommands()
@@ -221,7 +225,13 @@ func (s *Service) run(ctx context.Context, c Call) Reply {
 	if !known {
 		return s.failed(errorf(NotFound, "%s has no operation %q: it may run an older release", s.name, c.Op))
 	}
-	if refusal := s.admit(c.Credential); refusal != nil { // here, since it is the leader that runs a command
+	reply := s.answer(ctx, c, h)
+	s.audit(c, h.kind, reply)
+	return reply
+}
+
+func (s *Service) answer(ctx context.Context, c Call, h handler) Reply {
+	if refusal := cmp.Or(s.admit(c.Credential), checkRole(c, h.kind)); refusal != nil { // here, since it is the leader that runs a command
 		return s.failed(refusal)
 	}
 	reply := Reply{Manager: s.name, Stale: c.stale}

@@ -25,6 +25,8 @@ type SetAccess struct {
 // AccessEdit changes single entries. An entry that is added to one list leaves the other.
 type AccessEdit struct {
 	AddReaders, AddWriters, Remove []string
+	// Closes lets the last entry go. cluster.Nobody then stands in until the next is added.
+	Closes bool `cbor:",omitempty"`
 }
 
 // Listed returns the epoch in which a volume's access lists last changed.
@@ -92,10 +94,16 @@ func (e *AccessEdit) apply(v cluster.Volume) (cluster.Volume, error) {
 			return v, fmt.Errorf("%q is in neither list of volume %s: `causeway volume show %[2]s` shows them", entry, v.Name)
 		}
 	}
+	if e.Closes {
+		named = append(named, cluster.Nobody)
+	}
 	others := func(list []string) []string {
 		return slices.DeleteFunc(slices.Clone(list), func(entry string) bool { return slices.Contains(named, entry) })
 	}
 	v.Readers, v.Writers = append(others(v.Readers), e.AddReaders...), append(others(v.Writers), e.AddWriters...)
+	if e.Closes && len(v.Readers)+len(v.Writers) == 0 {
+		v.Readers = []string{cluster.Nobody}
+	}
 	if len(v.Readers)+len(v.Writers) == 0 {
 		return v, fmt.Errorf("with both lists empty, every client could write to volume %s, so nothing was done: add another entry first, or use --open", v.Name)
 	}

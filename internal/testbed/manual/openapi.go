@@ -19,7 +19,7 @@ func openAPI(ctx context.Context, code *source, operations []*operation) (string
 	doc := &openapi3.T{
 		OpenAPI: "3.0.3",
 		Info: &openapi3.Info{Title: "Causeway admin API", Version: "1",
-			Description: "Every call needs a client certificate with the role admin. See docs/api.md."},
+			Description: "Every call needs a client certificate with the role viewer, helpdesk or admin. See docs/api.md."},
 		Paths: openapi3.NewPaths(),
 		Components: &openapi3.Components{
 			Schemas:    s.named,
