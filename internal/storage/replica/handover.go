@@ -9,7 +9,7 @@ import (
 // In a swap the old primary finishes the writes that it has ordered, and then says so. The heads are
 // then equal. A new primary that began sooner would have the lower head and be dropped, which leaves
 // the only copy on the very server that the swap was to relieve. So it waits for that word however
-// long the link's queue is, unless the old primary is dropped or takes as long as a stalled copy may.
+// long the link's queue is, unless the old primary is dropped, restarts or takes as long as a stalled copy may.
 // In that last case it first asks the log to drop the old primary's copy, and allows StallAfter for that.
 // Its own has every acknowledged write, and the gateways send the others again.
 // Safety does not rest on the wait: a copy closes the session that it follows before it leads.
@@ -18,6 +18,9 @@ import (
 func (r *Replica) awaitsHandover() bool {
 	e, old := &r.env, r.receiver.following
 	if old == nil || e.rec.Alone() || e.rec.stale(old.primary.ID) {
+		return false
+	}
+	if r.receiver.replaced(old.primary.ID, old.session) { // no more of its writes are taken
 		return false
 	}
 	if r.handoverBy.IsZero() {

@@ -50,6 +50,7 @@
 - [A slow server with a full file system stayed slow](full-slow-server-stayed-slow.md)
 - [`give-up` deleted the last readable copy of a block](give-up-deleted-a-readable-block.md)
 - [A disk that a restore gave up was erased when it returned](given-up-disk-erased-on-return.md)
+- [A new primary waited 3 s for a process that had ended](handover-from-a-restarted-server.md)
 - [A returning server's last copy was overwritten before it could be set aside](healed-servers-copy-overwritten.md)
 - [A copy with a hung disk could take over](hung-copy-took-over.md)
 - [A new primary with a hung disk could have the old one dropped](hung-successor-had-the-old-primary-dropped.md)

@@ -45,7 +45,7 @@ The wait could be skipped for a manager that has long been absent, if servers st
 An orderly stop could end the third wait, if the log recorded that the process had given it every floor. That needs a new entry at each stop, and was not built.
 
 Those runs showed a stall that has nothing to do with managers, and that b302a5a5 has too. If a server with 2,056 units is back within about 0.2 s, a writer on it waits about 3 s in a third of the restarts,
-until its partner drops it for making no progress. The machine was overloaded. It does not show with 16 units, or in simulation (65 ms at most), and its cause is not known. Next, time the opening of that many sessions on quiet cores.
+until its partner drops it for making no progress. The machine was overloaded. It does not show with 16 units, or in simulation (65 ms at most). It was [a hand-over](handover-from-a-restarted-server.md).
 
 **What failed.** The first version waited inside a `sync.Once`. A goroutine that blocks on a mutex keeps virtual time from advancing, so the simulation hung.
 
