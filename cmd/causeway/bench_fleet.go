@@ -20,9 +20,12 @@ A missed target is marked, and is no error. These parts run --servers and --gate
   storm     half of the links flap under load, an unrelated server is cut off, and all heal
   clients   --clients connect at once, each to a volume of its own
   thin      2.4 PB as 1,200 units and as --units, and each command's time at that size
+  growth    commands, starts, deaths and memory at a quarter of --volumes, and at all (9,000 are 10 PB)
 
-These run small labs. The first three need free space for about three times --data:
+These run small labs, and need free space for about three times --data:
 
+  streams   how many of twelve capped ports one stream, or one clip, uses
+  snapshot  a writer's stall in snapshots of 128 TiB
   restart   a server's restart time, and its memory for each TB stored
   moves     a flapping server is evacuated beside editors, with each server capped at --bandwidth
   moves-4k  the same beside 4 KiB requests alone
@@ -55,9 +58,11 @@ func benchFleetCommand(a *app) *cobra.Command {
 	flags.StringSliceVar(&config.Parts, "parts", fleet.Parts(), "the parts to run, in order; all take about an hour")
 	flags.IntVar(&config.Lab.Racks, "racks", 20, "racks in the large lab")
 	flags.IntVar(&config.Lab.Servers, "servers", 400, "servers in the large lab")
+	flags.IntVar(&config.Lab.Disks, "disks", 1, "how many of them share each machine")
 	flags.IntVar(&config.Lab.Gateways, "gateways", 120, "gateways in the large lab")
 	flags.IntVar(&config.Clients, "clients", 9000, "clients that connect at once")
 	flags.IntVar(&config.Units, "units", 100_000, "small units to provision")
+	flags.IntVar(&config.Volumes, "volumes", 9000, "default volumes to grow to")
 	flags.IntVar(&config.Busy, "busy", 8, "units that each gateway keeps busy in the storm")
 	flags.IntVar(&config.Failovers, "failovers", 30, "leaders to kill or pause")
 	flags.Uint64Var(&config.Seed, "seed", 1, "chooses the faults and the clients' requests")

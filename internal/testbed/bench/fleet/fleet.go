@@ -27,6 +27,8 @@ type Config struct {
 	Clients int
 	// Units is how many small units are provisioned.
 	Units int
+	// Volumes is how many default volumes the cluster grows to.
+	Volumes int
 	// Data is what the parts that need real data write, before replication.
 	Data int64
 	// Bandwidth caps each server while it moves data, in bytes a second.
@@ -67,6 +69,9 @@ func parts() []part {
 		{name: "storm", large: true, measure: (*trial).storm},
 		{name: "clients", large: true, measure: (*trial).clients},
 		{name: "thin", large: true, measure: (*trial).thin},
+		{name: "growth", large: true, measure: (*trial).growth},
+		{name: "streams", racks: 3, servers: 12, gateways: 3, measure: (*trial).streams},
+		{name: "snapshot", racks: 3, servers: 6, gateways: 1, measure: (*trial).largeSnapshot},
 		{name: "restart", racks: 2, servers: 2, gateways: 1, measure: (*trial).restart},
 		{name: "moves", racks: 3, servers: 6, gateways: 3, measure: (*trial).movesBesideEditors},
 		{name: "moves-4k", racks: 3, servers: 6, gateways: 3, measure: (*trial).movesBesideSmallRequests},
@@ -92,8 +97,8 @@ func (c Config) validate() error {
 		return fmt.Errorf("no part was named: choose from %s", strings.Join(Parts(), ", "))
 	case c.Lab.Servers < 12 || c.Lab.Gateways < 6 || c.Lab.Racks < 3:
 		return errors.New("the fleet is too small to tell one fault from another: give at least 12 servers, 6 gateways and 3 racks")
-	case c.Clients < 1 || c.Units < 1 || c.Failovers < 1 || c.Busy < 1:
-		return errors.New("there would be nothing to measure: give at least 1 for each of clients, units, busy and failovers")
+	case c.Clients < 1 || c.Units < 1 || c.Volumes < 1 || c.Failovers < 1 || c.Busy < 1:
+		return errors.New("there would be nothing to measure: give at least 1 for each of clients, units, volumes, busy and failovers")
 	case c.Data < 256<<20:
 		return errors.New("there is too little data for a move to be timed: give at least 256MiB")
 	case c.Bandwidth < 8<<20:
@@ -137,12 +142,14 @@ type trial struct {
 	// nodes are as they were at the start.
 	nodes   []lab.Node
 	figures []Figure
+	// stage begins the names of figures that a part takes more than once.
+	stage string
 }
 
 func (t *trial) run(ctx context.Context) (err error) {
 	o := t.config.Lab
 	if p := t.part; !p.large {
-		o.Racks, o.Servers, o.Gateways, o.Capacity = p.racks, p.servers, p.gateways, p.capacity
+		o.Racks, o.Servers, o.Gateways, o.Capacity, o.Disks = p.racks, p.servers, p.gateways, p.capacity, 1
 	}
 	began := time.Now()
 	if t.Cluster, err = bench.Start(ctx, o, history.Light); err != nil {
@@ -166,7 +173,7 @@ func (t *trial) calm(ctx context.Context) (admin.Status, error) {
 }
 
 func (t *trial) add(f Figure) {
-	f.Part = t.part.name
+	f.Part, f.Name = t.part.name, t.stage+f.Name
 	t.figures = append(t.figures, f)
 	if t.config.Measured != nil {
 		t.config.Measured(f)
