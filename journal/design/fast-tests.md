@@ -79,6 +79,16 @@ In that run the README's command had all the guests' cores, which was a mistake:
 of theirs waits for it. It now has half. With that split, little else running, and the image built afresh, a run took **755 s**, of which the guests took 741.
 Beside other work at a load of 300, ten guests missed their five minutes for a boot: the four consoles that were read showed boots of three to four minutes.
 
+That split [starved the labs](../bugs/overload/starved-lab-missed-its-recovery.md), so the README's command is now three stages, and the scripts follow `outside`.
+
+| stage | packages | cores of 32 |
+| --- | --- | --- |
+| `units` | All but those below, four at a time | The last 8 |
+| `labs` | `e2e`, six tests at a time, after `units` | The same |
+| `untimed` | The simulation, the models and the heavy pure cores | Those and the guests' 12, as `SCHED_IDLE` in a session of the least weight. So are the static checks. |
+
+Fuzzing stops after a count of inputs. With a time, busy cores tested less.
+
 ## Two cores, and `-short`
 
 The README's command took 20 min 49 s on two cores with an empty build cache, before the last two changes to the simulated network.

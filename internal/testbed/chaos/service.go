@@ -58,13 +58,17 @@ func checkRecovery(ctx context.Context, run *load.Run, stations []workstation, i
 		for _, c := range stations {
 			s := run.Window(now.Add(-probation), now, c.Group)
 			if s.Errors+s.Hangs+s.FailedDials > 0 || s.Reads+s.Writes == 0 || s.LongestStall >= probation {
-				failing = errors.Join(failing, fmt.Errorf("%s on %s: %v (last error: %v)", c.Group, c.Volume.Name(), s, s.LastError))
+				failing = errors.Join(failing, fmt.Errorf("%s on %s: %s", c.Group, c.Volume.Name(), describe(s)))
 			}
 		}
 		if failing == nil { // the workloads are skewed, and may have missed a unit
 			reading, cancel := context.WithDeadline(ctx, limit.Add(probation))
-			failing = load.ReadBack(reading, inspectors)
+			err := load.ReadBack(reading, inspectors)
 			cancel()
+			if err != nil {
+				left := limit.Add(probation).Sub(now).Round(time.Millisecond)
+				failing = fmt.Errorf("every client was served, but reading all blocks in the %v left failed: %w", left, err)
+			}
 		}
 		if failing == nil {
 			return nil
@@ -76,6 +80,13 @@ func checkRecovery(ctx context.Context, run *load.Run, stations []workstation, i
 			return ctx.Err()
 		}
 	}
+}
+
+// describe tells a request that is stuck from a client that is still working off its backlog.
+func describe(s load.Stats) string {
+	mean := s.Sent.Total / time.Duration(max(s.Reads+s.Writes+s.Errors, 1))
+	return fmt.Sprintf("%v (last error: %v); once sent, requests took %v on average and %v at most",
+		s, s.LastError, mean.Round(time.Microsecond), s.Sent.Longest.Round(time.Microsecond))
 }
 
 // checkFailures holds each failure of some stations to its proper form, second by second. EIO

@@ -25,6 +25,7 @@ import (
 	"causeway/internal/testbed/labchaos"
 	"causeway/internal/testbed/load"
 	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/strain"
 )
 
 // patience bounds waits that no promise bounds. It allows for a busy machine.
@@ -108,6 +109,13 @@ func startRig(t *testing.T, o lab.Options) *rig {
 		}
 		t.Logf("the lab's logs and disks are kept in %s", r.Lab.Dir())
 		r.must(r.Lab.Down())
+	})
+	machine, err := strain.Watch(t.Context(), r.Lab)
+	r.must(err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(machine)
+		}
 	})
 	r.target, err = labchaos.New(r.Cluster)
 	r.must(err)

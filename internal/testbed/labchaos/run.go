@@ -14,6 +14,7 @@ import (
 	"causeway/internal/testbed/chaos"
 	"causeway/internal/testbed/history"
 	"causeway/internal/testbed/lab"
+	"causeway/internal/testbed/strain"
 )
 
 // RoundLength is the longest that faults go on before the cluster must show
@@ -63,13 +64,21 @@ func Run(ctx context.Context, cfg Config, out io.Writer) (rounds []Round, err er
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	machine, err := strain.Watch(watching, c.Lab)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	_, _ = fmt.Fprintf(out, "The lab is in %s.\n", c.Lab.Dir())
 	for seed, left := cfg.Seed, cfg.Duration; left > 0; seed, left = seed+1, left-RoundLength {
 		round := t.play(ctx, seed, min(left, RoundLength), cfg.Rate, out)
 		if ctx.Err() != nil {
 			return rounds, errors.Join(errors.New("interrupted before the last round was checked"), c.Close())
 		}
-		if rounds = append(rounds, round); round.Violation != "" {
+		_, _ = fmt.Fprintln(out, machine)
+		rounds = append(rounds, round)
+		if round.Violation != "" {
 			_, _ = fmt.Fprintln(out, round.Violation)
 			return rounds, errors.Join(fmt.Errorf("the round of seed %d failed: its logs and disks are kept in %s", seed, c.Lab.Dir()), c.Lab.Down())
 		}

@@ -44,6 +44,7 @@
 - [A client that slept with replies unread was dropped](sleeping-with-a-full-window.md)
 - [A slow server got no verdict, or a wrong one](slow-servers-not-named.md)
 - [A fleet that is short of CPU does not recover from a power cut](starved-fleet.md)
+- [A starved lab missed its 30 s for recovery](starved-lab-missed-its-recovery.md)
 - [On starved cores, a slow port was first called a failing link](starved-witnesses-name-no-slow-port.md)
 - [Hundreds of connections of one identity swamped the gateways](swamped-by-one-identity.md)
 - [A write waited for the takeover of all of a server's units](takeover-of-many-units.md)

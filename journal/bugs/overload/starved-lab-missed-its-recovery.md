@@ -1,0 +1,45 @@
+# A starved lab missed its 30 s for recovery
+
+`TestLabChaos` and `TestLabChaosOnMachines` failed together in one run of CI: "P4: no recovery 30s after the last fault",
+with 120 IOPS, a median of 9 to 13 s and no error.
+
+## What it was
+
+The labs' logs show every node running 3 s after the last fault. What had not recovered was the clients' backlog.
+Each client owes 50 requests a second, four at a time, and the faults leave it about 1,100 behind. Latency counts from when a request was due.
+Working that off in time needs about 90 a second, so **the test fails once a request takes 45 ms on average**, whatever the reason.
+
+The reason was the cores. The logs have round trips of 200 to 740 ms on loopback, and followers that lost a healthy leader.
+Fourteen labs shared 14 cores with `bench`'s unpaced labs, half of the guests, the compiler, `spin` and the simulation.
+
+Lowering the simulation's priority had done little. With `sched_autogroup_enabled`, Linux shares a core among sessions first.
+Each lab is a session, but all the tests' clients were in one, with the simulation and the guests, and its weight was spread over every busy core.
+
+## Wrong guesses
+
+We suspected a slower machine, a slow disk, and the new scheduler, stripes or third copies. The logs name the same processor's paths.
+ebe9bbfb has none of the three, and was run beside each trial. The figure is how many reads were answered until the check passed,
+which grows by 220 for each second: 6,000 is the least, and the limit comes at about 11,500.
+
+| condition | ebe9bbfb | ed4b5469 |
+| --- | --- | --- |
+| quiet | 6,000 | 6,013 |
+| each sync takes 10 ms | 7,189 | 7,733 |
+| 25 ms | 9,699 | 9,999 |
+| 40 ms | fails | fails |
+| three labs on three busy cores, six runs | 6,818 to 8,792 | 7,025 to 8,504 |
+| four labs on two busy cores, four runs | 10,384 to 11,346 | two fail, two barely pass |
+
+So the newer code fails a little sooner, as it writes three copies of three volumes in five, and has no cliff of its own.
+The disk was not at fault: beside `e2e`, `bench`, `store` and `outside`, a sync took 0.5 to 1.7 ms on average.
+With such syncs, starved cores gave the very failure: 118 to 178 IOPS, and medians of 3 to 14 s.
+
+## What changed
+
+No limit, workload or seed did.
+
+- In CI, `e2e` has cores that no other timed test uses, and three labs for every four of them. Each stage is a session. See [the stages](../../design/fast-tests.md#the-stages).
+- `lab chaos`, and every failed test of `e2e` that has a rig, says how long syncs took and how long the nodes and the clients waited for a core.
+- A missed recovery gives the requests' time once sent, which tells a backlog from a stuck request.
+
+`go test ./...` still runs everything at once, though without the guests beside it.
