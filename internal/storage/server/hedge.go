@@ -31,7 +31,6 @@ func (s *Server) handleHedge(call *link.Request) {
 		call.Reply(wire.Busy, nil, buf.Buf{})
 		return
 	}
-	call.Expect(int(min(max(q.IO.Length, 0), cluster.ChunkSize)))
 	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway = call, q, call.From.Name
 	u.do(func(r *replica.Replica) { r.Hedge(&q.Request, wire.ParseHead(call.Header[wire.IOSize:])) })

@@ -26,6 +26,16 @@ const bytesPerHalf = 2048
 
 var spareRequests = sync.Pool{New: func() any { return new(request) }}
 
+// readSize returns the data that a call asks for, whose header begins with a wire.IO.
+func readSize(header []byte) int {
+	var io wire.IO
+	code := io.Parse(header[:min(len(header), wire.IOSize)])
+	if code != wire.OK || io.Op != wire.Read && io.Op != wire.ReadParallel {
+		return 0
+	}
+	return int(min(io.Length, cluster.ChunkSize))
+}
+
 func (s *Server) handleIO(call *link.Request) {
 	q := spareRequests.Get().(*request)
 	if code := q.IO.Parse(call.Header); code != wire.OK {
@@ -36,9 +46,6 @@ func (s *Server) handleIO(call *link.Request) {
 	if u == nil { // one of us is behind, and the managers will soon tell it
 		call.Reply(wire.Busy, nil, buf.Buf{})
 		return
-	}
-	if q.IO.Op == wire.Read || q.IO.Op == wire.ReadParallel {
-		call.Expect(int(min(max(q.IO.Length, 0), cluster.ChunkSize)))
 	}
 	if q.IO.Op == wire.Zero && get(u, (*replica.Replica).Incomplete) {
 		call.Expect(int(min(q.IO.Numbers(), writers.Window)) * bytesPerHalf)

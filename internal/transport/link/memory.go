@@ -3,7 +3,11 @@ package link
 import (
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
+	"causeway/internal/base/procs"
 	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
 )
 
 // A node's memory for other nodes' calls is shared as a switch shares its buffers: a connection may hold as much
@@ -17,6 +21,9 @@ import (
 //
 // A gateway has a pool for workstations' calls, and one for fenced gateways'. The latter wait only for its calls to
 // servers, and the former for those or the latter.
+//
+// The floors of many gateways add up, since each lets a large call in. So a server also books the data of each such call
+// before it takes it, in order of arrival. What is booked waits for no later call, so that cannot deadlock either.
 const (
 	memoryFloor = 512 << 10
 	// poolShare leaves half of Config.Memory for the garbage collector, the floors and buffers that are rounded up.
@@ -28,6 +35,65 @@ const (
 type memory struct {
 	size                            int64 // of each of a server's pools; zero means no limit
 	gateways, servers, workstations atomic.Int64
+	bookable                        *semaphore.Weighted
+	replySizes                      [256]atomic.Pointer[func(header []byte) int]
+}
+
+func (m *memory) init(bytes int64) {
+	m.size = bytes / poolShare
+	// Gateways that are cut off keep their unsent replies for a while. With more than a pool to book, they stop no others.
+	m.bookable = semaphore.NewWeighted(max(m.size*3/2, MaxBody))
+}
+
+// SizeReplies tells how long a body each reply to a kind of call will have. That counts as with Request.Expect,
+// and the call waits until there is room for it.
+func (n *Node) SizeReplies(kind wire.Kind, size func(header []byte) int) {
+	n.memory.replySizes[kind].Store(&size)
+}
+
+func (m *memory) replySize(kind wire.Kind, header []byte) int {
+	size := m.replySizes[kind].Load()
+	if size == nil {
+		return 0
+	}
+	return min(max((*size)(header), 0), MaxBody)
+}
+
+// book counts a call's data against the connection. It first stops the reader until there is room, if that is large.
+func (c *conn) book(bytes int) error {
+	if bytes == 0 {
+		return nil
+	}
+	m := &c.node.memory
+	bounded := bytes > procs.Small && m.size > 0 && c.remote.Role == cluster.Gateway
+	if bounded && !m.bookable.TryAcquire(int64(bytes)) {
+		var err error
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			err = m.bookable.Acquire(c.ctx, int64(bytes))
+		}()
+		_ = c.holdUntil(ended) // Acquire ends with the connection too
+		<-ended
+		if err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.load.requestBytes += bytes
+	if bounded {
+		c.load.booked += bytes
+	}
+	return nil
+}
+
+// unbook is for a call that will never be answered.
+func (c *conn) unbook(bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.load.requestBytes -= bytes
+	c.eased()
 }
 
 // MayHoldBack is how many bytes of servers' calls may stay unanswered for long: half of what would stop one connection.
@@ -56,5 +122,9 @@ func (c *conn) full() bool {
 	held := c.load.requestBytes + c.load.unsent
 	taken := pool.Add(int64(held - c.load.pooled))
 	c.load.pooled = held
+	if spare := c.load.booked - held; spare > 0 {
+		c.load.booked = held
+		m.bookable.Release(int64(spare))
+	}
 	return c.load.full() || int64(held) >= max(memoryFloor, size-taken)
 }
