@@ -18,7 +18,7 @@ func init() {
 	register(func(a *app) *cobra.Command {
 		return commandGroup("volume", "Create, list, resize and delete volumes, and say who may use them",
 			a.volumeCreate(), a.volumeList(), a.volumeShow(), a.volumeResize(), a.volumeSet(), a.volumeAccess(), a.volumeRecover(), a.volumeRelease(), a.volumeReadmit(),
-			a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash())
+			a.volumeLimit(), a.volumeDelete(), a.volumeUndelete(), a.volumeEmptyTrash())
 	})
 }
 
@@ -133,6 +133,7 @@ func (a *app) volumeShow() *cobra.Command {
 				if v.Snapshots > 0 {
 					a.printf("Snapshots: %d, whose room counts as used.\n", v.Snapshots)
 				}
+				a.printLimits(v)
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)
 				a.printf("\n")

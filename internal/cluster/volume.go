@@ -23,6 +23,8 @@ type Volume struct {
 	Swapped Epoch `cbor:",omitempty"`
 	// Copies is how many each unit should have, or zero for MinCopies. The units follow a change of it one by one.
 	Copies int `cbor:",omitempty" json:",omitempty"`
+	// Limits are sorted by client, so the whole volume's is first.
+	Limits []Limit `cbor:",omitempty" json:",omitempty"`
 }
 
 // CopyCount returns how many copies each unit should have.

@@ -41,6 +41,7 @@ type sender struct {
 	fair.Client[work]
 	admitted fifo.Queue[turn]
 	passing  bool
+	limited  limitedLine // has a lock of its own
 }
 
 func (a *admission) clock(t time.Time) time.Duration { return t.Sub(a.born) }
@@ -241,6 +242,9 @@ func (e *export) senders() []*sender {
 
 // giveUp fails the work that a connection has in line.
 func (a *admission) giveUp(e *export) {
+	for _, s := range e.senders() {
+		s.limited.giveUp(e)
+	}
 	var ended []*job
 	a.mu.Lock()
 	for _, s := range e.senders() {
@@ -257,7 +261,7 @@ func (a *admission) waitsItsTurn(e *export, since time.Time) (yes bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, s := range e.senders() {
-		yes = yes || s.WaitsItsTurn(a.clock(since))
+		yes = yes || s.limited.busy.Load() || s.WaitsItsTurn(a.clock(since))
 	}
 	return yes
 }

@@ -81,8 +81,8 @@ func (g *Gateway) Open(ctx context.Context, export string, client frontend.Clien
 		}
 	}
 	e := &guarded{export: g.pipeline.newExport(name, *v, w, client.Session, false), g: g, who: who, read: true, write: !readOnly}
-	e.reader = &e.who.Caller
 	e.traffic.Open(time.Now(), wire.Use{Volume: v.Name, Client: who.identity()}, &e.meter, e)
+	e.reader, e.identity = &e.who.Caller, who.identity()
 	if client.Certificate != nil {
 		e.expiry = time.AfterFunc(time.Until(client.Certificate.NotAfter), func() {
 			g.pipeline.log.Warn("hung up on a client whose credential has expired", "client", who.identity(), "volume", v.Name)

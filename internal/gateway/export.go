@@ -27,6 +27,7 @@ type pipeline struct {
 	counts   counters
 	traffic  traffic.Table
 	pacer    pacer
+	limiter  *limiter
 	failures *failureLog // nil on a gateway, which has metrics
 	log      *slog.Logger
 }
@@ -48,6 +49,8 @@ type export struct {
 	// reader is its client, and judged is what its access was last checked by. An attach leaves both to its gateway.
 	reader *cluster.Caller
 	judged wire.Judged
+	// identity is its client's, by which limits go.
+	identity string
 	// patience is the least that its requests wait for a route.
 	patience time.Duration
 	// ended is set once the connection has ended, and its requests are given up.

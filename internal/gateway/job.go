@@ -26,6 +26,11 @@ type job struct {
 	maps    [][]wire.Extent
 	started bool
 
+	// A limited job's work is held until its limits allow so many bytes.
+	limited   bool
+	held      []work
+	heldBytes int64
+
 	// shreds are the answers to the parts of a read that have left in several pieces.
 	mu     sync.Mutex
 	shreds []shred
@@ -77,8 +82,17 @@ func (j *job) fail(code wire.Code) { j.failure.CompareAndSwap(0, uint32(code)) }
 
 // start submits the pieces, whose deadline runs from began.
 func (j *job) start(began time.Time) {
+	line := &j.sender().limited
+	j.started, j.limited = true, line.busy.Load() || j.e.isLimited()
+	j.submitAll(began)
+	if j.limited {
+		j.heldBytes = j.bytes()
+		line.add(j)
+	}
+}
+
+func (j *job) submitAll(began time.Time) {
 	req, layout := j.req, j.e.volume.Layout()
-	j.started = true
 	switch req.Op {
 	case frontend.OpStatus: // a prefix is a whole answer, so it asks one group
 		inGroup := min(req.Length, layout.GroupSize()-req.Offset%layout.GroupSize())
@@ -112,7 +126,11 @@ func (j *job) submit(i int, p *piece, began time.Time) int64 {
 	length := p.io.Length
 	p.givenUp = &j.e.ended
 	j.left.Add(1)
-	j.e.dispatcher.admission.submit(work{j, i, p}, began)
+	if j.limited {
+		j.held = append(j.held, work{j, i, p})
+	} else {
+		j.e.dispatcher.admission.submit(work{j, i, p}, began)
+	}
 	return length
 }
 

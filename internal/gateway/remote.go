@@ -19,6 +19,8 @@ type RemoteConfig struct {
 	// Gateways are tried in this order. The link must know their addresses.
 	Gateways []string
 	Volume   string
+	// Identity is the name in the link's credential.
+	Identity string
 	// Deadline, if set, is how long requests wait for a route, in place of the cluster's setting.
 	Deadline time.Duration
 	Log      *slog.Logger
@@ -31,6 +33,7 @@ type Remote struct {
 	dispatcher *dispatcher // its lock guards the router
 	pipeline   *pipeline   // from Start on
 	failures   *failureLog
+	limiter    *limiter
 	stuck      stuckFlows
 	// As of the last Learn.
 	latest   atomic.Pointer[cluster.Volume]
@@ -56,7 +59,7 @@ func NewRemote(cfg RemoteConfig) *Remote {
 	r.failures = &failureLog{log: cfg.Log.With("volume", cfg.Volume), last: map[any]time.Time{}}
 	r.router.handover = handover{link: cfg.Link, insists: true, left: r.failures.left}
 	r.router.offer(cfg.Gateways)
-	r.dispatcher = newDispatcher(&r.router)
+	r.dispatcher, r.limiter = newDispatcher(&r.router), newLimiter(r.reportSpent)
 	return r
 }
 
@@ -66,6 +69,7 @@ func (r *Remote) Start(ctx context.Context) {
 	r.pipeline = newPipeline(ctx, r.dispatcher, usual, r.cfg.Log)
 	r.pipeline.deadline = func() time.Duration { return cmp.Or(r.cfg.Deadline, usual()) }
 	r.pipeline.failures = r.failures
+	r.pipeline.limitBy(r.limiter)
 	r.pipeline.latest = func(cluster.VolumeID) *cluster.Volume { return r.latest.Load() }
 	r.cfg.Link.OnSuspect(func(string) { r.dispatcher.review(false) }) // and not up to a tick later
 	r.Go(func() { r.dispatcher.run(ctx) })
@@ -84,6 +88,7 @@ func (r *Remote) Deadline() time.Duration { return r.pipeline.deadline() }
 func (r *Remote) Learn(found *wire.Attached) (had cluster.VolumeID) {
 	r.deadline.Store(int64(found.Deadline))
 	r.latest.Store(new(found.Volume))
+	r.limiter.set(found.Volume.ID, found.Volume.Limits)
 	r.dispatcher.mu.Lock()
 	r.dispatcher.deadlines.stallAfter = found.StallAfter
 	r.dispatcher.origin.Cluster = found.Cluster
@@ -159,5 +164,9 @@ func (r *Remote) NewWriter(v cluster.Volume, q wire.Register, log Registry, firs
 func (r *Remote) NewExport(name ExportName, v wire.LookedUp, w *Writer, s frontend.Session, joinable bool) frontend.Export {
 	e := r.pipeline.newExport(name, v, w, s, joinable)
 	e.traffic.Open(time.Now(), wire.Use{Volume: r.cfg.Volume}, &e.meter, e)
+	e.identity = r.cfg.Identity
+	if name.Tag != "" {
+		e.identity = cluster.Tagged(r.cfg.Identity, name.Tag)
+	}
 	return e
 }

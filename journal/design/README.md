@@ -48,6 +48,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Large buffers, and a write's mark](large-buffers.md)
 - [Writes that arrive twice, or late](late-writes.md)
 - [Upgrades that stop nobody: a level in the log](levels.md)
+- [One limit, many gateways](limits.md)
 - [Link health as a pure core](link-health.md)
 - [Finding a lone link](lone-links.md)
 - [Machines with many disks](machines.md)

@@ -23,6 +23,7 @@ func (s *Service) handleCommands() {
 	changeVolume(s, opResizeVolume, func(r resize) cmd {
 		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
 	})
+	handle(s, opSetLimit, s.setLimit)
 	handle(s, opSetCopies, s.setCopies)
 	s.handleAccess()
 

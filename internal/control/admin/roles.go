@@ -7,7 +7,7 @@ import (
 )
 
 // helpDeskCommands destroy nothing, and keep nothing from being destroyed. Any other command, and so any new one, is an admin's.
-var helpDeskCommands = []string{opReleaseVolume.name, opReadmit.name, opCreateSnapshot.name}
+var helpDeskCommands = []string{opReleaseVolume.name, opReadmit.name, opCreateSnapshot.name, opSetLimit.name}
 
 // needs returns the least role that may make a call, and what to call that in a refusal.
 func needs(c Call, kind opKind) (_ cluster.Role, what string) {

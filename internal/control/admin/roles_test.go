@@ -28,7 +28,7 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 		for _, service := range f.services { // the leader, and those that pass calls on
 			for role, want := range map[cluster.Role][]string{
 				cluster.Viewer:   nil,
-				cluster.HelpDesk: {"create-snapshot", "readmit", "release-volume"},
+				cluster.HelpDesk: {"create-snapshot", "readmit", "release-volume", "set-limit"},
 			} {
 				var commands, hidden []string
 				for _, op := range slices.Sorted(maps.Keys(service.handlers)) {

@@ -44,6 +44,8 @@ type Volume struct {
 	Readers []string   `json:"readers,omitzero"`
 	Writers []string   `json:"writers,omitzero"`
 	Units   UnitCounts `json:"units"`
+	// Limits has the whole volume's first, and then its clients'.
+	Limits []Limit `json:"limits,omitempty"`
 	// Snapshots counts those that are ready.
 	Snapshots int `json:"snapshots"`
 	Ownership

@@ -21,6 +21,7 @@ type Fact struct {
 	Offset, Size, UnitSize int64         `cbor:",omitempty"` // bytes
 	Epoch                  cluster.Epoch `cbor:",omitempty"`
 	Duration               time.Duration `cbor:",omitempty"`
+	Limit                  cluster.Limit `cbor:",omitzero" json:",omitzero"`
 	Cause                  *Fact         `cbor:",omitempty"`
 }
 
@@ -41,6 +42,7 @@ const (
 	SpareRejoined         Kind = "spare-rejoined"
 	CopyAdded             Kind = "copy-added"
 	Leads                 Kind = "leads"
+	LimitSet              Kind = "limit-set"
 	CopiesSet             Kind = "copies-set"
 	Moved                 Kind = "moved"
 	SourceReleased        Kind = "source-released"

@@ -145,6 +145,8 @@ func (t *txn) run() error {
 		return t.setAccess(c.SetAccess)
 	case c.SetShared != nil:
 		return t.setShared(c.SetShared)
+	case c.SetLimit != nil:
+		return t.setLimit(c.SetLimit)
 	case c.SetCopies != nil:
 		return t.setCopies(c.SetCopies)
 	case c.TrashVolume != nil:

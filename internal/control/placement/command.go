@@ -62,6 +62,7 @@ type Command struct {
 	ResizeVolume *ResizeVolume   `cbor:",omitempty"`
 	SetAccess    *SetAccess      `cbor:",omitempty"`
 	SetShared    *SetShared      `cbor:",omitempty"`
+	SetLimit     *SetLimit       `cbor:",omitempty"`
 	SetCopies    *SetCopies      `cbor:",omitempty"`
 	TrashVolume  *TrashVolume    `cbor:",omitempty"`
 	Undelete     *Undelete       `cbor:",omitempty"`

@@ -43,6 +43,7 @@ const (
 	ActionCreate        Action = "create-volume"
 	ActionResize        Action = "resize-volume"
 	ActionRemoveCopy    Action = "remove-copy"
+	ActionLimit         Action = "set-limit"
 	ActionCopies        Action = "set-copies"
 	ActionAccess        Action = "set-access"
 	ActionDelete        Action = "delete-volume"

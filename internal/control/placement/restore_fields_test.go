@@ -16,6 +16,7 @@ func (f *fixture) changeEverything() cluster.Volume {
 	f.must(Command{SetShared: &SetShared{Name: "v", Shared: true}})
 	f.must(f.start("s5", "r3"))
 	f.must(Command{SetCopies: &SetCopies{Name: "v", Copies: 3}})
+	f.must(Command{SetLimit: &SetLimit{Name: "v", Limit: cluster.Limit{IOPS: 100}}})
 	swap := &txn{State: f.State, cmd: &Command{}}
 	swap.takeBack(f.volumes[before.ID])
 	swap.close()

@@ -30,7 +30,7 @@ func (t *txn) date(v *volume, action Action) {
 		}
 	case ActionAccess:
 		v.Dates.Listed = now
-	case ActionTrash, ActionCopies:
+	case ActionTrash, ActionCopies, ActionLimit:
 		v.Dates.Defined = now
 	case ActionShare, ActionUndelete:
 		v.Dates.Defined = now
@@ -96,6 +96,7 @@ func (r *restoration) catchUp(d wire.Described) {
 func (r *restoration) takeMissed(v *volume, d wire.Described, missed cluster.Unseen) {
 	if missed.Has(d.Dates.Defined) {
 		v.Name, v.Shared, v.Copies, v.Dates.Defined = d.Name, d.Shared, d.Copies, r.p.Restored
+		v.Limits = d.Limits
 		r.describeTrash(v, d)
 	}
 	if missed.Has(d.Dates.Listed) {

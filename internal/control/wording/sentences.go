@@ -17,6 +17,7 @@ var sentences = map[fact.Kind]string{
 	fact.CopyAdded:             `{{list .Names}} finished copying {{count .Count "unit"}} to {{.Other}}, as a further copy.`,
 	fact.Leads:                 `{{list .Names}} took the lead of {{count .Count "unit"}}, and every current copy stays current.`,
 	fact.CopiesSet:             "Volume {{.Name}} is to have {{.Value}} copies.",
+	fact.LimitSet:              "The limit {{with .Limit.Client}}for {{.}} {{end}}on volume {{.Name}} is now {{limit .Limit}}.",
 	fact.Moved:                 `{{list .Names}} finished copying {{count .Count "unit"}} to {{or .Other "the other copy"}}, which takes the old copy's place.`,
 	fact.SourceReleased:        `{{or .Other "the other copy"}} deletes the copies of {{count .Count "unit"}} that it kept, because it has no block that the current copies lack.`,
 	fact.HeardByAll:            `Every gateway has heard of {{.Name}}'s new process, which serves {{count .Count "unit"}} if no gateway saw writes that it lacks.`,

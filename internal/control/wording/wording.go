@@ -22,6 +22,7 @@ var templates = sync.OnceValue(func() *template.Template {
 		"some":  func(names []string) string { return words.Some(names, len(names)) },
 		"join":  strings.Join,
 		"size":  func(n int64) string { return humanize.IBytes(uint64(n)) },
+		"limit": Limit,
 		"add":   func(a, b int64) int64 { return a + b },
 		"word":  func(f *fact.Fact) string { return execute(all, *f) },
 	})

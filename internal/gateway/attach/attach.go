@@ -87,7 +87,8 @@ func Start(ctx context.Context, cfg Config) (*Attachment, error) {
 	for _, g := range cfg.Gateways {
 		names = append(names, g.Name)
 	}
-	a.remote = gateway.NewRemote(gateway.RemoteConfig{Link: cfg.Link, Gateways: names, Volume: cfg.Volume, Deadline: cfg.Deadline, Log: cfg.Log})
+	a.remote = gateway.NewRemote(gateway.RemoteConfig{Link: cfg.Link, Gateways: names, Volume: cfg.Volume, Identity: cfg.Identity,
+		Deadline: cfg.Deadline, Log: cfg.Log})
 	found, err := a.lookUp(ctx, a.snapshot)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,126 @@
+// Package quota keeps clients to their volumes' limits. It has no locks, clocks or I/O, and no right answer rests on it.
+//
+// Each gateway or attach has a Bucket with the whole limit, so no request waits for another node's word. It tells one
+// server's Ledger of what it has spent, and is told how long to pause so that all of them together keep to the limit.
+// See journal/design/limits.md.
+package quota
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+const (
+	// burst is how much of a limit that went unused may be used later.
+	burst = 100 * time.Millisecond
+	// reportAfter is how much of a limit a sender spends before it says so. So a ledger gets 40 reports a second on a
+	// limit, however many share it.
+	reportAfter = 25 * time.Millisecond
+	// mostDebt bounds a pause on others' account, whatever they have reported.
+	mostDebt = 20 * time.Second
+)
+
+// Key names a limit. One that is changed starts afresh.
+type Key struct {
+	Volume cluster.VolumeID
+	Limit  cluster.Limit
+}
+
+// Use is what some requests count as.
+type Use struct{ Bytes, Requests int64 }
+
+// worth is the time in which a limit allows an amount.
+func worth(amount, perSecond int64) time.Duration {
+	if amount <= 0 || perSecond <= 0 {
+		return 0
+	}
+	const longest = float64(24 * time.Hour) // so that no report overflows
+	return time.Duration(min(float64(amount)/float64(perSecond)*float64(time.Second), longest))
+}
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// debt is a pair of token buckets, as the times at which they are no longer overdrawn.
+type debt struct{ bytes, requests time.Time }
+
+func (d *debt) paidAt() time.Time { return latest(d.bytes, d.requests) }
+
+// add counts requests that began at a time.
+func (d *debt) add(began time.Time, l cluster.Limit, u Use) {
+	earliest := began.Add(-burst)
+	d.bytes = latest(d.bytes, earliest).Add(worth(u.Bytes, l.Rate))
+	d.requests = latest(d.requests, earliest).Add(worth(u.Requests, l.IOPS))
+}
+
+// Bucket is one sender's part in a limit.
+type Bucket struct {
+	Key
+	debt debt
+	// unreported is what it has spent since a time.
+	unreported Use
+	since      time.Time
+}
+
+// Take counts a request, and returns when it may go. It pays afterwards, so none is too large for a limit.
+func (b *Bucket) Take(now time.Time, bytes int64) time.Time {
+	due := latest(now, b.debt.paidAt())
+	b.debt.add(due, b.Limit, Use{bytes, 1})
+	if b.unreported.Requests == 0 {
+		b.since = now
+	}
+	b.unreported = Use{b.unreported.Bytes + bytes, b.unreported.Requests + 1}
+	return due
+}
+
+// Report is what a sender has spent in the span of time that has just ended.
+type Report struct {
+	Key  Key
+	Use  Use
+	Span time.Duration
+}
+
+// Report returns what the ledger should now be told, if anything.
+func (b *Bucket) Report(now time.Time) (_ Report, ok bool) {
+	u := b.unreported
+	if max(worth(u.Bytes, b.Limit.Rate), worth(u.Requests, b.Limit.IOPS)) < reportAfter {
+		return Report{}, false
+	}
+	b.unreported = Use{}
+	return Report{b.Key, u, now.Sub(b.since)}, true
+}
+
+// Pause takes the ledger's answer.
+func (b *Bucket) Pause(now time.Time, pause time.Duration) {
+	if pause > 0 {
+		until := now.Add(pause)
+		b.debt = debt{latest(b.debt.bytes, until), latest(b.debt.requests, until)}
+	}
+}
+
+// Ledger adds up all senders' reports.
+type Ledger struct {
+	debts   map[Key]debt
+	sweptAt time.Time
+}
+
+// Add takes a report, and returns how long its sender must pause: until all that is reported so far has been paid for.
+// So senders that want more than they get take turns.
+func (l *Ledger) Add(now time.Time, r Report) time.Duration {
+	if l.debts == nil {
+		l.debts = map[Key]debt{}
+	}
+	if now.Sub(l.sweptAt) > mostDebt {
+		l.sweptAt = now
+		maps.DeleteFunc(l.debts, func(_ Key, d debt) bool { return now.Sub(d.paidAt()) > mostDebt })
+	}
+	d := l.debts[r.Key]
+	d.add(now.Add(-min(max(r.Span, 0), mostDebt)), r.Key.Limit, r.Use)
+	if last := now.Add(mostDebt); d.paidAt().After(last) {
+		d = debt{last, last}
+	}
+	l.debts[r.Key] = d
+	return max(d.paidAt().Sub(now), 0)
+}
