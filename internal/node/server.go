@@ -14,6 +14,7 @@ func (p *process) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	paceCollector(p.settings.MemoryBytes)
 	closePorts := sync.OnceFunc(p.startPortCloser())
 	defer closePorts()
 	s, err := server.Start(ctx, server.Config{Link: p.link, Self: p.settings.Self, Managers: p.managers,
