@@ -24,7 +24,7 @@ func (a *app) completeNames(root *cobra.Command) {
 		"volume release": volumes, "volume readmit": volumes, "volume set": volumes,
 		"volume undelete": trash, "volume empty-trash": trash,
 		"snapshot create": volumes, "snapshot list": volumes, "snapshot delete": volumes, "snapshot lock": volumes,
-		"snapshot schedule": volumes, "settings get": settings,
+		"snapshot schedule": volumes, "backup create": volumes, "settings get": settings,
 	} {
 		cmd, _, _ := root.Find(strings.Fields(path))
 		cmd.ValidArgsFunction = complete

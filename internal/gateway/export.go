@@ -72,13 +72,19 @@ func (p *pipeline) newExport(name ExportName, found wire.LookedUp, w *Writer, s 
 	}
 	info := describe(&v, w == nil, joinable)
 	p.dispatcher.mu.Lock()
-	info.Serial = uint64(NonceFor(fmt.Sprintf("%d %d", p.dispatcher.origin.Cluster, v.ID)))
+	info.Serial = Serial(p.dispatcher.origin.Cluster, v.ID, snapshot)
 	p.dispatcher.mu.Unlock()
-	if snapshot != 0 { // or a host would take it for another path to its volume
-		info.Serial = uint64(NonceFor(fmt.Sprintf("%d %d", info.Serial, snapshot)))
-	}
 	return &export{pipeline: p, volume: v, snapshot: snapshot, earlier: found.Earlier,
 		info: info, session: s, writer: w, patience: name.patience}
+}
+
+// Serial returns the frontend.Info.Serial of a volume, or of one of its snapshots.
+func Serial(in cluster.Nonce, volume cluster.VolumeID, snapshot cluster.SnapshotID) uint64 {
+	serial := uint64(NonceFor(fmt.Sprintf("%d %d", in, volume)))
+	if snapshot != 0 { // or a host would take it for another path to its volume
+		serial = uint64(NonceFor(fmt.Sprintf("%d %d", serial, snapshot)))
+	}
+	return serial
 }
 
 // describe offers multi-conn only where a second connection would not be refused as a

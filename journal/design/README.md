@@ -10,6 +10,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Operators' calls: race the managers, and let the log ignore repeats](admin-api.md)
 - [How fast to approve degraded writes](approval-speed.md)
 - [`attach` on Windows and macOS](attach-on-windows-and-macos.md)
+- [Backups of volumes](backup.md)
 - [The baseline](baseline.md)
 - [A fault must not start other work](calm-faults.md)
 - [Cascading moves](cascading-moves.md)

@@ -41,6 +41,11 @@ func (s *State) checkNewName(name string) error {
 	if s.volumeNames[name] != nil {
 		return fmt.Errorf("volume %s already exists: choose another name, or delete it first", name)
 	}
+	return CheckVolumeName(name)
+}
+
+// CheckVolumeName refuses what no volume may be called.
+func CheckVolumeName(name string) error {
 	if !volumeName.MatchString(name) {
 		return fmt.Errorf("%q cannot name a volume: use up to 128 letters, digits, '.', '_' and '-', starting with a letter or digit", name)
 	}

@@ -5,8 +5,6 @@ package workstation
 import (
 	"context"
 	"errors"
-	"io"
-	"io/fs"
 	"net"
 	"net/netip"
 
@@ -37,14 +35,4 @@ func tellsUsersApart(hostPort string) bool {
 }
 
 // tokenFile names the same boot for ever, so a restart ends no cache. Windows' fast startup does keep the kernel's.
-func tokenFile(string) (attach.TokenFile, error) {
-	unlocked := func() (io.Closer, error) { return io.NopCloser(nil), nil }
-	return attach.TokenFile{Store: noTokens{}, Path: "a writer file", Lock: unlocked}, nil
-}
-
-// noTokens refuses to store one. A client that needed it would be refused, and not forgotten.
-type noTokens struct{}
-
-func (noTokens) Read() ([]byte, error) { return nil, fs.ErrNotExist }
-func (noTokens) Replace([]byte) error  { return errors.ErrUnsupported }
-func (noTokens) Remove() error         { return errors.ErrUnsupported }
+func tokenFile(string) (attach.TokenFile, error) { return noTokenFile(), nil }

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"causeway/internal/backup"
+	"causeway/internal/base/words"
+)
+
+// The commands in this file need no cluster.
+
+// gather returns what f makes of the backups that the argument names, or without one, of every volume's.
+func (r *backupRun) gather(ctx context.Context, f func(*backup.Archive, []backup.Backup) ([]backup.Backup, error)) ([]backup.Backup, error) {
+	names, find := []string{r.volume}, func(a *backup.Archive) ([]backup.Backup, error) { return a.Named(ctx, r.which) }
+	if r.volume == "" {
+		all, err := backup.Volumes(ctx, r.place)
+		if err != nil {
+			return nil, err
+		}
+		names = all
+	}
+	if r.which == "" {
+		find = func(a *backup.Archive) ([]backup.Backup, error) { return a.List(ctx) }
+	}
+	all := []backup.Backup{}
+	for _, name := range names {
+		archive, err := backup.Open(r.place, name, &r.watcher)
+		if err != nil {
+			return nil, err
+		}
+		found, err := find(archive)
+		if err == nil {
+			found, err = f(archive, found)
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	return all, nil
+}
+
+func (a *app) backupList() *cobra.Command {
+	return a.backupCommand("list [VOLUME] --from PLACE", "List the backups of a volume, or of all", "from", cobra.MaximumNArgs(1),
+		func(ctx context.Context, r *backupRun) error {
+			all, err := r.gather(ctx, func(_ *backup.Archive, found []backup.Backup) ([]backup.Backup, error) { return found, nil })
+			if err != nil {
+				return err
+			}
+			return a.emit(all, func() {
+				if len(all) == 0 {
+					a.printf("There are none in %s. `causeway backup create` makes one.\n", r.place.Name(r.volume))
+					return
+				}
+				a.printBackups(all)
+			})
+		})
+}
+
+func (a *app) printBackups(all []backup.Backup) {
+	a.table("BACKUP\tSTATE\tTAKEN\tSIZE\tDATA\tADDED\tCLUSTER\tVOLUME ID\tSNAPSHOT", func(row func(...any)) {
+		for _, b := range all {
+			row(b.Ref(), b.State, backupTime(b), formatSize(b.Snapshot.Size), formatSize(b.Data), formatSize(b.Added),
+				orNone(b.Cluster), b.VolumeID, orNone(b.Snapshot.Name))
+		}
+	})
+	for _, fault := range faultsOf(all) {
+		a.printf("%s.\n", fault)
+	}
+}
+
+func faultsOf(all []backup.Backup) (faults []string) {
+	for _, b := range all {
+		faults = append(faults, b.Faults...)
+	}
+	slices.Sort(faults)
+	return slices.Compact(faults)
+}
+
+func (a *app) backupVerify() *cobra.Command {
+	return a.backupCommand("verify [VOLUME[@SNAPSHOT|@ID]] --from PLACE", "Read backups whole, and name each object that is damaged or missing",
+		"from", cobra.MaximumNArgs(1), func(ctx context.Context, r *backupRun) error {
+			r.showProgress(ctx, "checked")
+			all, err := r.gather(ctx, func(a *backup.Archive, found []backup.Backup) ([]backup.Backup, error) { return a.Verify(ctx, found) })
+			r.quiet()
+			if err != nil {
+				return err
+			}
+			count := map[backup.State]int{}
+			for _, b := range all {
+				count[b.State]++
+			}
+			if count[backup.Unfinished] == len(all) {
+				return fmt.Errorf("there is no finished backup to check in %s: see `causeway backup list`", r.place.Name(r.volume))
+			}
+			err = a.emit(all, func() {
+				a.printBackups(all)
+				a.printf("Read %s: %d whole, %d damaged, %d unfinished.\n",
+					formatSize(r.watcher.Done.Load()), count[backup.Whole], count[backup.Damaged], count[backup.Unfinished])
+			})
+			if faults := faultsOf(all); len(faults) > 0 {
+				return fmt.Errorf("%s in %s, the first being that %s: make a new one with `causeway backup create --full`",
+					words.Count(len(faults), "fault"), words.Count(count[backup.Damaged], "backup"), faults[0])
+			}
+			return err
+		})
+}
+
+func (a *app) backupPrune() *cobra.Command {
+	var keep int
+	var yes bool
+	cmd := a.backupCommand("prune VOLUME --from PLACE --keep NUMBER", "Delete all but a volume's latest backups", "from", cobra.ExactArgs(1),
+		func(ctx context.Context, r *backupRun) error {
+			if r.which != "" {
+				return errors.New("prune takes a volume's name alone: `causeway backup delete` deletes one backup")
+			}
+			if keep < 1 {
+				return errors.New("say how many backups stay: add --keep with 1 or more")
+			}
+			archive, err := r.archive()
+			if err != nil {
+				return err
+			}
+			doomed, err := archive.Surplus(ctx, keep)
+			if err != nil {
+				return err
+			}
+			return a.deleteBackups(ctx, r, archive, doomed, yes)
+		})
+	cmd.Flags().IntVar(&keep, "keep", 0, "keep this `number` of whole backups, for each volume that has had the name")
+	return yesFlag(cmd, &yes)
+}
+
+func (a *app) backupDelete() *cobra.Command {
+	var yes bool
+	return yesFlag(a.backupCommand("delete VOLUME@SNAPSHOT|VOLUME@ID --from PLACE", "Delete one backup; all others stay whole", "from", cobra.ExactArgs(1),
+		func(ctx context.Context, r *backupRun) error {
+			archive, err := r.archive()
+			if err != nil {
+				return err
+			}
+			doomed, err := archive.Named(ctx, r.which)
+			if err != nil {
+				return err
+			}
+			if r.which == "" || len(doomed) > 1 {
+				return fmt.Errorf("say which backup to delete, as `causeway backup list` names it, such as %s", doomed[0].Ref())
+			}
+			return a.deleteBackups(ctx, r, archive, doomed, yes)
+		}), &yes)
+}
+
+func (a *app) deleteBackups(ctx context.Context, r *backupRun, archive *backup.Archive, doomed []backup.Backup, yes bool) error {
+	var names, details []string
+	for _, b := range doomed {
+		names = append(names, b.Ref())
+		details = append(details, fmt.Sprintf("%s, %s, taken %s", b.Ref(), b.State, backupTime(b)))
+	}
+	if len(doomed) > 0 {
+		loss := fmt.Sprintf("this destroys %s (%s) for good", words.Count(len(doomed), "backup"), some(names))
+		if err := a.confirm(ctx, yes, loss, details...); err != nil {
+			return err
+		}
+	}
+	r.showProgress(ctx, "freed")
+	freed, err := archive.Delete(ctx, doomed)
+	r.quiet()
+	done := words.Count(len(doomed), "backup")
+	if errors.Is(err, backup.ErrNotFreed) {
+		return fmt.Errorf("deleted %s, but %w", done, err)
+	} else if err != nil {
+		return err
+	}
+	result := struct {
+		Deleted []backup.Backup `json:"deleted"`
+		Freed   int64           `json:"freed_bytes"`
+	}{append([]backup.Backup{}, doomed...), freed}
+	return a.emit(result, func() { a.printf("Deleted %s, and freed %s.\n", done, formatSize(freed)) })
+}

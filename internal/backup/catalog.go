@@ -1,0 +1,183 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"causeway/internal/base/words"
+)
+
+// State is what a backup's records say of it. Only Verify looks further.
+type State string
+
+// The states.
+const (
+	Whole      State = "whole"
+	Unfinished State = "unfinished" // it has no manifest: it is running, or was interrupted
+	Damaged    State = "damaged"
+)
+
+// Backup is one copy of a snapshot. Of a damaged one, only the ID and the volume may be known.
+type Backup struct {
+	Description
+	State State `json:"state"`
+	// Data is what a restore writes, and Added what this backup stored itself.
+	Data  int64 `json:"data_bytes"`
+	Added int64 `json:"added_bytes"`
+	// Faults name the objects that are missing or damaged.
+	Faults []string `json:"faults,omitempty"`
+	// record is its manifest, or else its begun record, or else empty.
+	record record
+}
+
+// Ref is how a command names exactly this backup.
+func (b Backup) Ref() string { return b.Volume + "@" + b.ID }
+
+func describe(r *record, state State) Backup {
+	return Backup{Description: r.Description, State: state, Data: r.Data, Added: r.Added, record: *r}
+}
+
+// load reads a backup's records. The error is fs.ErrNotExist if it has neither.
+func (a *Archive) load(ctx context.Context, id string) (Backup, error) {
+	manifest, noManifest := a.readRecord(ctx, id, manifestSuffix)
+	begun, noBegun := a.readRecord(ctx, id, begunSuffix)
+	for _, err := range []error{noManifest, noBegun} {
+		if err != nil && !isDamage(err) {
+			return Backup{}, err
+		}
+	}
+	unfinished := errors.Is(noManifest, fs.ErrNotExist)
+	switch {
+	case manifest != nil && begun != nil:
+		return describe(manifest, Whole), nil
+	case unfinished && begun != nil:
+		return describe(begun, Unfinished), nil
+	case unfinished && errors.Is(noBegun, fs.ErrNotExist):
+		return Backup{}, noBegun
+	}
+	b := describe(cmp.Or(manifest, begun, &record{Description: Description{ID: id, Volume: a.volume}}), Damaged)
+	for _, err := range []error{noManifest, noBegun} {
+		if err != nil {
+			b.Faults = append(b.Faults, err.Error())
+		}
+	}
+	return b, nil
+}
+
+// catalog is an archive's backups at one moment.
+type catalog struct {
+	names   map[string]int64
+	backups []Backup
+}
+
+// refresh brings a catalog up to date. A listing is not of one instant, so it goes on until two in a row agree.
+func (a *Archive) refresh(ctx context.Context, c *catalog) error {
+	for {
+		names, err := list(ctx, a.place, a.recordsDir())
+		if err != nil || c.names != nil && maps.Equal(names, c.names) {
+			return err
+		}
+		found := map[string]bool{}
+		for name := range names {
+			if parts := recordName.FindStringSubmatch(name); parts != nil {
+				found[parts[1]] = true
+			}
+		}
+		ids := slices.Sorted(maps.Keys(found))
+		backups := make([]Backup, len(ids))
+		err = each(ctx, len(ids), questionsAtOnce, func(ctx context.Context, i int) (err error) {
+			backups[i], err = a.load(ctx, ids[i])
+			if errors.Is(err, fs.ErrNotExist) { // so the next listing differs
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		*c = catalog{names, slices.DeleteFunc(backups, func(b Backup) bool { return b.ID == "" })}
+	}
+}
+
+// List returns the backups, oldest first. Those of one origin are together, in the order of their snapshots.
+func (a *Archive) List(ctx context.Context) ([]Backup, error) {
+	var c catalog
+	err := a.refresh(ctx, &c)
+	last := map[Origin]string{}
+	for _, b := range c.backups {
+		last[b.Origin] = b.ID
+	}
+	slices.SortStableFunc(c.backups, func(x, y Backup) int {
+		return cmp.Or(cmp.Compare(last[x.Origin], last[y.Origin]), cmp.Compare(x.Snapshot.ID, y.Snapshot.ID))
+	})
+	return c.backups, err
+}
+
+// Named returns the backups that have an ID, or else a snapshot's name. Without a name it returns all. It fails if there is none.
+func (a *Archive) Named(ctx context.Context, name string) ([]Backup, error) {
+	all, err := a.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found := filter(all, func(b Backup) bool { return name == "" || b.ID == name })
+	if len(found) == 0 {
+		found = filter(all, func(b Backup) bool { return b.Snapshot.Name == name })
+	}
+	if len(found) > 0 {
+		return found, nil
+	}
+	wanted := a.volume
+	if name != "" {
+		wanted += "@" + name
+	}
+	return nil, fmt.Errorf("%s has no backup of %s: `causeway backup list` shows what it has", a.place.Name(""), wanted)
+}
+
+// Choose returns the backup to restore into a cluster: the latest whole one of those that Named finds.
+// Where that may not be the one that the user means, it asks for an ID.
+func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup, error) {
+	found, err := a.Named(ctx, name)
+	if err != nil {
+		return Backup{}, err
+	}
+	if found[0].ID == name && found[0].State == Damaged {
+		// A restore checks every object, so a manifest is enough.
+		manifest, err := a.readRecord(ctx, name, manifestSuffix)
+		if err != nil {
+			return Backup{}, fmt.Errorf("%w: restore another backup", err)
+		}
+		return describe(manifest, Damaged), nil
+	}
+	var chosen Backup
+	for _, b := range found {
+		if b.State == Whole {
+			chosen = b
+		}
+	}
+	const remedy = "choose one from `causeway backup list`, and name it as VOLUME@ID"
+	for _, b := range found {
+		otherVolume := b.Origin != chosen.Origin
+		otherCluster := b.Cluster != chosen.Cluster && chosen.Cluster != intoCluster
+		switch {
+		case b.State == Damaged && b.ID > chosen.ID:
+			return Backup{}, fmt.Errorf("the latest backup is not whole, since %s: %s", words.And(b.Faults), remedy)
+		case b.State == Unfinished && b.ID > chosen.ID:
+			a.Notef("Backup %s is unfinished: there is no %s.", b.Ref(), a.place.Name(a.recordKey(b.ID, manifestSuffix)))
+		case b.State == Whole && (otherCluster || otherVolume && name != ""):
+			return Backup{}, fmt.Errorf("%s and %s are backups of different volumes with one name: %s", b.Ref(), chosen.Ref(), remedy)
+		}
+	}
+	if chosen.ID == "" {
+		return Backup{}, errors.New("no such backup is whole: `causeway backup create` goes on with an unfinished one")
+	}
+	return chosen, nil
+}
+
+func filter(all []Backup, keep func(Backup) bool) []Backup {
+	return slices.DeleteFunc(slices.Clone(all), func(b Backup) bool { return !keep(b) })
+}

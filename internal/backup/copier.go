@@ -1,0 +1,222 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+
+	"causeway/internal/cluster"
+)
+
+// sparsest bounds what is kept of overwritten data. A pack is shared only while it is at most this many times its live
+// bytes. Otherwise those are copied again, which costs at most a third of what has changed in that pack.
+const sparsest = 4
+
+// copier is one run's copying of a snapshot.
+type copier struct {
+	*Archive
+	device Device
+	begun  record
+	// since is the base's snapshot, or nil if nothing may be shared.
+	since *Snapshot
+	blind sync.Once
+}
+
+// changes is what a segment has, and where it may differ from the base.
+type changes struct{ data, changed Ranges }
+
+// cost is how much of the data has changed.
+func (c changes) cost() int64 { return c.data.bytes() - c.data.without(c.changed).bytes() }
+
+// copyAll stores every pack and index, and returns the manifest.
+func (c *copier) copyAll(ctx context.Context) (*record, error) {
+	var mu sync.Mutex
+	var used []int64
+	costs := map[int64]int64{}
+	// The maps are asked for twice, since those of a large volume would not fit in memory.
+	err := each(ctx, segments(c.begun.Snapshot.Size), questionsAtOnce, func(ctx context.Context, segment int64) error {
+		found, err := c.changes(ctx, segment)
+		mu.Lock()
+		defer mu.Unlock()
+		if len(found.data) > 0 {
+			used, costs[segment] = append(used, segment), found.cost()
+			c.Total.Add(costs[segment])
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(used)
+
+	manifest := c.begun
+	manifest.Indexes = map[int64]string{}
+	if c.since == nil {
+		manifest.Base = ""
+	}
+	err = each(ctx, len(used), segmentsAtOnce, func(ctx context.Context, i int) error {
+		name, x, err := c.copySegment(ctx, used[i], costs[used[i]])
+		mu.Lock()
+		defer mu.Unlock()
+		for _, p := range x {
+			manifest.Indexes[used[i]] = name
+			manifest.Data += p.ranges().bytes()
+			if c.made(p.Name) {
+				manifest.Added += p.Size
+			}
+		}
+		return err
+	})
+	return &manifest, err
+}
+
+func (c *copier) made(name string) bool {
+	maker, _ := splitName(name)
+	return maker == c.begun.ID
+}
+
+// changes takes all of a segment for changed if the cluster cannot tell, as when a unit has lost the base's snapshot.
+func (c *copier) changes(ctx context.Context, segment int64) (changes, error) {
+	all := segmentRange(segment, c.begun.Snapshot.Size)
+	sameSnapshot := c.since != nil && c.since.is(c.begun.Snapshot)
+	if c.since != nil && !sameSnapshot {
+		data, changed, err := c.device.Map(ctx, all, c.since)
+		if err == nil {
+			// The base has nothing beyond its size, even if the volume grew and was written while that snapshot was being taken.
+			gained := Ranges{all}.without(Ranges{{0, c.since.Size}})
+			return changes{data, union(append(changed, gained...))}, nil
+		}
+		if ctx.Err() == nil {
+			c.blind.Do(func() { c.Notef("Some data is copied whole, since the cluster cannot tell what has changed: %v.", err) })
+		}
+	}
+	data, _, err := c.device.Map(ctx, all, nil)
+	if sameSnapshot {
+		return changes{data: data}, err
+	}
+	return changes{data, Ranges{all}}, err
+}
+
+// copySegment returns a segment's index, and the name under which that is stored. counted is its share of Total so far.
+func (c *copier) copySegment(ctx context.Context, segment, counted int64) (string, index, error) {
+	present, err := list(ctx, c.place, c.segmentDir(segment))
+	if err != nil {
+		return "", nil, err
+	}
+	if name, x := c.copiedEarlier(ctx, segment, present); x != nil {
+		c.Total.Add(-counted)
+		return name, x, nil
+	}
+	found, err := c.changes(ctx, segment)
+	if err != nil {
+		return "", nil, err
+	}
+	x, unshared, err := c.share(ctx, segment, found.changed, present)
+	if err != nil {
+		return "", nil, err
+	}
+	needed := found.data.without(found.data.without(unshared))
+	c.Total.Add(needed.bytes() - counted)
+
+	packs := needed.packs()
+	err = each(ctx, len(packs), packsAtOnce, func(ctx context.Context, i int) error {
+		return c.withMemory(packs[i], func(memory []byte) (err error) {
+			packs[i], err = c.copyPack(ctx, segment, packs[i], memory, present)
+			return err
+		})
+	})
+	x = append(x, slices.DeleteFunc(packs, func(p pack) bool { return p.Size == 0 })...)
+	if err != nil || len(x) == 0 {
+		return "", nil, err
+	}
+	data, err := json.Marshal(x)
+	if err != nil {
+		return "", nil, err
+	}
+	if old := c.begun.Indexes[segment]; matches(old, data) {
+		return old, x, nil
+	}
+	name := nameFor(c.begun.ID, data, indexSuffix)
+	return name, x, c.put(ctx, c.objectKey(segment, name), data)
+}
+
+// copiedEarlier returns the index that an interrupted run stored for a segment, if all its packs are there.
+func (c *copier) copiedEarlier(ctx context.Context, segment int64, present map[string]int64) (string, index) {
+	for name := range present {
+		if !c.made(name) || !strings.HasSuffix(name, indexSuffix) {
+			continue
+		}
+		x, err := c.readIndex(ctx, segment, name)
+		if err == nil && !slices.ContainsFunc(x, func(p pack) bool { return present[p.Name] != p.Size }) {
+			return name, x
+		}
+	}
+	return "", nil
+}
+
+// share returns the base's packs that still serve, and the ranges that the base does not answer for.
+// Those include what it has lost, so that a new backup never inherits a missing object.
+func (c *copier) share(ctx context.Context, segment int64, changed Ranges, present map[string]int64) (index, Ranges, error) {
+	all := Ranges{segmentRange(segment, c.begun.Snapshot.Size)}
+	if c.since == nil {
+		return nil, all, nil
+	}
+	old, err := c.readIndex(ctx, segment, c.begun.Indexes[segment])
+	if isDamage(err) {
+		c.Notef("%v. This backup does without it, but earlier ones cannot.", err)
+		return nil, all, nil
+	}
+	var shared index
+	unshared := slices.Clone(changed)
+	for _, p := range old {
+		p = p.without(changed)
+		lost := present[p.Name] != p.Size
+		if lost {
+			c.Notef("%s is missing, or has another size. This backup does without it, but earlier ones cannot.",
+				c.place.Name(c.objectKey(segment, p.Name)))
+		}
+		if lost || p.ranges().bytes()*sparsest < p.Size {
+			unshared = append(unshared, p.ranges()...)
+		} else {
+			shared = append(shared, p)
+		}
+	}
+	return shared, union(unshared), err
+}
+
+// copyPack reads some extents and stores them, unless an interrupted run has. The result is empty if they were all zeros.
+func (c *copier) copyPack(ctx context.Context, segment int64, planned pack, memory []byte, present map[string]int64) (pack, error) {
+	if err := c.device.Read(ctx, planned.pieces(memory)); err != nil {
+		return pack{}, err
+	}
+	defer c.Done.Add(planned.Size)
+	p := dropZeros(planned, memory)
+	p.Name = nameFor(c.begun.ID, memory[:p.Size], packSuffix)
+	if p.Size == 0 || present[p.Name] == p.Size {
+		return p, nil
+	}
+	return p, c.put(ctx, c.objectKey(segment, p.Name), memory[:p.Size])
+}
+
+var zeroBlock [cluster.BlockSize]byte
+
+// dropZeros closes up a pack's memory over its blocks of zeros.
+func dropZeros(p pack, memory []byte) (left pack) {
+	for _, e := range p.Extents {
+		offset, at := e.Offset, e.At
+		for block := range slices.Chunk(e.in(memory), cluster.BlockSize) {
+			n := int64(len(block))
+			if !bytes.Equal(block, zeroBlock[:n]) {
+				if left.Size != at {
+					copy(memory[left.Size:], block)
+				}
+				left.add(Range{offset, n})
+			}
+			offset, at = offset+n, at+n
+		}
+	}
+	return left
+}

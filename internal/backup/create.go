@@ -1,0 +1,237 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Source is a volume in its cluster.
+type Source interface {
+	Describe() (Origin, Shape)
+	// Snapshots returns those that are ready.
+	Snapshots(ctx context.Context) ([]Snapshot, error)
+	Take(ctx context.Context, name string) (Snapshot, error)
+	Drop(ctx context.Context, s Snapshot) error
+	// Open fails unless the snapshot's name is still its own.
+	Open(ctx context.Context, s Snapshot) (Device, error)
+}
+
+// Device is an open volume or snapshot. It is safe for concurrent use.
+type Device interface {
+	// Map returns the parts of a range that are no holes, and those that may differ from an earlier snapshot, if one is given.
+	Map(ctx context.Context, r Range, since *Snapshot) (data, changed Ranges, err error)
+	Read(ctx context.Context, pieces []Piece) error
+	Write(ctx context.Context, pieces []Piece) error
+	Zero(ctx context.Context, ranges Ranges) error
+	Close()
+}
+
+// Piece is the bytes at an offset of a Device.
+type Piece struct {
+	Offset int64
+	Data   []byte
+}
+
+func (p pack) pieces(memory []byte) (all []Piece) {
+	for _, e := range p.Extents {
+		all = append(all, Piece{e.Offset, e.in(memory)})
+	}
+	return all
+}
+
+// Options change what Create copies.
+type Options struct {
+	// Snapshot names one that exists. Without it Create takes one, which it keeps as the next backup's base.
+	Snapshot string
+	// Full shares nothing with earlier backups.
+	Full bool
+}
+
+// Create makes a backup. First it finishes any that were interrupted, and so does not copy their data again.
+func (a *Archive) Create(ctx context.Context, source Source, o Options) (Backup, error) {
+	c := &creation{Archive: a, source: source}
+	c.origin, c.shape = source.Describe()
+	if err := c.look(ctx); err != nil {
+		return Backup{}, err
+	}
+	for _, b := range c.usable(Unfinished) {
+		if o.Snapshot != "" && b.Snapshot.Name != o.Snapshot {
+			continue
+		}
+		a.Notef("Going on with the unfinished backup %s.", b.Ref())
+		done, err := c.finish(ctx, b.record, o)
+		if err != nil {
+			return Backup{}, err
+		}
+		if o.Snapshot != "" && (!o.Full || done.Base == "") {
+			return done, nil
+		}
+	}
+	begun, err := c.begin(ctx, o)
+	if err != nil {
+		return Backup{}, err
+	}
+	return c.finish(ctx, begun, o)
+}
+
+// creation is one call of Create.
+type creation struct {
+	*Archive
+	source Source
+	origin Origin
+	shape  Shape
+	// What the place and the cluster had at the last look:
+	backups   []Backup
+	snapshots []Snapshot
+}
+
+func (c *creation) look(ctx context.Context) (err error) {
+	c.backups, err = c.List(ctx)
+	if err == nil {
+		c.snapshots, err = c.source.Snapshots(ctx)
+	}
+	return err
+}
+
+// usable returns this volume's backups in a state, whose snapshots it still has.
+func (c *creation) usable(state State) []Backup {
+	return filter(c.backups, func(b Backup) bool {
+		return b.Origin == c.origin && b.State == state && slices.ContainsFunc(c.snapshots, b.Snapshot.is)
+	})
+}
+
+func snapshotPrefix(series string) string { return "backup-" + series + "-" }
+
+func randomWord() string { return fmt.Sprintf("%08x", rand.Uint32()) }
+
+// begin stores a new backup's begun record.
+func (c *creation) begin(ctx context.Context, o Options) (record, error) {
+	r := record{Version: FormatVersion, Series: randomWord()}
+	r.Volume, r.Origin, r.Shape = c.volume, c.origin, c.shape
+	number, hadOne := 0, false
+	for _, b := range c.backups {
+		n, _ := strconv.Atoi(b.ID[:8])
+		number = max(number, n)
+		if b.Origin == c.origin {
+			r.Series, hadOne = b.record.Series, hadOne || b.State == Whole
+		}
+	}
+	r.ID = fmt.Sprintf("%08d-%s", number+1, randomWord())
+
+	var err error
+	named := slices.IndexFunc(c.snapshots, func(s Snapshot) bool { return s.Name == o.Snapshot })
+	switch {
+	case o.Snapshot == "":
+		r.Snapshot, err = c.source.Take(ctx, snapshotPrefix(r.Series)+r.ID)
+	case named < 0:
+		err = fmt.Errorf("volume %s has no snapshot %q: `causeway snapshot list %[1]s` shows them", c.volume, o.Snapshot)
+	default:
+		r.Snapshot = c.snapshots[named]
+	}
+	if err != nil {
+		return r, err
+	}
+
+	for _, b := range c.usable(Whole) {
+		if !o.Full && b.Snapshot.ID <= r.Snapshot.ID {
+			r.Base, r.Indexes = b.ID, b.record.Indexes
+		}
+	}
+	if hadOne && r.Base == "" && !o.Full {
+		c.Notef("The volume has no earlier snapshot with a backup here, so this one is full.")
+	}
+	err = c.writeRecord(ctx, &r, begunSuffix)
+	if err != nil && o.Snapshot == "" { // or each attempt at a place that is out of order would leave a snapshot
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+		defer cancel()
+		c.drop(ctx, r.Snapshot)
+	}
+	return r, err
+}
+
+// finish takes a backup from its begun record to its manifest.
+func (c *creation) finish(ctx context.Context, begun record, o Options) (Backup, error) {
+	done, failure := c.copyAndCommit(ctx, begun)
+	if err := c.look(ctx); err != nil && failure == nil {
+		c.Notef("Earlier backups' snapshots stay until the next: %v.", err)
+		return done, nil
+	}
+	if failure == nil {
+		c.dropSuperseded(ctx, done)
+		return done, nil
+	}
+	// A run that overtakes this one deletes its snapshot. That run's backup has all that this one was to have.
+	for _, b := range slices.Backward(c.usable(Whole)) {
+		later := o.Snapshot == "" && !o.Full && b.Snapshot.ID > begun.Snapshot.ID
+		if b.ID == begun.ID || later {
+			c.Notef("Another run has made backup %s meanwhile.", b.Ref())
+			return b, nil
+		}
+	}
+	return Backup{}, fmt.Errorf("%w: run the command again to go on, or give up with `causeway backup delete %s@%s`",
+		cmp.Or(context.Cause(ctx), failure), c.volume, begun.ID)
+}
+
+func (c *creation) copyAndCommit(ctx context.Context, begun record) (Backup, error) {
+	device, err := c.source.Open(ctx, begun.Snapshot)
+	if err != nil {
+		return Backup{}, err
+	}
+	defer device.Close()
+	run := copier{Archive: c.Archive, device: device, begun: begun}
+	if begun.Base != "" { // rule 2
+		base, err := c.load(ctx, begun.Base)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return Backup{}, err
+		}
+		if base.State == Whole {
+			run.since = &base.Snapshot
+		}
+	}
+	manifest, err := run.copyAll(ctx)
+	if err != nil {
+		return Backup{}, err
+	}
+	stored, err := c.load(ctx, begun.ID)
+	if err == nil && stored.State == Unfinished {
+		err = c.writeRecord(ctx, manifest, manifestSuffix)
+		if err != nil {
+			return Backup{}, err
+		}
+		stored, err = c.load(ctx, begun.ID)
+	}
+	if err == nil && stored.State != Whole {
+		err = fmt.Errorf("the backup is %s (%s)", stored.State, strings.Join(stored.Faults, "; "))
+	}
+	return stored, err
+}
+
+// dropSuperseded deletes the snapshots that were taken for this place before a backup's.
+func (c *creation) dropSuperseded(ctx context.Context, done Backup) {
+	for _, s := range c.snapshots {
+		ours := slices.ContainsFunc(c.backups, func(b Backup) bool {
+			return b.Origin == c.origin && strings.HasPrefix(s.Name, snapshotPrefix(b.record.Series))
+		})
+		baseOfLater := slices.ContainsFunc(c.usable(Unfinished), func(later Backup) bool {
+			isBase := func(b Backup) bool { return b.ID == later.Base && b.Snapshot.is(s) }
+			return later.Snapshot.ID > done.Snapshot.ID && slices.ContainsFunc(c.backups, isBase)
+		})
+		if ours && s.ID < done.Snapshot.ID && !baseOfLater {
+			c.drop(ctx, s)
+		}
+	}
+}
+
+func (c *creation) drop(ctx context.Context, s Snapshot) {
+	if err := c.source.Drop(ctx, s); err != nil {
+		c.Notef("No backup needs snapshot %s any more, but it stays: %v.", s.Name, err)
+	}
+}

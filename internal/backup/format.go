@@ -1,0 +1,201 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"causeway/internal/cluster"
+)
+
+// FormatVersion is that of the records, and so of all that they lead to.
+const FormatVersion = 1
+
+const (
+	segmentSize = 1 << 30
+	packSize    = 8 << 20 // at most
+
+	begunSuffix    = ".begun"
+	manifestSuffix = ".manifest"
+	indexSuffix    = ".index"
+	packSuffix     = ".pack"
+)
+
+var (
+	recordName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})\.(?:begun|manifest)$`)
+	objectName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})-([0-9a-f]{64})\.(?:index|pack)(?:\.\d+\.partial)?$`)
+)
+
+// Origin tells apart the volumes that have had one name, in any cluster.
+type Origin struct {
+	Cluster  string           `json:"cluster"`
+	VolumeID cluster.VolumeID `json:"volume_id"`
+}
+
+// Shape is all that a restore needs of a volume besides its size and its data.
+type Shape struct {
+	UnitSize    int64    `json:"unit_size"`
+	Stripe      int64    `json:"stripe"`
+	StripeWidth int      `json:"stripe_width"`
+	Copies      int      `json:"copies"`
+	Shared      bool     `json:"shared"`
+	Readers     []string `json:"readers,omitempty"`
+	Writers     []string `json:"writers,omitempty"`
+}
+
+// Snapshot is the instant that a backup has.
+type Snapshot struct {
+	Name  string             `json:"name"`
+	ID    cluster.SnapshotID `json:"id"`
+	Size  int64              `json:"size"`
+	Taken time.Time          `json:"taken,omitzero"`
+}
+
+// is compares times too, since rival histories of one cluster may each issue an ID.
+func (s Snapshot) is(o Snapshot) bool {
+	return s.ID == o.ID && s.Name == o.Name && s.Size == o.Size && s.Taken.Equal(o.Taken)
+}
+
+// Description says what a backup is of.
+type Description struct {
+	// ID is a number above all that its volume's name had in the place, and then a random part.
+	ID     string `json:"id"`
+	Volume string `json:"volume"`
+	Origin
+	Snapshot Snapshot `json:"snapshot"`
+	Shape
+	// Base is the ID of the backup whose objects it may share. That one need not exist any more.
+	Base string `json:"base,omitempty"`
+}
+
+// record is a manifest, or a begun record, whose indexes are those of its base.
+type record struct {
+	Version int `json:"version"`
+	Description
+	// Series is in the names of the snapshots that are taken for this place.
+	Series string `json:"series"`
+	// Data counts the bytes that are not zero, in whole blocks. Added is the size of its own packs.
+	Data  int64 `json:"data_bytes"`
+	Added int64 `json:"added_bytes"`
+	// Indexes names the index of each segment that has data, by the segment's number.
+	Indexes map[int64]string `json:"indexes"`
+}
+
+// index lists a segment's packs. No two extents overlap, and what none covers is zeros.
+type index []pack
+
+type pack struct {
+	Name    string   `json:"name"`
+	Size    int64    `json:"size"`
+	Extents []extent `json:"extents"`
+}
+
+// extent is a range of the volume, whose bytes begin At that place in a pack.
+type extent struct {
+	Range
+	At int64 `json:"at"`
+}
+
+func (e extent) in(pack []byte) []byte { return pack[e.At : e.At+e.Length] }
+
+func (p pack) ranges() (all Ranges) {
+	for _, e := range p.Extents {
+		all = all.Append(e.Range)
+	}
+	return all
+}
+
+func (x index) ranges() Ranges {
+	var all []Range
+	for _, p := range x {
+		all = append(all, p.ranges()...)
+	}
+	return union(all)
+}
+
+var (
+	errChecksum = errors.New("it does not match its checksum")
+	errLater    = errors.New("a later release wrote it")
+	errInvalid  = errors.New("it does not follow the format")
+)
+
+func checksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+// nameFor names an object after the backup that makes it, and its content.
+func nameFor(id string, data []byte, suffix string) string { return id + "-" + checksum(data) + suffix }
+
+// splitName undoes nameFor. Both results are empty for any other name.
+func splitName(name string) (maker, sum string) {
+	parts := objectName.FindStringSubmatch(name)
+	if parts == nil {
+		return "", ""
+	}
+	return parts[1], parts[2]
+}
+
+func matches(name string, data []byte) bool {
+	_, sum := splitName(name)
+	return sum == checksum(data)
+}
+
+func (r *record) encode() ([]byte, error) {
+	body, err := json.Marshal(r)
+	return fmt.Appendf(body, "\n%s\n", checksum(body)), err
+}
+
+func decodeRecord(data []byte) (*record, error) {
+	body, sum, _ := bytes.Cut(data, []byte("\n"))
+	if string(sum) != checksum(body)+"\n" {
+		return nil, errChecksum
+	}
+	r := new(record)
+	err := json.Unmarshal(body, r) // it goes on past a field of another type, so the version is known
+	if r.Version > FormatVersion {
+		return nil, fmt.Errorf("%w, in format %d, and this one knows %d", errLater, r.Version, FormatVersion)
+	}
+	if err != nil || r.Version < 1 || r.Snapshot.Size <= 0 {
+		return nil, errInvalid
+	}
+	for segment, name := range r.Indexes {
+		if segment < 0 || segment >= segments(r.Snapshot.Size) || !objectName.MatchString(name) {
+			return nil, errInvalid
+		}
+	}
+	return r, nil
+}
+
+func decodeIndex(data []byte, segment int64) (index, error) {
+	var x index
+	if json.Unmarshal(data, &x) != nil {
+		return nil, errInvalid
+	}
+	var total int64
+	for _, p := range x {
+		if !objectName.MatchString(p.Name) || p.Size <= 0 || p.Size > packSize {
+			return nil, errInvalid
+		}
+		from := segment * segmentSize
+		for _, e := range p.Extents {
+			inPack := e.Length > 0 && e.At >= 0 && e.At <= p.Size-e.Length
+			inSegment := e.Offset >= from && e.Offset <= (segment+1)*segmentSize-e.Length
+			if !inPack || !inSegment {
+				return nil, errInvalid
+			}
+			from, total = e.end(), total+e.Length
+		}
+	}
+	if total != x.ranges().bytes() { // some overlap
+		return nil, errInvalid
+	}
+	return x, nil
+}
+
+func segments(size int64) int64 { return (size + segmentSize - 1) / segmentSize }
+
+func segmentRange(segment, size int64) Range {
+	return Range{segment * segmentSize, min(segmentSize, size-segment*segmentSize)}
+}

@@ -1,0 +1,115 @@
+package place
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// Server says how to reach S3. Nothing has a default, so no other address is ever contacted.
+type Server struct {
+	// Endpoint is a URL with no path.
+	Endpoint string
+	// Region is asked of the server if it is empty.
+	Region                             string
+	AccessKey, SecretKey, SessionToken string
+}
+
+// callLimit bounds one call with the library's retries, so that a server which stops in mid-answer hangs nothing.
+const callLimit = 30 * time.Minute
+
+type bucket struct {
+	client       *minio.Core
+	name, prefix string
+}
+
+func openBucket(address string, s Server) (Place, error) {
+	name, prefix, _ := strings.Cut(address, "/")
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, fmt.Errorf("%q is no bucket's name (%w): give s3://BUCKET/PREFIX", name, err)
+	}
+	u, err := url.Parse(s.Endpoint)
+	isURL := err == nil && (u.Scheme == "http" || u.Scheme == "https") && u.Host != ""
+	if !isURL || strings.Trim(u.Path, "/") != "" {
+		return nil, errors.New("say where the S3 server is: set AWS_ENDPOINT_URL to https://HOST or http://HOST:PORT")
+	}
+	if s.AccessKey == "" || s.SecretKey == "" {
+		return nil, errors.New("the S3 server needs keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	client, err := minio.NewCore(u.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(s.AccessKey, s.SecretKey, s.SessionToken),
+		Secure: u.Scheme == "https", Region: s.Region,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w: correct AWS_ENDPOINT_URL", err)
+	}
+	return &bucket{client, name, prefix}, nil
+}
+
+func (b *bucket) object(key string) string { return path.Join("/", b.prefix, key)[1:] }
+
+func (b *bucket) Name(key string) string { return "s3://" + path.Join(b.name, b.object(key)) }
+
+// Put has the server check the object against its MD5 before it stores it.
+func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	sum := md5.Sum(data)
+	_, err := b.client.PutObject(ctx, b.name, b.object(key), bytes.NewReader(data), int64(len(data)),
+		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+	return err
+}
+
+func (b *bucket) Get(ctx context.Context, key string, into []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.object(key), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fs.ErrNotExist
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = body.Close() }()
+	if info.Size > MaxObject {
+		return nil, errTooLarge
+	}
+	if info.Size < 0 { // a proxy may leave out the length
+		return io.ReadAll(io.LimitReader(body, MaxObject))
+	}
+	data := sized(into, info.Size)
+	_, err = io.ReadFull(body, data)
+	return data, err
+}
+
+func (b *bucket) List(ctx context.Context, dir string) (map[string]int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	prefix := strings.TrimPrefix(b.object(dir)+"/", "/")
+	sizes := map[string]int64{}
+	for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		if o.Err != nil {
+			return nil, o.Err
+		}
+		sizes[strings.TrimPrefix(o.Key, prefix)] = o.Size
+	}
+	return sizes, ctx.Err() // the library ends a cancelled listing as it does a whole one
+}
+
+func (b *bucket) Delete(ctx context.Context, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	return b.client.RemoveObject(ctx, b.name, b.object(key), minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,48 @@
+// Package place stores the objects of volumes' backups, in a folder or an S3 bucket.
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Place holds objects under keys such as a/b/c. Each call sees the effect of all that returned before it began.
+type Place interface {
+	// Put stores an object whole or not at all. It returns once that is durable, and known to have arrived intact.
+	Put(ctx context.Context, key string, data []byte) error
+	// Get returns an object, in into's memory if it fits there. The error is fs.ErrNotExist if there is none.
+	Get(ctx context.Context, key string, into []byte) ([]byte, error)
+	// List returns the size of each object directly under dir, by its name. A name with more beneath it ends with a slash.
+	List(ctx context.Context, dir string) (map[string]int64, error)
+	// Delete removes an object durably, if it exists.
+	Delete(ctx context.Context, key string) error
+	// Name returns where a key lies, for a message.
+	Name(key string) string
+}
+
+// MaxObject bounds an object, and so the memory that a damaged one can take.
+const MaxObject = 1 << 30
+
+var errTooLarge = errors.New("it is larger than any object of a backup")
+
+// Open returns the place at a folder's path, or at s3://BUCKET/PREFIX.
+func Open(address string, server Server) (Place, error) {
+	path, isS3 := strings.CutPrefix(address, "s3://")
+	switch {
+	case isS3:
+		return openBucket(path, server)
+	case address == "", strings.Contains(address, "://"), strings.HasPrefix(address, "s3:"):
+		return nil, fmt.Errorf("%q is no place for backups: give a folder, or s3://BUCKET/PREFIX", address)
+	}
+	return Folder(address), nil
+}
+
+// sized returns n bytes, from memory if that has the room.
+func sized(memory []byte, n int64) []byte {
+	if n > int64(cap(memory)) {
+		return make([]byte, n)
+	}
+	return memory[:n]
+}

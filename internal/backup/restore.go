@@ -1,0 +1,44 @@
+package backup
+
+import "context"
+
+// Restore makes a device of a backup's size read as that backup, whatever it had before.
+// It fetches no pack that the device has already, and so goes on where an earlier call stopped.
+func (a *Archive) Restore(ctx context.Context, b Backup, to Device) error {
+	a.Total.Add(b.Data)
+	return each(ctx, segments(b.Snapshot.Size), questionsAtOnce, func(ctx context.Context, segment int64) error {
+		all, name := segmentRange(segment, b.Snapshot.Size), b.record.Indexes[segment]
+		x, err := a.readIndex(ctx, segment, name)
+		if err != nil {
+			return err
+		}
+		wanted := x.ranges()
+		if pastTheEnd := wanted.without(Ranges{all}); len(pastTheEnd) > 0 {
+			return a.bad(a.objectKey(segment, name), errInvalid)
+		}
+		written, _, err := to.Map(ctx, all, nil)
+		if err != nil {
+			return err
+		}
+		if err := to.Zero(ctx, written.without(wanted)); err != nil {
+			return err
+		}
+		return each(ctx, len(x), packsAtOnce, func(ctx context.Context, i int) error {
+			return a.withMemory(x[i], func(memory []byte) error { return a.restorePack(ctx, segment, x[i], memory, to, written) })
+		})
+	})
+}
+
+func (a *Archive) restorePack(ctx context.Context, segment int64, p pack, memory []byte, to Device, written Ranges) error {
+	live := p.ranges()
+	defer a.Done.Add(live.bytes())
+	mayBeThere := live.bytes() == p.Size && len(live.without(written)) == 0
+	if mayBeThere && to.Read(ctx, p.pieces(memory)) == nil && matches(p.Name, memory) {
+		return nil
+	}
+	data, err := a.readPack(ctx, segment, p, memory)
+	if err != nil {
+		return err
+	}
+	return to.Write(ctx, p.pieces(data))
+}

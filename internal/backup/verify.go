@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Verify reads every object that some finished backups need, each once. It returns them with their faults, and Damaged if they have any.
+func (a *Archive) Verify(ctx context.Context, backups []Backup) ([]Backup, error) {
+	backups = slices.Clone(backups)
+	users := map[int64]map[string][]int{} // of each index of each segment
+	for i, b := range backups {
+		if b.State == Unfinished {
+			continue
+		}
+		for segment, name := range b.record.Indexes {
+			if users[segment] == nil {
+				users[segment] = map[string][]int{}
+			}
+			users[segment][name] = append(users[segment][name], i)
+		}
+	}
+	var mu sync.Mutex
+	used := slices.Sorted(maps.Keys(users))
+	err := each(ctx, len(used), segmentsAtOnce, func(ctx context.Context, at int) error {
+		segment := used[at]
+		faults, err := a.verifySegment(ctx, segment, slices.Collect(maps.Keys(users[segment])))
+		mu.Lock()
+		defer mu.Unlock()
+		for name, found := range faults {
+			for _, i := range users[segment][name] {
+				backups[i].State, backups[i].Faults = Damaged, append(backups[i].Faults, found...)
+			}
+		}
+		return err
+	})
+	for _, b := range backups {
+		slices.Sort(b.Faults)
+	}
+	return backups, err
+}
+
+// verifySegment returns the faults that each index has or leads to.
+func (a *Archive) verifySegment(ctx context.Context, segment int64, indexes []string) (map[string][]string, error) {
+	faults := map[string][]string{}
+	users := map[string][]string{} // of each pack
+	var packs []pack
+	for _, name := range indexes {
+		x, err := a.readIndex(ctx, segment, name)
+		if err != nil {
+			faults[name] = []string{err.Error()}
+		}
+		for _, p := range x {
+			if users[p.Name] == nil {
+				packs = append(packs, pack{Name: p.Name, Size: p.Size})
+			}
+			users[p.Name] = append(users[p.Name], name)
+		}
+	}
+	results := make([]error, len(packs))
+	err := each(ctx, len(packs), packsAtOnce, func(ctx context.Context, i int) error {
+		return a.withMemory(packs[i], func(memory []byte) error {
+			_, results[i] = a.readPack(ctx, segment, packs[i], memory)
+			a.Done.Add(packs[i].Size)
+			return nil
+		})
+	})
+	for i, fault := range results {
+		if fault == nil {
+			continue
+		}
+		for _, name := range users[packs[i].Name] {
+			faults[name] = append(faults[name], fault.Error())
+		}
+	}
+	return faults, err
+}

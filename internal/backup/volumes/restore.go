@@ -1,0 +1,136 @@
+package volumes
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"causeway/internal/backup"
+	"causeway/internal/control/admin"
+	"causeway/internal/control/placement"
+	"causeway/internal/gateway"
+)
+
+// Target says what a restored volume is called, and who may use it. With no lists and no Open, that is as in the backup.
+type Target struct {
+	Name             string
+	Readers, Writers []string
+	Open             bool
+}
+
+// Restore makes a new volume from a backup.
+//
+// Until it is whole it has another name, and only this client may open it. That name follows from the backup and the
+// target, so the same command finds it again. It gets its own name by way of the trash, as `volume undelete --as` gives one.
+func (c *Cluster) Restore(ctx context.Context, from *backup.Archive, b backup.Backup, t Target) (admin.Volume, error) {
+	if t.Readers == nil && t.Writers == nil && !t.Open {
+		t.Readers, t.Writers, t.Open = b.Readers, b.Writers, len(b.Readers)+len(b.Writers) == 0
+	}
+	if err := c.checkFree(ctx, t.Name); err != nil {
+		return admin.Volume{}, err
+	}
+	name := fmt.Sprintf("%.100s.restoring-%08x", t.Name, uint32(gateway.NonceFor(t.Name+" "+b.Cluster+" "+b.Ref())))
+	v, err := c.takeOver(ctx, name)
+	if hasCode(err, admin.NotFound) {
+		v, err = c.create(ctx, name, b, t, from.Watcher)
+	} else if err == nil {
+		from.Notef("Going on with the unfinished volume %s.", name)
+	}
+	if err != nil {
+		return admin.Volume{}, err
+	}
+	err = c.fill(ctx, v, from, b)
+	if err == nil {
+		v, err = c.publish(ctx, v, t)
+	}
+	if err != nil {
+		return admin.Volume{}, fmt.Errorf("%w: run the command again to go on, or give up with `causeway volume delete %s --now --force`",
+			cmp.Or(context.Cause(ctx), err), name)
+	}
+	return v, nil
+}
+
+// checkFree refuses at the start a name that would be refused at the end.
+func (c *Cluster) checkFree(ctx context.Context, name string) error {
+	if err := placement.CheckVolumeName(name); err != nil {
+		return err
+	}
+	_, err := c.admin.Volume(ctx, name)
+	if hasCode(err, admin.NotFound) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("volume %s exists, and a restore overwrites nothing: give a free name with --as", name))
+}
+
+// takeOver returns the volume that an interrupted restore left. Any restore that is still writing to it is fenced.
+func (c *Cluster) takeOver(ctx context.Context, name string) (admin.Volume, error) {
+	trash, err := c.admin.Trash(ctx)
+	if err != nil {
+		return admin.Volume{}, err
+	}
+	v, err := c.admin.Volume(ctx, name)
+	inTrash := slices.ContainsFunc(trash, func(old admin.TrashedVolume) bool { return old.Name == name })
+	if hasCode(err, admin.NotFound) && inTrash {
+		v, err = c.admin.UndeleteVolume(ctx, admin.Undeletion{Name: name})
+	}
+	hasClients := v.Owner != nil || len(v.Sharers)+len(v.Away)+len(v.Outdated) > 0
+	if err == nil && hasClients {
+		_, err = c.admin.ReleaseVolume(ctx, v, admin.Releasing{NoBar: true})
+	}
+	return v, logged(err)
+}
+
+// create keeps as much of the backup's shape as the cluster allows.
+func (c *Cluster) create(ctx context.Context, name string, b backup.Backup, t Target, w *backup.Watcher) (v admin.Volume, err error) {
+	spec := admin.NewVolume{Name: name, Size: b.Snapshot.Size, Shared: b.Shared, Readers: t.Readers, Writers: t.Writers, Open: t.Open,
+		Striping: admin.Striping{Stripe: cmp.Or(b.Stripe, admin.NoStripe), StripeWidth: b.StripeWidth}}
+	var first error
+	for _, spec.UnitSize = range []int64{b.UnitSize, 0} {
+		for _, spec.Copies = range []int{b.Copies, 0} {
+			v, err = c.admin.CreateVolume(ctx, spec)
+			if err == nil && first != nil {
+				w.Notef("The volume cannot have its old units and copies here (%v).", first)
+			}
+			if !hasCode(err, admin.Refused) {
+				return v, err
+			}
+			first = cmp.Or(first, err)
+		}
+	}
+	return v, first
+}
+
+func (c *Cluster) fill(ctx context.Context, v admin.Volume, from *backup.Archive, b backup.Backup) error {
+	if v.Size != b.Snapshot.Size {
+		return fmt.Errorf("%s has been resized", v.Name)
+	}
+	// It was created with its final lists only so that a mistake in them is refused before the work.
+	_, err := c.admin.SetAccess(ctx, admin.Access{Name: v.Name, Writers: []string{c.client}, Force: true})
+	if logged(err) != nil {
+		return err
+	}
+	to, err := c.open(ctx, v.Name, v.ID, 0)
+	if err != nil {
+		return err
+	}
+	defer to.Close()
+	return from.Restore(ctx, b, to)
+}
+
+func (c *Cluster) publish(ctx context.Context, v admin.Volume, t Target) (admin.Volume, error) {
+	_, err := c.admin.SetAccess(ctx, admin.Access{Name: v.Name, Readers: t.Readers, Writers: t.Writers, Open: t.Open, Force: true})
+	if logged(err) != nil {
+		return v, err
+	}
+	// If the goodbye was lost, this client would stay the owner.
+	if _, err := c.takeOver(ctx, v.Name); err != nil {
+		return v, err
+	}
+	_, err = c.admin.DeleteVolume(ctx, v, admin.DeleteOptions{Force: true, KeepSeconds: (24 * time.Hour).Seconds()})
+	if logged(err) != nil {
+		return v, err
+	}
+	return c.admin.UndeleteVolume(ctx, admin.Undeletion{Name: v.Name, ID: v.ID, As: t.Name})
+}

@@ -1,0 +1,59 @@
+package volumes
+
+import (
+	"context"
+
+	"causeway/internal/backup"
+	"causeway/internal/cluster"
+	"causeway/internal/control/admin"
+)
+
+type source struct {
+	*Cluster
+	volume admin.Volume
+}
+
+// Source returns the volume that now has a name.
+func (c *Cluster) Source(ctx context.Context, name string) (backup.Source, error) {
+	v, err := c.admin.Volume(ctx, name)
+	return source{c, v}, err
+}
+
+func (s source) Describe() (backup.Origin, backup.Shape) {
+	v := s.volume
+	return backup.Origin{Cluster: s.Name, VolumeID: v.ID}, backup.Shape{
+		UnitSize: v.UnitSize, Stripe: v.Stripe, StripeWidth: v.StripeWidth,
+		Copies: v.Copies, Shared: v.Shared, Readers: v.Readers, Writers: v.Writers,
+	}
+}
+
+func snapshotOf(s admin.Snapshot) backup.Snapshot {
+	return backup.Snapshot{Name: s.Name, ID: s.ID, Size: s.Size, Taken: s.Taken}
+}
+
+func (s source) Snapshots(ctx context.Context) (ready []backup.Snapshot, _ error) {
+	all, err := s.admin.Snapshots(ctx, s.volume.Name)
+	for _, one := range all {
+		if one.State == admin.SnapshotReady {
+			ready = append(ready, snapshotOf(one))
+		}
+	}
+	return ready, err
+}
+
+func (s source) Take(ctx context.Context, name string) (backup.Snapshot, error) {
+	taken, err := s.admin.CreateSnapshot(ctx, admin.NewSnapshot{Volume: s.volume.Name, Name: name})
+	return snapshotOf(taken), err
+}
+
+func (s source) Drop(ctx context.Context, old backup.Snapshot) error {
+	_, err := s.admin.DeleteSnapshot(ctx, admin.SnapshotRef{Volume: s.volume.Name, Name: old.Name, ID: old.ID})
+	if hasCode(err, admin.NotFound) {
+		return nil
+	}
+	return logged(err)
+}
+
+func (s source) Open(ctx context.Context, of backup.Snapshot) (backup.Device, error) {
+	return s.open(ctx, cluster.SnapshotExport(s.volume.Name, of.Name), s.volume.ID, of.ID)
+}
