@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -114,10 +115,17 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if err != nil {
 		return "", nil, err
 	}
-	x, unshared, err := c.share(ctx, segment, found.changed, present)
-	if err != nil {
+	var old index
+	if c.since != nil {
+		old, err = c.readIndex(ctx, segment, c.begun.Indexes[segment])
+	}
+	if isDamage(err) {
+		c.Notef("%v. This backup does without it, but earlier ones cannot.", err)
+		found.changed = found.data
+	} else if err != nil {
 		return "", nil, err
 	}
+	x, unshared := c.share(segment, old, found.changed, present)
 	needed := found.data.without(found.data.without(unshared))
 	c.Total.Add(needed.bytes() - counted)
 
@@ -132,14 +140,14 @@ func (c *copier) copySegment(ctx context.Context, segment, counted int64) (strin
 	if err != nil || len(x) == 0 {
 		return "", nil, err
 	}
+	if reflect.DeepEqual(x, old) {
+		return c.begun.Indexes[segment], x, nil
+	}
 	data, err := json.Marshal(x)
 	if err != nil {
 		return "", nil, err
 	}
-	if old := c.begun.Indexes[segment]; matches(old, data) {
-		return old, x, nil
-	}
-	name := nameFor(c.begun.ID, data, indexSuffix)
+	name := indexName(c.begun.ID, data)
 	return name, x, c.put(ctx, c.objectKey(segment, name), data)
 }
 
@@ -159,16 +167,7 @@ func (c *copier) copiedEarlier(ctx context.Context, segment int64, present map[s
 
 // share returns the base's packs that still serve, and the ranges that the base does not answer for.
 // Those include what it has lost, so that a new backup never inherits a missing object.
-func (c *copier) share(ctx context.Context, segment int64, changed Ranges, present map[string]int64) (index, Ranges, error) {
-	all := Ranges{segmentRange(segment, c.begun.Snapshot.Size)}
-	if c.since == nil {
-		return nil, all, nil
-	}
-	old, err := c.readIndex(ctx, segment, c.begun.Indexes[segment])
-	if isDamage(err) {
-		c.Notef("%v. This backup does without it, but earlier ones cannot.", err)
-		return nil, all, nil
-	}
+func (c *copier) share(segment int64, old index, changed Ranges, present map[string]int64) (index, Ranges) {
 	var shared index
 	unshared := slices.Clone(changed)
 	for _, p := range old {
@@ -184,7 +183,7 @@ func (c *copier) share(ctx context.Context, segment int64, changed Ranges, prese
 			shared = append(shared, p)
 		}
 	}
-	return shared, union(unshared), err
+	return shared, union(unshared)
 }
 
 // copyPack reads some extents and stores them, unless an interrupted run has. The result is empty if they were all zeros.
@@ -194,8 +193,11 @@ func (c *copier) copyPack(ctx context.Context, segment int64, planned pack, memo
 	}
 	defer c.Done.Add(planned.Size)
 	p := dropZeros(planned, memory)
-	p.Name = nameFor(c.begun.ID, memory[:p.Size], packSuffix)
-	if p.Size == 0 || present[p.Name] == p.Size {
+	if p.Size == 0 {
+		return p, nil
+	}
+	p.Name = packName(c.begun.ID, p.Extents[0].Offset, memory[:p.Size])
+	if present[p.Name] == p.Size {
 		return p, nil
 	}
 	return p, c.put(ctx, c.objectKey(segment, p.Name), memory[:p.Size])

@@ -2,12 +2,13 @@ package backup
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"causeway/internal/cluster"
 )
@@ -27,7 +28,7 @@ const (
 
 var (
 	recordName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})\.(?:begun|manifest)$`)
-	objectName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})-([0-9a-f]{64})\.(?:index|pack)(?:\.\d+\.partial)?$`)
+	objectName = regexp.MustCompile(`^(\d{8}-[0-9a-f]{8})(?:-\d+)?-([0-9a-f]{32})\.(?:index|pack)(?:\.\d+\.partial)?$`)
 )
 
 // Origin tells apart the volumes that have had one name, in any cluster.
@@ -123,12 +124,16 @@ var (
 	errInvalid  = errors.New("it does not follow the format")
 )
 
-func checksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+// checksum finds damage. A volume's writer could make two alike on purpose, so it alone never shows that two objects are the same.
+func checksum(data []byte) string { return fmt.Sprintf("%x", xxh3.Hash128(data).Bytes()) }
 
-// nameFor names an object after the backup that makes it, and its content.
-func nameFor(id string, data []byte, suffix string) string { return id + "-" + checksum(data) + suffix }
+func indexName(maker string, data []byte) string { return maker + "-" + checksum(data) + indexSuffix }
 
-// splitName undoes nameFor. Both results are empty for any other name.
+func packName(maker string, offset int64, data []byte) string {
+	return fmt.Sprintf("%s-%d-%s%s", maker, offset, checksum(data), packSuffix)
+}
+
+// splitName returns the backup that made an object, and its checksum. Both results are empty for any other name.
 func splitName(name string) (maker, sum string) {
 	parts := objectName.FindStringSubmatch(name)
 	if parts == nil {

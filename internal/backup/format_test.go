@@ -70,7 +70,7 @@ func TestALaterFormatIsLeftAlone(t *testing.T) {
 
 func TestAnIndexThatMakesNoSenseIsRefused(t *testing.T) {
 	good := fmt.Sprintf(`[{"name":%q,"size":20,"extents":[{"offset":100,"length":10,"at":0},{"offset":200,"length":5,"at":15}]},
-		{"name":%[1]q,"size":1,"extents":[{"offset":300,"length":1,"at":0}]}]`, nameFor("00000001-0123abcd", nil, packSuffix))
+		{"name":%[1]q,"size":1,"extents":[{"offset":300,"length":1,"at":0}]}]`, packName("00000001-0123abcd", 100, nil))
 	if _, err := decodeIndex([]byte(good), 0); err != nil {
 		t.Fatal(err)
 	}

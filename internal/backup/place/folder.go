@@ -11,10 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/storage/disk"
 )
 
 // Partial ends the name of a file that a Put has not finished. That name begins with the object's.
@@ -76,6 +78,7 @@ func (f Folder) makeFolders(key string) error {
 
 // writeChecked reads the data back from the disk, and leaves none of it in the page cache.
 func writeChecked(file *os.File, data []byte) error {
+	bypassCache(file, data)
 	uncache := func() error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
 	if _, err := file.WriteAt(data, 0); err != nil {
 		return err
@@ -95,6 +98,13 @@ func writeChecked(file *os.File, data []byte) error {
 		}
 	}
 	return uncache()
+}
+
+// bypassCache saves the copies to and from the page cache, if the data is whole pages. It is only for speed, so a file system may refuse.
+func bypassCache(file *os.File, data []byte) {
+	if (uintptr(unsafe.Pointer(unsafe.SliceData(data)))|uintptr(len(data)))%disk.Alignment == 0 {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	}
 }
 
 func syncFolder(path string) error {
@@ -123,6 +133,7 @@ func (f Folder) Get(ctx context.Context, key string, into []byte) ([]byte, error
 		return nil, errTooLarge
 	}
 	data := sized(into, info.Size())
+	bypassCache(file, data)
 	_, err = io.ReadFull(file, data)
 	return data, err
 }
