@@ -100,7 +100,12 @@ func (r *Replica) waitsFor() (wire.Wait, bool) {
 	return wire.Wait{Unit: e.rec.ID, For: nominee, Nominee: true}, nominee != 0 && e.rec.Current(e.Self)
 }
 
-// DependsOn reports whether the copy needs a Step when the log's word about a server changes.
-func (r *Replica) DependsOn(id cluster.NodeID) bool {
-	return r.env.rec.Holds(id) || slices.Contains(r.local.nominees.Servers, id)
+// Dependencies lists the servers of which any news calls for a Step. It may repeat one.
+func (r *Replica) Dependencies() []cluster.NodeID {
+	rec := r.env.rec
+	ids := slices.Concat(rec.InSync, rec.Stale, rec.Retained(), r.local.nominees.Servers)
+	if rec.Target != 0 {
+		ids = append(ids, rec.Target)
+	}
+	return ids
 }

@@ -21,7 +21,7 @@ func TestACatalogKeepsWhatTellsTwoHistoriesApart(t *testing.T) {
 	} {
 		s.catalog.note(&member.View{Epoch: d.Epoch}, d)
 	}
-	if _, err := s.writeCatalog(folder); err != nil {
+	if err := s.writeCatalog(folder); err != nil {
 		t.Fatal(err)
 	}
 	next, _ := openCatalog(t.Context(), folder)

@@ -19,7 +19,7 @@ func TestAnEntrustedDescriptionOutlastsRestarts(t *testing.T) {
 				s := &Server{}
 				s.catalog, _ = openCatalog(t.Context(), folder)
 				s.catalog.note(&member.View{Epoch: d.Epoch}, d)
-				if _, err := s.writeCatalog(folder); err != nil {
+				if err := s.writeCatalog(folder); err != nil {
 					t.Fatal(err)
 				}
 				next, _ := openCatalog(t.Context(), folder)

@@ -2,21 +2,28 @@ package server
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"time"
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/storage/disk"
 )
+
+// catalogPause is the least time between two saves, unless an operator's command waits for the second.
+const catalogPause = 200 * time.Millisecond
 
 // answerSave returns once the disk has all that the log has told this server, and what the leader adds.
 func (c *catalog) answerSave(ctx context.Context, _ cluster.Identity, q wire.Save) (struct{}, wire.Code) {
 	saved := make(chan error, 1)
 	c.mu.Lock()
-	c.done = cluster.LatestDone(c.done, []cluster.Done{q.Done})
+	c.noteDone(q.Done)
 	if v := q.Volume; v != nil && !c.destroyed.Has(v.ID) {
 		c.entrusted[v.ID] = true
 		if v.At > c.volumes[v.ID].At {
-			c.volumes[v.ID] = *v
+			c.describe(*v)
 		}
 	}
 	c.waiting = append(c.waiting, saved)
@@ -44,4 +51,89 @@ func (c *catalog) takeWaiting() []chan<- error {
 	waiting := c.waiting
 	c.waiting = nil
 	return waiting
+}
+
+// saveCatalog sleeps while the log says nothing new.
+func (s *Server) saveCatalog(fsys disk.FS) {
+	for pause, failing := catalogPause, false; ; {
+		select {
+		case <-s.ctx.Done():
+			if len(s.catalog.dirty) > 0 {
+				_ = s.writeCatalog(fsys) // a failure loses no more than a crash would
+			}
+			return
+		case <-s.catalog.dirty:
+		}
+		waiting := s.catalog.takeWaiting()
+		err := s.writeCatalog(fsys)
+		for _, saved := range waiting {
+			saved <- err
+		}
+		if err == nil && s.catalog.file.rewriteDue() {
+			s.catalog.wantRewrite()
+			err = s.writeCatalog(fsys)
+		}
+		if err != nil && !failing && s.retired.Load() == nil {
+			s.log.Warn("cannot save the file "+catalogFile+", which a restore of the managers reads; trying again", "error", err)
+		}
+		failing = err != nil
+		if failing {
+			pause = min(2*pause, time.Minute)
+			wait.Signal(s.catalog.dirty)
+		} else {
+			pause = catalogPause
+		}
+		select {
+		case <-time.After(pause):
+		case <-s.catalog.asked:
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func (c *catalog) wantRewrite() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rewrite = true
+}
+
+// dropDestroyedSoon asks for a save if that would free the data of destroyed volumes.
+func (c *catalog) dropDestroyedSoon(s *Server) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(s.destroyedStrays(c.destroyed)) > 0 {
+		wait.Signal(c.dirty)
+	}
+}
+
+// writeCatalog saves the catalog, and only then deletes the data of destroyed volumes: a restore takes
+// a copy that a catalog lists, and that has no data, for one that was never written.
+func (s *Server) writeCatalog(fsys disk.FS) error {
+	edit, whole := s.catalog.nextEdit(s)
+	if why := s.retired.Load(); why != nil { // a server that has retired lists no units
+		return *why
+	}
+	write := s.catalog.file.add
+	if whole {
+		write = s.catalog.file.replace
+	}
+	err := write(fsys, wire.Marshal(edit))
+	if err != nil {
+		s.catalog.wantRewrite()
+		if !whole {
+			return s.writeCatalog(fsys)
+		}
+	}
+	// A disk may be too full to take the file until that data has gone. It then does without one for a moment.
+	if doomed := s.destroyedStrays(edit.Destroyed); len(doomed) > 0 && (err == nil || removeCatalog(fsys) == nil) {
+		s.dropStrays(doomed)
+	}
+	return err
+}
+
+func removeCatalog(fsys disk.FS) error {
+	if err := fsys.Remove(catalogFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fsys.SyncDir()
 }

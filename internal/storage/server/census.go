@@ -11,6 +11,7 @@ import (
 )
 
 // census lets the server report on its units without visiting the idle ones, of which it can have 400,000.
+// It also finds those that some news concerns, and those that the catalog has yet to save.
 //
 // Only an event changes a replica. Every event puts its unit among the active ones, and a unit leaves
 // them only when it is found to have nothing to report and no work in hand. Both happen under the unit's lock.
@@ -19,15 +20,22 @@ type census struct {
 	active map[*unit]bool
 	// shared counts the units that each partner has a copy of.
 	shared map[cluster.NodeID]int
+	// byServer has the units that depend on each server. Neither has one that has stopped.
+	byServer groups[cluster.NodeID, *unit]
+	byVolume groups[cluster.VolumeID, *unit]
+	// unsaved is explained in catalog_edit.go.
+	unsaved map[cluster.UnitID]bool
 
 	generation cluster.Generation // the highest so far; only report uses it
 }
 
 // entry is what the census has of one unit. The unit's lock guards it.
 type entry struct {
-	active   bool
-	record   *replica.Record // nil once the copy has stopped
-	partners []cluster.NodeID
+	active                 bool
+	record                 *replica.Record // nil once the copy has stopped
+	partners, dependencies []cluster.NodeID
+	// outdated is set by a change of the copy's origin or nominees.
+	outdated bool
 }
 
 // note follows each event. The caller holds the unit's lock.
@@ -36,24 +44,85 @@ func (c *census) note(u *unit) {
 	if u.replica.Stopped() {
 		record = nil
 	}
-	if e.active && e.record == record {
+	changed := e.record != record || e.outdated
+	if e.active && !changed {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.active == nil {
-		c.active, c.shared = map[*unit]bool{}, map[cluster.NodeID]int{}
-	}
+	c.init()
 	e.active, c.active[u] = true, true
-	if e.record == record {
-		return
+	if changed {
+		c.enter(u, record)
 	}
-	c.count(e.partners, -1)
-	e.record, e.partners = record, nil
+}
+
+func (c *census) init() {
+	if c.active == nil {
+		c.active, c.shared, c.unsaved = map[*unit]bool{}, map[cluster.NodeID]int{}, map[cluster.UnitID]bool{}
+		c.byServer, c.byVolume = groups[cluster.NodeID, *unit]{}, groups[cluster.VolumeID, *unit]{}
+	}
+}
+
+// admit lists a unit that has had no event yet, so that its volume's deletion cannot miss it.
+func (c *census) admit(u *unit) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.init()
+	u.entry.outdated, c.unsaved[u.id] = true, true
+	c.byVolume.set(u.id.Volume(), u, true)
+}
+
+// enter brings a unit's entry up to date.
+func (c *census) enter(u *unit, record *replica.Record) {
+	was, e := u.entry, entry{active: true, record: record}
 	if record != nil {
-		e.partners = u.replica.Partners()
+		e.partners, e.dependencies = u.replica.Partners(), u.replica.Dependencies()
 	}
+	u.entry, c.unsaved[u.id] = e, true
+	c.count(was.partners, -1)
 	c.count(e.partners, 1)
+	c.byVolume.set(u.id.Volume(), u, record != nil)
+	for _, id := range was.dependencies {
+		if !slices.Contains(e.dependencies, id) {
+			c.byServer.set(id, u, false)
+		}
+	}
+	for _, id := range e.dependencies {
+		if !slices.Contains(was.dependencies, id) {
+			c.byServer.set(id, u, true)
+			u.watch() // news of that server may have come during this event
+		}
+	}
+}
+
+// dependingOn lists the units that need a step when the word about a server changes.
+func (c *census) dependingOn(server cluster.NodeID) []*unit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.byServer[server]))
+}
+
+func (c *census) unitsOf(volume cluster.VolumeID) []*unit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.byVolume[volume]))
+}
+
+// noteUnsaved is for a copy that has no replica.
+func (c *census) noteUnsaved(id cluster.UnitID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.init()
+	c.unsaved[id] = true
+}
+
+func (c *census) takeUnsaved() []cluster.UnitID {
+	c.mu.Lock()
+	ids := c.unsaved
+	c.unsaved = map[cluster.UnitID]bool{}
+	c.mu.Unlock()
+	return slices.Collect(maps.Keys(ids))
 }
 
 func (c *census) count(partners []cluster.NodeID, change int) {

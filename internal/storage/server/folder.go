@@ -33,7 +33,7 @@ func checkFolder(fsys disk.FS) error {
 			continue
 		}
 		data, err := disk.ReadFile(fsys, name)
-		if err != nil || wire.UnmarshalFile(data, new(struct{ Version int })) {
+		if err != nil || catalogRecords(data) != nil || wire.UnmarshalFile(data, new(struct{ Version int })) {
 			return err
 		}
 	}

@@ -98,14 +98,3 @@ func (s *Server) originOf(id cluster.UnitID) origin {
 	}
 	return c.origin
 }
-
-// strayOrigins returns the strays' origins as the catalog keeps them.
-func (s *Server) strayOrigins() (covered map[cluster.UnitID]cluster.Epoch, complete map[cluster.UnitID]bool) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	covered, complete = map[cluster.UnitID]cluster.Epoch{}, map[cluster.UnitID]bool{}
-	for id, c := range s.strays {
-		covered[id], complete[id] = c.covered, !c.incomplete
-	}
-	return covered, complete
-}

@@ -38,7 +38,7 @@ type unit struct {
 
 func newUnit(s *Server, rec *replica.Record) *unit {
 	u := &unit{s: s, id: rec.ID}
-	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: &unitStore{s.store, s, u.durable}}, rec)
+	u.replica = replica.New(replica.Config{Self: s.id, Joined: s.joined, Host: unitHost{host{s}, u}, Store: &unitStore{s.store, s, &u.entry, u.durable}}, rec)
 	return u
 }
 
@@ -187,8 +187,9 @@ func (u *unit) durable(err error) {
 // unitStore is a replica.Store.
 type unitStore struct {
 	*store.Store
-	s    *Server
-	done func(error)
+	s     *Server
+	entry *entry
+	done  func(error)
 }
 
 func (st *unitStore) Submit(op store.Op) wire.Code {
@@ -202,6 +203,9 @@ func (st *unitStore) Submit(op store.Op) wire.Code {
 		return wire.Busy
 	}
 	st.s.watchdog.beginWrite()
+	if op.Nominees != nil {
+		st.entry.outdated = true
+	}
 	if op.Kind == store.Repair {
 		st.s.counts.repaired.Add(uint64(len(op.Data.B) / cluster.BlockSize))
 	}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"time"
+
+	"causeway/internal/storage/disk"
+)
+
+// The catalog's file is a header and a run of records. The first record is a whole catalog, and each other an edit.
+//
+// A record is synced before the header counts it, and the header lies in one sector, which a disk writes whole. So a power
+// cut leaves the last catalog or the next. And a bad checksum is always rot, never an unfinished write, so the whole file is
+// then given up. To stop at the last good record would bring back an older catalog, which may list data that has been deleted.
+
+const (
+	catalogMagic = "causeway catalog"
+	// The file is written anew once its edits outweigh its first record and leastEdits. So all that is
+	// written is in proportion to the edits. It is also written anew after rewriteAfter, which mends any rot.
+	leastEdits   = 64 << 10
+	rewriteAfter = time.Hour
+)
+
+// catalogHeader follows catalogMagic, and describes the records that count. Each begins with its own length, in 4 bytes.
+type catalogHeader struct {
+	Length uint64
+	Sum    uint32
+}
+
+func (h catalogHeader) encode() []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64([]byte(catalogMagic), h.Length), h.Sum)
+}
+
+// with returns the header that counts one more record, and that record as it is stored.
+func (h catalogHeader) with(record []byte) (_ catalogHeader, framed []byte) {
+	framed = append(binary.LittleEndian.AppendUint32(nil, uint32(len(record))), record...)
+	return catalogHeader{h.Length + uint64(len(framed)), crc32.Update(h.Sum, crc32.IEEETable, framed)}, framed
+}
+
+// catalogRecords returns nil for a file that is damaged, or of another kind.
+func catalogRecords(file []byte) (records [][]byte) {
+	var h catalogHeader
+	rest, marked := bytes.CutPrefix(file, []byte(catalogMagic))
+	n, err := binary.Decode(rest, binary.LittleEndian, &h)
+	rest = rest[n:]
+	if !marked || err != nil || h.Length > uint64(len(rest)) || crc32.ChecksumIEEE(rest[:h.Length]) != h.Sum {
+		return nil
+	}
+	for rest = rest[:h.Length]; len(rest) > 0; {
+		var size uint32
+		n, err := binary.Decode(rest, binary.LittleEndian, &size)
+		if err != nil || int(size) > len(rest)-n {
+			return nil
+		}
+		records, rest = append(records, rest[n:][:size]), rest[n:][size:]
+	}
+	return records
+}
+
+// catalogWriter writes the file.
+type catalogWriter struct {
+	header catalogHeader
+	// first is the length of the first record, and begun when it was written.
+	first uint64
+	begun time.Time
+}
+
+func (w *catalogWriter) rewriteDue() bool {
+	return w.header.Length-w.first > max(w.first, leastEdits) || time.Since(w.begun) > rewriteAfter
+}
+
+// replace makes a new file of one record.
+func (w *catalogWriter) replace(fsys disk.FS, record []byte) error {
+	header, framed := catalogHeader{}.with(record)
+	*w = catalogWriter{header, header.Length, time.Now()}
+	return disk.WriteFile(fsys, catalogFile, append(header.encode(), framed...))
+}
+
+var errOtherCatalog = errors.New("the catalog is not the one that this process last saved")
+
+// add appends a record. After an error, only replace may follow.
+func (w *catalogWriter) add(fsys disk.FS, record []byte) (err error) {
+	f, err := fsys.Open(catalogFile)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	last := w.header.encode()
+	found := make([]byte, len(last))
+	if _, err := f.ReadAt(found, 0); err != nil {
+		return err
+	}
+	if !bytes.Equal(found, last) { // the disk or the memory has been put back
+		return errOtherCatalog
+	}
+	end := int64(len(last)) + int64(w.header.Length)
+	header, framed := w.header.with(record)
+	w.header = header
+	if err := writeSynced(f, framed, end); err != nil {
+		return err
+	}
+	return writeSynced(f, header.encode(), 0)
+}
+
+func writeSynced(f disk.File, data []byte, offset int64) error {
+	if _, err := f.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return f.Sync()
+}
