@@ -167,14 +167,12 @@ func (s *Scheduler[T]) choose(now time.Duration, p *path[T]) (chosen *line[T]) {
 	if p.answeredAt <= s.port.silentAt || now-p.answeredAt > quickFor+p.took {
 		p.quickUntil = s.quickUntil[p.writes]
 	}
-	var open [classes]bool
 	for c := range classes {
 		p.refresh(now, c)
-		open[c] = float64(p.windows[c].underWay) < p.limit(c)
 	}
 	best, compared := 0.0, 0
 	for _, l := range p.waiting {
-		if !l.mayGo(open) {
+		if !l.mayGo(now) {
 			continue
 		}
 		if l.isBurst() && !s.port.open(now) {

@@ -19,9 +19,10 @@ type flood struct {
 	writes       []bool // of the greedy clients, in turn
 	count, depth int64  // of the greedy clients, unless the seed draws them
 	gateways     int
-	disks        bool // are capped, and not ports
-	lateStreams  bool // start in the flood
-	defeats      bool // some streams, as is known
+	disks        bool  // are capped, and not ports
+	lateStreams  bool  // start in the flood
+	faster       int64 // the ports, the streams and their requests are so many times as large
+	defeats      bool  // some streams, as is known
 }
 
 var mixed = []bool{false, true}
@@ -35,6 +36,7 @@ var floods = []flood{
 	{name: "shallow", writes: mixed, gateways: 3, count: 12, depth: 4},
 	{name: "many", writes: mixed, gateways: 60, count: 40, depth: 16, defeats: true},
 	{name: "late-streams", writes: mixed, gateways: 3, lateStreams: true},
+	{name: "fast", writes: mixed, gateways: 3, faster: 4},
 	{name: "disks", writes: mixed, gateways: 3, disks: true},
 }
 
@@ -68,6 +70,11 @@ func (f flood) play(seed uint64) (got figures) {
 		add(&greedy, c, f.writes[i%len(f.writes)], 96*mib)
 	}
 	w.run(2 * time.Second)
+	times := max(f.faster, 1)
+	rate *= float64(times)
+	for _, c := range streams {
+		c.rate, c.size = c.rate*float64(times), c.size*times
+	}
 	w.stagger(streams, rate)
 	if w.setPorts(rate); f.disks {
 		w.setPorts(0)

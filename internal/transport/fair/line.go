@@ -38,13 +38,13 @@ type line[T any] struct {
 	failed  bool
 }
 
-// mayGo takes which of the path's windows have room. A light client's first piece needs none.
-func (l *line[T]) mayGo(open [classes]bool) bool {
+// mayGo reports whether its window has room. A light client's first piece needs none.
+func (l *line[T]) mayGo(now time.Duration) bool {
 	if l.stalls > 0 {
 		return l.trickle() > 0
 	}
 	c := l.client.class()
-	return open[c] || c == light && l.pieces == 0
+	return c == light && l.pieces == 0 || l.path.open(now, c, &l.client.usage)
 }
 
 // isBurst reports whether its next piece is a large one of many.

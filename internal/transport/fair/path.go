@@ -10,15 +10,16 @@ import (
 const (
 	// lightTarget is under timing.Queue, so that links see no queue of our making. It is long enough for a slow port to show.
 	lightTarget = 60 * time.Millisecond
-	// Heavy clients have looseTarget, and tightTarget while a light one is delayed.
-	looseTarget, tightTarget = 10 * time.Millisecond, 2 * time.Millisecond
-	// A write's data crosses writeTimes as many ports as a read's.
-	writeTimes = 3
-	// While a light client is behind, heavy windows count as yieldTimes smaller.
-	yieldTimes = 16
-	// Disks have diskTarget, or diskTimes a tight one.
+	// A write's data crosses more ports than a read's, and so has writeTimes the target.
+	writeTimes = 1.5
+	// Disks have diskTarget, or diskTimes a heavy client's while a light one is delayed.
 	diskTarget, diskTimes = 250 * time.Millisecond, 4
+	// Beside such a client, a delay of over yieldAfter times the target has heavy clients yield at once.
+	yieldAfter = 3
 )
+
+// heavyTargets are by what light clients need.
+var heavyTargets = [...]time.Duration{Easy: 10 * time.Millisecond, Delayed: 2 * time.Millisecond, Behind: time.Millisecond / 2}
 
 // Route names the servers that a piece's data crosses. The zero Route stands for any that is not yet known.
 type Route struct {
@@ -42,6 +43,8 @@ type path[T any] struct {
 	// took is the usual time of a piece.
 	took, answeredAt time.Duration
 	quickUntil       time.Duration
+	// queue is the delay of the last heavy piece, which was answered at queueAt.
+	queue, queueAt time.Duration
 	// diskBase is the time that its disks take however little they are given.
 	diskBase time.Duration
 	// lines are those that use it, and waiting those of them that have work left.
@@ -56,50 +59,68 @@ func (p *path[T]) hear(a Answer) {
 
 // target returns the delay that a client's data may meet in ports.
 func (p *path[T]) target(c class, u *usage) time.Duration {
-	if c == light || p.need == Behind {
+	if c == light {
 		return lightTarget
 	}
-	target := looseTarget
-	if p.need == Delayed {
-		target = tightTarget
-	}
+	target := float64(heavyTargets[p.need]) * u.weight()
 	if p.writes {
 		target *= writeTimes
 	}
-	return min(time.Duration(float64(target)*u.weight()), lightTarget)
+	return min(time.Duration(target), lightTarget)
 }
 
-// learn adjusts a window. One that has all but stopped for a client that is behind keeps its size, for when that has caught up.
+// learn adjusts a window.
 func (p *path[T]) learn(now time.Duration, c class, u *usage, s sample) {
 	w := &p.windows[c]
 	if w.size <= diskFloor && s.disks > s.ports || s.disks < p.diskBase/2 {
 		p.diskBase += (s.disks - p.diskBase) / 4
 	}
-	if c == heavy && p.need == Behind && s.ports <= lightTarget {
-		return
-	}
 	target, forDisks := p.target(c, u), diskTarget
-	if c == heavy && p.need == Delayed {
+	if c == heavy && p.need != Easy {
 		forDisks = diskTimes * target
 	}
 	w.adjust(s, target, forDisks+2*p.diskBase)
 	if now < p.quickUntil {
 		w.size = max(w.size, largePiece)
 	}
+	if c == heavy {
+		p.queue, p.queueAt = max(s.ports, p.diskQueue(s)/2), now
+	}
 }
 
-// limit returns the bytes that a class may have under way now.
-func (p *path[T]) limit(c class) float64 {
-	if c == heavy && p.need == Behind {
-		return p.windows[c].size / yieldTimes
+// diskQueue returns the part of a piece's time in the disks that may be a queue.
+func (p *path[T]) diskQueue(s sample) time.Duration {
+	if p.need == Behind { // a queue that never empties passes for their base
+		return s.disks
 	}
-	return p.windows[c].size
+	return s.disks - 2*p.diskBase
+}
+
+// limit returns the bytes that a class may have under way now, for a client to send more.
+//
+// Heavy clients yield by the square of the queue that their last piece met. So they go on where they are in nobody's way,
+// and are back as soon as a queue has gone.
+func (p *path[T]) limit(c class, u *usage) float64 {
+	size := p.windows[c].size
+	if c == light || p.need == Easy {
+		return size
+	}
+	share := min(yieldAfter*float64(p.target(c, u))/float64(max(p.queue, 1)), 1)
+	return size * share * share
+}
+
+// open reports whether a client may send a piece. A limit of under a block is kept by pausing between blocks, since
+// one block from each of many senders is already a queue.
+func (p *path[T]) open(now time.Duration, c class, u *usage) bool {
+	limit := p.limit(c, u)
+	pause := min(float64(p.took)*(Block/limit-1), float64(lightTarget))
+	return float64(p.windows[c].underWay) < limit && (limit >= Block || float64(now-p.queueAt) >= pause)
 }
 
 // longest returns the most that a line's next piece may have.
 func (s *Scheduler[T]) longest(now time.Duration, l *line[T]) int64 {
 	p, c := l.path, l.client.class()
-	limit := p.limit(c)
+	limit := p.limit(c, &l.client.usage)
 	lone := c == light && l.client.backlog <= firstBurst
 	switch {
 	case l.stalls > 0:

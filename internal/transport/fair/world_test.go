@@ -134,6 +134,7 @@ type client struct {
 	size, unit, depth int64
 	rate              float64
 	random, stopped   bool
+	stalledUntil      time.Duration // none of its pieces ends sooner
 
 	firstUnit  uint64
 	copies     [][2]*server // by unit
@@ -277,6 +278,10 @@ func (w *world) call(p *fair.Piece[*request]) {
 
 func (w *world) finish(p *fair.Piece[*request]) {
 	r, c := p.Of, p.Of.client
+	if w.now < c.stalledUntil {
+		w.after(c.stalledUntil-w.now, func() { w.finish(p) })
+		return
+	}
 	c.gateway.Finish(w.now, p, true)
 	r.left, c.got, c.pieces = r.left-p.Length, c.got+p.Length, c.pieces+1
 	if r.left == 0 {
