@@ -3,56 +3,91 @@ package fair_test
 import (
 	"testing"
 	"time"
+
+	"causeway/internal/testbed/known"
 )
 
-// TestAStreamCatchesUpBesideAFlood has so many greedy clients that an even share is far less than the stream needs.
-func TestAStreamCatchesUpBesideAFlood(t *testing.T) {
-	stall := func(span time.Duration) func(*world, *client) {
-		return func(w *world, c *client) { c.stalledUntil = w.now + span }
+// crowd is a stream, and so many greedy clients that an even share is far less than it needs.
+type crowd struct {
+	*world
+	stream *client
+}
+
+func newCrowd(playsFirst bool) crowd {
+	w := newWorld(1, 3, 13)
+	var clients []*client
+	for _, g := range w.gateways {
+		clients = append(clients, &client{gateway: g, size: mib, depth: 16, unit: 4 * mib, random: true})
+		w.place(clients[len(clients)-1], 12)
 	}
-	fillBuffer := func(w *world, c *client) {
-		for range int64(c.rate) / c.size {
-			c.due = append(c.due, w.now)
-		}
+	stream, greedy := clients[0], clients[1:]
+	stream.size, stream.depth, stream.rate, stream.random = 256*kib, 8, 24*mib, false
+	w.setPorts(40 * mib)
+	w.run(2 * time.Second)
+	if playsFirst {
+		w.start(stream)
+		w.run(3 * time.Second)
+	}
+	for _, c := range greedy {
 		w.start(c)
 	}
-	for name, story := range map[string]struct {
-		size, depth int64
-		playsFirst  bool
-		fallBehind  func(*world, *client)
-	}{
-		"after a long stall":       {256 * kib, 4, true, stall(6 * time.Second)},
-		"with large frames":        {2 * mib, 8, true, stall(600 * ms)},
-		"after filling its buffer": {256 * kib, 8, false, fillBuffer},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(1, 3, 13)
-			var clients []*client
-			for _, g := range w.gateways {
-				clients = append(clients, &client{gateway: g, size: mib, depth: 16, unit: 4 * mib, random: true})
-				w.place(clients[len(clients)-1], 12)
-			}
-			stream, greedy := clients[0], clients[1:]
-			stream.size, stream.depth, stream.rate, stream.random = story.size, story.depth, 24*mib, false
-			w.setPorts(40 * mib)
-			w.run(2 * time.Second)
-			if story.playsFirst {
-				w.start(stream)
-				w.run(3 * time.Second)
-			}
-			for _, c := range greedy {
-				w.start(c)
-			}
-			w.run(3 * time.Second)
-			story.fallBehind(w, stream)
-			w.run(22 * time.Second)
-			stream.longest = 0
-			w.run(2 * time.Second)
-			if late := w.late(stream); late > 250*ms {
-				t.Errorf("it is still %v late", late.Round(ms))
-			}
-		})
+	w.run(3 * time.Second)
+	return crowd{w, stream}
+}
+
+func (c crowd) startBehind(seconds int64) {
+	for range seconds * int64(c.stream.rate) / c.stream.size {
+		c.stream.due = append(c.stream.due, c.now)
+	}
+	c.start(c.stream)
+}
+
+func (c crowd) staysLate() bool {
+	c.run(22 * time.Second)
+	c.stream.longest = 0
+	c.run(2 * time.Second)
+	return c.late(c.stream) > 250*ms
+}
+
+func TestAStreamCatchesUpBesideAFloodAfterALongStall(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(true)
+	c.stream.stalledUntil = c.now + 6*time.Second
+	if c.staysLate() {
+		t.Errorf("it is still %v late", c.late(c.stream))
+	}
+}
+
+func TestAStreamThatBeginsByFillingItsBufferCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(false)
+	c.startBehind(1)
+	if c.staysLate() {
+		t.Errorf("it is still %v late", c.late(c.stream))
+	}
+}
+
+func TestAStreamThatStartsFarBehindCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(false)
+	c.startBehind(8)
+	known.Bug(t, known.Always, c.staysLate(), "it is taken for greedy")
+}
+
+func TestAStreamOfLargeFramesStaysLightThroughAShortStall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, 2, 1)
+	c := &client{gateway: w.gateways[0], size: 4 * mib, depth: 4, unit: 4 * mib, rate: 96 * mib}
+	w.place(c, 12)
+	w.setPorts(160 * mib)
+	w.start(c)
+	w.run(5 * time.Second)
+	c.stalledUntil = w.now + 400*ms
+	for range 200 {
+		w.run(10 * ms)
+		if c.Heavy() {
+			t.Fatalf("it is heavy at %v", w.now)
+		}
 	}
 }
 

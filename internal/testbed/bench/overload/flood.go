@@ -50,6 +50,7 @@ func floodRows() []Row {
 		flood{ops: mixed, oneGateway: true}.row("flood-gateway"),
 		flood{ops: mixed, attached: true}.row("flood-attach"),
 		flood{ops: mixed, fault: cutLink}.row("flood-cut"),
+		flood{fault: killServer}.row("kill"),
 		flood{ops: mixed, fault: killServer}.row("flood-kill"),
 		flood{fault: slowServer}.row("slow"),
 		flood{ops: mixed, fault: slowServer}.row("flood-slow"),
