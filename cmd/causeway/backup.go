@@ -118,9 +118,13 @@ func (a *app) backupCluster(ctx context.Context) (*volumes.Cluster, error) {
 }
 
 func (a *app) backupCreate() *cobra.Command {
-	var full bool
+	var full, noReadBack bool
 	cmd := a.backupCommand("create VOLUME[@SNAPSHOT] --to PLACE", "Back up a volume, copying only what has changed since its last backup there",
 		"to", cobra.ExactArgs(1), func(ctx context.Context, r *backupRun) error {
+			if folder, ok := r.place.(place.Folder); ok {
+				folder.NoReadBack = noReadBack
+				r.place = folder
+			}
 			archive, err := r.archive()
 			if err != nil {
 				return err
@@ -146,6 +150,7 @@ func (a *app) backupCreate() *cobra.Command {
 			})
 		})
 	cmd.Flags().BoolVar(&full, "full", false, "copy all the data, and share nothing with earlier backups")
+	cmd.Flags().BoolVar(&noReadBack, "no-read-back", false, "trust a folder's disk, which is faster; verify the backup later")
 	return cmd
 }
 

@@ -24,10 +24,16 @@ const Partial = ".partial"
 
 // Folder is a Place with a file for each object. The first Put makes the folder, but not its parent:
 // that may be the mount point of a disk which is missing.
-type Folder string
+type Folder struct {
+	Path string
+	// NoReadBack trusts a file once it is synced. That took a fifth off a backup's time, and may take half off that of a disk which reads
+	// no faster than it writes (journal/design/backup.md). It is off because a disk that loses writes would be found only by a restore.
+	// Turn it on if the backup must fit in a night, and a verification follows.
+	NoReadBack bool
+}
 
 // Name implements Place.
-func (f Folder) Name(key string) string { return filepath.Join(string(f), key) }
+func (f Folder) Name(key string) string { return filepath.Join(f.Path, key) }
 
 // Put implements Place.
 func (f Folder) Put(ctx context.Context, key string, data []byte) error {
@@ -42,7 +48,7 @@ func (f Folder) Put(ctx context.Context, key string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(writeChecked(file, data), file.Close())
+	err = errors.Join(f.write(file, data), file.Close())
 	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
@@ -55,7 +61,7 @@ func (f Folder) Put(ctx context.Context, key string, data []byte) error {
 
 // makeFolders syncs even those that exist, since whoever made them may not have yet.
 func (f Folder) makeFolders(key string) error {
-	dir := filepath.Clean(string(f))
+	dir := filepath.Clean(f.Path)
 	err := os.Mkdir(dir, 0o700)
 	if err == nil {
 		err = syncFolder(filepath.Dir(dir))
@@ -76,14 +82,14 @@ func (f Folder) makeFolders(key string) error {
 	return nil
 }
 
-// writeChecked reads the data back from the disk, and leaves none of it in the page cache.
-func writeChecked(file *os.File, data []byte) error {
+// write reads the data back from the disk, and leaves none of it in the page cache.
+func (f Folder) write(file *os.File, data []byte) error {
 	bypassCache(file, data)
 	uncache := func() error { return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
 	if _, err := file.WriteAt(data, 0); err != nil {
 		return err
 	}
-	if err := errors.Join(file.Sync(), uncache()); err != nil {
+	if err := errors.Join(file.Sync(), uncache()); err != nil || f.NoReadBack {
 		return err
 	}
 	memory := buf.Get(1 << 20)

@@ -70,7 +70,8 @@ func checkContract(t *testing.T, p place.Place) {
 
 func TestAFolder(t *testing.T) {
 	checkContract(t, open(t, filepath.Join(t.TempDir(), "new é"), place.Server{}))
-	if place.Folder(filepath.Join(t.TempDir(), "unmounted/backups")).Put(t.Context(), "a/b", nil) == nil {
+	checkContract(t, place.Folder{Path: t.TempDir(), NoReadBack: true})
+	if open(t, filepath.Join(t.TempDir(), "unmounted/backups"), place.Server{}).Put(t.Context(), "a/b", nil) == nil {
 		t.Fatal("a missing parent was made")
 	}
 }
