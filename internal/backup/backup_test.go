@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 )
 
@@ -85,6 +86,59 @@ func TestCommandsThatOverlap(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The backup has chosen its base, and runs while a sweep that never saw it has yet to delete that base's objects.
+func TestABackupSharesNothingThatASweepHasCondemned(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	base := r.create(v.write(0, 8))
+	condemned, made, swept := make(chan struct{}, 2), make(chan struct{}), make(chan error)
+	sweeper := r.with(func(call, key string) error {
+		if call == "delete" && strings.Contains(key, "/data/") {
+			condemned <- struct{}{}
+			<-made
+		}
+		return nil
+	})
+	b := r.with(func(call, key string) error {
+		if call == "put" && strings.HasSuffix(key, begunSuffix) {
+			go func() {
+				_, err := sweeper.Delete(t.Context(), []Backup{base})
+				swept <- err
+			}()
+			<-condemned
+		}
+		return nil
+	}).create(v)
+	close(made)
+	r.must(<-swept)
+	r.restores(b, v.live)
+}
+
+func TestWhatAVolumeGainedDuringItsBasesSnapshotIsCopied(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1).write(0, 8)
+	v.size = 5 * block
+	r.create(v)
+	v.size = 8 * block
+	r.restores(r.create(v), v.live)
+}
+
+func TestABackupThatGoesOnReplacesWhatItHasLost(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	r.create(v.write(0, 8))
+	delete(r.objects, r.keys(manifestSuffix)[0])
+	delete(r.objects, r.keys(packSuffix)[0])
+	r.create(v)
+	r.restores(r.all()[0], v.live)
+}
+
+func TestABadSectorInOneRecordLeavesTheOtherBackups(t *testing.T) {
+	r, v := newRig(t), newVolume("a", 1)
+	bad := r.recordKey(r.create(v.write(0, 8)).ID, manifestSuffix)
+	r.create(v.write(2, 1))
+	b, err := r.with(func(_, key string) error { return map[string]error{bad: syscall.EIO}[key] }).Choose(t.Context(), "", "a")
+	r.must(err)
+	r.restores(b, v.live)
 }
 
 func TestTwoBackupsAtOnceBothSucceed(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"causeway/internal/base/words"
 )
@@ -37,6 +39,13 @@ type Backup struct {
 
 // Ref is how a command names exactly this backup.
 func (b Backup) Ref() string { return b.Volume + "@" + b.ID }
+
+// number is higher than that of every backup which had begun before. Those that begin together may have the same.
+func (b Backup) number() int {
+	digits, _, _ := strings.Cut(b.ID, "-")
+	n, _ := strconv.Atoi(digits)
+	return n
+}
 
 func describe(r *record, state State) Backup {
 	return Backup{Description: r.Description, State: state, Data: r.Data, Added: r.Added, record: *r}
@@ -161,12 +170,13 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 	}
 	const remedy = "choose one from `causeway backup list`, and name it as VOLUME@ID"
 	for _, b := range found {
+		mayBeLater := b.number() >= chosen.number()
 		otherVolume := b.Origin != chosen.Origin
 		otherCluster := b.Cluster != chosen.Cluster && chosen.Cluster != intoCluster
 		switch {
-		case b.State == Damaged && b.ID > chosen.ID:
+		case b.State == Damaged && mayBeLater:
 			return Backup{}, fmt.Errorf("the latest backup is not whole, since %s: %s", words.And(b.Faults), remedy)
-		case b.State == Unfinished && b.ID > chosen.ID:
+		case b.State == Unfinished && mayBeLater:
 			a.Notef("Backup %s is unfinished: there is no %s.", b.Ref(), a.place.Name(a.recordKey(b.ID, manifestSuffix)))
 		case b.State == Whole && (otherCluster || otherVolume && name != ""):
 			return Backup{}, fmt.Errorf("%s and %s are backups of different volumes with one name: %s", b.Ref(), chosen.Ref(), remedy)
@@ -174,6 +184,9 @@ func (a *Archive) Choose(ctx context.Context, name, intoCluster string) (Backup,
 	}
 	if chosen.ID == "" {
 		return Backup{}, errors.New("no such backup is whole: `causeway backup create` goes on with an unfinished one")
+	}
+	if slices.ContainsFunc(found, func(b Backup) bool { return b.State == Whole && b.Origin != chosen.Origin }) {
+		a.Notef("An earlier volume called %s has backups here too: see `causeway backup list`.", a.volume)
 	}
 	return chosen, nil
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -93,10 +92,14 @@ type creation struct {
 	snapshots []Snapshot
 }
 
-func (c *creation) look(ctx context.Context) (err error) {
-	c.backups, err = c.List(ctx)
+func (c *creation) look(ctx context.Context) error {
+	backups, err := c.List(ctx)
+	if err != nil {
+		return err
+	}
+	snapshots, err := c.source.Snapshots(ctx)
 	if err == nil {
-		c.snapshots, err = c.source.Snapshots(ctx)
+		c.backups, c.snapshots = backups, snapshots
 	}
 	return err
 }
@@ -118,8 +121,7 @@ func (c *creation) begin(ctx context.Context, o Options) (record, error) {
 	r.Volume, r.Origin, r.Shape = c.volume, c.origin, c.shape
 	number, hadOne := 0, false
 	for _, b := range c.backups {
-		n, _ := strconv.Atoi(b.ID[:8])
-		number = max(number, n)
+		number = max(number, b.number())
 		if b.Origin == c.origin {
 			r.Series, hadOne = b.record.Series, hadOne || b.State == Whole
 		}

@@ -22,10 +22,10 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 		return nil, err
 	}
 	var latest []Backup
-	kept, newest := map[Origin]int{}, map[Origin]string{}
+	kept, newest := map[Origin]int{}, map[Origin]int{}
 	for _, b := range slices.Backward(all) {
 		tooOld := b.State == Whole && kept[b.Origin] >= keep
-		superseded := b.State == Unfinished && b.ID < newest[b.Origin]
+		superseded := b.State == Unfinished && b.number() < newest[b.Origin]
 		if tooOld || superseded {
 			surplus = append(surplus, b)
 		} else if b.State == Whole {
@@ -33,7 +33,7 @@ func (a *Archive) Surplus(ctx context.Context, keep int) (surplus []Backup, _ er
 				latest = append(latest, b)
 			}
 			kept[b.Origin]++
-			newest[b.Origin] = max(newest[b.Origin], b.ID)
+			newest[b.Origin] = max(newest[b.Origin], b.number())
 		}
 	}
 	for _, b := range latest {

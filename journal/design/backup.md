@@ -50,8 +50,49 @@ A pack that is partly overwritten cannot be checked so, and is fetched again.
 `minio-go` is one client for Amazon and the others. There is no default endpoint and no search for credentials, so a forgotten variable sends nothing anywhere.
 Its listing ends silently when its context does, which a sweep would have taken for an empty place. Uploads carry `Content-MD5`; the test has a proxy bend one, and SeaweedFS refuses it.
 
+## Speed
+
+The target was 80% of `nbdcopy --flush`. Each cell has three runs of 1 GiB of random data, in seconds, taken in turn. The lab's five nodes and the client shared two cores and one disk,
+on a Xeon whose load was 100 to 400. So only the large differences mean much.
+
+| | out | its own CPU | back in | its own CPU |
+|---|---|---|---|---|
+| `nbdcopy`, on plain NBD | 1.32, 1.39, 1.42 | 0.8 | 3.77, 4.39, 3.17 | 0.6 |
+| `nbdcopy`, through `attach` | 2.14, 1.74, 1.74 | 0.8 | | |
+| With SHA-256 | 2.71, 3.01, 2.74 | 2.7 | 4.08, 3.67, 3.95 | 2.3 |
+| With XXH3 instead | 2.18, 1.91, 2.26 | 1.8 | 3.35, 2.74, 2.70 | 1.5 |
+| And `O_DIRECT` | 2.39, 2.35, 2.35 | 1.2 | 2.79, 2.83, 3.16 | 1.1 |
+
+SHA-256 was chosen so that `sha256sum` could check a file, and was two fifths of the profile. No record is signed, so it proved no more than XXH3 does. A writer can make two packs with one XXH3,
+so a pack's name gained its offset. The commit before b2ea178c has the first form.
+
+`O_DIRECT` saved a third of the CPU and no time, since the limit had moved to the disk: `dd` takes 1.29 s to write a GiB there and 0.77 s to read it. A second round confirmed that.
+
+| out | to the lab's disk | to RAM |
+|---|---|---|
+| `nbdcopy`, on plain NBD | 1.27, 1.42, 1.23 | 1.39, 1.20, 1.25 |
+| `nbdcopy`, through `attach` | 1.89, 1.46, 1.46 | 1.60, 1.48, 1.51 |
+| A backup | 1.77, 1.96, 1.96 | 1.42, 1.60, 1.66 |
+| With twice as much in flight | 2.05, 2.14, 2.05 | |
+| Reading back 8 MiB at once, not 1 | 1.97, 2.28, 2.21 | |
+| Not reading back | 1.44, 1.60, 1.58 | 1.43, 1.49, 1.47 |
+
+So a restore meets the target, and **a backup misses it**: 59 to 65% of plain `nbdcopy` on one disk, and 78% to RAM. It reaches 80% only without reading back. That check stays on, since
+otherwise only a restore finds a disk that loses writes; `--no-read-back` turns it off.
+
+With SeaweedFS on the same two cores, a backup took 9.9, 9.3 and 9.3 s, and a restore 4.3, 3.8 and 4.3. The server used about 13 s of CPU for each pair. The backup used 3.7, against 1.2 for a folder, presumably for MD5.
+
+After 20,000 random writes of 4 KiB to 1.5 GiB, an incremental stored those 78 MiB and 1.4 MiB of indexes, in 1.7 s. A volume of 16 TiB with 3 MiB of data takes 5 s each way, for a map of each GiB.
+
+## Tests
+
+Random histories stop commands at random calls, and restore every backup that looks whole after each step. Another test holds each command before each of its calls, while every other runs from start to end.
+Of eight planted bugs, three were missed at first: sharing with a base that a sweep has condemned, which needs both commands held; a volume that grows during its snapshot; and an
+unfinished backup that has lost a pack. Each now has a test. Seven lines of Python that follow the manual's recipe restored a pruned chain exactly.
+
 ## What is not built
 
+- One map could cover many empty segments. Nothing was measured on separate machines.
 - Compression, encryption, a limit on the rate, pruning by age, and the credentials of a cloud's machine roles.
 - Nothing tells `status` or an alert that backups have stopped. If a place is given up, its last `backup-…` snapshot stays until an operator deletes it.
 - An incremental trusts a shared pack that has the right size. `verify` finds rot, but only `--full` mends it.

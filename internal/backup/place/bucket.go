@@ -19,7 +19,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-// Server says how to reach S3. Nothing has a default, so no other address is ever contacted.
+// Server says how to reach S3. There is no default endpoint, and no metadata service is asked for keys.
 type Server struct {
 	// Endpoint is a URL with no path.
 	Endpoint string
@@ -73,7 +73,20 @@ func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
 	return err
 }
 
-func (b *bucket) Get(ctx context.Context, key string, into []byte) ([]byte, error) {
+var errCutShort = errors.New("the answer broke off")
+
+// Get asks again if an answer breaks off. The library repeats only a call that got none.
+func (b *bucket) Get(ctx context.Context, key string, into []byte) (data []byte, err error) {
+	for range 3 {
+		data, err = b.get(ctx, key, into)
+		if !errors.Is(err, errCutShort) {
+			break
+		}
+	}
+	return data, err
+}
+
+func (b *bucket) get(ctx context.Context, key string, into []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	body, info, _, err := b.client.GetObject(ctx, b.name, b.object(key), minio.GetObjectOptions{})
@@ -86,12 +99,17 @@ func (b *bucket) Get(ctx context.Context, key string, into []byte) ([]byte, erro
 	if info.Size > MaxObject {
 		return nil, errTooLarge
 	}
+	var data []byte
 	if info.Size < 0 { // a proxy may leave out the length
-		return io.ReadAll(io.LimitReader(body, MaxObject))
+		data, err = io.ReadAll(io.LimitReader(body, MaxObject))
+	} else {
+		data = sized(into, info.Size)
+		_, err = io.ReadFull(body, data)
 	}
-	data := sized(into, info.Size)
-	_, err = io.ReadFull(body, data)
-	return data, err
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errCutShort, err)
+	}
+	return data, nil
 }
 
 func (b *bucket) List(ctx context.Context, dir string) (map[string]int64, error) {

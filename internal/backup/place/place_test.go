@@ -8,11 +8,13 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -108,6 +110,23 @@ func TestABucket(t *testing.T) {
 		refusal := open(t, address, through).Put(ctx, "a/bent", []byte("Master"))
 		if _, err := p.Get(ctx, "a/bent", nil); refusal == nil || !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("storing it gave %v, and reading it %v", refusal, err)
+		}
+	})
+	t.Run("an answer that breaks off is asked for again", func(t *testing.T) {
+		target, err := url.Parse(server.Endpoint)
+		must(t, err)
+		var once sync.Once
+		forward := httputil.NewSingleHostReverseProxy(target)
+		forward.ModifyResponse = func(r *http.Response) error {
+			once.Do(func() { r.Body = io.NopCloser(io.LimitReader(r.Body, 1<<20)) })
+			return nil
+		}
+		proxy := httptest.NewServer(forward)
+		defer proxy.Close()
+		through := server
+		through.Endpoint = proxy.URL
+		if got, err := open(t, address, through).Get(ctx, "a/b/one", nil); err != nil || len(got) != 7<<20 {
+			t.Fatalf("got %d bytes (%v)", len(got), err)
 		}
 	})
 	t.Run("a mistyped key is no missing object", func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,13 +55,15 @@ func Start(t *testing.T) place.Server {
 	}
 	cmd.Dir, cmd.Env, cmd.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(cmd.Start())
-	must(log.Close())
-	exited := make(chan struct{})
+	started, exited := make(chan error), make(chan struct{})
 	go func() {
+		runtime.LockOSThread() // the signal comes when the starting thread ends, so no other goroutine may end it
+		started <- cmd.Start()
 		_ = cmd.Wait()
 		close(exited)
 	}()
+	must(<-started)
+	must(log.Close())
 	t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		<-exited
