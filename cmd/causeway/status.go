@@ -47,6 +47,9 @@ func (a *app) printSummary(s admin.Status) {
 		line("STALE", "no leader is in reach, so all this is only what %s last knew", s.AnsweredBy)
 	}
 	line("clients", "%s", s.Serving.Headline)
+	if in := s.Incidents; in.HarmfulLastHour > 0 {
+		line("last hour", "%s (causeway incidents %d): %s", words.Count(in.HarmfulLastHour, "harmful incident"), in.LastHarmful, in.LastSummary)
+	}
 	if s.Cluster != "" {
 		line("cluster", "%s", s.Cluster)
 	}

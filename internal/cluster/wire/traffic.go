@@ -77,6 +77,9 @@ type Traffic struct {
 	Harms uint64 `cbor:"10,keyasint,omitempty"`
 }
 
+// Late is the shortest wait that counts as Harm.
+const Late = 100 * time.Millisecond
+
 // Harm is one second in which some of a gateway's clients got errors or late answers. A list of them answers KindHarm.
 type Harm struct {
 	// Seq counts from 1 in each process.

@@ -55,6 +55,8 @@ func collect(s Status, cells string, out chan<- prometheus.Metric) {
 	count("clients", "Clients that are connected, once for each volume and gateway.", s.Serving.Clients)
 	count("clients_failing", "Clients that the cluster has given an error in the last 3 s.", s.Serving.Failing)
 	count("clients_slowed", "Other clients that have waited for 1 s, or for 100 ms in each of the last 3 s.", s.Serving.Slowed)
+	count("incidents_open", "Incidents that have not ended.", s.Incidents.Open)
+	count("incidents_harmful", "Incidents of the last hour that hurt clients, or left units unserved.", s.Incidents.HarmfulLastHour)
 	count("volumes", "Volumes.", s.Volumes)
 	count("units", "Units.", s.Units.Total)
 	count("units_degraded", "Units with one current copy.", s.Units.OnOneCopy())

@@ -15,6 +15,7 @@ import (
 func (s *Service) handleQuestions() {
 	handle(s, opStatus, s.status)
 	s.handleMissing()
+	handle(s, opIncidents, s.incidents)
 	handle(s, opTop, s.top)
 	handle(s, opTraffic, s.traffic)
 	handle(s, opSilent, s.silentServers)

@@ -84,6 +84,7 @@ func (s *Service) summarise(stale bool) (status Status) {
 	if sentence := s.manager.Restoring(); sentence != "" {
 		status.Waits = append(status.Waits, Wait{Node: s.name, Units: status.Units.Total, Reason: sentence, Command: "causeway managers finish-restore"})
 	}
+	status.Incidents = s.countIncidents()
 	if !stale {
 		status.Leader = s.name
 	}

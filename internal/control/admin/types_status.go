@@ -24,7 +24,8 @@ type Status struct {
 	BytesResynced int64 `json:"bytes_resynced"`
 
 	// Serving says whether clients are being served.
-	Serving Serving `json:"serving"`
+	Serving   Serving        `json:"serving"`
+	Incidents IncidentCounts `json:"incidents"`
 
 	AnsweredBy string `json:"answered_by"`
 	// Stale means that no leader could be reached, and this is what AnsweredBy last knew.

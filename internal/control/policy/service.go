@@ -112,6 +112,9 @@ func (s *Service) Of(u *placement.Unit) (unavailable, unknown bool) {
 	return c != served, c.unknown()
 }
 
+// Service is that part of Status alone.
+func (b *Planner) Service() Service { return b.service(b.waits()) }
+
 func (b *Planner) service(waits []Wait) Service {
 	if b.state.Restoring() {
 		return everyUnit(b.state, restoring)

@@ -14,8 +14,8 @@ const (
 	Every = time.Second
 	// window is how many samples the rates and waits cover.
 	window = 3
-	// A client is late if a request waits so long, and stalled if it waits for stall.
-	late, stall = 100 * time.Millisecond, time.Second
+	// One wait of stall makes a client slowed.
+	stall = time.Second
 	// A client with deep or more requests in flight, on average, makes itself late.
 	deep = 16
 	// errorsKept is how long after its last error a client that has left is still listed.
@@ -103,7 +103,7 @@ func (r *row) slowed() bool {
 		if longestWait(&s.Served) >= stall {
 			return true
 		}
-		if s.Longest >= late && s.Time < deep*s.lasted {
+		if s.Longest >= wire.Late && s.Time < deep*s.lasted {
 			times++
 		}
 	}

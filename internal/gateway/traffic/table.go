@@ -102,7 +102,7 @@ func (t *Table) Sample(now time.Time, attaches map[wire.Use]int) (all wire.Serve
 		last := &r.end(now).Served
 		Add(&all, last)
 		summarise(&summary, use, r)
-		if hurt := (wire.Hurt{Use: use, Errors: faults(last), Longest: longestWait(last)}); hurt.Errors > 0 || hurt.Longest >= late {
+		if hurt := (wire.Hurt{Use: use, Errors: faults(last), Longest: longestWait(last)}); hurt.Errors > 0 || hurt.Longest >= wire.Late {
 			harmed.Hurt = append(harmed.Hurt, hurt)
 			harmed.Errors, harmed.Longest = harmed.Errors+hurt.Errors, max(harmed.Longest, hurt.Longest)
 			harmed.Serious = harmed.Serious || hurt.Errors > 0 || r.slowed()

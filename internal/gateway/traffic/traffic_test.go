@@ -131,7 +131,7 @@ func TestHarmIsBoundedAndKeepsTheWorst(t *testing.T) {
 	}
 	for range keptHarms + 5 {
 		for i, c := range clients {
-			c.reads(1, late+time.Duration(i))
+			c.reads(1, wire.Late+time.Duration(i))
 			c.Failed(wire.TimedOut)
 		}
 		r.pass(1)

@@ -1,0 +1,157 @@
+// Package incident groups faults, the managers' reactions and the clients' troubles into incidents.
+// It is a pure core: a Book is given an Observation each second, and has no locks, clocks or I/O.
+// Nothing is decided by it. See journal/design/incidents.md.
+package incident
+
+import (
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+// Time is the leader's clock, in Unix nanoseconds.
+type Time int64
+
+// At converts a time of day.
+func At(t time.Time) Time { return Time(t.UnixNano()) }
+
+// UTC undoes At.
+func (t Time) UTC() time.Time { return time.Unix(0, int64(t)).UTC() }
+
+// Add returns a later time.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns the time from o to t.
+func (t Time) Sub(o Time) time.Duration { return time.Duration(t - o) }
+
+// Kind is what is wrong. The values are stored.
+type Kind string
+
+// The kinds. The first six are the verdicts.
+const (
+	Down      = Kind(cluster.VerdictDown)
+	Ambiguous = Kind(cluster.VerdictAmbiguous)
+	Server    = Kind(cluster.VerdictServer)
+	Gateway   = Kind(cluster.VerdictGateway)
+	Slow      = Kind(cluster.VerdictSlow)
+	Link      = Kind(cluster.VerdictLink)
+
+	Disk     Kind = "disk"
+	Full     Kind = "full"
+	NoLeader Kind = "no-leader"
+	// Outage names the primaries of units that nobody serves, and Behind the servers with stale copies.
+	Outage Kind = "outage"
+	Behind Kind = "behind"
+	// Clients means that some were failed or slowed.
+	Clients Kind = "clients"
+)
+
+// ranked has the kinds that explain most first.
+var ranked = []Kind{Down, Ambiguous, Disk, Full, Server, Gateway, Slow, NoLeader, Link, Outage, Behind, Clients}
+
+// Condition is something that is wrong.
+type Condition struct {
+	Kind Kind
+	// Nodes are where the fault lies, and Racks are those that it has taken whole.
+	Nodes, Racks []string `cbor:",omitempty"`
+	// Units counts those that it leaves unserved, or for Behind, on one copy.
+	Units int `cbor:",omitempty"`
+	// Stranded counts the clients that a gateway had when it went down.
+	Stranded int `cbor:",omitempty"`
+	Since    Time
+}
+
+// Cause is the sum of an incident's conditions of one kind. Its Units are the most at one time.
+type Cause struct {
+	Condition
+	// Last is when it last held, and Lasted is for how long in all.
+	Last   Time
+	Lasted time.Duration
+	Holds  bool `cbor:",omitempty"`
+}
+
+// Reaction is the sum of an incident's decisions with one action.
+type Reaction struct {
+	Action           string
+	Decisions, Units int
+	First            cluster.Epoch
+}
+
+// Busy is a client that moves so many bytes a second.
+type Busy struct {
+	wire.Use
+	Bytes int64
+}
+
+// Incident is all that belongs together. Its lists of volumes and clients are cut short.
+type Incident struct {
+	ID uint64
+	// Revision is the Book's, at the last change.
+	Revision uint64
+	// Start and Last are the first and the last time that anything was wrong. Turned is when a cause last began, spread or ended.
+	Start, Last, Turned Time
+	Open                bool       `cbor:",omitempty"`
+	Causes              []Cause    // as ranked
+	Reactions           []Reaction `cbor:",omitempty"`
+	// OneCopy is for how long any unit had one current copy.
+	OneCopy time.Duration `cbor:",omitempty"`
+	// OneCopyUntil is the end of the time that it counts.
+	OneCopyUntil Time `cbor:",omitempty"`
+	// Unserved and Exposed are the volumes of its Outage and its Behind.
+	Unserved, Exposed []string `cbor:",omitempty"`
+	// Hurt has the worst off of so many Clients, first. Once some are Unnamed, there may have been more.
+	Unnamed bool          `cbor:",omitempty"`
+	Hurt    []wire.Hurt   `cbor:",omitempty"`
+	Clients int           `cbor:",omitempty"`
+	Errors  int64         `cbor:",omitempty"`
+	Longest time.Duration `cbor:",omitempty"`
+	// Busiest is from the seconds in which clients were hurt.
+	Busiest []Busy `cbor:",omitempty"`
+}
+
+const (
+	// Listed bounds an incident's lists of volumes and clients.
+	Listed      = 50
+	busiestKept = 3
+)
+
+// Cause returns the one of a kind, or nil.
+func (in *Incident) Cause(k Kind) *Cause {
+	for i := range in.Causes {
+		if in.Causes[i].Kind == k {
+			return &in.Causes[i]
+		}
+	}
+	return nil
+}
+
+// Volumes returns those whose clients were hurt, then those that were not served, and then those that lacked a copy.
+func (in *Incident) Volumes() []string {
+	var hurt []string
+	for _, h := range in.Hurt {
+		hurt = append(hurt, h.Volume)
+	}
+	return union(nil, slices.Concat(hurt, in.Unserved, in.Exposed), Listed)
+}
+
+// Clone returns a copy that later steps leave alone. The lists of names are only ever appended to.
+func (in *Incident) Clone() *Incident {
+	c := *in
+	c.Causes, c.Reactions, c.Hurt, c.Busiest = slices.Clone(c.Causes), slices.Clone(c.Reactions), slices.Clone(c.Hurt), slices.Clone(c.Busiest)
+	return &c
+}
+
+func union(names, more []string, limit int) []string {
+	for _, name := range more {
+		if len(names) < limit && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func overlap(a, b []string) bool {
+	return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
+}

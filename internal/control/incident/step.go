@@ -1,0 +1,313 @@
+package incident
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
+
+const (
+	// Things that begin within together of each other are one incident. It outlasts the settling of a verdict.
+	together = 10 * time.Second
+	// A fault that is back within recurs goes on with its incident.
+	recurs = time.Minute
+	// blur is how far apart the times of one event may be, as different nodes tell of it.
+	blur = 3 * time.Second
+)
+
+// Observation is what holds now, and what has happened since the last one.
+type Observation struct {
+	Now       Time
+	Faults    []Fault
+	Decisions []Decision
+	Harms     []Harm
+	Busiest   []Busy
+}
+
+// Fault is a condition, with some of the volumes that it concerns.
+type Fault struct {
+	Condition
+	Volumes []string
+	// Over means that it does not hold, or may not: it is known only to have held from Since to Until.
+	Over  bool
+	Until Time
+}
+
+// Decision is a reaction of the managers.
+type Decision struct {
+	Epoch  cluster.Epoch
+	At     Time
+	Action string
+	// Verdict is empty where none caused it.
+	Verdict Kind
+	Nodes   []string
+	Units   int
+}
+
+// Harm is what one gateway's clients suffered, in the second up to a time.
+type Harm struct {
+	wire.Harm
+	Gateway string
+	At      Time
+}
+
+func (h *Harm) began() Time { return h.At.Add(-max(h.Longest, time.Second)) }
+
+// Step takes an observation.
+func (b *Book) Step(o Observation) {
+	b.Revision++
+	b.takeFaults(o)
+	b.takeHarms(o)
+	for _, d := range o.Decisions {
+		if in := b.decidedFor(d); in != nil {
+			in.Revision = b.Revision
+			in.react(d)
+		}
+	}
+	for _, in := range b.Incidents {
+		if in.Open {
+			in.Revision = b.Revision
+			in.Open = o.Now.Sub(in.Last) < blur || slices.ContainsFunc(in.Causes, func(c Cause) bool { return c.Holds })
+		}
+	}
+	b.forget()
+}
+
+// newest returns the last incident that meets the first of some tests that any meets, or nil.
+func (b *Book) newest(tests ...func(*Incident) bool) *Incident {
+	for _, meets := range tests {
+		for _, in := range slices.Backward(b.Incidents) {
+			if meets(in) {
+				return in
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Book) open(start Time) *Incident {
+	b.LastID++
+	b.Incidents = append(b.Incidents, &Incident{ID: b.LastID, Start: start})
+	return b.Incidents[len(b.Incidents)-1]
+}
+
+// lastsTo reports whether the incident had not ended by a time.
+func (in *Incident) lastsTo(t Time) bool { return in.Open || t.Sub(in.Last) <= blur }
+
+// turnedNear reports whether the incident was under way at a time, and began or turned about then.
+func (in *Incident) turnedNear(t Time) bool {
+	return in.lastsTo(t) && min(t.Sub(in.Start).Abs(), t.Sub(in.Turned).Abs()) <= together
+}
+
+// has reports whether any of its causes passes a test.
+func (in *Incident) has(test func(*Cause) bool) bool {
+	for i := range in.Causes {
+		if test(&in.Causes[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// homeOf returns the incident that a fault belongs to, or nil.
+func (b *Book) homeOf(now Time, f *Fault) *Incident {
+	same := func(c *Cause) bool { return c.Kind == f.Kind && (len(f.Nodes) == 0 || overlap(c.Nodes, f.Nodes)) }
+	goesOn := func(c *Cause) bool { return c.Holds && same(c) }
+	recurring := func(c *Cause) bool { return now.Sub(c.Last) <= recurs && same(c) }
+	// A bad link may stand for weeks, and explains nothing else that befalls its ends.
+	related := func(c *Cause) bool { return c.Holds && c.Kind != Link && overlap(c.Nodes, f.Nodes) }
+	return b.newest(
+		func(in *Incident) bool { return in.has(goesOn) },
+		func(in *Incident) bool { return in.has(recurring) },
+		func(in *Incident) bool { return in.turnedNear(f.Since) },
+		func(in *Incident) bool { return in.has(related) })
+}
+
+func (b *Book) takeFaults(o Observation) {
+	type causeOf struct {
+		in   *Incident
+		kind Kind
+	}
+	units := map[causeOf]int{} // of those that hold
+	for _, f := range o.Faults {
+		if !f.Over {
+			f.Until = o.Now
+		}
+		f.Since = min(f.Since, f.Until) // another leader's clock may have been ahead
+		in := b.homeOf(o.Now, &f)
+		if in == nil {
+			in = b.open(f.Since)
+		}
+		in.suffer(&f)
+		if !f.Over {
+			units[causeOf{in, f.Kind}] += f.Units
+		}
+	}
+	for _, in := range b.Incidents {
+		for i := range in.Causes {
+			c := &in.Causes[i]
+			count, holds := units[causeOf{in, c.Kind}]
+			if c.Holds && !holds {
+				in.Turned = o.Now
+			}
+			c.Holds, c.Units = holds, max(c.Units, count)
+		}
+	}
+}
+
+func (in *Incident) suffer(f *Fault) {
+	if in.Cause(f.Kind) == nil {
+		in.Causes = append(in.Causes, Cause{Condition: Condition{Kind: f.Kind, Since: f.Since}, Last: f.Since})
+		slices.SortFunc(in.Causes, func(a, b Cause) int { return slices.Index(ranked, a.Kind) - slices.Index(ranked, b.Kind) })
+		in.Turned = max(in.Turned, f.Since)
+	}
+	c := in.Cause(f.Kind)
+	nodes := union(c.Nodes, f.Nodes, math.MaxInt)
+	if len(nodes) > len(c.Nodes) {
+		in.Turned, c.Stranded = max(in.Turned, f.Since), c.Stranded+f.Stranded
+	}
+	if f.Over {
+		in.Turned = max(in.Turned, f.Until)
+	}
+	from := c.Last
+	if !c.Holds {
+		from = max(c.Last, f.Since)
+	}
+	c.Lasted += max(0, f.Until.Sub(from))
+	c.Nodes, c.Racks, c.Units, c.Last = nodes, union(c.Racks, f.Racks, math.MaxInt), max(c.Units, f.Units), max(c.Last, f.Until)
+	in.Start, in.Last, in.Open = min(in.Start, f.Since), max(in.Last, f.Until), true
+	switch {
+	case f.Kind == Outage:
+		in.Unserved = union(in.Unserved, f.Volumes, Listed)
+	case f.Kind == Behind && f.Units > 0:
+		in.Exposed = union(in.Exposed, f.Volumes, Listed)
+		in.OneCopy += max(0, f.Until.Sub(max(from, in.OneCopyUntil)))
+		in.OneCopyUntil = max(in.OneCopyUntil, f.Until)
+	}
+}
+
+// blamed returns the incident that explains some harm, or nil. A fault that merely stands does not, once the cluster has gone round it.
+func (b *Book) blamed(h *Harm) *Incident {
+	during := func(slack time.Duration, kinds ...Kind) func(*Incident) bool {
+		explains := func(c *Cause) bool {
+			return h.began().Sub(c.Last) <= slack && c.Since.Sub(h.At) <= together && slices.Contains(kinds, c.Kind)
+		}
+		return func(in *Incident) bool { return in.has(explains) }
+	}
+	return b.newest(
+		during(0, Outage),
+		func(in *Incident) bool { return in.turnedNear(h.began()) },
+		func(in *Incident) bool { return h.Errors > 0 && during(blur, Full, Disk, Ambiguous)(in) },
+		during(blur, NoLeader, Clients),
+		func(in *Incident) bool { return h.Serious && len(in.Causes) == 1 && during(recurs, Clients)(in) })
+}
+
+func (b *Book) takeHarms(o Observation) {
+	harms := slices.Concat(b.unclaimed, o.Harms)
+	b.unclaimed = nil
+	atOnce := map[*Incident]map[string]int{} // the most clients of each gateway
+	for _, h := range harms {
+		in := b.blamed(&h)
+		if in == nil && !h.Serious {
+			if o.Now.Sub(h.At) < together {
+				b.unclaimed = append(b.unclaimed, h)
+			}
+			continue
+		}
+		if in == nil {
+			in = b.open(h.began())
+		}
+		if h.Serious {
+			in.suffer(&Fault{Condition: Condition{Kind: Clients, Since: h.began()}, Until: h.At})
+		}
+		in.Revision = b.Revision
+		in.hurt(&h, o.Busiest)
+		if atOnce[in] == nil {
+			atOnce[in] = map[string]int{}
+		}
+		atOnce[in][h.Gateway] = max(atOnce[in][h.Gateway], h.Clients)
+	}
+	for in, byGateway := range atOnce {
+		clients := 0
+		for _, count := range byGateway {
+			clients += count
+		}
+		in.trim(clients)
+	}
+}
+
+func (in *Incident) hurt(h *Harm, busiest []Busy) {
+	in.Errors, in.Longest = in.Errors+h.Errors, max(in.Longest, h.Longest)
+	in.Unnamed = in.Unnamed || h.Clients > len(h.Hurt)
+	for _, more := range h.Hurt {
+		at := slices.IndexFunc(in.Hurt, func(known wire.Hurt) bool { return known.Use == more.Use })
+		if at < 0 {
+			in.Hurt = append(in.Hurt, more)
+			continue
+		}
+		in.Hurt[at].Errors += more.Errors
+		in.Hurt[at].Longest = max(in.Hurt[at].Longest, more.Longest)
+	}
+	if len(h.Hurt) == 0 || h.Age > blur {
+		return
+	}
+	for _, more := range busiest {
+		at := slices.IndexFunc(in.Busiest, func(known Busy) bool { return known.Use == more.Use })
+		if at < 0 {
+			in.Busiest = append(in.Busiest, more)
+		} else {
+			in.Busiest[at].Bytes = max(in.Busiest[at].Bytes, more.Bytes)
+		}
+	}
+}
+
+// trim keeps the worst of the lists. While every client has been named their count is exact, and otherwise it is the most at one time.
+func (in *Incident) trim(atOnce int) {
+	in.Clients = max(in.Clients, len(in.Hurt))
+	if in.Unnamed {
+		in.Clients = max(in.Clients, atOnce)
+	}
+	in.Unnamed = in.Unnamed || len(in.Hurt) > Listed
+	slices.SortFunc(in.Hurt, wire.WorstFirst)
+	in.Hurt, in.Busiest = slices.Clone(in.Hurt[:min(len(in.Hurt), Listed)]), Busiest(in.Busiest)
+}
+
+// Busiest sorts some clients in place, and returns the few that an incident keeps.
+func Busiest(all []Busy) []Busy {
+	slices.SortFunc(all, func(a, b Busy) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), a.Compare(b.Use)) })
+	return all[:min(len(all), busiestKept)]
+}
+
+// decidedFor returns the incident that a decision reacts to, or nil.
+func (b *Book) decidedFor(d Decision) *Incident {
+	answers := func(c *Cause) bool {
+		meanwhile := c.Since.Sub(d.At) <= together && d.At.Sub(c.Last) <= together
+		return meanwhile && (c.Kind == Link) == (d.Verdict == Link) && overlap(c.Nodes, d.Nodes)
+	}
+	return b.newest(func(in *Incident) bool { return in.has(answers) })
+}
+
+func (in *Incident) react(d Decision) {
+	at := slices.IndexFunc(in.Reactions, func(r Reaction) bool { return r.Action == d.Action })
+	if at < 0 {
+		at, in.Reactions = len(in.Reactions), append(in.Reactions, Reaction{Action: d.Action, First: d.Epoch})
+	}
+	in.Reactions[at].Decisions++
+	in.Reactions[at].Units += d.Units
+}
+
+// Harmful reports whether a unit went unserved, or a client was failed, was slowed or lost its gateway.
+func (in *Incident) Harmful() bool {
+	return in.Cause(Outage) != nil || in.Cause(Clients) != nil || in.stranded() > 0
+}
+
+func (in *Incident) stranded() int {
+	if down := in.Cause(Down); down != nil {
+		return down.Stranded
+	}
+	return 0
+}

@@ -1,0 +1,158 @@
+package incident
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"causeway/internal/base/words"
+)
+
+// In these clauses NODES, UNITS and TIME stand for a cause's.
+var causeClauses = map[Kind]string{
+	Down:      "NODES could not be reached",
+	Ambiguous: "Many links were cut around NODES",
+	Server:    "NODES lost many links to gateways",
+	Gateway:   "NODES lost many links to servers",
+	Slow:      "NODES became slow",
+	Link:      "Links failed among NODES",
+	Disk:      "The disk failed or hung on NODES",
+	Full:      "NODES ran out of room",
+	NoLeader:  "The managers had no leader for up to TIME",
+	Outage:    "UNITS could not be served for TIME",
+	Behind:    "Copies on NODES fell behind",
+	Clients:   "Requests were slow, with no new fault",
+}
+
+var reactionSentences = map[string]string{
+	"detour":      "Sent requests round the bad links.",
+	"demote":      "Made the other copy lead, for UNITS.",
+	"sideline":    "Took work off the slow server.",
+	"fence":       "Fenced the gateway, so that others serve its clients.",
+	"hold":        "Held back moves, since no one part explains the fault.",
+	"mark-down":   "Marked what nobody reaches as down.",
+	"degrade":     "Went on with one copy of UNITS.",
+	"drop-copy":   "Went on with two of three copies of UNITS.",
+	"swap":        "Changed which copy leads, for UNITS.",
+	"start-move":  "Began to copy UNITS to other servers.",
+	"pause-move":  "Paused the moves of UNITS.",
+	"cancel-move": "Gave up the moves of UNITS.",
+	"finish-move": "Finished moving UNITS.",
+	"join":        "Took a node back after its restart.",
+	"old-disk":    "Found that a server had come back with an old or empty disk.",
+	"disk-lost":   "Gave up a disk as lost.",
+	"rejoin":      "Brought the stale copies of UNITS up to date.",
+	"readmit":     "Let the gateway serve again.",
+	"lift":        "Lifted the verdict.",
+}
+
+// IsReaction reports whether an incident tells of the decisions with an action.
+func IsReaction(action string) bool { return reactionSentences[action] != "" }
+
+// Sentence says what the managers did.
+func (r Reaction) Sentence() string {
+	return strings.ReplaceAll(reactionSentences[r.Action], "UNITS", words.Count(r.Units, "unit"))
+}
+
+// Clause says what was wrong, without a full stop.
+func (in *Incident) Clause(c *Cause) string {
+	nodes := words.And(slices.Sorted(slices.Values(c.Nodes)))
+	if len(c.Nodes) > 3 {
+		nodes = words.Ranges(c.Nodes)
+	}
+	if len(c.Racks) > 0 {
+		nodes = fmt.Sprintf("rack %s (%s)", words.And(c.Racks), nodes)
+	}
+	clause := causeClauses[c.Kind]
+	switch {
+	case c.Kind == Link && len(c.Nodes) == 2:
+		clause = "The link failed between NODES"
+	case c.Kind == Clients && in.Errors > 0:
+		clause = "Requests failed, with no new fault"
+	case c.Kind == Down && len(c.Racks) > 0:
+		clause = "All of " + clause
+	}
+	return strings.NewReplacer("NODES", nodes, "UNITS", words.Count(c.Units, "unit"), "TIME", words.Span(c.Lasted)).Replace(clause)
+}
+
+// Explained returns the causes, but leaves Clients out if there is any other.
+func (in *Incident) Explained() []Cause {
+	if len(in.Causes) > 1 && in.Cause(Clients) != nil {
+		return in.Causes[:len(in.Causes)-1]
+	}
+	return in.Causes
+}
+
+// Summary is one sentence, with the main cause and what came of it.
+func (in *Incident) Summary() string {
+	main := &in.Causes[0]
+	var effects []string
+	if outage := in.Cause(Outage); outage != nil && outage != main {
+		effects = append(effects, in.Clause(outage))
+	}
+	stranded := in.stranded() > 0
+	if stranded {
+		effects = append(effects, words.Count(in.stranded(), "client")+" needed another gateway")
+	}
+	switch {
+	case in.Errors > 0 && in.Unnamed:
+		effects = append(effects, fmt.Sprintf("%s were hurt, with %s", in.victims(false), words.Count(int(in.Errors), "error")))
+	case in.Errors > 0:
+		effects = append(effects, fmt.Sprintf("%s got %s", in.victims(true), words.Count(int(in.Errors), "error")))
+	case len(in.Hurt) > 0:
+		effects = append(effects, fmt.Sprintf("%s waited for up to %s", in.victims(false), words.Span(in.Longest)))
+	case !stranded:
+		effects = append(effects, "no client was seen to be hurt")
+	}
+	if main.Kind == Clients && len(in.Busiest) > 0 {
+		b := in.Busiest[0]
+		effects = append(effects, fmt.Sprintf("the busiest client was %s, at %s/s on %s", b.Client, humanize.IBytes(uint64(b.Bytes)), b.Volume))
+	}
+	return in.Clause(main) + ": " + strings.Join(effects, ", and ") + "."
+}
+
+func (in *Incident) victims(onlyFailed bool) string {
+	var names []string
+	for _, h := range in.Hurt {
+		if h.Errors > 0 || !onlyFailed {
+			names = append(names, h.Client+" on "+h.Volume)
+		}
+	}
+	switch {
+	case in.Unnamed:
+		return "at least " + words.Count(in.Clients, "client")
+	case len(names) > 3:
+		return words.Count(len(names), "client")
+	}
+	return words.And(names)
+}
+
+// Matches reports whether each word is one of the incident's nodes, racks, volumes, clients or kinds, or is in its summary. Case does not matter.
+func (in *Incident) Matches(search string) bool {
+	wanted := strings.Fields(search)
+	if len(wanted) == 0 {
+		return true
+	}
+	known := slices.Concat(in.Unserved, in.Exposed)
+	for word := range strings.FieldsSeq(in.Summary()) {
+		known = append(known, strings.Trim(word, ".,:()"))
+	}
+	for _, c := range in.Explained() {
+		known = append(slices.Concat(known, c.Nodes, c.Racks), string(c.Kind))
+	}
+	note := func(volume, client string) {
+		known = append(append(known, volume, client), strings.Split(client, "/")...)
+	}
+	for _, h := range in.Hurt {
+		note(h.Volume, h.Client)
+	}
+	for _, b := range in.Busiest {
+		note(b.Volume, b.Client)
+	}
+	missing := func(word string) bool {
+		return !slices.ContainsFunc(known, func(k string) bool { return strings.EqualFold(k, word) })
+	}
+	return !slices.ContainsFunc(wanted, missing)
+}

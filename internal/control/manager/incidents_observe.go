@@ -1,0 +1,268 @@
+package manager
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/incident"
+	"causeway/internal/control/placement"
+)
+
+// outageRest is how many times as long as a count of the unserved units took the observer then goes without one.
+// It visits every unit, and holds back reports and decisions meanwhile.
+const outageRest, longestOutageRest = 500, 10 * time.Second
+
+// observer tells the incidents what a leader sees.
+type observer struct {
+	*leader
+	// outage is the last count's finding, and recount when the next may be.
+	outage  []incident.Fault
+	recount time.Time
+}
+
+// recordIncidents runs until the term ends.
+func (l *leader) recordIncidents() {
+	elected := incident.At(time.Now())
+	unled, ok := l.takeOverIncidents()
+	for ; !ok; unled, ok = l.takeOverIncidents() {
+		if l.ctx.Err() != nil {
+			return
+		}
+	}
+	gap := fault(incident.NoLeader, elected.Add(-unled))
+	gap.Over, gap.Until = true, elected
+	var leaderless []incident.Fault
+	l.View(func(s *placement.State) {
+		if s.Counts().Volumes > 0 { // a new cluster has missed nothing
+			leaderless = append(leaderless, gap)
+		}
+	})
+	o := &observer{leader: l}
+	o.step(leaderless)
+	for wait.Sleep(l.ctx, observeEvery) {
+		o.step(nil)
+	}
+}
+
+func (o *observer) step(faults []incident.Fault) {
+	a := &o.archive
+	var author cluster.Nonce
+	var read cluster.Epoch
+	var marks map[string]harmMark
+	a.change(func() { author, read, marks = a.Author, a.Epoch, a.Harms })
+
+	seen := incident.Observation{Faults: faults}
+	marks = o.gatherHarms(&seen, marks)
+	o.glance(func(e Evidence) {
+		seen.Now = incident.At(time.Now())
+		seeDecisions(&seen, e.State, read)
+		read = e.State.Epoch()
+		seeVerdicts(&seen, e)
+		seeDisks(&seen, e)
+		seeStaleCopies(&seen, e.State)
+		seeTraffic(&seen, e)
+		o.seeOutage(&seen, e)
+	})
+	a.change(func() {
+		if a.Author == author && o.ctx.Err() == nil {
+			a.Book.Step(seen)
+			a.Epoch, a.Harms, a.led, a.witnessed = read, marks, time.Now(), true
+		}
+	})
+}
+
+// gatherHarms asks only the gateways that report harm which has not been read. It returns the new marks.
+func (o *observer) gatherHarms(seen *incident.Observation, old map[string]harmMark) map[string]harmMark {
+	marks, questions := map[string]harmMark{}, map[string]uint64{}
+	o.glance(func(e Evidence) {
+		for name, mark := range old {
+			if n := e.State.Named(name); n != nil && n.Joined == mark.Joined {
+				marks[name] = mark
+			}
+		}
+		for n, said := range e.Reporting(cluster.Gateway) {
+			if read := marks[n.Name].Seq; said.Traffic.Harms > read {
+				questions[n.Name], marks[n.Name] = read, harmMark{n.Joined, read}
+			}
+		}
+	})
+	asked := incident.At(time.Now())
+	for gateway, harms := range askEach[uint64, []wire.Harm](o.ctx, o.Manager, wire.KindHarm, questions) {
+		for _, h := range harms {
+			seen.Harms = append(seen.Harms, incident.Harm{Harm: h, Gateway: gateway, At: asked.Add(-h.Age)})
+			marks[gateway] = harmMark{marks[gateway].Joined, h.Seq}
+		}
+	}
+	return marks
+}
+
+func fault(kind incident.Kind, since incident.Time, nodes ...string) incident.Fault {
+	return incident.Fault{Condition: incident.Condition{Kind: kind, Nodes: nodes, Since: since}}
+}
+
+func seeDecisions(seen *incident.Observation, s *placement.State, after cluster.Epoch) {
+	for _, d := range s.Decisions(after) {
+		at := incident.Time(d.Wall)
+		// With no incidents yet, as after an upgrade, the log's older decisions tell too little to make any.
+		if !incident.IsReaction(string(d.Action)) || after == 0 && seen.Now.Sub(at) > time.Minute {
+			continue
+		}
+		seen.Decisions = append(seen.Decisions, incident.Decision{Epoch: d.Epoch, At: at, Action: string(d.Action),
+			Verdict: incident.Kind(d.Verdict), Nodes: slices.Concat(d.Servers, d.Gateways), Units: len(d.Units)})
+		if d.Action == placement.ActionDegrade && len(d.Units) > 0 { // the copies may be back before the next look
+			f := fault(incident.Behind, at, s.Name(d.Units[0].Secondary))
+			f.Over, f.Until = true, at
+			for _, t := range d.Units {
+				countUnit(&f, s, t.Unit)
+			}
+			seen.Faults = append(seen.Faults, f)
+		}
+	}
+}
+
+func countUnit(f *incident.Fault, s *placement.State, id cluster.UnitID) {
+	f.Units++
+	if len(f.Volumes) >= incident.Listed {
+		return
+	}
+	if v := s.Volume(id.Volume()); v != nil && !slices.Contains(f.Volumes, v.Name) {
+		f.Volumes = append(f.Volumes, v.Name)
+	}
+}
+
+func seeVerdicts(seen *incident.Observation, e Evidence) {
+	s, alive := e.State, map[string]bool{} // by rack
+	for _, n := range s.Nodes() {
+		alive[n.Rack] = alive[n.Rack] || !n.Removed && !n.Down
+	}
+	for _, v := range s.Verdicts() {
+		blamed := slices.Concat(v.Servers, v.Gateways)
+		switch {
+		case v.Kind == cluster.VerdictGateway:
+			blamed = v.Gateways
+		case v.Kind == cluster.VerdictServer, v.Rack != "":
+			blamed = v.Servers
+		}
+		f := fault(incident.Kind(v.Kind), incident.Time(v.Wall).Add(-s.Settings().Window), s.Names(blamed)...)
+		if v.Rack != "" {
+			f.Racks = []string{v.Rack}
+		} else if v.Kind == cluster.VerdictDown && len(v.Servers) > 0 && !alive[s.Node(v.Servers[0]).Rack] {
+			f.Racks = []string{s.Node(v.Servers[0]).Rack}
+		}
+		for _, id := range v.Gateways {
+			if last, _ := e.Matrix.Latest(id); v.Kind == cluster.VerdictDown && last != nil {
+				f.Stranded += last.Status.Traffic.Clients
+			}
+		}
+		seen.Faults = append(seen.Faults, f)
+	}
+}
+
+func seeDisks(seen *incident.Observation, e Evidence) {
+	for n, said := range e.Reporting(cluster.Server) {
+		if said.DiskFailed || said.DiskHung {
+			seen.Faults = append(seen.Faults, fault(incident.Disk, seen.Now, n.Name))
+		} else if said.Full {
+			seen.Faults = append(seen.Faults, fault(incident.Full, seen.Now, n.Name))
+		}
+	}
+}
+
+func seeStaleCopies(seen *incident.Observation, s *placement.State) {
+	byServer := map[cluster.NodeID]*incident.Fault{}
+	for u := range s.EachBehind() {
+		stale := u.Secondary
+		if !u.Degraded && len(u.Further) > 0 {
+			stale = u.Further[len(u.Further)-1]
+		}
+		if byServer[stale] == nil {
+			byServer[stale] = new(fault(incident.Behind, seen.Now, s.Name(stale)))
+		}
+		if u.CurrentCount() == 1 {
+			countUnit(byServer[stale], s, u.ID)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(byServer)) {
+		seen.Faults = append(seen.Faults, *byServer[id])
+	}
+}
+
+// seeTraffic also tells of the longest wait, even if it was too short to be harm.
+func seeTraffic(seen *incident.Observation, e Evidence) {
+	for _, said := range e.Reporting(cluster.Gateway) {
+		if t := &said.Traffic; t.BusiestBytes > 0 {
+			seen.Busiest = append(seen.Busiest, incident.Busy{Use: t.Busiest, Bytes: t.BusiestBytes})
+		}
+	}
+	seen.Busiest = incident.Busiest(seen.Busiest)
+	if longest := e.Traffic().Longest; longest > 0 && longest < wire.Late {
+		seen.Harms = append(seen.Harms, incident.Harm{Harm: wire.Harm{Longest: longest}, At: seen.Now})
+	}
+}
+
+// mayHaveOutage is a cheap test. It is false while one rack fails over, which a count of all units might delay.
+func mayHaveOutage(e Evidence) bool {
+	troubled, gatewayServes := map[string]bool{}, false // racks
+	for _, n := range e.State.Nodes() {
+		if n.Role == cluster.Server && !n.Removed && (n.Down || n.Failed) {
+			troubled[n.Rack] = true
+		}
+	}
+	for n, said := range e.Reporting(cluster.Server) {
+		if len(said.Waits) > 0 {
+			return true
+		}
+		if said.DiskHung {
+			troubled[n.Rack] = true
+		}
+	}
+	for n, said := range e.Reporting(cluster.Gateway) {
+		if len(said.Survey.Stuck) > 0 {
+			return true
+		}
+		gatewayServes = gatewayServes || n.Fenced == 0
+	}
+	if len(troubled) == 1 {
+		for u := range e.State.EachDegraded() {
+			if troubled[e.State.Node(u.Primary).Rack] {
+				return true
+			}
+		}
+	}
+	return len(troubled) > 1 || !gatewayServes || e.State.Counts().Lost > 0 || e.State.Restoring()
+}
+
+func (o *observer) seeOutage(seen *incident.Observation, e Evidence) {
+	began := time.Now()
+	switch {
+	case !mayHaveOutage(e):
+		o.outage = nil
+	case !began.Before(o.recount):
+		o.outage = o.countUnserved(seen.Now, e.State)
+		o.recount = began.Add(min(outageRest*time.Since(began), longestOutageRest))
+	}
+	seen.Faults = append(seen.Faults, o.outage...)
+}
+
+func (o *observer) countUnserved(now incident.Time, s *placement.State) []incident.Fault {
+	service := o.planner.Service()
+	if service.Unavailable == service.Unknown {
+		return nil
+	}
+	f, primaries := fault(incident.Outage, now), map[cluster.NodeID]bool{}
+	for u := range s.Units() {
+		if unavailable, unknown := service.Of(u); unavailable && !unknown {
+			primaries[u.Primary] = true
+			countUnit(&f, s, u.ID)
+		}
+	}
+	if f.Units == 0 {
+		return nil
+	}
+	f.Nodes = s.Names(slices.Sorted(maps.Keys(primaries)))
+	return []incident.Fault{f}
+}
