@@ -51,6 +51,7 @@ func (a *app) volumeCreate() *cobra.Command {
 			return a.emit(v, func() {
 				a.printf("Created %s: %s.\n", v.Name, describeLayout(v))
 				a.printBarred(v)
+				a.warnOfSize(v)
 			})
 		})
 	sizeFlag(cmd, &spec.Size, "size", "the volume's size; it takes no space until written")
@@ -164,7 +165,10 @@ func (a *app) volumeResize() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.emit(v, func() { a.printf("%s is now %s.\n", v.Name, formatSize(v.Size)) })
+			return a.emit(v, func() {
+				a.printf("%s is now %s.\n", v.Name, formatSize(v.Size))
+				a.warnOfSize(v)
+			})
 		})
 	sizeFlag(cmd, &size, "size", "the new size")
 	return cmd

@@ -13,6 +13,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Backups of volumes](backup.md)
 - [The baseline](baseline.md)
 - [A fault must not start other work](calm-faults.md)
+- [Would a rack's loss fit?](capacity.md)
 - [Cascading moves](cascading-moves.md)
 - [When a request goes through another gateway](changing-gateways.md)
 - [Checking owners: a model, rivals and a contest](checking-owners.md)
@@ -40,6 +41,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Hedged reads](hedged-reads.md)
 - [Checking hot blocks: reduce first, then search](history-checker.md)
 - [Hot blocks](hot-blocks.md)
+- [Incidents](incidents.md)
 - [The check from outside](independent-checks.md)
 - [An iSCSI target, and who an initiator is](iscsi.md)
 - [Judging fences, releases and given-up writes exactly](judging-barriers-exactly.md)

@@ -146,6 +146,14 @@ type Status struct {
 	Generation cluster.Generation `cbor:",omitempty"`
 }
 
+// Spare returns how many bytes a server has below a share of its capacity, and before it refuses moves.
+func (s *Status) Spare(fullPercent int) int64 {
+	if s.Full {
+		return 0
+	}
+	return min(s.Capacity/100*int64(fullPercent), s.Capacity-s.Margin) - s.Used
+}
+
 // Shortfall is a copy that is missing blocks.
 type Shortfall struct {
 	Unit  cluster.UnitID

@@ -20,8 +20,8 @@ func (s *Service) handleCommands() {
 	flip := func(t toggle) *placement.Switch { return &placement.Switch{Name: t.Name, On: t.On} }
 
 	handle(s, opCreateVolume, s.createVolume)
-	changeVolume(s, opResizeVolume, func(r resize) cmd {
-		return cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}}
+	handle(s, opResizeVolume, func(ctx context.Context, c Call, r resize) (Volume, error) {
+		return s.commitSize(ctx, c, cmd{ResizeVolume: &placement.ResizeVolume{Name: r.Name, Size: r.Size}})
 	})
 	handle(s, opSetLimit, s.setLimit)
 	handle(s, opSetCopies, s.setCopies)
@@ -86,7 +86,13 @@ func (s *Service) createVolume(ctx context.Context, c Call, v NewVolume) (Volume
 	}
 	create := &placement.CreateVolume{Name: v.Name, Size: v.Size, UnitSize: layout.UnitSize, Stripe: layout.Stripe,
 		Shared: v.Shared, Readers: v.Readers, Writers: v.Writers, Copies: v.Copies}
-	return s.commitVolume(ctx, c, placement.Command{CreateVolume: create})
+	return s.commitSize(ctx, c, placement.Command{CreateVolume: create})
+}
+
+func (s *Service) commitSize(ctx context.Context, c Call, cmd placement.Command) (Volume, error) {
+	v, err := s.commitVolume(ctx, c, cmd)
+	s.warnOfSize(&v)
+	return v, err
 }
 
 func commit[Args any](s *Service, o op[Args, Done], word func(Args) placement.Command) {

@@ -16,6 +16,7 @@ func (s *Service) handleQuestions() {
 	handle(s, opStatus, s.status)
 	s.handleMissing()
 	handle(s, opIncidents, s.incidents)
+	handle(s, opCapacity, s.capacity)
 	handle(s, opTop, s.top)
 	handle(s, opTraffic, s.traffic)
 	handle(s, opSilent, s.silentServers)

@@ -200,15 +200,17 @@ func (k *snapshotter) pruneQuestions(id cluster.VolumeID) (set snapshots.Set, un
 	return set, units, questions
 }
 
-// SnapshotRoom asks the primaries what a volume's snapshots hold. silent counts the units whose servers did not say.
-func (m *Manager) SnapshotRoom(ctx context.Context, id cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
+// SnapshotRoom asks the primaries what some volumes' snapshots hold. silent counts the units whose servers did not say.
+func (m *Manager) SnapshotRoom(ctx context.Context, volumes ...cluster.VolumeID) (_ map[cluster.SnapshotID]wire.SnapshotRoom, silent int) {
 	type rooms = map[cluster.SnapshotID]wire.SnapshotRoom
 	questions, sums := map[string][]cluster.UnitID{}, rooms{}
 	m.View(func(s *placement.State) {
-		for _, u := range s.UnitsOf(id) {
-			silent++
-			if n := s.Node(u.Primary); !n.Down && !u.Lost && !u.Lacking {
-				questions[n.Name] = append(questions[n.Name], u.ID)
+		for _, id := range volumes {
+			for _, u := range s.UnitsOf(id) {
+				silent++
+				if n := s.Node(u.Primary); !n.Down && !u.Lost && !u.Lacking {
+					questions[n.Name] = append(questions[n.Name], u.ID)
+				}
 			}
 		}
 	})

@@ -61,11 +61,7 @@ func (b *budget) spare(id cluster.NodeID) (int64, bool) {
 	if r == nil || r.Status.Capacity <= 0 {
 		return 0, false
 	}
-	st := &r.Status
-	if st.Full {
-		return 0, true
-	}
-	return min(st.Capacity/100*int64(b.settings.FullPercent), st.Capacity-st.Margin) - st.Used, true
+	return r.Status.Spare(b.settings.FullPercent), true
 }
 
 // OverFull reports whether a server has said that it has no room to spare.
