@@ -29,11 +29,19 @@ type obstacles struct {
 type turn int
 
 const (
+	// firstTurn is for the units whose data is on one copy.
 	firstTurn turn = iota
+	// emptyTurn is for those on one copy that hold nothing.
+	emptyTurn
+	moveTurn
 	// spareTurn is for the units that have two current copies besides the one that leaves.
 	spareTurn
 	trashTurn
+	turns
 )
+
+// yields reports whether a move pauses to give its slot to one of an earlier turn. So a rebuild waits only for other rebuilds.
+func (t turn) yields() bool { return t >= moveTurn }
 
 func (p *plan) turnOf(u *placement.Unit, leaving cluster.NodeID) turn {
 	switch {
@@ -41,8 +49,25 @@ func (p *plan) turnOf(u *placement.Unit, leaving cluster.NodeID) turn {
 		return trashTurn
 	case hasSpare(u, leaving):
 		return spareTurn
+	case !u.Degraded:
+		return moveTurn
+	}
+	if size, _ := p.size(u); size == 0 {
+		return emptyTurn
 	}
 	return firstTurn
+}
+
+// inTurns sorts a departure's units.
+func (p *plan) inTurns(d *departure) (units [turns][]*placement.Unit) {
+	if d.units == nil && d.cause != placement.MoveStalled {
+		d.units = p.state.Held(d.ID)
+	}
+	for _, u := range d.units {
+		its := p.turnOf(u, d.ID)
+		units[its] = append(units[its], u)
+	}
+	return units
 }
 
 // hasSpare reports whether a unit has two current copies besides the one that leaves, if any does.
@@ -55,29 +80,34 @@ func hasSpare(u *placement.Unit, leaving cluster.NodeID) bool {
 func (p *plan) departAll(departures []*departure) {
 	departures = slices.DeleteFunc(slices.Clone(departures), func(d *departure) bool { return !d.due })
 	blocked := make([]obstacles, len(departures))
+	units := make([][turns][]*placement.Unit, len(departures))
 	for i, d := range departures {
-		p.depart(d, firstTurn, &blocked[i])
+		units[i] = p.inTurns(d)
 	}
-	p.tendYielding()
-	for i, d := range departures {
-		p.depart(d, spareTurn, &blocked[i])
+	give := func(now turn) {
+		p.tendYielding(now)
+		for i, d := range departures {
+			p.depart(d, units[i][now], &blocked[i])
+		}
 	}
+	give(firstTurn)
+	give(emptyTurn)
+	give(moveTurn)
+	give(spareTurn)
+	p.tendYielding(trashTurn)
 	waiting := slices.ContainsFunc(blocked, func(o obstacles) bool { return o.queued+o.unsized > 0 })
 	for i, d := range departures {
 		if !waiting && len(p.trash) > 0 {
-			p.depart(d, trashTurn, &blocked[i])
+			p.depart(d, units[i][trashTurn], &blocked[i])
 		}
 		p.noteObstacles(d, &blocked[i])
 	}
 }
 
-// depart starts moves off one server, of the units whose turn it is, as far as the cooldown and the budget allow.
-func (p *plan) depart(d *departure, now turn, o *obstacles) {
-	if d.units == nil && d.cause != placement.MoveStalled {
-		d.units = p.state.Held(d.ID)
-	}
-	for _, u := range d.units {
-		if p.turnOf(u, d.ID) != now || p.sheds(u) {
+// depart starts moves of some units off one server, as far as the cooldown and the budget allow.
+func (p *plan) depart(d *departure, units []*placement.Unit, o *obstacles) {
+	for _, u := range units {
+		if p.sheds(u) {
 			continue
 		}
 		// A move that runs is left to finish. The exception is where that

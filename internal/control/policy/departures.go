@@ -22,7 +22,9 @@ type departure struct {
 	why string
 	// braked is set if it gives up only the units that have lost two copies.
 	braked bool
-	// units are those that it gives up. Only then, and for MoveStalled, are they not all that it holds, and listed from the start.
+	// emptied is set if it gives up only those that it has come back without.
+	emptied bool
+	// units are those that it gives up. Only in those two cases, and for MoveStalled, are they not all that it holds, and listed from the start.
 	units []*placement.Unit
 }
 
@@ -97,6 +99,7 @@ func (b *Planner) departures() []*departure {
 	b.movesIn = map[cluster.NodeID]time.Duration{}
 	for _, n := range servers {
 		if b.state.Load(n.ID).Copies == 0 {
+			delete(b.rebuilding, n.ID)
 			continue
 		}
 		d := &departure{Node: n, due: true}
@@ -125,6 +128,9 @@ func (b *Planner) departures() []*departure {
 		case n.Held && approved(n):
 			key = verdict.Key{Kind: cluster.VerdictAmbiguous}
 		default:
+			if rest := b.restOfRebuild(n); rest != nil {
+				all = append(all, rest)
+			}
 			continue
 		}
 		if d.verdict = key.Kind; d.verdict != "" {

@@ -16,24 +16,25 @@ const keepPaused = 6 * time.Hour
 type plan struct {
 	*budget
 	// leaving has the servers that give up every unit, and lagging those that give up the copies that stall.
-	// Those in braked give up the units that have lost two.
-	leaving, lagging, braked map[cluster.NodeID]*departure
-	allocator                *placement.Allocator
-	trash                    map[cluster.VolumeID]bool
+	// Those in braked give up the units that have lost two, and those in emptied what they have come back without.
+	leaving, lagging, braked, emptied map[cluster.NodeID]*departure
+	allocator                         *placement.Allocator
+	trash                             map[cluster.VolumeID]bool
 	// taken has the units that already have a part in this plan.
 	taken map[cluster.UnitID]bool
 	// removed counts the copies that it takes from each server.
 	removed map[cluster.NodeID]int
 	// giving counts the moves that take a copy from each server.
 	giving map[cluster.NodeID]int
-	// yielding has the moves that yield, and should run. The running ones come first.
-	yielding  []*placement.Unit
+	// yielding has, by turn, the moves that should run if earlier turns leave them room. The running ones come first.
+	yielding  [turns][]*placement.Unit
 	reactions []placement.Reaction
 }
 
 func (b *Planner) moves() []placement.Reaction {
 	b.notes = nil
 	b.noteReplacedCopies()
+	b.watchRebuilds()
 	departures := b.departures()
 	switches := b.state.Switches()
 	if !switches.Rebalancing {
@@ -48,11 +49,13 @@ func (b *Planner) moves() []placement.Reaction {
 	}
 	p := &plan{budget: b.newBudget(), leaving: map[cluster.NodeID]*departure{}, lagging: map[cluster.NodeID]*departure{},
 		braked: map[cluster.NodeID]*departure{}, taken: map[cluster.UnitID]bool{}, removed: map[cluster.NodeID]int{},
-		giving: map[cluster.NodeID]int{}}
+		giving: map[cluster.NodeID]int{}, emptied: map[cluster.NodeID]*departure{}}
 	for _, d := range departures {
 		switch {
 		case d.cause == placement.MoveStalled:
 			p.lagging[d.ID] = d
+		case d.emptied:
+			p.emptied[d.ID] = d
 		case d.braked:
 			p.braked[d.ID] = d
 		default:
@@ -98,6 +101,8 @@ func (p *plan) reasonFor(u *placement.Unit) *departure {
 		return lagging
 	case p.braked[u.Leaving] != nil && lostTwo(u, u.Leaving):
 		return p.braked[u.Leaving]
+	case p.emptied[u.Leaving] != nil && p.lacksMost(u, u.Leaving):
+		return p.emptied[u.Leaving]
 	case d != nil && d.due:
 		return d
 	case u.Degraded && p.leaving[u.Primary] != nil:
@@ -192,8 +197,8 @@ func (p *plan) tend() {
 			continue
 		}
 		p.taken[u.ID] = true // its target is fine, so it keeps it
-		if yields(u) {
-			p.yielding = append(p.yielding, u)
+		if its := p.turnOf(u, u.Leaving); its.yields() {
+			p.yielding[its] = append(p.yielding[its], u)
 		} else {
 			p.resume(u, d)
 		}
@@ -215,22 +220,26 @@ func (p *plan) resume(u *placement.Unit, d *departure) {
 	r.Resume = append(r.Resume, u.Ref())
 }
 
-// yields reports whether a move only makes a third copy. It may take hours, so it gives way to those of units with fewer.
-func yields(u *placement.Unit) bool { return hasSpare(u, u.Leaving) }
+var whyYield = [turns]string{
+	moveTurn:  "Moves of units with two copies pause, to leave the caps to units with one.",
+	spareTurn: "Moves that make a third copy pause, to leave the caps to units with fewer.",
+	trashTurn: "Moves of volumes in the trash pause, to leave the caps to volumes in use.",
+}
 
 // keepRunning counts a move that runs. One that yields keeps its room, and gets its place under the caps in tendYielding.
 func (p *plan) keepRunning(u *placement.Unit) {
-	if !yields(u) {
+	its := p.turnOf(u, u.Leaving)
+	if !its.yields() {
 		p.spend(u, u.Target)
 		return
 	}
 	p.reserved[u.Target] += p.toCopy(u, u.Target)
-	p.yielding = append(p.yielding, u)
+	p.yielding[its] = append(p.yielding[its], u)
 }
 
-// tendYielding gives those moves what the others have left of the caps.
-func (p *plan) tendYielding() {
-	for _, u := range p.yielding {
+// tendYielding gives one turn's moves what the earlier turns have left of the caps.
+func (p *plan) tendYielding(now turn) {
+	for _, u := range p.yielding[now] {
 		target := p.state.Node(u.Target)
 		switch {
 		case u.Paused:
@@ -241,7 +250,7 @@ func (p *plan) tendYielding() {
 		case p.sendSlot(u) && p.receiveSlot(target):
 			p.takeSlots(u, u.Target)
 		default:
-			r := p.add(u, placement.ActionPauseMove, "", "Moves that make a third copy pause, to leave the caps to units with fewer.")
+			r := p.add(u, placement.ActionPauseMove, "", "%s", whyYield[now])
 			r.Pause = append(r.Pause, u.Ref())
 		}
 	}

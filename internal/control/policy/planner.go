@@ -42,6 +42,8 @@ type Planner struct {
 	swapDebt map[cluster.UnitID]time.Duration
 	// pausedSince has when this leader first saw each paused move.
 	pausedSince map[cluster.UnitID]time.Duration
+	// rebuilding has the servers whose rebuilds have begun, and not ended.
+	rebuilding map[cluster.NodeID]bool
 	// setbacks has the moves' targets that lately stalled or filled up.
 	setbacks map[copyID]setback
 	progress progress
@@ -71,14 +73,15 @@ type Planner struct {
 func New(s *placement.State, m *matrix.Matrix, term uint64, now time.Duration) *Planner {
 	b := &Planner{
 		state: s, matrix: m, classifier: verdict.New(now), term: term, start: now, now: now,
-		troubled: map[cluster.NodeID]time.Duration{},
-		searches: map[cluster.NodeID]search{},
-		faults:   map[verdict.Key]*fault{},
-		swapDebt: map[cluster.UnitID]time.Duration{},
-		setbacks: map[copyID]setback{},
-		progress: progress{watched: now},
-		measures: map[cluster.NodeID]*measurement{},
-		balance:  balance{moved: map[cluster.UnitID]int{}},
+		troubled:   map[cluster.NodeID]time.Duration{},
+		searches:   map[cluster.NodeID]search{},
+		faults:     map[verdict.Key]*fault{},
+		swapDebt:   map[cluster.UnitID]time.Duration{},
+		rebuilding: map[cluster.NodeID]bool{},
+		setbacks:   map[copyID]setback{},
+		progress:   progress{watched: now},
+		measures:   map[cluster.NodeID]*measurement{},
+		balance:    balance{moved: map[cluster.UnitID]int{}},
 	}
 	b.watchStranded() // Status may come before the first Step
 	return b

@@ -1,12 +1,10 @@
 package policy
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"causeway/internal/control/placement"
-	"causeway/internal/testbed/known"
 )
 
 // The rebalance's moves fill the new server's slots, and it is the best target for the rebuilds too.
@@ -45,6 +43,7 @@ func TestARebuildDoesNotWaitForARebalanceOfTheTrash(t *testing.T) {
 	if units := leftOnOneCopy(true, "256"); units > 0 {
 		t.Errorf("the rebuilds of %d units wait for the new server, though others are free", units)
 	}
-	units := leftOnOneCopy(true, "8")
-	known.Bug(t, known.Always, units > 0, fmt.Sprintf("the rebuilds of %d units in use have not begun", units))
+	if units := leftOnOneCopy(true, "8"); units > 0 {
+		t.Errorf("the rebuilds of %d units in use have not begun", units)
+	}
 }

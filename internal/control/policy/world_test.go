@@ -58,6 +58,8 @@ type modelNode struct {
 	refuses bool
 	// A server that is narrow takes one copy at a time.
 	narrow bool
+	// The stale copies of a server that was emptied hold only what it has been sent since.
+	emptied bool
 	// behind nodes apply no deltas.
 	behind  bool
 	applied cluster.Epoch
@@ -253,10 +255,10 @@ func (w *world) report(id cluster.NodeID) wire.Report {
 // stored returns how much of a unit a server has.
 func (w *world) stored(id cluster.UnitID, on cluster.NodeID) int64 {
 	switch u := w.state.Unit(id); {
+	case on == u.Target, u.Stale(on) && w.nodes[on].emptied:
+		return w.sent(job{id, on})
 	case u.HasCopy(on):
 		return w.sizes[id]
-	case on == u.Target:
-		return w.sent(job{id, on})
 	}
 	return 0
 }
