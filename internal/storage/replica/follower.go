@@ -60,6 +60,7 @@ type unacked struct {
 	size   int
 	op     opNumber // the primary's last when it was sent
 	waiter any
+	sentAt time.Duration // by a learner's clock
 }
 
 // restarted reports whether the log has seen the follower's server start again since the session opened.
@@ -76,7 +77,11 @@ func (f *follower) owes(lastRead ReadNumber) bool {
 func (f *follower) send(msg *wire.Apply, data buf.Buf, op opNumber, waiter any) {
 	f.sent++
 	msg.Session, msg.Index = f.session, f.sent
-	f.unacked.Push(unacked{f.sent, len(data.B), op, waiter})
+	change := unacked{index: f.sent, size: len(data.B), op: op, waiter: waiter}
+	if f.learner != nil {
+		change.sentAt = f.learner.clock
+	}
+	f.unacked.Push(change)
 	f.backlog += len(data.B)
 	// A change that must wait for a backlog goes behind it. On a narrow link, it would otherwise hold up what it waits for.
 	bulk := !f.required || f.learner != nil && f.learner.owesBacklog()
@@ -167,8 +172,11 @@ func (r *Replica) Acked(session wire.Session, index uint64) {
 		}
 		if f.learner != nil {
 			f.learner.earn(c.size)
-			f.learner.landed(c.index)
+			f.learner.landed(c)
 		}
+	}
+	if f.learner != nil && f.learner.trails {
+		f.learner.sealIfKeepingUp()
 	}
 	if f.state == replaying && f.unacked.Len() == 0 { // the next session finds the heads equal
 		f.close()

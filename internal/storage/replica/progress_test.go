@@ -47,7 +47,7 @@ func TestProgressIsReportedWhenItHappensAndOnlyThen(t *testing.T) {
 	l.Send(&Chunk{Index: 0}, nil)
 	l.Send(&Chunk{Index: 1}, nil)
 	expect("with two chunks on their way", 3)
-	l.landed(1)
+	l.landed(unacked{index: 1})
 	refuse(l)
 	expect("after one has landed and one was refused", 2)
 	expect("a report later, as the leader may have missed one", 2)
@@ -58,7 +58,7 @@ func TestProgressIsReportedWhenItHappensAndOnlyThen(t *testing.T) {
 	l.Next(0)
 	l.Send(&Chunk{Index: 1}, nil)
 	expect("inside that attempt", 2)
-	l.landed(1)
+	l.landed(unacked{index: 1})
 	expect("once it has landed a chunk", 1)
 	refuse(l)
 	e.rec.Stale = nil

@@ -89,6 +89,9 @@ type stallTimer struct {
 // primary's changes. So a follower that is late is asked whether it finishes anyone's.
 // That counts unless it says that this unit's turn has come, and its write is stuck.
 func (f *follower) tick(lastRead ReadNumber, ownWait, limit time.Duration) {
+	if f.learner != nil {
+		f.learner.tick()
+	}
 	t := &f.stall
 	acks, work := f.peer.Progress()
 	if !f.required { // its changes may be queued behind that data

@@ -24,14 +24,13 @@ const outrunSpan, outrunTimes = 3 * time.Second, 4
 // writers of a unit with two sound copies do not wait for it, even if the move then never ends.
 const leastTaken = 6 << 20
 
-// Nor do they go on waiting once a write has waited for this share of the deadline. Writers with that much in flight would
-// wait as long ever after, were the target to count. The move then stops gaining, and the managers try another target.
-// A target that has become twice as quick gets another chance.
-const longestHeldShare = 3
-
-// longestHeld bounds the wait of any one write, well short of timing.LongestWait, at which its gateway gives it up. The writers of an only copy are
-// then slowed to what they have in flight for each such span. A learner that cannot take even that gains nothing, and is replaced as stalled.
-const longestHeld = 25 * time.Second
+// longestHeld bounds the time for which a learner holds a write up, counted from its arrival at its gateway.
+//
+// The writers of a move then wait no more, since they would wait as long ever after, were the target to count. The move
+// stops gaining, and the managers try another target. One that has become twice as quick gets another chance.
+// The writers of an only copy are slowed to what they have in flight for each such span. A learner that
+// cannot take even that gains nothing, and is replaced as stalled.
+func (e *env) longestHeld() time.Duration { return e.Host.Settings().Deadline / 3 }
 
 // throttleSilence is the least silence of a learner at which writers stop waiting. One that receives bytes sends some back
 // with each packet, however long its queue is, so no queue excuses this silence.
@@ -71,9 +70,13 @@ func (l *Learner) watchBacklog() {
 		}
 		l.spanBegan, l.forwarded, l.stored, l.sentThen = p.now, 0, 0, l.sent
 	}
-	if p.urgent() && f.farBehind() || l.owesBacklog() {
+	l.noteSilence()
+	awaited := p.urgent() && f.farBehind() || l.owesBacklog()
+	if awaited {
 		l.pauses.note(f.stall.stuck)
 		l.silences.note(f.peer.BulkUnanswered())
+	}
+	if awaited || l.lag() >= lateAfter {
 		p.out.push(ProbeBulk{f.id})
 	}
 }
@@ -87,6 +90,14 @@ func (l *Learner) owesBacklog() bool {
 // Behind such a queue, an unusual silence proves nothing either.
 func (l *Learner) draining() bool {
 	return l.owesBacklog() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.Trickling())
+}
+
+// noteOverflow takes a write for which the backlog has no room. Nobody waits for a target that has yet to show that it does not crawl.
+func (l *Learner) noteOverflow() {
+	took, part := l.stored+l.sent-l.sentThen, max(l.p.now.Sub(l.spanBegan), outrunSpan/3)
+	if took*int64(outrunSpan/time.Millisecond) >= leastTaken*part.Milliseconds() {
+		l.noteOutrun()
+	}
 }
 
 func (l *Learner) noteOutrun() {
@@ -129,7 +140,7 @@ func (c *clients) throttle(q *Request) {
 // limitThrottle ends the urgency of a move that has held a write for too long.
 func (c *clients) limitThrottle() {
 	p := c.primary
-	if c.throttled.Len() == 0 || c.now.Sub(c.throttled.Peek().throttledAt) < c.Host.Settings().Deadline/longestHeldShare {
+	if c.throttled.Len() == 0 || c.now.Sub(c.throttled.Peek().throttledAt) < c.longestHeld() {
 		return
 	}
 	if f := p.follower(p.outran); f != nil && f.learner != nil && !p.alone {
@@ -155,7 +166,7 @@ func (c *clients) tellAwaited() {
 
 // unthrottle starts the next write that need wait no longer, and reports whether there was one.
 func (c *clients) unthrottle() bool {
-	if c.throttled.Len() == 0 || c.primary.outrunsLearners() && c.now.Sub(c.throttled.Peek().throttledAt) < longestHeld {
+	if c.throttled.Len() == 0 || c.primary.outrunsLearners() && c.now.Sub(c.throttled.Peek().throttledAt) < c.longestHeld() {
 		return false
 	}
 	c.startWrite(c.throttled.Pop())
@@ -170,7 +181,7 @@ func (p *primary) outrunsLearners() (outruns bool) {
 	}
 	for _, f := range p.followers {
 		switch {
-		case f.state != streaming || f.learner == nil:
+		case f.state != streaming || f.learner == nil || f.learner.falters():
 		case !f.farBehind() || f.learner.credit > 0:
 			return false
 		case f.learner.pauses.usual(f.stall.stuck, p.Host.Settings().StallAfter) && f.learner.silences.usual(f.peer.BulkUnanswered(), throttleSilence):
@@ -182,7 +193,13 @@ func (p *primary) outrunsLearners() (outruns bool) {
 
 // farBehind reports whether the follower is a learner that writers may have to wait for. Many short backlogs to one server make a long one.
 func (f *follower) farBehind() bool {
-	return !f.required && (f.backlog >= throttleAt || f.backlog > 0 && f.peer.Backlog() >= maxBacklog)
+	if f.required {
+		return false
+	}
+	l := f.learner
+	long := f.backlog >= throttleAt || f.backlog > 0 && f.peer.Backlog() >= maxBacklog
+	old := (l.trails || f.backlog >= cluster.ChunkSize) && l.lag() > l.longestLag()
+	return long || old
 }
 
 // spend takes the size of a write that is forwarded.

@@ -7,38 +7,90 @@ import (
 )
 
 // From its seal on, clients wait for a learner, and first for all the writes that it has been sent and has not stored.
-// A unit on one copy accepts that. One that still has two current copies does not, or a server that was dropped for its narrow
-// link would stall the unit for seconds at each return. So there a stale copy that has been filled trails until it keeps up.
-// So does one whose server stutters. It gets every write meanwhile, and so is at hand if the unit needs it: see reserve.go.
+// So one that has been filled trails until it keeps up: it is sealed only once its answers have lately been as prompt as
+// a current copy's must be. It gets every write meanwhile, and so is at hand if the unit needs it: see reserve.go.
+//
+// This only delays a seal, which may come at any time once every chunk has been sent. Safety does not rest on it.
+
+const (
+	// A learner may be later by a leewayShare of the time that it has trailed. So a slow one counts in the end, at a good moment.
+	leewayShare = 4
+	// A silence is held against a learner for recallTimes its length.
+	recallTimes = 16
+	// No more of one is recalled, so a link that has been mended is soon trusted.
+	longestRecalled = 2 * time.Second
+)
 
 // trailing is the state of a learner that has been filled, and not yet sealed.
 type trailing struct {
-	trails bool
-	// At markedAt, the last change that it had been sent was marked.
-	marked   uint64
-	markedAt time.Time
+	trails  bool
+	trailed time.Duration
+}
+
+// promptness is how well a learner has lately answered.
+type promptness struct {
+	// clock counts the ticks of its session, and lastTook is how long its last answer took by that.
+	clock, lastTook time.Duration
+	// silence is the longest of its link's that it has not lived down, as of notedAt.
+	silence time.Duration
+	notedAt time.Time
 }
 
 // third reports whether a server has a stale copy beside two current ones.
 func (r *Record) third(id cluster.NodeID) bool { return !r.Alone() && r.stale(id) }
 
-// mustKeepUp and heldOff report whether the learner's seal waits for the one reason, or the other.
-func (l *Learner) mustKeepUp() bool { return l.p.rec.third(l.f.id) && l.f.unacked.Len() > 0 }
-func (l *Learner) heldOff() bool    { return l.p.rec.third(l.f.id) && !l.f.peer.Steady() }
+func (l *Learner) tick() {
+	l.clock += TickEvery
+	if l.trails {
+		l.trailed += TickEvery
+	}
+}
 
-// sealIfKeepingUp runs at each step while the learner trails.
-func (l *Learner) sealIfKeepingUp() {
+// lag returns how long a write would wait for the learner.
+func (l *Learner) lag() time.Duration {
+	if l.f.unacked.Len() == 0 {
+		return 0
+	}
+	return max(l.clock-l.f.unacked.Peek().sentAt, l.lastTook)
+}
+
+// noteSilence runs at each step. A link that only has a queue is never silent for long, but one that loses packets is.
+func (l *Learner) noteSilence() {
+	if l.f.state != streaming { // a server that has just returned may take a while to be reached
+		return
+	}
+	forgotten := l.p.now.Sub(l.notedAt) / recallTimes
+	unanswered := min(l.f.peer.BulkUnanswered(), longestRecalled)
+	l.silence, l.notedAt = max(l.silence-forgotten, unanswered), l.p.now
+}
+
+// falters reports whether the learner's link has lately stood still. Nobody then waits for it.
+func (l *Learner) falters() bool { return l.silence >= l.p.Host.Settings().StallAfter/2 }
+
+// longestLag is the most that a learner is ever sealed with: what a secondary may be late by.
+func (l *Learner) longestLag() time.Duration {
+	return max(l.p.Host.LagPatience(), l.p.Host.Settings().StallAfter)
+}
+
+func (l *Learner) keepsUp() bool {
 	p, f := l.p, l.f
-	pastMark := !l.mustKeepUp() || f.unacked.Peek().index > l.marked
 	switch {
-	case l.heldOff():
-	case !l.mustKeepUp() || pastMark && p.now.Sub(l.markedAt) <= p.Host.LagPatience():
+	case p.rec.third(f.id): // it is dropped as soon as it lags, so its past does not matter
+		return f.peer.Steady() && l.lag() <= p.Host.LagPatience()
+	case f.id == p.rec.reserve() && p.now.Before(p.reserveUntil): // clients wait for it already
+		return true
+	}
+	leeway := min(max(p.Host.LagPatience(), l.trailed/leewayShare), l.longestLag())
+	return !l.falters() && max(l.lag(), l.silence) <= leeway
+}
+
+// sealIfKeepingUp runs at each step and each answer while the learner trails.
+func (l *Learner) sealIfKeepingUp() {
+	if l.need.IsEmpty() && l.keepsUp() {
 		l.trails = false
 		l.seal()
-	case pastMark:
-		l.marked, l.markedAt = f.sent, p.now
 	}
-	p.wantTick()
+	l.p.wantTick()
 }
 
 // fellBehind reports whether writers have outrun a learner that trails. Its job has ended, so it must begin again.

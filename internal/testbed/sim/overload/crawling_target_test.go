@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
-// Left alone, the move would end in about 12 s.
+// Left alone, the move would end in about 12 s. It must not end while they write 16 times what its target takes, since that would then set their pace.
 func TestACrawlingTargetHoldsUpNoWriter(t *testing.T) {
 	const size, span = 12 << 20, 8 * time.Second
 	sim.Tell(t, admin.NewVolume{Size: size, UnitSize: size}, func(s *sim.Story) {
@@ -31,7 +30,11 @@ func TestACrawlingTargetHoldsUpNoWriter(t *testing.T) {
 		if rate := (writers.bytes.Load() - before) / int64(span/time.Second); rate < narrowLink {
 			s.Errorf("with both copies sound, the writers got %d KiB/s", rate>>10)
 		}
-		known.Bug(s, known.Sometimes, s.Unit().MovingTo != "", "the writers have kept the move from ending")
+		if slowest := time.Duration(writers.slowest.Load()); slowest > time.Second {
+			s.Errorf("a write took %v", slowest)
+		}
+		writers.stop()
+		s.AwaitWithin(2*time.Minute, "the move's end", func() bool { return s.Decided("finish-move") > 0 })
 	})
 }
 

@@ -1,7 +1,6 @@
 package overload
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/sim"
 )
 
@@ -23,32 +21,24 @@ func TestAStaleCopyBehindALossyLinkHoldsUpNoWriter(t *testing.T) {
 		s.Net.Lose(s.B, 0.45)
 		s.Must(s.Start(s.B))
 
-		var written atomic.Int64
-		var over atomic.Bool
+		var longest atomic.Int64
 		var writers sync.WaitGroup
 		for at := int64(0); at < 1<<20; at += piece {
 			writers.Go(func() {
-				for p := make([]byte, piece); !over.Load(); time.Sleep(500 * time.Millisecond) {
-					if c.Write(p, at) == nil {
-						written.Add(1)
-					}
+				for began, p := time.Now(), make([]byte, piece); time.Since(began) < 4*time.Minute && s.Decided("rejoin") == 0; time.Sleep(500 * time.Millisecond) {
+					sent := time.Now()
+					_ = c.Write(p, at) // one that fails has taken too long
+					longest.Store(max(longest.Load(), int64(time.Since(sent))))
 				}
 			})
 		}
-		var waited time.Duration
-		for began := time.Now(); waited < tooLong && time.Since(began) < 4*time.Minute && s.Decided("rejoin") == 0; {
-			before := written.Load()
-			time.Sleep(time.Second)
-			waited += time.Second
-			if written.Load() > before {
-				waited = 0
-			}
+		writers.Wait()
+		s.Log("the longest write took", time.Duration(longest.Load()))
+		if waited := time.Duration(longest.Load()); waited >= tooLong {
+			s.Errorf("a write took %v while the log counted only the clean copy", waited)
 		}
-		known.Bug(s, known.Sometimes, waited >= tooLong, fmt.Sprintf("no write ended for %v while the log counted only the clean copy", waited))
 
 		s.Net.Lose(s.B, 0)
-		over.Store(true)
-		writers.Wait()
 		s.Whole()
 	})
 }
@@ -82,7 +72,10 @@ func TestAMoveToALossyServerHoldsUpNoWriter(t *testing.T) {
 		s.Set("copy-rate-server", "100MiB")
 		writers.Wait()
 		waited := time.Duration(longest.Load())
-		known.Bug(s, known.Sometimes, waited >= tooLong, fmt.Sprintf("a write to a unit with two clean copies took %v", waited))
+		s.Log("the longest write took", waited)
+		if waited >= tooLong {
+			s.Errorf("a write to a unit with two clean copies took %v", waited)
+		}
 
 		s.Net.Lose(target, 0)
 		s.Await("the drain's end", func() bool { return !slices.Contains(s.Unit().Copies, s.B) })
