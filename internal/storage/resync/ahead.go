@@ -2,14 +2,13 @@ package resync
 
 import (
 	"context"
-	"encoding/binary"
-	"math"
 	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/store"
+	"causeway/internal/transport/fair"
 	"causeway/internal/transport/link"
 )
 
@@ -26,16 +25,23 @@ type pieces struct {
 	job     *Job
 	round   uint64
 	calls   []piece
-	answers chan wire.Code
+	answers chan answer
+	// lastTrip is the time that the last one took. So much of the wait for the chunk to land is not the disk's.
+	lastTrip time.Duration
+}
+
+type answer struct {
+	code wire.Code
+	took time.Duration
 }
 
 type piece struct {
 	id   link.CallID
-	size int
+	leave func()
 }
 
 func newPieces(j *Job, round uint64) *pieces {
-	return &pieces{job: j, round: round, answers: make(chan wire.Code, cluster.ChunkSize/minPiece)}
+	return &pieces{job: j, round: round, answers: make(chan answer, store.ChunkBlocks)}
 }
 
 // send returns once the window has let the last piece in.
@@ -45,21 +51,21 @@ func (p *pieces) send(ctx context.Context, chunk packed) error {
 		j.noteUrgency()
 		blocks := firstOf(left, w.piece()/cluster.BlockSize)
 		size := sizeOf(blocks)
-		if err := w.enter(ctx, size); err != nil {
+		leave, err := w.enter(ctx, fair.Ports, int64(size))
+		if err != nil {
 			return err
 		}
 		msg := wire.Apply{Session: j.Open.Session, Op: wire.ApplyAhead, Detail: wire.Marshal(&wire.Chunk{Blocks: blocks, Round: p.round})}
-		sent := time.Now()
+		sent := w.now()
 		id := j.Peer.Call(wire.KindApply, msg.Append(nil), chunk.data.Slice(at, at+size), func(code wire.Code, reply []byte, _ buf.Buf) {
-			if now := time.Now(); len(reply) == arrivalSize {
-				arrived, shareThere := time.Duration(binary.LittleEndian.Uint64(reply)), float64(reply[8])/math.MaxUint8
-				w.observe(now, delays{trip: now.Sub(sent), out: arrived - sent.Sub(j.Pacer.born)})
-				w.claim(now, now.Sub(sent), min(shareThere, j.Pacer.out.add(now, size)))
+			if arrived, there, ok := parseArrival(reply); ok {
+				trip := fair.Trip{Sent: sent, Arrived: arrived, Answered: arrived, Returned: w.now()}
+				w.arrived(int64(size), trip, there.With(j.Pacer.load(&j.Pacer.out, size)))
 			}
-			w.leave(size)
-			p.answers <- code
+			leave()
+			p.answers <- answer{code, w.now() - sent}
 		})
-		p.calls = append(p.calls, piece{id, size})
+		p.calls = append(p.calls, piece{id, leave})
 		left, at = left.Without(blocks), at+size
 	}
 	return nil
@@ -69,10 +75,11 @@ func (p *pieces) send(ctx context.Context, chunk packed) error {
 func (p *pieces) await(ctx context.Context) error {
 	for range p.calls {
 		select {
-		case code := <-p.answers:
-			if code != wire.OK {
-				return code
+		case a := <-p.answers:
+			if a.code != wire.OK {
+				return a.code
 			}
+			p.lastTrip = a.took
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -85,19 +92,9 @@ func (p *pieces) await(ctx context.Context) error {
 func (p *pieces) cancel() {
 	for _, call := range p.calls {
 		if p.job.Peer.Cancel(call.id) {
-			p.job.Window.leave(call.size)
+			call.leave()
 		}
 	}
-}
-
-const arrivalSize = 9
-
-// Arrival is a learner's answer to a piece that went ahead: the time on its own clock,
-// and the share of copies in all that its server receives.
-func (p *Pacer) Arrival(size int) []byte {
-	now := time.Now()
-	reply := binary.LittleEndian.AppendUint64(make([]byte, 0, arrivalSize), uint64(now.Sub(p.born)))
-	return append(reply, byte(math.Round(p.in.add(now, size)*math.MaxUint8)))
 }
 
 // firstOf returns up to n of a mask's blocks.

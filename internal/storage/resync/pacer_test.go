@@ -14,7 +14,7 @@ import (
 func TestResyncGoesBeforeMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budget, span = 200 << 20, 10 * time.Second
-		p := NewPacer(func() int64 { return budget }, nil)
+		p := NewPacer(func() int64 { return budget }, nil, noClients{})
 		ctx, stop := context.WithTimeout(t.Context(), span)
 		defer stop()
 		var resynced, moved atomic.Int64
@@ -45,7 +45,7 @@ func (inTrash) InTrash() bool { return true }
 func TestAVolumeInUseDoesNotQueueBehindTheTrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond = 1 << 20
-		p := NewPacer(func() int64 { return perSecond }, nil)
+		p := NewPacer(func() int64 { return perSecond }, nil, noClients{})
 		var copies sync.WaitGroup
 		defer copies.Wait()
 		for range maxJobs {

@@ -1,0 +1,195 @@
+package fair
+
+import (
+	"math"
+	"time"
+)
+
+// Copies between servers are the lowest class. Their windows follow the same rule as clients', with a target below any
+// client's. So they take what clients leave of a port or a disk, and make way as soon as a queue forms.
+// journal/design/copies-below-clients.md says what each rule gains.
+
+const (
+	// spareTarget is below tightTarget. With no clients at either end, copies have looseTarget.
+	spareTarget = 500 * time.Microsecond
+	// Beside clients, a chunk may take the disks spareForDisks more than twice the least that one has.
+	spareForDisks = 5 * time.Millisecond
+	// A piece is an eighth of its window, within these bounds.
+	leastSparePiece, mostSparePiece = 2 * Block, 256 << 10
+	// A window that is smaller than one piece is kept by resting after each, for up to mostRest times its time.
+	mostRest    = 7
+	longestRest = 100 * time.Millisecond
+)
+
+// A unit on one copy must get its second however busy its servers are. Nobody knows a port's capacity, but a full port
+// carries exactly that. So it is enough to compare the copies' bytes with all that either server carries. That counts
+// all of a server's copies together, so many rebuilds at once still leave clients the rest.
+const (
+	keptShare = 0.25
+	// ShareSpan is the time over which a share is measured.
+	ShareSpan = 100 * time.Millisecond
+	// No share is claimed in a longer queue than this. Links would take it for a fault.
+	longestClaimed = 2 * lightTarget
+	// firstClaim is where a claim starts, in a queue that leaves the window nothing.
+	firstClaim = 4 * smallPiece
+)
+
+// Stage is a part of a copy's way that has a window of its own.
+type Stage int
+
+// The stages.
+const (
+	Ports Stage = iota // a piece, until it has arrived
+	Disks              // a chunk, from its read until it is stored
+	Stages
+)
+
+// Load is what a server says of its clients to the copies that cross it.
+type Load struct {
+	// Serves is set if it has lately had any.
+	Serves bool
+	Need   Need
+	// Share is the copies' part of its traffic, in their direction.
+	Share float64
+}
+
+// With returns the load of both ends of a path.
+func (l Load) With(o Load) Load {
+	return Load{l.Serves || o.Serves, max(l.Need, o.Need), min(l.Share, o.Share)}
+}
+
+// Background paces the copies from one server to another.
+type Background struct {
+	stages [Stages]stage
+	gauge  Gauge
+	load   Load
+	// diskBase is the least that a chunk has lately taken the disks.
+	diskBase time.Duration
+
+	// While restoring counts any unit on one copy, the ports' window is at least claim.
+	restoring int
+	claim     float64
+	claimedAt time.Duration
+	// Forwarded is the bytes of clients' writes that are on their way to the same learners, in the same queue.
+	Forwarded int64
+}
+
+type stage struct {
+	window
+	restUntil time.Duration
+}
+
+// NewBackground returns a pacer that knows nothing of its path.
+func NewBackground() *Background {
+	b := new(Background)
+	b.stages[Ports].size, b.stages[Disks].size = 2*leastSparePiece, 4*largePiece
+	return b
+}
+
+// Restore is called as a copy begins, or ceases, to be one that keeps a share.
+func (b *Background) Restore(begins bool) {
+	if begins {
+		b.restoring++
+		return
+	}
+	b.restoring--
+}
+
+func (b *Background) limit(s Stage) float64 {
+	size := b.stages[s].size
+	if b.load.Need == Behind && s == Disks {
+		size /= yieldTimes
+	}
+	switch {
+	case b.restoring == 0:
+		return size
+	case s == Disks:
+		return max(size, 4*largePiece+b.claim)
+	}
+	return max(size, b.claim, leastSparePiece, float64(b.Forwarded)*2/3)
+}
+
+// Piece returns how many bytes to send at a time.
+func (b *Background) Piece() int64 {
+	return min(max(blocks(max(b.stages[Ports].size, b.claim)/4), leastSparePiece), mostSparePiece)
+}
+
+// Enter takes room for some bytes. If there is none, the caller tries again after the rest, or if that is zero, after a Leave.
+func (b *Background) Enter(now time.Duration, s Stage, bytes int64) (entered bool, rest time.Duration) {
+	w := &b.stages[s]
+	if now < w.restUntil && b.restoring == 0 {
+		return false, w.restUntil - now
+	}
+	if w.underWay > 0 && float64(w.underWay+bytes) > b.limit(s) {
+		w.filledAt = now
+		return false, 0
+	}
+	w.underWay += bytes
+	return true, 0
+}
+
+// Leave gives back room that was taken at a time.
+func (b *Background) Leave(now time.Duration, s Stage, bytes int64, since time.Duration) {
+	w := &b.stages[s]
+	w.underWay -= bytes
+	excess := min(float64(bytes)/b.limit(s)-1, mostRest)
+	w.restUntil = now + min(time.Duration(excess*float64(now-since)), longestRest)
+}
+
+// Arrived takes the answer to a piece, before its Leave.
+func (b *Background) Arrived(bytes int64, trip Trip, load Load) {
+	w, target := &b.stages[Ports], looseTarget
+	if load.Serves {
+		target = spareTarget
+	}
+	b.load = load
+	queued, _ := b.gauge.Queues(trip)
+	w.learn(bytes, trip.took(), target-queued, leastSparePiece/(mostRest+1))
+	if w.size <= leastSparePiece {
+		b.gauge.doubt(trip.took())
+	}
+	b.steerClaim(trip, queued)
+}
+
+// Stored takes a chunk that has landed, before its Leave. Of all that it took, some was the two disks'.
+func (b *Background) Stored(bytes int64, took, disks time.Duration) {
+	w := &b.stages[Disks]
+	switch {
+	case b.diskBase == 0 || disks < b.diskBase:
+		b.diskBase = disks
+	case w.underWay <= 4*largePiece: // so little is no queue: the base was that of smaller chunks
+		b.diskBase += (disks - b.diskBase) / baseRise
+	}
+	target := diskTarget
+	if b.load.Serves {
+		target = spareForDisks
+	}
+	w.learn(bytes, max(took, 1), target+2*b.diskBase-disks, largePiece/2)
+}
+
+func (w *stage) learn(bytes int64, took, spare time.Duration, floor float64) {
+	met := sample{bytes: float64(bytes), ahead: float64(w.underWay), took: took}
+	w.size = w.towards(met, spare, took, floor)
+}
+
+// steerClaim waits until its last step can have shown.
+func (b *Background) steerClaim(trip Trip, queued time.Duration) {
+	now := trip.Returned
+	if b.restoring == 0 {
+		b.claim = 0
+		return
+	}
+	if now-b.claimedAt < ShareSpan+trip.took() {
+		return
+	}
+	step := min(math.Sqrt(keptShare/b.load.Share), 2) // the root halves it, since a share is a noisy measure
+	switch unused := b.stages[Ports].filledAt < b.claimedAt; {
+	case queued > longestClaimed:
+		b.claim *= min(step, float64(longestClaimed)/float64(queued))
+	case step <= 1:
+		b.claim *= step
+	case !unused:
+		b.claim = max(b.claim*step, firstClaim)
+	}
+	b.claimedAt = now
+}
