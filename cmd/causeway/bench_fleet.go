@@ -17,6 +17,8 @@ const benchFleetHelp = `Each part starts a throwaway lab, checks every answer th
 A missed target is marked, and is no error. These parts run --servers and --gateways, which by default need 32 cores and 24 GiB:
 
   idle      the time to serve, and the cores and memory used at rest
+  rebuild   a dead server of 12 TB is rebuilt beside editors, in a scale model of 25 Gb/s ports
+  rack      the same for a rack, which needs 25 GiB of free space
   storm     half of the links flap under load, an unrelated server is cut off, and all heal
   clients   --clients connect at once, each to a volume of its own
   thin      2.4 PB as 1,200 units and as --units, and each command's time at that size

@@ -75,6 +75,8 @@ func parts() []part {
 		{name: "restart", racks: 2, servers: 2, gateways: 1, measure: (*trial).restart},
 		{name: "moves", racks: 3, servers: 6, gateways: 3, measure: (*trial).movesBesideEditors},
 		{name: "moves-4k", racks: 3, servers: 6, gateways: 3, measure: (*trial).movesBesideSmallRequests},
+		{name: "rebuild", large: true, measure: (*trial).rebuildServer},
+		{name: "rack", large: true, measure: (*trial).rebuildRack},
 		{name: "resume", racks: 3, servers: 3, gateways: 1, measure: (*trial).resume},
 		{name: "full", racks: 4, servers: 12, gateways: 3, capacity: fullCapacity, measure: (*trial).full},
 		{name: "failover", racks: 4, servers: 12, gateways: 6, measure: (*trial).failover},
