@@ -76,9 +76,9 @@ func DefaultSettings() Settings {
 		SuspectAfter:    150 * time.Millisecond,
 		StallAfter:      time.Second,
 		Deadline:        15 * time.Second,
-		CopyRateServer:  200 << 20,
-		CopyRateRack:    1 << 30,
-		CopyRateCluster: 8 << 30,
+		CopyRateServer:  MaxCopyRate,
+		CopyRateRack:    MaxCopyRate,
+		CopyRateCluster: MaxCopyRate,
 		ScrubEvery:      7 * 24 * time.Hour,
 		TrashFor:        7 * 24 * time.Hour,
 		FullPercent:     85,
@@ -173,7 +173,7 @@ func (s *Settings) fields() []field {
 		duration("suspect-after", &s.SuspectAfter, 10*ms, time.Minute, "how long a server may be silent before its partners write alone; up to 100 ms less if its machine is silent too, and 130 ms more if not"),
 		duration("stall-after", &s.StallAfter, 10*ms, time.Hour, "the same for a partner that answers but makes no progress"),
 		durationWithUnit("deadline", &s.Deadline, time.Second, day, "how long a request waits for a safe route before it fails"),
-		rate("copy-rate-server", &s.CopyRateServer, "bytes a second that one server may send for moves, resyncs and scrubs"),
+		rate("copy-rate-server", &s.CopyRateServer, "a cap on one server's moves, resyncs, scrubs and merges, which otherwise take what clients leave"),
 		s.copyRateMachine(),
 		rate("copy-rate-rack", &s.CopyRateRack, "the same for a rack"),
 		rate("copy-rate-cluster", &s.CopyRateCluster, "the same for the cluster"),
@@ -187,17 +187,17 @@ func (s *Settings) fields() []field {
 	}
 }
 
-// defaultCopyRateMachine is under half of a 10 Gb/s port.
-const defaultCopyRateMachine = 512 << 20
+// MaxCopyRate caps nothing: copies then take what clients leave of the ports and disks.
+const MaxCopyRate = 1 << 40
 
-// MachineCopyRate returns the bytes a second that a machine's servers may copy together. It never holds back a lone server.
+// MachineCopyRate returns the bytes a second that a machine's servers may copy together.
 func (s Settings) MachineCopyRate() int64 {
-	return max(s.CopyRateServer, cmp.Or(s.CopyRateMachine, defaultCopyRateMachine))
+	return cmp.Or(s.CopyRateMachine, MaxCopyRate)
 }
 
 func (s *Settings) copyRateMachine() field {
-	f := rate("copy-rate-machine", &s.CopyRateMachine, "the same for a machine, which always gets at least one server's")
-	return zeroMeans(defaultCopyRateMachine, &s.CopyRateMachine, f, formatRate)
+	f := rate("copy-rate-machine", &s.CopyRateMachine, "the same for a machine")
+	return zeroMeans(MaxCopyRate, &s.CopyRateMachine, f, formatRate)
 }
 
 func (s *Settings) copies() field {
@@ -253,7 +253,7 @@ func number(name string, p *int, lo, hi int, help string) field {
 }
 
 func rate(name string, p *int64, help string) field {
-	return bounded(name, p, 64<<10, 1<<40, help, "a rate", quantity.LoggedRate, quantity.ParseRate, formatRate)
+	return bounded(name, p, 64<<10, MaxCopyRate, help, "a rate", quantity.LoggedRate, quantity.ParseRate, formatRate)
 }
 
 func formatRate(n int64) string { return humanize.IBytes(uint64(n)) + "/s" }

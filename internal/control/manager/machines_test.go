@@ -74,6 +74,7 @@ func TestAPortCarriesWhatAllItsServersDo(t *testing.T) {
 
 func TestAMachinesServersShareItsRateOfCopying(t *testing.T) {
 	c, settings := copiers{}, cluster.DefaultSettings()
+	settings.CopyRateMachine = 512 << 20
 	on := func(machine string, id cluster.NodeID) int64 {
 		return c.share(0, &cluster.Node{ID: id, Address: cluster.Address{Rack: machine, MachineName: machine}}, true, settings)
 	}
@@ -83,8 +84,7 @@ func TestAMachinesServersShareItsRateOfCopying(t *testing.T) {
 	if got := on("h1", 0); got != 64<<20 {
 		t.Errorf("one of eight may copy %d bytes a second", got)
 	}
-	settings.CopyRateServer = 800 << 20
-	if got := on("h2", 8); got != settings.CopyRateServer {
+	if got := on("h2", 8); got != settings.CopyRateMachine {
 		t.Errorf("a lone server may copy %d bytes a second", got)
 	}
 }

@@ -36,6 +36,7 @@ func (t *txn) upgrade() {
 		t.p.Format = 6
 		t.p.Choices = nil
 		t.dropGuesses()
+		t.liftCopyRates()
 	}
 	if skips5 {
 		t.permitEarlierDrops()

@@ -81,7 +81,7 @@ type State struct {
 
 // New returns the state of an empty log.
 func New() *State {
-	s := &State{p: persistent{Settings: cluster.DefaultSettings()}}
+	s := &State{p: persistent{Settings: firstSettings()}}
 	s.derive()
 	return s
 }

@@ -17,6 +17,9 @@ import (
 // reserveWait bounds the wait. There is none for a reserve that lacks more than could be sent in that time.
 const reserveWait = 8 * TickEvery
 
+// reserveRate is the bytes a second that this counts on.
+const reserveRate = 200 << 20
+
 // reserve returns the stale copy that was dropped first, if there are two, and otherwise zero.
 func (r *Record) reserve() cluster.NodeID {
 	if len(r.Stale) < 2 {
@@ -44,7 +47,7 @@ func (p *primary) awaitsReserve() bool {
 	if id == 0 || !p.now.Before(p.reserveUntil) || !p.onOneDisk() || !p.wantsFilled(id) {
 		return false
 	}
-	f, sendable := p.follower(id), float64(p.Host.Settings().CopyRateServer)*reserveWait.Seconds()
+	f, sendable := p.follower(id), float64(min(p.Host.Settings().CopyRateServer, reserveRate))*reserveWait.Seconds()
 	farBehind := f != nil && f.learner != nil && float64(f.learner.need.GetCardinality()*cluster.ChunkSize) > sendable
 	return !farBehind && !p.Host.Peer(id).Overdue(false)
 }

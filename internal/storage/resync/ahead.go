@@ -36,7 +36,7 @@ type answer struct {
 }
 
 type piece struct {
-	id   link.CallID
+	id    link.CallID
 	leave func()
 }
 

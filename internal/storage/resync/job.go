@@ -171,7 +171,7 @@ func work(ctx context.Context, t *transfer, more <-chan *transfer) error {
 // inTurn is the Pacer's. The trash learns whether it is outranked one chunk at a time, since a chunk that is not
 // may wait long for room if the learner's link or disk sets the pace.
 func (j *Job) inTurn(ctx context.Context, send func(givesWay bool) error) error {
-	return inLine(ctx, j.Source, j.Room.trash, func() error { return j.Pacer.inTurn(ctx, j.rank(), send) })
+	return inLine(ctx, j.Source, j.Room.trash, func() error { return j.Pacer.inTurn(ctx, j.rank(), 0, send) })
 }
 
 func (j *Job) rank() rank {
@@ -196,7 +196,7 @@ func (j *Job) setUrgent(urgent bool) {
 	defer j.mu.Unlock()
 	if urgent != j.urgent {
 		j.urgent = urgent
-		j.Window.guarantee(urgent)
+		j.Window.restore(urgent)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
+	"causeway/internal/transport/fair"
 )
 
 func TestResyncGoesBeforeMoves(t *testing.T) {
@@ -21,7 +22,7 @@ func TestResyncGoesBeforeMoves(t *testing.T) {
 		var copies sync.WaitGroup
 		start := func(restores bool, size int, sent *atomic.Int64) {
 			copies.Go(func() {
-				for p.inTurn(ctx, map[bool]rank{false: moving, true: restoring}[restores], func(bool) error { return p.Spend(ctx, size) }) == nil {
+				for p.inTurn(ctx, map[bool]rank{false: moving, true: restoring}[restores], 0, func(bool) error { return p.Spend(ctx, size) }) == nil {
 					sent.Add(int64(size))
 				}
 			})
@@ -36,6 +37,11 @@ func TestResyncGoesBeforeMoves(t *testing.T) {
 		}
 	})
 }
+
+type noClients struct{}
+
+func (noClients) Load() fair.Load { return fair.Load{} }
+func (noClients) Wait() bool      { return false }
 
 // inTrash is a Source that knows nothing else.
 type inTrash struct{ Source }

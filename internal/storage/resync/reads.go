@@ -32,8 +32,8 @@ func toRead(needed store.Mask) store.Mask {
 	}
 }
 
-// costOf returns the bytes that the budget is charged for reading some of a chunk's blocks.
-func costOf(needed store.Mask) (bytes int) {
+// CostOf returns the bytes that the budget is charged for reading some of a chunk's blocks.
+func CostOf(needed store.Mask) (bytes int) {
 	for _, n := range toRead(needed).Runs() {
 		bytes += max(n, leastRead) * cluster.BlockSize
 	}

@@ -18,8 +18,8 @@ func TestAChunkPaysForFewReadsThatCoverItsChanges(t *testing.T) {
 		for range read.Runs() {
 			reads++
 		}
-		if !needed.Without(read).Empty() || reads > mostReads || costOf(needed) < sizeOf(read) {
-			t.Errorf("%x is read as %x, in %d reads, at a cost of %d", needed, read, reads, costOf(needed))
+		if !needed.Without(read).Empty() || reads > mostReads || CostOf(needed) < sizeOf(read) {
+			t.Errorf("%x is read as %x, in %d reads, at a cost of %d", needed, read, reads, CostOf(needed))
 		}
 		if changes <= mostReads && read.Count() > changes*(1+smallGap) {
 			t.Errorf("%d blocks are read for %d", read.Count(), changes)

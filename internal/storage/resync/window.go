@@ -13,7 +13,7 @@ import (
 
 // Window gives a fair.Background a lock and a clock. All the copies to one server wait for it, in order of arrival.
 type Window struct {
-	born  time.Time // the zero of its clock
+	born  time.Time                        // the zero of its clock
 	turns [fair.Stages]*semaphore.Weighted // held by the first in line
 	eased [fair.Stages]chan struct{}
 

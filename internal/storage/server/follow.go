@@ -47,6 +47,9 @@ func (s *Server) handleApply(call *link.Request) {
 		return
 	}
 	s.adviser.arrive(call, fair.Demand{Need: change.Need})
+	if change.Writer.Generation != 0 { // a learner's writes have no stamp
+		s.clientLoad.note(call.Arrived)
+	}
 	s.noteSize(int64(len(call.Body.B)))
 	u := s.unit(change.Session.Unit)
 	if u == nil {

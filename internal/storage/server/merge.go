@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"time"
 
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
@@ -69,6 +70,7 @@ func (u *unit) mergePass(id cluster.SnapshotID) error {
 func (u *unit) mergeChunk(chunk int64) error {
 	var hold *replica.Hold
 	var read int
+	began := time.Now()
 	err := u.await(u.s.ctx, func(r *replica.Replica, waiter any) wire.Code {
 		hold = r.HoldToMerge(chunk, waiter)
 		return wire.OK
@@ -80,7 +82,8 @@ func (u *unit) mergeChunk(chunk int64) error {
 	if err != nil {
 		return err
 	}
-	return u.s.pacer.SpendSpare(u.s.ctx, max(read, cluster.BlockSize))
+	u.s.pacer.Tend(u.s.ctx, began, max(read, cluster.BlockSize))
+	return u.s.ctx.Err()
 }
 
 // mergeHeld returns how many bytes it has read. It copies a bad block only if no copy can ever have it.

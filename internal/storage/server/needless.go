@@ -168,7 +168,7 @@ func (s *Server) vet(v *vetting) error {
 			return wire.Busy
 		}
 		v.next = chunk
-		found, err := u.checkChunk(s.pacer.SpendSpare, chunk, v.on)
+		found, err := u.checkChunk(s.pacer.Tend, chunk, v.on)
 		if err != nil {
 			return err
 		}

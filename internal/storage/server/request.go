@@ -52,6 +52,7 @@ func (s *Server) handleIO(call *link.Request) {
 	}
 	s.adviser.arrive(call, q.IO.Demand)
 	s.adviser.noteWait(q.IO.Waited)
+	s.clientLoad.note(call.Arrived)
 	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
 	u.mu.Lock()

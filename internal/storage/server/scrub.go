@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +9,7 @@ import (
 
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
+	"causeway/internal/storage/resync"
 	"causeway/internal/storage/store"
 )
 
@@ -31,6 +31,7 @@ func (s *Server) scrub() {
 	for wait.Sleep(s.ctx, scrubNap) {
 		units := shuffled(s.allUnits())
 		chunks, counted := s.countChunks(units), time.Now()
+		reckoned := counted
 		skipped, cause := 0, error(nil)
 		for u, chunk := range s.chunksToScrub(units) {
 			for owed < 1 {
@@ -41,7 +42,8 @@ func (s *Server) scrub() {
 					chunks, counted = max(chunks, s.countChunks(units)), time.Now()
 				}
 				pass := max(chunks, 1, float64(s.store.Usage().Used/cluster.ChunkSize))
-				owed += pass * float64(scrubNap) / float64(s.settings().ScrubEvery)
+				owed += pass * float64(time.Since(reckoned)) / float64(s.settings().ScrubEvery)
+				reckoned = time.Now()
 			}
 			owed = min(owed, max(chunks, 1)) - 1
 			if s.unit(u.id) != u {
@@ -75,7 +77,7 @@ func (s *Server) scrubIndex() {
 }
 
 func (u *unit) scrubChunk(chunk int64) error {
-	found, err := u.checkChunk(u.s.pacer.SpendSpare, chunk)
+	found, err := u.checkChunk(u.s.pacer.Tend, chunk)
 	if err == nil {
 		u.s.counts.scrubbedBytes.Add(cluster.ChunkSize)
 		u.s.counts.unreadable.Add(uint64(found.unreadable))
@@ -174,10 +176,10 @@ type checked struct {
 
 // checkChunk reads a chunk from every current copy's disk, within the budget, and repairs each
 // from any that has its blocks. That includes the replaced copies that are named.
-func (u *unit) checkChunk(spend func(context.Context, int) error, chunk int64, replaced ...cluster.NodeID) (found checked, err error) {
-	if err := spend(u.s.ctx, cluster.ChunkSize); err != nil {
-		return found, err
-	}
+func (u *unit) checkChunk(pay resync.Payment, chunk int64, replaced ...cluster.NodeID) (found checked, err error) {
+	began := time.Now()
+	_, stored, _ := u.s.store.Chunk(u.id, chunk) // the read meets the same error
+	defer pay(u.s.ctx, began, resync.CostOf(stored))
 	from := chunk * cluster.ChunkSize
 	err = u.holding(u.s.ctx, chunk, func() error {
 		m, err := u.newReadRepair(from) // before the read, since what is read may be written to a secondary

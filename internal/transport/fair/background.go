@@ -14,7 +14,7 @@ const (
 	spareTarget = 500 * time.Microsecond
 	// Beside clients, a chunk may take the disks spareForDisks more than twice the least that one has.
 	spareForDisks = 5 * time.Millisecond
-	// A piece is an eighth of its window, within these bounds.
+	// A piece is a quarter of its window, within these bounds.
 	leastSparePiece, mostSparePiece = 2 * Block, 256 << 10
 	// A window that is smaller than one piece is kept by resting after each, for up to mostRest times its time.
 	mostRest    = 7
@@ -98,7 +98,7 @@ func (b *Background) Restore(begins bool) {
 func (b *Background) limit(s Stage) float64 {
 	size := b.stages[s].size
 	if b.load.Need == Behind && s == Disks {
-		size /= yieldTimes
+		size = min(size, largePiece)
 	}
 	switch {
 	case b.restoring == 0:
