@@ -71,7 +71,7 @@ func (l *Learner) watchBacklog() {
 		l.spanBegan, l.forwarded, l.stored, l.sentThen = p.now, 0, 0, l.sent
 	}
 	l.noteSilence()
-	awaited := p.urgent() && f.farBehind() || l.owesBacklog()
+	awaited := p.urgent() && f.farBehind() || l.owesData()
 	if awaited {
 		l.pauses.note(f.stall.stuck)
 		l.silences.note(f.peer.BulkUnanswered())
@@ -86,10 +86,12 @@ func (l *Learner) owesBacklog() bool {
 	return l.f.unacked.Len() > 0 && l.f.unacked.Peek().index < l.sealIndex
 }
 
-// draining reports whether those writes are still arriving. On a narrow link they crowd out the main connection's answers.
+func (l *Learner) owesData() bool { return l.owesBacklog() || l.f.required && l.f.backlog > 0 }
+
+// draining reports whether a sealed learner's writes are still arriving. On a narrow link they crowd out the main connection's answers.
 // Behind such a queue, an unusual silence proves nothing either.
 func (l *Learner) draining() bool {
-	return l.owesBacklog() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.Trickling())
+	return l.owesData() && (l.silences.usual(l.f.peer.BulkUnanswered(), throttleSilence) || l.f.peer.Trickling())
 }
 
 // noteOverflow takes a write for which the backlog has no room. Nobody waits for a target that has yet to show that it does not crawl.
