@@ -21,6 +21,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The classifier](classifier.md)
 - [Clients' segments fit Ethernet](client-segments.md)
 - [Confirming reads](confirming-reads.md)
+- [Copies take what clients leave](copies-below-clients.md)
 - [What a search costs on a real network](cost-of-a-search.md)
 - [What the changes since b302a5a5 cost together](cost-of-the-fixes-since-b302a5a5.md)
 - [When `unavailable` is 0](counting-unavailable.md)
@@ -83,6 +84,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Report storms](report-storms.md)
 - [Clients that return](returning-clients.md)
 - [A server's return](returns.md)
+- [A learner is sealed only once it keeps up](sealing-late.md)
 - [Sealing a detour](sealing.md)
 - [Separate machines: what the lab could not show](separate-machines.md)
 - [Shortages, full disks and missing disks](short-of-resources.md)

@@ -166,7 +166,9 @@ type CopyProgress struct {
 	To         cluster.NodeID
 	Joined     cluster.Epoch // of the process there
 	Move       bool
-	Sent, Left int64 // bytes
+	Sent, Left int64 // bytes; Left counts each chunk as full
+	// PerChunk is the mean bytes of the chunks that this session has sent, or zero.
+	PerChunk int64 `cbor:",omitempty"`
 	// Compared is set once every difference has been found, so that Left is all there is.
 	Compared bool `cbor:",omitempty"`
 	// Stopped means that the last attempt has failed, and that this is what it left.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"causeway/internal/cluster"
 	"causeway/internal/control/policy"
 )
 
@@ -14,6 +15,9 @@ func describeCopies(e evidence, moves []policy.Move) []Copy {
 	return each(moves, func(m policy.Move) Copy {
 		c := Copy{Volume: volumeName(e.State, m.Unit), Index: m.Unit.Index(), Cause: cmp.Or(string(m.Cause), "resync"),
 			From: e.State.Name(cmp.Or(m.Leaving, m.From)), To: e.State.Name(m.To), Paused: m.Paused, Sent: m.Sent, Left: m.Left}
+		if m.PerChunk > 0 { // sparse data, or a few changed blocks
+			c.Left = m.Left / cluster.ChunkSize * m.PerChunk
+		}
 		if idle(m) == 0 && m.Speed > 0 {
 			c.SecondsLeft = float64(m.Left) / m.Speed
 		}

@@ -14,7 +14,8 @@ import (
 func (l *Learner) progress() wire.CopyProgress {
 	rec := l.p.rec
 	left := (int64(l.need.GetCardinality()) + int64(len(l.flying))) * cluster.ChunkSize
-	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Joined: l.f.joined, Move: l.f.id == rec.Target, Sent: l.sent, Left: left, Compared: l.compared}
+	return wire.CopyProgress{Unit: rec.ID, To: l.f.id, Joined: l.f.joined, Move: l.f.id == rec.Target, Sent: l.sent, Left: left, Compared: l.compared,
+		PerChunk: l.chunkBytes / max(l.chunks, 1)}
 }
 
 // leaveWord keeps a failed learner's progress for the reports.

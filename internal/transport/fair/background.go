@@ -14,7 +14,7 @@ const (
 	spareTarget = 500 * time.Microsecond
 	// Beside clients, a chunk may take the disks spareForDisks more than twice the least that one has.
 	spareForDisks = 5 * time.Millisecond
-	// A piece is a quarter of its window, within these bounds.
+	// A piece is up to a quarter of its window, within these bounds.
 	leastSparePiece, mostSparePiece = 2 * Block, 256 << 10
 	// A window that is smaller than one piece is kept by resting after each, for up to mostRest times its time.
 	mostRest    = 7
@@ -109,9 +109,17 @@ func (b *Background) limit(s Stage) float64 {
 	return max(size, b.claim, leastSparePiece, float64(b.Forwarded)*2/3)
 }
 
-// Piece returns how many bytes to send at a time.
+// Piece returns how many bytes to send at a time: so few that their own time on the wire does not look like a queue.
 func (b *Background) Piece() int64 {
-	return min(max(blocks(max(b.stages[Ports].size, b.claim)/4), leastSparePiece), mostSparePiece)
+	part := float64(b.target()) / float64(2*max(b.gauge.base, 2*b.target()))
+	return min(max(blocks(part*max(b.stages[Ports].size, b.claim)), leastSparePiece), mostSparePiece)
+}
+
+func (b *Background) target() time.Duration {
+	if b.load.Serves {
+		return spareTarget
+	}
+	return looseTarget
 }
 
 // Enter takes room for some bytes. If there is none, the caller tries again after the rest, or if that is zero, after a Leave.
@@ -138,13 +146,10 @@ func (b *Background) Leave(now time.Duration, s Stage, bytes int64, since time.D
 
 // Arrived takes the answer to a piece, before its Leave.
 func (b *Background) Arrived(bytes int64, trip Trip, load Load) {
-	w, target := &b.stages[Ports], looseTarget
-	if load.Serves {
-		target = spareTarget
-	}
+	w := &b.stages[Ports]
 	b.load = load
 	queued, _ := b.gauge.Queues(trip)
-	w.learn(bytes, trip.took(), target-queued, leastSparePiece/(mostRest+1))
+	w.learn(bytes, trip.took(), b.target()-queued, leastSparePiece/(mostRest+1))
 	if w.size <= leastSparePiece {
 		b.gauge.doubt(trip.took())
 	}
