@@ -59,7 +59,7 @@ func (t *trial) rebuild(ctx context.Context, victims string, target time.Duratio
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(t.Lab.Kill(victims), t.Lab.Throttle("servers", modelPort)); err != nil {
+	if err := errors.Join(t.Lab.Kill(victims), t.Lab.Throttle("servers", modelPort), t.scaleCaps(ctx)); err != nil {
 		return err
 	}
 	allDown := func(s admin.Status) bool {
@@ -106,6 +106,16 @@ func (t *trial) rebuild(ctx context.Context, victims string, target time.Duratio
 		return err
 	}
 	return errors.Join(t.finish(ctx, run, clients), t.checkArchive(ctx, held))
+}
+
+func (t *trial) scaleCaps(ctx context.Context) error {
+	s := cluster.DefaultSettings()
+	scaled := func(rate int64) string { return fmt.Sprint(int64(float64(rate)*modelPort/realPort), "B/s") }
+	_, err := t.Admin.Set(ctx, map[string]string{
+		"copy-rate-server": scaled(s.CopyRateServer), "copy-rate-machine": scaled(s.MachineCopyRate()),
+		"copy-rate-rack": scaled(s.CopyRateRack), "copy-rate-cluster": scaled(s.CopyRateCluster),
+	})
+	return err
 }
 
 const archive = "archive"
