@@ -17,8 +17,6 @@ const benchFleetHelp = `Each part starts a throwaway lab, checks every answer th
 A missed target is marked, and is no error. These parts run --servers and --gateways, which by default need 32 cores and 24 GiB:
 
   idle      the time to serve, and the cores and memory used at rest
-  rebuild   a dead server of 12 TB is rebuilt beside editors, in a scale model of 25 Gb/s ports
-  rack      the same for a rack, which needs 25 GiB of free space
   storm     half of the links flap under load, an unrelated server is cut off, and all heal
   clients   --clients connect at once, each to a volume of its own
   thin      2.4 PB as 1,200 units and as --units, and each command's time at that size
@@ -31,6 +29,8 @@ These run small labs, and need free space for about three times --data:
   restart   a server's restart time, and its memory for each TB stored
   moves     a flapping server is evacuated beside editors, with each server capped at --bandwidth
   moves-4k  the same beside 4 KiB requests alone
+  rebuild   a dead server of 12 TB is rebuilt beside editors, in a scale model of 100 servers with 25 Gb/s ports
+  rack      the same for a rack of 20, which needs 16 cores and 30 GiB of free space
   resume    a move's target crashes, and then its sender
   full      a third of the servers of a cluster that is 85% full are isolated
   failover  the leader is killed or paused in every kind of fault, --failovers times (about 20 s each)

@@ -16,4 +16,4 @@ They could not simply be raised, because nothing else protected the disks. The [
 4. **A unit on one copy claims a quarter** of what either server carries, [as before](rebuild-pace.md), but not in a queue of over 120 ms.
 5. **Scrubs, merges and the check of a replaced copy have no window.** While a client is delayed they rest for three times as long as they worked. They pay for the blocks that a chunk holds.
 
-The four `copy-rate-*` settings remain as caps, at 1 TiB/s. The first entry of format 6 lifts those that have their old defaults, so that all managers do it at one point of the log.
+The four `copy-rate-*` settings remain as caps, at 1 TiB/s. The first entry of format 6 lifts them, unless an operator has changed one, so that all managers do it at one point of the log.

@@ -9,15 +9,12 @@ func firstSettings() cluster.Settings {
 	return s
 }
 
-// liftCopyRates ends those fixed rates. Any that an operator has changed stays.
+// liftCopyRates ends those fixed rates. An operator who has changed one may count on the others, so they then all stay.
 func (t *txn) liftCopyRates() {
 	s, first := &t.p.Settings, firstSettings()
-	lift := func(rate *int64, fixed int64) {
-		if *rate == fixed {
-			*rate = cluster.MaxCopyRate
-		}
+	untouched := s.CopyRateServer == first.CopyRateServer && s.CopyRateRack == first.CopyRateRack &&
+		s.CopyRateCluster == first.CopyRateCluster
+	if untouched {
+		s.CopyRateServer, s.CopyRateRack, s.CopyRateCluster = cluster.MaxCopyRate, cluster.MaxCopyRate, cluster.MaxCopyRate
 	}
-	lift(&s.CopyRateServer, first.CopyRateServer)
-	lift(&s.CopyRateRack, first.CopyRateRack)
-	lift(&s.CopyRateCluster, first.CopyRateCluster)
 }

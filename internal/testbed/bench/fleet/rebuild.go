@@ -18,8 +18,8 @@ import (
 	"causeway/internal/testbed/nbdclient"
 )
 
-// The scale model is a real lab with default settings, whose units and ports are both smaller than life. It has as many
-// units as a real fleet. Its times are multiplied up, and with them each wait that would not grow, such as the planner's.
+// The scale model is a real lab with default settings, whose units and ports are both smaller than life. A server has as many
+// units as a real one. Its times are multiplied up, and with them each wait that would not grow, such as the planner's.
 const (
 	realServer, realUnit, realPort = 12e12, 32 * gib, 25e9 / 8
 	modelUnit, modelPort           = mib, realPort / 400
@@ -34,7 +34,7 @@ func (t *trial) rebuildServer(ctx context.Context) error {
 }
 
 func (t *trial) rebuildRack(ctx context.Context) error {
-	rack := fmt.Sprint("r", 1+t.rand.IntN(t.config.Lab.Racks))
+	rack := fmt.Sprint("r", 1+t.rand.IntN(t.part.racks))
 	return t.rebuild(ctx, rack, 3*time.Hour, func() (admin.Done, error) { return t.Admin.ApproveRack(ctx, rack, true) })
 }
 
@@ -55,7 +55,7 @@ func (t *trial) rebuild(ctx context.Context, victims string, target time.Duratio
 	}
 	const serversPerEditor, editedUnits = 4, 16
 	editing := load.Workload{Mix: load.Editing(), Depth: 32, Rate: serversPerEditor * requestsPerServer}
-	clients, err := t.filled(ctx, t.config.Lab.Servers/serversPerEditor, editedUnits, modelUnit, editing)
+	clients, err := t.filled(ctx, t.part.servers/serversPerEditor, editedUnits, modelUnit, editing)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ const archive = "archive"
 
 // storeArchive promises every server its share of units. It fills only those that some servers hold, and returns their indexes.
 func (t *trial) storeArchive(ctx context.Context, servers []string) (held []int, err error) {
-	count := int64(float64(t.config.Lab.Servers) * realServer / realUnit / cluster.MinCopies)
+	count := int64(float64(t.part.servers) * realServer / realUnit / cluster.MinCopies)
 	if _, err := t.Admin.CreateVolume(ctx, admin.NewVolume{Name: archive, Size: count * modelUnit, UnitSize: modelUnit}); err != nil {
 		return nil, err
 	}
