@@ -10,8 +10,8 @@ import (
 // journal/design/copies-below-clients.md says what each rule gains.
 
 const (
-	// spareTarget is below tightTarget. With no clients at either end, copies have looseTarget.
-	spareTarget = 500 * time.Microsecond
+	// spareTarget is below any client's. With no clients at either end, copies have idleTarget.
+	spareTarget, idleTarget = 500 * time.Microsecond, 10 * time.Millisecond
 	// Beside clients, a chunk may take the disks spareForDisks more than twice the least that one has.
 	spareForDisks = 5 * time.Millisecond
 	// A piece is up to a quarter of its window, within these bounds.
@@ -119,7 +119,7 @@ func (b *Background) target() time.Duration {
 	if b.load.Serves {
 		return spareTarget
 	}
-	return looseTarget
+	return idleTarget
 }
 
 // Enter takes room for some bytes. If there is none, the caller tries again after the rest, or if that is zero, after a Leave.
