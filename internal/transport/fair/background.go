@@ -105,6 +105,8 @@ func (b *Background) limit(s Stage) float64 {
 		return size
 	case s == Disks:
 		return max(size, 4*largePiece+b.claim)
+	case !b.load.Serves: // a very narrow port has a queue of the links' own probes
+		size = max(size, smallPiece)
 	}
 	return max(size, b.claim, leastSparePiece, float64(b.Forwarded)*2/3)
 }
@@ -116,7 +118,10 @@ func (b *Background) Piece() int64 {
 }
 
 func (b *Background) target() time.Duration {
-	if b.load.Serves {
+	switch {
+	case b.load.Need == Behind:
+		return heavyTargets[Behind] / 2
+	case b.load.Serves:
 		return spareTarget
 	}
 	return idleTarget
