@@ -43,6 +43,9 @@ func (b *Board) Note(now time.Duration, d Demand) {
 		b.behindUntil = now + behindLasts
 	}
 	if d.Use > 0 {
+		if now >= b.heavyUntil { // an earlier flood's says nothing of this one
+			b.use = float64(d.Use)
+		}
 		b.heavyUntil = now + delayedLasts
 		b.use += (float64(d.Use) - b.use) / usePieces
 	}

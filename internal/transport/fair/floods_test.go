@@ -22,6 +22,7 @@ type flood struct {
 	disks        bool  // are capped, and not ports
 	lateStreams  bool  // start in the flood
 	faster       int64 // the ports, the streams and their requests are so many times as large
+	joiners      bool  // half of the greedy clients have begun long before
 	defeats      bool  // some streams, as is known
 }
 
@@ -36,6 +37,8 @@ var floods = []flood{
 	{name: "shallow", writes: mixed, gateways: 3, count: 12, depth: 4},
 	{name: "many", writes: mixed, gateways: 60, count: 40, depth: 16, defeats: true},
 	{name: "late-streams", writes: mixed, gateways: 3, lateStreams: true},
+	{name: "joiners", writes: mixed, gateways: 3, joiners: true},
+	{name: "shallow-joiners", writes: mixed, gateways: 3, count: 12, depth: 4, joiners: true},
 	{name: "fast", writes: mixed, gateways: 3, faster: 4},
 	{name: "disks", writes: mixed, gateways: 3, disks: true},
 }
@@ -91,6 +94,13 @@ func (f flood) play(seed uint64) (got figures) {
 		w.start(c)
 	}
 	w.run(2 * time.Second)
+	if f.joiners {
+		second = greedy[len(greedy)/2:]
+		for _, c := range greedy[:len(greedy)/2] {
+			w.start(c)
+		}
+		w.run(4 * time.Second)
+	}
 	for _, c := range first {
 		c.longest = 0
 	}

@@ -62,7 +62,11 @@ func (p *path[T]) target(c class, u *usage) time.Duration {
 	if c == light {
 		return lightTarget
 	}
-	target := float64(heavyTargets[p.need]) * u.weight()
+	weight := u.weight()
+	if p.need == Behind {
+		weight = min(weight, 1)
+	}
+	target := float64(heavyTargets[p.need]) * weight
 	if p.writes {
 		target *= writeTimes
 	}

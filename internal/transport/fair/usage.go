@@ -29,8 +29,6 @@ const (
 	promptShare = 16
 	// delayedAfter is the wait in ports at which a light client tells its servers.
 	delayedAfter = 5 * time.Millisecond
-	// trialFor is how long a shallow newcomer to a flood goes first among the heavy clients. A player fills its buffer so.
-	trialFor = 2 * useSpan
 )
 
 // usage is what one client has lately asked for, and got, in the whole cluster.
@@ -48,9 +46,8 @@ type usage struct {
 	ended         bool
 	// slack is set if its latest requests came in their own time, and not as soon as there was room for them.
 	slack bool
-	// sinceRest is the bytes that it has been served since it was last idle, which was at restedAt.
+	// sinceRest is the bytes that it has been served since it was last idle.
 	sinceRest float64
-	restedAt  time.Duration
 	arrears   arrears
 	// served and greed are bytes that fade. usual is what the heavy clients at its servers have been served.
 	served, greed, usual float64
@@ -81,7 +78,7 @@ func (u *usage) Begin(now time.Duration, bytes int64) {
 	switch pause := now - u.eventAt; {
 	case pause > unusedAfter && u.depth == 0, u.took == 0: // a flood begins so too, whatever the client did before
 		u.slack, u.greed, u.sinceRest = false, max(u.greed, 0), 0
-		u.restedAt, u.arrears = now, arrears{}
+		u.arrears = arrears{}
 	case pause > u.took/promptShare:
 		u.slack = true
 		if u.greed < 0 && !u.presses() {
@@ -119,9 +116,7 @@ func (u *usage) serve(now time.Duration, bytes float64, ports, disks time.Durati
 		bytes = u.arrears.pay(bytes)
 		u.greed += bytes
 	}
-	if !u.onTrial(now) {
-		u.served += bytes
-	}
+	u.served += bytes
 	queued := ports > delayedAfter || disks > diskTimes*delayedAfter
 	if queued || u.presses() && ports+disks > delayedAfter {
 		u.delayedUntil = now + lightTarget
@@ -130,13 +125,6 @@ func (u *usage) serve(now time.Duration, bytes float64, ports, disks time.Durati
 	if advice.Use > 0 {
 		u.usual += (float64(advice.Use)*1024 - u.usual) / answers
 	}
-}
-
-// onTrial reports whether the client may be a stream that has yet to show slack. With an even share it might never.
-func (u *usage) onTrial(now time.Duration) bool {
-	const newShare = 0.125
-	newcomer := u.served < newShare*u.usual && now-u.restedAt < trialFor
-	return newcomer && u.backlog <= allowance
 }
 
 func (u *usage) class() class {
@@ -169,9 +157,9 @@ func (u *usage) demand(now time.Duration) Demand {
 
 // weight scales a heavy client's target, so that one which has had less than those of other gateways gains on them.
 func (u *usage) weight() float64 {
-	const leastWeight, mostWeight = 0.5, 16
+	const mostWeight = 2.0
 	ratio := (u.usual + allowance) / (u.served + allowance)
-	return min(max(ratio*ratio*ratio*ratio, leastWeight), mostWeight)
+	return min(max(ratio*ratio*ratio*ratio, 1/mostWeight), mostWeight)
 }
 
 // claim orders the clients that wait for one window. Half the use is worth sixteen times the wait, and so none starves.
