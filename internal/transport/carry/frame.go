@@ -95,6 +95,13 @@ func parse(f Frame) (_ header, ok bool) {
 	}, true
 }
 
+// OnLastHop reports whether a probe's or a query's next link leads to its target.
+func (f Frame) OnLastHop() bool {
+	h, _ := parse(f) // a malformed frame has no path
+	var space [4][]byte
+	return h.at == len(h.path.names(space[:0]))-1
+}
+
 // path is the names of an origin, its relays and its target, each after a byte with its length.
 type path []byte
 

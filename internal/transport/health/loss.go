@@ -80,7 +80,7 @@ func (l *Link) JustLostPackets() bool { return l.nodeNow < l.unsoundUntil-timing
 
 // Sound reports whether the direct link works, and has not lately held up a packet by losing it.
 func (l *Link) Sound(nodeNow time.Duration) bool {
-	if l.queue.path.queuedAt(nodeNow) {
+	if l.queue.path.QueuedAt(nodeNow) {
 		return !Bad(l.cell) && l.queue.seldomLoses(nodeNow)
 	}
 	return l.outage == nil && nodeNow >= l.unsoundUntil

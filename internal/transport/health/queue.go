@@ -36,7 +36,8 @@ func (q *PathQueue) read() queueSample {
 	return queueSample{}
 }
 
-func (q *PathQueue) queuedAt(nodeNow time.Duration) bool { return nodeNow < q.read().until }
+// QueuedAt reports whether there has lately been a queue.
+func (q *PathQueue) QueuedAt(nodeNow time.Duration) bool { return nodeNow < q.read().until }
 
 // Seen reports whether there has ever been a queue.
 func (q *PathQueue) Seen() bool { return q.read().until != 0 }
@@ -122,7 +123,7 @@ func (l *Link) noteQueue(c *Conn) (recheck bool) {
 }
 
 // Queued reports whether the direct link has lately had a queue.
-func (l *Link) Queued() bool { return l.queue.path.queuedAt(l.nodeNow) }
+func (l *Link) Queued() bool { return l.queue.path.QueuedAt(l.nodeNow) }
 
 // QueueLength is the longest wait in that queue.
 func (l *Link) QueueLength() time.Duration { return l.queue.path.read().longest }

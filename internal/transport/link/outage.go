@@ -83,6 +83,9 @@ func (p *Peer) directHeard() {
 		if o.dials > 0 && p.Cell() == cluster.Cut { // if TCP found this heal by itself, it will find the others
 			p.suggestSweep()
 		}
+		if w := p.observed(); w != nil && o.resendGap > 0 {
+			w.sock.relent()
+		}
 		p.endDials()
 		p.setLate(false)
 		p.outage = nil

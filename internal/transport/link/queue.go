@@ -71,7 +71,7 @@ func (f *inflow) ago(now time.Duration) time.Duration {
 	case at == 0:
 		return never
 	case f.unfinished.Load() > 0:
-		return (now - at) / health.ExcuseTimes
+		return max((now-at)/health.ExcuseTimes, now-at-health.LostAfter)
 	}
 	return now - at
 }

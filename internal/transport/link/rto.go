@@ -72,6 +72,12 @@ func (s *socket) persist() (gap time.Duration) {
 	return gap
 }
 
+// relent undoes persist. What looked like a cut may have been a queue of seconds, which such retransmissions would keep full.
+func (s *socket) relent() {
+	const usualMax = 2 * time.Minute
+	s.inspect(func(fd int) { _ = setTCPOption(fd, tcpRTOMax, int(usualMax.Milliseconds())) }) // as in persist
+}
+
 func (h *rtoPolicy) govern(l net.Listener) {
 	tcp, ok := l.(*net.TCPListener)
 	if !ok {

@@ -15,6 +15,7 @@ import (
 type tcpInfo struct {
 	State                                            uint8
 	Bytes_acked, Bytes_received                      uint64
+	Bytes_sent, Bytes_retrans                        uint64
 	Unacked, Sacked, Notsent_bytes, Snd_wnd, Snd_mss uint32
 	Data_segs_in, Data_segs_out                      uint32
 	Total_retrans, Dsack_dups, Rcv_ooopack           uint32

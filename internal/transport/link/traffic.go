@@ -69,6 +69,7 @@ func (n *Node) Heard(name string) wire.Heard {
 	}
 	if p := n.knownPeer(name, Main); p != nil {
 		h.Answer = min(h.Answer, p.inflow.ago(now.at))
+		h.Prompt = int64(max(now.at-timing.MaxPatience, 0)) < p.provenPingAt.Load()
 		before := p.inflow.taken.Swap(now)
 		h.Acknowledges = before != nil && now.at-before.at < timing.MaxPatience && now.count > before.count
 	}

@@ -1,0 +1,67 @@
+package link
+
+import (
+	"bytes"
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/transport/carry"
+	"causeway/internal/transport/timing"
+)
+
+// A port with a long queue makes every link through it look cut, so every node searches, and by way of that same port.
+// Those probes alone would keep the queue long. So a connection takes only a few probes and queries beyond one that
+// TCP has yet to deliver. The rest could not overtake that one.
+
+// undelivered times one of the probes and queries that a connection has taken. The connection's lock guards it.
+type undelivered struct {
+	timedAt time.Duration // or zero
+	behind  uint64        // the bytes that the socket had been given before it
+	extra   int           // how many it has taken since that one was overdue
+	waiting []carry.Frame
+}
+
+// admit reports whether the connection may take another.
+func (u *undelivered) admit(f carry.Frame, s *socket, now time.Duration) bool {
+	if u.timedAt != 0 && now-u.timedAt < timing.Queue {
+		return true
+	}
+	written, acknowledged := s.delivered()
+	if u.timedAt == 0 || acknowledged > u.behind {
+		u.timedAt, u.behind, u.extra = now, written, 0
+		return true
+	}
+	if !f.OnLastHop() { // the few are those that the neighbour answers itself, so that a heal is noticed
+		return false
+	}
+	u.extra++
+	return u.extra <= overduePassed
+}
+
+// mostWaiting bounds the frames that wait for a cut to heal. Those that wait for a queue are dropped, since they would only refill it.
+const mostWaiting = 32
+
+// holdBack reports whether a probe or a query must not go yet. It needs c.mu.
+func (c *conn) holdBack(f carry.Frame) bool {
+	u, now := &c.searches, c.node.now()
+	if u.admit(f, c.sock, now) {
+		return false
+	}
+	f.Header, f.Body = bytes.Clone(f.Header), buf.Buf{B: bytes.Clone(f.Body.B)}
+	u.waiting = append(u.waiting[max(len(u.waiting)+1-mostWaiting, 0):], f)
+	return true
+}
+
+// carryWaiting tries those frames again. An answer has come, so a cut may have healed.
+func (c *conn) carryWaiting() {
+	c.mu.Lock()
+	waiting := c.searches.waiting
+	c.searches.waiting = nil
+	c.mu.Unlock()
+	if len(waiting) == 0 || c.peer.queue.QueuedAt(c.node.now()) {
+		return
+	}
+	for _, f := range waiting {
+		c.Carry(f)
+	}
+}
