@@ -12,6 +12,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [`attach` on Windows and macOS](attach-on-windows-and-macos.md)
 - [Backups of volumes](backup.md)
 - [The baseline](baseline.md)
+- [A node behind a queue is left alone](behind-a-queue.md)
 - [A fault must not start other work](calm-faults.md)
 - [Would a rack's loss fit?](capacity.md)
 - [Cascading moves](cascading-moves.md)

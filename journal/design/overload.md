@@ -1,8 +1,8 @@
 # A greedy client or a narrow port should hurt nobody else
 
-**Floods now do little harm, and very narrow ports are not solved.** The [fourth try](#fourth-try-the-scheduler-as-built) is the product's scheduler.
-Streams beside a flood are mostly 0.1 to 0.4 s late, where they were 10 s. The target is 0.15. Ports that drop to 1 MiB/s can still cost copies, so the
-[rules of waiting](waiting-is-not-failing.md) and the special cases listed below all remain.
+**Floods now do little harm.** The [fourth try](#fourth-try-the-scheduler-as-built) is the product's scheduler.
+Streams beside a flood are mostly 0.1 to 0.4 s late, where they were 10 s. The target is 0.15. Ports that drop to 1 MiB/s needed
+[another rule](behind-a-queue.md).
 
 ## The problem
 

@@ -64,11 +64,14 @@ func (l *leader) examinePort(id cluster.NodeID) {
 	l.View(func(s *placement.State) {
 		machine = s.Node(id).Machine()
 		for _, n := range s.Nodes() {
-			if !n.Removed && n.Machine() == machine {
+			if !n.Removed && n.Role == cluster.Server && n.Machine() == machine {
 				behind = append(behind, n.ID)
 			}
 		}
 	})
+	if len(behind) == 0 {
+		return
+	}
 	if _, already := l.ports.examined.LoadOrStore(machine, true); already {
 		return
 	}
@@ -104,7 +107,7 @@ func (l *leader) findSlowPort(id cluster.NodeID) *wire.Slowness {
 		if acquitted || work.Took < wire.Allowance(work, stallAfter) {
 			return nil
 		}
-		if work.Bytes < leastMetered {
+		if work.Bytes < leastMetered && (work.Took == 0 || !l.behindQueue(id)) {
 			continue
 		}
 		l.cfg.Log.Info("a server's port is full", "server", name, "bytes", work.Bytes, "took", work.Took)
@@ -187,7 +190,11 @@ func (l *leader) tryLinks(ctx context.Context, suspect cluster.NodeID, work wire
 	passed := make(chan cluster.NodeID, len(panel)) // zero for one that has not
 	for _, w := range panel {
 		go func() {
-			if ok, err := link.Ask[wire.Trial, bool](ctx, l.peer(w.id), wire.KindTrial, trial); err != nil || !ok {
+			ok := !l.behindQueue(w.id)
+			if ok {
+				ok, _ = link.Ask[wire.Trial, bool](ctx, l.peer(w.id), wire.KindTrial, trial) // no answer is no pass
+			}
+			if !ok {
 				w.id = 0
 			}
 			passed <- w.id

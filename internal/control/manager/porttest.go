@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -154,9 +155,12 @@ func (c *portRecord) note(outcome carried) {
 // A port that is merely full fails too. But it delays every packet, so a failure counts only beside a connection that was quick.
 // A refused one does not count: that process has ended, and its failures must not be held against the next.
 func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried {
+	if l.behindQueue(id) { // the bodies would only lengthen it
+		return carriedUnknown
+	}
 	quick := make(chan bool, 1)
 	go func() { quick <- l.hasQuickPort(ctx, id) }()
-	panel := l.chooseWitnesses(id, other)
+	panel := slices.DeleteFunc(l.chooseWitnesses(id, other), func(w witness) bool { return l.behindQueue(w.id) })
 	panel = panel[:min(len(panel), carryWitnesses)]
 	votes := make(chan int, len(panel))
 	var brisk atomic.Bool
@@ -182,7 +186,7 @@ func (l *leader) testPort(ctx context.Context, id, other cluster.NodeID) carried
 		return carriedBriskly
 	case lead > 0:
 		return carriedInTime
-	case lead < 0 && <-quick:
+	case lead < 0 && <-quick && !l.behindQueue(id):
 		return carriedNothing
 	}
 	return carriedUnknown

@@ -82,6 +82,7 @@ func (l *leader) hasEnded(ctx context.Context, suspect cluster.NodeID) bool {
 //
 // A machine that is shut may have a full port. Those who fill it are the only ones to hear it, and are in the same queue,
 // so they are the last to reply. Such a recall therefore awaits all who have asked to drop the suspect, who are known to live.
+// If the suspect has lately been behind a queue, it also awaits all others that are.
 func (l *leader) recall(r *round, shut bool, at time.Duration) <-chan recollection {
 	answer := make(chan recollection, 1)
 	go func() {
@@ -89,6 +90,10 @@ func (l *leader) recall(r *round, shut bool, at time.Duration) <-chan recollecti
 		q := recallOf{suspect: r.suspect}
 		if shut {
 			q.awaited = l.askersOf(r)
+		}
+		if l.behindQueue(r.suspect) {
+			q.awaited = append(q.awaited, l.allBehindQueues()...)
+			q.awaited = slices.DeleteFunc(q.awaited, func(id cluster.NodeID) bool { return id == r.suspect })
 		}
 		heard, answered := l.recalls.ask(r.ctx, q)
 		if answered {
@@ -117,7 +122,9 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 	ctx, cancel := context.WithTimeout(l.ctx, recallLimit)
 	defer cancel()
 	var q wire.Recall
+	var awaited []cluster.NodeID
 	for _, t := range waiting {
+		awaited = append(awaited, t.request.awaited...)
 		q.Nodes = append(q.Nodes, t.request.suspect)
 		if t.request.refusing {
 			q.Refusing = append(q.Refusing, t.request.suspect)
@@ -127,7 +134,7 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 		wire.Recalled
 		from cluster.NodeID
 	}
-	began, owing, header := l.now(), l.bystanders(q), wire.Marshal(q)
+	began, owing, header := l.now(), l.bystanders(q, awaited), wire.Marshal(q)
 	asked, replies := len(owing), make(chan reply, len(owing))
 	for id, name := range owing {
 		peer := l.cfg.Link.Peer(name, link.Main)
@@ -165,7 +172,7 @@ func (l *leader) gatherRecalls(most context.Context, enough func(), waiting []*t
 
 // bystanders returns the nodes whose word may count for some suspects. Only gateways and partners have work for a server, but a
 // connection may be accepted from any node. A rack's servers can be cut off together and still answer each other.
-func (l *leader) bystanders(q wire.Recall) map[cluster.NodeID]string {
+func (l *leader) bystanders(q wire.Recall, awaited []cluster.NodeID) map[cluster.NodeID]string {
 	names := map[cluster.NodeID]string{}
 	l.View(func(s *placement.State) {
 		racks, partners := map[string]bool{}, map[cluster.NodeID]bool{}
@@ -174,6 +181,9 @@ func (l *leader) bystanders(q wire.Recall) map[cluster.NodeID]string {
 			for _, partner := range s.Partners(id) {
 				partners[partner] = true
 			}
+		}
+		for _, id := range awaited {
+			names[id] = s.Name(id)
 		}
 		for _, n := range s.Nodes() {
 			concerned := n.Role == cluster.Gateway || !racks[n.Rack] && (partners[n.ID] || len(q.Refusing) > 0)

@@ -41,6 +41,8 @@ type Node struct {
 	At     time.Duration
 	// Slowness, unless nil, is what the leader has found of a server whose reports wait behind its full port.
 	Slowness *wire.Slowness
+	// QueuedUntil is for how long the leader takes the node to be behind a queue, which explains its silence and its cuts.
+	QueuedUntil time.Duration
 
 	// machine is a server's position in Matrix.Machines.
 	machine int
@@ -141,6 +143,13 @@ func (m *Matrix) Report(now time.Duration, from cluster.NodeID, r wire.Report) b
 func (m *Matrix) SetSlowness(id cluster.NodeID, found *wire.Slowness) {
 	if n := m.Node(id); n != nil {
 		n.Slowness = found
+	}
+}
+
+// SetQueued puts off a node's QueuedUntil.
+func (m *Matrix) SetQueued(id cluster.NodeID, until time.Duration) {
+	if n := m.Node(id); n != nil {
+		n.QueuedUntil = max(n.QueuedUntil, until)
 	}
 }
 

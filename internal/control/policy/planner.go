@@ -166,6 +166,9 @@ func (b *Planner) Step(now time.Duration) *placement.Command {
 // Sweeps returns the links that the last Step wants probed: send each key a wire.Sweep of its value.
 func (b *Planner) Sweeps() map[cluster.NodeID][]cluster.NodeID { return b.result.Sweeps }
 
+// Troubled returns the nodes that the last Step found to miss many, or to be late with their reports.
+func (b *Planner) Troubled() []cluster.NodeID { return b.result.Troubled }
+
 // nodes returns the nodes of a role that are not removed.
 func (b *Planner) nodes(role cluster.Role) []*placement.Node {
 	var nodes []*placement.Node

@@ -111,7 +111,7 @@ func (r *round) countHeads() {
 	}
 	r.down, r.fading = r.newSet(), r.newSet()
 	r.judgeLives()
-	choked := present.where(func(side matrix.Side, i int) bool { return behindFullPort(r.m.Side(side)[i]) })
+	choked := present.where(func(side matrix.Side, i int) bool { return r.behindFullPort(r.m.Side(side)[i]) })
 	r.fleet = newFleet(r.m, present.without(r.down).without(choked), r.settings)
 }
 

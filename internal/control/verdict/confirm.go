@@ -48,6 +48,9 @@ func (r *round) inquire() {
 			if n.Removed {
 				continue
 			}
+			if r.seen.heavy.has(n) {
+				r.Troubled = append(r.Troubled, n.ID)
+			}
 			q := &r.lives[n.ID].inquiry
 			_, stands := r.index[keyOf(blameKind[side], n)]
 			if q.open.set(!stands && r.seen.blamed[side].Has(i), r.now); !q.open.on {

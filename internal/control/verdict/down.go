@@ -187,7 +187,10 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	}
 	p.missed.set(missed, r.now)
 	at, committed := r.index[keyOf(cluster.VerdictDown, n)]
-	suspect := missed && r.silent(n) && n.Slowness == nil
+	suspect := missed && r.silent(n) && !r.leaderVouches(n)
+	if !committed && n.Report != nil && r.silent(n) {
+		r.Troubled = append(r.Troubled, n.ID)
+	}
 	var t testimony
 	if suspect || committed {
 		t = r.testimony(n)
@@ -233,12 +236,12 @@ func (r *round) judgeLiveness(n *matrix.Node, missed bool) {
 	r.down[n.Side].Put(n.Index, committed || p.gone)
 
 	// After an absence, a full port or a restart, a node's links report themselves impaired for a while. That is no new fault.
-	if committed || behindFullPort(n) || p.joined != 0 && p.joined != n.Joined {
+	if committed || r.behindFullPort(n) || p.joined != 0 && p.joined != n.Joined {
 		p.excusedUntil = r.now + r.settings.Calm
 	}
 	p.joined = n.Joined
 	isCut := func(w *matrix.Node) bool { return w.Report.Cells.At(n.ID) == cluster.Cut }
-	if r.down.has(n) || behindFullPort(n) || missed && r.now < p.excusedUntil && !slices.ContainsFunc(r.reporters, isCut) {
+	if r.down.has(n) || r.behindFullPort(n) || missed && r.now < p.excusedUntil && !slices.ContainsFunc(r.reporters, isCut) {
 		r.afresh = append(r.afresh, n)
 	}
 }

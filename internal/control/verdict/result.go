@@ -30,6 +30,8 @@ type Result struct {
 	Standing []Review
 	// Pending lists the faults that have no verdict yet.
 	Pending []Pending
+	// Troubled lists the nodes that miss many, or whose reports are late, and that are not down.
+	Troubled []cluster.NodeID
 	// SlowBeyondBrake lists the slow servers that get no verdict, because too many are slow.
 	SlowBeyondBrake []cluster.NodeID
 	// Sweeps lists the links to have probed, because idle links are probed too

@@ -83,7 +83,10 @@ func (r *round) explainSlow(n *matrix.Node, slow Census) Finding {
 	return f
 }
 
-// behindFullPort reports whether a server's link has been found slow. Its queue can be seconds long, and then looks like cuts.
-func behindFullPort(n *matrix.Node) bool {
-	return n.Slowness != nil || n.Report != nil && n.Report.Status.Slow != nil && n.Report.Status.Slow.Link
+// behindFullPort reports whether a node is behind a queue, or its link has been found slow. A long queue looks like cuts.
+func (r *round) behindFullPort(n *matrix.Node) bool {
+	return r.leaderVouches(n) || n.Report != nil && n.Report.Status.Slow != nil && n.Report.Status.Slow.Link
 }
+
+// leaderVouches reports whether the leader knows that a node's reports are only held up.
+func (r *round) leaderVouches(n *matrix.Node) bool { return n.Slowness != nil || r.now < n.QueuedUntil }

@@ -1,6 +1,6 @@
 # Overload took healthy units to one copy
 
-**This is open again.** Only the first of the five fixes below stands. The other four [made clients fail](deaf-server-among-full-ports.md), and were undone.
+**It was fixed in the end by [one rule at the leader](../../design/behind-a-queue.md).** Only the first of the five fixes below stands. The other four [made clients fail](deaf-server-among-full-ports.md), and were undone.
 
 **Found by** the project's own labs, with every server's port throttled.
 

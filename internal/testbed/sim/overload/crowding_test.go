@@ -77,7 +77,7 @@ func TestAnOwnerWhoseRequestsQueueAtAFullGatewayIsNotFenced(t *testing.T) {
 
 // The queues at these ports have no end, so what is sent again only makes them longer.
 func TestRequestsThroughAttachWaitForNarrowServerPorts(t *testing.T) {
-	const size = 32 * sim.MiB
+	const size = 48 * sim.MiB
 	sim.TellOn(t, sim.Shape{Managers: 3, Racks: 2, Servers: 4, Gateways: 3}, admin.NewVolume{Size: size, UnitSize: 4 * sim.MiB}, func(s *sim.Story) {
 		c, detach := s.ConnectByAttach("w1")
 		defer detach()

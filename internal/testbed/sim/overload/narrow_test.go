@@ -1,11 +1,13 @@
 package overload
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"causeway/internal/control/admin"
+	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
 
@@ -24,4 +26,52 @@ func TestAServerThatOnlyALatePartnerHearsIsNotGivenUp(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		s.BlamesNobody()
 	})
+}
+
+// fillSpread writes all of sim.Spread at once.
+func fillSpread(s *sim.Story, c *nbdclient.Client) {
+	s.Helper()
+	data := make([]byte, sim.MiB)
+	_, errs := sim.Flood(int(sim.Spread.Size/sim.MiB), func(i int) error { return c.Write(data, int64(i)*sim.MiB) })
+	s.Must(errors.Join(errs...))
+}
+
+// sentToServers counts all the bytes that nodes have sent them.
+func sentToServers(s *sim.Story) (bytes int64) {
+	for _, to := range s.Named("s") {
+		for _, from := range slices.Concat(s.Named("m"), s.Named("g"), s.Named("s")) {
+			bytes += s.Net.Sent(from, to)
+		}
+	}
+	return bytes
+}
+
+// The gateway's windows have grown on wide ports, so seconds of data enter the narrow ones at once.
+// The client runs on the gateway's own host, so that only calls between nodes cross a port.
+func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
+	t.Parallel()
+	for name, narrowed := range map[string]string{"servers": "s", "gateway": "g1"} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sim.Spread, func(s *sim.Story) {
+				c := s.Connect("g1", "g1")
+				s.Write(c, '1')
+				time.Sleep(2 * time.Second)
+				fillSpread(s, c)
+				for _, node := range s.Named(narrowed) {
+					s.Net.Choke(node, sim.MiB)
+				}
+				before, began := sentToServers(s), time.Now()
+				fillSpread(s, c)
+				needed, sent := 2*sim.Spread.Size, sentToServers(s)-before
+				s.Logf("the writes took %v, and %d%% of the bytes needed", time.Since(began).Round(time.Second), 100*sent/needed)
+				if sent > 2*needed {
+					s.Errorf("the servers were sent %d MiB, and needed %d", sent/sim.MiB, needed/sim.MiB)
+				}
+				s.BlamesNobody()
+				if verdicts := s.Decided("mark-down") + s.Decided("fence"); verdicts > 0 {
+					s.Errorf("healthy nodes were marked down or fenced %d times", verdicts)
+				}
+			})
+		})
+	}
 }

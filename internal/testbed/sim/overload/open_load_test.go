@@ -2,7 +2,6 @@ package overload
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -59,20 +58,10 @@ func tryOverload(s *sim.Story, c *nbdclient.Client, lasting time.Duration) []err
 	return tryAround(s, c, lasting/2)
 }
 
-// shouldKeepEveryCopy excuses the approvals that an even overload leads to, but no slow verdict.
-func shouldKeepEveryCopy(s *sim.Story) {
-	s.Helper()
-	if slow := s.Decided("sideline"); slow > 0 {
-		s.Errorf("there were %d slow verdicts", slow)
-	}
-	approvals := s.Decided("degrade")
-	known.Bug(s, known.Sometimes, approvals > 0, fmt.Sprintf("copies no slower than their partners were dropped by %d degraded-write approvals", approvals))
-}
-
 func TestEvenlyOverloadedPortsCostNoCopy(t *testing.T) {
 	sim.Tell(t, sim.Spread, func(s *sim.Story) {
 		overloadPorts(s, warmedUp(s), 8*time.Second)
-		shouldKeepEveryCopy(s)
+		s.BlamesNobody()
 	})
 }
 
@@ -82,7 +71,7 @@ func TestAnOverloadOfPortsThatOutlastsTheDeadlineCostsNoCopy(t *testing.T) {
 		_, err := s.Admin().Set(s.Context(), map[string]string{"deadline": sim.Deadline.String()})
 		s.Must(err)
 		overloadPorts(s, c, 20*time.Second)
-		shouldKeepEveryCopy(s)
+		s.BlamesNobody()
 	})
 }
 
@@ -180,7 +169,7 @@ func TestADeathAmongFullPortsFailsNoRequest(t *testing.T) {
 		s.Write(c, '1')
 		time.Sleep(2 * time.Second)
 		defer time.AfterFunc(3500*time.Millisecond, func() { s.Isolate(true, s.A) }).Stop()
-		servedUnlessLeftAlone(s, tryOverload(s, c, 8*time.Second))
+		overloadPorts(s, c, 8*time.Second)
 		s.Await("the verdict", func() bool { return s.StateOf(s.A) == "down" })
 	})
 }
