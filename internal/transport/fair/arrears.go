@@ -3,6 +3,7 @@ package fair
 import "time"
 
 const (
+	provenAfter = time.Second
 	// paceMargin allows for the error in a pace, so that a stream has caught up before its arrears are paid.
 	paceMargin = 1.125
 	// A client that is hopelessAfter behind is no longer taken for a stream.
@@ -31,9 +32,12 @@ func (a *arrears) advance(elapsed time.Duration, left float64) {
 
 func (a *arrears) within(late time.Duration) bool { return a.owed < a.pace*late.Seconds() }
 
+// proven reports whether the client has run for long enough to have a pace. A flood's first requests come one by one too.
+func (a *arrears) proven() bool { return a.span >= provenAfter.Seconds() }
+
 // onTime takes a request that came with time to spare.
 func (a *arrears) onTime(backlog float64) {
-	if a.span > 0 {
+	if a.proven() {
 		a.pace, a.backlog, a.owed = paceMargin*a.bytes/a.span, backlog, 0
 	}
 }

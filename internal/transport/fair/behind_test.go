@@ -92,3 +92,18 @@ func TestAShallowClientThatTurnsGreedyIsHeavyOnceItsCreditIsSpent(t *testing.T) 
 		t.Errorf("it was heavy: %v as a stream, and %v as a flood", wasHeavy, c.Heavy())
 	}
 }
+
+func TestAFloodWhoseFirstRequestsComeOneByOneIsHeavy(t *testing.T) {
+	w := newWorld(1, 6, 1)
+	c := &client{gateway: w.gateways[0], size: 512 * kib, depth: 32, unit: 4 * mib, random: true, rate: 250 * mib}
+	w.place(c, 12)
+	w.setPorts(40 * mib)
+	w.run(2 * time.Second)
+	w.start(c)
+	for c.open < c.depth/2 {
+		w.run(ms)
+	}
+	if !c.Heavy() {
+		t.Error("it passes for a stream")
+	}
+}

@@ -44,7 +44,7 @@ type Piece[T any] struct {
 	line  *line[T]
 	class class
 	era   int
-	spell spell
+	spell time.Duration // when its own began
 	// counted is the room that it holds, and ahead is as in sample. allAhead is the same for all paths.
 	counted, ahead, allAhead int64
 }
@@ -229,7 +229,10 @@ func (s *Scheduler[T]) Learn(piece *Piece[T], a Answer) {
 	there, back := gauge.Queues(a.Trip)
 	onward := min(a.Onward, a.Trip.held())
 	met := sample{bytes: float64(piece.bytes()), ahead: float64(piece.ahead), took: a.Trip.took(), ports: back, disks: a.Trip.held() - onward}
-	met.spell, met.spellBytes = now-piece.spell.began, float64(piece.spell.bytes)
+	if spell := &l.path.windows[piece.class].spell; spell.began == piece.spell {
+		spell.bytes += piece.bytes()
+		met.spell, met.spellBytes = now-spell.began, float64(spell.bytes)
+	}
 	if l.client.Writes {
 		met.ports = there + onward
 	}

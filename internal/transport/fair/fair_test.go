@@ -186,3 +186,23 @@ func TestAClientThatTurnsGreedyIsHeavyAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortPieceThatOvertakesLongOnesShowsNoSpeed(t *testing.T) {
+	r, c := newRig(), new(fair.Client[int])
+	for _, length := range []int64{100 * kib, mib} {
+		c.Begin(r.now, length)
+		r.Add(c, 0, fair.Work[int]{Length: length, Since: r.now})
+		r.pump()
+	}
+	c.Begin(r.now, 64*kib)
+	r.Add(c, 1, fair.Work[int]{Length: 64 * kib, Since: r.now})
+	r.pump()
+	r.now += ms
+	r.answer(len(r.out)-1, fair.Answer{Route: fair.Route{Primary: 1}, Trip: fair.Trip{Sent: ms}})
+	greedy := new(fair.Client[int])
+	greedy.Begin(r.now, 32*mib)
+	r.Add(greedy, 2, fair.Work[int]{Length: mib, Since: r.now})
+	if first := r.pump()[0]; first.Length == mib {
+		t.Error("a flood's first piece is not cut")
+	}
+}

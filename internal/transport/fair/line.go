@@ -117,8 +117,7 @@ func (l *line[T]) take(now time.Duration, most int64) Piece[T] {
 	if w.underWay == 0 {
 		w.spell = spell{began: now}
 	}
-	w.spell.bytes += piece.bytes()
-	piece.spell = w.spell
+	piece.spell = w.spell.began
 	if l.stalls == 0 {
 		piece.counted = piece.bytes()
 		l.counted[piece.class] += piece.counted

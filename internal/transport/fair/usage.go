@@ -81,7 +81,7 @@ func (u *usage) Begin(now time.Duration, bytes int64) {
 		u.arrears = arrears{}
 	case pause > u.took/promptShare:
 		u.slack = true
-		if u.greed < 0 && !u.presses() {
+		if u.greed < 0 && u.depth <= u.deepest/2 {
 			u.arrears.onTime(u.backlog + float64(bytes))
 		}
 	case u.ended:
@@ -129,7 +129,7 @@ func (u *usage) serve(now time.Duration, bytes float64, ports, disks time.Durati
 
 func (u *usage) class() class {
 	mostBacklog := min(allowance, firstBurst+2*u.sinceRest) + u.arrears.excuses()
-	if u.slack { // as with a stream of large frames
+	if u.slack && u.arrears.proven() { // as with a stream of large frames
 		mostBacklog -= min(u.greed, 0)
 	}
 	deep := u.backlog > mostBacklog // which shows before it has been served anything

@@ -25,7 +25,7 @@ type window struct {
 	spell    spell
 }
 
-// spell is the bytes that have left since a window was last empty.
+// spell is the bytes that have been answered since a window was last empty. A short piece can overtake long ones.
 type spell struct {
 	began time.Duration
 	bytes int64
@@ -35,7 +35,7 @@ type spell struct {
 type sample struct {
 	// bytes is its size, and ahead what its window had under way once it had left.
 	bytes, ahead float64
-	// spell is the time since its window was last empty, in which spellBytes left, up to its own.
+	// spell is the time since its window was last empty, in which spellBytes were answered.
 	spell      time.Duration
 	spellBytes float64
 	// took is its whole time, of which its data waited in ports, and then for disks.
