@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -77,6 +78,7 @@ func (a *app) printIncident(in admin.Incident) {
 	a.printf("Incident %d, from %s (%s)\n%s\n\n", in.ID, localTime(in.Start), lasted(in), in.Summary)
 	a.printf("longest stall  %s\nerrors         %d\non one copy    %s\nvolumes        %s\n\nWhat was wrong:\n",
 		formatWait(in.LongestStall), in.Errors, formatWait(1000*in.OneCopySeconds), orNone(some(in.Volumes)))
+	slices.SortStableFunc(in.Causes, func(x, y admin.Cause) int { return x.Start.Compare(y.Start) })
 	for _, c := range in.Causes {
 		a.printf("  %s  %s\n", c.Start.Local().Format(time.TimeOnly), c.Sentence)
 	}

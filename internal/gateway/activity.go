@@ -60,7 +60,7 @@ func (g *Gateway) watchTraffic(l *link.Node) {
 
 func (g *Gateway) attaches() map[wire.Use]int {
 	counts := map[wire.Use]int{}
-	for _, at := range g.attached.all() {
+	for _, at := range g.attached.atHome() {
 		if v := g.volume(at.volume); v != nil {
 			counts[wire.Use{Volume: v.Name, Client: at.identity}]++
 		}
@@ -75,6 +75,7 @@ func (g *Gateway) takeServed(from cluster.Caller, q *wire.Attach) {
 		read, _ := g.may(from, v)
 		if read || slices.Contains(g.attached.holders(v.ID), from.Credential.Name) {
 			use = wire.Use{Volume: v.Name, Client: from.Credential.Name}
+			g.attached.house(holder{use.Client, v.ID}, q)
 		}
 	}
 	g.pipeline.traffic.Add(time.Now(), use, q.Served)

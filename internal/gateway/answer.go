@@ -101,6 +101,7 @@ func (g *Gateway) admitAttach(from cluster.Caller, q *wire.Attach) (wire.Attache
 	var questions []wire.Question
 	if who := (holder{from.Credential.Name, v.ID}); read || slices.Contains(g.attached.holders(v.ID), who.identity) {
 		questions = g.attached.heard(who, q)
+		g.attached.house(who, q)
 	}
 	switch {
 	case !write && (q.Register != nil || q.Own != nil), !read && q.Leave == nil:

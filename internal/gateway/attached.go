@@ -21,6 +21,7 @@ type attached struct {
 	mu        sync.Mutex
 	requested map[string]time.Time // by credential's name
 	beating   map[attachment]time.Time
+	housed    map[attachment]time.Time // those that have this gateway as their wire.Attach.Home
 	questions map[holder]map[wire.Question]chan wire.Life
 	stuck     map[cluster.UnitID]time.Time // when an attach last said so
 }
@@ -39,7 +40,7 @@ type attachment struct {
 }
 
 func newAttached() *attached {
-	return &attached{requested: map[string]time.Time{}, beating: map[attachment]time.Time{},
+	return &attached{requested: map[string]time.Time{}, beating: map[attachment]time.Time{}, housed: map[attachment]time.Time{},
 		questions: map[holder]map[wire.Question]chan wire.Life{}, stuck: map[cluster.UnitID]time.Time{}}
 }
 
@@ -52,6 +53,7 @@ func (a *attached) note(name string, now time.Time) {
 func (a *attached) expire() {
 	maps.DeleteFunc(a.requested, func(_ string, last time.Time) bool { return time.Since(last) > attachedFor })
 	maps.DeleteFunc(a.beating, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
+	maps.DeleteFunc(a.housed, func(_ attachment, last time.Time) bool { return time.Since(last) > attachedFor })
 	maps.DeleteFunc(a.stuck, func(_ cluster.UnitID, last time.Time) bool { return time.Since(last) > stuckLasts })
 }
 
@@ -101,6 +103,25 @@ func (a *attached) all() []attachment {
 	defer a.mu.Unlock()
 	a.expire()
 	return slices.Collect(maps.Keys(a.beating))
+}
+
+// house takes a call from an attach that may use its volume.
+func (a *attached) house(who holder, q *wire.Attach) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	at := attachment{holder: who, process: q.Process}
+	a.housed[at] = time.Now()
+	if !q.Home || q.Stopping {
+		delete(a.housed, at)
+	}
+}
+
+// atHome returns the attaches that this gateway is to list.
+func (a *attached) atHome() []attachment {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.expire()
+	return slices.Collect(maps.Keys(a.housed))
 }
 
 // ask puts a question in the answers to the heartbeats of the writer's identity. The attach that has its token replies.

@@ -52,7 +52,17 @@ Metrics that name clients come from the gateways, five for each of three measure
 
 These thresholds are reasoned, and not fitted to any archive's traffic.
 
+## At full size
+
+`go test ./internal/testbed/sim/operators -run AtScale -v -gateways 120` runs 400 servers, 120 gateways and 9,000 NBD clients in virtual time, in 90 s and 3 GB.
+No server or gateway sent over 61.0 KiB/s with no client, or 61.1 with all of them idle. `top` had all 9,000 rows, and a lost rack's 40 decisions were one incident.
+That has one volume of 200 units, so it says nothing of the passes over 100,000 units, which have not been timed.
+
+On real processes, on two cores that other work shared, 2,000 clients passed `bench fleet` before and after this change. With 9,000, both failed: the old build while creating volumes, and the new while connecting.
+That remains to be compared on a quiet machine, as does the whole cost of a request.
+
 ## Limits
 
-An attach measures its own clients, across gateways, and tells its current gateway each second. Its rates can be a third off when two of its reports, or none, fall in one sample.
+An attach measures its own clients, across gateways, and tells one gateway each second. At first that was its current one, and in a lab's outage one attach that tried three
+in turn was "3 clients". Now a gateway must be current for 2 s first. Its rates can be a third off when two of its reports, or none, fall in one sample.
 While it reaches no gateway it is missing from `top`, and its errors come afterwards. It does not tell of waits on its local socket.

@@ -120,10 +120,13 @@ func (b *Book) homeOf(now Time, f *Fault) *Incident {
 	recurring := func(c *Cause) bool { return now.Sub(c.Last) <= recurs && same(c) }
 	// A bad link may stand for weeks, and explains nothing else that befalls its ends.
 	related := func(c *Cause) bool { return c.Holds && c.Kind != Link && overlap(c.Nodes, f.Nodes) }
+	// What follows from other faults goes with one that has just begun, sooner than with its own last time.
+	follows := f.Kind == Outage || f.Kind == Behind
 	return b.newest(
 		func(in *Incident) bool { return in.has(goesOn) },
-		func(in *Incident) bool { return in.has(recurring) },
+		func(in *Incident) bool { return !follows && in.has(recurring) },
 		func(in *Incident) bool { return in.turnedNear(f.Since) },
+		func(in *Incident) bool { return in.has(recurring) },
 		func(in *Incident) bool { return in.has(related) })
 }
 

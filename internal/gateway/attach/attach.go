@@ -56,6 +56,7 @@ type Attachment struct {
 	remote   *gateway.Remote
 	tokens   tokens
 	sharers  sharers
+	home     home
 	turn     *semaphore.Weighted // held while a handshake chooses its writer
 	running  context.Context     // ends with stop
 	stop     context.CancelFunc

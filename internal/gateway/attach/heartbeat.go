@@ -25,7 +25,9 @@ func (a *Attachment) beat(ctx context.Context) {
 			deposited = deposit{}
 		}
 		owed := a.remote.ReceiptsBeyond(deposited.left, maxDeposit)
-		found, from, err := a.askAny(asking, a.remote.Linked(), wire.Attach{Receipts: owed})
+		linked := a.remote.Linked()
+		a.home.follow(linked[0])
+		found, from, err := a.askAny(asking, linked, wire.Attach{Receipts: owed})
 		cancel()
 		if pause = timing.Beat; err == nil && deposited.taken(found.Joined, owed) {
 			pause = 0
@@ -50,7 +52,10 @@ func (a *Attachment) beat(ctx context.Context) {
 
 // reportServed passes the counts of requests on to the current gateway.
 func (a *Attachment) reportServed(ctx context.Context, served *wire.Served) error {
-	_, err := a.call(ctx, a.remote.Linked()[0], wire.Attach{Served: served})
+	_, err := a.call(ctx, a.home.follow(a.remote.Linked()[0]), wire.Attach{Served: served})
+	if err != nil {
+		a.home.leave()
+	}
 	return err
 }
 
@@ -107,6 +112,7 @@ func (a *Attachment) call(ctx context.Context, gateway string, q wire.Attach) (w
 	q.Cluster, q.Volume, q.Process, q.Revoked = a.cluster, a.cfg.Volume, a.process, a.revoked
 	q.Idle = !slices.ContainsFunc(a.programs, func(p *program) bool { return !wait.Happened(p.Ended()) })
 	a.mu.Unlock()
+	q.Home = a.home.is(gateway)
 	found, err := a.remote.Ask(ctx, gateway, q)
 	a.learn(&found)
 	if q.Register != nil {

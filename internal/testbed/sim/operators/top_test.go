@@ -112,6 +112,22 @@ func TestTopAndTheHeadlineTellAHarmlessLinkFromAnOutage(t *testing.T) {
 	})
 }
 
+func TestAnAttachThatTriesEveryGatewayIsOneClient(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		c, detach := s.ConnectByAttach("w1")
+		defer detach()
+		s.Write(c, '1')
+		s.Must(s.Kill(s.A))
+		s.Must(s.Kill(s.B))
+		sim.StartWrite(s, c, '2')
+		time.Sleep(12 * time.Second)
+		if got := top(s, admin.TopFilter{}); len(got.Rows) != 1 || got.Total.Connections != 1 || got.Total.LongestWait < 8000 {
+			s.Errorf("got %+v", got)
+		}
+		expectServing(s, "failing", "for 1 client")
+	})
+}
+
 func TestTopTellsAWaitOnTheClientsOwnConnection(t *testing.T) {
 	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
 		conn, err := s.Dial("w1", "g1")(s.Context())
