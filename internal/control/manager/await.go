@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"causeway/internal/base/wait"
@@ -18,7 +19,35 @@ type acknowledgements struct {
 	epochs map[cluster.NodeID]cluster.Epoch
 	// One broadcast for each node, so that hundreds of waiters do not all wake for every one.
 	rose map[cluster.NodeID]*wait.Broadcast
+
+	demands demands
 }
+
+// demands has, for each node, the last epoch that somebody has waited for it to apply. Its watch does not hold that back.
+type demands struct{ byNode sync.Map }
+
+type demand struct {
+	epoch atomic.Uint64
+	rose wait.Broadcast
+}
+
+func (d *demands) on(id cluster.NodeID) *demand {
+	found, ok := d.byNode.Load(id)
+	if !ok {
+		found, _ = d.byNode.LoadOrStore(id, &demand{})
+	}
+	return found.(*demand)
+}
+
+func (d *demand) raise(e cluster.Epoch) {
+	for old := d.epoch.Load(); old < uint64(e); old = d.epoch.Load() {
+		if d.epoch.CompareAndSwap(old, uint64(e)) {
+			d.rose.Fire()
+		}
+	}
+}
+
+func (d *demand) exceeds(e cluster.Epoch) bool { return d.epoch.Load() > uint64(e) }
 
 func (a *acknowledgements) record(id cluster.NodeID, e cluster.Epoch) {
 	a.mu.Lock()
@@ -83,6 +112,7 @@ func (m *Manager) Unheard(ctx context.Context, epoch cluster.Epoch, roles ...clu
 }
 
 func (m *Manager) awaitNode(ctx context.Context, id cluster.NodeID, epoch cluster.Epoch, asked time.Duration) {
+	m.applied.demands.on(id).raise(epoch)
 	for rose := m.applied.lacks(id, epoch); rose != nil && ctx.Err() == nil; rose = m.applied.lacks(id, epoch) {
 		m.evidenceMu.Lock()
 		report, heard := m.matrix.Latest(id)

@@ -41,7 +41,8 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 	unasked = slices.DeleteFunc(unasked, func(n cluster.Node) bool { return n.Down || n.Failed })
 	holds := func(n cluster.Node) bool { _, found := slices.BinarySearch(saving.Holders, n.ID); return found }
 	affected := func(n cluster.Node) bool { _, found := slices.BinarySearch(saving.Affected, n.ID); return found }
-	unasked = slices.Concat(slices.DeleteFunc(slices.Clone(unasked), func(n cluster.Node) bool { return !holds(n) }), slices.DeleteFunc(unasked, holds))
+	holders := slices.DeleteFunc(slices.Clone(unasked), func(n cluster.Node) bool { return !holds(n) })
+	unasked = slices.Concat(inTurn(holders, saving.Epoch), inTurn(slices.DeleteFunc(unasked, holds), saving.Epoch))
 
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -82,6 +83,12 @@ func (m *Manager) AwaitCatalogs(ctx context.Context, request cluster.Nonce) (sav
 		}
 	}
 	return len(racks) > 0
+}
+
+// inTurn begins with another server in each epoch. Their watches are paced, so a run of commands must not wait for the same ones.
+func inTurn(servers []cluster.Node, e cluster.Epoch) []cluster.Node {
+	first := e % cluster.Epoch(max(1, len(servers)))
+	return slices.Concat(servers[first:], servers[:first])
 }
 
 func (m *Manager) save(ctx context.Context, server cluster.Node, q *placement.Saving) bool {

@@ -231,6 +231,9 @@ func (t *txn) epoch() *changed {
 func (t *txn) close() {
 	if t.open != nil {
 		t.dateOwners()
+		for _, id := range slices.Concat(t.open.volumes, t.open.snapshots) {
+			t.open.noteHolders(t.UnitsOf(id))
+		}
 		t.history.add(t.open)
 		t.open, t.touched = nil, nil
 	}

@@ -34,10 +34,12 @@ type changed struct {
 	vacated []string
 	// byServer has the units that each server held before or after.
 	byServer map[cluster.NodeID][]cluster.UnitID
+	// holders has the servers with a part of one of volumes or snapshots.
+	holders map[cluster.NodeID]bool
 }
 
 func (c *changed) weight() int {
-	return 8 + len(c.nodes) + len(c.volumes) + len(c.fences) + len(c.owners) + len(c.units)
+	return 8 + len(c.nodes) + len(c.volumes) + len(c.fences) + len(c.owners) + max(len(c.units), len(c.holders))
 }
 
 func (h *history) add(c *changed) {

@@ -12,6 +12,8 @@ type Urgency int
 // The urgencies, in rising order.
 const (
 	NoNews Urgency = iota
+	// Elsewhere is for a change to a volume of which a server has no part. It has at most a deletion or a request to note.
+	Elsewhere
 	// ForCatalogs is for a change of owner or snapshots. Servers only note it on disk, and the new owner's first write is on its way to them.
 	ForCatalogs
 	// CanWait is for the news of a failover. The server that asked has the leader's answer, and passes it on
@@ -36,6 +38,18 @@ func (s *State) onlyDownServers(c *changed) bool {
 	return len(c.units) == 0 && !slices.ContainsFunc(c.nodes, serves)
 }
 
+// noteHolders adds a volume's servers to the holders.
+func (c *changed) noteHolders(units []*Unit) {
+	if c.holders == nil {
+		c.holders = map[cluster.NodeID]bool{}
+	}
+	for _, u := range units {
+		for _, id := range slices.Concat(u.Holders(), u.Retained(), u.Dropped) {
+			c.holders[id] = true
+		}
+	}
+}
+
 // Urgency returns the highest of the epochs after since. It may be above NoNews although the delta is empty.
 func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) {
 	if s.needsFull(since) || since < s.GapEnd() {
@@ -47,13 +61,15 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 		switch {
 		case c.canWait && !slices.Contains(c.nodes, n.ID) && !slices.ContainsFunc(c.byServer[n.ID], follows):
 			highest = CanWait
-		case c.settings || c.managers || c.revoked || len(c.nodes)+len(c.volumes) > 0,
+		case c.settings || c.managers || c.revoked || len(c.nodes) > 0,
+			len(c.volumes) > 0 && (n.Role != cluster.Server || c.holders[n.ID]),
 			n.Role == cluster.Server && len(c.byServer[n.ID])+len(c.fences) > 0,
-			n.Role == cluster.Server && len(c.snapshots) > 0 && c.request != 0, // an operator waits for the catalogs
 			n.Role != cluster.Server && len(c.units) > 0:
 			return Urgent
-		case n.Role == cluster.Server && len(c.owners)+len(c.snapshots) > 0:
+		case n.Role == cluster.Server && (len(c.owners) > 0 || c.holders[n.ID]):
 			highest = max(highest, ForCatalogs)
+		case n.Role == cluster.Server && len(c.volumes)+len(c.snapshots) > 0:
+			highest = max(highest, Elsewhere)
 		}
 	}
 	return highest

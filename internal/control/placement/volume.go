@@ -193,5 +193,6 @@ func (t *txn) destroy(v *volume, why fact.Kind) {
 	t.p.Volumes = slices.Delete(t.p.Volumes, i, i+1)
 	t.withdraw(v)
 	t.noteDestroyed(v)
+	t.epoch().noteHolders(v.Records)
 	t.decideVolume(v, ActionDelete, fact.Fact{Kind: why})
 }
