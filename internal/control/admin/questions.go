@@ -89,7 +89,7 @@ func volumeName(state *placement.State, u cluster.UnitID) string {
 }
 
 func listVolumes(e evidence, _ none) ([]Volume, error) {
-	service := e.judgement().Service
+	service := e.serviceByUnit()
 	return each(e.State.Volumes(), func(v cluster.Volume) Volume { return describeVolume(e.State, v, service) }), nil
 }
 
@@ -98,7 +98,7 @@ func showVolume(e evidence, n named) (Volume, error) {
 	if err != nil {
 		return Volume{}, err
 	}
-	return describeVolume(e.State, v, e.judgement().Service), nil
+	return describeVolume(e.State, v, e.serviceByUnit()), nil
 }
 
 func describeVolume(state *placement.State, v cluster.Volume, service policy.Service) Volume {
@@ -119,7 +119,7 @@ func describeVolume(state *placement.State, v cluster.Volume, service policy.Ser
 }
 
 func listUnits(e evidence, n named) ([]Unit, error) {
-	state, service := e.State, e.judgement().Service
+	state, service := e.State, e.serviceByUnit()
 	volumes, total := state.Volumes(), state.Counts().Units
 	if n.Name != "" {
 		v, err := findVolume(state, n.Name)

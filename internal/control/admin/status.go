@@ -100,6 +100,13 @@ func (e evidence) judgement() policy.Status {
 		Verdicts: each(e.State.Verdicts(), func(v placement.Standing) policy.Verdict { return policy.Verdict{Standing: v} })}
 }
 
+func (e evidence) serviceByUnit() policy.Service {
+	if e.Planner != nil && !e.stale {
+		return e.Planner.ServiceByUnit()
+	}
+	return policy.ServiceWithoutLeader(e.State)
+}
+
 func (e evidence) rebuilding(judged policy.Status) bool { return !e.stale && !judged.Ready }
 
 func (s *Status) countNodes(e evidence) {

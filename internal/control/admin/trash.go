@@ -91,7 +91,7 @@ func (s *Service) handleTrash() {
 
 func (s *Service) listTrash(ctx context.Context, c Call, _ none) (trash []TrashedVolume, _ error) {
 	s.manager.Inspect(func(e manager.Evidence) {
-		service := evidence{e, c.stale}.judgement().Service
+		service := evidence{e, c.stale}.serviceByUnit()
 		trash = each(e.State.Trash(), func(v placement.Trashed) TrashedVolume {
 			described := TrashedVolume{Volume: describeVolume(e.State, v.Volume, service), Deleted: v.Deleted, DeletedEpoch: v.Epoch}
 			if !v.Kept {

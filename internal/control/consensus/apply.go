@@ -43,6 +43,8 @@ type applier struct {
 	at            position
 	// logSize is what has been applied since the last snapshot, of snapshotSize bytes.
 	logSize, snapshotSize int
+	// encoding is set while a snapshot is made in the background.
+	encoding bool
 }
 
 // progress is what a batch of entries did.
@@ -51,7 +53,7 @@ type progress struct {
 	roster   roster
 	outcomes []outcome
 	changes  []confChange
-	snapshot *pb.Snapshot // nil unless one is due
+	snapshot *pb.Snapshot // nil unless one cannot wait
 }
 
 type confChange struct {
@@ -105,14 +107,41 @@ func (a *applier) apply(entries []*pb.Entry) (progress, error) {
 		}
 	}
 	p.at, p.roster = a.at, a.roster
-	// A new member accepts only a snapshot that lists it. Waiting for as much
-	// log as snapshot keeps the cost of snapshots in proportion to the log's.
-	if len(p.changes) > 0 || a.machine.Format() != format || a.logSize > max(cmp.Or(a.snapshotBytes, 4<<20), a.snapshotSize) {
-		state := a.machine.Snapshot()
-		p.snapshot = image{a.logID, a.roster, wire.Compress(state)}.snapshot(a.at)
-		a.logSize, a.snapshotSize = 0, len(state)
+	if len(p.changes) > 0 || a.machine.Format() != format { // a new member accepts only a snapshot that lists it
+		p.snapshot, a.snapshotSize = a.freeze()()
 	}
 	return p, nil
+}
+
+// freeze returns a function that makes a snapshot at the present position, and gives the size of its state.
+func (a *applier) freeze() func() (*pb.Snapshot, int) {
+	logID, roster, at, encode := a.logID, a.roster, a.at, a.machine.Freeze()
+	a.logSize = 0
+	return func() (*pb.Snapshot, int) {
+		state := encode()
+		return image{logID, roster, wire.Compress(state)}.snapshot(at), len(state)
+	}
+}
+
+// compactIfDue runs in the applier's turn. Waiting for as much log as snapshot keeps the cost of snapshots in proportion
+// to the log's. A large state takes a second to encode, and no failover may wait for that.
+func (n *Node) compactIfDue() {
+	a := n.applier
+	if a.encoding || a.logSize <= max(cmp.Or(a.snapshotBytes, 4<<20), a.snapshotSize) {
+		return
+	}
+	a.encoding = true
+	encode := a.freeze()
+	n.tasks.Go(func() {
+		snapshot, size := encode()
+		n.post(func() { n.compact(snapshot) })
+		n.applying.add(func() { a.encoding, a.snapshotSize = false, size })
+	})
+}
+
+// compact does nothing if the store has a later snapshot by now.
+func (n *Node) compact(s *pb.Snapshot) {
+	n.onDisk(func() error { return n.store.compact(s) }, func() {})
 }
 
 func (a *applier) restore(s *pb.Snapshot) error {
@@ -145,6 +174,7 @@ func (n *Node) apply(m *pb.Message) {
 			n.advance(p)
 			n.deliver(m.GetResponses())
 		})
+		n.compactIfDue()
 	})
 }
 
@@ -181,6 +211,6 @@ func (n *Node) advance(p progress) {
 		}
 	}
 	if p.snapshot != nil {
-		n.onDisk(func() error { return n.store.compact(p.snapshot) }, func() {})
+		n.compact(p.snapshot)
 	}
 }

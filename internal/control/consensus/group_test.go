@@ -31,6 +31,8 @@ type group struct {
 	truth   []string // every command that any manager has applied, in order
 	leaders map[Term]string
 	serial  int
+	// encodingTakes is how long a snapshot takes to make.
+	encodingTakes time.Duration
 }
 
 // process is one start of a manager, and its Machine.
@@ -67,10 +69,14 @@ func (p *process) compare(from int) {
 	}
 }
 
-func (p *process) Snapshot() []byte {
+func (p *process) Freeze() func() []byte {
 	p.g.mu.Lock()
 	defer p.g.mu.Unlock()
-	return []byte(strings.Join(p.commands, " "))
+	state, takes := []byte(strings.Join(p.commands, " ")), p.g.encodingTakes
+	return func() []byte {
+		time.Sleep(takes)
+		return state
+	}
 }
 
 func (p *process) Restore(_ uint64, b []byte) error {

@@ -38,7 +38,8 @@ type Machine interface {
 	Apply(index uint64, command []byte) (any, error)
 	// Format changes at a release's first command. A snapshot is then taken, so that older ones are not applied again.
 	Format() byte
-	Snapshot() []byte
+	// Freeze returns a function that encodes the state as it is now. That may run beside later calls.
+	Freeze() (snapshot func() []byte)
 	// Restore replaces the state with that of a snapshot, which was taken at the index.
 	Restore(index uint64, snapshot []byte) error
 }

@@ -153,7 +153,7 @@ func (n *Node) takeCensus() {
 func (n *Node) found() {
 	n.logID = cluster.NewNonce()
 	n.cfg.Log.Info("founding a new cluster: every manager is empty")
-	first := genesis(n.logID, n.cfg.Managers, n.cfg.Machine.Snapshot())
+	first := genesis(n.logID, n.cfg.Managers, n.cfg.Machine.Freeze()())
 	_ = n.raft.Step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(idOf(n.cfg.Self.Name)), Term: new(uint64(max(n.term(), 1))), Snapshot: first})
 	_ = n.raft.ForgetLeader()
 	n.ready()

@@ -163,7 +163,7 @@ func (s *store) compact(snapshot *pb.Snapshot) error {
 	index := snapshot.GetMetadata().GetIndex()
 	_, err := s.mem.CreateSnapshot(index, snapshot.GetMetadata().GetConfState(), snapshot.GetData())
 	if errors.Is(err, raft.ErrSnapOutOfDate) {
-		return nil // the leader has sent a newer one
+		return nil // a newer one has overtaken it
 	} else if err != nil {
 		return err
 	}

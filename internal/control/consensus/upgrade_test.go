@@ -22,8 +22,11 @@ func (u *upgrading) Apply(_ uint64, command []byte) (any, error) {
 	return nil, nil
 }
 
-func (u *upgrading) Format() byte                 { return u.format }
-func (u *upgrading) Snapshot() []byte             { return []byte{u.format} }
+func (u *upgrading) Format() byte { return u.format }
+func (u *upgrading) Freeze() func() []byte {
+	state := []byte{u.format}
+	return func() []byte { return state }
+}
 func (u *upgrading) Restore(uint64, []byte) error { return nil }
 
 func entryAt(index uint64, command ...byte) *pb.Entry {

@@ -28,7 +28,7 @@ type demands struct{ byNode sync.Map }
 
 type demand struct {
 	epoch atomic.Uint64
-	rose wait.Broadcast
+	rose  wait.Broadcast
 }
 
 func (d *demands) on(id cluster.NodeID) *demand {

@@ -33,9 +33,9 @@ func (m machine) Format() (format byte) {
 	return format
 }
 
-func (m machine) Snapshot() (b []byte) {
-	m.View(func(s *placement.State) { b = s.Snapshot() })
-	return b
+func (m machine) Freeze() (snapshot func() []byte) {
+	m.View(func(s *placement.State) { snapshot = s.Freeze() })
+	return snapshot
 }
 
 func (m machine) Restore(index uint64, snapshot []byte) error {

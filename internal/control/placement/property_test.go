@@ -34,6 +34,9 @@ type model struct {
 	seen      map[Action]int
 	// mixed has volumes of three copies too.
 	mixed bool
+	// frozen must give snapshot, whatever has been applied since.
+	frozen   func() []byte
+	snapshot []byte
 }
 
 type copyOf struct {
@@ -111,6 +114,10 @@ func TestInvariantsHoldWhateverIsProposed(t *testing.T) {
 func pick[T any](m *model, from ...T) T { return from[m.rand.IntN(len(from))] }
 
 func (m *model) resnapshot() {
+	if m.frozen != nil && !bytes.Equal(m.frozen(), m.snapshot) {
+		m.t.Fatal("a frozen state has changed")
+	}
+	m.frozen, m.snapshot = m.Freeze(), m.Snapshot()
 	snapshot := m.Snapshot()
 	if m.replica.Epoch() > 0 && !bytes.Equal(snapshot, m.replica.Snapshot()) {
 		m.t.Fatal("two managers' states differ")

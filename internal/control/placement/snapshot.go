@@ -1,9 +1,45 @@
 package placement
 
-import "causeway/internal/cluster"
+import (
+	"fmt"
+	"slices"
+
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+)
 
 // Snapshot encodes the whole state. Equal states give equal bytes.
 func (s *State) Snapshot() []byte { return encode(s.Level(), &s.p) }
+
+// Freeze returns a function that makes the present state's Snapshot, even while later commands are applied.
+//
+// Units and decisions are nearly all of it. A copy of a unit stays good, and a decision never changes. The rest is encoded now.
+func (s *State) Freeze() (snapshot func() []byte) {
+	rest, level, decisions := s.p, s.Level(), slices.Clone(s.p.Decisions)
+	rest.Volumes, rest.Decisions = slices.Clone(s.p.Volumes), nil
+	records := make([][]*Unit, len(rest.Volumes))
+	for i, v := range rest.Volumes {
+		copies := make([]Unit, len(v.Records))
+		records[i] = slices.Clone(v.Records)
+		for j, u := range v.Records {
+			copies[j], records[i][j] = *u, &copies[j]
+		}
+		rest.Volumes[i] = new(*v)
+		rest.Volumes[i].Records = nil
+	}
+	encoded := wire.Marshal(&rest)
+	return func() []byte {
+		var p persistent
+		if err := wire.Unmarshal(encoded, &p); err != nil {
+			panic(fmt.Sprint("placement: cannot decode the state's own encoding: ", err))
+		}
+		p.Decisions = decisions
+		for i, v := range p.Volumes {
+			v.Records = records[i]
+		}
+		return encode(level, &p)
+	}
+}
 
 // Restore replaces the state with a snapshot's. On an error it changes nothing.
 func (s *State) Restore(snapshot []byte) error {

@@ -115,6 +115,14 @@ func (s *Service) Of(u *placement.Unit) (unavailable, unknown bool) {
 // Service is that part of Status alone.
 func (b *Planner) Service() Service { return b.service(b.waits()) }
 
+// ServiceByUnit is Status's Service without the counts and outages, for which every unit must be looked at.
+func (b *Planner) ServiceByUnit() Service {
+	if b.state.Restoring() {
+		return Service{all: restoring, absences: b.absences}
+	}
+	return Service{evidence: b.gatherEvidence(b.waits()), absences: b.absences}
+}
+
 func (b *Planner) service(waits []Wait) Service {
 	if b.state.Restoring() {
 		return everyUnit(b.state, restoring)

@@ -48,6 +48,8 @@ func BenchmarkSize(b *testing.B) {
 		}{
 			{"placing 2 TB", func() { creation(2e12) }},
 			{"status with no reports", func() { planner.Status() }},
+			{"judging one volume", func() { planner.ServiceByUnit() }},
+			{"freezing the state", func() { s.Freeze() }},
 			{"encoding the state", func() { s.Snapshot() }},
 			{"compressing it", func() { wire.Compress(snapshot) }},
 			{"restoring it", func() { _ = placement.New().Restore(snapshot) }},
