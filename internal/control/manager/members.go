@@ -39,7 +39,11 @@ func (l *leader) join(ctx context.Context, from cluster.Identity, q wire.Join) (
 		return wire.Joined{}, wire.Busy
 	}
 	var replace cluster.Epoch
-	l.View(func(s *placement.State) { replace = s.Named(from.Name).WouldReplace(&q) })
+	var tooMany error
+	l.View(func(s *placement.State) { replace, tooMany = s.Named(from.Name).WouldReplace(&q), s.CheckRoomFor(from) })
+	if tooMany != nil {
+		return wire.Joined{Refusal: tooMany.Error()}, nil
+	}
 	if replace != 0 {
 		return wire.Joined{Replace: replace}, nil
 	}

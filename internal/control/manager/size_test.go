@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -72,6 +73,27 @@ func TestCommandsInAFleetWaitOnlyForThoseWhomTheyConcern(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if informed := f.informed(epoch + 1); informed != len(f.nodes) {
 			t.Errorf("in the end %d nodes of %d have heard", informed, len(f.nodes))
+		}
+	})
+}
+
+func TestANewNodeIsRefusedPastTheLimit(t *testing.T) {
+	simulate(t, func(f *fleet) {
+		for i := 4; i <= placement.MaxGateways; i++ {
+			a := addressOf(fmt.Sprint("g", i), cluster.Gateway)
+			joined, err := f.leader().leader.Load().join(f.t.Context(), a.Identity, wire.Join{Addr: a.Addr, Boot: 1, Release: f.nodes["g1"].link.Release()})
+			if err != nil || joined.ID == 0 {
+				f.t.Fatalf("%s: %+v, %v", a.Name, joined, err)
+			}
+		}
+		if err := f.join(addressOf("extra", cluster.Gateway), wire.Join{}, nil); !strings.Contains(fmt.Sprint(err), "limit of 200 gateways") {
+			f.t.Errorf("one more gateway got %v", err)
+		}
+		f.crash("g1")
+		for _, a := range []cluster.Address{addressOf("g1", cluster.Gateway), serverAddress(7)} {
+			if err := f.join(a, wire.Join{}, nil); err != nil {
+				f.t.Error(err)
+			}
 		}
 	})
 }
