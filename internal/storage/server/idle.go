@@ -3,19 +3,26 @@ package server
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"causeway/internal/base/fifo"
+	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/transport/timing"
 )
 
 // When a partner dies, every unit that it shared asks to go on alone, whether or not a client waits for it. A client's unit
 // must not queue behind all those, at the leader or here. So the idle units ask a few at a time, and one that a client comes to asks at once.
 // A request that waits here is no less safe for that: it may commit at any time within its epoch.
 
-// idleTogether bounds the idle units' claims against one partner that are on their way to the log.
-const idleTogether = 256
+const (
+	// idleTogether bounds the idle units' claims against one partner that are on their way to the log.
+	idleTogether = 256
+	// The next wait idleRest times as long as those took, up to timing.Retry. So they leave most of the leader and of this server to clients.
+	idleRest = 9
+)
 
 // idleClaims holds back the idle units' requests to drop an unreachable partner.
 type idleClaims struct {
@@ -108,7 +115,20 @@ func (s *Server) hurry(id cluster.UnitID) {
 	}
 }
 
-// askNextIdle follows the end of a request. If the partner has returned, those that wait have lost their cause, and are ended unsent.
+// endIdle follows the end of a request.
+func (s *Server) endIdle(t replica.Topic, claims []wire.Claim, took time.Duration) {
+	if s.idle.held.Load() == 0 {
+		s.askNextIdle(t, claims)
+		return
+	}
+	s.spawn(func() {
+		if wait.Sleep(s.ctx, min(idleRest*took, timing.Retry)) {
+			s.askNextIdle(t, claims)
+		}
+	})
+}
+
+// askNextIdle gives the places of some claims to others. If the partner has returned, those that wait have lost their cause, and are ended unsent.
 func (s *Server) askNextIdle(t replica.Topic, claims []wire.Claim) {
 	partner := s.partner(t.Partner)
 	returned := partner != nil && partner.Back() && !partner.Suspect()
