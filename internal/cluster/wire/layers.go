@@ -32,6 +32,8 @@ type Snapshot struct {
 
 // SnapshotUnit is one unit's part in a step.
 type SnapshotUnit struct {
+	_ struct{} `cbor:",toarray"`
+
 	Unit     cluster.UnitID
 	Position Position
 	Code     Code `cbor:",omitempty"`
@@ -39,6 +41,8 @@ type SnapshotUnit struct {
 
 // Position names all that a primary has ordered. A head alone does not: one that was lost in a crash is given again.
 type Position struct {
+	_ struct{} `cbor:",toarray"`
+
 	Term cluster.Epoch
 	Head cluster.Head
 }
