@@ -168,7 +168,7 @@ func (a *Allocator) candidate(id cluster.NodeID) *candidate {
 }
 
 // newUnits chooses the servers for a batch of new units of these sizes, each one's primary first, and counts them.
-// The servers must span enough racks.
+// It returns nil if the servers no longer span enough racks.
 func (a *Allocator) newUnits(sizes []int64, copies int) [][]cluster.NodeID {
 	a.batch, a.placed = len(sizes)*copies, 0
 	for _, c := range a.servers {
@@ -181,7 +181,11 @@ func (a *Allocator) newUnits(sizes []int64, copies int) [][]cluster.NodeID {
 		units[i] = []cluster.NodeID{a.servers[0].ID}
 		a.count(a.servers[0], size)
 		for len(units[i]) < copies {
-			units[i] = append(units[i], a.Partner(units[i], size, nil))
+			partner := a.Partner(units[i], size, nil)
+			if partner == 0 {
+				return nil
+			}
+			units[i] = append(units[i], partner)
 		}
 		a.pair(units[i])
 	}

@@ -175,3 +175,11 @@ func TestAUnitIsPromisedOnlyWhatItsVolumeReaches(t *testing.T) {
 		t.Errorf("got %+v, and from a snapshot %+v, %v", f.Load(1), restored.Load(1), err)
 	}
 }
+
+func BenchmarkPlacingAVastVolume(b *testing.B) {
+	f := newFixture(b, 20, 400, 0)
+	c := create("vast", 70_000)
+	for b.Loop() {
+		f.NewAllocator(nil).Place(&c)
+	}
+}

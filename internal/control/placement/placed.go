@@ -22,8 +22,16 @@ func (c *Command) Places() bool {
 
 // Place returns a command's Placed. That is empty if the log will refuse the command.
 func (a *Allocator) Place(c *Command) (placed [][]cluster.NodeID) {
+	for _, step := range a.PlaceInSteps(c) {
+		placed = append(placed, step()...)
+	}
+	return placed
+}
+
+// PlaceInSteps divides Place into brief steps, each of which returns the next part. The state may change between them.
+func (a *Allocator) PlaceInSteps(c *Command) (steps []func() [][]cluster.NodeID) {
 	if c.Accept != nil {
-		return a.placeAccepted(c.Accept)
+		return append(steps, func() [][]cluster.NodeID { return a.placeAccepted(c.Accept) })
 	}
 	v, size := a.state.growth(c)
 	if v == nil {
@@ -34,15 +42,16 @@ func (a *Allocator) Place(c *Command) (placed [][]cluster.NodeID) {
 		return nil
 	}
 	// A volume without stripes is spread as if it had them, since its writer may fill any stretch of it.
-	layout, width := v.Layout(), cmp.Or(v.Stripe.Width, DefaultStripe.Width)
+	layout, copies, width := v.Layout(), v.CopyCount(), cmp.Or(v.Stripe.Width, DefaultStripe.Width)
 	var sizes []int64
 	for i, end := len(v.Records), len(v.Records)+added; i < end; i++ {
 		sizes = append(sizes, layout.Below(i, size))
 		if (i+1)%width == 0 || i+1 == end {
-			placed, sizes = append(placed, a.newUnits(sizes, v.CopyCount())...), nil
+			group := sizes
+			steps, sizes = append(steps, func() [][]cluster.NodeID { return a.newUnits(group, copies) }), nil
 		}
 	}
-	return placed
+	return steps
 }
 
 // growth returns a volume as grow will find it, and the size that the command asks for. It returns nil if grow will not be reached.

@@ -15,13 +15,21 @@ type placing struct {
 	made      time.Duration
 }
 
-// Place chooses the servers for a command that Places. Call done, under the planner's lock, once the command has an outcome.
-func (b *Planner) Place(now time.Duration, c *placement.Command) (done func()) {
+// PlaceInSteps chooses the servers for a command that Places. Call more until it returns false, and done once the command has an
+// outcome. Each call needs the planner's lock. Reports and failovers can have it in between, however large the volume is.
+func (b *Planner) PlaceInSteps(now time.Duration, c *placement.Command) (more func() bool, done func()) {
 	p := &b.placing
 	if p.inFlight == 0 || now-p.made > wire.ReportEvery || !p.allocator.HasEveryServer() {
 		p.allocator, p.made = b.state.NewAllocator(b.hints()), now
 	}
 	p.inFlight++
-	c.Placed = p.allocator.Place(c)
-	return func() { p.inFlight-- }
+	steps := p.allocator.PlaceInSteps(c)
+	c.Placed = nil
+	more = func() bool {
+		if len(steps) > 0 {
+			c.Placed, steps = append(c.Placed, steps[0]()...), steps[1:]
+		}
+		return len(steps) > 0
+	}
+	return more, func() { p.inFlight-- }
 }

@@ -3,6 +3,7 @@ package policy
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"causeway/internal/control/placement"
 )
@@ -25,4 +26,12 @@ func TestVolumesThatAreCreatedTogetherSpreadOut(t *testing.T) {
 			t.Errorf("%s has %d of 60 copies", w.state.Name(id), copies)
 		}
 	}
+}
+
+func (b *Planner) Place(now time.Duration, c *placement.Command) (done func()) {
+	more, done := b.PlaceInSteps(now, c)
+	for more() {
+		continue
+	}
+	return done
 }
