@@ -42,8 +42,8 @@ func benchCutsCommand(a *app) *cobra.Command {
 				if binary == config.Against {
 					row += " (other build)"
 				}
-				a.notef("%s #%d (%s): %.0f ms at %.2f s (%.0f before the heal, %.0f after); calm at %.1f s; %.1f cores, %d handshakes, %d drops, %d degraded, %d false downs %v%s %s\n",
-					row, t.Number, t.Fault, t.Stall, t.StallAt, t.OnsetStall, t.HealStall, t.CalmAt, t.Cores, t.Handshakes, t.Drops, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.NamingSummary(), t.Failure)
+				a.notef("%s #%d (%s): %.0f ms at %.2f s (%.0f before the heal, %.0f after); calm at %.1f s; %.1f cores, %d handshakes, %d began short, %d drops, %d degraded, %d false downs %v%s %s\n",
+					row, t.Number, t.Fault, t.Stall, t.StallAt, t.OnsetStall, t.HealStall, t.CalmAt, t.Cores, t.Handshakes, t.BeganShort, t.Drops, t.DegradedWrites, t.FalseDowns, t.Verdicts, t.NamingSummary(), t.Failure)
 				if p := t.Apart; p != nil {
 					a.notef("  reads %.0f ms at %.1f s, writes %.0f, frames %.0f; %.1f%% hedged\n",
 						p.Reads.Longest, p.Reads.LongestAt, p.Writes.Longest, p.LongestFrame, p.Hedged)

@@ -13,6 +13,8 @@ type FailoverHint struct {
 	Silent []cluster.UnitID
 	// Stalled units' primaries answer, but have served nothing for StallAfter.
 	Stalled []cluster.UnitID
+	// Late units can spare a copy, and have a write that has taken far longer than most. Their primaries are told too.
+	Late []cluster.UnitID `cbor:",omitempty"`
 }
 
 // Stuck is a primary's word that its own disk has kept a change waiting For so long.

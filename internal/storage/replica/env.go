@@ -46,9 +46,9 @@ type Host interface {
 	// NotePause tells of such a wait that has ended, and NoteLate of a change that is late.
 	NotePause(time.Duration)
 	NoteLate()
-	// LagPatience is how long a copy that its unit can spare may lack what the others have. NoteLag tells how long a change has waited for them all.
-	LagPatience() time.Duration
-	NoteLag(time.Duration)
+	// LagPatience is how long a copy that its unit can spare may lack what the others have. NoteLag tells how long a change has waited for one.
+	LagPatience(cluster.NodeID) time.Duration
+	NoteLag(cluster.NodeID, time.Duration)
 
 	// NewSession returns a number above all that it has returned in this process.
 	NewSession() uint64

@@ -45,8 +45,8 @@ type primary struct {
 	stalled bool
 	// toldStuck is when the secondaries were last told that this disk has. See stuck.go.
 	toldStuck time.Time
-	// lag is that of its own disk, and commit that of the last copy to store a change.
-	lag, commit lag
+	// lag is that of its own disk.
+	lag lag
 
 	ready       opNumber // nothing is served until this op is durable
 	lastOrdered opNumber // the newest write or fence

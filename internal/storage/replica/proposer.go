@@ -21,8 +21,19 @@ type Topic struct {
 // Each is a compare-and-swap on the unit's epoch, so of two rivals one wins.
 type proposer struct {
 	*env
-	pending   [wire.Lead + 2]bool // by slot
-	notBefore time.Time
+	// pending has the epoch of each slot's request, or zero. One from an earlier epoch cannot commit, and so holds up no other.
+	pending [wire.Lead + 2]cluster.Epoch
+	pauses
+}
+
+// pauses follow requests that changed nothing. The refusal of a quick drop delays no other request.
+type pauses struct{ notBefore, quickNotBefore time.Time }
+
+func (p *pauses) of(t Topic) *time.Time {
+	if t.Cause == wire.Overdue {
+		return &p.quickNotBefore
+	}
+	return &p.notBefore
 }
 
 // slot is the topic's kind, except that a quick drop does not queue behind one that waits for witnesses.
@@ -33,12 +44,12 @@ func (t Topic) slot() wire.ChangeKind {
 	return t.Kind
 }
 
-func (p *proposer) ready(t Topic) bool { return !p.pending[t.slot()] && p.due(p.notBefore) }
+func (p *proposer) ready(t Topic) bool { return p.pending[t.slot()] != p.rec.Epoch && p.due(*p.of(t)) }
 
 // propose may do nothing. Its callers ask again at each step, for as long as they have cause.
 func (p *proposer) propose(t Topic, claim wire.Claim) {
 	if p.ready(t) {
-		p.pending[t.slot()] = true
+		p.pending[t.slot()] = p.rec.Epoch
 		claim.Unit, claim.Epoch = p.rec.ID, p.rec.Epoch
 		p.out.push(Propose{t, claim})
 	}
@@ -47,9 +58,8 @@ func (p *proposer) propose(t Topic, claim wire.Claim) {
 // Proposed says that a request to the log, made in an epoch, has ended. Any record in the answer
 // has been adopted. If there was no answer, the request may still commit for as long as that epoch lasts.
 func (r *Replica) Proposed(now time.Time, t Topic, epoch cluster.Epoch) {
-	r.log.pending[t.slot()] = false
 	if r.env.rec.Epoch == epoch {
-		r.log.notBefore = now.Add(proposeAgain)
+		r.log.pending[t.slot()], *r.log.of(t) = 0, now.Add(proposeAgain)
 	}
 	r.Step(now)
 }

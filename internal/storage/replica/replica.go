@@ -72,7 +72,7 @@ func (r *Replica) Adopt(now time.Time, rec *Record) {
 		r.env.rec = rec
 		r.trust.behind, r.failover.hints = nil, hints{}
 		r.compared.forget()
-		r.log.notBefore = time.Time{}
+		r.log.pauses = pauses{}
 		r.primary.retryNow()
 	}
 	r.Step(now)

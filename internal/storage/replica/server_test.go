@@ -91,19 +91,19 @@ func (p *process) Node(id cluster.NodeID) *cluster.Node { return p.w.log.nodes[i
 func (p *process) Named(name string) *cluster.Node {
 	return p.Node(cluster.NodeID(slices.Index(names, name)))
 }
-func (p *process) Fence(cluster.VolumeID) *cluster.Fence { return &p.fence }
-func (p *process) Peer(id cluster.NodeID) replica.Peer   { return peer{p, p.w.servers[id]} }
-func (p *process) ProbeHangs() bool                      { return p.hung && p.probing }
-func (p *process) DiskStalled() bool                     { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
-func (p *process) HearsLeader() bool                     { return !p.w.leaderless }
-func (p *process) Slow() bool                            { return p.slow }
-func (p *process) Patience(bool) time.Duration           { return p.w.settings.StallAfter }
-func (p *process) NotePause(time.Duration)               {}
-func (p *process) NoteLate()                             {}
-func (p *process) LagPatience() time.Duration            { return 2 * replica.TickEvery }
-func (p *process) NoteLag(time.Duration)                 {}
-func (p *process) NewSession() uint64                    { p.w.sessions++; return p.w.sessions }
-func (p *process) NewVersion() store.Version             { p.w.versions++; return p.w.versions + 1 }
+func (p *process) Fence(cluster.VolumeID) *cluster.Fence    { return &p.fence }
+func (p *process) Peer(id cluster.NodeID) replica.Peer      { return peer{p, p.w.servers[id]} }
+func (p *process) ProbeHangs() bool                         { return p.hung && p.probing }
+func (p *process) DiskStalled() bool                        { return p.hung && !p.unnoticed && len(p.disk.pending) > 0 }
+func (p *process) HearsLeader() bool                        { return !p.w.leaderless }
+func (p *process) Slow() bool                               { return p.slow }
+func (p *process) Patience(bool) time.Duration              { return p.w.settings.StallAfter }
+func (p *process) NotePause(time.Duration)                  {}
+func (p *process) NoteLate()                                {}
+func (p *process) LagPatience(cluster.NodeID) time.Duration { return 2 * replica.TickEvery }
+func (p *process) NoteLag(cluster.NodeID, time.Duration)    {}
+func (p *process) NewSession() uint64                       { p.w.sessions++; return p.w.sessions }
+func (p *process) NewVersion() store.Version                { p.w.versions++; return p.w.versions + 1 }
 
 // HoldBack allows one large write, but not two.
 func (p *process) HoldBack(bytes int) bool {

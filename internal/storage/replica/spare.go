@@ -17,12 +17,9 @@ import (
 // keepTwo asks for a change that keeps two copies current, where dropping the ones that this copy watches might not.
 // It reports whether there is cause for one.
 func (v *failover) keepTwo() bool {
-	resign := func(cause wire.Cause) { v.log.propose(Topic{wire.Degrade, cause, v.Self}, wire.Claim{}) }
-	switch spare := v.rec.hasSpare(); {
+	switch {
 	case v.comparison.mustResign:
-		resign(wire.Differs)
-	case spare && v.primary.leading && v.primary.lag.late:
-		resign(wire.Overdue)
+		v.log.propose(Topic{wire.Degrade, wire.Differs, v.Self}, wire.Claim{})
 	case v.comparison.mustLead:
 		if v.ails() {
 			return false
@@ -43,10 +40,39 @@ func (v *failover) awaitsThirdCopy() bool {
 	return v.rec.hasSpare() && slices.ContainsFunc(v.primary.followers, unanswered)
 }
 
-// overdue reports whether clients wait for a copy that the unit can spare.
+// dropOverdue asks for a quick drop. The leader refuses those in an overload, so any other cause is given as well.
+func (v *failover) dropOverdue(watched []cluster.NodeID) {
+	if !v.rec.hasSpare() || !v.trust.trusted {
+		return
+	}
+	if v.primary.leading && v.primary.lag.late {
+		v.log.propose(Topic{wire.Degrade, wire.Overdue, v.Self}, wire.Claim{})
+		return
+	}
+	if i := slices.IndexFunc(watched, v.overdue); i >= 0 && !v.ails() {
+		v.log.propose(Topic{wire.Degrade, wire.Overdue, watched[i]}, wire.Claim{Head: v.local.durableHead})
+	}
+}
+
+// FoundLate takes this server's finding that another holds up all its units.
+func (r *Replica) FoundLate(now time.Time, id cluster.NodeID) {
+	if v := &r.failover; v.rec.hasSpare() && v.rec.Current(id) {
+		v.late, v.lateUntil = id, now.Add(TickEvery)
+		r.Step(now)
+	}
+}
+
+func (v *failover) foundLate(id cluster.NodeID) bool {
+	return v.late == id && v.now.Before(v.lateUntil)
+}
+
+// overdue reports whether clients wait for another copy, or soon will.
 func (v *failover) overdue(id cluster.NodeID) bool {
-	if !v.rec.hasSpare() {
+	if v.Host.Node(id) == nil || slices.Contains(v.trust.behind, id) {
 		return false
+	}
+	if v.foundLate(id) {
+		return true
 	}
 	if !v.isPrimary() {
 		return !v.due(v.silentUntil) && v.Host.Peer(id).Overdue(true)
@@ -61,28 +87,32 @@ type lag struct {
 	awaited opNumber
 	waited  time.Duration
 	late    bool
+	// Whatever the others have, the copy has lacked the change ordered for storing.
+	ordered opNumber
+	storing time.Duration
 }
 
 // tickLags runs at each tick. parkedFor is how long requests have waited for the primary to be in step.
 func (p *primary) tickLags(parkedFor time.Duration) {
 	timed := p.leading && p.rec.hasSpare() && p.inStep()
-	tick := func(l *lag, has opNumber, of *follower) {
-		switch {
-		case !timed:
+	tick := func(l *lag, id cluster.NodeID, has, othersHave opNumber) {
+		if !timed {
 			*l = lag{}
-		case has < l.awaited:
-			l.waited += TickEvery
-			l.late = l.waited >= p.Host.LagPatience()
-		default:
-			*l = lag{awaited: p.othersHave(of)}
+			return
 		}
+		p.timeStoring(l, id, has)
+		if has >= l.awaited {
+			l.awaited, l.waited, l.late = othersHave, 0, false
+			return
+		}
+		l.waited += TickEvery
+		l.late = l.waited >= p.Host.LagPatience(id)
 	}
-	p.timeCommit(timed)
-	tick(&p.lag, p.local.durable, nil)
+	tick(&p.lag, p.Self, p.local.durable, p.othersHave(nil))
 	for _, f := range p.followers {
 		if f.learner == nil {
-			tick(&f.lag, f.acked, f)
-			f.lag.late = f.lag.late || parkedFor > 0 && p.lacksOnly(f) && parkedFor >= p.Host.LagPatience()
+			tick(&f.lag, f.id, f.acked, p.othersHave(f))
+			f.lag.late = f.lag.late || parkedFor > 0 && p.lacksOnly(f) && parkedFor >= p.Host.LagPatience(f.id)
 		}
 	}
 }
@@ -93,21 +123,17 @@ func (p *primary) lacksOnly(f *follower) bool {
 	return p.trust.trusted && f.state < replaying && slices.ContainsFunc(p.followers, inSession)
 }
 
-// timeCommit follows one change at a time until all copies have it. Where that takes long for
-// any reason, the copies drift far apart too, so the server is told. A wait that ends in a drop does not count.
-func (p *primary) timeCommit(timed bool) {
-	committed, _ := p.consent()
-	switch t := &p.commit; {
-	case !timed:
-		*t = lag{}
-	case committed < t.awaited:
-		t.waited += TickEvery
-	default:
-		if t.waited > 0 {
-			p.Host.NoteLag(t.waited)
-		}
-		*t = lag{awaited: p.lastOrdered}
+// timeStoring follows one change at a time until a copy has it. Where that takes long for any
+// reason, the copies drift far apart too, so the server is told. A wait that ends in a drop does not count.
+func (p *primary) timeStoring(l *lag, id cluster.NodeID, has opNumber) {
+	if has < l.ordered {
+		l.storing += TickEvery
+		return
 	}
+	if l.storing > 0 {
+		p.Host.NoteLag(id, l.storing)
+	}
+	l.ordered, l.storing = p.lastOrdered, 0
 }
 
 // othersHave returns the last change that all current copies but one have on disk. Nil stands for the primary's.

@@ -69,18 +69,18 @@ func (l *Learner) falters() bool { return l.silence >= l.p.Host.Settings().Stall
 
 // longestLag is the most that a learner is ever sealed with: what a secondary may be late by.
 func (l *Learner) longestLag() time.Duration {
-	return max(l.p.Host.LagPatience(), l.p.Host.Settings().StallAfter)
+	return max(l.p.Host.LagPatience(l.f.id), l.p.Host.Settings().StallAfter)
 }
 
 func (l *Learner) keepsUp() bool {
 	p, f := l.p, l.f
 	switch {
 	case p.rec.third(f.id): // it is dropped as soon as it lags, so its past does not matter
-		return f.peer.Steady() && l.lag() <= p.Host.LagPatience()
+		return f.peer.Steady() && l.lag() <= p.Host.LagPatience(f.id)
 	case f.id == p.rec.reserve() && p.now.Before(p.reserveUntil): // clients wait for it already
 		return true
 	}
-	leeway := min(max(p.Host.LagPatience(), l.trailed/leewayShare), l.longestLag())
+	leeway := min(max(p.Host.LagPatience(f.id), l.trailed/leewayShare), l.longestLag())
 	return !l.falters() && max(l.lag(), l.silence) <= leeway
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,13 @@ func (t *tails) list(u *unit) {
 	defer t.mu.Unlock()
 	t.units = append(t.units, u)
 	wait.Signal(t.wake)
+}
+
+// listed returns the units of three copies that have been written in the last second or two.
+func (t *tails) listed() []*unit {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clone(t.units)
 }
 
 // sweepTails sleeps while there is none.

@@ -25,8 +25,6 @@ type watchdog struct {
 	diskStalled atomic.Bool
 	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
 	late, diskPauses, followerPauses pauses
-	// lags are the times that changes have waited for all the copies of a unit that could spare one.
-	lags pauses
 
 	awake     atomic.Bool
 	wake      chan struct{}

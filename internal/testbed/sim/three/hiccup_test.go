@@ -8,6 +8,36 @@ import (
 	"causeway/internal/testbed/sim"
 )
 
+// hiccupTwice has a server kept out for 2 s.
+func hiccupTwice(s *sim.Story, server string) {
+	s.PauseFor(server, 100*time.Millisecond)
+	s.Await("its return", func() bool { return !s.Unit().Degraded })
+	time.Sleep(3 * time.Second)
+	s.PauseFor(server, 100*time.Millisecond)
+}
+
+// The copy that was dropped by mistake counts again before the other two are lost.
+func TestTwoFaultsJustAfterOneHiccupGiveNoError(t *testing.T) {
+	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
+		w, copies := startWriters(s), s.Unit().Copies
+		s.PauseFor(copies[2], 100*time.Millisecond)
+		time.Sleep(300 * time.Millisecond)
+		if s.Decided("drop-copy") == 0 {
+			s.Fatal("the hiccup cost no copy")
+		}
+		for _, server := range copies[:2] {
+			s.Must(s.Kill(server))
+		}
+		time.Sleep(time.Second)
+		for _, server := range copies[:2] {
+			s.Must(s.Start(server))
+		}
+		w.end(300 * time.Millisecond)
+		s.Whole()
+		w.expectAcked()
+	})
+}
+
 // A sound copy is dropped for some hiccups, and kept out. Then another server fails, which is the only real fault.
 func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) {
 	t.Parallel()
@@ -17,7 +47,7 @@ func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) {
 				sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 					s.CopyRate("16MiB")
 					w, copies := startWriters(s), s.Unit().Copies
-					s.PauseFor(copies[2], 100*time.Millisecond)
+					hiccupTwice(s, copies[2])
 					time.Sleep(200 * time.Millisecond)
 					for chunk := range int64(8) {
 						s.Must(w.c.Write(sim.ChunkOf(chunk), (1+chunk)*sim.MiB))
@@ -44,7 +74,7 @@ func TestAFaultAfterHiccupsPutsNoWriteOnOneCopy(t *testing.T) {
 func TestTwoFaultsAfterAHiccupWaitAndLoseNothing(t *testing.T) {
 	sim.TellOfThree(t, sim.Shapes[0], sim.OneUnit, func(s *sim.Story) {
 		w, copies := startWriters(s), s.Unit().Copies
-		s.PauseFor(copies[2], 100*time.Millisecond)
+		hiccupTwice(s, copies[2])
 		time.Sleep(300 * time.Millisecond)
 		expectCounts(s, 0, 1)
 		for _, server := range copies[:2] {
