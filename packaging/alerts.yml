@@ -136,7 +136,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} servers have a disk or link that is far slower than their partners'."
+          summary: "{{ $value }} servers or gateways are far slower than the others."
           runbook: docs/runbook.md#slow
       - alert: CausewayDiskFull
         expr: (max(causeway_cluster_nodes_in_state{state="full"}) or max(last_over_time(causeway_cluster_nodes_in_state{state="full"}[2m]))) > 0

@@ -41,6 +41,13 @@ func (f *failureLog) left(gateway string, lost bool) {
 	}
 }
 
+func (f *failureLog) leftSlow(gateway string) {
+	type slow string
+	if f.begins(slow(gateway)) {
+		f.log.Warn("left a gateway that is slow", "gateway", gateway)
+	}
+}
+
 // foreign is told of a gateway that has answered for another cluster.
 func (f *failureLog) foreign(gateway string) {
 	type foreigner string

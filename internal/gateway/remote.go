@@ -127,7 +127,25 @@ func (r *Remote) Ask(ctx context.Context, gateway string, q wire.Attach) (wire.A
 	if q.Cluster != 0 && found.Cluster != 0 && found.Cluster != q.Cluster {
 		r.failures.foreign(gateway)
 	}
+	if found.Slow {
+		r.leaveSlow(gateway)
+	}
 	return found, err
+}
+
+// leaveSlow changes to the spare, if a slow gateway is the current one and the spare answers. Pieces that are under way stay.
+func (r *Remote) leaveSlow(gateway string) {
+	r.dispatcher.mu.Lock()
+	defer r.dispatcher.mu.Unlock()
+	h := &r.router.handover
+	if len(h.near) == 0 || h.near[0].name != gateway {
+		return
+	}
+	if spare := h.spare(fresh); spare != nil {
+		h.near[0].failed = true
+		h.use(spare)
+		r.failures.leftSlow(gateway)
+	}
 }
 
 // Stuck returns the units that stand still. Only one goroutine may call it.

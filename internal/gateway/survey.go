@@ -22,6 +22,7 @@ const (
 
 func (g *Gateway) status() wire.Status {
 	status := wire.Status{Clients: int(g.pipeline.counts.clients.Load()) + g.attached.count(), Traffic: g.pipeline.traffic.Summary()}
+	status.Slow = g.routes.speed.Finding()
 	status.Survey.Stuck = forSurvey(append(g.attached.stuckUnits(), g.stuck.find(g.dispatcher)...))
 	survey := &status.Survey
 	note := func(list *[]wire.User, h holder, process cluster.Nonce, listed bool) {

@@ -16,6 +16,13 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// Oversleep is Sleep, and returns by how much it was woken late.
+func Oversleep(ctx context.Context, d time.Duration) time.Duration {
+	began := time.Now()
+	Sleep(ctx, d)
+	return time.Since(began) - d
+}
+
 // Signal leaves a token in a channel of capacity one, unless one is there. It never blocks.
 func Signal(c chan<- struct{}) {
 	select {

@@ -101,6 +101,8 @@ type Attached struct {
 	Strangers []string `cbor:",omitempty"`
 	// HearsLeader is false at a gateway that may have missed revocations, such as its own.
 	HearsLeader bool `cbor:",omitempty"`
+	// Slow is set while the gateway has that verdict, and some other is in good standing.
+	Slow bool `cbor:",omitempty"`
 	// Revoked is nil unless the gateway knows of more than the attach does.
 	Revoked *cluster.Revocations `cbor:",omitempty"`
 	// Deadline and StallAfter are the cluster's settings.

@@ -35,12 +35,14 @@ func (w Work) Trial(times int64, longest time.Duration) Trial {
 	return Trial{Size: int(min(times*w.Bytes/steps, MaxTrialSize)), Within: min(w.Took*TrialSteps/time.Duration(steps), longest)}
 }
 
-// Slowness is the finding that a server is far slower than its partners.
+// Slowness is the finding that a server is far slower than its partners, or a gateway than the servers.
 type Slowness struct {
 	// Link is set if it is the server's network that is slow, and not its disk.
 	Link bool `cbor:",omitempty"`
 	// Reads is set if it is only its disk's reads. Those are then the Steps.
 	Reads bool `cbor:",omitempty"`
+	// Pauses, if any, are a gateway's in the time that the Work took.
+	Pauses int `cbor:",omitempty"`
 	Work
 	// Quicker lists the servers that did SlowTimes as much. It is empty if an earlier process made the finding.
 	Quicker []cluster.NodeID
@@ -49,6 +51,8 @@ type Slowness struct {
 const (
 	// SlowTimes is how many times slower than its partners a slow server is.
 	SlowTimes = 10
+	// PauseWatch is for how long a process counts its pauses.
+	PauseWatch = 2500 * time.Millisecond
 	// TrialDepth is how many of a link's steps are under way at once, so that its round trips do not hide its rate.
 	TrialDepth = 4
 	// A Trial has TrialSteps steps of up to MaxTrialSize bytes, and lasts for MaxTrialTime at most.

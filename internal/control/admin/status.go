@@ -146,6 +146,8 @@ func (e evidence) describeFault(v cluster.Verdict) Fault {
 		f.Suspect = "the network card, cable, switch port or firewall of " + gateways
 	case v.Kind == cluster.VerdictDown:
 		f.Suspect = "the process, power or network of " + servers + gateways
+	case v.Kind == cluster.VerdictSlow && len(v.Gateways) > 0:
+		f.Suspect = "the machine or the network card of " + gateways + ", or another program that uses it"
 	case v.Kind == cluster.VerdictSlow:
 		f.Suspect = "the disk or the network card of " + servers + ", or another program that uses it"
 	case v.Rack != "":

@@ -161,11 +161,11 @@ func (s *State) wellFormed(v cluster.Verdict) bool {
 		return false
 	}
 	switch v.Kind {
-	case cluster.VerdictServer, cluster.VerdictSlow:
+	case cluster.VerdictServer:
 		return len(v.Servers) == 1
 	case cluster.VerdictGateway:
 		return len(v.Gateways) == 1
-	case cluster.VerdictDown:
+	case cluster.VerdictDown, cluster.VerdictSlow:
 		return len(v.Servers)+len(v.Gateways) == 1
 	}
 	return v.Kind == cluster.VerdictLink || v.Kind == cluster.VerdictAmbiguous
@@ -200,14 +200,13 @@ func (t *txn) followVerdicts() {
 	for _, v := range t.p.Verdicts {
 		for _, id := range slices.Concat(v.Servers, v.Gateways) {
 			want[id].down = want[id].down || v.Kind == cluster.VerdictDown
+			want[id].slow = want[id].slow || v.Kind == cluster.VerdictSlow
 		}
 		switch v.Kind {
 		case cluster.VerdictLink:
 			for _, g := range v.Gateways {
 				want[g].avoid = append(want[g].avoid, v.Servers...)
 			}
-		case cluster.VerdictSlow:
-			want[v.Servers[0]].slow = true
 		case cluster.VerdictGateway:
 			accused = append(accused, v.Gateways[0])
 		}

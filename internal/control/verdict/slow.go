@@ -15,10 +15,11 @@ import (
 // its partners, and reports that it is slow until it passes a burst. The leader speaks for one
 // whose port is too full for that. What is added here is the window, and the brake.
 // More slow servers than that share a cause, or are a slower kind of machine, and could not all be rebuilt.
-func (r *round) judgeSpeeds() {
-	slow := matrix.NewBits(len(r.nodes[servers]))
-	possible := matrix.NewBits(len(r.nodes[servers])) // as with cuts, a verdict must hold however the unknown turn out
-	for _, n := range r.nodes[servers] {
+// A gateway compares itself with servers, and has a brake of its own.
+func (r *round) judgeSpeeds(side matrix.Side) {
+	slow := matrix.NewBits(len(r.nodes[side]))
+	possible := matrix.NewBits(len(r.nodes[side])) // as with cuts, a verdict must hold however the unknown turn out
+	for _, n := range r.nodes[side] {
 		p := &r.lives[n.ID]
 		alive := !n.Removed && !r.down.has(n)
 		known := alive && r.m.Fresh(n.ID) && n.Report.Joined == n.Joined
@@ -31,24 +32,54 @@ func (r *round) judgeSpeeds() {
 		case committed && says:
 			r.Standing[at].State = Holds
 		case committed && r.Ready && p.quick.on && n.At-p.quick.since >= r.settings.Window/2:
-			r.Standing[at] = Review{State: Cleared, Reason: n.Name + " has passed a burst of work as quickly as its partners."}
+			r.Standing[at] = Review{State: Cleared, Reason: n.Name + quickAgain[side]}
 		}
 	}
-	all := r.census(r.live[servers])
-	tooMany, maybeTooMany := r.census(slow).OverBrake(all, r.settings), r.census(possible).OverBrake(all, r.settings)
+	tooMany, maybeTooMany := r.tooManySlow(side, slow), r.tooManySlow(side, possible)
 	for i := range slow.All() {
-		n := r.nodes[servers][i]
+		n := r.nodes[side][i]
 		_, committed := r.index[keyOf(cluster.VerdictSlow, n)]
 		repeated := n.Slowness != nil || !r.silent(n) && n.At > r.lives[n.ID].slow.since+r.settings.Window/4
 		switch left := r.lives[n.ID].slow.since + r.settings.Window - r.now; {
-		case committed:
+		case committed, tooMany && side == gateways:
 		case tooMany:
 			r.SlowBeyondBrake = append(r.SlowBeyondBrake, n.ID)
 		case left > 0 || maybeTooMany || !r.Ready || !repeated:
 			r.Pending = append(r.Pending, Pending{verdictOn(cluster.VerdictSlow, n), max(0, left)})
+		case side == gateways:
+			r.New = append(r.New, r.explainSlowGateway(n))
 		default:
 			r.New = append(r.New, r.explainSlow(n, r.census(slow)))
 		}
+	}
+}
+
+var quickAgain = [2]string{
+	servers:  " has passed a burst of work as quickly as its partners.",
+	gateways: " is no longer far slower than the servers.",
+}
+
+func (r *round) tooManySlow(side matrix.Side, slow matrix.Bits) bool {
+	if side == gateways {
+		return slow.Count() > r.brake[gateways]
+	}
+	return r.census(slow).OverBrake(r.census(r.live[servers]), r.settings)
+}
+
+func (r *round) explainSlowGateway(n *matrix.Node) Finding {
+	found := n.Report.Status.Slow
+	fault := n.Name + " keeps pausing"
+	evidence := fmt.Sprintf("It had %s in %v, while %s had none.", words.Count(found.Pauses, "pause"), found.Took, r.list(found.Quicker))
+	if found.Link {
+		fault = n.Name + "'s network link is far slower than the servers'"
+		evidence = fmt.Sprintf("When full it carried %s a second. %s passed a trial at about ten times that rate, or more.",
+			humanize.IBytes(uint64(float64(found.Bytes)/max(found.Took, 1).Seconds())), r.list(found.Quicker))
+	}
+	return Finding{
+		Verdict:  verdictOn(cluster.VerdictSlow, n),
+		Reason:   fault + ", so workstations and load balancers prefer other gateways.",
+		Evidence: []string{evidence},
+		Rejected: []string{"Not overload: the servers were shown not to share it.", "No fence: it still reaches the servers."},
 	}
 }
 
@@ -83,9 +114,9 @@ func (r *round) explainSlow(n *matrix.Node, slow Census) Finding {
 	return f
 }
 
-// behindFullPort reports whether a node is behind a queue, or its link has been found slow. A long queue looks like cuts.
+// behindFullPort reports whether a node is behind a queue, or a server's link has been found slow. A long queue looks like cuts.
 func (r *round) behindFullPort(n *matrix.Node) bool {
-	return r.leaderVouches(n) || n.Report != nil && n.Report.Status.Slow != nil && n.Report.Status.Slow.Link
+	return r.leaderVouches(n) || n.Side == servers && n.Report != nil && n.Report.Status.Slow != nil && n.Report.Status.Slow.Link
 }
 
 // leaderVouches reports whether the leader knows that a node's reports are only held up.

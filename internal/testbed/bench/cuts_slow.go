@@ -21,6 +21,10 @@ func throttled(rates []int64, ways ...lab.Way) func(stage) fault {
 	}
 }
 
+func narrowGateway(s stage) fault {
+	return fault{throttle: s.gateway, rate: []int64{10, 4, 25}[s.trial%3] << 20}
+}
+
 // lossyServer leaves no clean route to the victim.
 func lossyServer(s stage) fault {
 	return fault{pairs: []lab.Pair{{s.server, "all"}}, Fault: lab.Fault{Loss: 30}}

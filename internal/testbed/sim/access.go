@@ -138,3 +138,10 @@ func (c *Cluster) attachWith(ctx context.Context, workstation, volume string, de
 	})
 	return c.Dial(workstation, workstation), nil
 }
+
+// GatewayHealth returns what a running gateway tells load balancers.
+func (c *Cluster) GatewayHealth(name string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[name].running.Gateway.Healthy()
+}

@@ -1,0 +1,129 @@
+package speed
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
+	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
+)
+
+const (
+	portWatch, lookEvery = 2 * timing.Recent, timing.Recent / 2
+	// wideRate, in bytes a second, is under half of what gigabit Ethernet carries. No port with that much is narrow.
+	wideRate = 50 << 20
+	// restAfterTrial follows a check that has sent anything.
+	restAfterTrial = timing.Memory
+	// A narrow port is wide again at returnTimes its rate.
+	returnTimes = 4
+)
+
+// body is what an echo carries. Nothing writes to it.
+var body = buf.Buf{B: make([]byte, 64<<10)}
+
+// checkPort returns a finding if the port is full, and the servers can carry ten times as much among
+// themselves. The cheapest test comes first, and the one that adds to the clients' queue comes last.
+func (j *Judge) checkPort(ctx context.Context) (_ *wire.Slowness, rest time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timing.MaxKeep)
+	defer cancel()
+	panel := j.panel()
+	rate, late := j.watchPort(ctx)
+	if !late || rate >= wideRate {
+		return nil, 0
+	}
+	if !j.echoIsSlow(ctx, panel) {
+		return nil, restAfterTrial
+	}
+	// However little this port carried, theirs must be wide.
+	bar := max(rate, wideRate/wire.SlowTimes)
+	trial := workAt(bar).Trial(wire.SlowTimes, portWatch)
+	trial.Link, trial.OneWay, trial.Calm = true, true, timing.Stall
+	quicker := j.most(panel, func(server *link.Peer) bool {
+		passed, err := link.Ask[wire.Trial, bool](ctx, server, wire.KindTrial, trial)
+		return err == nil && passed
+	})
+	if quicker == nil {
+		return nil, restAfterTrial
+	}
+	rate, err := j.fillPort(ctx, panel, 2*bar)
+	if err != nil || rate >= 2*bar {
+		return nil, restAfterTrial
+	}
+	return &wire.Slowness{Link: true, Work: workAt(rate), Quicker: quicker}, 0
+}
+
+func workAt(rate float64) wire.Work {
+	return wire.Work{Bytes: int64(rate * portWatch.Seconds()), Took: portWatch}
+}
+
+// meter returns a function that gives the port's rate from now on, in its busier direction.
+func (j *Judge) meter() func() float64 {
+	began, carried := time.Now(), j.link.Meter("")
+	return func() float64 { return float64(carried().Busier()) / max(time.Since(began), 1).Seconds() }
+}
+
+// watchPort returns the port's rate, and whether requests were late all the while.
+func (j *Judge) watchPort(ctx context.Context) (_ float64, late bool) {
+	rate := j.meter()
+	for range portWatch / lookEvery {
+		if !wait.Sleep(ctx, lookEvery) || !j.late.Swap(false) {
+			return 0, false
+		}
+	}
+	return rate(), true
+}
+
+// echoIsSlow reports whether one body goes to a server and back at less than a wide port's rate.
+func (j *Judge) echoIsSlow(ctx context.Context, panel []*cluster.Node) bool {
+	if len(panel) == 0 || !j.peer(panel[0]).Reach(ctx) {
+		return false
+	}
+	began := time.Now()
+	return j.echo(ctx, panel, link.Main, 1, body) == nil && time.Since(began).Seconds()*wideRate > float64(2*len(body.B))
+}
+
+// fillPort returns all that the port can carry, or any rate that is enough. Its bursts double
+// until one is long, so that neither distance nor a light load passes for a narrow port.
+func (j *Judge) fillPort(ctx context.Context, panel []*cluster.Node, enough float64) (float64, error) {
+	err := j.echo(ctx, panel, link.Bulk, len(panel), buf.Buf{}) // which makes the connections
+	for bodies := 1; err == nil; bodies *= 2 {
+		began, meter := time.Now(), j.meter()
+		err = j.echo(ctx, panel, link.Bulk, bodies, body)
+		if rate := meter(); rate >= enough || time.Since(began) >= timing.Recent {
+			return rate, err
+		}
+	}
+	return 0, err
+}
+
+// echo deals so many out to the panel, and waits for them all.
+func (j *Judge) echo(ctx context.Context, panel []*cluster.Node, lane link.Lane, count int, body buf.Buf) error {
+	if len(panel) == 0 {
+		return wire.NoRoute
+	}
+	var echoes errgroup.Group
+	for i := range count {
+		echoes.Go(func() error { return member.Echo(ctx, j.peer(panel[i%len(panel)]).On(lane), body, true) })
+	}
+	return echoes.Wait()
+}
+
+// awaitWidePort tries the port now and then, since an idle one looks wide.
+func (j *Judge) awaitWidePort(ctx context.Context, found wire.Work) {
+	enough := min(returnTimes*float64(found.Bytes)/found.Took.Seconds(), 2*wideRate)
+	for wait.Sleep(ctx, restAfterTrial/2) {
+		trying, cancel := context.WithTimeout(ctx, timing.MaxKeep)
+		rate, err := j.fillPort(trying, j.panel(), enough)
+		cancel()
+		if err == nil && rate >= enough {
+			return
+		}
+	}
+}

@@ -1,0 +1,114 @@
+// Package speed lets a gateway find that it is slow: that its process keeps pausing, or that its port is narrow.
+//
+// Either counts only against servers that are shown not to share it, so overload and a lack of processors blame nobody.
+// The gateway reports the finding, the leader gives the verdict, and workstations and load balancers then prefer
+// other gateways. Nothing is fenced, and no right answer rests on any of this.
+package speed
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"causeway/internal/base/wait"
+	"causeway/internal/cluster"
+	"causeway/internal/cluster/wire"
+	"causeway/internal/control/member"
+	"causeway/internal/transport/link"
+	"causeway/internal/transport/timing"
+)
+
+// panelSize is how many servers the gateway compares itself with.
+const panelSize = 3
+
+// Judge is one gateway's. The zero Judge has no finding.
+type Judge struct {
+	link   *link.Node
+	member *member.Member
+
+	finding atomic.Pointer[wire.Slowness]
+	late    atomic.Bool
+}
+
+// Finding returns nil unless the gateway is slow.
+func (j *Judge) Finding() *wire.Slowness { return j.finding.Load() }
+
+// NoteLate says that a request has waited for timing.Queue, which casts doubt on the port.
+func (j *Judge) NoteLate() { j.late.Store(true) }
+
+// Run looks into doubts until ctx ends.
+func (j *Judge) Run(ctx context.Context, links *link.Node, m *member.Member, log *slog.Logger) {
+	j.link, j.member = links, m
+	var pausesAt, portAt time.Time // the next checks
+	for ctx.Err() == nil {
+		var found *wire.Slowness
+		switch {
+		case wait.Oversleep(ctx, timing.Round/2+rand.N(timing.Round)) >= leastPause/2 && time.Now().After(pausesAt):
+			found = j.checkPauses(ctx)
+			pausesAt = time.Now().Add(timing.Memory) // where processors are short, the watches must not add to that
+		case j.late.Swap(false) && time.Now().After(portAt):
+			var rest time.Duration
+			found, rest = j.checkPort(ctx)
+			portAt = time.Now().Add(rest)
+		}
+		if found == nil {
+			continue
+		}
+		log.Error("this gateway is far slower than the servers, so its clients had better use another",
+			"link", found.Link, "pauses", found.Pauses, "bytes", found.Bytes, "took", found.Took)
+		j.report(found)
+		if found.Link {
+			j.awaitWidePort(ctx, found.Work)
+		} else {
+			j.awaitNoPauses(ctx)
+		}
+		if ctx.Err() == nil {
+			log.Info("this gateway is quick again")
+			j.report(nil)
+		}
+	}
+}
+
+func (j *Judge) report(found *wire.Slowness) {
+	j.finding.Store(found)
+	j.member.Report()
+}
+
+// panel draws servers that are on machines of their own.
+func (j *Judge) panel() (chosen []*cluster.Node) {
+	nodes := j.member.View().Nodes()
+	for _, i := range rand.Perm(len(nodes)) {
+		n := nodes[i]
+		fit := n.Role == cluster.Server && !n.Down && !n.Slow && !n.Failed
+		shared := slices.ContainsFunc(chosen, func(other *cluster.Node) bool { return other.Machine() == n.Machine() })
+		if fit && !shared && len(chosen) < panelSize {
+			chosen = append(chosen, n)
+		}
+	}
+	return chosen
+}
+
+func (j *Judge) peer(n *cluster.Node) *link.Peer { return j.link.Peer(n.Name, link.Main) }
+
+// most tries all of a panel at once. It returns those that pass, unless they are fewer than two.
+func (j *Judge) most(panel []*cluster.Node, passes func(*link.Peer) bool) (passed []cluster.NodeID) {
+	var tries sync.WaitGroup
+	passed = make([]cluster.NodeID, len(panel))
+	for i, n := range panel {
+		tries.Go(func() {
+			if passes(j.peer(n)) {
+				passed[i] = n.ID
+			}
+		})
+	}
+	tries.Wait()
+	passed = slices.DeleteFunc(passed, func(id cluster.NodeID) bool { return id == 0 })
+	if 2*len(passed) <= panelSize {
+		return nil
+	}
+	return passed
+}

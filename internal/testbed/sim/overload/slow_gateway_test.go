@@ -1,0 +1,95 @@
+package overload
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"causeway/internal/cluster"
+	"causeway/internal/testbed/nbdclient"
+	"causeway/internal/testbed/sim"
+	"causeway/internal/testbed/simnet"
+)
+
+func slowGateways(s *sim.Story) (names []string) {
+	for _, v := range s.Status().Verdicts {
+		if v.Kind == cluster.VerdictSlow {
+			names = append(names, v.Gateways...)
+		}
+	}
+	return names
+}
+
+// writeWidely writes up to 20 MiB a second, to all servers, until stop is called.
+func writeWidely(s *sim.Story, c *nbdclient.Client) (stop func()) {
+	ctx, cancel := context.WithCancel(s.Context())
+	data := sim.ChunkOf(0)[:256<<10]
+	var all sync.WaitGroup
+	for i := range int64(16) {
+		all.Go(func() {
+			for ctx.Err() == nil {
+				next := time.Now().Add(200 * time.Millisecond)
+				if err := c.Write(data, (1+i)*sim.MiB); err != nil {
+					s.Error(err)
+				}
+				time.Sleep(time.Until(next))
+			}
+		})
+	}
+	return func() { cancel(); all.Wait() }
+}
+
+func TestAGatewayWithANarrowPortIsNamedAndLeft(t *testing.T) {
+	t.Parallel()
+	for name, narrow := range map[string]func(*simnet.Network, string, int64){
+		"a queue for each connection": (*simnet.Network).Throttle,
+		"one queue":                   (*simnet.Network).Choke,
+	} {
+		t.Run(name, func(t *testing.T) {
+			sim.Tell(t, sim.Spread, func(s *sim.Story) {
+				c, detach := s.ConnectByAttach("w1")
+				defer detach()
+				s.Write(c, '1')
+				time.Sleep(3 * time.Second)
+				narrow(s.Net, "g1", 10<<20)
+				stop := writeWidely(s, c)
+				for began := time.Now(); len(slowGateways(s)) == 0 && time.Since(began) < sim.Deadline; {
+					time.Sleep(100 * time.Millisecond)
+				}
+				stop()
+				time.Sleep(2 * time.Second)
+				const throughG1 = 25 * time.Millisecond // at the least
+				for range 10 {
+					s.Within(throughG1, "a write", func() { s.Must(c.Write(sim.ChunkOf(0)[:256<<10], sim.MiB)) })
+					time.Sleep(time.Second)
+				}
+				if slow := slowGateways(s); !slices.Equal(slow, []string{"g1"}) || s.GatewayHealth("g1") == nil {
+					s.Errorf("g1 is narrow and idle, its health is %v, and the slow gateways are %v", s.GatewayHealth("g1"), slow)
+				}
+				s.Expect(s.Connect("w2", "g1"), '1')
+				narrow(s.Net, "g1", 0)
+				s.AwaitWithin(sim.Deadline, "the verdict's end", func() bool { return len(slowGateways(s)) == 0 })
+				if fences, degrades := s.Decided("fence"), s.Decided("degrade"); fences+degrades > 0 {
+					s.Errorf("there were %d fences and %d degraded-write approvals", fences, degrades)
+				}
+			})
+		})
+	}
+}
+
+func TestAGatewayIsNotSlowIfTheServersPortsAreAsNarrow(t *testing.T) {
+	sim.Tell(t, sim.Spread, func(s *sim.Story) {
+		c := s.Connect("w1", "g1")
+		s.Write(c, '1')
+		for _, name := range append(s.Named("s"), "g1") {
+			s.Must(s.Throttle(name, 10<<20))
+		}
+		defer writeWidely(s, c)()
+		time.Sleep(6 * time.Second)
+		if slow := slowGateways(s); len(slow) > 0 {
+			s.Errorf("the slow gateways are %v", slow)
+		}
+	})
+}
