@@ -32,11 +32,14 @@ func (l *leader) mayDropQuickly(ctx context.Context, asker, overdue cluster.Node
 	if !prompt {
 		overdue = asker
 	}
-	var node cluster.Node
+	var from, node cluster.Node
 	var few int
 	l.View(func(s *placement.State) {
-		node, few = s.Node(overdue).Node, verdict.Brake(len(s.Nodes()), s.Settings())
+		from, node, few = s.Node(asker).Node, s.Node(overdue).Node, verdict.Brake(len(s.Nodes()), s.Settings())
 	})
+	if overdue != asker && l.late.justNamed(l.now(), &from) { // one round trip may slip through a narrow port
+		return false
+	}
 	elsewhere, agreeing := l.late.note(l.now(), asker, &node)
 	may := prompt && (elsewhere <= few || agreeing >= agreeingAskers)
 	if !may {
@@ -57,6 +60,13 @@ type lateMachines struct {
 type lateness struct {
 	rack string
 	at   time.Duration
+}
+
+func (m *lateMachines) justNamed(now time.Duration, server *cluster.Node) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last, named := m.last[server.Machine()]
+	return named && now-last.at < timing.Recent
 }
 
 // note takes a server that is late. It returns how many machines are, outside

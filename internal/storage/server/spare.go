@@ -29,7 +29,9 @@ type spares struct {
 	races *rate.Limiter
 }
 
-func (sp *spares) init() { sp.races = rate.NewLimiter(raceRate, raceBurst) }
+func (sp *spares) init() {
+	sp.races, sp.lags.usual.lasts = rate.NewLimiter(raceRate, raceBurst), lagsLast
+}
 
 // lags remembers how long changes have lately waited for copies. A queue that is growing at one server must not
 // excuse itself. So the longest wait counts for its own server only once it has lasted, or another has matched it.
@@ -42,8 +44,9 @@ type lags struct {
 	since   time.Time
 }
 
-// usualAfter is how long that takes.
-const usualAfter = time.Second
+// lagsLast is how long that takes, and the least for which a wait then counts. An overload keeps bringing
+// new ones, and with a longer memory a fault that came seconds after a burst was found late.
+const lagsLast = 500 * time.Millisecond
 
 func (l *lags) note(id cluster.NodeID, lag time.Duration) {
 	l.mu.Lock()
@@ -72,10 +75,10 @@ func (l *lags) excuse(id cluster.NodeID) time.Duration {
 
 func (l *lags) settle() {
 	age := time.Since(l.since)
-	if age < usualAfter {
+	if age < lagsLast {
 		return
 	}
-	if age < pausesLast {
+	if age < 2*lagsLast {
 		l.usual.note(l.longest)
 	}
 	l.longest, l.of = 0, 0
