@@ -58,7 +58,7 @@ These thresholds are reasoned, and not fitted to any archive's traffic.
 No server or gateway sent over 61.0 KiB/s with no client, or 61.1 with all of them idle. `top` had all 9,000 rows, and a lost rack's 40 decisions were one incident.
 That has one volume of 200 units, so it says nothing of the passes over 100,000 units, which have not been timed.
 
-On real processes, on two cores that other work shared, 2,000 clients passed `bench fleet` before and after this change. With 9,000, both failed: the old build while creating volumes, and the new while connecting.
+On real processes, on two cores that other work shared, 2,000 clients passed `bench fleet` before and after this change. With 9,000, every run failed: the new build three times while connecting; the old one, and the new with its sampling and incidents taken out, twice each while still creating volumes.
 That remains to be compared on a quiet machine, as does the whole cost of a request.
 
 ## Limits
