@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"causeway/internal/base/buf"
 	"causeway/internal/base/fifo"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/frontend"
@@ -140,10 +139,7 @@ func (a *admission) send(t *turn) {
 	}
 	p.turn, p.began = *t, a.born.Add(t.Since)
 	p.deadline = p.began.Add(j.timeout)
-	p.done = func(code wire.Code, header []byte, body buf.Buf) {
-		a.finish(p, code)
-		p.turn.Of.job.finished(p, code, header, body)
-	}
+	p.done = p.reusable.endTurn
 	if p.io.Op.Writes() {
 		j.e.writer.numbers.submit(p)
 	} else {
@@ -153,12 +149,14 @@ func (a *admission) send(t *turn) {
 
 // part returns some of a read or a write that is never sent itself.
 func (p *piece) part(offset, length int64) *piece {
-	part := *p
-	part.io.Offset, part.io.Length = offset, length
+	part := newPiece()
+	own := part.reusable
+	*part = *p
+	part.reusable, part.io.Offset, part.io.Length = own, offset, length
 	if from := int(offset - p.io.Offset); p.io.Op.Writes() {
 		part.body = p.body.Slice(from, from+int(length))
 	}
-	return &part
+	return part
 }
 
 // finish takes a piece's outcome.

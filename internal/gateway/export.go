@@ -150,7 +150,8 @@ func (e *export) Withdraw() {
 
 // Submit implements frontend.Export.
 func (e *export) Submit(req *frontend.Request) {
-	j := &job{e: e, req: req, began: time.Now(), timeout: e.timeout()}
+	j := newJob()
+	j.e, j.req, j.began, j.timeout = e, req, time.Now(), e.timeout()
 	j.left.Store(1)
 	if j.writes() {
 		e.writes.Add(1)

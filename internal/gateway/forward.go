@@ -15,7 +15,9 @@ func turnOf(stallAfter time.Duration) time.Duration { return 2 * stallAfter }
 // handleForward serves a piece for a workstation or a fenced gateway. It goes
 // out under this gateway's name and epoch, with its own writer's numbers.
 func (g *Gateway) handleForward(call *link.Request, insisted bool) {
-	p := &piece{request: call, body: call.Body, forwarded: true, passedOn: true, insisted: insisted, began: time.Now()}
+	p := newPiece()
+	p.request, p.body, p.began = call, call.Body, time.Now()
+	p.forwarded, p.passedOn, p.insisted = true, true, insisted
 	p.done = func(code wire.Code, header []byte, body buf.Buf) {
 		if code == wire.TimedOut { // the sender keeps its own deadline, and this gateway may only be stopping
 			code = wire.NoRoute

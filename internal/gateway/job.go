@@ -156,7 +156,8 @@ func (j *job) cut(x cluster.Extent, at int64) *piece {
 	if w := j.e.writer; w != nil { // reads too, since a journal's replay reads before it writes
 		io.Fence, io.Writer.Shared = cluster.Generation(w.fence.Load()), j.e.volume.Shared
 	}
-	p := &piece{io: io, opened: j.e.volume.Swapped + 1}
+	p := newPiece()
+	p.io, p.opened = io, j.e.volume.Swapped+1
 	if !j.writes() { // a read is cut as it is submitted
 		p.io.Judged, p.client = j.e.judged, j.e.reader
 	}
@@ -242,6 +243,7 @@ func (j *job) release() {
 	for _, part := range j.parts {
 		part.Release()
 	}
+	j.free()
 }
 
 func resultOf(code wire.Code) frontend.Result {

@@ -40,6 +40,8 @@ type piece struct {
 	turn   turn
 	sentAt time.Duration
 	timed  wire.Timed
+	// reusable is nil unless the piece is from newPiece.
+	reusable *reusable
 
 	// The rest belongs to the dispatcher.
 	before, after *piece // in its pieceList

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"time"
+
+	"causeway/internal/base/buf"
+	"causeway/internal/cluster/wire"
+)
+
+// firstAttempt is the number that a piece has when it is first sent.
+const firstAttempt = 1
+
+// exchange takes the replies to one attempt at a piece. It does not change while any may come, so they read it with no lock.
+type exchange struct {
+	d       *dispatcher
+	p       *piece
+	attempt int
+	sentAt  time.Duration
+	// parallel is set if the gateway confirms the read, and large if it then asks only after the primary's answer.
+	scheduled, parallel, large bool
+
+	// These callbacks are made at their first use.
+	onPrimary   outcome
+	onConfirmer [len(confirmers{})]outcome
+}
+
+// beginExchange runs once a piece has its hop and its stamps.
+func (d *dispatcher) beginExchange(p *piece) *exchange {
+	var x *exchange
+	if p.attempt == firstAttempt && p.reusable != nil {
+		x = &p.reusable.first
+	} else {
+		x = new(exchange)
+	}
+	x.d, x.p, x.attempt, x.sentAt = d, p, p.attempt, p.sentAt
+	x.scheduled, x.parallel, x.large = p.io.Scheduled, p.to.confirmers[0] != nil, p.io.Length > wire.ParallelLimit
+	if x.onPrimary == nil {
+		x.onPrimary = x.primaryReplied
+	}
+	return x
+}
+
+func (x *exchange) primaryReplied(code wire.Code, header []byte, body buf.Buf) {
+	timed, header := cutTimed(x.scheduled, code, header)
+	if x.parallel && code == wire.OK {
+		named, toConfirm := wire.ParseSessions(header[:max(len(header)-wire.TrailerSize, 0)])
+		if toConfirm { // otherwise the primary has confirmed it after all
+			x.dataCame(named, timed, header, body)
+			return
+		}
+	}
+	x.d.answer(x.p, x.attempt, timed, code, header, body)
+}
+
+// confirmer returns the callback for one of the secondaries.
+func (x *exchange) confirmer(i int) outcome {
+	if x.onConfirmer[i] == nil {
+		x.onConfirmer[i] = func(code wire.Code, header []byte, _ buf.Buf) { x.confirmerReplied(i, code, header) }
+	}
+	return x.onConfirmer[i]
+}
