@@ -109,13 +109,15 @@ func (j *job) submitAll(began time.Time) {
 			}
 		}
 	default:
+		first := j.locate(0)
 		if req.Op == frontend.OpRead {
 			j.parts = j.part[:]
-			if n := j.count(); n > 1 {
-				j.parts = make([]buf.Buf, n)
+			if first.Length < req.Length {
+				j.parts = make([]buf.Buf, j.count())
 			}
 		}
-		for at, i := int64(0), 0; at < req.Length; i++ {
+		at := j.submit(0, j.cut(first, 0), began)
+		for i := 1; at < req.Length; i++ {
 			at += j.submit(i, j.cut(j.locate(at), at), began)
 		}
 	}

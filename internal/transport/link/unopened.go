@@ -32,7 +32,7 @@ func (p *Peer) Pass(kind wire.Kind, header []byte, body buf.Buf, done func(code 
 func (p *Peer) passes(id CallID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c := p.calls.byID[id]
+	c := p.calls.byID.get(id)
 	return c != nil && c.pass
 }
 
