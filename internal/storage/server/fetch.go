@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"causeway/internal/base/buf"
+	"causeway/internal/storage/store"
 )
 
 // fetch is a client's read that missed the cache. It has no goroutine unless it is late. The unit's lock guards it.
@@ -22,15 +23,18 @@ type fetch struct {
 // fetch starts a read past the cache, or returns false if the store would rather use that.
 func (u *unit) fetch(q *request, from int64, size int) bool {
 	miss, missed := u.s.store.Miss(u.id, from, size)
-	if !missed {
-		return false
+	if missed {
+		u.startFetch(miss, q, from, size)
 	}
+	return missed
+}
+
+func (u *unit) startFetch(miss store.Miss, q *request, from int64, size int) {
 	s, f := u.s, &fetch{u: u, q: q, from: from, size: size}
 	f.late = time.AfterFunc(s.settings().StallAfter/hedgeShare, func() { s.spawn(f.hedge) })
 	f.began = s.watchdog.beginRead()
 	u.watch() // the disk may hang
 	miss.Fetch(f.ended)
-	return true
 }
 
 func (f *fetch) ended(blocks buf.Buf, ok bool) {

@@ -58,6 +58,11 @@ func (u *unit) readBlocks(q *request) {
 			u.haveBlocks(q, blocks)
 			return
 		}
+		miss, missed := s.store.Fill(u.id, from, size)
+		if missed {
+			u.startFetch(miss, q, from, size)
+			return
+		}
 		u.watch() // the disk may hang
 		s.spawn(func() { u.readCarefully(q) })
 	default:

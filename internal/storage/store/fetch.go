@@ -12,7 +12,8 @@ import (
 )
 
 // A read that misses the cache goes past it, straight into the buffer that will be sent, and no thread
-// waits for it. Only plain successes end here: after an error or a bad checksum the caller uses Read,
+// waits for it. A small one that is to enter the cache goes through it, on one of the fillers.
+// Only plain successes end here: after an error or a bad checksum the caller uses Read,
 // which finds out what is wrong. A fetch sees what Read would, since Linux refuses it or first writes
 // the range back if the cache has newer pages, and blocks that are held in RAM are not fetched.
 
@@ -26,6 +27,7 @@ const (
 	// After so many hits in a row, a small read does not ask the cache first, which costs a twentieth of it.
 	// The one miss that ends such a run enters the cache.
 	trustedHits = 64
+	fewSums     = 4
 )
 
 type fetch struct {
@@ -36,6 +38,8 @@ type fetch struct {
 	done func(data buf.Buf, ok bool)
 	// unchecked, if set, takes the place of the check and of done.
 	unchecked func()
+	// fills is set if it goes through the cache.
+	fills bool
 
 	// chunk is as it was looked up, after so many joins.
 	chunk  chunk
@@ -48,6 +52,7 @@ type fetch struct {
 
 	data   buf.Buf
 	sums   []byte
+	few    [fewSums * sumSize]byte // backs sums, if that is enough
 	left   atomic.Int32 // reads of the disk
 	failed atomic.Bool
 }
@@ -75,6 +80,15 @@ func (s *Store) Miss(u cluster.UnitID, off int64, size int) (_ Miss, missed bool
 	f := s.newFetch(u, off, size, s.blocks.missed)
 	if f != nil {
 		s.hits.Store(0)
+	}
+	return Miss{f}, f != nil
+}
+
+// Fill is Miss for a small read that TryRead has failed. It leaves the blocks in the cache.
+func (s *Store) Fill(u cluster.UnitID, off int64, size int) (_ Miss, missed bool) {
+	f := s.newFetch(u, off, size, func(home slot, stored Mask) bool { return !s.blocks.held.any(home, stored) })
+	if f != nil {
+		f.fills = true
 	}
 	return Miss{f}, f != nil
 }
@@ -174,15 +188,46 @@ func (c *fetchClass) remove(f *fetch) {
 // start reads the data, with any holes between its runs, and beside it the checksums if they are not in RAM.
 func (f *fetch) start() {
 	b := &f.s.blocks
-	f.data, f.sums = buf.Get(f.size()), make([]byte, f.count*sumSize)
+	f.data, f.sums = buf.Get(f.size()), slices.Grow(f.few[:0], f.count*sumSize)[:f.count*sumSize]
 	f.left.Store(1)
 	if !b.sums.inRAM(f.slot, f.first, f.sums) {
 		f.left.Store(2)
 		b.sums.fetch(f.slot, f.first, f.sums, f.arrived)
 	}
+	if f.fills {
+		f.s.startFill(f)
+		return
+	}
+	p, off := f.extent()
+	b.uncached[f.slot%stripes].StartRead(p, off, func(n int) { f.arrived(n == len(p)) })
+}
+
+// extent returns the memory that the disk fills, and where that is in the file.
+func (f *fetch) extent() (p []byte, off int64) {
 	from, to := f.stored.bounds()
-	p := f.blocks(from, to-from)
-	b.uncached[f.slot%stripes].StartRead(p, f.slot.offset(from), func(n int) { f.arrived(n == len(p)) })
+	return f.blocks(from, to-from), f.slot.offset(from)
+}
+
+// startFill never makes one read wait for another. The fillers stay, since growing a new goroutine's
+// stack costs as much as the read. There are about as many as a class may have running, at most.
+func (s *Store) startFill(f *fetch) {
+	select {
+	case s.toFill <- f:
+	default:
+		go s.fillFrom(f)
+	}
+}
+
+func (s *Store) fillFrom(f *fetch) {
+	for {
+		p, off := f.extent()
+		f.arrived(throughCache.readAt(s.blocks.data[f.slot%stripes], nil, p, off))
+		select {
+		case f = <-s.toFill:
+		case <-s.quit:
+			return
+		}
+	}
 }
 
 func (f *fetch) blocks(first, n int) []byte {

@@ -58,6 +58,7 @@ type Store struct {
 	syncWanted atomic.Bool
 
 	small, large fetchClass
+	toFill       chan *fetch  // to a filler that is idle
 	hits         atomic.Int32 // of TryRead, since the last miss
 	readers      sync.WaitGroup
 	shut         bool // under index.mu: no more readers
