@@ -17,6 +17,11 @@ func Receive(fd uintptr, p []byte) (int, syscall.Errno) {
 	return call(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
 }
 
+// Peek is a Receive that leaves the bytes to be read.
+func Peek(fd uintptr, p []byte) (int, syscall.Errno) {
+	return call(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), unix.MSG_PEEK, 0)
+}
+
 // Send writes a non-blocking socket, as cheaply.
 func Send(fd uintptr, p []byte) (int, syscall.Errno) {
 	return call(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
@@ -56,7 +61,7 @@ func ReportsWindow(fd uintptr) bool {
 // Unacknowledged returns how many bytes a TCP socket has taken that its peer has yet to acknowledge.
 func Unacknowledged(fd uintptr) (int, syscall.Errno) { return queued(fd, unix.SIOCOUTQ) }
 
-// Unread returns how many bytes a TCP socket has for its reader.
+// Unread returns how many bytes a socket has for its reader.
 func Unread(fd uintptr) (int, syscall.Errno) { return queued(fd, unix.SIOCINQ) }
 
 func queued(fd, queue uintptr) (int, syscall.Errno) {

@@ -47,19 +47,22 @@ func (r *Reader) trySocket(fd uintptr) (done bool) {
 	return true
 }
 
-// appendQueued appends what the socket holds, and leaves it to be read.
-func (r *Reader) appendQueued(ahead []byte) []byte {
-	if r.socket != nil {
-		_ = r.socket.Control(func(fd uintptr) { // it fails only on a closed socket
-			if queued, err := unix.IoctlGetInt(int(fd), unix.SIOCINQ); err == nil && queued > 0 {
-				at := len(ahead)
-				ahead = append(ahead, make([]byte, queued)...)
-				n, _, _ := unix.Recvfrom(int(fd), ahead[at:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-				ahead = ahead[:at+max(n, 0)]
-			}
-		})
+// queued returns how many bytes the socket holds, and copies the first of them to head. It leaves them to be read.
+func (r *Reader) queued(head []byte) (n int) {
+	if r.socket == nil {
+		return 0
 	}
-	return ahead
+	_ = r.socket.Control(func(fd uintptr) { // it fails only on a closed socket
+		n, _ = rawio.Unread(fd) // zero if it fails
+		if n == 0 || len(head) == 0 {
+			return
+		}
+		copied, _ := rawio.Peek(fd, head)
+		if copied < min(n, len(head)) {
+			n = max(copied, 0)
+		}
+	})
+	return n
 }
 
 func (w *Writer) useDescriptor() {

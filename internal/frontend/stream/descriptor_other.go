@@ -12,9 +12,9 @@ import (
 
 type vector struct{}
 
-func (*Reader) useDescriptor()                   {}
-func (*Writer) useDescriptor()                   {}
-func (*Reader) appendQueued(ahead []byte) []byte { return ahead }
+func (*Reader) useDescriptor()    {}
+func (*Writer) useDescriptor()    {}
+func (*Reader) queued([]byte) int { return 0 }
 
 // Room leaves the peer's window to TCP.
 func Room(net.Conn) (bytes int, ample bool) { return math.MaxInt, true }

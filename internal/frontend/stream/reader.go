@@ -21,6 +21,9 @@ const (
 	streamBuffer = 8 << 10
 	// directRead is the length from which a read bypasses the buffer.
 	directRead = 32 << 10
+	// So many short reads after such a one bypass it too. They are most likely its last bytes and the next header,
+	// and to buffer what follows those would cost a copy.
+	directAfter = 2
 	// decryptWait stands for no wait at all: a read whose deadline has passed is not even tried.
 	decryptWait = 10 * time.Millisecond
 )
@@ -35,6 +38,8 @@ type Reader struct {
 	unread []byte // part of mem
 	direct []byte // where a read that bypasses mem goes, while it lasts
 	err    error
+	// bypass counts the reads of the socket that are yet to bypass mem.
+	bypass int
 	// refilled is set by each read from conn.
 	refilled bool
 }
@@ -47,6 +52,9 @@ func NewReader(conn net.Conn) *Reader {
 }
 
 func (r *Reader) Read(p []byte) (int, error) {
+	if len(p) >= directRead {
+		r.bypass = 1 + directAfter
+	}
 	for len(r.unread) == 0 {
 		r.Release()
 		r.refilled = true
@@ -95,7 +103,18 @@ func (r *Reader) Peek() []byte {
 	if simulated, ok := r.conn.(interface{ Peek() []byte }); ok {
 		return append(ahead, simulated.Peek()...)
 	}
-	return r.appendQueued(ahead)
+	queued := make([]byte, r.queued(nil))
+	return append(ahead, queued[:min(r.queued(queued), len(queued))]...)
+}
+
+// Plain reports whether it reads a socket itself, and so can see what that holds.
+func (r *Reader) Plain() bool { return r.socket != nil }
+
+// Arrived returns how many bytes can be read with no wait, and copies the first of them to head. It leaves them all to be read.
+// Unless it is Plain, it sees only what is buffered.
+func (r *Reader) Arrived(head []byte) int {
+	buffered := copy(head, r.unread)
+	return len(r.unread) + r.queued(head[buffered:])
 }
 
 // decryptAhead buffers as much as a plain socket's reader may. A read that times out leaves TLS as it was, even within a record.
@@ -117,10 +136,11 @@ func (r *Reader) decryptAhead() {
 	}
 }
 
-// readSocket reads straight into a large p, and returns how much. For a small one it fills the buffer.
+// readSocket reads straight into p, and returns how much. Or else it fills the buffer.
 func (r *Reader) readSocket(p []byte) (n int) {
-	if len(p) >= directRead {
+	if r.bypass > 0 && len(p) > 0 {
 		r.direct = p
+		r.bypass--
 	}
 	if err := r.socket.Read(r.try); err != nil {
 		r.err = err
