@@ -9,6 +9,8 @@ type Request struct {
 	Data           buf.Buf // a write's bytes, borrowed until the request is finished
 	// Since, if set, is the version against which a status request finds what is Dirty.
 	Since *Base
+	// Joined counts the client's further writes that this one includes.
+	Joined int
 	Reply
 }
 

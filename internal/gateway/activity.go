@@ -14,11 +14,14 @@ import (
 
 // count notes a finished request. One that fails because its client has left is no error: nobody gets it.
 func (e *export) count(req *frontend.Request, code wire.Code, took time.Duration) {
-	e.meter.Took(took)
+	for range 1 + req.Joined {
+		e.meter.Took(took)
+		if code != wire.OK && !e.ended.Load() {
+			e.meter.Failed(code)
+		}
+	}
 	switch {
-	case code != wire.OK && e.ended.Load():
 	case code != wire.OK:
-		e.meter.Failed(code)
 	case req.Op == frontend.OpRead:
 		e.meter.Read(req.Length)
 	case req.Op == frontend.OpWrite:

@@ -26,10 +26,10 @@ type job struct {
 	maps    [][]wire.Extent
 	started bool
 
-	// A limited job's work is held until its limits allow so many bytes.
-	limited   bool
-	held      []work
-	heldBytes int64
+	// A limited job's work is held until its limits allow so many bytes and requests.
+	limited                 bool
+	held                    []work
+	heldBytes, heldRequests int64
 
 	// shreds are the answers to the parts of a read that have left in several pieces.
 	mu     sync.Mutex
@@ -86,7 +86,7 @@ func (j *job) start(began time.Time) {
 	j.started, j.limited = true, line.busy.Load() || j.e.isLimited()
 	j.submitAll(began)
 	if j.limited {
-		j.heldBytes = j.bytes()
+		j.heldBytes, j.heldRequests = j.bytes(), int64(1+j.req.Joined)
 		line.add(j)
 	}
 }

@@ -33,7 +33,9 @@ func (l *limitedLine) add(j *job) {
 
 func (l *limitedLine) drain() {
 	for j := l.first(); j != nil; j = l.first() {
-		j.e.awaitLimits(j.heldBytes)
+		for range j.heldRequests {
+			j.e.awaitLimits(j.heldBytes / j.heldRequests)
+		}
 		if !l.remove(j) {
 			continue
 		}

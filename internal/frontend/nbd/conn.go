@@ -9,6 +9,7 @@ import (
 
 	"causeway/internal/frontend"
 	"causeway/internal/frontend/core"
+	"causeway/internal/frontend/nbd/proto"
 )
 
 // conn is a connection in the transmission phase.
@@ -22,6 +23,9 @@ type conn struct {
 
 	// parting is set once the client's stream is known to have a goodbye in it, and goodbyeAhead once that stream has ended too. Only the reader uses them.
 	parting, goodbyeAhead bool
+	// writtenTo is where the last write ended, and upcoming is for a look at the next header. Only the reader uses them.
+	writtenTo int64
+	upcoming  [proto.HeaderSize]byte
 
 	// idle is set while the reader waits for the next request, and over once it has read its last.
 	idle, over atomic.Bool

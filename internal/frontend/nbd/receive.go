@@ -48,6 +48,12 @@ func (c *conn) start(ctx context.Context, h proto.Header) error {
 	if length <= procs.Small {
 		c.Procs.NoteSmall()
 	}
+	if room := c.roomToJoin(h); room > 0 {
+		taken, ok := c.Try(core.BufferCost(room))
+		if ok {
+			return c.startJoined(c.newRequest(h, taken), room)
+		}
+	}
 	op, cost := frontend.OpZero, int64(0)
 	switch {
 	case h.Command == proto.CmdRead:
@@ -89,6 +95,9 @@ func (c *conn) submit(r *request) error {
 			r.answer(EIO)
 			return err
 		}
+	}
+	if r.Op == frontend.OpWrite {
+		c.writtenTo = r.Offset + r.Length
 	}
 	c.export.Submit(&r.Request)
 	return nil
@@ -192,7 +201,11 @@ func (c *conn) admit(ctx context.Context, h proto.Header, cost, payload int64) (
 			return nil, err
 		}
 	}
+	return c.newRequest(h, taken), nil
+}
+
+func (c *conn) newRequest(h proto.Header, taken core.Charge) *request {
 	r := requests.Get().(*request)
 	r.Reply, r.conn, r.header, r.charge = r, c, h, taken
-	return r, nil
+	return r
 }

@@ -21,7 +21,8 @@ type request struct {
 	conn   *conn
 	header proto.Header
 	charge core.Charge
-	series *series // set if this is one piece of the client's request
+	series *series  // set if this is one piece of the client's request
+	joined *request // the next of the writes that share one Request
 }
 
 // series joins the pieces of one client request. Its connection's lock guards it.
@@ -46,6 +47,9 @@ func (r *request) Failed() bool {
 func (r *request) Done(result frontend.Result) { r.answer(errnos[result]) }
 
 func (r *request) answer(errno Errno) {
+	if next := r.joined; next != nil {
+		defer next.answer(errno)
+	}
 	var scratch [26]byte
 	switch {
 	case errno == OK && r.Length > 0 && (r.Op == frontend.OpRead || r.Op == frontend.OpStatus):
