@@ -27,7 +27,7 @@ func TestAPieceIsReusedOnlyIfNoReplyCanFollow(t *testing.T) {
 	hedge := func(x *exchange) { x.p.hedging.tries++ }
 	resendAndAnswer := func(x *exchange) {
 		x.d.recall(x.p)
-		x.d.place(x.p)
+		_ = x.d.place(x.p) // its router fails nothing
 		x.d.answer(x.p, x.p.attempt, wire.Timed{}, wire.OK, nil, buf.Buf{})
 	}
 	expire := func(x *exchange) {
