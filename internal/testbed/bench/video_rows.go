@@ -123,7 +123,7 @@ func oneStream(attached bool) videoRun {
 				return nil, err
 			}
 		}
-		client.Workload = load.Workload{Mix: stream(load.Read, mib).mix, Depth: 16}
+		client.Workload = load.Workload{Mix: stream(load.Read, mib).mix, Depth: 16, CheckAside: true}
 		r, _, err := l.measureClients(ctx, "stream", []load.Client{client}, l.config.Duration)
 		return []float64{r.MiBps}, err
 	}

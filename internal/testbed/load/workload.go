@@ -54,6 +54,9 @@ type Workload struct {
 	Rate float64
 	// Steady spaces the requests evenly instead, as a film's frames are.
 	Steady bool
+	// CheckAside checks answers on other goroutines than the one that receives them, which would limit a fast stream.
+	// Each request then counts as ending later, so it is only for reads of a volume that nobody writes.
+	CheckAside bool
 }
 
 // Small is a mix of 4 KiB requests, of which a share are reads.
