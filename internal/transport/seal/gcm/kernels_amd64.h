@@ -46,8 +46,9 @@
 	VAESENCLAST T0, v, v;               \
 	MOVE        v, (i*WIDTH)(DI)
 
-// AHEAD asks for a cache line of later input. A prefetch never faults.
-#define AHEAD(line) PREFETCHT0 (2048+64*line)(SI)
+// AHEAD asks for a cache line of later input, and of later output: a body is opened into memory that no cache has.
+// A prefetch never faults.
+#define AHEAD(line) PREFETCHT0 (2048+64*line)(SI); PREFETCHT0 (2048+64*line)(DI)
 
 #define CLEAR_PRODUCTS \
 	XOR LOW, LOW, LOW; XOR MIDDLE, MIDDLE, MIDDLE; XOR HIGH, HIGH, HIGH
