@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"causeway/internal/base/crc"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/writers"
 	"causeway/internal/storage/disk"
@@ -17,7 +18,12 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func checksum(seed uint32, p []byte) uint32 { return crc32.Update(seed, castagnoli, p) }
+func checksum(seed uint32, p []byte) uint32 {
+	for ; len(p) >= crc.BlockSize; p = p[crc.BlockSize:] {
+		seed = crc.Block(seed, p)
+	}
+	return crc32.Update(seed, castagnoli, p)
+}
 
 // mix spreads every bit of x over the result, one to one (the SplitMix64 finaliser).
 func mix(x uint64) uint64 {
