@@ -12,7 +12,7 @@ import (
 )
 
 // A read that misses the cache goes past it, straight into the buffer that will be sent, and no thread
-// waits for it. A small one that is to enter the cache goes through it, on one of the fillers.
+// waits for it. A small one that is to enter the cache goes through it, and takes a thread.
 // Only plain successes end here: after an error or a bad checksum the caller uses Read,
 // which finds out what is wrong. A fetch sees what Read would, since Linux refuses it or first writes
 // the range back if the cache has newer pages, and blocks that are held in RAM are not fetched.
@@ -53,7 +53,7 @@ type fetch struct {
 	data   buf.Buf
 	sums   []byte
 	few    [fewSums * sumSize]byte // backs sums, if that is enough
-	left   atomic.Int32 // reads of the disk
+	left   atomic.Int32            // reads of the disk
 	failed atomic.Bool
 }
 
@@ -195,7 +195,7 @@ func (f *fetch) start() {
 		b.sums.fetch(f.slot, f.first, f.sums, f.arrived)
 	}
 	if f.fills {
-		f.s.startFill(f)
+		f.s.hands.Go(f.fill)
 		return
 	}
 	p, off := f.extent()
@@ -208,26 +208,9 @@ func (f *fetch) extent() (p []byte, off int64) {
 	return f.blocks(from, to-from), f.slot.offset(from)
 }
 
-// startFill never makes one read wait for another. The fillers stay, since growing a new goroutine's
-// stack costs as much as the read. There are about as many as a class may have running, at most.
-func (s *Store) startFill(f *fetch) {
-	select {
-	case s.toFill <- f:
-	default:
-		go s.fillFrom(f)
-	}
-}
-
-func (s *Store) fillFrom(f *fetch) {
-	for {
-		p, off := f.extent()
-		f.arrived(throughCache.readAt(s.blocks.data[f.slot%stripes], nil, p, off))
-		select {
-		case f = <-s.toFill:
-		case <-s.quit:
-			return
-		}
-	}
+func (f *fetch) fill() {
+	p, off := f.extent()
+	f.arrived(throughCache.readAt(f.s.blocks.data[f.slot%stripes], nil, p, off))
 }
 
 func (f *fetch) blocks(first, n int) []byte {
@@ -255,10 +238,10 @@ func (f *fetch) arrived(ok bool) {
 
 // finishInTurn lets small requests go first.
 func (f *fetch) finishInTurn() {
-	go func() {
+	f.s.hands.Go(func() {
 		f.s.procs.GiveWay(f.size())
 		f.finish()
-	}()
+	})
 }
 
 func (f *fetch) finish() {

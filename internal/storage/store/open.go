@@ -34,7 +34,6 @@ func Open(folder disk.FS, o Options) (*Store, error) {
 		work:   make(chan struct{}, 1),
 		freed:  make(chan struct{}, 1),
 		quit:   make(chan struct{}),
-		toFill: make(chan *fetch),
 	}
 	s.space.copyOnWrite.Store(o.Kind.CopyOnWrite)
 	s.closers = append(s.closers, lock)

@@ -122,7 +122,7 @@ func (s *Store) enqueueLocked(t *task) error {
 	}
 	if q.toStage = inRank(q.toStage, t); q.stagers < maxStagers {
 		q.stagers++
-		s.workers.Go(s.stage)
+		s.hands.Go(s.stage)
 	}
 	return nil
 }

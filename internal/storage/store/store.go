@@ -22,6 +22,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"causeway/internal/base/crew"
 	"causeway/internal/base/procs"
 	"causeway/internal/base/wait"
 	"causeway/internal/cluster"
@@ -51,14 +52,15 @@ type Store struct {
 	freed   chan struct{} // wakes the reclaimer
 	quit    chan struct{}
 	workers sync.WaitGroup
-	failed  atomic.Pointer[error]
+	// hands stage writes, and finish fetches.
+	hands  crew.Crew
+	failed atomic.Pointer[error]
 	// indexInDoubt has the next checkpoint write the whole index to a new file.
 	indexInDoubt atomic.Bool
 	// syncWanted has all the changes so far synced without delay.
 	syncWanted atomic.Bool
 
 	small, large fetchClass
-	toFill       chan *fetch  // to a filler that is idle
 	hits         atomic.Int32 // of TryRead, since the last miss
 	readers      sync.WaitGroup
 	shut         bool // under index.mu: no more readers
@@ -81,6 +83,7 @@ func (s *Store) Close() error {
 	s.shut = true
 	s.index.mu.Unlock()
 	s.readers.Wait()
+	s.hands.Wait()
 	return errors.Join(s.failure(), s.closeFiles())
 }
 
