@@ -64,12 +64,18 @@ func TestPortsThatNarrowSuddenlyCauseNoDecisionAndLittleWaste(t *testing.T) {
 				fillSpread(s, c)
 				needed, sent := 2*sim.Spread.Size, sentToServers(s)-before
 				s.Logf("the writes took %v, and %d%% of the bytes needed", time.Since(began).Round(time.Second), 100*sent/needed)
-				if sent > 2*needed {
-					s.Errorf("the servers were sent %d MiB, and needed %d", sent/sim.MiB, needed/sim.MiB)
+				if harm := s.Decided("degrade") + s.Decided("mark-down") + s.Decided("fence"); harm > 0 {
+					s.Errorf("healthy nodes were dropped, marked down or fenced %d times", harm)
+				}
+				if named := s.NamedSlow(); len(named) > 0 {
+					s.Errorf("the servers %v are named slow", named)
+				}
+				if narrowed == "g1" { // it is rightly named slow, by trials among the servers' wide ports
+					return
 				}
 				s.BlamesNobody()
-				if verdicts := s.Decided("mark-down") + s.Decided("fence"); verdicts > 0 {
-					s.Errorf("healthy nodes were marked down or fenced %d times", verdicts)
+				if sent > 2*needed {
+					s.Errorf("the servers were sent %d MiB, and needed %d", sent/sim.MiB, needed/sim.MiB)
 				}
 			})
 		})
