@@ -92,6 +92,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Showing 48,000 links so that one cable stands out](showing-the-matrix.md)
 - [Finding out a process that was put back with its memory](signed-counts.md)
 - [Simulating the real nodes](simulation.md)
+- [Slow gateways](slow-gateways.md)
 - [Slow is not cut](slow-is-not-cut.md)
 - [Slow servers](slow-servers.md)
 - [The path of a healthy small request](small-requests.md)
@@ -104,6 +105,7 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [The store's layout: journal plus in-place, or each block once](store-layout.md)
 - [The store's recovery: torn tails, rot and reused slots](store-recovery.md)
 - [Stripes](stripes.md)
+- [Dropping only the odd one out](the-odd-one-out.md)
 - [Three copies after a power cut](three-copies-after-a-power-cut.md)
 - [Three copies in the managers](three-copies-control.md)
 - [Three copies on real processes](three-copies-timed.md)
