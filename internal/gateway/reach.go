@@ -8,6 +8,7 @@ import (
 	"causeway/internal/base/buf"
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
+	"causeway/internal/frontend"
 )
 
 // Reach implements frontend.Export. It reads one byte of each unit in the range. Any answer shows
@@ -30,7 +31,7 @@ func (e *export) Reach(offset, length int64) <-chan bool {
 		}
 		e.reads.Add(-1)
 		if missed.Load() {
-			e.count(nil, wire.TimedOut, time.Since(began))
+			e.count(new(frontend.Request), wire.TimedOut, time.Since(began))
 		}
 		reached <- !missed.Load()
 	}
