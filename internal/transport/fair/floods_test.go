@@ -19,11 +19,14 @@ type flood struct {
 	writes       []bool // of the greedy clients, in turn
 	count, depth int64  // of the greedy clients, unless the seed draws them
 	gateways     int
-	disks        bool  // are capped, and not ports
-	lateStreams  bool  // start in the flood
-	faster       int64 // the ports, the streams and their requests are so many times as large
-	joiners      bool  // half of the greedy clients have begun long before
-	defeats      bool  // some streams, as is known
+	disks        bool          // are capped, and not ports
+	lateStreams  bool          // start in the flood
+	faster       int64         // the ports, the streams and their requests are so many times as large
+	joiners      bool          // half of the greedy clients have begun long before
+	think, sync  time.Duration // of the greedy clients, and of the disks beyond their usual
+	uneven       bool          // as in client
+	idles        bool          // ports, since it has too few requests for them all
+	defeats      bool          // some streams, as is known
 }
 
 var mixed = []bool{false, true}
@@ -39,6 +42,11 @@ var floods = []flood{
 	{name: "late-streams", writes: mixed, gateways: 3, lateStreams: true},
 	{name: "joiners", writes: mixed, gateways: 3, joiners: true},
 	{name: "shallow-joiners", writes: mixed, gateways: 3, count: 12, depth: 4, joiners: true},
+	{name: "renderers", writes: mixed, gateways: 3, count: 12, depth: 4, think: 10 * ms},
+	{name: "uneven-renderers", writes: mixed, gateways: 3, count: 12, depth: 4, think: 5 * ms, uneven: true},
+	{name: "copies", writes: mixed, gateways: 3, count: 16, depth: 1, think: 3 * ms, idles: true},
+	{name: "uneven", writes: mixed, gateways: 3, uneven: true},
+	{name: "slow-syncs", writes: mixed, gateways: 3, sync: 4 * ms},
 	{name: "fast", writes: mixed, gateways: 3, faster: 4},
 	{name: "disks", writes: mixed, gateways: 3, disks: true},
 }
@@ -52,10 +60,12 @@ func (f flood) play(seed uint64) (got figures) {
 	w, n := newWorld(seed, 6, f.gateways), 0
 	rate, unit := oneOf[float64](w, 40, 50, 60, 80)*mib, oneOf[int64](w, 4, 8, 16)*mib
 	add := func(to *[]*client, c *client, writes bool, size int64) {
+		c.uneven = f.uneven
 		c.gateway, c.Writes, n = w.gateways[n%f.gateways], writes, n+1
 		w.place(c, int(size/c.unit))
 		*to = append(*to, c)
 	}
+	w.sync += f.sync
 	var streams, quiet, greedy []*client
 	for left := 2 * rate; left >= 10*mib; left -= streams[len(streams)-1].rate {
 		c := &client{rate: min((10+15*w.rand.Float64())*mib, left), unit: unit}
@@ -70,6 +80,7 @@ func (f flood) play(seed uint64) (got figures) {
 	}
 	for i := range int(f.count) {
 		c := &client{size: oneOf[int64](w, 512*kib, mib, mib), depth: f.depth, unit: 4 * mib, random: oneOf(w, true, true, false)}
+		c.think = f.think
 		add(&greedy, c, f.writes[i%len(f.writes)], 96*mib)
 	}
 	w.run(2 * time.Second)
@@ -194,7 +205,8 @@ func TestFloods(t *testing.T) {
 				streams, quiet, share = append(streams, got.streams), append(quiet, got.quiet), append(share, got.share)
 				evenness, longest, piece = append(evenness, got.evenness), append(longest, got.longest), append(piece, got.piece)
 			}
-			if slices.Min(share) < 50 || slices.Max(quiet) > 500 || !f.defeats && slices.Max(streams) > 500 {
+			starved := slices.Min(share) < 50 && !f.idles || slices.Min(share) < 33
+			if starved || slices.Max(quiet) > 500 || !f.defeats && slices.Max(streams) > 500 {
 				t.Error("the flood has starved, or it has held the others up")
 			}
 			t.Logf("%-12s | streams %s | quiet %s | share %s | even %s | longest %s | piece %s",

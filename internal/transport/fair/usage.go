@@ -48,6 +48,7 @@ type usage struct {
 	slack bool
 	// sinceRest is the bytes that it has been served since it was last idle.
 	sinceRest float64
+	rhythm    rhythm
 	arrears   arrears
 	// served and greed are bytes that fade. usual is what the heavy clients at its servers have been served.
 	served, greed, usual float64
@@ -68,6 +69,7 @@ func (u *usage) advance(now time.Duration) {
 	left := fade(elapsed, useSpan)
 	u.at, u.served, u.greed = now, u.served*left, u.greed*left
 	u.arrears.advance(elapsed, left)
+	u.rhythm.advance(elapsed, left, u.depth)
 	u.deepest = max(u.depth, u.deepest*fade(elapsed, deepestSpan))
 	u.meanDepth = u.depth + (u.meanDepth-u.depth)*fade(elapsed, depthSpan)
 }
@@ -78,16 +80,17 @@ func (u *usage) Begin(now time.Duration, bytes int64) {
 	switch pause := now - u.eventAt; {
 	case pause > unusedAfter && u.depth == 0, u.took == 0: // a flood begins so too, whatever the client did before
 		u.slack, u.greed, u.sinceRest = false, max(u.greed, 0), 0
-		u.arrears = arrears{}
+		u.arrears, u.rhythm = arrears{}, rhythm{}
 	case pause > u.took/promptShare:
 		u.slack = true
-		if u.greed < 0 && u.depth <= u.deepest/2 {
+		if u.greed < 0 && u.rhythm.streams() {
 			u.arrears.onTime(u.backlog + float64(bytes))
 		}
 	case u.ended:
 		u.slack = false
 	}
 	u.eventAt, u.ended = now, false
+	u.rhythm.begin(now)
 	u.backlog += float64(bytes)
 	u.depth++
 	u.deepest = max(u.deepest, u.depth)
@@ -103,6 +106,9 @@ func (u *usage) End(now time.Duration, bytes int64, took time.Duration) {
 	u.took, u.eventAt, u.ended = u.took+(took-u.took)/requests, now, true
 }
 
+// spares reports whether the client wants no more than it gets.
+func (u *usage) spares() bool { return u.slack && u.rhythm.streams() }
+
 // presses reports whether the client seems to want more than it gets: it stays at its greatest depth, or it waits long.
 func (u *usage) presses() bool { return u.took > lightTarget || u.meanDepth >= fullShare*u.deepest }
 
@@ -110,7 +116,7 @@ func (u *usage) serve(now time.Duration, bytes float64, ports, disks time.Durati
 	u.advance(now)
 	u.sinceRest += bytes
 	u.arrears.bytes += bytes
-	if u.slack {
+	if u.spares() {
 		u.greed -= earnTimes * bytes
 	} else {
 		bytes = u.arrears.pay(bytes)
@@ -129,7 +135,7 @@ func (u *usage) serve(now time.Duration, bytes float64, ports, disks time.Durati
 
 func (u *usage) class() class {
 	mostBacklog := min(allowance, firstBurst+2*u.sinceRest) + u.arrears.excuses()
-	if u.slack && u.arrears.proven() { // as with a stream of large frames
+	if u.spares() && u.arrears.proven() { // as with a stream of large frames
 		mostBacklog -= min(u.greed, 0)
 	}
 	deep := u.backlog > mostBacklog // which shows before it has been served anything

@@ -134,6 +134,8 @@ type client struct {
 	size, unit, depth int64
 	rate              float64
 	random, stopped   bool
+	think             time.Duration // between an answer and the request that takes its place
+	uneven            bool          // that, and the time between requests at a rate, are random
 	stalledUntil      time.Duration // none of its pieces ends sooner
 
 	firstUnit  uint64
@@ -166,16 +168,23 @@ func (w *world) place(c *client, units int) {
 		c.gateway.Add(&c.Client, c.firstUnit+uint64(i), fair.Work[*request]{Of: r, Offset: i * c.unit, Length: r.left, Since: w.now})
 	}
 	c.stopped = true
-	w.run(20 * ms)
+	w.run(20*ms + 20*c.think)
 	c.stopped, c.longest, c.got = false, 0, 0
 }
 
 func (c *client) places() int64 { return int64(len(c.copies)) * c.unit / c.size }
 
+func (w *world) vary(c *client, mean time.Duration) time.Duration {
+	if !c.uneven {
+		return mean
+	}
+	return time.Duration(w.rand.ExpFloat64() * float64(mean))
+}
+
 func (w *world) start(c *client) {
 	if c.rate > 0 && !c.stopped {
 		c.due = append(c.due, w.now)
-		w.after(time.Duration(float64(c.size)/c.rate*1e9), func() { w.start(c) })
+		w.after(w.vary(c, time.Duration(float64(c.size)/c.rate*1e9)), func() { w.start(c) })
 	}
 	w.issue(c)
 }
@@ -287,7 +296,7 @@ func (w *world) finish(p *fair.Piece[*request]) {
 	if r.left == 0 {
 		c.End(w.now, c.size, w.now-r.began)
 		c.longest = max(c.longest, w.now-r.due)
-		w.after(2*hop, func() {
+		w.after(2*hop+w.vary(c, c.think), func() {
 			c.open--
 			w.issue(c)
 		})
