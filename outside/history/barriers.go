@@ -138,7 +138,12 @@ func (u *unit) place(barriers []barrier) (fault string) {
 	if to <= from { // other barriers have put these in order
 		return u.place(barriers[1:])
 	}
-	for _, at := range u.placesBetween(from, to) {
+	// Nothing else depends on a deadline's stand-in, so its last moment is the best. Any other would use up room.
+	places := []moment{to}
+	if firstToEnd.Block != noBlock {
+		places = u.placesBetween(from, to)
+	}
+	for _, at := range places {
 		undo := b.cutAt(at)
 		failure := u.clashAt(b)
 		if failure == "" {
@@ -150,7 +155,7 @@ func (u *unit) place(barriers []barrier) (fault string) {
 		}
 		fault = cmp.Or(fault, failure)
 	}
-	return cmp.Or(fault, b.broken)
+	return cmp.Or(fault, b.broken+": undecided, since the check has no room left between two moments")
 }
 
 // placesBetween returns a moment in each gap between the ends of the unit's intervals.

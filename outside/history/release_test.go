@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -193,4 +194,23 @@ func (h handOver) String() string {
 		text += fmt.Sprintf("\n\t%s: block %d, write %v, #%d, %d to %d, ok %v", o.By.Name, o.Block, o.Write, o.Value, o.Start, o.End, o.OK)
 	}
 	return text
+}
+
+// Each guest that resumes after a release repeats that release's barrier.
+func TestManyGuestsResumeAfterOneRelease(t *testing.T) {
+	for start, want := range map[time.Duration]string{3: "", 9: "been released"} {
+		old := writer("old", "A", 0, Never)
+		h := History{UnitBlocks: 2, Releases: []Span{{7, 8}}, Ops: []*Op{write(old, 1, 1, 2), givenUp(old, 2, start, start+1)}}
+		mount := writer("mount", "B", 20, Never)
+		for i := range time.Duration(40) {
+			back := writer("back", "B", 30+10*i, Never)
+			back.Mount = mount
+			h.Ops = append(h.Ops, in(2, write(back, Value(10+i), back.Opened+1, back.Opened+2)))
+		}
+		h.Ops = append(h.Ops, read(&Writer{Name: "viewer", ReadOnly: true}, 2, 1000, 1001))
+		got := strings.Join(h.Check(), "\n")
+		if (got == "") != (want == "") || !strings.Contains(got, want) {
+			t.Errorf("a write from %d: got %q, want %q", start, got, want)
+		}
+	}
 }

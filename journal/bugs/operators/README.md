@@ -23,6 +23,7 @@
 - [One unreadable sector kept a manager from starting](bad-sector-stopped-a-manager.md)
 - [`lab chaos` failed P4 on busy cores](chaos-failed-on-its-own-backlog.md)
 - [The check from outside blamed an old owner's last write during a release](check-blamed-a-last-write-during-a-release.md)
+- [The check from outside ran out of moments, and blamed a release](check-ran-out-of-moments.md)
 - [A new volume was open to every admitted client](closed-by-default.md)
 - [A process died when its log's reader went away](closed-log-kills-the-process.md)
 - [Commands succeeded before their effect held](commands-succeeded-before-they-held.md)
