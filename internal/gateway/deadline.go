@@ -4,50 +4,23 @@ import (
 	"time"
 
 	"causeway/internal/cluster"
-	"causeway/internal/transport/link"
+	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/timing"
 )
 
-// A deadline is for requests that have no route, and not for those that wait their turn. So a piece outlives its
-// deadline, by up to timing.LongestWait, while any of these holds:
+// A deadline is for requests that have no route, and not for those that wait their turn. So it counts from the last
+// time that a piece's unit was known to be at work. A primary says when that was as it refuses a piece, and shows it by
+// holding or answering pieces for longer than it would if it had stopped.
 //
-//   - Its peer is heard from and has not refused it, and no piece of its flow has failed since it began. To be sent elsewhere is no refusal.
-//   - This node's port or its peer's has a long queue, which explains any silence, and stalls the peer's own writes.
-//   - It has been refused, but the servers have not yet had time to tell a slow disk from a hung one. Such refusals never count.
-//   - Its flow has credit, for the time that it has spent on serving requests.
-//   - Its peer has credit, for the time that it has spent on serving them slowly.
-
-// debtShare is the part of a deadline that service must last before it gives credit. An overload lasts as long as
-// the waits that it causes. A route that comes and goes, or an outage that ends, brings only a few seconds of answers.
-const debtShare = 3
+// Nor does a piece fail while it is in a queue. Whatever holds, it ends timing.LongestWait after its first deadline.
 
 // A peer that holds a piece for provingStalls times stallAfter is serving, since one that had stopped would have refused it.
 const provingStalls = cluster.StallsAtMost + 1
-
-// credit is a balance that grows during service and shrinks at all other times, both at the pace of the clock.
-// It lies between a debt and one whole deadline, or the time to prove service again if that is longer. It was or will be zero at until.
-type credit struct{ until, earnedAt time.Time }
-
-func (c credit) lasts(now time.Time) bool { return !now.After(c.until) }
-
-// earn takes service that has lasted until now. Service at the same time as other service counts once.
-func (c *credit) earn(now time.Time, served, deadline, stallAfter time.Duration) {
-	served = min(served, now.Sub(c.earnedAt))
-	before := max(c.until.Sub(now.Add(-served)), -deadline/debtShare)
-	c.until, c.earnedAt = later(c.until, now.Add(min(before+served, mostCredit(deadline, stallAfter)))), now
-}
-
-func mostCredit(deadline, stallAfter time.Duration) time.Duration {
-	return max(deadline, (provingStalls+1)*stallAfter)
-}
 
 // deadlines applies the rule. The dispatcher's lock guards it.
 type deadlines struct {
 	// stallAfter is the cluster's setting: how long a copy may stand still before its primary refuses requests.
 	stallAfter time.Duration
-	// behind has the credit of peers whose answers have taken longer than that. A disk that is far behind can look stopped
-	// again and again, and so refuse a unit's requests for a long time while it works through the others'.
-	behind map[*link.Peer]credit
 	// portIsFull is as of this review.
 	portIsFull bool
 }
@@ -55,26 +28,43 @@ type deadlines struct {
 // watch is what the reviews have seen of a piece that is under way. One that is answered before a review reads no clock.
 type watch struct {
 	since time.Time
-	// peer is the last to have had the piece. heldSince is when it was first seen to have this attempt and to be heard from, or zero.
-	peer      *link.Peer
+	// heldSince is when its peer was first seen to have this attempt and to be heard from, or zero.
 	heldSince time.Time
+	// workedAt is when its unit last finished something, by the last refusal that said.
+	workedAt time.Time
 }
 
-// answered credits a piece's flow, and perhaps its peer, with the time that its answer took.
+// answered takes a piece's answer.
 func (ds *deadlines) answered(p *piece) {
 	p.flow.answers++
 	p.flow.refused, p.flow.copyAway = false, p.flow.copyAway && !p.awaitsCopy
 	if p.watch.heldSince.IsZero() {
 		return
 	}
-	now := time.Now()
-	served := now.Sub(p.watch.heldSince)
-	p.flow.movedAt = now
-	p.flow.credit.earn(now, served, p.timeout(), ds.stallAfter)
-	if served >= ds.stallAfter {
-		c := ds.behind[p.watch.peer]
-		c.earn(now, served, p.timeout(), ds.stallAfter)
-		ds.behind[p.watch.peer] = c
+	f := p.flow
+	if p.watch.heldSince.Sub(f.movedAt) >= ds.stallAfter {
+		f.movingSince = p.watch.heldSince
+	}
+	f.movedAt = time.Now()
+	ds.served(f, f.movingSince, f.movedAt)
+}
+
+// served takes service that has had no break. A short spell shows nothing: a route that comes and goes brings those too.
+func (ds *deadlines) served(f *flow, since, now time.Time) {
+	if now.Sub(since) >= provingStalls*ds.stallAfter {
+		f.workedAt = now
+	}
+}
+
+// refused takes the header of a refusal. One by a primary that is only slow does not keep the next attempt from counting as queued.
+func (ds *deadlines) refused(p *piece, byPrimary bool, header []byte, now time.Time) {
+	standstill, slow := wire.ParseStandstill(header)
+	if slow {
+		p.watch.workedAt = now.Add(-standstill)
+		p.flow.workedAt = later(p.flow.workedAt, p.watch.workedAt)
+	}
+	if !slow || !byPrimary {
+		p.refusedAt = now
 	}
 }
 
@@ -88,9 +78,9 @@ func (ds *deadlines) follow(p *piece, now time.Time) {
 	case p.to.peer == nil || p.to.peer.Silent() >= ds.stallAfter:
 		w.heldSince = time.Time{}
 	case w.heldSince.IsZero():
-		w.peer, w.heldSince = p.to.peer, now
-	case now.Sub(w.heldSince) >= provingStalls*ds.stallAfter:
-		p.flow.credit.earn(now, now.Sub(w.heldSince), p.timeout(), ds.stallAfter)
+		w.heldSince = now
+	default:
+		ds.served(p.flow, w.heldSince, now)
 	}
 }
 
@@ -100,27 +90,20 @@ func (ds *deadlines) overdue(p *piece, now time.Time) bool {
 	if now.Before(p.deadline) {
 		return false
 	}
-	return p.restsForCopy() || !ds.waitsItsTurn(p, now) || now.Sub(p.watch.since) > p.timeout()+timing.LongestWait
+	return p.restsForCopy() || !ds.waitsItsTurn(p, now, p.timeout()) || now.Sub(p.watch.since) > p.timeout()+timing.LongestWait
 }
 
-func (ds *deadlines) waitsItsTurn(p *piece, now time.Time) bool {
-	flowServes := !p.forwarded && p.flow.credit.lasts(now) // a forwarded piece's sender counts its own flow's credit
-	return ds.refusedTooSoon(p, now) || flowServes || ds.behind[p.watch.peer].lasts(now) || ds.inAQueue(p)
+// waitsItsTurn reports whether a piece is to outlive some deadline. A forwarded one's sender keeps the count for its unit.
+func (ds *deadlines) waitsItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
+	return !p.forwarded && ds.works(p.flow, now, deadline) || ds.inAQueue(p)
 }
 
-// mayWaitItsTurn holds wherever waitsItsTurn would, had the piece been given this shorter deadline. Its credit is
-// measured by its own, so that cannot be used. Instead any service counts for as long as the most credit would last.
-func (ds *deadlines) mayWaitItsTurn(p *piece, now time.Time, deadline time.Duration) bool {
-	servedAt := later(p.flow.credit.earnedAt, ds.behind[p.watch.peer].earnedAt)
-	return ds.refusedTooSoon(p, now) || now.Sub(servedAt) <= mostCredit(deadline, ds.stallAfter) || ds.inAQueue(p)
+// works reports whether a flow's unit has been at work within a deadline, or within the time that it takes to show that.
+func (ds *deadlines) works(f *flow, now time.Time, deadline time.Duration) bool {
+	return now.Sub(f.workedAt) < max(deadline, (provingStalls+1)*ds.stallAfter)
 }
 
-// A disk that turns slow in one step looks hung, and its requests are refused, until the servers have seen it finish something.
-func (ds *deadlines) refusedTooSoon(p *piece, now time.Time) bool {
-	return !p.forwarded && !p.refusedAt.IsZero() && now.Before(p.began.Add(cluster.StallsAtMost*ds.stallAfter))
-}
-
-// inAQueue reports whether a piece waits at its peer, or on the way there. Unlike credit, that ends when an outage begins.
+// inAQueue reports whether a piece waits at its peer, or on the way there. That ends when an outage begins.
 func (ds *deadlines) inAQueue(p *piece) bool {
 	learning := p.began.Add(cluster.StallsAtMost * ds.stallAfter)
 	unrefused := !p.watch.heldSince.IsZero() && p.refusedAt.Before(learning) && !p.began.Before(p.flow.failedAt)

@@ -10,42 +10,41 @@ import (
 	"causeway/internal/transport/timing"
 )
 
-// A piece waits, and is reviewed, while others of its flow or of its peer are answered.
+// A piece is held, and then refused again and again, while its unit works for a time.
 func TestWhenAPieceFails(t *testing.T) {
 	const deadline, s, ms = 15 * time.Second, time.Second, time.Millisecond
 	for name, c := range map[string]struct {
-		heldUntil time.Duration // by a peer that is heard from; it is then refused for good
-		// Other pieces are answered one after another for a time, each after took.
-		from, until, took time.Duration
-		ofAnotherFlow     bool
-		fails             time.Duration
+		heldUntil time.Duration // by a peer that is heard from
+		// The refusals say that the copies are in step, unless every is zero. They finish something so often, until some time.
+		every, until time.Duration
+		// Other pieces of its flow are answered one after another for a time, each after took.
+		servedFrom, servedUntil, took time.Duration
+		fails                         time.Duration
 	}{
 		"refused all along":                      {heldUntil: 10 * ms, fails: deadline},
 		"held until the primary's watchdog acts": {heldUntil: 3 * s, fails: deadline},
 		"held in a long queue":                   {heldUntil: 40 * s, fails: 40*s + deadline},
 		"held for ever":                          {heldUntil: time.Hour, fails: deadline + timing.LongestWait},
-		"an instant of service":                  {heldUntil: 10 * ms, from: 12 * s, until: 12100 * ms, took: 10 * ms, fails: deadline},
-		"a slow answer just before the deadline": {heldUntil: 10 * ms, from: 12 * s, until: 14 * s, took: 3500 * ms, fails: deadline},
-		"steady service":                         {heldUntil: 10 * ms, until: 60 * s, took: 10 * ms, fails: 60*s + deadline},
-		"its peer serves others promptly":        {heldUntil: 10 * ms, until: 60 * s, took: 10 * ms, ofAnotherFlow: true, fails: deadline},
-		"its peer was held up once":              {heldUntil: 10 * ms, from: 10 * s, until: 12 * s, took: 4 * s, ofAnotherFlow: true, fails: deadline},
-		"its peer was held up twice":             {heldUntil: 10 * ms, from: 10 * s, until: 14 * s, took: 2 * s, ofAnotherFlow: true, fails: deadline},
-		"its peer is far behind":                 {heldUntil: 10 * ms, until: 60 * s, took: 5 * s, ofAnotherFlow: true, fails: 60*s + deadline},
+		"a slow answer just before the deadline": {heldUntil: 10 * ms, servedFrom: 12 * s, servedUntil: 14 * s, took: 3500 * ms, fails: deadline},
+		"an instant of service":                  {heldUntil: 10 * ms, servedFrom: 12 * s, servedUntil: 12100 * ms, took: 10 * ms, fails: deadline},
+		"steady service":                         {heldUntil: 10 * ms, servedUntil: 60 * s, took: 10 * ms, fails: 60*s + deadline},
+		"disks that have hung":                   {heldUntil: s, every: s, fails: deadline},
+		"slow disks that then hang":              {heldUntil: s, every: 10 * s, until: 60 * s, fails: 60*s + deadline},
+		"slow disks that never come to it":       {heldUntil: s, every: 10 * s, until: time.Hour, fails: deadline + timing.LongestWait},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			ds, peer, began := newDispatcher(nowhere{}).deadlines, new(link.Peer), time.Now()
-			p := &piece{began: began, deadline: began.Add(deadline), flow: new(flow), to: hop{peer: peer, kind: wire.KindIO}}
+			ds, began := newDispatcher(nowhere{}).deadlines, time.Now()
+			p := &piece{began: began, deadline: began.Add(deadline), flow: new(flow), to: hop{peer: new(link.Peer), kind: wire.KindIO}}
 			var age time.Duration
 			for ; !ds.overdue(p, time.Now()); age = time.Since(began) {
 				if age >= c.heldUntil {
 					p.to, p.refusedAt = hop{}, time.Now()
 				}
-				if c.from < age && age <= c.until && age%c.took == 0 {
-					other := &piece{began: began, deadline: p.deadline, flow: p.flow, watch: watch{peer: peer, heldSince: time.Now().Add(-c.took)}}
-					if c.ofAnotherFlow {
-						other.flow = new(flow)
-					}
-					ds.answered(other)
+				if age >= c.heldUntil && c.every > 0 {
+					ds.refused(p, true, wire.AppendStandstill(nil, age-min(age.Truncate(c.every), c.until)), time.Now())
+				}
+				if c.servedFrom < age && age <= c.servedUntil && age%c.took == 0 {
+					ds.answered(&piece{flow: p.flow, watch: watch{heldSince: time.Now().Add(-c.took)}})
 				}
 				time.Sleep(reviewEvery)
 			}

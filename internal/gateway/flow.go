@@ -24,10 +24,13 @@ type flow struct {
 	queue  []*piece // in order of arrival; empty unless pieces > 0
 	// uncounted pieces are not among those. Forwarded ones never queue, so they could keep the flow full for ever. The others await a copy.
 	uncounted int
-	credit    credit
+	// workedAt is the last time at which the unit was known to be slow and yet at work.
+	workedAt time.Time
 	// answers counts them all, and movedAt is the time of the last that a review had seen wait.
 	answers uint64
 	movedAt time.Time
+	// movingSince is the start of the latest run of those.
+	movingSince time.Time
 	// failedAt is when a piece that was not forwarded last timed out.
 	failedAt time.Time
 	// refused is set from a piece's refusal until the next answer to any.
@@ -96,11 +99,12 @@ func (f *flow) pop() *piece {
 }
 
 // fail notes that a piece has timed out, and takes the overdue pieces out of the queue, or all of them.
-func (f *flow) fail(p *piece, now time.Time, all bool) (ended []*piece) {
+func (ds *deadlines) fail(p *piece, now time.Time, all bool) (ended []*piece) {
+	f := p.flow
 	if !p.forwarded {
 		f.failedAt = now
 	}
-	for len(f.queue) > 0 && (all || !f.credit.lasts(now) && now.After(f.queue[0].deadline)) {
+	for len(f.queue) > 0 && (all || !ds.works(f, now, f.queue[0].timeout()) && now.After(f.queue[0].deadline)) {
 		ended = append(ended, f.pop())
 	}
 	return ended
@@ -159,12 +163,12 @@ func (ds *deadlines) awaitsItsTry(p *piece, now time.Time) bool {
 // may cost the disk a bad sector's time, so a flow makes one at a time. And such a piece is in no queue, so its deadline holds.
 func (p *piece) restsForCopy() bool { return p.awaitsCopy && p.to.peer == nil && p.flow.copyAway }
 
-// sweep now and then forgets the flows that are idle and have no credit.
+// sweep now and then forgets the flows that are idle.
 func (fs *flows) sweep(now time.Time) {
 	if now.Sub(fs.sweptAt) < forgetAfter {
 		return
 	}
 	fs.sweptAt = now
-	idle := func(f *flow) bool { return f.pieces+f.uncounted == 0 && !f.credit.lasts(now) }
+	idle := func(f *flow) bool { return f.pieces+f.uncounted == 0 && now.Sub(f.workedAt) >= forgetAfter }
 	maps.DeleteFunc(fs.units, func(_ cluster.UnitID, pair *[2]flow) bool { return idle(&pair[0]) && idle(&pair[1]) })
 }

@@ -62,7 +62,7 @@ func (d *dispatcher) hasQueued(flag *atomic.Bool, usual time.Duration) bool {
 	defer d.mu.Unlock()
 	now := time.Now()
 	for p := range d.pieces.all() {
-		if p.givenUp == flag && !p.awaitsCopy && d.deadlines.mayWaitItsTurn(p, now, usual) {
+		if p.givenUp == flag && !p.awaitsCopy && d.deadlines.waitsItsTurn(p, now, usual) {
 			return true
 		}
 	}

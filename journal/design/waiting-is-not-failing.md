@@ -91,6 +91,22 @@ The clause about waiting behind a failure came from a test: through `attach`, a 
 
 A gateway that was itself paused gives its requests 3 s more when it resumes. A first write has at least 3 s left once it has claimed the volume.
 
+## The refusal says why
+
+The credits were still a guess, since a primary with slow disks refused requests in the same words as one with no partner. Where disks finished their large writes in bunches, seconds apart, too few answers came to earn any.
+So we built the option that we had first put aside. A primary whose copies are in step adds to its refusal how long the slowest has had work and finished none.
+
+**The deadline counts from the last time that the unit was known to be at work.** A refusal says when that was. So does 4 s for which the primary holds or answers requests without a break.
+The balances for units and for servers are gone, with their debt, their cap, the rule for early refusals and a second form of it all for clients that are leaving.
+
+| | credits | now |
+| --- | --- | --- |
+| Disks of 2 MiB/s: runs with `EIO` | 56 of 60 | none of 100 |
+| Large writes that take 6 s on one disk and 2 s on the other | about 1 in 40 | none of 100 |
+
+We first counted only held requests, and no answers. Overlapping writes then failed at their first hiccup, since each had waited for the last in the gateway, and none at the primary.
+The price is that a unit whose disks work and then hang gives `EIO` a whole deadline after that, however long its requests had waited.
+
 ## Measured
 
 The `overload` set of `bench wide` offers each gateway 16,000 small requests at once, and then over a GiB of large ones. This is one run of `56209a6` on the EPYC.

@@ -43,6 +43,8 @@ type primary struct {
 	ledAll bool
 	// stalled is set while a disk has stopped, here or on a required follower.
 	stalled bool
+	// diskWaited is as of the last Tick.
+	diskWaited time.Duration
 	// toldStuck is when the secondaries were last told that this disk has. See stuck.go.
 	toldStuck time.Time
 	// lag is that of its own disk.

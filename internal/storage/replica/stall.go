@@ -28,7 +28,7 @@ func (r *Replica) Tick(now time.Time, diskWaited time.Duration) {
 	e.now, e.ticking = now, false
 	// Requests are refused sooner than a copy may be dropped, so that a gateway can tell a unit that is stuck from a long queue.
 	limit := min(e.Host.Patience(false), cluster.StallsAtMost*e.Host.Settings().StallAfter)
-	p.stalled = p.leading && e.Host.DiskStalled()
+	p.stalled, p.diskWaited = p.leading && e.Host.DiskStalled(), diskWaited
 	waiting := len(c.parked) > 0 || len(c.ranges.holds) > 0
 	for _, f := range p.followers {
 		f.tick(p.lastRead, diskWaited, limit)

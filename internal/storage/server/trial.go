@@ -175,7 +175,7 @@ func (s *Server) hasPaused(trial wire.Trial) bool {
 	case trial.Link:
 		return s.link.PortIsFull()
 	}
-	return max(w.diskPauses.worst(), w.diskLag().behind) > trial.Calm
+	return max(w.diskPauses.worst(), w.diskLag().behind) > trial.Calm || w.ownWaits.worst() >= s.settings().StallAfter
 }
 
 // burst does a trial's steps, until it is clearly too late. A link's go to any server but the one named.

@@ -9,6 +9,7 @@ import (
 	"causeway/internal/cluster"
 	"causeway/internal/cluster/wire"
 	"causeway/internal/storage/replica"
+	"causeway/internal/transport/timing"
 )
 
 // cachedRead is the longest that a read is taken to have come from memory, and so to be no work for the disk.
@@ -25,6 +26,8 @@ type watchdog struct {
 	diskStalled atomic.Bool
 	// Lately, this process has been woken so late, its disk has paused so long, and its followers have.
 	late, diskPauses, followerPauses pauses
+	// ownWaits are the times for which its disk has stood still, even if it still does, or has left a write behind.
+	ownWaits pauses
 
 	awake     atomic.Bool
 	wake      chan struct{}
@@ -94,7 +97,9 @@ func (s *Server) watch() {
 		s.weighDisk(now.Sub(last))
 		last = now
 
-		w.followerPauses.note(s.store.TakeOvertaken()) // what is usual here is no fault in another copy
+		overtaken := s.store.TakeOvertaken()
+		w.ownWaits.note(max(overtaken, w.syncs.waited))
+		w.followerPauses.note(overtaken) // what is usual here is no fault in another copy
 		limit := min(s.patience(false), cluster.StallsAtMost*s.settings().StallAfter)
 		syncsStopped := w.syncs.tick(&w.diskPauses, limit)
 		readsStopped := w.reads.tick(&w.diskPauses, limit)
@@ -154,7 +159,13 @@ func (s *Server) patience(heard bool) time.Duration {
 	if heard {
 		patience *= cluster.StallsAtMost
 	}
-	return min(patience, max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter))
+	patience = min(patience, max(settings.Deadline/2, cluster.StallsAtMost*settings.StallAfter))
+	if !heard {
+		return patience
+	}
+	// Disks that are all overloaded finish their writes in bunches, seconds apart. The first to finish must not blame the last.
+	const ownTimes = 4
+	return max(patience, min(ownTimes*w.ownWaits.worst(), settings.Deadline-timing.Grace))
 }
 
 // work returns this server's wire.FlagsWork.

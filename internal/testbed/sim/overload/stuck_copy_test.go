@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"causeway/internal/control/admin"
-	"causeway/internal/testbed/known"
 	"causeway/internal/testbed/nbdclient"
 	"causeway/internal/testbed/sim"
 )
@@ -194,7 +193,7 @@ func TestLargeWritesToEvenlyCappedDisksOnlyWait(t *testing.T) {
 			})
 		}
 		_, errs := sim.Flood(63, func(i int) error { return c.Write(slices.Repeat([]byte{'2'}, sim.MiB), int64(1+i)*sim.MiB) })
-		failed := slices.ContainsFunc(errs, s.GaveEIO)
-		known.Bug(s, known.Sometimes, failed || s.Decided("degrade") > 0, "a write got EIO, or a healthy copy was dropped")
+		s.Must(cmp.Or(errs...))
+		s.BlamesNobody()
 	})
 }
