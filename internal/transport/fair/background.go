@@ -26,9 +26,6 @@ const (
 // all of a server's copies together, so many rebuilds at once still leave clients the rest.
 const (
 	keptShare = 0.25
-	// While a light client is behind, and the copies meet a queue, a claim counts as behindTimes smaller. It then changes by
-	// waryStep at most. So that client has seconds to catch up, and one that never does cannot keep a unit on one copy.
-	behindTimes, waryStep = 4, 1.05
 	// ShareSpan is the time over which a share is measured.
 	ShareSpan = 100 * time.Millisecond
 	// No share is claimed in a longer queue than this. Links would take it for a fault.
@@ -73,9 +70,6 @@ type Background struct {
 	restoring int
 	claim     float64
 	claimedAt time.Duration
-	// yields is set while the claim counts as smaller, as it last did at yieldedAt.
-	yields    bool
-	yieldedAt time.Duration
 	// Forwarded is the bytes of clients' writes that are on their way to the same learners, in the same queue.
 	Forwarded int64
 }
@@ -102,7 +96,7 @@ func (b *Background) Restore(begins bool) {
 }
 
 func (b *Background) limit(s Stage) float64 {
-	size, claim := b.stages[s].size, b.claim
+	size := b.stages[s].size
 	if b.load.Need == Behind && s == Disks {
 		size = min(size, largePiece)
 	}
@@ -110,13 +104,11 @@ func (b *Background) limit(s Stage) float64 {
 	case b.restoring == 0:
 		return size
 	case s == Disks:
-		return max(size, 4*largePiece+claim)
-	case b.yields:
-		claim /= behindTimes
+		return max(size, 4*largePiece+b.claim)
 	case !b.load.Serves: // a very narrow port has a queue of the links' own probes
 		size = max(size, smallPiece)
 	}
-	return max(size, claim, leastSparePiece, float64(b.Forwarded)*2/3)
+	return max(size, b.claim, leastSparePiece, float64(b.Forwarded)*2/3)
 }
 
 // Piece returns how many bytes to send at a time: so few that their own time on the wire does not look like a queue.
@@ -162,10 +154,6 @@ func (b *Background) Arrived(bytes int64, trip Trip, load Load) {
 	w := &b.stages[Ports]
 	b.load = load
 	queued, _ := b.gauge.Queues(trip)
-	b.yields = load.Need == Behind && queued > delayedAfter
-	if b.yields {
-		b.yieldedAt = trip.Returned
-	}
 	w.learn(bytes, trip.took(), b.target()-queued, leastSparePiece/(mostRest+1))
 	if w.size <= leastSparePiece {
 		b.gauge.doubt(trip.took())
@@ -205,17 +193,13 @@ func (b *Background) steerClaim(trip Trip, queued time.Duration) {
 		return
 	}
 	step := min(math.Sqrt(keptShare/b.load.Share), 2) // the root halves it, since a share is a noisy measure
-	least := float64(firstClaim)
-	if b.yieldedAt > b.claimedAt {
-		step, least = min(max(step, 1/waryStep), waryStep), smallPiece
-	}
 	switch unused := b.stages[Ports].filledAt < b.claimedAt; {
 	case queued > longestClaimed:
 		b.claim *= min(step, float64(longestClaimed)/float64(queued))
 	case step <= 1:
 		b.claim *= step
 	case !unused:
-		b.claim = max(b.claim*step, least)
+		b.claim = max(b.claim*step, firstClaim)
 	}
 	b.claimedAt = now
 }
