@@ -53,9 +53,17 @@ type Load struct {
 	Share float64
 }
 
-// With returns the load of both ends of a path.
+// With returns the load of both ends of a path. The lesser share counts, unless the greater delays light clients:
+// a quarter of each of many senders' ports is more than all of one receiver's. The copies then still get a sixteenth at the other end,
+// since those clients may be delayed by something else.
 func (l Load) With(o Load) Load {
-	return Load{l.Serves || o.Serves, max(l.Need, o.Need), min(l.Share, o.Share)}
+	if l.Share > o.Share {
+		l, o = o, l
+	}
+	if o.Need >= Delayed {
+		l.Share = min(o.Share, l.Share/keptShare)
+	}
+	return Load{l.Serves || o.Serves, max(l.Need, o.Need), l.Share}
 }
 
 // Background paces the copies from one server to another.

@@ -123,3 +123,20 @@ func backgrounds(n int, restores bool) []*Background {
 	}
 	return all
 }
+
+func TestAShareIsClaimedOnlyWhereItDelaysNoLightClient(t *testing.T) {
+	for _, c := range []struct {
+		sender, receiver Load
+		claims           bool
+	}{
+		{Load{Share: 0.1, Need: Delayed}, Load{Share: 0.5}, true},
+		{Load{Share: 0.1}, Load{Share: 0.5, Need: Delayed}, false},
+		{Load{Share: 0.5, Need: Behind}, Load{Share: 0.1}, false},
+		{Load{Share: 0.1}, Load{Share: 0.2, Need: Delayed}, true},
+		{Load{Share: 0.01}, Load{Share: 1, Need: Delayed}, true},
+	} {
+		if both := c.sender.With(c.receiver); both.Share < keptShare != c.claims {
+			t.Errorf("%+v: the path has %+v", c, both)
+		}
+	}
+}
