@@ -15,7 +15,7 @@ import (
 func TestResyncGoesBeforeMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budget, span = 200 << 20, 10 * time.Second
-		p := NewPacer(func() int64 { return budget }, nil, noClients{})
+		p := NewPacer(func() int64 { return budget }, nil, noClients)
 		ctx, stop := context.WithTimeout(t.Context(), span)
 		defer stop()
 		var resynced, moved atomic.Int64
@@ -38,10 +38,31 @@ func TestResyncGoesBeforeMoves(t *testing.T) {
 	})
 }
 
-type noClients struct{}
+func noClients() fair.Load { return fair.Load{} }
 
-func (noClients) Load() fair.Load { return fair.Load{} }
-func (noClients) Wait() bool      { return false }
+func TestScrubsAndMergesRestWhileAClientIsDelayed(t *testing.T) {
+	const workers, chunks, work = 4, 100, 10 * time.Millisecond
+	for need, want := range map[fair.Need]time.Duration{fair.Easy: chunks * work, fair.Delayed: workers * chunks * work * restShare} {
+		synctest.Test(t, func(t *testing.T) {
+			p := NewPacer(func() int64 { return cluster.MaxCopyRate }, nil, func() fair.Load { return fair.Load{Need: need} })
+			start := time.Now()
+			var all sync.WaitGroup
+			for range workers {
+				all.Go(func() {
+					for range chunks {
+						began := time.Now()
+						time.Sleep(work)
+						p.Tend(t.Context(), began, cluster.ChunkSize)
+					}
+				})
+			}
+			all.Wait()
+			if took := time.Since(start); took < want || took > want*11/10 {
+				t.Errorf("with need %d the work took %v, want %v", need, took, want)
+			}
+		})
+	}
+}
 
 // inTrash is a Source that knows nothing else.
 type inTrash struct{ Source }
@@ -51,7 +72,7 @@ func (inTrash) InTrash() bool { return true }
 func TestAVolumeInUseDoesNotQueueBehindTheTrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond = 1 << 20
-		p := NewPacer(func() int64 { return perSecond }, nil, noClients{})
+		p := NewPacer(func() int64 { return perSecond }, nil, noClients)
 		var copies sync.WaitGroup
 		defer copies.Wait()
 		for range maxJobs {

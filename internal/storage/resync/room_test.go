@@ -12,7 +12,7 @@ import (
 
 func TestSlowServersLeaveRoomForAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := NewPacer(nil, nil, noClients{})
+		p := NewPacer(nil, nil, noClients)
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		held := 0
@@ -46,7 +46,7 @@ func TestARaisedBudgetWakesTheCopiesThatWait(t *testing.T) {
 				return 64 << 10
 			}
 			return 200 << 20
-		}, nil, noClients{})
+		}, nil, noClients)
 		var copies sync.WaitGroup
 		for range 200 {
 			copies.Go(func() {

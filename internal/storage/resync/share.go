@@ -35,7 +35,7 @@ func (m *shareMeter) add(now time.Time, size int) float64 {
 
 // load counts a piece that has crossed this server, and returns what it should heed.
 func (p *Pacer) load(way *shareMeter, size int) fair.Load {
-	load := p.clients.Load()
+	load := p.clients()
 	load.Share = way.add(time.Now(), size)
 	return load
 }

@@ -2,21 +2,16 @@ package server
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"causeway/internal/cluster/wire"
 	"causeway/internal/transport/fair"
 	"causeway/internal/transport/link"
-	"causeway/internal/transport/timing"
 )
 
 // adviser is the server's part in package fair: it times calls, and passes its clients' demands on to each other.
 type adviser struct {
 	born time.Time // the zero of its clock
-
-	// waitsUntil is a while after the last request that had long waited at its sender.
-	waitsUntil atomic.Int64
 
 	mu    sync.Mutex
 	board fair.Board
@@ -33,15 +28,6 @@ func (a *adviser) arrive(call *link.Request, d fair.Demand) {
 		a.board.Note(call.Arrived, d)
 	}
 }
-
-// noteWait takes the time for which a request has waited at its sender. No window of this server's sees that queue.
-func (a *adviser) noteWait(waited time.Duration) {
-	if waited >= timing.Queue {
-		a.waitsUntil.Store(int64(a.now() + timing.Recent))
-	}
-}
-
-func (a *adviser) clientsWait() bool { return int64(a.now()) < a.waitsUntil.Load() }
 
 // answer returns what goes with the reply to a call.
 func (a *adviser) answer(call *link.Request) wire.Timed {

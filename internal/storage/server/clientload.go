@@ -10,7 +10,7 @@ import (
 // servesFor is how long after a client's request copies keep their queues short.
 const servesFor = 2 * time.Second
 
-// clientLoad is the resync.Clients of a server.
+// clientLoad is what a server tells copies of its clients.
 type clientLoad struct {
 	adviser     *adviser
 	servesUntil atomic.Int64
@@ -23,12 +23,10 @@ func (c *clientLoad) note(at time.Duration) {
 	}
 }
 
-func (c *clientLoad) Load() fair.Load {
+func (c *clientLoad) load() fair.Load {
 	a := c.adviser
 	now := a.now()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return fair.Load{Serves: int64(now) < c.servesUntil.Load(), Need: a.board.Advice(now).Need}
 }
-
-func (c *clientLoad) Wait() bool { return c.adviser.clientsWait() }

@@ -51,7 +51,6 @@ func (s *Server) handleIO(call *link.Request) {
 		call.Expect(int(min(q.IO.Numbers(), writers.Window)) * bytesPerHalf)
 	}
 	s.adviser.arrive(call, q.IO.Demand)
-	s.adviser.noteWait(q.IO.Waited)
 	s.clientLoad.note(call.Arrived)
 	s.noteSize(q.IO.Length)
 	q.call, q.Call, q.Gateway, q.Data = call, q, call.From.Name, call.Body
