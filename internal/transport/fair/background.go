@@ -12,6 +12,8 @@ import (
 const (
 	// spareTarget is below any client's. With no clients at either end, copies have idleTarget.
 	spareTarget, idleTarget = 500 * time.Microsecond, 10 * time.Millisecond
+	// Where large requests make queues anyway, the target is the mean queue over usualSpan, divided by usualTimes.
+	usualSpan, usualTimes = 2 * time.Second, 4
 	// Beside clients, a chunk may take the disks spareForDisks more than twice the least that one has.
 	spareForDisks = 5 * time.Millisecond
 	// A piece is up to a quarter of its window, within these bounds.
@@ -71,6 +73,8 @@ type Background struct {
 	stages [Stages]stage
 	gauge  Gauge
 	load   Load
+	// usual is the mean queue on both ways, as of heardAt.
+	usual, heardAt time.Duration
 	// diskBase is the least that a chunk has lately taken the disks.
 	diskBase time.Duration
 
@@ -130,7 +134,7 @@ func (b *Background) target() time.Duration {
 	case b.load.Need == Behind:
 		return heavyTargets[Behind] / 2
 	case b.load.Serves:
-		return spareTarget
+		return min(max(spareTarget, b.usual/usualTimes), idleTarget)
 	}
 	return idleTarget
 }
@@ -161,7 +165,9 @@ func (b *Background) Leave(now time.Duration, s Stage, bytes int64, since time.D
 func (b *Background) Arrived(bytes int64, trip Trip, load Load) {
 	w := &b.stages[Ports]
 	b.load = load
-	queued, _ := b.gauge.Queues(trip)
+	queued, back := b.gauge.Queues(trip)
+	weight := 1 - fade(min(trip.Returned-b.heardAt, trip.took()), usualSpan)
+	b.usual, b.heardAt = b.usual+time.Duration(weight*float64(queued+back-b.usual)), trip.Returned
 	w.learn(bytes, trip.took(), b.target()-queued, leastSparePiece/(mostRest+1))
 	if w.size <= leastSparePiece {
 		b.gauge.doubt(trip.took())
