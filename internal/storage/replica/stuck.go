@@ -19,7 +19,7 @@ func (p *primary) tellStuck(diskWaited time.Duration) {
 		return
 	}
 	waited := max(diskWaited, p.Store.Overtaken(p.rec.ID))
-	if waited < p.Host.Settings().StallAfter || waited < p.stuckAfter() || p.now.Sub(p.toldStuck) < askWorkEvery {
+	if waited < stuckTimes*p.Host.Settings().StallAfter || p.now.Sub(p.toldStuck) < askWorkEvery {
 		return
 	}
 	p.toldStuck = p.now
@@ -40,7 +40,7 @@ func (e *env) stuckAfter() time.Duration {
 	return max(e.Host.Patience(true)-stallAfter, stuckTimes*stallAfter)
 }
 
-// PrimaryIsStuck takes that word from the named server. This copy's disk may have been nearly as slow, so its patience counts too.
+// PrimaryIsStuck takes that word from the named server. This copy's disk may have been nearly as slow, so it judges by its own patience.
 func (r *Replica) PrimaryIsStuck(now time.Time, from string, word wire.Stuck) {
 	if r.Follows(from, word.Session) && word.For >= r.env.stuckAfter() {
 		r.failover.stuckUntil = now.Add(hintLasts)

@@ -155,6 +155,10 @@ func (w *watchdog) forgetLag() {
 func (s *Server) patience(heard bool) time.Duration {
 	w, settings := &s.watchdog, s.settings()
 	usual := max(w.late.worst(), w.diskPauses.worst(), w.followerPauses.worst())
+	own := w.ownWaits.worst()
+	if heard && own >= settings.StallAfter {
+		usual = max(usual, own)
+	}
 	patience := max(wire.SlowTimes*usual, settings.StallAfter)
 	if heard {
 		patience *= cluster.StallsAtMost
@@ -164,8 +168,7 @@ func (s *Server) patience(heard bool) time.Duration {
 		return patience
 	}
 	// Disks that are all overloaded finish their writes in bunches, seconds apart. The first to finish must not blame the last.
-	const ownTimes = 4
-	return max(patience, min(ownTimes*w.ownWaits.worst(), settings.Deadline-timing.Grace))
+	return max(patience, min(2*own, settings.Deadline-timing.Grace))
 }
 
 // work returns this server's wire.FlagsWork.

@@ -10,8 +10,8 @@ The gateway saw too few answers to take that for an overload.
 **Fix.** [The refusal says how long the copies have stood still](../../design/waiting-is-not-failing.md#the-refusal-says-why), and the deadline counts from the start of that.
 
 That left a dropped copy in 12 runs of 100. The disk that finished its bunch first gave the other up, since its patience ended at half the deadline.
-A server now waits four times as long as its own disk has lately stalled, up to 3 s before the deadline. If that was a second or more, it bears no witness in a trial.
-Waiting the whole 12 s after any such stall was simpler, but gave up a hung disk among slow ones too late.
+A server now waits at least twice as long as its own disk has stalled in the last 10 to 20 s, up to 3 s before the deadline. If that was a second or more, it bears no witness in a trial.
+Waiting the whole 12 s after any such stall, or four times its length, gave up a hung disk among slow ones too late.
 
 **Test.** `sim` `TestLargeWritesToEvenlyCappedDisksOnlyWait` failed 56 times of 60 without it.
 
