@@ -10,8 +10,6 @@ import (
 const (
 	// lightTarget is under timing.Queue, so that links see no queue of our making. It is long enough for a slow port to show.
 	lightTarget = 60 * time.Millisecond
-	// A write's data crosses more ports than a read's, and so has writeTimes the target.
-	writeTimes = 1.5
 	// Disks have diskTarget, or diskTimes a heavy client's while a light one is delayed.
 	diskTarget, diskTimes = 250 * time.Millisecond, 4
 	// Beside such a client, a delay of over yieldAfter times the target has heavy clients yield at once.
@@ -20,6 +18,9 @@ const (
 
 // heavyTargets are by what light clients need.
 var heavyTargets = [...]time.Duration{Easy: 10 * time.Millisecond, Delayed: 2 * time.Millisecond, Behind: time.Millisecond / 2}
+
+// A write's data crosses more ports than a read's, and so has writeTimes the target.
+var writeTimes = [...]float64{Easy: 3, Delayed: 1.5, Behind: 1.5}
 
 // Route names the servers that a piece's data crosses. The zero Route stands for any that is not yet known.
 type Route struct {
@@ -68,7 +69,7 @@ func (p *path[T]) target(c class, u *usage) time.Duration {
 	}
 	target := float64(heavyTargets[p.need]) * weight
 	if p.writes {
-		target *= writeTimes
+		target *= writeTimes[p.need]
 	}
 	return min(time.Duration(target), lightTarget)
 }
