@@ -121,4 +121,5 @@ Each entry is one decision, with the options that lost. The [journal's index](..
 - [Going wide](wide-loads.md)
 - [Work for each core: where it stands](work-for-each-core.md)
 - [A workstation's volumes: three units and one script](workstation-units.md)
+- [Yielding to streams, and telling them from floods](yielding-to-streams.md)
 <!-- end -->

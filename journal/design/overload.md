@@ -1,7 +1,7 @@
 # A greedy client or a narrow port should hurt nobody else
 
-**Floods now do little harm.** The [fourth try](#fourth-try-the-scheduler-as-built) is the product's scheduler.
-Streams beside a flood are mostly 0.1 to 0.4 s late, where they were 10 s. The target is 0.15. Ports that drop to 1 MiB/s needed
+**Floods now do little harm.** The [fourth try](#fourth-try-the-scheduler-as-built) is the product's scheduler, with [later rules](yielding-to-streams.md) that change its first and fourth.
+Streams beside a flood are mostly 0.1 to 0.2 s late, where they were 10 s. The target is 0.15. Ports that drop to 1 MiB/s needed
 [another rule](behind-a-queue.md).
 
 ## The problem
@@ -315,7 +315,6 @@ But needless fences came back, and 20 s at 256 KiB/s gave `EIO`. Lossy links nee
 
 1. Bound the first burst into a port that has narrowed. It is still 2 MiB from each sender, which at 1 MiB/s outlasts a verdict's window. Then delete the special cases.
 2. Make resyncs heed the advice. They still have only their own window, and a unit on one copy claims a quarter of the link. We have not measured whether that, or the lost server's port, makes streams late through a kill.
-3. Let a stream that was taken for heavy come back, perhaps by a short trial as a light client.
+3. See [what the later rules leave](yielding-to-streams.md#what-is-left).
 4. Free a read's room early through `attach`, which needs the gateway to say that it has the data.
-5. Test 120 gateways against a server's `memory`. `TestManyGatewaysKeepToAServersMemory` uses bare links, so it still fails. Windows should lower the steady use, but not a first burst.
-6. Add rows for capped disks to the yardstick, and metrics for the windows. Hard disks, and links with a long round trip, have not been tried.
+5. Add rows for capped disks to the yardstick, and metrics for the windows. Hard disks, and links with a long round trip, have not been tried.

@@ -25,6 +25,7 @@ But while they were stuck, one small call from a quiet gateway got no answer in 
    The test's reads, and as many writes, now hold 24 MiB in place of 90. Its handler used to name a reply's size, which is too late to wait: it holds the lock of the caller's turn.
 2. **Garbage may fill only what the live heap leaves of `memory`.** Go's own memory limit would do that, but a server whose index outgrew it would collect without end. So the server sets the growth after each collection, and never below the part that has pointers.
 
-The [scheduler](../../design/overload.md) had already lowered the peak. With 120 gateways on five busy cores, each reading 1 MiB at depth 32, it was 386 and 398 MiB with neither part, and 295 and 387 with the first.
+The [scheduler](../../design/overload.md) had already lowered the peak. With 120 gateways on five busy cores, each reading 1 MiB at depth 32, it was 386 and 398 MiB with neither part, and 295 and 387 with the first, and 413 with both.
+So that load no longer shows the fault, and the second part rests on the heap figures above, not on a measured gain.
 
 **Cost.** If over 64 gateways are cut off at once with large replies unsent, the others' large calls can wait until those connections end, which takes up to 30 s. With a smaller `memory` it takes fewer.
