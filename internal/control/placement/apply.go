@@ -250,7 +250,8 @@ func (t *txn) decide(d Decision) {
 	}
 	d.Volumes = slices.Clone(d.Volumes[:min(len(d.Volumes), namedVolumes)])
 	t.record(&d)
-	t.open.canWait = d.canWait() || d.Action == ActionJoin && t.onlyDownServers(t.open)
+	t.open.joined = d.Action == ActionJoin
+	t.open.canWait = d.canWait() || t.open.joined && t.onlyDownServers(t.open)
 	t.result.Decisions = append(t.result.Decisions, &d)
 	t.close()
 }

@@ -24,7 +24,7 @@ type changed struct {
 	epoch                       cluster.Epoch
 	request                     cluster.Nonce // the operator's, if any
 	settings, managers, revoked bool
-	canWait                     bool
+	canWait, joined             bool
 	nodes                       []cluster.NodeID
 	volumes, fences, owners     []cluster.VolumeID
 	units                       []cluster.UnitID

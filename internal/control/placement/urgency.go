@@ -12,7 +12,7 @@ type Urgency int
 // The urgencies, in rising order.
 const (
 	NoNews Urgency = iota
-	// Elsewhere is for a change to a volume of which a server has no part. It has at most a deletion or a request to note.
+	// Elsewhere is for a change to a volume of which a server has no part, or the start of one with which it shares nothing.
 	Elsewhere
 	// ForCatalogs is for a change of owner or snapshots. Servers only note it on disk, and the new owner's first write is on its way to them.
 	ForCatalogs
@@ -38,6 +38,17 @@ func (s *State) onlyDownServers(c *changed) bool {
 	return len(c.units) == 0 && !slices.ContainsFunc(c.nodes, serves)
 }
 
+// isStrangersStart reports whether, to a server, an epoch is only the start of another that is not its partner.
+// When a fleet starts, each would otherwise be told of each.
+func (s *State) isStrangersStart(c *changed, to *cluster.Node) bool {
+	if !c.joined || len(c.nodes) != 1 || len(c.units) > 0 || to.Role != cluster.Server {
+		return false
+	}
+	started := s.Node(c.nodes[0])
+	stranger := started.ID != to.ID && s.index.server(to.ID).partners[started.ID] == 0
+	return stranger && started.Role == cluster.Server
+}
+
 // noteHolders adds a volume's servers to the holders.
 func (c *changed) noteHolders(units []*Unit) {
 	if c.holders == nil {
@@ -59,6 +70,8 @@ func (s *State) Urgency(n *cluster.Node, since cluster.Epoch) (highest Urgency) 
 	follows := func(id cluster.UnitID) bool { u := s.Unit(id); return u == nil || u.Primary != n.ID }
 	for _, c := range s.history.epochsAfter(since) {
 		switch {
+		case s.isStrangersStart(c, n):
+			highest = max(highest, Elsewhere)
 		case c.canWait && !slices.Contains(c.nodes, n.ID) && !slices.ContainsFunc(c.byServer[n.ID], follows):
 			highest = CanWait
 		case c.settings || c.managers || c.revoked || len(c.nodes) > 0,

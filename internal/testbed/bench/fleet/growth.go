@@ -59,7 +59,7 @@ func defaultVolume(name string, size int64) admin.NewVolume {
 func (t *trial) growBy(ctx context.Context, first, count int) error {
 	const skew = 2.97
 	ranks, began := t.rand.Perm(count), time.Now()
-	err := inParallel(ctx, count, 512, func(ctx context.Context, i int) error {
+	err := inParallel(ctx, count, 32, func(ctx context.Context, i int) error {
 		quantile := (float64(ranks[i]) + 0.5) / float64(count)
 		size := tb / 50 * math.Pow(1000, math.Pow(quantile, skew))
 		_, err := t.Admin.CreateVolume(ctx, defaultVolume(fmt.Sprint("v", first+i), int64(size)))
