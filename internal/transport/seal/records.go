@@ -106,12 +106,33 @@ func (c *conn) Read(p []byte) (int, error) {
 		return 0, c.failed
 	}
 	n := copy(p, c.unread)
+	c.consume(n)
+	return n, nil
+}
+
+// Lender is what Secure returns, for a reader that can do without a copy.
+type Lender interface {
+	// Lend reads n bytes, if they lie in the record that is open. The caller releases them.
+	// They are not aligned, and hold the whole record's memory.
+	Lend(n int) (_ buf.Buf, ok bool)
+}
+
+func (c *conn) Lend(n int) (_ buf.Buf, ok bool) {
+	if n == 0 || n > len(c.unread) {
+		return buf.Buf{}, false
+	}
+	lent := c.record.Retain()
+	lent.B = c.unread[:n:n]
+	c.consume(n)
+	return lent, true
+}
+
+func (c *conn) consume(n int) {
 	c.unread = c.unread[n:]
 	if len(c.unread) == 0 {
 		c.record.Release()
 		c.record, c.unread = buf.Buf{}, nil // so that an idle connection keeps no buffer from the collector
 	}
-	return n, nil
 }
 
 func (c *conn) readRecord() error {
