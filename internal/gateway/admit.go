@@ -46,6 +46,9 @@ type sender struct {
 func (a *admission) clock(t time.Time) time.Duration { return t.Sub(a.born) }
 func (a *admission) now() time.Duration              { return time.Since(a.born) }
 
+// time is time.Now for measuring waits. It reads one clock, where that reads two.
+func (a *admission) time() time.Time { return a.born.Add(a.now()) }
+
 func (j *job) sender() *sender {
 	if j.writes() {
 		return &j.e.writer.numbers.sender
@@ -265,9 +268,9 @@ func (a *admission) waitsItsTurn(e *export, since time.Time) (yes bool) {
 }
 
 // stamp readies a piece for an attempt. A forwarded one keeps its sender's demand.
-func (a *admission) stamp(p *piece) {
+func (a *admission) stamp(p *piece, now time.Time) {
 	if p.turn.Of.job != nil {
-		p.io.Scheduled, p.io.Demand, p.sentAt = true, p.turn.Demand, a.now()
+		p.io.Scheduled, p.io.Demand, p.sentAt = true, p.turn.Demand, a.clock(now)
 		p.io.Waited = p.sentAt - a.clock(p.turn.Of.job.began)
 	}
 }

@@ -151,7 +151,7 @@ func (e *export) Withdraw() {
 // Submit implements frontend.Export.
 func (e *export) Submit(req *frontend.Request) {
 	j := newJob()
-	j.e, j.req, j.began, j.timeout = e, req, time.Now(), e.timeout()
+	j.e, j.req, j.began, j.timeout = e, req, e.dispatcher.admission.time(), e.timeout()
 	j.left.Store(1)
 	if j.writes() {
 		e.writes.Add(1)

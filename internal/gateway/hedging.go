@@ -59,7 +59,7 @@ func (p *piece) hedgeable() bool {
 }
 
 // diverts runs before a piece is sent, and reports whether a secondary has it instead.
-func (h *hedger) diverts(p *piece, to hop) bool {
+func (h *hedger) diverts(p *piece, to hop, now time.Time) bool {
 	if h == nil || to.kind != wire.KindIO || !p.hedgeable() {
 		p.hedging.end()
 		return false
@@ -68,7 +68,7 @@ func (h *hedger) diverts(p *piece, to hop) bool {
 		return p.hedging.diverted
 	}
 	p.hedging.end()
-	unit, now := h.routes.units[p.io.Unit], time.Now()
+	unit := h.routes.units[p.io.Unit]
 	p.hedging = hedging{epoch: p.io.Epoch, since: now}
 	for _, id := range unit.currentCopies() {
 		if h.policy.Slow(id) {
@@ -201,7 +201,7 @@ func (h *hedger) send(p *piece, unit *route, to *cluster.Node, against cluster.N
 	p.hedging.call, p.hedging.triedAt = call, now
 	p.hedging.tries++
 	if p.hedging.diverted { // its window then follows it to the secondary
-		h.d.admission.stamp(p)
+		h.d.admission.stamp(p, now)
 	}
 	scheduled := p.io.Scheduled && p.hedging.diverted
 	done := func(code wire.Code, header []byte, body buf.Buf) {

@@ -32,8 +32,11 @@ func Write(fd uintptr, p []byte) (int, syscall.Errno) {
 	return call(unix.SYS_WRITE, fd, unsafe.Pointer(unsafe.SliceData(p)), len(p), 0, 0)
 }
 
-// Writev writes several buffers to a non-blocking descriptor.
+// Writev writes several buffers to a non-blocking socket.
 func Writev(fd uintptr, vectors []unix.Iovec) (int, syscall.Errno) {
+	if len(vectors) == 1 {
+		return Send(fd, unsafe.Slice(vectors[0].Base, vectors[0].Len))
+	}
 	return call(unix.SYS_WRITEV, fd, unsafe.Pointer(unsafe.SliceData(vectors)), len(vectors), 0, 0)
 }
 

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -78,15 +79,14 @@ func (o *outbox) take() *conn {
 	return c
 }
 
-func (o *outbox) run(stop <-chan struct{}) {
-	for {
-		select {
-		case <-o.kick:
-			o.procs.Yield()
-			o.procs.Rest(o.flush())
-		case <-stop:
+func (o *outbox) run(ctx context.Context) {
+	context.AfterFunc(ctx, func() { wait.Signal(o.kick) }) // a select in each round would cost 1% of a node
+	for range o.kick {
+		if ctx.Err() != nil {
 			return
 		}
+		o.procs.Yield()
+		o.procs.Rest(o.flush())
 	}
 }
 
