@@ -37,7 +37,7 @@ func (f *failureLog) left(gateway string, lost bool) {
 	case lost && f.begins(gateway):
 		f.log.Warn("lost a gateway", "gateway", gateway)
 	case !lost && f.begins(wire.NoRoute):
-		f.log.Warn("left a gateway that cannot serve the volume now", "gateway", gateway)
+		f.log.Info("left a gateway that doubts its route to the volume", "gateway", gateway) // a late server is enough
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	quickTries = 4
 	// maxAwaited bounds the gateways whose first answer is still looked for after their turn: a second's worth among 120.
 	maxAwaited = 12
+	// lostAfter is how long ago a gateway that still counts may have last answered.
+	lostAfter = 3 * beatEvery
 )
 
 // handover routes pieces through other gateways. It is the whole router of a Remote, and the router of a Gateway that is fenced.
@@ -202,8 +204,8 @@ func (h *handover) tend(now time.Time) {
 		spare = h.spare(func(*candidate) bool { return true })
 	}
 	moves := spare != nil && (lost || current.failed)
-	if h.left != nil && (moves || current.peer.Silent() >= beatEvery) {
-		h.left(current.name, lost)
+	if h.left != nil {
+		h.tellLeft(current, lost, moves)
 	}
 	if moves {
 		current.failed = true
@@ -227,6 +229,20 @@ func (h *handover) tend(now time.Time) {
 	}
 }
 
+// tellLeft calls a gateway lost only if its silence lasts. It is left far sooner, when it may only be busy.
+func (h *handover) tellLeft(c *candidate, lost, moves bool) {
+	switch {
+	case c.peer.Silent() >= beatEvery, moves && !lost:
+		h.left(c.name, lost)
+	case moves:
+		time.AfterFunc(lostAfter, func() {
+			if h.link.Answered(c.name) >= lostAfter {
+				h.left(c.name, true)
+			}
+		})
+	}
+}
+
 // spare returns a gateway other than the current one that answers and suits, or nil.
 func (h *handover) spare(suits func(*candidate) bool) *candidate {
 	for _, c := range h.near[1:] {
@@ -238,7 +254,7 @@ func (h *handover) spare(suits func(*candidate) bool) *candidate {
 }
 
 func (h *handover) answers(c *candidate) bool {
-	return !suspect(c.peer) && h.link.Answered(c.name) < 3*beatEvery
+	return !suspect(c.peer) && h.link.Answered(c.name) < lostAfter
 }
 
 func fresh(c *candidate) bool { return !c.failed }

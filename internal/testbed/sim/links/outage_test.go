@@ -76,6 +76,23 @@ func TestAnAttachLeavesALostGatewayWithinAFrame(t *testing.T) {
 	}
 }
 
+func TestAnAttachDoesNotWarnOfAGatewayThatWasOnlyLate(t *testing.T) {
+	sim.Tell(t, admin.NewVolume{}, func(s *sim.Story) {
+		c, log, detach := s.AttachWatched(0)
+		defer detach()
+		s.Write(c, '1')
+		time.Sleep(3 * time.Second)
+		s.Must(s.Pause("g1", true))
+		for range 50 {
+			s.Write(c, '2')
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.Must(s.Pause("g1", false))
+		time.Sleep(5 * time.Second)
+		s.ExpectWarned(log, 0, "a gateway")
+	})
+}
+
 // talkedTo counts the gateways that w1 sends anything to while something happens.
 func talkedTo(s *sim.Story, while func()) (n int) {
 	before := map[string]int64{}
