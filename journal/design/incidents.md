@@ -31,7 +31,7 @@ Harm goes to an outage, else to what has just turned, else, if it is errors, to 
 A verdict that merely stands explains nothing, since the cluster has gone round it. Otherwise serious harm opens its own incident, which names the busiest clients.
 That is no proof of blame: they may share no server with the victim. Slight harm waits 10 s for a verdict to claim it, since the stall comes 2 s before the verdict.
 
-Time without a leader is recorded by the next leader, from when any manager in reach last copied from one. So it is up to two seconds too long. If all have restarted, it counts from the first start.
+Time without a leader is recorded by the next leader, from when any manager in reach last copied from one. So it is up to two seconds too long. If all have restarted, it counts from the first start, and says so.
 
 ## What it costs
 

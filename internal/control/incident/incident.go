@@ -60,7 +60,9 @@ type Condition struct {
 	Units int `cbor:",omitempty"`
 	// Stranded counts the clients that a gateway had when it went down.
 	Stranded int `cbor:",omitempty"`
-	Since    Time
+	// Restarted means that NoLeader began before Since, which is only when the first manager started again.
+	Restarted bool `cbor:",omitempty"`
+	Since     Time
 }
 
 // Cause is the sum of an incident's conditions of one kind. Its Units are the most at one time.

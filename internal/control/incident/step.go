@@ -169,6 +169,7 @@ func (in *Incident) suffer(f *Fault) {
 		in.Turned = max(in.Turned, f.Since)
 	}
 	c := in.Cause(f.Kind)
+	c.Restarted = c.Restarted || f.Restarted
 	nodes := union(c.Nodes, f.Nodes, math.MaxInt)
 	if len(nodes) > len(c.Nodes) {
 		in.Turned, c.Stranded = max(in.Turned, f.Since), c.Stranded+f.Stranded

@@ -69,6 +69,8 @@ func (in *Incident) Clause(c *Cause) string {
 	switch {
 	case c.Kind == Link && len(c.Nodes) == 2:
 		clause = "The link failed between NODES"
+	case c.Restarted:
+		clause = "The managers were stopped for an unknown time, and then had no leader for TIME"
 	case c.Kind == Clients && in.Errors > 0:
 		clause = "Requests failed, with no new fault"
 	case c.Kind == Down && len(c.Racks) > 0:

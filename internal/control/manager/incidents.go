@@ -175,8 +175,8 @@ func (m *Manager) saveIncidents(ctx context.Context) {
 	}
 }
 
-// takeOverIncidents adopts the fullest chronicle among most managers. It returns how long they have had no leader, or false if too few have answered.
-func (l *leader) takeOverIncidents() (unled time.Duration, ok bool) {
+// takeOverIncidents adopts the fullest chronicle among most managers. It returns all that they had, or false if too few have answered.
+func (l *leader) takeOverIncidents() (_ []chronicle, ok bool) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -205,11 +205,11 @@ func (l *leader) takeOverIncidents() (unled time.Duration, ok bool) {
 		case <-time.After(patience):
 			patience = 0
 		case <-ctx.Done():
-			return 0, false
+			return nil, false
 		}
 	}
 	if len(found) <= len(managers)/2 {
-		return 0, false
+		return nil, false
 	}
 	best := chronicle{Cluster: own}
 	for _, c := range found {
@@ -219,7 +219,7 @@ func (l *leader) takeOverIncidents() (unled time.Duration, ok bool) {
 	}
 	best.Author = cluster.NewNonce()
 	l.archive.change(func() { l.archive.chronicle = best })
-	return timeUnled(found), true
+	return found, true
 }
 
 // timeUnled goes by the manager that last saw a leader, or if all have restarted since, by the first to start.

@@ -27,13 +27,14 @@ type observer struct {
 // recordIncidents runs until the term ends.
 func (l *leader) recordIncidents() {
 	elected := incident.At(time.Now())
-	unled, ok := l.takeOverIncidents()
-	for ; !ok; unled, ok = l.takeOverIncidents() {
+	found, ok := l.takeOverIncidents()
+	for ; !ok; found, ok = l.takeOverIncidents() {
 		if l.ctx.Err() != nil {
 			return
 		}
 	}
-	gap := fault(incident.NoLeader, elected.Add(-unled))
+	gap := fault(incident.NoLeader, elected.Add(-timeUnled(found)))
+	gap.Restarted = !slices.ContainsFunc(found, func(c chronicle) bool { return c.Witnessed })
 	gap.Over, gap.Until = true, elected
 	var leaderless []incident.Fault
 	l.View(func(s *placement.State) {

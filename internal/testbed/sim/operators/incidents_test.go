@@ -94,7 +94,7 @@ func TestAnOutageIsRememberedByTheNextLeaderAndAfterARestart(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		before := incidents(s, admin.IncidentFilter{})
-		if len(before) != 2 || !strings.Contains(before[1].Summary, "no leader") {
+		if len(before) != 2 || !strings.Contains(before[1].Summary, "managers had no leader") {
 			s.Fatalf("got %+v, want the outage and the later loss of the leader", before)
 		}
 		in := before[0]
@@ -105,7 +105,7 @@ func TestAnOutageIsRememberedByTheNextLeaderAndAfterARestart(t *testing.T) {
 		s.Restart(s.Named("m")...)
 		time.Sleep(20 * time.Second)
 		all := incidents(s, admin.IncidentFilter{})
-		if len(all) != 3 || all[0].Summary != in.Summary || !strings.Contains(all[2].Summary, "no leader") {
+		if len(all) != 3 || all[0].Summary != in.Summary || !strings.Contains(all[2].Summary, "for an unknown time, and then had no leader") {
 			s.Fatalf("after a restart, got %+v", all)
 		}
 		for f, want := range map[admin.IncidentFilter]uint64{
