@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"causeway/internal/base/words"
 	"causeway/internal/control/admin"
 )
 
@@ -19,6 +20,9 @@ func init() {
 				}
 				return a.emit(m, func() {
 					a.printf("%s", m.Text(all))
+					for _, cuts := range m.OtherCuts {
+						a.printf("%s has no good direct link to %s.\n", cuts.Node, words.Ranges(cuts.From))
+					}
 					if m.Rebuilding {
 						a.printf("The leader is new, and still rebuilding the matrix.\n")
 					}

@@ -39,7 +39,7 @@ func (a *app) nodeList() *cobra.Command {
 						if n.Role == cluster.Server {
 							row(n.Name, n.Role, n.Rack, n.Machine, n.Addr, n.Copies, n.Primaries, formatSize(n.Used), formatSize(n.Capacity), "-", release, n.State)
 						} else {
-							row(n.Name, n.Role, "-", "-", n.Addr, "-", "-", "-", "-", n.Clients, release, n.State)
+							row(n.Name, n.Role, "-", "-", n.Addr, "-", "-", "-", "-", n.Connections, release, n.State)
 						}
 					}
 				})

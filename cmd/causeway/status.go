@@ -118,6 +118,9 @@ func (a *app) printFaults(s admin.Status) {
 	for _, v := range s.Verdicts[:min(len(s.Verdicts), shownFaults)] {
 		a.printf("\nVerdict %s, since %s (causeway explain %d)\n  %s\n  suspect  %s\n  volumes  %s\n",
 			v.Kind, localTime(v.Since), v.Epoch, v.Reason, v.Suspect, orNone(words.Some(v.Volumes, v.VolumeCount)))
+		if v.Held != "" {
+			a.printf("  held     %s\n", v.Held)
+		}
 		if v.MovesInSeconds > 0 {
 			a.printf("  next     its units begin to move in %s\n", formatSeconds(v.MovesInSeconds))
 		}

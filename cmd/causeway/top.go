@@ -75,10 +75,10 @@ func (a *app) printTop(top admin.Top) {
 	all := top.Total
 	a.printf("%s  %s, reading %s/s, writing %s/s, %d IOPS\n\n", time.Now().Format(time.TimeOnly),
 		words.Count(all.Connections, "connection"), formatSize(all.Read), formatSize(all.Written), all.IOPS)
-	a.table("CLIENT\tVOLUME\tGATEWAY\tCONNS\tREAD/S\tWRITE/S\tIOPS\tP99\tLONGEST\tOWN CONN\tERRORS", func(row func(...any)) {
+	a.table("CLIENT\tVOLUME\tGATEWAY\tCONNS\tREAD/S\tWRITE/S\tIOPS\tP99\tLONGEST\tOWN CONN\tERRORS\tSTATE", func(row func(...any)) {
 		for _, r := range top.Rows {
 			row(orNone(r.Client), orNone(r.Volume), orNone(r.Gateway), r.Connections, formatSize(r.Read), formatSize(r.Written),
-				r.IOPS, formatWait(r.P99), formatWait(r.LongestWait), formatWait(r.ConnectionWait), r.Errors)
+				r.IOPS, formatWait(r.P99), formatWait(r.LongestWait), formatWait(r.ConnectionWait), r.Errors, r.State)
 		}
 	})
 	if hidden := top.RowCount - len(top.Rows); hidden > 0 {

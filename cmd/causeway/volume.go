@@ -122,12 +122,17 @@ func (a *app) volumeShow() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			top, err := c.Top(ctx, admin.TopFilter{Volume: v.Name, By: "client"})
+			if err != nil {
+				return err
+			}
 			shown := struct {
 				admin.Volume
 				admin.Usage
 				Placement []admin.Unit `json:"placement"`
 				Unfenced  []int        `json:"unfenced_units"`
-			}{v, usage, units, unfenced}
+				Clients   []string     `json:"clients"`
+			}{v, usage, units, unfenced, top.Connected()}
 			return a.emit(shown, func() {
 				a.printVolumes(v)
 				a.printf("\nUsed: %s.\nCopies: %d.\nLayout: %s.\niSCSI target: %s\n", formatSize(usage.Used), v.Copies, describeLayout(v), v.IQN)
@@ -135,6 +140,7 @@ func (a *app) volumeShow() *cobra.Command {
 					a.printf("Snapshots: %d, whose room counts as used.\n", v.Snapshots)
 				}
 				a.printLimits(v)
+				a.printf("Connected: %s.\n", orNone(some(shown.Clients)))
 				a.printOwnership(v)
 				a.printUnfenced(unfenced)
 				a.printf("\n")

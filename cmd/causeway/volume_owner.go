@@ -261,7 +261,8 @@ func (a *app) printOwnership(v admin.Volume) {
 		a.printf("Owner: %s, not connected%s (last through %s). It has no tag, so it cannot be told from another client, and even its own return can only read. "+
 			"Once it has unmounted the volume or ended, run `causeway volume release %s --no-bar`, and have it open %[4]s/TAG from then on.\n", v.Owner.Identity, since, v.Owner.Gateway, v.Name)
 	default:
-		a.printf("Owner: %s, not connected%s (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`.\n",
+		a.printf("Owner: %s, not connected%s (last through %s). Others can only read, until it disconnects in order or you run `causeway volume release %s`. "+
+			"That bars it: add --no-bar if it has ended and is to start afresh, as a crashed guest is.\n",
 			v.Owner.Identity, since, v.Owner.Gateway, v.Name)
 	}
 	away := slices.DeleteFunc(slices.Clone(v.Away), func(identity string) bool { return v.Owner != nil && identity == v.Owner.Identity })

@@ -30,7 +30,7 @@ func (e *export) count(req *frontend.Request, code wire.Code, took time.Duration
 }
 
 // Unfinished implements traffic.Connection.
-func (e *export) Unfinished() bool { return e.reads.Load()+e.writes.Load() > 0 }
+func (e *export) Unfinished() int { return int(e.reads.Load() + e.writes.Load()) }
 
 // HeldUp implements traffic.Connection.
 func (e *export) HeldUp() time.Duration { return e.session.HeldUp() }

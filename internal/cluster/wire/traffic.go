@@ -19,7 +19,21 @@ type Served struct {
 	Failed [32]int64 `cbor:"6,keyasint,omitzero"`
 	// Stalled is how long a connection has had requests, and no answer.
 	Stalled time.Duration `cbor:"7,keyasint,omitempty"`
+	// Unfinished counts the requests that were under way at the end.
+	Unfinished int64 `cbor:"8,keyasint,omitempty"`
 }
+
+// ClientState is how a client has fared in the last few seconds. A higher one is worse.
+type ClientState uint8
+
+// The states.
+const (
+	ClientServed ClientState = iota
+	// ClientBacklogged waits behind its own requests, so its waits are no Harm.
+	ClientBacklogged
+	ClientSlowed
+	ClientFailing
+)
 
 // Use is a client's use of a volume.
 type Use struct {
@@ -59,7 +73,8 @@ type Activity struct {
 	// Errors counts from when the client came to the gateway.
 	Errors int64 `cbor:"7,keyasint,omitempty"`
 	// Connections counts each attach as one.
-	Connections int `cbor:"8,keyasint,omitempty"`
+	Connections int         `cbor:"8,keyasint,omitempty"`
+	State       ClientState `cbor:"9,keyasint,omitempty"`
 }
 
 // Traffic is the sum of a gateway's Activities, for its reports.
@@ -75,9 +90,11 @@ type Traffic struct {
 	BusiestBytes int64 `cbor:"9,keyasint,omitempty"`
 	// Harms is the Seq of the last Harm.
 	Harms uint64 `cbor:"10,keyasint,omitempty"`
+	// Connections counts each attach as one.
+	Connections int `cbor:"11,keyasint,omitempty"`
 }
 
-// Late is the shortest wait that counts as Harm.
+// Late is the shortest wait that counts as Harm by itself.
 const Late = 100 * time.Millisecond
 
 // Harm is one second in which some of a gateway's clients got errors or late answers. A list of them answers KindHarm.

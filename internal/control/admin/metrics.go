@@ -56,7 +56,7 @@ func collect(s Status, room Capacity, cells string, out chan<- prometheus.Metric
 	count("rack_loss_fits", "1 if the copies of any one rack could be made again in the others.", one(room.RackLossFits))
 	count("clients", "Clients that are connected, once for each volume and gateway.", s.Serving.Clients)
 	count("clients_failing", "Clients that the cluster has given an error in the last 3 s.", s.Serving.Failing)
-	count("clients_slowed", "Other clients that have waited for 1 s, or for 100 ms in each of the last 3 s.", s.Serving.Slowed)
+	count("clients_slowed", "Other clients that have waited for 1 s, or have been late in each of the last 3 s.", s.Serving.Slowed)
 	count("incidents_open", "Incidents that have not ended.", s.Incidents.Open)
 	count("incidents_harmful", "Incidents of the last hour that hurt clients, or left units unserved.", s.Incidents.HarmfulLastHour)
 	count("volumes", "Volumes.", s.Volumes)

@@ -65,10 +65,11 @@ func describeNode(e evidence, n *placement.Node) Node {
 	return Node{Name: n.Name, Role: n.Role, Rack: n.Rack, Machine: machine, Addr: n.Addr, Version: n.Release.Version,
 		State: cmp.Or(strings.Join(states, ","), stateUp), Reporting: reporting, Draining: n.Draining,
 		Copies: load.Copies, Primaries: load.Primaries, Spares: spares, Aside: len(e.State.SetAside(n.ID)) - spares, KeptFiles: said.Kept || n.KeptFiles,
-		Undecided: e.State.Undecided(n.ID),
-		Unheard:   n.MayBeAhead,
-		GivenUp:   n.GivenUp && !declaredLost && (!reporting || !said.Bare),
-		Used:      said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
+		Undecided:   e.State.Undecided(n.ID),
+		Connections: max(said.Traffic.Connections, said.Clients) * one(reporting),
+		Unheard:     n.MayBeAhead,
+		GivenUp:     n.GivenUp && !declaredLost && (!reporting || !said.Bare),
+		Used:        said.Used, Capacity: cmp.Or(said.Capacity, n.Capacity), Clients: said.Clients * one(reporting), LastClients: said.Clients}
 }
 
 func describeMatrix(e evidence, _ none) (Matrix, error) {
@@ -83,6 +84,7 @@ func describeMatrix(e evidence, _ none) (Matrix, error) {
 		Rows: each(servers, func(s int) string {
 			return string(each(gateways, func(g int) byte { return snapshot.Rows[s][g] }))
 		}),
+		OtherCuts:  otherCuts(e),
 		Stale:      e.stale,
 		Rebuilding: e.rebuilding(e.judgement()),
 	}, nil

@@ -175,7 +175,15 @@ func (e evidence) refusedCredentials(nodes []cluster.NodeID) (refused []string) 
 
 func (e evidence) describeVerdict(v policy.Verdict) Verdict {
 	return Verdict{Fault: e.describeFault(v.Verdict), Epoch: v.Epoch, Since: time.Unix(0, v.Wall).UTC(), Reason: v.Reason,
-		Volumes: first(v.Volumes), VolumeCount: len(v.Volumes), MovesInSeconds: v.MovesIn.Seconds()}
+		Volumes: first(v.Volumes), VolumeCount: len(v.Volumes), MovesInSeconds: v.MovesIn.Seconds(), Held: e.describeHold(v.Verdict)}
+}
+
+func (e evidence) describeHold(v cluster.Verdict) string {
+	if v.Kind != cluster.VerdictAmbiguous || len(v.Servers) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("No gateway is fenced for these cuts, and no data moves to %s, or away for them unless you approve the rack.",
+		words.Ranges(e.State.Names(v.Servers)))
 }
 
 func (e evidence) describeSettling(p verdict.Pending) Settling {

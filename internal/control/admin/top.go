@@ -42,11 +42,19 @@ type Top struct {
 	SilentGateways []string `json:"silent_gateways"`
 }
 
+// Connected returns the client of each row that has a connection.
+func (t Top) Connected() []string {
+	connected := slices.DeleteFunc(slices.Clone(t.Rows), func(a Activity) bool { return a.Connections == 0 })
+	return each(connected, func(a Activity) string { return a.Client })
+}
+
 // Activity is what one client gets of one volume through one gateway. A sum of them has the worst of each wait.
 type Activity struct {
 	Volume  string `json:"volume"`
 	Client  string `json:"client"`
 	Gateway string `json:"gateway"`
+	// State is "failing" or "slowed", as in ClientTraffic, or else "backlogged" (it waits behind its own requests) or "served".
+	State string `json:"state"`
 	Rates
 	// P99 may be up to 28% too high.
 	P99 float64 `json:"p99_ms"`
@@ -84,12 +92,13 @@ type TrafficPoint struct {
 // ClientTraffic is what all clients get, by the gateways that report.
 type ClientTraffic struct {
 	Rates
+	// LongestWait leaves out the clients that wait behind their own requests.
 	LongestWait float64 `json:"longest_wait_ms"`
 	// Clients counts those that are connected, once for each volume and gateway.
 	Clients int `json:"clients"`
 	// Failing clients have had an error that is the cluster's fault.
 	Failing int `json:"failing_clients"`
-	// Slowed clients have not, but have waited for a second, or for 100 ms in each second.
+	// Slowed clients have not, but have waited for a second, or in each second for 100 ms once or 42 ms on average.
 	Slowed int `json:"slowed_clients"`
 }
 
@@ -168,7 +177,7 @@ func (f TopFilter) arrange(byGateway map[string][]wire.Activity) (top Top) {
 			if !f.matches(a.Use) {
 				continue
 			}
-			row := Activity{a.Volume, a.Client, gateway, describeRates(a.Rates),
+			row := Activity{a.Volume, a.Client, gateway, describeState(a.State), describeRates(a.Rates),
 				milliseconds(a.P99), milliseconds(a.Longest), milliseconds(a.HeldUp), a.Errors, a.Connections}
 			names := topGroups[f.By](row)
 			if groups[names] == nil {
@@ -194,7 +203,19 @@ func (f TopFilter) arrange(byGateway map[string][]wire.Activity) (top Top) {
 	return top
 }
 
+// clientStates has the worst last.
+var clientStates = []string{wire.ClientServed: "served", wire.ClientBacklogged: "backlogged", wire.ClientSlowed: "slowed", wire.ClientFailing: "failing"}
+
+func describeState(s wire.ClientState) string { return clientStates[min(s, wire.ClientFailing)] }
+
+// Hurt reports whether the client is failing or slowed.
+func (a Activity) Hurt() bool { return a.Severity() >= int(wire.ClientSlowed) }
+
+// Severity is higher for a worse State.
+func (a Activity) Severity() int { return slices.Index(clientStates, a.State) }
+
 func (a *Activity) add(o Activity) {
+	a.State = clientStates[max(a.Severity(), o.Severity())]
 	a.Rates = Rates{a.Read + o.Read, a.Written + o.Written, a.IOPS + o.IOPS}
 	a.P99, a.LongestWait, a.ConnectionWait = max(a.P99, o.P99), max(a.LongestWait, o.LongestWait), max(a.ConnectionWait, o.ConnectionWait)
 	a.Errors, a.Connections = a.Errors+o.Errors, a.Connections+o.Connections

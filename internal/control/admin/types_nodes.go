@@ -24,7 +24,9 @@ type Node struct {
 	Primaries int   `json:"primaries"`
 	Used      int64 `json:"used_bytes"`
 	Capacity  int64 `json:"capacity_bytes"`
-	Clients   int   `json:"clients"`
+	// Connections counts a gateway's, with each attach as one. Clients leaves out the idle attaches, which no drain waits for.
+	Connections int `json:"connections"`
+	Clients     int `json:"clients"`
 	// LastClients is Clients as of its last report, however old.
 	LastClients int `json:"last_clients"`
 	// Spares counts the only copies that have moved off a server, and that it keeps until their units have two again.
@@ -48,9 +50,17 @@ type Matrix struct {
 	Gateways []MatrixNode `json:"gateways"`
 	// Rows has a string for each server, with a letter for each gateway:
 	// '.' up, 'X' cut, '~' impaired, '?' unknown.
-	Rows       []string `json:"rows"`
-	Stale      bool     `json:"stale"`
-	Rebuilding bool     `json:"rebuilding"`
+	Rows []string `json:"rows"`
+	// OtherCuts has up to 50 nodes' bad links to other servers or to managers, the node with most first.
+	OtherCuts  []Cuts `json:"other_cuts"`
+	Stale      bool   `json:"stale"`
+	Rebuilding bool   `json:"rebuilding"`
+}
+
+// Cuts are one node's direct links that are cut or impaired. They leave out those to a silent server.
+type Cuts struct {
+	Node string   `json:"node"`
+	From []string `json:"from"`
 }
 
 // MatrixNode labels a row or a column.

@@ -124,6 +124,8 @@ type Verdict struct {
 	VolumeCount int      `json:"volume_count"`
 	// MovesInSeconds is how long until the server's units begin to move, or zero.
 	MovesInSeconds float64 `json:"moves_in_seconds"`
+	// Held says what an ambiguous verdict holds back.
+	Held string `json:"held,omitempty"`
 }
 
 // Settling is a fault that has no verdict yet.

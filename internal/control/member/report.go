@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -100,9 +101,16 @@ func (m *Member) observe(r *row, seq uint64) (report *wire.Report, troubled bool
 			troubled = true
 		}
 	}
-	report.Losses = r.losses()
+	report.Losses, report.CutManagers = r.losses(), m.cutManagers()
 	m.cutFrom.Store(new(m.mostlyCutFrom(r)))
 	return report, troubled
+}
+
+func (m *Member) cutManagers() []string {
+	m.mu.Lock()
+	names := slices.Sorted(maps.Keys(m.managers))
+	m.mu.Unlock()
+	return slices.DeleteFunc(names, func(name string) bool { return m.peer(name).Cell() != cluster.Cut })
 }
 
 // maxLosses keeps a report small. The other ends tell of the rest.

@@ -16,6 +16,8 @@ const (
 	window = 3
 	// One wait of stall makes a client slowed.
 	stall = time.Second
+	// frame is the time of one frame of film.
+	frame = 42 * time.Millisecond
 	// A client with deep or more requests in flight, on average, makes itself late.
 	deep = 16
 	// errorsKept is how long after its last error a client that has left is still listed.
@@ -24,8 +26,8 @@ const (
 
 // Connection is what a Table asks of a connection, off the path of its requests.
 type Connection interface {
-	// Unfinished reports whether it has requests under way.
-	Unfinished() bool
+	// Unfinished counts its requests that are under way.
+	Unfinished() int
 	// HeldUp is as in frontend.Session.
 	HeldUp() time.Duration
 }
@@ -45,6 +47,8 @@ type metered struct {
 type sample struct {
 	wire.Served
 	lasted time.Duration
+	// backlogged is set if the client was as the sample ended. Its waits then never count as harm.
+	backlogged bool
 }
 
 // row is one client of one volume.
@@ -62,7 +66,9 @@ type row struct {
 func (r *row) end(now time.Time) *sample {
 	r.conns = slices.DeleteFunc(r.conns, func(c *metered) bool { return c.over })
 	for _, c := range r.conns {
-		closed, waits := c.meter.closed.Load(), c.Unfinished()
+		closed, unfinished := c.meter.closed.Load(), c.Unfinished()
+		waits := unfinished > 0
+		r.current.Unfinished += int64(unfinished)
 		switch {
 		case !waits:
 			c.stalledSince = time.Time{}
@@ -76,9 +82,11 @@ func (r *row) end(now time.Time) *sample {
 	if failed := Errors(&r.current); failed > 0 {
 		r.errors, r.failedAt = r.errors+failed, now
 	}
-	r.samples = append(slices.Delete(r.samples, 0, max(0, len(r.samples)+1-window)), sample{r.current, now.Sub(r.began)})
+	r.samples = append(slices.Delete(r.samples, 0, max(0, len(r.samples)+1-window)), sample{Served: r.current, lasted: now.Sub(r.began)})
 	r.current, r.began = wire.Served{}, now
-	return &r.samples[len(r.samples)-1]
+	last := &r.samples[len(r.samples)-1]
+	last.backlogged = r.backlogged()
+	return last
 }
 
 // recent returns the sum of the samples.
@@ -95,19 +103,57 @@ func (s *sample) rates() wire.Rates {
 	return wire.Rates{ReadBytes: rate(s.ReadBytes), WrittenBytes: rate(s.WrittenBytes), Requests: rate(Requests(&s.Served))}
 }
 
-// slowed reports whether the client has stalled, or has been late in every sample without a deep queue of its own.
-func (r *row) slowed() bool {
-	times := 0
+// mean is the time that a request took.
+func (s *sample) mean() time.Duration { return s.Time / time.Duration(max(Requests(&s.Served), 1)) }
+
+// state says how the client has fared in the last samples.
+func (r *row) state() wire.ClientState {
+	switch {
+	case r.count(func(s *sample) bool { return faults(&s.Served) > 0 }) > 0:
+		return wire.ClientFailing
+	case r.backlogged():
+		return wire.ClientBacklogged
+	case r.slowed():
+		return wire.ClientSlowed
+	}
+	return wire.ClientServed
+}
+
+// count returns how many samples pass a test.
+func (r *row) count(test func(*sample) bool) (n int) {
 	for i := range r.samples {
-		s := &r.samples[i]
-		if longestWait(&s.Served) >= stall {
-			return true
-		}
-		if s.Longest >= wire.Late && s.Time < deep*s.lasted {
-			times++
+		if test(&r.samples[i]) {
+			n++
 		}
 	}
-	return times == window
+	return n
+}
+
+// backlogged reports whether the client waits behind its own requests: it has many, their answers keep coming, and
+// they are late as a rule. A fault looks different: it stops the answers, or delays a few among quick ones.
+func (r *row) backlogged() bool {
+	queues := func(s *sample) bool { return s.Unfinished >= deep && s.Time > 0 }
+	unlike := func(s *sample) bool { return s.Stalled > 0 || s.Time > 0 && s.mean() < frame }
+	return r.count(queues) > 0 && r.count(unlike) == 0
+}
+
+// harmfulWait is the longest of those that were not behind the client's own requests.
+func (r *row) harmfulWait() (longest time.Duration) {
+	for i := range r.samples {
+		if s := &r.samples[i]; !s.backlogged {
+			longest = max(longest, longestWait(&s.Served))
+		}
+	}
+	return longest
+}
+
+// slowed reports whether the client has stalled, or has been late in every sample without a deep queue of its own.
+func (r *row) slowed() bool {
+	late := func(s *sample) bool {
+		ownDoing := s.backlogged || s.Time >= deep*s.lasted
+		return !ownDoing && (s.Longest >= wire.Late || s.mean() >= frame)
+	}
+	return r.harmfulWait() >= stall || r.count(late) == window
 }
 
 func (r *row) connections() int {

@@ -52,6 +52,7 @@ func Add(sum, s *wire.Served) {
 	sum.ReadBytes += sane(s.ReadBytes)
 	sum.WrittenBytes += sane(s.WrittenBytes)
 	sum.Time += sane(s.Time)
+	sum.Unfinished += sane(s.Unfinished)
 	sum.Longest, sum.Stalled = max(sum.Longest, sane(s.Longest)), max(sum.Stalled, sane(s.Stalled))
 	for bucket, n := range &s.Took {
 		sum.Took[bucket] += sane(n)

@@ -101,8 +101,11 @@ func (t *Table) Sample(now time.Time, attaches map[wire.Use]int) (all wire.Serve
 		r.attaches = attaches[use]
 		last := &r.end(now).Served
 		Add(&all, last)
-		summarise(&summary, use, r)
-		if hurt := (wire.Hurt{Use: use, Errors: faults(last), Longest: longestWait(last)}); hurt.Errors > 0 || hurt.Longest >= wire.Late {
+		state := r.state()
+		summarise(&summary, use, r, state)
+		hurt := wire.Hurt{Use: use, Errors: faults(last), Longest: longestWait(last)}
+		late := hurt.Longest >= wire.Late || state == wire.ClientSlowed && hurt.Longest >= frame
+		if hurt.Errors > 0 || late && state != wire.ClientBacklogged {
 			harmed.Hurt = append(harmed.Hurt, hurt)
 			harmed.Errors, harmed.Longest = harmed.Errors+hurt.Errors, max(harmed.Longest, hurt.Longest)
 			harmed.Serious = harmed.Serious || hurt.Errors > 0 || r.slowed()
@@ -118,14 +121,16 @@ func (t *Table) Sample(now time.Time, attaches map[wire.Use]int) (all wire.Serve
 	return all
 }
 
-func summarise(sum *wire.Traffic, use wire.Use, r *row) {
+func summarise(sum *wire.Traffic, use wire.Use, r *row, state wire.ClientState) {
 	recent := r.recent()
 	rates := recent.rates()
-	sum.Rates, sum.Longest = sum.Plus(rates), max(sum.Longest, longestWait(&recent.Served))
-	sum.Clients += min(r.connections(), 1)
-	if faults(&recent.Served) > 0 {
+	sum.Rates, sum.Longest = sum.Plus(rates), max(sum.Longest, r.harmfulWait())
+	connections := r.connections()
+	sum.Clients, sum.Connections = sum.Clients+min(connections, 1), sum.Connections+connections
+	switch state {
+	case wire.ClientFailing:
 		sum.Failing++
-	} else if r.slowed() {
+	case wire.ClientSlowed:
 		sum.Slowed++
 	}
 	if rates.Bytes() > sum.BusiestBytes {
@@ -172,7 +177,7 @@ func (t *Table) Activities() (all []wire.Activity) {
 		recent := r.recent()
 		conns = append(conns, slices.Clone(r.conns))
 		all = append(all, wire.Activity{Use: use, Rates: recent.rates(), P99: p99(&recent.Served),
-			Longest: longestWait(&recent.Served), Errors: r.errors, Connections: r.connections()})
+			Longest: longestWait(&recent.Served), Errors: r.errors, Connections: r.connections(), State: r.state()})
 	}
 	t.mu.Unlock()
 	for i := range all { // each takes a system call

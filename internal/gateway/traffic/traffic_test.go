@@ -15,9 +15,17 @@ import (
 type client struct {
 	Meter
 	waits bool
+	// behind counts the further requests that it has while it waits.
+	behind int
 }
 
-func (c *client) Unfinished() bool      { return c.waits }
+func (c *client) Unfinished() int {
+	if !c.waits {
+		return 0
+	}
+	return 1 + c.behind
+}
+
 func (c *client) HeldUp() time.Duration { return 0 }
 
 func (c *client) reads(count int, took time.Duration) {
@@ -82,19 +90,41 @@ func TestWhoCountsAsSlowedOrFailing(t *testing.T) {
 		eachSecond      func(c *client, second int)
 		slowed, failing int
 	}{
-		"quick":          {func(c *client, _ int) { c.waits = true; c.reads(25, time.Millisecond) }, 0, 0},
-		"late once":      {func(c *client, second int) { c.reads(second/3, 300*time.Millisecond) }, 0, 0},
-		"always late":    {func(c *client, _ int) { c.reads(5, 200*time.Millisecond) }, 1, 0},
-		"a deep queue":   {func(c *client, _ int) { c.reads(320, 200*time.Millisecond) }, 0, 0},
+		"quick":                  {func(c *client, _ int) { c.waits = true; c.reads(25, time.Millisecond) }, 0, 0},
+		"late once":              {func(c *client, second int) { c.reads(second/3, 300*time.Millisecond) }, 0, 0},
+		"always late":            {func(c *client, _ int) { c.reads(5, 200*time.Millisecond) }, 1, 0},
+		"a deep queue":           {func(c *client, _ int) { c.reads(320, 200*time.Millisecond) }, 0, 0},
+		"a frame late as a rule": {func(c *client, _ int) { c.reads(19, 52*time.Millisecond) }, 1, 0},
+		"a flood": {func(c *client, second int) {
+			c.waits, c.behind = true, 31
+			c.reads(9, time.Duration(second)*time.Second+500*time.Millisecond)
+		}, 0, 0},
+		"a flood that ends": {func(c *client, second int) {
+			c.waits, c.behind = second == 0, 31
+			c.reads([]int{9, 32, 0, 0}[second], 2*time.Second)
+		}, 0, 0},
+		"a deep queue that a fault holds up": {func(c *client, second int) {
+			c.waits, c.behind = true, 31
+			c.reads(32, time.Duration(second/3)*time.Second+10*time.Millisecond)
+		}, 1, 0},
+		"a flood that is answered no more": {func(c *client, second int) {
+			c.waits, c.behind = true, 31
+			c.reads(1-second/3, 500*time.Millisecond)
+		}, 1, 0},
 		"never answered": {func(c *client, _ int) { c.waits = true }, 1, 0},
 		"no room":        {func(c *client, _ int) { c.Failed(wire.NoSpace) }, 0, 1},
 		"no access":      {func(c *client, _ int) { c.Failed(wire.Denied) }, 0, 0},
 	} {
-		r := newRig()
+		r, ofAttach := newRig(), newRig()
 		c := r.connect("a")
 		for second := range 4 {
 			test.eachSecond(c, second)
-			r.pass(1)
+			r.now = r.now.Add(Every)
+			ofAttach.Add(ofAttach.now, wire.Use{Volume: "v", Client: "a"}, new(r.Sample(r.now, nil)))
+			ofAttach.pass(1)
+		}
+		if s := ofAttach.Summary(); s.Slowed != test.slowed || s.Failing != test.failing {
+			t.Errorf("%s, through an attach: got %+v", name, s)
 		}
 		serious := slices.ContainsFunc(r.Harms(r.now, 0), func(h wire.Harm) bool { return h.Serious })
 		if s := r.Summary(); s.Slowed != test.slowed || s.Failing != test.failing || serious != (test.slowed+test.failing > 0) {
